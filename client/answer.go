@@ -1,0 +1,179 @@
+package client
+
+import (
+	"strconv"
+	"time"
+)
+
+// A Count is a counter's value. In JSON it is a decimal string, since totals pass 2^53.
+type Count uint64
+
+// MarshalText implements encoding.TextMarshaler.
+func (c Count) MarshalText() ([]byte, error) { return strconv.AppendUint(nil, uint64(c), 10), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Count) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 10, 64)
+	*c = Count(n)
+	return err
+}
+
+// Status says whether an answer is proven over every branch that was asked about.
+type Status string
+
+// The statuses of an answer.
+const (
+	Exact      Status = "exact"
+	Incomplete Status = "incomplete"
+)
+
+// Reason says why a branch is missing from an answer.
+type Reason string
+
+// The reasons for which a branch can be missing.
+const (
+	Unreachable Reason = "unreachable" // not connected, or unable to answer
+	Late        Reason = "late"        // connected, but past its deadline
+	Restarted   Reason = "restarted"   // it lost the pinned snapshot
+	Behind      Reason = "behind"      // it came back with less than it once had
+	OverBudget  Reason = "over_budget" // the proof needs more of its link than the question may use
+)
+
+// An Answer is the reply to GET /v1/top. Every figure speaks of its Snapshots.
+type Answer struct {
+	Status Status `json:"status"`
+	By     string `json:"by"`
+	K      int    `json:"k"`
+	// Rounds counts the coordinator's request-and-reply waves.
+	Rounds int    `json:"rounds"`
+	Items  []Item `json:"items"`
+	// UnlistedUpper bounds every key that is not in Items. Nil means unbounded.
+	UnlistedUpper *Count              `json:"unlisted_upper"`
+	Snapshots     map[string]Snapshot `json:"snapshots"`
+	Missing       []Missing           `json:"missing"`
+
+	// Since and Until are the window really used. Nil is an open end.
+	Since *time.Time `json:"since,omitempty"`
+	Until *time.Time `json:"until,omitempty"`
+	// Branches is how many branches the question covers, in roster RosterVersion.
+	Branches      int   `json:"branches"`
+	RosterVersion int64 `json:"roster_version"`
+	// AgeSeconds is how long before the question arrived its snapshots were
+	// asked for. It is 0 unless max_age let an earlier answer serve.
+	AgeSeconds float64 `json:"age_seconds"`
+	// AllTraffic is the sum over every selected key, to about seven digits.
+	AllTraffic float64 `json:"all_traffic"`
+	// UncountedEstimate guesses what share of all traffic, from 0 to 1, the
+	// missing branches have counted since their snapshots. It is not a bound.
+	UncountedEstimate *float64 `json:"uncounted_share_estimate,omitempty"`
+	// WaitNeededSeconds is the wait that an exact answer would take, when a
+	// branch is missing as OverBudget.
+	WaitNeededSeconds float64 `json:"wait_needed_seconds,omitempty"`
+	// Explain is filled when the question asked for it.
+	Explain *Explanation `json:"explain,omitempty"`
+}
+
+// An Item is one row of an answer.
+type Item struct {
+	Rank int    `json:"rank"`
+	Key  string `json:"key"`
+	// Total is set in exact answers only.
+	Total *Count `json:"total,omitempty"`
+	Lower Count  `json:"lower"`
+	// Upper is nil when nothing bounds the item.
+	Upper *Count `json:"upper"`
+	// Certain means proven to be in the top k.
+	Certain bool `json:"certain"`
+}
+
+// A Snapshot names the state of one branch: batches 1 to Seq, or with a window
+// batches SinceSeq+1 to Seq.
+type Snapshot struct {
+	Epoch    string    `json:"epoch"`
+	Seq      uint64    `json:"seq"`
+	SinceSeq *uint64   `json:"since_seq,omitempty"`
+	TakenAt  time.Time `json:"taken_at"`
+}
+
+// Missing names a branch that an answer could not fully take into account.
+type Missing struct {
+	Branch string `json:"branch"`
+	Reason Reason `json:"reason"`
+	// Detail is for people, and may change between versions.
+	Detail string `json:"detail,omitempty"`
+	// LastContact is nil if this coordinator has never heard from the branch.
+	LastContact *time.Time `json:"last_contact,omitempty"`
+	// SnapshotAgeSeconds is nil if the answer names no snapshot of the branch.
+	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
+}
+
+// An Explanation tells how an answer was reached.
+type Explanation struct {
+	// Plan is "adaptive" or "tput".
+	Plan string `json:"plan"`
+	// Familiar means that the first round asked only for differences.
+	Familiar bool `json:"familiar"`
+	// SharedBy is how many questions these rounds served.
+	SharedBy int     `json:"shared_by"`
+	Seconds  float64 `json:"seconds"`
+	// OwnSeconds is the part of Seconds spent planning and proving, not waiting.
+	OwnSeconds float64 `json:"own_seconds"`
+	Rounds     []Round `json:"rounds"`
+}
+
+// A Round is one wave of requests and replies.
+type Round struct {
+	// Purpose is a word or two, such as "leaders" or "differences".
+	Purpose string `json:"purpose"`
+	// Tau is the k-th largest lower bound after the round.
+	Tau Count `json:"tau"`
+	// Alpha is the sum of the round's thresholds as a share of the τ it was planned with.
+	Alpha      float64 `json:"alpha"`
+	Candidates int     `json:"candidates"`
+	Survivors  int     `json:"survivors"`
+	Asked      int     `json:"asked"`
+	Answered   int     `json:"answered"`
+	// BytesSent and BytesReceived count messages over all branches, without packet headers or copies.
+	BytesSent     int64 `json:"bytes_sent"`
+	BytesReceived int64 `json:"bytes_received"`
+	// StartSeconds is measured from the start of the first round's planning.
+	StartSeconds float64 `json:"start_seconds"`
+	Seconds      float64 `json:"seconds"`
+	// WaitedFor is the branch whose reply or deadline ended the round.
+	WaitedFor string `json:"waited_for"`
+}
+
+// An ItemAnswer is the reply to GET /v1/item: one key's counters, and where they come from.
+type ItemAnswer struct {
+	Status Status `json:"status"`
+	Key    string `json:"key"`
+	// Lower sums each counter over the branches that answered. Totals repeats
+	// it in exact answers only.
+	Lower  map[string]Count `json:"lower"`
+	Totals map[string]Count `json:"totals,omitempty"`
+	// Holders lists the branches at which some counter is above 0, by name.
+	Holders   []Holder            `json:"holders"`
+	Snapshots map[string]Snapshot `json:"snapshots"`
+	Missing   []Missing           `json:"missing"`
+	Since     *time.Time          `json:"since,omitempty"`
+	Until     *time.Time          `json:"until,omitempty"`
+}
+
+// A Holder is one branch's share of an item.
+type Holder struct {
+	Branch string            `json:"branch"`
+	Labels map[string]string `json:"labels"`
+	Values map[string]Count  `json:"values"`
+}
+
+// Progress describes a question under way, in the reply to GET /v1/questions.
+type Progress struct {
+	// Tag is the question's tag parameter, by which its asker can find it.
+	Tag           string  `json:"tag,omitempty"`
+	Seconds       float64 `json:"seconds"`
+	Round         int     `json:"round"`
+	Purpose       string  `json:"purpose"`
+	Asked         int     `json:"asked"`
+	Answered      int     `json:"answered"`
+	BytesReceived int64   `json:"bytes_received"`
+}

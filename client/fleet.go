@@ -1,0 +1,55 @@
+package client
+
+import "time"
+
+// State says whether a branch can take part in exact answers.
+type State string
+
+// The states of a branch.
+const (
+	StateUp     State = "up"
+	StateDown   State = "down"
+	StateBehind State = "behind"
+)
+
+// A Fleet is the reply to GET /v1/fleet: what every node of the fleet agrees on.
+type Fleet struct {
+	Counters []string `json:"counters"`
+	// HourSeconds is the step on which windows start and end.
+	HourSeconds int64 `json:"hour_seconds"`
+	// RetentionSeconds is 0 when branches forget nothing.
+	RetentionSeconds int64 `json:"retention_seconds"`
+	// Labels maps each label of the roster to its values, sorted.
+	Labels  map[string][]string `json:"labels"`
+	Version string              `json:"version"`
+}
+
+// Branches is the reply to GET /v1/branches.
+type Branches struct {
+	RosterVersion int64    `json:"roster_version"`
+	Branches      []Branch `json:"branches"`
+}
+
+// A Branch is what a coordinator knows of one entry of the roster.
+type Branch struct {
+	Name   string            `json:"name"`
+	State  State             `json:"state"`
+	Labels map[string]string `json:"labels"`
+	// Kbps is the roster's nominal rate; the measured figures are 0 until known.
+	Kbps         int        `json:"kbps"`
+	MeasuredKbps float64    `json:"measured_kbps"`
+	RTTMillis    float64    `json:"rtt_ms"`
+	Loss         float64    `json:"loss"`
+	LastContact  *time.Time `json:"last_contact,omitempty"`
+	Version      string     `json:"version,omitempty"`
+	Epoch        string     `json:"epoch,omitempty"`
+	Seq          uint64     `json:"seq"`
+	Warnings     []Warning  `json:"warnings,omitempty"`
+}
+
+// A Warning is something about a branch that a person should look at.
+type Warning struct {
+	// Code is stable, such as "clock_skew". Advice says what to do.
+	Code   string `json:"code"`
+	Advice string `json:"advice"`
+}

@@ -1,0 +1,110 @@
+// Treetop finds the true top k items across thousands of branches without
+// shipping their counts. This one binary is every node, tool and the lab.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// Exit codes, fixed by the public interface.
+const (
+	exitFailure    = 1
+	exitUsage      = 2
+	exitIncomplete = 3
+)
+
+// A usageError is a mistake on the command line.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// errIncomplete ends a command that has already printed an incomplete answer.
+var errIncomplete = errors.New("the answer is incomplete")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	code := execute(ctx, newRootCommand())
+	stop()
+	os.Exit(code)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "treetop",
+		Short: "Find the true top k items across thousands of branches",
+		Long: `Treetop finds the true top k items across thousands of branches without shipping their counts.
+
+Every flag can also be set in the environment: --listen-branches is TREETOP_LISTEN_BRANCHES.`,
+		Example:       "  treetop top --server http://127.0.0.1:7070 -k 10",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	// Running a node.
+
+	// Asking.
+
+	// Getting counts in.
+
+	// Looking after a fleet.
+
+	// Looking after a data folder.
+
+	// Measuring.
+
+	return root
+}
+
+// execute runs the command line and returns the exit code. Whatever fails
+// before a command starts to run is a mistake of usage.
+func execute(ctx context.Context, root *cobra.Command) int {
+	started := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := errors.Join(readEnvironment(cmd.Flags()), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		started = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, errIncomplete):
+		return exitIncomplete
+	case !started || errors.As(err, new(usageError)):
+		root.PrintErrf("treetop: %v\nSee '%s --help'.\n", err, cmd.CommandPath())
+		return exitUsage
+	default:
+		root.PrintErrf("treetop: %v\n", err)
+		return exitFailure
+	}
+}
+
+// readEnvironment fills each flag that the command line left out from its
+// TREETOP_* variable. A flag that can be repeated takes a list with commas.
+func readEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		name := "TREETOP_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		text := os.Getenv(name)
+		if text == "" || f.Changed {
+			return
+		}
+		values := []string{text}
+		if _, repeatable := f.Value.(pflag.SliceValue); repeatable {
+			values = strings.Split(text, ",")
+		}
+		for _, value := range values {
+			if e := flags.Set(f.Name, value); e != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", name, e))
+			}
+		}
+	})
+	return err
+}
