@@ -1,0 +1,113 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// DefaultPatience is the Patience of a Config that sets none.
+const DefaultPatience = 15 * time.Second
+
+// A Config says where a Client sends its requests, and as whom.
+type Config struct {
+	// Servers are base URLs, such as "https://treetop.example:7070". Questions
+	// go to the first that answers, and stay with it until it fails.
+	Servers []string
+	// Token is sent as a bearer token. A server on loopback needs none.
+	Token string
+	// RootCAs vouch for the servers' certificates. Nil means the system's.
+	RootCAs *x509.CertPool
+	// Patience is how long a question bears with servers that are all busy, not
+	// ready or silent. It does not limit a server that is at work on the
+	// question: use the context for that. Zero means DefaultPatience.
+	Patience time.Duration
+	// Transport replaces the usual one, and RootCAs with it.
+	Transport http.RoundTripper
+}
+
+// A Client talks to the nodes of one fleet. It is safe for concurrent use.
+type Client struct {
+	servers  []string // without a trailing slash
+	token    string
+	patience time.Duration
+	http     *http.Client
+	// preferred is the index of the server that the next question tries first.
+	preferred atomic.Int32
+}
+
+// New checks the configuration and returns a Client. It does not connect.
+func New(config Config) (*Client, error) {
+	if len(config.Servers) == 0 {
+		return nil, errors.New("name at least one server")
+	}
+	c := &Client{token: config.Token, patience: cmp.Or(config.Patience, DefaultPatience)}
+	for _, server := range config.Servers {
+		u, err := url.Parse(server)
+		if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.RawQuery != "" || u.Fragment != "" {
+			return nil, fmt.Errorf("server %q must be a URL such as http://127.0.0.1:7070", server)
+		}
+		if config.Token != "" && u.Scheme == "http" && !isLoopback(u.Hostname()) {
+			return nil, fmt.Errorf("server %q would be sent the token unencrypted: use https", server)
+		}
+		c.servers = append(c.servers, strings.TrimRight(u.String(), "/"))
+	}
+	c.http = &http.Client{Transport: config.Transport}
+	if config.Transport == nil {
+		c.http.Transport = &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs},
+			MaxIdleConnsPerHost: 64,
+			IdleConnTimeout:     time.Minute,
+		}
+	}
+	return c, nil
+}
+
+// Close drops the Client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+func isLoopback(host string) bool {
+	addr, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && addr.IsLoopback()
+}
+
+// send makes one request to one server and returns the body of a successful
+// reply. Any other reply is a *Problem.
+func (c *Client) send(ctx context.Context, method, target, contentType string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if contentType != "" {
+		request.Header.Set("Content-Type", contentType)
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	reply, err := c.http.Do(request)
+	if err != nil {
+		// Callers name the server. The whole URL would only bury the cause.
+		return nil, cmp.Or(errors.Unwrap(err), err)
+	}
+	defer reply.Body.Close()
+	content, err := io.ReadAll(reply.Body)
+	if err != nil {
+		return nil, fmt.Errorf("reading the reply: %w", err)
+	}
+	if reply.StatusCode/100 != 2 {
+		return nil, readProblem(reply, content)
+	}
+	return content, nil
+}

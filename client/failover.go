@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// A question may rightly take minutes, so no timeout can tell a hung server
+// from a working one. Instead, while a question waits, the client asks its
+// server every probeEvery whether it is ready. If it does not say so within
+// probeTimeout, the question goes to the next server too, and the first answer
+// wins: a false alarm costs some work, but never the progress already made.
+const (
+	probeEvery   = time.Second
+	probeTimeout = time.Second
+	// firstPause and longestPause bound the back-off when no server names a Retry-After.
+	firstPause   = 200 * time.Millisecond
+	longestPause = 2 * time.Second
+)
+
+// get fetches and decodes one resource from whichever server can give it.
+func get[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
+	if len(query) > 0 {
+		path += "?" + query.Encode()
+	}
+	var giveUp time.Time
+	for backoff := firstPause; ; backoff = min(2*backoff, longestPause) {
+		body, failures := c.tryEach(ctx, path)
+		if failures == nil {
+			result := new(T)
+			if err := json.Unmarshal(body, result); err != nil {
+				return nil, fmt.Errorf("the reply is not from a Treetop coordinator: %w", err)
+			}
+			return result, nil
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(c.patience)
+		}
+		pause, hopeful := retryAfter(failures, backoff)
+		if !hopeful || pause > time.Until(giveUp) {
+			return nil, errors.Join(failures...)
+		}
+		select {
+		case <-time.After(pause + rand.N(pause/4)):
+		case <-ctx.Done():
+			return nil, errors.Join(append(failures, ctx.Err())...)
+		}
+	}
+}
+
+// retryAfter says when the first server that was busy or not ready is worth
+// asking again. If there was none, waiting would only delay the bad news.
+func retryAfter(failures []error, backoff time.Duration) (pause time.Duration, hopeful bool) {
+	for _, err := range failures {
+		p, ok := errors.AsType[*Problem](err)
+		if !ok || p.Status != http.StatusTooManyRequests && p.Status != http.StatusServiceUnavailable {
+			continue
+		}
+		if after := max(p.RetryAfter, backoff); !hopeful || after < pause {
+			pause, hopeful = after, true
+		}
+	}
+	return pause, hopeful
+}
+
+// tryEach gives every server one chance, in turn, and returns the first answer
+// or else what went wrong. A refusal of the request itself ends it at once.
+func (c *Client) tryEach(ctx context.Context, path string) (body []byte, failures []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		server int32
+		body   []byte
+		err    error
+	}
+	n, first := int32(len(c.servers)), c.preferred.Load()
+	outcomes, doubted := make(chan outcome, n), make(chan int32, n)
+	var started int32
+	start := func() {
+		server := (first + started) % n
+		started++
+		go func() {
+			body, err := c.fetch(ctx, c.servers[server], path, func() { doubted <- server })
+			outcomes <- outcome{server, body, err}
+		}()
+	}
+	moveOnFrom := func(server int32) {
+		c.preferred.CompareAndSwap(server, (server+1)%n)
+		if started < n && server == (first+started-1)%n {
+			start()
+		}
+	}
+	for start(); len(failures) < int(started); {
+		select {
+		case server := <-doubted:
+			moveOnFrom(server)
+		case o := <-outcomes:
+			p, refused := errors.AsType[*Problem](o.err)
+			switch {
+			case o.err == nil:
+				c.preferred.Store(o.server)
+				return o.body, nil
+			case ctx.Err() != nil:
+				return nil, []error{ctx.Err()}
+			case refused && !p.Temporary():
+				return nil, []error{p}
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", c.servers[o.server], o.err))
+			moveOnFrom(o.server)
+		}
+	}
+	return nil, failures
+}
+
+// fetch asks one server and watches over it meanwhile. It calls doubt, at most
+// once, if the server stops saying that it is ready, and gives up once the
+// server has said nothing at all for the client's patience.
+func (c *Client) fetch(ctx context.Context, server, path string, doubt func()) ([]byte, error) {
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	go func() {
+		heard, trusted := time.Now(), true
+		for {
+			select {
+			case <-time.After(probeEvery):
+			case <-ctx.Done():
+				return
+			}
+			// Once in doubt there is no hurry, and a server that is merely far away gets its say.
+			timeout := c.patience
+			if trusted {
+				timeout = probeTimeout
+			}
+			probe, cancel := context.WithTimeout(ctx, timeout)
+			_, err := c.send(probe, http.MethodGet, server+"/readyz", "", nil)
+			cancel()
+			if ctx.Err() != nil {
+				return
+			}
+			if _, spoke := errors.AsType[*Problem](err); spoke || err == nil {
+				heard = time.Now()
+			}
+			if err != nil && trusted {
+				trusted = false
+				doubt()
+			}
+			if silence := time.Since(heard); silence >= c.patience {
+				abandon(fmt.Errorf("no sign of life for %v", silence.Round(time.Second)))
+			}
+		}
+	}()
+	body, err := c.send(ctx, http.MethodGet, server+path, "", nil)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return body, err
+}

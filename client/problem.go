@@ -1,0 +1,49 @@
+package client
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// A Problem is a node's refusal of a request (RFC 9457). Find it in an error with errors.As.
+type Problem struct {
+	Type   string `json:"type,omitempty"`
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	// Detail says what to change.
+	Detail string `json:"detail,omitempty"`
+	// ExpectedBatch is the number from which a producer must send again, when Status is 409.
+	ExpectedBatch uint64 `json:"expected_batch,omitempty"`
+	// RetryAfter is the reply's Retry-After header, or 0.
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (p *Problem) Error() string {
+	return fmt.Sprintf("%s (HTTP %d)", cmp.Or(p.Detail, p.Title), p.Status)
+}
+
+// Temporary reports whether the same request may succeed later or at another server.
+func (p *Problem) Temporary() bool {
+	return p.Status == http.StatusTooManyRequests || p.Status >= 500
+}
+
+// readProblem also copes with a body that is no problem document, such as a proxy's error page.
+func readProblem(reply *http.Response, body []byte) *Problem {
+	p := new(Problem)
+	if json.Unmarshal(body, p) != nil {
+		*p = Problem{}
+	}
+	p.Status = reply.StatusCode
+	p.Title = cmp.Or(p.Title, http.StatusText(p.Status))
+	after := reply.Header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(after, 10, 31); err == nil {
+		p.RetryAfter = time.Duration(seconds) * time.Second
+	} else if at, err := http.ParseTime(after); err == nil {
+		p.RetryAfter = max(0, time.Until(at))
+	}
+	return p
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// A Question asks for the top K keys by one counter. The zero Question asks
+// for the coordinator's defaults: the top 100 by bytes_saved, over everything.
+type Question struct {
+	By string
+	K  int
+	// Prefix keeps only the keys that start with it.
+	Prefix string
+	// Where keeps only some branches. Each entry is LABEL=VALUE. Values of one
+	// label are alternatives, and different labels must all match.
+	Where []string
+	// Since and Until bound a time window, on whole hours of the fleet (see
+	// Fleet.HourSeconds). The zero time leaves that end open.
+	Since, Until time.Time
+	// Wait is how long to wait for slow branches and large transfers. With
+	// zero, each branch gets a deadline that fits its link.
+	Wait time.Duration
+	// MaxAge accepts snapshots up to this old. With zero, they hold every
+	// update that was acknowledged before the question arrived.
+	MaxAge time.Duration
+	// Explain asks for Answer.Explain.
+	Explain bool
+	// Tag marks the question in the list that Underway returns.
+	Tag string
+
+	// Plan, Alpha and Cold are for measuring, and need the right to administer.
+	// Plan and Alpha override the coordinator's. Cold makes the coordinator
+	// neither use nor change what it remembers of earlier questions.
+	Plan  string
+	Alpha float64
+	Cold  bool
+}
+
+// scope returns the parameters that Top and Item share.
+func (q Question) scope() url.Values {
+	v := url.Values{}
+	for _, where := range q.Where {
+		v.Add("where", where)
+	}
+	set(v, "since", q.Since.UTC().Format(time.RFC3339Nano), !q.Since.IsZero())
+	set(v, "until", q.Until.UTC().Format(time.RFC3339Nano), !q.Until.IsZero())
+	set(v, "wait", q.Wait.String(), q.Wait != 0)
+	return v
+}
+
+func set(v url.Values, name, value string, given bool) {
+	if given {
+		v.Set(name, value)
+	}
+}
+
+// Top asks a question. An incomplete answer is not an error: look at its Status.
+func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
+	v := q.scope()
+	set(v, "by", q.By, q.By != "")
+	set(v, "k", strconv.Itoa(q.K), q.K != 0)
+	set(v, "prefix", q.Prefix, q.Prefix != "")
+	set(v, "max_age", q.MaxAge.String(), q.MaxAge != 0)
+	set(v, "explain", "true", q.Explain)
+	set(v, "tag", q.Tag, q.Tag != "")
+	set(v, "plan", q.Plan, q.Plan != "")
+	set(v, "alpha", strconv.FormatFloat(q.Alpha, 'g', -1, 64), q.Alpha != 0)
+	set(v, "cold", "true", q.Cold)
+	answer, err := get[Answer](ctx, c, "/v1/top", v)
+	if err == nil && answer.Status != Exact && answer.Status != Incomplete {
+		return nil, fmt.Errorf("the reply is not from a Treetop coordinator: its status is %q", answer.Status)
+	}
+	return answer, err
+}
+
+// Item returns one key's totals for every counter, and the branches that they
+// come from. Of q it uses only Where, Since, Until and Wait.
+func (c *Client) Item(ctx context.Context, key string, q Question) (*ItemAnswer, error) {
+	v := q.scope()
+	v.Set("key", key)
+	return get[ItemAnswer](ctx, c, "/v1/item", v)
+}
+
+// Branches returns the roster, with what a coordinator knows of each branch.
+func (c *Client) Branches(ctx context.Context) (*Branches, error) {
+	return get[Branches](ctx, c, "/v1/branches", nil)
+}
+
+// Fleet returns the fleet's counters, labels and hour.
+func (c *Client) Fleet(ctx context.Context) (*Fleet, error) {
+	return get[Fleet](ctx, c, "/v1/fleet", nil)
+}
+
+// Underway lists the questions on which the coordinator in use is at work.
+func (c *Client) Underway(ctx context.Context) ([]Progress, error) {
+	list, err := get[struct {
+		Questions []Progress `json:"questions"`
+	}](ctx, c, "/v1/questions", nil)
+	if err != nil {
+		return nil, err
+	}
+	return list.Questions, nil
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"crypto/x509"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/client"
+)
+
+// defaultCoordinator is where commands look for a coordinator when --server is left out.
+const defaultCoordinator = "http://127.0.0.1:7070"
+
+// serverFlags are --server, --token and --ca, which every command that calls a node shares.
+type serverFlags struct {
+	servers []string
+	token   string
+	caFile  string
+}
+
+// register adds the flags to cmd, with server as the default of --server.
+func (f *serverFlags) register(cmd *cobra.Command, server string) {
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.servers, "server", []string{server}, "the node's `URL`; name several coordinators to fail over")
+	flags.StringVar(&f.token, "token", "", "the `TOKEN` to show; TREETOP_TOKEN keeps it out of the process list")
+	flags.StringVar(&f.caFile, "ca", "", "trust the certificates in this PEM `FILE` instead of the system's")
+}
+
+// config returns the client configuration that the flags describe.
+func (f *serverFlags) config() (client.Config, error) {
+	config := client.Config{Servers: f.servers, Token: f.token}
+	if f.caFile == "" {
+		return config, nil
+	}
+	pem, err := os.ReadFile(f.caFile)
+	if err != nil {
+		return config, fmt.Errorf("--ca: %w", err)
+	}
+	config.RootCAs = x509.NewCertPool()
+	if !config.RootCAs.AppendCertsFromPEM(pem) {
+		return config, fmt.Errorf("--ca: %s holds no PEM certificate", f.caFile)
+	}
+	return config, nil
+}
+
+// connect returns a client of the servers that the flags name.
+func (f *serverFlags) connect() (*client.Client, error) {
+	config, err := f.config()
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(config)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return c, nil
+}
