@@ -55,6 +55,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 	// Getting counts in.
 
 	// Looking after a fleet.
+	root.AddCommand(newPKICommand())
 
 	// Looking after a data folder.
 

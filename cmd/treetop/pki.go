@@ -1,0 +1,182 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/pki"
+)
+
+func newPKICommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "pki",
+		Short: "Create a fleet's authority, and issue and renew its nodes' identities",
+		Long: `Create a fleet's authority, and issue and renew its nodes' identities.
+
+Each node needs one .pem file, its bundle. Keep bundles private. Keep ` + pki.AuthorityFile + ` off every
+node, and back it up: without it no branch can be added and no certificate renewed.`,
+		Example: "  treetop pki init --dir pki\n  treetop pki issue --dir pki b0000 b0001",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(newPKIInitCommand(), newPKIIssueCommand(), newPKIRenewCommand(), newPKIListCommand())
+	return cmd
+}
+
+func pkiDirFlag(cmd *cobra.Command, dir *string) {
+	cmd.Flags().StringVar(dir, "dir", "", "the folder of the fleet's authority and bundles (required)")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagDirname("dir")))
+}
+
+func newPKIInitCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:     "init",
+		Short:   "Create the fleet's authority and the coordinators' bundle",
+		Example: "  treetop pki init --dir pki",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			authority, err := pki.Init(dir)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n%s\n", filepath.Join(dir, pki.AuthorityFile), authority.Path(pki.Coordinator))
+			return err
+		},
+	}
+	pkiDirFlag(cmd, &dir)
+	return cmd
+}
+
+// An issuance writes bundles, for both issue and renew.
+type issuance struct {
+	dir  string
+	days int
+}
+
+func (is *issuance) flags(cmd *cobra.Command) {
+	pkiDirFlag(cmd, &is.dir)
+	cmd.Flags().IntVar(&is.days, "days", int(pki.DefaultLifetime/(24*time.Hour)), "how many days the certificates are valid")
+}
+
+// run checks every name before it writes any bundle.
+func (is *issuance) run(cmd *cobra.Command, names []string, check func(authority *pki.Authority, name string) error) error {
+	if is.days < 1 || is.days > 36500 {
+		return usagef("--days must be from 1 to 36500, not %d", is.days)
+	}
+	authority, err := pki.Open(is.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := check(authority, name); err != nil {
+			return usageError{err}
+		}
+	}
+	lifetime := time.Duration(is.days) * 24 * time.Hour
+	for _, name := range names {
+		var path string
+		if name == pki.Coordinator {
+			path, err = authority.IssueCoordinator(lifetime)
+		} else {
+			path, err = authority.Issue(name, lifetime)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), path)
+	}
+	return nil
+}
+
+func newPKIIssueCommand() *cobra.Command {
+	var is issuance
+	cmd := &cobra.Command{
+		Use:     "issue NAME...",
+		Short:   "Write NAME.pem, all that branch NAME needs to join",
+		Example: "  treetop pki issue --dir pki b0000 b0001",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, names []string) error {
+			return is.run(cmd, names, func(_ *pki.Authority, name string) error { return pki.CheckName(name) })
+		},
+	}
+	is.flags(cmd)
+	return cmd
+}
+
+func newPKIRenewCommand() *cobra.Command {
+	var is issuance
+	cmd := &cobra.Command{
+		Use:   "renew NAME...",
+		Short: "Replace the bundles of branches, or of the coordinators, with fresh ones",
+		Long: `Replace the bundles of branches, or of the coordinators, with fresh ones.
+
+Copy each new bundle over the node's old one. The node uses it from its next handshake on, with no
+restart. The old certificate stays valid until it expires or is revoked; to revoke it, note its
+serial number from 'treetop pki list' first.`,
+		Example: "  treetop pki renew --dir pki coordinator b0000",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, names []string) error {
+			return is.run(cmd, names, func(authority *pki.Authority, name string) error {
+				if name == pki.Coordinator {
+					return nil
+				}
+				if err := pki.CheckName(name); err != nil {
+					return err
+				}
+				if _, err := os.Stat(authority.Path(name)); err != nil {
+					return fmt.Errorf("%w: for a new branch use 'treetop pki issue'", err)
+				}
+				return nil
+			})
+		},
+	}
+	is.flags(cmd)
+	return cmd
+}
+
+func newPKIListCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "Show each bundle's serial number and expiry, soonest first",
+		Example: "  treetop pki list --dir pki",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			files, err := os.ReadDir(dir)
+			if err != nil {
+				return err
+			}
+			var identities []*pki.Identity
+			var unreadable error
+			for _, file := range files {
+				if !strings.HasSuffix(file.Name(), ".pem") {
+					continue
+				}
+				if id, err := pki.Load(filepath.Join(dir, file.Name())); err != nil {
+					unreadable = errors.Join(unreadable, err)
+				} else {
+					identities = append(identities, id)
+				}
+			}
+			slices.SortStableFunc(identities, func(a, b *pki.Identity) int { return a.NotAfter().Compare(b.NotAfter()) })
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "NAME\tSERIAL\tEXPIRES\tDAYS LEFT")
+			for _, id := range identities {
+				cert := id.Certificate()
+				fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\n", id.Name(), pki.Serial(cert), cert.NotAfter.Format(time.DateOnly), time.Until(cert.NotAfter).Hours()/24)
+			}
+			return errors.Join(table.Flush(), unreadable)
+		},
+	}
+	pkiDirFlag(cmd, &dir)
+	return cmd
+}
