@@ -60,6 +60,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 	// Looking after a data folder.
 
 	// Measuring.
+	root.AddCommand(newLabCommand())
 
 	return root
 }

@@ -1,0 +1,20 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func newLabCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "lab",
+		Short:   "Run, measure and check a fleet of real processes on emulated links",
+		Example: "  treetop lab up --branches 24",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	// Starting a fleet.
+
+	// Measuring it.
+
+	// Checking its promises.
+
+	return cmd
+}

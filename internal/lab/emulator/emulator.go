@@ -1,0 +1,115 @@
+// Package emulator puts slow, lossy links between UDP programs, packet by
+// packet and without privileges.
+//
+// A Link stands for one branch's connection to the world. It has one socket
+// for each target (a coordinator). The branch sends to that socket instead of
+// the target; the target's replies go to whichever local address sent last, so
+// either end may restart. All of a link's sockets share one rate and one queue
+// each way.
+//
+// The kernel stamps each packet as it arrives, and the packet's fate and time
+// of delivery follow from that stamp by arithmetic alone (line.go). Reading
+// late therefore costs nothing. Only sending late does, and every packet's
+// lateness is recorded, so that a measurement can say whether to trust it.
+package emulator
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+)
+
+// A relay takes this many links in a row, so that a small fleet runs on one
+// thread. A large one is spread over at most maxRelays.
+const (
+	linksInARow = 64
+	maxRelays   = 8
+)
+
+// An Emulator carries any number of links. It is safe for concurrent use.
+type Emulator struct {
+	seed uint64
+
+	mu     sync.Mutex
+	relays []*relay
+	links  int
+	closed bool
+}
+
+// New returns an emulator with no links. The seed decides which of each link's
+// packets are lost.
+func New(seed uint64) *Emulator { return &Emulator{seed: seed} }
+
+// Add makes a link to the targets, which are IPv4 HOST:PORT addresses. The
+// link lasts until the emulator is closed.
+func (e *Emulator) Add(shape Shape, targets []string) (*Link, error) {
+	if err := shape.Validate(); err != nil {
+		return nil, err
+	}
+	addrs := make([]netip.AddrPort, len(targets))
+	for i, target := range targets {
+		addr, err := net.ResolveUDPAddr("udp4", target)
+		if err != nil {
+			return nil, fmt.Errorf("a link's target must be an IPv4 HOST:PORT: %w", err)
+		}
+		if addr.IP == nil || addr.IP.IsUnspecified() {
+			return nil, fmt.Errorf("a link's target must name a host, such as 127.0.0.1, not %q", target)
+		}
+		addrs[i] = netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), uint16(addr.Port))
+	}
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.closed {
+		return nil, errors.New("the emulator is closed")
+	}
+	n := e.links / linksInARow % min(maxRelays, (runtime.GOMAXPROCS(0)+1)/2)
+	if n >= len(e.relays) {
+		r, err := startRelay()
+		if err != nil {
+			return nil, err
+		}
+		n, e.relays = len(e.relays), append(e.relays, r)
+	}
+	link := &Link{shape: shape}
+	for way := range link.lines {
+		link.lines[way].random = rand.New(rand.NewPCG(e.seed, uint64(2*e.links+way)))
+	}
+	for _, target := range addrs {
+		addr, err := e.relays[n].open(link, target)
+		if err != nil {
+			return nil, fmt.Errorf("opening a socket for link %d: %w", e.links, err)
+		}
+		link.addrs = append(link.addrs, addr.String())
+	}
+	e.links++
+	return link, nil
+}
+
+// Lateness reports how well the emulator has kept time since it started.
+func (e *Emulator) Lateness() Lateness {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	var sum Lateness
+	for _, r := range e.relays {
+		sum = sum.Add(r.lateness())
+	}
+	return sum
+}
+
+// Close drops the packets in flight and closes every link.
+func (e *Emulator) Close() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.closed {
+		return
+	}
+	e.closed = true
+	for _, r := range e.relays {
+		r.stop()
+	}
+}

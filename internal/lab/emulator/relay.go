@@ -1,0 +1,170 @@
+package emulator
+
+import (
+	"container/heap"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// tick is the shortest sleep between turns. Under load it gathers hundreds of
+// packets into each turn, at the price of making each up to a tick late.
+const tick = 500 * time.Microsecond
+
+// A route is one socket: one link's path to one target.
+type route struct {
+	socket
+	link   *Link
+	target netip.AddrPort
+	sender netip.AddrPort // the branch, as last heard; only the relay's loop uses it
+}
+
+// A packet is in flight on a route.
+type packet struct {
+	due   time.Duration
+	order uint64 // breaks ties, so that packets stay in order
+	route *route
+	way   int
+	to    netip.AddrPort
+	data  []byte
+}
+
+// flight is a heap of packets, the first due on top.
+type flight []*packet
+
+func (f flight) Len() int      { return len(f) }
+func (f flight) Swap(i, j int) { f[i], f[j] = f[j], f[i] }
+func (f flight) Less(i, j int) bool {
+	return f[i].due < f[j].due || f[i].due == f[j].due && f[i].order < f[j].order
+}
+func (f *flight) Push(p any) { *f = append(*f, p.(*packet)) }
+func (f *flight) Pop() any {
+	last := (*f)[len(*f)-1]
+	*f = (*f)[:len(*f)-1]
+	return last
+}
+
+// A relay is one loop that moves the packets of many links. It reuses its
+// packets, so once it has met its peak it allocates nothing.
+type relay struct {
+	poller   *poller
+	start    time.Time // times are durations since this
+	stopping atomic.Bool
+	stopped  chan struct{}
+
+	// Only the loop uses these.
+	flight   flight
+	spare    []*packet
+	arrivals uint64
+
+	mu     sync.Mutex // held for a whole turn; taken before any Link's
+	routes []*route
+	late   Lateness
+}
+
+func startRelay() (*relay, error) {
+	p, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	r := &relay{poller: p, start: time.Now(), stopped: make(chan struct{})}
+	go r.run()
+	return r, nil
+}
+
+// open adds a route, and returns the address that stands for its target.
+func (r *relay) open(link *Link, target netip.AddrPort) (netip.AddrPort, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, port, err := r.poller.open(len(r.routes), target.Addr().IsLoopback())
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	r.routes = append(r.routes, &route{socket: s, link: link, target: target})
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port), nil
+}
+
+func (r *relay) lateness() Lateness {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.late
+}
+
+func (r *relay) stop() {
+	r.stopping.Store(true)
+	r.poller.interrupt()
+	<-r.stopped
+	for _, route := range r.routes {
+		route.close()
+	}
+	r.poller.close()
+}
+
+func (r *relay) run() {
+	defer close(r.stopped)
+	for !r.stopping.Load() {
+		patience := time.Hour
+		if len(r.flight) > 0 {
+			patience = r.flight[0].due - time.Since(r.start)
+		}
+		ready := r.poller.wait(patience)
+		r.mu.Lock()
+		r.deliver()
+		for _, id := range ready {
+			r.receive(r.routes[id])
+		}
+		r.deliver()
+		r.mu.Unlock()
+	}
+}
+
+func (r *relay) receive(route *route) {
+	datagrams, missed := r.poller.read(&route.socket)
+	r.late.Missed += missed
+	now := time.Since(r.start)
+	for _, d := range datagrams {
+		way, to := down, route.sender
+		if d.from != route.target {
+			if !d.from.Addr().IsLoopback() {
+				continue // a link to another host must not be an open relay
+			}
+			way, to, route.sender = up, route.target, d.from
+		}
+		if !to.IsValid() {
+			continue
+		}
+		due, ok := route.link.enter(way, now-d.age, len(d.data))
+		if !ok {
+			continue
+		}
+		r.arrivals++
+		p := r.sparePacket()
+		*p = packet{due: due, order: r.arrivals, route: route, way: way, to: to, data: append(p.data[:0], d.data...)}
+		heap.Push(&r.flight, p)
+	}
+}
+
+func (r *relay) sparePacket() *packet {
+	if len(r.spare) == 0 {
+		return &packet{data: make([]byte, 0, maxPayload)}
+	}
+	p := r.spare[len(r.spare)-1]
+	r.spare = r.spare[:len(r.spare)-1]
+	return p
+}
+
+// deliver sends the packets that were due when it was called.
+func (r *relay) deliver() {
+	for now := time.Since(r.start); len(r.flight) > 0 && r.flight[0].due <= now; {
+		p := heap.Pop(&r.flight).(*packet)
+		if p.route.link.leave(p.way) {
+			if p.route.send(p.data, p.to) {
+				r.late.record(time.Since(r.start) - p.due)
+			} else {
+				r.late.Missed++
+			}
+		}
+		r.spare = append(r.spare, p)
+	}
+}
