@@ -1,0 +1,83 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// maxBatchBytes is the largest body that a branch takes.
+const maxBatchBytes = 32 << 20
+
+// ErrBatchFull means that a batch must be sent before more can be added.
+var ErrBatchFull = errors.New("the batch is as large as a branch allows: send it first")
+
+// A Batch is a set of increments that a branch applies whole or not at all.
+// Increments of one key are summed, so a popular key is sent once.
+type Batch struct {
+	counters []string
+	keys     []string
+	rows     map[string]int // keys[rows[k]] == k
+	values   []uint64       // len(counters) for each key
+	size     int            // ≥ len(encode())
+}
+
+// NewBatch returns an empty batch for some or all of the fleet's counters.
+func NewBatch(counters ...string) *Batch {
+	b := &Batch{counters: slices.Clone(counters), rows: make(map[string]int)}
+	b.size = len(b.encode())
+	return b
+}
+
+// Add adds one increment for each counter to key. After an error the batch is unchanged.
+func (b *Batch) Add(key string, values ...uint64) error {
+	n := len(b.counters)
+	if len(values) != n {
+		return fmt.Errorf("give one value for each of %s, not %d values", strings.Join(b.counters, ", "), len(values))
+	}
+	row, known := b.rows[key]
+	for i, value := range values {
+		if value > item.MaxValue || known && b.values[row*n+i]+value > item.MaxValue {
+			return fmt.Errorf("%s must stay below 2^50", b.counters[i])
+		}
+	}
+	if known {
+		for i, value := range values {
+			b.values[row*n+i] += value
+		}
+		return nil
+	}
+	if err := item.CheckKey([]byte(key)); err != nil {
+		return err
+	}
+	const valueBytes = 17 // a tab, and the 16 digits of 2^50
+	size := b.size + len(key) + n*valueBytes + 1
+	if size > maxBatchBytes {
+		return ErrBatchFull
+	}
+	b.rows[key], b.size = len(b.keys), size
+	b.keys = append(b.keys, key)
+	b.values = append(b.values, values...)
+	return nil
+}
+
+// Len returns the number of distinct keys.
+func (b *Batch) Len() int { return len(b.keys) }
+
+// encode returns the batch as tab-separated values.
+func (b *Batch) encode() []byte {
+	out := append(make([]byte, 0, b.size), "key\t"+strings.Join(b.counters, "\t")+"\n"...)
+	n := len(b.counters)
+	for row, key := range b.keys {
+		out = append(out, key...)
+		for _, value := range b.values[row*n : (row+1)*n] {
+			out = strconv.AppendUint(append(out, '\t'), value, 10)
+		}
+		out = append(out, '\n')
+	}
+	return out
+}

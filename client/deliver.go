@@ -1,0 +1,194 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// updateTimeout ends one attempt at a branch that has hung. Trying again is safe, since batches are numbered.
+const updateTimeout = time.Minute
+
+// A Receipt says that a batch is on the branch's disk.
+type Receipt struct {
+	// Epoch is new each time that the branch starts.
+	Epoch string `json:"epoch"`
+	// Seq counts the batches that the branch has applied, from all producers.
+	Seq uint64 `json:"seq"`
+	// Duplicate means that the branch already had a batch of this number, and ignored this one.
+	Duplicate bool `json:"duplicate"`
+}
+
+// ErrGone is what a Delivery's Earlier returns for a batch that can never be made again.
+var ErrGone = errors.New("the batch can no longer be made")
+
+// A Delivery is one numbered batch, and the means to make those before it again.
+type Delivery struct {
+	// Producer numbers its batches 1, 2, 3… and one number always means the same increments.
+	Producer string
+	Number   uint64
+	Batch    *Batch
+	// Earlier returns a batch that the branch once had and has lost, or ErrGone.
+	// It is called with rising numbers. Nil means that all are gone.
+	Earlier func(number uint64) (*Batch, error)
+	// Retrying, if set, is told of each failure after which Deliver will try again.
+	Retrying func(error)
+}
+
+// Deliver returns once the branch holds the producer's batches 1 to Number. It
+// is for programs that keep their own record of what they sent; others use a Producer.
+//
+// It bears with a branch that is down, busy or full until ctx ends. After an
+// error the batch may or may not have been applied: deliver it again.
+// The receipt is a Duplicate only if the number was taken before this call.
+//
+// A batch that is gone is replaced by an empty one, so that later ones can
+// follow. That alone would hide the loss. So the branch is first shown a gap in
+// the batches of the producer "NAME.lost-NUMBER", which nobody will ever fill:
+// it then stays behind, and out of exact answers, until an administrator
+// accepts the loss.
+func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
+	var (
+		number    = d.Number
+		sent      bool // some attempt of this call may have applied Number
+		confessed bool // the branch knows of a loss, and has not failed since
+		retry     = backoff{tell: d.Retrying}
+	)
+	for {
+		batch, err := d.batch(number)
+		switch {
+		case errors.Is(err, ErrGone):
+			batch, err = NewBatch(d.Batch.counters...), nil
+			if !confessed {
+				err, confessed = c.confess(ctx, d.Producer, number, batch), true
+			}
+		case err != nil:
+			return Receipt{}, fmt.Errorf("making batch %d again: %w", number, err)
+		}
+		var receipt Receipt
+		if err == nil {
+			receipt, err = c.post(ctx, d.Producer, number, batch)
+		}
+		p, refused := errors.AsType[*Problem](err)
+		switch {
+		case err == nil && number == d.Number:
+			receipt.Duplicate = receipt.Duplicate && !sent
+			return receipt, nil
+		case err == nil:
+			number, retry.pause = number+1, 0
+		case refused && p.Status == http.StatusConflict && 0 < p.ExpectedBatch && p.ExpectedBatch < number:
+			number, confessed = p.ExpectedBatch, false
+		default:
+			sent, confessed = sent || number == d.Number, false
+			if err := retry.after(ctx, err); err != nil {
+				return Receipt{}, err
+			}
+		}
+	}
+}
+
+func (d Delivery) batch(number uint64) (*Batch, error) {
+	switch {
+	case number == d.Number:
+		return d.Batch, nil
+	case d.Earlier == nil:
+		return nil, ErrGone
+	}
+	return d.Earlier(number)
+}
+
+// confess makes the branch owe a batch that will never come.
+func (c *Client) confess(ctx context.Context, producer string, lost uint64, empty *Batch) error {
+	_, err := c.post(ctx, fmt.Sprintf("%s.lost-%d", producer, lost), 2, empty)
+	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
+		return nil
+	}
+	return err
+}
+
+// ExpectedBatch returns the number that the branch expects next from a producer,
+// which is 1 if it has never heard of it. It makes one attempt.
+func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, error) {
+	var reply struct {
+		Expected uint64 `json:"expected_batch"`
+	}
+	err := c.callBranch(ctx, http.MethodGet, "/v1/producers/"+url.PathEscape(producer), "", nil, &reply)
+	if err == nil && reply.Expected == 0 {
+		err = errNotBranch
+	}
+	return reply.Expected, err
+}
+
+func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch) (receipt Receipt, err error) {
+	query := url.Values{"producer": {producer}, "batch": {strconv.FormatUint(number, 10)}}
+	err = c.callBranch(ctx, http.MethodPost, "/v1/updates?"+query.Encode(), "text/tab-separated-values", batch.encode(), &receipt)
+	if err == nil && receipt.Epoch == "" {
+		err = errNotBranch
+	}
+	return receipt, err
+}
+
+var (
+	errNotBranch       = errors.New("the reply is not from a Treetop branch")
+	errSeveralBranches = errors.New("updates go to one branch: name a single server")
+)
+
+func (c *Client) callBranch(ctx context.Context, method, path, contentType string, body []byte, reply any) error {
+	if len(c.servers) > 1 {
+		return errSeveralBranches
+	}
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	content, err := c.send(ctx, method, c.servers[0]+path, contentType, body)
+	if err == nil && json.Unmarshal(content, reply) != nil {
+		err = errNotBranch
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.servers[0], err)
+	}
+	return nil
+}
+
+// Permanent reports whether err is a failure that trying again will not cure,
+// such as a wrong token, an unknown counter or an untrusted certificate.
+func Permanent(err error) bool {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return !p.Temporary()
+	}
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted || errors.Is(err, errNotBranch) || errors.Is(err, errSeveralBranches)
+}
+
+// A backoff spaces out the attempts at one request.
+type backoff struct {
+	pause time.Duration
+	tell  func(error)
+}
+
+// after waits until the next attempt is due, or returns why there will be none.
+func (b *backoff) after(ctx context.Context, failure error) error {
+	if Permanent(failure) {
+		return failure
+	}
+	if b.tell != nil && ctx.Err() == nil {
+		b.tell(failure)
+	}
+	b.pause = min(max(2*b.pause, firstPause), longestPause)
+	pause := b.pause
+	if p, ok := errors.AsType[*Problem](failure); ok {
+		pause = max(pause, p.RetryAfter)
+	}
+	select {
+	case <-time.After(pause + rand.N(pause/4)):
+		return nil
+	case <-ctx.Done():
+		return errors.Join(failure, ctx.Err())
+	}
+}
