@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Trouble int32
+
+const (
+	Trouble_TROUBLE_NONE        Trouble = 0
+	Trouble_TROUBLE_DISK        Trouble = 1
+	Trouble_TROUBLE_NEARLY_FULL Trouble = 2
+	Trouble_TROUBLE_CERTIFICATE Trouble = 4
+)
+
+// Enum value maps for Trouble.
+var (
+	Trouble_name = map[int32]string{
+		0: "TROUBLE_NONE",
+		1: "TROUBLE_DISK",
+		2: "TROUBLE_NEARLY_FULL",
+		4: "TROUBLE_CERTIFICATE",
+	}
+	Trouble_value = map[string]int32{
+		"TROUBLE_NONE":        0,
+		"TROUBLE_DISK":        1,
+		"TROUBLE_NEARLY_FULL": 2,
+		"TROUBLE_CERTIFICATE": 4,
+	}
+)
+
+func (x Trouble) Enum() *Trouble {
+	p := new(Trouble)
+	*p = x
+	return p
+}
+
+func (x Trouble) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Trouble) Descriptor() protoreflect.EnumDescriptor {
+	return file_session_proto_enumTypes[0].Descriptor()
+}
+
+func (Trouble) Type() protoreflect.EnumType {
+	return &file_session_proto_enumTypes[0]
+}
+
+func (x Trouble) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Trouble.Descriptor instead.
+func (Trouble) EnumDescriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{0}
+}
+
 type Refusal_Code int32
 
 const (
@@ -64,11 +116,11 @@ func (x Refusal_Code) String() string {
 }
 
 func (Refusal_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_session_proto_enumTypes[0].Descriptor()
+	return file_session_proto_enumTypes[1].Descriptor()
 }
 
 func (Refusal_Code) Type() protoreflect.EnumType {
-	return &file_session_proto_enumTypes[0]
+	return &file_session_proto_enumTypes[1]
 }
 
 func (x Refusal_Code) Number() protoreflect.EnumNumber {
@@ -77,9 +129,10 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7, 0}
+	return file_session_proto_rawDescGZIP(), []int{10, 0}
 }
 
+// A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest seq whose progress the coordinator has seen on this connection.
@@ -88,6 +141,9 @@ type Request struct {
 	//
 	//	*Request_Read
 	//	*Request_Lookup
+	//	*Request_Hello
+	//	*Request_Owe
+	//	*Request_AcceptLoss
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -155,6 +211,33 @@ func (x *Request) GetLookup() *Lookup {
 	return nil
 }
 
+func (x *Request) GetHello() *Hello {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Hello); ok {
+			return x.Hello
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetOwe() *Debt {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Owe); ok {
+			return x.Owe
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAcceptLoss() *Debt {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AcceptLoss); ok {
+			return x.AcceptLoss
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -167,10 +250,32 @@ type Request_Lookup struct {
 	Lookup *Lookup `protobuf:"bytes,3,opt,name=lookup,proto3,oneof"`
 }
 
+type Request_Hello struct {
+	// The first request on every connection.
+	Hello *Hello `protobuf:"bytes,4,opt,name=hello,proto3,oneof"`
+}
+
+type Request_Owe struct {
+	// What the branch once had and now lacks. It stays behind until it has it again.
+	Owe *Debt `protobuf:"bytes,5,opt,name=owe,proto3,oneof"`
+}
+
+type Request_AcceptLoss struct {
+	// An administrator has written this debt off, and any other.
+	AcceptLoss *Debt `protobuf:"bytes,6,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Body() {}
 
 func (*Request_Lookup) isRequest_Body() {}
 
+func (*Request_Hello) isRequest_Body() {}
+
+func (*Request_Owe) isRequest_Body() {}
+
+func (*Request_AcceptLoss) isRequest_Body() {}
+
+// Of the pages of one reply, only the first has a snapshot and a standing.
 type Reply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -179,7 +284,9 @@ type Reply struct {
 	//
 	//	*Reply_Tell
 	//	*Reply_Found
+	//	*Reply_Hello
 	Body          isReply_Body `protobuf_oneof:"body"`
+	Standing      *Standing    `protobuf:"bytes,5,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +360,22 @@ func (x *Reply) GetFound() *Found {
 	return nil
 }
 
+func (x *Reply) GetHello() *Hello {
+	if x != nil {
+		if x, ok := x.Body.(*Reply_Hello); ok {
+			return x.Hello
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
 type isReply_Body interface {
 	isReply_Body()
 }
@@ -265,9 +388,246 @@ type Reply_Found struct {
 	Found *Found `protobuf:"bytes,4,opt,name=found,proto3,oneof"`
 }
 
+type Reply_Hello struct {
+	Hello *Hello `protobuf:"bytes,6,opt,name=hello,proto3,oneof"`
+}
+
 func (*Reply_Tell) isReply_Body() {}
 
 func (*Reply_Found) isReply_Body() {}
+
+func (*Reply_Hello) isReply_Body() {}
+
+// Hello is what the two ends must agree on before any value is trusted.
+type Hello struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range of protocol versions that the sender speaks.
+	OldestProtocol uint32 `protobuf:"varint,1,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"`
+	NewestProtocol uint32 `protobuf:"varint,2,opt,name=newest_protocol,json=newestProtocol,proto3" json:"newest_protocol,omitempty"`
+	// The version of the binary, for people.
+	Build            string   `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	Counters         []string `protobuf:"bytes,4,rep,name=counters,proto3" json:"counters,omitempty"`
+	HourSeconds      int64    `protobuf:"varint,5,opt,name=hour_seconds,json=hourSeconds,proto3" json:"hour_seconds,omitempty"`
+	RetentionSeconds int64    `protobuf:"varint,6,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
+	// Half of the id of a string that is no key: equal if the secrets are.
+	SecretCheck   uint64 `protobuf:"fixed64,7,opt,name=secret_check,json=secretCheck,proto3" json:"secret_check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hello) Reset() {
+	*x = Hello{}
+	mi := &file_session_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hello) ProtoMessage() {}
+
+func (x *Hello) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hello.ProtoReflect.Descriptor instead.
+func (*Hello) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Hello) GetOldestProtocol() uint32 {
+	if x != nil {
+		return x.OldestProtocol
+	}
+	return 0
+}
+
+func (x *Hello) GetNewestProtocol() uint32 {
+	if x != nil {
+		return x.NewestProtocol
+	}
+	return 0
+}
+
+func (x *Hello) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Hello) GetCounters() []string {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *Hello) GetHourSeconds() int64 {
+	if x != nil {
+		return x.HourSeconds
+	}
+	return 0
+}
+
+func (x *Hello) GetRetentionSeconds() int64 {
+	if x != nil {
+		return x.RetentionSeconds
+	}
+	return 0
+}
+
+func (x *Hello) GetSecretCheck() uint64 {
+	if x != nil {
+		return x.SecretCheck
+	}
+	return 0
+}
+
+// Standing says how far the branch had got when it took the reply's snapshot.
+type Standing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last batch of each producer that has applied one after known_seq.
+	Progress map[string]uint64 `protobuf:"bytes,1,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Batches applied after the snapshot's seq: 0 unless the window has ended.
+	Ahead uint64 `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Rises each time that a loss is accepted.
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The branch knows that it lacks acknowledged batches.
+	Behind bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
+	// A sum of Trouble values.
+	Troubles      uint32 `protobuf:"varint,5,opt,name=troubles,proto3" json:"troubles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_session_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Standing) GetProgress() map[string]uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Standing) GetAhead() uint64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+func (x *Standing) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Standing) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
+func (x *Standing) GetTroubles() uint32 {
+	if x != nil {
+		return x.Troubles
+	}
+	return 0
+}
+
+type Debt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A branch ignores what it is said to owe by a generation before its own.
+	Generation    uint64            `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Progress      map[string]uint64 `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Debt) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Debt) GetProgress() map[string]uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
 
 // Read is one round of a question.
 type Read struct {
@@ -288,7 +648,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +660,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +673,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{2}
+	return file_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -371,7 +731,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +743,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +756,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{3}
+	return file_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -439,7 +799,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +811,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +824,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{4}
+	return file_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lookup) GetKey() []byte {
@@ -497,7 +857,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +869,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +882,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{5}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Found) GetValues() []uint64 {
@@ -534,18 +894,19 @@ func (x *Found) GetValues() []uint64 {
 
 // Snapshot names the state that a reply speaks of: batches since_seq+1 to seq.
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	SinceSeq      uint64                 `protobuf:"varint,3,opt,name=since_seq,json=sinceSeq,proto3" json:"since_seq,omitempty"`
-	TakenAtMillis int64                  `protobuf:"varint,4,opt,name=taken_at_millis,json=takenAtMillis,proto3" json:"taken_at_millis,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sent with the hello only, since a connection never outlives an epoch.
+	Epoch         uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq           uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	SinceSeq      uint64 `protobuf:"varint,3,opt,name=since_seq,json=sinceSeq,proto3" json:"since_seq,omitempty"`
+	TakenAtMillis int64  `protobuf:"varint,4,opt,name=taken_at_millis,json=takenAtMillis,proto3" json:"taken_at_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +918,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +931,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -611,7 +972,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +984,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +997,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -657,18 +1018,51 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\x88\x01\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\x94\x02\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12(\n" +
 	"\x04read\x18\x02 \x01(\v2\x12.treetop.wire.ReadH\x00R\x04read\x12.\n" +
-	"\x06lookup\x18\x03 \x01(\v2\x14.treetop.wire.LookupH\x00R\x06lookupB\x06\n" +
-	"\x04body\"\xcb\x01\n" +
+	"\x06lookup\x18\x03 \x01(\v2\x14.treetop.wire.LookupH\x00R\x06lookup\x12+\n" +
+	"\x05hello\x18\x04 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x12&\n" +
+	"\x03owe\x18\x05 \x01(\v2\x12.treetop.wire.DebtH\x00R\x03owe\x125\n" +
+	"\vaccept_loss\x18\x06 \x01(\v2\x12.treetop.wire.DebtH\x00R\n" +
+	"acceptLossB\x06\n" +
+	"\x04body\"\xac\x02\n" +
 	"\x05Reply\x122\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.treetop.wire.SnapshotR\bsnapshot\x12/\n" +
 	"\arefusal\x18\x02 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12(\n" +
 	"\x04tell\x18\x03 \x01(\v2\x12.treetop.wire.TellH\x00R\x04tell\x12+\n" +
-	"\x05found\x18\x04 \x01(\v2\x13.treetop.wire.FoundH\x00R\x05foundB\x06\n" +
-	"\x04body\"\xcc\x01\n" +
+	"\x05found\x18\x04 \x01(\v2\x13.treetop.wire.FoundH\x00R\x05found\x12+\n" +
+	"\x05hello\x18\x06 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x122\n" +
+	"\bstanding\x18\x05 \x01(\v2\x16.treetop.wire.StandingR\bstandingB\x06\n" +
+	"\x04body\"\xfe\x01\n" +
+	"\x05Hello\x12'\n" +
+	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
+	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\x12\x1a\n" +
+	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
+	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
+	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
+	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\"\xf3\x01\n" +
+	"\bStanding\x12@\n" +
+	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x14\n" +
+	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x1a\n" +
+	"\btroubles\x18\x05 \x01(\rR\btroubles\x1a;\n" +
+	"\rProgressEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x01\n" +
+	"\x04Debt\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12<\n" +
+	"\bprogress\x18\x02 \x03(\v2 .treetop.wire.Debt.ProgressEntryR\bprogress\x1a;\n" +
+	"\rProgressEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcc\x01\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\x04R\x03pin\x12\x12\n" +
 	"\x04take\x18\x02 \x01(\bR\x04take\x12\x1d\n" +
@@ -702,7 +1096,12 @@ const file_session_proto_rawDesc = "" +
 	"\bPIN_LOST\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x13\n" +
-	"\x0fWINDOW_NOT_KEPT\x10\x03B*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	"\x0fWINDOW_NOT_KEPT\x10\x03*_\n" +
+	"\aTrouble\x12\x10\n" +
+	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
+	"\fTROUBLE_DISK\x10\x01\x12\x17\n" +
+	"\x13TROUBLE_NEARLY_FULL\x10\x02\x12\x17\n" +
+	"\x13TROUBLE_CERTIFICATE\x10\x04B*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once
@@ -716,36 +1115,49 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_session_proto_goTypes = []any{
-	(Refusal_Code)(0), // 0: treetop.wire.Refusal.Code
-	(*Request)(nil),   // 1: treetop.wire.Request
-	(*Reply)(nil),     // 2: treetop.wire.Reply
-	(*Read)(nil),      // 3: treetop.wire.Read
-	(*Selection)(nil), // 4: treetop.wire.Selection
-	(*Lookup)(nil),    // 5: treetop.wire.Lookup
-	(*Found)(nil),     // 6: treetop.wire.Found
-	(*Snapshot)(nil),  // 7: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 8: treetop.wire.Refusal
-	(*Tell)(nil),      // 9: treetop.wire.Tell
-	(*Ask)(nil),       // 10: treetop.wire.Ask
+	(Trouble)(0),      // 0: treetop.wire.Trouble
+	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
+	(*Request)(nil),   // 2: treetop.wire.Request
+	(*Reply)(nil),     // 3: treetop.wire.Reply
+	(*Hello)(nil),     // 4: treetop.wire.Hello
+	(*Standing)(nil),  // 5: treetop.wire.Standing
+	(*Debt)(nil),      // 6: treetop.wire.Debt
+	(*Read)(nil),      // 7: treetop.wire.Read
+	(*Selection)(nil), // 8: treetop.wire.Selection
+	(*Lookup)(nil),    // 9: treetop.wire.Lookup
+	(*Found)(nil),     // 10: treetop.wire.Found
+	(*Snapshot)(nil),  // 11: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 12: treetop.wire.Refusal
+	nil,               // 13: treetop.wire.Standing.ProgressEntry
+	nil,               // 14: treetop.wire.Debt.ProgressEntry
+	(*Tell)(nil),      // 15: treetop.wire.Tell
+	(*Ask)(nil),       // 16: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
-	3,  // 0: treetop.wire.Request.read:type_name -> treetop.wire.Read
-	5,  // 1: treetop.wire.Request.lookup:type_name -> treetop.wire.Lookup
-	7,  // 2: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	8,  // 3: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
-	9,  // 4: treetop.wire.Reply.tell:type_name -> treetop.wire.Tell
-	6,  // 5: treetop.wire.Reply.found:type_name -> treetop.wire.Found
-	4,  // 6: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	10, // 7: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	0,  // 8: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 0: treetop.wire.Request.read:type_name -> treetop.wire.Read
+	9,  // 1: treetop.wire.Request.lookup:type_name -> treetop.wire.Lookup
+	4,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
+	6,  // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	6,  // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	11, // 5: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	12, // 6: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	15, // 7: treetop.wire.Reply.tell:type_name -> treetop.wire.Tell
+	10, // 8: treetop.wire.Reply.found:type_name -> treetop.wire.Found
+	4,  // 9: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
+	5,  // 10: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
+	13, // 11: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	14, // 12: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	8,  // 13: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	16, // 14: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 15: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -757,18 +1169,22 @@ func file_session_proto_init() {
 	file_session_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Lookup)(nil),
+		(*Request_Hello)(nil),
+		(*Request_Owe)(nil),
+		(*Request_AcceptLoss)(nil),
 	}
 	file_session_proto_msgTypes[1].OneofWrappers = []any{
 		(*Reply_Tell)(nil),
 		(*Reply_Found)(nil),
+		(*Reply_Hello)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   8,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,363 @@
+package roster
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// storeTimeout is how long one operation waits for a store that is down.
+	storeTimeout = 5 * time.Second
+	// After a write the ledger rests for minRest, or restPerMark for each mark
+	// written if that is longer: a small fleet's marks are durable almost at
+	// once, and a large fleet's cost the store a steady 1,000 marks a second.
+	minRest     = 100 * time.Millisecond
+	restPerMark = time.Millisecond
+	// Every mendEvery the ledger reads and writes everything, in case the store
+	// was replaced by an old or empty one.
+	mendEvery = time.Minute
+)
+
+// A Ledger is one coordinator's copy of the fleet's state. Reading it never
+// waits for the store, so questions go on while the store is down.
+type Ledger struct {
+	store   Store
+	log     *slog.Logger
+	wake    chan struct{}
+	changes chan struct{}
+
+	mu sync.RWMutex
+	// all holds everything read from the store or not yet written to it.
+	all record
+	// roster is all.Roster, unpacked.
+	roster *Roster
+	// dirty holds the keys of the records that memory may be ahead of.
+	dirty   map[string]bool
+	trouble error
+}
+
+// NewLedger returns an empty ledger over store. Call Load, then Run.
+func NewLedger(store Store, log *slog.Logger) *Ledger {
+	return &Ledger{
+		store:   store,
+		log:     log,
+		wake:    make(chan struct{}, 1),
+		changes: make(chan struct{}, 1),
+		all:     record{Marks: map[string]Mark{}},
+		roster:  &Roster{},
+		dirty:   map[string]bool{},
+	}
+}
+
+// Load catches up with the store.
+func (l *Ledger) Load(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	records, err := l.store.Load(ctx)
+	if err != nil {
+		return err
+	}
+	for key, value := range records {
+		if err := l.absorb(key, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Run exchanges changes with the store until ctx ends, and then saves what is left.
+func (l *Ledger) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { l.follow(ctx) })
+	mend := time.NewTicker(mendEvery)
+	defer mend.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-l.wake:
+		case <-mend.C:
+			l.mu.Lock()
+			l.touch(append(shardKeys[:], rosterKey, revocationsKey)...)
+			l.mu.Unlock()
+		}
+		marks, _ := l.flush(context.WithoutCancel(ctx)) // flush logs and tries again
+		sleep(ctx, max(minRest, time.Duration(marks)*restPerMark))
+	}
+	if l.Trouble() == nil {
+		_ = l.Flush(context.WithoutCancel(ctx))
+	}
+}
+
+func (l *Ledger) follow(ctx context.Context) {
+	for ctx.Err() == nil {
+		// A watch on a store that went back in time stays silent, so none is kept for long.
+		watch, cancel := context.WithTimeout(ctx, mendEvery)
+		err := l.store.Follow(watch, func(key string, value []byte) {
+			if err := l.absorb(key, value); err != nil {
+				l.log.Error("cannot read what another coordinator stored", "error", err)
+			}
+		})
+		if watch.Err() == nil {
+			l.log.Debug("lost the watch on the fleet's store", "error", err)
+			sleep(ctx, time.Second)
+		}
+		cancel()
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// absorb merges a stored record into memory.
+func (l *Ledger) absorb(key string, value []byte) error {
+	stored, err := decodeRecord(key, value)
+	if err != nil {
+		return err
+	}
+	var roster *Roster
+	if stored.Roster != nil {
+		if roster, err = stored.Roster.unpack(); err != nil {
+			return fmt.Errorf("the stored roster is damaged: %w", err)
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	oldRoster, oldRevocations := l.all.Roster, len(l.all.Revocations)
+	l.all.merge(stored)
+	if l.all.Roster != oldRoster {
+		l.roster = roster
+	}
+	if l.all.Roster != oldRoster || len(l.all.Revocations) != oldRevocations {
+		signal(l.changes)
+	}
+	return nil
+}
+
+// touch schedules a write of some records. The caller holds mu.
+func (l *Ledger) touch(keys ...string) {
+	for _, key := range keys {
+		l.dirty[key] = true
+	}
+	signal(l.wake)
+}
+
+// Flush writes whatever is waiting to be written.
+func (l *Ledger) Flush(ctx context.Context) error {
+	_, err := l.flush(ctx)
+	return err
+}
+
+func (l *Ledger) flush(ctx context.Context) (marks int, err error) {
+	records := l.takeDirty()
+	if len(records) == 0 {
+		return 0, nil
+	}
+	for _, r := range records {
+		marks += len(r.Marks)
+	}
+	keys := slices.Collect(maps.Keys(records))
+	err = l.update(ctx, keys, func(key string, stored *record) error {
+		stored.merge(*records[key])
+		return nil
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case err != nil && l.trouble == nil:
+		l.log.Error("cannot save the fleet's state; questions go on, but changes to the roster are refused", "error", err)
+	case err == nil && l.trouble != nil:
+		l.log.Info("the fleet's state is being saved again")
+	}
+	if l.trouble = err; err != nil {
+		l.touch(keys...)
+	}
+	return marks, err
+}
+
+// takeDirty copies the dirty records out of memory.
+func (l *Ledger) takeDirty() map[string]*record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	records := make(map[string]*record, len(l.dirty))
+	for key := range l.dirty {
+		switch key {
+		case rosterKey:
+			records[key] = &record{Roster: l.all.Roster}
+		case revocationsKey:
+			records[key] = &record{Revocations: maps.Clone(l.all.Revocations)}
+		case hintsKey:
+			records[key] = &record{Hints: maps.Clone(l.all.Hints)}
+		default:
+			records[key] = &record{Marks: map[string]Mark{}}
+		}
+	}
+	clear(l.dirty)
+	for branch, mark := range l.all.Marks {
+		if r := records[shardKey(branch)]; r != nil {
+			r.Marks[branch] = mark
+		}
+	}
+	return records
+}
+
+func (l *Ledger) update(ctx context.Context, keys []string, change func(key string, stored *record) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return l.store.Update(ctx, keys, func(key string, old []byte) ([]byte, error) {
+		stored, err := decodeRecord(key, old)
+		if err == nil {
+			err = change(key, &stored)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(stored)
+	})
+}
+
+// commit changes one record in the store, and only then in memory.
+func (l *Ledger) commit(ctx context.Context, key string, change func(stored *record)) (result record, err error) {
+	err = l.update(ctx, []string{key}, func(_ string, stored *record) error {
+		change(stored)
+		result = *stored
+		return nil
+	})
+	if err != nil {
+		return result, err
+	}
+	value, err := json.Marshal(result)
+	if err != nil {
+		return result, err
+	}
+	return result, l.absorb(key, value)
+}
+
+// Trouble returns the error of the last write to the store, if it failed.
+func (l *Ledger) Trouble() error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.trouble
+}
+
+// Changes is signalled, for one listener, when the roster or the revocations have changed.
+func (l *Ledger) Changes() <-chan struct{} { return l.changes }
+
+// Roster returns the newest roster. It has version 0 and no entries if none was ever stored.
+func (l *Ledger) Roster() *Roster {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.roster
+}
+
+// SetRoster stores a roster and returns its version, which is new unless nothing changed.
+func (l *Ledger) SetRoster(ctx context.Context, roster *Roster) (version int64, err error) {
+	l.mu.RLock()
+	known := record{Roster: l.all.Roster}
+	l.mu.RUnlock()
+	result, err := l.commit(ctx, rosterKey, func(stored *record) {
+		stored.merge(known)
+		next := packRoster(roster, 1)
+		if old := stored.Roster; old != nil {
+			if bytes.Equal(old.CSV, next.CSV) {
+				return
+			}
+			next.Version = old.Version + 1
+		}
+		stored.Roster = next
+	})
+	if err != nil {
+		return 0, err
+	}
+	return result.Roster.Version, nil
+}
+
+// Revoke bars a certificate.
+func (l *Ledger) Revoke(ctx context.Context, r Revocation) error {
+	_, err := l.commit(ctx, revocationsKey, func(stored *record) {
+		stored.merge(record{Revocations: map[string]Revocation{r.Serial: r}})
+	})
+	return err
+}
+
+// Revoked reports whether the certificate with this serial number is barred.
+func (l *Ledger) Revoked(serial string) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	_, ok := l.all.Revocations[serial]
+	return ok
+}
+
+// Revocations lists the barred certificates by serial number.
+func (l *Ledger) Revocations() []Revocation {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(l.all.Revocations), func(a, b Revocation) int { return strings.Compare(a.Serial, b.Serial) })
+}
+
+// Mark returns how far a branch is known to have got.
+func (l *Ledger) Mark(branch string) Mark {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.all.Marks[branch]
+}
+
+// Raise merges mark into the branch's. It reaches the store soon after.
+func (l *Ledger) Raise(branch string, mark Mark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.all.Marks[branch]
+	mark = old.Merge(mark)
+	l.all.Marks[branch] = mark
+	// An idle branch's Seen waits for the next mending.
+	if !old.Covers(mark) || old.Generation != mark.Generation || old.Seen == 0 {
+		l.touch(shardKey(branch))
+	}
+}
+
+// ShareHints offers other coordinators, and this one after a restart, some opaque values.
+func (l *Ledger) ShareHints(values map[string][]byte) {
+	hints := make(map[string]hint, len(values))
+	for key, value := range values {
+		// JSON would mangle a key that is not UTF-8.
+		hints[hex.EncodeToString([]byte(key))] = hint{Value: value, Shared: time.Now().Unix()}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all.merge(record{Hints: hints})
+	l.touch(hintsKey)
+}
+
+// Hints returns what any coordinator has shared in the last hour.
+func (l *Ledger) Hints() map[string][]byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	pruneHints(l.all.Hints, time.Now())
+	values := make(map[string][]byte, len(l.all.Hints))
+	for encoded, hint := range l.all.Hints {
+		if key, err := hex.DecodeString(encoded); err == nil {
+			values[string(key)] = hint.Value
+		}
+	}
+	return values
+}

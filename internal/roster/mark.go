@@ -1,0 +1,74 @@
+package roster
+
+import "maps"
+
+// Progress maps each producer to the number of its last batch. Values of this
+// type are shared between goroutines, so they are replaced and never changed.
+//
+// A branch's seq would not do: new updates can carry a rolled-back branch past
+// its old seq while the lost batches are still lost.
+type Progress map[string]uint64
+
+// Covers reports whether p holds every batch that other does.
+func (p Progress) Covers(other Progress) bool {
+	for producer, batch := range other {
+		if p[producer] < batch {
+			return false
+		}
+	}
+	return true
+}
+
+// Join returns the least progress that covers both.
+func (p Progress) Join(other Progress) Progress {
+	if p.Covers(other) {
+		return p
+	}
+	if other.Covers(p) {
+		return other
+	}
+	joined := maps.Clone(p)
+	for producer, batch := range other {
+		joined[producer] = max(joined[producer], batch)
+	}
+	return joined
+}
+
+// Lacks returns the entries of other that p does not cover.
+func (p Progress) Lacks(other Progress) Progress {
+	lacking := Progress{}
+	for producer, batch := range other {
+		if p[producer] < batch {
+			lacking[producer] = batch
+		}
+	}
+	return lacking
+}
+
+// A Mark is how far a branch is known to have got.
+type Mark struct {
+	// Generation rises when an administrator accepts a loss. That is the only
+	// way for Progress to fall.
+	Generation uint64   `json:"generation,omitempty"`
+	Progress   Progress `json:"progress,omitempty"`
+	// Seen is when a coordinator last heard from the branch, roughly, in Unix seconds.
+	Seen int64 `json:"seen,omitempty"`
+}
+
+// Covers reports whether m has lost nothing of other that was not written off.
+func (m Mark) Covers(other Mark) bool {
+	return m.Generation > other.Generation || m.Progress.Covers(other.Progress)
+}
+
+// Merge combines two marks of one branch. It is commutative, associative and
+// idempotent, so coordinators may exchange marks in any order and at any time.
+func (m Mark) Merge(other Mark) Mark {
+	switch {
+	case other.Generation > m.Generation:
+		m.Generation, m.Progress = other.Generation, other.Progress
+	case other.Generation == m.Generation:
+		m.Progress = m.Progress.Join(other.Progress)
+	}
+	m.Seen = max(m.Seen, other.Seen)
+	return m
+}

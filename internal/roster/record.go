@@ -1,0 +1,163 @@
+package roster
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The keys of the store. Each value is a record in JSON, with the one field
+// that its key calls for.
+const (
+	rosterKey      = "roster"
+	revocationsKey = "revocations"
+	hintsKey       = "hints"
+	marksKey       = "marks/" // followed by a shard's number
+)
+
+// markShards keeps each record of marks far below etcd's limit of 1.5 MiB.
+const markShards = 64
+
+// Hints are dropped after hintLife, and the oldest go first past maxHintBytes.
+const (
+	hintLife     = time.Hour
+	maxHintBytes = 768 << 10
+)
+
+var shardKeys = func() (keys [markShards]string) {
+	for i := range keys {
+		keys[i] = fmt.Sprintf("%s%02d", marksKey, i)
+	}
+	return keys
+}()
+
+func shardKey(branch string) string {
+	return shardKeys[crc32.ChecksumIEEE([]byte(branch))%markShards]
+}
+
+// A Revocation bars one certificate for good.
+type Revocation struct {
+	// Serial is the certificate's serial number in lower-case hexadecimal.
+	Serial string    `json:"serial"`
+	Reason string    `json:"reason,omitempty"`
+	At     time.Time `json:"revoked_at"`
+}
+
+type hint struct {
+	Value []byte `json:"value"`
+	// Shared is when a coordinator last had the view in use, in Unix seconds.
+	Shared int64 `json:"shared"`
+}
+
+// A record is a part of the ledger. Any two records merge, in any order, to the
+// same result: writers need no lock, and a store that comes back old or empty is
+// mended by the next write.
+type record struct {
+	Roster      *storedRoster         `json:"roster,omitempty"`
+	Revocations map[string]Revocation `json:"revocations,omitempty"`
+	Hints       map[string]hint       `json:"hints,omitempty"`
+	Marks       map[string]Mark       `json:"marks,omitempty"`
+}
+
+type storedRoster struct {
+	Version int64  `json:"version"`
+	CSV     []byte `json:"csv_gzip"`
+}
+
+func decodeRecord(key string, value []byte) (r record, err error) {
+	if value != nil {
+		if err = json.Unmarshal(value, &r); err != nil {
+			err = fmt.Errorf("the stored record %q is damaged: %w", key, err)
+		}
+	}
+	return r, err
+}
+
+// merge changes r's maps, and shares none with other.
+func (r *record) merge(other record) {
+	if o := other.Roster; o != nil && o.after(r.Roster) {
+		r.Roster = o
+	}
+	r.Revocations = mergeMaps(r.Revocations, other.Revocations, func(a, b Revocation) Revocation {
+		if b.At.Before(a.At) {
+			return b
+		}
+		return a
+	})
+	r.Marks = mergeMaps(r.Marks, other.Marks, Mark.Merge)
+	r.Hints = mergeMaps(r.Hints, other.Hints, func(a, b hint) hint {
+		if b.Shared >= a.Shared {
+			return b
+		}
+		return a
+	})
+	pruneHints(r.Hints, time.Now())
+}
+
+func mergeMaps[V any](into, from map[string]V, merge func(a, b V) V) map[string]V {
+	if into == nil {
+		return maps.Clone(from)
+	}
+	for key, value := range from {
+		if old, ok := into[key]; ok {
+			value = merge(old, value)
+		}
+		into[key] = value
+	}
+	return into
+}
+
+func pruneHints(hints map[string]hint, now time.Time) {
+	newestFirst := slices.SortedFunc(maps.Keys(hints), func(a, b string) int {
+		if age := hints[b].Shared - hints[a].Shared; age != 0 {
+			return int(age)
+		}
+		return strings.Compare(a, b)
+	})
+	size := 0
+	for _, key := range newestFirst {
+		cost := len(key) + len(hints[key].Value)
+		if size+cost > maxHintBytes || now.Sub(time.Unix(hints[key].Shared, 0)) > hintLife {
+			delete(hints, key)
+		} else {
+			size += cost
+		}
+	}
+}
+
+// after orders rosters. Two share a version only if the store once lost one of them.
+func (s *storedRoster) after(other *storedRoster) bool {
+	return other == nil || s.Version > other.Version || s.Version == other.Version && bytes.Compare(s.CSV, other.CSV) > 0
+}
+
+func packRoster(r *Roster, version int64) *storedRoster {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, _ = w.Write(r.CSV()) // a Buffer cannot fail
+	_ = w.Close()
+	return &storedRoster{Version: version, CSV: packed.Bytes()}
+}
+
+func (s *storedRoster) unpack() (*Roster, error) {
+	reader, err := gzip.NewReader(bytes.NewReader(s.CSV))
+	if err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(io.LimitReader(reader, MaxBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	roster, err := Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	roster.Version = s.Version
+	return roster, nil
+}

@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// The protocol versions that this build speaks. Adding a field that old nodes
+// may ignore needs no new version; changing what a field means does.
+const (
+	OldestProtocol = 1
+	NewestProtocol = 1
+)
+
+// NewHello describes a node of this build with the given settings.
+func NewHello(build string, secret item.Secret, counters []string, hour, retention time.Duration) *Hello {
+	return &Hello{
+		OldestProtocol:   OldestProtocol,
+		NewestProtocol:   NewestProtocol,
+		Build:            build,
+		Counters:         counters,
+		HourSeconds:      int64(hour / time.Second),
+		RetentionSeconds: int64(retention / time.Second),
+		SecretCheck:      secret.ID([]byte("\x00hello")).Hi,
+	}
+}
+
+// Disagreement says why a coordinator and a branch cannot work together, or returns nil.
+func Disagreement(coordinator, branch *Hello) error {
+	c, b := coordinator, branch
+	switch {
+	case b.GetNewestProtocol() < c.GetOldestProtocol():
+		return fmt.Errorf("the branch speaks protocol %d at most and the coordinator %d at least: upgrade the branch",
+			b.GetNewestProtocol(), c.GetOldestProtocol())
+	case c.GetNewestProtocol() < b.GetOldestProtocol():
+		return fmt.Errorf("the coordinator speaks protocol %d at most and the branch %d at least: upgrade the coordinator",
+			c.GetNewestProtocol(), b.GetOldestProtocol())
+	case b.GetSecretCheck() != c.GetSecretCheck():
+		return fmt.Errorf("the branch and the coordinator hold different fleet secrets: issue both identities from one folder")
+	case !slices.Equal(b.GetCounters(), c.GetCounters()):
+		return fmt.Errorf("the branch counts %q and the coordinator %q: give both the same --counters", b.GetCounters(), c.GetCounters())
+	case b.GetHourSeconds() != c.GetHourSeconds():
+		return fmt.Errorf("the branch's hour is %d s and the coordinator's %d s: give both the same --hour", b.GetHourSeconds(), c.GetHourSeconds())
+	case b.GetRetentionSeconds() != c.GetRetentionSeconds():
+		return fmt.Errorf("the branch's retention is %d s and the coordinator's %d s: give both the same --retention",
+			b.GetRetentionSeconds(), c.GetRetentionSeconds())
+	}
+	return nil
+}
