@@ -44,7 +44,9 @@ type Branch struct {
 	Version      string     `json:"version,omitempty"`
 	Epoch        string     `json:"epoch,omitempty"`
 	Seq          uint64     `json:"seq"`
-	Warnings     []Warning  `json:"warnings,omitempty"`
+	// Serial is that of the certificate with which the branch last connected.
+	Serial   string    `json:"certificate_serial,omitempty"`
+	Warnings []Warning `json:"warnings,omitempty"`
 }
 
 // A Warning is something about a branch that a person should look at.

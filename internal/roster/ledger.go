@@ -30,10 +30,9 @@ const (
 // A Ledger is one coordinator's copy of the fleet's state. Reading it never
 // waits for the store, so questions go on while the store is down.
 type Ledger struct {
-	store   Store
-	log     *slog.Logger
-	wake    chan struct{}
-	changes chan struct{}
+	store Store
+	log   *slog.Logger
+	wake  chan struct{}
 
 	mu sync.RWMutex
 	// all holds everything read from the store or not yet written to it.
@@ -48,13 +47,12 @@ type Ledger struct {
 // NewLedger returns an empty ledger over store. Call Load, then Run.
 func NewLedger(store Store, log *slog.Logger) *Ledger {
 	return &Ledger{
-		store:   store,
-		log:     log,
-		wake:    make(chan struct{}, 1),
-		changes: make(chan struct{}, 1),
-		all:     record{Marks: map[string]Mark{}},
-		roster:  &Roster{},
-		dirty:   map[string]bool{},
+		store:  store,
+		log:    log,
+		wake:   make(chan struct{}, 1),
+		all:    record{Marks: map[string]Mark{}},
+		roster: &Roster{},
+		dirty:  map[string]bool{},
 	}
 }
 
@@ -122,13 +120,6 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 // absorb merges a stored record into memory.
 func (l *Ledger) absorb(key string, value []byte) error {
 	stored, err := decodeRecord(key, value)
@@ -143,13 +134,10 @@ func (l *Ledger) absorb(key string, value []byte) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	oldRoster, oldRevocations := l.all.Roster, len(l.all.Revocations)
+	old := l.all.Roster
 	l.all.merge(stored)
-	if l.all.Roster != oldRoster {
+	if l.all.Roster != old {
 		l.roster = roster
-	}
-	if l.all.Roster != oldRoster || len(l.all.Revocations) != oldRevocations {
-		signal(l.changes)
 	}
 	return nil
 }
@@ -159,7 +147,10 @@ func (l *Ledger) touch(keys ...string) {
 	for _, key := range keys {
 		l.dirty[key] = true
 	}
-	signal(l.wake)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
 }
 
 // Flush writes whatever is waiting to be written.
@@ -259,9 +250,6 @@ func (l *Ledger) Trouble() error {
 	defer l.mu.RUnlock()
 	return l.trouble
 }
-
-// Changes is signalled, for one listener, when the roster or the revocations have changed.
-func (l *Ledger) Changes() <-chan struct{} { return l.changes }
 
 // Roster returns the newest roster. It has version 0 and no entries if none was ever stored.
 func (l *Ledger) Roster() *Roster {

@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 // MaxBytes bounds a roster's text.
@@ -110,15 +111,16 @@ func parseEntry(header, row []string) (Entry, error) {
 	entry := Entry{Labels: make(map[string]string, len(header)-2)}
 	for i, column := range header {
 		cell := strings.TrimSpace(row[i])
-		// Names and labels reach terminals and pages, so they obey the rule for keys.
+		// Labels reach terminals and pages, so they obey the rule for keys.
 		if cell != "" && item.CheckKey([]byte(cell)) != nil {
 			return entry, fmt.Errorf("%s must be UTF-8 of up to %d bytes with no control characters", column, item.MaxKeyBytes)
 		}
 		switch column {
 		case "name":
-			if entry.Name = cell; cell == "" {
-				return entry, errors.New("the name is empty")
+			if err := pki.CheckName(cell); err != nil {
+				return entry, err
 			}
+			entry.Name = cell
 		case "kbps":
 			kbps, err := strconv.Atoi(cell)
 			if err != nil || kbps < 1 || kbps > maxKbps {

@@ -50,3 +50,6 @@ func Disagreement(coordinator, branch *Hello) error {
 	}
 	return nil
 }
+
+// FormatEpoch returns an epoch as the HTTP interface shows it.
+func FormatEpoch(epoch uint64) string { return fmt.Sprintf("%016x", epoch) }

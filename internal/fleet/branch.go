@@ -1,0 +1,165 @@
+package fleet
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/roster"
+)
+
+// maxSessions bounds the connections kept for one name; the oldest give way.
+const maxSessions = 4
+
+// Details of a branch that is not up.
+const (
+	detailNotConnected = "it is not connected"
+	detailSilent       = "it has gone silent"
+	detailDuplicate    = "two processes are using its identity: stop one of them"
+	detailBehind       = "it lacks batches that it once acknowledged: have its producers replay them, or run 'treetop accept-loss'"
+)
+
+// A branch is all that is known under one name.
+type branch struct {
+	fleet *Fleet
+	name  string
+
+	// mu also guards what changes in the branch's sessions. The ledger's lock comes after it.
+	mu sync.Mutex
+	// sessions holds the open connections that have said hello, oldest first.
+	// There are several after a restart, until the dead one times out, and
+	// while two processes share the identity.
+	sessions []*session
+	// last is the newest session that has ended, and lastHeard its last sign of life.
+	last      *facts
+	lastHeard time.Time
+	// turnedAway says why the latest connection was refused, until one is admitted.
+	turnedAway error
+	// state is what was last announced.
+	state client.State
+}
+
+// A verdict is a branch's state at one moment.
+type verdict struct {
+	state  client.State
+	detail string
+	// session is the one that speaks for the branch, or nil. Only if usable may its replies count.
+	session   *session
+	usable    bool
+	duplicate bool
+	lastHeard time.Time
+}
+
+// judge works out the branch's state, and announces it if it is new. The caller holds mu.
+func (b *branch) judge() verdict {
+	v := verdict{state: client.StateDown, lastHeard: b.lastHeard}
+	var live *session
+	for _, s := range slices.Backward(b.sessions) {
+		stats := s.conn.Stats()
+		if stats.LastHeard.After(v.lastHeard) {
+			v.lastHeard = stats.LastHeard
+		}
+		switch {
+		case stats.Silent:
+		case live == nil:
+			live = s
+		case s.answered.After(live.greeted):
+			// It answered a request that was sent after a newer process had spoken.
+			v.duplicate = true
+		}
+	}
+	switch v.session = live; {
+	case len(b.sessions) == 0 && b.turnedAway != nil:
+		v.detail = b.turnedAway.Error()
+	case len(b.sessions) == 0:
+		v.detail = detailNotConnected
+	case live == nil:
+		v.session, v.detail = b.sessions[len(b.sessions)-1], detailSilent
+	case v.duplicate:
+		v.detail = detailDuplicate
+	case live.disagreement != nil:
+		v.detail = live.disagreement.Error()
+	case live.behind:
+		v.state, v.usable, v.detail = client.StateBehind, true, detailBehind
+	default:
+		v.state, v.usable = client.StateUp, true
+	}
+	if v.state != b.state {
+		b.announce(v)
+	}
+	return v
+}
+
+func (b *branch) announce(v verdict) {
+	b.state = v.state
+	if v.state == client.StateUp {
+		b.fleet.log.Info("a branch is up", "branch", b.name)
+		signal(b.fleet.changes)
+	} else {
+		b.fleet.log.Warn("a branch is "+string(v.state), "branch", b.name, "why", v.detail)
+	}
+}
+
+// review announces any change of state, and returns the open sessions.
+func (b *branch) review() []*session {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.judge()
+	return slices.Clone(b.sessions)
+}
+
+// add puts a greeted session to use at once, since the usual cause of a second
+// one is a restart, and has the others probed. The caller holds mu.
+func (b *branch) add(s *session) {
+	if b.last == nil && len(b.sessions) == 0 {
+		b.fleet.arrived.Store(time.Now().UnixNano())
+	}
+	var kept []*session
+	for i, old := range b.sessions {
+		if old.epoch == s.epoch || i <= len(b.sessions)-maxSessions {
+			go old.conn.Close("a newer connection has taken its place")
+		} else {
+			kept = append(kept, old)
+			signal(old.wake)
+		}
+	}
+	b.sessions, b.turnedAway = append(kept, s), nil
+}
+
+func (b *branch) remove(s *session) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	i := slices.Index(b.sessions, s)
+	if i < 0 {
+		return
+	}
+	b.sessions = slices.Delete(b.sessions, i, i+1)
+	if heard := s.conn.Stats().LastHeard; b.last == nil || heard.After(b.lastHeard) {
+		b.last, b.lastHeard = new(s.facts), heard
+	}
+	// A coordinator that is stopping has nothing to say of its branches.
+	if !s.stopping {
+		b.judge()
+	}
+}
+
+func (b *branch) turnAway(why error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.turnedAway = why
+}
+
+func (b *branch) hasConnected() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.sessions) > 0 || b.last != nil
+}
+
+// lastContact falls back on what other coordinators, or this one before a restart, have heard.
+func (v verdict) lastContact(mark roster.Mark) time.Time {
+	if v.lastHeard.IsZero() && mark.Seen != 0 {
+		return time.Unix(mark.Seen, 0)
+	}
+	return v.lastHeard
+}

@@ -1,0 +1,253 @@
+// Package fleet is a coordinator's live picture of its branches: who is
+// connected, how far each has got, and whether its snapshots may be counted.
+//
+// One rule keeps a branch that has lost data out of exact answers. Everything in
+// a branch's mark was seen in an earlier snapshot, by this coordinator or another,
+// so it had been acknowledged before the mark was read. A snapshot pinned after
+// that must cover the mark. Select therefore reads the marks first, and each reply
+// is held against the mark of that moment. The rule needs no clocks and no epochs,
+// and it does not matter in what order replies or other coordinators' marks arrive.
+//
+// A branch that fails the test is told what it owes, and keeps that on its own
+// disk, so it is then behind at every coordinator, even one that has no marks.
+package fleet
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+const (
+	sweepEvery = 500 * time.Millisecond
+	// A new coordinator is settled once every branch has connected, or none has
+	// for a while, or settleLimit has passed. The while outlasts a branch's longest
+	// pause between dials if one that was connected lately is still to come.
+	settleQuiet         = 2 * time.Second
+	settleQuietExpected = 8 * time.Second
+	settleLimit         = 30 * time.Second
+	expectedWithin      = time.Hour
+)
+
+// Config sets up a Fleet.
+type Config struct {
+	// Addr is the UDP address that branches dial.
+	Addr     string
+	Identity *pki.Identity
+	// Ledger must have been loaded.
+	Ledger *roster.Ledger
+	// Hello holds the settings that every branch must share.
+	Hello *wire.Hello
+	// Share is the part of each link to take; 0 means link.DefaultShare.
+	Share float64
+	// Now is the clock that branches' clocks are compared with; nil means time.Now.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// A Fleet accepts the connections of branches and keeps track of them.
+type Fleet struct {
+	config   Config
+	ledger   *roster.Ledger
+	log      *slog.Logger
+	listener *link.Listener
+	changes  chan struct{}
+	settled  chan struct{}
+	// arrived is when a branch last connected for the first time, in Unix nanoseconds.
+	arrived atomic.Int64
+
+	// mu is never held together with a branch's.
+	mu sync.Mutex
+	// branches outlives changes to the roster.
+	branches map[string]*branch
+	lineup   lineup
+}
+
+// A lineup is a roster with the branch of each entry.
+type lineup struct {
+	*roster.Roster
+	branches []*branch
+}
+
+// New opens the address to branches. Call Run to serve them.
+func New(config Config) (*Fleet, error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Share == 0 {
+		config.Share = link.DefaultShare
+	}
+	f := &Fleet{
+		config:   config,
+		ledger:   config.Ledger,
+		log:      config.Logger,
+		changes:  make(chan struct{}, 1),
+		settled:  make(chan struct{}),
+		branches: map[string]*branch{},
+	}
+	var err error
+	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
+		Identity: config.Identity, Admit: f.admit, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("listen for branches: %w", err)
+	}
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(collector{f})
+	}
+	return f, nil
+}
+
+// Addr returns the address that branches dial, with its port chosen.
+func (f *Fleet) Addr() string { return f.listener.Addr().String() }
+
+// Run serves branches until ctx ends, and then closes every connection.
+func (f *Fleet) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer f.listener.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	running.Go(func() { f.watch(ctx) })
+	for {
+		conn, err := f.listener.Accept(ctx)
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("accept a branch: %w", err)
+		}
+		running.Go(func() { newSession(f.branch(conn.Name()), conn).run(ctx) })
+	}
+}
+
+// Changes is signalled, for one listener, when some branch has come up.
+func (f *Fleet) Changes() <-chan struct{} { return f.changes }
+
+// Settled is closed once branches have had their chance to connect. Before that,
+// an answer would be incomplete for no better reason than this coordinator's youth.
+func (f *Fleet) Settled() <-chan struct{} { return f.settled }
+
+// ShareViews offers hints about the views in use to other coordinators, and to
+// this one after a restart. It never blocks, and they may be lost.
+func (f *Fleet) ShareViews(hints map[string][]byte) { f.ledger.ShareHints(hints) }
+
+// SharedViews returns what any coordinator has shared in the last hour.
+func (f *Fleet) SharedViews() map[string][]byte { return f.ledger.Hints() }
+
+func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error) {
+	entry, listed := f.ledger.Roster().Find(name)
+	switch {
+	case !listed:
+		return 0, fmt.Errorf("%s is not on the roster: add it with 'treetop roster'", name)
+	case f.ledger.Revoked(pki.Serial(cert)):
+		err = errors.New("the branch's certificate is revoked: give it a new one from 'treetop pki issue'")
+	case time.Now().After(cert.NotAfter):
+		err = errors.New("the branch's certificate has expired: give it a new one from 'treetop pki issue'")
+	default:
+		return entry.Kbps, nil
+	}
+	f.branch(name).turnAway(err)
+	return 0, err
+}
+
+// Enforce cuts off every branch that the ledger would no longer admit. Run does
+// so twice a second; call it to have a change in force before it is confirmed.
+func (f *Fleet) Enforce() {
+	f.mu.Lock()
+	branches := make([]*branch, 0, len(f.branches))
+	for _, b := range f.branches {
+		branches = append(branches, b)
+	}
+	f.mu.Unlock()
+	for _, b := range branches {
+		for _, s := range b.review() {
+			if _, err := f.admit(b.name, s.conn.Certificate()); err != nil {
+				s.end(err.Error())
+			}
+		}
+	}
+}
+
+// watch notices what no message announces: silence, expiry, and other coordinators' changes.
+func (f *Fleet) watch(ctx context.Context) {
+	started := time.Now()
+	f.arrived.Store(started.UnixNano())
+	tick := time.NewTicker(sweepEvery / 10)
+	defer tick.Stop()
+	for settled := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if settled {
+			f.Enforce()
+		} else if settled = f.hasSettled(started); settled {
+			close(f.settled)
+			tick.Reset(sweepEvery)
+		}
+	}
+}
+
+func (f *Fleet) hasSettled(started time.Time) bool {
+	var quiet time.Duration
+	for _, b := range f.currentLineup().branches {
+		if b.hasConnected() {
+			continue
+		}
+		quiet = settleQuiet
+		if time.Since(time.Unix(f.ledger.Mark(b.name).Seen, 0)) < expectedWithin {
+			quiet = settleQuietExpected
+			break
+		}
+	}
+	return time.Since(time.Unix(0, f.arrived.Load())) >= quiet || time.Since(started) >= settleLimit
+}
+
+func (f *Fleet) branch(name string) *branch {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.branchLocked(name)
+}
+
+func (f *Fleet) branchLocked(name string) *branch {
+	b := f.branches[name]
+	if b == nil {
+		b = &branch{fleet: f, name: name, state: client.StateDown}
+		f.branches[name] = b
+	}
+	return b
+}
+
+func (f *Fleet) currentLineup() lineup {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r := f.ledger.Roster(); r != f.lineup.Roster {
+		f.lineup = lineup{r, make([]*branch, len(r.Entries))}
+		for i, entry := range r.Entries {
+			f.lineup.branches[i] = f.branchLocked(entry.Name)
+		}
+	}
+	return f.lineup
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,60 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// The errors of AcceptLoss that are the asker's to mend.
+var (
+	ErrUnknownBranch = errors.New("no such branch is on the roster")
+	ErrNotBehind     = errors.New("there is no loss to accept")
+)
+
+// AcceptLoss writes off whatever a connected branch lacks, and returns the last
+// batch of each producer that the mark had and the branch has not.
+//
+// The branch takes a new generation, which its replies carry. A mark of an older
+// one, at a coordinator that has not heard yet or on an old disk, then yields to
+// the branch's word, and the branch ignores any debt that such a mark claims.
+func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]uint64, err error) {
+	if _, ok := f.ledger.Roster().Find(name); !ok {
+		return nil, fmt.Errorf("%w: %q", ErrUnknownBranch, name)
+	}
+	b := f.branch(name)
+	b.mu.Lock()
+	v := b.judge()
+	b.mu.Unlock()
+	if !v.usable {
+		return nil, fmt.Errorf("%w while %s is down (%s): start it, on an empty folder if need be", ErrNotBehind, name, v.detail)
+	}
+	s := v.session
+	// The branch may have caught up, or fallen behind, since it was last heard from.
+	if _, err := s.poll(ctx); err != nil {
+		return nil, fmt.Errorf("ask %s: %w", name, err)
+	}
+	b.mu.Lock()
+	before, behind := s.basis(time.Now(), f.ledger.Mark(name)), s.behind
+	b.mu.Unlock()
+	if !behind {
+		return nil, fmt.Errorf("%w: %s is %s", ErrNotBehind, name, client.StateUp)
+	}
+	debt := &wire.Debt{Generation: before.mark.Generation, Progress: before.progress.Lacks(before.mark.Progress)}
+	reply, before, err := s.exchange(ctx, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debt}}, link.Urgent)
+	if err == nil && reply.Refusal != nil {
+		err = errors.New(printable(reply.Refusal.Detail))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("tell %s: %w", name, err)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s.observe(reply, before, true)
+	return debt.Progress, nil
+}

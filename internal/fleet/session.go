@@ -1,0 +1,265 @@
+package fleet
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+const (
+	// pollEvery is how stale a mark may grow when no question refreshes it.
+	pollEvery = 5 * time.Second
+	// pollBehindEvery is how soon a branch that has caught up is seen to be up.
+	pollBehindEvery = 500 * time.Millisecond
+	// Being behind can last for days, so the quick polls stop while nothing arrives.
+	pollBehindIdleEvery = 1500 * time.Millisecond
+	// exchangeTimeout ends a request that a connected branch never answers.
+	exchangeTimeout = 30 * time.Second
+	// clockPrecision is the longest exchange from which a clock's error is judged.
+	clockPrecision = 5 * time.Second
+)
+
+// facts is what a branch has said of itself on one connection.
+type facts struct {
+	certificate *x509.Certificate
+	build       string
+	epoch       uint64
+	// disagreement, if set, bars the connection from everything but polls.
+	disagreement error
+	// progress is the branch's whole progress at seq.
+	seq        uint64
+	progress   roster.Progress
+	generation uint64
+	behind     bool
+	troubles   uint32
+	// skew is the least by which its clock is ahead of ours.
+	skew time.Duration
+}
+
+// A session is one connection of one process. Its branch's mu guards all but branch, conn and wake.
+type session struct {
+	branch *branch
+	conn   *link.Conn
+	// wake asks for a poll now.
+	wake chan struct{}
+
+	facts
+	// greeted is when the hello arrived.
+	greeted time.Time
+	// answered is the time of the newest basis that the process has replied to.
+	answered time.Time
+	// debt is what the branch is yet to be told, or nil; told is what it has confirmed.
+	debt     *wire.Debt
+	told     roster.Mark
+	stopping bool
+}
+
+// A basis is what was known before a request was sent, and so what its reply is held against.
+type basis struct {
+	at       time.Time
+	mark     roster.Mark
+	seq      uint64
+	progress roster.Progress
+}
+
+func newSession(b *branch, conn *link.Conn) *session {
+	return &session{branch: b, conn: conn, wake: make(chan struct{}, 1), facts: facts{certificate: conn.Certificate()}}
+}
+
+// run greets the branch, and then polls it whenever questions have not.
+func (s *session) run(ctx context.Context) {
+	b := s.branch
+	defer func() {
+		b.mu.Lock()
+		s.stopping = ctx.Err() != nil
+		b.mu.Unlock()
+		b.remove(s)
+	}()
+	if err := s.greet(ctx); err != nil {
+		if ctx.Err() == nil {
+			b.fleet.log.Info("a branch did not say hello", "branch", b.name, "error", err)
+			s.conn.Close("no hello: " + err.Error())
+		}
+		return
+	}
+	// The first pause is random, or a fleet that connected together would be polled together.
+	pause := pollEvery/2 + rand.N(pollEvery/2)
+	for idle := false; ; {
+		due := s.nextPoll(pause, idle)
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.conn.Done():
+			return
+		case <-s.wake:
+		case <-time.After(time.Until(due)):
+			if s.nextPoll(pause, idle).After(due) {
+				continue
+			}
+		}
+		moved, err := s.poll(ctx)
+		if pause, idle = pollEvery, !moved; err != nil {
+			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
+			select {
+			case <-ctx.Done():
+			case <-s.conn.Done():
+			case <-time.After(time.Second):
+			}
+		}
+	}
+}
+
+func (s *session) nextPoll(pause time.Duration, idle bool) time.Time {
+	s.branch.mu.Lock()
+	defer s.branch.mu.Unlock()
+	switch {
+	case s.behind && idle:
+		pause = pollBehindIdleEvery
+	case s.behind:
+		pause = pollBehindEvery
+	}
+	return s.answered.Add(pause)
+}
+
+// end drops the session now, without waiting for its goroutine to notice.
+func (s *session) end(reason string) {
+	s.branch.remove(s)
+	go s.conn.Close(reason)
+}
+
+func (s *session) greet(ctx context.Context) error {
+	b, ours := s.branch, s.branch.fleet.config.Hello
+	reply, before, err := s.exchange(ctx, &wire.Request{Body: &wire.Request_Hello{Hello: ours}}, link.Urgent)
+	if err != nil {
+		return err
+	}
+	if reply.GetHello() == nil {
+		return errors.New("the reply is not a hello")
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
+	s.disagreement = wire.Disagreement(ours, reply.GetHello())
+	b.add(s)
+	s.observe(reply, before, true)
+	return nil
+}
+
+// poll asks how far the branch has got, tells it any debt, and reports whether its seq moved.
+func (s *session) poll(ctx context.Context) (moved bool, err error) {
+	s.branch.mu.Lock()
+	debt := s.debt
+	s.branch.mu.Unlock()
+	request, class := &wire.Request{}, link.Background
+	if debt != nil {
+		request.Body, class = &wire.Request_Owe{Owe: debt}, link.Urgent
+	}
+	reply, before, err := s.exchange(ctx, request, class)
+	if err != nil {
+		return false, err
+	}
+	s.branch.mu.Lock()
+	defer s.branch.mu.Unlock()
+	if debt != nil && reply.Refusal == nil {
+		s.told = s.told.Merge(roster.Mark{Generation: debt.Generation, Progress: debt.Progress})
+		// Any debt that arose meanwhile is found again by the next poll.
+		s.debt = nil
+	}
+	s.observe(reply, before, true)
+	if reply.Refusal != nil {
+		return false, errors.New(printable(reply.Refusal.Detail))
+	}
+	return s.seq > before.seq, nil
+}
+
+// exchange sends one of the session's own requests. The reply has a snapshot.
+func (s *session) exchange(ctx context.Context, request *wire.Request, class link.Class) (*wire.Reply, basis, error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	s.branch.mu.Lock()
+	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
+	s.branch.mu.Unlock()
+	request.KnownSeq = before.seq
+	body, err := proto.Marshal(request)
+	if err != nil {
+		return nil, before, err
+	}
+	if body, err = s.conn.Call(ctx, link.Request{Body: body, Class: class}).Next(ctx); err != nil {
+		return nil, before, err
+	}
+	reply := &wire.Reply{}
+	if err = proto.Unmarshal(body, reply); err == nil && reply.Snapshot == nil {
+		err = errors.New("the branch refused: " + printable(reply.Refusal.GetDetail()))
+	}
+	return reply, before, err
+}
+
+func (s *session) basis(now time.Time, mark roster.Mark) basis {
+	return basis{at: now, mark: mark, seq: s.seq, progress: s.progress}
+}
+
+// observe learns from a reply's snapshot, and returns what stands against
+// counting it, or nil. Fresh means that it was pinned for this very request.
+func (s *session) observe(reply *wire.Reply, before basis, fresh bool) *Absence {
+	b, standing := s.branch, reply.Standing
+	seq := reply.Snapshot.Seq + standing.GetAhead()
+	if seq < before.seq {
+		return unreachable("it answered from a snapshot older than the question")
+	}
+	got := roster.Mark{Generation: standing.GetGeneration(), Progress: before.progress.Join(standing.GetProgress()), Seen: time.Now().Unix()}
+	covered := got.Covers(before.mark)
+	behind := !covered || standing.GetBehind()
+	if seq > s.seq {
+		s.seq, s.progress = seq, got.Progress
+	}
+	// Replies overtake one another, and only the newest says how things stand.
+	if fresh && !before.at.Before(s.answered) {
+		s.answered, s.generation, s.troubles = before.at, got.Generation, standing.GetTroubles()
+		if behind && !s.behind {
+			signal(s.wake)
+		}
+		s.behind = behind
+		s.measureClock(time.UnixMilli(reply.Snapshot.TakenAtMillis), before.at)
+	}
+	v := b.judge()
+	if v.duplicate {
+		// Neither process may raise the mark, or put the other in debt.
+		return unreachable(detailDuplicate)
+	}
+	if s.disagreement != nil {
+		return unreachable(s.disagreement.Error())
+	}
+	b.fleet.ledger.Raise(b.name, got)
+	if got.Generation < before.mark.Generation || !covered {
+		s.owe(roster.Mark{Generation: before.mark.Generation, Progress: got.Progress.Lacks(before.mark.Progress)})
+	}
+	if behind {
+		return &Absence{Reason: client.Behind, Detail: detailBehind}
+	}
+	return nil
+}
+
+// owe has the branch told of a debt, or just of a newer generation, unless it has been.
+func (s *session) owe(debt roster.Mark) {
+	if s.told.Generation < debt.Generation || !s.told.Covers(debt) {
+		s.debt = &wire.Debt{Generation: debt.Generation, Progress: debt.Progress}
+		signal(s.wake)
+	}
+}
+
+// measureClock uses that the snapshot was taken between asked and now.
+func (s *session) measureClock(taken, asked time.Time) {
+	if elapsed := time.Since(asked); elapsed < clockPrecision {
+		least := taken.Sub(s.branch.fleet.config.Now())
+		s.skew = min(max(least, 0), least+elapsed)
+	}
+}

@@ -1,0 +1,143 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// The codes of warnings. They are stable: alerts depend on them.
+const (
+	warnBehind      = "behind"
+	warnDuplicate   = "duplicate"
+	warnSettings    = "settings_differ"
+	warnRefused     = "certificate_refused"
+	warnCertificate = "certificate_expiring"
+	warnClock       = "clock_skew"
+	warnDisk        = "disk"
+	warnFull        = "nearly_full"
+)
+
+var warningCodes = []string{warnBehind, warnDuplicate, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull}
+
+// Branches describes every branch on the roster, in order of name.
+func (f *Fleet) Branches() client.Branches {
+	lineup := f.currentLineup()
+	all := client.Branches{RosterVersion: lineup.Version, Branches: make([]client.Branch, len(lineup.branches))}
+	for i, b := range lineup.branches {
+		all.Branches[i] = b.describe(lineup.Entries[i])
+	}
+	return all
+}
+
+func (b *branch) describe(entry roster.Entry) client.Branch {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	v, mark := b.judge(), b.fleet.ledger.Mark(b.name)
+	d := client.Branch{Name: b.name, State: v.state, Labels: entry.Labels, Kbps: entry.Kbps}
+	warn := func(code, advice string) { d.Warnings = append(d.Warnings, client.Warning{Code: code, Advice: advice}) }
+	if contact := v.lastContact(mark); !contact.IsZero() {
+		d.LastContact = new(contact.UTC())
+	}
+	if b.turnedAway != nil && v.session == nil {
+		warn(warnRefused, b.turnedAway.Error())
+	}
+	if v.duplicate {
+		var addrs []string
+		for _, s := range b.sessions {
+			addrs = append(addrs, s.conn.RemoteAddr().String())
+		}
+		warn(warnDuplicate, detailDuplicate+" ("+strings.Join(addrs, ", ")+")")
+	}
+	known := b.last
+	if v.session != nil {
+		known = &v.session.facts
+		stats := v.session.conn.Stats()
+		d.MeasuredKbps, d.RTTMillis, d.Loss = stats.Up*8/1000, stats.RTT.Seconds()*1000, stats.Loss
+	}
+	if known == nil {
+		return d
+	}
+	d.Version, d.Epoch, d.Seq = known.build, wire.FormatEpoch(known.epoch), known.seq
+	d.Serial = pki.Serial(known.certificate)
+	if known.disagreement != nil {
+		warn(warnSettings, known.disagreement.Error())
+	}
+	if v.state == client.StateBehind {
+		warn(warnBehind, detailBehind+describeDebt(known.progress, mark.Progress))
+	}
+	if known.skew.Abs() > b.fleet.skewLimit() {
+		warn(warnClock, fmt.Sprintf("its clock is %v off the coordinator's, and so are its windows: set up time synchronisation", known.skew.Round(time.Second)))
+	}
+	if known.troubles&uint32(wire.Trouble_TROUBLE_DISK) != 0 {
+		warn(warnDisk, "its disk is full or failing, and it may be refusing updates: see its log")
+	}
+	if known.troubles&uint32(wire.Trouble_TROUBLE_NEARLY_FULL) != 0 {
+		warn(warnFull, "it is near its limit of keys, and will then refuse new ones: set --retention on every node")
+	}
+	if known.troubles&uint32(wire.Trouble_TROUBLE_CERTIFICATE) != 0 {
+		warn(warnCertificate, "its certificate expires soon, or its renewal cannot be read: replace its identity file with one from 'treetop pki issue'")
+	}
+	return d
+}
+
+// skewLimit is a tenth of the fleet's hour, from one second to thirty.
+func (f *Fleet) skewLimit() time.Duration {
+	return min(max(time.Duration(f.config.Hello.HourSeconds)*time.Second/10, time.Second), 30*time.Second)
+}
+
+// describeDebt names the first few producers that have batches to replay.
+func describeDebt(has, had roster.Progress) string {
+	const most = 5
+	var text strings.Builder
+	producers := slices.Sorted(maps.Keys(has.Lacks(had)))
+	for _, producer := range producers[:min(len(producers), most)] {
+		fmt.Fprintf(&text, "; %s batches %d to %d", printable(producer), has[producer]+1, had[producer])
+	}
+	if len(producers) > most {
+		fmt.Fprintf(&text, "; and %d more producers", len(producers)-most)
+	}
+	return text.String()
+}
+
+var (
+	branchesDesc = prometheus.NewDesc("treetop_branches", "Branches on the roster, by state.", []string{"state"}, nil)
+	warningsDesc = prometheus.NewDesc("treetop_branch_warnings", "Branches that have each warning.", []string{"code"}, nil)
+	versionDesc  = prometheus.NewDesc("treetop_roster_version", "The version of the roster in use.", nil, nil)
+)
+
+// A collector exports counts over the fleet. A series for each branch would be 2,400 of each.
+type collector struct{ fleet *Fleet }
+
+func (collector) Describe(descs chan<- *prometheus.Desc) {
+	descs <- branchesDesc
+	descs <- warningsDesc
+	descs <- versionDesc
+}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	all := c.fleet.Branches()
+	states, warnings := map[client.State]float64{}, map[string]float64{}
+	for _, b := range all.Branches {
+		states[b.State]++
+		for _, w := range b.Warnings {
+			warnings[w.Code]++
+		}
+	}
+	for _, state := range []client.State{client.StateUp, client.StateDown, client.StateBehind} {
+		metrics <- prometheus.MustNewConstMetric(branchesDesc, prometheus.GaugeValue, states[state], string(state))
+	}
+	for _, code := range warningCodes {
+		metrics <- prometheus.MustNewConstMetric(warningsDesc, prometheus.GaugeValue, warnings[code], code)
+	}
+	metrics <- prometheus.MustNewConstMetric(versionDesc, prometheus.GaugeValue, float64(all.RosterVersion))
+}
