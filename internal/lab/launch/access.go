@@ -1,0 +1,92 @@
+package launch
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// Access holds the TLS authority and the token with which a coordinator's
+// HTTP is guarded when it is not on loopback. Both are derived from the
+// coordinators' bundle, so all hosts agree on them without talking.
+type Access struct {
+	Token   string
+	RootCAs *x509.CertPool
+	// TokenFile and CAFile hold the same, for other programs.
+	TokenFile, CAFile string
+
+	authority *x509.Certificate
+	key       *ecdsa.PrivateKey
+}
+
+func newAccess(coordinator *pki.Identity, dir string) (a Access, err error) {
+	token, tokenErr := coordinator.DeriveKey("lab token")
+	seed, seedErr := coordinator.DeriveKey("lab http authority")
+	if err := errors.Join(tokenErr, seedErr); err != nil {
+		return a, err
+	}
+	if a.key, err = ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:]); err != nil {
+		return a, err
+	}
+	template := certificate("Treetop lab")
+	template.IsCA, template.KeyUsage = true, x509.KeyUsageCertSign
+	der, err := x509.CreateCertificate(rand.Reader, template, template, a.key.Public(), a.key)
+	if err != nil {
+		return a, err
+	}
+	if a.authority, err = x509.ParseCertificate(der); err != nil {
+		return a, err
+	}
+	a.Token, a.RootCAs = hex.EncodeToString(token[:]), x509.NewCertPool()
+	a.RootCAs.AddCert(a.authority)
+	a.TokenFile, a.CAFile = filepath.Join(dir, "http.token"), filepath.Join(dir, "http.crt")
+	return a, errors.Join(os.WriteFile(a.TokenFile, []byte(a.Token+"\n"), 0o600), writePEM(a.CAFile, "CERTIFICATE", der))
+}
+
+// guard writes the files that a coordinator at addr needs, with names that
+// begin with prefix, and returns the flags that name them.
+func (a Access) guard(prefix, addr string) ([]string, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	host, _, _ := net.SplitHostPort(addr)
+	template := certificate(host)
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = []net.IP{ip}
+	} else {
+		template.DNSNames = []string{host}
+	}
+	certDER, certErr := x509.CreateCertificate(rand.Reader, template, a.authority, key.Public(), a.key)
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	return []string{"--tls-cert", prefix + ".crt", "--tls-key", prefix + ".key", "--tokens", prefix + ".tokens"}, errors.Join(
+		certErr, keyErr,
+		writePEM(prefix+".crt", "CERTIFICATE", certDER),
+		writePEM(prefix+".key", "PRIVATE KEY", keyDER),
+		os.WriteFile(prefix+".tokens", []byte("admin "+a.Token+"\n"), 0o600),
+	)
+}
+
+func certificate(name string) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:   pkix.Name{CommonName: name},
+		NotBefore: now.AddDate(0, 0, -1), NotAfter: now.AddDate(1, 0, 0),
+		BasicConstraintsValid: true,
+	}
+}
+
+func writePEM(path, kind string, der []byte) error {
+	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600)
+}

@@ -1,0 +1,181 @@
+package launch
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// A Branch is a branch that runs on this host.
+type Branch struct {
+	Site
+	*Process
+	// URL takes updates, Dir is the data folder and Identity the bundle's path.
+	URL, Dir, Identity string
+	Link               *emulator.Link
+
+	fleet  *Fleet
+	twinMu sync.Mutex
+	twin   *Branch
+}
+
+// A Coordinator is a coordinator that runs on this host.
+type Coordinator struct {
+	*Process
+	URL, Dir string
+	// Addr is where branches connect.
+	Addr string
+}
+
+// Etcd is the one etcd member that the coordinators share.
+type Etcd struct {
+	*Process
+	URL, Dir string
+}
+
+// Twin returns a second branch with b's identity, as if b's machine had been
+// cloned. It has its own address, link and data folder, and is not started.
+// Every call returns the same twin.
+func (b *Branch) Twin() (*Branch, error) {
+	b.twinMu.Lock()
+	defer b.twinMu.Unlock()
+	if b.twin == nil {
+		twin := &Branch{Site: b.Site, fleet: b.fleet}
+		if err := b.fleet.addBranch(twin, b.Process.name+"+twin"); err != nil {
+			return nil, err
+		}
+		b.twin = twin
+	}
+	return b.twin, nil
+}
+
+func (f *Fleet) addBranch(b *Branch, processName string) error {
+	addr, err := f.addresses.next()
+	if err != nil {
+		return err
+	}
+	shape := b.Shape
+	if f.spec.Unshaped {
+		shape = emulator.Shape{}
+	}
+	if b.Link, err = f.Emulator.Add(shape, f.coordinatorAt); err != nil {
+		return err
+	}
+	b.URL, b.Dir, b.Identity = "http://"+addr, f.dataDir(processName), f.identity(b.Name)
+	args := []string{"treetop", "branch", "--data", b.Dir, "--identity", b.Identity, "--listen", addr}
+	for _, coordinator := range b.Link.Addrs() {
+		args = append(args, "--coordinator", coordinator)
+	}
+	// Go would give each branch threads for all of the machine's cores, and
+	// thousands of branches would then use up the machine's process ids.
+	cores := fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.GOMAXPROCS(0)/max(2, len(f.Branches))))
+	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", cores)
+	return nil
+}
+
+// addCoordinator records where coordinator i is, and lays it out if it runs here.
+func (f *Fleet) addCoordinator(i int, here bool) (err error) {
+	c := new(Coordinator)
+	if len(f.spec.CoordinatorsAt) > 0 {
+		c.Addr = f.spec.CoordinatorsAt[i]
+	} else if c.Addr, err = f.addresses.next(); err != nil {
+		return err
+	}
+	c.URL = "https://" + c.Addr
+	if isLoopback(c.Addr) {
+		c.URL = "http://" + c.Addr
+	}
+	f.coordinatorAt, f.CoordinatorURLs = append(f.coordinatorAt, c.Addr), append(f.CoordinatorURLs, c.URL)
+	if !here {
+		return nil
+	}
+
+	name, listen := fmt.Sprint("coordinator+", i), listenAddress(c.Addr)
+	if err := checkFree(listen); err != nil {
+		return fmt.Errorf("give other --coordinators-at: %w", err)
+	}
+	c.Dir = f.dataDir(name)
+	args := []string{"treetop", "coordinator", "--data", c.Dir, "--identity", f.identity(pki.Coordinator),
+		"--roster", f.Roster, "--listen", listen, "--listen-branches", listen}
+	if f.etcdURL != "" {
+		args = append(args, "--etcd", f.etcdURL)
+	}
+	if !isLoopback(c.Addr) {
+		guard, err := f.Access.guard(filepath.Join(f.Dir, "pki", name), c.Addr)
+		if err != nil {
+			return err
+		}
+		args = append(args, guard...)
+	}
+	c.Process = f.addProcess(name, f.Binary, append(args, f.spec.CoordinatorArgs...), c.URL+"/readyz")
+	f.Coordinators = append(f.Coordinators, c)
+	return nil
+}
+
+// addEtcd records where etcd is, and lays it out if it runs here.
+func (f *Fleet) addEtcd(here bool) (err error) {
+	addr := f.spec.EtcdAt
+	if addr == "" {
+		if addr, err = f.addresses.next(); err != nil {
+			return err
+		}
+	}
+	if f.etcdURL = "http://" + addr; !here {
+		return nil
+	}
+	path, err := exec.LookPath("etcd")
+	if err != nil {
+		return fmt.Errorf("several coordinators need etcd (on Debian: apt-get install etcd-server): %w", err)
+	}
+	peer, err := f.addresses.next()
+	if err != nil {
+		return err
+	}
+	const name = "etcd+0"
+	f.Etcd = &Etcd{URL: f.etcdURL, Dir: f.dataDir(name)}
+	f.Etcd.Process = f.addProcess(name, path, []string{"etcd", "--name", "lab", "--data-dir", f.Etcd.Dir,
+		"--listen-client-urls", "http://" + strings.Replace(listenAddress(addr), "localhost", "127.0.0.1", 1), "--advertise-client-urls", f.etcdURL,
+		"--listen-peer-urls", "http://" + peer, "--initial-advertise-peer-urls", "http://" + peer, "--initial-cluster", "lab=http://" + peer,
+		"--auto-compaction-retention", "5m",
+	}, f.etcdURL+"/health", "ETCD_UNSUPPORTED_ARCH="+runtime.GOARCH)
+	return nil
+}
+
+// addProcess lays out a program. Names other than branches' hold a '+', which
+// no branch's name can.
+func (f *Fleet) addProcess(name, path string, args []string, readyURL string, env ...string) *Process {
+	// The launcher's own settings would pass for a node's flags of the same name.
+	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool {
+		return strings.HasPrefix(v, "TREETOP_") || strings.HasPrefix(v, "ETCD_")
+	})
+	p := &Process{
+		name: name, dir: f.dataDir(name), log: filepath.Join(f.Dir, "logs", name+".log"),
+		path: path, args: args, env: (&exec.Cmd{Env: slices.Concat(inherited, env, f.spec.Env)}).Environ(),
+		readyURL: readyURL, http: f.http, parent: f.parent,
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.processes = append(f.processes, p)
+	return p
+}
+
+func (f *Fleet) dataDir(processName string) string { return filepath.Join(f.Dir, "data", processName) }
+
+func findBinary(given string) (string, error) {
+	if given == "" {
+		return os.Executable()
+	}
+	path, err := exec.LookPath(given)
+	if err != nil {
+		return "", fmt.Errorf("--binary: %w", err)
+	}
+	return filepath.Abs(path)
+}

@@ -1,0 +1,81 @@
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+)
+
+// runMarker begins each run's part of a log.
+const runMarker = "--- started: "
+
+// parentThreads is how many programs can be forked at once.
+const parentThreads = 4
+
+// A parent starts programs that cannot outlive the launcher, however it ends.
+//
+// The kernel kills each of them when the thread that forked it ends. Go may end
+// an ordinary thread at any time, so they are forked on threads that are set
+// aside until the fleet stops.
+type parent struct {
+	jobs    chan func()
+	stopped chan struct{}
+}
+
+func newParent() *parent {
+	p := &parent{jobs: make(chan func()), stopped: make(chan struct{})}
+	for range parentThreads {
+		go func() {
+			runtime.LockOSThread()
+			for {
+				select {
+				case job := <-p.jobs:
+					job()
+				case <-p.stopped:
+					return
+				}
+			}
+		}()
+	}
+	return p
+}
+
+// spawn starts a program whose output is appended to the log. args[0] is its name.
+func (p *parent) spawn(path string, args, env []string, log string) (pid int, err error) {
+	in, err := os.Open(os.DevNull)
+	if err != nil {
+		return 0, err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return 0, err
+	}
+	defer out.Close()
+	fmt.Fprintln(out, runMarker+strings.Join(args, " "))
+
+	done := make(chan struct{})
+	job := func() {
+		defer close(done)
+		pid, err = syscall.ForkExec(path, args, &syscall.ProcAttr{
+			Env:   env,
+			Files: []uintptr{in.Fd(), out.Fd(), out.Fd()},
+			// In a group of its own, so that Ctrl-C reaches only the launcher.
+			Sys: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
+		})
+	}
+	select {
+	case p.jobs <- job:
+		<-done
+		return pid, err
+	case <-p.stopped:
+		return 0, errors.New("the fleet has stopped")
+	}
+}
+
+// stop refuses further programs. It must come after their deaths have been
+// recorded, as it kills any that are left.
+func (p *parent) stop() { close(p.stopped) }

@@ -1,0 +1,262 @@
+package launch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// The reference fleet.
+const (
+	Regions       = 48
+	ReferenceLoss = 0.001
+
+	slowestKbps, fastestKbps = 128, 2000
+	shortestRTT, longestRTT  = 200 * time.Millisecond, 600 * time.Millisecond
+	worstLinkEvery           = 20
+)
+
+// The named values of Spec.Links.
+const (
+	ReferenceLinks = "reference"
+	NoLinks        = "none"
+)
+
+const (
+	maxBranches = 16384
+	// unlimitedKbps is what the roster says of a link that has no limit.
+	unlimitedKbps = 100_000
+)
+
+// A Spec describes a fleet, and which part of it runs on this host. Equal
+// specs give equal rosters and links.
+type Spec struct {
+	// Dir holds the data and logs, and a fleet starts again on what it finds
+	// there. "": a temporary folder, which Stop removes.
+	Dir string
+	// Binary is the treetop program. "": the one that is running.
+	Binary string
+
+	// Branches is the size of the whole fleet. It is ignored if Names is set.
+	Branches int
+	// Names are the branches' names. nil: b0000, b0001 and so on.
+	Names []string
+	// Coordinators share a real etcd if there are several. 0: one. It is
+	// ignored if CoordinatorsAt is set.
+	Coordinators int
+	Seed         uint64
+
+	// Links is ReferenceLinks (also ""), NoLinks, or one shape for all, such as
+	// "512kbps/300ms". With NoLinks packets pass at once and none is lost, but
+	// they are still counted and can still be cut.
+	Links string
+	// Loss and Burst are as in emulator.Shape.
+	Loss, Burst float64
+	// WrongRates is the share of branches whose rate in the roster is two to
+	// eight times too high or too low.
+	WrongRates float64
+	// Unshaped puts the links' rates in the roster but passes packets at once,
+	// for hosts whose own networks are slow.
+	Unshaped bool
+
+	// BranchArgs and CoordinatorArgs are added to the nodes' command lines, and
+	// Env (NAME=VALUE) to their environments.
+	BranchArgs, CoordinatorArgs, Env []string
+
+	// CoordinatorsAt gives each coordinator's HOST:PORT, for both HTTP (TCP)
+	// and branches (UDP). EtcdAt gives etcd's. Left out, they are picked.
+	CoordinatorsAt []string
+	EtcdAt         string
+	// Run lists the parts that this host runs: "branches:FIRST-LAST",
+	// "coordinator:N" or "etcd", all counted from 0. nil: the whole fleet.
+	Run []string
+	// PKI is a folder made by `treetop pki init`, of which every host of one
+	// fleet has a copy. It is only read. "": the fleet makes its own.
+	PKI string
+}
+
+// RegisterFlags lets a command line fill the spec. Its present values are the defaults.
+func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&s.Dir, "dir", s.Dir, "the folder for data and logs, kept for the next start (default: a temporary one)")
+	flags.StringVar(&s.Binary, "binary", s.Binary, "the treetop program that the nodes run (default: this one)")
+	flags.IntVar(&s.Branches, "branches", s.Branches, "how many branches the fleet has")
+	flags.IntVar(&s.Coordinators, "coordinators", max(s.Coordinators, 1), "how many coordinators; several share an etcd, which must be installed")
+	flags.Uint64Var(&s.Seed, "seed", s.Seed, "the seed of all that is random")
+	flags.StringVar(&s.Links, "links", cmp.Or(s.Links, ReferenceLinks), "the links: reference, none, or one shape for all, such as 512kbps/300ms")
+	flags.Float64Var(&s.Loss, "loss", s.Loss, "the share of packets lost, each way")
+	flags.Float64Var(&s.Burst, "burst", s.Burst, "the mean number of packets lost in a row (default: losses are independent)")
+	flags.Float64Var(&s.WrongRates, "wrong-rates", s.WrongRates, "the share of branches whose rate in the roster is wrong by a factor of 2 to 8")
+	flags.BoolVar(&s.Unshaped, "unshaped", s.Unshaped, "put the links' rates in the roster, but leave slowing them to the real network")
+	flags.StringArrayVar(&s.BranchArgs, "branch-arg", s.BranchArgs, "an argument for every branch, such as --branch-arg=--hour=1m (repeatable)")
+	flags.StringArrayVar(&s.CoordinatorArgs, "coordinator-arg", s.CoordinatorArgs, "an argument for every coordinator (repeatable)")
+	flags.StringArrayVar(&s.Env, "env", s.Env, "NAME=VALUE for every node's environment, such as GOGC=50 (repeatable)")
+	flags.StringSliceVar(&s.CoordinatorsAt, "coordinators-at", s.CoordinatorsAt, "each coordinator's HOST:PORT, for both TCP and UDP (default: picked, on loopback)")
+	flags.StringVar(&s.EtcdAt, "etcd-at", s.EtcdAt, "etcd's HOST:PORT (default: picked, on loopback)")
+	flags.StringSliceVar(&s.Run, "run", s.Run, "this host's parts of a fleet on many hosts: branches:FIRST-LAST, coordinator:N, etcd (default: all)")
+	flags.StringVar(&s.PKI, "pki", s.PKI, "with --run: this host's copy of one folder made by 'treetop pki init'")
+}
+
+// A Site is what a spec says of one branch.
+type Site struct {
+	// Index is the branch's place in the whole fleet, from 0.
+	Index        int
+	Name, Region string
+	// Shape is the link as it really is; NominalKbps is what the roster says.
+	Shape       emulator.Shape
+	NominalKbps int
+}
+
+// Validate says what is wrong with the spec, if anything.
+func (s Spec) Validate() error {
+	_, err := s.layout()
+	return err
+}
+
+// Sites describes every branch of the fleet, on whichever host it runs.
+func (s Spec) Sites() ([]Site, error) {
+	n := cmp.Or(len(s.Names), s.Branches)
+	if n < 1 || n > maxBranches {
+		return nil, fmt.Errorf("--branches must be from 1 to %d, not %d", maxBranches, n)
+	}
+	if !(s.WrongRates >= 0 && s.WrongRates <= 1) {
+		return nil, fmt.Errorf("--wrong-rates is a share from 0 to 1, not %v", s.WrongRates)
+	}
+	sites, seen := make([]Site, n), make(map[string]bool)
+	for i := range sites {
+		name := fmt.Sprintf("b%04d", i)
+		if len(s.Names) > 0 {
+			name = s.Names[i]
+		}
+		if err := pki.CheckName(name); err != nil {
+			return nil, err
+		}
+		if seen[name] {
+			return nil, fmt.Errorf("two branches are named %s", name)
+		}
+		seen[name] = true
+
+		// Each branch has its own stream, so a larger fleet begins with the smaller one.
+		random := rand.New(rand.NewPCG(s.Seed, uint64(i)<<32|0x11e5))
+		shape, err := s.shape(i, random)
+		if err != nil {
+			return nil, err
+		}
+		nominal := float64(cmp.Or(shape.Kbps, unlimitedKbps))
+		if random.Float64() < s.WrongRates {
+			nominal *= math.Exp2((1 + 2*random.Float64()) * float64(1-2*random.IntN(2)))
+		}
+		sites[i] = Site{Index: i, Name: name, Region: fmt.Sprintf("r%02d", i%Regions), Shape: shape, NominalKbps: max(1, int(nominal))}
+	}
+	return sites, nil
+}
+
+func (s Spec) shape(i int, random *rand.Rand) (emulator.Shape, error) {
+	shape := emulator.Shape{Loss: s.Loss, Burst: s.Burst}
+	switch s.Links {
+	case NoLinks:
+		return emulator.Shape{}, nil
+	case ReferenceLinks, "":
+		shape.Kbps, shape.RTT = slowestKbps, longestRTT
+		if i%worstLinkEvery != 0 {
+			shape.Kbps = int(slowestKbps * math.Pow(float64(fastestKbps)/slowestKbps, random.Float64()))
+			shape.RTT = (shortestRTT + time.Duration(random.Int64N(int64(longestRTT-shortestRTT)))).Round(time.Millisecond)
+		}
+	default:
+		rate, rtt, _ := strings.Cut(s.Links, "kbps/")
+		var badRate, badRTT error
+		shape.Kbps, badRate = strconv.Atoi(rate)
+		shape.RTT, badRTT = time.ParseDuration(rtt)
+		if badRate != nil || badRTT != nil {
+			return shape, fmt.Errorf("--links must be reference, none, or a rate and round trip such as 512kbps/300ms, not %q", s.Links)
+		}
+	}
+	return shape, shape.Validate()
+}
+
+// A layout is a checked spec: the whole fleet, and this host's part of it.
+type layout struct {
+	sites        []Site
+	coordinators int
+	etcd         bool
+
+	branchHere, coordinatorHere []bool
+	etcdHere                    bool
+}
+
+func (s Spec) layout() (layout, error) {
+	sites, err := s.Sites()
+	if err != nil {
+		return layout{}, err
+	}
+	l := layout{sites: sites, coordinators: cmp.Or(len(s.CoordinatorsAt), s.Coordinators, 1)}
+	if l.coordinators < 1 {
+		return l, fmt.Errorf("--coordinators must be at least 1, not %d", l.coordinators)
+	}
+	l.etcd = l.coordinators > 1 || s.EtcdAt != ""
+	addrs := slices.Clone(s.CoordinatorsAt)
+	if s.EtcdAt != "" {
+		addrs = append(addrs, s.EtcdAt)
+	}
+	for _, addr := range addrs {
+		if host, port, err := net.SplitHostPort(addr); err != nil || host == "" || port == "" || port == "0" {
+			return l, fmt.Errorf("%q is not an address that others can reach: give HOST:PORT, such as 127.0.0.1:7070", addr)
+		}
+	}
+
+	whole := len(s.Run) == 0
+	l.branchHere = slices.Repeat([]bool{whole}, len(sites))
+	l.coordinatorHere = slices.Repeat([]bool{whole}, l.coordinators)
+	l.etcdHere = whole && l.etcd
+	for _, part := range s.Run {
+		switch kind, which, _ := strings.Cut(part, ":"); {
+		case kind == "branches":
+			err = markRange(l.branchHere, which)
+		case kind == "coordinator":
+			err = markRange(l.coordinatorHere, which)
+		case part == "etcd":
+			l.etcdHere = true
+		default:
+			err = errors.New("a part is branches:FIRST-LAST, coordinator:N or etcd")
+		}
+		if err != nil {
+			return l, fmt.Errorf("--run %s: %w", part, err)
+		}
+	}
+	switch {
+	case whole:
+	case s.PKI == "" || len(s.CoordinatorsAt) == 0:
+		return l, errors.New("--run needs --pki and --coordinators-at, the same on every host")
+	case s.EtcdAt == "" && (l.etcdHere || l.etcd && slices.Contains(l.coordinatorHere, true)):
+		return l, errors.New("a host that runs etcd, or one of several coordinators, needs --etcd-at")
+	}
+	return l, nil
+}
+
+// markRange sets the elements that "N" or "FIRST-LAST" names.
+func markRange(here []bool, text string) error {
+	from, to, isRange := strings.Cut(text, "-")
+	if !isRange {
+		to = from
+	}
+	first, badFirst := strconv.Atoi(from)
+	last, badLast := strconv.Atoi(to)
+	if badFirst != nil || badLast != nil || first > last || last >= len(here) {
+		return fmt.Errorf("give a number or a range within 0-%d", len(here)-1)
+	}
+	for i := first; i <= last; i++ {
+		here[i] = true
+	}
+	return nil
+}
