@@ -1,0 +1,308 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Producer is the name under which a Feed numbers its batches. While a branch
+// has no other producer, its seq is the number of its last batch.
+const Producer = "lab"
+
+const (
+	requestTimeout = time.Minute
+	retryPause     = 250 * time.Millisecond
+	// loadPatience is how long a branch may take no batch of the load.
+	loadPatience = 3 * time.Minute
+)
+
+// A Target is a branch of the workload, and the address of its HTTP interface.
+type Target struct {
+	Branch int
+	URL    string
+}
+
+// A Feed sends a workload to running branches, and remembers what they acknowledged when.
+type Feed struct {
+	workload *Workload
+	client   *http.Client
+	lines    []*line
+
+	loaded, live, lost atomic.Int64
+}
+
+// A line feeds one branch, one batch at a time.
+type line struct {
+	Target
+	// next is the batch to send. It is len(acked)+1 except during a replay.
+	next uint64
+
+	mu sync.Mutex
+	// acked[n-1] is when batch n was first acknowledged, in Unix nanoseconds.
+	acked []int64
+	// record, if set, holds acked as little-endian 64-bit numbers.
+	record *os.File
+}
+
+// NewFeed returns a feed that has sent nothing yet.
+func NewFeed(w *Workload, targets []Target) *Feed {
+	f := &Feed{workload: w, client: &http.Client{
+		Timeout:   requestTimeout,
+		Transport: &http.Transport{DisableCompression: true},
+	}}
+	for _, t := range targets {
+		f.lines = append(f.lines, &line{Target: t, next: 1})
+	}
+	return f
+}
+
+// Record makes the feed note each acknowledgement in dir, and carry on from
+// those that an earlier feed noted there. The notes are not synced, so dir must
+// be on a disk that a test of power loss spares. Call it before Load.
+func (f *Feed) Record(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for _, l := range f.lines {
+		file, err := os.OpenFile(filepath.Join(dir, f.workload.Branches[l.Branch].Name+".acks"), os.O_RDWR|os.O_CREATE, 0o644)
+		if err != nil {
+			return err
+		}
+		l.record = file
+		notes, err := io.ReadAll(file)
+		if err != nil {
+			return err
+		}
+		for ; len(notes) >= 8; notes = notes[8:] {
+			l.acked = append(l.acked, int64(binary.LittleEndian.Uint64(notes)))
+		}
+		l.next = uint64(len(l.acked)) + 1
+	}
+	return nil
+}
+
+// Close frees the feed's connections and files.
+func (f *Feed) Close() {
+	f.client.CloseIdleConnections()
+	for _, l := range f.lines {
+		if l.record != nil {
+			l.record.Close()
+		}
+	}
+}
+
+// Load sends every branch the batches that come before the live ones.
+func (f *Feed) Load(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	// Twice the cores keeps them busy while some branches wait for their disks.
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for _, l := range f.lines {
+		group.Go(func() error {
+			var buf buffer
+			for l.next <= f.workload.Branches[l.Branch].LoadBatches {
+				patient, cancel := context.WithTimeout(ctx, loadPatience)
+				err := f.deliver(patient, l, &buf)
+				cancel()
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// Run sends live batches until ctx ends or a branch refuses one for good. A
+// branch that was away gets the batches that it missed as fast as it takes them.
+func (f *Feed) Run(ctx context.Context) error {
+	group, running := errgroup.WithContext(ctx)
+	interval, now := f.workload.Spec.Interval, time.Now()
+	for i, l := range f.lines {
+		group.Go(func() error {
+			// The branches take turns within the interval.
+			start := now.Add(interval * time.Duration(i) / time.Duration(len(f.lines)))
+			first := int64(l.next)
+			var buf buffer
+			for sleep(running, time.Until(start.Add(time.Duration(int64(l.next)-first)*interval))) {
+				if err := f.deliver(running, l, &buf); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// A buffer is reused from batch to batch.
+type buffer struct {
+	rows []Update
+	body []byte
+}
+
+// errRefused marks a reply that sending again would not change.
+var errRefused = errors.New("refused")
+
+// deliver sends the line's next batch until the branch takes it or asks for another.
+func (f *Feed) deliver(ctx context.Context, l *line, buf *buffer) error {
+	n, branch := l.next, f.workload.Branches[l.Branch]
+	buf.rows = f.workload.AppendBatch(buf.rows[:0], l.Branch, n)
+	buf.body = f.workload.AppendTSV(buf.body[:0], buf.rows)
+	body := buf.body
+	next, err := f.post(ctx, l.URL, n, body)
+	for err != nil {
+		if errors.Is(err, errRefused) || !sleep(ctx, retryPause) {
+			return fmt.Errorf("sending batch %d to %s: %w", n, branch.Name, err)
+		}
+		buf.body = nil // the transport may still be reading it
+		next, err = f.post(ctx, l.URL, n, body)
+	}
+	l.next = next
+	if next <= n {
+		buf.body = nil
+		f.lost.Add(int64(n - next))
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n <= uint64(len(l.acked)) {
+		return nil
+	}
+	if n <= branch.LoadBatches {
+		f.loaded.Add(int64(len(buf.rows)))
+	} else {
+		f.live.Add(int64(len(buf.rows)))
+	}
+	now := time.Now().UnixNano()
+	l.acked = append(l.acked, now)
+	if l.record != nil {
+		_, err = l.record.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(now)), int64(n-1)*8)
+	}
+	return err
+}
+
+// post sends batch n once, and returns the number of the batch to send next.
+func (f *Feed) post(ctx context.Context, base string, n uint64, body []byte) (uint64, error) {
+	url := fmt.Sprintf("%s/v1/updates?producer=%s&batch=%d", base, Producer, n)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", errRefused, err)
+	}
+	request.Header.Set("Content-Type", "text/tab-separated-values")
+	status, reply, err := f.do(request)
+	switch {
+	case err != nil:
+		return 0, err
+	case status == http.StatusOK:
+		return n + 1, nil
+	case status == http.StatusTooManyRequests || status >= 500:
+		return 0, fmt.Errorf("status %d: %s", status, reply)
+	}
+	if expected := expectedBatch(reply); status == http.StatusConflict && 1 <= expected && expected < n {
+		return expected, nil
+	}
+	return 0, fmt.Errorf("%w with status %d: %s", errRefused, status, reply)
+}
+
+func (f *Feed) do(request *http.Request) (status int, reply []byte, err error) {
+	response, err := f.client.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	reply, err = io.ReadAll(response.Body)
+	return response.StatusCode, reply, err
+}
+
+// expectedBatch returns 0 if the reply names none.
+func expectedBatch(reply []byte) uint64 {
+	var fields struct {
+		Expected uint64 `json:"expected_batch"`
+	}
+	if json.Unmarshal(reply, &fields) != nil {
+		return 0
+	}
+	return fields.Expected
+}
+
+// Audit asks every branch how far it has got, and returns how many batches have
+// been acknowledged. It fails if a branch lacks one of them.
+func (f *Feed) Audit(ctx context.Context) (uint64, error) {
+	var total uint64
+	for _, l := range f.lines {
+		name, acked := f.workload.Branches[l.Branch].Name, l.ackedBefore(time.Now())
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.URL+"/v1/producers/"+Producer, nil)
+		if err != nil {
+			return 0, err
+		}
+		status, reply, err := f.do(request)
+		if err != nil {
+			return 0, fmt.Errorf("asking %s for its last batch: %w", name, err)
+		}
+		expected := expectedBatch(reply)
+		if status != http.StatusOK || expected == 0 {
+			return 0, fmt.Errorf("asking %s for its last batch: status %d: %s", name, status, reply)
+		}
+		if expected <= acked {
+			return 0, fmt.Errorf("%s acknowledged %d batches and holds only %d", name, acked, expected-1)
+		}
+		total += acked
+	}
+	return total, nil
+}
+
+func (l *line) ackedBefore(t time.Time) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n, _ := slices.BinarySearch(l.acked, t.UnixNano())
+	return uint64(n)
+}
+
+// Acknowledged returns how many batches each target had acknowledged before t.
+func (f *Feed) Acknowledged(t time.Time) []uint64 {
+	counts := make([]uint64, len(f.lines))
+	for i, l := range f.lines {
+		counts[i] = l.ackedBefore(t)
+	}
+	return counts
+}
+
+// FeedCounts sums what a Feed has done since it was made.
+type FeedCounts struct {
+	// Loaded and Live count acknowledged rows.
+	Loaded, Live int64
+	// Lost counts batches that a branch acknowledged and later asked for again.
+	Lost int64
+}
+
+// Counts may be called at any time.
+func (f *Feed) Counts() FeedCounts {
+	return FeedCounts{Loaded: f.loaded.Load(), Live: f.live.Load(), Lost: f.lost.Load()}
+}

@@ -1,0 +1,158 @@
+// Package workload makes the traffic of a fleet, and feeds it to the branches.
+//
+// A branch's traffic is a numbered sequence of batches. The first few load the
+// counts that it is supposed to have gathered already; the rest are live, one
+// for each Interval, and are drawn from the same distribution. Batch n is a
+// pure function of the Spec, the branch and n. So a feeder can replay after any
+// crash, an oracle can rebuild any snapshot, and nothing holds the fleet in memory.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// Regions is how many regions a fleet has. Branch i is in region i % Regions.
+const Regions = 48
+
+// loadRows is the most rows in a batch of the load: about a megabyte.
+const loadRows = 10_000
+
+// A Spec describes a fleet's traffic. Sizes and rates are fleet means.
+type Spec struct {
+	// Shape is one of Shapes.
+	Shape string `json:"shape,omitempty"`
+	// Data is a folder of real counts, which replaces Shape, Branches, Counters
+	// and Age: one NAME.tsv for each branch, with rows of key, requests and bytes.
+	Data     string `json:"data,omitempty"`
+	Seed     uint64 `json:"seed"`
+	Branches int    `json:"branches"`
+	// Counters is how many keys a branch can be asked for. A key that has had
+	// no request in Age is not loaded.
+	Counters int `json:"counters"`
+	// Age is how long the branches have been counting, at Rate, when they are loaded.
+	Age time.Duration `json:"age_ns"`
+	// Rate is a branch's updates a second, sent in one batch every Interval.
+	Rate     float64       `json:"rate"`
+	Interval time.Duration `json:"interval_ns"`
+}
+
+// An Item stands for a key: a catalogue and a rank in it.
+type Item uint64
+
+// NewItem returns the item at a rank, from 0, of a catalogue.
+func NewItem(catalogue uint32, rank int) Item { return Item(catalogue)<<32 | Item(rank) }
+
+// Catalogue returns the catalogue that the item belongs to.
+func (it Item) Catalogue() uint32 { return uint32(it >> 32) }
+
+// Rank returns the item's place in its catalogue.
+func (it Item) Rank() int { return int(uint32(it)) }
+
+// A Shelf is the part of a catalogue that one branch can be asked for: its first Len ranks.
+type Shelf struct {
+	Catalogue uint32
+	Len       int
+}
+
+// CounterNames are the counters that a workload updates, in the order of Update.Values.
+var CounterNames = [2]string{"requests", "bytes_saved"}
+
+// An Update is one row of a batch.
+type Update struct {
+	Item   Item
+	Values [2]uint64
+}
+
+// A Branch is what a workload says of one branch, apart from its batches.
+type Branch struct {
+	Name string
+	// Weight is the branch's traffic over the fleet's mean.
+	Weight float64
+	// Shelves hold every item that the branch's batches can name.
+	Shelves []Shelf
+	// LoadBatches is how many batches come before the live ones.
+	LoadBatches uint64
+}
+
+// A source is synthetic or real traffic.
+type source interface {
+	// load and live append a branch's nth batch of that kind, from 0.
+	load(rows []Update, branch int, n uint64) []Update
+	live(rows []Update, branch int, n uint64) []Update
+	appendKey(b []byte, it Item) []byte
+	item(key string) (Item, bool)
+	prefixes() []string
+}
+
+// A Workload is the traffic that a Spec describes. It is safe for concurrent use.
+type Workload struct {
+	Spec     Spec
+	Branches []Branch
+	source   source
+}
+
+// New returns the workload of spec.
+func New(spec Spec) (*Workload, error) {
+	if !(spec.Rate > 0) || spec.Interval <= 0 {
+		return nil, errors.New("a workload's rate and interval must be above 0")
+	}
+	w := &Workload{Spec: spec}
+	var err error
+	if spec.Data != "" {
+		w.source, w.Branches, err = readRecorded(spec)
+		w.Spec.Shape, w.Spec.Branches, w.Spec.Counters, w.Spec.Age = "", len(w.Branches), 0, 0
+	} else {
+		w.source, w.Branches, err = newSynthetic(spec)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("workload: %w", err)
+	}
+	return w, nil
+}
+
+// Names returns the branches' names, in order.
+func (w *Workload) Names() []string {
+	names := make([]string, len(w.Branches))
+	for i, b := range w.Branches {
+		names[i] = b.Name
+	}
+	return names
+}
+
+// AppendBatch appends the rows of a branch's batch n, from 1.
+func (w *Workload) AppendBatch(rows []Update, branch int, n uint64) []Update {
+	if loads := w.Branches[branch].LoadBatches; n > loads {
+		return w.source.live(rows, branch, n-loads-1)
+	}
+	return w.source.load(rows, branch, n-1)
+}
+
+// AppendKey appends the key of an item that is on some branch's shelf.
+func (w *Workload) AppendKey(b []byte, it Item) []byte { return w.source.appendKey(b, it) }
+
+// Item returns the item that has this key, if the workload could have made it.
+func (w *Workload) Item(key string) (Item, bool) { return w.source.item(key) }
+
+// Prefixes returns prefixes worth asking about, the widest first.
+func (w *Workload) Prefixes() []string { return w.source.prefixes() }
+
+// AppendTSV appends rows as the body of an update request.
+func (w *Workload) AppendTSV(b []byte, rows []Update) []byte {
+	b = append(b, "key\trequests\tbytes_saved\n"...)
+	for _, u := range rows {
+		b = w.source.appendKey(b, u.Item)
+		for _, v := range u.Values {
+			b = strconv.AppendUint(append(b, '\t'), v, 10)
+		}
+		b = append(b, '\n')
+	}
+	return b
+}
+
+// batchRows draws how many rows a branch's live batch has. It is never 0.
+func (s Spec) batchRows(weight float64, r *stream) int {
+	return max(1, int(s.Rate*weight*s.Interval.Seconds()+r.float()))
+}
