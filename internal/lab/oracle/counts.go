@@ -1,0 +1,93 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// blockRanks is how many ranks share a peak.
+const blockRanks = 64
+
+// counts are the sums of a run of one branch's batches.
+type counts struct {
+	workload *workload.Workload
+	branch   int
+	seq      uint64
+	shelves  []shelfCounts
+	rows     []workload.Update
+}
+
+type shelfCounts struct {
+	catalogue uint32
+	// values has an entry for each rank, and peaks the largest of each block of them.
+	values, peaks [][2]uint64
+}
+
+// restart empties the counts, and makes since+1 the next batch to add.
+func (c *counts) restart(since uint64) {
+	shelves := c.workload.Branches[c.branch].Shelves
+	c.seq = since
+	c.shelves = slices.Grow(c.shelves[:0], len(shelves))[:len(shelves)]
+	for i, shelf := range shelves {
+		s := &c.shelves[i]
+		s.catalogue = shelf.Catalogue
+		s.values = append(s.values[:0], make([][2]uint64, shelf.Len)...)
+	}
+}
+
+// advance adds the batches up to seq.
+func (c *counts) advance(seq uint64) {
+	for ; c.seq < seq; c.seq++ {
+		c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, c.seq+1)
+		for _, u := range c.rows {
+			shelf := 0
+			for c.shelves[shelf].catalogue != u.Item.Catalogue() {
+				shelf++
+			}
+			v := &c.shelves[shelf].values[u.Item.Rank()]
+			v[0] += u.Values[0]
+			v[1] += u.Values[1]
+		}
+	}
+}
+
+func (c *counts) findPeaks() {
+	for i := range c.shelves {
+		s := &c.shelves[i]
+		s.peaks = s.peaks[:0]
+		for block := range slices.Chunk(s.values, blockRanks) {
+			var peak [2]uint64
+			for _, v := range block {
+				peak = [2]uint64{max(peak[0], v[0]), max(peak[1], v[1])}
+			}
+			s.peaks = append(s.peaks, peak)
+		}
+	}
+}
+
+// appendAbove appends the items of a shelf that reach floor. It needs findPeaks.
+func (c *counts) appendAbove(items []workload.Item, counter, shelf int, floor uint64) []workload.Item {
+	s := &c.shelves[shelf]
+	for block := range s.peaks {
+		if s.peaks[block][counter] < floor {
+			continue
+		}
+		for rank := block * blockRanks; rank < min((block+1)*blockRanks, len(s.values)); rank++ {
+			if s.values[rank][counter] >= floor {
+				items = append(items, workload.NewItem(s.catalogue, rank))
+			}
+		}
+	}
+	return items
+}
+
+// addTo adds sign times the value of each of the tally's items to its total, modulo 2^64.
+func (c *counts) addTo(totals []uint64, t Tally, sign uint64) {
+	for _, s := range c.shelves {
+		i, _ := slices.BinarySearch(t.Items, workload.NewItem(s.catalogue, 0))
+		for end := workload.NewItem(s.catalogue, len(s.values)); i < len(t.Items) && t.Items[i] < end; i++ {
+			totals[i] += sign * s.values[t.Items[i].Rank()][t.Counter]
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package oracle
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// A Span is a branch's batches Since+1 to Seq.
+type Span struct{ Since, Seq uint64 }
+
+func (s Span) empty() bool { return s.Seq <= s.Since }
+
+// A Search asks for the keys under a prefix that reach a floor at some branch.
+type Search struct {
+	Counter int
+	Prefix  string
+	// Spans has an entry for each of the ledger's branches. So has Floors: one
+	// floor for each of the branch's shelves, or none to skip the branch.
+	Spans  []Span
+	Floors [][]uint64
+}
+
+// A Tally asks for the totals of some items.
+type Tally struct {
+	Counter int
+	// Items are rising.
+	Items []workload.Item
+	// Each row of Spans has an entry for each of the ledger's branches.
+	Spans [][]Span
+}
+
+// Totals answers a Tally, with a row for each row of its Spans and a column for each item.
+type Totals [][]uint64
+
+// A Ledger knows what some of a fleet's branches were sent.
+type Ledger interface {
+	// Branches are positions in the workload.
+	Branches() []int
+	// Acknowledged returns, for each time, how many batches each branch had
+	// acknowledged before it. Where clocks leave doubt, it gives the fewest.
+	Acknowledged(context.Context, []time.Time) ([][]uint64, error)
+	// Search may return more items than were asked for. It returns fewer only
+	// if it returns more than maxGathered.
+	Search(context.Context, []Search) ([][]workload.Item, error)
+	Tally(context.Context, []Tally) ([]Totals, error)
+}
+
+// maxGathered bounds the memory that a flat workload, or a wild answer, can take.
+const maxGathered = 1 << 19
+
+// A Replayer is a Ledger that replays the workload on this host.
+type Replayer struct {
+	workload *workload.Workload
+	branches []int
+	acked    func(time.Time) []uint64
+}
+
+// NewReplayer returns the ledger of some branches. acked is the Acknowledged
+// method of the feed that has those branches as its targets.
+func NewReplayer(w *workload.Workload, branches []int, acked func(time.Time) []uint64) *Replayer {
+	return &Replayer{w, branches, acked}
+}
+
+// Branches implements Ledger.
+func (r *Replayer) Branches() []int { return r.branches }
+
+// Acknowledged implements Ledger.
+func (r *Replayer) Acknowledged(_ context.Context, times []time.Time) ([][]uint64, error) {
+	rows := make([][]uint64, len(times))
+	for i, t := range times {
+		rows[i] = r.acked(t)
+	}
+	return rows, nil
+}
+
+// workers leaves half of the cores to the fleet, which is still running.
+func workers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+
+// eachBranch calls f with the position of each of the ledger's branches. Calls
+// with the same worker do not overlap.
+func (r *Replayer) eachBranch(ctx context.Context, f func(worker, i int, c *counts)) error {
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	for worker := range workers() {
+		wg.Go(func() {
+			c := &counts{workload: r.workload}
+			for i := int(next.Add(1) - 1); i < len(r.branches) && ctx.Err() == nil; i = int(next.Add(1) - 1) {
+				c.branch = r.branches[i]
+				f(worker, i, c)
+			}
+		})
+	}
+	wg.Wait()
+	return ctx.Err()
+}
+
+// Search implements Ledger. Searches that start at the same batch share a
+// replay, up to the latest of their ends.
+func (r *Replayer) Search(ctx context.Context, searches []Search) ([][]workload.Item, error) {
+	found := make([]itemSet, len(searches))
+	err := r.eachBranch(ctx, func(_, i int, c *counts) {
+		ends := map[uint64]uint64{}
+		for _, s := range searches {
+			if span := s.Spans[i]; len(s.Floors[i]) > 0 {
+				ends[span.Since] = max(ends[span.Since], span.Seq)
+			}
+		}
+		var items []workload.Item
+		var key []byte
+		for since, seq := range ends {
+			c.restart(since)
+			c.advance(seq)
+			c.findPeaks()
+			for n, s := range searches {
+				if s.Spans[i].Since != since || found[n].full() {
+					continue
+				}
+				items = items[:0]
+				for shelf, floor := range s.Floors[i] {
+					items = c.appendAbove(items, s.Counter, shelf, floor)
+				}
+				if s.Prefix != "" {
+					items = slices.DeleteFunc(items, func(it workload.Item) bool {
+						key = r.workload.AppendKey(key[:0], it)
+						return !strings.HasPrefix(string(key[:min(len(key), len(s.Prefix))]), s.Prefix)
+					})
+				}
+				found[n].add(items)
+			}
+		}
+	})
+	results := make([][]workload.Item, len(searches))
+	for n := range found {
+		results[n] = found[n].sorted()
+	}
+	return results, err
+}
+
+// Tally implements Ledger. It replays each branch once, and stops at the ends
+// of every span: to subtract the values at its start and to add those at its end.
+func (r *Replayer) Tally(ctx context.Context, tallies []Tally) ([]Totals, error) {
+	type stop struct {
+		seq        uint64
+		tally, row int
+		sign       uint64
+	}
+	parts := make([][]Totals, workers())
+	for worker := range parts {
+		for _, t := range tallies {
+			totals := make(Totals, len(t.Spans))
+			for row := range totals {
+				totals[row] = make([]uint64, len(t.Items))
+			}
+			parts[worker] = append(parts[worker], totals)
+		}
+	}
+	err := r.eachBranch(ctx, func(worker, i int, c *counts) {
+		var stops []stop
+		first := ^uint64(0)
+		for n, t := range tallies {
+			for row, spans := range t.Spans {
+				if s := spans[i]; !s.empty() && len(t.Items) > 0 {
+					stops = append(stops, stop{s.Since, n, row, ^uint64(0)}, stop{s.Seq, n, row, 1})
+					first = min(first, s.Since)
+				}
+			}
+		}
+		stops = slices.DeleteFunc(stops, func(s stop) bool { return s.seq == first })
+		slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(a.seq, b.seq) })
+		c.restart(first)
+		for _, s := range stops {
+			c.advance(s.seq)
+			c.addTo(parts[worker][s.tally][s.row], tallies[s.tally], s.sign)
+		}
+	})
+	var totals []Totals
+	for _, part := range parts {
+		totals = addTotals(totals, part)
+	}
+	return totals, err
+}
+
+// addTotals adds part to sum, which may be nil, and returns the result.
+func addTotals(sum, part []Totals) []Totals {
+	if sum == nil {
+		return part
+	}
+	for n, totals := range part {
+		for row, values := range totals {
+			for i, v := range values {
+				sum[n][row][i] += v
+			}
+		}
+	}
+	return sum
+}
+
+// An itemSet is safe for concurrent use, and stops growing once it is full.
+type itemSet struct {
+	mu    sync.Mutex
+	items map[workload.Item]struct{}
+}
+
+func (s *itemSet) add(items []workload.Item) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.items == nil {
+		s.items = map[workload.Item]struct{}{}
+	}
+	for _, it := range items {
+		if len(s.items) > maxGathered {
+			return
+		}
+		s.items[it] = struct{}{}
+	}
+}
+
+func (s *itemSet) full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.items) > maxGathered
+}
+
+func (s *itemSet) sorted() []workload.Item {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.items))
+}

@@ -1,0 +1,290 @@
+// Package oracle checks answers against the workload that was fed to the fleet.
+// It shares no code with the engine, only the JSON types of the public client.
+//
+// Listed items are easy: replay each branch's batches up to the snapshot that
+// the answer names, and add. The hard part is to show, for thousands of answers
+// over billions of counters, that no unlisted key belongs in the list. An answer
+// can only be contradicted by a key whose total reaches a cut that the answer
+// itself implies. Counts only grow, so answers to one question share an
+// envelope, from their earliest start to their latest end at each branch, in
+// which every total is at least what it is in any of them. Three replays do the rest:
+//
+//  1. Split the cut among the branches that can hold a key. A key that reaches
+//     the cut reaches its part at some branch. Gather those keys.
+//  2. Sum them over the envelope, and keep those that do reach the cut.
+//  3. Sum these rivals, and the listed keys, at each answer's own snapshots.
+//
+// The replays run in Ledgers, each of which knows some of the branches and may
+// be on another host.
+package oracle
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// A Case is a question and the answer that it got.
+type Case struct {
+	By     string
+	K      int
+	Prefix string
+	// Branches are the workload's branches that the question selects, rising.
+	Branches []int
+	// Since and Until are zero where the window is open.
+	Since, Until time.Time
+	// Fresh is when the question was sent, less its max_age: a branch that
+	// answers must show every batch acknowledged before then.
+	Fresh  time.Time
+	Answer *client.Answer
+}
+
+// A Verdict is what the oracle found in one case.
+type Verdict struct {
+	// Faults says what is wrong with the answer. It is empty for a right one.
+	Faults []string `json:"faults,omitempty"`
+	// ListedOnly means that too many keys are near the cut to gather, so that
+	// unlisted keys may have escaped the check.
+	ListedOnly bool `json:"listed_only,omitempty"`
+}
+
+// maxFaults keeps a verdict readable.
+const maxFaults = 5
+
+func (v *Verdict) faultf(format string, args ...any) {
+	if len(v.Faults) < maxFaults {
+		v.Faults = append(v.Faults, fmt.Sprintf(format, args...))
+	}
+}
+
+// An Oracle checks answers. Its Ledgers must cover each branch once.
+type Oracle struct {
+	Workload *workload.Workload
+	Ledgers  []Ledger
+}
+
+// A trial is a case being checked.
+type trial struct {
+	Case
+	*Verdict
+	// spans has an entry for every branch of the workload; it is empty for one
+	// that the answer names no snapshot of.
+	spans []Span
+	// missing holds the names in Answer.Missing.
+	missing map[string]bool
+	// No key whose total is below cut can contradict the answer.
+	cut uint64
+}
+
+// noCut is the cut of an answer that claims nothing about unlisted keys.
+const noCut = math.MaxUint64
+
+// A docket is trials of one question with cuts within a factor of two.
+type docket struct {
+	trials   []*trial
+	counter  int
+	prefix   string
+	cut      uint64
+	envelope []Span
+	// items are the keys to sum, rising.
+	items []workload.Item
+}
+
+// Check returns a verdict for each case. An error means that it could not tell.
+func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
+	verdicts := make([]Verdict, len(cases))
+	trials := make([]*trial, len(cases))
+	for i, c := range cases {
+		trials[i] = &trial{Case: c, Verdict: &verdicts[i]}
+		trials[i].checkForm(o.Workload)
+	}
+	if err := o.checkSnapshots(ctx, trials); err != nil {
+		return nil, err
+	}
+	// A trial that has failed may name any snapshot at all, so it is not replayed.
+	dockets := o.group(slices.DeleteFunc(trials, func(t *trial) bool { return len(t.Faults) > 0 }))
+	if len(dockets) == 0 {
+		return verdicts, nil
+	}
+	if err := o.gather(ctx, dockets); err != nil {
+		return nil, err
+	}
+	envelopes, err := o.sum(ctx, dockets, func(d *docket) [][]Span { return [][]Span{d.envelope} })
+	if err != nil {
+		return nil, err
+	}
+	for i, d := range dockets {
+		d.keepRivals(o.Workload, envelopes[i][0])
+	}
+	totals, err := o.sum(ctx, dockets, func(d *docket) (spans [][]Span) {
+		for _, t := range d.trials {
+			spans = append(spans, t.spans)
+		}
+		return spans
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, d := range dockets {
+		keys := make([]string, len(d.items))
+		for j, it := range d.items {
+			keys[j] = string(o.Workload.AppendKey(nil, it))
+		}
+		for j, t := range d.trials {
+			t.checkFigures(keys, totals[i][j])
+		}
+	}
+	return verdicts, nil
+}
+
+func (o Oracle) group(trials []*trial) []*docket {
+	type question struct {
+		by, prefix, branches string
+		since, until         int64
+		cutBits              int
+	}
+	var dockets []*docket
+	byQuestion := map[question]*docket{}
+	for _, t := range trials {
+		var branches []byte
+		for _, b := range t.Branches {
+			branches = append(strconv.AppendInt(branches, int64(b), 36), ' ')
+		}
+		q := question{t.By, t.Prefix, string(branches), t.Since.Unix(), t.Until.Unix(), bits.Len64(t.cut)}
+		d := byQuestion[q]
+		if d == nil {
+			d = &docket{counter: slices.Index(workload.CounterNames[:], t.By), prefix: t.Prefix, cut: noCut, envelope: make([]Span, len(t.spans))}
+			byQuestion[q], dockets = d, append(dockets, d)
+		}
+		d.trials, d.cut = append(d.trials, t), min(d.cut, t.cut)
+		for b, s := range t.spans {
+			if e := &d.envelope[b]; e.empty() {
+				*e = s
+			} else if !s.empty() {
+				*e = Span{min(e.Since, s.Since), max(e.Seq, s.Seq)}
+			}
+		}
+	}
+	return dockets
+}
+
+// floors splits the docket's cut, for each catalogue, among the branches that
+// hold it, in proportion to their traffic. Rounding only ever lowers a floor.
+func (d *docket) floors(w *workload.Workload) [][]uint64 {
+	weights := map[uint32]float64{}
+	for b, branch := range w.Branches {
+		for _, shelf := range branch.Shelves {
+			if !d.envelope[b].empty() {
+				weights[shelf.Catalogue] += branch.Weight
+			}
+		}
+	}
+	floors := make([][]uint64, len(w.Branches))
+	for b, branch := range w.Branches {
+		if d.cut == noCut || d.envelope[b].empty() {
+			continue
+		}
+		for _, shelf := range branch.Shelves {
+			floors[b] = append(floors[b], max(1, uint64(float64(d.cut)*branch.Weight/weights[shelf.Catalogue]*(1-1e-9))))
+		}
+	}
+	return floors
+}
+
+// gather sets each docket's items to all that might reach its cut.
+func (o Oracle) gather(ctx context.Context, dockets []*docket) error {
+	floors := make([][][]uint64, len(dockets))
+	found := make([]itemSet, len(dockets))
+	for i, d := range dockets {
+		floors[i] = d.floors(o.Workload)
+	}
+	err := o.each(ctx, func(ctx context.Context, l Ledger) error {
+		searches := make([]Search, len(dockets))
+		for i, d := range dockets {
+			searches[i] = Search{d.counter, d.prefix, pick(d.envelope, l.Branches()), pick(floors[i], l.Branches())}
+		}
+		results, err := l.Search(ctx, searches)
+		for i, items := range results {
+			found[i].add(items)
+		}
+		return err
+	})
+	for i, d := range dockets {
+		if d.items = found[i].sorted(); len(d.items) > maxGathered {
+			d.items = nil
+			for _, t := range d.trials {
+				t.ListedOnly = true
+			}
+		}
+	}
+	return err
+}
+
+// keepRivals narrows the items to those that reach the cut, and adds the listed ones.
+func (d *docket) keepRivals(w *workload.Workload, envelope []uint64) {
+	keep := map[workload.Item]bool{}
+	for i, it := range d.items {
+		if envelope[i] >= d.cut {
+			keep[it] = true
+		}
+	}
+	for _, t := range d.trials {
+		for _, row := range t.Answer.Items {
+			if it, ok := w.Item(row.Key); ok && strings.HasPrefix(row.Key, d.prefix) {
+				keep[it] = true
+			}
+		}
+	}
+	d.items = slices.Sorted(maps.Keys(keep))
+}
+
+// sum returns the totals of each docket's items over each of its sets of spans.
+func (o Oracle) sum(ctx context.Context, dockets []*docket, spansOf func(*docket) [][]Span) ([]Totals, error) {
+	var mu sync.Mutex
+	var totals []Totals
+	err := o.each(ctx, func(ctx context.Context, l Ledger) error {
+		tallies := make([]Tally, len(dockets))
+		for i, d := range dockets {
+			tallies[i] = Tally{Counter: d.counter, Items: d.items}
+			for _, spans := range spansOf(d) {
+				tallies[i].Spans = append(tallies[i].Spans, pick(spans, l.Branches()))
+			}
+		}
+		part, err := l.Tally(ctx, tallies)
+		mu.Lock()
+		defer mu.Unlock()
+		totals = addTotals(totals, part)
+		return err
+	})
+	return totals, err
+}
+
+// each calls f for every ledger at once.
+func (o Oracle) each(ctx context.Context, f func(context.Context, Ledger) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, l := range o.Ledgers {
+		group.Go(func() error { return f(ctx, l) })
+	}
+	return group.Wait()
+}
+
+// pick returns the entries of a fleet-wide table for some of the branches.
+func pick[T any](all []T, branches []int) []T {
+	some := make([]T, len(branches))
+	for i, b := range branches {
+		some[i] = all[b]
+	}
+	return some
+}

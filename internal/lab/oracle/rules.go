@@ -1,0 +1,226 @@
+package oracle
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// checkForm holds an answer against the rules that need no counts, and works
+// out its spans and its cut.
+func (t *trial) checkForm(w *workload.Workload) {
+	a := t.Answer
+	exact := a.Status == client.Exact
+	if !slices.Contains(workload.CounterNames[:], t.By) {
+		t.faultf("the workload has no counter %q", t.By)
+	}
+	if !exact && a.Status != client.Incomplete || exact != (len(a.Missing) == 0) {
+		t.faultf("the status is %q with %d branches missing", a.Status, len(a.Missing))
+	}
+	if a.Rounds > 3 && len(a.Missing) == 0 {
+		t.faultf("it took %d rounds", a.Rounds)
+	}
+	if len(a.Items) > t.K {
+		t.faultf("it lists %d items for k = %d", len(a.Items), t.K)
+	}
+	if !isEnd(a.Since, t.Since) || !isEnd(a.Until, t.Until) {
+		t.faultf("its window, %v to %v, is not the one asked for", a.Since, a.Until)
+	}
+	bounded := t.readSnapshots(w)
+	if !bounded && a.UnlistedUpper != nil || exact && a.UnlistedUpper == nil {
+		t.faultf("unlisted_upper must be set in an exact answer, and null if a branch has no snapshot")
+	}
+
+	t.cut = noCut
+	if a.UnlistedUpper != nil {
+		t.cut = min(uint64(*a.UnlistedUpper), noCut-1) + 1
+	}
+	if exact && len(a.Items) < t.K {
+		t.cut = 1
+	}
+	listed := map[string]bool{}
+	for i, row := range a.Items {
+		switch {
+		case row.Rank != i+1 || listed[row.Key] || i > 0 && row.Lower > a.Items[i-1].Lower:
+			t.faultf("row %d, %q, is misnumbered, repeated or out of order", i+1, row.Key)
+		case !strings.HasPrefix(row.Key, t.Prefix):
+			t.faultf("%q does not start with %q", row.Key, t.Prefix)
+		case exact && (row.Total == nil || row.Upper == nil || *row.Total != row.Lower || *row.Upper != row.Lower || !row.Certain):
+			t.faultf("in an exact answer, %q must be certain, with its total equal to its bounds", row.Key)
+		case !exact && row.Total != nil:
+			t.faultf("%q has a total in an incomplete answer", row.Key)
+		case !bounded && (row.Upper != nil || row.Certain):
+			t.faultf("%q is bounded or certain, though a branch has no snapshot", row.Key)
+		}
+		listed[row.Key] = true
+		if row.Certain {
+			t.cut = min(t.cut, max(1, uint64(row.Lower)))
+		}
+	}
+}
+
+func isEnd(got *time.Time, want time.Time) bool {
+	if got == nil {
+		return want.IsZero()
+	}
+	return got.Equal(want)
+}
+
+// readSnapshots fills spans and missing. It reports whether every selected branch has a snapshot.
+func (t *trial) readSnapshots(w *workload.Workload) bool {
+	t.missing = map[string]bool{}
+	for _, m := range t.Answer.Missing {
+		t.missing[m.Branch] = true
+	}
+	t.spans = make([]Span, len(w.Branches))
+	named, absent := 0, 0
+	for _, b := range t.Branches {
+		name := w.Branches[b].Name
+		if t.missing[name] {
+			absent++
+		}
+		snapshot, ok := t.Answer.Snapshots[name]
+		if !ok {
+			if !t.missing[name] {
+				t.faultf("%s is neither named nor missing", name)
+			}
+			continue
+		}
+		named++
+		t.spans[b].Seq = snapshot.Seq
+		if snapshot.SinceSeq != nil {
+			t.spans[b].Since = *snapshot.SinceSeq
+		}
+		if t.Since.IsZero() && t.spans[b].Since != 0 || !t.Since.IsZero() && snapshot.SinceSeq == nil || t.spans[b].Since > snapshot.Seq {
+			t.faultf("the since_seq of %s does not fit the question", name)
+		}
+	}
+	if named != len(t.Answer.Snapshots) || absent != len(t.Answer.Missing) {
+		t.faultf("it names a branch that was not asked about, or lists one as missing twice")
+	}
+	return named == len(t.Branches)
+}
+
+// windowSlack allows for the distance between a branch's clock and the asker's.
+const windowSlack = time.Second
+
+// checkSnapshots holds the snapshots against the record of acknowledgements. A
+// branch is sent one batch at a time, so it is never more than one past that record.
+func (o Oracle) checkSnapshots(ctx context.Context, trials []*trial) error {
+	times := []time.Time{time.Now().Add(time.Hour)}
+	for _, t := range trials {
+		times = append(times, t.Fresh)
+		for _, end := range []time.Time{t.Since, t.Until} {
+			if !end.IsZero() {
+				times = append(times, end.Add(-windowSlack), end.Add(windowSlack))
+			}
+		}
+	}
+	acked := make([][]uint64, len(times))
+	for i := range acked {
+		acked[i] = make([]uint64, len(o.Workload.Branches))
+	}
+	err := o.each(ctx, func(ctx context.Context, l Ledger) error {
+		rows, err := l.Acknowledged(ctx, times)
+		for i, row := range rows {
+			for j, b := range l.Branches() {
+				acked[i][b] = row[j]
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	next := func() []uint64 {
+		row := acked[0]
+		acked = acked[1:]
+		return row
+	}
+	ever := next()
+	for _, t := range trials {
+		fresh := next()
+		var sinceEarly, sinceLate, untilEarly []uint64
+		untilLate := ever
+		if !t.Since.IsZero() {
+			sinceEarly, sinceLate = next(), next()
+		}
+		if !t.Until.IsZero() {
+			untilEarly, untilLate = next(), next()
+		}
+		for _, b := range t.Branches {
+			name, span := o.Workload.Branches[b].Name, t.spans[b]
+			if _, named := t.Answer.Snapshots[name]; !named {
+				continue
+			}
+			due := fresh[b]
+			if untilEarly != nil {
+				due = min(due, untilEarly[b])
+			}
+			switch {
+			case span.Seq > untilLate[b]+1:
+				t.faultf("the snapshot of %s ends at batch %d, but no more than %d had been sent", name, span.Seq, untilLate[b]+1)
+			case span.Seq < due && !t.missing[name]:
+				t.faultf("the snapshot of %s is stale: it ends at batch %d, and %d had been acknowledged", name, span.Seq, due)
+			case sinceEarly != nil && (span.Since < sinceEarly[b] || span.Since > sinceLate[b]+1):
+				t.faultf("the window of %s starts after batch %d, but the hour struck between %d and %d", name, span.Since, sinceEarly[b], sinceLate[b]+1)
+			}
+		}
+	}
+	return nil
+}
+
+// checkFigures holds an answer against true totals. The keys include all that
+// are listed and exist, and all that reach the answer's cut.
+func (t *trial) checkFigures(keys []string, totals []uint64) {
+	type entry struct {
+		key   string
+		total uint64
+	}
+	var ranking []entry
+	for i, key := range keys {
+		if totals[i] > 0 {
+			ranking = append(ranking, entry{key, totals[i]})
+		}
+	}
+	slices.SortFunc(ranking, func(a, b entry) int { return cmp.Or(cmp.Compare(b.total, a.total), cmp.Compare(a.key, b.key)) })
+	places := make(map[string]int, len(ranking))
+	for i, e := range ranking {
+		places[e.key] = i
+	}
+
+	a := t.Answer
+	exact := a.Status == client.Exact
+	for i, row := range a.Items {
+		place, counted := places[row.Key]
+		delete(places, row.Key)
+		var total uint64
+		if counted {
+			total = ranking[place].total
+		}
+		switch {
+		case total < uint64(row.Lower) || row.Upper != nil && total > uint64(*row.Upper):
+			t.faultf("%q totals %d, outside its bounds (the lower is %d)", row.Key, total, row.Lower)
+		case row.Certain && (!counted || place >= t.K):
+			t.faultf("%q is called certain, but is not in the top %d", row.Key, t.K)
+		case exact && place != i:
+			t.faultf("%q is listed at rank %d, which belongs to %q", row.Key, i+1, ranking[min(i, len(ranking)-1)].key)
+		}
+	}
+	for _, e := range ranking {
+		if _, unlisted := places[e.key]; !unlisted {
+			continue
+		}
+		if a.UnlistedUpper != nil && e.total > uint64(*a.UnlistedUpper) {
+			t.faultf("%q is not listed, but totals %d, above unlisted_upper (%d)", e.key, e.total, *a.UnlistedUpper)
+		} else if exact && len(a.Items) < t.K {
+			t.faultf("%q totals %d, and is left out of a list with room for it", e.key, e.total)
+		}
+		break
+	}
+}
