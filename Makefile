@@ -1,0 +1,44 @@
+# Plain `go build ./cmd/treetop` and `go test ./...` need nothing but Go.
+
+FUZZTIME ?= 30s
+ARCHES := amd64 arm64
+
+.PHONY: build demo test lint fuzz generate dist clean
+
+build:
+	go build -o bin/treetop ./cmd/treetop
+
+# A small fleet on slow links, with live traffic, until Ctrl-C.
+demo: build
+	bin/treetop lab up --coordinators-at 127.0.0.1:7070
+
+# Every test, with none skipped for want of a program. Some run the built
+# binary, whose sources Go's cache of results cannot see: hence -count=1.
+test: lint
+	scripts/install-test-packages
+	TREETOP_TEST_ALL=1 go test -race -count=1 -timeout 30m ./...
+
+lint:
+	@files=$$(gofmt -l client cmd internal) && test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
+	go vet ./...
+	go tool staticcheck ./...
+
+# Each fuzz target in turn. `make test` runs only their seed inputs.
+fuzz:
+	@grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9_]*' client cmd internal | while IFS=: read -r file line; do \
+		(set -x; go test -run '^$$' -fuzz "^$${line#func }\$$" -fuzztime $(FUZZTIME) "./$${file%/*}") || exit 1; \
+	done
+
+# Needs protoc (Debian: protobuf-compiler). What it makes is checked in.
+generate:
+	go generate ./...
+
+# Static Linux binaries and their checksums.
+dist:
+	for arch in $(ARCHES); do \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o dist/treetop-linux-$$arch ./cmd/treetop || exit 1; \
+	done
+	cd dist && sha256sum treetop-* > SHA256SUMS
+
+clean:
+	rm -rf bin dist

@@ -1,0 +1,144 @@
+package emulator
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+const ms = time.Millisecond
+
+func newLine() *line { return &line{random: rand.New(rand.NewPCG(7, 7))} }
+
+func TestDelayByHand(t *testing.T) {
+	// 1,000 bytes on the wire take 62.5 ms at 128 Kb/s.
+	shape, l := Shape{Kbps: 128, RTT: 600 * ms, Queue: 100 * ms}, newLine()
+	for i, step := range []struct {
+		at      time.Duration
+		payload int
+		wantMs  float64 // 0: dropped
+	}{
+		{0, 972, 362.5},
+		{0, 972, 425},                // waits 62.5 ms
+		{0, 972, 0},                  // would wait 125 ms
+		{25 * ms, 4, 427},            // waits exactly 100 ms, and takes 2
+		{time.Second, 1473, 0},       // one byte over the MTU
+		{time.Second, 1472, 1393.75}, // an idle link has saved nothing up
+	} {
+		due, ok := l.enter(shape, step.at, step.payload)
+		if want := time.Duration(step.wantMs * float64(ms)); ok != (want > 0) || due != want {
+			t.Errorf("packet %d is due at %v (%v), want %v", i, due, ok, want)
+		}
+	}
+	if want := (Flow{Packets: 4, Bytes: 3532, Drops: 2, Overflowed: 1, Oversized: 1}); l.flow != want {
+		t.Errorf("counted %+v, want %+v", l.flow, want)
+	}
+}
+
+func TestOverloadDeliversTheRate(t *testing.T) {
+	// 12 Mb/s are offered to a link of 2 Mb/s for a minute.
+	shape, l := Shape{Kbps: 2000, RTT: 200 * ms}, newLine()
+	var longest time.Duration
+	for at := time.Duration(0); at < time.Minute; at += ms {
+		if due, ok := l.enter(shape, at, maxPayload); ok {
+			longest = max(longest, due-at)
+		}
+	}
+	// 15 MB in the minute, and the 200 ms (50 kB) that stand in the queue at its end.
+	if got := l.flow.Bytes; got < 15_050_000-MTU || got > 15_050_000+MTU {
+		t.Errorf("carried %d bytes, want 15,050,000", got)
+	}
+	if want := (200 + 6 + 100) * ms; longest != want {
+		t.Errorf("the longest trip took %v, want %v", longest, want)
+	}
+}
+
+func TestLossAndBursts(t *testing.T) {
+	for _, c := range []struct{ loss, burst, wantBurst float64 }{
+		{0.001, 0, 1.001}, {0.2, 0, 1.25}, {0.01, 1, 1}, {0.01, 5, 5}, {0.3, 20, 20},
+	} {
+		const packets = 4_000_000
+		l, bursts, lastOK := newLine(), 0, true
+		for range packets {
+			_, ok := l.enter(Shape{Loss: c.loss, Burst: c.burst}, 0, 100)
+			if !ok && lastOK {
+				bursts++
+			}
+			lastOK = ok
+		}
+		loss, burst := float64(l.flow.Lost)/packets, float64(l.flow.Lost)/float64(bursts)
+		if math.Abs(loss/c.loss-1) > 0.06 || math.Abs(burst/c.wantBurst-1) > 0.06 {
+			t.Errorf("%+v: lost %.5f in bursts of %.3f", c, loss, burst)
+		}
+	}
+}
+
+func TestCutTakesPacketsInFlight(t *testing.T) {
+	l := newLine()
+	l.enter(Shape{RTT: time.Second}, 0, 10)
+	l.cut = true
+	if _, entered := l.enter(Shape{}, 0, 10); entered || l.leave() {
+		t.Error("a packet crossed a cut")
+	}
+	if want := (Flow{Packets: 1, Bytes: 38, Drops: 2, Cut: 2}); l.flow != want {
+		t.Errorf("counted %+v, want %+v", l.flow, want)
+	}
+}
+
+func TestOrderAndAccountsSurviveChangesOfShape(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := newLine()
+		var at, lastDue time.Duration
+		var delivered int64
+		offered := rapid.Int64Range(1, 200).Draw(t, "packets")
+		for range offered {
+			at += time.Duration(rapid.IntRange(0, 50).Draw(t, "gap")) * ms
+			shape := Shape{Kbps: rapid.IntRange(0, 2000).Draw(t, "kbps"), RTT: time.Duration(rapid.IntRange(0, 600).Draw(t, "rtt")) * ms, Loss: 0.1}
+			due, ok := l.enter(shape, at, rapid.IntRange(0, MTU).Draw(t, "payload"))
+			if !ok {
+				continue
+			}
+			if due < lastDue || due < at+shape.RTT/2 {
+				t.Fatalf("a packet of %v is due at %v, after one due at %v", at, due, lastDue)
+			}
+			lastDue, delivered = due, delivered+1
+		}
+		if f := l.flow; delivered+f.Drops != offered || f.Packets != delivered+f.Lost {
+			t.Fatalf("%d offered and %d delivered, but counted %+v", offered, delivered, f)
+		}
+	})
+}
+
+func TestImpossibleShapes(t *testing.T) {
+	for _, shape := range []Shape{{Kbps: -1}, {RTT: -1}, {Loss: 2}, {Loss: math.NaN()}, {Loss: 0.1, Burst: 0.5}, {Loss: 0.9, Burst: 2}} {
+		if shape.Validate() == nil {
+			t.Errorf("%+v passed", shape)
+		}
+	}
+}
+
+func TestLatenessVerdict(t *testing.T) {
+	var l Lateness
+	for range 990 {
+		l.record(ms)
+	}
+	early := l
+	for range 10 {
+		l.record(time.Second)
+	}
+	if p99, worst := l.Quantile(0.99), l.Quantile(1); !l.KeptTime() || p99 < ms || p99 > 6*ms/5 || worst < time.Second {
+		t.Errorf("with 1%% late: %v", l)
+	}
+	if recent := l.Since(early); recent.KeptTime() || recent.Packets() != 10 {
+		t.Errorf("with all late: %v", recent)
+	}
+	if l.record(Tolerance + 1); l.KeptTime() {
+		t.Errorf("with over 1%% late: %v", l)
+	}
+	if early.Missed++; early.KeptTime() {
+		t.Errorf("with a packet missed: %v", early)
+	}
+}

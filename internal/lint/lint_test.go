@@ -1,0 +1,125 @@
+// Package lint holds the repository's rules of structure as tests.
+package lint
+
+import (
+	"bytes"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/fernway/treetop/"
+
+// layers lists every package. One may import only those on later lines, so the
+// product never imports the lab. Tests may import anything.
+var layers = [][]string{
+	{"cmd/treetop"},
+	{"internal/lab/bench", "internal/lab/check", "internal/lab/launch/launchtest"},
+	{"internal/lab/launch", "internal/lab/oracle"},
+	{"internal/lab/emulator", "internal/lab/workload"},
+	{"internal/coordinator", "internal/branch", "internal/ship"},
+	{"internal/console", "internal/engine"},
+	{"internal/fleet"},
+	{"internal/httpapi", "internal/link", "internal/roster", "internal/store", "internal/topk"},
+	{"client", "internal/pki", "internal/wire"},
+	{"internal/item"},
+}
+
+// bans lists what some packages may not import even so, nor anything under it.
+var bans = []struct {
+	why          string
+	from, banned []string
+}{{
+	why:  "a judge shares no code with what it judges",
+	from: []string{"internal/lab/oracle", "internal/lab/check", "internal/lab/workload"},
+	banned: []string{"internal/coordinator", "internal/branch", "internal/engine", "internal/fleet", "internal/link",
+		"internal/roster", "internal/store", "internal/topk", "internal/wire", "internal/item"},
+}, {
+	why:    "the proof touches no socket or disk",
+	from:   []string{"internal/topk", "internal/item"},
+	banned: []string{"net", "os", "syscall"},
+}, {
+	why:    "the public client stands alone",
+	from:   []string{"client"},
+	banned: []string{"internal"},
+}}
+
+const maxLines = 600
+
+type source struct {
+	path    string
+	lines   int
+	imports []string // without the module's prefix
+}
+
+// sources reads every Go file that a person wrote.
+func sources(t *testing.T) (all []source) {
+	root := os.DirFS("../..")
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(name, ".go") {
+			if err == nil && (entry.Name() == "testdata" || entry.Name() == ".git") && entry.IsDir() {
+				return fs.SkipDir
+			}
+			return err
+		}
+		text, err := fs.ReadFile(root, name)
+		if err != nil {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, text, parser.ImportsOnly|parser.ParseComments)
+		if err != nil || ast.IsGenerated(file) {
+			return err
+		}
+		s := source{path: name, lines: bytes.Count(text, []byte("\n"))}
+		for _, spec := range file.Imports {
+			s.imports = append(s.imports, strings.TrimPrefix(strings.Trim(spec.Path.Value, `"`), module))
+		}
+		all = append(all, s)
+		return nil
+	})
+	if err != nil || len(all) == 0 {
+		t.Fatalf("read %d files: %v", len(all), err)
+	}
+	return all
+}
+
+func layerOf(pkg string) int {
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, pkg) })
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for _, file := range sources(t) {
+		if strings.HasSuffix(file.path, "_test.go") {
+			continue
+		}
+		pkg := path.Dir(file.path)
+		if layerOf(pkg) < 0 {
+			t.Errorf("%s: give %s a place in layers", file.path, pkg)
+		}
+		for _, imported := range file.imports {
+			if layer := layerOf(imported); layer >= 0 && layer <= layerOf(pkg) {
+				t.Errorf("%s imports %s, which is not below it", file.path, imported)
+			}
+			covers := func(banned string) bool { return strings.HasPrefix(imported+"/", banned+"/") }
+			for _, ban := range bans {
+				if slices.Contains(ban.from, pkg) && slices.ContainsFunc(ban.banned, covers) {
+					t.Errorf("%s imports %s, but %s", file.path, imported, ban.why)
+				}
+			}
+		}
+	}
+}
+
+func TestFilesAreShort(t *testing.T) {
+	for _, file := range sources(t) {
+		if file.lines > maxLines {
+			t.Errorf("%s has %d lines; split it by subject into files of at most %d", file.path, file.lines, maxLines)
+		}
+	}
+}
