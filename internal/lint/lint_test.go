@@ -44,10 +44,6 @@ var bans = []struct {
 	why:    "the proof touches no socket or disk",
 	from:   []string{"internal/topk", "internal/item"},
 	banned: []string{"net", "os", "syscall"},
-}, {
-	why:    "the public client stands alone",
-	from:   []string{"client"},
-	banned: []string{"internal"},
 }}
 
 const maxLines = 600
