@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/fernway/treetop/internal/display"
 )
 
 // Exit codes, fixed by the public interface.
@@ -51,6 +53,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 	// Running a node.
 
 	// Asking.
+	root.AddCommand(newTopCommand(), newItemCommand(), newBranchesCommand())
 
 	// Getting counts in.
 
@@ -81,10 +84,10 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	case errors.Is(err, errIncomplete):
 		return exitIncomplete
 	case !started || errors.As(err, new(usageError)):
-		root.PrintErrf("treetop: %v\nSee '%s --help'.\n", err, cmd.CommandPath())
+		root.PrintErrf("treetop: %s\nSee '%s --help'.\n", display.SafeLines(err.Error()), cmd.CommandPath())
 		return exitUsage
 	default:
-		root.PrintErrf("treetop: %v\n", err)
+		root.PrintErrf("treetop: %s\n", display.SafeLines(err.Error()))
 		return exitFailure
 	}
 }

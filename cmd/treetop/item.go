@@ -1,0 +1,91 @@
+package main
+
+import (
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/display"
+)
+
+type itemCommand struct {
+	askingFlags
+	window   windowFlags
+	question client.Question
+	group    string
+	rows     int
+}
+
+func newItemCommand() *cobra.Command {
+	var it itemCommand
+	cmd := &cobra.Command{
+		Use:   "item KEY",
+		Short: "Show one key's totals, and where they come from",
+		Long: `Show one key's total for every counter, and the regions and branches that it comes from.
+
+When branches are missing the totals are only lower bounds, and the command exits with 3.`,
+		Example: `  treetop item /video/fall.mp4
+  treetop item /video/fall.mp4 --since today --by requests --rows 25
+  treetop item /video/fall.mp4 --where region=r07 --output csv`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return it.run(cmd, args[0]) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&it.question.By, "by", "", "the `COUNTER` to rank regions and branches by (default bytes_saved)")
+	flags.StringVar(&it.group, "group", "region", "the `LABEL` by which the table groups branches")
+	flags.IntVar(&it.rows, "rows", 10, "how many groups and branches the table shows")
+	it.window.register(cmd)
+	flags.DurationVar(&it.question.Wait, "wait", 0, "wait up to this long for slow branches")
+	it.register(cmd)
+	completeFlag(cmd, "by", it.completeCounters())
+	completeFlag(cmd, "group", it.fromFleet(func(fleet *client.Fleet) []string { return slices.Collect(maps.Keys(fleet.Labels)) }))
+	return cmd
+}
+
+func (it *itemCommand) run(cmd *cobra.Command, key string) error {
+	if it.rows < 1 {
+		return usagef("--rows must be at least 1")
+	}
+	c, err := it.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	q, out := it.question, cmd.OutOrStdout()
+	q.Where = it.where
+	if err := it.window.apply(cmd.Context(), c, &q, time.Now()); err != nil {
+		return err
+	}
+	answer, err := c.Item(cmd.Context(), key, q)
+	if err != nil {
+		return blameUsage(err)
+	}
+	counters := slices.Sorted(maps.Keys(answer.Lower))
+	if q.By == "" && len(counters) > 0 {
+		q.By = counters[max(0, slices.Index(counters, "bytes_saved"))]
+	}
+	if !slices.Contains(counters, q.By) {
+		return usagef("--by must be one of the fleet's counters: %s", strings.Join(counters, ", "))
+	}
+
+	switch it.output {
+	case outputTable:
+		_, err = io.WriteString(out, pageFor(out).Item(q, answer, it.group, it.rows))
+	case outputJSON:
+		err = display.JSON(out, answer, true)
+	case outputCSV:
+		err = display.CSV(out, display.ItemRows(answer))
+	}
+	if err != nil || answer.Status == client.Exact {
+		return err
+	}
+	if it.output != outputTable {
+		cmd.PrintErrln(display.Safe(display.ItemVerdict(answer, time.Now())))
+	}
+	return errIncomplete
+}

@@ -1,0 +1,205 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/display"
+)
+
+const (
+	largestK = 10000
+	// A terminal's progress line is redrawn in place. A log gets one now and then.
+	progressEvery      = time.Second
+	progressEveryInLog = 10 * time.Second
+
+	eraseLine   = "\r\x1b[K"
+	eraseScreen = "\x1b[H\x1b[J"
+)
+
+type topCommand struct {
+	askingFlags
+	window   windowFlags
+	question client.Question
+	watch    bool
+	every    time.Duration
+	// printed is whether some answer has been written already.
+	printed bool
+}
+
+func newTopCommand() *cobra.Command {
+	var t topCommand
+	cmd := &cobra.Command{
+		Use:   "top",
+		Short: "List the top k keys across the fleet",
+		Long: `List the top k keys by one counter, summed over all branches or some of them.
+
+An exact answer is the true top k, and exits with 0. When branches are missing the answer is
+incomplete: it has bounds in place of totals, says who is missing, and exits with 3.
+
+Times are in your time zone, and are widened to the fleet's whole hours.`,
+		Example: `  treetop top -k 10
+  treetop top --by requests --prefix /video/ --where region=r07 --since today
+  treetop top --since yesterday --until today --output csv > yesterday.csv
+  treetop top -k 20 --watch
+  treetop top --server https://a.example:7070 --server https://b.example:7070 --explain`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return t.run(cmd) },
+	}
+	flags, q := cmd.Flags(), &t.question
+	flags.IntVarP(&q.K, "k", "k", 100, "how many keys, 1 to 10,000")
+	flags.StringVar(&q.By, "by", "", "the `COUNTER` to rank by (default bytes_saved)")
+	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `TEXT`")
+	t.window.register(cmd)
+	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
+	flags.DurationVar(&q.MaxAge, "max-age", 0, "accept snapshots up to this old")
+	flags.BoolVar(&q.Explain, "explain", false, "show what each round cost and whom it waited for")
+	flags.BoolVar(&t.watch, "watch", false, "keep asking until interrupted")
+	flags.DurationVar(&t.every, "every", 10*time.Second, "the pause between the questions of --watch")
+	t.register(cmd)
+	completeFlag(cmd, "by", t.completeCounters())
+	return cmd
+}
+
+func (t *topCommand) run(cmd *cobra.Command) error {
+	switch q := t.question; {
+	case q.K < 1 || q.K > largestK:
+		return usagef("-k must be from 1 to %d, not %d", largestK, q.K)
+	case q.Wait < 0 || q.MaxAge < 0 || t.every <= 0:
+		return usagef("--wait and --max-age must not be negative, and --every must be positive")
+	}
+	c, err := t.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	t.question.Where = t.where
+	last := t.ask(cmd, c)
+	if !t.watch || !t.printed {
+		return last
+	}
+	// Once a question has worked, a failure is news to show, not a reason to stop watching.
+	for ctx := cmd.Context(); ; {
+		select {
+		case <-time.After(t.every):
+		case <-ctx.Done():
+			return last
+		}
+		err := t.ask(cmd, c)
+		if ctx.Err() != nil {
+			return last
+		}
+		if last = err; err != nil && !errors.Is(err, errIncomplete) {
+			cmd.PrintErrf("%s: no new answer: %s\n", time.Now().Format(time.TimeOnly), display.SafeLines(err.Error()))
+		}
+	}
+}
+
+// ask asks once and prints the answer.
+func (t *topCommand) ask(cmd *cobra.Command, c *client.Client) error {
+	ctx, q, askedAt := cmd.Context(), t.question, time.Now()
+	if err := t.window.apply(ctx, c, &q, askedAt); err != nil {
+		return err
+	}
+	q.Tag = rand.Text()
+	stop := showProgress(ctx, cmd.ErrOrStderr(), c, q.Tag)
+	answer, err := c.Top(ctx, q)
+	stop()
+	if err != nil {
+		return blameUsage(err)
+	}
+	if err := t.print(cmd, q, answer, askedAt); err != nil {
+		return err
+	}
+	t.printed = true
+	if answer.Status != client.Exact {
+		return errIncomplete
+	}
+	return nil
+}
+
+func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client.Answer, askedAt time.Time) (err error) {
+	out := cmd.OutOrStdout()
+	switch t.output {
+	case outputTable:
+		_, err = io.WriteString(out, t.table(out, q, answer))
+		return err
+	case outputJSON:
+		err = display.JSON(out, answer, !t.watch)
+	case outputCSV:
+		rows := display.TopRows(answer, askedAt)
+		if t.printed {
+			rows = rows[1:]
+		}
+		err = display.CSV(out, rows)
+		if answer.Explain != nil {
+			cmd.PrintErr(pageFor(cmd.ErrOrStderr()).Explanation(answer.By, answer.Explain))
+		}
+	}
+	if answer.Status != client.Exact {
+		cmd.PrintErrln(display.Safe(display.Verdict(answer, time.Now())))
+	}
+	return err
+}
+
+// table returns the answer as text. Watched on a terminal, it replaces the
+// last one and drops rows from the end until the verdict fits on the screen.
+func (t *topCommand) table(out io.Writer, q client.Question, answer *client.Answer) string {
+	page, rows := pageFor(out), len(answer.Items)
+	text := page.Top(q, answer, rows)
+	if !t.watch {
+		return text
+	}
+	footer := fmt.Sprintf("Answered at %s. Asking again in %v; Ctrl-C stops.\n", page.Now.Format(time.TimeOnly), t.every)
+	_, height := terminalSize(out)
+	if height == 0 {
+		return text + footer + "\n"
+	}
+	const spare = 3 // the footer, the progress line, and "… and N more"
+	if over := strings.Count(text, "\n") + spare - height; over > 0 {
+		text = page.Top(q, answer, max(1, rows-over))
+	}
+	return eraseScreen + text + footer
+}
+
+// showProgress reports on the question with this tag until stop is called.
+func showProgress(ctx context.Context, w io.Writer, c *client.Client, tag string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	page := pageFor(w)
+	every, format := progressEveryInLog, "%s\n"
+	if page.Width > 0 {
+		every, format = progressEvery, eraseLine+"%s"
+	}
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for {
+			select {
+			case <-time.After(every):
+			case <-ctx.Done():
+				return
+			}
+			// The question itself will report any failure.
+			underway, _ := c.Underway(ctx)
+			if i := slices.IndexFunc(underway, func(p client.Progress) bool { return p.Tag == tag }); i >= 0 {
+				fmt.Fprintf(w, format, page.Progress(underway[i]))
+			}
+		}
+	})
+	return func() {
+		cancel()
+		wg.Wait()
+		if page.Width > 0 {
+			fmt.Fprint(w, eraseLine)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+// Package display writes answers for people and for their tools: as tables,
+// JSON and CSV. Outsiders choose the keys, so nothing that a node sends leaves
+// this package able to act on a terminal or a spreadsheet.
+package display
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf16"
+)
+
+// Safe spells out, as \uXXXX, every character that would not simply show as
+// itself: controls, bidirectional overrides, and the invisible.
+func Safe(text string) string {
+	var b strings.Builder
+	for _, r := range text {
+		if unicode.IsPrint(r) && !unicode.Is(unicode.Other_Default_Ignorable_Code_Point, r) {
+			b.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&b, `\u%04x`, unit)
+		}
+	}
+	return b.String()
+}
+
+// SafeLines is Safe for text whose line breaks are our own.
+func SafeLines(text string) string {
+	lines := strings.Split(text, "\n")
+	for i, line := range lines {
+		lines[i] = Safe(line)
+	}
+	return strings.Join(lines, "\n")
+}
+
+// JSON writes v, on one line unless indent is set. Safe's escapes are also
+// JSON's, so this is the one format from which every key comes back unchanged.
+func JSON(w io.Writer, v any, indent bool) error {
+	var b strings.Builder
+	encoder := json.NewEncoder(&b)
+	encoder.SetEscapeHTML(false)
+	if indent {
+		encoder.SetIndent("", "  ")
+	}
+	if err := encoder.Encode(v); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, SafeLines(b.String()))
+	return err
+}
+
+// formula matches where a spreadsheet might start to calculate. Where the
+// comma is the decimal mark, spreadsheets also begin a cell after a semicolon.
+var formula = regexp.MustCompile(`(^|;)([ "]*[=+\-@＝＋－＠])`)
+
+// CSV writes rows, with an apostrophe before anything that looks like a formula.
+func CSV(w io.Writer, rows [][]string) error {
+	out := csv.NewWriter(w)
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for i, cell := range row {
+			cells[i] = formula.ReplaceAllString(Safe(cell), "$1'$2")
+		}
+		if err := out.Write(cells); err != nil {
+			return err
+		}
+	}
+	out.Flush()
+	return out.Error()
+}

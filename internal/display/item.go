@@ -1,0 +1,116 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// ItemVerdict says whether an item's totals are whole, and if not who is missing.
+func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
+	if a.Status == client.Exact {
+		return fmt.Sprintf("EXACT: summed over %s.", counted(len(a.Snapshots), "branch", "branches"))
+	}
+	covered := len(a.Snapshots)
+	for _, m := range a.Missing {
+		if _, named := a.Snapshots[m.Branch]; !named {
+			covered++
+		}
+	}
+	return whoIsMissing(a.Missing, covered, now) + " The true totals may be higher."
+}
+
+// A source is a branch, or all the branches with one value of a label.
+type source struct {
+	name     string
+	branches int
+	values   map[string]client.Count
+}
+
+// sources adds up the holders that share a name, and sorts the sums by one counter.
+func sources(holders []client.Holder, by string, name func(client.Holder) string) []source {
+	sums := map[string]source{}
+	for _, h := range holders {
+		sum, ok := sums[name(h)]
+		if !ok {
+			sum = source{name: name(h), values: map[string]client.Count{}}
+		}
+		sum.branches++
+		for counter, n := range h.Values {
+			sum.values[counter] += n
+		}
+		sums[sum.name] = sum
+	}
+	return slices.SortedFunc(maps.Values(sums), func(a, b source) int {
+		return cmp.Or(cmp.Compare(b.values[by], a.values[by]), cmp.Compare(a.name, b.name))
+	})
+}
+
+// Item writes one key's totals, and then where they come from: the first limit
+// values of the label group, and the first limit branches, ranked by q.By.
+func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit int) string {
+	counters := slices.Sorted(maps.Keys(a.Lower))
+	title, heading, style, r := a.Key+p.scope(q, a.Since, a.Until), "TOTAL", good, nearest
+	if a.Status != client.Exact {
+		title, heading, style, r = "INCOMPLETE: "+title, "AT LEAST", warning, down
+	}
+	var totals [][]string
+	for _, counter := range counters {
+		totals = append(totals, []string{amount(counter, a.Lower[counter], r), counter})
+	}
+	s := p.paragraph(bold, title) + "\n" + p.table("r", []string{heading, "COUNTER"}, totals)
+
+	breakdown := func(heading string, list []source, name func(source) string) string {
+		var rows [][]string
+		for _, src := range list[:min(limit, len(list))] {
+			var row []string
+			for _, counter := range counters {
+				row = append(row, amount(counter, src.values[counter], nearest))
+			}
+			rows = append(rows, append(row, share(float64(src.values[q.By]), float64(a.Lower[q.By])), name(src)))
+		}
+		header := strings.Split(strings.ToUpper(strings.Join(counters, "\t")), "\t")
+		s := "\n" + p.table(strings.Repeat("r", len(counters)+1), append(header, "SHARE", strings.ToUpper(heading)), rows)
+		if len(rows) < len(list) {
+			s += fmt.Sprintf("… and %s more\n", grouped(len(list)-len(rows)))
+		}
+		return s
+	}
+	if slices.ContainsFunc(a.Holders, func(h client.Holder) bool { return h.Labels[group] != "" }) {
+		groups := sources(a.Holders, q.By, func(h client.Holder) string { return cmp.Or(h.Labels[group], "(none)") })
+		s += breakdown(group, groups, func(g source) string {
+			return fmt.Sprintf("%s (%s)", g.name, counted(g.branches, "branch", "branches"))
+		})
+	}
+	if len(a.Holders) == 0 {
+		s += "\nNo branch that answered has counted this key.\n"
+	} else {
+		branches := sources(a.Holders, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
+		s += breakdown("branch", branches, func(b source) string { return b.name })
+	}
+	return s + "\n" + p.paragraph(style, ItemVerdict(a, p.Now))
+}
+
+// ItemRows returns an item for CSV, header first: a row for each branch that
+// holds the key, and a row without values for each that is missing.
+func ItemRows(a *client.ItemAnswer) [][]string {
+	counters := slices.Sorted(maps.Keys(a.Lower))
+	labels := labelNames(a.Holders, func(h client.Holder) map[string]string { return h.Labels })
+	rows := [][]string{slices.Concat([]string{"branch"}, labels, counters, []string{"status", "missing"})}
+	for _, h := range a.Holders {
+		row := append([]string{h.Branch}, labelValues(h.Labels, labels)...)
+		for _, counter := range counters {
+			row = append(row, decimal(new(h.Values[counter])))
+		}
+		rows = append(rows, append(row, string(a.Status), ""))
+	}
+	for _, m := range a.Missing {
+		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), string(m.Reason)}))
+	}
+	return rows
+}

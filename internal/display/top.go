@@ -1,0 +1,107 @@
+package display
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// Top writes an answer as a table of at most limit rows. An incomplete answer
+// says so above and below, and has a pair of bounds in place of the totals.
+func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
+	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), a.By, p.scope(q, a.Since, a.Until))
+	align, header, style := "rrr", []string{"RANK", strings.ToUpper(a.By), "SHARE", "KEY"}, good
+	if a.Status != client.Exact {
+		title = "INCOMPLETE: " + title
+		align, header, style = "rrrrl", []string{"RANK", "AT LEAST", "AT MOST", "SHARE", "CERTAIN", "KEY"}, warning
+	}
+	var rows [][]string
+	for _, item := range a.Items[:min(limit, len(a.Items))] {
+		rank, part := strconv.Itoa(item.Rank), share(float64(item.Lower), a.AllTraffic)
+		if a.Status == client.Exact {
+			rows = append(rows, []string{rank, amount(a.By, item.Lower, nearest), part, item.Key})
+			continue
+		}
+		upper, certain := "unbounded", "no"
+		if item.Upper != nil {
+			upper = amount(a.By, *item.Upper, up)
+		}
+		if item.Certain {
+			certain = "yes"
+		}
+		rows = append(rows, []string{rank, amount(a.By, item.Lower, down), upper, part, certain, item.Key})
+	}
+
+	s := p.paragraph(bold, title) + "\n"
+	if len(a.Items) == 0 {
+		s += "No keys were found.\n"
+	} else {
+		s += p.table(align, header, rows)
+	}
+	if len(rows) < len(a.Items) {
+		s += fmt.Sprintf("… and %s more\n", grouped(len(a.Items)-len(rows)))
+	}
+	if a.Explain != nil {
+		s += "\n" + p.Explanation(a.By, a.Explain)
+	}
+	s += "\n"
+	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 {
+		s += fmt.Sprintf("No other key has more than %s.\n", amount(a.By, *a.UnlistedUpper, up))
+	}
+	return s + p.paragraph(style, Verdict(a, p.Now))
+}
+
+// Explanation writes one line for each round of a question about counter.
+func (p Page) Explanation(counter string, e *client.Explanation) string {
+	kind := "first-time"
+	if e.Familiar {
+		kind = "familiar"
+	}
+	summary := fmt.Sprintf("A %s question on the %s plan: %.2f s, of which the coordinator's own work took %.0f ms.", kind, e.Plan, e.Seconds, 1000*e.OwnSeconds)
+	if e.SharedBy > 1 {
+		summary += fmt.Sprintf(" Its rounds served %d questions.", e.SharedBy)
+	}
+	var rows [][]string
+	for i, r := range e.Rounds {
+		alpha := "-"
+		if r.Alpha > 0 {
+			alpha = fmt.Sprintf("%.2f", r.Alpha)
+		}
+		rows = append(rows, []string{
+			fmt.Sprintf("%d %s", i+1, r.Purpose), fmt.Sprintf("%.2f s", r.Seconds), amount(counter, r.Tau, nearest), alpha,
+			grouped(r.Candidates), grouped(r.Survivors), fmt.Sprintf("%d/%d", r.Answered, r.Asked),
+			size(uint64(r.BytesSent), nearest), size(uint64(r.BytesReceived), nearest), r.WaitedFor,
+		})
+	}
+	header := []string{"ROUND", "TIME", "τ", "α", "CANDIDATES", "SURVIVORS", "REPLIES", "SENT", "RECEIVED", "WAITED FOR"}
+	return p.paragraph(plain, summary) + p.table("lrrrrrrrr", header, rows)
+}
+
+// Progress writes one line about a question that is under way.
+func (p Page) Progress(q client.Progress) string {
+	s := Safe(fmt.Sprintf("%s: round %d (%s), %s of %s branches have answered, %s received",
+		age(q.Seconds), q.Round, q.Purpose, grouped(q.Answered), grouped(q.Asked), size(uint64(q.BytesReceived), nearest)))
+	if p.Width > 1 {
+		s = shorten(s, p.Width-1)
+	}
+	return s
+}
+
+// TopRows returns an answer for CSV, header first. Every row carries the
+// status, so that it survives sorting and pasting, and an incomplete answer
+// without items is one row of nothing else.
+func TopRows(a *client.Answer, askedAt time.Time) [][]string {
+	rows := [][]string{{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"}}
+	about := []string{string(a.Status), a.By, stamp(a.Since), stamp(a.Until), stamp(&askedAt)}
+	for _, item := range a.Items {
+		row := []string{strconv.Itoa(item.Rank), item.Key, decimal(item.Total), decimal(&item.Lower), decimal(item.Upper), strconv.FormatBool(item.Certain)}
+		rows = append(rows, append(row, about...))
+	}
+	if len(a.Items) == 0 && a.Status != client.Exact {
+		rows = append(rows, append(make([]string, 6), about...))
+	}
+	return rows
+}

@@ -1,0 +1,115 @@
+package display
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// namedMissing is how many missing branches a sentence names before it only counts them.
+const namedMissing = 3
+
+// Verdict says how far an answer can be trusted: that it is exact, or else who
+// is missing, since when, and whether the ranking could change.
+func Verdict(a *client.Answer, now time.Time) string {
+	if a.Status == client.Exact {
+		s := fmt.Sprintf("EXACT: proven over %s in %s.", counted(a.Branches, "branch", "branches"), counted(a.Rounds, "round", "rounds"))
+		if a.AgeSeconds > 0 {
+			s += fmt.Sprintf(" The snapshots are %s old.", age(a.AgeSeconds))
+		}
+		return s
+	}
+	s := whoIsMissing(a.Missing, a.Branches, now) + " " + outlook(a)
+	if a.UncountedEstimate != nil && *a.UncountedEstimate > 0 {
+		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
+	}
+	if a.WaitNeededSeconds > 0 {
+		// Half as much again, since the need is an estimate and an unused wait costs nothing.
+		s += fmt.Sprintf(" The proof needs about %s: ask again with --wait %.0fs.", age(a.WaitNeededSeconds), 10*math.Ceil(1.5*a.WaitNeededSeconds/10))
+	}
+	return s
+}
+
+// whoIsMissing names the branches that have been silent for longest, and counts the rest by reason.
+func whoIsMissing(missing []client.Missing, of int, now time.Time) string {
+	contact := func(m client.Missing) time.Time {
+		if m.LastContact == nil {
+			return time.Time{}
+		}
+		return *m.LastContact
+	}
+	missing = slices.Clone(missing)
+	slices.SortStableFunc(missing, func(a, b client.Missing) int { return contact(a).Compare(contact(b)) })
+	var names, others []string
+	rest := map[client.Reason]int{}
+	for i, m := range missing {
+		if i < namedMissing {
+			names = append(names, fmt.Sprintf("%s (%s)", m.Branch, absence(m, now)))
+		} else {
+			rest[m.Reason]++
+		}
+	}
+	for reason, n := range rest {
+		others = append(others, grouped(n)+" "+words(reason))
+	}
+	slices.Sort(others)
+	verb := "are"
+	if len(missing) == 1 {
+		verb = "is"
+	}
+	s := fmt.Sprintf("INCOMPLETE: %s of %s %s missing: %s", grouped(len(missing)), counted(of, "branch", "branches"), verb, strings.Join(names, ", "))
+	if len(others) > 0 {
+		s += fmt.Sprintf(" and %s more (%s)", grouped(len(missing)-namedMissing), strings.Join(others, ", "))
+	}
+	return s + "."
+}
+
+func words(r client.Reason) string { return strings.ReplaceAll(string(r), "_", " ") }
+
+// absence says why one branch is missing. Only an unreachable one has a "since": the others are connected.
+func absence(m client.Missing, now time.Time) string {
+	switch {
+	case m.Reason != client.Unreachable:
+		return words(m.Reason)
+	case m.LastContact == nil:
+		return "unreachable, not heard from"
+	}
+	return "unreachable for " + age(now.Sub(*m.LastContact).Seconds())
+}
+
+// outlook says whether the ranking of an incomplete answer could change. Even
+// a ranking that the bounds prove is proven only for the snapshots named.
+func outlook(a *client.Answer) string {
+	if a.UnlistedUpper == nil {
+		return "There is no upper bound on what is missing, so the ranking could change."
+	}
+	var oldest float64
+	for _, m := range a.Missing {
+		if m.SnapshotAgeSeconds != nil {
+			oldest = max(oldest, *m.SnapshotAgeSeconds)
+		}
+	}
+	certain, ordered := 0, true
+	for i, item := range a.Items {
+		if item.Certain {
+			certain++
+		}
+		if i > 0 && (item.Upper == nil || *item.Upper >= a.Items[i-1].Lower) {
+			ordered = false
+		}
+	}
+	s := fmt.Sprintf("Going by snapshots up to %s old, ", age(oldest))
+	switch {
+	case certain < len(a.Items):
+		return s + fmt.Sprintf("the ranking could change: %s of %s certain to belong.", grouped(certain), counted(len(a.Items), "row is", "rows are"))
+	case len(a.Items) < a.K && *a.UnlistedUpper > 0:
+		return s + "the ranking could change: other keys may belong in it."
+	case !ordered:
+		return s + "these are the right keys, but their order could change."
+	}
+	return s + "the ranking is proven; only traffic since then could change it."
+}

@@ -1,0 +1,78 @@
+// Package window turns what an operator writes for a time, such as "today" or
+// "3h", into a window on the fleet's whole hours. The console's window.js does
+// the same in the browser, and a test holds the two together.
+package window
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+)
+
+// Resolve reads both ends in the time zone of now, and widens them to whole
+// hours so that the window holds all that was asked for. A midnight always
+// rounds down: in a time zone that is half an hour off, yesterday must still end
+// where today begins. An empty text is an open end, and gives the zero time.
+func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
+	floor := func(t time.Time) time.Time { return time.Unix(t.Unix()/hourSeconds*hourSeconds, 0) }
+	if sinceText != "" {
+		t, err := parse(sinceText, now)
+		if err != nil {
+			return since, until, err
+		}
+		if t.After(now) {
+			return since, until, fmt.Errorf("the window starts in the future, at %s", sinceText)
+		}
+		since = floor(t)
+	}
+	if untilText != "" {
+		t, err := parse(untilText, now)
+		if err != nil {
+			return since, until, err
+		}
+		until = floor(t)
+		if until.Before(t) && !t.Equal(midnight(t, 0)) {
+			until = until.Add(time.Duration(hourSeconds) * time.Second)
+		}
+		if !until.After(since) {
+			return since, until, errors.New("the window must end after it starts: all of yesterday is since yesterday, until today")
+		}
+	}
+	return since, until, nil
+}
+
+// midnight returns the start of the day that lies days after t's, in t's time zone.
+func midnight(t time.Time, days int) time.Time {
+	return time.Date(t.Year(), t.Month(), t.Day()+days, 0, 0, 0, 0, t.Location())
+}
+
+var daysAgo = regexp.MustCompile(`^(\d{1,4})d$`)
+
+func parse(text string, now time.Time) (time.Time, error) {
+	switch text {
+	case "now":
+		return now, nil
+	case "today":
+		return midnight(now, 0), nil
+	case "yesterday":
+		return midnight(now, -1), nil
+	}
+	if m := daysAgo.FindStringSubmatch(text); m != nil {
+		days, _ := strconv.Atoi(m[1])
+		return now.AddDate(0, 0, -days), nil
+	}
+	if d, err := time.ParseDuration(text); err == nil && d > 0 {
+		return now.Add(-d), nil
+	}
+	if t, err := time.Parse("15:04", text); err == nil {
+		return time.Date(now.Year(), now.Month(), now.Day(), t.Hour(), t.Minute(), 0, 0, now.Location()), nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly, time.DateTime, "2006-01-02 15:04", "2006-01-02T15:04", "2006-01-02T15:04:05"} {
+		if t, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
+			return t.In(now.Location()), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%q is not a time: write today, yesterday, 3h, 7d, 09:00, 2027-01-04 or 2027-01-04 09:00", text)
+}
