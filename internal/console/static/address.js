@@ -1,0 +1,25 @@
+// The address bar holds all of the page's state, so any view can be shared or reloaded.
+import { query } from "./api.js";
+
+// read returns the question as the operator wrote it, the open key, and the view.
+export function read() {
+  const given = new URLSearchParams(location.search);
+  const texts = (...names) => Object.fromEntries(names.map((name) => [name, given.get(name) ?? ""]));
+  return { ...texts("view", "k", "by", "prefix"), where: given.getAll("where"), ...texts("since", "until", "wait", "key") };
+}
+
+export const link = (changes) => `?${query({ ...read(), ...changes })}`;
+
+// go moves to another address without loading the page again.
+export function go(changes) {
+  const target = link(changes);
+  history[target === location.search ? "replaceState" : "pushState"](null, "", target);
+  dispatchEvent(new PopStateEvent("popstate"));
+}
+
+// follow handles a plain click on a link, and leaves those that open a tab to the browser.
+export function follow(event, changes) {
+  if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  go(changes);
+}

@@ -1,0 +1,43 @@
+// Calls to the coordinator that served the page.
+import { byId } from "./dom.js";
+
+const dialog = byId("token");
+
+// askForToken resolves to whether the operator gave one.
+export function askForToken() {
+  const field = dialog.querySelector("input");
+  if (!dialog.open) {
+    field.value = sessionStorage.getItem("token") ?? "";
+    dialog.returnValue = "";
+    dialog.showModal();
+    field.select();
+  }
+  return new Promise((resolve) => {
+    dialog.addEventListener("close", () => {
+      if (dialog.returnValue) sessionStorage.setItem("token", field.value.trim());
+      resolve(Boolean(dialog.returnValue));
+    }, { once: true });
+  });
+}
+
+// query leaves out empty values, and repeats a name for each entry of a list.
+export const query = (values) =>
+  new URLSearchParams(Object.entries(values).flatMap(([name, value]) => [value].flat().filter(Boolean).map((v) => [name, v])));
+
+// get returns a decoded reply, or throws an Error that says what to change.
+export async function get(path, values = {}, signal) {
+  for (;;) {
+    const token = sessionStorage.getItem("token");
+    const headers = token ? { Authorization: `Bearer ${token}` } : {};
+    const reply = await fetch(`v1/${path}?${query(values)}`, { headers, signal }).catch((error) => {
+      throw signal?.aborted ? error : new Error("The coordinator cannot be reached.");
+    });
+    byId("token-refused").hidden = true;
+    if (reply.ok) return reply.json();
+    const problem = await reply.json().catch(() => ({}));
+    const message = problem.detail ?? problem.title ?? `The coordinator replied with HTTP ${reply.status}.`;
+    if (reply.status !== 401 && reply.status !== 403) throw new Error(message);
+    byId("token-refused").hidden = !token;
+    if (!(await askForToken())) throw new Error(message);
+  }
+}

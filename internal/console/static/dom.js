@@ -1,0 +1,66 @@
+// The page is built from elements and text nodes, never from markup.
+import { grouped, safe } from "./format.js";
+
+export const byId = (id) => document.getElementById(id);
+
+const nodes = (children) => children.flat().filter(Boolean).map((child) => (child instanceof Node ? child : safe(child)));
+
+// el("td.number.soft", "42") makes an element. Strings become text, with
+// anything invisible spelt out, and children that are null or false are skipped.
+export function el(selector, ...children) {
+  const [tag, ...classes] = selector.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes);
+  return fill(element, ...children);
+}
+
+export function fill(element, ...children) {
+  element.replaceChildren(...nodes(children));
+  return element;
+}
+
+export const set = Object.assign;
+
+export function styled(element, properties) {
+  for (const [name, value] of Object.entries(properties)) element.style.setProperty(name, value);
+  return element;
+}
+
+export const percent = (part, whole) => `${whole > 0 ? (100 * Number(part)) / Number(whole) : 0}%`;
+
+export const option = (value, text = value) => set(el("option", text), { value });
+
+export const banner = (kind, word, ...rest) => el(`div.banner.${kind}`, el("strong", word), el("span", ...rest));
+
+export const tally = (label, figure, kind) => el(kind ? `div.card.${kind}` : "div.card", el("span.note", label), el("strong", figure));
+
+// paged fills body with rows a page at a time, behind the button in footer.
+export function paged(body, footer, entries, row, size, shown = size) {
+  const showUpTo = (n) => {
+    body.append(...entries.slice(body.children.length, n).map(row));
+    const left = entries.length - body.children.length;
+    footer.hidden = left === 0;
+    fill(footer.firstElementChild, `Show ${grouped(Math.min(left, size))} more of ${grouped(left)}`);
+  };
+  footer.firstElementChild.onclick = () => showUpTo(body.children.length + size);
+  showUpTo(shown);
+  return body;
+}
+
+// arrowKeys makes the elements that match selector one stop for the Tab key, with arrows to move among them.
+export function arrowKeys(container, selector) {
+  container.addEventListener("focusin", ({ target }) => {
+    if (!target.matches(selector)) return;
+    for (const stop of container.querySelectorAll(`${selector}[tabindex="0"]`)) stop.tabIndex = -1;
+    target.tabIndex = 0;
+  });
+  container.addEventListener("keydown", (event) => {
+    const all = [...container.querySelectorAll(selector)];
+    const at = all.indexOf(event.target);
+    const across = all.filter((other) => other.getBoundingClientRect().top === all[0].getBoundingClientRect().top).length;
+    const to = { ArrowRight: at + 1, ArrowLeft: at - 1, ArrowDown: at + across, ArrowUp: at - across, Home: 0, End: all.length - 1 }[event.key];
+    if (at < 0 || event.altKey || event.metaKey || !all[to]) return;
+    event.preventDefault();
+    all[to].focus();
+  });
+}

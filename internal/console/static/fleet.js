@@ -1,0 +1,128 @@
+// The fleet: every branch as one cell, grouped by a label, above a list that puts trouble first.
+import { get } from "./api.js";
+import { arrowKeys, byId, el, fill, option, paged, set, styled, tally } from "./dom.js";
+import { ageOf, counted, grouped, rate, safe } from "./format.js";
+
+const refreshMillis = 10_000;
+const rowsPerPage = 50;
+// A group larger than this takes the whole width of the map.
+const largeGroup = 150;
+
+const conditions = ["down", "behind", "warned", "up"];
+const condition = (b) => (b.state === "up" && b.warnings?.length ? "warned" : b.state);
+const kbps = (b) => b.measured_kbps || b.kbps;
+
+// Each scale shades from 0 to 1, and the worse link is the stronger colour.
+const scales = {
+  rate: { of: kbps, text: rate, stops: [2000, 1000, 512, 256, 128], shade: (v) => Math.log(2000 / v) / Math.log(2000 / 128) },
+  rtt: { of: (b) => b.rtt_ms, text: (v) => `${v} ms`, stops: [200, 300, 400, 500, 600], shade: (v) => (v - 200) / 400 },
+};
+
+const group = byId("fleet-group");
+const colour = byId("fleet-colour");
+const filter = byId("fleet-filter");
+let branches = [];
+
+export async function showFleet(fleet, signal) {
+  document.title = "Fleet · Treetop";
+  if (group.length === 0) {
+    const labels = Object.keys(fleet.labels).filter((label) => label !== "name");
+    fill(group, labels.map((label) => option(label)), option("", "Nothing"));
+    if (labels.includes("region")) group.value = "region";
+  }
+  while (!signal.aborted) {
+    try {
+      ({ branches } = await get("branches", {}, signal));
+      byId("problem").hidden = true;
+      drawTallies();
+      drawMap();
+      drawList(byId("branches").tBodies[0]?.rows.length);
+    } catch (error) {
+      if (!signal.aborted) fill(byId("problem"), `${error.message} What is shown may be out of date.`).hidden = false;
+    }
+    await new Promise((wake) => setTimeout(wake, refreshMillis));
+  }
+}
+
+function drawTallies() {
+  const count = (label, kind, test) => {
+    const n = branches.filter(test).length;
+    return tally(label, grouped(n), n > 0 && kind);
+  };
+  fill(byId("tallies"),
+    tally("Branches", grouped(branches.length)),
+    count("Up", "up", (b) => b.state === "up"),
+    count("Down", "down", (b) => b.state === "down"),
+    count("Behind", "behind", (b) => b.state === "behind"),
+    count("With warnings", "warned", (b) => b.warnings?.length));
+}
+
+const shaded = (scale, value) => styled(el("span.cell.shaded"), { "--shade": Math.max(0, Math.min(1, scale.shade(value))) });
+
+function drawMap() {
+  const scale = scales[colour.value];
+  const entry = (cell, text) => el("span", cell, text);
+  fill(byId("legend"),
+    scale ? scale.stops.map((v) => entry(shaded(scale, v), scale.text(v))) : [entry(el("span.cell"), "up"), entry(el("span.cell.warned"), "warning")],
+    entry(el("span.cell.behind"), "behind"), entry(el("span.cell.down"), "down"));
+
+  const cell = (b) => set(scale && b.state === "up" ? shaded(scale, scale.of(b)) : el(`span.cell.${condition(b)}`), {
+    title: safe(`${b.name}: ${b.state}, ${rate(kbps(b))}, ${b.rtt_ms.toFixed(0)} ms`),
+  });
+  const groups = [...Map.groupBy(branches, (b) => b.labels?.[group.value] ?? "")].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  const map = byId("map");
+  const focused = [...map.children].indexOf(document.activeElement);
+  fill(map, groups.map(([value, members], i) => {
+    const out = members.filter((b) => b.state !== "up").length;
+    const term = group.value && `${group.value}=${value}`;
+    const name = value || (group.value ? "(none)" : "All");
+    const caption = el("span.caption", el("span", name), out ? el("span.trouble", `${grouped(out)} out`) : el("span.soft", grouped(members.length)));
+    return set(el(members.length > largeGroup ? "button.large" : "button", caption, el("span.cells", members.map(cell))), {
+      tabIndex: i === 0 ? 0 : -1,
+      ariaLabel: safe(`${name}: ${members.length - out} of ${members.length} up`),
+      ariaPressed: String(term !== "" && filter.value === term),
+      onclick() {
+        filter.value = filter.value === term ? "" : term;
+        filter.oninput();
+        byId("branches").closest(".card").scrollIntoView({ block: "nearest" });
+      },
+    });
+  }));
+  map.children[focused]?.focus({ preventScroll: true });
+}
+
+function matches(b, text) {
+  const labels = Object.entries(b.labels ?? {}).map(([label, value]) => `${label}=${value}`);
+  if (text.includes("=")) return labels.includes(text) || text === `name=${b.name}`;
+  const terms = [b.name, b.state, b.version ?? "", ...labels, ...(b.warnings ?? []).map((w) => w.code)];
+  return terms.some((term) => term.toLowerCase().includes(text.toLowerCase()));
+}
+
+function drawList(shown = 0) {
+  const found = branches.filter((b) => matches(b, filter.value.trim()))
+    .sort((a, b) => conditions.indexOf(condition(a)) - conditions.indexOf(condition(b)));
+  const row = (b) => el("tr",
+    el("td", b.name),
+    el("td", el(`span.tag.${b.state}`, b.state)),
+    el("td.soft", Object.values(b.labels ?? {}).filter((value) => value !== b.name).join(", ")),
+    el("td.number", b.last_contact ? `${ageOf(b.last_contact)} ago` : "never"),
+    el("td.number", rate(b.kbps)),
+    el("td.number", b.measured_kbps ? rate(b.measured_kbps) : "-"),
+    el("td.number", b.rtt_ms ? `${b.rtt_ms.toFixed(0)} ms` : "-"),
+    el("td.number", b.rtt_ms ? `${(100 * b.loss).toFixed(1)}%` : "-"),
+    el("td.soft", b.version ?? "-"),
+    el("td", (b.warnings ?? []).map((w) => el("div", el("span.tag", w.code), " ", el("span.note", w.advice)))));
+  const head = el("thead", el("tr",
+    ["Name", "State", "Labels"].map((name) => el("th", name)),
+    ["Last contact", "Link", "Measured", "Round trip", "Loss"].map((name) => el("th.number", name)),
+    el("th", "Version"), el("th", "Warnings")));
+  fill(byId("list-title"), counted(found.length, "branch", "branches"));
+  fill(byId("branches"), head, paged(el("tbody"), byId("branches-more"), found, row, rowsPerPage, Math.max(shown, rowsPerPage)));
+}
+
+group.onchange = colour.onchange = drawMap;
+filter.oninput = () => {
+  drawMap();
+  drawList();
+};
+arrowKeys(byId("map"), "button");

@@ -1,0 +1,75 @@
+// Figures and text for people, as in the Go package display. Counts stay
+// strings or BigInts, since they pass 2^53.
+
+// safe spells out every character that would not simply show as itself.
+export const safe = (text) =>
+  String(text).replace(/(?! )[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, (found) =>
+    /\p{Variation_Selector}/u.test(found) ? found : found.split("").map((unit) => "\\u" + unit.charCodeAt(0).toString(16).padStart(4, "0")).join(""));
+
+export const grouped = (n) => BigInt(n).toLocaleString("en-US");
+
+export const counted = (n, one, many) => `${grouped(n)} ${n === 1 ? one : many}`;
+
+export const words = (name) => name.replaceAll("_", " ");
+
+// amount writes a counter's value. Pass "down" for a lower bound and "up" for an upper one.
+export const amount = (counter, n, rounding) => (counter.includes("bytes") ? size(n, rounding) : grouped(n));
+
+export function size(count, rounding = "nearest") {
+  const n = BigInt(count);
+  if (n < 1000n) return `${n} B`;
+  let exponent = String(n).length - 1;
+  const step = 10n ** BigInt(exponent - 3);
+  let digits = (n + { down: 0n, nearest: step / 2n, up: step - 1n }[rounding]) / step;
+  if (digits === 10000n) [digits, exponent] = [1000n, exponent + 1];
+  const point = (exponent % 3) + 1;
+  return `${String(digits).slice(0, point)}.${String(digits).slice(point)} ${"kMGTPE"[Math.floor(exponent / 3) - 1]}B`;
+}
+
+export function share(part, whole) {
+  if (!(whole > 0)) return "-";
+  const ratio = Math.min(1, Number(part) / Number(whole));
+  return ratio > 0 && ratio < 0.0001 ? "<0.01%" : `${(100 * ratio).toFixed(2)}%`;
+}
+
+export function age(seconds) {
+  if (seconds < 90) return `${Math.max(0, seconds).toFixed(0)} s`;
+  if (seconds < 90 * 60) return `${(seconds / 60).toFixed(0)} min`;
+  if (seconds < 48 * 3600) return `${(seconds / 3600).toFixed(0)} h`;
+  return `${(seconds / 86400).toFixed(0)} days`;
+}
+
+export const ageOf = (time, now = new Date()) => age((now - new Date(time)) / 1000);
+
+export const rate = (kbps) => (kbps < 1000 ? `${kbps.toFixed(0)} Kb/s` : `${(kbps / 1000).toFixed(1)} Mb/s`);
+
+function moment(text) {
+  const time = new Date(text);
+  return time.toLocaleString("en-GB", {
+    weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short",
+    year: time.getFullYear() === new Date().getFullYear() ? undefined : "numeric",
+    second: time.getSeconds() ? "2-digit" : undefined,
+  }).replaceAll(",", "").replace(/\s/g, " ");
+}
+
+// windowUsed describes the window that an answer says it covers.
+export function windowUsed({ since, until }, askedSince) {
+  const kept = since && !askedSince ? " (all that is kept)" : "";
+  if (since && until) return `from ${moment(since)} to ${moment(until)}${kept}`;
+  if (since) return `since ${moment(since)}${kept}`;
+  return until ? `until ${moment(until)}` : "all time";
+}
+
+// csv gives the same file as `treetop top --output csv`.
+export function csv(answer, askedAt) {
+  const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
+  const about = [answer.status, answer.by, stamp(answer.since), stamp(answer.until), stamp(askedAt)];
+  const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about]);
+  if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about]);
+  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"]);
+  const cell = (value) => {
+    const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
+    return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+  };
+  return rows.map((row) => row.map(cell).join(",") + "\n").join("");
+}

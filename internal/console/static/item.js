@@ -1,0 +1,57 @@
+// The drawer that shows where one key's counts come from.
+import * as address from "./address.js";
+import { get } from "./api.js";
+import { banner, byId, el, fill, paged, tally } from "./dom.js";
+import { amount, counted, share, windowUsed, words } from "./format.js";
+import { bar } from "./ranking.js";
+import { whoIsMissing } from "./verdict.js";
+
+const dialog = byId("item");
+const rowsPerPage = 8;
+
+byId("item-close").onclick = () => dialog.close();
+// A click on the backdrop is a click on the dialog, to the left of its box.
+dialog.onclick = (event) => event.target === dialog && event.offsetX < 0 && dialog.close();
+dialog.onclose = () => !dialog.open && address.read().key && address.go({ key: "" });
+
+export async function showItem(key, question, scope, signal) {
+  if (!key) return dialog.close();
+  fill(byId("item-key"), key);
+  fill(byId("item-body"), banner("waiting", "Asking", "Waiting for the branches…"));
+  if (!dialog.open) dialog.showModal();
+  try {
+    fill(byId("item-body"), describe(await get("item", { key, ...scope }, signal), question));
+  } catch (error) {
+    if (!signal.aborted) fill(byId("item-body"), banner("problem", "No answer", error.message));
+  }
+}
+
+function describe(answer, question) {
+  const { holders, missing, lower } = answer;
+  const exact = answer.status === "exact";
+  const covered = new Set([...Object.keys(answer.snapshots), ...missing.map((m) => m.branch)]).size;
+  const labels = [...new Set(holders.flatMap((h) => Object.keys(h.labels ?? {})))].filter((label) => label !== "name").sort();
+  const group = labels.includes("region") ? "region" : labels[0];
+  const groupOf = (h) => h.labels?.[group] || "(none)";
+  return [
+    el("p.note", `Counted at ${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question.since)}`),
+    exact
+      ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, at fresh snapshots.`)
+      : banner("incomplete", "Incomplete", `${whoIsMissing(missing, covered)} The true totals may be higher.`),
+    el("div.tallies", Object.entries(lower).map(([counter, n]) => tally(words(counter), exact ? amount(counter, n) : `≥ ${amount(counter, n, "down")}`))),
+    group && breakdown(group, answer, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
+    holders.length > 0 && breakdown("branch", answer, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
+  ];
+}
+
+// breakdown ranks the sums of the holders that share a name.
+function breakdown(heading, { holders, lower }, by, nameOf, remark) {
+  const sources = [...Map.groupBy(holders, nameOf)]
+    .map(([name, members]) => ({ name, members, sum: members.reduce((sum, h) => sum + BigInt(h.values[by] ?? 0), 0n) }))
+    .sort((a, b) => Number(b.sum - a.sum));
+  const row = ({ name, members, sum }) => el("tr",
+    el("td", name), el("td.soft", remark(members)), el("td.plot", bar(sum, sum, sources[0].sum)),
+    el("td.number", amount(by, sum)), el("td.number.soft", share(sum, lower[by])));
+  const more = el("footer", el("button.quiet"));
+  return el("section", el("h3", `By ${heading}`), el("table", paged(el("tbody"), more, sources, row, 100, rowsPerPage)), more);
+}

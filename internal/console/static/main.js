@@ -1,0 +1,54 @@
+// Starts the page, and shows whichever view the address names.
+import * as address from "./address.js";
+import { askForToken, get } from "./api.js";
+import { byId, fill } from "./dom.js";
+import { showFleet } from "./fleet.js";
+import { showTop } from "./top.js";
+
+function setTheme(theme) {
+  if (theme) document.documentElement.dataset.theme = theme;
+  const dark = theme ? theme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
+  const other = dark ? "light" : "dark";
+  fill(byId("theme"), dark ? "Light" : "Dark").onclick = () => {
+    localStorage.setItem("theme", other);
+    setTheme(other);
+  };
+  byId("theme").ariaLabel = `Switch to the ${other} theme`;
+}
+
+let fleet;
+let leave = new AbortController();
+
+async function show() {
+  leave.abort();
+  const { signal } = (leave = new AbortController());
+  const state = address.read();
+  const view = state.view === "fleet" ? "fleet" : "top";
+  byId("problem").hidden = true;
+  for (const name of ["top", "fleet"]) {
+    byId(`${name}-view`).hidden = name !== view || !fleet;
+    byId(`to-${name}`).ariaCurrent = name === view ? "page" : null;
+  }
+  try {
+    fleet ??= await get("fleet");
+  } catch (error) {
+    fill(byId("problem"), error.message).hidden = false;
+    return;
+  }
+  if (signal.aborted) return;
+  byId(`${view}-view`).hidden = false;
+  if (view === "fleet") showFleet(fleet, signal);
+  else showTop(fleet, state, signal);
+}
+
+byId("to-top").onclick = (event) => address.follow(event, { view: "", key: "" });
+byId("to-fleet").onclick = (event) => address.follow(event, { view: "fleet", key: "" });
+byId("token-open").onclick = async () => (await askForToken()) && show();
+addEventListener("popstate", show);
+addEventListener("keydown", (event) => {
+  if (event.key !== "/" || event.target.matches("input, select") || document.querySelector("dialog[open]")) return;
+  event.preventDefault();
+  document.querySelector("main > section:not([hidden]) [aria-keyshortcuts]")?.select();
+});
+setTheme(localStorage.getItem("theme"));
+show();

@@ -1,0 +1,36 @@
+// The cards beside the ranking: the question's rounds on one time axis, and who is missing.
+import { byId, el, fill, percent, set, styled } from "./dom.js";
+import { age, amount, counted, grouped, safe, size } from "./format.js";
+import { absence, longestSilentFirst } from "./verdict.js";
+
+export function showRounds({ by, explain }) {
+  byId("rounds").hidden = !explain;
+  if (!explain) return;
+  const span = Math.max(explain.seconds, ...explain.rounds.map((r) => r.start_seconds + r.seconds));
+  const fact = (name, value) => (value ? [el("dt", name), el("dd", value)] : []);
+  const rounds = explain.rounds.map((r, i) => el("li",
+    el("h3", el("span", `${i + 1}. ${r.purpose.replace(/^./, (first) => first.toUpperCase())}`), el("span.number", `${r.seconds.toFixed(2)} s`)),
+    el("div.track", styled(el("div"), { "margin-left": percent(r.start_seconds, span), width: percent(r.seconds, span) })),
+    el("dl.facts",
+      fact("Replies", `${grouped(r.answered)} of ${grouped(r.asked)}`),
+      fact("Sent, received", `${size(r.bytes_sent)}, ${size(r.bytes_received)}`),
+      fact("Cut-off τ", amount(by, r.tau) + (r.alpha ? `, α ${r.alpha.toFixed(2)}` : "")),
+      fact("Candidates, survivors", `${grouped(r.candidates)}, ${grouped(r.survivors)}`),
+      fact("Waited for", r.waited_for))));
+  fill(byId("rounds"),
+    el("header", el("div",
+      el("h2", `${counted(rounds.length, "round", "rounds")} in ${explain.seconds.toFixed(2)} s`),
+      el("p.note", `${explain.familiar ? "Familiar" : "First-time"} question, ${explain.plan} plan`))),
+    el("ol.rounds", rounds));
+}
+
+export function showMissing({ missing }) {
+  byId("missing").hidden = missing.length === 0;
+  const rows = longestSilentFirst(missing).map((m) => set(el("tr",
+    el("td", m.branch), el("td.soft", absence(m)),
+    el("td.number", m.snapshot_age_seconds === undefined ? "none" : age(m.snapshot_age_seconds)),
+  ), { title: safe(m.detail ?? "") }));
+  fill(byId("missing"),
+    el("header", el("h2", counted(missing.length, "missing branch", "missing branches"))),
+    el("div.scroll", el("table", el("thead", el("tr", el("th", "Branch"), el("th", "Why"), el("th.number", "Snapshot"))), el("tbody", rows))));
+}

@@ -1,0 +1,124 @@
+// The question form, and the asking of its question.
+import * as address from "./address.js";
+import { get } from "./api.js";
+import { banner, byId, el, fill, option, set } from "./dom.js";
+import { age, counted, csv, grouped, size, words } from "./format.js";
+import { showItem } from "./item.js";
+import { showRanking } from "./ranking.js";
+import { showMissing, showRounds } from "./rounds.js";
+import { doubts } from "./verdict.js";
+import { resolve } from "./window.js";
+
+const form = byId("question");
+const fields = ["k", "by", "prefix", "since", "until", "wait"];
+
+// The question last put, kept so that opening a row or the fleet does not ask it again.
+let current;
+
+export function showTop(fleet, state, signal) {
+  const { view, key, ...question } = state;
+  question.k ||= "100";
+  question.by ||= fleet.counters.includes("bytes_saved") ? "bytes_saved" : fleet.counters[0];
+  document.title = `Top ${question.k} by ${words(question.by)} · Treetop`;
+  const id = JSON.stringify(question);
+  if (id !== current?.id) {
+    fillForm(fleet, question);
+    if ("fromElsewhere" in document.body.dataset) {
+      fill(byId("verdict"), banner("waiting", "Shared question", "This link came from another site. Look it over, then press Ask."));
+      form.querySelector("button").focus();
+      return;
+    }
+    current?.cancel.abort();
+    current = { id, cancel: new AbortController() };
+    ask(fleet, question, current);
+  }
+  showItem(current.scope ? key : "", question, current.scope, signal);
+}
+
+function fillForm(fleet, question) {
+  fill(form.elements.by, fleet.counters.map((counter) => option(counter, words(counter))));
+  fill(byId("labels"), Object.entries(fleet.labels).flatMap(([label, values]) => values.slice(0, 200).map((value) => option(`${label}=${value}`))));
+  for (const name of fields) form.elements[name].value = question[name];
+  form.elements.where.value = question.where.join(", ");
+}
+
+function submit(changes) {
+  // A link from elsewhere may also name a row to open.
+  const key = "fromElsewhere" in document.body.dataset ? address.read().key : "";
+  delete document.body.dataset.fromElsewhere;
+  if (current) current.id = null;
+  address.go({ ...changes, key });
+}
+
+form.onsubmit = (event) => {
+  event.preventDefault();
+  const text = (name) => (name === "prefix" ? form.elements[name].value : form.elements[name].value.trim());
+  // A comma ends a value only if another label follows, so a value may hold one.
+  submit({ ...Object.fromEntries(fields.map((name) => [name, text(name)])), where: text("where").split(/\s*,\s*(?=[^,]*=|$)/) });
+};
+
+// ask sets asking.scope, which an item's question shares, before it first waits.
+async function ask(fleet, question, asking) {
+  const { signal } = asking.cancel;
+  const askedAt = new Date();
+  const tag = crypto.getRandomValues(new Uint32Array(2)).join("-");
+  const answered = new AbortController();
+  fill(byId("verdict"), banner("waiting", "Asking", "Waiting for the branches…"));
+  byId("answer").ariaBusy = "true";
+  followProgress(tag, AbortSignal.any([signal, answered.signal]));
+  try {
+    asking.scope = { where: question.where, wait: question.wait, ...resolve(question.since, question.until, askedAt, fleet.hour_seconds) };
+    const answer = await get("top", { ...question, ...asking.scope, explain: "true", tag }, signal);
+    showAnswer(question, answer, askedAt);
+  } catch (error) {
+    if (signal.aborted) return;
+    fill(byId("verdict"), banner("problem", "No answer", error.message));
+    byId("answer").hidden = true;
+    asking.id = null;
+  } finally {
+    answered.abort();
+  }
+  byId("answer").ariaBusy = "false";
+}
+
+async function followProgress(tag, signal) {
+  for (;;) {
+    await new Promise((wake) => setTimeout(wake, 1000));
+    if (signal.aborted) return;
+    if (byId("token").open) continue;
+    // The question itself will report any failure.
+    const list = await get("questions", {}, signal).catch(() => null);
+    const p = list?.questions.find((other) => other.tag === tag);
+    if (!p || signal.aborted) continue;
+    const line = banner("waiting", `Round ${p.round}`,
+      `${grouped(p.answered)} of ${counted(p.asked, "branch has", "branches have")} answered after ${age(p.seconds)}, with ${size(p.bytes_received)}.`);
+    line.append(set(el("progress"), { max: p.asked || 1, value: p.answered }));
+    fill(byId("verdict"), line);
+  }
+}
+
+function showAnswer(question, answer, askedAt) {
+  const verdict = answer.status === "exact"
+    ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, as of ${askedAt.toLocaleTimeString("en-GB")}.`)
+    : banner("incomplete", "Incomplete", doubts(answer, new Date()));
+  if (answer.wait_needed_seconds) {
+    const wait = 10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10);
+    verdict.append(set(el("button", `Wait up to ${age(wait)} for the proof`), { onclick: () => submit({ wait: `${wait}s` }) }));
+  }
+  fill(byId("verdict"), verdict);
+  showRanking(question, answer);
+  showRounds(answer);
+  showMissing(answer);
+  byId("answer").hidden = false;
+  byId("export").onclick = () => {
+    // Without the byte order mark, some spreadsheets misread UTF-8.
+    const href = URL.createObjectURL(new Blob(["\ufeff", csv(answer, askedAt)], { type: "text/csv" }));
+    set(el("a"), { href, download: `top-${answer.k}-${answer.by}-${answer.status}.csv` }).click();
+    URL.revokeObjectURL(href);
+  };
+}
+
+byId("copy-link").onclick = async ({ currentTarget: button }) => {
+  fill(button, await navigator.clipboard.writeText(location.href).then(() => "Copied", () => "Copy it from the address bar"));
+  setTimeout(() => fill(button, "Copy link"), 2000);
+};
