@@ -119,11 +119,10 @@ var ErrRepinned = errors.New("the branch answered from another snapshot")
 
 // Receive takes one page of branch b's reply. After an error the caller must Lose the branch.
 func (q *Question) Receive(b int, reply *wire.Reply) error {
-	br, tell, s := &q.branches[b], reply.GetTell(), reply.GetSnapshot()
-	if br.ask == nil || tell == nil || s == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) {
+	br, tell, snapshot := &q.branches[b], reply.GetTell(), SnapshotOf(reply)
+	if br.ask == nil || tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) {
 		return errMalformed
 	}
-	snapshot := Snapshot{s.Epoch, s.Seq, s.SinceSeq, s.TakenAtMillis}
 	if br.pinned && snapshot != br.report.Snapshot {
 		return ErrRepinned
 	}

@@ -4,12 +4,19 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // A Snapshot names one state of a branch: batches SinceSeq+1 to Seq.
 type Snapshot struct {
 	Epoch, Seq, SinceSeq uint64
 	TakenAtMillis        int64
+}
+
+// SnapshotOf returns the snapshot that a reply speaks of.
+func SnapshotOf(reply *wire.Reply) Snapshot {
+	s := reply.GetSnapshot()
+	return Snapshot{s.GetEpoch(), s.GetSeq(), s.GetSinceSeq(), s.GetTakenAtMillis()}
 }
 
 // A Report is what a branch has said about one snapshot. It bounds every item:

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/fleet"
+	"github.com/fernway/treetop/internal/link"
+)
+
+// A round lasts as long as its slowest branch, so these rules set the wait
+// whenever something is wrong. They judge silence, not duration: a branch that
+// is working or sending is waited for, and one that shows no sign is not.
+const (
+	// leastPatience is how long any branch may stay silent. On the worst
+	// reference link it covers one lost round trip.
+	leastPatience = 1350 * time.Millisecond
+	// beyondRTT is the least slack that a link with a long round trip gets.
+	beyondRTT = 750 * time.Millisecond
+	// crowdGrace is added when many branches are overdue at once, since the
+	// cause is then more likely at this end than at theirs.
+	crowdGrace = 3 * time.Second
+	// pagedPatience replaces leastPatience for lists, which recover from loss
+	// by retransmission and yield to every other message.
+	pagedPatience = 15 * time.Second
+	// waitSilence is how long a question with a wait holds out for a link whose heartbeats have stopped.
+	waitSilence = 10 * time.Second
+
+	// defaultBudget is how long a proof may be expected to take without a wait.
+	defaultBudget = 20 * time.Second
+	// yardstickBudget is the same for TPUT, which is measured however long it takes.
+	yardstickBudget = 15 * time.Minute
+	// leastRound is the time that a round gets however little of the budget is left.
+	leastRound = 5 * time.Second
+)
+
+// limits are the times that one question allows.
+type limits struct {
+	// waitUntil is zero without a wait. Before it, silence is no reason to give up.
+	waitUntil time.Time
+	// end is when even a branch that is making progress is late.
+	end time.Time
+}
+
+func newLimits(start time.Time, wait, budget time.Duration) limits {
+	if wait > 0 {
+		return limits{waitUntil: start.Add(wait), end: start.Add(wait)}
+	}
+	// Plans rest on estimated rates, so one that was within budget gets room to be wrong.
+	return limits{end: start.Add(budget + budget/2)}
+}
+
+// A verdict says what to do about a call that has not finished.
+type verdict int
+
+const (
+	keepWaiting verdict = iota
+	// overdue calls are given up unless there is a crowd of them.
+	overdue
+	tooLate
+	gone
+)
+
+// A watched call is what the rules need to know of one.
+type watched struct {
+	// roundStart and since, when the reply last became due, are by the coordinator's clock.
+	roundStart, since time.Time
+	requestBytes      int
+	paged             bool
+	stats             link.Stats
+	progress          link.Progress
+}
+
+func (l limits) judge(now time.Time, c watched) verdict {
+	waiting := now.Before(l.waitUntil)
+	switch {
+	case c.stats.Silent && (!waiting || now.Sub(c.stats.LastHeard) > waitSilence):
+		return gone
+	case waiting:
+		return keepWaiting
+	case now.After(l.end) && now.Sub(c.roundStart) > leastRound:
+		return tooLate
+	}
+	patience := max(leastPatience, c.stats.RTT+beyondRTT)
+	if c.paged {
+		patience = max(patience, pagedPatience)
+	}
+	lastSign := c.since
+	if heard := c.progress.Heard; heard.IsZero() {
+		// Twice the time, since the link may be slower than it is thought to be.
+		lastSign = lastSign.Add(2 * sendTime(c.stats, c.requestBytes))
+	} else if heard.After(lastSign) {
+		lastSign = heard
+	}
+	switch silence := now.Sub(lastSign); {
+	case silence > patience+crowdGrace:
+		return tooLate
+	case silence > patience:
+		return overdue
+	}
+	return keepWaiting
+}
+
+// sendTime is how long a request takes to leave, once the link's credit is spent.
+func sendTime(s link.Stats, bytes int) time.Duration {
+	burst := min(float64(bytes), max(0, s.DownCredit))
+	return seconds((burst + (float64(bytes)-burst)/s.Share) / s.Down)
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// isCrowd reports whether too many of the branches asked are overdue for chance
+// or for one region's outage to explain.
+func isCrowd(overdue, asked int) bool { return overdue > max(4, asked/32) }
+
+// stragglers marks the links that would set everyone's wait: those with a round
+// trip far beyond the rest of the fleet's, or with little left of their rate.
+func stragglers(members []*fleet.Member, stats []link.Stats) []bool {
+	const (
+		usualRTT  = 1200 * time.Millisecond
+		usualRate = 48_000 / 8
+	)
+	rtts := make([]time.Duration, len(stats))
+	for i, s := range stats {
+		rtts[i] = s.RTT
+	}
+	slices.Sort(rtts)
+	limit := max(usualRTT, rtts[max(0, len(rtts)-2-len(rtts)/32)]*3/2)
+	slow := make([]bool, len(stats))
+	for i, s := range stats {
+		nominal := float64(members[i].Kbps) * 1000 / 8
+		slow[i] = s.RTT > limit || len(stats) > 1 && min(s.Up, s.Down) < min(usualRate, nominal/4)
+	}
+	return slow
+}

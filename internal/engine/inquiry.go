@@ -1,0 +1,128 @@
+package engine
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/fleet"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/topk"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// An inquiry is one pass over the fleet: up to three waves, all at the
+// snapshots that the first one pins.
+type inquiry struct {
+	selection item.Selection
+	roster    fleet.Selection
+	// start is before any of its snapshots was pinned.
+	start  time.Time
+	limits limits
+	class  link.Class
+	stats  []link.Stats
+	// absences has one entry for each member, nil while it is answering.
+	absences []*fleet.Absence
+
+	// round and wave tell onlookers how far it has come.
+	round atomic.Int64
+	wave  atomic.Pointer[wave]
+
+	result  topk.Result
+	explain client.Explanation
+}
+
+// newInquiry decides whom to ask. Nobody waits for a branch known to be down,
+// nor, without a wait, for one known to be far slower than the rest.
+func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inquiry {
+	members, start := roster.Members, time.Now()
+	in := &inquiry{
+		selection: q.Selection, roster: roster, start: start, limits: newLimits(start, q.Wait, budget),
+		stats: make([]link.Stats, len(members)), absences: make([]*fleet.Absence, len(members)),
+	}
+	for b, m := range members {
+		in.stats[b] = m.Stats()
+	}
+	for b, slow := range stragglers(members, in.stats) {
+		switch m := members[b]; {
+		case m.Epoch == 0 && m.State == client.StateBehind:
+			in.absences[b] = &fleet.Absence{Reason: client.Behind, Detail: m.Detail}
+		case m.Epoch == 0:
+			in.absences[b] = &fleet.Absence{Reason: client.Unreachable, Detail: m.Detail}
+		case slow && q.Wait == 0:
+			in.absences[b] = &fleet.Absence{Reason: client.Late, Detail: "its link is far slower than it should be; ask with a wait to include it"}
+		}
+	}
+	return in
+}
+
+// newWave returns the inquiry's next wave, with no requests yet.
+func (in *inquiry) newWave(purpose string, l listener) *wave {
+	w := &wave{
+		purpose: purpose, members: in.roster.Members, requests: make([]*wire.Request, len(in.absences)),
+		class: in.class, limits: in.limits, listener: l, absences: in.absences,
+	}
+	in.round.Add(1)
+	in.wave.Store(w)
+	return w
+}
+
+// run takes a question through its rounds.
+func (in *inquiry) run(ctx context.Context, q *topk.Question, pins *pins) error {
+	pin := pins.open()
+	defer pins.close(pin)
+	selection := &wire.Selection{
+		Counter: uint32(in.selection.Counter), Prefix: []byte(in.selection.Prefix), Since: in.selection.Since, Until: in.selection.Until,
+	}
+	var waited time.Duration
+	for round := q.Next(); round != nil; {
+		w := in.newWave(round.Purpose, q)
+		if w.paged = round.Paged; w.paged && w.class == link.Urgent {
+			w.class = link.Background
+		}
+		take, oldest, lease := len(in.explain.Rounds) == 0, pins.oldest(), in.lease()
+		for b, ask := range round.Asks {
+			if ask != nil {
+				read := &wire.Read{Pin: pin, Take: take, OldestPin: oldest, LeaseSeconds: lease, Selection: selection, Ask: ask}
+				w.requests[b] = &wire.Request{Body: &wire.Request_Read{Read: read}}
+			}
+		}
+		start := time.Now()
+		w.run(ctx)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		took, alpha := time.Since(start), round.Alpha
+		waited += took
+		round = q.Next()
+		standing := q.Standing()
+		in.explain.Rounds = append(in.explain.Rounds, client.Round{
+			Purpose: w.purpose, Tau: client.Count(standing.Tau), Alpha: alpha, Candidates: standing.Candidates, Survivors: standing.Survivors,
+			Asked: int(w.asked.Load()), Answered: int(w.answered.Load()), BytesSent: w.sent.Load(), BytesReceived: w.received.Load(),
+			StartSeconds: start.Sub(in.start).Seconds(), Seconds: took.Seconds(), WaitedFor: w.waitedFor,
+		})
+	}
+	var err error
+	in.result, err = q.Result()
+	for _, b := range in.result.OverBudget {
+		in.absences[b] = &fleet.Absence{Reason: client.OverBudget, Detail: "the proof needs more of its link than the question may use"}
+	}
+	in.explain.Seconds = time.Since(in.start).Seconds()
+	in.explain.OwnSeconds = in.explain.Seconds - waited.Seconds()
+	return err
+}
+
+// lease is how long a branch must keep its pin while the others are waited for.
+func (in *inquiry) lease() uint32 {
+	return uint32(max(0, time.Until(in.limits.end).Seconds()) + 4*leastRound.Seconds())
+}
+
+func (in *inquiry) progress() client.Progress {
+	p := client.Progress{Round: int(in.round.Load())}
+	if w := in.wave.Load(); w != nil {
+		p.Purpose, p.Asked, p.Answered, p.BytesReceived = w.purpose, int(w.asked.Load()), int(w.answered.Load()), w.received.Load()
+	}
+	return p
+}

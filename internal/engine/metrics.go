@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fernway/treetop/client"
+)
+
+type metrics struct {
+	questions *prometheus.CounterVec
+	waits     *prometheus.HistogramVec
+	rounds    *prometheus.CounterVec
+	missing   *prometheus.CounterVec
+}
+
+func newMetrics(r prometheus.Registerer) metrics {
+	f := promauto.With(r)
+	return metrics{
+		questions: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "treetop_questions_total", Help: "Questions, by outcome: exact, incomplete, refused or failed.",
+		}, []string{"outcome"}),
+		waits: f.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "treetop_question_seconds", Help: "The wait for an answer, by class: familiar, first_time, recent (within max_age) or tput.",
+			Buckets: []float64{.05, .5, .65, .8, 1, 1.2, 1.5, 2, 2.5, 3.5, 5, 10, 20, 60, 300},
+		}, []string{"class"}),
+		rounds: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "treetop_answers_by_rounds_total", Help: "Answers, by class and by the rounds that they took.",
+		}, []string{"class", "rounds"}),
+		missing: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "treetop_missing_branches_total", Help: "Branches missing from answers, by reason.",
+		}, []string{"reason"}),
+	}
+}
+
+func (m metrics) answered(class string, a *client.Answer, wait time.Duration) {
+	m.questions.WithLabelValues(string(a.Status)).Inc()
+	m.waits.WithLabelValues(class).Observe(wait.Seconds())
+	m.rounds.WithLabelValues(class, strconv.Itoa(a.Rounds)).Inc()
+	for _, missing := range a.Missing {
+		m.missing.WithLabelValues(string(missing.Reason)).Inc()
+	}
+}
+
+func (m metrics) failed(err error) {
+	outcome := "failed"
+	if errors.Is(err, ErrBusy) {
+		outcome = "refused"
+	}
+	m.questions.WithLabelValues(outcome).Inc()
+}
