@@ -11,6 +11,7 @@ func newLabCommand() *cobra.Command {
 		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	// Starting a fleet.
+	cmd.AddCommand(newLabUpCommand())
 
 	// Measuring it.
 

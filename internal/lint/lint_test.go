@@ -24,9 +24,9 @@ var layers = [][]string{
 	{"internal/lab/launch", "internal/lab/oracle"},
 	{"internal/lab/emulator", "internal/lab/workload"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
-	{"internal/console", "internal/engine"},
+	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/fleet"},
-	{"internal/httpapi", "internal/link", "internal/roster", "internal/store", "internal/topk"},
+	{"internal/httpapi", "internal/link", "internal/roster", "internal/store", "internal/topk", "internal/window"},
 	{"client", "internal/pki", "internal/wire"},
 	{"internal/item"},
 }

@@ -4,11 +4,13 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/hex"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -74,7 +76,7 @@ func (a Access) guard(prefix, addr string) ([]string, error) {
 		certErr, keyErr,
 		writePEM(prefix+".crt", "CERTIFICATE", certDER),
 		writePEM(prefix+".key", "PRIVATE KEY", keyDER),
-		os.WriteFile(prefix+".tokens", []byte("admin "+a.Token+"\n"), 0o600),
+		os.WriteFile(prefix+".tokens", fmt.Appendf(nil, "lab ask,admin %x\n", sha256.Sum256([]byte(a.Token))), 0o600),
 	)
 }
 

@@ -152,6 +152,9 @@ func (f *Fleet) start(ctx context.Context) error {
 			return err
 		}
 	}
+	if f.spec.NoWait {
+		return nil
+	}
 	return f.WaitConnected(ctx)
 }
 

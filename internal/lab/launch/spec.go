@@ -85,6 +85,8 @@ type Spec struct {
 	// PKI is a folder made by `treetop pki init`, of which every host of one
 	// fleet has a copy. It is only read. "": the fleet makes its own.
 	PKI string
+	// NoWait lets Start return before the branches have reached a coordinator.
+	NoWait bool
 }
 
 // RegisterFlags lets a command line fill the spec. Its present values are the defaults.
