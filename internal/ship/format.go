@@ -1,0 +1,244 @@
+package ship
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+)
+
+// Rules say how lines become increments. The ledger keeps each batch's rules,
+// so that a change of settings does not change what is replayed.
+type Rules struct {
+	// Format is one of Formats. It is ignored when there is a Pattern.
+	Format string
+	// Pattern is a regular expression with the named groups key, bytes and cache.
+	Pattern string
+	// Counters are the fleet's counters to add to. One that is not in Measures
+	// takes its increment from the group or JSON field of its own name.
+	Counters []string
+	// DropQuery cuts each key at its first question mark.
+	DropQuery bool
+}
+
+// Formats are the log formats known by name.
+var Formats = []string{"nginx", "varnish", "squid", "json"}
+
+// Measures are the counters whose increments follow from a line's size and cache status.
+var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed"}
+
+const (
+	quoted = `"(?:[^"\\]|\\.)*"`
+	// ncsa is the common or combined format, then any other fields. The last of
+	// those is the cache status, if it looks like one.
+	ncsa = `^\S+ \S+ [^"]*\] "\S+ (?P<key>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" \d{3} (?P<bytes>\d+|-)` +
+		`(?: ` + quoted + ` ` + quoted + `)?(?: (?:` + quoted + `|[^ "]+(?:` + quoted + `)?))*?` +
+		`(?: (?:\w+=)?"?(?P<cache>[A-Za-z_]+|-)"?)?$`
+	squid = `^[\d.]+ +\d+ \S+ (?P<cache>\w+)/\d+ (?P<bytes>\d+) \S+ (?P<key>\S+) `
+
+	// maxLineValue refuses a size that only a damaged line could have, before it fills a counter for good.
+	maxLineValue = 1 << 40
+)
+
+var (
+	patterns = map[string]string{"nginx": ncsa, "varnish": ncsa, "squid": squid}
+	// jsonAliases are nginx's and other usual names for the fields, in order of preference.
+	jsonAliases = map[string][]string{
+		"key":   {"request_uri", "url", "uri"},
+		"bytes": {"body_bytes_sent", "bytes_sent"},
+		"cache": {"upstream_cache_status", "cache_status"},
+	}
+)
+
+// The positions in a parser's fields. Counters that are not Measures follow.
+const (
+	keyField = iota
+	bytesField
+	cacheField
+)
+
+// A parser applies Rules. It is not safe for concurrent use.
+type parser struct {
+	Rules
+	pattern *regexp.Regexp // nil for JSON
+	names   []string       // of the fields
+	fields  []string
+	values  []uint64
+}
+
+// Check says what is wrong with the rules, or returns nil.
+func (r Rules) Check() error {
+	_, err := r.compile()
+	return err
+}
+
+func (r Rules) compile() (*parser, error) {
+	if n := len(r.Counters); n == 0 || n > item.MaxCounters {
+		return nil, fmt.Errorf("name 1 to %d counters, not %d", item.MaxCounters, n)
+	}
+	p := &parser{Rules: r, names: []string{"key", "bytes", "cache"}, values: make([]uint64, len(r.Counters))}
+	needed := []string{"key"}
+	for _, counter := range r.Counters {
+		if !slices.Contains(Measures, counter) {
+			p.names = append(p.names, counter)
+			needed = append(needed, counter)
+		} else if strings.HasPrefix(counter, "bytes") {
+			needed = append(needed, "bytes")
+		}
+	}
+	p.fields = make([]string, len(p.names))
+	pattern := r.Pattern
+	if pattern == "" {
+		if !slices.Contains(Formats, r.Format) {
+			return nil, fmt.Errorf("the format must be one of %s, not %q", strings.Join(Formats, ", "), r.Format)
+		}
+		if pattern = patterns[r.Format]; pattern == "" {
+			return p, nil
+		}
+	}
+	var err error
+	if p.pattern, err = regexp.Compile(pattern); err != nil {
+		return nil, err
+	}
+	for _, name := range needed {
+		if p.pattern.SubexpIndex(name) < 0 {
+			return nil, fmt.Errorf("nothing in a line gives %q: give a pattern with a group (?P<%[1]s>...), or count only %s",
+				name, strings.Join(Measures, ", "))
+		}
+	}
+	return p, nil
+}
+
+// A tally is what became of the lines of one batch.
+type tally struct {
+	counted, bad int
+	withStatus   int // of those counted, the lines that had a cache status
+	firstBad     []byte
+	whyBad       error
+}
+
+// batch turns a chunk into increments. The same chunk always gives the same batch.
+func (p *parser) batch(c chunk) (*client.Batch, tally) {
+	batch, t, skip := client.NewBatch(p.Counters...), tally{}, c.midLine
+	for line := range bytes.Lines(c.data) {
+		whole := line[len(line)-1] == '\n'
+		// A writer that does not append leaves a run of zeros after a truncation.
+		line = bytes.TrimRight(bytes.TrimLeft(line, "\x00"), "\r\n")
+		if skip || len(line) == 0 {
+			skip = false
+			continue
+		}
+		err := errors.New("the line is too long")
+		if whole {
+			err = p.add(batch, line)
+		}
+		if err != nil {
+			if t.bad++; t.bad == 1 {
+				t.firstBad, t.whyBad = line, err
+			}
+			continue
+		}
+		if t.counted++; p.fields[cacheField] != "" {
+			t.withStatus++
+		}
+	}
+	return batch, t
+}
+
+func (p *parser) add(batch *client.Batch, line []byte) error {
+	split := p.splitPattern
+	if p.pattern == nil {
+		split = p.splitJSON
+	}
+	if err := split(line); err != nil {
+		return err
+	}
+	size, err := p.number(bytesField)
+	if err != nil {
+		return err
+	}
+	var hit uint64
+	if isHit(p.fields[cacheField]) {
+		hit = 1
+	}
+	measured := [...]uint64{1, hit, 1 - hit, size, hit * size, (1 - hit) * size} // in the order of Measures
+	for i, counter := range p.Counters {
+		if m := slices.Index(Measures, counter); m >= 0 {
+			p.values[i] = measured[m]
+		} else if p.values[i], err = p.number(slices.Index(p.names, counter)); err != nil {
+			return err
+		}
+	}
+	key := p.fields[keyField]
+	if p.DropQuery {
+		key, _, _ = strings.Cut(key, "?")
+	}
+	return batch.Add(key, p.values...)
+}
+
+func (p *parser) splitPattern(line []byte) error {
+	at := p.pattern.FindSubmatchIndex(line)
+	if at == nil {
+		return errors.New("the line does not fit the format")
+	}
+	for i, name := range p.names {
+		p.fields[i] = ""
+		if group := p.pattern.SubexpIndex(name); group >= 0 && at[2*group] >= 0 {
+			p.fields[i] = string(line[at[2*group]:at[2*group+1]])
+		}
+	}
+	return nil
+}
+
+func (p *parser) splitJSON(line []byte) error {
+	var object map[string]json.RawMessage
+	if err := json.Unmarshal(line, &object); err != nil {
+		return err
+	}
+	for i, name := range p.names {
+		raw := object[name]
+		for _, alias := range jsonAliases[name] {
+			if raw == nil {
+				raw = object[alias]
+			}
+		}
+		if p.fields[i] = ""; json.Unmarshal(raw, &p.fields[i]) != nil {
+			p.fields[i] = string(raw)
+		}
+	}
+	return nil
+}
+
+// number reads a field that servers leave empty, or write as a dash, when it is 0.
+func (p *parser) number(field int) (uint64, error) {
+	text := p.fields[field]
+	if text == "" || text == "-" {
+		return 0, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || n > maxLineValue {
+		return 0, fmt.Errorf("%s must be a whole number up to 2^40", p.names[field])
+	}
+	return n, nil
+}
+
+// isHit reports whether a cache status means that the body came from the
+// cache. A revalidated object is a hit: only its headers crossed the link.
+func isHit(status string) bool {
+	for word := range strings.SplitSeq(strings.ToUpper(status), "_") {
+		switch word {
+		case "HIT", // all
+			"STALE", "UPDATING", "REVALIDATED", // nginx
+			"UNMODIFIED", "OLD": // Squid's TCP_REFRESH_UNMODIFIED and TCP_REFRESH_FAIL_OLD
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,91 @@
+package ship
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+)
+
+const combined = `192.0.2.1 - jo ann [04/Jan/2027:13:00:02 +0000] "GET /a.png?v=1 HTTP/1.1" 200 512 "http://example.com/" "Mozilla/5.0 (X11; Linux x86_64)"`
+
+func TestFormats(t *testing.T) {
+	const hit, miss, bad = "/a.png?v=1 [1 512 0]", "/a.png?v=1 [1 0 512]", "bad"
+	for _, c := range []struct{ format, line, want string }{
+		{"nginx", combined + ` HIT`, hit},
+		{"nginx", combined + ` REVALIDATED`, hit},
+		{"nginx", combined + ` "198.51.100.7, 192.0.2.9" rt=0.002 ua="a b" cache="STALE"`, hit},
+		{"nginx", combined + ` EXPIRED`, miss},
+		{"nginx", combined + ` -`, miss},
+		{"nginx", combined + ` 0.002`, miss},
+		{"nginx", combined, miss},
+		{"nginx", combined[:len(combined)-9], bad},
+		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET /a.png?v=1 HTTP/2.0" 200 512 "-" "HIT"`, miss},
+		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET /a b HTTP/1.1" 304 - HIT`, "/a b [1 0 0]"},
+		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "\x16\x03\x01" 400 157 "-" "-" -`, bad},
+		{"varnish", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET http://h/a HTTP/1.1" 200 512 "-" "x\" hit" pass`, "http://h/a [1 0 512]"},
+		{"varnish", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET http://h/a HTTP/1.1" 200 512 "-" "x" hit`, "http://h/a [1 512 0]"},
+		{"squid", `1799067602.123      4 192.0.2.1 TCP_MEM_HIT/200 512 GET /a.png?v=1 - HIER_NONE/- image/png`, hit},
+		{"squid", `1799067602.123    140 192.0.2.1 TCP_REFRESH_UNMODIFIED/200 512 GET /a.png?v=1 - HIER_DIRECT/192.0.2.2 -`, hit},
+		{"squid", `1799067602.123 123456 192.0.2.1 TCP_REFRESH_MODIFIED/200 512 GET /a.png?v=1 - HIER_DIRECT/192.0.2.2 -`, miss},
+		{"json", `{"uri":"/a.png","request_uri":"\/a.png?v=1","body_bytes_sent":"512","upstream_cache_status":"HIT"}`, hit},
+		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":null}`, miss},
+		{"json", `{"key":"/a\tb","bytes":512}`, bad},
+		{"json", `{"key":"/a","bytes":-1}`, bad},
+		{"json", `{"bytes":1}`, bad},
+		{"json", `[`, bad},
+	} {
+		if got := parse(t, Rules{Format: c.format, Counters: []string{"requests", "bytes_saved", "bytes_missed"}}, c.line); got != c.want {
+			t.Errorf("%s line %s\ngave %s, want %s", c.format, c.line, got, c.want)
+		}
+	}
+	own := Rules{Pattern: `(?P<cache>\w+) (?P<key>\S+) (?P<millis>\d+)`, Counters: []string{"millis", "hits", "misses"}}
+	if got := parse(t, own, "hit /a 17"); got != "/a [17 1 0]" {
+		t.Errorf("a counter from a group gave %s", got)
+	}
+}
+
+func parse(t *testing.T, rules Rules, line string) string {
+	p, err := rules.compile()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p.add(client.NewBatch(rules.Counters...), []byte(line)) != nil {
+		return "bad"
+	}
+	return fmt.Sprint(p.fields[keyField], " ", p.values)
+}
+
+func TestRulesThatCannotWork(t *testing.T) {
+	for want, rules := range map[string]Rules{
+		"one of nginx":   {Format: "apache", Counters: []string{"requests"}},
+		"(?P<millis>":    {Format: "nginx", Counters: []string{"millis"}},
+		"(?P<bytes>":     {Pattern: `(?P<key>.*)`, Counters: []string{"bytes_saved"}},
+		"(?P<key>":       {Pattern: `.*`, Counters: []string{"requests"}},
+		"missing":        {Pattern: `(`, Counters: []string{"requests"}},
+		"1 to 8 counter": {Format: "json"},
+	} {
+		if err := rules.Check(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: %v, want %q", rules, err, want)
+		}
+	}
+}
+
+func BenchmarkParse(b *testing.B) {
+	for format, line := range map[string]string{
+		"nginx": combined + " HIT",
+		"squid": `1799067602.123      4 192.0.2.1 TCP_MEM_HIT/200 512 GET http://example.com/a.png - HIER_NONE/- image/png`,
+		"json":  `{"time":"2027-01-04T13:00:02Z","request_uri":"/a.png?v=1","status":200,"body_bytes_sent":512,"upstream_cache_status":"HIT"}`,
+	} {
+		b.Run(format, func(b *testing.B) {
+			p, _ := Rules{Format: format, Counters: []string{"requests", "bytes_saved"}}.compile()
+			batch, line := client.NewBatch(p.Counters...), []byte(line)
+			for b.Loop() {
+				if err := p.add(batch, line); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

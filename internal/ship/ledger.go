@@ -1,0 +1,184 @@
+package ship
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+)
+
+// The ledger is one bbolt file with three buckets. Numbers in keys are 8 bytes, big-endian.
+//
+//	header   "header"      -> a header, as JSON
+//	cursors  cursor's id   -> a cursor, as JSON
+//	extents  batch number  -> an extent, its fields big-endian in order
+const (
+	ledgerFile    = "ledger.db"
+	ledgerVersion = 1
+)
+
+var headerBucket, cursorBucket, extentBucket = []byte("header"), []byte("cursors"), []byte("extents")
+
+type header struct {
+	Version int
+	// Producer is empty until the ledger has been given its name.
+	Producer string
+	// Last is the number of the newest batch, and Cursors the newest cursor's id.
+	Last, Cursors uint64
+	Rules         []Rules
+}
+
+// An extent says which bytes a batch was made from. The zero extent is an empty batch.
+type extent struct {
+	Cursor      uint64
+	Start, Size int64
+	Sum         uint64 // XXH3 of the bytes
+	Rules       uint32 // a position in the header's Rules
+	MidLine     bool
+}
+
+// A ledger is the shipper's durable state. Its fields run ahead of the disk
+// only inside a call or after an error, which ends the shipper.
+type ledger struct {
+	header
+	cursors []*cursor // oldest first
+	db      *bolt.DB
+}
+
+func openLedger(dir string) (*ledger, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	db, err := bolt.Open(filepath.Join(dir, ledgerFile), 0o600, &bolt.Options{Timeout: time.Second})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, fmt.Errorf("%s is in use by another shipper: give each log a folder of its own", dir)
+	} else if err != nil {
+		return nil, fmt.Errorf("opening the ledger in %s: %w", dir, err)
+	}
+	l := &ledger{header: header{Version: ledgerVersion}, db: db}
+	if err := errors.Join(db.Update(l.load), syncDir(dir), syncDir(filepath.Join(dir, ".."))); err != nil {
+		db.Close()
+		return nil, fmt.Errorf("reading %s: %w", db.Path(), err)
+	}
+	return l, nil
+}
+
+func (l *ledger) load(tx *bolt.Tx) error {
+	for _, name := range [][]byte{headerBucket, cursorBucket, extentBucket} {
+		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
+			return err
+		}
+	}
+	if raw := tx.Bucket(headerBucket).Get(headerBucket); raw != nil {
+		if err := json.Unmarshal(raw, &l.header); err != nil {
+			return err
+		}
+	}
+	if l.Version != ledgerVersion {
+		return fmt.Errorf("it has version %d, and this treetop reads only %d", l.Version, ledgerVersion)
+	}
+	return tx.Bucket(cursorBucket).ForEach(func(_, raw []byte) error {
+		c := new(cursor)
+		l.cursors = append(l.cursors, c)
+		return json.Unmarshal(raw, c)
+	})
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// A ledgerError is a failure to write the ledger.
+type ledgerError struct{ error }
+
+// commit durably saves the header and the cursors, along with whatever also does.
+func (l *ledger) commit(also func(*bolt.Tx) error, cursors ...*cursor) error {
+	err := l.db.Update(func(tx *bolt.Tx) error {
+		var err error
+		for _, c := range cursors {
+			err = errors.Join(err, putJSON(tx.Bucket(cursorBucket), numberKey(c.ID), c))
+		}
+		if also != nil {
+			err = errors.Join(err, also(tx))
+		}
+		return errors.Join(err, putJSON(tx.Bucket(headerBucket), headerBucket, l.header))
+	})
+	if err != nil {
+		return ledgerError{fmt.Errorf("writing %s: %w", l.db.Path(), err)}
+	}
+	return nil
+}
+
+func putJSON(bucket *bolt.Bucket, key []byte, value any) error {
+	raw, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return bucket.Put(key, raw)
+}
+
+func numberKey(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// adopt gives a cursor its id, if it has none. The next commit of the cursor saves that.
+func (l *ledger) adopt(c *cursor) {
+	if c.ID == 0 {
+		l.Cursors++
+		c.ID, l.cursors = l.Cursors, append(l.cursors, c)
+	}
+}
+
+// record gives the next batch number to an extent, and saves the cursor that has moved past it.
+func (l *ledger) record(e extent, moved ...*cursor) error {
+	l.Last++
+	return l.commit(func(tx *bolt.Tx) error {
+		raw, err := binary.Append(nil, binary.BigEndian, e)
+		bucket := tx.Bucket(extentBucket)
+		bucket.FillPercent = 1 // numbers only rise
+		return errors.Join(err, bucket.Put(numberKey(l.Last), raw))
+	}, moved...)
+}
+
+// lookUp returns a batch's extent, and false if the ledger does not have it.
+func (l *ledger) lookUp(number uint64) (e extent, found bool, err error) {
+	err = l.db.View(func(tx *bolt.Tx) (err error) {
+		if raw := tx.Bucket(extentBucket).Get(numberKey(number)); raw != nil {
+			found = true
+			_, err = binary.Decode(raw, binary.BigEndian, &e)
+		}
+		return err
+	})
+	return e, found, err
+}
+
+// forget drops a cursor, its extents, and the empty ones that come before them.
+func (l *ledger) forget(c *cursor) error {
+	l.cursors = slices.DeleteFunc(l.cursors, func(other *cursor) bool { return other == c })
+	return l.commit(func(tx *bolt.Tx) error {
+		extents := tx.Bucket(extentBucket)
+		var doomed, empty []uint64
+		err := extents.ForEach(func(key, raw []byte) error {
+			switch number := binary.BigEndian.Uint64(key); binary.BigEndian.Uint64(raw) {
+			case c.ID:
+				doomed, empty = append(append(doomed, empty...), number), nil
+			case 0:
+				empty = append(empty, number)
+			}
+			return nil
+		})
+		for _, number := range doomed {
+			err = errors.Join(err, extents.Delete(numberKey(number)))
+		}
+		return errors.Join(err, tx.Bucket(cursorBucket).Delete(numberKey(c.ID)))
+	})
+}

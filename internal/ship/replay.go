@@ -1,0 +1,84 @@
+package ship
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A replay makes recorded batches again from whichever files now hold their
+// bytes. It keeps the files open, so that a run of batches decompresses each once.
+type replay struct {
+	live    string
+	ledger  *ledger
+	series  *series
+	parsers map[uint32]*parser
+}
+
+func (r *replay) close() { r.series.close() }
+
+// batch returns a batch just as it was first sent, or client.ErrGone.
+func (r *replay) batch(number uint64) (*client.Batch, error) {
+	e, found, err := r.ledger.lookUp(number)
+	if err != nil {
+		return nil, err
+	} else if !found {
+		return nil, client.ErrGone
+	}
+	p := r.parsers[e.Rules]
+	if p == nil {
+		if p, err = r.ledger.Rules[e.Rules].compile(); err != nil {
+			return nil, err
+		}
+		r.parsers[e.Rules] = p
+	}
+	var data []byte
+	if e.Size > 0 {
+		if data, err = r.find(e); err != nil {
+			return nil, err
+		}
+	}
+	batch, _ := p.batch(chunk{data: data, midLine: e.MidLine})
+	return batch, nil
+}
+
+// find returns an extent's bytes. Giving up on them cannot be undone, so it
+// takes two fresh looks that agree, and in which every file could be read.
+func (r *replay) find(e extent) ([]byte, error) {
+	i := slices.IndexFunc(r.ledger.cursors, func(c *cursor) bool { return c.ID == e.Cursor })
+	if i < 0 {
+		return nil, client.ErrGone
+	}
+	var before []name
+	for looks := 0; ; looks++ {
+		if r.series != nil {
+			unreadable := r.series.unreadable
+			for _, f := range r.series.files {
+				if !agree(f.head, r.ledger.cursors[i].Head) {
+					continue
+				}
+				data, err := f.read(e.Start, e.Size)
+				if err == nil && xxh3.Hash(data) == e.Sum {
+					return data, nil
+				}
+				unreadable = errors.Join(unreadable, err)
+			}
+			if looks >= 2 && slices.Equal(before, r.series.names) {
+				if unreadable != nil {
+					return nil, fmt.Errorf("its lines may be in a file that must first be repaired or removed: %w", unreadable)
+				}
+				return nil, client.ErrGone
+			}
+			before = r.series.names
+		}
+		r.series.close()
+		var err error
+		if r.series, err = openSeries(r.live); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package ship
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A world is a log's folder, a shipper that can be crashed, and a model of a
+// branch that can be rolled back.
+type world struct {
+	t      *testing.T
+	config Config
+	log    bytes.Buffer // the shipper's own
+	ship   *shipper     // nil while it is down
+	writer *os.File
+	lines  int
+	want   map[string]uint64 // bytes written for each key
+
+	applied   []applied
+	epoch     int
+	confessed bool
+	// during runs before and after the branch applies a request. If it returns
+	// true, the shipper crashes there.
+	during func() bool
+	crash  context.CancelFunc
+}
+
+type applied struct{ producer, body string }
+
+func newWorld(t *testing.T) *world {
+	dir := t.TempDir()
+	w := &world{t: t, want: map[string]uint64{}, during: func() bool { return false }}
+	c, err := client.New(client.Config{Servers: []string{"http://branch"}, Transport: w})
+	w.must(err)
+	w.config = Config{
+		Log: filepath.Join(dir, "access.log"), Dir: filepath.Join(dir, "ledger"), Name: "test", Client: c,
+		Rules:  Rules{Pattern: `^\d+ (?P<key>\S+) (?P<bytes>\d+)`, Counters: []string{"bytes"}},
+		Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
+	}
+	w.reopen()
+	t.Cleanup(func() { w.stop(); w.writer.Close() })
+	return w
+}
+
+func (w *world) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatalf("%v\n%s", err, &w.log)
+	}
+}
+
+func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply := func(status int, format string, args ...any) (*http.Response, error) {
+		if w.during() {
+			w.crash()
+			return nil, io.ErrUnexpectedEOF
+		}
+		return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(format, args...)))}, nil
+	}
+	if w.during() {
+		w.crash()
+		return nil, io.ErrUnexpectedEOF
+	}
+	producer, expected := r.URL.Query().Get("producer"), 1
+	if r.Method == http.MethodGet {
+		producer = filepath.Base(r.URL.Path)
+	}
+	for _, a := range w.applied {
+		if a.producer == producer {
+			expected++
+		}
+	}
+	number, _ := strconv.Atoi(r.URL.Query().Get("batch"))
+	switch {
+	case r.Method == http.MethodGet:
+		return reply(200, `{"expected_batch":%d}`, expected)
+	case number > expected:
+		w.confessed = w.confessed || strings.Contains(producer, ".lost-")
+		return reply(409, `{"expected_batch":%d}`, expected)
+	case number == expected:
+		body, _ := io.ReadAll(r.Body)
+		w.applied = append(w.applied, applied{producer, string(body)})
+	}
+	return reply(200, `{"epoch":"%d","duplicate":%t}`, w.epoch, number < expected)
+}
+
+// restore rolls the branch back to its first n batches.
+func (w *world) restore(n int) { w.applied, w.epoch = w.applied[:n], w.epoch+1 }
+
+func (w *world) counted() map[string]uint64 {
+	sums := map[string]uint64{}
+	for _, a := range w.applied {
+		words := strings.Fields(a.body)
+		for i := 2; i < len(words); i += 2 {
+			n, _ := strconv.ParseUint(words[i+1], 10, 64)
+			sums[words[i]] += n
+		}
+	}
+	return sums
+}
+
+// poll starts the shipper if it is down, and lets it run once with its heartbeat due.
+func (w *world) poll() (err error) {
+	if w.ship == nil {
+		w.ship, err = newShipper(w.config)
+		w.must(err)
+		w.ship.ledger.db.NoSync = true // these crashes keep the page cache
+	}
+	ctx, crash := context.WithCancel(w.t.Context())
+	defer crash()
+	w.crash, w.ship.delivered = crash, time.Time{}
+	if err = w.ship.poll(ctx); ctx.Err() != nil {
+		w.stop()
+		return nil
+	}
+	return err
+}
+
+func (w *world) stop() {
+	if w.ship != nil {
+		w.must(w.ship.ledger.db.Close())
+		w.ship = nil
+	}
+}
+
+// expectAll ships, and demands that every line has counted once.
+func (w *world) expectAll() {
+	w.t.Helper()
+	w.must(w.poll())
+	if got := w.counted(); !maps.Equal(got, w.want) || w.confessed {
+		w.t.Fatalf("counted %v, want %v; a loss was reported: %t\n%s", got, w.want, w.confessed, &w.log)
+	}
+}
+
+func (w *world) expectLogged(text string) {
+	w.t.Helper()
+	if !strings.Contains(w.log.String(), text) {
+		w.t.Fatalf("the shipper did not say %q:\n%s", text, &w.log)
+	}
+}
+
+// line returns a new line that counts size for key.
+func (w *world) line(key string, size uint64, padding int) string {
+	w.lines++
+	w.want[key] += size
+	return fmt.Sprintf("%d %s %d %s\n", w.lines, key, size, strings.Repeat("x", padding))
+}
+
+func (w *world) write(text string) {
+	_, err := w.writer.WriteString(text)
+	w.must(err)
+}
+
+func (w *world) reopen() {
+	w.writer.Close()
+	var err error
+	w.writer, err = os.OpenFile(w.config.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	w.must(err)
+}
+
+func (w *world) path(suffix string) string { return w.config.Log + suffix }
+
+func (w *world) rename(from, to string) { w.must(os.Rename(w.path(from), w.path(to))) }
+
+func (w *world) content(suffix string) []byte {
+	data, err := os.ReadFile(w.path(suffix))
+	w.must(err)
+	return data
+}
+
+func (w *world) put(suffix string, data []byte) { w.must(os.WriteFile(w.path(suffix), data, 0o600)) }
+
+func pack(ending string, data []byte) []byte {
+	var out bytes.Buffer
+	var packer io.WriteCloser = gzip.NewWriter(&out)
+	if ending == ".zst" {
+		packer, _ = zstd.NewWriter(&out, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<16), zstd.WithEncoderLevel(zstd.SpeedFastest))
+	}
+	_, _ = packer.Write(data)
+	packer.Close()
+	return out.Bytes()
+}
