@@ -177,3 +177,26 @@ func TestAVanishedFileIsReportedAndInTimeForgotten(t *testing.T) {
 		t.Errorf("counted %v; a loss was reported: %t", got, w.confessed)
 	}
 }
+
+func TestTruncationBetweenTwoChunks(t *testing.T) {
+	w := newWorld(t)
+	fill := func(key string) {
+		for range 200 {
+			w.write(w.line(key, 1, 10_000))
+		}
+	}
+	w.expectAll()
+	fill("/before")
+	w.during = func() bool {
+		if w.counted()["/before"] > 0 && w.want["/after"] == 0 {
+			w.put(".1", w.content(""))
+			w.must(w.writer.Truncate(0))
+			fill("/after")
+		}
+		return false
+	}
+	if err := w.poll(); !errors.Is(err, errRotating) {
+		t.Errorf("poll = %v, want it to notice the rotation", err)
+	}
+	w.expectAll()
+}
