@@ -29,6 +29,8 @@ import (
 // patience is how long a fleet may make no progress in starting.
 const patience = 3 * time.Minute
 
+const minLauncherThreads = 4
+
 // A Fleet is this host's part of a running fleet. Its fields do not change.
 type Fleet struct {
 	// Sites describes every branch, and CoordinatorURLs every coordinator,
@@ -66,6 +68,11 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 	l, err := spec.layout()
 	if err != nil {
 		return nil, err
+	}
+	// The links share this process with whatever feeds the fleet. With threads
+	// to spare, the kernel wakes them on time; Go would let them wait their turn.
+	if runtime.GOMAXPROCS(0) < minLauncherThreads {
+		runtime.GOMAXPROCS(minLauncherThreads)
 	}
 	addresses, err := newAddressBook()
 	if err != nil {
@@ -136,7 +143,7 @@ func (f *Fleet) start(ctx context.Context) error {
 	}
 	for _, wave := range [][]*Process{etcd, coordinators, branches} {
 		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(max(8, 2*runtime.GOMAXPROCS(0)))
+		group.SetLimit(max(8, 2*runtime.NumCPU()))
 		for _, p := range wave {
 			group.Go(func() error {
 				if err := ctx.Err(); err != nil {
@@ -272,7 +279,7 @@ func (f *Fleet) allProcesses() []*Process {
 func (f *Fleet) Stop() {
 	f.stop.Do(func() {
 		var group errgroup.Group
-		group.SetLimit(2 * runtime.GOMAXPROCS(0))
+		group.SetLimit(2 * runtime.NumCPU())
 		for _, p := range slices.Backward(f.allProcesses()) {
 			group.Go(func() error {
 				p.Kill()

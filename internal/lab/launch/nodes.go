@@ -76,7 +76,7 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	}
 	// Go would give each branch threads for all of the machine's cores, and
 	// thousands of branches would then use up the machine's process ids.
-	cores := fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.GOMAXPROCS(0)/max(2, len(f.Branches))))
+	cores := fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.NumCPU()/max(2, len(f.Branches))))
 	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", cores)
 	return nil
 }
