@@ -1,0 +1,115 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+const problemType = "application/problem+json"
+
+// statusGone is logged and counted for a caller that hung up, as nginx does.
+const statusGone = 499
+
+// Problemf returns an error for the caller to see. It should say what to change.
+func Problemf(status int, format string, args ...any) *client.Problem {
+	return &client.Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, args...)}
+}
+
+// Laterf is Problemf for a request that may succeed if it is sent again.
+func Laterf(status int, format string, args ...any) *client.Problem {
+	problem := Problemf(status, format, args...)
+	problem.RetryAfter = time.Second
+	return problem
+}
+
+// WriteJSON replies with 200 and value.
+func WriteJSON(w http.ResponseWriter, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	writeBody(w, http.StatusOK, "application/json", body)
+	return nil
+}
+
+func writeBody(w http.ResponseWriter, status int, contentType string, body []byte) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_, _ = w.Write(append(body, '\n')) // a failure means that nobody is left to tell
+}
+
+func writeProblem(w http.ResponseWriter, problem *client.Problem) {
+	if problem.RetryAfter > 0 {
+		w.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(problem.RetryAfter.Seconds()))))
+	}
+	if problem.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="treetop"`)
+	}
+	body, _ := json.Marshal(problem) // it holds only strings and numbers
+	writeBody(w, problem.Status, problemType, body)
+}
+
+// fail tells the caller of a handler's error.
+func (s *Server) fail(w *replyWriter, r *http.Request, err error) {
+	problem, public := errors.AsType[*client.Problem](err)
+	switch {
+	case w.status != 0:
+		// Part of a 200 has gone out. Only a broken connection can now say that it is not whole.
+		s.log.Warn("a reply was cut short", "route", r.Pattern, "error", err)
+		panic(http.ErrAbortHandler)
+	case public:
+		s.log.Debug("refused a request", "route", r.Pattern, "from", r.RemoteAddr, "status", problem.Status, "why", problem.Detail)
+	case r.Context().Err() != nil:
+		problem = Problemf(statusGone, "the request was cancelled")
+	default:
+		s.log.Error("a request failed", "route", r.Pattern, "error", err)
+		problem = Problemf(http.StatusInternalServerError, "the node failed: its log says why")
+	}
+	writeProblem(w, problem)
+}
+
+// A replyWriter notes the status, and turns the plain-text errors of the
+// standard library's handlers, such as the router's, into problems.
+type replyWriter struct {
+	http.ResponseWriter
+	request  *http.Request
+	status   int
+	replaced bool
+}
+
+func (w *replyWriter) WriteHeader(status int) {
+	w.status = status
+	if status < http.StatusBadRequest || w.Header().Get("Content-Type") == problemType {
+		w.ResponseWriter.WriteHeader(status)
+		return
+	}
+	problem := Problemf(status, "%s %s failed", w.request.Method, w.request.URL.Path)
+	switch status {
+	case http.StatusNotFound:
+		problem.Detail = fmt.Sprintf("this node has no %s: updates go to a branch's /v1/updates, and questions to a coordinator's /v1/top", w.request.URL.Path)
+	case http.StatusMethodNotAllowed:
+		problem.Detail = fmt.Sprintf("%s does not take %s here: use %s", w.request.URL.Path, w.request.Method, w.Header().Get("Allow"))
+	}
+	writeProblem(w.ResponseWriter, problem)
+	w.replaced = true
+}
+
+func (w *replyWriter) Write(p []byte) (int, error) {
+	if w.replaced {
+		return len(p), nil
+	}
+	w.status = max(w.status, http.StatusOK)
+	return w.ResponseWriter.Write(p)
+}
+
+// Unwrap lets http.ResponseController reach the connection.
+func (w *replyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

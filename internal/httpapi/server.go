@@ -1,0 +1,176 @@
+// Package httpapi is the HTTP edge that branches and coordinators share: who may
+// call, how errors are told, and the routes that every node has.
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// drainTimeout is how long requests under way may go on once a node is told to stop.
+const drainTimeout = 10 * time.Second
+
+// Config says where a node listens and whom it trusts.
+type Config struct {
+	// Addr is HOST:PORT. Off loopback, the three files below are required.
+	Addr string
+	// TLSCert and TLSKey are PEM files, and Tokens is a file that AddToken wrote.
+	// All three are read again when they change.
+	TLSCert, TLSKey, Tokens string
+}
+
+// A Handler serves a request or says why not. The caller sees the detail of a
+// *client.Problem; any other error is logged and becomes a plain 500.
+type Handler func(http.ResponseWriter, *http.Request) error
+
+// A Server is a node's HTTP listener.
+type Server struct {
+	listener net.Listener
+	mux      *http.ServeMux
+	log      *slog.Logger
+	// certificate and tokens are nil when not in use.
+	certificate *watched[*tls.Certificate]
+	tokens      *watched[tokenSet]
+	debugPages  []debugPage
+	requests    *prometheus.CounterVec
+	seconds     *prometheus.HistogramVec
+}
+
+// Listen opens the address, with /healthz, /metrics and /debug/ in place.
+func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Server, error) {
+	s := &Server{mux: http.NewServeMux(), log: log}
+	addr, err := net.ResolveTCPAddr("tcp", config.Addr)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if !addr.IP.IsLoopback() && (config.TLSCert == "" || config.Tokens == "") {
+		return nil, fmt.Errorf("--listen %s is not a loopback address, so it needs --tls-cert, --tls-key and --tokens (see 'treetop token')", config.Addr)
+	}
+	if (config.TLSCert == "") != (config.TLSKey == "") {
+		return nil, errors.New("--tls-cert and --tls-key go together")
+	}
+	if config.TLSCert != "" {
+		if s.certificate, err = watch(log, loadCertificate, config.TLSCert, config.TLSKey); err != nil {
+			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		ExportExpiry(registry, "https", func() time.Time { return s.certificate.get().Leaf.NotAfter })
+	}
+	if config.Tokens != "" {
+		if s.tokens, err = watch(log, parseTokens, config.Tokens); err != nil {
+			return nil, fmt.Errorf("--tokens: %w", err)
+		}
+	}
+	if s.listener, err = net.ListenTCP("tcp", addr); err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	s.requests = promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "treetop_http_requests_total", Help: "HTTP requests, by route and status code.",
+	}, []string{"route", "code"})
+	s.seconds = promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "treetop_http_request_seconds", Help: "How long HTTP requests took, by route.",
+		Buckets: []float64{.001, .005, .025, .1, .5, 1, 1.5, 2.5, 6, 15, 60},
+	}, []string{"route"})
+	s.Handle("GET /healthz", Public, func(w http.ResponseWriter, _ *http.Request) error {
+		return WriteJSON(w, map[string]string{"status": "ok"})
+	})
+	// A compressor would cost a branch more memory than the page itself.
+	s.Mount("GET /metrics", Ask, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	s.mountDebug()
+	return s, nil
+}
+
+func loadCertificate(files [][]byte) (*tls.Certificate, error) {
+	certificate, err := tls.X509KeyPair(files[0], files[1])
+	return &certificate, err
+}
+
+// URL returns where the server listens, with its port chosen.
+func (s *Server) URL() string {
+	if s.certificate != nil {
+		return "https://" + s.listener.Addr().String()
+	}
+	return "http://" + s.listener.Addr().String()
+}
+
+// Handle adds a route, in the syntax of http.ServeMux, for callers that have the right.
+func (s *Server) Handle(pattern string, right Right, handler Handler) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		started := time.Now()
+		err := s.Authorize(r, right)
+		if err == nil {
+			err = handler(w, r)
+		}
+		reply := w.(*replyWriter)
+		if err != nil {
+			s.fail(reply, r, err)
+		}
+		s.requests.WithLabelValues(pattern, strconv.Itoa(max(reply.status, http.StatusOK))).Inc()
+		s.seconds.WithLabelValues(pattern).Observe(time.Since(started).Seconds())
+	})
+}
+
+// Mount is Handle for a handler of the standard kind.
+func (s *Server) Mount(pattern string, right Right, handler http.Handler) {
+	s.Handle(pattern, right, func(w http.ResponseWriter, r *http.Request) error {
+		handler.ServeHTTP(w, r)
+		return nil
+	})
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("X-Frame-Options", "DENY")
+	s.mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r}, r)
+}
+
+// Run serves until ctx ends, and then lets the requests under way finish.
+func (s *Server) Run(ctx context.Context) error {
+	server := &http.Server{
+		Handler:           s,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    256 << 10,
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	failed := make(chan error, 1)
+	go func() {
+		if s.certificate == nil {
+			failed <- server.Serve(s.listener)
+			return
+		}
+		go WarnOfExpiry(ctx, s.log, "https", func() time.Time { return s.certificate.get().Leaf.NotAfter })
+		server.TLSConfig = &tls.Config{
+			MinVersion:     tls.VersionTLS12,
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.get(), nil },
+		}
+		failed <- server.ServeTLS(s.listener, "", "")
+	}()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serve HTTP: %w", err)
+	case <-ctx.Done():
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		s.log.Warn("cutting off the requests that are still under way")
+		_ = server.Close()
+	}
+	<-failed
+	return nil
+}
+
+// Close frees the address of a server that will not be run.
+func (s *Server) Close() error { return s.listener.Close() }
