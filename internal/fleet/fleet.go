@@ -47,7 +47,7 @@ type Config struct {
 	// Addr is the UDP address that branches dial.
 	Addr     string
 	Identity *pki.Identity
-	// Ledger must have been loaded.
+	// Ledger must be loaded before Run.
 	Ledger *roster.Ledger
 	// Hello holds the settings that every branch must share.
 	Hello *wire.Hello
@@ -65,6 +65,7 @@ type Fleet struct {
 	ledger   *roster.Ledger
 	log      *slog.Logger
 	listener *link.Listener
+	closing  sync.Once
 	changes  chan struct{}
 	settled  chan struct{}
 	// arrived is when a branch last connected for the first time, in Unix nanoseconds.
@@ -115,11 +116,14 @@ func New(config Config) (*Fleet, error) {
 // Addr returns the address that branches dial, with its port chosen.
 func (f *Fleet) Addr() string { return f.listener.Addr().String() }
 
+// Close frees the address of a fleet that may not have been run.
+func (f *Fleet) Close() { f.closing.Do(func() { _ = f.listener.Close() }) }
+
 // Run serves branches until ctx ends, and then closes every connection.
 func (f *Fleet) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
-	defer f.listener.Close()
+	defer f.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	running.Go(func() { f.watch(ctx) })

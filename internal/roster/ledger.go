@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 const (
@@ -122,6 +124,9 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // absorb merges a stored record into memory.
 func (l *Ledger) absorb(key string, value []byte) error {
+	if key != rosterKey && key != revocationsKey && key != hintsKey && !strings.HasPrefix(key, marksKey) {
+		return nil // a newer version's, or not a ledger's at all
+	}
 	stored, err := decodeRecord(key, value)
 	if err != nil {
 		return err
@@ -281,9 +286,9 @@ func (l *Ledger) SetRoster(ctx context.Context, roster *Roster) (version int64, 
 }
 
 // Revoke bars a certificate.
-func (l *Ledger) Revoke(ctx context.Context, r Revocation) error {
+func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) error {
 	_, err := l.commit(ctx, revocationsKey, func(stored *record) {
-		stored.merge(record{Revocations: map[string]Revocation{r.Serial: r}})
+		stored.merge(record{Revocations: map[string]client.Revocation{r.Serial: r}})
 	})
 	return err
 }
@@ -297,10 +302,10 @@ func (l *Ledger) Revoked(serial string) bool {
 }
 
 // Revocations lists the barred certificates by serial number.
-func (l *Ledger) Revocations() []Revocation {
+func (l *Ledger) Revocations() []client.Revocation {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return slices.SortedFunc(maps.Values(l.all.Revocations), func(a, b Revocation) int { return strings.Compare(a.Serial, b.Serial) })
+	return slices.SortedFunc(maps.Values(l.all.Revocations), func(a, b client.Revocation) int { return strings.Compare(a.Serial, b.Serial) })
 }
 
 // Mark returns how far a branch is known to have got.
@@ -308,6 +313,13 @@ func (l *Ledger) Mark(branch string) Mark {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.all.Marks[branch]
+}
+
+// Marks returns every branch's mark.
+func (l *Ledger) Marks() map[string]Mark {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return maps.Clone(l.all.Marks)
 }
 
 // Raise merges mark into the branch's. It reaches the store soon after.

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 // The keys of the store. Each value is a record in JSON, with the one field
@@ -42,14 +44,6 @@ func shardKey(branch string) string {
 	return shardKeys[crc32.ChecksumIEEE([]byte(branch))%markShards]
 }
 
-// A Revocation bars one certificate for good.
-type Revocation struct {
-	// Serial is the certificate's serial number in lower-case hexadecimal.
-	Serial string    `json:"serial"`
-	Reason string    `json:"reason,omitempty"`
-	At     time.Time `json:"revoked_at"`
-}
-
 type hint struct {
 	Value []byte `json:"value"`
 	// Shared is when a coordinator last had the view in use, in Unix seconds.
@@ -60,10 +54,10 @@ type hint struct {
 // same result: writers need no lock, and a store that comes back old or empty is
 // mended by the next write.
 type record struct {
-	Roster      *storedRoster         `json:"roster,omitempty"`
-	Revocations map[string]Revocation `json:"revocations,omitempty"`
-	Hints       map[string]hint       `json:"hints,omitempty"`
-	Marks       map[string]Mark       `json:"marks,omitempty"`
+	Roster      *storedRoster                `json:"roster,omitempty"`
+	Revocations map[string]client.Revocation `json:"revocations,omitempty"`
+	Hints       map[string]hint              `json:"hints,omitempty"`
+	Marks       map[string]Mark              `json:"marks,omitempty"`
 }
 
 type storedRoster struct {
@@ -85,7 +79,7 @@ func (r *record) merge(other record) {
 	if o := other.Roster; o != nil && o.after(r.Roster) {
 		r.Roster = o
 	}
-	r.Revocations = mergeMaps(r.Revocations, other.Revocations, func(a, b Revocation) Revocation {
+	r.Revocations = mergeMaps(r.Revocations, other.Revocations, func(a, b client.Revocation) client.Revocation {
 		if b.At.Before(a.At) {
 			return b
 		}

@@ -143,6 +143,17 @@ func (r *Roster) Find(name string) (Entry, bool) {
 	return r.Entries[i], true
 }
 
+// Without returns the names that are on r and not on other.
+func (r *Roster) Without(other *Roster) []string {
+	names := []string{}
+	for _, entry := range r.Entries {
+		if _, ok := other.Find(entry.Name); !ok {
+			names = append(names, entry.Name)
+		}
+	}
+	return names
+}
+
 // Values maps each label to its values, sorted.
 func (r *Roster) Values() map[string][]string {
 	values := make(map[string][]string, len(r.Labels))

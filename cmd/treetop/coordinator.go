@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/link"
+)
+
+func newCoordinatorCommand() *cobra.Command {
+	var f nodeFlags
+	var config coordinator.Config
+	var etcdFiles transport.TLSInfo
+	cmd := &cobra.Command{
+		Use:   "coordinator",
+		Short: "Run a coordinator: answer questions over the fleet",
+		Long: `Run a coordinator: answer questions over the fleet.
+
+One coordinator keeps the fleet's state in its data folder. Several share it through --etcd.
+
+The stored roster is the one in force. The --roster file replaces it when none is stored, at a
+start after the file was edited, and on SIGHUP; 'treetop roster' replaces it over HTTP.`,
+		Example: `  treetop coordinator --data /var/lib/treetop --identity coordinator.pem --roster roster.csv
+  treetop coordinator --data /var/lib/treetop --identity coordinator.pem --roster roster.csv \
+    --listen :7070 --tls-cert hq.crt --tls-key hq.key --tokens tokens --etcd http://10.0.0.5:2379`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			switch {
+			case config.Plan != engine.Adaptive && config.Plan != engine.TPUT:
+				return usagef("--plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, config.Plan)
+			case !(config.Alpha > 0 && config.Alpha <= 1):
+				return usagef("--alpha must be above 0 and at most 1, not %v", config.Alpha)
+			case !(config.LinkShare > 0 && config.LinkShare <= 1):
+				return usagef("--link-share must be above 0 and at most 1, not %v", config.LinkShare)
+			}
+			if err := f.prepare(cmd); err != nil {
+				return err
+			}
+			if config.EtcdTLS, err = etcdSecurity(etcdFiles); err != nil {
+				return err
+			}
+			config.Dir, config.Identity, config.HTTP = f.dir, f.identity, f.http
+			config.Counters, config.Hour, config.Retention = f.counters, f.hour, f.retention
+			config.Build, config.Now, config.Logger, config.Registry = buildVersion(), f.now, f.log, f.registry
+			hangups := make(chan os.Signal, 1)
+			signal.Notify(hangups, syscall.SIGHUP)
+			defer signal.Stop(hangups)
+			node, err := coordinator.Open(config)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			go reloadOn(ctx, hangups, node, f.log)
+			return node.Run(ctx)
+		},
+	}
+	f.register(cmd, "127.0.0.1:7070")
+	flags := cmd.Flags()
+	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the UDP `HOST:PORT` that branches dial")
+	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")
+	flags.StringSliceVar(&config.Etcd, "etcd", nil, "the `URLS` of the etcd that several coordinators share")
+	flags.StringVar(&etcdFiles.TrustedCAFile, "etcd-ca", "", "the PEM `FILE` of the authority that vouches for etcd")
+	flags.StringVar(&etcdFiles.CertFile, "etcd-cert", "", "the PEM `FILE` of the certificate to show etcd")
+	flags.StringVar(&etcdFiles.KeyFile, "etcd-key", "", "the PEM `FILE` of its key")
+	flags.StringVar(&config.Plan, "plan", engine.Adaptive, "adaptive, or tput: the published algorithm, as a yardstick")
+	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
+	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
+	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
+	return cmd
+}
+
+func etcdSecurity(files transport.TLSInfo) (*tls.Config, error) {
+	if files.TrustedCAFile == "" && files.Empty() {
+		return nil, nil
+	}
+	config, err := files.ClientConfig()
+	if err != nil {
+		return nil, fmt.Errorf("--etcd-ca, --etcd-cert and --etcd-key: %w", err)
+	}
+	return config, nil
+}
+
+func reloadOn(ctx context.Context, hangups <-chan os.Signal, node *coordinator.Node, log *slog.Logger) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hangups:
+			if err := node.ReloadRoster(ctx); err != nil {
+				log.Error("the roster stays as it was", "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+var counterName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,63}$`)
+
+// nodeFlags are what branches and coordinators have in common.
+type nodeFlags struct {
+	dir, identityFile string
+	http              httpapi.Config
+	counters          []string
+	hour, retention   time.Duration
+	clockOffset       time.Duration
+	logLevel          string
+
+	// prepare fills these.
+	identity *pki.Identity
+	log      *slog.Logger
+	registry *prometheus.Registry
+}
+
+func (f *nodeFlags) register(cmd *cobra.Command, listen string) {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.dir, "data", "", "the node's data `DIR`, made if it does not exist (required)")
+	flags.StringVar(&f.identityFile, "identity", "", "the node's .pem `FILE` from 'treetop pki'; renewed in place (required)")
+	flags.StringVar(&f.http.Addr, "listen", listen, "the `HOST:PORT` for HTTP; off loopback it needs the next three")
+	flags.StringVar(&f.http.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS; renewed in place")
+	flags.StringVar(&f.http.TLSKey, "tls-key", "", "the PEM `FILE` of its key")
+	flags.StringVar(&f.http.Tokens, "tokens", "", "the `FILE` that 'treetop token' writes; changes need no restart")
+	flags.StringSliceVar(&f.counters, "counters", item.DefaultCounters(), "the `NAMES` of up to 8 counters; the same on every node")
+	flags.DurationVar(&f.hour, "hour", time.Hour, "the step on which windows start and end; the same on every node")
+	flags.DurationVar(&f.retention, "retention", 0, "forget keys unchanged for this long, such as 840h; the same on every node (default: forget nothing)")
+	flags.StringVar(&f.logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
+	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "run with a wrong clock, to test a fleet")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagRequired("identity"), cmd.MarkFlagDirname("data"), flags.MarkHidden("clock-offset")))
+}
+
+// prepare checks the flags and loads what they name.
+func (f *nodeFlags) prepare(cmd *cobra.Command) (err error) {
+	var level slog.Level
+	switch {
+	case f.dir == "":
+		return usagef("--data must name a folder")
+	case level.UnmarshalText([]byte(f.logLevel)) != nil:
+		return usagef("--log-level must be debug, info, warn or error, not %q", f.logLevel)
+	case f.hour < time.Second || f.hour%time.Second != 0:
+		return usagef("--hour must be a whole number of seconds, not %v", f.hour)
+	case f.retention < 0 || f.retention%f.hour != 0:
+		return usagef("--retention must be a whole number of hours of %v, not %v", f.hour, f.retention)
+	case len(f.counters) == 0 || len(f.counters) > item.MaxCounters:
+		return usagef("--counters must name 1 to %d counters", item.MaxCounters)
+	}
+	for i, name := range f.counters {
+		if !counterName.MatchString(name) || name == "key" || slices.Contains(f.counters[:i], name) {
+			return usagef("--counters: %q must be a name like bytes_saved, given once, and not \"key\"", name)
+		}
+	}
+	if f.identity, err = pki.Load(f.identityFile); err != nil {
+		return fmt.Errorf("--identity: %w", err)
+	}
+	f.log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	f.registry = prometheus.NewRegistry()
+	f.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	f.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "treetop_build_info", Help: "Always 1, labelled with the binary's version.", ConstLabels: prometheus.Labels{"version": buildVersion()},
+	}, func() float64 { return 1 }))
+	return nil
+}
+
+func (f *nodeFlags) now() time.Time { return time.Now().Add(f.clockOffset) }
+
+// buildVersion returns the tag or commit that the Go toolchain stamped on the binary.
+func buildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

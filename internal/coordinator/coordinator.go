@@ -1,0 +1,247 @@
+// Package coordinator is the node that operators ask. It wires a ledger, a fleet
+// and an engine together, and puts them behind HTTP.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/fleet"
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// Config sets up a coordinator. Dir, Identity and the two addresses are required.
+type Config struct {
+	Dir      string
+	Identity *pki.Identity
+	HTTP     httpapi.Config
+	// BranchAddr is the UDP address that branches dial.
+	BranchAddr string
+	// RosterFile may be empty once a roster is stored. See Node.ReloadRoster.
+	RosterFile string
+	// Etcd holds the URLs of the store that coordinators share. Without any, the
+	// fleet's state is kept in Dir. EtcdTLS may be nil.
+	Etcd    []string
+	EtcdTLS *tls.Config
+	// Counters, Hour and Retention must be the same on every node of the fleet.
+	// Their zero values mean the default counters, an hour, and forget nothing.
+	Counters        []string
+	Hour, Retention time.Duration
+	// Plan, Alpha and LinkShare take the engine's and the link's defaults when zero.
+	Plan             string
+	Alpha, LinkShare float64
+	// Build is the version of the binary.
+	Build    string
+	Now      func() time.Time
+	Logger   *slog.Logger
+	Registry *prometheus.Registry
+}
+
+// A Node is a running coordinator.
+type Node struct {
+	config Config
+	log    *slog.Logger
+	http   *httpapi.Server
+	// local is in Dir. It is also the ledger's store, unless that is etcd.
+	local, shared roster.Store
+	ledger        *roster.Ledger
+	fleet         *fleet.Fleet
+	engine        *engine.Engine
+	// caughtUp is set once the ledger holds all that was stored before this node started.
+	caughtUp atomic.Bool
+}
+
+// Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
+func Open(config Config) (_ *Node, err error) {
+	if !config.Identity.IsCoordinator() {
+		return nil, fmt.Errorf("--identity is that of the branch %s: use coordinator.pem from 'treetop pki init'", config.Identity.Name())
+	}
+	if len(config.Counters) == 0 {
+		config.Counters = item.DefaultCounters()
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	config.Hour = cmp.Or(config.Hour, time.Hour)
+	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
+	n := &Node{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	defer func() {
+		if err != nil {
+			n.close()
+		}
+	}()
+	if config.RosterFile != "" {
+		if _, err := n.readRosterFile(); err != nil {
+			return nil, err
+		}
+	}
+	if n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry); err != nil {
+		return nil, err
+	}
+	if err := n.openLedger(); err != nil {
+		return nil, err
+	}
+	secret := config.Identity.Secret()
+	n.fleet, err = fleet.New(fleet.Config{
+		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Share: config.LinkShare,
+		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
+		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.engine, err = engine.New(engine.Config{
+		Fleet: n.fleet, Dir: config.Dir, Secret: secret, Counters: config.Counters, Plan: config.Plan, Alpha: config.Alpha,
+		Logger: n.log, Registerer: config.Registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.registerMetrics()
+	n.addRoutes()
+	return n, nil
+}
+
+func (n *Node) openLedger() (err error) {
+	if err := os.MkdirAll(n.config.Dir, 0o700); err != nil {
+		return fmt.Errorf("--data: %w", err)
+	}
+	if n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, "fleet.db")); err != nil {
+		return err
+	}
+	if len(n.config.Etcd) == 0 {
+		n.ledger = roster.NewLedger(n.local, n.log)
+		return nil
+	}
+	// Fleets that share an etcd must not share a roster.
+	prefix := fmt.Sprintf("treetop/%016x/", n.config.Identity.Secret().ID([]byte("\x00etcd")).Hi)
+	if n.shared, err = roster.OpenEtcd(n.config.Etcd, prefix, n.config.EtcdTLS); err != nil {
+		return err
+	}
+	n.ledger = roster.NewLedger(n.shared, n.log)
+	return nil
+}
+
+func (n *Node) registerMetrics() {
+	httpapi.ExportExpiry(n.config.Registry, "link", n.config.Identity.NotAfter)
+	promauto.With(n.config.Registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "treetop_ledger_up", Help: "1 if the last write of the fleet's state, to etcd or the data folder, succeeded.",
+	}, func() float64 {
+		if n.caughtUp.Load() && n.ledger.Trouble() == nil {
+			return 1
+		}
+		return 0
+	})
+}
+
+// close frees whatever Open has got so far.
+func (n *Node) close() {
+	for _, store := range []roster.Store{n.shared, n.local} {
+		if store != nil {
+			_ = store.Close() // every write has been synced or reported
+		}
+	}
+	if n.fleet != nil {
+		n.fleet.Close()
+	}
+	if n.http != nil {
+		_ = n.http.Close()
+	}
+}
+
+// URL returns where the coordinator takes questions.
+func (n *Node) URL() string { return n.http.URL() }
+
+// BranchAddr returns the address that branches dial, with its port chosen.
+func (n *Node) BranchAddr() string { return n.fleet.Addr() }
+
+// Run serves until ctx ends. Then it finishes the questions under way, and saves its marks.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.close()
+	group, ctx := errgroup.WithContext(ctx)
+	// The parts stop from the outside in, since each needs the next until it has finished.
+	working, stopWorking := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer stopWorking()
+		return n.http.Run(ctx)
+	})
+	group.Go(func() error {
+		if err := n.catchUp(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+		return n.work(working)
+	})
+	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
+	return group.Wait()
+}
+
+// catchUp loads the ledger and applies the roster file, waiting for etcd if need be.
+// No branch is greeted before that, since its reply could not be held against its mark.
+func (n *Node) catchUp(ctx context.Context) error {
+	for {
+		err := n.ledger.Load(ctx)
+		if err == nil {
+			err = n.applyRosterFile(ctx, false)
+		}
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err == nil && n.ledger.Roster().Version == 0:
+			return errors.New("no roster is stored yet: give one with --roster")
+		case err == nil:
+			n.caughtUp.Store(true)
+			return nil
+		case n.shared == nil:
+			return err
+		}
+		n.log.Warn("cannot answer before catching up with etcd", "etcd", n.config.Etcd, "error", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+func (n *Node) work(ctx context.Context) error {
+	n.log.Info("waiting for branches", "address", n.BranchAddr(), "branches", len(n.ledger.Roster().Entries), "version", n.config.Build)
+	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		n.ledger.Run(saving)
+		return nil
+	})
+	group.Go(func() error {
+		defer stopSaving()
+		return n.fleet.Run(ctx)
+	})
+	group.Go(func() error {
+		select {
+		case <-n.fleet.Settled():
+			n.log.Info("the coordinator is ready", "url", n.URL())
+		case <-ctx.Done():
+		}
+		// Views are warmed only now, or they would be planned for the first few branches.
+		if err := n.engine.Run(ctx); !errors.Is(err, context.Canceled) {
+			return err
+		}
+		return nil
+	})
+	return group.Wait()
+}

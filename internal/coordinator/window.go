@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/fernway/treetop/internal/httpapi"
+)
+
+// readWindow returns the window to use, in Unix seconds, with 0 for an open end.
+// It never rounds: only the asker knows which way would be harmless.
+func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
+	since, until = n.readHour(query, "since"), n.readHour(query, "until")
+	now := n.config.Now()
+	if n.config.Retention > 0 {
+		// Branches forget keys at their own pace, so only a window is the same everywhere.
+		oldest := oldestMark(now, n.config.Hour, n.config.Retention)
+		if since == 0 {
+			since = oldest
+		}
+		if since < oldest || until != 0 && until <= oldest {
+			query.Failf("the fleet keeps nothing before %s: ask for a later window", formatTime(oldest))
+		}
+	}
+	switch {
+	case since > now.Unix():
+		query.Failf("since is in the future: it is %s at the coordinator", formatTime(now.Unix()))
+	case until != 0 && until <= since:
+		query.Failf("until must be after since")
+	}
+	return since, until
+}
+
+func oldestMark(now time.Time, hour, retention time.Duration) int64 {
+	step := int64(hour / time.Second)
+	return now.Add(-retention).Unix() / step * step
+}
+
+func (n *Node) readHour(query *httpapi.Query, name string) int64 {
+	t := query.Time(name)
+	if t.IsZero() {
+		return 0
+	}
+	step := int64(n.config.Hour / time.Second)
+	if before := t.Unix() / step * step; !t.Equal(time.Unix(before, 0)) {
+		query.Failf("%s must be on a whole hour of the fleet (%v), such as %s or %s", name, n.config.Hour, formatTime(before), formatTime(before+step))
+	}
+	return t.Unix()
+}
+
+func formatTime(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
+
+func windowEnd(unix int64) *time.Time {
+	if unix == 0 {
+		return nil
+	}
+	return new(time.Unix(unix, 0).UTC())
+}
