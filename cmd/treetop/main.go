@@ -47,10 +47,12 @@ func newRootCommand() *cobra.Command {
 
 Every flag can also be set in the environment: --listen-branches is TREETOP_LISTEN_BRANCHES.`,
 		Example:       "  treetop top --server http://127.0.0.1:7070 -k 10",
+		Version:       buildVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
 	// Running a node.
+	root.AddCommand(newCoordinatorCommand())
 
 	// Asking.
 	root.AddCommand(newTopCommand(), newItemCommand(), newBranchesCommand())
@@ -58,7 +60,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 	// Getting counts in.
 
 	// Looking after a fleet.
-	root.AddCommand(newPKICommand())
+	root.AddCommand(newPKICommand(), newTokenCommand(), newRosterCommand(), newAcceptLossCommand(), newRevokeCommand())
 
 	// Looking after a data folder.
 
