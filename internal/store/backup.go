@@ -1,0 +1,258 @@
+package store
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Backup writes a tar archive of the store, with every batch acknowledged
+// before the call. Updates and checkpoints go on meanwhile. The state file
+// comes last, so an archive that is cut short cannot be restored.
+func (s *Store) Backup(ctx context.Context, w io.Writer) error {
+	members, err := s.openMembers()
+	defer func() {
+		for _, m := range members {
+			m.file.Close()
+		}
+	}()
+	if err != nil {
+		s.noteDamage(err)
+		return err
+	}
+	archive := tar.NewWriter(w)
+	for _, m := range members {
+		header := &tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}
+		if err := archive.WriteHeader(header); err != nil {
+			return err
+		}
+		for left := m.size; left > 0; left -= 1 << 20 {
+			if _, err := io.CopyN(archive, m.contents, min(left, 1<<20)); err != nil || ctx.Err() != nil {
+				return fmt.Errorf("copying %s: %w", m.name, errors.Join(err, ctx.Err()))
+			}
+		}
+	}
+	return archive.Close()
+}
+
+// A member is a file of a backup. Being open, it outlives its name.
+type member struct {
+	name     string
+	size     int64
+	contents io.Reader
+	file     io.Closer
+}
+
+func (s *Store) openMembers() (members []member, _ error) {
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	s.mu.RLock()
+	end, closed := s.logEnd, s.closed
+	s.mu.RUnlock()
+	if closed {
+		return nil, ErrClosed
+	}
+	for _, name := range s.saved.files() {
+		file, size, err := s.folder.open(name)
+		if err != nil {
+			return members, err
+		}
+		members = append(members, member{name, size, io.NewSectionReader(file, 0, size), file})
+	}
+	// A checkpoint may have started a segment since the last batch.
+	if end.segment < s.saved.Segment {
+		end = logEnd{s.saved.Segment, 0}
+	}
+	for ; end.segment >= s.saved.Segment; end.segment-- {
+		seg, err := s.folder.openSegment(end.segment)
+		if err != nil {
+			return members, err
+		}
+		head := bytes.NewReader(logHead(seg.name, seg.previous, end.length))
+		contents := io.MultiReader(head, io.NewSectionReader(seg.file, logHeadBytes, end.length))
+		members = append(members, member{seg.name, logHeadBytes + end.length, contents, seg.file})
+		end.length = seg.previous
+	}
+	// The state file on disk may already be that of the next checkpoint.
+	scratch := folder{vfs.NewMem(), ""}
+	if err := scratch.writeState(s.saved); err != nil {
+		return members, err
+	}
+	file, size, err := scratch.open(stateName)
+	if err != nil {
+		return members, err
+	}
+	return append(members, member{stateName, size, io.NewSectionReader(file, 0, size), file}), nil
+}
+
+// A Report describes a data folder in which nothing is damaged.
+type Report struct {
+	Branch    string    `json:"branch"`
+	Counters  []string  `json:"counters"`
+	Seq       uint64    `json:"seq"`
+	LastBatch time.Time `json:"last_batch,omitzero"`
+	Keys      int       `json:"keys"`
+	Marks     int       `json:"marks"`
+	Behind    bool      `json:"behind"`
+	// NextBatch is where each producer must go on from.
+	NextBatch map[string]uint64 `json:"next_batch"`
+}
+
+// Verify reads all of a stopped branch's data folder, and changes nothing. It
+// returns a *DamageError for each damaged file, joined.
+func Verify(fs vfs.FS, dir string) (*Report, error) {
+	f := folder{fs, dir}
+	if _, err := fs.Stat(dir); err != nil {
+		return nil, err
+	}
+	lock, err := f.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	st, err := f.readState()
+	if err != nil {
+		return nil, err
+	}
+	return f.verify(st)
+}
+
+func (f folder) verify(st *state) (*Report, error) {
+	opts := Options{Dir: f.dir, FS: f.fs, Counters: st.Counters}
+	if err := opts.complete(); err != nil {
+		return nil, err
+	}
+	var failures []error
+	for _, name := range st.files() {
+		if err := f.verifyBlocks(name); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	s := newStore(opts)
+	s.saved = st
+	defer s.release()
+	err := s.recover(func(*segment, int64) error { return nil })
+	if err != nil && !slices.ContainsFunc(failures, func(known error) bool { return known.Error() == err.Error() }) {
+		failures = append(failures, err)
+	}
+	if len(failures) > 0 {
+		return nil, errors.Join(failures...)
+	}
+	l := s.ledger
+	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Marks: len(l.Marks), Behind: l.behind(), NextBatch: map[string]uint64{}}
+	if l.Seq > 0 {
+		report.LastBatch = time.Unix(l.Clock, 0).UTC()
+	}
+	for producer, last := range l.Producers {
+		if !isAnonymous(producer) {
+			report.NextBatch[producer] = last.Batch + 1
+		}
+	}
+	return report, nil
+}
+
+func (f folder) verifyBlocks(name string) error {
+	file, err := f.openBlocks(name)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	var buf []byte
+	for block := 0; block < file.blocks() && err == nil; block++ {
+		_, err = file.read(block, &buf)
+	}
+	return err
+}
+
+// Restore unpacks a backup into a folder that holds no store, and verifies it.
+// The store is behind until each producer in the backup has called again and
+// replayed what came after, or until the loss is accepted.
+func Restore(fs vfs.FS, dir string, backup io.Reader) (_ *Report, err error) {
+	f := folder{fs, dir}
+	if err := f.make(); err != nil {
+		return nil, err
+	}
+	lock, err := f.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if names, err := f.storeFiles(); err != nil || len(names) > 0 {
+		return nil, errors.Join(err, fmt.Errorf("%s is not empty; move it aside, or restore into another folder", dir))
+	}
+	defer func() {
+		if err != nil {
+			names, _ := f.storeFiles()
+			for _, name := range names {
+				_ = fs.Remove(f.path(name)) // without a state file, what is left cannot be opened
+			}
+		}
+	}()
+
+	st, err := f.unpack(tar.NewReader(backup))
+	if err != nil {
+		return nil, fmt.Errorf("reading the backup: %w", err)
+	}
+	newest, err := f.lastSegment(st.Segment)
+	if err != nil {
+		return nil, err
+	}
+	last, err := f.openSegment(newest)
+	if err != nil {
+		return nil, err
+	}
+	last.file.Close()
+	log := &logWriter{folder: f, end: logEnd{newest, last.synced}}
+	defer log.close()
+	if _, err := log.append([][]byte{(&event{Restored: true}).encode()}); err != nil {
+		return nil, err
+	}
+	report, err := f.verify(st)
+	if err != nil {
+		return nil, err
+	}
+	return report, f.writeState(st)
+}
+
+func (f folder) storeFiles() ([]string, error) {
+	names, err := f.fs.List(f.dir)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, _, ours := parseName(name)
+		return !ours && name != stateName
+	}), err
+}
+
+// unpack writes all of an archive but its state file, which it returns.
+func (f folder) unpack(archive *tar.Reader) (*state, error) {
+	for {
+		header, err := archive.Next()
+		if err == io.EOF {
+			return nil, errors.New("it is cut short")
+		} else if err != nil {
+			return nil, err
+		}
+		target := f
+		if header.Name == stateName {
+			target = folder{vfs.NewMem(), ""}
+		} else if _, _, ours := parseName(header.Name); !ours {
+			return nil, fmt.Errorf("%q is not a file of a data folder", header.Name)
+		}
+		err = target.publish(header.Name, func(file vfs.File) error {
+			_, err := io.Copy(struct{ io.Writer }{file}, archive)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if header.Name == stateName {
+			return target.readState()
+		}
+	}
+}

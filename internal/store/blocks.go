@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bufio"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Every file but the log is a list of checksummed blocks, then an index of
+// their lengths, then a trailer that finds the index.
+
+const (
+	trailerBytes = 12
+	// syncBytes paces the writing of a large file. Left to the end, its sync
+	// would hold up the log's for as long as the disk needs to write it all.
+	syncBytes = 1 << 20
+)
+
+// A blockWriter adds blocks to a file. Its first error is sticky.
+type blockWriter struct {
+	name           string
+	file           vfs.File
+	out            *bufio.Writer
+	offset, synced int64
+	index          []byte
+	err            error
+}
+
+func (f folder) writeBlocks(name string, fill func(*blockWriter) error) error {
+	return f.publish(name, func(file vfs.File) error {
+		w := &blockWriter{name: name, file: file, out: bufio.NewWriterSize(file, 64<<10)}
+		w.write(fileHeader(name))
+		if err := fill(w); err != nil {
+			return err
+		}
+		indexAt := w.offset
+		w.write(seal(name, indexAt, w.index))
+		w.write(seal(name, w.offset, binary.LittleEndian.AppendUint64(nil, uint64(indexAt))))
+		if w.err != nil {
+			return w.err
+		}
+		return w.out.Flush()
+	})
+}
+
+func (w *blockWriter) write(b []byte) {
+	if w.err == nil {
+		_, w.err = w.out.Write(b)
+	}
+	w.offset += int64(len(b))
+	if w.err == nil && w.offset-w.synced >= syncBytes {
+		w.synced, w.err = w.offset, w.file.SyncData()
+	}
+}
+
+// add writes a block, and returns it emptied for the next.
+func (w *blockWriter) add(block []byte) []byte {
+	w.index = binary.AppendUvarint(w.index, uint64(len(block)))
+	block = seal(w.name, w.offset, block)
+	w.write(block)
+	return block[:0]
+}
+
+// A blockFile reads blocks by number. It is safe for concurrent use.
+type blockFile struct {
+	folder  folder
+	name    string
+	file    vfs.File
+	offsets []int64 // of each block, and then of the index
+}
+
+func (f folder) openBlocks(name string) (*blockFile, error) {
+	file, size, err := f.open(name)
+	if err != nil {
+		return nil, err
+	}
+	b := &blockFile{folder: f, name: name, file: file}
+	if err := b.readIndex(size - trailerBytes); err != nil {
+		b.close()
+		return nil, err
+	}
+	return b, nil
+}
+
+func (b *blockFile) readIndex(trailerAt int64) error {
+	trailer, err := b.folder.readSealed(b.file, b.name, trailerAt, make([]byte, trailerBytes))
+	if err != nil {
+		return err
+	}
+	indexAt := int64(binary.LittleEndian.Uint64(trailer))
+	if indexAt < headerBytes || indexAt > trailerAt {
+		return b.folder.damage(b.name, trailerAt, "the index is outside the file")
+	}
+	index, err := b.folder.readSealed(b.file, b.name, indexAt, make([]byte, trailerAt-indexAt))
+	if err != nil {
+		return err
+	}
+	b.offsets = []int64{headerBytes}
+	for d := (decoder{rest: index}); len(d.rest) > 0; {
+		b.offsets = append(b.offsets, b.offsets[b.blocks()]+int64(min(d.uvarint(), uint64(indexAt)))+4)
+	}
+	if b.offsets[b.blocks()] != indexAt {
+		return b.folder.damage(b.name, indexAt, "the index does not fit the blocks")
+	}
+	return nil
+}
+
+func (b *blockFile) close() { _ = b.file.Close() } // nothing was written
+
+func (b *blockFile) blocks() int { return len(b.offsets) - 1 }
+
+// read returns a block, in *buf.
+func (b *blockFile) read(block int, buf *[]byte) ([]byte, error) {
+	if block < 0 || block >= b.blocks() {
+		return nil, b.malformed(block)
+	}
+	n := int(b.offsets[block+1] - b.offsets[block])
+	*buf = slices.Grow((*buf)[:0], n)[:n]
+	return b.folder.readSealed(b.file, b.name, b.offsets[block], *buf)
+}
+
+func (b *blockFile) malformed(block int) error {
+	return b.folder.damage(b.name, b.offsets[max(0, min(block, b.blocks()))], "block %d is missing or malformed", block)
+}

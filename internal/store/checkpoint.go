@@ -1,0 +1,390 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// mergeWidth is how many key files become one when there are too many.
+const mergeWidth = 8
+
+// An owner says whose counters a folder holds.
+type owner struct {
+	Branch string `json:"branch"`
+	// SecretCheck tells fleets' secrets apart without giving one away.
+	SecretCheck string   `json:"secret_check"`
+	Counters    []string `json:"counters"`
+}
+
+// A state is a checkpoint: the contents of the state file, which names the rest.
+type state struct {
+	owner
+	// Number names the values file; 0 means that there is none yet.
+	Number uint64 `json:"number"`
+	// Segment is the first segment of the log that is not in the checkpoint.
+	Segment  uint64        `json:"segment"`
+	Slots    uint32        `json:"slots"`
+	KeyFiles []keyFileInfo `json:"key_files"`
+	Ledger   *ledger       `json:"ledger"`
+}
+
+// files lists what the state needs besides itself and the log.
+func (st *state) files() []string {
+	names := markFiles(nil, st.Ledger)
+	if st.Number > 0 {
+		names = append(names, fileName(valuesKind, st.Number))
+	}
+	for _, k := range st.KeyFiles {
+		names = append(names, fileName(keysKind, k.Number))
+	}
+	return names
+}
+
+func markFiles(names []string, l *ledger) []string {
+	for _, m := range l.Marks {
+		if m.Seq > 0 {
+			names = append(names, fileName(markKind, m.Seq))
+		}
+	}
+	return names
+}
+
+// writeState makes a checkpoint the one from which recovery starts.
+func (f folder) writeState(st *state) error {
+	text, err := json.Marshal(st)
+	if err == nil {
+		err = f.sync() // the files that it names come first
+	}
+	if err == nil {
+		err = f.writeBlocks(stateName, func(w *blockWriter) error {
+			w.add(text)
+			return nil
+		})
+	}
+	if err == nil {
+		err = f.sync()
+	}
+	return err
+}
+
+func (f folder) readState() (*state, error) {
+	file, err := f.openBlocks(stateName)
+	if err != nil {
+		return nil, err
+	}
+	defer file.close()
+	text, err := file.read(0, new([]byte))
+	if err != nil {
+		return nil, err
+	}
+	st := new(state)
+	if json.Unmarshal(text, st) != nil || st.Ledger == nil || st.Slots > maxSlots {
+		return nil, file.malformed(0)
+	}
+	return st, nil
+}
+
+// checkpointDue reports whether what only the log holds has reached so many
+// times its limit. The limit grows with the store, as a checkpoint's cost does.
+func (s *Store) checkpointDue(times int) bool {
+	l := s.opts.limits
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.committer.logged >= int64(times)*min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes) ||
+		len(s.fresh.text) >= times*l.freshBytes || s.committer.marked >= times*times
+}
+
+// A checkpoint saves the store as it was at the start of a segment of the log.
+type checkpoint struct {
+	*Store
+	pin   *Snapshot
+	marks []*Snapshot // still to be saved, oldest first
+	state state
+	// merging holds the key files that merged replaces.
+	merging []*keyFile
+	merged  keyFileInfo
+	// homes maps a slot's home in memory to its home in the checkpoint.
+	homes [256]uint8
+}
+
+// beginCheckpoint is the committer's part: it draws the line, and leaves the
+// writing to another goroutine.
+func (s *Store) beginCheckpoint() error {
+	c := &s.committer
+	if err := c.log.rotate(); err != nil {
+		return s.logFailed(c.doubts, err)
+	}
+	s.mu.Lock()
+	cp := &checkpoint{Store: s, pin: s.pinLocked(true)}
+	for _, seq := range slices.Sorted(maps.Keys(s.unsaved)) {
+		cp.marks = append(cp.marks, s.unsaved[seq])
+	}
+	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
+	s.mu.Unlock()
+	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Ledger: cp.pin.ledger}
+	done := make(chan struct{})
+	c.logged, c.marked, c.checkpointed = 0, 0, done
+	s.workers.Go(func() {
+		defer close(done)
+		cp.run()
+	})
+	return nil
+}
+
+// unusedHome returns a home that no keys have.
+func (s *Store) unusedHome() (home uint8) {
+	for home = 1; ; home++ {
+		if !slices.ContainsFunc(s.keyFiles, func(k *keyFile) bool { return k.Home == home }) &&
+			!slices.ContainsFunc(s.keysInMemory(), func(f *freshKeys) bool { return f != nil && f.home == home }) {
+			return home
+		}
+	}
+}
+
+// run tries until the checkpoint is written or the store closes. Each try
+// writes the same files, so it does not matter how far the one before it got.
+func (cp *checkpoint) run() {
+	began := time.Now()
+	cp.plan()
+	for failures := 0; ; failures++ {
+		err := cp.write()
+		if err != nil {
+			cp.noteDamage(err)
+			err = fmt.Errorf("writing a checkpoint: %w", err)
+		}
+		cp.mu.Lock()
+		cp.checkpointErr = err
+		cp.mu.Unlock()
+		if err == nil {
+			break
+		}
+		if failures == 0 {
+			cp.opts.Logger.Error("a checkpoint failed, and will be tried again", "error", err)
+			cp.queue.signal() // batches that were held must now be refused
+		}
+		select {
+		case <-cp.stop:
+			return
+		case <-time.After(cp.opts.limits.retry):
+		}
+	}
+	cp.pin.Close()
+	cp.metrics.checkpointSeconds.Observe(time.Since(began).Seconds())
+	if err := errors.Join(cp.sweep(), cp.forget()); err != nil && !errors.Is(err, ErrClosed) {
+		cp.noteDamage(err)
+		cp.opts.Logger.Warn("tidying failed, and will be tried again after the next checkpoint", "error", err)
+	}
+}
+
+// plan chooses the key files to merge: those of which a third is forgotten, and
+// the smallest if there are too many.
+func (cp *checkpoint) plan() {
+	var live [256]int
+	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
+		cp.mu.RLock()
+		for _, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
+			live[home]++
+		}
+		cp.mu.RUnlock()
+	}
+	cp.mu.RLock()
+	cp.merged = keyFileInfo{Number: 2*cp.state.Number + 1, Home: cp.unusedHome()}
+	cp.mu.RUnlock()
+
+	files := slices.SortedStableFunc(slices.Values(cp.keyFiles), func(a, b *keyFile) int { return cmp.Compare(live[a.Home], live[b.Home]) })
+	for i, k := range files {
+		worn := 3*live[k.Home] <= 2*k.Keys && len(cp.merging) < mergeWidth
+		if worn || live[k.Home] == 0 || len(files) >= cp.opts.limits.keyFiles && i < mergeWidth {
+			cp.merging = append(cp.merging, k)
+			cp.merged.Keys += live[k.Home]
+			cp.homes[k.Home] = cp.merged.Home
+		} else {
+			cp.state.KeyFiles = append(cp.state.KeyFiles, k.keyFileInfo)
+			cp.homes[k.Home] = k.Home
+		}
+	}
+	cp.homes[cp.frozen.home] = cp.frozen.home
+	for _, info := range []keyFileInfo{cp.frozenInfo(), cp.merged} {
+		if info.Keys > 0 {
+			cp.state.KeyFiles = append(cp.state.KeyFiles, info)
+		}
+	}
+}
+
+func (cp *checkpoint) frozenInfo() keyFileInfo {
+	return keyFileInfo{Number: 2 * cp.state.Number, Home: cp.frozen.home, Keys: len(cp.frozen.slots)}
+}
+
+func (cp *checkpoint) write() error {
+	for ; len(cp.marks) > 0; cp.marks = cp.marks[1:] {
+		pin := cp.marks[0]
+		if err := pin.saveMark(); err != nil {
+			return err
+		}
+		cp.mu.Lock()
+		delete(cp.unsaved, pin.Seq())
+		pin.closeLocked()
+		cp.mu.Unlock()
+	}
+	if err := cp.folder.writeBlocks(fileName(valuesKind, cp.state.Number), cp.writeValues); err != nil {
+		return err
+	}
+	var added []*keyFile
+	add := func(info keyFileInfo, source func() keySource) error {
+		if info.Keys == 0 {
+			return nil
+		}
+		k, err := cp.pin.writeKeyFile(info, source())
+		if err == nil {
+			added = append(added, k)
+		}
+		return err
+	}
+	err := add(cp.frozenInfo(), cp.frozen.sorted)
+	if err == nil {
+		err = add(cp.merged, cp.mergedKeys)
+	}
+	if err == nil {
+		err = cp.folder.writeState(&cp.state)
+	}
+	if err != nil {
+		for _, k := range added {
+			k.close()
+		}
+		return err
+	}
+	cp.adopt(added)
+	return nil
+}
+
+// writeValues writes every counter, and then every slot's home.
+func (cp *checkpoint) writeValues(w *blockWriter) error {
+	if err := cp.pin.writeColumns(w, &markReader{}); err != nil {
+		return err
+	}
+	var block []byte
+	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
+		cp.mu.RLock()
+		for _, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
+			block = append(block, cp.homes[home])
+		}
+		cp.mu.RUnlock()
+		block = w.add(block)
+	}
+	return nil
+}
+
+func (f *freshKeys) sorted() keySource {
+	order := make([]int32, len(f.slots))
+	for i := range order {
+		order[i] = int32(i)
+	}
+	slices.SortFunc(order, func(a, b int32) int { return bytes.Compare(f.key(int(a)), f.key(int(b))) })
+	return func() ([]byte, uint32, error) {
+		if len(order) == 0 {
+			return nil, 0, nil
+		}
+		i := int(order[0])
+		order = order[1:]
+		return f.key(i), f.slots[i], nil
+	}
+}
+
+// mergedKeys returns the keys of the merging files that are not forgotten.
+func (cp *checkpoint) mergedKeys() keySource {
+	type input struct {
+		next keySource
+		home uint8
+		key  []byte
+		slot uint32
+	}
+	advance := func(in *input) (err error) {
+		for live := false; !live; {
+			if in.key, in.slot, err = in.next(); in.key == nil || err != nil {
+				return err
+			}
+			cp.mu.RLock()
+			live = in.slot < cp.rows.slots() && cp.rows.home[in.slot] == in.home
+			cp.mu.RUnlock()
+		}
+		return nil
+	}
+	var inputs []*input
+	for _, k := range cp.merging {
+		inputs = append(inputs, &input{next: k.source(), home: k.Home})
+	}
+	spent := slices.Clone(inputs)
+	return func() ([]byte, uint32, error) {
+		for _, in := range spent {
+			if err := advance(in); err != nil {
+				return nil, 0, err
+			}
+		}
+		if inputs = slices.DeleteFunc(inputs, func(in *input) bool { return in.key == nil }); len(inputs) == 0 {
+			return nil, 0, nil
+		}
+		first := slices.MinFunc(inputs, func(a, b *input) int { return bytes.Compare(a.key, b.key) })
+		spent = append(spent[:0], first)
+		return first.key, first.slot, nil
+	}
+}
+
+// adopt turns readers to the checkpoint's files.
+func (cp *checkpoint) adopt(added []*keyFile) {
+	cp.filesMu.Lock()
+	defer cp.filesMu.Unlock()
+	saved := cp.state
+	cp.saved = &saved
+	for _, k := range cp.merging {
+		cp.keyFiles = without(cp.keyFiles, k)
+		k.close()
+	}
+	cp.keyFiles = append(cp.keyFiles, added...)
+	// Whoever needs to know which file is a slot's home holds filesMu.
+	for first := uint32(0); cp.merged.Keys > 0 && first < cp.state.Slots; first += chunkSlots {
+		cp.mu.Lock()
+		homes := cp.rows.home[first:min(first+chunkSlots, cp.state.Slots)]
+		for i, home := range homes {
+			if cp.homes[home] == cp.merged.Home {
+				homes[i] = cp.merged.Home
+			}
+		}
+		cp.mu.Unlock()
+	}
+	cp.mu.Lock()
+	frozen := cp.frozen
+	cp.frozen = nil
+	cp.mu.Unlock()
+	frozen.free()
+}
+
+// sweep removes the files that neither the last checkpoint nor a snapshot needs.
+func (s *Store) sweep() error {
+	s.filesMu.Lock()
+	keep, segment := s.saved.files(), s.saved.Segment
+	s.mu.RLock()
+	for _, p := range s.history.pins {
+		keep = markFiles(keep, p.ledger)
+	}
+	s.mu.RUnlock()
+	s.filesMu.Unlock()
+	names, err := s.folder.fs.List(s.folder.dir)
+	for _, name := range names {
+		base, temporary := strings.CutSuffix(name, tempSuffix)
+		kind, number, ours := parseName(base)
+		if kind == logKind && number >= segment { // the committer may be starting it
+			continue
+		}
+		if ours && (temporary || !slices.Contains(keep, name)) {
+			err = errors.Join(err, s.folder.fs.Remove(s.folder.path(name)))
+		}
+	}
+	return err
+}

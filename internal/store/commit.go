@@ -1,0 +1,419 @@
+package store
+
+// Committing. One goroutine takes all the requests that are waiting, as a
+// group, and in turn
+//
+//  1. plans: decides each request against the state that those before it will
+//     leave, and encodes the accepted ones as entries of the log;
+//  2. writes the entries, and syncs once;
+//  3. applies them, by decoding them as recovery would;
+//  4. replies.
+//
+// Nothing that a reader can see changes before step 3, so no snapshot shows
+// what a crash could undo, and a failed write needs no rollback. Refusals wait
+// for the sync too, since "duplicate" may rest on a batch of the same group.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// requestBytes is charged to the queue for each request, so that empty ones
+// are bounded too.
+const requestBytes = 1024
+
+type request struct {
+	plan    func(*group) (Receipt, error)
+	bytes   int
+	alone   bool // it is not a batch, and shares no group
+	receipt Receipt
+	err     error
+	done    chan struct{}
+}
+
+type queue struct {
+	wake    chan struct{}
+	mu      sync.Mutex
+	waiting []*request
+	bytes   int // of requests that are waiting or being committed
+}
+
+// committer is the state that only the committing goroutine touches.
+type committer struct {
+	log *logWriter
+	// heard holds the producers that have made a request in this epoch.
+	heard map[string]bool
+	// doubts is evidence of loss that a failed write kept out of the log.
+	doubts map[string]uint64
+	// The log's bytes, and the marks made, since the last checkpoint began.
+	logged int64
+	marked int
+	// checkpointed is closed when the checkpoint under way ends; nil if none is.
+	checkpointed chan struct{}
+	warned       bool
+}
+
+// Apply adds a batch to the counters. It returns once the batch is synced and
+// Pin sees it. If ctx ends first the batch may still apply, and must not be
+// changed. It refuses with *GapError, ErrInvalid, ErrOverflow, ErrOverloaded,
+// ErrDisk or ErrFull.
+func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
+	if err := b.check(); err != nil {
+		return Receipt{}, err
+	}
+	return s.submit(ctx, &request{bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addBatch(b) }})
+}
+
+// Owe tells the store of progress that it once had. If it has less now, it is
+// behind, also after a restart, until its producers have made that up.
+func (s *Store) Owe(progress map[string]uint64) error {
+	return s.alone(func(g *group) { g.owe(progress) })
+}
+
+// AcceptLoss gives up on all that is owed. Windows that overlap the loss stay lost.
+func (s *Store) AcceptLoss() error {
+	return s.alone(func(g *group) {
+		if g.ledger.behind() {
+			g.addEvent(event{Accept: true})
+		}
+	})
+}
+
+// alone runs plan on the committer as a group of its own, and waits until what
+// it logged has applied.
+func (s *Store) alone(plan func(*group)) error {
+	_, err := s.submit(context.Background(), &request{alone: true, plan: func(g *group) (Receipt, error) {
+		plan(g)
+		return Receipt{}, nil
+	}})
+	return err
+}
+
+func (s *Store) submit(ctx context.Context, r *request) (Receipt, error) {
+	r.done = make(chan struct{})
+	q := &s.queue
+	q.mu.Lock()
+	if !r.alone && q.bytes > 0 && q.bytes+r.bytes > s.opts.limits.queueBytes {
+		q.mu.Unlock()
+		return Receipt{}, ErrOverloaded
+	}
+	q.waiting, q.bytes = append(q.waiting, r), q.bytes+r.bytes
+	q.mu.Unlock()
+	q.signal()
+	select {
+	case <-r.done:
+		return r.receipt, r.err
+	case <-ctx.Done():
+		return Receipt{}, ctx.Err()
+	case <-s.stop:
+		return Receipt{}, ErrClosed
+	}
+}
+
+// next takes the requests for one group. Batches stay in the queue if held.
+func (q *queue) next(held bool) []*request {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := slices.IndexFunc(q.waiting, func(r *request) bool { return r.alone }); i >= 0 {
+		r := q.waiting[i]
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+		return []*request{r}
+	}
+	if held {
+		return nil
+	}
+	requests := q.waiting
+	q.waiting = nil
+	return requests
+}
+
+func (q *queue) signal() {
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) commitLoop() {
+	c := &s.committer
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-c.checkpointed:
+			c.checkpointed = nil
+		case <-s.queue.wake:
+		}
+		held, refusal := s.paceCheckpoints()
+		if requests := s.queue.next(held); len(requests) > 0 {
+			s.commit(requests, refusal)
+			s.queue.signal()
+		}
+	}
+}
+
+// paceCheckpoints begins a checkpoint if one is due, and keeps batches from
+// running so far ahead that memory and the log would grow without bound. They
+// are held while the checkpoint is at work, and refused while it is failing.
+func (s *Store) paceCheckpoints() (held bool, refusal error) {
+	if s.committer.checkpointed == nil && s.checkpointDue(1) {
+		refusal = s.beginCheckpoint()
+	}
+	if !s.checkpointDue(2) {
+		return false, nil
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.checkpointErr != nil {
+		refusal = fmt.Errorf("%w: %w", ErrDisk, s.checkpointErr)
+	}
+	return refusal == nil, refusal
+}
+
+func (s *Store) commit(requests []*request, refusal error) {
+	g := s.newGroup(refusal)
+	bytes := 0
+	for _, r := range requests {
+		r.receipt, r.err = r.plan(g)
+		bytes += r.bytes
+	}
+	err := s.write(g)
+	s.queue.mu.Lock()
+	s.queue.bytes -= bytes
+	s.queue.mu.Unlock()
+	for _, r := range requests {
+		if err != nil {
+			r.receipt, r.err = Receipt{}, err
+		}
+		close(r.done)
+	}
+}
+
+// write makes a group durable and then visible.
+func (s *Store) write(g *group) error {
+	if len(g.entries) == 0 {
+		return nil
+	}
+	c := &s.committer
+	began := time.Now()
+	written, err := c.log.append(g.entries)
+	if err != nil {
+		return s.logFailed(g.owed, err)
+	}
+	s.metrics.syncSeconds.Observe(time.Since(began).Seconds())
+	s.metrics.updates.Add(float64(g.updates))
+	c.logged += written
+	c.doubts = nil
+
+	var index []uint32
+	if !s.rows.hasRoom(len(g.bound)) {
+		index = s.rows.largerIndex(len(g.bound))
+	}
+	s.mu.Lock()
+	if index != nil {
+		s.setIndex(index)
+	}
+	s.ledger = s.ledger.clone()
+	for _, entry := range g.entries {
+		if err := s.apply(entry); err != nil {
+			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
+		}
+	}
+	s.shedHistory()
+	recovered := s.logErr != nil
+	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
+	s.mu.Unlock()
+
+	if recovered {
+		s.opts.Logger.Info("the disk takes writes again")
+	}
+	near := Health{Keys: s.rows.keys, KeyLimit: s.opts.KeyLimit}.NearKeyLimit()
+	if near && !c.warned {
+		s.opts.Logger.Warn("the branch is nearing its key limit; set a retention for the fleet", "keys", s.rows.keys, "limit", s.opts.KeyLimit)
+	}
+	c.warned = near
+	return nil
+}
+
+func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
+	err := fmt.Errorf("%w: %w", ErrDisk, cause)
+	s.committer.doubts = doubts
+	s.mu.Lock()
+	first := s.logErr == nil
+	s.logErr, s.doubted = err, len(doubts) > 0
+	s.mu.Unlock()
+	if first {
+		s.opts.Logger.Error("refusing updates", "error", err)
+	}
+	return err
+}
+
+// A group is the plan for one sync.
+type group struct {
+	*Store
+	ledger  *ledger // as the entries will leave it
+	now     int64
+	refusal error // if set, no batch is taken
+	entries [][]byte
+	updates int
+
+	owed     map[string]uint64
+	bound    map[item.ID]uint32 // new keys
+	nextSlot uint32             // ≤ the slot of the next new key
+	batches  []*Batch
+	sum      uint64 // of the batches' sums
+}
+
+func (s *Store) newGroup(refusal error) *group {
+	g := &group{Store: s, refusal: refusal, ledger: s.ledger.clone(), owed: map[string]uint64{}}
+	g.now = max(s.opts.Now().Unix(), 1)
+	if g.ledger.undoesJump(g.now, s.hourSeconds()) {
+		g.addEvent(event{Rewind: true})
+	}
+	g.now = max(g.now, g.ledger.Clock)
+	g.owe(s.committer.doubts)
+	return g
+}
+
+func (g *group) addEvent(e event) {
+	e.At = g.now
+	g.ledger.addEvent(&e)
+	g.entries = append(g.entries, e.encode())
+}
+
+func (g *group) owe(progress map[string]uint64) {
+	if lacking := g.ledger.lacks(progress); len(lacking) > 0 {
+		for producer, batch := range lacking {
+			g.owed[producer] = batch
+		}
+		g.addEvent(event{Owe: lacking})
+	}
+}
+
+func (g *group) addBatch(b *Batch) (Receipt, error) {
+	producer, number := b.producer, b.number
+	if producer == "" {
+		producer = anonymous(g.epoch)
+		number = g.ledger.Producers[producer].Batch + 1
+	}
+	last := g.ledger.Producers[producer].Batch
+	if last == 0 && b.producer != "" && len(g.ledger.Producers)+len(g.ledger.Owed) >= maxProducers {
+		return Receipt{}, fmt.Errorf("%w: it knows %d producers; reuse their names", ErrFull, maxProducers)
+	}
+	first, unheard := !g.committer.heard[producer], g.ledger.Unheard[producer]
+	if len(g.committer.heard) < 2*maxProducers {
+		g.committer.heard[producer] = true
+	}
+	if number != last+1 {
+		// A producer that opens with a gap was told of batches that are not here.
+		if number > last && (first || unheard) {
+			g.owe(map[string]uint64{producer: number - 1})
+		}
+		// One that is still resending old batches has not yet shown how far it had got.
+		if number >= last && unheard {
+			g.addEvent(event{Heard: producer})
+		}
+		if number > last {
+			return Receipt{}, &GapError{Expected: last + 1}
+		}
+		return Receipt{g.epoch, g.ledger.Seq, true}, nil
+	}
+
+	if g.refusal != nil {
+		return Receipt{}, g.refusal
+	}
+	if g.overflows(b) {
+		return Receipt{}, ErrOverflow
+	}
+	h := batchHeader{g.ledger.Seq + 1, g.now, producer, number}
+	slots := g.nextSlot
+	entry, err := g.encode(h, b)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if m := g.ledger.dueMark(g.now, max(slots, g.rows.slots()), g.hourSeconds(), int64(g.opts.Retention.Seconds())); m != nil {
+		g.addEvent(event{Mark: m})
+	}
+	g.ledger.addBatch(h)
+	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
+	g.updates += b.Len()
+	g.sum = min(g.sum+b.sum, item.MaxValue+1)
+	return Receipt{g.epoch, h.seq, false}, nil
+}
+
+// overflows reports whether b would take a counter past the limit. It looks at
+// single keys only when the sum of everything could.
+func (g *group) overflows(b *Batch) bool {
+	if g.rows.largest+g.sum+b.sum <= item.MaxValue {
+		return false
+	}
+	totals := map[item.ID][item.MaxCounters]uint64{}
+	nextSlot := g.nextSlot
+	for _, batch := range append(g.batches[:len(g.batches):len(g.batches)], b) {
+		for i, u := range batch.updates {
+			total, seen := totals[u.id]
+			if !seen {
+				slot, known := g.find(u.id)
+				if !known {
+					slot = g.rows.nextFree(nextSlot)
+					nextSlot = slot + 1
+				}
+				for c := 0; c < b.counters && slot < g.rows.slots(); c++ {
+					total[c] = g.rows.value(slot, c)
+				}
+			}
+			for c, v := range batch.increments(i) {
+				if total[c] += v; total[c] > item.MaxValue {
+					return true
+				}
+			}
+			totals[u.id] = total
+		}
+	}
+	return false
+}
+
+func (g *group) find(id item.ID) (uint32, bool) {
+	if slot, ok := g.rows.find(id); ok {
+		return slot, true
+	}
+	slot, ok := g.bound[id]
+	return slot, ok
+}
+
+// encode finds or assigns a slot for each update. If it fails it assigns none.
+func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
+	entry := h.append(make([]byte, 0, 64+len(h.producer)+b.Len()*(4+3*b.counters)))
+	firstNew := g.nextSlot
+	for i, u := range b.updates {
+		slot, known := g.find(u.id)
+		var key []byte
+		if !known {
+			if g.rows.keys+len(g.bound) >= g.opts.KeyLimit {
+				g.unbindFrom(firstNew)
+				return nil, fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
+			}
+			if g.bound == nil {
+				g.bound = map[item.ID]uint32{}
+			}
+			slot, key = g.rows.nextFree(g.nextSlot), b.key(i)
+			g.bound[u.id], g.nextSlot = slot, slot+1
+		}
+		entry = appendUpdate(entry, slot, u.id, key, b.increments(i))
+	}
+	return entry, nil
+}
+
+func (g *group) unbindFrom(first uint32) {
+	for id, slot := range g.bound {
+		if slot >= first {
+			delete(g.bound, id)
+		}
+	}
+	g.nextSlot = first
+}

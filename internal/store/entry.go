@@ -1,0 +1,186 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// The first byte of an entry of the log.
+const (
+	batchEntry = 1
+	eventEntry = 2
+)
+
+type batchHeader struct {
+	seq      uint64
+	at       int64
+	producer string
+	number   uint64
+}
+
+func (h batchHeader) append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, batchEntry), h.seq)
+	b = binary.AppendUvarint(b, uint64(h.at))
+	b = appendBytes(b, []byte(h.producer))
+	return binary.AppendUvarint(b, h.number)
+}
+
+func appendBytes(b, text []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// appendUpdate encodes one update of a batch. The log names slots, and has a
+// key only where it is bound (key != nil), so most updates take a few bytes.
+func appendUpdate(b []byte, slot uint32, id item.ID, key []byte, increments []uint64) []byte {
+	if key == nil {
+		b = binary.AppendUvarint(b, uint64(slot)<<1)
+	} else {
+		b = appendBytes(id.Append(binary.AppendUvarint(b, uint64(slot)<<1|1)), key)
+	}
+	for _, v := range increments {
+		b = binary.AppendUvarint(b, v)
+	}
+	return b
+}
+
+func (e *event) encode() []byte {
+	text, _ := json.Marshal(e) // numbers and strings cannot fail
+	return append([]byte{eventEntry}, text...)
+}
+
+var errMalformed = errors.New("malformed contents")
+
+// A decoder reads fields from bytes. After the first bad one it returns zeros.
+type decoder struct {
+	rest []byte
+	bad  bool
+}
+
+func (d *decoder) uvarint() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		d.rest, d.bad = nil, true
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}
+
+func (d *decoder) take(n uint64) []byte {
+	if n > uint64(len(d.rest)) {
+		d.rest, d.bad = nil, true
+		return nil
+	}
+	b := d.rest[:n]
+	d.rest = d.rest[n:]
+	return b
+}
+
+func (d *decoder) bytes() []byte { return d.take(d.uvarint()) }
+
+func (d *decoder) id() item.ID {
+	if b := d.take(item.IDBytes); b != nil {
+		return item.ReadID(b)
+	}
+	return item.ID{}
+}
+
+// apply makes one entry of the log take effect on the rows and on s.ledger,
+// which must be unpublished. It is the only way in which either changes, in
+// recovery as in service. The caller holds s.mu.
+func (s *Store) apply(entry []byte) error {
+	if len(entry) == 0 {
+		return errMalformed
+	}
+	switch d := (decoder{rest: entry[1:]}); entry[0] {
+	case batchEntry:
+		h := batchHeader{d.uvarint(), int64(d.uvarint()), string(d.bytes()), d.uvarint()}
+		if h.seq != s.ledger.Seq+1 {
+			return fmt.Errorf("batch %d follows batch %d", h.seq, s.ledger.Seq)
+		}
+		s.ledger.addBatch(h)
+		return s.applyUpdates(&d)
+	case eventEntry:
+		var e event
+		if err := json.Unmarshal(d.rest, &e); err != nil {
+			return err
+		}
+		return s.applyEvent(&e)
+	}
+	return fmt.Errorf("unknown kind of entry %d", entry[0])
+}
+
+func (s *Store) applyUpdates(d *decoder) error {
+	r := s.rows
+	generation := s.history.beginChanges()
+	for len(d.rest) > 0 {
+		word := d.uvarint()
+		slot := uint32(min(word>>1, maxSlots))
+		if word&1 == 1 {
+			id, key := d.id(), d.bytes()
+			if d.bad || slot != r.nextFree(0) || int(slot) >= cap(r.home) {
+				return fmt.Errorf("slot %d is not the next free one", slot)
+			}
+			s.bind(slot, id, key)
+		} else if slot >= r.slots() || r.home[slot] == 0 {
+			return fmt.Errorf("slot %d has no key", slot)
+		}
+		values := r.row(slot)[2:]
+		s.history.save(slot, values)
+		for c := range values {
+			old, increment := values[c]&item.MaxValue, d.uvarint()
+			if increment > item.MaxValue-old {
+				return ErrOverflow
+			}
+			values[c] = old + increment
+			r.largest = max(r.largest, values[c])
+			for _, t := range s.tallies.following[c] {
+				t.follow(slot, old, old+increment)
+			}
+		}
+		values[0] |= generation << valueBits
+	}
+	if d.bad {
+		return errMalformed
+	}
+	return nil
+}
+
+func (s *Store) bind(slot uint32, id item.ID, key []byte) {
+	if !s.rows.hasRoom(1) { // only in recovery: the committer makes room before it takes the lock
+		s.setIndex(s.rows.largerIndex(1))
+	}
+	s.rows.bind(slot, id, s.fresh.home)
+	s.fresh.add(slot, key)
+	for _, f := range s.tallies.filters {
+		if f.ready {
+			f.admit(slot, key)
+		}
+	}
+}
+
+func (s *Store) setIndex(index []uint32) {
+	free(&s.rows.index)
+	s.rows.index = index
+}
+
+func (s *Store) applyEvent(e *event) error {
+	for _, slot := range e.Forget {
+		if slot >= s.rows.slots() || s.rows.home[slot] == 0 {
+			return fmt.Errorf("slot %d has no key to forget", slot)
+		}
+		s.rows.unbind(slot)
+	}
+	s.ledger.addEvent(e)
+	if e.Mark != nil && s.ledger.Seq > 0 {
+		// The rest of this group of entries must not change what is pinned.
+		s.unsaved[s.ledger.Seq] = s.pinLocked(true)
+		s.ledger = s.ledger.clone()
+		s.committer.marked++
+	}
+	return nil
+}

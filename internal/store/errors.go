@@ -1,0 +1,43 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Reasons to refuse a batch. A refused batch changes no counter, except that
+// after ErrDisk, as after any lost reply, a crash may find it in the log.
+var (
+	ErrInvalid    = errors.New("invalid batch")
+	ErrOverflow   = errors.New("a counter would reach 2^50; count in larger units")
+	ErrOverloaded = errors.New("the branch is overloaded; try again shortly")
+	ErrDisk       = errors.New("the branch cannot write to its disk; make room or replace the disk")
+	ErrFull       = errors.New("the branch is full")
+)
+
+// Reasons why a snapshot cannot be read.
+var (
+	ErrWindowNotKept = errors.New("the branch does not keep that window")
+	ErrWindowLost    = errors.New("the window overlaps a loss of data at the branch, or its replay")
+	ErrSnapshotLost  = errors.New("the snapshot is no longer pinned")
+	ErrClosed        = errors.New("the store is closed")
+)
+
+// A GapError refuses a batch whose predecessors have not been applied.
+type GapError struct{ Expected uint64 }
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("earlier batches are missing; send again from batch %d", e.Expected)
+}
+
+// A DamageError says where the data folder differs from what was written.
+type DamageError struct {
+	File   string
+	Offset int64
+	Detail string
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("%s is damaged at offset %d: %s; restore a backup, or empty the folder and have the producers replay",
+		e.File, e.Offset, e.Detail)
+}

@@ -1,0 +1,89 @@
+package store
+
+// maxInherited bounds the counters that a slot may pass on to its next key, for
+// which they count towards item.MaxValue. A slot beyond it keeps its key.
+const maxInherited = 1 << 40
+
+// forget frees the slots that have not changed since the horizon. Each is 0 in
+// every window that can be asked for, so no answer changes; and it stays 0 in
+// them under its next key until that is updated, since its counters are not reset.
+//
+// It runs between checkpoints, which therefore never see a slot lose its key.
+func (s *Store) forget() error {
+	// An open snapshot may still ask for windows from its own, older horizon,
+	// and the oldest has the oldest.
+	s.mu.Lock()
+	p := s.pinLocked(true)
+	oldest := s.history.pins[0].duplicateLocked()
+	oldest.internal = true
+	s.mu.Unlock()
+	defer p.Close()
+	horizon := oldest.ledger.Horizon
+	if horizon <= s.forgotten {
+		oldest.Close()
+		return nil
+	}
+	m, err := oldest.openMark(horizon)
+	oldest.Close()
+	if err != nil {
+		return err
+	}
+	defer m.close()
+
+	// Counters only rise, so a slot is unchanged iff their sum is.
+	type idle struct {
+		slot uint32
+		sum  uint64
+	}
+	var found []idle
+	sums, values := new(column), new(column)
+	for chunk := range m.chunks {
+		clear(sums[:])
+		for counter := range m.counters {
+			if err := m.column(chunk, counter, values); err != nil {
+				return err
+			}
+			for i, v := range values {
+				sums[i] += v
+			}
+		}
+		err := p.read(func() {
+			for i, sum := range sums {
+				if slot := uint32(chunk*chunkSlots + i); s.forgettable(slot, sum) {
+					found = append(found, idle{slot, sum})
+				}
+			}
+		})
+		if err == nil && len(found) > 0 && (len(found) >= chunkSlots || chunk == m.chunks-1) {
+			err = s.alone(func(g *group) {
+				var slots []uint32
+				for _, f := range found {
+					if s.forgettable(f.slot, f.sum) {
+						slots = append(slots, f.slot)
+					}
+				}
+				g.addEvent(event{Forget: slots})
+				s.metrics.forgotten.Add(float64(len(slots)))
+			})
+			found = nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.forgotten = horizon
+	return nil
+}
+
+// forgettable reports whether a slot has a key in a file, and counters that
+// still have this sum.
+func (s *Store) forgettable(slot uint32, sum uint64) bool {
+	r := s.rows
+	if slot >= r.slots() || r.home[slot] == 0 || r.home[slot] == s.fresh.home || sum > maxInherited {
+		return false
+	}
+	for counter := range r.counters {
+		sum -= r.value(slot, counter)
+	}
+	return sum == 0
+}

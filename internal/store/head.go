@@ -1,0 +1,250 @@
+package store
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+const (
+	headsPerTally = 4
+	// A scan makes a head of about one item in deepShare, whatever was asked,
+	// so that the question's next round, and the next question, need none.
+	deepShare = 64
+)
+
+// A head lists the slots of a selection whose live values are above a floor.
+// Values only rise, so it lists all that are above the floor at any snapshot,
+// and an update concerns it only when it lifts a value over the floor.
+type head struct {
+	floor uint64
+	// slots is in id order. It is replaced, never changed, so a reader may keep it.
+	slots []uint32
+	// risen holds the slots that have passed the floor since, in no order.
+	risen []uint32
+	// room ≥ len(risen). A head that nobody reads is dropped when it runs out.
+	room int
+}
+
+// candidates returns in id order the slots whose values may be above threshold
+// at the snapshot, and not many more. It returns ok = false if they are too
+// many to list. The caller holds t.build, and t is counted.
+func (t *tally) candidates(p *Snapshot, threshold uint64) (slots []uint32, ok bool, err error) {
+	var levels item.Histogram
+	var h *head
+	if err := p.write(func() { levels, h = t.summary.levels, t.useHead(threshold) }); err != nil {
+		return nil, false, err
+	}
+	level := item.LevelOf(min(threshold, item.MaxValue))
+	if level.Ceiling() > threshold {
+		level--
+	}
+	needed := levels.Above(level)
+	if needed > p.store.opts.limits.headSlots {
+		return nil, false, nil
+	}
+	deepest := func(size int) uint64 {
+		l := level
+		for n := needed; l > 0 && n+int(levels[l]) <= size; l-- {
+			n += int(levels[l])
+		}
+		return l.Ceiling()
+	}
+
+	if h == nil {
+		depth := min(max(levels.Above(0)/deepShare, 2*needed, 256), p.store.opts.limits.headSlots)
+		slots, err = t.scanHead(p, deepest(depth), depth)
+	} else {
+		slots, err = t.refresh(p, h)
+	}
+	// The slack is for a threshold that is a little lower next time.
+	if err == nil && len(slots) > 2*needed+256 {
+		slots, err = t.narrow(p, threshold, deepest(needed+needed/3+64))
+	}
+	return slots, err == nil, err
+}
+
+// useHead returns the shortest head that serves a threshold, if any does, and
+// makes it the most recently used.
+func (t *tally) useHead(threshold uint64) (best *head) {
+	for _, h := range t.heads {
+		if h.floor <= threshold && (best == nil || h.floor > best.floor) {
+			best = h
+		}
+	}
+	if best != nil {
+		t.heads = append(without(t.heads, best), best)
+	}
+	return best
+}
+
+// addHead starts a head that has only its risen slots so far. Until it is given
+// the rest, t.build keeps it from other readers. If there are too many it drops
+// the least recently used, but not the deepest, which costs a scan to make.
+func (t *tally) addHead(h *head) {
+	if t.heads = append(t.heads, h); len(t.heads) <= headsPerTally {
+		return
+	}
+	victim := t.heads[0]
+	if !slices.ContainsFunc(t.heads, func(other *head) bool { return other.floor < victim.floor }) {
+		victim = t.heads[1]
+	}
+	t.heads = without(t.heads, victim)
+}
+
+// finish gives a head its slots, or drops it if listing them failed.
+func (t *tally) finish(s *Store, h *head, slots []uint32, err error) ([]uint32, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		t.heads = without(t.heads, h)
+		return nil, err
+	}
+	first := h.slots == nil
+	h.slots, h.room = slots, len(slots)+1024
+	if first {
+		s.tallies.evict(s.opts.limits, t.usedAt)
+	}
+	return slots, nil
+}
+
+// scanHead makes a head by reading every row of the selection.
+func (t *tally) scanHead(p *Snapshot, floor uint64, size int) ([]uint32, error) {
+	s := p.store
+	h := &head{floor: floor, room: size}
+	var end uint32
+	err := p.write(func() {
+		t.addHead(h)
+		end = s.rows.slots()
+	})
+	keys := make([]uint64, 0, size)
+	for first := uint32(0); first < end && err == nil; first += chunkSlots {
+		err = p.read(func() {
+			t.scanChunk(s.rows, first, func(slot uint32, v uint64) {
+				if v > floor {
+					keys = append(keys, s.rows.sortKey(slot))
+				}
+			})
+		})
+	}
+	var slots []uint32
+	if err == nil {
+		slots, err = p.inIDOrder(keys)
+	}
+	s.metrics.scans.Inc()
+	return t.finish(s, h, slots, err)
+}
+
+// refresh merges a head's risen slots into the rest.
+func (t *tally) refresh(p *Snapshot, h *head) ([]uint32, error) {
+	r := p.store.rows
+	var old, risen []uint32
+	if err := p.write(func() { old, risen, h.risen = h.slots, h.risen, nil }); err != nil || len(risen) == 0 {
+		return old, err
+	}
+	keys := make([]uint64, 0, len(risen))
+	err := p.eachSlot(risen, func(slot uint32) { keys = append(keys, r.sortKey(slot)) })
+	if err == nil {
+		risen, err = p.inIDOrder(keys)
+	}
+	merged := make([]uint32, 0, len(old)+len(risen))
+	if err == nil {
+		err = p.eachSlot(risen, func(slot uint32) {
+			// A slot that rose while the head was being made may be in it already.
+			i, found := slices.BinarySearchFunc(old, r.id(slot), func(other uint32, id item.ID) int { return r.id(other).Compare(id) })
+			merged, old = append(merged, old[:i]...), old[i:]
+			if !found {
+				merged = append(merged, slot)
+			}
+		})
+	}
+	return t.finish(p.store, h, append(merged, old...), err)
+}
+
+// narrow makes a head with a higher floor from the one that serves threshold.
+func (t *tally) narrow(p *Snapshot, threshold, floor uint64) ([]uint32, error) {
+	r := p.store.rows
+	h := &head{floor: floor}
+	var wider []uint32
+	found := false
+	err := p.write(func() {
+		if parent := t.useHead(threshold); parent != nil {
+			found, wider, h.room = true, parent.slots, parent.room
+			for _, slot := range parent.risen {
+				if t.selected(slot, r.value(slot, t.counter)) > floor {
+					h.risen = append(h.risen, slot)
+				}
+			}
+			h.floor = max(floor, parent.floor)
+			t.addHead(h)
+		}
+	})
+	if err == nil && !found { // updates have just outrun the parent
+		return t.scanHead(p, floor, 1024)
+	}
+	slots := []uint32{}
+	if err == nil {
+		err = p.eachSlot(wider, func(slot uint32) {
+			if t.selected(slot, r.value(slot, t.counter)) > floor {
+				slots = append(slots, slot)
+			}
+		})
+	}
+	return t.finish(p.store, h, slots, err)
+}
+
+// eachSlot calls f for each slot, with the rows locked for reading.
+func (p *Snapshot) eachSlot(slots []uint32, f func(uint32)) error {
+	for chunk := range slices.Chunk(slots, 1024) {
+		err := p.read(func() {
+			for _, slot := range chunk {
+				f(slot)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sortKey packs a slot under the first bits of its id.
+func (r *rows) sortKey(slot uint32) uint64 { return r.id(slot).Hi&^slotMask | uint64(slot) }
+
+// inIDOrder returns the slots of some sort keys, in id order. Ids are uniform,
+// so dealing them into as many buckets as there are keys nearly sorts them.
+func (p *Snapshot) inIDOrder(keys []uint64) ([]uint32, error) {
+	shift := 64 - bits.Len(uint(len(keys)))
+	starts := make([]uint32, 1<<(64-shift)+1)
+	for _, k := range keys {
+		starts[k>>shift+1]++
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	sorted := make([]uint64, len(keys))
+	for _, k := range keys {
+		sorted[starts[k>>shift]] = k
+		starts[k>>shift]++
+	}
+	slots := make([]uint32, len(keys))
+	err := p.read(func() {
+		r := p.store.rows
+		before := func(a, b uint64) bool {
+			if (a^b)>>slotBits != 0 {
+				return a < b
+			}
+			return r.id(uint32(a&slotMask)).Compare(r.id(uint32(b&slotMask))) < 0
+		}
+		for i := range sorted {
+			for j := i; j > 0 && before(sorted[j], sorted[j-1]); j-- {
+				sorted[j], sorted[j-1] = sorted[j-1], sorted[j]
+			}
+		}
+	})
+	for i, k := range sorted {
+		slots[i] = uint32(k & slotMask)
+	}
+	return slots, err
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// freshKeys holds keys that are in the log but not yet in a key file.
+type freshKeys struct {
+	home      uint8 // which their file will keep
+	text      []byte
+	slots     []uint32
+	ends      []uint32 // of each key in text
+	unordered bool     // slots does not rise throughout
+}
+
+func (f *freshKeys) add(slot uint32, key []byte) {
+	f.unordered = f.unordered || len(f.slots) > 0 && slot < f.slots[len(f.slots)-1]
+	extend(&f.text, key...)
+	extend(&f.slots, slot)
+	extend(&f.ends, uint32(len(f.text)))
+}
+
+func (f *freshKeys) key(i int) []byte {
+	if i == 0 {
+		return f.text[:f.ends[0]]
+	}
+	return f.text[f.ends[i-1]:f.ends[i]]
+}
+
+// keyOf returns the key of a slot whose home is f.
+func (f *freshKeys) keyOf(slot uint32) []byte {
+	if f.unordered {
+		return f.key(slices.Index(f.slots, slot))
+	}
+	i, _ := slices.BinarySearch(f.slots, slot)
+	return f.key(i)
+}
+
+func (f *freshKeys) free() {
+	if f != nil {
+		free(&f.text)
+		free(&f.slots)
+		free(&f.ends)
+	}
+}
+
+// keysInMemory returns the keys that no file holds yet. The caller holds s.mu.
+func (s *Store) keysInMemory() []*freshKeys {
+	if s.frozen == nil {
+		return []*freshKeys{s.fresh}
+	}
+	return []*freshKeys{s.frozen, s.fresh}
+}
+
+// key returns the key of an id that has a value at the snapshot.
+func (p *Snapshot) key(id item.ID) (key string, err error) {
+	s := p.store
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	var slot uint32
+	var home uint8
+	err = p.read(func() {
+		slot, _ = s.rows.find(id)
+		home = s.rows.home[slot]
+		for _, f := range s.keysInMemory() {
+			if f.home == home {
+				key = string(f.keyOf(slot))
+			}
+		}
+	})
+	if err != nil || key != "" {
+		return key, err
+	}
+	for _, f := range s.keyFiles {
+		if f.Home == home {
+			text, err := f.keyOf(slot)
+			if err == nil && s.opts.Secret.ID(text) != id {
+				return "", s.folder.damage(f.name, 0, "the key of slot %d does not have its id", slot)
+			}
+			return string(text), err
+		}
+	}
+	return "", fmt.Errorf("no file holds the key of slot %d", slot)
+}
+
+// A filter is the set of slots whose keys have a prefix. Its fields are guarded
+// by Store.mu.
+type filter struct {
+	prefix  string
+	users   int // tallies
+	loading sync.Mutex
+	ready   bool
+	bits    []uint64
+}
+
+// word returns the members among the 64 slots around one.
+func (f *filter) word(slot uint32) uint64 {
+	if int(slot/64) < len(f.bits) {
+		return f.bits[slot/64]
+	}
+	return 0
+}
+
+func (f *filter) has(slot uint32) bool { return f.word(slot)>>(slot%64)&1 == 1 }
+
+// admit notes that a slot has been bound to a key.
+func (f *filter) admit(slot uint32, key []byte) {
+	if !hasPrefix(key, f.prefix) {
+		if f.has(slot) {
+			f.bits[slot/64] &^= 1 << (slot % 64)
+		}
+		return
+	}
+	for int(slot/64) >= len(f.bits) {
+		f.bits = append(f.bits, 0)
+	}
+	f.bits[slot/64] |= 1 << (slot % 64)
+}
+
+func hasPrefix(key []byte, prefix string) bool {
+	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
+}
+
+// load finds the filter's members, unless that is done. In a key file they are
+// one range. Keys bound meanwhile are still in memory at the end, since holding
+// filesMu keeps a checkpoint from finishing.
+func (f *filter) load(p *Snapshot) error {
+	if f == nil {
+		return nil
+	}
+	f.loading.Lock()
+	defer f.loading.Unlock()
+	if f.ready {
+		return nil
+	}
+	s := p.store
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	var bits []uint64
+	if err := p.read(func() { bits = make([]uint64, s.rows.slots()/64+1) }); err != nil {
+		return err
+	}
+	for _, file := range s.keyFiles {
+		err := file.slotsWithPrefix(f.prefix, func(slots []uint32) error {
+			return p.read(func() {
+				for _, slot := range slots {
+					if slot < s.rows.slots() && s.rows.home[slot] == file.Home {
+						bits[slot/64] |= 1 << (slot % 64)
+					}
+				}
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return p.write(func() {
+		f.bits, f.ready = bits, true
+		for _, fresh := range s.keysInMemory() {
+			for i, slot := range fresh.slots {
+				f.admit(slot, fresh.key(i))
+			}
+		}
+		s.tallies.evict(s.opts.limits, p.takenAt)
+	})
+}

@@ -1,0 +1,225 @@
+package store
+
+// The log is a chain of segments, each a head and then entries in Pebble's
+// record format.
+//
+// A log alone cannot tell a write torn by a power loss, which is harmless, from
+// damage to its last entries, which is not. So after each sync the writer notes
+// in the segment's head how many bytes are synced. This witness reaches the
+// disk with the next sync at the latest, and is never ahead of the truth. A bad
+// entry before it is damage; a bad entry after it is a torn write.
+//
+// A segment is never written again after an error or a restart. The head of the
+// next one says where it ends, which disowns whatever a failed write left there.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Offsets in a segment. The witness has two copies, in separate sectors and
+// written in turn, so that a power loss can tear only one.
+const (
+	previousAt   = headerBytes
+	witnessAt    = 512
+	logHeadBytes = 3 * 512
+)
+
+// A logEnd is a place in the log: after so many bytes of a segment's entries.
+type logEnd struct {
+	segment uint64
+	length  int64
+}
+
+func sealLength(name string, offset, length int64) []byte {
+	return seal(name, offset, binary.LittleEndian.AppendUint64(nil, uint64(length)))
+}
+
+func logHead(name string, previous, synced int64) []byte {
+	head := make([]byte, logHeadBytes)
+	copy(head, fileHeader(name))
+	copy(head[previousAt:], sealLength(name, previousAt, previous))
+	copy(head[witnessAt:], sealLength(name, witnessAt, synced))
+	copy(head[2*witnessAt:], sealLength(name, 2*witnessAt, synced))
+	return head
+}
+
+type logWriter struct {
+	folder   folder
+	end      logEnd // of what is synced
+	previous int64  // the length of the segment before end.segment
+	// unused is set while this writer has synced no entry to a segment of its own.
+	unused  bool
+	file    vfs.File // nil if the next append must start a segment
+	records *record.Writer
+	syncs   int64
+}
+
+func (w *logWriter) close() {
+	if w != nil && w.file != nil {
+		_ = w.file.Close() // all that counts is synced
+		w.file, w.records = nil, nil
+	}
+}
+
+// rotate starts a segment. It replaces an unused one, so that a disk that keeps
+// failing does not fill with them.
+func (w *logWriter) rotate() error {
+	w.close()
+	segment, previous := w.end.segment+1, w.end.length
+	if w.unused {
+		segment, previous = w.end.segment, w.previous
+	}
+	name := fileName(logKind, segment)
+	err := w.folder.publish(name, func(file vfs.File) error {
+		_, err := file.Write(logHead(name, previous, 0))
+		return err
+	})
+	if err == nil {
+		err = w.folder.sync()
+	}
+	if err != nil {
+		return err
+	}
+	w.end, w.previous, w.unused = logEnd{segment, 0}, previous, true
+	file, err := w.folder.fs.OpenReadWrite(w.folder.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.file, w.records = file, record.NewWriter(io.NewOffsetWriter(file, logHeadBytes))
+	return nil
+}
+
+// append makes entries durable, and returns how many bytes they took.
+func (w *logWriter) append(entries [][]byte) (int64, error) {
+	if w.file == nil {
+		if err := w.rotate(); err != nil {
+			return 0, err
+		}
+	}
+	if err := w.writeAndSync(entries); err != nil {
+		w.close()
+		return 0, err
+	}
+	written := w.records.Size() - w.end.length
+	w.end.length += written
+	w.unused = false
+	w.syncs++
+	at := witnessAt * (1 + w.syncs%2)
+	if _, err := w.file.WriteAt(sealLength(fileName(logKind, w.end.segment), at, w.end.length), at); err != nil {
+		w.close() // the entries are safe, and the next segment will vouch for them
+	}
+	return written, nil
+}
+
+func (w *logWriter) writeAndSync(entries [][]byte) error {
+	for _, entry := range entries {
+		if _, err := w.records.WriteRecord(entry); err != nil {
+			return err
+		}
+	}
+	if err := w.records.Flush(); err != nil {
+		return err
+	}
+	return w.file.SyncData()
+}
+
+// A segment is one file of the log, open for reading.
+type segment struct {
+	folder   folder
+	name     string
+	file     vfs.File
+	size     int64 // of its entries, good or not
+	previous int64
+	synced   int64 // by its witness
+}
+
+func (f folder) openSegment(number uint64) (*segment, error) {
+	name := fileName(logKind, number)
+	file, size, err := f.open(name)
+	if err != nil {
+		return nil, err
+	}
+	length := func(offset int64) (int64, error) {
+		b, err := f.readSealed(file, name, offset, make([]byte, 12))
+		if err != nil {
+			return 0, err
+		}
+		return int64(binary.LittleEndian.Uint64(b)), nil
+	}
+	previous, err := length(previousAt)
+	one, errOne := length(witnessAt)
+	two, errTwo := length(2 * witnessAt)
+	if err == nil && errOne != nil && errTwo != nil {
+		err = errOne
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &segment{f, name, file, max(size-logHeadBytes, 0), previous, max(one, two)}, nil
+}
+
+// replay passes on each whole entry in the first limit bytes, and returns where
+// the last one ends. That must not be before sure.
+func (s *segment) replay(sure, limit int64, apply func([]byte) error) (int64, error) {
+	source := &watchedReader{Reader: io.NewSectionReader(s.file, logHeadBytes, limit)}
+	records := record.NewReader(source, 0)
+	var entry bytes.Buffer
+	for end := int64(0); ; end = records.Offset() {
+		r, err := records.Next()
+		if err == nil {
+			entry.Reset()
+			_, err = entry.ReadFrom(r)
+		}
+		switch {
+		case source.err != nil:
+			return 0, fmt.Errorf("reading %s after offset %d: %w", s.folder.path(s.name), logHeadBytes+end, source.err)
+		case err != nil && end < sure:
+			return 0, s.folder.damage(s.name, logHeadBytes+end, "%d bytes of acknowledged entries cannot be read", sure-end)
+		case err != nil:
+			return end, nil
+		}
+		if err := apply(entry.Bytes()); err != nil {
+			return 0, s.folder.damage(s.name, logHeadBytes+end, "%v", err)
+		}
+	}
+}
+
+// watchedReader tells a disk that fails to read from a log that has ended.
+type watchedReader struct {
+	io.Reader
+	err error
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.err = err
+	}
+	return n, err
+}
+
+// secure makes the segment durable up to end. Entries after the witness may be
+// only in the page cache, and if a sync failed there the kernel believes them
+// written, so they are written again.
+func (s *segment) secure(end int64) error {
+	if end <= s.synced {
+		return nil
+	}
+	file, err := s.folder.fs.OpenReadWrite(s.folder.path(s.name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	from := logHeadBytes + s.synced
+	if _, err = io.Copy(io.NewOffsetWriter(file, from), io.NewSectionReader(s.file, from, end-s.synced)); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The large arrays live outside Go's heap. Inside it they would let as much
+// garbage pile up as they are large, and would not go back to the system when
+// freed. The price is that each has an owner that frees it, under Store.mu.
+
+type word interface{ uint8 | uint32 | uint64 }
+
+// allocate returns n zeros. A page costs nothing until it is first written, so
+// an array that grows is allocated at its largest and never moves.
+func allocate[T word](n int) []T {
+	size := max(n, 1) * int(unsafe.Sizeof(T(0)))
+	p, err := unix.MmapPtr(-1, 0, nil, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		panic(fmt.Sprintf("store: out of memory for %d bytes: %v", size, err))
+	}
+	return unsafe.Slice((*T)(p), max(n, 1))[:n]
+}
+
+// free gives back what allocate returned.
+func free[T word](s *[]T) {
+	if cap(*s) > 0 {
+		_ = unix.MunmapPtr(unsafe.Pointer(unsafe.SliceData(*s)), uintptr(cap(*s))*unsafe.Sizeof(T(0))) // fails only for a bad address
+	}
+	*s = nil
+}
+
+// extend is append for an array outside the heap.
+func extend[T word](s *[]T, more ...T) {
+	if need := len(*s) + len(more); need > cap(*s) {
+		larger := allocate[T](max(4*need, 1<<16))[:len(*s)]
+		copy(larger, *s)
+		free(s)
+		*s = larger
+	}
+	*s = append(*s, more...)
+}

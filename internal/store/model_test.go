@@ -1,0 +1,268 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+var testSecret = item.Secret{1, 2, 3}
+
+// tinyLimits make a few hundred keys go through every checkpoint, merge and eviction.
+var tinyLimits = limits{
+	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4,
+	undoEntries: 1 << 20, headSlots: 600, tallies: 6, tallyBytes: 1 << 20, baselineBytes: 1 << 20,
+	retry: time.Millisecond,
+}
+
+const (
+	hour     = 3600
+	midnight = 20_000 * 24 * hour
+)
+
+type clock struct{ atomic.Int64 }
+
+func newClock() *clock {
+	c := new(clock)
+	c.Store(midnight + 10)
+	return c
+}
+
+func (c *clock) now() time.Time { return time.Unix(c.Load(), 0) }
+
+func testOptions(fs vfs.FS, c *clock) Options {
+	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, FS: fs, Now: c.now, limits: tinyLimits}
+}
+
+func mustOpen(t testing.TB, opts Options) *Store {
+	t.Helper()
+	s, err := Open(opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+type line struct {
+	key    string
+	values [2]uint64
+}
+
+func send(s *Store, producer string, number uint64, lines ...line) (Receipt, error) {
+	b := s.NewBatch(producer, number)
+	for _, l := range lines {
+		if err := b.Add([]byte(l.key), l.values[:]); err != nil {
+			return Receipt{}, err
+		}
+	}
+	return s.Apply(context.Background(), b)
+}
+
+func mustSend(t testing.TB, s *Store, producer string, number uint64, lines ...line) Receipt {
+	t.Helper()
+	r, err := send(s, producer, number, lines...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// settle waits until no checkpoint is due or under way.
+func settle(s *Store) {
+	for idle := false; !idle; {
+		var running chan struct{}
+		if s.alone(func(*group) { running, idle = s.committer.checkpointed, !s.checkpointDue(1) }) != nil {
+			return
+		}
+		if running != nil {
+			<-running
+			idle = false
+		}
+	}
+}
+
+// randomLines draws skewed updates from the keys first to first+keys.
+func randomLines(rng *rand.Rand, n, first, keys int) []line {
+	lines := make([]line, n)
+	for i := range lines {
+		k := first + rng.IntN(1+rng.IntN(keys))
+		lines[i] = line{fmt.Sprintf("/%c/%d/é", 'a'+k%3, k), [2]uint64{rng.Uint64N(4), rng.Uint64N(1 << rng.IntN(30))}}
+	}
+	return lines
+}
+
+// A model is the slow, obvious twin of a store: every batch, and when it came.
+type model struct {
+	batches [][]line
+	times   []int64
+}
+
+func (m *model) add(at int64, lines []line) {
+	m.batches, m.times = append(m.batches, lines), append(m.times, at)
+}
+
+// before counts the batches, of the first seq, that arrived before a time.
+func (m *model) before(t int64, seq uint64) uint64 {
+	n, _ := slices.BinarySearch(m.times[:seq], t)
+	return uint64(n)
+}
+
+func (m *model) sums(sel item.Selection, since, until uint64) map[string]uint64 {
+	sums := map[string]uint64{}
+	for _, batch := range m.batches[since:until] {
+		for _, l := range batch {
+			if v := l.values[sel.Counter]; v > 0 && strings.HasPrefix(l.key, sel.Prefix) {
+				sums[l.key] += v
+			}
+		}
+	}
+	return sums
+}
+
+// checkTable compares every method of a table with the sums that it should hold.
+func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
+	var all []valued
+	var levels item.Histogram
+	var total float64
+	for _, key := range slices.Sorted(maps.Keys(sums)) {
+		id, v := testSecret.ID([]byte(key)), sums[key]
+		all, total = append(all, valued{id, v}), total+float64(v)
+		levels[item.LevelOf(v)]++
+		if got := table.Value(id); got != v {
+			return fmt.Errorf("Value(%s) = %d, want %d (%v)", key, got, v, table.Err())
+		}
+		if rng.IntN(1+len(sums)/20) == 0 {
+			if got, _ := table.Key(id); got != key {
+				return fmt.Errorf("Key(%s) = %q (%v)", key, got, table.Err())
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b valued) int { return a.id.Compare(b.id) })
+	compare := func(what string, items func(func(item.ID, uint64) bool), wanted func(valued) bool) error {
+		var got []valued
+		for id, v := range items {
+			got = append(got, valued{id, v})
+		}
+		if want := slices.DeleteFunc(slices.Clone(all), func(v valued) bool { return !wanted(v) }); !slices.Equal(got, want) {
+			return fmt.Errorf("%s has %d items, want %d, or they differ (%v)", what, len(got), len(want), table.Err())
+		}
+		return nil
+	}
+	for range 3 {
+		some := valued{item.ID{Hi: rng.Uint64()}, 0}
+		if len(all) > 0 && rng.IntN(8) > 0 {
+			some = all[rng.IntN(len(all))]
+		}
+		threshold, bits := some.value<<rng.IntN(4), 1+rng.IntN(24)
+		if err := compare(fmt.Sprintf("Above(%d)", threshold), table.Above(threshold), func(v valued) bool { return v.value > threshold }); err != nil {
+			return err
+		}
+		fp := some.id.Fingerprint(bits)
+		if err := compare("Under", table.Under(fp, bits), func(v valued) bool { return v.id.Fingerprint(bits) == fp }); err != nil {
+			return err
+		}
+	}
+	if *table.Histogram() != levels || table.Total() != total {
+		return fmt.Errorf("histogram %v and total %v, want %v and %v (%v)", table.Histogram(), table.Total(), levels, total, table.Err())
+	}
+	return table.Err()
+}
+
+// check compares one selection of a snapshot with the model.
+func (m *model) check(rng *rand.Rand, p *Snapshot, sel item.Selection) error {
+	table, err := p.Select(sel)
+	if err != nil {
+		return fmt.Errorf("%+v: %w", sel, err)
+	}
+	start, until := sel.Since, p.Seq()
+	if opts := p.store.opts; start == 0 && opts.Retention > 0 {
+		start = OldestKept(p.TakenAt(), opts.Hour, opts.Retention)
+	}
+	if sel.Until != 0 {
+		until = m.before(sel.Until, p.Seq())
+	}
+	since := min(m.before(start, p.Seq()), until)
+	if table.SinceSeq() != since || table.Seq() != until {
+		return fmt.Errorf("%+v covers batches %d to %d, want %d to %d", sel, table.SinceSeq(), table.Seq(), since, until)
+	}
+	if err := checkTable(rng, table, m.sums(sel, since, until)); err != nil {
+		return fmt.Errorf("%+v at seq %d: %w", sel, p.Seq(), err)
+	}
+	return nil
+}
+
+// randomSelection picks one whose window, if it has one, is within so many hours.
+func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
+	sel := item.Selection{Counter: rng.IntN(2), Prefix: []string{"", "", "/a", "/b/1", "/", "/z", "!"}[rng.IntN(7)]}
+	if thisHour := p.TakenAt().Unix() / hour * hour; rng.IntN(2) == 0 {
+		sel.Since = thisHour - rng.Int64N(hours)*hour
+		if rng.IntN(2) == 0 {
+			sel.Until = sel.Since + (1+rng.Int64N(hours))*hour
+		}
+	}
+	return sel
+}
+
+// TestAgainstModel reads old and new snapshots while batches, hours,
+// checkpoints and restarts go by, with and without forgetting.
+func TestAgainstModel(t *testing.T) {
+	for run := range 12 {
+		seed := rand.Uint64()
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Logf("seed %d", seed)
+			rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
+			opts := testOptions(vfs.NewMem(), c)
+			hours, keys, size := int64(40), 1500, 60
+			if run%2 == 1 {
+				opts.Retention, hours = 4*time.Hour, 4
+			}
+			if run >= 10 { // several chunks of slots
+				keys, size = 20_000, 300
+				opts.limits.headSlots = 4000
+			}
+			s := mustOpen(t, opts)
+			var pins []*Snapshot
+			for step := range 300 {
+				switch n := rng.IntN(100); {
+				case n < 55:
+					lines := randomLines(rng, rng.IntN(size), step*5, keys)
+					mustSend(t, s, "", 0, lines...)
+					m.add(c.Load(), lines)
+				case n < 70:
+					c.Add(rng.Int64N(2 * hour))
+				case n < 78:
+					pins = append(pins, s.Pin())
+				case n < 85 && len(pins) > 0:
+					i := rng.IntN(len(pins))
+					pins[i].Close()
+					pins = slices.Delete(pins, i, i+1)
+				case n == 85:
+					s.Close()
+					s, pins = mustOpen(t, opts), nil
+				default:
+					now := s.Pin()
+					p := append(pins, now)[rng.IntN(len(pins)+1)]
+					if err := m.check(rng, p, randomSelection(rng, p, hours)); err != nil {
+						t.Fatal(err)
+					}
+					now.Close()
+				}
+			}
+			s.Close()
+			if _, err := Verify(opts.FS, opts.Dir); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}

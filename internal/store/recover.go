@@ -1,0 +1,211 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+func (s *Store) open() (err error) {
+	began := time.Now()
+	if err := s.folder.make(); err != nil {
+		return err
+	}
+	if s.lock, err = s.folder.lock(); err != nil {
+		return err
+	}
+	check := s.opts.Secret.ID([]byte("\x00whose folder"))
+	s.owner = owner{s.opts.Branch, fmt.Sprintf("%016x", check.Hi), s.opts.Counters}
+	if err := s.folder.initialize(s.owner); err != nil {
+		return err
+	}
+	if s.saved, err = s.folder.readState(); err != nil {
+		return err
+	}
+	switch theirs := s.saved.owner; {
+	case theirs.Branch != s.owner.Branch:
+		return fmt.Errorf("the folder belongs to branch %q, not %q; use that branch's identity, or another folder", theirs.Branch, s.owner.Branch)
+	case theirs.SecretCheck != s.owner.SecretCheck:
+		return fmt.Errorf("the folder belongs to a fleet with another secret; use an identity from that fleet, or another folder")
+	case !slices.Equal(theirs.Counters, s.owner.Counters):
+		return fmt.Errorf("the folder has the counters %q, not %q; name those, or use another folder", theirs.Counters, s.owner.Counters)
+	}
+	// The last run may have died between renaming a file and syncing the folder.
+	if err := s.folder.sync(); err != nil {
+		return err
+	}
+	if err := s.recover((*segment).secure); err != nil {
+		return err
+	}
+	if s.ledger.Horizon > 0 && s.opts.Retention == 0 {
+		return fmt.Errorf("the folder has been kept with a retention and no longer has lifetime totals; set one, as long as you like")
+	}
+	if err := s.sweep(); err != nil {
+		s.opts.Logger.Warn("could not remove old files", "error", err)
+	}
+	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.rows.keys, "seq", s.ledger.Seq,
+		"behind", s.ledger.behind(), "took", time.Since(began).Round(time.Millisecond))
+	return nil
+}
+
+// initialize starts a store in a folder that has never held a batch.
+func (f folder) initialize(o owner) error {
+	names, err := f.fs.List(f.dir)
+	if err != nil || slices.Contains(names, stateName) {
+		return err
+	}
+	for _, name := range names {
+		if _, _, ours := parseName(name); !ours {
+			continue
+		}
+		info, err := f.fs.Stat(f.path(name))
+		if err != nil {
+			return err
+		}
+		if name != fileName(logKind, 1) || info.Size() > logHeadBytes {
+			return f.damage(stateName, 0, "the file is missing")
+		}
+	}
+	log := &logWriter{folder: f}
+	defer log.close()
+	if err := log.rotate(); err != nil {
+		return err
+	}
+	return f.writeState(&state{owner: o, Segment: 1, Ledger: &ledger{}})
+}
+
+// recover loads the checkpoint s.saved and replays the log. It writes nothing,
+// but calls last with the end of the last segment.
+func (s *Store) recover(last func(*segment, int64) error) error {
+	s.ledger = s.saved.Ledger.clone()
+	s.rows = newRows(len(s.opts.Counters), maxSlots)
+	s.history.width = 2 + len(s.opts.Counters)
+	if err := s.loadValues(); err != nil {
+		return err
+	}
+	if err := s.loadIDs(); err != nil {
+		return err
+	}
+	for _, name := range markFiles(nil, s.ledger) {
+		file, _, err := s.folder.open(name)
+		if err != nil {
+			return err
+		}
+		file.Close()
+	}
+	s.fresh = &freshKeys{home: s.unusedHome()}
+	return s.replay(last)
+}
+
+func (s *Store) loadValues() error {
+	if s.saved.Number == 0 {
+		return nil
+	}
+	file, err := s.folder.openBlocks(fileName(valuesKind, s.saved.Number))
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	r, chunks := s.rows, blocksFor(int(s.saved.Slots), chunkSlots)
+	values := new(column)
+	var buf []byte
+	for chunk := range chunks {
+		first := uint32(chunk * chunkSlots)
+		n := min(chunkSlots, s.saved.Slots-first)
+		for counter := range r.counters {
+			clear(values[:])
+			if err := values.add(file, chunk*r.counters+counter, &buf); err != nil {
+				return err
+			}
+			for i, v := range values[:n] {
+				r.row(first + uint32(i))[2+counter] = v
+				r.largest = max(r.largest, v)
+			}
+		}
+		block := chunks*r.counters + chunk
+		homes, err := file.read(block, &buf)
+		if err != nil {
+			return err
+		}
+		if len(homes) != int(n) || r.largest > item.MaxValue {
+			return file.malformed(block)
+		}
+		r.home = append(r.home, homes...)
+	}
+	return nil
+}
+
+func (s *Store) loadIDs() error {
+	r := s.rows
+	var buf []byte
+	for _, info := range s.saved.KeyFiles {
+		k, err := s.folder.openKeyFile(info)
+		if err != nil {
+			return err
+		}
+		s.keyFiles = append(s.keyFiles, k)
+		for i := range k.firstSlots {
+			err := k.eachBinding(i, &buf, func(slot uint32, _ int, id item.ID) {
+				if slot < r.slots() && r.home[slot] == k.Home {
+					row := r.row(slot)
+					row[0], row[1] = id.Hi, id.Lo
+					r.keys++
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if want := len(r.home) - bytes.Count(r.home, []byte{0}); r.keys != want {
+		return s.folder.damage(stateName, headerBytes, "its key files hold %d of %d keys", r.keys, want)
+	}
+	r.index = r.largerIndex(0)
+	return nil
+}
+
+// lastSegment returns the number of the newest segment, which is at least first.
+func (f folder) lastSegment(first uint64) (uint64, error) {
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
+		if kind, number, ok := parseName(name); ok && kind == logKind {
+			first = max(first, number)
+		}
+	}
+	return first, err
+}
+
+func (s *Store) replay(last func(*segment, int64) error) error {
+	newest, err := s.folder.lastSegment(s.saved.Segment)
+	if err != nil {
+		return err
+	}
+	current, err := s.folder.openSegment(s.saved.Segment)
+	if err != nil {
+		return err
+	}
+	defer func() { current.file.Close() }()
+	for number := s.saved.Segment; number < newest; number++ {
+		next, err := s.folder.openSegment(number + 1)
+		if err != nil {
+			return err
+		}
+		_, err = current.replay(next.previous, next.previous, s.apply)
+		current.file.Close()
+		if current = next; err != nil {
+			return err
+		}
+		s.committer.logged += next.previous
+	}
+	end, err := current.replay(current.synced, current.size, s.apply)
+	if err != nil {
+		return err
+	}
+	s.committer.logged += end
+	s.logEnd = logEnd{newest, end}
+	s.committer.log = &logWriter{folder: s.folder, end: s.logEnd}
+	return last(current, end)
+}

@@ -1,0 +1,174 @@
+package store
+
+import (
+	"bytes"
+	"math/bits"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+const (
+	slotBits = 25
+	slotMask = 1<<slotBits - 1
+	maxSlots = slotMask
+
+	// valueBits of a word hold a counter. The rest of a row's first counter
+	// holds the generation in which the row last changed (see history).
+	valueBits = 50
+
+	// chunkSlots is how many rows are read under one hold of the lock, and
+	// written in one block of a file.
+	chunkSlots = 4096
+)
+
+// rows is the live state of every slot. A row's id and counters are adjacent,
+// so reading a scattered item costs one cache miss.
+type rows struct {
+	counters int
+	words    []uint64 // for each slot: id.Hi, id.Lo, then the counters
+	// home says for each slot which key file, or which freshKeys, holds its
+	// key. It is 0 for a free slot. Its length is the number of slots in use.
+	home []uint8
+	keys int // slots with home != 0
+	// firstFree ≤ every free slot.
+	firstFree uint32
+	// largest ≥ every counter of every row.
+	largest uint64
+
+	// index is a linear-probing table. A cell holds slot+1 and a few bits of
+	// the id, or 0. An id's first cell rises with the id, so a range of ids is
+	// a range of cells. keys ≤ 0.8 × len(index).
+	index []uint32
+}
+
+func newRows(counters, capacity int) *rows {
+	return &rows{counters: counters, words: allocate[uint64](capacity * (2 + counters)), home: allocate[uint8](capacity)[:0]}
+}
+
+func (r *rows) free() {
+	if r != nil {
+		free(&r.words)
+		free(&r.home)
+		free(&r.index)
+	}
+}
+
+func (r *rows) slots() uint32 { return uint32(len(r.home)) }
+
+func (r *rows) row(slot uint32) []uint64 {
+	at := int(slot) * (2 + r.counters)
+	return r.words[at : at+2+r.counters]
+}
+
+func (r *rows) id(slot uint32) item.ID {
+	row := r.row(slot)
+	return item.ID{Hi: row[0], Lo: row[1]}
+}
+
+func (r *rows) value(slot uint32, counter int) uint64 {
+	return r.words[int(slot)*(2+r.counters)+2+counter] & item.MaxValue
+}
+
+// nextFree returns the first free slot at or after from, which may be a new one.
+func (r *rows) nextFree(from uint32) uint32 {
+	from = max(from, r.firstFree)
+	if from >= r.slots() {
+		return from
+	}
+	if i := bytes.IndexByte(r.home[from:], 0); i >= 0 {
+		return from + uint32(i)
+	}
+	return r.slots()
+}
+
+// bind gives the first free slot to an id. The index must have room.
+func (r *rows) bind(slot uint32, id item.ID, home uint8) {
+	r.home = r.home[:max(r.slots(), slot+1)]
+	r.home[slot] = home
+	row := r.row(slot)
+	row[0], row[1] = id.Hi, id.Lo
+	r.keys++
+	r.firstFree = slot + 1
+	insert(r.index, id, slot)
+}
+
+// unbind frees a slot, and leaves its counters as they are.
+func (r *rows) unbind(slot uint32) {
+	n := len(r.index)
+	hole := firstCell(r.id(slot).Hi, n)
+	for r.index[hole]&slotMask != slot+1 {
+		hole = nextCell(hole, n)
+	}
+	// Close the hole with each later entry whose probe passes through it.
+	for i := nextCell(hole, n); r.index[i] != 0; i = nextCell(i, n) {
+		first := firstCell(r.id(r.index[i]&slotMask-1).Hi, n)
+		if (i-first+n)%n >= (i-hole+n)%n {
+			r.index[hole], hole = r.index[i], i
+		}
+	}
+	r.index[hole] = 0
+	r.home[slot] = 0
+	r.keys--
+	r.firstFree = min(r.firstFree, slot)
+}
+
+func firstCell(hi uint64, cells int) int {
+	cell, _ := bits.Mul64(hi, uint64(cells))
+	return int(cell)
+}
+
+func nextCell(i, cells int) int {
+	if i+1 == cells {
+		return 0
+	}
+	return i + 1
+}
+
+func cellTag(id item.ID) uint32 { return uint32(id.Lo) << slotBits }
+
+func insert(index []uint32, id item.ID, slot uint32) {
+	i := firstCell(id.Hi, len(index))
+	for index[i] != 0 {
+		i = nextCell(i, len(index))
+	}
+	index[i] = cellTag(id) | (slot + 1)
+}
+
+func (r *rows) find(id item.ID) (slot uint32, ok bool) {
+	n, tag := len(r.index), cellTag(id)
+	for i := firstCell(id.Hi, n); r.index[i] != 0; i = nextCell(i, n) {
+		if cell := r.index[i]; cell&^slotMask == tag && r.id(cell&slotMask-1) == id {
+			return cell&slotMask - 1, true
+		}
+	}
+	return 0, false
+}
+
+// between appends the slots whose ids have lo ≤ Hi ≤ hi, in no order.
+func (r *rows) between(slots []uint32, lo, hi uint64) []uint32 {
+	n := len(r.index)
+	i := firstCell(lo, n)
+	span := firstCell(hi, n) - i
+	for seen := 0; seen < n && (seen <= span || r.index[i] != 0); seen, i = seen+1, nextCell(i, n) {
+		if cell := r.index[i]; cell != 0 {
+			if slot := cell&slotMask - 1; r.id(slot).Hi-lo <= hi-lo {
+				slots = append(slots, slot)
+			}
+		}
+	}
+	return slots
+}
+
+// hasRoom reports whether the index can take more keys.
+func (r *rows) hasRoom(more int) bool { return 5*(r.keys+more) < 4*len(r.index) }
+
+// largerIndex builds an index with room for more keys, and changes nothing.
+func (r *rows) largerIndex(more int) []uint32 {
+	index := allocate[uint32](2*(r.keys+more) + 16)
+	for slot, home := range r.home {
+		if home != 0 {
+			insert(index, r.id(uint32(slot)), uint32(slot))
+		}
+	}
+	return index
+}

@@ -1,0 +1,262 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// history lets snapshots read rows that have changed since. The first change to
+// a row after the newest pin saves its values in an undo log, so pinning costs
+// nothing, and holding a pin costs in proportion to the rows that change.
+type history struct {
+	pins []*Snapshot // oldest first
+	// generation rises between a pin and the next change. A row is stamped with
+	// the low bits of the generation that last changed it, which lets a reader
+	// pass over the undo log for nearly all rows.
+	generation uint64
+	pinned     bool // in this generation
+
+	// An entry of the undo log is a slot, the position of that slot's entry
+	// before it (or 0), and its values. Positions start at 1 and never repeat.
+	undo    []uint64
+	width   int
+	dropped uint64 // entries no longer in undo
+	newest  map[uint32]uint64
+}
+
+const generationMask = 1<<(64-valueBits) - 1
+
+func (h *history) entries() int { return len(h.undo) / h.width }
+
+func (h *history) nextPosition() uint64 { return h.dropped + uint64(h.entries()) + 1 }
+
+func (h *history) entry(position uint64) []uint64 {
+	return h.undo[int(position-h.dropped-1)*h.width:][:h.width]
+}
+
+// beginChanges returns the generation with which to stamp changed rows.
+func (h *history) beginChanges() uint64 {
+	if h.pinned {
+		h.generation++
+		h.pinned = false
+	}
+	return h.generation
+}
+
+// save is called before a row's values change.
+func (h *history) save(slot uint32, values []uint64) {
+	if len(h.pins) == 0 {
+		return
+	}
+	pin := h.pins[len(h.pins)-1]
+	if slot >= pin.slots {
+		return
+	}
+	previous := h.newest[slot]
+	if previous >= pin.position {
+		return
+	}
+	if h.newest == nil {
+		h.newest = map[uint32]uint64{}
+	}
+	h.newest[slot] = h.nextPosition()
+	h.undo = append(append(h.undo, uint64(slot), previous), values...)
+}
+
+// trim drops the entries that no pin needs.
+func (h *history) trim() {
+	if len(h.pins) == 0 || h.pins[0].position == h.nextPosition() {
+		h.dropped, h.undo, h.newest = h.nextPosition()-1, nil, nil
+		return
+	}
+	for h.dropped+1 < h.pins[0].position {
+		h.dropped++
+		if slot := uint32(h.undo[0]); h.newest[slot] == h.dropped {
+			delete(h.newest, slot)
+		}
+		h.undo = h.undo[h.width:]
+	}
+}
+
+// shedHistory bounds the undo log: an old snapshot is lost sooner than an
+// update is refused.
+func (s *Store) shedHistory() {
+	h := &s.history
+	for i := 0; i < len(h.pins) && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.undoEntries); {
+		if h.pins[i].internal {
+			i++
+			continue
+		}
+		h.pins[i].closeLocked()
+		s.metrics.snapshotsShed.Inc()
+	}
+}
+
+// A Snapshot is the store after some number of batches, all of them synced.
+// It is safe for concurrent use, also with Close.
+type Snapshot struct {
+	store      *Store
+	ledger     *ledger
+	takenAt    time.Time
+	doubted    bool
+	slots      uint32
+	generation uint64
+	position   uint64 // of the first undo entry made after it
+	internal   bool   // a checkpoint or a mark depends on it
+
+	// Guarded by store.mu.
+	closed bool
+	held   []*tally
+}
+
+// Pin returns the present state, which holds every acknowledged batch. The
+// caller closes it. If a million rows change first, it fails with ErrSnapshotLost.
+func (s *Store) Pin() *Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pinLocked(false)
+}
+
+func (s *Store) pinLocked(internal bool) *Snapshot {
+	h := &s.history
+	p := &Snapshot{
+		store: s, ledger: s.ledger, takenAt: s.opts.Now(), doubted: s.doubted,
+		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
+	}
+	h.pins, h.pinned = append(h.pins, p), true
+	return p
+}
+
+// Close frees the snapshot and its tables. It may be called more than once.
+func (p *Snapshot) Close() {
+	p.store.mu.Lock()
+	defer p.store.mu.Unlock()
+	p.closeLocked()
+}
+
+func (p *Snapshot) closeLocked() {
+	if p.closed {
+		return
+	}
+	p.closed = true
+	h := &p.store.history
+	i := slices.Index(h.pins, p)
+	h.pins = slices.Delete(h.pins, i, i+1)
+	h.trim()
+	for _, t := range p.held {
+		t.holders--
+	}
+	p.held = nil
+}
+
+// Epoch is new each time that the store is opened.
+func (p *Snapshot) Epoch() uint64 { return p.store.epoch }
+
+// Seq is how many batches the snapshot holds.
+func (p *Snapshot) Seq() uint64 { return p.ledger.Seq }
+
+// TakenAt is when it was pinned, by the branch's clock.
+func (p *Snapshot) TakenAt() time.Time { return p.takenAt }
+
+// Behind reports whether acknowledged batches are, or may be, missing from it.
+func (p *Snapshot) Behind() bool { return p.doubted || p.ledger.behind() }
+
+// Progress returns the last batch of each producer that has one after afterSeq.
+// Each epoch's anonymous batches count as those of a producer of their own.
+func (p *Snapshot) Progress(afterSeq uint64) map[string]uint64 {
+	batches := map[string]uint64{}
+	for producer, last := range p.ledger.Producers {
+		if last.Seq > afterSeq {
+			batches[producer] = last.Batch
+		}
+	}
+	return batches
+}
+
+// usable says why the rows cannot be read. The caller holds store.mu.
+func (p *Snapshot) usable() error {
+	switch {
+	case p.store.closed:
+		return ErrClosed
+	case p.closed:
+		return ErrSnapshotLost
+	}
+	return nil
+}
+
+// read runs f with the rows locked for reading, and write with them locked for
+// writing, unless the snapshot is gone.
+func (p *Snapshot) read(f func()) error {
+	p.store.mu.RLock()
+	defer p.store.mu.RUnlock()
+	err := p.usable()
+	if err == nil {
+		f()
+	}
+	return err
+}
+
+func (p *Snapshot) write(f func()) error {
+	p.store.mu.Lock()
+	defer p.store.mu.Unlock()
+	err := p.usable()
+	if err == nil {
+		f()
+	}
+	return err
+}
+
+// mayHaveChanged reports whether a row's stamp is that of a later generation.
+// Stamps wrap around, so it errs towards yes.
+func (p *Snapshot) mayHaveChanged(firstValue uint64) bool {
+	return (firstValue>>valueBits-p.generation-1)&generationMask < p.store.history.generation-p.generation
+}
+
+// value returns a slot's counter at the snapshot. The caller holds store.mu.
+func (p *Snapshot) value(slot uint32, counter int) uint64 {
+	if slot >= p.slots {
+		return 0
+	}
+	values := p.store.rows.row(slot)[2:]
+	if p.mayHaveChanged(values[0]) {
+		h := &p.store.history
+		for position := h.newest[slot]; position >= p.position; {
+			entry := h.entry(position)
+			position, values = entry[1], entry[2:]
+		}
+	}
+	return values[counter] & item.MaxValue
+}
+
+// eachChanged calls f once for each slot that has changed since the snapshot.
+// The caller holds store.mu.
+func (p *Snapshot) eachChanged(counter int, f func(slot uint32, then uint64)) {
+	h := &p.store.history
+	for position, end := p.position, h.nextPosition(); position < end; position++ {
+		if entry := h.entry(position); entry[1] < p.position && uint32(entry[0]) < p.slots {
+			f(uint32(entry[0]), entry[2+counter]&item.MaxValue)
+		}
+	}
+	for slot := p.slots; slot < p.store.rows.slots(); slot++ {
+		f(slot, 0)
+	}
+}
+
+// column fills values with a counter of the slots in one chunk.
+func (p *Snapshot) column(chunk, counter int, values *column) error {
+	return p.read(func() {
+		for i := range values {
+			values[i] = p.value(uint32(chunk*chunkSlots+i), counter)
+		}
+	})
+}
+
+// duplicateLocked pins an open snapshot once more. The caller holds store.mu.
+func (p *Snapshot) duplicateLocked() *Snapshot {
+	h, twin := &p.store.history, *p
+	twin.held = nil
+	h.pins = slices.Insert(h.pins, slices.Index(h.pins, p), &twin)
+	return &twin
+}

@@ -1,0 +1,284 @@
+// Package store keeps one branch's counters: durable before they are
+// acknowledged, and readable at pinned snapshots while updates flow.
+//
+// Every key is bound to a slot, a small number. Memory holds one row for each
+// slot (the key's id and its counters) and an index from ids to slots. The
+// keys themselves stay on disk, sorted, since only prefixes and winners need
+// them. docs/format.md describes the files.
+//
+// One fact carries most of the design: a slot's counters only ever rise.
+//
+//   - A snapshot is the live rows, less the changes in an undo log (snapshot.go).
+//   - The slots above a floor now include those above it at any snapshot, so one
+//     short list serves every reader of the largest values (head.go).
+//   - A window is a subtraction: the rows, less their values at a mark (mark.go).
+//   - A slot that has not moved since the oldest mark is 0 in every window, so
+//     it can pass to a new key without being reset (forget.go).
+//
+// One goroutine writes the log and changes the rows (commit.go), and another
+// writes checkpoints (checkpoint.go).
+package store
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// DefaultKeyLimit is about 800 MB of memory with two counters.
+const DefaultKeyLimit = 20_000_000
+
+// Options say where a store lives and whose it is.
+type Options struct {
+	Dir    string
+	Branch string
+	Secret item.Secret
+	// Counters names the counters. Nil means item.DefaultCounters.
+	Counters []string
+	// Hour is the time between marks, in whole seconds. Zero means an hour.
+	Hour time.Duration
+	// Retention is how far back questions may reach. Zero forgets nothing.
+	Retention time.Duration
+	// KeyLimit is the most keys that the store takes. Zero means DefaultKeyLimit.
+	KeyLimit int
+
+	// Each of these has the obvious default.
+	Now        func() time.Time
+	FS         vfs.FS
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+
+	limits limits
+}
+
+// limits bound the store's memory and files. They affect cost, never an answer.
+type limits struct {
+	queueBytes    int   // batches waiting for the log
+	minLogBytes   int64 // a checkpoint is never due sooner
+	maxLogBytes   int64 // nor later
+	freshBytes    int   // new keys held in memory until a checkpoint
+	keyFiles      int
+	undoEntries   int
+	headSlots     int // a longer result is streamed from the index
+	tallies       int
+	tallyBytes    int // heads and prefix filters
+	baselineBytes int
+	retry         time.Duration // after a failed checkpoint
+}
+
+var defaultLimits = limits{
+	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 12 << 20, keyFiles: 48,
+	undoEntries: 1 << 20, headSlots: 1 << 18, tallies: 256, tallyBytes: 24 << 20, baselineBytes: 80 << 20,
+	retry: time.Second,
+}
+
+func (o *Options) complete() error {
+	if o.Counters == nil {
+		o.Counters = item.DefaultCounters()
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	o.Hour = cmp.Or(o.Hour, time.Hour)
+	o.KeyLimit = cmp.Or(o.KeyLimit, DefaultKeyLimit)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.limits = cmp.Or(o.limits, defaultLimits)
+	switch {
+	case len(o.Counters) == 0 || len(o.Counters) > item.MaxCounters:
+		return fmt.Errorf("name 1 to %d counters, not %d", item.MaxCounters, len(o.Counters))
+	case o.Hour < 0 || o.Hour%time.Second != 0:
+		return fmt.Errorf("the hour must be a whole number of seconds, not %v", o.Hour)
+	case o.Retention != 0 && o.Retention < o.Hour:
+		return fmt.Errorf("the retention must be 0 or at least one hour (%v), not %v", o.Hour, o.Retention)
+	case o.KeyLimit < 0 || o.KeyLimit > maxSlots:
+		return fmt.Errorf("the key limit must be 1 to %d, not %d", maxSlots, o.KeyLimit)
+	}
+	return nil
+}
+
+// A Store is one branch's counters. Its methods are safe for concurrent use.
+type Store struct {
+	opts    Options
+	folder  folder
+	lock    io.Closer
+	owner   owner
+	epoch   uint64
+	metrics *metrics
+
+	queue     queue
+	committer committer
+	workers   sync.WaitGroup
+	stop      chan struct{}
+	closeOnce sync.Once
+
+	// Locks are taken in this order: a tally's build lock, a filter's or a
+	// baseline's, filesMu, mu.
+
+	// filesMu is held to read files, and held for writing to retire them.
+	// Updates never wait for it.
+	filesMu  sync.RWMutex
+	saved    *state // the last checkpoint
+	keyFiles []*keyFile
+
+	// forgotten is the last horizon that forget has dealt with. Only it looks.
+	forgotten uint64
+
+	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
+	// every few thousand rows. Only the committer changes the ledger and the
+	// rows' values, so it reads them without the lock.
+	mu      sync.RWMutex
+	closed  bool
+	ledger  *ledger
+	logEnd  logEnd // of the entries that have applied
+	rows    *rows
+	fresh   *freshKeys // bound since the last checkpoint began
+	frozen  *freshKeys // being written by a checkpoint, or nil
+	history history
+	tallies tallies
+	unsaved map[uint64]*Snapshot // marks that have no file yet, by seq
+	// doubted is set while evidence of a loss could not be written down.
+	doubted               bool
+	logErr, checkpointErr error
+	damage                error
+}
+
+// Open opens the store in opts.Dir, creating it if need be. It refuses a folder
+// that is in use, damaged, or of another branch, secret or list of counters.
+func Open(opts Options) (*Store, error) {
+	if err := opts.complete(); err != nil {
+		return nil, err
+	}
+	s := newStore(opts)
+	if err := s.open(); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening %s: %w", opts.Dir, err), s.release())
+	}
+	if opts.Registerer != nil {
+		if err := opts.Registerer.Register(s.metrics); err != nil {
+			return nil, errors.Join(err, s.release())
+		}
+	}
+	s.workers.Go(s.commitLoop)
+	return s, nil
+}
+
+func newStore(opts Options) *Store {
+	var epoch [8]byte
+	rand.Read(epoch[:])
+	s := &Store{
+		opts:    opts,
+		folder:  folder{opts.FS, opts.Dir},
+		epoch:   binary.BigEndian.Uint64(epoch[:]) | 1, // 0 means "no epoch" to callers
+		stop:    make(chan struct{}),
+		unsaved: map[uint64]*Snapshot{},
+	}
+	s.queue.wake = make(chan struct{}, 1)
+	s.committer.heard = map[string]bool{}
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// Close stops the store. All that was acknowledged is already on disk, so it
+// writes nothing. Tables that are still in use fail with ErrClosed.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		close(s.stop)
+		s.workers.Wait()
+		if s.opts.Registerer != nil {
+			s.opts.Registerer.Unregister(s.metrics)
+		}
+		err = s.release()
+	})
+	return err
+}
+
+func (s *Store) release() error {
+	s.filesMu.Lock()
+	defer s.filesMu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	for _, b := range s.tallies.baselines {
+		b.free()
+	}
+	s.rows.free()
+	s.fresh.free()
+	s.frozen.free()
+	for _, f := range s.keyFiles {
+		f.close()
+	}
+	s.committer.log.close()
+	if s.lock == nil {
+		return nil
+	}
+	return s.lock.Close()
+}
+
+// Counters returns the names of the counters, in order.
+func (s *Store) Counters() []string { return slices.Clone(s.opts.Counters) }
+
+// NextBatch returns the number that the producer's next batch must have.
+func (s *Store) NextBatch(producer string) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.ledger.Producers[producer].Batch + 1
+}
+
+// Health is what an operator should know about a store.
+type Health struct {
+	Keys, KeyLimit int
+	// DiskError is why the last write failed, until one succeeds.
+	DiskError error
+	// Damage is the first damage that a reader has met.
+	Damage error
+	// Behind is set while acknowledged batches are, or may be, missing.
+	Behind bool
+	// Owed is the batch that each producer's replay must reach.
+	Owed map[string]uint64
+	// Unheard lists the producers that have not called since a restore.
+	Unheard []string
+}
+
+// NearKeyLimit reports whether it is time to set a retention or raise the limit.
+func (h Health) NearKeyLimit() bool { return h.Keys >= h.KeyLimit-h.KeyLimit/4 }
+
+// Health returns the store's present condition.
+func (s *Store) Health() Health {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return Health{
+		Keys: s.rows.keys, KeyLimit: s.opts.KeyLimit,
+		DiskError: cmp.Or(s.logErr, s.checkpointErr), Damage: s.damage,
+		Behind: s.doubted || s.ledger.behind(),
+		Owed:   maps.Clone(s.ledger.Owed), Unheard: slices.Sorted(maps.Keys(s.ledger.Unheard)),
+	}
+}
+
+// noteDamage makes damage that one reader met known to the operator.
+func (s *Store) noteDamage(err error) {
+	if !errors.As(err, new(*DamageError)) {
+		return
+	}
+	s.mu.Lock()
+	first := s.damage == nil
+	s.damage = cmp.Or(s.damage, err)
+	s.mu.Unlock()
+	if first {
+		s.opts.Logger.Error("the data folder is damaged", "error", err)
+	}
+}
