@@ -14,6 +14,7 @@ func newLabCommand() *cobra.Command {
 	cmd.AddCommand(newLabUpCommand())
 
 	// Measuring it.
+	cmd.AddCommand(newLabBenchCommand(), newLabSliceCommand())
 
 	// Checking its promises.
 

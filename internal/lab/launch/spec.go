@@ -34,6 +34,9 @@ const (
 	NoLinks        = "none"
 )
 
+// NoPart is the entry of Spec.Run for a host that only asks questions.
+const NoPart = "nothing"
+
 const (
 	maxBranches = 16384
 	// unlimitedKbps is what the roster says of a link that has no limit.
@@ -229,6 +232,7 @@ func (s Spec) layout() (layout, error) {
 			err = markRange(l.coordinatorHere, which)
 		case part == "etcd":
 			l.etcdHere = true
+		case part == NoPart:
 		default:
 			err = errors.New("a part is branches:FIRST-LAST, coordinator:N or etcd")
 		}

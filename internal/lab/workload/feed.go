@@ -108,13 +108,22 @@ func (f *Feed) Close() {
 
 // Load sends every branch the batches that come before the live ones.
 func (f *Feed) Load(ctx context.Context) error {
+	return f.load(ctx, func(b Branch) uint64 { return b.LoadBatches })
+}
+
+// LoadUntilMidnight is like Load, but leaves out the traffic of Spec.Today.
+func (f *Feed) LoadUntilMidnight(ctx context.Context) error {
+	return f.load(ctx, func(b Branch) uint64 { return b.LoadBatches - b.TodayBatches })
+}
+
+func (f *Feed) load(ctx context.Context, last func(Branch) uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// Twice the cores keeps them busy while some branches wait for their disks.
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, l := range f.lines {
 		group.Go(func() error {
 			var buf buffer
-			for l.next <= f.workload.Branches[l.Branch].LoadBatches {
+			for l.next <= last(f.workload.Branches[l.Branch]) {
 				patient, cancel := context.WithTimeout(ctx, loadPatience)
 				err := f.deliver(patient, l, &buf)
 				cancel()
@@ -195,9 +204,9 @@ func (f *Feed) deliver(ctx context.Context, l *line, buf *buffer) error {
 	if n <= uint64(len(l.acked)) {
 		return nil
 	}
-	if n <= branch.LoadBatches {
+	if n <= branch.LoadBatches-branch.TodayBatches {
 		f.loaded.Add(int64(len(buf.rows)))
-	} else {
+	} else if n > branch.LoadBatches {
 		f.live.Add(int64(len(buf.rows)))
 	}
 	now := time.Now().UnixNano()
@@ -296,7 +305,7 @@ func (f *Feed) Acknowledged(t time.Time) []uint64 {
 
 // FeedCounts sums what a Feed has done since it was made.
 type FeedCounts struct {
-	// Loaded and Live count acknowledged rows.
+	// Loaded and Live count acknowledged rows, neither of them those of Spec.Today.
 	Loaded, Live int64
 	// Lost counts batches that a branch acknowledged and later asked for again.
 	Lost int64

@@ -72,14 +72,14 @@ func (s *synthetic) item(key string) (Item, bool) {
 	return it, err == nil && string(s.appendKey(make([]byte, 0, 2*keyBytes), it)) == key
 }
 
-// prefixes returns the five sections (50% to 5% of the keys), and then the
-// folders of the first two (3% and 1.25%).
+// prefixes returns the five sections (50% to 5% of the keys), and then
+// their folders (3% to 0.3%).
 func (*synthetic) prefixes() []string {
 	var prefixes []string
 	for _, section := range sections {
 		prefixes = append(prefixes, section.path)
 	}
-	for _, section := range sections[:2] {
+	for _, section := range sections {
 		for _, folder := range hexDigits {
 			prefixes = append(prefixes, section.path+string(folder)+"/")
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Catalogues, by who can be asked for their items.
@@ -73,6 +74,8 @@ type profile struct {
 	weight float64
 	taste  stream
 	stock  []stock
+	// walk is how many batches it takes to load every shelf once.
+	walk uint64
 }
 
 // A stock is a shelf with its traffic.
@@ -87,7 +90,7 @@ func newSynthetic(spec Spec) (*synthetic, []Branch, error) {
 	if at < 0 {
 		return nil, nil, fmt.Errorf("no shape is called %q: choose one of %s", spec.Shape, strings.Join(Shapes(), ", "))
 	}
-	if spec.Branches < 1 || spec.Counters < 1 || spec.Age < 0 {
+	if spec.Branches < 1 || spec.Counters < 1 || spec.Age < 0 || spec.Today < 0 {
 		return nil, nil, errors.New("there must be at least one branch and one counter, and the age must not be negative")
 	}
 	s := &synthetic{
@@ -104,16 +107,16 @@ func newSynthetic(spec Spec) (*synthetic, []Branch, error) {
 	for i, weight := range s.weights() {
 		p := s.newProfile(i, weight)
 		s.branches = append(s.branches, p)
-		b := Branch{Name: fmt.Sprintf("b%04d", i), Weight: weight}
-		rows := 0
+		b := Branch{Name: fmt.Sprintf("b%04d", i), Weight: weight, LoadBatches: p.walk}
 		for _, st := range p.stock {
 			b.Shelves = append(b.Shelves, st.Shelf)
-			rows += st.Len
 		}
 		if s.shape.drifting {
 			b.Shelves = append(b.Shelves, Shelf{novelties, noveltyCount})
 		}
-		b.LoadBatches = uint64((rows + loadRows - 1) / loadRows)
+		if spec.Today > 0 {
+			b.LoadBatches, b.TodayBatches = 2*p.walk, p.walk
+		}
 		branches[i] = b
 	}
 	return s, branches, nil
@@ -143,7 +146,7 @@ func (s *synthetic) newProfile(branch int, weight float64) profile {
 	if s.shape.lopsided {
 		counters *= weight
 	}
-	sum := 0.0
+	sum, rows := 0.0, 0
 	for kind, catalogue := range []int{chainWide, firstRegional + branch%Regions, firstPrivate + branch} {
 		if s.shape.traffic[kind] == 0 {
 			continue
@@ -151,12 +154,13 @@ func (s *synthetic) newProfile(branch int, weight float64) profile {
 		st := stock{Shelf: Shelf{uint32(catalogue), max(1, int(counters*s.shape.counters[kind]+.5))}}
 		st.mass = s.mass(st.Len)
 		st.share = s.shape.traffic[kind] * st.mass
-		sum += st.share
+		sum, rows = sum+st.share, rows+st.Len
 		p.stock = append(p.stock, st)
 	}
 	for i := range p.stock {
 		p.stock[i].share /= sum
 	}
+	p.walk = uint64((rows + loadRows - 1) / loadRows)
 	return p
 }
 
@@ -204,12 +208,12 @@ func (s *synthetic) update(it Item, requests uint64) Update {
 	return Update{it, [2]uint64{requests, requests * size}}
 }
 
-// load walks the branch's shelves in order, loadRows to a batch.
+// load walks the branch's shelves in order, loadRows to a batch: once for Age, and again for Today.
 func (s *synthetic) load(rows []Update, branch int, n uint64) []Update {
 	p := &s.branches[branch]
-	seed := newStream(s.spec.Seed, forLoad, uint64(branch))
-	traffic := s.spec.Rate * p.weight * s.spec.Age.Seconds()
-	from, before := int(n)*loadRows, len(rows)
+	seed := newStream(s.spec.Seed, forLoad, uint64(branch)).fork(n)
+	traffic := s.spec.Rate * p.weight * []time.Duration{s.spec.Age, s.spec.Today}[n/p.walk].Seconds()
+	from, before := int(n%p.walk)*loadRows, len(rows)
 	for _, st := range p.stock {
 		scale := traffic * st.share / st.mass
 		for rank := max(from, 0); rank < min(from+loadRows, st.Len); rank++ {

@@ -24,8 +24,8 @@ const loadRows = 10_000
 type Spec struct {
 	// Shape is one of Shapes.
 	Shape string `json:"shape,omitempty"`
-	// Data is a folder of real counts, which replaces Shape, Branches, Counters
-	// and Age: one NAME.tsv for each branch, with rows of key, requests and bytes.
+	// Data is a folder of real counts, which replaces Shape, Branches, Counters,
+	// Age and Today: one NAME.tsv for each branch, with rows of key, requests and bytes.
 	Data     string `json:"data,omitempty"`
 	Seed     uint64 `json:"seed"`
 	Branches int    `json:"branches"`
@@ -34,6 +34,9 @@ type Spec struct {
 	Counters int `json:"counters"`
 	// Age is how long the branches have been counting, at Rate, when they are loaded.
 	Age time.Duration `json:"age_ns"`
+	// Today is how much longer they have been counting since midnight. It is
+	// loaded after the rest, so that an hour can strike in between.
+	Today time.Duration `json:"today_ns,omitempty"`
 	// Rate is a branch's updates a second, sent in one batch every Interval.
 	Rate     float64       `json:"rate"`
 	Interval time.Duration `json:"interval_ns"`
@@ -73,8 +76,9 @@ type Branch struct {
 	Weight float64
 	// Shelves hold every item that the branch's batches can name.
 	Shelves []Shelf
-	// LoadBatches is how many batches come before the live ones.
-	LoadBatches uint64
+	// LoadBatches is how many batches come before the live ones. The last
+	// TodayBatches of them hold the traffic of Spec.Today.
+	LoadBatches, TodayBatches uint64
 }
 
 // A source is synthetic or real traffic.
@@ -103,7 +107,7 @@ func New(spec Spec) (*Workload, error) {
 	var err error
 	if spec.Data != "" {
 		w.source, w.Branches, err = readRecorded(spec)
-		w.Spec.Shape, w.Spec.Branches, w.Spec.Counters, w.Spec.Age = "", len(w.Branches), 0, 0
+		w.Spec.Shape, w.Spec.Branches, w.Spec.Counters, w.Spec.Age, w.Spec.Today = "", len(w.Branches), 0, 0, 0
 	} else {
 		w.source, w.Branches, err = newSynthetic(spec)
 	}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/lab/bench"
+)
+
+func newLabBenchCommand() *cobra.Command {
+	var config bench.Config
+	cmd := &cobra.Command{
+		Use:   "bench [PHASE...]",
+		Short: "Measure operators' waits on a fleet with live traffic, and check every answer",
+		Long: `Starts a fleet, loads it, keeps updates flowing, and runs each phase in turn. As a phase ends, its
+answers are checked against the traffic and its results are printed. The command fails if an answer is wrong.
+
+A wait runs from the moment that the question was due. With all branches up, an incomplete answer counts as an
+infinite wait. A p99 is given only from 1,000 questions. In the table, "healthy in" is the share of healthy
+branches that answers took in (a branch has 30 s to reconnect after a fault), "gap" the median distance between
+the bounds, "own" the coordinator's own time, "messages" its count of bytes for a mean branch, and "slow link"
+the wire bytes, both ways, on one of the slowest links.
+
+A phase is its kind and then any settings, with commas between. The default is: load
+
+` + bench.PhaseHelp(),
+		Example: `  # A small fleet, in two minutes.
+  treetop lab bench --branches 100 --counters 20000 first,times=1 load,speed=10,for=30s
+
+  # The reference load, then faster to gather a p99, and then with 1% of the branches failing.
+  treetop lab bench --json mixed.json idle load load,speed=12,questions=1200 load,speed=6,for=12m,faults=0.01
+
+  # First-time questions against classic TPUT.
+  treetop lab bench --shape disjoint first first,k=1000,times=1 tput,alpha=0.5/0.8
+
+  # Time windows.
+  treetop lab bench --hour 1m --today 9h first,window=today load,window=today,speed=10 hour`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				args = []string{"load"}
+			}
+			for _, arg := range args {
+				phase, err := bench.ParsePhase(arg)
+				if err != nil {
+					return usageError{err}
+				}
+				if len(config.Slices) > 0 && phase.Conditions != (bench.Conditions{}) {
+					return usagef("phase %s: a fleet on many hosts takes its faults from each slice's --conditions", arg)
+				}
+				config.Phases = append(config.Phases, phase)
+			}
+			if err := config.Validate(); err != nil {
+				return usageError{err}
+			}
+			config.Out = cmd.OutOrStdout()
+			_, err := bench.Run(cmd.Context(), config)
+			return err
+		},
+	}
+	config.RegisterFlags(cmd.Flags())
+	cmd.Flags().StringVar(&config.JSON, "json", "", "also write the results, with every question's wait and rounds, to this `FILE`")
+	cmd.Flags().DurationVar(&config.Settle, "settle", 5*time.Second, "the pause before each phase")
+	cmd.Flags().StringSliceVar(&config.Slices, "slices", nil, "measure a fleet on many hosts: the `HOST:PORT` of every 'treetop lab slice'")
+	return cmd
+}

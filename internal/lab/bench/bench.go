@@ -1,0 +1,275 @@
+// Package bench measures how long operators wait for answers from a fleet of
+// real processes while updates flow, and has the oracle check every answer.
+//
+// Loading a fleet is the costly part, so one run takes a list of phases. Each
+// asks in its own way and under its own faults, and is checked and reported as
+// it ends. A fleet on many hosts has a Host on each; the one that runs the
+// benchmark reads the others' meters and ledgers over HTTP.
+//
+// The rules keep the numbers honest. A wait runs from the moment that the
+// question was due. Classes of question are never pooled. With all branches up,
+// an incomplete answer is an infinite wait, and so is a failure at any time. A
+// p99 is given only from a thousand questions.
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/oracle"
+)
+
+// The reference fleet.
+const (
+	referenceBranches = 2400
+	referenceCounters = 5_000_000
+	referenceRate     = 3000
+)
+
+// A Config says what to measure.
+type Config struct {
+	Setup
+	Phases []*Phase
+	// Slices are the HOST:PORT of the fleet's other hosts, if it has any.
+	Slices []string
+	// Settle is the pause after loading, warming or checking, before the clock starts.
+	Settle time.Duration
+	// JSON is a file to write the Report to after every phase. "": none.
+	JSON string
+	// Out takes the tables.
+	Out io.Writer
+}
+
+type bench struct {
+	Config
+	host   *Host
+	gauges []gauge
+	oracle oracle.Oracle
+	// clients[i] tries coordinator i first.
+	clients    []*client.Client
+	repertoire *repertoire
+	// warmed says when each view was last made familiar.
+	warmed   map[string]time.Time
+	midnight time.Time
+	report   Report
+}
+
+// Run starts this host's part of the fleet and runs the phases. It fails if an
+// answer was wrong or unchecked, or a node died, but not for slowness.
+func Run(ctx context.Context, config Config) (Report, error) {
+	draws := config.Fleet.Seed
+	if len(config.Slices) > 0 {
+		// The fleet may have had earlier runs, whose first-time questions it now knows.
+		draws = uint64(time.Now().UnixNano())
+		if len(config.Fleet.Run) == 0 {
+			config.Fleet.Run = []string{launch.NoPart}
+		}
+	}
+	host, err := StartHost(ctx, config.Setup, config.Out)
+	if err != nil {
+		return Report{}, err
+	}
+	defer host.Stop()
+	b := &bench{
+		Config: config, host: host, warmed: map[string]time.Time{},
+		repertoire: newRepertoire(config.Fleet.Seed, draws, host.workload.Prefixes(), host.fleet.Sites),
+	}
+	urls := host.fleet.CoordinatorURLs
+	for i := range urls {
+		c, err := host.fleet.Client(slices.Concat(urls[i:], urls[:i])...)
+		if err != nil {
+			return Report{}, err
+		}
+		defer c.Close()
+		b.clients = append(b.clients, c)
+	}
+	if err := b.meetHosts(ctx); err != nil {
+		return Report{}, err
+	}
+	b.report.Fleet.print(b.Out)
+
+	var problems []error
+	for _, p := range b.Phases {
+		result, err := b.run(ctx, p)
+		if err != nil {
+			return b.report, fmt.Errorf("phase %s: %w", p.text, err)
+		}
+		result.print(b.Out)
+		b.report.Phases = append(b.report.Phases, result)
+		if err := b.save(); err != nil {
+			return b.report, err
+		}
+		if len(result.Problems) > 0 {
+			problems = append(problems, fmt.Errorf("phase %s: %s", p.text, result.Problems[0]))
+		}
+	}
+	return b.report, errors.Join(problems...)
+}
+
+// meetHosts waits for the other hosts, and checks that together they are the fleet.
+func (b *bench) meetHosts(ctx context.Context) error {
+	w := b.host.workload
+	infos := []Info{b.host.info}
+	b.gauges, b.oracle = []gauge{b.host}, oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{b.host.ledger}}
+	for _, addr := range b.Slices {
+		s := slice("http://" + addr)
+		info, err := s.info(ctx)
+		if err != nil {
+			return err
+		}
+		if info.Traffic != w.Spec {
+			return fmt.Errorf("%s has other traffic (%+v) than this host (%+v): give every host the same flags", addr, info.Traffic, w.Spec)
+		}
+		infos, b.gauges = append(infos, info), append(b.gauges, s)
+		if len(info.Branches) > 0 {
+			b.oracle.Ledgers = append(b.oracle.Ledgers, oracle.NewRemote(string(s), info.Branches))
+		}
+	}
+	spec := b.Fleet
+	fleet := FleetReport{
+		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, Unshaped: spec.Unshaped,
+		Coordinators: len(b.clients), Hosts: len(infos), Cores: runtime.NumCPU(),
+	}
+	var all []int
+	var loaded, loaders int64
+	for _, info := range infos {
+		all = append(all, info.Branches...)
+		fleet.Audited += info.Audited
+		// A host that has started again knows neither what it loaded nor when.
+		if info.Audited == 0 {
+			loaded, loaders = loaded+info.Loaded, loaders+int64(len(info.Branches))
+			if info.Midnight.After(b.midnight) {
+				b.midnight = info.Midnight
+			}
+		}
+	}
+	if slices.Sort(all); !slices.Equal(all, selected(b.host.fleet.Sites, client.Question{})) {
+		return fmt.Errorf("the hosts run %d branches: they must run each of the fleet's %d once", len(all), len(w.Branches))
+	}
+	fleet.MeanCounters = loaded / max(1, loaders)
+	b.report.Fleet = fleet
+	return nil
+}
+
+func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
+	fmt.Fprintf(b.Out, "\n== %s\n", p.text)
+	s := &session{Phase: p, ctx: ctx, bench: b}
+	if before, _ := b.host.weather.report(); before != p.Conditions && b.host.weather.set(Conditions{}) {
+		// The last phase's faults must not be charged to this one.
+		if err := b.host.fleet.WaitConnected(ctx); err != nil {
+			return Result{}, err
+		}
+	}
+	if p.window == "today" {
+		if b.midnight.IsZero() {
+			return Result{}, errors.New("no host knows when today began: load the fleet afresh")
+		}
+		sleepUntil(ctx, b.midnight.Add(2*time.Second))
+	}
+	began := time.Now()
+	sleepUntil(ctx, began.Add(b.Settle))
+	if p.kind.familiar {
+		var views []client.Question
+		for _, q := range b.repertoire.familiar {
+			views = append(views, s.inWindow(q))
+		}
+		if s.warm(views...) {
+			sleepUntil(ctx, time.Now().Add(2*b.Settle))
+		}
+	}
+
+	first, err := each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) { return g.read(ctx, time.Since(began)) })
+	if err != nil {
+		return Result{}, err
+	}
+	b.host.weather.set(p.Conditions)
+	m := measurement{sites: b.host.fleet.Sites, start: time.Now(), first: first}
+	p.kind.ask(s)
+	m.end, m.exchanges = time.Now(), s.exchanges
+	m.last, err = each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) {
+		r, err := g.read(ctx, time.Since(m.start))
+		r.moveOutages(time.Since(r.Now))
+		return r, err
+	})
+	if err = errors.Join(err, s.err, ctx.Err()); err != nil {
+		return Result{}, err
+	}
+
+	checking := time.Now()
+	m.verdicts, m.checkErr = b.check(ctx, s.exchanges)
+	result := m.result(p)
+	result.CheckSeconds = time.Since(checking).Seconds()
+	return result, nil
+}
+
+// moveOutages puts another host's outages on this host's clock.
+func (r *Reading) moveOutages(by time.Duration) {
+	for i := range r.Outages {
+		o := &r.Outages[i]
+		if o.From = o.From.Add(by); !o.To.IsZero() {
+			o.To = o.To.Add(by)
+		}
+	}
+}
+
+// check returns the oracle's verdict on each exchange that has an answer.
+func (b *bench) check(ctx context.Context, exchanges []*exchange) (map[*exchange]oracle.Verdict, error) {
+	answered := slices.DeleteFunc(slices.Clone(exchanges), func(e *exchange) bool { return e.err != nil })
+	var cases []oracle.Case
+	for _, e := range answered {
+		q := e.question
+		cases = append(cases, oracle.Case{
+			By: q.By, K: q.K, Prefix: q.Prefix, Branches: selected(b.host.fleet.Sites, q),
+			Since: q.Since, Until: q.Until, Fresh: e.sent.Add(-q.MaxAge), Answer: e.answer,
+		})
+	}
+	list, err := b.oracle.Check(ctx, cases)
+	verdicts := map[*exchange]oracle.Verdict{}
+	for i, v := range list {
+		verdicts[answered[i]] = v
+	}
+	return verdicts, err
+}
+
+func (b *bench) wire(ctx context.Context) (sum Wire, err error) {
+	wires, err := each(ctx, b.gauges, func(ctx context.Context, g gauge) (Wire, error) { return g.wire(ctx) })
+	for _, w := range wires {
+		sum.add(w)
+	}
+	return sum, err
+}
+
+// each calls f for every host at once.
+func each[T any](ctx context.Context, gauges []gauge, f func(context.Context, gauge) (T, error)) ([]T, error) {
+	results := make([]T, len(gauges))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, g := range gauges {
+		group.Go(func() (err error) {
+			results[i], err = f(ctx, g)
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+func (b *bench) save() error {
+	if b.JSON == "" {
+		return nil
+	}
+	text, err := json.Marshal(b.report)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(b.JSON, append(text, '\n'), 0o644)
+}

@@ -1,0 +1,257 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/oracle"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// A Setup is a fleet and its traffic. All hosts of one fleet have the same
+// Setup, but for Fleet.Dir, Fleet.Run and Record.
+type Setup struct {
+	Fleet launch.Spec
+	// Traffic takes its Seed and Branches from Fleet.
+	Traffic workload.Spec
+	// Hour is the length of the fleet's hour.
+	Hour time.Duration
+	// Record is a folder in which to note acknowledgements, so that the host can
+	// start again on its data. "": note them in memory only.
+	Record string
+}
+
+// RegisterFlags lets a command line fill the setup. The defaults are the
+// reference fleet with as much traffic as one large machine can carry.
+func (s *Setup) RegisterFlags(flags *pflag.FlagSet) {
+	s.Fleet = launch.Spec{Branches: referenceBranches, Seed: 1, Loss: launch.ReferenceLoss}
+	s.Fleet.RegisterFlags(flags)
+	flags.StringVar(&s.Traffic.Shape, "shape", "mixed", "the shape of the traffic: "+strings.Join(workload.Shapes(), ", "))
+	flags.StringVar(&s.Traffic.Data, "data", "", "a `FOLDER` of real counts to use instead: for each branch NAME.tsv, with rows of key, requests and bytes")
+	flags.IntVar(&s.Traffic.Counters, "counters", 101_000, "a branch's keys, on average; those with no request within --age are not loaded")
+	flags.DurationVar(&s.Traffic.Age, "age", 24*time.Hour, "how long the branches have been counting when they are loaded")
+	flags.DurationVar(&s.Traffic.Today, "today", 0, "load this much more traffic after an hour has struck, for phases with window=today")
+	flags.Float64Var(&s.Traffic.Rate, "rate", 100, "a branch's updates a second, on average")
+	flags.DurationVar(&s.Traffic.Interval, "interval", time.Second, "the time from one of a branch's batches to the next")
+	flags.DurationVar(&s.Hour, "hour", time.Hour, "the length of the fleet's hour; shorten it to measure windows")
+}
+
+// Validate says what is wrong with the setup, if anything.
+func (s Setup) Validate() error {
+	_, _, err := s.resolve()
+	return err
+}
+
+func (s Setup) resolve() (*workload.Workload, launch.Spec, error) {
+	s.Traffic.Seed, s.Traffic.Branches = s.Fleet.Seed, s.Fleet.Branches
+	w, err := workload.New(s.Traffic)
+	if err != nil {
+		return nil, s.Fleet, err
+	}
+	if s.Hour < time.Second || s.Hour%time.Second != 0 {
+		return nil, s.Fleet, errors.New("--hour must be a whole number of seconds")
+	}
+	hour := "--hour=" + s.Hour.String()
+	s.Fleet.Names = w.Names()
+	s.Fleet.BranchArgs = append([]string{hour}, s.Fleet.BranchArgs...)
+	s.Fleet.CoordinatorArgs = append([]string{hour}, s.Fleet.CoordinatorArgs...)
+	return w, s.Fleet, s.Fleet.Validate()
+}
+
+// A Host is this machine's part of a fleet under test: its nodes, their traffic and their faults.
+type Host struct {
+	setup    Setup
+	workload *workload.Workload
+	fleet    *launch.Fleet
+	feed     *workload.Feed
+	ledger   *oracle.Replayer
+	meter    *meter
+	weather  *weather
+	info     Info
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	mu      sync.Mutex
+	feedErr error
+}
+
+// Info is what does not change while a host runs.
+type Info struct {
+	Traffic workload.Spec `json:"traffic"`
+	// Branches are the host's, by their places in the fleet.
+	Branches []int `json:"branches"`
+	// Loaded is how many counters this run of the host loaded.
+	Loaded int64 `json:"loaded"`
+	// Audited is how many batches, acknowledged in earlier runs, were found to be there.
+	Audited uint64 `json:"audited"`
+	// Midnight is the hour on which the traffic of "today" starts.
+	Midnight time.Time `json:"midnight"`
+	// Ready is when live traffic began. It tells one run of a host from the next.
+	Ready time.Time `json:"ready"`
+}
+
+// StartHost starts the nodes, loads them and sets the live traffic going. It
+// tells log of each step. ctx governs only the start: call Stop when done.
+func StartHost(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
+	w, spec, err := setup.resolve()
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	fleet, err := launch.Start(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{setup: setup, workload: w, fleet: fleet, meter: newMeter(fleet), weather: newWeather(fleet, spec.Seed), info: Info{Traffic: w.Spec}}
+	var targets []workload.Target
+	for _, b := range fleet.Branches {
+		targets = append(targets, workload.Target{Branch: b.Index, URL: b.URL})
+		h.info.Branches = append(h.info.Branches, b.Index)
+	}
+	h.feed = workload.NewFeed(w, targets)
+	h.ledger = oracle.NewReplayer(w, h.info.Branches, h.feed.Acknowledged)
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	h.stop = stop
+	fmt.Fprintf(log, "Started %d branches and %d coordinators in %.0f s.\n", len(fleet.Branches), len(fleet.Coordinators), time.Since(began).Seconds())
+	if err := h.load(ctx, log); err != nil {
+		err = errors.Join(err, fleet.Err())
+		h.Stop()
+		return nil, err
+	}
+	h.info.Ready = time.Now()
+	h.running.Go(func() { h.meter.run(running) })
+	h.running.Go(func() {
+		err := h.feed.Run(running)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.feedErr = err
+	})
+	return h, nil
+}
+
+func (h *Host) load(ctx context.Context, log io.Writer) (err error) {
+	if len(h.fleet.Branches) == 0 {
+		return nil
+	}
+	if h.setup.Record != "" {
+		if err := h.feed.Record(h.setup.Record); err != nil {
+			return err
+		}
+		if h.info.Audited, err = h.feed.Audit(ctx); err != nil {
+			return err
+		}
+		if h.info.Audited > 0 {
+			fmt.Fprintf(log, "All %d batches that were acknowledged before this start are there.\n", h.info.Audited)
+		}
+	}
+	began := time.Now()
+	if err := h.feed.LoadUntilMidnight(ctx); err != nil {
+		return err
+	}
+	h.info.Loaded, h.info.Midnight = h.feed.Counts().Loaded, nextHour(time.Now(), h.setup.Hour)
+	fmt.Fprintf(log, "Loaded %d counters in %.0f s.\n", h.info.Loaded, time.Since(began).Seconds())
+	if h.workload.Spec.Today > 0 && h.info.Audited == 0 {
+		fmt.Fprintf(log, "Loading today's traffic once the hour strikes, at %s.\n", h.info.Midnight.Format(time.TimeOnly))
+		sleepUntil(ctx, h.info.Midnight.Add(time.Second))
+	}
+	if err := h.feed.Load(ctx); err != nil {
+		return err
+	}
+	// Loading takes the whole machine, which may have cost some connections.
+	return h.fleet.WaitConnected(ctx)
+}
+
+// nextHour returns the first whole hour after t. Hours count from the Unix epoch.
+func nextHour(t time.Time, hour time.Duration) time.Time {
+	step := int64(hour / time.Second)
+	return time.Unix((t.Unix()/step+1)*step, 0)
+}
+
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	select {
+	case <-time.After(time.Until(t)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// SetConditions mends the present faults and starts those of c, unless they are the same.
+func (h *Host) SetConditions(c Conditions) { h.weather.set(c) }
+
+// Stop ends the traffic and the nodes.
+func (h *Host) Stop() {
+	h.stop()
+	h.weather.stop()
+	h.running.Wait()
+	h.feed.Close()
+	h.fleet.Stop()
+}
+
+// A Reading is the state of a host's meters. Counts are since the host started.
+type Reading struct {
+	Ready time.Time `json:"ready"`
+	Now   time.Time `json:"now"`
+	Wire  Wire      `json:"wire"`
+	// Peak is the most that one of the slowest links carried in peakWindow, in the period asked about.
+	Peak     Bytes               `json:"peak"`
+	Lateness emulator.Lateness   `json:"lateness"`
+	Feed     workload.FeedCounts `json:"feed"`
+
+	Branches     launch.Usage   `json:"branches"`
+	Coordinators []launch.Usage `json:"coordinators"`
+	// Lab is the host's own process, which carries the links and the feed.
+	Lab launch.Usage `json:"lab"`
+
+	Conditions Conditions `json:"conditions"`
+	Outages    []Outage   `json:"outages"`
+	// Trouble tells of a node that died unbidden, or of traffic that was refused or lost.
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// A gauge is a host as a benchmark sees it, here or over the network.
+type gauge interface {
+	wire(context.Context) (Wire, error)
+	read(ctx context.Context, period time.Duration) (Reading, error)
+}
+
+func (h *Host) wire(context.Context) (Wire, error) { return h.meter.wire(), nil }
+
+func (h *Host) read(_ context.Context, period time.Duration) (Reading, error) {
+	r := Reading{
+		Ready: h.info.Ready, Wire: h.meter.wire(), Peak: h.meter.peak(period), Lateness: h.fleet.Emulator.Lateness(),
+		Feed: h.feed.Counts(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
+	}
+	for _, c := range h.fleet.Coordinators {
+		r.Coordinators = append(r.Coordinators, c.Usage())
+	}
+	r.Conditions, r.Outages = h.weather.report()
+	if h.info.Audited > 0 {
+		// What befell the branches before this start is not known.
+		for _, b := range h.info.Branches {
+			r.Outages = append(r.Outages, Outage{Branch: b, Kind: "restarted", From: time.Unix(0, 0), To: h.info.Ready})
+		}
+	}
+	r.Outages = slices.DeleteFunc(r.Outages, func(o Outage) bool { return !o.To.IsZero() && time.Since(o.To) > period+reconnectGrace })
+
+	h.mu.Lock()
+	trouble := cmp.Or(h.fleet.Err(), h.feedErr, h.weather.err())
+	h.mu.Unlock()
+	if r.Feed.Lost > 0 {
+		r.Trouble = fmt.Sprintf("branches asked again for %d batches that they had acknowledged", r.Feed.Lost)
+	} else if trouble != nil {
+		r.Trouble = trouble.Error()
+	}
+	r.Now = time.Now()
+	return r, nil
+}

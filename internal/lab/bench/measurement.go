@@ -1,0 +1,270 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/oracle"
+)
+
+const (
+	minForP99 = 1000
+	// reconnectGrace is how long a branch has to connect again after a fault.
+	reconnectGrace = 30 * time.Second
+	// slowFamiliar is the wait above which a fleet has not recovered from losing a coordinator.
+	slowFamiliar = 1.5
+)
+
+var infinite = Figure(math.Inf(1))
+
+// A measurement is the raw material of a Result.
+type measurement struct {
+	sites      []launch.Site
+	start, end time.Time
+	exchanges  []*exchange
+	// first and last have a reading for each host.
+	first, last []Reading
+	verdicts    map[*exchange]oracle.Verdict
+	checkErr    error
+}
+
+func (m *measurement) result(p *Phase) Result {
+	r := Result{Phase: p.text, Seconds: m.end.Sub(m.start).Seconds()}
+	var outages []Outage
+	for _, reading := range m.last {
+		outages = append(outages, reading.Outages...)
+	}
+	for _, o := range outages {
+		from, to := max(0, o.From.Sub(m.start).Seconds()), min(r.Seconds, cmp.Or(o.To, m.end).Sub(m.start).Seconds())
+		r.MeanOut += max(0, to-from) / r.Seconds
+	}
+	if m.checkErr != nil {
+		r.Problems = append(r.Problems, "the answers could not be checked: "+m.checkErr.Error())
+	}
+
+	slices.SortFunc(m.exchanges, func(a, b *exchange) int { return a.due.Compare(b.due) })
+	var tallies []*tally
+	for _, e := range m.exchanges {
+		i := slices.IndexFunc(tallies, func(t *tally) bool { return t.name == e.class })
+		if i < 0 {
+			i, tallies = len(tallies), append(tallies, &tally{name: e.class})
+		}
+		record := m.record(e, outages, tallies[i])
+		r.Questions = append(r.Questions, record)
+		if _, checked := m.verdicts[e]; checked {
+			r.Checked++
+		}
+		if record.ListedOnly {
+			r.ListedOnly++
+		}
+		if len(record.Faults) > 0 {
+			r.Wrong++
+			r.Problems = append(r.Problems, fmt.Sprintf("the answer at %.1f s (%s, k = %d) is wrong: %s", record.At, record.View, record.K, record.Faults[0]))
+		}
+	}
+	for _, t := range tallies {
+		r.Classes = append(r.Classes, t.class())
+	}
+	if p.KillCoordinator > 0 {
+		r.Recovery = new(0.0)
+		for _, q := range r.Questions {
+			if q.Class == classFamiliar && q.Wait > slowFamiliar {
+				*r.Recovery = max(*r.Recovery, q.At+q.Took-p.KillCoordinator.Seconds())
+			}
+		}
+	}
+	m.readMeters(&r)
+	return r
+}
+
+// A tally gathers the questions of one class.
+type tally struct {
+	name    string
+	records []Record
+	rounds  [4]int
+	gaps    []Figure
+	// Each ratio's parts are summed over the answers.
+	certain, healthy, healthyAtOnce ratio
+}
+
+type ratio struct{ part, whole int }
+
+func (r *ratio) count(in bool) {
+	if r.whole++; in {
+		r.part++
+	}
+}
+
+func (r ratio) share() float64 { return float64(r.part) / float64(max(1, r.whole)) }
+
+// record describes an exchange, and adds it to its class's tally.
+func (m *measurement) record(e *exchange, outages []Outage, t *tally) (r Record) {
+	defer func() { t.records = append(t.records, r) }()
+	r = Record{
+		Class: e.class, View: viewName(e.question), K: e.question.K, Verdict: m.verdicts[e],
+		At: e.due.Sub(m.start).Seconds(), Took: e.done.Sub(e.due).Seconds(), Wait: infinite,
+	}
+	branches := selected(m.sites, e.question)
+	if e.wire != nil {
+		r.FleetBytes = e.wire.All.Up + e.wire.All.Down
+		var sum, links int64
+		for _, b := range branches {
+			if bytes, slow := e.wire.Slowest[b]; slow {
+				sum, links = sum+bytes.Up+bytes.Down, links+1
+			}
+		}
+		r.LinkBytes = sum / max(1, links)
+	}
+	if e.err != nil {
+		r.Error = e.err.Error()
+		return r
+	}
+
+	a := e.answer
+	r.Status, r.Explain, r.Missing = a.Status, a.Explain, map[client.Reason]int{}
+	missing := map[string]client.Missing{}
+	for _, absence := range a.Missing {
+		missing[absence.Branch] = absence
+		r.Missing[absence.Reason]++
+	}
+	failing, recovering := map[int]bool{}, map[int]bool{}
+	for _, o := range outages {
+		if asked := e.sent.Add(-e.question.MaxAge); o.From.Before(e.done) {
+			failing[o.Branch] = failing[o.Branch] || o.To.IsZero() || o.To.After(asked)
+			recovering[o.Branch] = recovering[o.Branch] || o.To.Add(reconnectGrace).After(asked)
+		}
+	}
+	allUp := true
+	for _, b := range branches {
+		absence, absent := missing[m.sites[b].Name]
+		if !failing[b] {
+			t.healthyAtOnce.count(!absent)
+		}
+		if failing[b] || recovering[b] {
+			allUp = false
+			continue
+		}
+		if t.healthy.count(!absent); absent && len(r.HealthyMissing) < 3 {
+			r.HealthyMissing = append(r.HealthyMissing, absence)
+		}
+	}
+	if len(r.Faults) == 0 && (a.Status == client.Exact || !allUp) {
+		r.Wait = Figure(r.Took)
+	}
+
+	t.rounds[min(max(a.Rounds, 0), len(t.rounds)-1)]++
+	for _, row := range a.Items {
+		t.certain.count(row.Certain)
+		if row.Upper == nil || row.Lower == 0 {
+			t.gaps = append(t.gaps, infinite)
+		} else if a.Status != client.Exact {
+			t.gaps = append(t.gaps, Figure(*row.Upper-row.Lower)/Figure(row.Lower))
+		}
+	}
+	if a.Explain != nil {
+		for _, round := range a.Explain.Rounds {
+			r.MessageBytes += round.BytesSent + round.BytesReceived
+		}
+		r.MessageBytes /= int64(len(branches))
+	}
+	return r
+}
+
+// quantile returns the least value that a share q of the values do not exceed. It sorts them.
+func quantile[T cmp.Ordered](values []T, q float64) (value T) {
+	if len(values) == 0 {
+		return value
+	}
+	slices.Sort(values)
+	return values[max(0, int(math.Ceil(q*float64(len(values))-1e-9))-1)]
+}
+
+func (t *tally) class() Class {
+	c := Class{
+		Name: t.name, Questions: len(t.records), Healthy: t.healthy.share(), HealthyAtOnce: t.healthyAtOnce.share(),
+		Certain: t.certain.share(), Gap: quantile(t.gaps, .5),
+		Slowest: slices.MaxFunc(t.records, func(a, b Record) int { return cmp.Or(cmp.Compare(a.Wait, b.Wait), cmp.Compare(a.Took, b.Took)) }),
+	}
+	var waits []Figure
+	var own []float64
+	var message, link, fleet []int64
+	var exact ratio
+	for _, r := range t.records {
+		waits, fleet = append(waits, r.Wait), append(fleet, r.FleetBytes)
+		exact.count(r.Status == client.Exact)
+		if r.Error != "" {
+			c.Failed++
+		}
+		if r.LinkBytes > 0 {
+			link = append(link, r.LinkBytes)
+		}
+		if r.Explain != nil {
+			own, message = append(own, r.Explain.OwnSeconds), append(message, r.MessageBytes)
+		}
+	}
+	c.P50, c.Worst, c.Exact = quantile(waits, .5), quantile(waits, 1), exact.share()
+	if len(waits) >= minForP99 {
+		c.P99 = new(quantile(waits, .99))
+	}
+	for _, n := range t.rounds {
+		c.Rounds = append(c.Rounds, ratio{n, c.Questions - c.Failed}.share())
+	}
+	c.Own, c.WorstOwn = quantile(own, .5), quantile(own, 1)
+	c.MessageBytes, c.LinkBytes, c.FleetBytes = quantile(message, .5), quantile(link, .5), quantile(fleet, .5)
+	return c
+}
+
+// readMeters fills in what the hosts counted between their first and last readings.
+func (m *measurement) readMeters(r *Result) {
+	var lateness emulator.Lateness
+	var slowest, peak Bytes
+	var links, linkSeconds float64
+	for i, last := range m.last {
+		first := m.first[i]
+		if !first.Ready.Equal(last.Ready) {
+			// The host has started again, and its meters with it.
+			first = Reading{Now: last.Ready}
+			r.Restarts++
+		}
+		seconds := last.Now.Sub(first.Now).Seconds()
+		cores := func(from, to launch.Usage) float64 { return (to.CPU - from.CPU).Seconds() / seconds }
+		for j, usage := range last.Coordinators {
+			if j < len(first.Coordinators) {
+				r.Coordinators = Consumption{max(r.Coordinators.Cores, cores(first.Coordinators[j], usage)), max(r.Coordinators.Bytes, usage.PeakRSS)}
+			}
+		}
+		r.Branches = Consumption{r.Branches.Cores + cores(first.Branches, last.Branches), r.Branches.Bytes + last.Branches.Private}
+		r.Lab = Consumption{r.Lab.Cores + cores(first.Lab, last.Lab), r.Lab.Bytes + last.Lab.Private}
+		r.UpdateRate += float64(last.Feed.Live-first.Feed.Live) / seconds / float64(len(m.sites))
+
+		lateness, peak = lateness.Add(last.Lateness.Since(first.Lateness)), peak.most(last.Peak)
+		wire := last.Wire.since(first.Wire)
+		r.Links.Fleet = r.Links.Fleet.plus(wire.All)
+		for _, bytes := range wire.Slowest {
+			slowest, links, linkSeconds = slowest.plus(bytes), links+1, linkSeconds+seconds
+		}
+		if last.Conditions != (Conditions{}) && !slices.Contains(r.Conditions, last.Conditions) {
+			r.Conditions = append(r.Conditions, last.Conditions)
+		}
+		if last.Trouble != "" {
+			r.Problems = append(r.Problems, last.Trouble)
+		}
+	}
+	r.Emulator, r.KeptTime = lateness.String(), lateness.KeptTime()
+
+	use := &r.Links
+	if use.Kbps = slowestKbps(m.sites); use.Kbps > 0 {
+		rate := float64(use.Kbps) * 1000 / 8
+		use.MeanUp, use.MeanDown = float64(slowest.Up)/rate/linkSeconds, float64(slowest.Down)/rate/linkSeconds
+		use.PeakUp, use.PeakDown = float64(peak.Up)/rate/peakWindow.Seconds(), float64(peak.Down)/rate/peakWindow.Seconds()
+	}
+	if timed := len(slices.DeleteFunc(slices.Clone(r.Questions), func(q Record) bool { return q.At < 0 })); timed > 0 {
+		use.PerQuestion = int64(float64(slowest.Up+slowest.Down) / links / float64(timed))
+	}
+}

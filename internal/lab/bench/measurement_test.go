@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/oracle"
+)
+
+var start = time.Unix(1_800_000_000, 0)
+
+func at(seconds float64) time.Time { return start.Add(time.Duration(seconds * float64(time.Second))) }
+
+func sites(t *testing.T, n int) []launch.Site {
+	sites, err := launch.Spec{Branches: n}.Sites()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sites
+}
+
+// newMeasurement is 100 s of four branches, the first of them at 128 Kb/s.
+func newMeasurement(t *testing.T) *measurement {
+	return &measurement{
+		sites: sites(t, 4), start: start, end: at(100), verdicts: map[*exchange]oracle.Verdict{},
+		first: []Reading{{Now: start, Wire: Wire{Slowest: map[int]Bytes{0: {Up: 500}}}}},
+		last:  []Reading{{Now: at(100), Wire: Wire{Slowest: map[int]Bytes{0: {Up: 80_500, Down: 16_000}}}}},
+	}
+}
+
+// add notes a question that was sent a little after it was due.
+func (m *measurement) add(class string, due, wait float64, missing ...string) *exchange {
+	a := &client.Answer{Status: client.Exact, Rounds: 1}
+	for _, name := range missing {
+		a.Status, a.Missing = client.Incomplete, append(a.Missing, client.Missing{Branch: name, Reason: client.Late})
+	}
+	e := &exchange{class: class, due: at(due), sent: at(due + wait/2), done: at(due + wait), answer: a}
+	m.exchanges = append(m.exchanges, e)
+	return e
+}
+
+func near[T ~float64](got T, want float64) bool { return math.Abs(float64(got)-want) < 1e-6 }
+
+func TestClassesAreKeptApart(t *testing.T) {
+	m := newMeasurement(t)
+	for i := range 1000 {
+		m.add(classFamiliar, 1, float64(i+1)/1000)
+		if i > 0 {
+			m.add(classFirstTime, 2, 3)
+		}
+	}
+	r := m.result(&Phase{})
+	if c := r.Classes[0]; !near(c.P50, .5) || c.P99 == nil || !near(*c.P99, .99) || !near(c.Worst, 1) {
+		t.Errorf("waits of 1 to 1,000 ms gave %+v", c)
+	}
+	if c := r.Classes[1]; c.P99 != nil || !near(c.P50, 3) {
+		t.Errorf("999 waits of 3 s gave %+v", c)
+	}
+	if !near(r.Links.MeanUp, .05) || !near(r.Links.MeanDown, .01) {
+		t.Errorf("800 and 160 bytes a second on 128 Kb/s gave %+v", r.Links)
+	}
+}
+
+func TestGivingUpIsNotFast(t *testing.T) {
+	m := newMeasurement(t)
+	m.last[0].Outages = []Outage{{Branch: 1, From: at(10), To: at(20)}}
+	m.add("all up", 5, 1, "b0002")
+	m.add("one down", 15, 1, "b0001", "b0002")
+	m.add("elsewhere", 16, 1, "b0002").question.Where = []string{"region=r02"}
+	m.add("reconnecting", 25, 1, "b0001")
+	m.add("long back", 60, 1, "b0001")
+	m.add("failed", 70, 1).err = errors.New("refused")
+	m.verdicts[m.add("wrong", 80, 1)] = oracle.Verdict{Faults: []string{"a wrong total"}}
+
+	r := m.result(&Phase{})
+	for _, c := range r.Classes {
+		if finite := c.Name == "one down" || c.Name == "reconnecting"; finite == (c.Worst == infinite) {
+			t.Errorf("%s: the wait counts as %v", c.Name, c.Worst)
+		}
+	}
+	if down, back := r.Classes[1], r.Classes[3]; !near(down.Healthy, 2./3) || back.Healthy != 1 || back.HealthyAtOnce != .75 {
+		t.Errorf("healthy branches included: %v with one down; %v or %v just after", down.Healthy, back.Healthy, back.HealthyAtOnce)
+	}
+	if !near(r.MeanOut, .1) || r.Wrong != 1 || len(r.Problems) != 1 {
+		t.Errorf("%v branches out, %d wrong, problems %q", r.MeanOut, r.Wrong, r.Problems)
+	}
+	if text, err := json.Marshal(r); err != nil || !strings.Contains(string(text), `"worst":null`) {
+		t.Errorf("an infinite wait is not null in JSON: %v", err)
+	}
+}
+
+func TestPeakIsOverTwentySeconds(t *testing.T) {
+	m, now := &meter{}, time.Now()
+	var sum Bytes
+	for second := range 100 {
+		sum.Down += 10
+		if 30 <= second && second < 35 {
+			sum.Up += 1000
+		}
+		m.samples = append(m.samples, sample{now.Add(time.Duration(second-100) * time.Second), []Bytes{{}, sum}})
+	}
+	if all, late := m.peak(time.Hour), m.peak(50*time.Second); all != (Bytes{5000, 200}) || late != (Bytes{0, 200}) {
+		t.Errorf("the peaks are %v, and %v in the second half", all, late)
+	}
+}

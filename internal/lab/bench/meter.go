@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"maps"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/launch"
+)
+
+const (
+	// peakWindow is the period over which Treetop promises to take only its share of a link.
+	peakWindow = 20 * time.Second
+	// longestPeriod is how far back a meter remembers.
+	longestPeriod = 3 * time.Hour
+)
+
+// Bytes is traffic on the wire. Up is from the branch to the coordinators.
+type Bytes struct {
+	Up   int64 `json:"up"`
+	Down int64 `json:"down"`
+}
+
+func (b Bytes) plus(c Bytes) Bytes  { return Bytes{b.Up + c.Up, b.Down + c.Down} }
+func (b Bytes) minus(c Bytes) Bytes { return Bytes{b.Up - c.Up, b.Down - c.Down} }
+func (b Bytes) most(c Bytes) Bytes  { return Bytes{max(b.Up, c.Up), max(b.Down, c.Down)} }
+
+// Wire is the traffic of all links, and of each of the fleet's slowest by its branch.
+type Wire struct {
+	All     Bytes         `json:"all"`
+	Slowest map[int]Bytes `json:"slowest"`
+}
+
+// since returns the traffic after an earlier reading of the same links.
+func (w Wire) since(earlier Wire) Wire {
+	d := Wire{All: w.All.minus(earlier.All), Slowest: map[int]Bytes{}}
+	for b, bytes := range w.Slowest {
+		d.Slowest[b] = bytes.minus(earlier.Slowest[b])
+	}
+	return d
+}
+
+// add takes in the traffic of other links.
+func (w *Wire) add(other Wire) {
+	if w.Slowest == nil {
+		w.Slowest = map[int]Bytes{}
+	}
+	w.All = w.All.plus(other.All)
+	maps.Copy(w.Slowest, other.Slowest)
+}
+
+// slowestKbps returns the rate of the fleet's slowest links, or 0 if they have no limit.
+func slowestKbps(sites []launch.Site) int {
+	kbps := sites[0].Shape.Kbps
+	for _, s := range sites {
+		kbps = min(kbps, s.Shape.Kbps)
+	}
+	return kbps
+}
+
+// A meter reads a host's slowest links every second.
+type meter struct {
+	all, slowest []*launch.Branch
+
+	mu      sync.Mutex
+	samples []sample
+}
+
+type sample struct {
+	at    time.Time
+	links []Bytes
+}
+
+func newMeter(fleet *launch.Fleet) *meter {
+	m, kbps := &meter{all: fleet.Branches}, slowestKbps(fleet.Sites)
+	for _, b := range fleet.Branches {
+		if b.Shape.Kbps == kbps {
+			m.slowest = append(m.slowest, b)
+		}
+	}
+	return m
+}
+
+func carried(b *launch.Branch) Bytes {
+	counts := b.Link.Counts()
+	return Bytes{counts.Up.Bytes, counts.Down.Bytes}
+}
+
+func (m *meter) wire() Wire {
+	w := Wire{Slowest: map[int]Bytes{}}
+	for _, b := range m.all {
+		w.All = w.All.plus(carried(b))
+	}
+	for _, b := range m.slowest {
+		w.Slowest[b.Index] = carried(b)
+	}
+	return w
+}
+
+func (m *meter) run(ctx context.Context) {
+	for sleepUntil(ctx, time.Now().Add(time.Second)) {
+		s := sample{at: time.Now()}
+		for _, b := range m.slowest {
+			s.links = append(s.links, carried(b))
+		}
+		m.mu.Lock()
+		if m.samples = append(m.samples, s); s.at.Sub(m.samples[0].at) > longestPeriod {
+			m.samples = m.samples[1:]
+		}
+		m.mu.Unlock()
+	}
+}
+
+// peak returns the most that any link carried, each way, in peakWindow within the last period.
+func (m *meter) peak(period time.Duration) (peak Bytes) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	from := 0
+	for _, s := range m.samples {
+		if time.Since(s.at) > period {
+			from++
+			continue
+		}
+		// Samples come a little over a second apart, so half a second of slack
+		// finds the one that opens the window, and scaling takes the slack out.
+		for s.at.Sub(m.samples[from].at) > peakWindow+time.Second/2 {
+			from++
+		}
+		scale := min(1, float64(peakWindow)/float64(s.at.Sub(m.samples[from].at)))
+		for i, bytes := range s.links {
+			d := bytes.minus(m.samples[from].links[i])
+			peak = peak.most(Bytes{int64(float64(d.Up) * scale), int64(float64(d.Down) * scale)})
+		}
+	}
+	return peak
+}
+
+func ownUsage() launch.Usage { return launch.UsageOf(os.Getpid()) }

@@ -1,0 +1,189 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// A Phase is one measurement on a loaded fleet. It is written as its kind and
+// then any settings, such as "load,speed=10,questions=1000,faults=0.01".
+type Phase struct {
+	text string
+	kind kind
+	Conditions
+
+	duration, within, gap       time.Duration
+	wait, maxAge, limit         time.Duration
+	operators, questions, times int
+	k                           int
+	speed, first                float64
+	window                      string
+	by, scopes, alphas          choices
+}
+
+// A kind of phase has its own settings, and its own way to ask.
+type kind struct {
+	name, summary string
+	settings      func(*Phase, *pflag.FlagSet)
+	// familiar kinds have the familiar views asked about before the clock starts.
+	familiar bool
+	ask      func(*session)
+}
+
+var kinds = []kind{
+	{"load", "operators ask on a schedule, each every 1 to 5 minutes", func(p *Phase, f *pflag.FlagSet) {
+		f.IntVar(&p.operators, "operators", 40, "how many operators")
+		f.Float64Var(&p.speed, "speed", 1, "how many times faster than that they ask")
+		f.Float64Var(&p.first, "first", .1, "the share of questions that are first-time")
+		f.DurationVar(&p.duration, "for", 5*time.Minute, "how long they ask")
+		f.IntVar(&p.questions, "questions", 0, "or else how many questions they ask")
+		f.DurationVar(&p.maxAge, "max-age", 0, "the max_age of familiar questions")
+		p.registerAsking(f, 0, 2*time.Minute)
+	}, true, (*session).askOnSchedule},
+	{"burst", "many familiar questions come close together", func(p *Phase, f *pflag.FlagSet) {
+		f.IntVar(&p.questions, "questions", 40, "how many questions in a burst")
+		f.DurationVar(&p.within, "within", 10*time.Second, "how long a burst lasts")
+		f.IntVar(&p.times, "times", 3, "how many bursts")
+		f.DurationVar(&p.gap, "gap", 20*time.Second, "the pause between bursts")
+		p.registerAsking(f, 0, 2*time.Minute)
+	}, true, (*session).askInBursts},
+	{"idle", "nobody asks; put it first to see the links with no view in use", func(p *Phase, f *pflag.FlagSet) {
+		f.DurationVar(&p.duration, "for", 30*time.Second, "how long")
+	}, false, (*session).askNothing},
+	{"first", "first-time questions, one at a time, that use no memory of earlier ones", func(p *Phase, f *pflag.FlagSet) {
+		p.registerSingly(f, 2, scopes)
+		p.registerAsking(f, 0, 5*time.Minute)
+	}, false, (*session).askSingly},
+	{"familiar", "familiar questions, one at a time", func(p *Phase, f *pflag.FlagSet) {
+		p.registerSingly(f, 3, scopes[:1])
+		p.registerAsking(f, 0, 2*time.Minute)
+	}, false, (*session).askSingly},
+	{"tput", "classic TPUT, one question at a time", func(p *Phase, f *pflag.FlagSet) {
+		p.registerSingly(f, 1, scopes[:1])
+		p.alphas = choices{"0.5"}
+		f.Var(&p.alphas, "alpha", "the values of α")
+		p.registerAsking(f, 10*time.Minute, 10*time.Minute)
+	}, false, (*session).askSingly},
+	{"hour", "the first question after the hour strikes, about today, the last hour and the new one in turn; shorten --hour", func(p *Phase, f *pflag.FlagSet) {
+		p.window, p.limit = "today", 2*time.Minute
+		f.IntVar(&p.times, "times", 3, "how many hours")
+	}, false, (*session).askOnTheHour},
+}
+
+// scopes are the ways in which a question asked on its own can be narrowed.
+var scopes = []string{"all", "prefix", "where", "both"}
+
+func (p *Phase) registerAsking(f *pflag.FlagSet, wait, limit time.Duration) {
+	f.StringVar(&p.window, "window", "", "'today' to ask only about the traffic since the fleet's midnight; see --today")
+	f.DurationVar(&p.wait, "wait", wait, "the questions' wait parameter")
+	f.DurationVar(&p.limit, "limit", limit, "when to give up on a question")
+}
+
+func (p *Phase) registerSingly(f *pflag.FlagSet, times int, scopes []string) {
+	p.by, p.scopes = choices{"bytes_saved", "requests"}, scopes
+	f.IntVar(&p.k, "k", 100, "how many items to ask for")
+	f.Var(&p.by, "by", "the counters")
+	f.Var(&p.scopes, "scope", "all keys of all branches, a prefix, a where, or both")
+	f.IntVar(&p.times, "times", times, "how often to ask each")
+	f.DurationVar(&p.gap, "gap", 2*time.Second, "the pause between questions")
+}
+
+// choices is a setting whose values are written with slashes between them.
+type choices []string
+
+func (c *choices) String() string { return strings.Join(*c, "/") }
+func (c *choices) Type() string   { return "A/B" }
+func (c *choices) Set(text string) error {
+	*c = strings.Split(text, "/")
+	return nil
+}
+
+func newSettings() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.SortFlags = false
+	return flags
+}
+
+func readSettings(flags *pflag.FlagSet, text string) error {
+	for _, setting := range strings.Fields(strings.ReplaceAll(text, ",", " ")) {
+		name, value, _ := strings.Cut(setting, "=")
+		f := flags.Lookup(name)
+		if f == nil {
+			return fmt.Errorf("there is no setting %q", name)
+		}
+		if f.Value.Set(value) != nil || strings.HasPrefix(value, "-") {
+			return fmt.Errorf("%s takes a %s, not %q", name, f.Value.Type(), value)
+		}
+	}
+	return nil
+}
+
+// ParsePhase reads a phase. PhaseHelp describes what it takes.
+func ParsePhase(text string) (*Phase, error) {
+	name, settings, _ := strings.Cut(text, ",")
+	i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })
+	if i < 0 {
+		return nil, fmt.Errorf("there is no phase %q", name)
+	}
+	p, flags := &Phase{text: text, kind: kinds[i], operators: 1, speed: 1}, newSettings()
+	p.kind.settings(p, flags)
+	p.Conditions.register(flags)
+	if err := cmp.Or(readSettings(flags, settings), p.validate()); err != nil {
+		return nil, fmt.Errorf("phase %s: %w", text, err)
+	}
+	return p, nil
+}
+
+func (p *Phase) validate() error {
+	among := func(allowed []string) func(string) bool {
+		return func(s string) bool { return !slices.Contains(allowed, s) }
+	}
+	switch {
+	case p.operators < 1 || !(p.speed > 0) || !(p.first <= 1):
+		return errors.New("operators and speed must be above 0, and first at most 1")
+	case p.window != "" && p.window != "today":
+		return errors.New("the only window is today")
+	case slices.ContainsFunc(p.by, among(workload.CounterNames[:])):
+		return fmt.Errorf("by takes %s", strings.Join(workload.CounterNames[:], " and "))
+	case slices.ContainsFunc(p.scopes, among(scopes)):
+		return fmt.Errorf("scope takes %s", strings.Join(scopes, ", "))
+	}
+	for _, text := range p.alphas {
+		if alpha, err := strconv.ParseFloat(text, 64); err != nil || !(alpha > 0 && alpha <= 1) {
+			return errors.New("alpha takes numbers above 0 and up to 1, such as 0.5/0.8")
+		}
+	}
+	return p.Conditions.validate()
+}
+
+// PhaseHelp describes the kinds of phase and their settings.
+func PhaseHelp() string {
+	var help strings.Builder
+	for _, k := range kinds {
+		flags := newSettings()
+		k.settings(new(Phase), flags)
+		fmt.Fprintf(&help, "%s: %s\n%s", k.name, k.summary, describeSettings(flags))
+	}
+	return help.String() + "Any phase can have faults, which go on into the next phase if that has the same:\n" + ConditionsHelp()
+}
+
+// ConditionsHelp describes the settings that ParseConditions takes.
+func ConditionsHelp() string {
+	flags := newSettings()
+	new(Conditions).register(flags)
+	return describeSettings(flags)
+}
+
+func describeSettings(flags *pflag.FlagSet) string {
+	return regexp.MustCompile(`(?m)^ +--(\S+) `).ReplaceAllString(flags.FlagUsages(), "    $1=")
+}

@@ -1,0 +1,159 @@
+package bench
+
+import (
+	"encoding/json"
+	"math"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/oracle"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// A Report is all that a run measured. Shares run from 0 to 1.
+type Report struct {
+	Fleet  FleetReport `json:"fleet"`
+	Phases []Result    `json:"phases"`
+}
+
+// A FleetReport says what was measured, and so what was scaled down.
+type FleetReport struct {
+	Traffic workload.Spec `json:"traffic"`
+	// MeanCounters is how many counters a branch was really loaded with.
+	MeanCounters int64   `json:"mean_counters"`
+	Links        string  `json:"links"`
+	Loss         float64 `json:"loss"`
+	Burst        float64 `json:"burst"`
+	Unshaped     bool    `json:"unshaped"`
+	Coordinators int     `json:"coordinators"`
+	Hosts        int     `json:"hosts"`
+	// Cores are those of the host that asked.
+	Cores int `json:"cores"`
+	// Audited is how many acknowledged batches were found again after hosts restarted.
+	Audited uint64 `json:"audited_batches"`
+}
+
+// A Figure is a measurement that may be infinite, which in JSON is null.
+type Figure float64
+
+// MarshalJSON implements json.Marshaler.
+func (f Figure) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(f), 0) {
+		return []byte("null"), nil
+	}
+	return json.Marshal(float64(f))
+}
+
+// A Result is what one phase measured.
+type Result struct {
+	Phase   string  `json:"phase"`
+	Seconds float64 `json:"seconds"`
+	// Conditions are the different ones that hosts were under at the end.
+	Conditions []Conditions `json:"conditions,omitempty"`
+	// MeanOut is how many branches were failing, on average.
+	MeanOut float64 `json:"mean_branches_out"`
+	// Restarts counts the hosts that started again during the phase.
+	Restarts int `json:"host_restarts,omitempty"`
+	// Recovery, if a coordinator was killed, is how many seconds later the last
+	// familiar question that took over slowFamiliar was answered.
+	Recovery *float64 `json:"recovery_seconds,omitempty"`
+	Classes  []Class  `json:"classes"`
+	Links    LinkUse  `json:"links"`
+
+	// Coordinators is the most that any one took; Branches and Lab are sums.
+	Coordinators Consumption `json:"coordinators"`
+	Branches     Consumption `json:"branches"`
+	Lab          Consumption `json:"lab"`
+	// UpdateRate is the updates that a branch acknowledged each second, on average.
+	UpdateRate float64 `json:"update_rate"`
+	Emulator   string  `json:"emulator"`
+	KeptTime   bool    `json:"emulator_kept_time"`
+
+	Checked      int     `json:"checked"`
+	ListedOnly   int     `json:"checked_listed_only"`
+	Wrong        int     `json:"wrong"`
+	CheckSeconds float64 `json:"check_seconds"`
+	// Problems are what makes the run fail.
+	Problems  []string `json:"problems,omitempty"`
+	Questions []Record `json:"questions"`
+}
+
+// Consumption is mean cores and, at the end of the phase, memory: a
+// coordinator's peak resident size, and for the others what no file backs.
+type Consumption struct {
+	Cores float64 `json:"cores"`
+	Bytes int64   `json:"bytes"`
+}
+
+// LinkUse is the share of the slowest links' rate that all traffic took.
+type LinkUse struct {
+	Kbps     int     `json:"kbps"`
+	MeanUp   float64 `json:"mean_up"`
+	MeanDown float64 `json:"mean_down"`
+	// The peaks are those of any one link over any 20 s.
+	PeakUp   float64 `json:"peak_up"`
+	PeakDown float64 `json:"peak_down"`
+	// PerQuestion is one such link's bytes, both ways, over the number of questions.
+	PerQuestion int64 `json:"bytes_per_question"`
+	Fleet       Bytes `json:"fleet_bytes"`
+}
+
+// A Class sums up the questions of one class. Times are in seconds.
+type Class struct {
+	Name      string `json:"name"`
+	Questions int    `json:"questions"`
+	Failed    int    `json:"failed"`
+
+	P50 Figure `json:"p50"`
+	// P99 is left out below minForP99 questions.
+	P99   *Figure `json:"p99,omitempty"`
+	Worst Figure  `json:"worst"`
+	// Rounds[n] is the share of answers that took n rounds.
+	Rounds []float64 `json:"rounds"`
+	Exact  float64   `json:"exact"`
+
+	// Healthy is the share of healthy branches that answers took in. A branch
+	// counts as healthy reconnectGrace after its fault ends; in HealthyAtOnce, at once.
+	Healthy       float64 `json:"healthy_included"`
+	HealthyAtOnce float64 `json:"healthy_included_at_once"`
+	// Certain is the share of rows that were certain, and Gap the median of
+	// (upper - lower) / lower over the rows of incomplete answers.
+	Certain float64 `json:"rows_certain"`
+	Gap     Figure  `json:"median_gap"`
+
+	// Own is the median of the coordinator's own time, and WorstOwn the most.
+	Own      float64 `json:"own_p50"`
+	WorstOwn float64 `json:"own_worst"`
+	// These are medians of the Records' fields of the same names.
+	MessageBytes int64 `json:"message_bytes"`
+	LinkBytes    int64 `json:"link_bytes,omitempty"`
+	FleetBytes   int64 `json:"fleet_bytes,omitempty"`
+	// Slowest is the question with the worst wait.
+	Slowest Record `json:"slowest"`
+}
+
+// A Record is one question.
+type Record struct {
+	Class string `json:"class"`
+	View  string `json:"view"`
+	K     int    `json:"k"`
+	// At is when it was due, from the start of the phase. Took is how long its
+	// reply took from then, and Wait what that counts as.
+	At   float64 `json:"at"`
+	Took float64 `json:"took"`
+	Wait Figure  `json:"wait"`
+
+	Error   string                `json:"error,omitempty"`
+	Status  client.Status         `json:"status,omitempty"`
+	Missing map[client.Reason]int `json:"missing,omitempty"`
+	// HealthyMissing are the first few missing branches that had no fault.
+	HealthyMissing []client.Missing `json:"healthy_missing,omitempty"`
+	// MessageBytes is the coordinator's count for a mean branch, both ways,
+	// without packet headers, copies or acknowledgements.
+	MessageBytes int64 `json:"message_bytes"`
+	// For a question asked on its own, LinkBytes is the mean traffic, both ways,
+	// of the slowest links that it used, and FleetBytes that of all links.
+	LinkBytes  int64               `json:"link_bytes,omitempty"`
+	FleetBytes int64               `json:"fleet_bytes,omitempty"`
+	Explain    *client.Explanation `json:"explain,omitempty"`
+	oracle.Verdict
+}

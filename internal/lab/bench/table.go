@@ -1,0 +1,165 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/fernway/treetop/client"
+)
+
+func (f FleetReport) print(w io.Writer) {
+	t := f.Traffic
+	traffic := fmt.Sprintf("%s traffic, %v old", t.Shape, t.Age+t.Today)
+	if t.Data != "" {
+		traffic = "the counts in " + t.Data
+	}
+	links := f.Links + " links"
+	if f.Unshaped {
+		links += " (not emulated)"
+	}
+	fmt.Fprintf(w, "Fleet: %s; seed %d; %s, loss %g%%; coordinators: %d; hosts: %d; cores here: %d.\n",
+		traffic, t.Seed, links, 100*f.Loss, f.Coordinators, f.Hosts, f.Cores)
+	fmt.Fprintf(w, "Scale: %d branches × %d counters × %g updates/s, where the reference fleet has %d × %d × %d.\n",
+		t.Branches, f.MeanCounters, t.Rate, referenceBranches, referenceCounters, referenceRate)
+	if f.Audited > 0 {
+		fmt.Fprintf(w, "Hosts that started again found all of their %d acknowledged batches.\n", f.Audited)
+	}
+}
+
+func (r Result) print(w io.Writer) {
+	if len(r.Classes) > 0 {
+		r.printClasses(w)
+	}
+	for _, c := range r.Classes {
+		if c.Name != classWarmUp || c.Worst == infinite {
+			fmt.Fprintf(w, "Slowest %s: %s\n", c.Name, c.Slowest.describe())
+		}
+	}
+	fmt.Fprintf(w, "Ran %.0f s at %.0f updates/s a branch", r.Seconds, r.UpdateRate)
+	if r.MeanOut > 0 {
+		fmt.Fprintf(w, ", with %.1f branches failing on average", r.MeanOut)
+	}
+	if r.Restarts > 0 {
+		fmt.Fprintf(w, "; %d hosts started again", r.Restarts)
+	}
+	fmt.Fprintln(w, ".")
+	if r.Recovery != nil {
+		fmt.Fprintf(w, "No familiar question took over %g s from %.1f s after the coordinator was killed.\n", slowFamiliar, *r.Recovery)
+	}
+	if l := r.Links; l.Kbps > 0 {
+		fmt.Fprintf(w, "%d Kb/s links: up %s, down %s; the busiest 20 s: up %s, down %s", l.Kbps, percent(l.MeanUp), percent(l.MeanDown), percent(l.PeakUp), percent(l.PeakDown))
+		if l.PerQuestion > 0 {
+			fmt.Fprintf(w, "; %s a question, all traffic included", size(l.PerQuestion))
+		}
+		fmt.Fprintln(w, ".")
+	}
+	fmt.Fprintf(w, "Coordinator: %v. All branches: %v. The lab: %v.\n", r.Coordinators, r.Branches, r.Lab)
+	fmt.Fprintf(w, "Emulator: %s.\n", r.Emulator)
+	if len(r.Questions) > 0 {
+		fmt.Fprintf(w, "Checked %d answers in %.1f s: %d wrong", r.Checked, r.CheckSeconds, r.Wrong)
+		if r.ListedOnly > 0 {
+			fmt.Fprintf(w, "; for %d, only the listed keys", r.ListedOnly)
+		}
+		fmt.Fprintln(w, ".")
+	}
+	for _, problem := range r.Problems[:min(len(r.Problems), 5)] {
+		fmt.Fprintf(w, "PROBLEM: %s\n", problem)
+	}
+}
+
+// printClasses leaves out the columns that no class has a use for.
+func (r Result) printClasses(w io.Writer) {
+	always := func(Class) bool { return true }
+	inexact := func(c Class) bool { return c.Exact < 1 }
+	alone := func(c Class) bool { return c.FleetBytes > 0 }
+	type column struct {
+		title  string
+		wanted func(Class) bool
+		cell   func(Class) string
+	}
+	columns := slices.DeleteFunc([]column{
+		{"class", always, func(c Class) string { return c.Name }},
+		{"asked", always, func(c Class) string { return fmt.Sprint(c.Questions) }},
+		{"failed", func(c Class) bool { return c.Failed > 0 }, func(c Class) string { return fmt.Sprint(c.Failed) }},
+		{"p50 s", always, func(c Class) string { return seconds(c.P50) }},
+		{"p99 s", always, func(c Class) string {
+			if c.P99 == nil {
+				return "too few"
+			}
+			return seconds(*c.P99)
+		}},
+		{"worst s", always, func(c Class) string { return seconds(c.Worst) }},
+		{"% in 1/2/3 rounds", always, func(c Class) string {
+			return fmt.Sprintf("%.4g/%.3g/%.3g", 100*c.Rounds[1], 100*c.Rounds[2], 100*c.Rounds[3])
+		}},
+		{"exact", always, func(c Class) string { return percent(c.Exact) }},
+		{"healthy in", inexact, func(c Class) string { return fmt.Sprintf("%.3f%%", 100*c.Healthy) }},
+		{"certain", inexact, func(c Class) string { return percent(c.Certain) }},
+		{"gap", inexact, func(c Class) string { return percent(float64(c.Gap)) }},
+		{"own ms p50/worst", always, func(c Class) string { return fmt.Sprintf("%.0f/%.0f", 1000*c.Own, 1000*c.WorstOwn) }},
+		{"messages", always, func(c Class) string { return size(c.MessageBytes) }},
+		{"slow link", alone, func(c Class) string { return size(c.LinkBytes) }},
+		{"all links", alone, func(c Class) string { return size(c.FleetBytes) }},
+	}, func(col column) bool { return !slices.ContainsFunc(r.Classes, col.wanted) })
+
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	row := func(cell func(column) string) {
+		var cells []string
+		for _, col := range columns {
+			cells = append(cells, cell(col))
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	row(func(col column) string { return col.title })
+	for _, c := range r.Classes {
+		row(func(col column) string { return col.cell(c) })
+	}
+	table.Flush()
+}
+
+// describe says where a question's time went.
+func (r Record) describe() string {
+	view := r.View
+	if len(view) > 50 {
+		view = view[:50] + "…"
+	}
+	parts := []string{fmt.Sprintf("%.2f s at %.0f s, %s", r.Took, r.At, view)}
+	if r.Explain != nil {
+		for _, round := range r.Explain.Rounds {
+			parts = append(parts, fmt.Sprintf("%s %.2f s (%s)", round.Purpose, round.Seconds, round.WaitedFor))
+		}
+	}
+	if r.Status == client.Incomplete {
+		parts = append(parts, fmt.Sprint("missing: ", strings.Trim(fmt.Sprint(r.Missing), "map[]")))
+	}
+	return cmp.Or(r.Error, strings.Join(parts, "; "))
+}
+
+func (c Consumption) String() string { return fmt.Sprintf("%.2f cores, %s", c.Cores, size(c.Bytes)) }
+
+func seconds(f Figure) string {
+	if f == infinite {
+		return "∞"
+	}
+	return fmt.Sprintf("%.3f", f)
+}
+
+func percent(share float64) string {
+	if math.IsInf(share, 0) {
+		return "∞"
+	}
+	return fmt.Sprintf("%.2f%%", 100*share)
+}
+
+func size(bytes int64) string {
+	value, unit := float64(bytes), 0
+	for ; value >= 999.5; unit++ {
+		value /= 1000
+	}
+	return fmt.Sprintf("%.3g %s", value, []string{"B", "KB", "MB", "GB", "TB", "PB", "EB"}[unit])
+}
