@@ -54,7 +54,11 @@ func whoIsMissing(missing []client.Missing, of int, now time.Time) string {
 		}
 	}
 	for reason, n := range rest {
-		others = append(others, grouped(n)+" "+words(reason))
+		if len(rest) == 1 {
+			others = append(others, words(reason))
+		} else {
+			others = append(others, grouped(n)+" "+words(reason))
+		}
 	}
 	slices.Sort(others)
 	verb := "are"
@@ -105,7 +109,7 @@ func outlook(a *client.Answer) string {
 	s := fmt.Sprintf("Going by snapshots up to %s old, ", age(oldest))
 	switch {
 	case certain < len(a.Items):
-		return s + fmt.Sprintf("the ranking could change: %s of %s certain to belong.", grouped(certain), counted(len(a.Items), "row is", "rows are"))
+		return s + fmt.Sprintf("the ranking could change, with %s of %s certain to stay in it.", grouped(certain), counted(len(a.Items), "row", "rows"))
 	case len(a.Items) < a.K && *a.UnlistedUpper > 0:
 		return s + "the ranking could change: other keys may belong in it."
 	case !ordered:

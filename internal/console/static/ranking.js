@@ -45,7 +45,7 @@ export function showRanking(question, answer) {
 
   const head = el("thead", el("tr",
     el("th.number", "#"), el("th", "Key"), el("th.plot"), el("th.number", exact ? "Total" : "At least"),
-    !exact && el("th.number", "At most"), el("th.number.share", "Share"), !exact && el("th", "Place")));
+    !exact && el("th.number", "At most"), el("th.number.share", "Share"), !exact && el("th", `In top ${grouped(answer.k)}`)));
   const restBar = bar(0, rest, scale);
   restBar.classList.add("rest");
   const foot = rest !== "0" && el("tfoot", el("tr.soft",

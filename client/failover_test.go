@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// stage is a network of pretend coordinators, each named for how it behaves.
+// Under synctest its seconds are exact and cost nothing.
+type stage struct {
+	start time.Time
+	mu    sync.Mutex
+	asked []string
+}
+
+func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
+	probe := r.URL.Path == "/readyz"
+	if !probe {
+		s.mu.Lock()
+		s.asked = append(s.asked, r.URL.Host)
+		s.mu.Unlock()
+	}
+	reply := func(after time.Duration, status int, body string) (*http.Response, error) {
+		select {
+		case <-time.After(after):
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		}
+		header := http.Header{}
+		if status == http.StatusTooManyRequests {
+			header.Set("Retry-After", "4")
+		}
+		return &http.Response{StatusCode: status, Header: header, Body: io.NopCloser(strings.NewReader(body))}, nil
+	}
+	answer := fmt.Sprintf(`{"status": "exact", "by": %q}`, r.URL.Host)
+	early := time.Since(s.start) < 3*time.Second
+	switch host := r.URL.Host; {
+	case host == "dead":
+		return nil, errors.New("connection refused")
+	case host == "hung":
+		return reply(24*time.Hour, 200, answer)
+	case host == "stalling":
+		return reply(5*time.Second-time.Since(s.start), 200, answer)
+	case host == "slow" && !probe:
+		return reply(10*time.Minute, 200, answer)
+	case host == "far" && !probe:
+		return reply(time.Minute, 200, answer)
+	case host == "far":
+		return reply(3*time.Second, 200, "")
+	case host == "stuck" && !probe:
+		return reply(24*time.Hour, 200, answer)
+	case host == "stuck", host == "unready", host == "starting" && early:
+		return reply(0, 503, `{"detail": "catching up"}`)
+	case host == "swamped", host == "busy" && early:
+		return reply(0, 429, `{"detail": "too many questions"}`)
+	case host == "proxy":
+		return reply(0, 502, "<html>")
+	case host == "strict":
+		return reply(0, 400, `{"detail": "no such counter"}`)
+	case host == "stranger":
+		return reply(0, 200, "{}")
+	}
+	return reply(0, 200, answer)
+}
+
+func onStage(t *testing.T, servers string) (*Client, *stage) {
+	s := &stage{start: time.Now()}
+	config := Config{Transport: s}
+	for name := range strings.FieldsSeq(servers) {
+		config.Servers = append(config.Servers, "http://"+name)
+	}
+	c, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c, s
+}
+
+func TestFailOver(t *testing.T) {
+	for _, test := range []struct {
+		servers, want string
+		asked         string // "" when jitter decides
+		from, to      time.Duration
+	}{
+		{"good dead", "good", "good", 0, 0},
+		{"dead unready proxy swamped good", "good", "dead unready proxy swamped good", 0, 0},
+		{"hung good", "good", "hung good", 2 * time.Second, 2 * time.Second},
+		{"stuck good", "good", "stuck good", time.Second, time.Second},
+		{"slow good", "slow", "slow", 10 * time.Minute, 10 * time.Minute},
+		{"far", "far", "far", time.Minute, time.Minute},
+		{"stalling slow", "stalling", "stalling slow", 5 * time.Second, 5 * time.Second},
+		{"busy dead", "busy", "busy dead busy", 4 * time.Second, 5 * time.Second},
+		{"starting", "starting", "", 3 * time.Second, 6 * time.Second},
+		{"strict good", "error: no such counter (HTTP 400)", "strict", 0, 0},
+		{"dead proxy", "error: http://dead: connection refused\nhttp://proxy: Bad Gateway (HTTP 502)", "dead proxy", 0, 0},
+		{"swamped", "error: http://swamped: too many questions (HTTP 429)", "swamped swamped swamped swamped", 12 * time.Second, 15 * time.Second},
+		{"hung", "error: http://hung: no sign of life for 18s", "hung", DefaultPatience, 20 * time.Second},
+		{"stranger", `error: the reply is not from a Treetop coordinator: its status is ""`, "stranger", 0, 0},
+	} {
+		t.Run(test.servers, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, s := onStage(t, test.servers)
+				answer, err := c.Top(t.Context(), Question{})
+				got := fmt.Sprint("error: ", err)
+				if err == nil {
+					got = answer.By
+				}
+				if got != test.want {
+					t.Errorf("got %q, want %q", got, test.want)
+				}
+				if took := time.Since(s.start); took < test.from || took > test.to {
+					t.Errorf("took %v, want %v to %v", took, test.from, test.to)
+				}
+				if asked := strings.Join(s.asked, " "); test.asked != "" && asked != test.asked {
+					t.Errorf("asked %q, want %q", asked, test.asked)
+				}
+			})
+		})
+	}
+}
+
+func TestAHungServerCostsOnlyTheFirstQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, s := onStage(t, "hung good")
+		for range 3 {
+			if _, err := c.Top(t.Context(), Question{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if asked := strings.Join(s.asked, " "); asked != "hung good good good" {
+			t.Errorf("asked %q", asked)
+		}
+	})
+}
+
+func TestTheContextEndsAQuestion(t *testing.T) {
+	for _, servers := range []string{"slow good", "hung hung", "swamped"} {
+		synctest.Test(t, func(t *testing.T) {
+			c, s := onStage(t, servers)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			if _, err := c.Top(ctx, Question{}); !errors.Is(err, context.DeadlineExceeded) || time.Since(s.start) != 3*time.Second {
+				t.Errorf("%s: got %v after %v", servers, err, time.Since(s.start))
+			}
+		})
+	}
+}
+
+func TestAQuestionOverTLS(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Bearer sesame" {
+			http.Error(w, `{"detail": "wrong token"}`, http.StatusUnauthorized)
+			return
+		}
+		fmt.Fprintf(w, `{"status": "exact", "by": %q, "unlisted_upper": "18446744073709551615"}`, r.URL.RawQuery)
+	}))
+	defer server.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	ask := func(config Config) (*Answer, error) {
+		config.Servers = []string{server.URL + "/"}
+		c, err := New(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		return c.Top(t.Context(), Question{K: 5, Prefix: "/a&b", Where: []string{"r=1", "r=2"}, MaxAge: time.Minute,
+			Since: time.Date(2027, 1, 4, 9, 0, 0, 0, time.FixedZone("", 3600))})
+	}
+
+	answer, err := ask(Config{Token: "sesame", RootCAs: roots})
+	want := url.Values{"k": {"5"}, "prefix": {"/a&b"}, "where": {"r=1", "r=2"}, "max_age": {"1m0s"}, "since": {"2027-01-04T08:00:00Z"}}
+	if err != nil || answer.By != want.Encode() || *answer.UnlistedUpper != 1<<64-1 {
+		t.Errorf("got %+v, %v", answer, err)
+	}
+	_, err = ask(Config{Token: "barley", RootCAs: roots})
+	if p, ok := errors.AsType[*Problem](err); !ok || p.Status != http.StatusUnauthorized {
+		t.Errorf("with a wrong token: %v", err)
+	}
+	if _, err := ask(Config{Token: "sesame"}); !errors.As(err, new(x509.UnknownAuthorityError)) {
+		t.Errorf("with an unknown authority: %v", err)
+	}
+}
+
+func TestNewRefusesBadServers(t *testing.T) {
+	for _, servers := range [][]string{nil, {"127.0.0.1:7070"}, {"ftp://a"}, {"https://a?k=1"}, {"http://treetop.example"}} {
+		if _, err := New(Config{Servers: servers, Token: "sesame"}); err == nil {
+			t.Errorf("%q was accepted", servers)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package console
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+var hostileKeys = []string{
+	`/<img src=x onerror="document.title='owned'">`,
+	"/invoices/\u202efdp.exe",
+	`=HYPERLINK("http://evil.example")`,
+	"/downloads/firmware/tills/2027/01/release-candidate-with-a-name-that-goes-on-and-on/and-on/till-4.2.1-arm64.img?a=1&b=#2",
+}
+
+// A pretend coordinator serves the console with 2,400 branches in every state
+// at once, which no fleet small enough for a test could show. The prefix of a
+// question picks its answer.
+type pretend struct {
+	url      string
+	token    string
+	branches []client.Branch
+	// release lets the question with the prefix "slow" end.
+	release chan struct{}
+
+	mu    sync.Mutex
+	asked []*http.Request
+}
+
+func startPretend(t *testing.T, token string) *pretend {
+	p := &pretend{token: token, release: make(chan struct{})}
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range 2400 {
+		kbps := 128 * math.Pow(2000/128, random.Float64())
+		b := client.Branch{Name: fmt.Sprintf("b%04d", i), State: client.StateUp, Labels: map[string]string{"region": fmt.Sprintf("r%02d", i%48)},
+			Kbps: int(kbps), MeasuredKbps: 0.9 * kbps, RTTMillis: 200 + 400*random.Float64(), LastContact: new(time.Now()), Version: "v1.0.0"}
+		switch {
+		case i%48 == 13 || i%211 == 7:
+			b.State, b.LastContact = client.StateDown, new(time.Now().Add(-5*time.Minute))
+		case i == 1000:
+			b.State = client.StateBehind
+		case i%601 == 600:
+			b.Warnings = []client.Warning{{Code: "clock_skew", Advice: "Its clock is 4 minutes fast: check its time service."}}
+		}
+		p.branches = append(p.branches, b)
+	}
+
+	mux := http.NewServeMux()
+	mux.Handle("/", Handler())
+	for path, reply := range map[string]func(*http.Request) any{
+		"top": p.top, "item": p.item, "questions": p.underway,
+		"branches": func(*http.Request) any { return client.Branches{Branches: p.branches} },
+		"fleet": func(*http.Request) any {
+			return client.Fleet{Counters: []string{"requests", "bytes_saved"}, HourSeconds: 3600, Labels: map[string][]string{"region": {"r00", "r01"}}}
+		},
+	} {
+		mux.HandleFunc("/v1/"+path, func(w http.ResponseWriter, r *http.Request) {
+			var body any = client.Problem{Status: http.StatusUnauthorized, Detail: "show a token"}
+			if p.token == "" || r.Header.Get("Authorization") == "Bearer "+p.token {
+				body = reply(r)
+			}
+			if problem, ok := body.(client.Problem); ok {
+				w.WriteHeader(problem.Status)
+			}
+			json.NewEncoder(w).Encode(body)
+		})
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	p.url = server.URL
+	return p
+}
+
+func (p *pretend) questions() []*http.Request {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.asked
+}
+
+func (p *pretend) underway(*http.Request) any {
+	list := []client.Progress{}
+	for _, r := range p.questions() {
+		list = append(list, client.Progress{Tag: r.URL.Query().Get("tag"), Seconds: 4, Round: 2, Asked: 2400, Answered: 1800, BytesReceived: 3100000})
+	}
+	return map[string]any{"questions": list}
+}
+
+func (p *pretend) top(r *http.Request) any {
+	p.mu.Lock()
+	p.asked = append(p.asked, r)
+	p.mu.Unlock()
+	q := r.URL.Query()
+	k, _ := strconv.Atoi(q.Get("k"))
+	a := client.Answer{Status: client.Exact, By: q.Get("by"), K: k, Rounds: 2, Branches: 2400, AllTraffic: 6e13, Missing: []client.Missing{},
+		Explain: &client.Explanation{Plan: "adaptive", Seconds: 1.62, Rounds: []client.Round{
+			{Purpose: "leaders", Tau: 3e10, Candidates: 5210, Asked: 2400, Answered: 2400, BytesSent: 96e3, BytesReceived: 41e5, Seconds: 0.71, WaitedFor: "b0020"},
+			{Purpose: "ceilings", Tau: 4e10, Alpha: 0.62, Candidates: 130, Asked: 2400, Answered: 2400, BytesSent: 5e6, BytesReceived: 93e5, StartSeconds: 0.76, Seconds: 0.83, WaitedFor: "b1340"}}}}
+	if since, err := time.Parse(time.RFC3339, q.Get("since")); err == nil {
+		a.Since = &since
+	}
+	var gap client.Count
+	switch q.Get("prefix") {
+	case "refused":
+		return client.Problem{Status: http.StatusBadRequest, Detail: "no branch matches <b>that</b>"}
+	case "slow":
+		select {
+		case <-p.release:
+		case <-r.Context().Done():
+		}
+	case "bounded", "unbounded":
+		a.Status, gap, a.UncountedEstimate = client.Incomplete, 5e10, new(0.0021)
+		for _, b := range p.branches {
+			if b.State == client.StateDown {
+				a.Missing = append(a.Missing, client.Missing{Branch: b.Name, Reason: client.Unreachable, LastContact: b.LastContact, SnapshotAgeSeconds: new(330.0)})
+			}
+		}
+	}
+	upper := func(n client.Count) *client.Count {
+		if q.Get("prefix") == "unbounded" {
+			return nil
+		}
+		return new(n + gap)
+	}
+	value := func(i int) client.Count { return client.Count(2.4e12 / math.Pow(float64(i+1), 0.7)) }
+	a.UnlistedUpper = upper(value(k))
+	for i := range k {
+		item := client.Item{Rank: i + 1, Key: fmt.Sprintf("/video/training/module-%d.mp4", 37*i%1000), Lower: value(i), Upper: upper(value(i))}
+		item.Certain = a.UnlistedUpper != nil && item.Lower > *a.UnlistedUpper
+		if a.Status == client.Exact {
+			item.Total = item.Upper
+		}
+		if i >= 2 && i-2 < len(hostileKeys) {
+			item.Key = hostileKeys[i-2]
+		}
+		a.Items = append(a.Items, item)
+	}
+	return a
+}
+
+func (p *pretend) item(r *http.Request) any {
+	a := client.ItemAnswer{Status: client.Exact, Key: r.FormValue("key"), Lower: map[string]client.Count{}, Snapshots: map[string]client.Snapshot{}, Missing: []client.Missing{}}
+	for i, b := range p.branches {
+		n := client.Count(90000 / (i + 1))
+		a.Snapshots[b.Name] = client.Snapshot{}
+		a.Holders = append(a.Holders, client.Holder{Branch: b.Name, Labels: b.Labels, Values: map[string]client.Count{"requests": n, "bytes_saved": 3e6 * n}})
+		a.Lower["requests"] += n
+		a.Lower["bytes_saved"] += 3e6 * n
+	}
+	return a
+}

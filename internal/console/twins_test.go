@@ -1,0 +1,99 @@
+package console
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+	_ "time/tzdata"
+
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/window"
+)
+
+// call runs a function of one of the page's modules, which is given args and then the time now.
+func (b tab) call(module, function string, now time.Time, args ...any) string {
+	b.Helper()
+	list, err := json.Marshal(args)
+	if err != nil {
+		b.Fatal(err)
+	}
+	return b.eval(fmt.Sprintf(`await import("./static/%s").then((m) => (%s)(...%s, new Date(%d))).catch(() => "error")`, module, function, list, now.UnixMilli()))
+}
+
+func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
+	b := openTab(t)
+	b.open(startPretend(t, "").url)
+	texts := []string{"", "now", "today", "yesterday", "3h", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
+		"2027-03-28T09:10:00+05:45", "2027-03-28T09:00:00Z", "2027-02-30", "25:00", "0s", "-3h", "h", "soon"}
+	for _, name := range []string{"Europe/Oslo", "Asia/Kolkata", "America/St_Johns"} {
+		zone, err := time.LoadLocation(name)
+		if err == nil {
+			_, err = chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: name})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		now := time.Date(2027, 3, 29, 14, 20, 7, 0, zone) // the day after Oslo's clocks change
+		for _, text := range texts {
+			for _, ends := range [][2]string{{text, ""}, {"yesterday", text}} {
+				want := "error"
+				if since, until, err := window.Resolve(ends[0], ends[1], now, 3600); err == nil {
+					want = strings.ReplaceAll(since.UTC().Format(time.RFC3339)+","+until.UTC().Format(time.RFC3339), "0001-01-01T00:00:00Z", "")
+				}
+				if got := b.call("window.js", "(a, b, now) => Object.values(m.resolve(a, b, now, 3600))", now, ends[0], ends[1]); got != want {
+					t.Errorf("%q in %s: the console has %s, the command line %s", ends, name, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
+	b := openTab(t)
+	b.open(startPretend(t, "").url)
+	seed := rand.Uint64()
+	t.Logf("seed %d", seed)
+	random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1_800_000_000, 0)
+	keys := append([]string{"/a;-b", ` "x",y`, "＝1", "/café ❤️\u00a0\u3164\U000e0041"}, hostileKeys...)
+	reasons := []client.Reason{client.Unreachable, client.Unreachable, client.Late, client.OverBudget}
+	for range 100 {
+		a := client.Answer{Status: client.Incomplete, By: "bytes_saved", K: 1 + random.IntN(3), Branches: 2400, Items: []client.Item{}, UncountedEstimate: new(random.Float64() / 50)}
+		if random.IntN(6) > 0 {
+			a.UnlistedUpper = new(client.Count(random.IntN(2)))
+		}
+		lower := client.Count(random.Uint64() >> (1 + random.IntN(56)))
+		for i := range random.IntN(a.K + 1) {
+			a.Items = append(a.Items, client.Item{Rank: i + 1, Key: keys[random.IntN(len(keys))], Lower: lower, Upper: new(lower + 1), Certain: random.IntN(8) > 0})
+			lower -= min(lower, client.Count(random.IntN(4)))
+		}
+		for i := range 1 + random.IntN(6) {
+			m := client.Missing{Branch: fmt.Sprint("b", i), Reason: reasons[random.IntN(len(reasons))], SnapshotAgeSeconds: new(1000 * random.Float64())}
+			if random.IntN(4) > 0 {
+				m.LastContact = new(now.Add(-time.Second << random.IntN(20)))
+			}
+			a.Missing = append(a.Missing, m)
+		}
+
+		if got, want := "INCOMPLETE: "+b.call("verdict.js", "m.doubts", now, a), display.Verdict(&a, now); got != want {
+			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
+		}
+		var file strings.Builder
+		display.CSV(&file, display.TopRows(&a, now))
+		if got := b.call("format.js", "m.csv", now, a); got != file.String() {
+			t.Fatalf("the console exports\n%s\nand the command line\n%s", got, &file)
+		}
+		table := strings.Join(strings.Fields(display.Page{Now: now}.Top(client.Question{}, &a, a.K)), " ")
+		for _, item := range a.Items {
+			if got := b.call("format.js", `(i) => [i.rank, m.size(i.lower, "down"), m.size(i.upper, "up")].join(" ")`, now, item); !strings.Contains(table, got) {
+				t.Fatalf("the console shows %s, and the command line %s", got, table)
+			}
+		}
+	}
+}

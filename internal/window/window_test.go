@@ -1,0 +1,49 @@
+package window
+
+import (
+	"strings"
+	"testing"
+	"time"
+	_ "time/tzdata"
+)
+
+func TestResolve(t *testing.T) {
+	const layout = "01-02 15:04:05"
+	for _, test := range []struct {
+		zone, now, since, until string
+		hour                    int64
+		want                    string
+	}{
+		{"Europe/Oslo", "01-04 14:20:00", "", "", 3600, ".."},
+		{"Europe/Oslo", "01-04 14:20:00", "today", "", 3600, "01-04 00:00:00.."},
+		{"Europe/Oslo", "01-04 14:20:00", "3h", "now", 3600, "01-04 11:00:00..01-04 15:00:00"},
+		{"Europe/Oslo", "01-04 14:20:00", "9:10", "09:20", 3600, "01-04 09:00:00..01-04 10:00:00"},
+		{"Europe/Oslo", "01-04 14:20:00", "2d", "2027-01-04T08:00:00Z", 3600, "01-02 14:00:00..01-04 09:00:00"},
+		{"Europe/Oslo", "01-04 14:20:07", "10s", "", 5, "01-04 14:19:55.."},
+		// The 28th of March has 23 hours.
+		{"Europe/Oslo", "03-29 00:30:00", "yesterday", "today", 3600, "03-28 00:00:00..03-29 00:00:00"},
+		// India's midnight falls between the fleet's hours, and its days must still not overlap.
+		{"Asia/Kolkata", "01-04 14:20:00", "yesterday", "today", 3600, "01-02 23:30:00..01-03 23:30:00"},
+		{"Asia/Kolkata", "01-04 14:20:00", "2027-01-04", "2027-01-04 09:00", 3600, "01-03 23:30:00..01-04 09:30:00"},
+		{"UTC", "01-04 14:20:00", "15:00", "", 3600, "future"},
+		{"UTC", "01-04 14:20:00", "yesterday", "yesterday", 3600, "must end after"},
+		{"UTC", "01-04 14:20:00", "-3h", "", 3600, "not a time"},
+		{"UTC", "01-04 14:20:00", "", "2027-02-30", 3600, "not a time"},
+	} {
+		zone, err := time.LoadLocation(test.zone)
+		if err != nil {
+			t.Fatal(err)
+		}
+		now, _ := time.ParseInLocation("2006-"+layout, "2027-"+test.now, zone)
+		since, until, err := Resolve(test.since, test.until, now, test.hour)
+		write := func(end time.Time) string {
+			if end.IsZero() {
+				return ""
+			}
+			return end.In(zone).Format(layout)
+		}
+		if got := write(since) + ".." + write(until); err == nil && got != test.want || err != nil && !strings.Contains(err.Error(), test.want) {
+			t.Errorf("%+v: got %s, %v", test, got, err)
+		}
+	}
+}
