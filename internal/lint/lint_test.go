@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/fleet"},
-	{"internal/httpapi", "internal/link", "internal/roster", "internal/store", "internal/topk", "internal/window"},
+	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/store", "internal/topk", "internal/window"},
 	{"client", "internal/pki", "internal/wire"},
 	{"internal/item"},
 }

@@ -86,16 +86,21 @@ func (l *Ledger) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-l.wake:
 		case <-mend.C:
-			l.mu.Lock()
-			l.touch(append(shardKeys[:], rosterKey, revocationsKey)...)
-			l.mu.Unlock()
+			l.mend()
 		}
-		marks, _ := l.flush(context.WithoutCancel(ctx)) // flush logs and tries again
+		marks := l.flush(context.WithoutCancel(ctx))
 		sleep(ctx, max(minRest, time.Duration(marks)*restPerMark))
 	}
 	if l.Trouble() == nil {
-		_ = l.Flush(context.WithoutCancel(ctx))
+		l.flush(context.WithoutCancel(ctx))
 	}
+}
+
+func (l *Ledger) mend() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.touch(shardKeys[:]...)
+	l.touch(rosterKey, revocationsKey)
 }
 
 func (l *Ledger) follow(ctx context.Context) {
@@ -158,22 +163,17 @@ func (l *Ledger) touch(keys ...string) {
 	}
 }
 
-// Flush writes whatever is waiting to be written.
-func (l *Ledger) Flush(ctx context.Context) error {
-	_, err := l.flush(ctx)
-	return err
-}
-
-func (l *Ledger) flush(ctx context.Context) (marks int, err error) {
+// flush writes the dirty records, which stay dirty if it fails, and returns how many marks they hold.
+func (l *Ledger) flush(ctx context.Context) (marks int) {
 	records := l.takeDirty()
 	if len(records) == 0 {
-		return 0, nil
+		return 0
 	}
 	for _, r := range records {
 		marks += len(r.Marks)
 	}
 	keys := slices.Collect(maps.Keys(records))
-	err = l.update(ctx, keys, func(key string, stored *record) error {
+	err := l.update(ctx, keys, func(key string, stored *record) error {
 		stored.merge(*records[key])
 		return nil
 	})
@@ -188,7 +188,7 @@ func (l *Ledger) flush(ctx context.Context) (marks int, err error) {
 	if l.trouble = err; err != nil {
 		l.touch(keys...)
 	}
-	return marks, err
+	return marks
 }
 
 // takeDirty copies the dirty records out of memory.

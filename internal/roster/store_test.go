@@ -1,0 +1,189 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/roster/etcdtest"
+)
+
+// forEachStore runs a contract against both stores. Each call of open gives the same data again.
+func forEachStore(t *testing.T, contract func(t *testing.T, open func() Store)) {
+	t.Parallel()
+	t.Run("bolt", func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "fleet.db")
+		contract(t, func() Store { return opened(t)(OpenBolt(path)) })
+	})
+	t.Run("etcd", func(t *testing.T) {
+		server := etcdtest.Start(t)
+		contract(t, func() Store { return openEtcd(t, server) })
+	})
+}
+
+func openEtcd(t *testing.T, server *etcdtest.Server) Store {
+	return opened(t)(OpenEtcd([]string{server.URL}, "test/", nil))
+}
+
+func opened(t *testing.T) func(Store, error) Store {
+	return func(s Store, err error) Store {
+		check(t, err)
+		t.Cleanup(func() { s.Close() })
+		return s
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// run loads a ledger and runs it until stop is called or the test ends.
+func run(t *testing.T, store Store) (_ *Ledger, stop func()) {
+	l := NewLedger(store, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	check(t, l.Load(t.Context()))
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { l.Run(ctx) })
+	t.Cleanup(running.Wait)
+	return l, func() { cancel(); running.Wait() }
+}
+
+func TestUpdatesAreAtomicAndDurable(t *testing.T) {
+	forEachStore(t, func(t *testing.T, open func() Store) {
+		s := open()
+		var writers sync.WaitGroup
+		for range 4 {
+			writers.Go(func() {
+				for range 10 {
+					if err := s.Update(t.Context(), []string{"a", "b"}, func(_ string, old []byte) ([]byte, error) {
+						n, _ := strconv.Atoi(string(old))
+						return []byte(strconv.Itoa(n + 1)), nil
+					}); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		writers.Wait()
+		refusal := errors.New("no")
+		if err := s.Update(t.Context(), []string{"a"}, func(string, []byte) ([]byte, error) { return []byte("0"), refusal }); !errors.Is(err, refusal) {
+			t.Errorf("a failed change gave %v", err)
+		}
+		check(t, s.Close())
+		records, err := open().Load(t.Context())
+		if got := fmt.Sprintf("%s", records); err != nil || got != "map[a:40 b:40]" {
+			t.Errorf("got %s, %v", got, err)
+		}
+	})
+}
+
+func TestALedgerSurvivesARestart(t *testing.T) {
+	forEachStore(t, func(t *testing.T, open func() Store) {
+		store := open()
+		l, stop := run(t, store)
+		text := "name,kbps,region\n"
+		for i := range 16384 {
+			text += fmt.Sprintf("branch-%05d,128,region-%d\n", i, i%48)
+			l.Raise(fmt.Sprintf("branch-%05d", i), Mark{Progress: Progress{"nginx": uint64(i + 1)}, Seen: 1})
+		}
+		for i, step := range []struct {
+			text    string
+			version int64
+		}{{"name,kbps\nb1,128\n", 1}, {"kbps,name\n128,b1\n", 1}, {text, 2}} {
+			if version, err := l.SetRoster(t.Context(), mustParse(t, step.text)); err != nil || version != step.version {
+				t.Fatalf("roster %d got version %d, %v", i, version, err)
+			}
+		}
+		check(t, l.Revoke(t.Context(), client.Revocation{Serial: "ab"}))
+		l.ShareHints(map[string][]byte{"\xff view": {1, 2}})
+		stop()
+		check(t, store.Close())
+
+		l, _ = run(t, open())
+		if r := l.Roster(); r.Version != 2 || string(r.CSV()) != text {
+			t.Errorf("the roster came back as version %d with %d entries", r.Version, len(r.Entries))
+		}
+		if got := l.Mark("branch-16383"); len(l.Marks()) != 16384 || got.Progress["nginx"] != 16384 {
+			t.Errorf("%d marks came back, the last as %+v", len(l.Marks()), got)
+		}
+		if !l.Revoked("ab") || l.Revoked("cd") || len(l.Hints()["\xff view"]) != 2 {
+			t.Errorf("got revocations %v and hints %v", l.Revocations(), l.Hints())
+		}
+	})
+}
+
+func TestASecondCoordinatorCannotOpenTheSameFile(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "fleet.db")
+	opened(t)(OpenBolt(path))
+	if _, err := OpenBolt(path); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestLedgersConvergeAndMendAWipedEtcd(t *testing.T) {
+	t.Parallel()
+	server := etcdtest.Start(t)
+	a, _ := run(t, openEtcd(t, server))
+	b, _ := run(t, openEtcd(t, server))
+	for _, text := range []string{"name,kbps\nb0,128\n", "name,kbps\nb1,128\n"} {
+		_, err := a.SetRoster(t.Context(), mustParse(t, text))
+		check(t, err)
+	}
+	check(t, b.Revoke(t.Context(), client.Revocation{Serial: "ab"}))
+	a.Raise("b1", Mark{Progress: Progress{"x": 5, "y": 1}})
+	b.Raise("b1", Mark{Progress: Progress{"x": 2, "y": 7}})
+	complete := func(l *Ledger) bool {
+		return l.Roster().Version == 2 && l.Revoked("ab") && maps.Equal(l.Mark("b1").Progress, Progress{"x": 5, "y": 7})
+	}
+	eventually(t, "both ledgers hold everything", func() bool { return complete(a) && complete(b) })
+
+	server.Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if _, err := a.SetRoster(ctx, mustParse(t, "name,kbps\nb2,128\n")); err == nil || !complete(a) {
+		t.Fatalf("with etcd down, a change gave %v and left version %d", err, a.Roster().Version)
+	}
+
+	server.Wipe()
+	server.Restart()
+	a.mend()
+	fresh := NewLedger(openEtcd(t, server), slog.New(slog.DiscardHandler))
+	eventually(t, "etcd holds everything again", func() bool { return fresh.Load(t.Context()) == nil && complete(fresh) })
+}
+
+func TestHintsAreBoundedInAgeAndSize(t *testing.T) {
+	now := time.Now()
+	big := make([]byte, maxHintBytes/2+1)
+	hints := map[string]hint{
+		"stale": {nil, now.Add(-2 * hintLife).Unix()},
+		"older": {big, now.Unix() - 2},
+		"newer": {big, now.Unix() - 1},
+		"small": {[]byte{1}, now.Unix() - 3},
+	}
+	pruneHints(hints, now)
+	if len(hints) != 2 || hints["newer"].Value == nil || hints["small"].Value == nil {
+		t.Errorf("%d hints are left", len(hints))
+	}
+}
