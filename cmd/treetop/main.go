@@ -52,7 +52,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 		SilenceUsage:  true,
 	}
 	// Running a node.
-	root.AddCommand(newCoordinatorCommand())
+	root.AddCommand(newBranchCommand(), newCoordinatorCommand())
 
 	// Asking.
 	root.AddCommand(newTopCommand(), newItemCommand(), newBranchesCommand())

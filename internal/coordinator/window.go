@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/store"
 )
 
 // readWindow returns the window to use, in Unix seconds, with 0 for an open end.
@@ -13,7 +14,7 @@ func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 	now := n.config.Now()
 	if n.config.Retention > 0 {
 		// Branches forget keys at their own pace, so only a window is the same everywhere.
-		oldest := oldestMark(now, n.config.Hour, n.config.Retention)
+		oldest := store.OldestKept(now, n.config.Hour, n.config.Retention)
 		if since == 0 {
 			since = oldest
 		}
@@ -28,11 +29,6 @@ func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 		query.Failf("until must be after since")
 	}
 	return since, until
-}
-
-func oldestMark(now time.Time, hour, retention time.Duration) int64 {
-	step := int64(hour / time.Second)
-	return now.Add(-retention).Unix() / step * step
 }
 
 func (n *Node) readHour(query *httpapi.Query, name string) int64 {

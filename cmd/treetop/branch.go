@@ -1,0 +1,59 @@
+package main
+
+import (
+	"net"
+	"os"
+	"runtime"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/branch"
+)
+
+// branchProcs is how many cores a branch uses at once unless GOMAXPROCS is set.
+// It is a guest on its cache's machine, and two let it ingest while it answers.
+const branchProcs = 2
+
+func newBranchCommand() *cobra.Command {
+	var f nodeFlags
+	var coordinators []string
+	cmd := &cobra.Command{
+		Use:   "branch",
+		Short: "Run a branch: count a cache's updates, and answer coordinators",
+		Long: `Run a branch: count a cache's updates, and answer coordinators.
+
+A branch acknowledges an update only once it is on disk. It dials out to every coordinator,
+so it needs no open port, and goes on counting while none can be reached.`,
+		Example: `  treetop branch --data /var/lib/treetop --identity b0000.pem --coordinator hq.example:7070
+  printf 'key\trequests\n/logo.png\t3\n' |
+    curl --data-binary @- -H 'Content-Type: text/tab-separated-values' http://127.0.0.1:7071/v1/updates`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for i, addr := range coordinators {
+				if _, port, err := net.SplitHostPort(addr); err != nil || port == "" || port[0] == '/' || slices.Contains(coordinators[:i], addr) {
+					return usagef("--coordinator must be HOST:PORT, each given once, not %q", addr)
+				}
+			}
+			if err := f.prepare(cmd); err != nil {
+				return err
+			}
+			if os.Getenv("GOMAXPROCS") == "" {
+				runtime.GOMAXPROCS(min(branchProcs, runtime.GOMAXPROCS(0)))
+			}
+			node, err := branch.Open(branch.Config{
+				Dir: f.dir, Identity: f.identity, HTTP: f.http, Coordinators: coordinators,
+				Counters: f.counters, Hour: f.hour, Retention: f.retention,
+				Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
+			})
+			if err != nil {
+				return err
+			}
+			return node.Run(cmd.Context())
+		},
+	}
+	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` of a coordinator's --listen-branches; name each one (required)")
+	f.register(cmd, "127.0.0.1:7071")
+	cobra.CheckErr(cmd.MarkFlagRequired("coordinator"))
+	return cmd
+}

@@ -1,0 +1,124 @@
+// Package branch is the node that runs beside each cache. It takes updates over
+// HTTP, keeps them in a store, and answers coordinators from pinned snapshots.
+package branch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/topk"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// Config sets up a branch. Only Dir, Identity and HTTP.Addr are required.
+type Config struct {
+	Dir      string
+	Identity *pki.Identity
+	HTTP     httpapi.Config
+	// Coordinators are UDP addresses, as HOST:PORT.
+	Coordinators []string
+	// Counters, Hour and Retention must be the same on every node of the fleet.
+	// Their zero values mean the default counters, an hour, and forget nothing.
+	Counters        []string
+	Hour, Retention time.Duration
+	// Build is the version of the binary.
+	Build    string
+	Now      func() time.Time
+	Logger   *slog.Logger
+	Registry *prometheus.Registry
+}
+
+// A Node is a running branch.
+type Node struct {
+	config   Config
+	log      *slog.Logger
+	hello    *wire.Hello
+	store    *store.Store
+	standing *standing
+	reporter *topk.Reporter
+	http     *httpapi.Server
+	// intake is the bytes of the bodies in progress.
+	intake atomic.Int64
+
+	reads *prometheus.CounterVec
+	pins  prometheus.Gauge
+}
+
+// Open recovers the data folder and binds the address. Run must follow.
+func Open(config Config) (_ *Node, err error) {
+	if config.Identity.IsCoordinator() {
+		return nil, errors.New("--identity is a coordinator's: give the branch its own, from 'treetop pki issue'")
+	}
+	if len(config.Counters) == 0 {
+		config.Counters = item.DefaultCounters()
+	}
+	config.Hour = cmp.Or(config.Hour, time.Hour)
+	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
+	secret := config.Identity.Secret()
+	n := &Node{
+		config:   config,
+		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
+		reporter: topk.NewReporter(secret),
+	}
+	// The address comes first, so that a mistake in it leaves the folder untouched.
+	if n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry); err != nil {
+		return nil, err
+	}
+	n.store, err = store.Open(store.Options{
+		Dir: config.Dir, Branch: config.Identity.Name(), Secret: secret, Counters: config.Counters,
+		Hour: config.Hour, Retention: config.Retention, Now: config.Now, Logger: n.log, Registerer: config.Registry,
+	})
+	if err != nil {
+		return nil, errors.Join(err, n.http.Close())
+	}
+	if n.standing, err = openStanding(config.Dir, n.store, n.log); err != nil {
+		return nil, errors.Join(err, n.store.Close(), n.http.Close())
+	}
+	n.registerMetrics()
+	n.addRoutes()
+	return n, nil
+}
+
+func (n *Node) registerMetrics() {
+	metrics := promauto.With(n.config.Registry)
+	n.pins = metrics.NewGauge(prometheus.GaugeOpts{Name: "treetop_branch_pins", Help: "Snapshots pinned for questions."})
+	n.reads = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "treetop_branch_reads_total", Help: "Reads of pinned snapshots, by their order under the pin.",
+	}, []string{"round"})
+	for _, round := range roundLabels {
+		n.reads.WithLabelValues(round)
+	}
+	httpapi.ExportExpiry(n.config.Registry, "link", n.config.Identity.NotAfter)
+}
+
+// URL returns where the branch takes updates.
+func (n *Node) URL() string { return n.http.URL() }
+
+// Run serves until ctx ends, finishes the updates under way, and closes the store.
+func (n *Node) Run(ctx context.Context) error {
+	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.http.Run(ctx) })
+	group.Go(func() error {
+		return link.Dial(ctx, link.DialConfig{
+			Identity: n.config.Identity, Coordinators: n.config.Coordinators,
+			NewHandler: n.newSession, Logger: n.log, Registerer: n.config.Registry,
+		})
+	})
+	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
+	return errors.Join(group.Wait(), n.store.Close())
+}

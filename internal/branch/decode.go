@@ -1,0 +1,225 @@
+package branch
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// A decoder streams the updates of one body to add, which must not keep its
+// arguments. It allocates nothing for each update, and holds only one at a time.
+type decoder func(body io.Reader, counters []string, add func(key []byte, values []uint64) error) error
+
+// lineBuffer holds the longest TSV line several times over.
+const lineBuffer = 16 << 10
+
+var lineReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, lineBuffer) }}
+
+// keyColumn stands for the key among the counters' positions.
+const keyColumn = -1
+
+var tab = []byte{'\t'}
+
+func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) error) error {
+	reader := lineReaders.Get().(*bufio.Reader)
+	reader.Reset(body)
+	defer func() {
+		reader.Reset(nil)
+		lineReaders.Put(reader)
+	}()
+	var columns []int
+	values := make([]uint64, len(counters))
+	for number, more := 1, true; more; number++ {
+		line, err := reader.ReadSlice('\n')
+		if err == bufio.ErrBufferFull {
+			return fmt.Errorf("line %d is too long: a key is at most %d bytes", number, item.MaxKeyBytes)
+		} else if more = err == nil; !more && err != io.EOF {
+			return err
+		}
+		line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'})
+		switch err = nil; {
+		case number == 1:
+			columns, err = parseHeader(line, counters)
+		case len(line) > 0:
+			var key []byte
+			if key, err = parseRow(line, columns, counters, values); err == nil {
+				err = add(key, values)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", number, err)
+		}
+	}
+	return nil
+}
+
+// parseHeader returns the counter that each column holds, or keyColumn.
+func parseHeader(line []byte, counters []string) ([]int, error) {
+	columns := make([]int, 0, len(counters)+1)
+	for name := range bytes.SplitSeq(bytes.TrimPrefix(line, []byte("\ufeff")), tab) {
+		column, ok := findColumn(name, counters)
+		if !ok {
+			return nil, fmt.Errorf("the header names %.40q, but its columns, with tabs between, must be key and any of %s", name, strings.Join(counters, ", "))
+		}
+		if slices.Contains(columns, column) {
+			return nil, fmt.Errorf("the header names %q twice", name)
+		}
+		columns = append(columns, column)
+	}
+	if len(columns) < 2 || !slices.Contains(columns, keyColumn) {
+		return nil, fmt.Errorf("the header must name key and at least one of %s", strings.Join(counters, ", "))
+	}
+	return columns, nil
+}
+
+func findColumn(name []byte, counters []string) (int, bool) {
+	for i, counter := range counters {
+		if string(name) == counter {
+			return i, true
+		}
+	}
+	return keyColumn, string(name) == "key"
+}
+
+func parseRow(line []byte, columns []int, counters []string, values []uint64) (key []byte, err error) {
+	for i, column := range columns {
+		field, rest, found := bytes.Cut(line, tab)
+		if found == (i == len(columns)-1) {
+			return nil, fmt.Errorf("it must have %d fields, as the header does, with tabs between", len(columns))
+		}
+		if line = rest; column == keyColumn {
+			key = field
+		} else if values[column], err = parseValue(field, counters[column]); err != nil {
+			return nil, err
+		}
+	}
+	return key, nil
+}
+
+func parseValue(text []byte, counter string) (value uint64, err error) {
+	ok := len(text) > 0
+	for _, c := range text {
+		value = value*10 + uint64(c-'0')
+		if ok = c-'0' <= 9 && value <= item.MaxValue; !ok {
+			break
+		}
+	}
+	if !ok {
+		return 0, fmt.Errorf("%s must be a whole number from 0 to %d, not %.40q", counter, uint64(item.MaxValue), text)
+	}
+	return value, nil
+}
+
+var errJSONShape = errors.New(`the body must be one object such as {"updates": [{"key": "/a", "requests": 1}]}`)
+
+// decodeJSON uses jsontext because encoding/json would turn a key that is not
+// UTF-8 into another key, and needs the whole body in memory.
+func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) error) error {
+	// Names are few, so repeats are found more cheaply below.
+	d := &jsonDecoder{Decoder: jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true)), counters: counters, values: make([]uint64, len(counters))}
+	if err := d.expect('{'); err != nil {
+		return err
+	}
+	if name, err := d.text(nil); err != nil || string(name) != "updates" {
+		return errors.Join(err, errJSONShape)
+	}
+	if err := d.expect('['); err != nil {
+		return err
+	}
+	for number := 1; d.PeekKind() != ']'; number++ {
+		err := d.update()
+		if err == nil {
+			err = add(d.key, d.values)
+		}
+		if err != nil {
+			return fmt.Errorf("update %d: %w", number, err)
+		}
+	}
+	for _, kind := range []jsontext.Kind{']', '}'} {
+		if err := d.expect(kind); err != nil {
+			return err
+		}
+	}
+	if _, err := d.ReadToken(); err != io.EOF {
+		return errors.Join(err, errJSONShape)
+	}
+	return nil
+}
+
+type jsonDecoder struct {
+	*jsontext.Decoder
+	counters []string
+	// key and values are those of the last update; scratch is for anything else.
+	key, scratch []byte
+	values       []uint64
+}
+
+func (d *jsonDecoder) expect(kind jsontext.Kind) error {
+	token, err := d.ReadToken()
+	if err == io.EOF || err == nil && token.Kind() != kind {
+		return errJSONShape
+	}
+	return err
+}
+
+// text reads a string into buffer.
+func (d *jsonDecoder) text(buffer []byte) ([]byte, error) {
+	if kind := d.PeekKind(); kind != '"' {
+		return nil, d.expect('"')
+	}
+	quoted, err := d.ReadValue()
+	if err != nil {
+		return nil, err
+	}
+	return jsontext.AppendUnquote(buffer[:0], quoted)
+}
+
+func (d *jsonDecoder) update() (err error) {
+	if err := d.expect('{'); err != nil {
+		return err
+	}
+	clear(d.values)
+	d.key = d.key[:0]
+	var seen [1 + item.MaxCounters]bool
+	for d.PeekKind() != '}' {
+		if d.scratch, err = d.text(d.scratch); err != nil {
+			return err
+		}
+		column, ok := findColumn(d.scratch, d.counters)
+		switch {
+		case !ok:
+			return fmt.Errorf("it names %.40q, but its members must be key and any of %s", d.scratch, strings.Join(d.counters, ", "))
+		case seen[1+column]:
+			return fmt.Errorf("it names %q twice", d.scratch)
+		case column == keyColumn:
+			d.key, err = d.text(d.key)
+		default:
+			d.values[column], err = d.value(d.counters[column])
+		}
+		if seen[1+column] = true; err != nil {
+			return err
+		}
+	}
+	return d.expect('}')
+}
+
+// value takes a number, or one in a string as answers give them.
+func (d *jsonDecoder) value(counter string) (uint64, error) {
+	raw, err := d.ReadValue()
+	if err != nil {
+		return 0, err
+	}
+	if raw[0] == '"' {
+		raw = raw[1 : len(raw)-1]
+	}
+	return parseValue(raw, counter)
+}

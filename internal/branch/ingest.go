@@ -1,0 +1,160 @@
+package branch
+
+import (
+	"errors"
+	"io"
+	"math"
+	"mime"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+const (
+	maxBody = 32 << 20
+	// intakeLimit bounds the bodies in progress, and so the memory of their
+	// batches. It leaves room for small ones beside one of the largest.
+	intakeLimit = maxBody + 16<<20
+	// requestCost is charged for a request's buffers and goroutine.
+	requestCost = 16 << 10
+	// bodyTimeout stops a stalled sender from holding its share of the intake.
+	bodyTimeout = 2 * time.Minute
+)
+
+const (
+	typeTSV  = "text/tab-separated-values"
+	typeJSON = "application/json"
+)
+
+type receipt struct {
+	Epoch     string `json:"epoch"`
+	Seq       uint64 `json:"seq"`
+	Duplicate bool   `json:"duplicate"`
+}
+
+func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
+	query := httpapi.ParseQuery(r)
+	producer, number := query.Text("producer"), query.Uint("batch", 0, 1, math.MaxInt64)
+	if query.Has("producer") != query.Has("batch") {
+		query.Failf("give both producer and batch, or neither")
+	} else if query.Has("producer") {
+		if err := store.CheckProducer(producer); err != nil {
+			query.Failf("%v", err)
+		}
+	}
+	if err := query.Err(); err != nil {
+		return err
+	}
+	decode, err := chooseDecoder(r.Header)
+	if err != nil {
+		return err
+	}
+	body := &meteredBody{source: r.Body, intake: &n.intake}
+	defer body.release()
+	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
+	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
+		return err
+	}
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // every real connection supports deadlines
+	batch := n.store.NewBatch(producer, number)
+	err = decode(body, n.config.Counters, batch.Add)
+	if body.err != nil {
+		return body.err
+	} else if err != nil {
+		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
+	}
+	applied, err := n.store.Apply(r.Context(), batch)
+	if err != nil {
+		return explain(err)
+	}
+	return httpapi.WriteJSON(w, receipt{wire.FormatEpoch(applied.Epoch), applied.Seq, applied.Duplicate})
+}
+
+func chooseDecoder(header http.Header) (decoder, error) {
+	if coding := header.Get("Content-Encoding"); coding != "" && coding != "identity" {
+		return nil, httpapi.Problemf(http.StatusUnsupportedMediaType, "send the body without a Content-Encoding")
+	}
+	mediaType := header.Get("Content-Type")
+	if mediaType != typeTSV && mediaType != typeJSON {
+		mediaType, _, _ = mime.ParseMediaType(mediaType)
+	}
+	switch mediaType {
+	case typeTSV:
+		return decodeTSV, nil
+	case typeJSON:
+		return decodeJSON, nil
+	}
+	return nil, httpapi.Problemf(http.StatusUnsupportedMediaType, "Content-Type must be %s or %s, not %q", typeTSV, typeJSON, header.Get("Content-Type"))
+}
+
+// explain turns the store's refusals into problems.
+func explain(err error) error {
+	if gap, ok := errors.AsType[*store.GapError](err); ok {
+		problem := httpapi.Problemf(http.StatusConflict, "this batch skips a number: send again from batch %d", gap.Expected)
+		problem.ExpectedBatch = gap.Expected
+		return problem
+	}
+	switch {
+	case errors.Is(err, store.ErrOverflow), errors.Is(err, store.ErrInvalid):
+		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
+	case errors.Is(err, store.ErrOverloaded):
+		return errOverloaded
+	case errors.Is(err, store.ErrFull):
+		return httpapi.Problemf(http.StatusInsufficientStorage, "%v", err)
+	case errors.Is(err, store.ErrDisk):
+		return httpapi.Laterf(http.StatusServiceUnavailable, "%v", err)
+	}
+	return err
+}
+
+var (
+	errOverloaded = httpapi.Laterf(http.StatusTooManyRequests, "the branch has more batches in hand than it can take: send this one again shortly")
+	errTooLarge   = httpapi.Problemf(http.StatusRequestEntityTooLarge, "a body is at most %d MiB: split the batch", maxBody>>20)
+)
+
+// A meteredBody charges what it reads to the node's intake.
+type meteredBody struct {
+	source         io.Reader
+	intake         *atomic.Int64
+	read, reserved int64
+	// err is what the caller must be told, whatever the decoder makes of it.
+	err error
+}
+
+// reserve makes room for a body of the given length.
+func (b *meteredBody) reserve(length int64) error {
+	more := requestCost + length - b.reserved
+	switch {
+	case length > maxBody:
+		return errTooLarge
+	case more <= 0:
+	case b.intake.Add(more) > intakeLimit:
+		b.intake.Add(-more)
+		return errOverloaded
+	default:
+		b.reserved += more
+	}
+	return nil
+}
+
+func (b *meteredBody) release() { b.intake.Add(-b.reserved) }
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, err := b.source.Read(p)
+	b.read += int64(n)
+	if b.err = b.reserve(b.read); b.err == nil && err != nil && err != io.EOF {
+		b.err = httpapi.Problemf(http.StatusBadRequest, "the body was cut short (%v); nothing was applied", err)
+	}
+	if b.err != nil {
+		return 0, b.err
+	}
+	return n, err
+}

@@ -1,0 +1,58 @@
+package branch
+
+import (
+	"net/http"
+
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/store"
+)
+
+func (n *Node) addRoutes() {
+	n.http.Handle("GET /readyz", httpapi.Public, n.serveReady)
+	n.http.Handle("POST /v1/updates", httpapi.Ingest, n.serveUpdates)
+	n.http.Handle("GET /v1/producers/{name}", httpapi.Ingest, n.serveProducer)
+	n.http.Handle("GET /v1/backup", httpapi.Admin, n.serveBackup)
+	n.http.Debug("progress", "the last batch of each producer", func() any {
+		snap := n.store.Pin()
+		defer snap.Close()
+		return snap.Progress(0)
+	})
+}
+
+// serveReady says yes while the branch is behind, since only updates can mend that.
+func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
+	health := n.store.Health()
+	if health.DiskError != nil {
+		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch's disk is full or failing: see its log")
+	}
+	ready := struct {
+		Status  string            `json:"status"`
+		Behind  bool              `json:"behind"`
+		Owed    map[string]uint64 `json:"owed,omitempty"`
+		Unheard []string          `json:"unheard,omitempty"`
+	}{Status: "ready", Behind: health.Behind}
+	if n.http.Authorize(r, httpapi.Ingest) == nil || n.http.Authorize(r, httpapi.Admin) == nil {
+		ready.Owed, ready.Unheard = health.Owed, health.Unheard
+	}
+	return httpapi.WriteJSON(w, ready)
+}
+
+func (n *Node) serveProducer(w http.ResponseWriter, r *http.Request) error {
+	query, name := httpapi.ParseQuery(r), r.PathValue("name")
+	if err := store.CheckProducer(name); err != nil {
+		query.Failf("%v", err)
+	}
+	if err := query.Err(); err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, map[string]uint64{"expected_batch": n.store.NextBatch(name)})
+}
+
+func (n *Node) serveBackup(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.ParseQuery(r).Err(); err != nil {
+		return err
+	}
+	n.log.Info("sending a backup", "to", n.http.Caller(r))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	return n.store.Backup(r.Context(), w)
+}
