@@ -63,7 +63,7 @@ func (s Setup) resolve() (*workload.Workload, launch.Spec, error) {
 		return nil, s.Fleet, errors.New("--hour must be a whole number of seconds")
 	}
 	hour := "--hour=" + s.Hour.String()
-	s.Fleet.Names = w.Names()
+	s.Fleet.Names, s.Fleet.NoWait = w.Names(), true
 	s.Fleet.BranchArgs = append([]string{hour}, s.Fleet.BranchArgs...)
 	s.Fleet.CoordinatorArgs = append([]string{hour}, s.Fleet.CoordinatorArgs...)
 	return w, s.Fleet, s.Fleet.Validate()
@@ -168,7 +168,6 @@ func (h *Host) load(ctx context.Context, log io.Writer) (err error) {
 	if err := h.feed.Load(ctx); err != nil {
 		return err
 	}
-	// Loading takes the whole machine, which may have cost some connections.
 	return h.fleet.WaitConnected(ctx)
 }
 

@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"io"
+	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+func smallSetup(t *testing.T) Setup {
+	return Setup{
+		Fleet:   launch.Spec{Binary: launchtest.Binary(t), Branches: 6, Seed: uint64(time.Now().UnixNano()), Links: "20000kbps/10ms"},
+		Traffic: workload.Spec{Shape: "drifting", Counters: 1500, Age: time.Hour, Rate: 200, Interval: 50 * time.Millisecond},
+		Hour:    time.Hour,
+	}
+}
+
+// mustRun fails the test unless every question was answered, and rightly.
+func mustRun(t *testing.T, config Config) Report {
+	t.Helper()
+	config.Out = t.Output()
+	report, err := Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range report.Phases {
+		if r.Checked == 0 || r.Checked != len(r.Questions) || r.ListedOnly > 0 {
+			t.Errorf("%s: %d of %d answers were checked, %d of them in part", r.Phase, r.Checked, len(r.Questions), r.ListedOnly)
+		}
+	}
+	return report
+}
+
+func TestOneHost(t *testing.T) {
+	setup := smallSetup(t)
+	setup.Hour, setup.Traffic.Today = 2*time.Second, time.Minute
+	report := mustRun(t, Config{Setup: setup, Phases: mustParse(t,
+		"tput,by=requests,wait=1m",
+		"load,speed=100,questions=30,wait=1m",
+		"first,window=today,scope=both,times=1,gap=0s,wait=1m",
+		"familiar,by=requests,times=2,gap=0s,cut=r02",
+	)})
+	for _, r := range report.Phases[:3] {
+		for _, c := range r.Classes {
+			if c.Exact != 1 {
+				t.Errorf("%s: only %v of the answers in class %s were exact", r.Phase, c.Exact, c.Name)
+			}
+		}
+	}
+	if q := report.Phases[0].Questions[0]; q.Explain.Plan != "tput" || q.LinkBytes < q.MessageBytes/2 || q.MessageBytes == 0 {
+		t.Errorf("plan %s sent %d bytes a branch, of which a link carried %d", q.Explain.Plan, q.MessageBytes, q.LinkBytes)
+	}
+	if r := report.Phases[3]; r.Classes[0].Exact != 0 || r.Classes[0].Worst == infinite {
+		t.Errorf("with a region cut off: %+v", r.Classes[0])
+	}
+}
+
+func TestManyHosts(t *testing.T) {
+	setup := smallSetup(t)
+	setup.Fleet.PKI = t.TempDir()
+	if _, err := pki.Init(setup.Fleet.PKI); err != nil {
+		t.Fatal(err)
+	}
+	// No other test listens at this address, so the port stays free.
+	listener, err := net.Listen("tcp", "127.0.9.2:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener.Close()
+	setup.Fleet.CoordinatorsAt = []string{listener.Addr().String()}
+
+	dir := t.TempDir()
+	start := func(name string, parts ...string) (*Host, error) {
+		setup := setup
+		setup.Fleet.Run, setup.Fleet.Dir, setup.Record = parts, filepath.Join(dir, name), filepath.Join(dir, name+"-record")
+		return StartHost(t.Context(), setup, io.Discard)
+	}
+	serve := func(name string, parts ...string) (*Host, string) {
+		host, err := start(name, parts...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(host.Stop)
+		server := httptest.NewServer(host.Handler())
+		t.Cleanup(server.Close)
+		return host, server.Listener.Addr().String()
+	}
+	_, a := serve("a", "coordinator:0", "branches:0-1")
+	host, _ := serve("b", "branches:2-5")
+	host.Stop()
+	host, b := serve("b", "branches:2-5")
+
+	phases := mustParse(t, "first,by=bytes_saved,times=1,gap=0s,wait=1m")
+	if report := mustRun(t, Config{Setup: setup, Slices: []string{a, b}, Phases: phases}); report.Fleet.Audited < 4 {
+		t.Errorf("only %d batches were audited after a restart", report.Fleet.Audited)
+	}
+	if _, err := Run(t.Context(), Config{Setup: setup, Slices: []string{a}, Out: io.Discard}); err == nil || !strings.Contains(err.Error(), "each of the fleet's 6") {
+		t.Errorf("a run with a slice left out gave %v", err)
+	}
+
+	host.Stop()
+	if err := os.RemoveAll(host.fleet.Branches[1].Dir); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := start("b", "branches:2-5"); err == nil || !strings.Contains(err.Error(), "b0003 acknowledged") {
+		t.Errorf("a start with one branch's data gone gave %v", err)
+	}
+}
+
+func TestStandingFaultsKeepTheirShareAndMend(t *testing.T) {
+	setup := smallSetup(t)
+	host, err := StartHost(t.Context(), setup, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer host.Stop()
+	host.SetConditions(Conditions{Faults: 1. / 3, Outage: 100 * time.Millisecond, Loss: .5})
+	for kinds := map[string]bool{}; len(kinds) < 4; time.Sleep(20 * time.Millisecond) {
+		_, outages := host.weather.report()
+		for _, o := range outages {
+			kinds[o.Kind] = true
+		}
+		if out := slices.DeleteFunc(outages, func(o Outage) bool { return !o.To.IsZero() }); len(out) > 2 {
+			t.Fatalf("%d of 6 branches are failing, want a third", len(out))
+		}
+	}
+	host.SetConditions(Conditions{})
+	for _, b := range host.fleet.Branches {
+		if err := b.WaitReady(t.Context()); err != nil || b.Link.Shape() != b.Shape {
+			t.Errorf("%s is not mended: %v, link %+v", b.Name, err, b.Link.Shape())
+		}
+	}
+}
