@@ -171,7 +171,11 @@ func (f *Fleet) dataDir(processName string) string { return filepath.Join(f.Dir,
 
 func findBinary(given string) (string, error) {
 	if given == "" {
-		return os.Executable()
+		path, _ := os.Executable()
+		if _, err := os.Stat(path); err != nil {
+			path = fmt.Sprintf("/proc/%d/exe", os.Getpid()) // the file has no name any more
+		}
+		return path, nil
 	}
 	path, err := exec.LookPath(given)
 	if err != nil {
