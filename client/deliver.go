@@ -24,6 +24,8 @@ type Receipt struct {
 	Seq uint64 `json:"seq"`
 	// Duplicate means that the branch already had a batch of this number, and ignored this one.
 	Duplicate bool `json:"duplicate"`
+	// OwedBatch, if not 0, is a later batch of this producer that the branch once had and has lost.
+	OwedBatch uint64 `json:"owed_batch,omitempty"`
 }
 
 // ErrGone is what a Delivery's Earlier returns for a batch that can never be made again.
@@ -31,7 +33,8 @@ var ErrGone = errors.New("the batch can no longer be made")
 
 // A Delivery is one numbered batch, and the means to make those before it again.
 type Delivery struct {
-	// Producer numbers its batches 1, 2, 3… and one number always means the same increments.
+	// Producer numbers its batches 1, 2, 3… and one number always means the same
+	// increments. Number is its newest.
 	Producer string
 	Number   uint64
 	Batch    *Batch
@@ -53,7 +56,8 @@ type Delivery struct {
 // follow. That alone would hide the loss. So the branch is first shown a gap in
 // the batches of the producer "NAME.lost-NUMBER", which nobody will ever fill:
 // it then stays behind, and out of exact answers, until an administrator
-// accepts the loss.
+// accepts the loss. The same is done if the branch is owed batches beyond Number:
+// the producer has forgotten them too, and new ones would otherwise pass for them.
 func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 	var (
 		number    = d.Number
@@ -75,6 +79,9 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		var receipt Receipt
 		if err == nil {
 			receipt, err = c.post(ctx, d.Producer, number, batch)
+		}
+		if err == nil && receipt.OwedBatch > d.Number {
+			err = c.confess(ctx, d.Producer, receipt.OwedBatch, NewBatch(d.Batch.counters...))
 		}
 		p, refused := errors.AsType[*Problem](err)
 		switch {

@@ -37,7 +37,7 @@ type Producer struct {
 // Numbering resumes after last, or after the branch's newest batch from this
 // name if that is higher. A program that can should save what Flush returns and
 // pass it here: with 0, a branch that lost batches while the program was down
-// would take new batches for the ones that it is missing.
+// may take new batches for them, unless a coordinator tells it of the loss first.
 func (c *Client) NewProducer(name string, last uint64, counters ...string) *Producer {
 	return &Producer{client: c, name: name, last: last, open: NewBatch(counters...)}
 }

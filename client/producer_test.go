@@ -28,6 +28,7 @@ var scriptReplies = map[string]struct {
 }{
 	"ok":        {200, `{"epoch":"e","seq":1}`},
 	"duplicate": {200, `{"epoch":"e","seq":1,"duplicate":true}`},
+	"owed 9":    {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
 	"stranger":  {200, `{}`},
 	"busy":      {429, `{}`},
 	"bad":       {400, `{"detail":"no such counter"}`},
@@ -134,6 +135,12 @@ func TestALossIsConfessedBeforeItIsPaperedOver(t *testing.T) {
 		flush(t, p, 5, "a")
 	}, "p? => 2", "p 5 [a 1] => 2", "p.lost-2 2 [] => lost", "p.lost-2 2 [] => 1", "p 2 [] => ok", "p 3 [] => lost",
 		"p.lost-3 2 [] => 1", "p 3 [] => ok", "p 4 [] => ok", "p 5 [a 1] => ok")
+}
+
+func TestNewBatchesDoNotPassForLostOnes(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 4, "a")
+	}, "p? => 4", "p 4 [a 1] => owed 9", "p.lost-9 2 [] => 1")
 }
 
 func TestFailuresThatRetryingCannotCure(t *testing.T) {

@@ -58,6 +58,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 	root.AddCommand(newTopCommand(), newItemCommand(), newBranchesCommand())
 
 	// Getting counts in.
+	root.AddCommand(newShipCommand())
 
 	// Looking after a fleet.
 	root.AddCommand(newPKICommand(), newTokenCommand(), newRosterCommand(), newAcceptLossCommand(), newRevokeCommand())

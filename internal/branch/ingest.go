@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
@@ -29,12 +30,6 @@ const (
 	typeTSV  = "text/tab-separated-values"
 	typeJSON = "application/json"
 )
-
-type receipt struct {
-	Epoch     string `json:"epoch"`
-	Seq       uint64 `json:"seq"`
-	Duplicate bool   `json:"duplicate"`
-}
 
 func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
@@ -72,7 +67,10 @@ func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return explain(err)
 	}
-	return httpapi.WriteJSON(w, receipt{wire.FormatEpoch(applied.Epoch), applied.Seq, applied.Duplicate})
+	return httpapi.WriteJSON(w, client.Receipt{
+		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate,
+		OwedBatch: n.store.Health().Owed[producer],
+	})
 }
 
 func chooseDecoder(header http.Header) (decoder, error) {

@@ -333,6 +333,10 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch) (client.Rece
 	} else if replayed > 0 && err == nil {
 		s.Logger.Info("the branch has caught up", "replayed", replayed)
 	}
+	if receipt.OwedBatch > s.ledger.Last {
+		s.warn("the branch has lost batches that the ledger has lost too; it stays behind until you run 'treetop accept-loss'",
+			"last_batch", s.ledger.Last, "owed_batch", receipt.OwedBatch)
+	}
 	if err == nil && receipt.Epoch != s.epoch {
 		err = s.announce(ctx)
 	}

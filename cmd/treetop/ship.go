@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/ship"
+)
+
+// shipName leaves room in a producer's name for what the shipper adds to it.
+var shipName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+func newShipCommand() *cobra.Command {
+	var (
+		config ship.Config
+		server serverFlags
+		listen httpapi.Config
+	)
+	cmd := &cobra.Command{
+		Use:   "ship LOG",
+		Short: "Follow a cache's access log and send its counts to a branch",
+		Long: `Follow a cache's access log and send its counts to a branch.
+
+Each line counts once, whichever of the two crashes, and through rotation. Rotated files must
+stay beside LOG, as LOG.1, LOG.2.gz, LOG-20270104.zst and the like. A branch that was restored
+is sent what it lacks from them. The first run counts them all, unless --from-end is given.
+
+Formats:
+  nginx    the combined format, with $upstream_cache_status as the last field
+  varnish  varnishncsa's format, with %{Varnish:handling}x as the last field
+  squid    Squid's native format
+  json     an object on each line, with key (or request_uri, url, uri), bytes (or body_bytes_sent,
+           bytes_sent) and cache (or upstream_cache_status, cache_status)
+
+Counters: ` + strings.Join(ship.Measures, ", ") + `. Any other takes its
+increment from the JSON field, or the pattern's group, of its own name.`,
+		Example: `  treetop ship --data /var/lib/treetop-ship/nginx /var/log/nginx/access.log
+  treetop ship --data ledger --format squid --drop-query --counters requests,bytes_saved,bytes_missed access.log
+  treetop ship --data ledger --once --pattern '^\S+ (?P<cache>\w+) (?P<bytes>\d+) (?P<key>\S+)' cache.log`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if config.Log = args[0]; config.Name == "" {
+				config.Name = filepath.Base(config.Log)
+			}
+			if !shipName.MatchString(config.Name) {
+				return usagef("give a --name of 1 to 64 letters, digits, dots, dashes and underscores, in place of %q", config.Name)
+			}
+			if err := config.Rules.Check(); err != nil {
+				return usageError{err}
+			}
+			if len(server.servers) != 1 {
+				return usagef("a log belongs to one branch: give one --server")
+			}
+			if config.Client, err = server.connect(); err != nil {
+				return err
+			}
+			defer config.Client.Close()
+			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			return runShipper(cmd.Context(), config, listen)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.Dir, "data", "", "the `DIR` for the record of what has been sent; one for each log (required)")
+	flags.StringVar(&config.Name, "name", "", "the `NAME` that tells this log from others at the branch (default: the file's name)")
+	flags.StringVar(&config.Rules.Format, "format", "nginx", "the log's `FORMAT`: "+strings.Join(ship.Formats, ", "))
+	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` with the named groups key, bytes and cache, in place of --format")
+	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to")
+	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark")
+	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new or older than the branch")
+	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log")
+	flags.StringVar(&listen.Addr, "listen", "", "serve /metrics at this `HOST:PORT`; off loopback it needs the next three")
+	flags.StringVar(&listen.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS")
+	flags.StringVar(&listen.TLSKey, "tls-key", "", "the PEM `FILE` of its key")
+	flags.StringVar(&listen.Tokens, "tokens", "", "the `FILE` that 'treetop token' writes")
+	server.register(cmd, "http://127.0.0.1:7071")
+	flags.Lookup("server").Usage = "the branch's `URL`"
+	cmd.MarkFlagsMutuallyExclusive("format", "pattern")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagDirname("data"),
+		cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(ship.Formats, cobra.ShellCompDirectiveNoFileComp))))
+	return cmd
+}
+
+// runShipper ships the log, and meanwhile serves its metrics if listen has an address.
+func runShipper(ctx context.Context, config ship.Config, listen httpapi.Config) error {
+	registry := prometheus.NewRegistry()
+	config.Registerer = registry
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
+	if listen.Addr != "" {
+		server, err := httpapi.Listen(listen, config.Logger, registry)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return server.Run(ctx) })
+	}
+	group.Go(func() error {
+		defer stop()
+		return ship.Run(ctx, config)
+	})
+	return group.Wait()
+}
