@@ -40,7 +40,7 @@ export function paged(body, footer, entries, row, size, shown = size) {
     body.append(...entries.slice(body.children.length, n).map(row));
     const left = entries.length - body.children.length;
     footer.hidden = left === 0;
-    fill(footer.firstElementChild, `Show ${grouped(Math.min(left, size))} more of ${grouped(left)}`);
+    fill(footer.firstElementChild, left > size ? `Show ${size} more of ${grouped(left)}` : `Show ${left} more`);
   };
   footer.firstElementChild.onclick = () => showUpTo(body.children.length + size);
   showUpTo(shown);
