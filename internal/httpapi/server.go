@@ -86,6 +86,7 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 	})
 	// A compressor would cost a branch more memory than the page itself.
 	s.Mount("GET /metrics", Ask, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	s.Handle("GET /openapi.yaml", Public, serveOpenAPI)
 	s.mountDebug()
 	return s, nil
 }

@@ -1,0 +1,569 @@
+openapi: 3.0.3
+info:
+  title: Treetop
+  version: "1"
+  description: |
+    Updates go to a **branch**, and questions to a **coordinator**. Each operation is tagged with the nodes that serve it.
+
+    A node on a loopback address needs no token. Any other needs TLS and a bearer token with the right that the
+    operation names: `ask`, `ingest` or `admin`. None implies another.
+
+    An unknown parameter is an error. Replies may gain fields. Keys are chosen by outsiders: escape them before showing them.
+tags:
+  - name: coordinator
+  - name: branch
+security:
+  - token: []
+  - {}
+
+paths:
+  /v1/top:
+    get:
+      tags: [coordinator]
+      operationId: top
+      summary: The top k keys by one counter
+      description: Needs `ask`. An incomplete answer is a 200 too, so look at `status`.
+      parameters:
+        - {name: by, in: query, description: The counter to rank by., schema: {type: string, default: bytes_saved}}
+        - {name: k, in: query, description: How many keys., schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - {name: prefix, in: query, description: Only keys that start with this., schema: {type: string}}
+        - $ref: "#/components/parameters/where"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/wait"
+        - name: max_age
+          in: query
+          description: Accept snapshots up to this old. Without it, they hold every update acknowledged before the question arrived.
+          schema: {$ref: "#/components/schemas/Duration"}
+        - {name: explain, in: query, description: Tell how the answer was reached., schema: {type: boolean}}
+        - {name: tag, in: query, description: A mark by which to find the question in `/v1/questions`., schema: {type: string, maxLength: 128}}
+        - {name: plan, in: query, description: For measuring. Needs `admin`., schema: {type: string, enum: [adaptive, tput]}}
+        - name: alpha
+          in: query
+          description: For measuring. Needs `admin`. The sum of the thresholds, as a share of τ.
+          schema: {type: number, minimum: 0, exclusiveMinimum: true, maximum: 1}
+        - name: cold
+          in: query
+          description: For measuring. Needs `admin`. Neither use nor change what is remembered of earlier questions.
+          schema: {type: boolean}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/item:
+    get:
+      tags: [coordinator]
+      operationId: item
+      summary: One key's totals, and the branches that they come from
+      description: Needs `ask`.
+      parameters:
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - $ref: "#/components/parameters/where"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/ItemAnswer"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/questions:
+    get:
+      tags: [coordinator]
+      operationId: questions
+      summary: The questions under way
+      description: Needs `ask`.
+      responses:
+        "200":
+          description: How far each has got.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [questions]
+                properties:
+                  questions: {type: array, items: {$ref: "#/components/schemas/Progress"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/fleet:
+    get:
+      tags: [coordinator]
+      operationId: fleet
+      summary: The fleet's counters, labels and hour
+      description: Needs `ask`.
+      responses:
+        "200":
+          description: What a question can be made of.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [counters, hour_seconds, retention_seconds, labels, version]
+                properties:
+                  counters: {type: array, items: {type: string}, minItems: 1, maxItems: 8}
+                  hour_seconds: {type: integer, description: "Windows start and end on multiples of this, in Unix time."}
+                  retention_seconds: {type: integer, description: 0 when branches forget nothing.}
+                  labels: {type: object, description: Each label's values., additionalProperties: {type: array, items: {type: string}}}
+                  version: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/branches:
+    get:
+      tags: [coordinator]
+      operationId: branches
+      summary: What this coordinator knows of each branch
+      description: Needs `ask`.
+      responses:
+        "200":
+          description: Every branch on the roster.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [roster_version, branches]
+                properties:
+                  roster_version: {type: integer, format: int64}
+                  branches: {type: array, items: {$ref: "#/components/schemas/Branch"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/branches/{name}/accept-loss:
+    post:
+      tags: [coordinator]
+      operationId: acceptLoss
+      summary: Accept that a branch that is behind has lost data for good
+      description: Needs `admin`, and is logged. The branch then takes part in exact answers with what it has.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {reason: {type: string, description: For the log.}}}
+      responses:
+        "200":
+          description: The loss is accepted.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [branch]
+                properties:
+                  branch: {type: string}
+                  last_batches: {$ref: "#/components/schemas/BatchNumbers"}
+        "409": {description: The branch is not behind., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/roster:
+    get:
+      tags: [coordinator]
+      operationId: roster
+      summary: The roster
+      description: Needs `ask`.
+      responses:
+        "200": {description: The roster in force., content: {text/csv: {schema: {$ref: "#/components/schemas/Roster"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [coordinator]
+      operationId: setRoster
+      summary: Replace the roster
+      description: Needs `admin`. A branch that is left out is cut off.
+      requestBody: {required: true, content: {text/csv: {schema: {$ref: "#/components/schemas/Roster"}}}}
+      responses:
+        "200":
+          description: The roster is stored and in force.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [roster_version, branches, added, removed]
+                properties:
+                  roster_version: {type: integer, format: int64}
+                  branches: {type: integer}
+                  added: {type: array, items: {type: string}}
+                  removed: {type: array, items: {type: string}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/revocations:
+    get:
+      tags: [coordinator]
+      operationId: revocations
+      summary: The revoked certificates
+      description: Needs `admin`.
+      responses:
+        "200":
+          description: Every revocation.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revocations]
+                properties:
+                  revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [coordinator]
+      operationId: revoke
+      summary: Revoke a branch's certificate
+      description: Needs `admin`. A branch that is connected with it is cut off.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
+      responses:
+        "200": {description: The revocation is stored and in force., content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/updates:
+    post:
+      tags: [branch]
+      operationId: update
+      summary: Add to counters
+      description: |
+        Needs `ingest`. A batch applies whole or not at all, and a key may repeat in it. A body is at most 32 MiB.
+
+        A producer numbers its batches 1, 2, 3… and may send one again safely. Without `producer` and `batch`,
+        a request is applied each time that it arrives.
+      parameters:
+        - {name: producer, in: query, schema: {$ref: "#/components/schemas/Producer"}}
+        - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
+      requestBody:
+        required: true
+        content:
+          text/tab-separated-values:
+            schema: {type: string, description: A header that names `key` and some counters; then a line for each update.}
+            example: "key\trequests\tbytes_saved\n/img/logo.png\t3\t18432\n"
+          application/json:
+            schema:
+              type: object
+              required: [updates]
+              properties:
+                updates:
+                  type: array
+                  items:
+                    type: object
+                    description: Every other field is a counter's increment.
+                    required: [key]
+                    properties:
+                      key: {$ref: "#/components/schemas/Key"}
+                    additionalProperties: {type: integer, format: int64, minimum: 0, maximum: 1125899906842623}
+            example: {updates: [{key: /img/logo.png, requests: 3, bytes_saved: 18432}]}
+      responses:
+        "200":
+          description: The batch is synced to disk.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, seq, duplicate]
+                properties:
+                  epoch: {$ref: "#/components/schemas/Epoch"}
+                  seq: {$ref: "#/components/schemas/Seq"}
+                  duplicate: {type: boolean, description: The batch had been applied before. `seq` is then the branch's present one.}
+        "409":
+          description: The batch skips a number. Send again from `expected_batch`.
+          content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/producers/{name}:
+    get:
+      tags: [branch]
+      operationId: producer
+      summary: The number of a producer's next batch
+      description: Needs `ingest`.
+      parameters:
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Producer"}}
+      responses:
+        "200":
+          description: 1 for a producer that the branch has not heard of.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [expected_batch]
+                properties:
+                  expected_batch: {type: integer, format: int64, minimum: 1}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/backup:
+    get:
+      tags: [branch]
+      operationId: backup
+      summary: A backup of one snapshot, for `treetop restore`
+      description: Needs `admin`.
+      responses:
+        "200": {description: The backup., content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      tags: [coordinator, branch]
+      operationId: health
+      summary: Whether the process is alive
+      security: []
+      responses:
+        "200":
+          description: It is.
+          content: {application/json: {schema: {type: object, properties: {status: {type: string}}}}}
+
+  /readyz:
+    get:
+      tags: [coordinator, branch]
+      operationId: ready
+      summary: Whether the node can take questions or updates
+      security: []
+      responses:
+        "200":
+          description: It can. A branch that is behind is ready, since only updates can mend that.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  status: {type: string}
+                  behind: {type: boolean}
+                  owed: {$ref: "#/components/schemas/BatchNumbers"}
+        "503": {$ref: "#/components/responses/Later"}
+
+  /metrics:
+    get:
+      tags: [coordinator, branch]
+      operationId: metrics
+      summary: Prometheus metrics
+      description: Needs `ask`.
+      responses:
+        "200": {description: The text exposition format., content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /openapi.yaml:
+    get:
+      tags: [coordinator, branch]
+      operationId: openAPI
+      summary: This document
+      security: []
+      responses:
+        "200": {description: This document., content: {application/yaml: {schema: {type: object}}}}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Made by `treetop token`.}
+
+  parameters:
+    where:
+      name: where
+      in: query
+      description: Only branches with this LABEL=VALUE. Values of one label are alternatives, different labels must all match, and `name` is a label too.
+      schema: {type: array, items: {type: string, example: region=r07}}
+    since:
+      name: since
+      in: query
+      description: Count updates that arrived from this time on. It must be on a whole hour of the fleet.
+      schema: {type: string, format: date-time}
+    until:
+      name: until
+      in: query
+      description: Count updates that arrived before this time. It must be on a whole hour of the fleet.
+      schema: {type: string, format: date-time}
+    wait:
+      name: wait
+      in: query
+      description: Wait up to this long, an hour at most, for slow branches and large transfers. Without it, each branch gets a deadline that fits its link.
+      schema: {$ref: "#/components/schemas/Duration"}
+
+  responses:
+    Problem:
+      description: A refusal. Nothing was changed if the status is below 500.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Later:
+      description: The node is busy or not ready. Try again after the pause, or at another coordinator.
+      headers:
+        Retry-After: {required: true, description: In seconds., schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Key: {type: string, minLength: 1, maxLength: 2048, description: "1 to 2,048 bytes of UTF-8 with no control characters."}
+    Count: {type: string, pattern: "^[0-9]{1,20}$", description: "A decimal string, since counts pass 2^53."}
+    Bound: {type: string, pattern: "^[0-9]{1,20}$", nullable: true, description: "A count, or null when nothing bounds it."}
+    Counts: {type: object, description: By counter., additionalProperties: {$ref: "#/components/schemas/Count"}}
+    Duration: {type: string, example: 30s}
+    Epoch: {type: string, description: New at every start of a branch.}
+    Seq: {type: integer, format: int64, minimum: 0, description: "How many batches a branch has applied, across restarts."}
+    Producer: {type: string, minLength: 1, maxLength: 128, example: nginx-1}
+    BatchNumbers: {type: object, description: By producer., additionalProperties: {type: integer, format: int64}}
+    Labels: {type: object, additionalProperties: {type: string}}
+    Roster: {type: string, description: "A header of name, kbps and any labels; then a line for each branch.", example: "name,kbps,region\nb0000,512,r00\n"}
+    Status: {type: string, enum: [exact, incomplete], description: "`exact` only if no branch is missing."}
+
+    Problem:
+      type: object
+      description: RFC 9457.
+      required: [title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: What to change.}
+        expected_batch: {type: integer, format: int64}
+
+    Answer:
+      type: object
+      description: Every figure speaks of the named snapshots.
+      required: [status, by, k, rounds, items, unlisted_upper, snapshots, missing, branches, roster_version, age_seconds, all_traffic]
+      properties:
+        status: {$ref: "#/components/schemas/Status"}
+        by: {type: string}
+        k: {type: integer}
+        rounds: {type: integer, description: "The coordinator's request-and-reply waves, pinning and fetching keys included."}
+        items:
+          type: array
+          description: In an exact answer, the true top k, by total falling and then by key bytes rising. Otherwise in falling order of `lower`.
+          items:
+            type: object
+            required: [rank, key, lower, upper, certain]
+            properties:
+              rank: {type: integer, minimum: 1}
+              key: {$ref: "#/components/schemas/Key"}
+              total: {description: In exact answers only., allOf: [{$ref: "#/components/schemas/Count"}]}
+              lower: {$ref: "#/components/schemas/Count"}
+              upper: {$ref: "#/components/schemas/Bound"}
+              certain: {type: boolean, description: Proven to be in the top k.}
+        unlisted_upper: {$ref: "#/components/schemas/Bound"}
+        snapshots: {$ref: "#/components/schemas/Snapshots"}
+        missing: {$ref: "#/components/schemas/Missing"}
+        since: {type: string, format: date-time, description: "The window really used. With a retention setting, it is there even if not asked for."}
+        until: {type: string, format: date-time}
+        branches: {type: integer, description: How many branches the question covers.}
+        roster_version: {type: integer, format: int64}
+        age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
+        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits."}
+        uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: A guess at the share of traffic that missing branches have counted since their snapshots. It is not a bound.}
+        wait_needed_seconds: {type: number, description: "The `wait` that exactness would need, when a branch is `over_budget`."}
+        explain: {$ref: "#/components/schemas/Explanation"}
+
+    ItemAnswer:
+      type: object
+      required: [status, key, lower, holders, snapshots, missing]
+      properties:
+        status: {$ref: "#/components/schemas/Status"}
+        key: {$ref: "#/components/schemas/Key"}
+        lower: {$ref: "#/components/schemas/Counts"}
+        totals: {description: In exact answers only., allOf: [{$ref: "#/components/schemas/Counts"}]}
+        holders:
+          type: array
+          description: The branches at which some counter is above 0.
+          items:
+            type: object
+            required: [branch, labels, values]
+            properties:
+              branch: {type: string}
+              labels: {$ref: "#/components/schemas/Labels"}
+              values: {$ref: "#/components/schemas/Counts"}
+        snapshots: {$ref: "#/components/schemas/Snapshots"}
+        missing: {$ref: "#/components/schemas/Missing"}
+        since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+
+    Snapshots:
+      type: object
+      description: By branch. A missing branch is named at an older snapshot if enough is known of one.
+      additionalProperties:
+        type: object
+        description: Batches 1 to `seq`; with a window, `since_seq` + 1 to `seq`.
+        required: [epoch, seq, taken_at]
+        properties:
+          epoch: {$ref: "#/components/schemas/Epoch"}
+          seq: {$ref: "#/components/schemas/Seq"}
+          since_seq: {$ref: "#/components/schemas/Seq"}
+          taken_at: {type: string, format: date-time}
+
+    Missing:
+      type: array
+      items:
+        type: object
+        required: [branch, reason]
+        properties:
+          branch: {type: string}
+          reason:
+            type: string
+            enum: [unreachable, late, restarted, behind, over_budget]
+            description: |
+              * `unreachable`: not connected, or unable to answer.
+              * `late`: connected, but past its deadline.
+              * `restarted`: it lost the pinned snapshot.
+              * `behind`: it came back with less than it once had.
+              * `over_budget`: the proof needs more of its link than the question may use.
+          detail: {type: string, description: For people.}
+          last_contact: {type: string, format: date-time}
+          snapshot_age_seconds: {type: number, description: Absent if the answer names no snapshot of the branch.}
+
+    Explanation:
+      type: object
+      properties:
+        plan: {type: string, enum: [adaptive, tput]}
+        familiar: {type: boolean, description: The first round asked only for differences.}
+        shared_by: {type: integer, description: How many questions these rounds served.}
+        seconds: {type: number}
+        own_seconds: {type: number, description: The part spent planning and proving.}
+        rounds:
+          type: array
+          items:
+            type: object
+            properties:
+              purpose: {type: string}
+              tau: {description: The k-th largest lower bound after the round., allOf: [{$ref: "#/components/schemas/Count"}]}
+              alpha: {type: number, description: "The sum of the round's thresholds, as a share of τ."}
+              candidates: {type: integer}
+              survivors: {type: integer}
+              asked: {type: integer}
+              answered: {type: integer}
+              bytes_sent: {type: integer, format: int64}
+              bytes_received: {type: integer, format: int64}
+              start_seconds: {type: number}
+              seconds: {type: number}
+              waited_for: {type: string, description: The branch whose reply or deadline ended the round.}
+
+    Progress:
+      type: object
+      properties:
+        tag: {type: string}
+        seconds: {type: number}
+        round: {type: integer}
+        purpose: {type: string}
+        asked: {type: integer}
+        answered: {type: integer}
+        bytes_received: {type: integer, format: int64}
+
+    Branch:
+      type: object
+      required: [name, state, labels, kbps]
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [up, down, behind]}
+        labels: {$ref: "#/components/schemas/Labels"}
+        kbps: {type: integer, description: The roster's rate.}
+        measured_kbps: {type: number, description: 0 until known.}
+        rtt_ms: {type: number}
+        loss: {type: number, minimum: 0, maximum: 1}
+        last_contact: {type: string, format: date-time}
+        version: {type: string}
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        seq: {$ref: "#/components/schemas/Seq"}
+        certificate_serial: {type: string}
+        warnings:
+          type: array
+          items:
+            type: object
+            required: [code, advice]
+            properties:
+              code: {type: string, description: Stable across versions.}
+              advice: {type: string}
+
+    Revocation:
+      type: object
+      required: [serial]
+      properties:
+        serial: {type: string, description: "In hexadecimal, as `treetop pki list` prints it."}
+        reason: {type: string}
+        revoked_at: {type: string, format: date-time, readOnly: true}
