@@ -178,6 +178,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.call("branch", "POST", "/v1/updates?producer=p&batch=3", tsv, batch, 409)
 	a.call("branch", "POST", "/v1/updates", "application/json", `{"updates": [{"key": "/b", "requests": 1, "bytes_saved": 7}]}`, 200)
 	a.call("branch", "POST", "/v1/updates", "text/plain", batch, 415)
+	a.call("branch", "POST", "/v1/updates?producer=p&batch=2", tsv, batch, 200)
 	a.get("branch", "/v1/producers/p", 200)
 	a.get("branch", "/v1/backup", 200)
 
@@ -233,6 +234,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.await("/v1/top?explain=true", `"reason":"behind"`)
 	a.get("coordinator", "/v1/item?key=/a", 200)
 	a.get("branch", "/readyz", 200)
+	a.call("branch", "POST", "/v1/updates?producer=p&batch=1", tsv, batch, 200)
 	a.call("coordinator", "POST", acceptLoss, "application/json", `{"reason": "a test"}`, 200)
 
 	// A branch that has never connected leaves every bound open.
