@@ -32,6 +32,19 @@ const (
 )
 
 func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // every real connection has deadlines
+	body := &meteredBody{source: r.Body, intake: &n.intake}
+	err := n.ingest(w, r, body)
+	body.release()
+	// Many clients read no reply until they have sent the whole body, and would
+	// see a broken pipe instead of the reason. One that waits to be asked has sent nothing.
+	if err != nil && (body.read > 0 || r.Header.Get("Expect") == "") {
+		_, _ = io.CopyN(io.Discard, r.Body, 2*maxBody)
+	}
+	return err
+}
+
+func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody) error {
 	query := httpapi.ParseQuery(r)
 	producer, number := query.Text("producer"), query.Uint("batch", 0, 1, math.MaxInt64)
 	if query.Has("producer") != query.Has("batch") {
@@ -48,14 +61,10 @@ func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	body := &meteredBody{source: r.Body, intake: &n.intake}
-	defer body.release()
 	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err
 	}
-	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // every real connection supports deadlines
 	batch := n.store.NewBatch(producer, number)
 	err = decode(body, n.config.Counters, batch.Add)
 	if body.err != nil {

@@ -196,10 +196,7 @@ func (n *Node) Run(ctx context.Context) error {
 // No branch is greeted before that, since its reply could not be held against its mark.
 func (n *Node) catchUp(ctx context.Context) error {
 	for {
-		err := n.ledger.Load(ctx)
-		if err == nil {
-			err = n.applyRosterFile(ctx, false)
-		}
+		err := n.load(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -217,6 +214,20 @@ func (n *Node) catchUp(ctx context.Context) error {
 		case <-time.After(time.Second):
 		}
 	}
+}
+
+func (n *Node) load(ctx context.Context) error {
+	if err := n.ledger.Load(ctx); err != nil {
+		return err
+	}
+	empty := n.ledger.Roster().Version == 0
+	if empty && n.shared != nil {
+		// A single coordinator that moves to etcd takes its marks and revocations along.
+		if err := n.ledger.Import(ctx, n.local); err != nil {
+			return err
+		}
+	}
+	return n.applyRosterFile(ctx, empty)
 }
 
 func (n *Node) work(ctx context.Context) error {

@@ -55,7 +55,7 @@ func (n *Node) applyRosterFile(ctx context.Context, always bool) error {
 		return err
 	}
 	hash, last, stored := sha256.Sum256(file.CSV()), records[rosterFileKey], n.ledger.Roster()
-	if always || stored.Version == 0 || last != nil && !bytes.Equal(last, hash[:]) {
+	if always || last != nil && !bytes.Equal(last, hash[:]) {
 		if _, err := n.setRoster(ctx, file, n.config.RosterFile); err != nil {
 			return err
 		}

@@ -59,10 +59,18 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 }
 
 // Load catches up with the store.
-func (l *Ledger) Load(ctx context.Context) error {
+func (l *Ledger) Load(ctx context.Context) error { return l.load(ctx, l.store) }
+
+// Import merges in all that another store holds, and saves it soon after.
+func (l *Ledger) Import(ctx context.Context, from Store) error {
+	defer l.mend()
+	return l.load(ctx, from)
+}
+
+func (l *Ledger) load(ctx context.Context, from Store) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	records, err := l.store.Load(ctx)
+	records, err := from.Load(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,147 @@
+package coordinator_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
+)
+
+func (n node) knowsItIsBehind() error {
+	if _, text := n.do("GET", "/readyz", ""); !strings.Contains(text, `"behind":true`) {
+		return errors.New("the branch says " + text)
+	}
+	return nil
+}
+
+// rollBack has b1 acknowledge two batches that the coordinator sees, stops it,
+// and puts back its disk from between the two.
+func rollBack(c node, producer string) {
+	b := c.branch("b1")
+	b.send(producer, 1, "/a", 1)
+	b.stop()
+	c.copyDir("old", "b1")
+	b = c.branch("b1")
+	b.send(producer, 2, "/a", 10)
+	c.eventually(func() error {
+		if got := summary(c.top("")); got != "exact /a=11" {
+			return errors.New(got)
+		}
+		return nil
+	})
+	b.stop()
+	c.await("b1", client.StateDown)
+	c.copyDir("b1", "old")
+}
+
+func TestAnOldDiskIsBehindUntilItsOwnProducerReplays(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	rollBack(c, "p")
+	// The mark must outlive the coordinator.
+	c.stop()
+	c = r.coordinator(0)
+	b := r.branch("b1")
+	if advice := c.await("b1", client.StateBehind, "behind").Warnings[0].Advice; !strings.Contains(advice, "p batches 2 to 2") {
+		t.Errorf("the advice is %q", advice)
+	}
+	for batch := 1; batch <= 5; batch++ {
+		b.send("other", batch, "/b", 1)
+	}
+	c.want("", "incomplete b1:behind")
+	c.wantReply("GET", "/v1/item?key=/a&wait=1m", "", 200, `"reason":"behind"`)
+	b.send("p", 2, "/a", 10)
+	c.want("", "exact /a=11 /b=5")
+	c.await("b1", client.StateUp)
+	c.wantReply("POST", "/v1/branches/b1/accept-loss", "", 409, "no loss to accept")
+}
+
+func TestMarksRiseWithoutQuestions(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	b.send("p", 1, "/a", 1)
+	r.eventually(func() error {
+		if c.await("b1", client.StateUp).Seq == 0 {
+			return errors.New("the branch has not been polled")
+		}
+		return nil
+	})
+	b.stop()
+	r.wipe("b1")
+	r.branch("b1")
+	c.await("b1", client.StateBehind, "behind")
+}
+
+func TestABranchTellsACoordinatorWithAnEmptyDisk(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	rollBack(c, "p")
+	b := r.branch("b1")
+	r.eventually(b.knowsItIsBehind)
+	b.stop()
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	r.branch("b1")
+	c.await("b1", client.StateBehind, "behind")
+	c.want("", "incomplete b1:behind")
+}
+
+func TestAnAcceptedLossStaysAccepted(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	rollBack(c, "")
+	c.wantReply("POST", "/v1/branches/b1/accept-loss", "", 409, "b1 is down")
+	c.wantReply("POST", "/v1/branches/b9/accept-loss", "", 404, "b9")
+	c.stop()
+	r.copyDir("stale marks", "coordinator0")
+
+	c = r.coordinator(0)
+	b := r.branch("b1")
+	c.await("b1", client.StateBehind, "behind")
+	// No anonymous batch can stand in for one that is lost.
+	b.send("", 0, "/a", 100)
+	c.want("", "incomplete b1:behind")
+	if loss := must(c.api.AcceptLoss(t.Context(), "b1", "a test"))(t); len(loss.LastBatches) != 1 {
+		t.Errorf("got %+v", loss)
+	}
+	c.want("", "exact /a=101")
+
+	b.stop()
+	c.stop()
+	r.copyDir("coordinator0", "stale marks")
+	c, b = r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	c.want("", "exact /a=101")
+
+	// A later loss is a new one, although the empty disk has forgotten the first.
+	b.stop()
+	r.wipe("b1")
+	b = r.branch("b1")
+	c.await("b1", client.StateBehind, "behind")
+	must(c.api.AcceptLoss(t.Context(), "b1", "again"))(t)
+	b.send("p", 1, "/b", 1)
+	c.want("", "exact /b=1")
+}
+
+func TestTwoProcessesWithOneIdentityAreNotCounted(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	b.send("p", 1, "/a", 1)
+	c.await("b1", client.StateUp)
+	c.want("", "exact /a=1")
+	for round := range 2 {
+		twin := r.branch("b1", func(c *branch.Config) { c.Dir = r.path(fmt.Sprint("twin", round)) })
+		c.await("b1", client.StateDown, "duplicate")
+		// What the twin takes meanwhile must not leave the real branch in debt.
+		twin.send("", 0, "/twin", 1000)
+		c.want("", "incomplete b1:unreachable")
+		twin.stop()
+		c.await("b1", client.StateUp)
+		c.want("", "exact /a=1")
+	}
+}
