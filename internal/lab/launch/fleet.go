@@ -54,6 +54,7 @@ type Fleet struct {
 	etcdURL       string
 	addresses     *addressBook
 	parent        *parent
+	meekParent    *parent
 	lock          *os.File // on Dir
 	http          *http.Client
 	stop          sync.Once
@@ -78,7 +79,7 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fleet{Sites: l.sites, Emulator: emulator.New(spec.Seed), spec: spec, addresses: addresses, parent: newParent()}
+	f := &Fleet{Sites: l.sites, Emulator: emulator.New(spec.Seed), spec: spec, addresses: addresses, parent: newParent(false), meekParent: newParent(true)}
 	if err = f.prepare(l); err == nil {
 		err = f.start(ctx)
 	}
@@ -291,6 +292,7 @@ func (f *Fleet) Stop() {
 		}
 		_ = group.Wait() // what could not be wiped is tried again below
 		f.parent.stop()
+		f.meekParent.stop()
 		f.Emulator.Close()
 		f.addresses.claim.Close()
 		if f.spec.Dir == "" && f.Dir != "" {

@@ -78,6 +78,11 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	// thousands of branches would then use up the machine's process ids.
 	cores := fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.NumCPU()/max(2, len(f.Branches))))
 	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", cores)
+	// A question wakes all branches at once. A crowd of them would keep the links
+	// and the coordinator, which in the field have their own machines, from running.
+	if cpus := runtime.NumCPU(); cpus >= 4 && len(f.Branches) > 4*cpus {
+		b.parent = f.meekParent
+	}
 	return nil
 }
 

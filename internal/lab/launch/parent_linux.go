@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // runMarker begins each run's part of a log.
@@ -25,11 +27,17 @@ type parent struct {
 	stopped chan struct{}
 }
 
-func newParent() *parent {
+// newParent returns a parent. The programs of a meek one run only on cores that
+// nothing else wants, a policy that they inherit from its threads.
+func newParent(meek bool) *parent {
 	p := &parent{jobs: make(chan func()), stopped: make(chan struct{})}
 	for range parentThreads {
 		go func() {
 			runtime.LockOSThread()
+			if meek {
+				// If this is refused, the emulator's lateness shows the cost.
+				_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+			}
 			for {
 				select {
 				case job := <-p.jobs:
