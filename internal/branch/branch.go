@@ -51,7 +51,9 @@ type Node struct {
 	reporter *topk.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
-	intake atomic.Int64
+	intake             atomic.Int64
+	certificateChecked atomic.Int64
+	certificateDoubted atomic.Bool
 
 	reads *prometheus.CounterVec
 	pins  prometheus.Gauge

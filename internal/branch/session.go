@@ -194,8 +194,17 @@ func (n *Node) troubles() uint32 {
 	if health.NearKeyLimit() {
 		sum |= wire.Trouble_TROUBLE_NEARLY_FULL
 	}
-	if identity := n.config.Identity; time.Until(identity.NotAfter()) < httpapi.ExpiryNotice || identity.RenewalError() != nil {
+	if n.certificateInDoubt() {
 		sum |= wire.Trouble_TROUBLE_CERTIFICATE
 	}
 	return uint32(sum)
+}
+
+// certificateInDoubt looks at the identity's file at most once a second, since every reply asks.
+func (n *Node) certificateInDoubt() bool {
+	if now := time.Now().Unix(); n.certificateChecked.Swap(now) != now {
+		identity := n.config.Identity
+		n.certificateDoubted.Store(time.Until(identity.NotAfter()) < httpapi.ExpiryNotice || identity.RenewalError() != nil)
+	}
+	return n.certificateDoubted.Load()
 }

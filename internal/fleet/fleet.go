@@ -189,7 +189,7 @@ func (f *Fleet) Enforce() {
 // watch notices what no message announces: silence, expiry, and other coordinators' changes.
 func (f *Fleet) watch(ctx context.Context) {
 	started := time.Now()
-	f.arrived.Store(started.UnixNano())
+	f.arrived.CompareAndSwap(0, started.UnixNano())
 	tick := time.NewTicker(sweepEvery / 10)
 	defer tick.Stop()
 	for settled := false; ; {
@@ -200,26 +200,26 @@ func (f *Fleet) watch(ctx context.Context) {
 		}
 		if settled {
 			f.Enforce()
-		} else if settled = f.hasSettled(started); settled {
+		} else if settled = f.hasSettled(started, time.Now()); settled {
 			close(f.settled)
 			tick.Reset(sweepEvery)
 		}
 	}
 }
 
-func (f *Fleet) hasSettled(started time.Time) bool {
+func (f *Fleet) hasSettled(started, now time.Time) bool {
 	var quiet time.Duration
 	for _, b := range f.currentLineup().branches {
 		if b.hasConnected() {
 			continue
 		}
 		quiet = settleQuiet
-		if time.Since(time.Unix(f.ledger.Mark(b.name).Seen, 0)) < expectedWithin {
+		if now.Sub(time.Unix(f.ledger.Mark(b.name).Seen, 0)) < expectedWithin {
 			quiet = settleQuietExpected
 			break
 		}
 	}
-	return time.Since(time.Unix(0, f.arrived.Load())) >= quiet || time.Since(started) >= settleLimit
+	return now.Sub(time.Unix(0, f.arrived.Load())) >= quiet || now.Sub(started) >= settleLimit
 }
 
 func (f *Fleet) branch(name string) *branch {

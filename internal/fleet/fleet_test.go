@@ -1,0 +1,302 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// These tests script a branch, to reach orders of events and replies that a real
+// one seldom or never gives. Package coordinator tests the real nodes together.
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+type rig struct {
+	*Fleet
+	t         testing.TB
+	authority *pki.Authority
+}
+
+// newRig runs a fleet whose roster is b0000 and so on.
+func newRig(t testing.TB, branches int) *rig {
+	authority, log := must(pki.Init(t.TempDir())), slog.New(slog.DiscardHandler)
+	identity, store := must(pki.Load(authority.Path(pki.Coordinator))), must(roster.OpenBolt(filepath.Join(t.TempDir(), "db")))
+	ledger, text := roster.NewLedger(store, log), "name,kbps,region\n"
+	for i := range branches {
+		text += fmt.Sprintf("b%04d,100000,r%02d\n", i, i%48)
+	}
+	must(ledger.SetRoster(t.Context(), must(roster.Parse([]byte(text)))))
+	hello := wire.NewHello("", identity.Secret(), item.DefaultCounters(), time.Hour, 0)
+	f := must(New(Config{Addr: "127.0.0.1:0", Identity: identity, Ledger: ledger, Hello: hello, Logger: log}))
+	done := make(chan error)
+	go func() { done <- f.Run(t.Context()) }()
+	t.Cleanup(func() { must(0, errors.Join(<-done, store.Close())) })
+	return &rig{f, t, authority}
+}
+
+func (r *rig) member() *Member { return must(r.Select(nil)).Members[0] }
+
+// A puppet is a branch with one producer, p, whose batch number is its seq.
+type puppet struct {
+	hello *wire.Hello
+	stop  context.CancelFunc
+	// reads hands each Read to the test, which replies through the channel and closes it.
+	reads chan chan *wire.Reply
+
+	mu   sync.Mutex
+	seq  uint64
+	owed map[string]uint64
+}
+
+// connect runs a puppet and waits until it has said hello.
+func (r *rig) connect(name string, seq uint64, hello *wire.Hello) *puppet {
+	ctx, stop := context.WithCancel(r.t.Context())
+	p := &puppet{hello: hello, stop: stop, seq: seq, reads: make(chan chan *wire.Reply)}
+	identity := must(pki.Load(must(r.authority.Issue(name, pki.DefaultLifetime))))
+	var dialling sync.WaitGroup
+	dialling.Go(func() {
+		must(0, link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: []string{r.Addr()}, NewHandler: func() link.Handler { return p }}))
+	})
+	r.t.Cleanup(dialling.Wait)
+	eventually(r.t, name+" has connected", r.branch(name).hasConnected)
+	return p
+}
+
+func (p *puppet) Close() {}
+
+func (p *puppet) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
+	request := &wire.Request{}
+	must(0, proto.Unmarshal(body, request))
+	if request.GetRead() != nil {
+		pages := make(chan *wire.Reply)
+		p.reads <- pages
+		for {
+			select {
+			case page, ok := <-pages:
+				if !ok {
+					return nil
+				}
+				_ = send(must(proto.Marshal(page)))
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	}
+	p.mu.Lock()
+	reply := at(p.seq)
+	if debt := request.GetOwe(); debt != nil {
+		p.owed = debt.Progress
+	}
+	p.mu.Unlock()
+	if request.GetHello() != nil {
+		reply.Snapshot.Epoch, reply.Body = 7, &wire.Reply_Hello{Hello: p.hello}
+	}
+	return send(must(proto.Marshal(reply)))
+}
+
+func (p *puppet) advance(seq uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.seq = seq
+}
+
+func at(seq uint64) *wire.Reply {
+	return &wire.Reply{
+		Snapshot: &wire.Snapshot{Seq: seq, TakenAtMillis: time.Now().UnixMilli()},
+		Standing: &wire.Standing{Progress: map[string]uint64{"p": seq}},
+	}
+}
+
+// read starts a first round, and returns the function that has the puppet answer it.
+func (p *puppet) read(t testing.TB, m *Member) (*Call, func(pages ...*wire.Reply) (*wire.Reply, error)) {
+	call := m.Call(t.Context(), &wire.Request{Body: &wire.Request_Read{Read: &wire.Read{Take: true}}}, link.Urgent, true)
+	replies := <-p.reads
+	return call, func(pages ...*wire.Reply) (*wire.Reply, error) {
+		go func() {
+			defer close(replies)
+			for _, page := range pages {
+				replies <- page
+			}
+		}()
+		return call.Next(t.Context())
+	}
+}
+
+func reason(err error) client.Reason {
+	if absence, ok := errors.AsType[*Absence](err); ok {
+		return absence.Reason
+	}
+	return ""
+}
+
+func TestAnOvertakenReplyIsNoLoss(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.connect("b0000", 1, r.config.Hello)
+	_, slow := p.read(t, r.member())
+	_, fast := p.read(t, r.member())
+	p.advance(9)
+	must(fast(at(9)))
+	if reply, err := slow(at(2)); err != nil || reply.Snapshot.Epoch != 7 {
+		t.Fatalf("the older snapshot gave %v, %v", reply, err)
+	}
+	if m, mark := r.member(), r.ledger.Mark("b0000"); m.State != client.StateUp || mark.Progress["p"] != 9 {
+		t.Errorf("the branch is %s, with the mark %v", m.State, mark)
+	}
+}
+
+func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.connect("b0000", 1, r.config.Hello)
+	<-r.Changes()
+	_, earlier := p.read(t, r.member())
+	r.ledger.Raise("b0000", roster.Mark{Progress: roster.Progress{"p": 5}})
+	_, later := p.read(t, r.member())
+	must(earlier(at(1)))
+	if _, err := later(at(1)); reason(err) != client.Behind || r.member().State != client.StateBehind {
+		t.Fatalf("got %v, and the branch is %s", err, r.member().State)
+	}
+	eventually(t, "the branch is told its debt", func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return maps.Equal(p.owed, map[string]uint64{"p": 5})
+	})
+	p.advance(5)
+	<-r.Changes()
+	if m := r.member(); m.State != client.StateUp {
+		t.Errorf("after its replay the branch is %s", m.State)
+	}
+}
+
+func TestRepliesThatCannotCount(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.connect("b0000", 5, r.config.Hello)
+	refusal := func(code wire.Refusal_Code) *wire.Reply {
+		return &wire.Reply{Refusal: &wire.Refusal{Code: code, Detail: "\x1b[2J" + strings.Repeat("x", 1<<16)}}
+	}
+	for i, c := range []struct {
+		pages []*wire.Reply
+		want  client.Reason
+	}{
+		{nil, client.Unreachable},
+		{[]*wire.Reply{{}}, client.Unreachable},
+		{[]*wire.Reply{at(4)}, client.Unreachable},
+		{[]*wire.Reply{refusal(wire.Refusal_PIN_LOST)}, client.Restarted},
+		{[]*wire.Reply{refusal(wire.Refusal_BEHIND)}, client.Behind},
+		{[]*wire.Reply{refusal(99)}, client.Unreachable},
+	} {
+		_, answer := p.read(t, r.member())
+		if _, err := answer(c.pages...); reason(err) != c.want || len(err.Error()) > 1000 || strings.Contains(err.Error(), "\x1b") {
+			t.Errorf("case %d: got %.80q, want %s", i, err, c.want)
+		}
+	}
+
+	call, answer := p.read(t, r.member())
+	must(answer(at(5), at(6), refusal(wire.Refusal_FAILED)))
+	if page := must(call.Next(t.Context())); page.Snapshot.Seq != 5 {
+		t.Errorf("a later page names seq %d", page.Snapshot.Seq)
+	}
+	for range 2 {
+		if _, err := call.Next(t.Context()); reason(err) != client.Unreachable {
+			t.Errorf("a reply that failed halfway ended with %v", err)
+		}
+	}
+	call, answer = p.read(t, r.member())
+	must(answer(at(5)))
+	if _, err := call.Next(t.Context()); err != io.EOF {
+		t.Errorf("a whole reply ended with %v", err)
+	}
+
+	call, _ = p.read(t, r.member())
+	p.stop()
+	if _, err := call.Next(t.Context()); reason(err) != client.Unreachable {
+		t.Errorf("a lost connection gave %v", err)
+	}
+}
+
+func TestVersionsNeedOnlyOverlap(t *testing.T) {
+	r := newRig(t, 2)
+	hello := func(oldest, newest uint32) *wire.Hello {
+		h := proto.CloneOf(r.config.Hello)
+		h.OldestProtocol, h.NewestProtocol = oldest, newest
+		return h
+	}
+	r.connect("b0000", 1, hello(wire.NewestProtocol, wire.NewestProtocol+1))
+	r.connect("b0001", 1, hello(wire.NewestProtocol+1, wire.NewestProtocol+2))
+	members := must(r.Select(nil)).Members
+	if members[0].State != client.StateUp || members[1].State != client.StateDown || !strings.Contains(members[1].Detail, "upgrade the coordinator") {
+		t.Errorf("got %s, and %s because %s", members[0].State, members[1].State, members[1].Detail)
+	}
+}
+
+func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.connect("b0000", 1, r.config.Hello)
+	call, _ := p.read(t, r.member())
+	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nother,1\n")))))
+	if _, err := call.Next(t.Context()); reason(err) != client.Unreachable {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestWhenANewCoordinatorHasSettled(t *testing.T) {
+	r := newRig(t, 2)
+	r.connect("b0000", 1, r.config.Hello)
+	now := time.Now()
+	r.arrived.Store(now.UnixNano())
+	if r.hasSettled(now, now) || !r.hasSettled(now, now.Add(settleQuiet)) {
+		t.Error("a branch that was never seen is not given a short while")
+	}
+	r.ledger.Raise("b0001", roster.Mark{Seen: now.Unix()})
+	if r.hasSettled(now, now.Add(settleQuiet)) || !r.hasSettled(now, now.Add(settleQuietExpected)) || !r.hasSettled(now.Add(-settleLimit), now) {
+		t.Error("a branch that was seen lately is not given a longer while, within the limit")
+	}
+	if r.connect("b0001", 1, r.config.Hello); !r.hasSettled(now, time.Now()) {
+		t.Error("it waits although all have connected")
+	}
+}
+
+func BenchmarkSelect(b *testing.B) {
+	const branches = 2400
+	r := newRig(b, branches)
+	for i := range branches {
+		r.connect(fmt.Sprintf("b%04d", i), 1, r.config.Hello)
+	}
+	for name, where := range map[string]map[string][]string{"all": nil, "region": {"region": {"r07"}}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				must(r.Select(where))
+			}
+		})
+	}
+}
