@@ -19,19 +19,21 @@ func byID(a, b entry) int { return a.id.Compare(b.id) }
 // errMalformed is the fault of a peer whose message breaks the protocol.
 var errMalformed = errors.New("malformed message")
 
-// appendEntry adds an item to a message, by its key or by its id.
-func appendEntry(to *wire.Entries, t Table, id item.ID, value uint64, wholeKeys bool) error {
+var errNoKey = errors.New("an item's key could not be read")
+
+// appendEntry adds an item to a message, by its key or by its id, and returns about how many bytes that took.
+func appendEntry(to *wire.Entries, t Table, id item.ID, value uint64, wholeKeys bool) (int, error) {
 	to.Values = append(to.Values, value)
 	if !wholeKeys {
 		to.Ids = id.Append(to.Ids)
-		return nil
+		return entryBytes, nil
 	}
 	key, ok := t.Key(id)
 	if !ok {
-		return errors.New("an item's key could not be read")
+		return 0, errNoKey
 	}
 	to.Keys = append(to.Keys, []byte(key))
-	return nil
+	return len(key) + 6, nil
 }
 
 // readEntries decodes a message, and checks that its ids rise and that its values are in range.

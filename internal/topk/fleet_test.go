@@ -141,6 +141,7 @@ type run struct {
 	pins     map[int]int
 	lost     map[int]bool
 	rounds   []*Round
+	done     bool
 }
 
 func newRun(q *Question, sites []*site, seed uint64, lossRate float64) *run {
@@ -156,8 +157,11 @@ func newRun(q *Question, sites []*site, seed uint64, lossRate float64) *run {
 // step runs one round, delivering pages in any order that the question allows.
 // It returns false when there was none left.
 func (r *run) step(t failer) bool {
+	if r.done {
+		return false
+	}
 	round := r.q.Next()
-	if round == nil {
+	if r.done = round == nil; r.done {
 		return false
 	}
 	r.rounds = append(r.rounds, round)

@@ -19,6 +19,17 @@ type Branch struct {
 	Name string
 	// Absent branches are not asked.
 	Absent bool
+	Link   Link
+	// Epoch is that of the branch's process. One that has restarted has lost its bases.
+	Epoch uint64
+	// Last is the branch's last report on this view, or nil. Wider is one on a
+	// view with a shorter prefix, and bounds a branch that has no Last.
+	Last, Wider *Report
+}
+
+// hasBase reports whether the branch probably still has its last report.
+func (b Branch) hasBase() bool {
+	return b.Last != nil && b.Last.digest != 0 && b.Last.Snapshot.Epoch == b.Epoch
 }
 
 // A Round is one wave of requests.
@@ -126,7 +137,7 @@ func (q *Question) Receive(b int, reply *wire.Reply) error {
 	if br.pinned && snapshot != br.report.Snapshot {
 		return ErrRepinned
 	}
-	if tell.More && br.ask.List == nil {
+	if tell.More && !br.ask.Paged {
 		return errMalformed
 	}
 	earlier := br.report
@@ -175,10 +186,10 @@ func (q *Question) present() (n int) {
 	return n
 }
 
-// readLeaders decodes the leaders in a reply to ask.
-func (q *Question) readLeaders(ask *wire.Ask, told *wire.Leaders) ([]entry, error) {
-	if told == nil || told.Rest > item.MaxValue || len(told.Entries.GetValues()) > int(ask.Leaders) {
+// readLeaders decodes the leaders in a reply.
+func (q *Question) readLeaders(most uint32, wholeKeys bool, told *wire.Leaders) ([]entry, error) {
+	if told == nil || told.Rest > item.MaxValue || len(told.Entries.GetValues()) > int(most) {
 		return nil, errMalformed
 	}
-	return readEntries(told.Entries, q.secret, ask.WholeKeys)
+	return readEntries(told.Entries, q.secret, wholeKeys)
 }

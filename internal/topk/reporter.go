@@ -2,6 +2,7 @@ package topk
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 
@@ -20,17 +21,24 @@ type Table interface {
 	Key(item.ID) (string, bool)
 }
 
-// MaxK is the most items that a question may ask for.
-const MaxK = 10_000
+const (
+	// MaxK is the most items that a question may ask for.
+	MaxK = 10_000
+	// maxCeilings bounds one report. Plans stay well below it.
+	maxCeilings = 4 << 20
+	// pageBytes is the size at which a page is sent. The coordinator holds about two pages of every branch.
+	pageBytes = 16 << 10
+	// unpagedBytes bounds a reply that may not be paged.
+	unpagedBytes = 15 << 20
+)
 
-// pageBytes is the size at which a page of a list is sent. The coordinator
-// holds about two pages of every branch.
-const pageBytes = 16 << 10
+var errTooLarge = errors.New("the reply would be too large")
 
 // A Reporter is the branch's half of the protocol. It is safe for concurrent use.
 type Reporter struct {
 	secret    item.Secret
 	pageBytes int
+	bases     bases
 }
 
 // NewReporter returns a Reporter for a fleet with the given secret.
@@ -39,33 +47,113 @@ func NewReporter(secret item.Secret) *Reporter {
 }
 
 // Answer tells what ask wants to know of t. It calls send once for each page.
-func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) error {
-	if ask == nil || ask.Leaders > MaxK || ask.List.GetSkipLeaders() > MaxK {
+func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) (err error) {
+	if ask == nil || max(ask.Leaders, ask.List.GetSkipLeaders(), ask.Report.GetFallbackLeaders()) > MaxK ||
+		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels {
 		return errMalformed
 	}
-	tell := &wire.Tell{Total: float32(t.Total())}
-	if ask.Leaders > 0 {
-		var err error
-		if tell.Leaders, err = tellLeaders(t, ask); err != nil {
+	bits := item.FingerprintBits - int(ask.SpareBits)
+	tell, leaders := &wire.Tell{Total: float32(t.Total())}, ask.Leaders
+	if ask.Report != nil {
+		var enough bool
+		if tell.Report, enough, err = r.report(t, ask.Report, bits); err != nil {
+			return err
+		} else if !enough {
+			leaders = max(leaders, ask.Report.FallbackLeaders)
+		}
+	}
+	if leaders > 0 {
+		if tell.Leaders, err = tellLeaders(t, int(leaders), ask.WholeKeys); err != nil {
 			return err
 		}
 	}
 	for _, key := range ask.ValuesOf {
 		tell.Values = append(tell.Values, t.Value(r.secret.ID(key)))
 	}
-	if ask.List != nil {
-		return r.list(t, ask, tell, send)
+	p := pager{table: t, ask: ask, page: tell, pageBytes: r.pageBytes, send: send}
+	if ask.List != nil && len(ask.List.Under) == 0 {
+		err = p.listAbove()
+	} else {
+		err = p.listUnder(bits)
 	}
-	return send(tell)
+	if err != nil {
+		return err
+	}
+	return send(p.page)
 }
 
-func tellLeaders(t Table, ask *wire.Ask) (*wire.Leaders, error) {
-	top, rest := leaders(t, t.Histogram(), int(ask.Leaders))
+// report makes the report that ask describes. If it is not enough, because
+// there is none or because much has changed, the coordinator needs leaders too.
+func (r *Reporter) report(t Table, ask *wire.ReportAsk, bits int) (d *wire.Difference, enough bool, err error) {
+	base, names := r.bases.find(ask.View, ask.Base), emptyRoll
+	switch {
+	case base == nil && !ask.WholeRoll:
+		return nil, false, nil
+	case base == nil:
+		base = nothing
+	case !ask.WholeRoll:
+		names = base.roll
+	}
+	if names, err = (amendment{ask.Drop, ask.Add}).apply(names); err != nil {
+		return nil, false, err
+	}
+	made := makeReport(t, names, item.Level(ask.Threshold), bits, len(base.ceilings))
+	if made != nil {
+		d = difference(base, made)
+	}
+	switch {
+	case made == nil && ask.FallbackLeaders == 0:
+		return nil, false, errTooLarge
+	case made == nil, ask.FallbackLeaders > 0 && len(d.Increments)+len(d.Changed)+len(d.Added) > int(ask.Limit):
+		return nil, false, nil
+	}
+	r.bases.keep(ask.View, made)
+	return d, base == nothing || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
+}
+
+// makeReport returns nil if the report would have over maxCeilings ceilings.
+func makeReport(t Table, names *roll, threshold item.Level, bits, expected int) *Report {
+	r := &Report{
+		Total: t.Total(), roll: names, values: make([]uint64, len(names.ids)), bits: bits,
+		cover: cover{threshold.Ceiling(), make([]ceiling, 0, expected+expected/32+16)},
+	}
+	next := 0
+	for id, value := range t.Above(r.threshold) {
+		for next < len(names.ids) && names.ids[next].Compare(id) < 0 {
+			next++
+		}
+		if next < len(names.ids) && names.ids[next] == id {
+			r.values[next] = value
+		} else if r.ceilings = raise(r.ceilings, newCeiling(id.Fingerprint(bits), item.LevelOf(value))); len(r.ceilings) > maxCeilings {
+			return nil
+		}
+	}
+	for i, id := range names.ids {
+		if r.values[i] == 0 {
+			r.values[i] = t.Value(id)
+		}
+	}
+	r.seal()
+	return r
+}
+
+func tellLeaders(t Table, n int, wholeKeys bool) (*wire.Leaders, error) {
+	h := t.Histogram()
+	top, rest := leaders(t, h, n)
 	told := &wire.Leaders{Entries: &wire.Entries{}, Rest: rest}
 	for _, e := range top {
-		if err := appendEntry(told.Entries, t, e.id, e.value, ask.WholeKeys); err != nil {
+		if _, err := appendEntry(told.Entries, t, e.id, e.value, wholeKeys); err != nil {
 			return nil, err
 		}
+	}
+	if !wholeKeys {
+		var counts []wire.Pair
+		for level, count := range h {
+			if count > 0 {
+				counts = append(counts, wire.Pair{At: uint32(level), N: uint64(count)})
+			}
+		}
+		told.Histogram = wire.Pack(counts)
 	}
 	return told, nil
 }
@@ -93,34 +181,4 @@ func leaders(t Table, h *item.Histogram, n int) (top []entry, rest uint64) {
 	trim()
 	slices.SortFunc(top, byID)
 	return top, rest
-}
-
-// list sends the items that ask.List selects, starting with the page tell.
-func (r *Reporter) list(t Table, ask *wire.Ask, tell *wire.Tell, send func(*wire.Tell) error) error {
-	var skip []entry
-	if n := ask.List.SkipLeaders; n > 0 {
-		skip, _ = leaders(t, t.Histogram(), int(n))
-	}
-	tell.Listed = &wire.Entries{}
-	size := 0
-	for id, value := range t.Above(ask.List.Above) {
-		if _, sent := slices.BinarySearchFunc(skip, entry{id: id}, byID); sent {
-			continue
-		}
-		if size >= r.pageBytes {
-			tell.More = true
-			if err := send(tell); err != nil {
-				return err
-			}
-			tell, size = &wire.Tell{Listed: &wire.Entries{}}, 0
-		}
-		if err := appendEntry(tell.Listed, t, id, value, ask.WholeKeys); err != nil {
-			return err
-		}
-		size += item.IDBytes
-		if keys := tell.Listed.Keys; ask.WholeKeys {
-			size += len(keys[len(keys)-1])
-		}
-	}
-	return send(tell)
 }

@@ -73,9 +73,9 @@ func (p *tput) askAbove() *Round {
 	p.listers = max(1, p.present())
 	p.floor = min((share(tau, p.alpha)-1)/uint64(p.listers), item.MaxValue)
 	p.dropped = p.floor * uint64(p.listers)
-	ask := &wire.Ask{WholeKeys: true, List: &wire.List{Above: p.floor, SkipLeaders: uint32(p.k)}}
+	ask := &wire.Ask{WholeKeys: true, Paged: true, List: &wire.List{Above: p.floor, SkipLeaders: uint32(p.k)}}
 	round := p.askAll("above threshold", func(b int) *wire.Ask {
-		if p.branches[b].report.Threshold <= p.floor {
+		if p.branches[b].report.threshold <= p.floor {
 			return nil
 		}
 		return ask
@@ -140,7 +140,7 @@ func (p *tput) askSurvivors() *Round {
 		for b := range p.branches {
 			if len(holders) > 0 && int(holders[0]) == b {
 				holders = holders[1:]
-			} else if br := &p.branches[b]; !br.Absent && br.report.Threshold > 0 {
+			} else if br := &p.branches[b]; !br.Absent && br.report.threshold > 0 {
 				p.wanted[b], keys[b] = append(p.wanted[b], t), append(keys[b], key)
 			}
 		}
@@ -157,8 +157,8 @@ func (p *tput) receive(b int, tell *wire.Tell) (err error) {
 	br := &p.branches[b]
 	switch {
 	case br.ask.Leaders > 0:
-		if p.leaders[b], err = p.readLeaders(br.ask, tell.Leaders); err == nil {
-			br.report = leadersReport(p.leaders[b], tell.Leaders.Rest)
+		if p.leaders[b], err = p.readLeaders(br.ask.Leaders, true, tell.Leaders); err == nil {
+			br.report = leadersReport(p.leaders[b], tell.Leaders.Rest, item.FingerprintBits)
 		}
 		return err
 	case br.ask.List != nil:
@@ -187,7 +187,7 @@ func (p *tput) findings() findings {
 	}
 	for _, b := range absent {
 		r := p.branches[b].report
-		f.rest = saturate(f.rest, slices.Max(append([]uint64{r.Threshold}, r.Values...)))
+		f.rest = saturate(f.rest, slices.Max(append([]uint64{r.threshold}, r.values...)))
 	}
 	return f
 }

@@ -1,0 +1,113 @@
+package topk
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// A view is the coordinator's memory, kept as package engine keeps it.
+type view struct {
+	memory  *Memory
+	reports []*Report
+}
+
+func (v *view) learn(lesson Lesson) {
+	v.memory = cmp.Or(lesson.Memory, v.memory)
+	for b, r := range lesson.Reports {
+		if r != nil && (!lesson.Failed || v.reports[b] == nil) {
+			v.reports[b] = r
+		}
+	}
+}
+
+func (v *view) branches(sites []*site, link func() Link) []Branch {
+	branches := make([]Branch, len(sites))
+	for b, s := range sites {
+		branches[b] = Branch{Name: s.name, Epoch: s.epoch, Last: v.reports[b], Link: link()}
+	}
+	return branches
+}
+
+func plainLink() Link { return Link{RTT: .3, Up: 1e5, Down: 1e5, Share: 1} }
+
+// anyLink gives the planner wild figures, and so wild thresholds.
+func anyLink(r *rand.Rand) Link {
+	rate := func() float64 { return math.Pow(10, 1+6*r.Float64()) }
+	return Link{RTT: r.Float64(), Up: rate(), Down: rate(), UpCredit: rate(), DownCredit: rate(), Share: r.Float64()}
+}
+
+// TestAdaptiveAgreesWithBruteForce asks many questions in a row, and overlapping
+// ones, while counts grow, branches are lost, and both ends forget what they knew.
+func TestAdaptiveAgreesWithBruteForce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := drawWorld(t)
+		sites := w.sites(rapid.SampledFrom([]int{1, 2, 5, 12, 24}).Draw(t, "branches"))
+		bits := rapid.SampledFrom([]int{1, 3, 6, 10, 24, 24}).Draw(t, "bits")
+		lossRate := rapid.SampledFrom([]float64{0, 0, .01, .2}).Draw(t, "loss")
+		v := &view{reports: make([]*Report, len(sites))}
+		type pending struct {
+			*run
+			adaptive *Adaptive
+		}
+		var underway []pending
+		var lessons []Lesson
+		finish := func(p pending) {
+			result := p.finish(t)
+			if over := len(result.OverBudget) > 0; over && (math.IsInf(p.adaptive.Budget, 1) || p.adaptive.Needed() <= p.adaptive.Budget) {
+				t.Fatalf("over a budget of %v s, and %v s are needed", p.adaptive.Budget, p.adaptive.Needed())
+			}
+			lessons = append(lessons, p.adaptive.Lesson())
+			v.learn(lessons[len(lessons)-1])
+		}
+		for range rapid.IntRange(1, 40).Draw(t, "steps") {
+			s := sites[w.rand.IntN(len(sites))]
+			switch step := w.rand.IntN(20); {
+			case step < 6:
+				options := Options{
+					View: 1, Memory: v.memory, Bits: bits, Thorough: w.rand.IntN(3) == 0,
+					Budget: []float64{math.Inf(1), math.Inf(1), 20, 2}[w.rand.IntN(4)],
+					Alpha:  []float64{0, 0, 0, 1e-6, .99, 1, 5}[w.rand.IntN(7)],
+				}
+				branches := v.branches(sites, func() Link { return anyLink(w.rand) })
+				for b := range branches {
+					branches[b].Absent = w.rand.Float64() < lossRate
+				}
+				a := NewAdaptive([]int{1, 2, 5, 5, 5, 20, 400}[w.rand.IntN(7)], testSecret, branches, options)
+				p := pending{newRun(a.Question, sites, w.rand.Uint64(), lossRate), a}
+				if w.rand.IntN(3) > 0 {
+					finish(p)
+				} else {
+					underway = append(underway, p)
+				}
+			case step < 11 && len(underway) > 0:
+				if !underway[0].step(t) {
+					finish(underway[0])
+					underway = underway[1:]
+				}
+			case step < 14:
+				s.add(w.counts(s.name))
+			case step < 16:
+				for _, s := range sites {
+					s.add(w.counts(s.name))
+				}
+			case step == 16:
+				s.reporter.bases.views = nil
+			case step == 17 && len(underway) == 0:
+				s.restart()
+			case step == 18 && len(lessons) > 0:
+				v.learn(lessons[w.rand.IntN(len(lessons))]) // late, or repeated
+			case step == 19 && w.rand.IntN(2) == 0:
+				v.reports[w.rand.IntN(len(sites))] = nil
+			case step == 19:
+				v.memory = nil
+			}
+		}
+		for _, p := range underway {
+			finish(p)
+		}
+	})
+}

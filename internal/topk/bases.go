@@ -1,0 +1,71 @@
+package topk
+
+import (
+	"slices"
+	"sync"
+)
+
+const (
+	// basesBytes bounds the reports that a branch keeps.
+	basesBytes = 16 << 20
+	// basesPerView leaves room for that many questions on one view to overlap.
+	basesPerView = 12
+)
+
+// bases are the reports that a branch remembers having sent. They are a cache:
+// losing any of them costs a question some rounds, and nothing else.
+type bases struct {
+	mu sync.Mutex
+	// views is in order of use, the most recent last.
+	views []*viewBases
+}
+
+type viewBases struct {
+	tag uint32
+	// reports is in order of making. The coordinator's newest choice of base is
+	// first, or second behind one kept for a request that was overtaken.
+	reports []*Report
+}
+
+// find returns the report with that digest, or nil. A coordinator never goes
+// back to an older base of a view, so those are forgotten.
+func (c *bases) find(tag uint32, digest uint64) (found *Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, v := range c.views {
+		if i := slices.IndexFunc(v.reports, func(r *Report) bool { return r.digest == digest }); i >= 0 {
+			if found = v.reports[i]; v.tag == tag {
+				v.reports = slices.Delete(v.reports, 0, max(0, i-1))
+				break
+			}
+		}
+	}
+	return found
+}
+
+func (c *bases) keep(tag uint32, r *Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	v := &viewBases{tag: tag}
+	if i := slices.IndexFunc(c.views, func(v *viewBases) bool { return v.tag == tag }); i >= 0 {
+		v = c.views[i]
+		c.views = slices.Delete(c.views, i, i+1)
+	}
+	c.views = append(c.views, v)
+	if last := len(v.reports) - 1; last < 0 || v.reports[last].digest != r.digest {
+		v.reports = append(v.reports, r)
+	}
+	if len(v.reports) > basesPerView {
+		v.reports = slices.Delete(v.reports, 2, 3)
+	}
+	size := 0
+	for i, v := range slices.Backward(c.views) {
+		for _, r := range v.reports {
+			size += r.Bytes()
+		}
+		if size += 16 * len(v.reports[0].roll.ids); size > basesBytes && i < len(c.views)-1 {
+			c.views = slices.Delete(c.views, 0, i+1)
+			return
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package topk
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+const (
+	// unpagedKeys is the most keys, of up to 2 KB, that a branch is asked for in one message.
+	unpagedKeys = 4000
+	// fairKeys is how many keys a branch is asked for while other holders are spared.
+	fairKeys = 16
+)
+
+// key returns an item's key, or "" if it is unknown.
+func (p *Adaptive) key(id item.ID) string { return cmp.Or(p.keys[id], p.Memory.keys[id]) }
+
+// learn keeps those of a reply's keys that were asked for by id. A key proves itself by its hash.
+func (p *Adaptive) learn(keys map[item.ID]string) {
+	if len(keys) == 0 {
+		return
+	}
+	p.keysMu.Lock()
+	defer p.keysMu.Unlock()
+	for id, key := range keys {
+		if _, wanted := p.keys[id]; wanted {
+			p.keys[id] = key
+		}
+	}
+}
+
+// keyOrders decides which branches send which keys in one round. Keys are long,
+// so each is fetched from as few branches as is safe, and from fast links.
+type keyOrders struct {
+	*Adaptive
+	// fastest is the present branches, by how soon they could send some keys.
+	fastest []int
+	// Branch b sends the key of each item under one of fps[b] that is above floors[b].
+	fps    [][]item.Fingerprint
+	floors []uint64
+}
+
+func (p *Adaptive) newKeyOrders() *keyOrders {
+	o := &keyOrders{Adaptive: p, fps: make([][]item.Fingerprint, len(p.branches)), floors: make([]uint64, len(p.branches))}
+	seconds := make([]float64, len(p.branches))
+	for b := range p.branches {
+		if br := &p.branches[b]; !br.Absent {
+			o.fastest, o.floors[b], seconds[b] = append(o.fastest, b), math.MaxUint64, br.Link.seconds(0, 100*keyBytes)
+		}
+	}
+	slices.SortStableFunc(o.fastest, func(a, b int) int { return cmp.Compare(seconds[a], seconds[b]) })
+	return o
+}
+
+func (o *keyOrders) order(b int, fp item.Fingerprint, above uint64) {
+	o.fps[b], o.floors[b] = append(o.fps[b], fp), min(o.floors[b], above)
+}
+
+// fromHolders orders each unknown key from one branch that is known to hold its item, and at most limit from any.
+func (o *keyOrders) fromHolders(ids []item.ID, limit int) {
+	wanted := slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool { return o.key(id) != "" })
+	slices.SortFunc(wanted, item.ID.Compare)
+	for _, limit := range []int{fairKeys, limit} {
+		for _, b := range o.fastest {
+			r, leaders, i, j := o.branches[b].report, o.parts[b].leaders, 0, 0
+			wanted = slices.DeleteFunc(wanted, func(id item.ID) bool {
+				var value uint64
+				for ; i < len(r.roll.ids) && r.roll.ids[i].Compare(id) <= 0; i++ {
+					if r.roll.ids[i] == id {
+						value = r.values[i]
+					}
+				}
+				for ; j < len(leaders) && leaders[j].id.Compare(id) <= 0; j++ {
+					if leaders[j].id == id {
+						value = leaders[j].value
+					}
+				}
+				if value == 0 || len(o.fps[b]) >= limit {
+					return false
+				}
+				o.keys[id] = ""
+				o.order(b, id.Fingerprint(o.Bits), value-1)
+				return true
+			})
+		}
+	}
+}
+
+// fromListers orders the unknown keys of the tallies that reach τ.
+func (o *keyOrders) fromListers() {
+	rank := slices.Repeat([]int{len(o.branches)}, len(o.branches))
+	for i, b := range o.fastest {
+		rank[b] = i
+	}
+	for _, t := range o.tallies {
+		if t.value < o.tau || t.key != "" || o.key(t.id) != "" {
+			continue
+		}
+		b := slices.MinFunc(t.holders, func(a, b uint16) int { return cmp.Compare(rank[a], rank[b]) })
+		if !o.branches[b].Absent {
+			o.keys[t.id] = ""
+			o.order(int(b), t.id.Fingerprint(o.Bits), 0)
+		}
+	}
+}
+
+// forSurvivors orders keys under surviving fingerprints, where no holder is
+// known for sure. Branches with a ceiling there are asked, for the items above
+// their thresholds, until the excess of those not asked is below the slack.
+// Then an item whose key nobody sends is below τ.
+func (o *keyOrders) forSurvivors(survivors []peak, slack uint64) {
+	left := slices.SortedFunc(slices.Values(survivors), func(a, b peak) int { return cmp.Compare(a.fp, b.fp) })
+	for _, b := range o.fastest {
+		c, kept := o.branches[b].report.cover, left[:0]
+		for _, s := range left {
+			if excess := c.excess(s.fp); excess > 0 {
+				o.order(b, s.fp, c.threshold)
+				s.excess -= excess
+			}
+			if s.excess >= max(1, slack) {
+				kept = append(kept, s)
+			}
+		}
+		left = kept
+	}
+}
+
+// most returns the largest number of fingerprints ordered from one branch.
+func (o *keyOrders) most() (n int) {
+	for _, fps := range o.fps {
+		n = max(n, len(fps))
+	}
+	return n
+}
+
+// attach adds the orders to a round.
+func (o *keyOrders) attach(round *Round) {
+	for b, fps := range o.fps {
+		if len(fps) > 0 {
+			round.Asks[b] = cmp.Or(round.Asks[b], &wire.Ask{})
+			round.Asks[b].Keys = &wire.KeysAsk{Under: packFingerprints(fps), Above: o.floors[b]}
+		}
+	}
+}

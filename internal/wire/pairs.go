@@ -1,0 +1,174 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+)
+
+// A Pair is a number at a position: a level at a fingerprint, an increment at
+// an index, a count at a level.
+type Pair struct {
+	At uint32
+	// N is at most MaxN.
+	N uint64
+}
+
+// MaxN is the largest number that a Pair can carry.
+const MaxN = 1<<maxOrder - 1
+
+const (
+	maxOrder = 50
+	// A quotient below escape is written in unary, which suits the geometric
+	// gaps between random positions. Larger ones cost only their logarithm,
+	// which suits heavy-tailed values.
+	escape = 3
+)
+
+// ErrPairs means that bytes are not a packing of pairs within the caller's limit.
+var ErrPairs = errors.New("malformed pairs")
+
+// Pack encodes pairs whose positions strictly rise. No pairs take no bytes.
+func Pack(pairs []Pair) []byte {
+	if len(pairs) == 0 {
+		return nil
+	}
+	gap := func(i int) uint64 {
+		if i == 0 {
+			return uint64(pairs[0].At)
+		}
+		return uint64(pairs[i].At - pairs[i-1].At - 1)
+	}
+	gapOrder, order := bestOrder(len(pairs), gap), bestOrder(len(pairs), func(i int) uint64 { return pairs[i].N })
+	w := bitWriter{out: binary.AppendUvarint(make([]byte, 0, 8+2*len(pairs)), uint64(len(pairs)))}
+	w.write(uint64(gapOrder), 6)
+	w.write(uint64(order), 6)
+	for i, p := range pairs {
+		w.code(gap(i), gapOrder)
+		w.code(p.N, order)
+	}
+	w.write(0, 7)
+	return w.out
+}
+
+// Unpack calls each for every pair in data, in order, and allocates nothing.
+// It fails at the first position that is not below limit.
+func Unpack(data []byte, limit int, each func(Pair)) error {
+	if len(data) == 0 {
+		return nil
+	}
+	count, header := binary.Uvarint(data)
+	if header <= 0 {
+		return ErrPairs
+	}
+	r := bitReader{in: data[header:]}
+	gapOrder, order := int(r.read(6)), int(r.read(6))
+	if gapOrder > maxOrder || order > maxOrder {
+		return ErrPairs
+	}
+	for next := uint64(0); count > 0; count-- {
+		at, n := next+r.code(gapOrder), r.code(order)
+		if r.failed || at >= uint64(limit) || at > math.MaxUint32 || n > MaxN {
+			return ErrPairs
+		}
+		each(Pair{uint32(at), n})
+		next = at + 1
+	}
+	return nil
+}
+
+// Count returns how many pairs data claims, but no more than could fit in it.
+func Count(data []byte) int {
+	count, _ := binary.Uvarint(data)
+	return int(min(count, 4*uint64(len(data))))
+}
+
+// bestOrder returns the number of low bits to write plainly, judging by a sample.
+func bestOrder(n int, value func(int) uint64) (best int) {
+	var buffer [128]uint64
+	sample, widths := buffer[:min(n, len(buffer))], 0
+	for i := range sample {
+		sample[i] = value(i * n / len(sample))
+		widths += bits.Len64(sample[i])
+	}
+	least, mean := math.MaxInt, widths/len(sample)
+	for order := max(0, mean-2); order <= min(maxOrder, mean+2); order++ {
+		size := 0
+		for _, x := range sample {
+			if q := x >> order; q < escape {
+				size += order + int(q) + 1
+			} else {
+				size += order + escape + 2*bits.Len64(q-escape+1) - 1
+			}
+		}
+		if size < least {
+			least, best = size, order
+		}
+	}
+	return best
+}
+
+// Bits fill each byte from its lowest bit up.
+type bitWriter struct {
+	out     []byte
+	pending uint64
+	n       int // < 8 between calls
+}
+
+// write appends the low n ≤ 56 bits of x.
+func (w *bitWriter) write(x uint64, n int) {
+	w.pending |= x & (1<<n - 1) << w.n
+	for w.n += n; w.n >= 8; w.n -= 8 {
+		w.out = append(w.out, byte(w.pending))
+		w.pending >>= 8
+	}
+}
+
+func (w *bitWriter) code(x uint64, order int) {
+	if q := x >> order; q < escape {
+		w.write(1<<q, int(q)+1)
+	} else {
+		width := bits.Len64(q-escape+1) - 1
+		w.write(1<<(escape+width), escape+width+1)
+		w.write(q-escape+1, width)
+	}
+	w.write(x, order)
+}
+
+type bitReader struct {
+	in     []byte
+	at     int // in bits
+	failed bool
+}
+
+// peek returns at least the next 57 bits, with zeros past the end.
+func (r *bitReader) peek() uint64 {
+	rest := r.in[min(r.at/8, len(r.in)):]
+	if len(rest) < 8 {
+		var padded [8]byte
+		copy(padded[:], rest)
+		return binary.LittleEndian.Uint64(padded[:]) >> (r.at & 7)
+	}
+	return binary.LittleEndian.Uint64(rest) >> (r.at & 7)
+}
+
+func (r *bitReader) read(n int) uint64 {
+	x := r.peek() & (1<<n - 1)
+	r.at += n
+	r.failed = r.failed || r.at > 8*len(r.in)
+	return x
+}
+
+func (r *bitReader) code(order int) uint64 {
+	zeros := bits.TrailingZeros64(r.peek())
+	r.at += zeros + 1
+	q := uint64(zeros)
+	if width := zeros - escape; width+order > maxOrder {
+		r.failed = true
+		return 0
+	} else if width >= 0 {
+		q = 1<<width + r.read(width) + escape - 1
+	}
+	return q<<order | r.read(order)
+}

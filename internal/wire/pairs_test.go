@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func unpacked(data []byte, limit int) (pairs []Pair, err error) {
+	err = Unpack(data, limit, func(p Pair) { pairs = append(pairs, p) })
+	return pairs, err
+}
+
+func TestPairsSurvivePacking(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		positions := rapid.SliceOfDistinct(rapid.Uint32Max(math.MaxInt32-1), rapid.ID).Draw(t, "positions")
+		slices.Sort(positions)
+		var pairs []Pair
+		for _, at := range positions {
+			pairs = append(pairs, Pair{at, rapid.Uint64Max(MaxN).Draw(t, "n")})
+		}
+		data := Pack(pairs)
+		if got, err := unpacked(data, math.MaxInt32); err != nil || !slices.Equal(got, pairs) || Count(data) != len(pairs) {
+			t.Fatalf("got %v, %v", got, err)
+		}
+		if len(pairs) == 0 {
+			return
+		}
+		if _, err := unpacked(data, int(pairs[len(pairs)-1].At)); err == nil {
+			t.Fatal("a position at the limit was accepted")
+		}
+		if _, err := unpacked(data[:len(data)-1], math.MaxInt32); err == nil {
+			t.Fatal("a truncated packing was accepted")
+		}
+	})
+}
+
+func TestACeilingTakesAboutTwoBytes(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var pairs []Pair
+	for at := uint32(0); len(pairs) < 8000; at += 1 + uint32(r.ExpFloat64()*(1<<24)/8000) {
+		pairs = append(pairs, Pair{at, uint64(r.ExpFloat64() * 4.5)})
+	}
+	if perPair := float64(len(Pack(pairs))) / 8000; perPair > 2.1 {
+		t.Errorf("%.2f bytes a ceiling", perPair)
+	}
+}
+
+func FuzzUnpack(f *testing.F) {
+	f.Add(Pack([]Pair{{0, 0}, {5, MaxN}, {1 << 20, 77}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		pairs, err := unpacked(data, 1<<24)
+		if len(pairs) > Count(data) {
+			t.Fatalf("%d pairs from %d bytes", len(pairs), len(data))
+		}
+		if again, _ := unpacked(Pack(pairs), 1<<24); err == nil && !slices.Equal(again, pairs) {
+			t.Fatalf("%v came back as %v", pairs, again)
+		}
+	})
+}
