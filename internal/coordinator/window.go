@@ -12,9 +12,8 @@ import (
 func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 	since, until = n.readHour(query, "since"), n.readHour(query, "until")
 	now := n.config.Now()
-	if n.config.Retention > 0 {
+	if oldest := n.oldestKept(); oldest != 0 {
 		// Branches forget keys at their own pace, so only a window is the same everywhere.
-		oldest := store.OldestKept(now, n.config.Hour, n.config.Retention)
 		if since == 0 {
 			since = oldest
 		}
@@ -50,4 +49,12 @@ func windowEnd(unix int64) *time.Time {
 		return nil
 	}
 	return new(time.Unix(unix, 0).UTC())
+}
+
+// oldestKept returns the oldest mark that a fleet with a retention keeps, or else 0.
+func (n *Node) oldestKept() int64 {
+	if n.config.Retention == 0 {
+		return 0
+	}
+	return store.OldestKept(n.config.Now(), n.config.Hour, n.config.Retention)
 }

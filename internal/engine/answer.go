@@ -1,11 +1,12 @@
 package engine
 
 import (
-	"fmt"
+	"math"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/topk"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // answer words a finished inquiry for one of the questions that it serves,
@@ -41,15 +42,35 @@ func (in *inquiry) answer(q Question, counter string, arrived time.Time) *client
 		}
 	}
 	a.Missing = in.missing(a.Snapshots)
+	a.UncountedEstimate, a.WaitNeededSeconds = in.uncounted(a.AllTraffic), math.Ceil(in.waitNeeded)
 	if q.Explain {
 		a.Explain = new(in.explain)
 	}
 	return a
 }
 
+// uncounted guesses what share of all traffic the missing branches have had
+// since their snapshots, supposing that each has grown like the others. One
+// without a snapshot is taken to be of the mean size.
+func (in *inquiry) uncounted(counted float64) *float64 {
+	var unseen, unknown float64
+	for b, report := range in.result.Reports {
+		if report == nil {
+			unknown++
+		} else if in.absences[b] != nil {
+			unseen += report.Total * in.growth * max(0, in.start.Sub(time.UnixMilli(report.Snapshot.TakenAtMillis)).Seconds())
+		}
+	}
+	if in.result.Exact || counted == 0 {
+		return nil
+	}
+	unseen += counted * unknown / (float64(len(in.result.Reports)) - unknown)
+	return new(unseen / (counted + unseen))
+}
+
 // name returns a snapshot as answers name it.
 func (in *inquiry) name(s topk.Snapshot) client.Snapshot {
-	named := client.Snapshot{Epoch: fmt.Sprintf("%016x", s.Epoch), Seq: s.Seq, TakenAt: time.UnixMilli(s.TakenAtMillis).UTC()}
+	named := client.Snapshot{Epoch: wire.FormatEpoch(s.Epoch), Seq: s.Seq, TakenAt: time.UnixMilli(s.TakenAtMillis).UTC()}
 	if in.selection.Windowed() {
 		named.SinceSeq = &s.SinceSeq
 	}

@@ -16,8 +16,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/topk"
 )
 
 // The plans that a question can follow.
@@ -36,6 +34,8 @@ type Config struct {
 	Dir      string
 	Secret   item.Secret
 	Counters []string
+	// OldestKept returns the Since of a question that names no window.
+	OldestKept func() int64
 	// Plan and Alpha are for questions that name none. Alpha is used by TPUT only; 0 means 0.5.
 	Plan       string
 	Alpha      float64
@@ -55,7 +55,7 @@ type Question struct {
 	// Plan and Alpha replace those of the Config.
 	Plan  string
 	Alpha float64
-	// Cold neither uses nor changes the memory of earlier questions.
+	// Cold neither uses nor changes the memory of earlier questions. Nor does a question with an Alpha.
 	Cold    bool
 	Explain bool
 	// Tag names the question in Underway.
@@ -69,7 +69,12 @@ type Engine struct {
 	gate    gate
 	pins    pins
 
+	// nudged and unsaved wake the goroutines that tend and that save views.
+	nudged, unsaved chan struct{}
+
+	// mu guards the views and the flights. It is never held across a round.
 	mu     sync.Mutex
+	views  map[viewKey]*view
 	askers map[*asker]bool
 }
 
@@ -77,10 +82,10 @@ type Engine struct {
 type asker struct {
 	tag     string
 	arrived time.Time
-	inquiry *inquiry
+	flight  *flight
 }
 
-// New returns an Engine.
+// New returns an Engine that remembers what an earlier one saved in config.Dir.
 func New(config Config) (*Engine, error) {
 	config.Plan, config.Alpha = cmp.Or(config.Plan, Adaptive), cmp.Or(config.Alpha, defaultAlpha)
 	if config.Plan != Adaptive && config.Plan != TPUT {
@@ -90,13 +95,14 @@ func New(config Config) (*Engine, error) {
 		return nil, fmt.Errorf("alpha must be above 0 and at most 1, not %v", config.Alpha)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Engine{config: config, metrics: newMetrics(config.Registerer), gate: newGate(), askers: map[*asker]bool{}}, nil
-}
-
-// Run does the work between questions until ctx ends.
-func (e *Engine) Run(ctx context.Context) error {
-	<-ctx.Done()
-	return nil
+	e := &Engine{
+		config: config, metrics: newMetrics(config.Registerer), gate: newGate(),
+		nudged: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), views: map[viewKey]*view{}, askers: map[*asker]bool{},
+	}
+	if err := e.loadViews(); err != nil {
+		return nil, fmt.Errorf("read saved views: %w", err)
+	}
+	return e, nil
 }
 
 // Top answers a question.
@@ -106,38 +112,55 @@ func (e *Engine) Top(ctx context.Context, q Question) (*client.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	leave, err := e.gate.enter(ctx, heavy, len(roster.Members), q.K)
+	q.Plan = cmp.Or(q.Plan, e.config.Plan)
+	in, err := e.await(ctx, q, roster.Version, arrived)
 	if err != nil {
 		e.metrics.failed(err)
 		return nil, err
 	}
-	defer leave()
-	in := newInquiry(q, roster, yardstickBudget)
-	in.class, in.explain.Plan, in.explain.SharedBy = link.Exempt, TPUT, 1
-	defer e.enlist(&asker{tag: q.Tag, arrived: arrived, inquiry: in})()
-	branches := make([]topk.Branch, len(roster.Members))
-	for b, m := range roster.Members {
-		branches[b] = topk.Branch{Name: m.Name, Absent: in.absences[b] != nil}
-	}
-	if err := in.run(ctx, topk.NewTPUT(q.K, e.config.Secret, branches, cmp.Or(q.Alpha, e.config.Alpha)), &e.pins); err != nil {
-		e.metrics.failed(err)
-		return nil, err
-	}
 	a := in.answer(q, e.config.Counters[q.Selection.Counter], arrived)
-	e.metrics.answered(TPUT, a, time.Since(arrived))
+	e.metrics.answered(in.kind(arrived), a, time.Since(arrived))
 	return a, nil
 }
 
-// enlist shows a question in Underway until the returned function is called.
-func (e *Engine) enlist(a *asker) (done func()) {
+// await returns a finished inquiry that serves q: a recent one if q allows that, or else a new one.
+func (e *Engine) await(ctx context.Context, q Question, rosterVersion int64, arrived time.Time) (*inquiry, error) {
 	e.mu.Lock()
-	defer e.mu.Unlock()
+	var v *view
+	if q.Plan == Adaptive && !q.Cold && q.Alpha == 0 {
+		v = e.viewFor(q, arrived)
+		if in := v.recent; in != nil && in.serves(q, rosterVersion, arrived) {
+			e.mu.Unlock()
+			return in, nil
+		}
+	}
+	f := e.join(v, q)
+	a := &asker{tag: q.Tag, arrived: arrived, flight: f}
 	e.askers[a] = true
-	return func() {
+	e.mu.Unlock()
+	defer func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		delete(e.askers, a)
+		if f.askers--; f.askers == 0 {
+			f.cancel()
+		}
+	}()
+	select {
+	case <-f.done:
+		return f.inquiry.Load(), f.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
+}
+
+// admit waits for room in a lane, and returns the branches of q as they stand then.
+func (e *Engine) admit(ctx context.Context, l lane, q Question) (roster fleet.Selection, leave func(), err error) {
+	if roster, err = e.config.Fleet.Select(q.Where); err != nil {
+		return roster, nil, err
+	}
+	leave, err = e.gate.enter(ctx, l, len(roster.Members), q.K)
+	return roster, leave, err
 }
 
 // Underway describes the questions that are waiting for their answers.
@@ -146,7 +169,10 @@ func (e *Engine) Underway() []client.Progress {
 	defer e.mu.Unlock()
 	underway := []client.Progress{}
 	for a := range e.askers {
-		p := a.inquiry.progress()
+		var p client.Progress
+		if in := a.flight.inquiry.Load(); in != nil {
+			p = in.progress()
+		}
 		p.Tag, p.Seconds = a.tag, time.Since(a.arrived).Seconds()
 		underway = append(underway, p)
 	}

@@ -17,9 +17,11 @@ import (
 // snapshots that the first one pins.
 type inquiry struct {
 	selection item.Selection
+	k         int
 	roster    fleet.Selection
 	// start is before any of its snapshots was pinned.
 	start  time.Time
+	budget time.Duration
 	limits limits
 	class  link.Class
 	stats  []link.Stats
@@ -32,14 +34,21 @@ type inquiry struct {
 
 	result  topk.Result
 	explain client.Explanation
+	// waitNeeded is for a result that is over budget.
+	waitNeeded float64
+	// growth is the part by which the selected values are thought to grow each second.
+	growth float64
 }
 
 // newInquiry decides whom to ask. Nobody waits for a branch known to be down,
 // nor, without a wait, for one known to be far slower than the rest.
 func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inquiry {
 	members, start := roster.Members, time.Now()
+	if q.Wait > 0 {
+		budget = max(q.Wait, leastRound)
+	}
 	in := &inquiry{
-		selection: q.Selection, roster: roster, start: start, limits: newLimits(start, q.Wait, budget),
+		selection: q.Selection, k: q.K, budget: budget, roster: roster, start: start, limits: newLimits(start, q.Wait, budget),
 		stats: make([]link.Stats, len(members)), absences: make([]*fleet.Absence, len(members)),
 	}
 	for b, m := range members {
@@ -56,6 +65,38 @@ func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inqui
 		}
 	}
 	return in
+}
+
+// branches returns the members as package topk sees them.
+func (in *inquiry) branches() []topk.Branch {
+	branches := make([]topk.Branch, len(in.stats))
+	for b, m := range in.roster.Members {
+		s := in.stats[b]
+		branches[b] = topk.Branch{
+			Name: m.Name, Absent: in.absences[b] != nil, Epoch: m.Epoch,
+			Link: topk.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
+		}
+	}
+	return branches
+}
+
+// serves reports whether the finished inquiry can answer a question that arrived later.
+func (in *inquiry) serves(q Question, rosterVersion int64, arrived time.Time) bool {
+	return q.MaxAge > 0 && arrived.Sub(in.start) <= q.MaxAge && in.k >= q.K && in.roster.Version == rosterVersion &&
+		(in.result.Exact || q.Wait == 0 && in.waitNeeded == 0)
+}
+
+// kind returns the class under which a question that it served is counted.
+func (in *inquiry) kind(arrived time.Time) string {
+	switch {
+	case in.start.Before(arrived):
+		return "recent"
+	case in.explain.Plan == TPUT:
+		return TPUT
+	case in.explain.Familiar:
+		return "familiar"
+	}
+	return "first_time"
 }
 
 // newWave returns the inquiry's next wave, with no requests yet.

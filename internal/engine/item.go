@@ -14,11 +14,7 @@ import (
 // Item returns every counter of one key, in one round. Of q it reads the
 // branches, the window and the wait.
 func (e *Engine) Item(ctx context.Context, key string, q Question) (*client.ItemAnswer, error) {
-	roster, err := e.config.Fleet.Select(q.Where)
-	if err != nil {
-		return nil, err
-	}
-	leave, err := e.gate.enter(ctx, light, len(roster.Members), 1)
+	roster, leave, err := e.admit(ctx, light, q)
 	if err != nil {
 		return nil, err
 	}

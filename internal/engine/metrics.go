@@ -12,10 +12,12 @@ import (
 )
 
 type metrics struct {
-	questions *prometheus.CounterVec
-	waits     *prometheus.HistogramVec
-	rounds    *prometheus.CounterVec
-	missing   *prometheus.CounterVec
+	questions        *prometheus.CounterVec
+	waits            *prometheus.HistogramVec
+	rounds           *prometheus.CounterVec
+	missing          *prometheus.CounterVec
+	views, viewBytes prometheus.Gauge
+	upkeep           prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) metrics {
@@ -34,6 +36,9 @@ func newMetrics(r prometheus.Registerer) metrics {
 		missing: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "treetop_missing_branches_total", Help: "Branches missing from answers, by reason.",
 		}, []string{"reason"}),
+		views:     f.NewGauge(prometheus.GaugeOpts{Name: "treetop_views", Help: "Views that the coordinator remembers."}),
+		viewBytes: f.NewGauge(prometheus.GaugeOpts{Name: "treetop_view_bytes", Help: "The memory that those views hold."}),
+		upkeep:    f.NewCounter(prometheus.CounterOpts{Name: "treetop_upkeep_rounds_total", Help: "Rounds spent keeping views ready, with nobody waiting."}),
 	}
 }
 

@@ -19,6 +19,8 @@ type Options struct {
 	Budget float64
 	// Thorough makes a question also learn what would keep the next ones to one round.
 	Thorough bool
+	// ReportsOnly ends the question after its first round, with a Lesson but no Result worth reading.
+	ReportsOnly bool
 	// Alpha, if not 0, replaces the planner's choice.
 	Alpha float64
 	// Bits, if not 0, replaces item.FingerprintBits.
@@ -42,8 +44,8 @@ type Adaptive struct {
 	parts []part
 	// roll is the named items: those that the newest reports were asked for.
 	roll *roll
-	// replanned means that step 2 chose the roll and all thresholds anew.
-	replanned bool
+	// rethresholded means that step 2 has chosen some thresholds anew.
+	rethresholded bool
 	// spent estimates the seconds that the rounds so far have taken.
 	spent float64
 	// shortfall is set when a step was cut down to fit the budget.
@@ -73,8 +75,6 @@ type part struct {
 	// leaders is nil unless the branch sent them.
 	leaders   []entry
 	histogram *item.Histogram
-	// rejoined means that it was given a higher threshold, having lost its base.
-	rejoined bool
 }
 
 // NewAdaptive returns a question for the top k.
@@ -98,11 +98,17 @@ func NewAdaptive(k int, secret item.Secret, branches []Branch, options Options) 
 // maxNames bounds the roll of a view. Each name costs every link 16 bytes once.
 func maxNames(k int) int { return min(12*k+200, 3*k+2000) }
 
+// FewRestarted is how many of so many branches can lose their bases and still
+// rejoin in the first round, with higher thresholds.
+func FewRestarted(branches int) int { return max(1, branches/16) }
+
 // Familiar reports whether the question expects to need one round only.
 func (p *Adaptive) Familiar() bool { return p.Memory.K >= p.k }
 
 func (p *Adaptive) next() (round *Round) {
-	if p.rounds > 0 {
+	if p.rounds > 0 && p.ReportsOnly {
+		return nil
+	} else if p.rounds > 0 {
 		p.assess()
 	}
 	switch {
@@ -127,7 +133,7 @@ func (p *Adaptive) next() (round *Round) {
 func (p *Adaptive) askToPin() *Round {
 	restarted := 0
 	for b := range p.branches {
-		if br := &p.branches[b]; !br.Absent && !br.hasBase() {
+		if br := &p.branches[b]; !br.Absent && !br.HasBase() {
 			restarted++
 		}
 	}
@@ -140,7 +146,7 @@ func (p *Adaptive) askToPin() *Round {
 		switch {
 		case br.Last == nil || p.Memory.Tau == 0:
 			return leaders
-		case br.hasBase():
+		case br.HasBase():
 			a, known := amendments[br.Last.roll]
 			if !known {
 				a = amend(br.Last.roll, p.roll)
@@ -148,8 +154,7 @@ func (p *Adaptive) askToPin() *Round {
 			}
 			part.base = br.Last
 			ask.Base, ask.Drop, ask.Add, ask.Threshold = br.Last.digest, a.drop, a.add, uint32(p.Memory.threshold(br.Branch))
-		case restarted <= max(1, len(p.branches)/16):
-			part.rejoined = true
+		case restarted <= FewRestarted(len(p.branches)):
 			ask.WholeRoll, ask.Add, ask.Threshold = true, whole, uint32(p.Memory.rejoinThreshold(br.Last))
 		default:
 			return leaders

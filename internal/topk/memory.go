@@ -34,7 +34,13 @@ type Memory struct {
 	roll *roll
 	keys map[item.ID]string
 	// thresholds replace those of the branches' last reports.
-	thresholds map[string]item.Level
+	thresholds map[string]tuning
+}
+
+// A tuning is a threshold for one process of a branch. The next rejoins with its own.
+type tuning struct {
+	level item.Level
+	epoch uint64
 }
 
 // Borrowed returns the memory for a view of only some of the same branches.
@@ -49,8 +55,8 @@ func (m *Memory) Bytes() int {
 }
 
 func (m *Memory) threshold(b Branch) item.Level {
-	if level, set := m.thresholds[b.Name]; set {
-		return level
+	if t, set := m.thresholds[b.Name]; set && t.epoch == b.Epoch {
+		return t.level
 	}
 	return item.LevelOf(b.Last.threshold)
 }
@@ -76,18 +82,18 @@ type Lesson struct {
 // Lesson returns what to remember, once the Result has been read.
 func (p *Adaptive) Lesson() Lesson {
 	lesson := Lesson{Reports: make([]*Report, len(p.parts)), Failed: p.listedAll || p.Needed() > 0}
-	thresholds, changed := p.Memory.thresholds, p.replanned || !p.Familiar()
-	for b, part := range p.parts {
-		br := &p.branches[b]
-		if br.pinned && (br.report.digest != 0 || br.Last == nil) {
+	for b := range p.branches {
+		// Leaders alone are kept only for want of anything better.
+		if br := &p.branches[b]; br.pinned && (br.report.digest != 0 || br.Last == nil || br.Last.digest == 0) {
 			lesson.Reports[b] = br.report
 		}
-		if level, set := thresholds[br.Name]; set && part.reported && level.Ceiling() != br.report.threshold {
-			thresholds, changed = nil, true
-		}
 	}
-	if lesson.Failed || p.present() == 0 {
+	if lesson.Failed || p.ReportsOnly || p.present() == 0 {
 		return lesson
+	}
+	thresholds, changed := p.Memory.thresholds, p.rethresholded || !p.Familiar()
+	if p.rethresholded {
+		thresholds = nil
 	}
 
 	names, slack := p.nextRoll(), p.slack(p.deepTau)
@@ -172,14 +178,14 @@ func (p *Adaptive) namedExcess() []uint64 {
 }
 
 // retune splits ατ anew. It returns nil if that would change little, or take long.
-func (p *Adaptive) retune(alpha float64) map[string]item.Level {
+func (p *Adaptive) retune(alpha float64) map[string]tuning {
 	s := splitter{curves: p.curves(func(part part) bool { return part.reported })}
 	split := s.split(share(p.deepTau, alpha) - 1)
-	thresholds := map[string]item.Level{}
+	thresholds := map[string]tuning{}
 	var sum uint64
 	for b, c := range s.curves {
 		if c != nil {
-			thresholds[p.branches[b].Name] = split.levels[b]
+			thresholds[p.branches[b].Name] = tuning{split.levels[b], p.branches[b].Epoch}
 			sum += split.levels[b].Ceiling()
 		}
 	}

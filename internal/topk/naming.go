@@ -86,7 +86,7 @@ func (p *Adaptive) askForReports() *Round {
 	}
 	keys := p.newKeyOrders()
 	keys.fromHolders(ids[:min(len(ids), p.k+p.k/5+4)], unpagedKeys)
-	p.roll, p.replanned = newRoll(ids), true
+	p.roll = newRoll(ids)
 	round := p.askToReport(s.curves, choice.split)
 	keys.attach(round)
 	round.Alpha = choice.alpha
@@ -118,7 +118,7 @@ func (p *Adaptive) askTheLacking() *Round {
 // whole roll, so that a branch can answer it whatever it has forgotten.
 func (p *Adaptive) askToReport(curves []*curve, s split) *Round {
 	whole := packIDs(p.roll.ids)
-	p.spent += s.seconds
+	p.spent, p.rethresholded = p.spent+s.seconds, true
 	return p.askAll("reports", func(b int) *wire.Ask {
 		if curves[b] == nil {
 			return nil

@@ -2,6 +2,7 @@ package topk
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -157,6 +158,9 @@ func (p *Adaptive) sift(tallies []*tally) []*tally {
 // the reports, an item under an opened fingerprint by the lists, and any other
 // by its fingerprint.
 func (p *Adaptive) findings() (f findings) {
+	if p.ReportsOnly {
+		return findings{rest: math.MaxUint64, void: true}
+	}
 	absent, present := p.absentees(), p.present()
 	for i, id := range p.roll.ids {
 		f.rows = append(f.rows, Row{p.key(id), p.lower[i], p.upper[i]})
@@ -172,7 +176,7 @@ func (p *Adaptive) findings() (f findings) {
 		for _, b := range absent {
 			absentCovers = append(absentCovers, p.branches[b].report.coverBeyond(p.roll))
 		}
-		_, absentExcess = findPeaks(absentCovers, p.Bits, 1<<64-1)
+		_, absentExcess = findPeaks(absentCovers, p.Bits, math.MaxUint64)
 	} else {
 		p.sum()
 		unopened = p.below

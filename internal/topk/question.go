@@ -27,8 +27,8 @@ type Branch struct {
 	Last, Wider *Report
 }
 
-// hasBase reports whether the branch probably still has its last report.
-func (b Branch) hasBase() bool {
+// HasBase reports whether the branch probably still has its last report.
+func (b Branch) HasBase() bool {
 	return b.Last != nil && b.Last.digest != 0 && b.Last.Snapshot.Epoch == b.Epoch
 }
 

@@ -56,7 +56,7 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) (
 	tell, leaders := &wire.Tell{Total: float32(t.Total())}, ask.Leaders
 	if ask.Report != nil {
 		var enough bool
-		if tell.Report, enough, err = r.report(t, ask.Report, bits); err != nil {
+		if tell.Report, enough, err = r.report(t, ask.Report, bits, leaders == 0); err != nil {
 			return err
 		} else if !enough {
 			leaders = max(leaders, ask.Report.FallbackLeaders)
@@ -82,9 +82,10 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) (
 	return send(p.page)
 }
 
-// report makes the report that ask describes. If it is not enough, because
-// there is none or because much has changed, the coordinator needs leaders too.
-func (r *Reporter) report(t Table, ask *wire.ReportAsk, bits int) (d *wire.Difference, enough bool, err error) {
+// report makes the report that ask describes, unless that is too long. It is
+// not enough if there is none, or if so much has changed that the coordinator
+// needs leaders too. Beside leaders, only a short report is worth its bytes.
+func (r *Reporter) report(t Table, ask *wire.ReportAsk, bits int, alone bool) (d *wire.Difference, enough bool, err error) {
 	base, names := r.bases.find(ask.View, ask.Base), emptyRoll
 	switch {
 	case base == nil && !ask.WholeRoll:
@@ -97,22 +98,29 @@ func (r *Reporter) report(t Table, ask *wire.ReportAsk, bits int) (d *wire.Diffe
 	if names, err = (amendment{ask.Drop, ask.Add}).apply(names); err != nil {
 		return nil, false, err
 	}
-	made := makeReport(t, names, item.Level(ask.Threshold), bits, len(base.ceilings))
+	enough = base == nothing || t.Total() <= 2*base.Total && base.Total <= 2*t.Total()
+	limit := unpagedBytes
+	if ask.FallbackLeaders > 0 {
+		if limit = min(limit, int(ask.Limit)); !enough || !alone {
+			limit /= 8
+		}
+	}
+	made := makeReport(t, names, item.Level(ask.Threshold), bits, len(base.ceilings), min(maxCeilings, len(base.ceilings)+limit))
 	if made != nil {
 		d = difference(base, made)
 	}
-	switch {
-	case made == nil && ask.FallbackLeaders == 0:
-		return nil, false, errTooLarge
-	case made == nil, ask.FallbackLeaders > 0 && len(d.Increments)+len(d.Changed)+len(d.Added) > int(ask.Limit):
-		return nil, false, nil
+	if made == nil || len(d.Increments)+len(d.Changed)+len(d.Added) > limit {
+		if ask.FallbackLeaders == 0 {
+			err = errTooLarge
+		}
+		return nil, false, err
 	}
 	r.bases.keep(ask.View, made)
-	return d, base == nothing || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
+	return d, enough, nil
 }
 
-// makeReport returns nil if the report would have over maxCeilings ceilings.
-func makeReport(t Table, names *roll, threshold item.Level, bits, expected int) *Report {
+// makeReport returns nil if the report would have over most ceilings.
+func makeReport(t Table, names *roll, threshold item.Level, bits, expected, most int) *Report {
 	r := &Report{
 		Total: t.Total(), roll: names, values: make([]uint64, len(names.ids)), bits: bits,
 		cover: cover{threshold.Ceiling(), make([]ceiling, 0, expected+expected/32+16)},
@@ -124,7 +132,7 @@ func makeReport(t Table, names *roll, threshold item.Level, bits, expected int) 
 		}
 		if next < len(names.ids) && names.ids[next] == id {
 			r.values[next] = value
-		} else if r.ceilings = raise(r.ceilings, newCeiling(id.Fingerprint(bits), item.LevelOf(value))); len(r.ceilings) > maxCeilings {
+		} else if r.ceilings = raise(r.ceilings, newCeiling(id.Fingerprint(bits), item.LevelOf(value))); len(r.ceilings) > most {
 			return nil
 		}
 	}

@@ -34,6 +34,8 @@ type findings struct {
 	rest uint64
 	// outranked bounds the items that k of the rows are known to beat, by total or by key.
 	outranked uint64
+	// void means that no proof was tried.
+	void bool
 }
 
 // A Result is the outcome of a question.
@@ -57,7 +59,8 @@ var errUnproven = errors.New("every branch answered, yet the proof did not close
 // Result returns the outcome, once Next has returned nil. Whatever the plan did,
 // exactness is decided here, from the bounds alone.
 func (q *Question) Result() (Result, error) {
-	r, proven := q.plan.findings().prove(q.k)
+	f := q.plan.findings()
+	r, proven := f.prove(q.k)
 	r.Reports = make([]*Report, len(q.branches))
 	for i := range q.branches {
 		b := &q.branches[i]
@@ -67,7 +70,7 @@ func (q *Question) Result() (Result, error) {
 			r.OverBudget = append(r.OverBudget, i)
 		}
 	}
-	r.Exact = q.present() == len(q.branches) && len(r.OverBudget) == 0
+	r.Exact = !f.void && q.present() == len(q.branches) && len(r.OverBudget) == 0
 	if r.Exact && !proven {
 		return Result{}, errUnproven
 	}
