@@ -86,6 +86,15 @@ func isLoopback(host string) bool {
 // send makes one request to one server and returns the body of a successful
 // reply. Any other reply is a *Problem.
 func (c *Client) send(ctx context.Context, method, target, contentType string, body []byte) ([]byte, error) {
+	reply, err := c.open(ctx, method, target, contentType, body)
+	if err != nil {
+		return nil, err
+	}
+	return readBody(reply)
+}
+
+// open is send for a reply that the caller reads and closes.
+func (c *Client) open(ctx context.Context, method, target, contentType string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -101,13 +110,21 @@ func (c *Client) send(ctx context.Context, method, target, contentType string, b
 		// Callers name the server. The whole URL would only bury the cause.
 		return nil, cmp.Or(errors.Unwrap(err), err)
 	}
+	if reply.StatusCode/100 == 2 {
+		return reply, nil
+	}
+	content, err := readBody(reply)
+	if err != nil {
+		return nil, err
+	}
+	return nil, readProblem(reply, content)
+}
+
+func readBody(reply *http.Response) ([]byte, error) {
 	defer reply.Body.Close()
 	content, err := io.ReadAll(reply.Body)
 	if err != nil {
 		return nil, fmt.Errorf("reading the reply: %w", err)
-	}
-	if reply.StatusCode/100 != 2 {
-		return nil, readProblem(reply, content)
 	}
 	return content, nil
 }

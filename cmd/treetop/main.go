@@ -64,6 +64,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 	root.AddCommand(newPKICommand(), newTokenCommand(), newRosterCommand(), newAcceptLossCommand(), newRevokeCommand())
 
 	// Looking after a data folder.
+	root.AddCommand(newBackupCommand(), newRestoreCommand(), newVerifyCommand())
 
 	// Measuring.
 	root.AddCommand(newLabCommand())

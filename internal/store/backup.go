@@ -3,6 +3,7 @@ package store
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,29 +15,30 @@ import (
 )
 
 // Backup writes a tar archive of the store, with every batch acknowledged
-// before the call. Updates and checkpoints go on meanwhile. The state file
-// comes last, so an archive that is cut short cannot be restored.
-func (s *Store) Backup(ctx context.Context, w io.Writer) error {
+// before the call. Updates and checkpoints go on meanwhile. It fails sooner
+// than copy damage. The state file comes last, so an archive that is cut short
+// cannot be restored.
+func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 	members, err := s.openMembers()
 	defer func() {
 		for _, m := range members {
 			m.file.Close()
 		}
-	}()
-	if err != nil {
 		s.noteDamage(err)
+	}()
+	for i := 0; i < len(members) && err == nil; i++ {
+		err = cmp.Or(ctx.Err(), members[i].verify())
+	}
+	if err != nil {
 		return err
 	}
 	archive := tar.NewWriter(w)
 	for _, m := range members {
-		header := &tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}
-		if err := archive.WriteHeader(header); err != nil {
+		if err := archive.WriteHeader(&tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}); err != nil {
 			return err
 		}
-		for left := m.size; left > 0; left -= 1 << 20 {
-			if _, err := io.CopyN(archive, m.contents, min(left, 1<<20)); err != nil || ctx.Err() != nil {
-				return fmt.Errorf("copying %s: %w", m.name, errors.Join(err, ctx.Err()))
-			}
+		if _, err := io.CopyN(archive, m.contents, m.size); err != nil {
+			return fmt.Errorf("copying %s: %w", m.name, err)
 		}
 	}
 	return archive.Close()
@@ -48,6 +50,7 @@ type member struct {
 	size     int64
 	contents io.Reader
 	file     io.Closer
+	verify   func() error
 }
 
 func (s *Store) openMembers() (members []member, _ error) {
@@ -59,12 +62,17 @@ func (s *Store) openMembers() (members []member, _ error) {
 	if closed {
 		return nil, ErrClosed
 	}
+	add := func(f folder, name string) error {
+		b, err := f.openBlocks(name)
+		if err == nil {
+			members = append(members, member{name, b.size, io.NewSectionReader(b.file, 0, b.size), b.file, b.verify})
+		}
+		return err
+	}
 	for _, name := range s.saved.files() {
-		file, size, err := s.folder.open(name)
-		if err != nil {
+		if err := add(s.folder, name); err != nil {
 			return members, err
 		}
-		members = append(members, member{name, size, io.NewSectionReader(file, 0, size), file})
 	}
 	// A checkpoint may have started a segment since the last batch.
 	if end.segment < s.saved.Segment {
@@ -75,21 +83,39 @@ func (s *Store) openMembers() (members []member, _ error) {
 		if err != nil {
 			return members, err
 		}
-		head := bytes.NewReader(logHead(seg.name, seg.previous, end.length))
-		contents := io.MultiReader(head, io.NewSectionReader(seg.file, logHeadBytes, end.length))
-		members = append(members, member{seg.name, logHeadBytes + end.length, contents, seg.file})
+		seg.synced = end.length
+		head := bytes.NewReader(logHead(seg.name, seg.previous, seg.synced))
+		contents := io.MultiReader(head, io.NewSectionReader(seg.file, logHeadBytes, seg.synced))
+		members = append(members, member{seg.name, logHeadBytes + seg.synced, contents, seg.file, func() error {
+			_, err := seg.replay(seg.synced, seg.synced, func([]byte) error { return nil })
+			return err
+		}})
 		end.length = seg.previous
 	}
 	// The state file on disk may already be that of the next checkpoint.
 	scratch := folder{vfs.NewMem(), ""}
-	if err := scratch.writeState(s.saved); err != nil {
-		return members, err
+	err := scratch.writeState(s.saved)
+	if err == nil {
+		err = add(scratch, stateName)
 	}
-	file, size, err := scratch.open(stateName)
-	if err != nil {
-		return members, err
+	return members, err
+}
+
+var errCutShort = errors.New("the backup is cut short")
+
+// CheckBackup reads a backup to its end, and says if it is not whole.
+func CheckBackup(backup io.Reader) error {
+	for archive := tar.NewReader(backup); ; {
+		header, err := archive.Next()
+		if err == nil && header.Name == stateName {
+			if _, err = archive.Next(); err == io.EOF {
+				return nil
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", errCutShort, err)
+		}
 	}
-	return append(members, member{stateName, size, io.NewSectionReader(file, 0, size), file}), nil
 }
 
 // A Report describes a data folder in which nothing is damaged.
@@ -138,7 +164,7 @@ func (f folder) verify(st *state) (*Report, error) {
 	s := newStore(opts)
 	s.saved = st
 	defer s.release()
-	err := s.recover(func(*segment, int64) error { return nil })
+	_, err := s.recover()
 	if err != nil && !slices.ContainsFunc(failures, func(known error) bool { return known.Error() == err.Error() }) {
 		failures = append(failures, err)
 	}
@@ -164,11 +190,7 @@ func (f folder) verifyBlocks(name string) error {
 		return err
 	}
 	defer file.close()
-	var buf []byte
-	for block := 0; block < file.blocks() && err == nil; block++ {
-		_, err = file.read(block, &buf)
-	}
-	return err
+	return file.verify()
 }
 
 // Restore unpacks a backup into a folder that holds no store, and verifies it.
@@ -234,7 +256,7 @@ func (f folder) unpack(archive *tar.Reader) (*state, error) {
 	for {
 		header, err := archive.Next()
 		if err == io.EOF {
-			return nil, errors.New("it is cut short")
+			return nil, errCutShort
 		} else if err != nil {
 			return nil, err
 		}

@@ -68,6 +68,7 @@ type blockFile struct {
 	folder  folder
 	name    string
 	file    vfs.File
+	size    int64
 	offsets []int64 // of each block, and then of the index
 }
 
@@ -76,7 +77,7 @@ func (f folder) openBlocks(name string) (*blockFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &blockFile{folder: f, name: name, file: file}
+	b := &blockFile{folder: f, name: name, file: file, size: size}
 	if err := b.readIndex(size - trailerBytes); err != nil {
 		b.close()
 		return nil, err
@@ -119,6 +120,14 @@ func (b *blockFile) read(block int, buf *[]byte) ([]byte, error) {
 	n := int(b.offsets[block+1] - b.offsets[block])
 	*buf = slices.Grow((*buf)[:0], n)[:n]
 	return b.folder.readSealed(b.file, b.name, b.offsets[block], *buf)
+}
+
+func (b *blockFile) verify() (err error) {
+	var buf []byte
+	for block := 0; block < b.blocks() && err == nil; block++ {
+		_, err = b.read(block, &buf)
+	}
+	return err
 }
 
 func (b *blockFile) malformed(block int) error {

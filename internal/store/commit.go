@@ -142,12 +142,26 @@ func (q *queue) signal() {
 func (s *Store) commitLoop() {
 	c := &s.committer
 	for {
+		// An empty event finds out when a failing disk is well again, in case
+		// nobody sends batches to a branch that says it cannot take them.
+		var probe <-chan time.Time
+		if s.logErr != nil {
+			probe = time.After(s.opts.limits.retry)
+		}
 		select {
 		case <-s.stop:
-			return
+		case <-probe:
+			g := s.newGroup(nil)
+			g.addEvent(event{})
+			_ = s.write(g) // s.logErr has it
 		case <-c.checkpointed:
 			c.checkpointed = nil
 		case <-s.queue.wake:
+		}
+		select {
+		case <-s.stop: // whoever is still in the queue has given up
+			return
+		default:
 		}
 		held, refusal := s.paceCheckpoints()
 		if requests := s.queue.next(held); len(requests) > 0 {

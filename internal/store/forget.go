@@ -30,11 +30,6 @@ func (s *Store) forget() error {
 	}
 	defer m.close()
 
-	// Counters only rise, so a slot is unchanged iff their sum is.
-	type idle struct {
-		slot uint32
-		sum  uint64
-	}
 	var found []idle
 	sums, values := new(column), new(column)
 	for chunk := range m.chunks {
@@ -54,25 +49,38 @@ func (s *Store) forget() error {
 				}
 			}
 		})
-		if err == nil && len(found) > 0 && (len(found) >= chunkSlots || chunk == m.chunks-1) {
-			err = s.alone(func(g *group) {
-				var slots []uint32
-				for _, f := range found {
-					if s.forgettable(f.slot, f.sum) {
-						slots = append(slots, f.slot)
-					}
-				}
-				g.addEvent(event{Forget: slots})
-				s.metrics.forgotten.Add(float64(len(slots)))
-			})
-			found = nil
-		}
 		if err != nil {
 			return err
+		}
+		if len(found) >= chunkSlots || len(found) > 0 && chunk == m.chunks-1 {
+			if err := s.forgetIfStillIdle(found); err != nil {
+				return err
+			}
+			found = nil
 		}
 	}
 	s.forgotten = horizon
 	return nil
+}
+
+// An idle slot has the counters that it had at the horizon. They only rise, so
+// it is enough to compare their sum.
+type idle struct {
+	slot uint32
+	sum  uint64
+}
+
+func (s *Store) forgetIfStillIdle(found []idle) error {
+	return s.alone(func(g *group) {
+		var slots []uint32
+		for _, f := range found {
+			if s.forgettable(f.slot, f.sum) {
+				slots = append(slots, f.slot)
+			}
+		}
+		g.addEvent(event{Forget: slots})
+		s.metrics.forgotten.Add(float64(len(slots)))
+	})
 }
 
 // forgettable reports whether a slot has a key in a file, and counters that

@@ -54,13 +54,14 @@ func (t *tally) candidates(p *Snapshot, threshold uint64) (slots []uint32, ok bo
 
 	if h == nil {
 		depth := min(max(levels.Above(0)/deepShare, 2*needed, 256), p.store.opts.limits.headSlots)
-		slots, err = t.scanHead(p, deepest(depth), depth)
+		h = &head{floor: deepest(depth), room: depth}
+		slots, err = t.scan(p, h)
 	} else {
 		slots, err = t.refresh(p, h)
 	}
 	// The slack is for a threshold that is a little lower next time.
 	if err == nil && len(slots) > 2*needed+256 {
-		slots, err = t.narrow(p, threshold, deepest(needed+needed/3+64))
+		slots, err = t.narrow(p, h, max(h.floor, deepest(needed+needed/3+64)))
 	}
 	return slots, err == nil, err
 }
@@ -109,20 +110,19 @@ func (t *tally) finish(s *Store, h *head, slots []uint32, err error) ([]uint32, 
 	return slots, nil
 }
 
-// scanHead makes a head by reading every row of the selection.
-func (t *tally) scanHead(p *Snapshot, floor uint64, size int) ([]uint32, error) {
+// scan fills a new head by reading every row of the selection.
+func (t *tally) scan(p *Snapshot, h *head) ([]uint32, error) {
 	s := p.store
-	h := &head{floor: floor, room: size}
 	var end uint32
 	err := p.write(func() {
 		t.addHead(h)
 		end = s.rows.slots()
 	})
-	keys := make([]uint64, 0, size)
+	keys := make([]uint64, 0, h.room)
 	for first := uint32(0); first < end && err == nil; first += chunkSlots {
 		err = p.read(func() {
 			t.scanChunk(s.rows, first, func(slot uint32, v uint64) {
-				if v > floor {
+				if v > h.floor {
 					keys = append(keys, s.rows.sortKey(slot))
 				}
 			})
@@ -162,35 +162,27 @@ func (t *tally) refresh(p *Snapshot, h *head) ([]uint32, error) {
 	return t.finish(p.store, h, append(merged, old...), err)
 }
 
-// narrow makes a head with a higher floor from the one that serves threshold.
-func (t *tally) narrow(p *Snapshot, threshold, floor uint64) ([]uint32, error) {
+// narrow makes a head with a higher floor from one that was just refreshed.
+func (t *tally) narrow(p *Snapshot, wide *head, floor uint64) ([]uint32, error) {
 	r := p.store.rows
-	h := &head{floor: floor}
-	var wider []uint32
-	found := false
+	h := &head{floor: floor, room: wide.room}
+	above := func(slot uint32) bool { return t.selected(slot, r.value(slot, t.counter)) > floor }
+	current := false
 	err := p.write(func() {
-		if parent := t.useHead(threshold); parent != nil {
-			found, wider, h.room = true, parent.slots, parent.room
-			for _, slot := range parent.risen {
-				if t.selected(slot, r.value(slot, t.counter)) > floor {
-					h.risen = append(h.risen, slot)
-				}
-			}
-			h.floor = max(floor, parent.floor)
+		if current = slices.Contains(t.heads, wide); current {
+			h.risen = slices.DeleteFunc(slices.Clone(wide.risen), func(slot uint32) bool { return !above(slot) })
 			t.addHead(h)
 		}
 	})
-	if err == nil && !found { // updates have just outrun the parent
-		return t.scanHead(p, floor, 1024)
+	if !current { // it still serves this snapshot, but has stopped following updates
+		return wide.slots, err
 	}
 	slots := []uint32{}
-	if err == nil {
-		err = p.eachSlot(wider, func(slot uint32) {
-			if t.selected(slot, r.value(slot, t.counter)) > floor {
-				slots = append(slots, slot)
-			}
-		})
-	}
+	err = p.eachSlot(wide.slots, func(slot uint32) {
+		if above(slot) {
+			slots = append(slots, slot)
+		}
+	})
 	return t.finish(p.store, h, slots, err)
 }
 

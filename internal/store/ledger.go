@@ -49,7 +49,7 @@ type loss struct {
 	To   int64 `json:"to"`
 }
 
-// An event is any entry of the log but a batch. It has At and one other field.
+// An event is any entry of the log but a batch. It has At and at most one other field.
 type event struct {
 	At       int64             `json:"at"`
 	Owe      map[string]uint64 `json:"owe,omitempty"`

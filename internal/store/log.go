@@ -50,6 +50,18 @@ func logHead(name string, previous, synced int64) []byte {
 	return head
 }
 
+func (f folder) publishSegment(number uint64, previous int64, body []byte) error {
+	name := fileName(logKind, number)
+	err := f.publish(name, func(file vfs.File) error {
+		_, err := file.Write(append(logHead(name, previous, int64(len(body))), body...))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return f.sync()
+}
+
 type logWriter struct {
 	folder   folder
 	end      logEnd // of what is synced
@@ -76,19 +88,11 @@ func (w *logWriter) rotate() error {
 	if w.unused {
 		segment, previous = w.end.segment, w.previous
 	}
-	name := fileName(logKind, segment)
-	err := w.folder.publish(name, func(file vfs.File) error {
-		_, err := file.Write(logHead(name, previous, 0))
-		return err
-	})
-	if err == nil {
-		err = w.folder.sync()
-	}
-	if err != nil {
+	if err := w.folder.publishSegment(segment, previous, nil); err != nil {
 		return err
 	}
 	w.end, w.previous, w.unused = logEnd{segment, 0}, previous, true
-	file, err := w.folder.fs.OpenReadWrite(w.folder.path(name), vfs.WriteCategoryUnspecified)
+	file, err := w.folder.fs.OpenReadWrite(w.folder.path(fileName(logKind, segment)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -103,7 +107,11 @@ func (w *logWriter) append(entries [][]byte) (int64, error) {
 			return 0, err
 		}
 	}
-	if err := w.writeAndSync(entries); err != nil {
+	err := writeEntries(w.records, entries)
+	if err == nil {
+		err = w.file.SyncData()
+	}
+	if err != nil {
 		w.close()
 		return 0, err
 	}
@@ -118,26 +126,26 @@ func (w *logWriter) append(entries [][]byte) (int64, error) {
 	return written, nil
 }
 
-func (w *logWriter) writeAndSync(entries [][]byte) error {
+func writeEntries(records *record.Writer, entries [][]byte) error {
 	for _, entry := range entries {
-		if _, err := w.records.WriteRecord(entry); err != nil {
+		if _, err := records.WriteRecord(entry); err != nil {
 			return err
 		}
 	}
-	if err := w.records.Flush(); err != nil {
-		return err
-	}
-	return w.file.SyncData()
+	return records.Flush()
 }
 
 // A segment is one file of the log, open for reading.
 type segment struct {
 	folder   folder
+	number   uint64
 	name     string
 	file     vfs.File
 	size     int64 // of its entries, good or not
 	previous int64
 	synced   int64 // by its witness
+	// unwitnessed holds the entries that replay has met after synced.
+	unwitnessed [][]byte
 }
 
 func (f folder) openSegment(number uint64) (*segment, error) {
@@ -163,7 +171,7 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 		file.Close()
 		return nil, err
 	}
-	return &segment{f, name, file, max(size-logHeadBytes, 0), previous, max(one, two)}, nil
+	return &segment{folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two)}, nil
 }
 
 // replay passes on each whole entry in the first limit bytes, and returns where
@@ -189,6 +197,9 @@ func (s *segment) replay(sure, limit int64, apply func([]byte) error) (int64, er
 		if err := apply(entry.Bytes()); err != nil {
 			return 0, s.folder.damage(s.name, logHeadBytes+end, "%v", err)
 		}
+		if end >= s.synced {
+			s.unwitnessed = append(s.unwitnessed, bytes.Clone(entry.Bytes()))
+		}
 	}
 }
 
@@ -206,20 +217,19 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// secure makes the segment durable up to end. Entries after the witness may be
-// only in the page cache, and if a sync failed there the kernel believes them
-// written, so they are written again.
-func (s *segment) secure(end int64) error {
-	if end <= s.synced {
-		return nil
+// resume returns a writer that goes on after the newest segment. Entries after
+// its witness may be only in the page cache, where a failed sync leaves them
+// for good; or they may be acknowledged, so that writing them again in place
+// could tear them. So they move to a new segment, whole or not at all.
+func (s *segment) resume() (*logWriter, error) {
+	w := &logWriter{folder: s.folder, end: logEnd{s.number, s.synced}}
+	if len(s.unwitnessed) == 0 {
+		return w, nil
 	}
-	file, err := s.folder.fs.OpenReadWrite(s.folder.path(s.name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	var body bytes.Buffer
+	if err := writeEntries(record.NewWriter(&body), s.unwitnessed); err != nil {
+		return nil, err
 	}
-	from := logHeadBytes + s.synced
-	if _, err = io.Copy(io.NewOffsetWriter(file, from), io.NewSectionReader(s.file, from, end-s.synced)); err == nil {
-		err = file.SyncData()
-	}
-	return errors.Join(err, file.Close())
+	w.end = logEnd{s.number + 1, int64(body.Len())}
+	return w, s.folder.publishSegment(w.end.segment, s.synced, body.Bytes())
 }

@@ -37,9 +37,14 @@ func (s *Store) open() (err error) {
 	if err := s.folder.sync(); err != nil {
 		return err
 	}
-	if err := s.recover((*segment).secure); err != nil {
+	newest, err := s.recover()
+	if err != nil {
 		return err
 	}
+	if s.committer.log, err = newest.resume(); err != nil {
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	s.logEnd = s.committer.log.end
 	if s.ledger.Horizon > 0 && s.opts.Retention == 0 {
 		return fmt.Errorf("the folder has been kept with a retention and no longer has lifetime totals; set one, as long as you like")
 	}
@@ -78,26 +83,26 @@ func (f folder) initialize(o owner) error {
 }
 
 // recover loads the checkpoint s.saved and replays the log. It writes nothing,
-// but calls last with the end of the last segment.
-func (s *Store) recover(last func(*segment, int64) error) error {
+// and returns the newest segment, closed.
+func (s *Store) recover() (*segment, error) {
 	s.ledger = s.saved.Ledger.clone()
 	s.rows = newRows(len(s.opts.Counters), maxSlots)
 	s.history.width = 2 + len(s.opts.Counters)
 	if err := s.loadValues(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := s.loadIDs(); err != nil {
-		return err
+		return nil, err
 	}
 	for _, name := range markFiles(nil, s.ledger) {
 		file, _, err := s.folder.open(name)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		file.Close()
 	}
 	s.fresh = &freshKeys{home: s.unusedHome()}
-	return s.replay(last)
+	return s.replay()
 }
 
 func (s *Store) loadValues() error {
@@ -178,34 +183,29 @@ func (f folder) lastSegment(first uint64) (uint64, error) {
 	return first, err
 }
 
-func (s *Store) replay(last func(*segment, int64) error) error {
+func (s *Store) replay() (*segment, error) {
 	newest, err := s.folder.lastSegment(s.saved.Segment)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	current, err := s.folder.openSegment(s.saved.Segment)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { current.file.Close() }()
 	for number := s.saved.Segment; number < newest; number++ {
 		next, err := s.folder.openSegment(number + 1)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		_, err = current.replay(next.previous, next.previous, s.apply)
 		current.file.Close()
 		if current = next; err != nil {
-			return err
+			return nil, err
 		}
 		s.committer.logged += next.previous
 	}
 	end, err := current.replay(current.synced, current.size, s.apply)
-	if err != nil {
-		return err
-	}
 	s.committer.logged += end
-	s.logEnd = logEnd{newest, end}
-	s.committer.log = &logWriter{folder: s.folder, end: s.logEnd}
-	return last(current, end)
+	return current, err
 }

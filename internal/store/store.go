@@ -140,8 +140,8 @@ type Store struct {
 	forgotten uint64
 
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
-	// every few thousand rows. Only the committer changes the ledger and the
-	// rows' values, so it reads them without the lock.
+	// every few thousand rows. Only the committer changes the ledger, the rows'
+	// values and logErr, so it reads them without the lock.
 	mu      sync.RWMutex
 	closed  bool
 	ledger  *ledger

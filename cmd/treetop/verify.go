@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/store"
+)
+
+func newVerifyCommand() *cobra.Command {
+	var folder folderFlags
+	cmd := &cobra.Command{
+		Use:   "verify --data DIR",
+		Short: "Check every byte of a stopped branch's data folder",
+		Long: `Check every byte of a stopped branch's data folder, and change nothing.
+
+It names each damaged file and the offset of the damage, and then exits 1. A last write torn by a
+power loss is not damage. A running branch makes the same checks whenever it is backed up.`,
+		Example: "  treetop verify --data /var/lib/treetop",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return folder.run(cmd, "is sound", func() (*store.Report, error) { return store.Verify(vfs.Default, folder.dir) })
+		},
+	}
+	folder.register(cmd)
+	return cmd
+}
+
+// folderFlags are shared by the commands that end in a report on a data folder.
+type folderFlags struct{ dir, output string }
+
+func (f *folderFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.dir, "data", "", "the branch's data folder `DIR`")
+	cmd.Flags().StringVar(&f.output, "output", "table", "the `FORMAT` of the report: table or json")
+	_ = cmd.MarkFlagRequired("data") // it was just added
+}
+
+func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*store.Report, error)) error {
+	if f.output != "table" && f.output != outputJSON {
+		return usagef("--output takes table or json, not %q", f.output)
+	}
+	r, err := work()
+	if err != nil {
+		return err
+	}
+	if f.output == outputJSON {
+		return display.JSON(cmd.OutOrStdout(), r, true)
+	}
+	text := fmt.Sprintf("%s %s: branch %s, %d keys, %d marks, %d batches", f.dir, outcome, display.Safe(r.Branch), r.Keys, r.Marks, r.Seq)
+	if r.Seq > 0 {
+		text += ", the last at " + r.LastBatch.Format(time.RFC3339)
+	}
+	text += ".\n"
+	for _, producer := range slices.Sorted(maps.Keys(r.NextBatch)) {
+		text += fmt.Sprintf("  %s goes on from batch %d\n", display.Safe(producer), r.NextBatch[producer])
+	}
+	if r.Behind {
+		text += "The branch is behind until its producers have replayed, or until 'treetop accept-loss'.\n"
+	}
+	_, err = fmt.Fprint(cmd.OutOrStdout(), text)
+	return err
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// busyStore returns a store with files of every kind, whose producer is "p".
+func busyStore(t *testing.T, rng *rand.Rand, fs vfs.FS) (*Store, *clock, *model) {
+	c, m := newClock(), new(model)
+	s := mustOpen(t, testOptions(fs, c))
+	for n := range uint64(12) {
+		c.Store(at(int64(n/4)) + 10)
+		lines := randomLines(rng, 20, 0, 200)
+		m.add(c.Load(), lines)
+		mustSend(t, s, "p", n+1, lines...)
+		settle(s)
+	}
+	return s, c, m
+}
+
+func TestBackupUnderLoad(t *testing.T) {
+	seed := rand.Uint64()
+	t.Logf("seed %d", seed)
+	rng := rand.New(rand.NewPCG(seed, 0))
+	s, c, m := busyStore(t, rng, vfs.NewMem())
+	for range 200 {
+		m.add(c.Load(), randomLines(rng, 40, 0, 3000))
+	}
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		for n := 12; n < len(m.batches) && err == nil; n++ {
+			_, err = send(s, "p", uint64(n+1), m.batches[n]...)
+		}
+		done <- err
+	}()
+	for finished := false; !finished; {
+		finished = len(done) > 0
+		acknowledged := s.NextBatch("p") - 1
+		var archive bytes.Buffer
+		wantError(t, s.Backup(t.Context(), &archive), nil)
+		fs := vfs.NewMem()
+		report, err := Restore(fs, testDir, &archive)
+		if err != nil || report.Seq < acknowledged || !report.Behind || report.NextBatch["p"] != report.Seq+1 {
+			t.Fatalf("restoring %d batches: %+v, %v", acknowledged, report, err)
+		}
+		restored := mustOpen(t, testOptions(fs, c))
+		wantError(t, m.check(rng, restored.Pin(), item.Selection{Counter: 1}), nil)
+		wantError(t, m.check(rng, restored.Pin(), item.Selection{Since: at(1), Until: at(2)}), nil)
+		restored.Close()
+	}
+	wantError(t, <-done, nil)
+}
+
+func TestRestoredStoreIsBehind(t *testing.T) {
+	c := newClock()
+	restore := func(s *Store) *Store {
+		var archive bytes.Buffer
+		wantError(t, s.Backup(t.Context(), &archive), nil)
+		fs := vfs.NewMem()
+		for _, cut := range []int{0, 1024, archive.Len() - 2100} {
+			if _, err := Restore(fs, testDir, bytes.NewReader(archive.Bytes()[:cut])); err == nil || CheckBackup(bytes.NewReader(archive.Bytes()[:cut])) == nil {
+				t.Fatalf("restored from %d of %d bytes", cut, archive.Len())
+			}
+		}
+		_, err := Restore(fs, testDir, bytes.NewReader(archive.Bytes()))
+		wantError(t, err, nil)
+		if _, err := Restore(fs, testDir, &archive); err == nil {
+			t.Fatal("restored over a store")
+		}
+		return mustOpen(t, testOptions(fs, c))
+	}
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	mustSend(t, s, "", 0, one("/a", 1))
+	r := restore(s)
+	mustSend(t, r, "p", 1)
+	wantBehind(t, r, true) // nobody can replay anonymous batches
+	wantError(t, r.AcceptLoss(), nil)
+	wantBehind(t, r, false)
+
+	mustSend(t, s, "p", 1)
+	mustSend(t, s, "p", 2)
+	mustSend(t, s, "q", 1)
+	r = restore(s)
+	mustSend(t, r, "q", 1)
+	mustSend(t, r, "p", 1)
+	wantBehind(t, r, true)
+	wantGap(t, r, "p", 4, 3)
+	r = reopen(t, r)
+	wantBehind(t, r, true)
+	mustSend(t, r, "p", 3)
+	wantBehind(t, r, false)
+	wantRefusal(t, r, at(0), 0, ErrWindowLost)
+}
+
+// TestDamage harms each file in many ways. Verify must name the file and a
+// place at or before the harm, and a store must refuse or answer rightly.
+func TestDamage(t *testing.T) {
+	seed := rand.Uint64()
+	t.Logf("seed %d", seed)
+	rng, d := rand.New(rand.NewPCG(seed, 0)), newDisk(nil)
+	s, c, m := busyStore(t, rng, d)
+	s.opts.limits = defaultLimits
+	for n := range uint64(4) {
+		if n%2 == 0 {
+			s = reopen(t, s)
+		}
+		m.add(c.Load(), []line{one("/a/last", n+1)})
+		mustSend(t, s, "p", 13+n, one("/a/last", n+1))
+	}
+	s.Close()
+	good := d.files()
+
+	try := func(name string, offset int, data []byte) {
+		t.Helper()
+		files := maps.Clone(good)
+		if files[name] = data; data == nil {
+			delete(files, name)
+		}
+		d := newDisk(files)
+		_, err := Verify(d, testDir)
+		if damage, ok := errors.AsType[*DamageError](err); !ok || path.Base(damage.File) != name || damage.Offset > int64(offset) {
+			t.Fatalf("%s harmed at %d: Verify says %v", name, offset, err)
+		}
+		s, err := Open(testOptions(d, c))
+		if err != nil {
+			if !errors.As(err, new(*DamageError)) {
+				t.Fatalf("%s harmed at %d: %v", name, offset, err)
+			}
+			return
+		}
+		defer s.Close()
+		defer func() {
+			if err := s.Backup(t.Context(), io.Discard); !errors.As(err, new(*DamageError)) {
+				t.Fatalf("%s harmed at %d: Backup says %v", name, offset, err)
+			}
+		}()
+		for _, sel := range []item.Selection{{}, {Prefix: "/b"}, {Since: at(1)}, {Counter: 1, Since: at(2)}} {
+			if err := m.check(rng, s.Pin(), sel); err != nil && s.Health().Damage == nil {
+				t.Fatalf("%s harmed at %d: %v", name, offset, err)
+			}
+		}
+	}
+	names := slices.Sorted(maps.Keys(good))
+	newestSegment := names[slices.IndexFunc(names, func(name string) bool { return name > markKind })-1]
+	for _, name := range names {
+		data, first := good[name], 0
+		if strings.HasPrefix(name, logKind) {
+			first = logHeadBytes // the head has padding, and a spare witness
+		}
+		for i := 0; i < 20 && first < len(data); i++ {
+			offset := first + rng.IntN(len(data)-first)
+			if i == 0 {
+				offset = len(data) - 1
+			}
+			harmed := slices.Clone(data)
+			harmed[offset] ^= 1 << rng.IntN(8)
+			try(name, offset, harmed)
+			if i%4 == 0 {
+				try(name, offset, data[:offset])
+			}
+		}
+		// Without its newest segment a folder is a sound, older one, which
+		// producers and coordinators find out.
+		if name != newestSegment {
+			try(name, 0, nil)
+		}
+	}
+}
