@@ -42,14 +42,14 @@ func (f *folderFlags) register(cmd *cobra.Command) {
 }
 
 func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*store.Report, error)) error {
-	if f.output != "table" && f.output != outputJSON {
+	if f.output != "table" && f.output != "json" {
 		return usagef("--output takes table or json, not %q", f.output)
 	}
 	r, err := work()
 	if err != nil {
 		return err
 	}
-	if f.output == outputJSON {
+	if f.output == "json" {
 		return display.JSON(cmd.OutOrStdout(), r, true)
 	}
 	text := fmt.Sprintf("%s %s: branch %s, %d keys, %d marks, %d batches", f.dir, outcome, display.Safe(r.Branch), r.Keys, r.Marks, r.Seq)
