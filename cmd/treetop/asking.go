@@ -94,7 +94,7 @@ const (
 )
 
 func (o *outputFormat) String() string { return string(*o) }
-func (o *outputFormat) Type() string   { return "FORMAT" }
+func (o *outputFormat) Type() string   { return "format" }
 
 func (o *outputFormat) Set(text string) error {
 	if !slices.Contains([]outputFormat{outputTable, outputJSON, outputCSV}, outputFormat(text)) {

@@ -32,7 +32,7 @@ A branch is up, down (not connected), or behind (it came back with less than it 
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return b.run(cmd) },
 	}
-	cmd.Flags().StringSliceVar(&b.states, "state", nil, "only branches in these `STATES`: up, down, behind")
+	cmd.Flags().StringSliceVar(&b.states, "state", nil, "only branches in these `states`: up, down, behind")
 	b.register(cmd)
 	completeFlag(cmd, "state", cobra.FixedCompletions(branchStates, cobra.ShellCompDirectiveNoFileComp))
 	return cmd

@@ -36,8 +36,8 @@ When branches are missing the totals are only lower bounds, and the command exit
 		RunE: func(cmd *cobra.Command, args []string) error { return it.run(cmd, args[0]) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&it.question.By, "by", "", "the `COUNTER` to rank regions and branches by (default bytes_saved)")
-	flags.StringVar(&it.group, "group", "region", "the `LABEL` by which the table groups branches")
+	flags.StringVar(&it.question.By, "by", "", "the `counter` to rank regions and branches by (default bytes_saved)")
+	flags.StringVar(&it.group, "group", "region", "the `label` by which the table groups branches")
 	flags.IntVar(&it.rows, "rows", 10, "how many groups and branches the table shows")
 	it.window.register(cmd)
 	flags.DurationVar(&it.question.Wait, "wait", 0, "wait up to this long for slow branches")

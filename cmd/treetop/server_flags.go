@@ -24,8 +24,8 @@ type serverFlags struct {
 func (f *serverFlags) register(cmd *cobra.Command, server string) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.servers, "server", []string{server}, "the node's `URL`; name several coordinators to fail over")
-	flags.StringVar(&f.token, "token", "", "the `TOKEN` to show; TREETOP_TOKEN keeps it out of the process list")
-	flags.StringVar(&f.caFile, "ca", "", "trust the certificates in this PEM `FILE` instead of the system's")
+	flags.StringVar(&f.token, "token", "", "the `token` to show; TREETOP_TOKEN keeps it out of the process list")
+	flags.StringVar(&f.caFile, "ca", "", "trust the certificates in this PEM `file` instead of the system's")
 }
 
 // config returns the client configuration that the flags describe.

@@ -58,8 +58,8 @@ Times are in your time zone, and are widened to the fleet's whole hours.`,
 	}
 	flags, q := cmd.Flags(), &t.question
 	flags.IntVarP(&q.K, "k", "k", 100, "how many keys, 1 to 10,000")
-	flags.StringVar(&q.By, "by", "", "the `COUNTER` to rank by (default bytes_saved)")
-	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `TEXT`")
+	flags.StringVar(&q.By, "by", "", "the `counter` to rank by (default bytes_saved)")
+	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `text`")
 	t.window.register(cmd)
 	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
 	flags.DurationVar(&q.MaxAge, "max-age", 0, "accept snapshots up to this old")

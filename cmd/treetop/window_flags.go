@@ -14,8 +14,8 @@ import (
 type windowFlags struct{ since, until string }
 
 func (f *windowFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.since, "since", "", "count from this `TIME`: today, yesterday, 3h, 7d, 09:00, 2027-01-04 or '2027-01-04 09:00'")
-	cmd.Flags().StringVar(&f.until, "until", "", "count up to this `TIME`; a day means the midnight at which it begins")
+	cmd.Flags().StringVar(&f.since, "since", "", "count from this `time`: today, yesterday, 3h, 7d, 09:00, 2027-01-04 or '2027-01-04 09:00'")
+	cmd.Flags().StringVar(&f.until, "until", "", "count up to this `time`; a day means the midnight at which it begins")
 	for _, name := range []string{"since", "until"} {
 		completeFlag(cmd, name, cobra.FixedCompletions([]string{"today", "yesterday", "3h", "24h", "7d"}, cobra.ShellCompDirectiveNoFileComp))
 	}

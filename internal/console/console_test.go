@@ -114,6 +114,12 @@ func TestProgressOfALongQuestion(t *testing.T) {
 	b.see("#verdict", "Exact")
 }
 
+func TestABusyCoordinatorIsAskedAgain(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	b.open(p.url + "?prefix=busy")
+	b.see("#verdict", "Exact")
+}
+
 func TestFleetView(t *testing.T) {
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?view=fleet")

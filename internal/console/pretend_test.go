@@ -69,6 +69,9 @@ func startPretend(t *testing.T, token string) *pretend {
 				body = reply(r)
 			}
 			if problem, ok := body.(client.Problem); ok {
+				if problem.Temporary() {
+					w.Header().Set("Retry-After", "1")
+				}
 				w.WriteHeader(problem.Status)
 			}
 			json.NewEncoder(w).Encode(body)
@@ -111,6 +114,10 @@ func (p *pretend) top(r *http.Request) any {
 	switch q.Get("prefix") {
 	case "refused":
 		return client.Problem{Status: http.StatusBadRequest, Detail: "no branch matches <b>that</b>"}
+	case "busy":
+		if len(p.questions()) == 1 {
+			return client.Problem{Status: http.StatusTooManyRequests}
+		}
 	case "slow":
 		select {
 		case <-p.release:

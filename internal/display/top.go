@@ -48,7 +48,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		s += "\n" + p.Explanation(a.By, a.Explain)
 	}
 	s += "\n"
-	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 {
+	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 && len(rows) == len(a.Items) {
 		s += fmt.Sprintf("No other key has more than %s.\n", amount(a.By, *a.UnlistedUpper, up))
 	}
 	return s + p.paragraph(style, Verdict(a, p.Now))

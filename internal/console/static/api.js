@@ -2,6 +2,8 @@
 import { byId } from "./dom.js";
 
 const dialog = byId("token");
+// How often to try again when the coordinator is busy or starting.
+const mostRetries = 15;
 
 // askForToken resolves to whether the operator gave one.
 export function askForToken() {
@@ -26,7 +28,7 @@ export const query = (values) =>
 
 // get returns a decoded reply, or throws an Error that says what to change.
 export async function get(path, values = {}, signal) {
-  for (;;) {
+  for (let retries = 0; ; ) {
     const token = sessionStorage.getItem("token");
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const reply = await fetch(`v1/${path}?${query(values)}`, { headers, signal }).catch((error) => {
@@ -36,6 +38,11 @@ export async function get(path, values = {}, signal) {
     if (reply.ok) return reply.json();
     const problem = await reply.json().catch(() => ({}));
     const message = problem.detail ?? problem.title ?? `The coordinator replied with HTTP ${reply.status}.`;
+    const pause = Number(reply.headers.get("Retry-After"));
+    if (pause > 0 && retries++ < mostRetries) {
+      await new Promise((wake) => setTimeout(wake, 1000 * pause));
+      continue;
+    }
     if (reply.status !== 401 && reply.status !== 403) throw new Error(message);
     byId("token-refused").hidden = !token;
     if (!(await askForToken())) throw new Error(message);
