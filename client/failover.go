@@ -54,6 +54,54 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 	}
 }
 
+// A verdict is an answer that can say how many branches it could not reach, out of how many.
+type verdict interface{ unreached() (n, of int) }
+
+// getBest is get for answers. A coordinator that has lost its side of the
+// network answers at once, truthfully and uselessly. So if most branches were
+// unreachable, every other coordinator is asked too, and the fullest answer wins.
+func getBest[T verdict](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
+	best, err := get[T](ctx, c, path, query)
+	if err != nil {
+		return nil, err
+	}
+	n, first := int32(len(c.servers)), c.preferred.Load()
+	for i := int32(1); i < n; i++ {
+		fewest, of := (*best).unreached()
+		if 2*fewest <= of {
+			break
+		}
+		// There is an answer in hand, so a server in doubt is not worth waiting for.
+		attempt, cancel := context.WithCancel(ctx)
+		body, err := c.fetch(attempt, c.servers[(first+i)%n], path+"?"+query.Encode(), cancel)
+		cancel()
+		other := new(T)
+		if err != nil || json.Unmarshal(body, other) != nil {
+			continue
+		}
+		if unreached, of := (*other).unreached(); unreached < fewest && of > 0 {
+			best = other
+			c.preferred.Store((first + i) % n)
+		}
+	}
+	return best, nil
+}
+
+func (a Answer) unreached() (n, of int) { return countUnreachable(a.Missing), a.Branches }
+
+func (a ItemAnswer) unreached() (n, of int) {
+	return countUnreachable(a.Missing), len(a.Snapshots) + len(a.Missing)
+}
+
+func countUnreachable(missing []Missing) (n int) {
+	for _, m := range missing {
+		if m.Reason == Unreachable {
+			n++
+		}
+	}
+	return n
+}
+
 // retryAfter says when the first server that was busy or not ready is worth
 // asking again. If there was none, waiting would only delay the bad news.
 func retryAfter(failures []error, backoff time.Duration) (pause time.Duration, hopeful bool) {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -43,7 +44,7 @@ func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return &http.Response{StatusCode: status, Header: header, Body: io.NopCloser(strings.NewReader(body))}, nil
 	}
-	answer := fmt.Sprintf(`{"status": "exact", "by": %q}`, r.URL.Host)
+	answer := fmt.Sprintf(`{"status": "exact", "branches": 3, "by": %q}`, r.URL.Host)
 	early := time.Since(s.start) < 3*time.Second
 	switch host := r.URL.Host; {
 	case host == "dead":
@@ -64,6 +65,9 @@ func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
 		return reply(0, 503, `{"detail": "catching up"}`)
 	case host == "swamped", host == "busy" && early:
 		return reply(0, 429, `{"detail": "too many questions"}`)
+	case strings.HasPrefix(host, "missing"):
+		missing := slices.Repeat([]string{`{"reason": "unreachable"}`}, int(host[len(host)-1]-'0'))
+		return reply(0, 200, fmt.Sprintf(`{"status": "incomplete", "branches": 3, "by": %q, "missing": [%s]}`, host, strings.Join(missing, ",")))
 	case host == "proxy":
 		return reply(0, 502, "<html>")
 	case host == "strict":
@@ -102,6 +106,9 @@ func TestFailOver(t *testing.T) {
 		{"stalling slow", "stalling", "stalling slow", 5 * time.Second, 5 * time.Second},
 		{"busy dead", "busy", "busy dead busy", 4 * time.Second, 5 * time.Second},
 		{"starting", "starting", "", 3 * time.Second, 6 * time.Second},
+		{"missing1 good", "missing1", "missing1", 0, 0},
+		{"missing3 dead good missing1", "good", "missing3 dead good", 0, 0},
+		{"missing2 hung missing3 stranger", "missing2", "missing2 hung missing3 stranger", 2 * time.Second, 2 * time.Second},
 		{"strict good", "error: no such counter (HTTP 400)", "strict", 0, 0},
 		{"dead proxy", "error: http://dead: connection refused\nhttp://proxy: Bad Gateway (HTTP 502)", "dead proxy", 0, 0},
 		{"swamped", "error: http://swamped: too many questions (HTTP 429)", "swamped swamped swamped swamped", 12 * time.Second, 15 * time.Second},

@@ -70,7 +70,7 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 	set(v, "plan", q.Plan, q.Plan != "")
 	set(v, "alpha", strconv.FormatFloat(q.Alpha, 'g', -1, 64), q.Alpha != 0)
 	set(v, "cold", "true", q.Cold)
-	answer, err := get[Answer](ctx, c, "/v1/top", v)
+	answer, err := getBest[Answer](ctx, c, "/v1/top", v)
 	if err == nil && answer.Status != Exact && answer.Status != Incomplete {
 		return nil, fmt.Errorf("the reply is not from a Treetop coordinator: its status is %q", answer.Status)
 	}
@@ -82,7 +82,7 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 func (c *Client) Item(ctx context.Context, key string, q Question) (*ItemAnswer, error) {
 	v := q.scope()
 	v.Set("key", key)
-	return get[ItemAnswer](ctx, c, "/v1/item", v)
+	return getBest[ItemAnswer](ctx, c, "/v1/item", v)
 }
 
 // Branches returns the roster, with what a coordinator knows of each branch.
