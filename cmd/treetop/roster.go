@@ -19,7 +19,8 @@ func newRosterCommand() *cobra.Command {
 		Long: `Print the roster in force as CSV, or replace it with FILE (- is standard input).
 
 A change reaches every coordinator. A branch that it removes is cut off, and no longer counts
-towards "all branches". Questions under way finish on the version that they began with.`,
+towards "all branches". Questions under way finish on the version that they began with.
+A new kbps is used from the branch's next connection.`,
 		Example: "  treetop roster > roster.csv\n  treetop roster roster.csv",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -112,9 +112,6 @@ func (b *branch) review() []*session {
 // add puts a greeted session to use at once, since the usual cause of a second
 // one is a restart, and has the others probed. The caller holds mu.
 func (b *branch) add(s *session) {
-	if b.last == nil && len(b.sessions) == 0 {
-		b.fleet.arrived.Store(time.Now().UnixNano())
-	}
 	var kept []*session
 	for i, old := range b.sessions {
 		if old.epoch == s.epoch || i <= len(b.sessions)-maxSessions {

@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,16 +30,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-const (
-	sweepEvery = 500 * time.Millisecond
-	// A new coordinator is settled once every branch has connected, or none has
-	// for a while, or settleLimit has passed. The while outlasts a branch's longest
-	// pause between dials if one that was connected lately is still to come.
-	settleQuiet         = 2 * time.Second
-	settleQuietExpected = 8 * time.Second
-	settleLimit         = 30 * time.Second
-	expectedWithin      = time.Hour
-)
+const sweepEvery = 500 * time.Millisecond
 
 // Config sets up a Fleet.
 type Config struct {
@@ -68,8 +58,6 @@ type Fleet struct {
 	closing  sync.Once
 	changes  chan struct{}
 	settled  chan struct{}
-	// arrived is when a branch last connected for the first time, in Unix nanoseconds.
-	arrived atomic.Int64
 
 	// mu is never held together with a branch's.
 	mu sync.Mutex
@@ -127,6 +115,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	running.Go(func() { f.watch(ctx) })
+	running.Go(func() { f.settle(ctx) })
 	for {
 		conn, err := f.listener.Accept(ctx)
 		if ctx.Err() != nil {
@@ -140,10 +129,6 @@ func (f *Fleet) Run(ctx context.Context) error {
 
 // Changes is signalled, for one listener, when some branch has come up.
 func (f *Fleet) Changes() <-chan struct{} { return f.changes }
-
-// Settled is closed once branches have had their chance to connect. Before that,
-// an answer would be incomplete for no better reason than this coordinator's youth.
-func (f *Fleet) Settled() <-chan struct{} { return f.settled }
 
 // ShareViews offers hints about the views in use to other coordinators, and to
 // this one after a restart. It never blocks, and they may be lost.
@@ -188,38 +173,14 @@ func (f *Fleet) Enforce() {
 
 // watch notices what no message announces: silence, expiry, and other coordinators' changes.
 func (f *Fleet) watch(ctx context.Context) {
-	started := time.Now()
-	f.arrived.CompareAndSwap(0, started.UnixNano())
-	tick := time.NewTicker(sweepEvery / 10)
-	defer tick.Stop()
-	for settled := false; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick.C:
-		}
-		if settled {
+		case <-time.After(sweepEvery):
 			f.Enforce()
-		} else if settled = f.hasSettled(started, time.Now()); settled {
-			close(f.settled)
-			tick.Reset(sweepEvery)
 		}
 	}
-}
-
-func (f *Fleet) hasSettled(started, now time.Time) bool {
-	var quiet time.Duration
-	for _, b := range f.currentLineup().branches {
-		if b.hasConnected() {
-			continue
-		}
-		quiet = settleQuiet
-		if now.Sub(time.Unix(f.ledger.Mark(b.name).Seen, 0)) < expectedWithin {
-			quiet = settleQuietExpected
-			break
-		}
-	}
-	return now.Sub(time.Unix(0, f.arrived.Load())) >= quiet || now.Sub(started) >= settleLimit
 }
 
 func (f *Fleet) branch(name string) *branch {

@@ -270,19 +270,32 @@ func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
 }
 
 func TestWhenANewCoordinatorHasSettled(t *testing.T) {
-	r := newRig(t, 2)
+	const second = time.Second
+	for _, c := range []struct {
+		what string
+		roll
+		age, quiet time.Duration
+		want       bool
+	}{
+		{"all are here", roll{2400, 0, 0}, 0, 0, true},
+		{"they are still arriving", roll{2400, 10, 10}, 20 * second, second, false},
+		{"they never stop arriving", roll{2400, 10, 10}, 30 * second, 0, true},
+		{"the usual few are out", roll{2400, 24, 24}, 4 * second, 2 * second, true},
+		{"most have yet to notice the restart", roll{2400, 2000, 2000}, 4 * second, 2 * second, false},
+		{"one of three died with the coordinator", roll{3, 1, 1}, 10 * second, 9 * second, true},
+		{"one of three was down long before", roll{3, 1, 0}, 2 * second, 2 * second, true},
+	} {
+		if got := c.settled(c.age, c.quiet); got != c.want {
+			t.Errorf("%s: got %v", c.what, got)
+		}
+	}
+
+	r := newRig(t, 4)
 	r.connect("b0000", 1, r.config.Hello)
-	now := time.Now()
-	r.arrived.Store(now.UnixNano())
-	if r.hasSettled(now, now) || !r.hasSettled(now, now.Add(settleQuiet)) {
-		t.Error("a branch that was never seen is not given a short while")
-	}
-	r.ledger.Raise("b0001", roster.Mark{Seen: now.Unix()})
-	if r.hasSettled(now, now.Add(settleQuiet)) || !r.hasSettled(now, now.Add(settleQuietExpected)) || !r.hasSettled(now.Add(-settleLimit), now) {
-		t.Error("a branch that was seen lately is not given a longer while, within the limit")
-	}
-	if r.connect("b0001", 1, r.config.Hello); !r.hasSettled(now, time.Now()) {
-		t.Error("it waits although all have connected")
+	r.ledger.Raise("b0001", roster.Mark{Seen: time.Now().Unix()})
+	r.ledger.Raise("b0002", roster.Mark{Seen: time.Now().Add(-time.Hour).Unix()})
+	if got := r.callRoll(time.Now().Add(-time.Minute).Unix()); got != (roll{branches: 4, absent: 3, expected: 1}) {
+		t.Errorf("got %+v", got)
 	}
 }
 

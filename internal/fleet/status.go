@@ -25,9 +25,13 @@ const (
 	warnClock       = "clock_skew"
 	warnDisk        = "disk"
 	warnFull        = "nearly_full"
+	warnProducers   = "many_producers"
 )
 
-var warningCodes = []string{warnBehind, warnDuplicate, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull}
+// manyProducers is well below the number at which 2,400 marks would outgrow etcd's records.
+const manyProducers = 256
+
+var warningCodes = []string{warnBehind, warnDuplicate, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers}
 
 // Branches describes every branch on the roster, in order of name.
 func (f *Fleet) Branches() client.Branches {
@@ -74,6 +78,9 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 	}
 	if v.state == client.StateBehind {
 		warn(warnBehind, detailBehind+describeDebt(known.progress, mark.Progress))
+	}
+	if n := len(known.progress); n > manyProducers {
+		warn(warnProducers, fmt.Sprintf("it has had %d producers, and coordinators remember each for good: give each program one lasting name", n))
 	}
 	if known.skew.Abs() > b.fleet.skewLimit() {
 		warn(warnClock, fmt.Sprintf("its clock is %v off the coordinator's, and so are its windows: set up time synchronisation", known.skew.Round(time.Second)))

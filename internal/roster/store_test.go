@@ -34,7 +34,7 @@ func openEtcd(t *testing.T, server *etcdtest.Server) Store {
 	return opened(t)(OpenEtcd([]string{server.URL}, "test/", nil))
 }
 
-func opened(t *testing.T) func(Store, error) Store {
+func opened(t testing.TB) func(Store, error) Store {
 	return func(s Store, err error) Store {
 		check(t, err)
 		t.Cleanup(func() { s.Close() })
@@ -42,7 +42,7 @@ func opened(t *testing.T) func(Store, error) Store {
 	}
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -185,5 +185,35 @@ func TestHintsAreBoundedInAgeAndSize(t *testing.T) {
 	pruneHints(hints, now)
 	if len(hints) != 2 || hints["newer"].Value == nil || hints["small"].Value == nil {
 		t.Errorf("%d hints are left", len(hints))
+	}
+}
+
+// BenchmarkSaveMarks saves the marks of 2,400 branches that have all moved, or of just one.
+func BenchmarkSaveMarks(b *testing.B) {
+	stores := map[string]func(*testing.B) (Store, error){
+		"bolt": func(b *testing.B) (Store, error) { return OpenBolt(filepath.Join(b.TempDir(), "fleet.db")) },
+		"etcd": func(b *testing.B) (Store, error) { return OpenEtcd([]string{etcdtest.Start(b).URL}, "test/", nil) },
+	}
+	for name, open := range stores {
+		for _, branches := range []int{1, 2400} {
+			b.Run(fmt.Sprint(name, "/", branches), func(b *testing.B) {
+				store := opened(b)(open(b))
+				l, batch := NewLedger(store, slog.New(slog.DiscardHandler)), uint64(1e8)
+				for b.Loop() {
+					batch++
+					for i := range branches {
+						l.Raise(fmt.Sprintf("b%04d", i), Mark{Progress: Progress{"nginx-1": batch}, Seen: time.Now().Unix()})
+					}
+					l.flush(b.Context())
+				}
+				records, err := store.Load(b.Context())
+				check(b, errors.Join(err, l.Trouble()))
+				size := 0
+				for _, value := range records {
+					size += len(value)
+				}
+				b.ReportMetric(float64(size), "bytes/save")
+			})
+		}
 	}
 }
