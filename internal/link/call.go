@@ -2,111 +2,177 @@ package link
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 )
 
-// What a branch writes on a call's stream.
-const (
-	kindWorking = iota
-	kindMessage
-	kindFailure
-)
+// firstSignMargin is how much longer than a round trip a caller waits for the
+// first sign of a call before it asks: the branch's workingAfter, and a little.
+const firstSignMargin = workingAfter + 40*time.Millisecond
 
 // A Call is one request and its reply.
 type Call struct {
-	messages chan []byte
-	err      error // set before messages is closed
+	conn     *Conn
+	id       uint64
+	messages chan []byte   // holds one
+	over     chan struct{} // closed when the call leaves conn.calls
+	err      error         // set before that; io.EOF after a whole reply
 
-	mu       sync.Mutex
-	progress Progress
+	// The rest is guarded by conn.mu.
+	unwatch             func() bool
+	request             *outgoing
+	reply               incoming
+	started, heard      time.Time
+	received, announced int
+	askAt               time.Time // when to send a need; zero until the request has gone
+	cancelStream        func()    // set once a paged reply's stream has arrived
 }
 
 // Call starts a call and does not block. Ending ctx cancels the call at both ends.
 func (c *Conn) Call(ctx context.Context, request Request) *Call {
-	call := &Call{messages: make(chan []byte, 1)}
-	go func() {
-		defer close(call.messages)
-		call.err = call.run(ctx, c, request)
-		if ctx.Err() != nil && call.err != io.EOF {
-			call.err = ctx.Err()
-		} else if c.Err() != nil && call.err != io.EOF {
-			call.err = fmt.Errorf("%w: %v", ErrClosed, c.Err())
+	call := &Call{conn: c, messages: make(chan []byte, 1), over: make(chan struct{})}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case ctx.Err() != nil:
+		call.err = ctx.Err()
+	case c.ended != nil:
+		call.err = c.ended
+	case len(request.Body) > MaxMessage:
+		call.err = fmt.Errorf("a request may have at most %d bytes, not %d", MaxMessage, len(request.Body))
+	case len(c.calls) >= MaxCalls:
+		call.err = fmt.Errorf("%d calls to this branch are open already: ask fewer questions at once", MaxCalls)
+	}
+	if call.err != nil {
+		close(call.over)
+		return call
+	}
+	f := flags(min(request.Class, Exempt)) << classShift
+	if request.Paged {
+		f |= flagPaged
+	}
+	call.id, call.started = c.nextCall, time.Now()
+	c.calls[call.id] = call
+	c.nextCall++
+	call.request = c.send(call.started, call.id, f, request.Body)
+	call.unwatch = context.AfterFunc(ctx, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.finish(call, ctx.Err()) {
+			c.cancelled = true
+			c.wakeBy(call.started)
 		}
-	}()
+	})
 	return call
 }
 
-func (call *Call) run(ctx context.Context, c *Conn, request Request) error {
-	stream, err := c.quic.OpenStreamSync(ctx)
-	if err != nil {
-		return err
+// finish ends a call, and reports whether it was still open.
+func (c *Conn) finish(call *Call, err error) bool {
+	if call.err != nil {
+		return false
 	}
-	defer stream.CancelRead(0)
-	defer context.AfterFunc(ctx, func() { stream.CancelRead(0); stream.CancelWrite(0) })()
-	if _, err := stream.Write(request.Body); err != nil {
-		return err
+	delete(c.calls, call.id)
+	call.unwatch()
+	call.request.stop()
+	if call.cancelStream != nil {
+		go call.cancelStream()
 	}
-	stream.Close()
-	for {
-		var header [5]byte
-		if _, err := io.ReadFull(stream, header[:]); err != nil {
-			return err
-		}
-		size := int(binary.BigEndian.Uint32(header[1:]))
-		if size > MaxMessage {
-			return errors.New("the reply is too long")
-		}
-		call.note(0, size)
-		var message []byte
-		for len(message) < size {
-			part := make([]byte, min(size-len(message), 2048))
-			if _, err := io.ReadFull(stream, part); err != nil {
-				return fmt.Errorf("reading the reply: %v", err)
-			}
-			message = append(message, part...)
-			call.note(len(part), 0)
-		}
-		switch header[0] {
-		case kindFailure:
-			return fmt.Errorf("the branch failed: %s", message)
-		case kindMessage:
-			select {
-			case call.messages <- message:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
+	call.err, call.request, call.reply = err, nil, incoming{}
+	close(call.over)
+	c.finishedCalls, c.finishedBytes = c.finishedCalls+1, c.finishedBytes+call.received
+	if c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes {
+		c.wakeBy(call.started)
 	}
-}
-
-func (call *Call) note(received, announced int) {
-	call.mu.Lock()
-	defer call.mu.Unlock()
-	call.progress = Progress{time.Now(), call.progress.Received + received, call.progress.Announced + announced}
+	return true
 }
 
 // Next returns the next message of the reply, and io.EOF after the last.
 // If ctx ends first the call goes on, and Next may be called again.
 func (call *Call) Next(ctx context.Context) ([]byte, error) {
 	select {
-	case message, ok := <-call.messages:
-		if !ok {
-			return nil, call.err
-		}
+	case message := <-call.messages:
 		return message, nil
+	case <-call.over:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+	}
+	// A call's last message is queued before it is over, so look in this order.
+	err := ctx.Err()
+	select {
+	case <-call.over:
+		err = call.err
+	default:
+	}
+	select {
+	case message := <-call.messages:
+		return message, nil
+	default:
+		return nil, err
 	}
 }
 
 // Progress returns how far the call has got.
 func (call *Call) Progress() Progress {
-	call.mu.Lock()
-	defer call.mu.Unlock()
-	return call.progress
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	return Progress{call.heard, call.received, call.announced}
+}
+
+func (call *Call) paged() bool { return call.request.flags&flagPaged != 0 }
+
+// expect says when the next sign of the call will be late.
+func (call *Call) expect(at time.Time) {
+	if call.cancelStream == nil {
+		call.askAt = at
+		call.conn.wakeBy(at)
+	}
+}
+
+// receive takes a piece of the reply. A paged call gets one only if it failed at the start.
+func (call *Call) receive(now time.Time, p piece) error {
+	c := call.conn
+	if call.paged() && (p.flags&flagFailed == 0 || call.cancelStream != nil) {
+		return errMalformed
+	}
+	call.request.stop()
+	message, complete, err := call.reply.add(p)
+	call.heard, call.received, call.announced = now, min(call.reply.held, p.size), p.size
+	switch {
+	case !complete:
+		call.expect(now.Add(gap(p, c.upRate())))
+	case p.flags&flagFailed != 0:
+		c.finish(call, failure(message))
+	default:
+		call.received = p.size
+		call.messages <- message
+		c.finish(call, io.EOF)
+	}
+	return err
+}
+
+func failure(text []byte) error { return fmt.Errorf("the branch failed: %.*q", maxFailure, text) }
+
+// tick asks after a call that has gone quiet, and returns when it next might.
+func (call *Call) tick(now time.Time) time.Time {
+	c, request := call.conn, call.request
+	if call.cancelStream != nil {
+		return time.Time{}
+	}
+	if request.pending() {
+		// While the request waits its turn here, the branch can only show that it is there.
+		if c.pulse.lastAnswered.Sub(call.started) >= c.path.rtt/2 && request.lastSent.IsZero() {
+			call.heard = c.pulse.lastAnswered
+		}
+		return now.Add(c.path.rtt + firstSignMargin)
+	}
+	call.askAt = later(call.askAt, request.lastSent.Add(c.path.rtt+firstSignMargin))
+	if due(call.askAt, now) {
+		call.askAt = now.Add(c.retryEvery(len(c.calls)))
+		// If a small request may be lost, do not spend a round trip on asking.
+		if call.heard.Before(request.firstSent) && request.size <= maxShard && c.path.doubts(request.firstSent, now) && !c.pulse.silent() {
+			c.repair(now, request, nil)
+		}
+		c.signal(need{call.id, call.reply.missing()}.encode(), 2)
+	}
+	return call.askAt
 }

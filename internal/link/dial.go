@@ -3,17 +3,33 @@ package link
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
-	"io"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/apernet/quic-go"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/pki"
+)
+
+const (
+	// A branch waits about a quarter of the outage so far before it dials again,
+	// within these limits.
+	minBackoff, maxBackoff = 200 * time.Millisecond, 10 * time.Second
+	// A connection that ends sooner than this does not end an outage.
+	settledAfter = 5 * time.Second
+	// renewalEvery is how often a branch looks for a renewed certificate.
+	renewalEvery = time.Minute
+
+	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
+	alertNoProtocol = 0x100 + 120
 )
 
 // DialConfig sets up a branch's end of its link.
@@ -27,89 +43,129 @@ type DialConfig struct {
 	Registerer prometheus.Registerer
 }
 
-// Dial keeps one connection to each coordinator until ctx ends, and then
-// returns nil. It fails only if the configuration is wrong.
+// Dial keeps one connection to each coordinator until ctx ends, and returns nil
+// once every handler is closed. It fails only at the start.
 func Dial(ctx context.Context, config DialConfig) error {
+	socket, err := net.ListenPacket("udp", ":0")
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	return dial(ctx, socket, config)
+}
+
+type dialer struct {
+	config       DialConfig
+	tls          *tls.Config
+	transport    *quic.Transport
+	metrics      *metrics
+	coordinators atomic.Int32
+	running      sync.WaitGroup
+}
+
+func dial(ctx context.Context, socket net.PacketConn, config DialConfig) error {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	for _, addr := range config.Coordinators {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("a coordinator's address must be HOST:PORT: %w", err)
+		}
+	}
 	tls, err := config.Identity.ClientTLS()
 	if err != nil {
 		return err
 	}
-	tls.NextProtos = []string{protocol}
-	log := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	var wg sync.WaitGroup
+	tls.NextProtos = protocols
+	d := &dialer{config: config, tls: tls, transport: &quic.Transport{Conn: socket, DisableGSO: true}, metrics: newMetrics(config.Registerer)}
+	defer d.transport.Close()
 	for _, addr := range config.Coordinators {
-		wg.Go(func() {
-			for backoff := 250 * time.Millisecond; ctx.Err() == nil; backoff = min(2*backoff, 4*time.Second) {
-				q, err := quic.DialAddr(ctx, addr, tls, quicConfig())
-				if err == nil {
-					began := time.Now()
-					err = serve(ctx, q, config.NewHandler())
-					if time.Since(began) > 5*time.Second {
-						backoff = 250 * time.Millisecond
-					}
-				}
-				log.Info("no connection", "coordinator", addr, "error", err)
-				select {
-				case <-time.After(backoff/2 + rand.N(backoff)):
-				case <-ctx.Done():
-				}
-			}
-		})
+		d.running.Go(func() { d.maintain(ctx, addr) })
 	}
-	wg.Wait()
+	<-ctx.Done()
+	d.running.Wait()
 	return nil
 }
 
-func serve(ctx context.Context, q *quic.Conn, handler Handler) error {
-	var wg sync.WaitGroup
-	defer handler.Close()
-	defer wg.Wait()
-	defer q.CloseWithError(0, "the branch is stopping")
-	wg.Go(func() {
-		for q.SendDatagram([]byte{0}) == nil {
-			select {
-			case <-time.After(heartbeat):
-			case <-q.Context().Done():
-			}
-		}
-	})
+// maintain keeps a connection to one coordinator.
+func (d *dialer) maintain(ctx context.Context, addr string) {
+	log := d.config.Logger.With("coordinator", addr)
+	outage, complaint := time.Now(), ""
 	for {
-		stream, err := q.AcceptStream(ctx)
-		if err != nil {
-			return err
+		s, err := d.connect(ctx, addr)
+		if err == nil {
+			log.Info("connected")
+			began := time.Now()
+			if err, complaint = d.hold(ctx, addr, s, log), ""; time.Since(began) > settledAfter {
+				outage = time.Now()
+			}
+		} else {
+			d.metrics.failures.Inc()
 		}
-		wg.Go(func() { serveCall(stream, handler) })
+		if ctx.Err() != nil {
+			return
+		}
+		if text := err.Error(); text != complaint {
+			complaint = text
+			log.Warn("not connected; will keep dialling", "error", err)
+		}
+		backoff := min(max(time.Since(outage)/4, minBackoff), maxBackoff)
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff)):
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-func serveCall(stream *quic.Stream, handler Handler) {
-	request, err := io.ReadAll(io.LimitReader(stream, MaxMessage+1))
-	if err != nil || len(request) > MaxMessage {
-		stream.CancelRead(0)
-		stream.CancelWrite(0)
-		return
+// A session is an admitted connection, and the certificate that made it.
+type session struct {
+	*server
+	serial string
+}
+
+func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
+	remote, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return session{}, err
 	}
-	var mu sync.Mutex
-	write := func(kind byte, message []byte) error {
-		mu.Lock()
-		defer mu.Unlock()
-		_, err := stream.Write(append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(message))), message...))
-		return err
+	serial := pki.Serial(d.config.Identity.Certificate())
+	q, err := d.transport.Dial(ctx, remote, d.tls, quicConfig(-1))
+	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
+		return session{}, fmt.Errorf("the coordinator speaks none of %v: upgrade whichever of the two is older", d.tls.NextProtos)
+	} else if err != nil {
+		return session{}, err
 	}
-	go func() {
-		for wait := 150 * time.Millisecond; ; wait = 400 * time.Millisecond {
-			select {
-			case <-time.After(wait):
-				write(kindWorking, nil)
-			case <-stream.Context().Done():
-				return
-			}
+	s := newServer(q, d.config.NewHandler(), &d.coordinators, d.metrics)
+	d.running.Go(func() {
+		defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "the branch is stopping") })()
+		s.serve()
+	})
+	select {
+	case <-s.admitted:
+		return session{s, serial}, nil
+	case <-s.ctx.Done():
+		return session{}, context.Cause(s.ctx)
+	}
+}
+
+// hold returns why the connection ended. When the certificate is renewed it
+// makes a new connection before it lets go of the old.
+func (d *dialer) hold(ctx context.Context, addr string, s session, log *slog.Logger) error {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		case <-time.After(renewalEvery):
 		}
-	}()
-	if err := handler.Serve(stream.Context(), request, func(m []byte) error { return write(kindMessage, m) }); err != nil {
-		write(kindFailure, []byte(err.Error()))
+		if pki.Serial(d.config.Identity.Certificate()) == s.serial {
+			continue
+		}
+		renewed, err := d.connect(ctx, addr)
+		if err != nil {
+			log.Warn("the renewed certificate did not connect; keeping the old connection", "error", err)
+			continue
+		}
+		log.Info("connected with the renewed certificate", "serial", renewed.serial)
+		s.quic.CloseWithError(codeClosed, "the branch has renewed its certificate")
+		s = renewed
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	stream.Close()
 }

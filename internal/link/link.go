@@ -1,24 +1,30 @@
-// Package link carries calls from coordinators to branches over QUIC with mutual TLS.
-// Branches dial out; coordinators call.
+// Package link carries calls from coordinators to branches, over QUIC with
+// mutual TLS. Branches dial out; coordinators call.
+//
+// A round is one call to each of thousands of branches and waits for the
+// slowest, so even rare loss strikes nearly every round. Messages therefore go
+// as datagrams with enough copies or parity that they almost never wait for a
+// retransmission (redundancy.go, message.go). Each end learns its way of the
+// link from QUIC's acknowledgements (path.go, rate.go, loss.go), and paces what
+// it sends to that rate and to Treetop's share of it (pacer.go, share.go).
+//
+// The two ends share that machinery (endpoint.go) and differ in their part of a
+// call: conn.go and call.go ask, serve.go answers. docs/link.md has the protocol.
 package link
 
 import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/quic-go/quic-go"
 )
 
 const (
 	// MaxMessage is the longest request, reply or page, in bytes.
 	MaxMessage = 16 << 20
+	// MaxCalls is how many calls may be open on one connection.
+	MaxCalls = 256
 	// DefaultShare is the part of a link that Treetop takes unless told otherwise.
 	DefaultShare = 0.5
-
-	protocol    = "treetop/1"
-	heartbeat   = time.Second
-	silentAfter = 4 * time.Second
 )
 
 // ErrClosed is wrapped by the error of a call whose connection has ended.
@@ -48,8 +54,9 @@ type Request struct {
 // A Handler serves the calls of one connection.
 type Handler interface {
 	// Serve runs at most once for each call, and concurrently with other calls.
-	// It calls send once, or for a paged call once for each page, and must not
-	// change a message afterwards. If it fails, so does the call.
+	// It calls send once, or for a paged call once for each page in turn, and must
+	// not change a message afterwards. If it fails before its reply is whole, so
+	// does the call.
 	Serve(ctx context.Context, request []byte, send func([]byte) error) error
 	// Close runs once the connection has ended and every Serve has returned.
 	Close()
@@ -63,13 +70,13 @@ type Stats struct {
 	Up, Down float64
 	// UpCredit and DownCredit are the bytes that may still go at that rate before the share binds.
 	UpCredit, DownCredit float64
-	// Share is the part of the link that Treetop may take over time.
+	// Share is the part of those rates that a long transfer gets once its credit is spent.
 	Share float64
 	// Loss is the part of packets that is lost, each way.
 	Loss float64
 	// LastHeard is when the branch last sent anything.
 	LastHeard time.Time
-	// Silent means that heartbeats have stopped: treat the branch as down.
+	// Silent means that heartbeats go unanswered: treat the branch as down.
 	Silent bool
 	// Sent and Received are wire bytes, IP and UDP headers included.
 	Sent, Received int64
@@ -81,14 +88,4 @@ type Progress struct {
 	Heard time.Time
 	// Received of the Announced bytes of reply have arrived.
 	Received, Announced int
-}
-
-func quicConfig() *quic.Config {
-	return &quic.Config{
-		EnableDatagrams:            true,
-		DisablePathMTUDiscovery:    true,
-		InitialStreamReceiveWindow: 64 << 10,
-		MaxStreamReceiveWindow:     384 << 10,
-		MaxIncomingStreams:         256,
-	}
 }

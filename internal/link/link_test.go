@@ -1,38 +1,314 @@
 package link
 
 import (
+	"bytes"
 	"context"
-	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
-
-	"github.com/fernway/treetop/internal/pki"
+	"time"
 )
 
-type echo struct{}
-
-func (echo) Serve(_ context.Context, request []byte, send func([]byte) error) error {
-	return send(request)
-}
-func (echo) Close() {}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
+func noise(seed uint64, size int) []byte {
+	b := make([]byte, size)
+	var key [32]byte
+	binary.BigEndian.PutUint64(key[:], seed)
+	rand.NewChaCha8(key).Read(b)
+	return b
 }
 
-func TestEcho(t *testing.T) {
-	authority := must(pki.Init(t.TempDir()))
-	l := must(Listen("127.0.0.1:0", ListenConfig{
-		Identity: must(pki.Load(authority.Path(pki.Coordinator))),
-		Admit:    func(string, *x509.Certificate) (int, error) { return 128, nil },
-	}))
-	defer l.Close()
-	id := must(pki.Load(must(authority.Issue("b0", pki.DefaultLifetime))))
-	go Dial(t.Context(), DialConfig{Identity: id, Coordinators: []string{l.Addr().String()}, NewHandler: func() Handler { return echo{} }})
-	c := must(l.Accept(t.Context()))
-	if got := must(c.Call(t.Context(), Request{Body: []byte("hello")}).Next(t.Context())); string(got) != "hello" {
-		t.Fatalf("got %q", got)
+func echo(_ context.Context, request []byte, send func([]byte) error) error { return send(request) }
+
+// order returns a request of some size that makes supply send pages of a size.
+func order(size, pages, pageSize int) []byte {
+	b := make([]byte, max(size, 8))
+	binary.BigEndian.PutUint32(b, uint32(pages))
+	binary.BigEndian.PutUint32(b[4:], uint32(pageSize))
+	return b
+}
+
+func supply(_ context.Context, request []byte, send func([]byte) error) error {
+	for page := range binary.BigEndian.Uint32(request) {
+		if err := send(noise(uint64(page), int(binary.BigEndian.Uint32(request[4:])))); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// fetch makes a call to supply, checks the reply and returns how long it took.
+func fetch(t *testing.T, c *Conn, request Request) time.Duration {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	start, call := time.Now(), c.Call(ctx, request)
+	for page := range binary.BigEndian.Uint32(request.Body) {
+		got, err := call.Next(ctx)
+		if want := noise(uint64(page), int(binary.BigEndian.Uint32(request.Body[4:]))); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("page %d: got %d bytes and error %v, want these %d bytes", page, len(got), err, len(want))
+			return 0
+		}
+	}
+	if _, err := call.Next(ctx); err != io.EOF {
+		t.Errorf("after the last page: got %v, want EOF", err)
+	}
+	return time.Since(start)
+}
+
+func familiar() Request { return Request{Body: order(80, 1, 500)} }
+
+func TestMessagesOfEverySize(t *testing.T) {
+	simulate(t, lan.losing(0.01), func(t *testing.T, bed *testbed) {
+		c := bed.connect(echo)
+		sizes := []int{0, 1, minShard, 2*minShard + 1, maxShard, maxShard + 1, blockShards * maxShard, blockShards*maxShard + 1, 1 << 20}
+		if !testing.Short() {
+			sizes = append(sizes, MaxMessage)
+		}
+		for _, size := range sizes {
+			body := noise(1, size)
+			call := c.Call(t.Context(), Request{Body: body})
+			if got, err := call.Next(t.Context()); err != nil || !bytes.Equal(got, body) {
+				t.Errorf("an echo of %d bytes gave %d and error %v", size, len(got), err)
+			}
+			if p := call.Progress(); p.Received != size || p.Announced != size || p.Heard.IsZero() {
+				t.Errorf("after an echo of %d bytes, progress is %+v", size, p)
+			}
+		}
+		if _, err := c.Call(t.Context(), Request{Body: make([]byte, MaxMessage+1)}).Next(t.Context()); err == nil {
+			t.Error("an oversized request was taken")
+		}
+	})
+}
+
+func TestServeRunsAtMostOnceOnAHostileLink(t *testing.T) {
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		var runs [600]atomic.Int32
+		c := bed.connect(func(ctx context.Context, request []byte, send func([]byte) error) error {
+			n := binary.BigEndian.Uint16(request)
+			runs[n].Add(1)
+			time.Sleep(time.Duration(n%7) * 100 * time.Millisecond)
+			return send(request)
+		})
+		bed.set(shape{kbps: 2000, delay: 100 * time.Millisecond, loss: 0.25, twice: 0.2, jitter: 700 * time.Millisecond})
+		random := rand.New(rand.NewPCG(3, 3))
+		var wg sync.WaitGroup
+		for n := range runs {
+			time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
+			body := append(binary.BigEndian.AppendUint16(nil, uint16(n)), noise(uint64(n), random.IntN(1<<random.IntN(13)))...)
+			patience, impatient := time.Hour, n%4 == 0
+			if impatient {
+				patience = time.Duration(random.IntN(1500)) * time.Millisecond
+			}
+			wg.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				got, err := c.Call(ctx, Request{Body: body, Paged: n%5 == 0}).Next(t.Context())
+				if (err != nil || !bytes.Equal(got, body)) && !(impatient && errors.Is(err, context.DeadlineExceeded)) {
+					t.Errorf("call %d: got %d bytes and error %v, want these %d bytes", n, len(got), err, len(body))
+				}
+			})
+		}
+		wg.Wait()
+		time.Sleep(time.Minute)
+		for n := range runs {
+			if got := runs[n].Load(); got > 1 {
+				t.Errorf("call %d was served %d times", n, got)
+			}
+		}
+	})
+}
+
+func TestLossCostsNoRoundTrip(t *testing.T) {
+	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		for range 500 {
+			if took := fetch(t, c, familiar()); took > 800*time.Millisecond {
+				t.Errorf("a small call took %v", took)
+			}
+			time.Sleep(3 * time.Second)
+		}
+	})
+	// QUIC's own window would by now have shrunk to a few packets.
+	simulate(t, fastest.losing(0.01), func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		for range 20 {
+			time.Sleep(2 * time.Minute)
+			s := c.Stats()
+			expected := s.RTT + time.Duration((10e3/s.Down+150e3/s.Up)*float64(time.Second))
+			if took := fetch(t, c, Request{Body: order(10e3, 1, 150e3)}); took > 1450*time.Millisecond || (took-expected).Abs() > 150*time.Millisecond {
+				t.Errorf("a large call took %v, and its stats promised %v", took, expected)
+			}
+		}
+	})
+}
+
+func TestRepair(t *testing.T) {
+	for name, test := range map[string]struct {
+		request, reply int
+		down           bool
+		from, until    time.Duration // of the outage, after the call
+		within         time.Duration
+	}{
+		"a whole small request": {80, 500, true, 0, 200 * time.Millisecond, 1500 * time.Millisecond},
+		"a whole small reply":   {80, 500, false, 0, 600 * time.Millisecond, 1500 * time.Millisecond},
+		"a whole large request": {20e3, 500, true, 0, 200 * time.Millisecond, 2300 * time.Millisecond},
+		"part of a request":     {100e3, 500, true, 100 * time.Millisecond, 300 * time.Millisecond, 2100 * time.Millisecond},
+		"the end of a reply":    {80, 100e3, false, 500 * time.Millisecond, 800 * time.Millisecond, 2100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, fastest, func(t *testing.T, bed *testbed) {
+				c, l := bed.connect(supply), &bed.up
+				if test.down {
+					l = &bed.down
+				}
+				start, outage := time.Now(), fastest
+				outage.drop = func(int) bool { return time.Since(start) >= test.from && time.Since(start) < test.until }
+				l.set(outage)
+				if took := fetch(t, c, Request{Body: order(test.request, 1, test.reply)}); took < 1200*time.Millisecond || took > test.within {
+					t.Errorf("the call took %v, want a repair within %v", took, test.within)
+				}
+			})
+		})
+	}
+}
+
+func TestASlowCallShowsSignsOfLife(t *testing.T) {
+	for _, paged := range []bool{false, true} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			// The reply is more than a window's budget, so it also waits in the pacer.
+			c := bed.connect(func(ctx context.Context, request []byte, send func([]byte) error) error {
+				time.Sleep(5 * time.Second)
+				return supply(ctx, request, send)
+			})
+			start, call := time.Now(), c.Call(t.Context(), Request{Body: order(80, 1, 200e3), Paged: paged})
+			for {
+				ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+				_, err := call.Next(ctx)
+				cancel()
+				if err == nil {
+					break
+				}
+				heard := call.Progress().Heard
+				if time.Since(start) < 600*time.Millisecond && !heard.IsZero() || time.Since(later(heard, start)) > 800*time.Millisecond {
+					t.Fatalf("paged %v: %v into the call, it was last heard of at %v", paged, time.Since(start), heard)
+				}
+			}
+		})
+	}
+}
+
+func TestCancellingReachesTheHandler(t *testing.T) {
+	for _, paged := range []bool{false, true} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			stopped := make(chan struct{})
+			c := bed.connect(func(ctx context.Context, _ []byte, send func([]byte) error) error {
+				defer close(stopped)
+				for paged && send(make([]byte, 5000)) == nil {
+				}
+				<-ctx.Done()
+				return ctx.Err()
+			})
+			ctx, cancel := context.WithCancel(t.Context())
+			call := c.Call(ctx, Request{Paged: paged})
+			time.Sleep(3 * time.Second)
+			cancel()
+			select {
+			case <-stopped:
+			case <-time.After(400 * time.Millisecond):
+				t.Errorf("paged %v: the handler is still running", paged)
+			}
+			var err error
+			for err == nil {
+				_, err = call.Next(t.Context())
+			}
+			if !errors.Is(err, context.Canceled) {
+				t.Errorf("paged %v: the call ended with %v", paged, err)
+			}
+		})
+	}
+}
+
+func TestFailuresReachTheCaller(t *testing.T) {
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		c := bed.connect(func(_ context.Context, request []byte, send func([]byte) error) error {
+			switch string(request) {
+			case "mute":
+				return nil
+			case "huge":
+				_ = send(make([]byte, MaxMessage+1))
+				return nil
+			case "late":
+				_ = send(nil)
+			}
+			return errors.New("disk on fire\x1b[2J")
+		})
+		for _, test := range []struct {
+			request string
+			paged   bool
+			pages   int
+			want    string
+		}{
+			{"early", false, 0, `disk on fire\x1b`}, {"early", true, 0, "disk on fire"},
+			{"late", false, 1, "EOF"}, {"late", true, 1, "disk on fire"},
+			{"mute", false, 0, "no reply"}, {"mute", true, 0, "EOF"},
+			{"huge", false, 0, "no reply"}, {"huge", true, 0, "at most"},
+		} {
+			call, pages := c.Call(t.Context(), Request{Body: []byte(test.request), Paged: test.paged}), 0
+			_, err := call.Next(t.Context())
+			for ; err == nil; pages++ {
+				_, err = call.Next(t.Context())
+			}
+			if pages != test.pages || !strings.Contains(err.Error(), test.want) {
+				t.Errorf("%+v: got %d pages and %v", test, pages, err)
+			}
+		}
+	})
+}
+
+func TestAnUnreadPagedCallHoldsUpOnlyItself(t *testing.T) {
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		var sent atomic.Int64
+		c := bed.connect(func(ctx context.Context, request []byte, send func([]byte) error) error {
+			return supply(ctx, request, func(page []byte) error { sent.Add(int64(len(page))); return send(page) })
+		})
+		c.Call(t.Context(), Request{Body: order(8, 1000, 16<<10), Paged: true})
+		time.Sleep(time.Minute)
+		if n := sent.Load(); n > maxStreamWindow {
+			t.Errorf("%d bytes were sent to a caller that reads nothing", n)
+		}
+		var wg sync.WaitGroup
+		for range 3 * maxStreams {
+			wg.Go(func() { fetch(t, c, Request{Body: order(8, 3, 2000), Paged: true}) })
+		}
+		wg.Wait()
+	})
+}
+
+func TestTheBranchForgetsFinishedCalls(t *testing.T) {
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		for range 2 * maxRemembered {
+			if took := fetch(t, c, familiar()); took > 100*time.Millisecond {
+				t.Fatalf("a call took %v, as if the branch had no room for it", took)
+			}
+		}
+	})
+}
+
+func TestTooManyCalls(t *testing.T) {
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		c := bed.connect(func(ctx context.Context, _ []byte, _ func([]byte) error) error { <-ctx.Done(); return nil })
+		for range MaxCalls {
+			c.Call(t.Context(), Request{})
+		}
+		time.Sleep(10 * time.Second)
+		if _, err := c.Call(t.Context(), Request{}).Next(t.Context()); err == nil || c.Err() != nil {
+			t.Errorf("one call too many gave %v, and the connection %v", err, c.Err())
+		}
+	})
 }

@@ -1,16 +1,19 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
-	"sync/atomic"
-	"time"
 
+	"github.com/apernet/quic-go"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/quic-go/quic-go"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -19,9 +22,11 @@ import (
 type ListenConfig struct {
 	Identity *pki.Identity
 	// Admit decides whether a branch with a valid certificate may connect, and
-	// gives its link's nominal rate. The branch is told the error.
+	// gives its link's nominal rate. The branch is told the error. Calls of
+	// Admit may be concurrent.
 	Admit func(name string, cert *x509.Certificate) (kbps int, err error)
-	// Share is the part of each link to take over time; 0 means DefaultShare.
+	// Share is the part of each link that all coordinators together may take
+	// over any 20 s, each way; 0 means DefaultShare.
 	Share      float64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -32,109 +37,112 @@ type Listener struct {
 	config    ListenConfig
 	transport *quic.Transport
 	quic      *quic.Listener
-	conns     sync.Map
+	metrics   *metrics
+	loss      fleetLoss
+
+	admitted chan *Conn
+	ctx      context.Context // ends when the listener closes
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
 }
 
 // Listen opens a UDP address to branches.
 func Listen(addr string, config ListenConfig) (*Listener, error) {
-	tls, err := config.Identity.ServerTLS()
-	if err != nil {
-		return nil, err
-	}
-	tls.NextProtos = []string{protocol}
-	if config.Share == 0 {
-		config.Share = DefaultShare
-	}
 	socket, err := net.ListenPacket("udp", addr)
 	if err != nil {
 		return nil, err
 	}
-	key, err := config.Identity.DeriveKey("stateless reset")
+	l, err := listen(socket, config)
+	if err != nil {
+		socket.Close()
+	}
+	return l, err
+}
+
+func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Share = cmp.Or(config.Share, DefaultShare); !(config.Share >= 0.01 && config.Share <= 1) {
+		return nil, fmt.Errorf("the share of a link must be from 0.01 to 1, not %v", config.Share)
+	}
+	tls, err := config.Identity.ServerTLS()
 	if err != nil {
 		return nil, err
 	}
-	l := &Listener{config: config, transport: &quic.Transport{Conn: socket, StatelessResetKey: (*quic.StatelessResetKey)(&key)}}
-	if l.quic, err = l.transport.Listen(tls, quicConfig()); err != nil {
-		socket.Close()
+	tls.NextProtos = protocols
+
+	// With the same key after a restart, a coordinator can tell branches at once
+	// that their connections are gone. Coordinators share an identity, and must
+	// not share the key, or one could be tricked into resetting another's.
+	host, _ := os.Hostname()
+	key, err := config.Identity.DeriveKey(fmt.Sprint("stateless reset ", host, " ", socket.LocalAddr()))
+	if err != nil {
 		return nil, err
 	}
+	l := &Listener{
+		config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn),
+		transport: &quic.Transport{Conn: socket, StatelessResetKey: (*quic.StatelessResetKey)(&key), DisableGSO: true},
+	}
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "treetop_link_loss_ratio", Help: "The estimated part of packets to branches that is lost.",
+	}, func() float64 { return l.loss.pool(tally{}).loss })
+	if l.quic, err = l.transport.Listen(tls, quicConfig(maxStreams)); err != nil {
+		return nil, err
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.running.Go(func() {
+		defer l.cancel()
+		// QUIC refuses connections once a few are waiting, so none waits for Admit.
+		for {
+			q, err := l.quic.Accept(l.ctx)
+			if err != nil {
+				return
+			}
+			l.running.Go(func() { l.serve(q) })
+		}
+	})
 	return l, nil
 }
 
-// Accept returns the next admitted connection.
+func (l *Listener) serve(q *quic.Conn) {
+	cert := q.ConnectionState().TLS.PeerCertificates[0]
+	kbps, err := l.config.Admit(cert.Subject.CommonName, cert)
+	if err != nil {
+		l.metrics.failures.Inc()
+		l.config.Logger.Debug("refused a branch", "branch", cert.Subject.CommonName, "address", q.RemoteAddr(), "error", err)
+		q.CloseWithError(codeRefused, err.Error())
+		return
+	}
+	l.metrics.connections.Inc()
+	defer l.metrics.connections.Dec()
+	c := newConn(l, q, cert, float64(kbps)*bytesPerKbit)
+	defer context.AfterFunc(l.ctx, func() { c.Close("the coordinator is stopping") })()
+	l.running.Go(func() {
+		select {
+		case l.admitted <- c:
+		case <-c.Done():
+		}
+	})
+	c.serve()
+}
+
+// Accept returns the next admitted connection, or net.ErrClosed after Close.
 func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
-	for {
-		q, err := l.quic.Accept(ctx)
-		if err != nil {
-			return nil, err
-		}
-		c := &Conn{quic: q, cert: q.ConnectionState().TLS.PeerCertificates[0], share: l.config.Share}
-		kbps, err := l.config.Admit(c.Name(), c.cert)
-		if err != nil {
-			go c.Close(err.Error())
-			continue
-		}
-		c.rate = float64(kbps) * 125
-		c.heard.Store(time.Now().UnixNano())
-		l.conns.Store(c, nil)
-		go func() {
-			defer l.conns.Delete(c)
-			for {
-				if _, err := q.ReceiveDatagram(context.Background()); err != nil {
-					return
-				}
-				c.heard.Store(time.Now().UnixNano())
-			}
-		}()
+	select {
+	case c := <-l.admitted:
 		return c, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 
 // Addr returns the address that the listener is bound to.
 func (l *Listener) Addr() net.Addr { return l.quic.Addr() }
 
-// Close ends the listener and all its connections.
+// Close ends the listener and all its connections, and tells the branches.
 func (l *Listener) Close() error {
-	for c := range l.conns.Range {
-		c.(*Conn).Close("the coordinator is stopping")
-	}
-	l.transport.Close()
-	return l.transport.Conn.Close()
-}
-
-// A Conn is a coordinator's connection to one branch.
-type Conn struct {
-	quic        *quic.Conn
-	cert        *x509.Certificate
-	rate, share float64
-	heard       atomic.Int64
-}
-
-// Name returns the name in the branch's certificate.
-func (c *Conn) Name() string { return c.cert.Subject.CommonName }
-
-// Certificate returns the certificate that the branch connected with.
-func (c *Conn) Certificate() *x509.Certificate { return c.cert }
-
-// RemoteAddr returns where the branch's packets come from.
-func (c *Conn) RemoteAddr() net.Addr { return c.quic.RemoteAddr() }
-
-// Done is closed when the connection has ended.
-func (c *Conn) Done() <-chan struct{} { return c.quic.Context().Done() }
-
-// Err says why the connection ended, or returns nil.
-func (c *Conn) Err() error { return context.Cause(c.quic.Context()) }
-
-// Close ends the connection, and tells the branch why.
-func (c *Conn) Close(reason string) { c.quic.CloseWithError(0, reason) }
-
-// Stats returns what is known of the link now.
-func (c *Conn) Stats() Stats {
-	s, heard := c.quic.ConnectionStats(), time.Unix(0, c.heard.Load())
-	goodput := 0.9 * c.rate
-	return Stats{
-		RTT: s.MinRTT, Up: goodput, Down: goodput, UpCredit: 5 * goodput, DownCredit: 5 * goodput, Share: c.share,
-		LastHeard: heard, Silent: time.Since(heard) > silentAfter,
-		Sent: int64(s.BytesSent + 28*s.PacketsSent), Received: int64(s.BytesReceived + 28*s.PacketsReceived),
-	}
+	l.cancel()
+	l.running.Wait()
+	return errors.Join(l.transport.Close(), l.transport.Conn.Close())
 }

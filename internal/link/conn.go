@@ -1,0 +1,177 @@
+package link
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/apernet/quic-go"
+)
+
+// A beat goes early once this many calls, or bytes of reply, have finished
+// since the last, so that the branch can forget them.
+const (
+	forgetCalls = 64
+	forgetBytes = 1 << 20
+)
+
+// A Conn is a coordinator's connection to one branch. It is safe for concurrent use.
+type Conn struct {
+	endpoint
+	listener *Listener
+	cert     *x509.Certificate
+
+	calls    map[uint64]*Call // the open ones
+	nextCall uint64
+	ended    error
+
+	reported report
+	upMeter  meter // mirrors the branch's own
+
+	lastBeat time.Time
+	// What the branch has not been told of.
+	finishedCalls, finishedBytes int
+	cancelled                    bool
+}
+
+func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, nominal float64) *Conn {
+	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call)}
+	c.init(q, c, l.metrics, nominal, l.config.Share)
+	now := c.pacer.meter.origin
+	c.upMeter.origin, c.path.trainAt = now, now
+	c.reported = report{kbps: round(c.path.nominal / bytesPerKbit), coordinators: 1}
+	c.beat(now, 2)
+	return c
+}
+
+// serve runs the connection until it ends, and then fails its calls.
+func (c *Conn) serve() {
+	expiry := time.AfterFunc(time.Until(c.cert.NotAfter), func() { c.Close("the branch's certificate has expired: renew it") })
+	defer expiry.Stop()
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for {
+			stream, err := c.quic.AcceptUniStream(context.Background())
+			if err != nil {
+				return
+			}
+			wg.Go(func() { c.readPages(stream) })
+		}
+	})
+	c.run()
+	c.mu.Lock()
+	c.ended = c.closedError()
+	for _, call := range c.calls {
+		c.finish(call, c.ended)
+	}
+	c.mu.Unlock()
+	wg.Wait()
+}
+
+func (c *Conn) closedError() error { return fmt.Errorf("%w: %v", ErrClosed, c.Err()) }
+
+// Name returns the name in the branch's certificate.
+func (c *Conn) Name() string { return c.cert.Subject.CommonName }
+
+// Certificate returns the certificate that the branch connected with.
+func (c *Conn) Certificate() *x509.Certificate { return c.cert }
+
+// RemoteAddr returns where the branch's packets come from.
+func (c *Conn) RemoteAddr() net.Addr { return c.quic.RemoteAddr() }
+
+// Done is closed when the connection has ended.
+func (c *Conn) Done() <-chan struct{} { return c.quic.Context().Done() }
+
+// Err says why the connection ended, or returns nil.
+func (c *Conn) Err() error { return context.Cause(c.quic.Context()) }
+
+// Close ends the connection, and tells the branch why.
+func (c *Conn) Close(reason string) { c.quic.CloseWithError(codeClosed, reason) }
+
+// Stats returns what is known of the link now.
+func (c *Conn) Stats() Stats {
+	now, traffic := time.Now(), c.traffic()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	o := c.path.odds()
+	up, down := goodput(c.upRate(), o), goodput(c.path.rate, o)
+	return Stats{
+		RTT: c.path.rtt, Up: up, Down: down,
+		UpCredit: up * c.upMeter.credit(now, c.pacer.share), DownCredit: down * c.pacer.meter.credit(now, c.pacer.share),
+		Share: sustained * c.pacer.share, Loss: o.loss,
+		LastHeard: c.pulse.lastHeard, Silent: c.pulse.silent(),
+		Sent: traffic.sent, Received: traffic.received,
+	}
+}
+
+func (c *Conn) upRate() float64 { return float64(c.reported.kbps) * bytesPerKbit }
+
+func (c *Conn) receive(now time.Time, frame any) error {
+	switch f := frame.(type) {
+	case piece:
+		if f.flags.class() != Exempt {
+			c.upMeter.add(now, len(f.data)+shardOverhead, c.upRate())
+		}
+		if call := c.calls[f.call]; call != nil {
+			return call.receive(now, f)
+		}
+	case need:
+		if call := c.calls[f.call]; call != nil {
+			call.heard = now
+			c.repair(now, call.request, f.spans)
+		}
+	case working:
+		for _, id := range f {
+			if call := c.calls[id]; call != nil {
+				call.heard = now
+				call.expect(now.Add(5 * c.workingEvery(len(c.calls)) / 2))
+			}
+		}
+	case report:
+		c.reported = f
+		c.pacer.share = c.listener.config.Share / float64(f.coordinators)
+	}
+	return nil
+}
+
+func (c *Conn) tick(now time.Time) (next time.Time) {
+	for _, call := range c.calls {
+		next = sooner(next, call.tick(now))
+	}
+	switch {
+	case c.cancelled:
+		c.beat(now, 2)
+	case c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes || due(c.beatAt(), now):
+		c.beat(now, 1)
+	}
+	return sooner(next, c.beatAt())
+}
+
+// beatAt returns when a beat is due. Other packets serve as heartbeats, but
+// cannot put off the beat for long, since it carries the ledger.
+func (c *Conn) beatAt() time.Time {
+	return sooner(later(c.pulse.lastSent, c.lastBeat).Add(beatEvery), c.lastBeat.Add(2*beatEvery))
+}
+
+func (c *Conn) probe(now time.Time) {
+	if c.pulse.probes <= slowProbes {
+		c.beat(now, 1)
+	} else {
+		c.signal([]byte{kindPadding}, 1)
+	}
+}
+
+func (c *Conn) beat(now time.Time, copies int) {
+	c.path.fleet, c.path.unpooled = c.listener.loss.pool(c.path.unpooled), tally{}
+	c.lastBeat, c.finishedCalls, c.finishedBytes, c.cancelled = now, 0, 0, false
+	c.signal(beat{
+		ledger:  ledger{c.nextCall, slices.Sorted(maps.Keys(c.calls))},
+		nominal: c.path.nominal, share: c.listener.config.Share, rtt: c.path.rtt,
+		fleet: c.path.fleet, believed: c.reported,
+	}.encode(), copies)
+}

@@ -1,0 +1,231 @@
+package link
+
+import (
+	"context"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/apernet/quic-go"
+)
+
+// Why a connection was closed, as QUIC application error codes.
+const (
+	codeClosed quic.ApplicationErrorCode = iota
+	codeRefused
+	codeMalformed
+)
+
+// maxSignals bounds what a flood of frames can make an endpoint queue in answer.
+const maxSignals = 2 * MaxCalls
+
+// A role is a coordinator's or a branch's part in calls. Its methods run under
+// the endpoint's lock.
+type role interface {
+	// receive handles a frame. An error ends the connection.
+	receive(now time.Time, frame any) error
+	// tick does what is due, and returns when something next will be.
+	tick(now time.Time) time.Time
+	// probe sends a frame whose acknowledgement will show that the peer is there.
+	probe(now time.Time)
+}
+
+// An endpoint is one end of a connection.
+type endpoint struct {
+	quic    *quic.Conn
+	role    role
+	metrics *metrics
+	wake    chan struct{}
+
+	// mu also guards the role. QUIC's own goroutine takes it in the sensor, so
+	// nothing that waits for QUIC may be called under it.
+	mu      sync.Mutex
+	path    path
+	pacer   pacer
+	pulse   pulse
+	signals [][]byte  // small frames that skip the pacer's queue
+	alarm   time.Time // when the sending loop will next run unbidden
+}
+
+func (e *endpoint) init(q *quic.Conn, r role, m *metrics, nominal, share float64) {
+	now := time.Now()
+	e.quic, e.role, e.metrics, e.wake = q, r, m, make(chan struct{}, 1)
+	e.path = newPath(nominal, q.ConnectionStats().MinRTT)
+	e.pacer = pacer{share: share, meter: meter{origin: now}}
+	e.pulse.lastHeard = now
+}
+
+// run sends and receives until the connection ends.
+func (e *endpoint) run() {
+	var wg sync.WaitGroup
+	wg.Go(e.sendLoop)
+	for {
+		datagram, err := e.quic.ReceiveDatagram(context.Background())
+		if err != nil {
+			break
+		}
+		frame, err := decode(datagram)
+		if err == nil {
+			e.mu.Lock()
+			now := time.Now()
+			e.pulse.lastHeard = now
+			err = e.role.receive(now, frame)
+			e.mu.Unlock()
+		}
+		if err != nil {
+			e.quic.CloseWithError(codeMalformed, err.Error())
+			break
+		}
+	}
+	wg.Wait()
+}
+
+func (e *endpoint) sendLoop() {
+	var (
+		out     [][]byte
+		remote  net.Addr
+		counted traffic
+		timer   = time.NewTimer(beatEvery)
+	)
+	defer timer.Stop()
+	for {
+		// When a NAT moves the peer, QUIC goes back to its stock controller.
+		if addr := e.quic.RemoteAddr(); addr != remote {
+			remote = addr
+			e.quic.SetCongestionControl(&sensor{endpoint: e})
+		}
+		var alarm time.Time
+		out, alarm = e.step(time.Now(), out[:0])
+		for _, datagram := range out {
+			if err := e.quic.SendDatagram(datagram); err != nil {
+				e.quic.CloseWithError(codeMalformed, err.Error())
+			}
+		}
+		clear(out)
+		counted = e.metrics.count(counted, e.traffic())
+		timer.Reset(time.Until(alarm))
+		select {
+		case <-e.wake:
+		case <-timer.C:
+		case <-e.quic.Context().Done():
+			return
+		}
+	}
+}
+
+// step returns the datagrams to send now, and when to run again.
+func (e *endpoint) step(now time.Time, out [][]byte) ([][]byte, time.Time) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.alarm = time.Time{} // no need to wake a loop that is running
+
+	if due(e.pulse.probeAt(&e.path), now) {
+		e.pulse.probes, e.pulse.lastProbe = e.pulse.probes+1, now
+		e.role.probe(now)
+	}
+	alarm := e.role.tick(now)
+	if len(e.pacer.transfers) == 0 && e.pulse.waitingSince.IsZero() {
+		if due(e.path.trainAt, now) {
+			e.path.startTrain(now, e.path.rtt)
+			e.signal(make([]byte, e.path.trainPacket()-packetOverhead), trainPackets)
+		}
+		alarm = sooner(alarm, e.path.trainAt)
+	}
+	for _, frame := range e.signals {
+		e.pacer.charge(now, &e.path, len(frame), Urgent)
+	}
+	out, e.signals = append(out, e.signals...), nil
+	out, turn := e.pacer.release(now, &e.path, out)
+	if len(out) > 0 {
+		e.pulse.sent(now)
+	}
+	e.alarm = sooner(sooner(alarm, turn), e.pulse.probeAt(&e.path))
+	return out, e.alarm
+}
+
+func due(at, now time.Time) bool { return !at.IsZero() && !at.After(now) }
+
+// wakeBy makes the sending loop run no later than a deadline, if there is one.
+func (e *endpoint) wakeBy(deadline time.Time) {
+	if !deadline.IsZero() && deadline.Before(e.alarm) {
+		e.alarm = time.Time{}
+		select {
+		case e.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// signal sends copies of a small frame ahead of all transfers.
+func (e *endpoint) signal(frame []byte, copies int) {
+	for range min(copies, maxSignals-len(e.signals)) {
+		e.signals = append(e.signals, frame)
+	}
+	e.wakeBy(e.pacer.meter.origin)
+}
+
+// start queues a transfer.
+func (e *endpoint) start(now time.Time, t transfer) {
+	e.pacer.add(t)
+	e.wakeBy(now)
+}
+
+// send queues a message, with as much redundancy as the link calls for and can spare.
+func (e *endpoint) send(now time.Time, call uint64, f flags, body []byte) *outgoing {
+	spare := max(1-e.pacer.meter.spent(now, e.pacer.share), 0.2)
+	stake := stakePerRoundTrip * (e.path.rtt + maxAckDelay).Seconds() * math.Pow(spare, 4)
+	if f.class() == Background {
+		stake /= 1000
+	}
+	m := newOutgoing(call, f, body, chooseCode(len(body), e.path.odds(), e.path.rate, stake))
+	e.start(now, m)
+	return m
+}
+
+// repair answers a need. One that may have crossed the message's last pieces on
+// their way is believed only if QUIC's acknowledgements bear it out.
+func (e *endpoint) repair(now time.Time, m *outgoing, spans []span) bool {
+	if m.pending() || now.Sub(m.lastSent) < e.path.rtt && !e.path.doubts(m.firstSent, now) {
+		return false
+	}
+	m.again(spans)
+	e.start(now, m)
+	e.metrics.repairs.Inc()
+	return true
+}
+
+// gap returns how long after one piece of a message the next is late, on a link of that rate.
+func gap(p piece, rate float64) time.Duration {
+	return 60*time.Millisecond + 2*airtime(len(p.data)+shardOverhead, rate)
+}
+
+// workingEvery is how often a branch shows that a call is alive: four times in
+// the two round trips and 200 ms for which a caller may be expected to wait.
+func (e *endpoint) workingEvery(calls int) time.Duration {
+	return max(e.path.rtt/2+50*time.Millisecond, 100*time.Millisecond, e.afford(shardOverhead+2*calls))
+}
+
+// retryEvery is how long each of so many calls waits for the answer to a need.
+func (e *endpoint) retryEvery(calls int) time.Duration {
+	wait := e.path.rtt + 100*time.Millisecond + airtime(maxShard, e.path.rate)
+	if e.pulse.silent() {
+		wait = max(wait, beatEvery)
+	}
+	return max(wait, e.afford(2*calls*shardOverhead))
+}
+
+// afford returns how often so many bytes of signals may be sent. Signals skip
+// the queue, so unless they slow down with the link they starve the messages
+// that they ask for.
+func (e *endpoint) afford(bytes int) time.Duration {
+	return airtime(bytes, 0.15*e.pacer.share*e.path.rate)
+}
+
+// traffic counts wire bytes.
+type traffic struct{ sent, received int64 }
+
+func (e *endpoint) traffic() traffic {
+	s := e.quic.ConnectionStats()
+	return traffic{int64(s.BytesSent + udpOverhead*s.PacketsSent), int64(s.BytesReceived + udpOverhead*s.PacketsReceived)}
+}

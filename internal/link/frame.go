@@ -1,0 +1,237 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+)
+
+// Each datagram holds one frame, whose kind is the low four bits of its first
+// byte. A receiver ignores kinds that it does not know, and whatever follows
+// the fields that it does, so that either can be added without a new version.
+const (
+	kindPadding = iota
+	kindWhole
+	kindPiece
+	kindNeed
+	kindWorking
+	kindBeat
+	kindReport
+
+	kindMask = 0x0f
+)
+
+// flags are the high bits of the first byte of a whole message or a piece.
+type flags byte
+
+const (
+	classShift       = 4
+	flagPaged  flags = 1 << 6 // on a request
+	flagFailed flags = 1 << 7 // on a reply, which is then the text of an error
+)
+
+func (f flags) class() Class { return min(Class(f>>classShift&3), Exempt) }
+
+const (
+	// These keep a need, and a list of working calls, within one datagram.
+	maxSpans   = 128
+	maxWorking = 128
+
+	maxCoordinators = 64
+)
+
+// A piece is a whole message, or one shard of its data or parity.
+type piece struct {
+	call  uint64
+	flags flags
+	// size is the message's. A piece with size == len(data) is the whole of it.
+	size int
+	// index counts a block's data shards first, and then its parity.
+	block, index int
+	data         []byte
+}
+
+// A need asks for a message's data shards again: all of them if it has no spans.
+type need struct {
+	call  uint64
+	spans []span
+}
+
+// A span is the shards from first up to but not including end. Spans ascend.
+type span struct{ first, end int }
+
+// working lists calls that the branch has heard of and is not done with.
+type working []uint64
+
+// A beat is the coordinator's heartbeat. It repeats all that a branch needs to
+// know, so any beat makes up for the loss of those before it.
+type beat struct {
+	ledger  ledger
+	nominal float64 // bytes a second
+	share   float64
+	rtt     time.Duration
+	fleet   odds
+	// believed is the last report received. The branch reports until it is right.
+	believed report
+}
+
+// A report is what only the branch can know.
+type report struct {
+	kbps         int // the learned rate up
+	coordinators int
+}
+
+// A ledger says which calls are over: those below next that are not open.
+// Calls are numbered from 0, and one that is over never opens again.
+type ledger struct {
+	next uint64
+	open []uint64 // ascending, each < next
+}
+
+func (l ledger) over(call uint64) bool {
+	_, open := slices.BinarySearch(l.open, call)
+	return call < l.next && !open
+}
+
+// merge takes in a ledger that may have been overtaken by a later one.
+func (l *ledger) merge(other ledger) {
+	if other.next >= l.next {
+		*l = ledger{other.next, slices.DeleteFunc(other.open, l.over)}
+	}
+}
+
+// Fractions travel as whole numbers of these parts.
+const (
+	shareParts = 1000
+	lossParts  = 10000
+	againParts = 1000
+)
+
+func appendNumbers[T int | uint64](b []byte, numbers ...T) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, uint64(n))
+	}
+	return b
+}
+
+func round(x float64) int { return int(math.Round(x)) }
+
+func (p piece) encode() []byte {
+	b := appendNumbers(append(make([]byte, 0, 20+len(p.data)), kindWhole|byte(p.flags)), p.call)
+	if p.size != len(p.data) {
+		b[0] = kindPiece | byte(p.flags)
+		b = appendNumbers(b, p.size, p.block, p.index)
+	}
+	return append(b, p.data...)
+}
+
+func (n need) encode() []byte {
+	b := appendNumbers([]byte{kindNeed}, n.call, uint64(len(n.spans)))
+	last := 0
+	for _, s := range n.spans {
+		b = appendNumbers(b, s.first-last, s.end-s.first)
+		last = s.end
+	}
+	return b
+}
+
+func (w working) encode() []byte {
+	return appendNumbers(appendNumbers([]byte{kindWorking}, len(w)), w...)
+}
+
+func (t beat) encode() []byte {
+	b := appendNumbers([]byte{kindBeat}, t.ledger.next, uint64(len(t.ledger.open)))
+	above := t.ledger.next
+	for _, call := range slices.Backward(t.ledger.open) {
+		b, above = appendNumbers(b, above-call), call
+	}
+	return appendNumbers(b, round(t.nominal/bytesPerKbit), round(t.share*shareParts), int(t.rtt.Milliseconds()),
+		round(t.fleet.loss*lossParts), round(t.fleet.again*againParts), t.believed.kbps, t.believed.coordinators)
+}
+
+func (r report) encode() []byte { return appendNumbers([]byte{kindReport}, r.kbps, r.coordinators) }
+
+var errMalformed = errors.New("malformed frame")
+
+// A reader takes numbers from a frame. After a bad one it gives only lower limits.
+type reader struct {
+	rest []byte
+	err  error
+}
+
+func (r *reader) between(low, high uint64) uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if r.err != nil || size <= 0 || n < low || n > high {
+		r.err = errMalformed
+		return low
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+func (r *reader) call() uint64          { return r.between(0, math.MaxInt64) }
+func (r *reader) int(low, high int) int { return int(r.between(uint64(low), uint64(high))) }
+
+// limited reads a measurement, which a later version may let range further.
+func (r *reader) limited(low, high int) int { return min(max(r.int(0, math.MaxInt32), low), high) }
+
+func (r *reader) report() report {
+	return report{kbps: r.limited(minRate/bytesPerKbit, maxRate/bytesPerKbit), coordinators: r.limited(1, maxCoordinators)}
+}
+
+// decode returns a piece, need, working, beat or report, or nil for a frame to ignore.
+func decode(datagram []byte) (frame any, err error) {
+	if len(datagram) == 0 {
+		return nil, nil
+	}
+	r := reader{rest: datagram[1:]}
+	switch kind := datagram[0] & kindMask; kind {
+	case kindWhole, kindPiece:
+		p := piece{call: r.call(), flags: flags(datagram[0] &^ kindMask)}
+		p.size = len(r.rest)
+		if kind == kindPiece {
+			p.size, p.block, p.index = r.int(0, MaxMessage), r.int(0, maxShards/blockShards), r.int(0, blockShards+maxParity-1)
+			if len(r.rest) < minShard || len(r.rest) >= p.size {
+				r.err = errMalformed
+			}
+		}
+		p.data = r.rest
+		frame = p
+	case kindNeed:
+		n, last := need{call: r.call()}, 0
+		for range r.int(0, maxSpans) {
+			first := last + r.int(0, maxShards)
+			last = first + r.int(1, maxShards)
+			n.spans = append(n.spans, span{first, last})
+		}
+		frame = n
+	case kindWorking:
+		w := make(working, r.int(0, maxWorking))
+		for i := range w {
+			w[i] = r.call()
+		}
+		frame = w
+	case kindBeat:
+		t := beat{ledger: ledger{next: r.call()}}
+		t.ledger.open = make([]uint64, r.int(0, MaxCalls))
+		above := t.ledger.next
+		for i := range slices.Backward(t.ledger.open) {
+			above -= r.between(1, above)
+			t.ledger.open[i] = above
+		}
+		t.nominal = float64(r.limited(minRate/bytesPerKbit, maxRate/bytesPerKbit)) * bytesPerKbit
+		t.share = float64(r.limited(1, shareParts)) / shareParts
+		t.rtt = time.Duration(r.limited(0, int(idleTimeout.Milliseconds()))) * time.Millisecond
+		t.fleet = odds{float64(r.limited(0, lossParts)) / lossParts, float64(r.limited(0, againParts)) / againParts}
+		t.believed = r.report()
+		frame = t
+	case kindReport:
+		frame = r.report()
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	return frame, nil
+}

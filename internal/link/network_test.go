@@ -1,0 +1,285 @@
+package link
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// The tests run real QUIC over an in-memory link on synctest's clock, so the
+// times that they assert do not depend on the machine.
+
+// A shape is one way of a link.
+type shape struct {
+	kbps  int // 0: no limit
+	delay time.Duration
+	// loss and twice are the chances that a packet is dropped and repeated.
+	loss, twice float64
+	// jitter is the most that a packet is held back while others pass it.
+	jitter time.Duration
+	// drop, if set, loses the packets that it picks.
+	drop func(size int) bool
+}
+
+var (
+	slowest = shape{kbps: 128, delay: 300 * time.Millisecond}
+	fastest = shape{kbps: 2000, delay: 300 * time.Millisecond}
+	lan     = shape{delay: 200 * time.Microsecond}
+)
+
+func (s shape) losing(loss float64) shape { s.loss = loss; return s }
+
+type passage struct {
+	at   time.Time
+	size int
+}
+
+// A line is one way of a link, with a drop-tail queue of a second.
+type line struct {
+	mu     sync.Mutex
+	shape  shape
+	random *rand.Rand
+	freeAt time.Time
+	last   time.Time
+	log    []passage
+	queue  time.Duration // the longest so far
+}
+
+func (l *line) set(s shape) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shape = s
+}
+
+func (l *line) carry(size int, deliver func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, s := time.Now(), l.shape
+	if l.queue = max(l.queue, l.freeAt.Sub(now)); l.freeAt.Sub(now) > time.Second {
+		return
+	}
+	if l.freeAt = later(l.freeAt, now); s.kbps > 0 {
+		l.freeAt = l.freeAt.Add(airtime(size, float64(s.kbps)*bytesPerKbit))
+	}
+	l.log = append(l.log, passage{l.freeAt, size})
+	if l.random.Float64() < s.loss || s.drop != nil && s.drop(size) {
+		return
+	}
+	l.last = later(l.freeAt.Add(s.delay), l.last.Add(time.Microsecond))
+	for more := true; more; more = l.random.Float64() < s.twice {
+		time.AfterFunc(l.last.Sub(now)+time.Duration(l.random.Float64()*float64(s.jitter)), deliver)
+	}
+}
+
+// busiest returns the most bytes in any window of that length since a time.
+func (l *line) busiest(since time.Time, window time.Duration) (most int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	sum, first := 0, 0
+	for _, p := range l.log {
+		for sum += p.size; first < len(l.log) && (l.log[first].at.Before(since) || p.at.Sub(l.log[first].at) > window) && !l.log[first].at.After(p.at); first++ {
+			sum -= l.log[first].size
+		}
+		most = max(most, sum)
+	}
+	return most
+}
+
+// longestQueue returns the longest wait in the queue since it was last asked.
+func (l *line) longestQueue() (queue time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queue, l.queue = l.queue, 0
+	return queue
+}
+
+type packet struct {
+	data []byte
+	from net.Addr
+}
+
+// A socket is a net.PacketConn on a testbed.
+type socket struct {
+	bed    *testbed
+	line   *line
+	addr   *net.UDPAddr // guarded by bed.mu
+	inbox  chan packet
+	wakeUp chan struct{}
+}
+
+func (s *socket) ReadFrom(b []byte) (int, net.Addr, error) {
+	select {
+	case p := <-s.inbox:
+		return copy(b, p.data), p.from, nil
+	case <-s.wakeUp:
+		return 0, nil, os.ErrDeadlineExceeded
+	}
+}
+
+func (s *socket) WriteTo(b []byte, to net.Addr) (int, error) {
+	s.bed.mu.Lock()
+	defer s.bed.mu.Unlock()
+	if s.bed.sockets[s.addr.Port] != s {
+		return len(b), nil
+	}
+	p := packet{append([]byte(nil), b...), s.addr}
+	s.line.carry(len(b)+udpOverhead, func() {
+		s.bed.mu.Lock()
+		defer s.bed.mu.Unlock()
+		if peer := s.bed.sockets[to.(*net.UDPAddr).Port]; peer != nil {
+			select {
+			case peer.inbox <- p:
+			default:
+			}
+		}
+	})
+	return len(b), nil
+}
+
+func (s *socket) LocalAddr() net.Addr {
+	s.bed.mu.Lock()
+	defer s.bed.mu.Unlock()
+	return s.addr
+}
+
+// SetReadDeadline does what QUIC uses it for: it interrupts a read.
+func (s *socket) SetReadDeadline(t time.Time) error {
+	if !t.IsZero() {
+		select {
+		case s.wakeUp <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+func (s *socket) Close() error                     { return nil }
+func (s *socket) SetDeadline(time.Time) error      { return nil }
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
+func (s *socket) SetReadBuffer(int) error          { return nil }
+func (s *socket) SetWriteBuffer(int) error         { return nil }
+
+// A testbed is one branch's link and the coordinators beyond it.
+type testbed struct {
+	t         *testing.T
+	up, down  line
+	authority *pki.Authority
+	branch    *socket
+	admit     func(name string, cert *x509.Certificate) (int, error)
+
+	mu      sync.Mutex
+	sockets map[int]*socket // by port
+}
+
+const branchPort = 1000
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// simulate runs a test on a link whose nominal rate is its true one, until the test says otherwise.
+func simulate(t *testing.T, s shape, test func(*testing.T, *testbed)) {
+	synctest.Test(t, func(t *testing.T) {
+		bed := &testbed{t: t, authority: must(pki.Init(t.TempDir())), sockets: make(map[int]*socket)}
+		bed.up.shape, bed.up.random = s, rand.New(rand.NewPCG(1, 1))
+		bed.down.shape, bed.down.random = s, rand.New(rand.NewPCG(2, 2))
+		bed.setNominal(max(s.kbps, 128))
+		test(t, bed)
+	})
+}
+
+func (bed *testbed) setNominal(kbps int) {
+	bed.admit = func(string, *x509.Certificate) (int, error) { return kbps, nil }
+}
+
+func (bed *testbed) set(s shape) {
+	bed.up.set(s)
+	bed.down.set(s)
+}
+
+// open binds a port. A socket that had it is cut off, as if its process had been killed.
+func (bed *testbed) open(port int, l *line) *socket {
+	s := &socket{bed: bed, line: l, inbox: make(chan packet, 4096), wakeUp: make(chan struct{}, 1)}
+	bed.move(s, port)
+	return s
+}
+
+func (bed *testbed) move(s *socket, port int) {
+	bed.mu.Lock()
+	defer bed.mu.Unlock()
+	if s.addr != nil {
+		delete(bed.sockets, s.addr.Port)
+	}
+	s.addr, bed.sockets[port] = &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}, s
+}
+
+func (bed *testbed) listen(port int) *Listener {
+	l := must(listen(bed.open(port, &bed.down), ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
+	bed.t.Cleanup(func() { l.Close() })
+	return l
+}
+
+// dial starts the branch, for coordinators at ports 1 to n.
+func (bed *testbed) dial(n int, newHandler func() Handler) {
+	config := DialConfig{Identity: must(pki.Load(must(bed.authority.Issue("b0", pki.DefaultLifetime)))), NewHandler: newHandler}
+	for port := range n {
+		config.Coordinators = append(config.Coordinators, fmt.Sprint("127.0.0.1:", port+1))
+	}
+	bed.branch = bed.open(branchPort, &bed.up)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if err := dial(bed.t.Context(), bed.branch, config); err != nil {
+			bed.t.Error(err)
+		}
+	})
+	bed.t.Cleanup(wg.Wait)
+}
+
+func (bed *testbed) accept(l *Listener) *Conn {
+	bed.t.Helper()
+	ctx, cancel := context.WithTimeout(bed.t.Context(), 2*time.Minute)
+	defer cancel()
+	c, err := l.Accept(ctx)
+	if err != nil {
+		bed.t.Fatal("no branch connected:", err)
+	}
+	return c
+}
+
+// connect returns a connection that has had time to learn its link.
+func (bed *testbed) connect(serve serveFunc) *Conn { return bed.connectAll(1, serve)[0] }
+
+func (bed *testbed) connectAll(n int, serve serveFunc) (conns []*Conn) {
+	var listeners []*Listener
+	for port := range n {
+		listeners = append(listeners, bed.listen(port+1))
+	}
+	bed.dial(n, func() Handler { return serve })
+	for _, l := range listeners {
+		conns = append(conns, bed.accept(l))
+	}
+	time.Sleep(30 * time.Second)
+	bed.up.longestQueue()
+	bed.down.longestQueue()
+	return conns
+}
+
+type serveFunc func(ctx context.Context, request []byte, send func([]byte) error) error
+
+func (f serveFunc) Serve(ctx context.Context, request []byte, send func([]byte) error) error {
+	return f(ctx, request, send)
+}
+
+func (serveFunc) Close() {}

@@ -1,0 +1,116 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A transfer runs a little faster than the learned rate, to find out whether
+	// the link has more to give, and a little slower while its queue is filling.
+	probeGain, drainGain = 1.1, 0.85
+	// The pacer may run this far ahead of the link, or burstBytes if that is less.
+	burstTime  = 15 * time.Millisecond
+	burstBytes = 24 << 10
+
+	// Ranks beyond any message's size.
+	rankPaged      = 2 * MaxMessage
+	rankBackground = 4 * MaxMessage
+)
+
+// A transfer is something that waits for its turns on the link, a packet each turn.
+type transfer interface {
+	pending() bool
+	claim(rate float64) claim
+	// take uses a turn. The datagram is nil if the bytes go by another way.
+	take(now time.Time) (datagram []byte, size int)
+}
+
+// A claim is a transfer's standing for its next turn. The lowest rank goes
+// first, and among equals the one that has waited longest.
+type claim struct {
+	rank      int
+	class     Class
+	tier      tier
+	notBefore time.Time
+}
+
+// A pacer decides what goes on the link and when. Keeping the queue here, and
+// not in the link's router, lets a small message overtake a large one.
+type pacer struct {
+	share     float64 // this connection's
+	meter     meter
+	freeAt    time.Time // when the link will have sent all that it was given
+	transfers []transfer
+}
+
+func (p *pacer) add(t transfer) {
+	if !slices.Contains(p.transfers, t) {
+		p.transfers = append(p.transfers, t)
+	}
+}
+
+// charge accounts for a packet that is going out.
+func (p *pacer) charge(now time.Time, path *path, size int, class Class) {
+	gain := probeGain
+	if path.queueing {
+		gain = drainGain
+	}
+	p.freeAt = later(p.freeAt, now).Add(airtime(size+packetOverhead, gain*path.rate))
+	if class != Exempt {
+		p.meter.add(now, size+packetOverhead, path.rate)
+	}
+}
+
+// release appends the datagrams that may go now, and returns when to ask again:
+// zero if only a new transfer or an acknowledgement can change anything.
+func (p *pacer) release(now time.Time, path *path, out [][]byte) ([][]byte, time.Time) {
+	for {
+		p.transfers = slices.DeleteFunc(p.transfers, func(t transfer) bool { return !t.pending() })
+		if len(p.transfers) == 0 || path.full() {
+			return out, time.Time{}
+		}
+		if at := p.freeAt.Add(-min(burstTime, airtime(burstBytes, path.rate))); at.After(now) {
+			return out, at
+		}
+		var (
+			winner transfer
+			best   claim
+			retry  time.Time
+			spent  = p.meter.spent(now, p.share)
+		)
+		for _, t := range p.transfers {
+			switch c := t.claim(path.rate); {
+			case c.class != Exempt && spent >= float64(c.tier):
+				retry = sooner(retry, p.meter.nextSlot())
+			case c.notBefore.After(now):
+				retry = sooner(retry, c.notBefore)
+			case winner == nil || c.rank < best.rank:
+				winner, best = t, c
+			}
+		}
+		if winner == nil {
+			return out, retry
+		}
+		datagram, size := winner.take(now)
+		p.charge(now, path, size, best.class)
+		if datagram != nil {
+			out = append(out, datagram)
+		}
+	}
+}
+
+// sooner returns the earlier of two deadlines, where zero means never.
+func sooner(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,149 @@
+package link
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestTheShareHoldsOverAnyWindow(t *testing.T) {
+	for _, coordinators := range []int{1, 2} {
+		simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
+			var wg sync.WaitGroup
+			conns := bed.connectAll(coordinators, supply)
+			start := time.Now()
+			for _, c := range conns {
+				wg.Go(func() { fetch(t, c, Request{Body: order(8, 20, 16<<10), Paged: true}) })
+				wg.Go(func() { fetch(t, c, Request{Body: order(300e3, 1, 100e3)}) })
+				wg.Go(func() {
+					for range 30 {
+						time.Sleep(3 * time.Second)
+						// Two coordinators that both fill the link can run each other's reserve dry.
+						if took := fetch(t, c, familiar()); coordinators == 1 && took > 1200*time.Millisecond {
+							t.Errorf("a small call took %v beside large ones", took)
+						}
+					}
+				})
+			}
+			wg.Wait()
+			for way, l := range map[string]*line{"up": &bed.up, "down": &bed.down} {
+				used := float64(l.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds())
+				if t.Logf("%d coordinators took at most %.1f%% of the way %s", coordinators, 100*used, way); used > 0.5 || used < 0.35/float64(coordinators) {
+					t.Error("want under half, but not far under")
+				}
+			}
+		})
+	}
+}
+
+func TestAQuestionMayBurstAtTheFullRate(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		before := c.Stats()
+		size := int(0.9 * before.UpCredit)
+		took := fetch(t, c, Request{Body: order(80, 1, size)})
+		if rate := float64(size) / (took - before.RTT).Seconds(); size < 80e3 || rate < 0.95*before.Up {
+			t.Errorf("%d bytes went at %.0f a second, with stats %+v", size, rate, before)
+		}
+		if after := c.Stats(); after.UpCredit > 0.15*before.UpCredit {
+			t.Errorf("credit went from %.0f to %.0f", before.UpCredit, after.UpCredit)
+		}
+	})
+}
+
+func TestExemptPagesFillTheLinkButNotItsQueue(t *testing.T) {
+	for _, s := range []shape{slowest, fastest, fastest.losing(0.001), fastest.losing(0.01)} {
+		simulate(t, s, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			rate := float64(s.kbps) * bytesPerKbit
+			pages := int(40 * rate / (16 << 10))
+			took := fetch(t, c, Request{Body: order(8, pages, 16<<10), Paged: true, Class: Exempt})
+			used, queue := float64(pages*16<<10)/took.Seconds()/rate, bed.up.longestQueue()
+			if t.Logf("%d Kb/s, loss %v: pages took %.0f%% of the link, with a queue of up to %v", s.kbps, s.loss, 100*used, queue); used < 0.75 || queue > 300*time.Millisecond {
+				t.Error("want at least 75% and at most 300 ms")
+			}
+		})
+	}
+}
+
+func TestUrgentGoesBeforeBackground(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		var wg sync.WaitGroup
+		wg.Go(func() { fetch(t, c, Request{Body: order(8, 1, 30e3), Class: Background}) })
+		time.Sleep(100 * time.Millisecond)
+		if took := fetch(t, c, Request{Body: order(8, 1, 40e3)}); took > 3800*time.Millisecond {
+			t.Errorf("the urgent call took %v", took)
+		}
+		wg.Wait()
+	})
+}
+
+func checkRates(t *testing.T, c *Conn, upKbps, downKbps int) {
+	t.Helper()
+	s := c.Stats()
+	up, down := s.Up/bytesPerKbit/float64(upKbps), s.Down/bytesPerKbit/float64(downKbps)
+	if min(up, down) < 0.7 || max(up, down) > 1 {
+		t.Errorf("goodput is thought to be %.2f of the rate up and %.2f of the rate down", up, down)
+	}
+}
+
+func TestWrongNominalRatesAreLearnedWithoutACall(t *testing.T) {
+	for _, test := range []struct{ nominal, up, down int }{{128, 128, 128}, {2000, 128, 128}, {128, 2000, 2000}, {512, 256, 1024}, {2000, 1300, 3000}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			simulate(t, slowest, func(t *testing.T, bed *testbed) {
+				bed.up.set(shape{kbps: test.up, delay: 300 * time.Millisecond})
+				bed.down.set(shape{kbps: test.down, delay: 300 * time.Millisecond})
+				bed.setNominal(test.nominal)
+				checkRates(t, bed.connect(supply), test.up, test.down)
+			})
+		})
+	}
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		if s := bed.connect(supply).Stats(); min(s.Up, s.Down) < 1e6 {
+			t.Errorf("on a LAN the stats are %+v", s)
+		}
+	})
+}
+
+func TestAChangeOfRateIsFollowed(t *testing.T) {
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		bed.set(slowest)
+		fetch(t, c, Request{Body: order(40e3, 1, 40e3)})
+		time.Sleep(10 * time.Second)
+		checkRates(t, c, 128, 128)
+		bed.set(fastest)
+		time.Sleep(30 * time.Second)
+		checkRates(t, c, 2000, 2000)
+	})
+}
+
+func TestAChangeOfRoundTripIsFollowed(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		for _, rtt := range []time.Duration{600 * time.Millisecond, 2 * time.Second, 200 * time.Millisecond} {
+			bed.set(shape{kbps: 128, delay: rtt / 2})
+			time.Sleep(10 * time.Second)
+			if s := c.Stats(); s.RTT < rtt || s.RTT > rtt+40*time.Millisecond || s.Silent {
+				t.Errorf("with a round trip of %v the stats are %+v", rtt, s)
+			}
+		}
+		checkRates(t, c, 128, 128)
+	})
+}
+
+func TestIdleTraffic(t *testing.T) {
+	simulate(t, slowest.losing(0.001), func(t *testing.T, bed *testbed) {
+		bed.connectAll(2, supply)
+		start := time.Now()
+		time.Sleep(10 * time.Minute)
+		for way, l := range map[string]*line{"up": &bed.up, "down": &bed.down} {
+			rate := float64(l.busiest(start, time.Hour)) / time.Since(start).Seconds()
+			if t.Logf("two idle connections take %.0f bytes a second %s", rate, way); rate > 90 {
+				t.Error("want at most 90")
+			}
+		}
+	})
+}

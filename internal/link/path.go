@@ -1,0 +1,137 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The round trip is the least seen in the last three periods, so it follows a
+	// fall at once and a lasting rise within seconds.
+	rttPeriod = 1500 * time.Millisecond
+	// maxAckDelay is how long a QUIC peer may sit on an acknowledgement.
+	maxAckDelay = 25 * time.Millisecond
+	// A round trip longer by queueSeen means that the link's queue is filling.
+	queueSeen = 40 * time.Millisecond
+)
+
+// A path is what a sender knows of its way of a link, all of it from the fate
+// of its own QUIC packets. It does no I/O and reads no clock.
+type path struct {
+	gauge
+
+	rtt, latestRTT time.Duration
+	least          [3]time.Duration // newest period first
+	periodEnd      time.Time
+	queueing       bool
+
+	own, unpooled tally // unpooled has yet to be added to the fleet's
+	alone         tally // of packets that had the link to themselves
+	fleet         odds
+	lastLost      time.Time // when the newest lost packet was sent
+	burst         int       // losses since the last arrival
+
+	busyUntil time.Time    // a packet sent after this is alone
+	flight    []sentPacket // ascending; all that were sent after the newest one acknowledged
+	// delivered ≤ settled ≤ sent count the wire bytes that arrived, that have
+	// left the flight, and that entered it.
+	delivered, settled, sent int64
+}
+
+type sentPacket struct {
+	number int64
+	size   int
+	at     time.Time
+	alone  bool
+	acked  bool
+}
+
+func newPath(nominal float64, rtt time.Duration) path {
+	p := path{gauge: newGauge(nominal), fleet: odds{assumedLoss, assumedLoss}}
+	p.setRTT(rtt)
+	return p
+}
+
+func (p *path) setRTT(rtt time.Duration) {
+	p.rtt, p.latestRTT, p.least = rtt, rtt, [3]time.Duration{rtt, rtt, rtt}
+}
+
+func (p *path) odds() odds { return p.own.odds(p.fleet) }
+
+// full reports whether the flight is so large that the link must have slowed or stopped.
+func (p *path) full() bool {
+	return float64(p.sent-p.settled) > 1.5*p.rate*(p.rtt+2*maxAckDelay).Seconds()+4*maxShard
+}
+
+// doubts reports whether any packet sent since a time is lost or should have been acknowledged by now.
+func (p *path) doubts(since, now time.Time) bool {
+	i, _ := slices.BinarySearchFunc(p.flight, since, func(s sentPacket, t time.Time) int { return s.at.Compare(t) })
+	return !p.lastLost.Before(since) || i < len(p.flight) && now.Sub(p.flight[i].at) > p.rtt+maxAckDelay+airtime(p.flight[i].size, p.rate)
+}
+
+func (p *path) send(now time.Time, number int64, size int) {
+	p.flight = append(p.flight, sentPacket{number: number, size: size, at: now, alone: now.After(p.busyUntil)})
+	p.busyUntil = now.Add(queueSeen + 2*airtime(size, p.rate))
+	p.sent += int64(size)
+}
+
+// acknowledge marks a packet as arrived. A call of settle must follow.
+func (p *path) acknowledge(number int64) {
+	if i, found := slices.BinarySearchFunc(p.flight, number, func(s sentPacket, n int64) int { return int(s.number - n) }); found {
+		p.flight[i].acked = true
+	}
+}
+
+// settle learns from one acknowledgement, given QUIC's latest and least round
+// trips. A packet that another has overtaken counts as lost.
+func (p *path) settle(now time.Time, latest, floor time.Duration) {
+	end := len(p.flight)
+	for end > 0 && !p.flight[end-1].acked {
+		end--
+	}
+	if end == 0 {
+		return
+	}
+	var news tally
+	before := p.delivered
+	for _, s := range p.flight[:end] {
+		p.settled += int64(s.size)
+		if s.alone && s.acked {
+			p.alone.add(tally{packets: 1}, aloneHorizon)
+		} else if s.alone && p.burst == 0 {
+			p.alone.add(tally{packets: 1, lost: 1}, aloneHorizon)
+		}
+		if !s.acked {
+			p.burst, p.lastLost = p.burst+1, s.at
+			continue
+		}
+		p.delivered += int64(s.size)
+		if news.packets++; p.burst > 0 && p.burst <= longestBurst {
+			n := float64(p.burst)
+			news = tally{news.packets + n, news.lost + n, news.again + n - 1}
+		}
+		p.burst = 0
+	}
+	p.own.add(news, linkHorizon)
+	p.unpooled.add(news, fleetHorizon)
+
+	oldest, newest := p.flight[0], p.flight[end-1]
+	if p.flight = p.flight[end:]; len(p.flight) == 0 {
+		p.flight = nil
+	}
+	// QUIC's sample leaves out the peer's delay, but may be of a later packet.
+	elapsed := now.Sub(newest.at)
+	p.latestRTT = min(max(latest, elapsed-maxAckDelay), elapsed)
+	p.observeRTT(now, max(p.latestRTT-airtime(newest.size, p.rate), floor))
+	p.observe(point{newest.at, newest.at.Add(p.latestRTT), p.settled, p.delivered}, p.flight == nil, min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss))
+	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
+}
+
+func (p *path) observeRTT(now time.Time, sample time.Duration) {
+	if now.After(p.periodEnd) {
+		p.least, p.periodEnd = [3]time.Duration{sample, p.least[0], p.least[1]}, now.Add(rttPeriod)
+	}
+	p.least[0] = min(p.least[0], sample)
+	p.rtt = slices.Min(p.least[:])
+	p.queueing = sample > p.rtt+queueSeen && p.flight != nil
+}

@@ -1,0 +1,58 @@
+package link
+
+import "time"
+
+const (
+	// beatEvery is the longest that a coordinator goes without sending. QUIC's
+	// acknowledgement is the answer, so one beat tests both ways of the link.
+	beatEvery = 2 * time.Second
+	// An acknowledgement is overdue this long after its round trip.
+	overdueAfter = 300 * time.Millisecond
+
+	// An overdue peer is probed slowly at first, in case a host is only busy, and
+	// then fast, so that no burst of loss is long enough to pass for silence.
+	slowProbes, slowProbeEvery = 3, 250 * time.Millisecond
+	allProbes, fastProbeEvery  = 24, 50 * time.Millisecond
+	silentProbeEvery           = 500 * time.Millisecond
+)
+
+// A pulse decides whether the peer is still there. It counts probes and not
+// seconds, so a node that has itself been paused blames no one on waking.
+type pulse struct {
+	lastSent, lastAnswered, lastHeard time.Time
+
+	waitingSince time.Time // when the oldest unanswered packet left, or zero
+	probes       int       // since the last answer
+	lastProbe    time.Time
+}
+
+func (p *pulse) silent() bool { return p.probes >= allProbes }
+
+func (p *pulse) sent(now time.Time) {
+	p.lastSent, p.waitingSince = now, sooner(p.waitingSince, now)
+}
+
+func (p *pulse) answered(now time.Time, path *path) {
+	p.lastAnswered, p.lastHeard, p.waitingSince, p.probes = now, now, time.Time{}, 0
+	if len(path.flight) > 0 {
+		p.waitingSince = path.flight[0].at
+	}
+}
+
+// probeAt returns when to probe the peer, or zero if it owes no answer.
+func (p *pulse) probeAt(path *path) time.Time {
+	switch {
+	case p.waitingSince.IsZero():
+		return time.Time{}
+	case p.probes == 0:
+		// The latest round trip allows for a queue, but may be of a pause that is over.
+		expected := p.waitingSince.Add(min(max(path.rtt, path.latestRTT), path.rtt+time.Second))
+		return later(expected, p.lastAnswered).Add(overdueAfter + airtime(maxShard, path.rate))
+	case p.probes <= slowProbes:
+		return p.lastProbe.Add(slowProbeEvery)
+	case !p.silent():
+		return p.lastProbe.Add(max(fastProbeEvery, airtime(8*packetOverhead, path.rate)))
+	default:
+		return p.lastProbe.Add(silentProbeEvery)
+	}
+}

@@ -1,0 +1,111 @@
+package link
+
+import (
+	"time"
+
+	"github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/congestion"
+	"github.com/apernet/quic-go/monotime"
+)
+
+// protocols are the versions of this package's protocol that a node speaks,
+// newest first. TLS picks the first that both ends know. A change that old
+// nodes cannot ignore adds a name, and keeps the old one for a release.
+var protocols = []string{"treetop/1"}
+
+const (
+	// idleTimeout ends a connection from which nothing has been heard.
+	idleTimeout = 20 * time.Second
+	// udpOverhead is the IPv4 and UDP headers.
+	udpOverhead = 28
+
+	// A paged call's window starts small, and QUIC widens it only for a fast link
+	// with a fast reader, up to twice what 2 Mb/s holds in 600 ms and a little more.
+	firstStreamWindow = 64 << 10
+	maxStreamWindow   = 384 << 10
+	maxStreams        = 32
+)
+
+func quicConfig(streams int64) *quic.Config {
+	return &quic.Config{
+		EnableDatagrams:            true,
+		DisablePathMTUDiscovery:    true,
+		MaxIdleTimeout:             idleTimeout,
+		MaxIncomingStreams:         -1,
+		MaxIncomingUniStreams:      streams,
+		InitialStreamReceiveWindow: firstStreamWindow,
+		MaxStreamReceiveWindow:     maxStreamWindow,
+		// Room for every stream, so that an unread one cannot hold up another.
+		InitialConnectionReceiveWindow: 2 * maxStreams * maxStreamWindow,
+		MaxConnectionReceiveWindow:     2 * maxStreams * maxStreamWindow,
+	}
+}
+
+// A sensor takes the place of QUIC's congestion controller. It holds nothing
+// back, since the pacer has done that, and tells the endpoint each packet's fate.
+//
+// The stock controller cannot stay: it shrinks its window at every chance loss,
+// and widens it only while it is full, which between questions is never.
+type sensor struct {
+	endpoint *endpoint
+	rtt      congestion.RTTStatsProvider
+}
+
+var _ congestion.CongestionControlEx = (*sensor)(nil)
+
+type (
+	byteCount    = congestion.ByteCount
+	packetNumber = congestion.PacketNumber
+)
+
+// SetRTTStatsProvider also puts QUIC's probe timeout off until after the pulse's
+// probes. On a steady link it would fire for any packet that is longer than
+// usual, and each time write off all that is in flight as lost.
+func (s *sensor) SetRTTStatsProvider(rtt congestion.RTTStatsProvider) {
+	s.rtt = rtt
+	rtt.SetMaxAckDelay(beatEvery)
+}
+
+func (s *sensor) OnPacketSent(at monotime.Time, _ byteCount, number packetNumber, size byteCount, wantsAck bool) {
+	e, now := s.endpoint, at.ToTime()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if wantsAck {
+		e.path.send(now, int64(number), int(size)+udpOverhead)
+		e.pulse.sent(now)
+	} else {
+		e.pacer.meter.add(now, int(size)+udpOverhead, e.path.rate)
+	}
+}
+
+func (s *sensor) OnCongestionEventEx(_ byteCount, at monotime.Time, acked []congestion.AckedPacketInfo, _ []congestion.LostPacketInfo) {
+	if len(acked) == 0 {
+		return
+	}
+	e, now := s.endpoint, at.ToTime()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	held, rate := e.path.full(), e.path.rate
+	for _, packet := range acked {
+		e.path.acknowledge(int64(packet.PacketNumber))
+	}
+	e.path.settle(now, s.rtt.LatestRTT(), s.rtt.MinRTT())
+	e.pulse.answered(now, &e.path)
+	if held || rate != e.path.rate {
+		e.wakeBy(now)
+	} else if e.path.flight == nil {
+		e.wakeBy(e.path.trainAt)
+	}
+}
+
+func (*sensor) CanSend(byteCount) bool                                          { return true }
+func (*sensor) HasPacingBudget(monotime.Time) bool                              { return true }
+func (*sensor) TimeUntilSend(byteCount) monotime.Time                           { return 0 }
+func (*sensor) GetCongestionWindow() byteCount                                  { return MaxMessage }
+func (*sensor) InSlowStart() bool                                               { return false }
+func (*sensor) InRecovery() bool                                                { return false }
+func (*sensor) MaybeExitSlowStart()                                             {}
+func (*sensor) OnPacketAcked(packetNumber, byteCount, byteCount, monotime.Time) {}
+func (*sensor) OnCongestionEvent(packetNumber, byteCount, byteCount)            {}
+func (*sensor) OnRetransmissionTimeout(bool)                                    {}
+func (*sensor) SetMaxDatagramSize(byteCount)                                    {}

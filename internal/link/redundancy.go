@@ -1,0 +1,79 @@
+package link
+
+import "math"
+
+const (
+	// A message is cut into shards of equal size, and each block of them gets
+	// its own Reed-Solomon parity. The largest shard fits a 1,280-byte packet.
+	minShard    = 128
+	maxShard    = 1220
+	maxShards   = MaxMessage / minShard
+	blockShards = 64
+	maxParity   = 24
+
+	// packetOverhead is what IPv4, UDP and QUIC add to a datagram.
+	packetOverhead = 54
+	// shardOverhead adds a piece's usual header.
+	shardOverhead = packetOverhead + 8
+
+	// packetCost stands for the work that a packet makes at both ends, in
+	// seconds of link time. It keeps fast links from sending copies without end.
+	packetCost = 0.005
+	// stakePerRoundTrip is the link time worth spending to avoid one repair, in
+	// round trips: a repair holds up thousands of links, and waits matter about
+	// ten times more than bytes.
+	stakePerRoundTrip = 25000
+	// Parity may take this many seconds of the link, or this part of the
+	// message if that is more. Only bursts of loss would ask for more.
+	parityTime     = 0.15
+	parityFraction = 0.3
+)
+
+// A code says how to send a message: in shards of a size, with so many more
+// for each block. For a message of one shard, parity is plain copies.
+type code struct{ shard, parity int }
+
+// chooseCode returns the code with the least cost in seconds: the time that it
+// takes on a link of that rate, plus the stake times the chance that a block
+// needs repair. Smaller shards make parity cheaper and headers dearer.
+func chooseCode(size int, o odds, rate, stake float64) code {
+	fewest := max(1, ceilDiv(size, maxShard))
+	most := max(fewest, min(4*fewest, size/minShard, blockShards))
+	best, least := code{}, math.Inf(1)
+
+	// lost[j] is the chance of exactly j losses before the k-th arrival.
+	lost := [maxParity + 1]float64{1}
+	for k := 1; k <= min(most, blockShards); k++ {
+		start := o.loss
+		if k > 1 {
+			start = o.loss * (1 - o.again) / (1 - o.loss)
+		}
+		bursts := 0.0 // Σ over i ≥ 1 of again^(i-1) × the old lost[j-i]
+		for j, old := range lost {
+			lost[j] = (1-start)*old + start*(1-o.again)*bursts
+			bursts = old + o.again*bursts
+		}
+		if k < min(fewest, blockShards) {
+			continue
+		}
+		shard := ceilDiv(size, max(k, fewest))
+		wire := float64(shard + shardOverhead)
+		affordable := int(max(parityTime*rate/wire, parityFraction*float64(k), 1))
+		repair := 1.0
+		for parity := range min(affordable, 6+k/2, maxParity) + 1 {
+			repair -= lost[parity]
+			if cost := float64(k+parity)*(wire/rate+packetCost) + stake*repair; cost < least {
+				best, least = code{shard, parity}, cost
+			}
+		}
+	}
+	return best
+}
+
+// goodput returns about how many bytes of a large message cross a link each
+// second, net of headers and of the parity that chooseCode gives a full block.
+func goodput(rate float64, o odds) float64 {
+	return rate * maxShard / (maxShard + shardOverhead) / (1 + min(1.3*math.Sqrt(o.loss)+o.again/2, parityFraction))
+}
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }

@@ -1,0 +1,321 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/apernet/quic-go"
+)
+
+const (
+	// workingAfter is how long a call may go before its first sign of life.
+	workingAfter = 120 * time.Millisecond
+	// lonelyAfter is how long a branch waits for a beat before it probes. A
+	// coordinator that has restarted answers the probe with a stateless reset,
+	// but only if the packet is longer than the reset, hence probeSize.
+	lonelyAfter = beatEvery + 500*time.Millisecond
+	probeSize   = 24
+	// reportEvery limits how often a changing rate is reported.
+	reportEvery = 200 * time.Millisecond
+
+	// A branch remembers at most maxRemembered calls of one coordinator, and
+	// holds at most maxHeld bytes of their requests.
+	maxRemembered = 4 * MaxCalls
+	maxHeld       = 4 * MaxMessage
+	// maxFailure is how much of an error's text reaches the caller.
+	maxFailure = 1000
+	// assumedRate serves until the first beat says better.
+	assumedRate = 128 * bytesPerKbit
+)
+
+// A server is a branch's connection to one coordinator.
+//
+// Serve runs at most once for a call because the call stays in jobs from its
+// first piece until the ledger says that it is over, and the ledger never forgets.
+type server struct {
+	endpoint
+	ctx          context.Context // ends with the connection
+	handler      Handler
+	coordinators *atomic.Int32 // the branch's admitted connections
+	admitted     chan struct{} // closed by the first beat
+	handlers     sync.WaitGroup
+
+	jobs    map[uint64]*job
+	ledger  ledger
+	serving int // handlers that have not returned, whether or not their jobs remain
+	held    int // bytes of requests that are being gathered or served
+
+	terms      *beat // the latest; nil before the first
+	reported   report
+	lastReport time.Time
+}
+
+// A job is a call as the branch sees it. It gathers its request, is served, and
+// then keeps its reply in case of need.
+type job struct {
+	flags   flags
+	request incoming
+	cancel  context.CancelFunc // set once the request is whole
+	reply   *outgoing
+
+	workingAt time.Time // when to show a sign of life
+	askAt     time.Time // when to ask for the rest of the request
+}
+
+func (j *job) gathering() bool { return j.cancel == nil && j.reply == nil }
+
+func newServer(q *quic.Conn, handler Handler, coordinators *atomic.Int32, m *metrics) *server {
+	s := &server{ctx: q.Context(), handler: handler, coordinators: coordinators, admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
+	s.init(q, s, m, assumedRate, DefaultShare)
+	return s
+}
+
+// serve runs the connection until it ends and its handler is closed.
+func (s *server) serve() {
+	s.run()
+	<-s.ctx.Done()
+	if s.terms != nil {
+		s.coordinators.Add(-1)
+		s.metrics.connections.Dec()
+	}
+	s.handlers.Wait()
+	s.handler.Close()
+}
+
+func (s *server) receive(now time.Time, frame any) error {
+	switch f := frame.(type) {
+	case piece:
+		return s.gather(now, f)
+	case need:
+		s.answerNeed(now, f)
+	case beat:
+		s.obey(now, f)
+	}
+	return nil
+}
+
+func (s *server) gather(now time.Time, p piece) error {
+	j := s.jobs[p.call]
+	if j == nil {
+		// A coordinator that is over the limit will ask again.
+		if s.ledger.over(p.call) || max(len(s.jobs), s.serving) >= maxRemembered {
+			return nil
+		}
+		j = &job{flags: p.flags &^ flagFailed, workingAt: now.Add(workingAfter)}
+		s.jobs[p.call] = j
+		s.wakeBy(j.workingAt)
+	}
+	if !j.gathering() {
+		return nil
+	}
+	s.held -= j.request.held
+	request, complete, err := j.request.add(p)
+	switch {
+	case s.held+max(j.request.held, len(request)) > maxHeld:
+		j.request = incoming{}
+		s.fail(now, p.call, j, errors.New("too many large requests are open at once"))
+	case complete:
+		j.request = incoming{}
+		s.begin(p.call, j, request)
+	default:
+		s.held += j.request.held
+		j.askAt = now.Add(gap(p, s.path.rate))
+		s.wakeBy(j.askAt)
+	}
+	return err
+}
+
+func (s *server) begin(call uint64, j *job, request []byte) {
+	var ctx context.Context
+	ctx, j.cancel = context.WithCancel(s.ctx)
+	s.serving, s.held = s.serving+1, s.held+len(request)
+	s.handlers.Go(func() {
+		var err error
+		if j.flags&flagPaged != 0 {
+			s.servePages(ctx, call, j.flags.class(), request)
+		} else if err = s.handler.Serve(ctx, request, func(reply []byte) error { return s.reply(ctx, call, j, reply) }); err == nil {
+			err = errors.New("the handler sent no reply")
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.serving, s.held = s.serving-1, s.held-len(request)
+		if err != nil && j.reply == nil && ctx.Err() == nil {
+			s.fail(time.Now(), call, j, err)
+		}
+	})
+}
+
+func checkReply(ctx context.Context, reply []byte) error {
+	if len(reply) > MaxMessage {
+		return fmt.Errorf("a reply or page may have at most %d bytes, not %d", MaxMessage, len(reply))
+	}
+	return ctx.Err()
+}
+
+func failureText(err error) []byte {
+	text := []byte(err.Error())
+	return text[:min(len(text), maxFailure)]
+}
+
+func (s *server) reply(ctx context.Context, call uint64, j *job, reply []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := checkReply(ctx, reply); err != nil {
+		return err
+	}
+	if j.reply != nil {
+		return errors.New("a call that is not paged has only one reply")
+	}
+	j.reply = s.send(time.Now(), call, j.flags, reply)
+	return nil
+}
+
+func (s *server) fail(now time.Time, call uint64, j *job, err error) {
+	j.reply = s.send(now, call, j.flags|flagFailed, failureText(err))
+}
+
+func (s *server) servePages(ctx context.Context, call uint64, class Class, request []byte) {
+	w := &pageWriter{endpoint: &s.endpoint, call: call, class: class}
+	var broken error // a page was not sent, so the reply must not end as if whole
+	err := s.handler.Serve(ctx, request, func(page []byte) error {
+		if broken == nil {
+			broken = checkReply(ctx, page)
+		}
+		if broken == nil {
+			broken = w.write(ctx, page, false)
+		}
+		return broken
+	})
+	// Writes fail only once the caller has gone, and then there is no one to tell.
+	if err = cmp.Or(err, broken); err == nil || w.write(ctx, failureText(err), true) == nil {
+		_ = w.close(ctx)
+	}
+}
+
+func (s *server) answerNeed(now time.Time, n need) {
+	switch j := s.jobs[n.call]; {
+	case j == nil:
+		if !s.ledger.over(n.call) && max(len(s.jobs), s.serving) < maxRemembered {
+			s.signal(need{call: n.call}.encode(), 1)
+		}
+	case j.reply == nil || !s.repair(now, j.reply, n.spans):
+		s.signal(working{n.call}.encode(), 1)
+	}
+}
+
+// obey takes in a beat.
+func (s *server) obey(now time.Time, b beat) {
+	if s.terms == nil {
+		s.coordinators.Add(1)
+		s.metrics.connections.Inc()
+		close(s.admitted)
+		s.path.gauge, s.reported = newGauge(b.nominal), b.believed
+		s.path.trainAt = now
+		s.wakeBy(now)
+	}
+	s.terms, s.path.fleet = &b, b.fleet
+	if now.Sub(s.pulse.lastAnswered) > beatEvery {
+		// An idle branch sends nothing that could be timed.
+		s.path.setRTT(b.rtt)
+	}
+	if now.Sub(s.lastReport) > s.retryEvery(0) {
+		s.reported = b.believed
+	}
+	if s.report() != s.reported {
+		s.wakeBy(now)
+	}
+
+	s.ledger.merge(b.ledger)
+	for call, j := range s.jobs {
+		if !s.ledger.over(call) {
+			continue
+		}
+		delete(s.jobs, call)
+		s.held -= j.request.held
+		if j.cancel != nil {
+			j.cancel()
+		}
+		if j.reply != nil {
+			j.reply.stop()
+		}
+	}
+}
+
+// report returns what the coordinator should believe, leaving a rate that is nearly right alone.
+func (s *server) report() report {
+	r := report{round(s.path.rate / bytesPerKbit), min(max(int(s.coordinators.Load()), 1), maxCoordinators)}
+	if s.path.rate != s.path.nominal && math.Abs(float64(r.kbps-s.reported.kbps)) < 0.05*float64(r.kbps) {
+		r.kbps = s.reported.kbps
+	}
+	return r
+}
+
+func (s *server) probe(now time.Time) {
+	frame := make([]byte, probeSize)
+	if s.terms != nil {
+		s.reported, s.lastReport = s.report(), now
+		copy(frame, s.reported.encode())
+	}
+	s.signal(frame, 1)
+}
+
+func (s *server) tick(now time.Time) time.Time {
+	next := later(s.pulse.lastHeard, s.pulse.lastSent).Add(lonelyAfter)
+	if due(next, now) {
+		s.probe(now)
+		next = now.Add(lonelyAfter)
+	}
+	if r := s.report(); s.terms != nil {
+		s.pacer.share = s.terms.share / float64(r.coordinators)
+		if at := s.lastReport.Add(reportEvery); r != s.reported && at.After(now) {
+			next = sooner(next, at)
+		} else if r != s.reported {
+			s.probe(now)
+		}
+	}
+	return sooner(next, s.tickJobs(now))
+}
+
+// tickJobs asks for what requests lack, and shows which calls are alive. One
+// sign covers all calls, so their number hardly adds to its cost.
+func (s *server) tickJobs(now time.Time) (next time.Time) {
+	var alive working
+	var signAt time.Time
+	every := s.workingEvery(len(s.jobs))
+	if s.pulse.silent() {
+		every = max(every, silentProbeEvery)
+	}
+	for call, j := range s.jobs {
+		if j.gathering() {
+			if due(j.askAt, now) {
+				j.askAt = now.Add(s.retryEvery(len(s.jobs)))
+				s.signal(need{call, j.request.missing()}.encode(), 2)
+			}
+			next = sooner(next, j.askAt)
+		}
+		if j.reply != nil {
+			if !j.reply.pending() {
+				continue
+			}
+			j.workingAt = later(j.workingAt, j.reply.lastSent.Add(every))
+		}
+		alive, signAt = append(alive, call), sooner(signAt, j.workingAt)
+	}
+	if due(signAt, now) {
+		signAt = now.Add(every)
+		for _, call := range alive {
+			s.jobs[call].workingAt = signAt
+		}
+		for calls := range slices.Chunk(alive, maxWorking) {
+			s.signal(calls.encode(), 1)
+		}
+	}
+	return sooner(next, signAt)
+}

@@ -1,0 +1,66 @@
+package link
+
+import "time"
+
+const (
+	// shareWindow is the time over which Treetop keeps to its share.
+	shareWindow = 20 * time.Second
+	slotLength  = 500 * time.Millisecond
+	// One slot more than the window, so that the slots cover any window that ends now.
+	slots = int64(shareWindow/slotLength) + 1
+)
+
+// A tier is the part of a window's budget up to which some traffic may spend.
+// A large transfer thus never leaves small questions without credit, nor they
+// the heartbeats and acknowledgements.
+type tier float64
+
+const (
+	tierSmall  tier = 0.96
+	tierMedium tier = 0.88
+	tierBulk   tier = 0.80
+)
+
+// sustained is the part of its share that an endless transfer gets.
+const sustained = float64(tierBulk) * float64(slots-1) / float64(slots)
+
+// A meter counts the link time used in the last window. Unlike a token bucket
+// with the same guarantee, it lets a question spend the whole budget at full
+// speed. It counts time and not bytes so that a fall in the rate does not turn
+// what was sent before into a debt.
+type meter struct {
+	origin time.Time
+	newest int64 // slots since origin
+	used   [slots]time.Duration
+	total  time.Duration // Σ used
+}
+
+func (m *meter) advance(now time.Time) {
+	slot := int64(now.Sub(m.origin) / slotLength)
+	for m.newest = max(m.newest, slot-slots); m.newest < slot; {
+		m.newest++
+		m.total -= m.used[m.newest%slots]
+		m.used[m.newest%slots] = 0
+	}
+}
+
+// add counts wire bytes on a link of that rate.
+func (m *meter) add(now time.Time, bytes int, rate float64) {
+	m.advance(now)
+	m.used[m.newest%slots] += airtime(bytes, rate)
+	m.total += airtime(bytes, rate)
+}
+
+// spent returns the part of a share's budget that is gone.
+func (m *meter) spent(now time.Time, share float64) float64 {
+	m.advance(now)
+	return m.total.Seconds() / (share * shareWindow.Seconds())
+}
+
+// credit returns the seconds for which a bulk transfer may go on.
+func (m *meter) credit(now time.Time, share float64) float64 {
+	return max(float64(tierBulk)-m.spent(now, share), 0) * share * shareWindow.Seconds()
+}
+
+// nextSlot returns when spent may next fall.
+func (m *meter) nextSlot() time.Time { return m.origin.Add(time.Duration(m.newest+1) * slotLength) }
