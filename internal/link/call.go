@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -115,7 +116,13 @@ func (call *Call) Next(ctx context.Context) ([]byte, error) {
 func (call *Call) Progress() Progress {
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
-	return Progress{call.heard, call.received, call.announced}
+	p := Progress{call.heard, call.received, call.announced}
+	if call.request != nil {
+		if departed := cmp.Or(call.request.departed, time.Now()); departed.Sub(call.started) > workingAfter {
+			p.Heard = later(p.Heard, departed)
+		}
+	}
+	return p
 }
 
 func (call *Call) paged() bool { return call.request.flags&flagPaged != 0 }
@@ -159,10 +166,6 @@ func (call *Call) tick(now time.Time) time.Time {
 		return time.Time{}
 	}
 	if request.pending() {
-		// While the request waits its turn here, the branch can only show that it is there.
-		if c.pulse.lastAnswered.Sub(call.started) >= c.path.rtt/2 && request.lastSent.IsZero() {
-			call.heard = c.pulse.lastAnswered
-		}
 		return now.Add(c.path.rtt + firstSignMargin)
 	}
 	call.askAt = later(call.askAt, request.lastSent.Add(c.path.rtt+firstSignMargin))

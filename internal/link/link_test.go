@@ -65,11 +65,7 @@ func familiar() Request { return Request{Body: order(80, 1, 500)} }
 func TestMessagesOfEverySize(t *testing.T) {
 	simulate(t, lan.losing(0.01), func(t *testing.T, bed *testbed) {
 		c := bed.connect(echo)
-		sizes := []int{0, 1, minShard, 2*minShard + 1, maxShard, maxShard + 1, blockShards * maxShard, blockShards*maxShard + 1, 1 << 20}
-		if !testing.Short() {
-			sizes = append(sizes, MaxMessage)
-		}
-		for _, size := range sizes {
+		for _, size := range []int{0, 1, minShard, 2*minShard + 1, maxShard, maxShard + 1, blockShards * maxShard, blockShards*maxShard + 1, 2 * forgetBytes} {
 			body := noise(1, size)
 			call := c.Call(t.Context(), Request{Body: body})
 			if got, err := call.Next(t.Context()); err != nil || !bytes.Equal(got, body) {
@@ -200,6 +196,24 @@ func TestASlowCallShowsSignsOfLife(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWaitForCreditIsNotSilence(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		fetch(t, c, Request{Body: order(int(c.Stats().DownCredit), 1, 10)})
+		c.Call(t.Context(), Request{Body: order(40e3, 1, 10)})
+		start, call := time.Now(), c.Call(t.Context(), Request{Body: order(50e3, 1, 10)})
+		for p := call.Progress(); p.Received == 0; p = call.Progress() {
+			if quiet := time.Since(later(p.Heard, start)); quiet > time.Second {
+				t.Fatalf("%v into the call, it has been quiet for %v", time.Since(start), quiet)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		if time.Since(start) < 10*time.Second {
+			t.Error("the call did not have to wait")
+		}
+	})
 }
 
 func TestCancellingReachesTheHandler(t *testing.T) {

@@ -50,8 +50,8 @@ type outgoing struct {
 	block, index int      // the next piece; block == blocks() when all have gone
 	coded        [][]byte // that block's shards, once its parity is due
 	repairs      []int    // data shards to send again
-	// firstSent starts anew with each repair.
-	firstSent, lastSent time.Time
+	// departed is the first piece's time. firstSent starts anew with each repair.
+	departed, firstSent, lastSent time.Time
 }
 
 func newOutgoing(call uint64, f flags, body []byte, c code) *outgoing {
@@ -111,7 +111,7 @@ func (m *outgoing) claim(rate float64) claim {
 }
 
 func (m *outgoing) take(now time.Time) (datagram []byte, size int) {
-	m.firstSent, m.lastSent = sooner(m.firstSent, now), now
+	m.departed, m.firstSent, m.lastSent = sooner(m.departed, now), sooner(m.firstSent, now), now
 	p := piece{call: m.call, flags: m.flags, size: m.size}
 	if len(m.repairs) > 0 {
 		n := m.repairs[0]

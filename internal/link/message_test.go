@@ -56,6 +56,19 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 	})
 }
 
+func TestTheLargestMessage(t *testing.T) {
+	body, in := noise(1, MaxMessage), incoming{}
+	for _, p := range pieces(newOutgoing(0, 0, body, chooseCode(len(body), odds{minLoss, minLoss}, maxRate, 0))) {
+		if got, complete, err := in.add(p); err != nil || complete {
+			if !bytes.Equal(got, body) {
+				t.Errorf("got %d bytes and error %v", len(got), err)
+			}
+			return
+		}
+	}
+	t.Error("the message never became whole")
+}
+
 // repairChance is chooseCode's arithmetic done slowly: it tries every pattern of loss.
 func repairChance(shards, parity int, o odds) (chance float64) {
 	for pattern := range 1 << (shards + parity) {

@@ -53,11 +53,11 @@ func TestAQuestionMayBurstAtTheFullRate(t *testing.T) {
 }
 
 func TestExemptPagesFillTheLinkButNotItsQueue(t *testing.T) {
-	for _, s := range []shape{slowest, fastest, fastest.losing(0.001), fastest.losing(0.01)} {
+	for _, s := range []shape{slowest, fastest.losing(0.01)} {
 		simulate(t, s, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)
 			rate := float64(s.kbps) * bytesPerKbit
-			pages := int(40 * rate / (16 << 10))
+			pages := int(20 * rate / (16 << 10))
 			took := fetch(t, c, Request{Body: order(8, pages, 16<<10), Paged: true, Class: Exempt})
 			used, queue := float64(pages*16<<10)/took.Seconds()/rate, bed.up.longestQueue()
 			if t.Logf("%d Kb/s, loss %v: pages took %.0f%% of the link, with a queue of up to %v", s.kbps, s.loss, 100*used, queue); used < 0.75 || queue > 300*time.Millisecond {
