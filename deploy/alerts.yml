@@ -1,0 +1,113 @@
+# Example Prometheus rules for Treetop. docs/operating.md says what to do about each.
+#
+# The first group needs only the coordinators to be scraped, since they know the
+# state of every branch. Scraping a branch costs its link more than Treetop does,
+# so the other groups are for a Prometheus on site.
+groups:
+  - name: treetop-fleet
+    rules:
+      - alert: TreetopCoordinatorDown
+        expr: up{job="treetop-coordinator"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Coordinator {{ $labels.instance }} does not answer."
+          runbook: docs/operating.md#a-coordinator-is-down
+
+      - alert: TreetopStateNotSaved
+        expr: treetop_ledger_up == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Coordinator {{ $labels.instance }} cannot write to etcd, or to its data folder."
+          runbook: docs/operating.md#etcd-is-down
+
+      # About 1% of a large fleet is always out.
+      - alert: TreetopManyBranchesDown
+        expr: sum without (state) (treetop_branches{state="down"}) > 0.05 * sum without (state) (treetop_branches)
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} branches cannot reach {{ $labels.instance }}."
+          runbook: docs/operating.md#a-branch-is-down
+
+      - alert: TreetopBranchBehind
+        expr: max(treetop_branches{state="behind"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} branches have lost data that nobody has replayed."
+          runbook: docs/operating.md#a-branch-is-behind
+
+      - alert: TreetopBranchRefusingUpdates
+        expr: max by (code) (treetop_branch_warnings{code=~"disk|nearly_full"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} branches refuse updates, or soon will ({{ $labels.code }})."
+          runbook: docs/operating.md#a-branch-refuses-updates
+
+      - alert: TreetopBranchMisconfigured
+        expr: max by (code) (treetop_branch_warnings{code=~"duplicate|settings_differ|certificate_refused|certificate_expiring|clock_skew"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} branches have the warning {{ $labels.code }}."
+          runbook: docs/operating.md#a-branch-has-a-warning
+
+      - alert: TreetopCertificateExpiring
+        expr: treetop_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.use }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/operating.md#renewing-and-revoking
+
+      - alert: TreetopFamiliarQuestionsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(treetop_question_seconds_bucket{class="familiar"}[1h]))) > 2
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of familiar questions wait over {{ $value | humanizeDuration }}."
+          runbook: docs/operating.md#questions-are-slow-or-refused
+
+      - alert: TreetopQuestionsRefused
+        expr: sum(rate(treetop_questions_total{outcome="refused"}[10m])) > 0.01 * sum(rate(treetop_questions_total[10m]))
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Coordinators are too busy for over 1% of questions."
+          runbook: docs/operating.md#questions-are-slow-or-refused
+
+  - name: treetop-branch
+    rules:
+      - alert: TreetopDataDamaged
+        expr: treetop_store_damaged == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The data folder of {{ $labels.instance }} is damaged."
+          runbook: docs/operating.md#a-data-folder-is-damaged
+
+  - name: treetop-ship
+    rules:
+      - alert: TreetopShipperStuck
+        expr: time() - treetop_ship_acknowledged_timestamp_seconds > 300 or rate(treetop_ship_failures_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its log or reach its branch."
+          runbook: docs/operating.md#the-shipper-complains
+
+      - alert: TreetopBadLogLines
+        expr: rate(treetop_ship_bad_lines_total[15m]) > 0.01 * rate(treetop_ship_lines_total[15m])
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot understand over 1% of its log."
+          runbook: docs/operating.md#the-shipper-complains
+
+      - alert: TreetopLogLinesLost
+        expr: increase(treetop_ship_vanished_logs_total[1h]) > 0 or increase(treetop_ship_lost_batches_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} needed log files that are gone."
+          runbook: docs/operating.md#the-shipper-complains

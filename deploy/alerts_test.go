@@ -1,0 +1,98 @@
+// Package deploy holds examples for running Treetop, and the tests that keep them true.
+package deploy
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/expfmt"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/ship"
+)
+
+const guide = "../docs/operating.md"
+
+func read(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// An alert on a series that nothing exports never fires, and nobody notices.
+func TestAlertsNameRealSeries(t *testing.T) {
+	exported := scrapeEverything(t)
+	selectors := regexp.MustCompile(`\b(treetop_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`).FindAllStringSubmatch(read(t, "alerts.yml"), -1)
+	if len(selectors) == 0 {
+		t.Fatal("the alerts name no series")
+	}
+	for _, selector := range selectors {
+		for value := range strings.SplitSeq(selector[3], "|") {
+			series := `(?m)^` + selector[1] + `[ {]`
+			if label := selector[2]; label != "" {
+				series += `(.*,)?` + label + `="` + value + `"`
+			}
+			if !regexp.MustCompile(series).MatchString(exported) {
+				t.Errorf("%s: nothing exports %s", selector[0], series)
+			}
+		}
+	}
+}
+
+// scrapeEverything returns the metrics of a real coordinator, branch and shipper.
+func scrapeEverything(t *testing.T) string {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks})
+	var all strings.Builder
+	for _, url := range []string{fleet.Coordinators[0].URL, fleet.Branches[0].URL} {
+		reply, err := http.Get(url + "/metrics")
+		must(err)
+		_, err = io.Copy(&all, reply.Body)
+		must(err)
+		reply.Body.Close()
+	}
+
+	branch, err := client.New(client.Config{Servers: []string{fleet.Branches[0].URL}})
+	must(err)
+	dir, registry := t.TempDir(), prometheus.NewRegistry()
+	must(os.WriteFile(dir+"/access.log", nil, 0o600))
+	must(ship.Run(t.Context(), ship.Config{
+		Log: dir + "/access.log", Dir: dir, Name: "test", Rules: ship.Rules{Format: "nginx", Counters: []string{"requests"}}, Once: true,
+		Client: branch, Logger: slog.New(slog.DiscardHandler), Registerer: registry,
+	}))
+	families, err := registry.Gather()
+	must(err)
+	for _, family := range families {
+		_, err := expfmt.MetricFamilyToText(&all, family)
+		must(err)
+	}
+	return all.String()
+}
+
+func TestEachAlertPointsIntoTheGuide(t *testing.T) {
+	alerts, text := read(t, "alerts.yml"), strings.ToLower(read(t, guide))
+	runbooks := regexp.MustCompile(`runbook: docs/operating.md#(\S+)`).FindAllStringSubmatch(alerts, -1)
+	if n := strings.Count(alerts, "- alert:"); n != len(runbooks) {
+		t.Errorf("%d alerts have %d runbooks", n, len(runbooks))
+	}
+	for _, runbook := range runbooks {
+		if !strings.Contains(text, "# "+strings.ReplaceAll(runbook[1], "-", " ")+"\n") {
+			t.Errorf("%s has no section %s", guide, runbook[1])
+		}
+	}
+}
