@@ -52,6 +52,25 @@ The three text formats are regular expressions, run by the same code as `--patte
 (Squid) or 6.1 µs (JSON) on a shared machine (`go test ./internal/ship -run '^$' -bench Parse`). At 3,000 lines a second
 that is 1 to 2% of a core, so we wrote no parser by hand.
 
+## Watching old files
+
+Each poll looks at every rotated file again. We guessed that reading a first kilobyte is free. It is not when the
+decompressor starts with a megabyte. CPU time of an idle shipper over 10 s, start included, beside 14 old logs of 2.3 MB:
+
+| Old logs | Reading each head at each poll | Remembering the heads of compressed files |
+| --- | --- | --- |
+| gzip | 0.10 s | 0.06 s |
+| zstd | 0.34 s | 0.11 s |
+| bzip2 | 2.09 s | 0.25 s |
+
+## Real logs
+
+`TestRealNginx` runs nginx, an origin, logrotate, a branch and a coordinator. It kills the shipper and the branch, rolls the
+branch's disk back, and holds the answers against what the cache's own clients saw. By hand we shipped a few lines
+from a real Varnish 7.1 and Squid 5.7, and 10,000 lines of a public web server's log. Of those 9,999 counted and one was
+reported as bad: it is cut off in the original. The top five agreed with `awk`. That log has no cache status, and
+`treetop top` would just show no bytes saved, so the shipper says why.
+
 ## What cannot be done
 
 - copytruncate itself drops the lines written between the copy and the truncation. Those that the shipper happened to read

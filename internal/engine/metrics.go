@@ -22,7 +22,7 @@ type metrics struct {
 
 func newMetrics(r prometheus.Registerer) metrics {
 	f := promauto.With(r)
-	return metrics{
+	m := metrics{
 		questions: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "treetop_questions_total", Help: "Questions, by outcome: exact, incomplete, refused or failed.",
 		}, []string{"outcome"}),
@@ -40,6 +40,12 @@ func newMetrics(r prometheus.Registerer) metrics {
 		viewBytes: f.NewGauge(prometheus.GaugeOpts{Name: "treetop_view_bytes", Help: "The memory that those views hold."}),
 		upkeep:    f.NewCounter(prometheus.CounterOpts{Name: "treetop_upkeep_rounds_total", Help: "Rounds spent keeping views ready, with nobody waiting."}),
 	}
+	// A series that is born at 1 has no rate, so an alert would miss its first event.
+	for _, outcome := range []string{"exact", "incomplete", "refused", "failed"} {
+		m.questions.WithLabelValues(outcome)
+	}
+	m.waits.WithLabelValues("familiar")
+	return m
 }
 
 func (m metrics) answered(class string, a *client.Answer, wait time.Duration) {

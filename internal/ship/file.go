@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bufio"
 	"cmp"
 	"compress/bzip2"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
 )
 
 // rotatedSuffix is what rotation adds to a log's name: a count or a date, then perhaps a compressor's ending.
@@ -28,6 +30,8 @@ type name struct {
 	stamp      string // the count or date; empty for the live file
 	compressor string
 	inode      uint64
+	// size and modified are set for a compressed file, whose content its name thus settles.
+	size, modified int64
 }
 
 func (n name) live() bool { return n.stamp == "" }
@@ -49,7 +53,9 @@ func list(live string) ([]name, error) {
 			continue
 		}
 		if info, err := os.Stat(n.path); err == nil && info.Mode().IsRegular() {
-			n.inode = inode(info)
+			if n.inode = inode(info); n.compressor != "" {
+				n.size, n.modified = info.Size(), info.ModTime().UnixNano()
+			}
 			names = append(names, n)
 		} else if err == nil || !errors.Is(err, fs.ErrNotExist) {
 			return nil, cmp.Or(err, fmt.Errorf("%s is not a regular file", n.path))
@@ -96,19 +102,20 @@ type file struct {
 // errRotating means that the files changed while they were being looked at.
 var errRotating = errors.New("the log is being rotated")
 
-func open(n name) (*file, error) {
+// open opens a file, and reads its head unless that is given.
+func open(n name, head []byte) (*file, error) {
 	disk, err := os.Open(n.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errRotating
 	} else if err != nil {
 		return nil, err
 	}
-	f := &file{name: n, disk: disk}
+	f := &file{name: n, disk: disk, head: head}
 	info, err := disk.Stat()
 	if err == nil && inode(info) != n.inode {
 		err = errRotating
 	}
-	if err == nil {
+	if err == nil && head == nil {
 		f.head, err = f.read(0, headBytes)
 	}
 	if err != nil {
@@ -123,6 +130,14 @@ func (f *file) close() {
 		f.stream.Close()
 	}
 	f.disk.Close()
+}
+
+// sync puts the file on disk. One on a read-only medium is there already.
+func (f *file) sync() error {
+	if err := f.disk.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return nil
 }
 
 // read returns size bytes from offset, or fewer at the end of the file.
@@ -188,8 +203,14 @@ func (f *file) rewind() error {
 		f.stream = r.IOReadCloser()
 	case "bz2":
 		f.stream = io.NopCloser(bzip2.NewReader(packed))
+	case "xz":
+		r, err := xz.NewReader(bufio.NewReader(packed))
+		if err != nil {
+			return err
+		}
+		f.stream = io.NopCloser(r)
 	default:
-		return errors.New("only gzip, zstd and bzip2 can be read: decompress it where it is")
+		return errors.New("only gzip, zstd, bzip2 and xz can be read: decompress it where it is")
 	}
 	return nil
 }

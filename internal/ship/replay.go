@@ -13,7 +13,7 @@ import (
 // A replay makes recorded batches again from whichever files now hold their
 // bytes. It keeps the files open, so that a run of batches decompresses each once.
 type replay struct {
-	live    string
+	source  *source
 	ledger  *ledger
 	series  *series
 	parsers map[uint32]*parser
@@ -77,7 +77,7 @@ func (r *replay) find(e extent) ([]byte, error) {
 		}
 		r.series.close()
 		var err error
-		if r.series, err = openSeries(r.live); err != nil {
+		if r.series, err = r.source.open(); err != nil {
 			return nil, err
 		}
 	}

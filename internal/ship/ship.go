@@ -65,6 +65,7 @@ type Config struct {
 type shipper struct {
 	Config
 	metrics
+	source *source
 	ledger *ledger
 	parser *parser
 	rules  uint32 // the position of Rules in the ledger
@@ -90,7 +91,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer s.ledger.db.Close()
-	defer func() { s.Logger.Info("stopped", "lines", s.total.counted, "bad_lines", s.total.bad) }()
+	defer func() {
+		if s.started {
+			s.Logger.Info("stopped", "lines", s.total.counted, "bad_lines", s.total.bad)
+		}
+	}()
 	for {
 		err := s.poll(ctx)
 		switch {
@@ -122,7 +127,7 @@ func newShipper(config Config) (*shipper, error) {
 		l.Rules = append(l.Rules, config.Rules)
 	}
 	return &shipper{
-		Config: config, metrics: newMetrics(config.Registerer), ledger: l, parser: parser,
+		Config: config, metrics: newMetrics(config.Registerer), source: &source{live: config.Log}, ledger: l, parser: parser,
 		rules: uint32(slices.IndexFunc(l.Rules, config.Rules.equal)), warned: map[string]time.Time{},
 	}, nil
 }
@@ -141,15 +146,12 @@ func (s *shipper) poll(ctx context.Context) error {
 			return err
 		}
 	}
-	survey, err := takeSurvey(s.Log, s.ledger.cursors)
+	survey, err := s.source.survey(s.ledger.cursors)
 	if err != nil {
 		return err
 	}
 	defer survey.close()
 	failures := survey.unreadable
-	if len(survey.names) == 0 {
-		failures = fmt.Errorf("there is no file %s", s.Log)
-	}
 	for i, c := range survey.cursors {
 		if c == nil {
 			continue
@@ -186,10 +188,8 @@ func (s *shipper) start(ctx context.Context) error {
 			"give --from-end to skip what the files hold now, since some of it would count twice", s.Name, s.Dir)}
 	}
 	if outdated || l.Producer == "" {
-		if s.FromEnd {
-			if err := s.skipToEnd(); err != nil {
-				return err
-			}
+		if err := s.takeUp(); err != nil {
+			return err
 		}
 		if l.Producer == "" {
 			l.Producer = s.Name + "." + strings.ToLower(rand.Text()[:8])
@@ -209,13 +209,17 @@ func (s *shipper) start(ctx context.Context) error {
 	return nil
 }
 
-// skipToEnd moves every cursor to the end of its file, without saving any.
-func (s *shipper) skipToEnd() error {
-	survey, err := takeSurvey(s.Log, s.ledger.cursors)
+// takeUp finds the log, so that a mistyped path binds the ledger to nothing.
+// With FromEnd it moves every cursor to the end of its file, without saving any.
+func (s *shipper) takeUp() error {
+	survey, err := s.source.survey(s.ledger.cursors)
 	if err != nil {
 		return err
 	}
 	defer survey.close()
+	if !s.FromEnd {
+		return nil
+	}
 	var skipped int
 	for i, c := range survey.cursors {
 		for c != nil {
@@ -251,7 +255,7 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 			break
 		}
 		// Lines that a power cut could still take from the log must not be in the ledger.
-		if err := f.disk.Sync(); err != nil {
+		if err := f.sync(); err != nil {
 			return err
 		}
 		s.ledger.adopt(c)
@@ -301,7 +305,7 @@ func (s *shipper) settle(ctx context.Context) error {
 }
 
 func (s *shipper) newReplay() *replay {
-	return &replay{live: s.Log, ledger: s.ledger, parsers: map[uint32]*parser{s.rules: s.parser}}
+	return &replay{source: s.source, ledger: s.ledger, parsers: map[uint32]*parser{s.rules: s.parser}}
 }
 
 // deliver sends the newest batch, after any others that the branch turns out to lack.

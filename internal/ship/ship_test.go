@@ -33,7 +33,7 @@ func TestBadLinesAreSkippedAndSampled(t *testing.T) {
 }
 
 func TestLongCompressedLogsAreReadFromTheMiddle(t *testing.T) {
-	for _, ending := range []string{".gz", ".zst"} {
+	for _, ending := range []string{".gz", ".zst", ".xz"} {
 		w := newWorld(t)
 		for i := range 300 {
 			if w.write(w.line("/a", uint64(i), 10_000)); i == 150 {
@@ -83,7 +83,7 @@ func TestAnUnreadableFileIsNotTakenForALostOne(t *testing.T) {
 	w.write(w.line("/old", 1, 0))
 	w.expectAll()
 	old := w.content("")
-	w.put(".1.xz", []byte("packed"))
+	w.put(".1.lz4", []byte("packed"))
 	w.must(w.writer.Truncate(0))
 	w.write(w.line("/new", 1, 0))
 	w.stop()
@@ -91,7 +91,7 @@ func TestAnUnreadableFileIsNotTakenForALostOne(t *testing.T) {
 		t.Fatalf("poll = %v with %v counted; want an error that holds nothing up", err, w.counted())
 	}
 	w.restore(0)
-	if err := w.poll(); err == nil || !strings.Contains(err.Error(), "access.log.1.xz") || w.confessed {
+	if err := w.poll(); err == nil || !strings.Contains(err.Error(), "access.log.1.lz4") || w.confessed {
 		t.Fatalf("poll = %v; a loss was reported: %t", err, w.confessed)
 	}
 	w.put(".1", old)
@@ -198,5 +198,18 @@ func TestTruncationBetweenTwoChunks(t *testing.T) {
 	if err := w.poll(); !errors.Is(err, errRotating) {
 		t.Errorf("poll = %v, want it to notice the rotation", err)
 	}
+	w.expectAll()
+}
+
+func TestAMistypedPathBindsNothing(t *testing.T) {
+	w := newWorld(t)
+	right := w.config
+	w.config.Log, w.config.Name = right.Log+"x", "mistake"
+	if err := w.poll(); err == nil || len(w.applied) > 0 {
+		t.Fatalf("poll = %v, after sending %v", err, w.applied)
+	}
+	w.stop()
+	w.config = right
+	w.write(w.line("/a", 1, 0))
 	w.expectAll()
 }

@@ -3,8 +3,17 @@ package ship
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 )
+
+// A source is a log, wherever rotation has put its parts.
+type source struct {
+	live string
+	// heads are those of the compressed files last seen. Some formats must
+	// decompress a megabyte to give the first byte, which is too much for every poll.
+	heads map[name][]byte
+}
 
 // A series is the files of one log at one moment, open and oldest first.
 type series struct {
@@ -14,14 +23,17 @@ type series struct {
 	unreadable error
 }
 
-func openSeries(live string) (*series, error) {
-	names, err := list(live)
+func (src *source) open() (*series, error) {
+	names, err := list(src.live)
 	if err != nil {
 		return nil, err
 	}
-	s := &series{names: names}
+	if len(names) == 0 {
+		return nil, fmt.Errorf("there is no file %s", src.live)
+	}
+	s, heads := &series{names: names}, map[name][]byte{}
 	for _, n := range names {
-		f, err := open(n)
+		f, err := open(n, src.heads[n])
 		switch {
 		case errors.Is(err, errRotating):
 			s.close()
@@ -29,9 +41,12 @@ func openSeries(live string) (*series, error) {
 		case err != nil:
 			s.unreadable = errors.Join(s.unreadable, err)
 		default:
-			s.files = append(s.files, f)
+			if s.files = append(s.files, f); n.compressor != "" {
+				heads[n] = f.head
+			}
 		}
 	}
+	src.heads = heads
 	return s, nil
 }
 
@@ -51,18 +66,18 @@ type survey struct {
 	cursors []*cursor
 }
 
-// takeSurvey finds where each stretch is now, or returns errRotating.
+// survey finds where each stretch is now, or returns errRotating.
 //
 // A folder cannot be read atomically, and one look taken across a rotation can
 // mistake an old stretch for a new one, which would count it twice. So any
 // change is believed only when a second look sees the same.
-func takeSurvey(live string, known []*cursor) (*survey, error) {
-	first, err := look(live, known)
+func (src *source) survey(known []*cursor) (*survey, error) {
+	first, err := src.look(known)
 	if err != nil || first.asBefore(known) {
 		return first, err
 	}
 	defer first.close()
-	second, err := look(live, known)
+	second, err := src.look(known)
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +99,8 @@ func (s *survey) asBefore(known []*cursor) bool {
 	return !slices.ContainsFunc(known, func(c *cursor) bool { return c.missedSince.IsZero() && !slices.Contains(s.cursors, c) })
 }
 
-func look(live string, known []*cursor) (*survey, error) {
-	series, err := openSeries(live)
+func (src *source) look(known []*cursor) (*survey, error) {
+	series, err := src.open()
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
 
 	"github.com/fernway/treetop/client"
 )
@@ -191,6 +192,9 @@ func pack(ending string, data []byte) []byte {
 	var packer io.WriteCloser = gzip.NewWriter(&out)
 	if ending == ".zst" {
 		packer, _ = zstd.NewWriter(&out, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<16), zstd.WithEncoderLevel(zstd.SpeedFastest))
+	}
+	if ending == ".xz" {
+		packer, _ = xz.NewWriter(&out)
 	}
 	_, _ = packer.Write(data)
 	packer.Close()
