@@ -54,7 +54,6 @@ type Fleet struct {
 	etcdURL       string
 	addresses     *addressBook
 	parent        *parent
-	meekParent    *parent
 	lock          *os.File // on Dir
 	http          *http.Client
 	stop          sync.Once
@@ -79,7 +78,7 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fleet{Sites: l.sites, Emulator: emulator.New(spec.Seed), spec: spec, addresses: addresses, parent: newParent(false), meekParent: newParent(true)}
+	f := &Fleet{Sites: l.sites, Emulator: emulator.New(spec.Seed), spec: spec, addresses: addresses, parent: newParent()}
 	if err = f.prepare(l); err == nil {
 		err = f.start(ctx)
 	}
@@ -130,38 +129,39 @@ func (f *Fleet) prepare(l layout) (err error) {
 }
 
 func (f *Fleet) start(ctx context.Context) error {
-	// Each wave needs the one before it. A window keeps thousands of programs
-	// from competing to start, and so from all being slow and growing threads.
-	var etcd, coordinators, branches []*Process
-	if f.Etcd != nil {
-		etcd = append(etcd, f.Etcd.Process)
-	}
-	for _, c := range f.Coordinators {
-		coordinators = append(coordinators, c.Process)
-	}
-	for _, b := range f.Branches {
-		branches = append(branches, b.Process)
-	}
-	for _, wave := range [][]*Process{etcd, coordinators, branches} {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(max(8, 2*runtime.NumCPU()))
-		for _, p := range wave {
-			group.Go(func() error {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				if err := p.Start(); err != nil {
-					return err
-				}
-				return p.WaitReady(ctx)
-			})
+	run := func(ctx context.Context, p *Process, url string) error {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		if err := group.Wait(); err != nil {
+		if err := p.Start(); err != nil {
+			return err
+		}
+		return p.await(ctx, url)
+	}
+	if f.Etcd != nil {
+		if err := run(ctx, f.Etcd.Process, f.Etcd.readyURL); err != nil {
 			return err
 		}
 	}
-	if f.spec.NoWait {
-		return nil
+	// A coordinator is not ready while it expects branches, so for now it need only listen.
+	for _, c := range f.Coordinators {
+		if err := run(ctx, c.Process, c.URL+"/healthz"); err != nil {
+			return err
+		}
+	}
+	// A window keeps thousands of programs from competing to start.
+	group, starting := errgroup.WithContext(ctx)
+	group.SetLimit(max(8, 2*runtime.NumCPU()))
+	for _, b := range f.Branches {
+		group.Go(func() error { return run(starting, b.Process, b.readyURL) })
+	}
+	if err := group.Wait(); err != nil || f.spec.NoWait {
+		return err
+	}
+	for _, c := range f.Coordinators {
+		if err := c.WaitReady(ctx); err != nil {
+			return err
+		}
 	}
 	return f.WaitConnected(ctx)
 }
@@ -292,7 +292,6 @@ func (f *Fleet) Stop() {
 		}
 		_ = group.Wait() // what could not be wiped is tried again below
 		f.parent.stop()
-		f.meekParent.stop()
 		f.Emulator.Close()
 		f.addresses.claim.Close()
 		if f.spec.Dir == "" && f.Dir != "" {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -171,6 +172,23 @@ func TestAFleetOnManyHosts(t *testing.T) {
 
 	head.Etcd.Kill()
 	restart(t, head.Etcd.Process)
+}
+
+func TestACoordinatorOffLoopbackIsGuarded(t *testing.T) {
+	t.Parallel()
+	// This name leads to loopback, but the launcher takes it for another host's.
+	addr := fmt.Sprint("LOCALHOST:", 8000+os.Getpid()%2000)
+	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, CoordinatorsAt: []string{addr}})
+	count(t, fleet.Branches[0], 1)
+	wantTotal(t, fleet, "https://"+addr, 10)
+
+	stranger, err := client.New(client.Config{Servers: fleet.CoordinatorURLs, RootCAs: fleet.Access.RootCAs})
+	must(t, err)
+	defer stranger.Close()
+	var problem *client.Problem
+	if _, err := stranger.Branches(t.Context()); !errors.As(err, &problem) || problem.Status != http.StatusUnauthorized {
+		t.Errorf("without the token: %v", err)
+	}
 }
 
 func TestNoNodeOutlivesTheLauncher(t *testing.T) {

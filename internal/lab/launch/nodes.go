@@ -80,9 +80,7 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", cores)
 	// A question wakes all branches at once. A crowd of them would keep the links
 	// and the coordinator, which in the field have their own machines, from running.
-	if cpus := runtime.NumCPU(); cpus >= 4 && len(f.Branches) > 4*cpus {
-		b.parent = f.meekParent
-	}
+	b.meek = runtime.NumCPU() >= 4 && len(f.Branches) > 4*runtime.NumCPU()
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -27,17 +28,11 @@ type parent struct {
 	stopped chan struct{}
 }
 
-// newParent returns a parent. The programs of a meek one run only on cores that
-// nothing else wants, a policy that they inherit from its threads.
-func newParent(meek bool) *parent {
+func newParent() *parent {
 	p := &parent{jobs: make(chan func()), stopped: make(chan struct{})}
 	for range parentThreads {
 		go func() {
 			runtime.LockOSThread()
-			if meek {
-				// If this is refused, the emulator's lateness shows the cost.
-				_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
-			}
 			for {
 				select {
 				case job := <-p.jobs:
@@ -87,3 +82,23 @@ func (p *parent) spawn(path string, args, env []string, log string) (pid int, er
 // stop refuses further programs. It must come after their deaths have been
 // recorded, as it kills any that are left.
 func (p *parent) stop() { close(p.stopped) }
+
+// humble lets a program run only on cores that nothing else wants. It is done
+// after the fork, not inherited through it, because Go cannot collect garbage
+// during a fork: a slow one would stop the whole launcher, links and all.
+func humble(pid int) {
+	// New threads inherit the policy, so one look that finds none is the last.
+	for done := 0; ; {
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		if len(threads) <= done {
+			return
+		}
+		for _, thread := range threads {
+			if id, err := strconv.Atoi(thread.Name()); err == nil {
+				// If this is refused, the emulator's lateness shows the cost.
+				_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+			}
+		}
+		done = len(threads)
+	}
+}

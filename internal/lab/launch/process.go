@@ -29,6 +29,7 @@ type Process struct {
 	readyURL       string
 	http           *http.Client
 	parent         *parent
+	meek           bool // runs at the lowest priority
 
 	mu      sync.Mutex
 	pid     int // 0: not running
@@ -49,16 +50,22 @@ func (p *Process) Start(extraArgs ...string) error {
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", p.name, err)
 	}
+	if p.meek {
+		humble(pid)
+	}
 	p.pid, p.death = pid, nil
 	return nil
 }
 
 // WaitReady returns once the program serves requests, or has died.
-func (p *Process) WaitReady(ctx context.Context) error {
+func (p *Process) WaitReady(ctx context.Context) error { return p.await(ctx, p.readyURL) }
+
+// await returns once a GET of url succeeds, or the program has died.
+func (p *Process) await(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
-		why := p.probe(ctx)
+		why := p.probe(ctx, url)
 		if !p.Running() {
 			return errors.Join(fmt.Errorf("%s is not running", p.name), p.Err())
 		}
@@ -71,8 +78,8 @@ func (p *Process) WaitReady(ctx context.Context) error {
 	}
 }
 
-func (p *Process) probe(ctx context.Context) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.readyURL, nil)
+func (p *Process) probe(ctx context.Context, url string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
