@@ -18,7 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 )
 
-var counterName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,63}$`)
+var counterName = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
 
 // nodeFlags are what branches and coordinators have in common.
 type nodeFlags struct {

@@ -18,7 +18,7 @@ import (
 // maxAdminBody bounds the JSON of an administrator's request.
 const maxAdminBody = 4 << 10
 
-var serialPattern = regexp.MustCompile(`^[0-9a-f]{1,40}$`)
+var serialPattern = regexp.MustCompile(`^[0-9a-f]+$`)
 
 func (n *Node) serveRoster(w http.ResponseWriter, _ *http.Request) error {
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")

@@ -14,7 +14,7 @@ import (
 
 const tokensHeader = "# NAME RIGHTS SHA-256. Delete a line to withdraw its token; nodes notice within a second.\n"
 
-var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
 
 type token struct {
 	name   string
@@ -65,7 +65,7 @@ func ParseRights(names []string) ([]Right, error) {
 // AddToken makes a token, appends its hash to the file at path, and returns it.
 func AddToken(path, name string, rights ...Right) (secret string, err error) {
 	if !tokenName.MatchString(name) {
-		return "", fmt.Errorf("%q cannot name a token: use up to 64 letters, digits and . _ @ -", name)
+		return "", fmt.Errorf("%q cannot name a token: use letters, digits and . _ @ -", name)
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o644)
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,8 +22,6 @@ import (
 const MaxBytes = 4 << 20
 
 const maxKbps = 100_000_000
-
-var labelName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]{0,63}$`)
 
 // A Roster defines "all branches". It never changes once made.
 type Roster struct {
@@ -100,8 +97,8 @@ func parseHeader(header []string) (labels []string, err error) {
 		return nil, errors.New("the first row must be a header with the columns name and kbps, such as: name,kbps,region")
 	}
 	for _, label := range labels {
-		if !labelName.MatchString(label) {
-			return nil, fmt.Errorf("%q cannot name a label: use up to 64 letters, digits, spaces and _ . -", label)
+		if len(label) > 64 || item.CheckKey([]byte(label)) != nil || strings.Contains(label, "=") {
+			return nil, fmt.Errorf("%q cannot name a label: use 1 to 64 bytes of text without =", label)
 		}
 	}
 	return labels, nil
