@@ -17,6 +17,7 @@ func newLabCommand() *cobra.Command {
 	cmd.AddCommand(newLabBenchCommand(), newLabSliceCommand())
 
 	// Checking its promises.
+	cmd.AddCommand(newLabCheckCommand())
 
 	return cmd
 }

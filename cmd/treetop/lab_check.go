@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/lab/check"
+)
+
+func newLabCheckCommand() *cobra.Command {
+	var (
+		config      = check.Config{Fleet: check.DefaultFleet(rand.Uint64N(1e9))}
+		kinds       []string
+		save, judge string
+		show        int
+	)
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Hold a fleet to its promises while its nodes fail under load",
+		Long: `Check starts a fleet, and records what producers and askers send and get back while
+nodes are killed, paused, cut off, slowed, wiped, rolled back, restored, cloned and given
+wrong clocks. It then holds the record against each promise in docs/promises.md, and
+exits with 1 if any was broken. Give --dir to keep the nodes' logs.`,
+		Example: `  treetop lab check
+  treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000
+  treetop lab check --only wipe,roll-back --dir /tmp/fleet --save run.json.gz
+  treetop lab check --judge run.json.gz --show 50`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			for _, kind := range kinds {
+				if !slices.Contains(check.Kinds(), check.Kind(kind)) {
+					return usagef("--only takes some of %v, not %q", check.Kinds(), kind)
+				}
+				config.Kinds = append(config.Kinds, check.Kind(kind))
+			}
+			if err := config.Validate(); err != nil {
+				return usageError{err}
+			}
+			var record *check.Record
+			if judge != "" {
+				save = judge
+				record, err = check.Load(judge)
+			} else {
+				config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+				if record, err = check.Run(cmd.Context(), config); err == nil {
+					err = record.Save(save)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			verdict := check.Judge(record)
+			verdict.Print(cmd.OutOrStdout(), show)
+			if n := len(verdict.Violations); n > 0 {
+				return fmt.Errorf("promises were broken %d times with seed %d; the record is %s", n, record.Seed, save)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "\nEvery promise was kept with seed %d; the record is %s.\n", record.Seed, save)
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	config.Fleet.RegisterFlags(flags)
+	flags.Lookup("seed").DefValue = "a new one"
+	flags.IntVar(&config.Faults, "faults", 60, "go on until there have been this many faults")
+	flags.IntVar(&config.Answers, "answers", 1000, "and this many answers")
+	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from (default: all of ", check.Kinds(), ")"))
+	flags.StringVar(&save, "save", "check.json.gz", "where to write the record")
+	flags.StringVar(&judge, "judge", "", "judge this saved record again, and start no fleet")
+	flags.IntVar(&show, "show", 3, "how many violations of each promise to print")
+	return cmd
+}

@@ -1,0 +1,196 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/launch"
+)
+
+// familiarViews is how many views the askers keep coming back to.
+const familiarViews = 12
+
+func (r *run) keepAsking(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, upTo(rng, 200*time.Millisecond)) {
+		x := r.draw(rng)
+		if r.ask(ctx, x); x.Failure != "" {
+			sleep(ctx, 200*time.Millisecond)
+		}
+	}
+}
+
+// draw makes up a question.
+func (r *run) draw(rng *rand.Rand) *Exchange {
+	x := &Exchange{Coordinator: rng.IntN(len(r.fleet.Coordinators))}
+	q := &x.Question
+	if rng.IntN(10) < 6 {
+		// The first two views are the plain ones, and the early views are asked most.
+		view := min(rng.IntN(familiarViews), rng.IntN(familiarViews))
+		if q.By = counters[view%2]; view >= 2 {
+			*q = r.view(r.random("view", view))
+		}
+		if view%3 == 2 {
+			q.Since, q.Until = now().Truncate(20*hour), time.Time{}
+		} else {
+			q.Since, q.Until = time.Time{}, time.Time{}
+		}
+		q.K = oneOf(rng, 1, 5, 20, 20, 50, 50)
+	} else {
+		*q = r.view(rng)
+		q.K = oneOf(rng, 1, 2, 3, 5, 10, 10, 30, 100, 100, 1+rng.IntN(300), oneOf(rng, 1000, 10000))
+		q.Plan, q.Alpha = oneOf(rng, "", "adaptive", "tput"), oneOf(rng, 0, 0, 0.05, 0.5, 0.95)
+		q.Cold = rng.IntN(3) == 0
+	}
+	q.Explain = rng.IntN(4) > 0
+	q.Wait = oneOf(rng, 0, 0, 0, 0, 0, 0, 100*time.Millisecond, 3*time.Second)
+	switch rng.IntN(12) {
+	case 0, 1:
+		q.MaxAge = oneOf(rng, 300*time.Millisecond, 3*time.Second)
+	case 2:
+		x.Key = r.traffic.keys[oneOf(rng, r.traffic.shared.skewed(rng), r.traffic.huge.first, r.traffic.odd.at(rng.IntN(100)), rng.IntN(len(r.traffic.keys)))]
+	}
+	// A coordinator whose clock is wrong may fairly refuse a window, and a refusal is not failed over.
+	if len(r.fleet.Coordinators) > 1 && q.Since.IsZero() && q.Until.IsZero() && rng.IntN(4) == 0 {
+		x.Coordinator = anyCoordinator
+	}
+	return x
+}
+
+// view makes up a counter, a prefix, some branches and a window.
+func (r *run) view(rng *rand.Rand) client.Question {
+	q := client.Question{By: counters[rng.IntN(2)]}
+	if rng.IntN(3) > 0 {
+		q.Prefix = oneOf(rng, prefixes...)
+	}
+	if label := oneOf(rng, "", "name", "region"); label != "" {
+		for _, i := range rng.Perm(len(r.sites))[:1+rng.IntN(min(len(r.sites), 10))] {
+			value := r.sites[i].Name
+			if label == "region" {
+				value = r.sites[i].Region
+			}
+			q.Where = append(q.Where, label+"="+value)
+		}
+	}
+	// Some windows begin before the oldest mark that a branch keeps, and some end in the future.
+	ago := oneOf(rng, 0, 1, 2, rng.IntN(10), rng.IntN(60))
+	switch rng.IntN(12) {
+	case 0, 1:
+		q.Since = hoursAgo(ago)
+	case 2, 3:
+		q.Since = hoursAgo(ago)
+		q.Until = q.Since.Add(time.Duration(1+rng.IntN(ago+1)) * hour)
+	case 4:
+		q.Until = hoursAgo(ago)
+	}
+	return q
+}
+
+// ask puts a question and records it. It returns the exchange's index, or -1 if
+// ctx cut it short.
+func (r *run) ask(ctx context.Context, x *Exchange) int {
+	limited, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var err error
+	x.Sent = now()
+	if c := r.clients[x.Coordinator]; x.Key != "" {
+		x.Item, err = c.Item(limited, x.Key, x.Question)
+	} else {
+		x.Answer, err = c.Top(limited, x.Question)
+	}
+	x.Received = now()
+	if err != nil {
+		x.Answer, x.Item, x.Failure = nil, nil, err.Error()
+		if ctx.Err() != nil {
+			return -1
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		r.answers++
+	}
+	r.record.Exchanges = append(r.record.Exchanges, x)
+	return len(r.record.Exchanges) - 1
+}
+
+// unforgiving makes a failure of a coordinator's "not ready", which the client
+// would otherwise hide by asking again. "Busy" may still be asked again.
+type unforgiving struct{ http.RoundTripper }
+
+func (u unforgiving) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := u.RoundTripper.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
+		defer response.Body.Close()
+		problem, _ := io.ReadAll(response.Body) // whatever came of it is only quoted
+		return nil, fmt.Errorf("%s: %s", response.Status, problem)
+	}
+	return response, err
+}
+
+// region is a branch's region in one of the two rosters between which a run
+// switches. The second, with shift 1, gives each branch its neighbour's.
+func region(branch, branches, shift int) string {
+	return fmt.Sprintf("r%02d", (branch+shift)%branches%launch.Regions)
+}
+
+// selected lists the branches that a question is about, sorted.
+func selected(names, where []string, shift int) (chosen []string) {
+	for i, name := range names {
+		// No question names two different labels.
+		if len(where) == 0 || slices.Contains(where, "name="+name) || slices.Contains(where, "region="+region(i, len(names), shift)) {
+			chosen = append(chosen, name)
+		}
+	}
+	slices.Sort(chosen)
+	return chosen
+}
+
+// trialLink is fast and loses nothing, so that a wait on it is made of round trips.
+var trialLink = emulator.Shape{Kbps: 100_000, RTT: 800 * time.Millisecond}
+
+// trialAskings is how often a question is timed before its wait is believed.
+const trialAskings = 4
+
+// timeRounds times questions on long links, where no coordinator can hide a round.
+func (r *run) timeRounds(ctx context.Context) {
+	for _, s := range r.sites {
+		s.Link.Set(trialLink)
+	}
+	if !r.awaitExact(ctx, 0, func() client.Question { return client.Question{Wait: patience / 2} }) {
+		return
+	}
+	var trials sync.WaitGroup
+	for i, q := range []client.Question{
+		{}, // familiar
+		{Prefix: "/own/", Cold: true},
+		{Prefix: "/own/", Plan: "tput"},
+		{Prefix: "/tied/", Cold: true},
+		{Prefix: "/rising/", Cold: true, Alpha: 0.95},
+		{Prefix: "/odd/é", Plan: "tput"},
+	} {
+		q.By, q.K, q.Wait = counters[(i+1)%2], 5, patience/2
+		trials.Go(func() {
+			trial := &Trial{RoundTrip: trialLink.RTT}
+			for range trialAskings {
+				x := &Exchange{Question: q}
+				index := r.ask(ctx, x)
+				if index < 0 {
+					return
+				}
+				if trial.Exchanges = append(trial.Exchanges, index); trial.excess(x) <= 0 {
+					break
+				}
+			}
+			r.write(func(record *Record) { record.Trials = append(record.Trials, trial) })
+		})
+	}
+	trials.Wait()
+}

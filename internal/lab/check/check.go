@@ -1,0 +1,299 @@
+// Package check holds a running fleet to Treetop's promises, from outside.
+//
+// [Run] sends updates and asks questions while it kills, pauses, cuts off, wipes,
+// rolls back and clones the nodes, and writes down all that was sent and all that
+// came back. [Judge] then reads that [Record] alone. It works out from the
+// acknowledgements which batches each named snapshot holds, recounts every answer
+// from those batches by brute force, and compares the times of things.
+//
+// The package is written from docs/promises.md, and uses only the public HTTP
+// interface and command line. It must share no code with the nodes: a mistake
+// made in both places would cancel out.
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/launch"
+)
+
+// hour is short, so that a run crosses many windows' edges and outlives the oldest.
+const hour = 2 * time.Second
+
+// patience is how long anything may take that no fault is holding up. It is
+// there to end a run that is stuck, not to judge speed.
+const patience = 2 * time.Minute
+
+// A Config says what fleet to check, and for how long.
+type Config struct {
+	// Fleet must run whole on this machine. Its Seed also seeds the traffic and the faults.
+	Fleet launch.Spec
+	// The faults go on until there have been this many of them, and of answers.
+	Faults, Answers int
+	// Kinds are the faults to draw from. Nil means all.
+	Kinds  []Kind
+	Logger *slog.Logger
+}
+
+// DefaultFleet has links that are short and wide, so that many questions fit
+// between two faults, and enough branches for totals to pass 2^53.
+func DefaultFleet(seed uint64) launch.Spec {
+	return launch.Spec{Branches: 12, Seed: seed, Links: "20000kbps/40ms", Loss: 0.005}
+}
+
+// Validate says what is wrong with the configuration, if anything.
+func (c Config) Validate() error {
+	if c.Fleet.Branches < 4 || len(c.Fleet.Run) > 0 || len(c.Fleet.CoordinatorsAt) > 0 {
+		return errors.New("the check needs at least 4 branches, and a whole fleet on loopback: leave out --run and --coordinators-at")
+	}
+	if used, _ := os.ReadDir(c.Fleet.Dir); len(used) > 0 {
+		return errors.New("the check must see every batch that the fleet has ever had: give an empty --dir")
+	}
+	return c.Fleet.Validate()
+}
+
+// A run is a fleet under test, and the record so far.
+type run struct {
+	Config
+	fleet   *launch.Fleet
+	traffic *traffic
+	http    *http.Client
+	// clients has one for each coordinator, and one for anyCoordinator.
+	clients map[int]*client.Client
+	sites   []*site
+	// abort ends the run when the lab itself fails, which says nothing of the promises.
+	abort context.CancelCauseFunc
+
+	mu      sync.Mutex
+	record  *Record
+	answers int
+}
+
+// Run starts a fleet, puts it through faults under load, lets it recover, and
+// returns what the clients saw. An error means that the run could not be made.
+func Run(ctx context.Context, config Config) (*Record, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	spec := config.Fleet
+	spec.BranchArgs = append(slices.Clone(spec.BranchArgs), "--hour", hour.String())
+	spec.CoordinatorArgs = append(slices.Clone(spec.CoordinatorArgs), "--hour", hour.String())
+	fleet, err := launch.Start(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	defer fleet.Stop()
+
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	r := &run{
+		Config: config, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
+		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}, clients: map[int]*client.Client{},
+		record: &Record{Seed: spec.Seed, Hour: hour, Coordinators: len(fleet.Coordinators)},
+	}
+	r.Logger = cmp.Or(r.Logger, slog.New(slog.DiscardHandler))
+	defer r.http.CloseIdleConnections()
+	for c := anyCoordinator; c < len(fleet.Coordinators); c++ {
+		servers := client.Config{Servers: fleet.CoordinatorURLs, Transport: r.http.Transport, Patience: patience}
+		if c != anyCoordinator {
+			servers.Servers, servers.Transport = servers.Servers[c:c+1], unforgiving{servers.Transport}
+		}
+		if r.clients[c], err = client.New(servers); err != nil {
+			return nil, err
+		}
+	}
+	for _, b := range fleet.Branches {
+		r.record.Branches = append(r.record.Branches, b.Name)
+		r.sites = append(r.sites, &site{run: r, Branch: b})
+	}
+
+	r.eachSite(func(s *site) { s.open(ctx) })
+	admin, stopAdmin := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	background.Go(func() { r.administer(admin) })
+	r.storm(ctx)
+	r.Logger.Info("the faults are over; waiting for exact answers")
+	recovered := r.sound() && r.recover(ctx)
+	stopAdmin()
+	background.Wait()
+	if recovered {
+		r.timeRounds(ctx)
+	}
+	// One more restart shows whether the last acknowledgements were kept.
+	r.eachSite(func(s *site) {
+		s.kill(ctx)
+		if recovered {
+			s.start(ctx, s.ownDisk())
+			s.kill(ctx)
+		}
+	})
+	return r.record, context.Cause(ctx)
+}
+
+// storm runs the askers and the faults until there have been enough of both.
+func (r *run) storm(ctx context.Context) {
+	over := make(chan struct{})
+	var faults, askers sync.WaitGroup
+	for i, worker := range r.troublemakers() {
+		faults.Go(func() { worker.run(ctx, r.random("faults", i), over) })
+	}
+	asking, stopAsking := context.WithCancel(ctx)
+	for i := range max(6, len(r.sites)/2) {
+		askers.Go(func() { r.keepAsking(asking, r.random("asker", i)) })
+	}
+	for tick := 1; sleep(ctx, time.Second) && r.sound(); tick++ {
+		r.mu.Lock()
+		struck, answers := len(r.record.Faults), r.answers
+		r.mu.Unlock()
+		if struck >= r.Faults && answers >= r.Answers {
+			break
+		}
+		if tick%15 == 0 {
+			r.Logger.Info("checking", "faults", struck, "answers", answers)
+		}
+	}
+	close(over)
+	faults.Wait()
+	stopAsking()
+	askers.Wait()
+}
+
+// recover reports whether every coordinator comes to give exact answers again:
+// by both plans, and for a window that begins now.
+func (r *run) recover(ctx context.Context) bool {
+	var steady []string
+	for _, s := range r.sites {
+		if !takesWrongClock(s.Index) {
+			steady = append(steady, "name="+s.Name)
+		}
+	}
+	for c := range r.fleet.Coordinators {
+		for _, question := range []func() client.Question{
+			func() client.Question { return client.Question{} },
+			func() client.Question { return client.Question{Plan: "tput", Wait: patience / 2} },
+			func() client.Question { return client.Question{Where: steady, Since: hoursAgo(1)} },
+		} {
+			if !r.awaitExact(ctx, c, question) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (r *run) awaitExact(ctx context.Context, coordinator int, question func() client.Question) bool {
+	for deadline := time.Now().Add(patience); ; {
+		x := &Exchange{Coordinator: coordinator, Question: question()}
+		x.Question.By, x.Question.K = counters[1], 10
+		i := r.ask(ctx, x)
+		switch {
+		case x.Answer != nil && x.Answer.Status == client.Exact:
+			return true
+		case !sleep(ctx, 250*time.Millisecond):
+			return false
+		case time.Now().After(deadline):
+			r.stuck(ctx, fmt.Errorf("%v after the last fault, exchange %d (%s) %s", patience, i, x, x.outcome()))
+			return false
+		}
+	}
+}
+
+// stuck records that the fleet did not get over a fault, which ends the run.
+func (r *run) stuck(ctx context.Context, why error) {
+	if ctx.Err() == nil {
+		r.write(func(record *Record) { record.Stuck = append(record.Stuck, why.Error()) })
+	}
+}
+
+// sound reports whether nothing is stuck, and no node has died of itself.
+func (r *run) sound() (sound bool) {
+	death := r.fleet.Err()
+	r.write(func(record *Record) {
+		if death != nil && len(record.Stuck) == 0 {
+			record.Stuck = append(record.Stuck, death.Error())
+		}
+		sound = len(record.Stuck) == 0
+	})
+	return sound
+}
+
+// must aborts the run if a step that is the lab's own business failed.
+func (r *run) must(err error) {
+	if err != nil {
+		r.abort(err)
+	}
+}
+
+func (r *run) write(change func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(r.record)
+}
+
+func (r *run) eachSite(do func(*site)) {
+	var all sync.WaitGroup
+	for _, s := range r.sites {
+		all.Go(func() { do(s) })
+	}
+	all.Wait()
+}
+
+// random gives each actor a stream of its own.
+func (r *run) random(role string, index int) *rand.Rand {
+	var seed [32]byte
+	copy(seed[:], fmt.Sprintf("%x %x %s", r.Fleet.Seed, index, role))
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+// call makes one HTTP request. The status is 0 if no whole reply came.
+func (r *run) call(ctx context.Context, method, url, contentType, body string) (status int, reply []byte) {
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	if err != nil {
+		r.abort(err)
+		return 0, nil
+	}
+	if contentType != "" {
+		request.Header.Set("Content-Type", contentType)
+	}
+	response, err := r.http.Do(request)
+	if err != nil {
+		return 0, []byte(err.Error())
+	}
+	defer response.Body.Close()
+	if reply, err = io.ReadAll(response.Body); err != nil {
+		return 0, []byte(err.Error())
+	}
+	return response.StatusCode, reply
+}
+
+// now leaves out the monotonic reading, so that a saved record is judged just as a fresh one.
+func now() time.Time { return time.Now().Round(0) }
+
+// hoursAgo is the start of the fleet's present hour, or of one before it.
+func hoursAgo(n int) time.Time { return now().Truncate(hour).Add(-time.Duration(n) * hour) }
+
+// sleep reports whether it slept to the end.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func upTo(rng *rand.Rand, d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
+
+func oneOf[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }

@@ -1,0 +1,64 @@
+package check
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+var seed = flag.Uint64("seed", rand.Uint64N(1e9), "the seed of the traffic and the faults")
+
+// TestFleetKeepsItsPromises is the short run.
+func TestFleetKeepsItsPromises(t *testing.T) {
+	config := Config{Fleet: DefaultFleet(*seed), Faults: 30, Answers: 300}
+	config.Fleet.Binary = launchtest.Binary(t)
+	if _, err := exec.LookPath("etcd"); err == nil || os.Getenv("TREETOP_TEST_ALL") == "1" {
+		config.Fleet.Coordinators = 2
+	} else {
+		t.Log("etcd is not installed, so there is only one coordinator")
+	}
+	// A failure leaves this folder, with the record and the logs.
+	dir, err := os.MkdirTemp("", "treetop-check-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Fleet.Dir = dir
+	record, err := Run(t.Context(), config)
+	saved := filepath.Join(dir, "check.json.gz")
+	if err == nil {
+		err = record.Save(saved)
+	}
+	if err != nil {
+		t.Fatalf("%v\nThe logs are in %s.", err, dir)
+	}
+	verdict := Judge(record)
+	t.Logf("seed %d\n%s", *seed, report(verdict))
+	if len(verdict.Violations) > 0 {
+		t.Fatalf("Promises were broken. The logs are beside the record: treetop lab check --judge %s", saved)
+	}
+	defer os.RemoveAll(dir)
+	// Certain and Behind need luck to come up in so short a run; TestJudge has them for sure.
+	for _, promise := range promises {
+		if verdict.Tests[promise] == 0 && promise != Certain && promise != Behind {
+			t.Errorf("the run never put %q to the test", promise)
+		}
+	}
+	if record, err = Load(saved); err != nil {
+		t.Fatal(err)
+	}
+	if again := report(Judge(record)); again != report(verdict) {
+		t.Errorf("the saved record is judged differently:\n%s", again)
+	}
+}
+
+func report(v *Verdict) string {
+	var text strings.Builder
+	v.Print(&text, 3)
+	return text.String()
+}

@@ -1,0 +1,283 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/launch"
+)
+
+// A Kind is a kind of fault.
+type Kind string
+
+const (
+	kill       Kind = "kill"        // SIGKILL, and a start on the same disk
+	pause      Kind = "pause"       // SIGSTOP and SIGCONT
+	cutBoth    Kind = "cut"         // a branch's link carries nothing
+	cutUp      Kind = "cut-up"      // it hears, but is not heard
+	cutDown    Kind = "cut-down"    // it is heard, but does not hear
+	slow       Kind = "slow"        // its link is thin, long and lossy
+	wipe       Kind = "wipe"        // a start on an empty disk
+	rollBack   Kind = "roll-back"   // a start on an old copy of the disk
+	restore    Kind = "restore"     // a branch starts from a backup
+	twin       Kind = "twin"        // a second process has a branch's identity
+	wrongClock Kind = "wrong-clock" // a start with a clock that is off
+	relabel    Kind = "relabel"     // a new roster moves every branch to another region
+
+	// acceptLoss is no fault but an administrator's cure. It is recorded as one
+	// because it, too, changes what a branch can be held to.
+	acceptLoss Kind = "accept-loss"
+)
+
+// Kinds lists the faults that a run can draw from.
+func Kinds() []Kind {
+	return []Kind{kill, pause, cutBoth, cutUp, cutDown, slow, wipe, rollBack, restore, twin, wrongClock, relabel}
+}
+
+// silences reports whether a branch cannot answer anything while the fault has struck.
+func (k Kind) silences() bool { return k != slow && k != twin && k != acceptLoss }
+
+// Storms alternate with calms, or a question about the whole fleet would never be exact.
+const stormLength, calmLength = 24 * time.Second, 8 * time.Second
+
+// A troublemaker makes one fault after another.
+type troublemaker struct {
+	// deck is dealt in random order and then again, so a short run has every kind.
+	deck []Kind
+	// gap is the longest rest between two faults.
+	gap    time.Duration
+	strike func(context.Context, *rand.Rand, Kind)
+}
+
+func (r *run) troublemakers() []troublemaker {
+	var all []troublemaker
+	add := func(gap time.Duration, strike func(context.Context, *rand.Rand, Kind), deck ...Kind) {
+		deck = slices.DeleteFunc(deck, func(k Kind) bool { return r.Kinds != nil && !slices.Contains(r.Kinds, k) })
+		if len(deck) > 0 {
+			all = append(all, troublemaker{deck, gap, strike})
+		}
+	}
+	for range max(1, len(r.sites)/12) {
+		add(time.Second, r.strikeBranch, kill, pause, cutBoth, cutUp, cutDown, slow)
+		add(time.Second, r.strikeBranch, kill, wipe, rollBack, restore, twin, wrongClock)
+	}
+	// One troublemaker has all the coordinators, so that the others are always sound.
+	var coordinators []*server
+	for i, c := range r.fleet.Coordinators {
+		coordinators = append(coordinators, &server{run: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
+	}
+	add(12*time.Second, func(ctx context.Context, rng *rand.Rand, kind Kind) {
+		oneOf(rng, coordinators...).strike(ctx, rng, kind)
+	}, kill, kill, pause, wipe, rollBack, wrongClock)
+	if e := r.fleet.Etcd; e != nil {
+		etcd := &server{run: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
+		add(30*time.Second, etcd.strike, kill, kill, pause, wipe, rollBack)
+	}
+	add(20*time.Second, r.relabel, relabel)
+	return all
+}
+
+// run makes faults until over is closed. It always sees a fault through to its end.
+func (t troublemaker) run(ctx context.Context, rng *rand.Rand, over <-chan struct{}) {
+	for began := time.Now(); ; {
+		for _, card := range rng.Perm(len(t.deck)) {
+			wait := upTo(rng, t.gap)
+			if phase := (time.Since(began) + wait) % (stormLength + calmLength); phase > stormLength {
+				wait += stormLength + calmLength - phase
+			}
+			select {
+			case <-over:
+				return
+			case <-time.After(wait):
+				t.strike(ctx, rng, t.deck[card])
+			}
+		}
+	}
+}
+
+// inflict does something, lets it last, undoes it, and records when.
+func (r *run) inflict(ctx context.Context, n node, kind Kind, lasts time.Duration, do, undo func()) {
+	f := &Fault{Part: n.part, Index: n.index, Kind: kind, Began: now()}
+	do()
+	f.Struck = now()
+	sleep(ctx, lasts)
+	f.Lifted = now()
+	undo()
+	f.Ended = now()
+	r.write(func(record *Record) { record.Faults = append(record.Faults, f) })
+}
+
+// outage is how long a fault lasts: at times less than a question, and at times
+// more than it takes to notice a silence.
+func outage(rng *rand.Rand) time.Duration {
+	return upTo(rng, oneOf(rng, 100*time.Millisecond, time.Second, 3*time.Second, 7*time.Second))
+}
+
+func wrongTime(rng *rand.Rand) time.Duration {
+	return oneOf(rng, hour/3, 3*hour, 10*hour, 20*time.Minute) * oneOf[time.Duration](rng, 1, -1)
+}
+
+func (r *run) strikeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
+	for _, i := range rng.Perm(len(r.sites)) {
+		if s := r.sites[i]; (kind != wrongClock || takesWrongClock(i)) && s.busy.TryLock() {
+			defer s.busy.Unlock()
+			if s.life != nil {
+				s.strike(ctx, rng, kind)
+			}
+			return
+		}
+	}
+}
+
+func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
+	inflict := func(do, undo func()) { s.inflict(ctx, node{branchPart, s.Index}, kind, outage(rng), do, undo) }
+	die := func() { s.kill(ctx) }
+	switch kind {
+	case kill:
+		inflict(die, func() { s.start(ctx, s.ownDisk()) })
+	case pause:
+		inflict(s.Pause, s.Resume)
+	case cutBoth, cutUp, cutDown:
+		inflict(func() { s.Link.Cut(kind != cutDown, kind != cutUp) }, func() { s.Link.Cut(false, false) })
+	case slow:
+		usual := s.Link.Shape()
+		bad := emulator.Shape{Kbps: oneOf(rng, 32, 128, 2000), RTT: upTo(rng, 2*time.Second), Loss: oneOf(rng, 0, 0.05, 0.3)}
+		inflict(func() { s.Link.Set(bad) }, func() { s.Link.Set(usual) })
+	case wipe:
+		inflict(die, func() { s.must(s.Wipe()); s.start(ctx, Life{Origin: fromNothing}) })
+	case rollBack:
+		inflict(die, func() { s.must(s.RestoreData(s.saved("copy"))); s.start(ctx, s.copy) })
+	case restore:
+		inflict(die, func() { s.restoreBackup(ctx); s.start(ctx, s.backup) })
+	case twin:
+		s.runTwin(ctx, rng)
+	case wrongClock:
+		// The clock stays wrong until the next start.
+		inflict(die, func() {
+			life := s.ownDisk()
+			life.Skew = wrongTime(rng)
+			s.start(ctx, life)
+		})
+	}
+	if s.life == nil {
+		return
+	}
+	switch rng.IntN(6) {
+	case 0:
+		s.takeCopy()
+	case 1:
+		s.takeBackup(ctx)
+	case 2:
+		if kind == wipe || kind == rollBack || kind == restore {
+			// What a branch owes must outlast a crash in the middle of the replay.
+			sleep(ctx, upTo(rng, time.Second))
+			s.strike(ctx, rng, kill)
+		}
+	}
+}
+
+// runTwin starts a clone of the branch, from an old copy or from a fresh one.
+func (s *site) runTwin(ctx context.Context, rng *rand.Rand) {
+	clone, err := s.Twin()
+	if s.must(err); err != nil {
+		return
+	}
+	if rng.IntN(2) == 0 {
+		s.takeCopy()
+	}
+	life := s.copy
+	life.Origin = asTwin
+	s.inflict(ctx, node{branchPart, s.Index}, twin, time.Second+outage(rng), func() {
+		s.must(clone.RestoreData(s.saved("copy")))
+		life.Started = now()
+		s.must(clone.Start())
+		s.greet(ctx, clone, &life)
+	}, func() { s.bury(ctx, clone, &life) })
+}
+
+// A server is a coordinator or etcd.
+type server struct {
+	*run
+	node
+	*launch.Process
+	dir     string
+	hasCopy bool
+}
+
+func (s *server) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
+	copyDir := s.dir + "+copy"
+	if !s.hasCopy || kind != rollBack && rng.IntN(2) == 0 {
+		s.inflict(ctx, s.node, pause, 0, func() { s.Pause(); s.must(s.SaveData(copyDir)) }, s.Resume)
+		s.hasCopy = true
+		sleep(ctx, time.Second)
+	}
+	die := func() {
+		if err := s.Err(); err != nil {
+			s.stuck(ctx, err)
+		}
+		s.Kill()
+	}
+	start := func(args ...string) {
+		s.must(s.Start(args...))
+		if err := s.WaitReady(ctx); err != nil {
+			s.stuck(ctx, fmt.Errorf("after a fault (%s): %w", kind, err))
+		}
+	}
+	inflict := func(do, undo func()) { s.inflict(ctx, s.node, kind, outage(rng), do, undo) }
+	switch kind {
+	case kill:
+		inflict(die, func() { start() })
+	case pause:
+		inflict(s.Pause, s.Resume)
+	case wipe:
+		inflict(die, func() { s.must(s.Wipe()); start() })
+	case rollBack:
+		inflict(die, func() { s.must(s.RestoreData(copyDir)); start() })
+	case wrongClock:
+		inflict(func() { die(); start(skewArgs(wrongTime(rng))...); sleep(ctx, 3*time.Second) }, func() { die(); start() })
+	}
+}
+
+// relabel puts one of two rosters. It may be refused, as when etcd is down.
+func (r *run) relabel(ctx context.Context, rng *rand.Rand, kind Kind) {
+	roster, shift := "name,kbps,region\n", rng.IntN(2)
+	for i, s := range r.sites {
+		roster += fmt.Sprintf("%s,%d,%s\n", s.Name, s.NominalKbps, region(i, len(r.sites), shift))
+	}
+	r.inflict(ctx, node{rosterPart, 0}, kind, 0, func() {
+		r.call(ctx, http.MethodPut, oneOf(rng, r.fleet.CoordinatorURLs...)+"/v1/roster", "text/csv", roster)
+	}, func() {})
+}
+
+// administer accepts the losses that nothing can replay, and no others: those of
+// anonymous batches, at a branch whose numbered ones are all back.
+func (r *run) administer(ctx context.Context) {
+	for c := 0; sleep(ctx, time.Second); c = (c + 1) % len(r.fleet.Coordinators) {
+		list, err := r.clients[c].Branches(ctx)
+		if err != nil {
+			continue
+		}
+		for _, b := range list.Branches {
+			i := slices.Index(r.record.Branches, b.Name)
+			if i < 0 || b.State != client.StateBehind || !takesAnonymous(i) || !r.sites[i].busy.TryLock() {
+				continue
+			}
+			if s := r.sites[i]; s.lostDisk && s.replaying.Load() == 0 {
+				f := &Fault{Part: branchPart, Index: i, Kind: acceptLoss, Began: now()}
+				status, _ := r.call(ctx, http.MethodPost, r.fleet.CoordinatorURLs[c]+"/v1/branches/"+b.Name+"/accept-loss", "application/json", "")
+				if f.Ended = now(); status/100 != 2 {
+					// It may still be on its way.
+					f.Ended = f.Ended.Add(markDelay)
+				}
+				r.write(func(record *Record) { record.Faults = append(record.Faults, f) })
+			}
+			r.sites[i].busy.Unlock()
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A Promise is something that Treetop says of itself. docs/promises.md states each in full.
+type Promise string
+
+// The promises that the check holds a record against.
+const (
+	Durable       Promise = "durable"        // an acknowledged batch survives
+	Once          Promise = "once"           // and counts once, in order
+	OneSnapshot   Promise = "one-snapshot"   // an answer names a real snapshot of each branch
+	Exact         Promise = "exact"          // an exact answer is the true top k there
+	Bounds        Promise = "bounds"         // any answer's bounds hold there
+	Certain       Promise = "certain"        // a certain row is in the top k
+	MissingListed Promise = "missing-listed" // who was left out is listed
+	Fresh         Promise = "fresh"          // snapshots are no older than asked
+	Behind        Promise = "behind"         // a branch known to have lost batches is left out
+	Windows       Promise = "windows"        // a window holds the batches that arrived in it
+	ThreeRounds   Promise = "three-rounds"   // a question takes at most three round trips
+	Available     Promise = "available"      // no question fails while a coordinator lives
+	Recovers      Promise = "recovers"       // answers are exact again once faults end
+)
+
+var promises = []Promise{Durable, Once, OneSnapshot, Exact, Bounds, Certain, MissingListed, Fresh, Behind, Windows, ThreeRounds, Available, Recovers}
+
+// A Violation is evidence that a promise was broken.
+type Violation struct {
+	Promise Promise
+	At      time.Time
+	// Where points into the record, and What says how the promise was broken.
+	Where, What string
+}
+
+// A judge holds a record against the promises. It knows nothing but the record.
+type judge struct {
+	*Record
+	traffic *traffic
+	keys    map[string]int
+	lives   [][]*history // by branch
+	times   []timetable  // by branch
+	// batches[branch][producer][n-1] is batch n.
+	batches [][producers][][]update
+	faults  map[node][]*Fault
+
+	mu      sync.Mutex
+	verdict *Verdict
+}
+
+type node struct {
+	part  Part
+	index int
+}
+
+// A reading is one snapshot that one answer names.
+type reading struct {
+	*Exchange
+	client.Snapshot
+	exchange int
+	life     *history
+	missing  bool
+	// The answer counts what is in one of ends and not in one of starts.
+	starts, ends []Progress
+}
+
+// Judge holds a record against every promise.
+func Judge(record *Record) *Verdict {
+	j := &judge{
+		Record: record, traffic: newTraffic(record.Seed, len(record.Branches)), keys: map[string]int{},
+		lives: make([][]*history, len(record.Branches)), times: make([]timetable, len(record.Branches)),
+		batches: make([][producers][][]update, len(record.Branches)), faults: map[node][]*Fault{},
+		verdict: newVerdict(record),
+	}
+	for i, key := range j.traffic.keys {
+		j.keys[key] = i
+	}
+	for _, fault := range record.Faults {
+		n := node{fault.Part, fault.Index}
+		j.faults[n] = append(j.faults[n], fault)
+	}
+	j.readLives()
+
+	readings := make([][]*reading, len(record.Exchanges))
+	inParallel(len(readings), func(i int) { readings[i] = j.exchange(i) })
+	byBranch := make([][]*reading, len(record.Branches))
+	for _, r := range slices.Concat(readings...) {
+		byBranch[r.life.Branch] = append(byBranch[r.life.Branch], r)
+	}
+	inParallel(len(byBranch), func(branch int) {
+		j.updates(branch, byBranch[branch])
+		j.freshness(byBranch[branch])
+		j.rollbacks(branch, byBranch[branch])
+		j.windows(branch, byBranch[branch])
+	})
+	j.rounds()
+	j.hold(Recovers, true, nil)
+	for _, what := range record.Stuck {
+		j.hold(Recovers, false, func() Violation { return Violation{Where: "the fleet", What: what} })
+	}
+	slices.SortFunc(j.verdict.Violations, func(a, b Violation) int {
+		return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.What, b.What))
+	})
+	return j.verdict
+}
+
+func (j *judge) readLives() {
+	all := make([]*history, len(j.Lives))
+	for i, life := range j.Lives {
+		var parent *history
+		if life.Origin != fromNothing {
+			parent = all[life.Parent]
+		}
+		all[i] = newHistory(life, parent)
+		b := life.Branch
+		j.lives[b] = append(j.lives[b], all[i])
+		j.times[b].add(life)
+		for p, tried := range all[i].tried {
+			for n := uint64(len(j.batches[b][p])); n < min(tried, maxBatches); n++ {
+				j.batches[b][p] = append(j.batches[b][p], j.traffic.batch(b, p, n+1))
+			}
+		}
+	}
+}
+
+// maxBatches is far more than a producer sends in a day. It keeps a branch that
+// makes a wild claim about its progress from exhausting the judge's memory.
+const maxBatches = 1 << 21
+
+// hold counts one test of a promise, and keeps the evidence if it failed.
+func (j *judge) hold(promise Promise, kept bool, evidence func() Violation) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.verdict.Tests[promise]++
+	if !kept {
+		v := evidence()
+		v.Promise = promise
+		j.verdict.Violations = append(j.verdict.Violations, v)
+	}
+	return kept
+}
+
+// ofExchange tests a promise on one question and its answer.
+func (j *judge) ofExchange(i int, promise Promise, kept bool, format string, args ...any) bool {
+	return j.hold(promise, kept, func() Violation {
+		x := j.Exchanges[i]
+		return Violation{At: x.Sent, Where: fmt.Sprintf("exchange %d (%s)", i, x), What: fmt.Sprintf(format, args...)}
+	})
+}
+
+// ofReading tests a promise on one snapshot in an answer.
+func (j *judge) ofReading(r *reading, promise Promise, kept bool, format string, args ...any) {
+	j.ofExchange(r.exchange, promise, kept, "%s at seq %d of epoch %s (%s): "+format,
+		append([]any{j.Branches[r.life.Branch], r.Seq, r.Epoch, r.life.Origin}, args...)...)
+}
+
+// ofLife tests a promise on one branch process.
+func (j *judge) ofLife(h *history, promise Promise, kept bool, format string, args ...any) {
+	j.hold(promise, kept, func() Violation {
+		where := fmt.Sprintf("%s in epoch %s (%s)", j.Branches[h.Branch], h.Epoch, h.Origin)
+		return Violation{At: h.Started, Where: where, What: fmt.Sprintf(format, args...)}
+	})
+}
+
+// troubled reports whether a node was under a fault at some time from from to
+// to. If kinds are given, only those count.
+func (j *judge) troubled(n node, from, to time.Time, kinds ...Kind) bool {
+	return slices.ContainsFunc(j.faults[n], func(f *Fault) bool {
+		return f.overlaps(from, to) && (len(kinds) == 0 || slices.Contains(kinds, f.Kind))
+	})
+}
+
+func inParallel(n int, do func(i int)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), 4) {
+		workers.Go(func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				do(i)
+			}
+		})
+	}
+	workers.Wait()
+}

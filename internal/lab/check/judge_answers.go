@@ -1,0 +1,274 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/client"
+)
+
+// exchange checks all that can be told from one answer alone, and returns the snapshots that it names.
+func (j *judge) exchange(i int) []*reading {
+	x := j.Exchanges[i]
+	// A client that fails over always has a sound coordinator to turn to.
+	if x.Coordinator == anyCoordinator || !j.troubled(node{coordinatorPart, x.Coordinator}, x.Sent, x.Received) {
+		j.ofExchange(i, Available, x.Failure == "", "%s", x.Failure)
+	}
+	if x.Failure != "" {
+		return nil
+	}
+	missing := j.attendance(i)
+	_, snapshots, _ := x.scope()
+	var readings []*reading
+	for name, snapshot := range snapshots {
+		if r := j.read(i, name, snapshot); r != nil {
+			r.missing = missing[name]
+			readings = append(readings, r)
+		}
+	}
+	if len(readings) == len(snapshots) {
+		unbounded := false
+		for name := range missing {
+			_, bounded := snapshots[name]
+			unbounded = unbounded || !bounded
+		}
+		j.figures(i, readings, unbounded)
+	}
+	return readings
+}
+
+// attendance checks that an answer accounts for just the branches asked about, and returns the missing.
+func (j *judge) attendance(i int) map[string]bool {
+	x := j.Exchanges[i]
+	status, snapshots, list := x.scope()
+	j.ofExchange(i, MissingListed, (status == client.Exact) == (len(list) == 0), "it is %s with %d branches missing", status, len(list))
+
+	reasons := []client.Reason{client.Unreachable, client.Late, client.Restarted, client.Behind, client.OverBudget}
+	missing, mentioned := map[string]bool{}, map[string]bool{}
+	for _, m := range list {
+		j.ofExchange(i, MissingListed, !missing[m.Branch] && slices.Contains(reasons, m.Reason), "%s is listed twice, or for the unknown reason %q", m.Branch, m.Reason)
+		missing[m.Branch], mentioned[m.Branch] = true, true
+	}
+	for name := range snapshots {
+		mentioned[name] = true
+	}
+	got := slices.Sorted(maps.Keys(mentioned))
+	one, other := selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1)
+	j.ofExchange(i, MissingListed, slices.Equal(got, one) || slices.Equal(got, other), "it accounts for %v, but the roster selects %v or %v", got, one, other)
+
+	for branch, name := range j.Branches {
+		for _, f := range j.faults[node{branchPart, branch}] {
+			if mentioned[name] && f.Kind.silences() && f.Struck.Before(x.oldest()) && f.Lifted.After(x.Received) {
+				j.ofExchange(i, MissingListed, missing[name], "%s is counted, but was out of reach (%s) all the while", name, f.Kind)
+			}
+		}
+	}
+	return missing
+}
+
+// read works out which batches a named snapshot stands for.
+func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
+	r := &reading{Exchange: j.Exchanges[i], Snapshot: snapshot, exchange: i, starts: []Progress{{}}}
+	if branch := slices.Index(j.Branches, name); branch >= 0 {
+		for _, h := range j.lives[branch] {
+			if h.Epoch == snapshot.Epoch {
+				r.life, r.ends = h, h.at(snapshot.Seq)
+			}
+		}
+	}
+	if !j.ofExchange(i, OneSnapshot, len(r.ends) > 0, "%s never was at seq %d in epoch %s", name, snapshot.Seq, snapshot.Epoch) {
+		return nil
+	}
+	if !r.Question.Since.IsZero() && !j.ofExchange(i, Windows, r.SinceSeq != nil, "%s has no since_seq", name) {
+		return nil
+	}
+	if r.SinceSeq != nil {
+		r.starts = r.life.at(*r.SinceSeq)
+		sound := len(r.starts) > 0 && *r.SinceSeq <= r.Seq && (*r.SinceSeq == 0 || !r.Question.Since.IsZero())
+		if !j.ofExchange(i, Windows, sound, "%s has a window from seq %d to seq %d", name, *r.SinceSeq, r.Seq) {
+			return nil
+		}
+	}
+	return r
+}
+
+// A span is the batches of one branch that are in end and not in start.
+type span struct {
+	branch     int
+	start, end Progress
+}
+
+// A finding is the outcome of one test of an answer's figures.
+type finding struct {
+	promise Promise
+	broken  string // empty if the promise was kept
+}
+
+// maxWorlds limits how many orders of the batches in doubt are tried for one answer.
+const maxWorlds = 1024
+
+// figures recounts an answer from the batches themselves. It must be true in
+// at least one world: one choice, for each branch, of what its seq stands for.
+func (j *judge) figures(i int, readings []*reading, unbounded bool) {
+	choices, worlds := make([][]span, len(readings)), 1
+	for b, r := range readings {
+		for _, end := range r.ends {
+			for _, start := range r.starts {
+				if end.covers(start) {
+					choices[b] = append(choices[b], span{r.life.Branch, start, end})
+				}
+			}
+		}
+		worlds = min(worlds*len(choices[b]), maxWorlds)
+	}
+	if !j.ofExchange(i, Windows, worlds > 0, "a window ends before it starts") {
+		return
+	}
+	var findings []finding
+	for world := range worlds {
+		spans := make([]span, len(choices))
+		for b, options := range choices {
+			spans[b], world = options[world%len(options)], world/len(options)
+		}
+		if x := j.Exchanges[i]; x.Item != nil {
+			findings = j.itemFigures(x, spans)
+		} else {
+			findings = j.topFigures(x, spans, unbounded)
+		}
+		if !slices.ContainsFunc(findings, func(f finding) bool { return f.broken != "" }) {
+			break
+		}
+	}
+	for _, f := range findings {
+		j.ofExchange(i, f.promise, f.broken == "", "%s", f.broken)
+	}
+}
+
+// count adds one counter of a span's batches to totals, by key.
+func (j *judge) count(totals []uint64, s span, counter int) {
+	for p, batches := range j.batches[s.branch] {
+		for _, batch := range batches[min(s.start[p], maxBatches):min(s.end[p], maxBatches)] {
+			for _, u := range batch {
+				totals[u.key] += u.values[counter]
+			}
+		}
+	}
+}
+
+func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding {
+	q, answer, keys := x.Question, x.Answer, j.traffic.keys
+	totals := make([]uint64, len(keys))
+	for _, s := range spans {
+		j.count(totals, s, slices.Index(counters[:], q.By))
+	}
+	var ranking []int
+	for key, total := range totals {
+		if total > 0 && strings.HasPrefix(keys[key], q.Prefix) {
+			ranking = append(ranking, key)
+		}
+	}
+	slices.SortFunc(ranking, func(a, b int) int {
+		return cmp.Or(cmp.Compare(totals[b], totals[a]), strings.Compare(keys[a], keys[b]))
+	})
+	top := ranking[:min(q.K, len(ranking))]
+
+	findings := []finding{{promise: Bounds}}
+	broken := func(promise Promise, format string, args ...any) {
+		// The first flaw in an answer says enough.
+		if !slices.ContainsFunc(findings, func(f finding) bool { return f.promise == promise && f.broken != "" }) {
+			findings = append(findings, finding{promise, fmt.Sprintf(format, args...)})
+		}
+	}
+	exact := answer.Status == client.Exact
+	if exact {
+		findings = append(findings, finding{promise: Exact})
+		if len(answer.Items) != len(top) {
+			broken(Exact, "it lists %d items of %d", len(answer.Items), len(top))
+		}
+	} else if slices.ContainsFunc(answer.Items, func(it client.Item) bool { return it.Certain }) {
+		findings = append(findings, finding{promise: Certain})
+	}
+	// holds reports whether an upper bound is true of a total, and is null when it has to be.
+	holds := func(upper *client.Count, total uint64) bool {
+		if upper == nil {
+			return !exact
+		}
+		return !unbounded && uint64(*upper) >= total
+	}
+
+	listed, inTop := make([]bool, len(keys)), make([]bool, len(keys))
+	for _, key := range top {
+		inTop[key] = true
+	}
+	for row, it := range answer.Items {
+		key, known := j.keys[it.Key]
+		if !known || listed[key] || !strings.HasPrefix(it.Key, q.Prefix) || it.Rank != row+1 || row >= q.K || row > 0 && it.Lower > answer.Items[row-1].Lower {
+			broken(Bounds, "row %d, %.60q with rank %d, does not belong there", row+1, it.Key, it.Rank)
+			continue
+		}
+		listed[key] = true
+		total := totals[key]
+		if uint64(it.Lower) > total || !holds(it.Upper, total) {
+			broken(Bounds, "%.60q is given as %d to %s, and is %d (some branch has no snapshot: %t)", it.Key, it.Lower, show(it.Upper), total, unbounded)
+		}
+		if it.Certain && (unbounded || !inTop[key]) {
+			broken(Certain, "%.60q is called certain, and is number %d (some branch has no snapshot: %t)", it.Key, slices.Index(ranking, key)+1, unbounded)
+		}
+		switch {
+		case !exact:
+			if it.Total != nil {
+				broken(Bounds, "%.60q has a total in an incomplete answer", it.Key)
+			}
+		case row < len(top) && key != top[row]:
+			broken(Exact, "number %d is %.60q with %d, not %.60q with %d", row+1, keys[top[row]], totals[top[row]], it.Key, total)
+		case it.Total == nil || it.Upper == nil || uint64(*it.Total) != total || it.Lower != *it.Total || *it.Upper != *it.Total:
+			broken(Exact, "%.60q is given as %s (%d to %s), and is %d", it.Key, show(it.Total), it.Lower, show(it.Upper), total)
+		}
+	}
+	name, most := "", uint64(0)
+	if at := slices.IndexFunc(ranking, func(key int) bool { return !listed[key] }); at >= 0 {
+		name, most = keys[ranking[at]], totals[ranking[at]]
+	}
+	if !holds(answer.UnlistedUpper, most) {
+		broken(Bounds, "unlisted_upper is %s, and the unlisted %.60q is %d (some branch has no snapshot: %t)", show(answer.UnlistedUpper), name, most, unbounded)
+	}
+	return findings
+}
+
+func (j *judge) itemFigures(x *Exchange, spans []span) []finding {
+	promise, sums := Bounds, x.Item.Lower
+	if x.Item.Status == client.Exact {
+		promise, sums = Exact, x.Item.Totals
+	} else if len(x.Item.Totals) > 0 {
+		return []finding{{Bounds, "it has totals, though incomplete"}}
+	}
+	for c, counter := range counters {
+		held := map[string]client.Count{}
+		for _, holder := range x.Item.Holders {
+			held[holder.Branch] = holder.Values[counter]
+		}
+		var sum client.Count
+		for _, s := range spans {
+			totals := make([]uint64, len(j.traffic.keys))
+			j.count(totals, s, c)
+			name, value := j.Branches[s.branch], client.Count(totals[j.keys[x.Key]])
+			if sum += value; held[name] != value {
+				return []finding{{promise, fmt.Sprintf("%s at %s is given as %d, and is %d", counter, name, held[name], value)}}
+			}
+		}
+		if sums[counter] != sum {
+			return []finding{{promise, fmt.Sprintf("%s is given as %d, and is %d", counter, sums[counter], sum)}}
+		}
+	}
+	return []finding{{promise: promise}}
+}
+
+func show(count *client.Count) string {
+	if count == nil {
+		return "null"
+	}
+	return fmt.Sprint(*count)
+}

@@ -1,0 +1,166 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A story is a small, honest record written by hand. Time moves in seconds from an hour's edge.
+//
+//	 1-2   b0 and b1 each take batch 1 of producers 0 and 1
+//	 3     exchange 0: exact
+//	11     b0 takes batch 2 of producer 0
+//	12     exchange 1: exact, for the window since 10
+//	13     b0 is sent batch 3 of producer 0 and batch 2 of producer 1, and answers neither
+//	14     exchange 2: exact, with just one of those two
+//	15-20  b0 is dead; exchange 3 is incomplete, and bounds it at its first snapshot
+//	20     b0 is back with both
+//	31     b1 is back from a wipe; exchange 4 leaves it out as behind
+type story struct{ *Record }
+
+func at(seconds float64) time.Time {
+	return time.Unix(1_800_000_000, 0).Add(time.Duration(seconds * float64(time.Second)))
+}
+
+func newStory() story {
+	s := story{&Record{Seed: 1, Hour: 10 * time.Second, Branches: []string{"b0", "b1"}, Coordinators: 1}}
+	post := func(t float64, epoch string, producer int, number, seq uint64) Post {
+		p := Post{Producer: producer, Number: number, Sent: at(t), Received: at(t + 0.1)}
+		if seq > 0 {
+			p.Status, p.Epoch, p.Seq = http.StatusOK, epoch, seq
+		}
+		return p
+	}
+	s.Lives = []*Life{
+		{Origin: fromNothing, Epoch: "a", Started: at(0), Ended: at(15), Reads: map[string]float64{"1": 3}, Posts: []Post{
+			post(1, "a", 0, 1, 1), post(11, "a", 0, 2, 3), post(13, "a", 0, 3, 0), post(2, "a", 1, 1, 2), post(13, "a", 1, 2, 0)}},
+		{Branch: 1, Origin: fromNothing, Epoch: "b", Started: at(0), Ended: at(30), Posts: []Post{post(1, "b", 0, 1, 1), post(2, "b", 1, 1, 2)}},
+		{Origin: fromOwnDisk, CopiedAt: at(15), Epoch: "c", Started: at(20), Ended: at(40), Base: Progress{3, 2}, BaseSeq: 5},
+		{Branch: 1, Origin: fromNothing, Epoch: "d", Started: at(31), Ended: at(40)},
+	}
+	s.Faults = []*Fault{{Part: branchPart, Kind: kill, Began: at(15), Struck: at(15), Lifted: at(20), Ended: at(20)}}
+	s.Exchanges = []*Exchange{
+		answered(3, "a", Progress{}, Progress{1, 1}, "b", Progress{}, Progress{1, 1}),
+		answered(12, "a", Progress{1, 1}, Progress{2, 1}, "b", Progress{1, 1}, Progress{1, 1}),
+		answered(14, "a", Progress{}, Progress{2, 2}, "b", Progress{}, Progress{1, 1}),
+		without("b0", client.Unreachable, answered(17, "a", Progress{}, Progress{1, 1}, "b", Progress{}, Progress{1, 1})),
+		without("b1", client.Behind, answered(33, "c", Progress{}, Progress{3, 2}, "b", Progress{}, Progress{1, 1})),
+	}
+	s.Exchanges[1].Question.Since = at(10)
+	s.Trials = []*Trial{{RoundTrip: 200 * time.Millisecond, Exchanges: []int{0}}}
+	return s
+}
+
+// answered is an exact answer over the given batches of b0 and b1, counted apart from the judge.
+func answered(t float64, epoch0 string, start0, end0 Progress, epoch1 string, start1, end1 Progress) *Exchange {
+	traffic, totals := newTraffic(1, 2), map[string]client.Count{}
+	answer := &client.Answer{Status: client.Exact, Rounds: 2, Snapshots: map[string]client.Snapshot{}}
+	for _, s := range []span{{0, start0, end0}, {1, start1, end1}} {
+		for p := range named {
+			for n := s.start[p] + 1; n <= s.end[p]; n++ {
+				for _, u := range traffic.batch(s.branch, p, n) {
+					totals[traffic.keys[u.key]] += client.Count(u.values[0])
+				}
+			}
+		}
+		answer.Snapshots[[]string{"b0", "b1"}[s.branch]] = client.Snapshot{
+			Epoch: []string{epoch0, epoch1}[s.branch], Seq: s.end.seq(), SinceSeq: new(s.start.seq()), TakenAt: at(t)}
+	}
+	keys := slices.DeleteFunc(slices.Sorted(slices.Values(traffic.keys)), func(key string) bool { return totals[key] == 0 })
+	slices.SortStableFunc(keys, func(a, b string) int { return int(totals[b]) - int(totals[a]) })
+	k := len(keys) - 1
+	for i, key := range keys[:k] {
+		total := totals[key]
+		answer.Items = append(answer.Items, client.Item{Rank: i + 1, Key: key, Total: new(total), Lower: total, Upper: new(total), Certain: true})
+	}
+	answer.UnlistedUpper = new(totals[keys[k]])
+	return &Exchange{Question: client.Question{By: counters[0], K: k}, Sent: at(t), Received: at(t + 0.5), Answer: answer}
+}
+
+func without(branch string, reason client.Reason, x *Exchange) *Exchange {
+	x.Answer.Status, x.Answer.Missing = client.Incomplete, []client.Missing{{Branch: branch, Reason: reason}}
+	for i := range x.Answer.Items {
+		x.Answer.Items[i].Total = nil
+	}
+	return x
+}
+
+// TestJudge tells the story with one lie at a time.
+func TestJudge(t *testing.T) {
+	if v := Judge(newStory().Record); len(v.Violations) > 0 {
+		t.Fatalf("the honest story is condemned:\n%s", report(v))
+	}
+	none, first := Progress{}, Progress{1, 1}
+	wiped := func() *Exchange { return answered(33, "c", none, Progress{3, 2}, "d", none, none) }
+	for _, test := range []struct {
+		lie    string
+		breaks Promise // "" if the promises allow it
+		tell   func(story)
+	}{
+		{"a restart loses an acknowledged batch", Durable, func(s story) { s.Lives[2].Base, s.Lives[2].BaseSeq = first, 2 }},
+		{"a restart undoes what an answer showed", Durable, func(s story) { s.Lives[2].Base, s.Lives[2].BaseSeq = Progress{2, 1}, 3 }},
+		{"a new batch is called a duplicate", Durable, func(s story) { s.Lives[1].Posts[1].Duplicate = true }},
+		{"a resent batch is applied again", Once, func(s story) {
+			s.Lives[2].Posts = []Post{{Number: 3, Status: http.StatusOK, Epoch: "c", Seq: 6, Sent: at(35), Received: at(36)}}
+		}},
+		{"seq skips", Once, func(s story) { s.Lives[1].Posts[1].Seq++ }},
+		{"a snapshot that never was", OneSnapshot, func(s story) { s.Exchanges[0].Answer.Snapshots["b1"] = client.Snapshot{Epoch: "b", Seq: 3} }},
+		{"an epoch used twice", OneSnapshot, func(s story) { s.Lives[3].Epoch = "b" }},
+		{"figures from a later snapshot", Exact, func(s story) { s.Exchanges[2].Answer.Snapshots = s.Exchanges[0].Answer.Snapshots }},
+		{"the other batch in doubt went first", "", func(s story) { s.Exchanges[2] = answered(14, "a", none, Progress{3, 1}, "b", none, first) }},
+		{"a total is off by one", Exact, func(s story) { *s.Exchanges[0].Answer.Items[0].Total++ }},
+		{"a tie is broken the wrong way", Exact, func(s story) {
+			items := s.Exchanges[0].Answer.Items
+			a, b := &items[len(items)-1], &items[len(items)-2]
+			a.Key, b.Key = b.Key, a.Key
+		}},
+		{"a lower bound is too high", Bounds, func(s story) { s.Exchanges[3].Answer.Items[0].Lower++ }},
+		{"an upper bound is too low", Bounds, func(s story) { *s.Exchanges[3].Answer.Items[0].Upper-- }},
+		{"an unlisted key is above its bound", Bounds, func(s story) { *s.Exchanges[3].Answer.UnlistedUpper-- }},
+		{"bounds without a snapshot", Bounds, func(s story) {
+			s.Exchanges[3] = without("b0", client.Late, answered(17, "a", none, none, "b", none, first))
+			delete(s.Exchanges[3].Answer.Snapshots, "b0")
+		}},
+		{"a loser is called certain", Certain, func(s story) {
+			x := s.Exchanges[3]
+			x.Question.K, x.Answer.Items = 1, x.Answer.Items[1:2]
+			x.Answer.Items[0].Rank, x.Answer.UnlistedUpper = 1, nil
+		}},
+		{"a dead branch is not listed", MissingListed, func(s story) { s.Exchanges[3] = answered(17, "a", none, Progress{3, 2}, "b", none, first) }},
+		{"a branch is passed over", MissingListed, func(s story) { delete(s.Exchanges[1].Answer.Snapshots, "b1") }},
+		{"exact with a branch missing", MissingListed, func(s story) { s.Exchanges[3].Answer.Status = client.Exact }},
+		{"an old snapshot", Fresh, func(s story) { s.Exchanges[2] = answered(14, "a", none, first, "b", none, first) }},
+		{"an old snapshot within max_age", "", func(s story) {
+			s.Exchanges[2] = answered(14, "a", none, first, "b", none, first)
+			s.Exchanges[2].Question.MaxAge = 5 * time.Second
+		}},
+		{"a wiped branch is counted", Behind, func(s story) { s.Exchanges[4] = wiped() }},
+		{"a wiped branch is counted once its loss is accepted", "", func(s story) {
+			s.Exchanges[4] = wiped()
+			s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: acceptLoss, Began: at(32), Ended: at(32.1)})
+		}},
+		{"a wiped branch is counted that nobody can know of", "", func(s story) { s.Exchanges, s.Trials = []*Exchange{wiped()}, nil }},
+		{"a wiped branch is counted after a gap", Behind, func(s story) {
+			s.Exchanges, s.Trials = []*Exchange{wiped()}, nil
+			s.Lives[3].Posts = []Post{{Number: 2, Status: http.StatusConflict, Expected: 1, Sent: at(32), Received: at(32.1)}}
+		}},
+		{"a window is cut short", Windows, func(s story) { s.Exchanges[1].Question.Since = at(0) }},
+		{"a window starts early", Windows, func(s story) { s.Exchanges[2].Question.Since = at(10) }},
+		{"a window runs over", Windows, func(s story) { s.Exchanges[2].Question.Until = at(10) }},
+		{"four rounds owned to", ThreeRounds, func(s story) { s.Exchanges[1].Answer.Rounds = 4 }},
+		{"four rounds seen by a branch", ThreeRounds, func(s story) { s.Lives[0].Reads["more"] = 1 }},
+		{"a round hidden", ThreeRounds, func(s story) { s.Exchanges[0].Answer.Rounds = 1 }},
+		{"a sound coordinator fails", Available, func(s story) { s.Exchanges[1].Answer, s.Exchanges[1].Failure = nil, "503" }},
+		{"never exact again", Recovers, func(s story) { s.Stuck = []string{"b1 is still behind"} }},
+	} {
+		s := newStory()
+		test.tell(s)
+		if v := Judge(s.Record); test.breaks == "" && len(v.Violations) > 0 || test.breaks != "" && v.Broken()[test.breaks] == 0 {
+			t.Errorf("%s: want %q broken, got\n%s", test.lie, test.breaks, report(v))
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+// freshness checks that each branch that answered was read after the question
+// arrived, less its max_age. Batches that a disk lost are the business of rollbacks.
+func (j *judge) freshness(readings []*reading) {
+	for _, r := range readings {
+		if r.missing {
+			continue
+		}
+		j.ofReading(r, Fresh, r.life.Ended.After(r.oldest()), "that process had died %v before the question", r.Sent.Sub(r.life.Ended))
+		if r.Question.Until.IsZero() {
+			acked := r.life.ackedBefore(r.oldest())
+			j.ofReading(r, Fresh, ceiling(r.ends).covers(acked), "it holds batches %v, but %v had been acknowledged", r.ends, acked)
+		}
+	}
+}
+
+// markDelay is how long a coordinator may take to save how far a branch had
+// got, and how long another may take to learn of it.
+const markDelay = 5 * time.Second
+
+// rollbacks checks that a branch is not counted with less than it is known to
+// have had. A disk that was rolled back from outside shows only by a producer's
+// gap or by falling below a coordinator's mark, so only those count as knowing.
+func (j *judge) rollbacks(branch int, readings []*reading) {
+	forgiven := func(since time.Time, r *reading) bool {
+		return j.troubled(node{branchPart, branch}, since, r.Received, acceptLoss)
+	}
+	debts := j.debts(branch)
+	counted := map[*history][]*reading{}
+	for _, r := range readings {
+		if !r.missing {
+			counted[r.life] = append(counted[r.life], r)
+		}
+	}
+	for _, r := range readings {
+		if r.missing || !r.Question.Until.IsZero() {
+			continue
+		}
+		has := ceiling(r.ends)
+		for _, d := range debts[r.life.disk] {
+			if d.known.Before(r.oldest()) && !forgiven(d.life.Started, r) {
+				j.ofReading(r, Behind, has.covers(d.owed), "it is counted with batches %v, though it has known for %v that it owes %v", has, r.Sent.Sub(d.known), d.owed)
+			}
+		}
+		for life, witnesses := range counted {
+			if life.disk == r.life.disk || has.covers(life.tried) {
+				continue
+			}
+			for _, w := range witnesses {
+				if mark := floor(w.ends); !has.covers(mark) && !forgiven(w.oldest(), r) && j.remembers(w.Exchange, r.Exchange) {
+					j.ofReading(r, Behind, false, "it is counted with batches %v, though exchange %d showed %v, %v earlier", has, w.exchange, mark, r.Sent.Sub(w.Received))
+					break
+				}
+			}
+		}
+	}
+}
+
+// A debt is what a branch has been shown to lack. It lasts across restarts.
+type debt struct {
+	life  *history
+	known time.Time
+	owed  Progress
+}
+
+// debts lists a branch's debts by disk.
+func (j *judge) debts(branch int) map[*history][]debt {
+	debts := map[*history][]debt{}
+	for _, h := range j.lives[branch] {
+		if h.Origin == fromBackup {
+			// A restored branch waits to hear from every producer.
+			debts[h.disk] = append(debts[h.disk], debt{h, h.Started, j.times[branch].ackedBefore(h.Started)})
+		}
+		for _, post := range h.Posts {
+			if post.Status == http.StatusConflict && !post.Skips {
+				d := debt{life: h, known: post.Received}
+				d.owed[post.Producer] = post.Number - 1
+				debts[h.disk] = append(debts[h.disk], d)
+			}
+		}
+	}
+	return debts
+}
+
+// remembers reports whether the coordinator that answered later had to know what the one that answered earlier saw.
+func (j *judge) remembers(earlier, later *Exchange) bool {
+	if !earlier.Received.Before(later.oldest()) {
+		return false
+	}
+	saw, asked := node{coordinatorPart, earlier.Coordinator}, node{coordinatorPart, later.Coordinator}
+	if saw == asked && saw.index != anyCoordinator && !j.troubled(saw, earlier.Sent, later.Received, kill, wipe, rollBack, wrongClock) {
+		return true
+	}
+	// calm reports whether a coordinator and etcd were left alone for a while.
+	calm := func(n node, from, to time.Time) bool {
+		for c := range j.Coordinators {
+			if (n.index == c || n.index == anyCoordinator) && j.troubled(node{coordinatorPart, c}, from, to) {
+				return false
+			}
+		}
+		return !j.troubled(node{etcdPart, 0}, from, to)
+	}
+	saved := earlier.Received.Add(markDelay)
+	keeper := node{etcdPart, 0}
+	if j.Coordinators == 1 {
+		keeper = node{coordinatorPart, 0}
+	}
+	if !saved.Before(later.oldest()) || !calm(saw, earlier.Sent.Add(-markDelay), saved) || j.troubled(keeper, earlier.Sent, later.Received, wipe, rollBack) {
+		return false
+	}
+	// It has either been listening all along, or started since and had to catch up first.
+	return calm(asked, earlier.Sent.Add(-markDelay), saved) || slices.ContainsFunc(j.faults[asked], func(f *Fault) bool {
+		return f.Kind != pause && f.Lifted.After(saved) && f.Struck.Before(later.Sent)
+	})
+}
+
+// windows checks that a window holds the batches that first arrived in it, and
+// no others. A replayed batch thus belongs to no window that a branch can serve.
+// Each edge may be off by as much as the branch's clock has been.
+func (j *judge) windows(branch int, readings []*reading) {
+	type edge struct {
+		disk *history
+		unix int64
+	}
+	edges := map[edge]*reading{}
+	times := &j.times[branch]
+	for _, r := range readings {
+		since, until := r.Question.Since, r.Question.Until
+		if since.IsZero() && until.IsZero() {
+			continue
+		}
+		early := func(t time.Time) time.Time { return t.Add(-r.life.fastest) }
+		late := func(t time.Time) time.Time { return t.Add(-r.life.slowest) }
+
+		// Of each producer, the window may hold batches after mayFrom up to mayTo,
+		// and must hold those after mustFrom up to mustTo.
+		var mayFrom, mustFrom Progress
+		mayTo, mustTo := ceiling(r.ends), r.life.ackedBefore(r.oldest())
+		if r.missing {
+			mustTo = floor(r.ends)
+		}
+		if !since.IsZero() {
+			mayFrom, mustFrom = times.ackedBefore(early(since)), times.sentBefore(late(since))
+			if r.missing {
+				j.ofReading(r, Windows, !r.TakenAt.Before(since), "a snapshot from %v before the window bounds it", since.Sub(r.TakenAt))
+			}
+		}
+		if !until.IsZero() {
+			mayTo, mustTo = times.sentBefore(late(until)), mustTo.atMost(times.ackedBefore(early(until)))
+		}
+		for p := range named {
+			start, end := ceiling(r.starts)[p], floor(r.ends)[p]
+			j.ofReading(r, Windows, start >= end || start >= mayFrom[p] && end <= mayTo[p],
+				"it holds batches %d to %d of producer %d, but only %d to %d can have arrived in the window", start+1, end, p, mayFrom[p]+1, mayTo[p])
+			start, end = floor(r.starts)[p], ceiling(r.ends)[p]
+			j.ofReading(r, Windows, mustFrom[p] >= mustTo[p] || start <= mustFrom[p] && end >= mustTo[p],
+				"it holds batches %d to %d of producer %d, but %d to %d arrived in the window", start+1, end, p, mustFrom[p]+1, mustTo[p])
+		}
+
+		// Once an hour has begun, it begins at the same seq in every window:
+		// otherwise a batch would count in two of them, or in none.
+		agree := func(hour time.Time, seq uint64) {
+			e := edge{r.life.disk, hour.Unix()}
+			if edges[e] == nil {
+				edges[e] = r
+			}
+			first := edges[e]
+			was := first.Seq
+			if first.Question.Since.Equal(hour) {
+				was = *first.SinceSeq
+			}
+			j.ofReading(r, Windows, seq == was, "hour %d begins after seq %d, and in exchange %d after seq %d", e.unix, seq, first.exchange, was)
+		}
+		if !since.IsZero() && *r.SinceSeq < r.Seq {
+			agree(since, *r.SinceSeq)
+		}
+		if !until.IsZero() && !r.missing && late(until).Before(r.oldest()) {
+			agree(until, r.Seq)
+		}
+	}
+}
+
+// rounds counts round trips in three ways: by the coordinator's own word, by
+// the requests that each branch saw for one snapshot, and by the clock.
+func (j *judge) rounds() {
+	for i, x := range j.Exchanges {
+		if x.Answer != nil {
+			j.ofExchange(i, ThreeRounds, x.Answer.Rounds <= 3, "it took %d rounds", x.Answer.Rounds)
+		}
+	}
+	for _, h := range slices.Concat(j.lives...) {
+		if h.Reads["1"] > 0 {
+			j.ofLife(h, ThreeRounds, h.Reads["more"] == 0, "it served %v requests for snapshots that had been read three times", h.Reads["more"])
+		}
+	}
+	for _, trial := range j.Trials {
+		i := slices.MinFunc(trial.Exchanges, func(a, b int) int { return trial.excess(j.Exchanges[a]) - trial.excess(j.Exchanges[b]) })
+		x := j.Exchanges[i]
+		j.ofExchange(i, ThreeRounds, trial.excess(x) <= 0, "the best of %d askings took %v on round trips of %v, and %s",
+			len(trial.Exchanges), x.Received.Sub(x.Sent), trial.RoundTrip, x.outcome())
+	}
+}
+
+// excess is how many more round trips fit in the wait than the answer owns to,
+// or than three. A busy machine can only add to it, so the least over several
+// askings is the fair measure. Only an exact answer shows anything.
+func (t *Trial) excess(x *Exchange) int {
+	if x.Answer == nil || len(x.Answer.Missing) > 0 {
+		return 1 << 20
+	}
+	return int(x.Received.Sub(x.Sent)/t.RoundTrip) - min(x.Answer.Rounds, 3)
+}

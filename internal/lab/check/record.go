@@ -1,0 +1,161 @@
+package check
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A Record is all that the clients of a run sent and got back, and all that was
+// done to the fleet meanwhile. Every time in it is read from the check's own clock.
+type Record struct {
+	// Seed fixes the content of every batch, so the record holds only their numbers.
+	Seed         uint64
+	Hour         time.Duration
+	Branches     []string
+	Coordinators int
+
+	// Lives are in order of starting, so a parent comes before its children.
+	Lives     []*Life
+	Exchanges []*Exchange
+	Faults    []*Fault
+	Trials    []*Trial
+	// Stuck lists what did not come back once its fault was over.
+	Stuck []string
+}
+
+// An Origin says what disk a branch process started from.
+type Origin string
+
+const (
+	fromNothing Origin = "empty"   // a new or wiped disk
+	fromOwnDisk Origin = "restart" // the disk that its parent died on
+	fromCopy    Origin = "copy"    // an old copy, put back behind the branch's back
+	fromBackup  Origin = "backup"  // treetop restore
+	asTwin      Origin = "twin"    // an old copy, run beside the real branch
+)
+
+// A Life is one branch process, from its start to its death.
+type Life struct {
+	Branch int
+	Origin Origin
+	// Parent indexes the life whose disk this one got, unless Origin is
+	// fromNothing. The disk holds all that the parent acknowledged before CopiedAt.
+	Parent   int
+	CopiedAt time.Time
+	// Skew is how far the process's clock is ahead.
+	Skew           time.Duration
+	Started, Ended time.Time
+
+	// Epoch, BaseSeq and Base are what the branch said of itself before it was sent any batch.
+	Epoch   string
+	BaseSeq uint64
+	Base    Progress
+	Posts   []Post
+	// Reads counts the requests that the branch served, by their place among
+	// those for one pinned snapshot: "1", "2", "3" or "more".
+	Reads map[string]float64
+}
+
+// A Post is one attempt to send a batch.
+type Post struct {
+	Producer int
+	Number   uint64
+	// Skips marks a number that is too high on purpose.
+	Skips          bool `json:",omitempty"`
+	Sent, Received time.Time
+	// Status is 0 if no reply came, and then the batch may or may not have been applied.
+	Status    int
+	Epoch     string `json:",omitempty"`
+	Seq       uint64 `json:",omitempty"`
+	Duplicate bool   `json:",omitempty"`
+	Expected  uint64 `json:"expected_batch,omitempty"`
+}
+
+// anyCoordinator stands for a client that was given all of them, and fails over.
+const anyCoordinator = -1
+
+// An Exchange is one question and what came of it: Answer, Item or Failure.
+type Exchange struct {
+	Coordinator int
+	Question    client.Question
+	// Key is set in a question about one item.
+	Key            string `json:",omitempty"`
+	Sent, Received time.Time
+
+	Answer  *client.Answer     `json:",omitempty"`
+	Item    *client.ItemAnswer `json:",omitempty"`
+	Failure string             `json:",omitempty"`
+}
+
+// oldest is the moment before which every acknowledged batch must be in the answer.
+func (x *Exchange) oldest() time.Time { return x.Sent.Add(-x.Question.MaxAge) }
+
+// scope returns what both kinds of answer say about branches.
+func (x *Exchange) scope() (client.Status, map[string]client.Snapshot, []client.Missing) {
+	if x.Item != nil {
+		return x.Item.Status, x.Item.Snapshots, x.Item.Missing
+	}
+	return x.Answer.Status, x.Answer.Snapshots, x.Answer.Missing
+}
+
+// A Part is a kind of node.
+type Part string
+
+const (
+	branchPart      Part = "branch"
+	coordinatorPart Part = "coordinator"
+	etcdPart        Part = "etcd"
+	rosterPart      Part = "roster"
+)
+
+// A Fault is something that was done to one node, and undone.
+type Fault struct {
+	Part  Part
+	Index int
+	Kind  Kind
+	// The node may be affected from Began to Ended, and surely is from Struck to Lifted.
+	Began, Struck, Lifted, Ended time.Time
+}
+
+func (f *Fault) overlaps(from, to time.Time) bool { return f.Began.Before(to) && f.Ended.After(from) }
+
+// A Trial times one question on links that all have the same long round trip.
+type Trial struct {
+	RoundTrip time.Duration
+	// Exchanges index the askings of it.
+	Exchanges []int
+}
+
+// Save writes the record as compressed JSON.
+func (r *Record) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zip, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // fails only for an unknown level
+	return errors.Join(json.NewEncoder(zip).Encode(r), zip.Close(), file.Close())
+}
+
+// Load reads a record that Save wrote.
+func Load(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	record := new(Record)
+	zip, err := gzip.NewReader(file)
+	if err == nil {
+		err = json.NewDecoder(zip).Decode(record)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a record of treetop lab check: %w", path, err)
+	}
+	return record, nil
+}

@@ -1,0 +1,160 @@
+package check
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A Verdict is what the judge made of a record.
+type Verdict struct {
+	// Violations are in order of time. With none, the fleet kept its promises.
+	Violations []Violation
+	// Tests counts how often each promise was put to the test.
+	Tests map[Promise]int
+	// Seen counts what happened in the run, by topic and then by kind, so that
+	// a reader can tell a hard run from an empty one.
+	Seen map[string]map[string]int
+}
+
+var topics = []string{"batches", "faults", "answers", "questions", "rounds", "missing"}
+
+func newVerdict(record *Record) *Verdict {
+	v := &Verdict{Tests: map[Promise]int{}, Seen: map[string]map[string]int{}}
+	for _, topic := range topics {
+		v.Seen[topic] = map[string]int{}
+	}
+	for _, life := range record.Lives {
+		for _, post := range life.Posts {
+			v.Seen["batches"][post.outcome()]++
+		}
+	}
+	for _, fault := range record.Faults {
+		v.Seen["faults"][fmt.Sprint(fault.Part, " ", fault.Kind)]++
+	}
+	for _, x := range record.Exchanges {
+		if x.Failure != "" {
+			v.Seen["questions"]["failed"]++
+			continue
+		}
+		v.Seen["questions"][x.class()]++
+		status, snapshots, missing := x.scope()
+		v.Seen["answers"][string(status)]++
+		if x.Answer != nil {
+			v.Seen["rounds"][fmt.Sprint("in ", x.Answer.Rounds)]++
+		}
+		for _, m := range missing {
+			kind := string(m.Reason)
+			if _, bounded := snapshots[m.Branch]; bounded {
+				kind += " but bounded"
+			}
+			v.Seen["missing"][kind]++
+		}
+	}
+	return v
+}
+
+// Broken counts the violations of each promise.
+func (v *Verdict) Broken() map[Promise]int {
+	broken := map[Promise]int{}
+	for _, violation := range v.Violations {
+		broken[violation.Promise]++
+	}
+	return broken
+}
+
+// Print writes the verdict for a person, with the first few violations of each promise.
+func (v *Verdict) Print(w io.Writer, few int) {
+	for _, topic := range topics {
+		total, parts := 0, []string{}
+		for _, kind := range slices.Sorted(maps.Keys(v.Seen[topic])) {
+			total += v.Seen[topic][kind]
+			parts = append(parts, fmt.Sprint(v.Seen[topic][kind], " ", kind))
+		}
+		fmt.Fprintf(w, "%-10s %8d  %s\n", topic, total, strings.Join(parts, ", "))
+	}
+	fmt.Fprintf(w, "\n%-15s %10s %10s\n", "promise", "tests", "broken")
+	broken := v.Broken()
+	for _, promise := range promises {
+		fmt.Fprintf(w, "%-15s %10d %10d\n", promise, v.Tests[promise], broken[promise])
+	}
+	shown := map[Promise]int{}
+	for _, violation := range v.Violations {
+		if shown[violation.Promise]++; shown[violation.Promise] <= few {
+			fmt.Fprintf(w, "\n%s broken at %s by %s:\n  %s\n", violation.Promise, violation.At.Format("15:04:05.000"), violation.Where, violation.What)
+		}
+	}
+}
+
+func (p Post) outcome() string {
+	switch {
+	case p.Status == 0:
+		return "unanswered"
+	case p.Expected > 0:
+		return "gaps"
+	case p.Epoch == "":
+		return "refused"
+	case p.Duplicate:
+		return "duplicates"
+	}
+	return "applied"
+}
+
+func (x *Exchange) class() string {
+	switch q := x.Question; {
+	case x.Item != nil:
+		return "item"
+	case !q.Since.IsZero() || !q.Until.IsZero():
+		return "window"
+	case q.Plan == "tput":
+		return "tput"
+	case x.Answer.Explain != nil && x.Answer.Explain.Familiar:
+		return "familiar"
+	}
+	return "first-time"
+}
+
+func (x *Exchange) outcome() string {
+	if x.Failure != "" {
+		return "failed: " + x.Failure
+	}
+	status, _, missing := x.scope()
+	text := "was " + string(status)
+	if x.Answer != nil {
+		text += fmt.Sprintf(" in %d rounds", x.Answer.Rounds)
+	}
+	for _, m := range missing[:min(len(missing), 5)] {
+		text += fmt.Sprintf(", %s %s", m.Branch, m.Reason)
+		if m.Detail != "" && m.Reason != client.Unreachable {
+			text += " (" + m.Detail + ")"
+		}
+	}
+	return text
+}
+
+// String gives the question, leaving out what it does not set.
+func (x *Exchange) String() string {
+	q := x.Question
+	text := fmt.Sprintf("coordinator=%d by=%s k=%d", x.Coordinator, q.By, q.K)
+	add := func(name string, value any, set bool) {
+		if set {
+			text += fmt.Sprintf(" %s=%.60s", name, fmt.Sprint(value))
+		}
+	}
+	add("key", x.Key, x.Key != "")
+	add("prefix", q.Prefix, q.Prefix != "")
+	add("where", q.Where, q.Where != nil)
+	add("since", q.Since.Format(time.TimeOnly), !q.Since.IsZero())
+	add("until", q.Until.Format(time.TimeOnly), !q.Until.IsZero())
+	add("wait", q.Wait, q.Wait != 0)
+	add("max_age", q.MaxAge, q.MaxAge != 0)
+	add("plan", q.Plan, q.Plan != "")
+	add("alpha", q.Alpha, q.Alpha != 0)
+	add("cold", q.Cold, q.Cold)
+	return text
+}
