@@ -164,8 +164,8 @@ func (j *judge) windows(branch int, readings []*reading) {
 				"it holds batches %d to %d of producer %d, but %d to %d arrived in the window", start+1, end, p, mustFrom[p]+1, mustTo[p])
 		}
 
-		// Once an hour has begun, it begins at the same seq in every window:
-		// otherwise a batch would count in two of them, or in none.
+		// Once a batch has arrived after an edge, that edge is at the same seq in
+		// every window: otherwise a batch would count in two of them, or in none.
 		agree := func(hour time.Time, seq uint64) {
 			e := edge{r.life.disk, hour.Unix()}
 			if edges[e] == nil {
@@ -181,7 +181,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 		if !since.IsZero() && *r.SinceSeq < r.Seq {
 			agree(since, *r.SinceSeq)
 		}
-		if !until.IsZero() && !r.missing && late(until).Before(r.oldest()) {
+		if !until.IsZero() && !r.missing && r.Seq < r.life.ackedBefore(r.oldest()).seq() {
 			agree(until, r.Seq)
 		}
 	}
