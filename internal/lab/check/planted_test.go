@@ -1,0 +1,128 @@
+package check
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var planted = flag.Bool("planted", false, "build the nodes with one bug after another, and see that the check finds each (slow)")
+
+// An edit replaces text that occurs once in a file of the product.
+type edit struct{ file, old, new string }
+
+// plantedBugs are mistakes that someone could really make. The faults of each run
+// are narrowed only to make it short.
+var plantedBugs = []struct {
+	name   string
+	breaks Promise
+	faults []Kind
+	edits  []edit
+}{
+	{"acknowledges before it writes", Durable, []Kind{kill}, []edit{
+		{"store/log.go", "	syncs   int64\n", "	syncs   int64\n	late [][]byte\n"},
+		{"store/log.go", "	if err := w.writeAndSync(entries); err != nil {", "	entries, w.late = w.late, entries\n	if err := w.writeAndSync(entries); err != nil {"},
+	}},
+	{"applies a resent batch again", Once, []Kind{kill}, []edit{
+		{"store/commit.go", "	if number != last+1 {", "	if number != last+1 && number != last {"},
+	}},
+	{"names an old epoch after a restart", OneSnapshot, []Kind{kill}, []edit{
+		{"fleet/member.go", "		c.snapshot.Epoch = m.Epoch\n", "		c.snapshot.Epoch = m.Epoch\n		m.branch.mu.Lock()\n		c.snapshot.Epoch = m.branch.sessions[0].epoch\n		m.branch.mu.Unlock()\n"},
+	}},
+	{"reads rows that changed after the pin", Exact, []Kind{slow}, []edit{
+		{"store/snapshot.go", "	if p.mayHaveChanged(values[0]) {", "	if false {"},
+	}},
+	{"breaks ties the wrong way", Exact, []Kind{pause}, []edit{
+		{"topk/result.go", "strings.Compare(a.Key, b.Key)", "strings.Compare(b.Key, a.Key)"},
+	}},
+	{"takes an unknown branch for an empty one", Bounds, []Kind{kill}, []edit{
+		{"topk/result.go", "r.Unbounded = r.Unbounded || b.report == nil", ""},
+	}},
+	{"calls every bounded row certain", Certain, []Kind{kill, pause, cutBoth}, []edit{
+		{"topk/result.go", " && row.Lower > r.Rest", ""},
+	}},
+	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
+		{"engine/answer.go", "		if absence == nil {", "		if absence == nil || absence.Reason == client.Late {"},
+	}},
+	{"compares marks by seq alone", Behind, []Kind{rollBack}, []edit{
+		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
+		{"roster/mark.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
+	}},
+	{"forgets that a gap shows a loss", Behind, []Kind{rollBack, wipe, restore}, []edit{
+		{"store/ledger.go", "return len(l.Owed) > 0 || len(l.Unheard) > 0", "return len(l.Owed) > 0"},
+		{"store/commit.go", "if number > last && (first || unheard) {", "if number > last && first && unheard {"},
+	}},
+	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
+		{"store/mark.go", "			return 0, 0, ErrWindowLost\n", ""},
+	}},
+	{"marks the hour late", Windows, []Kind{kill}, []edit{
+		{"store/commit.go", "g.now = max(s.opts.Now().Unix(), 1)", "g.now = max(s.opts.Now().Add(-300*time.Millisecond).Unix(), 1)"},
+	}},
+	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
+		{"engine/inquiry.go", "		waited += took\n", "		waited += took\n		if w.answered.Load() < w.asked.Load() {\n			return context.DeadlineExceeded\n		}\n"},
+	}},
+	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
+		{"store/ledger.go", "		delete(l.Owed, h.producer)\n", ""},
+	}},
+}
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	if !*planted {
+		t.Skip("it takes minutes: give -planted")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			config := Config{Fleet: DefaultFleet(*seed), Faults: 40, Answers: 1000, Kinds: bug.faults}
+			config.Fleet.Binary = buildWith(t, bug.edits)
+			record, err := Run(t.Context(), config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			verdict := Judge(record)
+			broken := verdict.Broken()
+			if t.Logf("seed %d: broken %v", *seed, broken); broken[bug.breaks] == 0 {
+				t.Errorf("the check did not find %q broken:\n%s", bug.breaks, report(verdict))
+			}
+		})
+	}
+}
+
+// buildWith builds treetop as if the edits had been made, and leaves the source alone.
+func buildWith(t *testing.T, edits []edit) (binary string) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		source, err := filepath.Abs(filepath.Join("..", "..", e.file))
+		must(err)
+		current, edited := replace[source], filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
+		if current == "" {
+			current = source
+		}
+		text, err := os.ReadFile(current)
+		must(err)
+		if n := strings.Count(string(text), e.old); n != 1 {
+			t.Fatalf("internal/%s has %q %d times: plant this bug anew", e.file, e.old, n)
+		}
+		must(os.WriteFile(edited, []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o600))
+		replace[source] = edited
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	must(err)
+	must(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600))
+	binary = filepath.Join(dir, "treetop")
+	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary, "github.com/fernway/treetop/cmd/treetop")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}
