@@ -23,9 +23,9 @@ var plantedBugs = []struct {
 	faults []Kind
 	edits  []edit
 }{
-	{"acknowledges before it writes", Durable, []Kind{kill}, []edit{
-		{"store/log.go", "	syncs   int64\n", "	syncs   int64\n	late [][]byte\n"},
-		{"store/log.go", "	if err := w.writeAndSync(entries); err != nil {", "	entries, w.late = w.late, entries\n	if err := w.writeAndSync(entries); err != nil {"},
+	{"recovers without the last entry of the log", Durable, []Kind{kill}, []edit{
+		{"store/log.go", "max(one, two)", "min(one, two)"},
+		{"store/recover.go", "current.replay(current.synced, current.size,", "current.replay(current.synced, current.synced,"},
 	}},
 	{"applies a resent batch again", Once, []Kind{kill}, []edit{
 		{"store/commit.go", "	if number != last+1 {", "	if number != last+1 && number != last {"},

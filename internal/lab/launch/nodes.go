@@ -102,8 +102,11 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	}
 
 	name, listen := fmt.Sprint("coordinator+", i), listenAddress(c.Addr)
-	if err := checkFree(listen); err != nil {
-		return fmt.Errorf("give other --coordinators-at: %w", err)
+	// An address that was just picked may still be held by a child that another fleet is forking.
+	if len(f.spec.CoordinatorsAt) > 0 {
+		if err := checkFree(listen); err != nil {
+			return fmt.Errorf("give other --coordinators-at: %w", err)
+		}
 	}
 	c.Dir = f.dataDir(name)
 	args := []string{"treetop", "coordinator", "--data", c.Dir, "--identity", f.identity(pki.Coordinator),
