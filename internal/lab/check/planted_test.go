@@ -48,6 +48,9 @@ var plantedBugs = []struct {
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
 		{"engine/answer.go", "		if absence == nil {", "		if absence == nil || absence.Reason == client.Late {"},
 	}},
+	{"lets a recent answer serve without max_age", Fresh, []Kind{pause}, []edit{
+		{"engine/inquiry.go", "q.MaxAge > 0 && arrived.Sub(in.start) <= q.MaxAge", "arrived.Sub(in.start) <= q.MaxAge+300*time.Millisecond"},
+	}},
 	{"compares marks by seq alone", Behind, []Kind{rollBack}, []edit{
 		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
 		{"roster/mark.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
@@ -62,6 +65,15 @@ var plantedBugs = []struct {
 	{"marks the hour late", Windows, []Kind{kill}, []edit{
 		{"store/commit.go", "g.now = max(s.opts.Now().Unix(), 1)", "g.now = max(s.opts.Now().Add(-300*time.Millisecond).Unix(), 1)"},
 	}},
+	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{deafListener,
+		{"engine/inquiry.go", "		waited += took\n", "		waited += took\n		if len(in.explain.Rounds) == 2 && !w.paged {\n" +
+			"again := in.newWave(`again`, deaf{})\nagain.requests, again.absences = w.requests, make([]*fleet.Absence, len(w.requests))\nagain.run(ctx)\n}\n"},
+	}},
+	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{deafListener,
+		{"engine/inquiry.go", "	var waited time.Duration\n", "	var waited time.Duration\nhello := in.newWave(`hello`, deaf{})\n" +
+			"for b := range hello.requests {\nif in.absences[b] == nil {\nhello.requests[b] = &wire.Request{}\n}\n}\n" +
+			"hello.absences = make([]*fleet.Absence, len(in.absences))\nhello.run(ctx)\n"},
+	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
 		{"engine/inquiry.go", "		waited += took\n", "		waited += took\n		if w.answered.Load() < w.asked.Load() {\n			return context.DeadlineExceeded\n		}\n"},
 	}},
@@ -69,6 +81,15 @@ var plantedBugs = []struct {
 		{"store/ledger.go", "		delete(l.Owed, h.producer)\n", ""},
 	}},
 }
+
+// deafListener lets a planted wave throw its replies away.
+var deafListener = edit{"engine/wave.go", "func absenceOf(", `type deaf struct{}
+
+func (deaf) Receive(int, *wire.Reply) error { return nil }
+func (deaf) Lose(int)                       {}
+func (deaf) Paused(int) <-chan struct{}     { return nil }
+
+func absenceOf(`}
 
 func TestPlantedBugsAreFound(t *testing.T) {
 	if !*planted {
