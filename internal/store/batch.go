@@ -62,10 +62,19 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 		return nil
 	}
 	b.sum = min(b.sum+largest, item.MaxValue+1)
-	b.keys = append(b.keys, key...)
-	b.values = append(b.values, values...)
-	b.updates = append(b.updates, update{b.secret.ID(key), len(b.keys)})
+	b.keys = append(roomFor(b.keys, len(key)), key...)
+	b.values = append(roomFor(b.values, len(values)), values...)
+	b.updates = append(roomFor(b.updates, 1), update{b.secret.ID(key), len(b.keys)})
 	return nil
+}
+
+// roomFor grows a slice by doubling. Append grows a long one by quarters, and so
+// copies it five times over.
+func roomFor[T any](s []T, more int) []T {
+	if len(s)+more <= cap(s) {
+		return s
+	}
+	return append(make([]T, 0, 2*len(s)+more), s...)
 }
 
 // Len returns how many updates add something.

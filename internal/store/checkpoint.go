@@ -281,22 +281,6 @@ func (cp *checkpoint) writeValues(w *blockWriter) error {
 	return nil
 }
 
-func (f *freshKeys) sorted() keySource {
-	order := make([]int32, len(f.slots))
-	for i := range order {
-		order[i] = int32(i)
-	}
-	slices.SortFunc(order, func(a, b int32) int { return bytes.Compare(f.key(int(a)), f.key(int(b))) })
-	return func() ([]byte, uint32, error) {
-		if len(order) == 0 {
-			return nil, 0, nil
-		}
-		i := int(order[0])
-		order = order[1:]
-		return f.key(i), f.slots[i], nil
-	}
-}
-
 // mergedKeys returns the keys of the merging files that are not forgotten.
 func (cp *checkpoint) mergedKeys() keySource {
 	type input struct {

@@ -55,6 +55,7 @@ type committer struct {
 	marked int
 	// checkpointed is closed when the checkpoint under way ends; nil if none is.
 	checkpointed chan struct{}
+	warmed       time.Time
 	warned       bool
 }
 
@@ -251,6 +252,10 @@ func (s *Store) write(g *group) error {
 		s.opts.Logger.Warn("the branch is nearing its key limit; set a retention for the fleet", "keys", s.rows.keys, "limit", s.opts.KeyLimit)
 	}
 	c.warned = near
+	if s.rows.slots() >= warmSlots && time.Since(c.warmed) > warmEvery {
+		c.warmed = time.Now()
+		s.workers.Go(s.warm)
+	}
 	return nil
 }
 
@@ -281,6 +286,8 @@ type group struct {
 	nextSlot uint32             // ≤ the slot of the next new key
 	batches  []*Batch
 	sum      uint64 // of the batches' sums
+
+	prefetched uint64
 }
 
 func (s *Store) newGroup(refusal error) *group {
@@ -405,6 +412,9 @@ func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
 	entry := h.append(make([]byte, 0, 64+len(h.producer)+b.Len()*(4+3*b.counters)))
 	firstNew := g.nextSlot
 	for i, u := range b.updates {
+		if i%prefetchUpdates == 0 {
+			g.prefetched += g.rows.prefetch(b.updates[i:min(i+prefetchUpdates, b.Len())])
+		}
 		slot, known := g.find(u.id)
 		var key []byte
 		if !known {
@@ -413,10 +423,11 @@ func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
 				return nil, fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
 			}
 			if g.bound == nil {
-				g.bound = map[item.ID]uint32{}
+				g.bound = make(map[item.ID]uint32, b.Len()/(i+1)) // as if new keys went on at this rate
 			}
 			slot, key = g.rows.nextFree(g.nextSlot), b.key(i)
 			g.bound[u.id], g.nextSlot = slot, slot+1
+			entry = roomFor(entry, len(key)+128)
 		}
 		entry = appendUpdate(entry, slot, u.id, key, b.increments(i))
 	}

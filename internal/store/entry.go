@@ -136,13 +136,12 @@ func (s *Store) applyUpdates(d *decoder) error {
 			if increment > item.MaxValue-old {
 				return ErrOverflow
 			}
-			values[c] = old + increment
-			r.largest = max(r.largest, values[c])
+			values[c] = generation<<valueBits | (old + increment)
+			r.largest = max(r.largest, old+increment)
 			for _, t := range s.tallies.following[c] {
 				t.follow(slot, old, old+increment)
 			}
 		}
-		values[0] |= generation << valueBits
 	}
 	if d.bad {
 		return errMalformed

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -12,6 +14,10 @@ const (
 	// A scan makes a head of about one item in deepShare, whatever was asked,
 	// so that the question's next round, and the next question, need none.
 	deepShare = 64
+	// A store of at least warmSlots keeps each counter's deep head ready,
+	// looking to it at most once in warmEvery. A smaller one scans in a millisecond.
+	warmSlots = 1 << 18
+	warmEvery = 10 * time.Second
 )
 
 // A head lists the slots of a selection whose live values are above a floor.
@@ -55,7 +61,7 @@ func (t *tally) candidates(p *Snapshot, threshold uint64) (slots []uint32, ok bo
 	if h == nil {
 		depth := min(max(levels.Above(0)/deepShare, 2*needed, 256), p.store.opts.limits.headSlots)
 		h = &head{floor: deepest(depth), room: depth}
-		slots, err = t.scan(p, h)
+		slots, err = t.fill(p, h)
 	} else {
 		slots, err = t.refresh(p, h)
 	}
@@ -110,8 +116,8 @@ func (t *tally) finish(s *Store, h *head, slots []uint32, err error) ([]uint32, 
 	return slots, nil
 }
 
-// scan fills a new head by reading every row of the selection.
-func (t *tally) scan(p *Snapshot, h *head) ([]uint32, error) {
+// fill makes a new head by reading every row of the selection.
+func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 	s := p.store
 	var end uint32
 	err := p.write(func() {
@@ -119,13 +125,14 @@ func (t *tally) scan(p *Snapshot, h *head) ([]uint32, error) {
 		end = s.rows.slots()
 	})
 	keys := make([]uint64, 0, h.room)
-	for first := uint32(0); first < end && err == nil; first += chunkSlots {
+	for sc, first := new(scan), uint32(0); first < end && err == nil; first += chunkSlots {
 		err = p.read(func() {
-			t.scanChunk(s.rows, first, func(slot uint32, v uint64) {
+			slots, values := sc.read(t, s.rows, first)
+			for i, v := range values {
 				if v > h.floor {
-					keys = append(keys, s.rows.sortKey(slot))
+					keys = append(keys, s.rows.sortKey(slots[i]))
 				}
-			})
+			}
 		})
 	}
 	var slots []uint32
@@ -144,33 +151,69 @@ func (t *tally) refresh(p *Snapshot, h *head) ([]uint32, error) {
 		return old, err
 	}
 	keys := make([]uint64, 0, len(risen))
-	err := p.eachSlot(risen, func(slot uint32) { keys = append(keys, r.sortKey(slot)) })
+	err := p.inChunks(risen, func(chunk []uint32) {
+		for _, slot := range chunk {
+			keys = append(keys, r.sortKey(slot))
+		}
+	})
 	if err == nil {
 		risen, err = p.inIDOrder(keys)
 	}
 	merged := make([]uint32, 0, len(old)+len(risen))
 	if err == nil {
-		err = p.eachSlot(risen, func(slot uint32) {
-			// A slot that rose while the head was being made may be in it already.
-			i, found := slices.BinarySearchFunc(old, r.id(slot), func(other uint32, id item.ID) int { return r.id(other).Compare(id) })
-			merged, old = append(merged, old[:i]...), old[i:]
-			if !found {
-				merged = append(merged, slot)
+		err = p.inChunks(risen, func(chunk []uint32) {
+			for _, slot := range chunk {
+				i := r.search(old, r.id(slot))
+				merged, old = append(merged, old[:i]...), old[i:]
+				// A slot that rose while the head was being made may be in it already.
+				if len(old) == 0 || old[0] != slot {
+					merged = append(merged, slot)
+				}
 			}
 		})
 	}
 	return t.finish(p.store, h, append(merged, old...), err)
 }
 
+// search returns how many of some slots, in id order, have ids before one. Ids
+// are uniform, so interpolating takes a third as many cache misses as halving.
+func (r *rows) search(slots []uint32, id item.ID) int {
+	lo, hi := 0, len(slots)
+	first, last := 0.0, float64(math.MaxUint64)
+	if hi > 0 {
+		first = float64(min(r.id(slots[0]).Hi, id.Hi))
+	}
+	for lo < hi {
+		i := min(lo+int((float64(id.Hi)-first)/(last-first+1)*float64(hi-lo)), hi-1)
+		if other := r.id(slots[i]); other.Compare(id) < 0 {
+			lo, first = i+1, float64(other.Hi)
+		} else {
+			hi, last = i, float64(other.Hi)
+		}
+	}
+	return lo
+}
+
 // narrow makes a head with a higher floor from one that was just refreshed.
 func (t *tally) narrow(p *Snapshot, wide *head, floor uint64) ([]uint32, error) {
 	r := p.store.rows
 	h := &head{floor: floor, room: wide.room}
-	above := func(slot uint32) bool { return t.selected(slot, r.value(slot, t.counter)) > floor }
+	var values [readSlots]uint64
+	keepAbove := func(kept, slots []uint32) []uint32 {
+		for chunk := range slices.Chunk(slots, readSlots) {
+			t.live(r, chunk, values[:])
+			for i, slot := range chunk {
+				if values[i] > floor {
+					kept = append(kept, slot)
+				}
+			}
+		}
+		return kept
+	}
 	current := false
 	err := p.write(func() {
 		if current = slices.Contains(t.heads, wide); current {
-			h.risen = slices.DeleteFunc(slices.Clone(wide.risen), func(slot uint32) bool { return !above(slot) })
+			h.risen = keepAbove(nil, wide.risen)
 			t.addHead(h)
 		}
 	})
@@ -178,23 +221,17 @@ func (t *tally) narrow(p *Snapshot, wide *head, floor uint64) ([]uint32, error) 
 		return wide.slots, err
 	}
 	slots := []uint32{}
-	err = p.eachSlot(wide.slots, func(slot uint32) {
-		if above(slot) {
-			slots = append(slots, slot)
-		}
-	})
+	err = p.inChunks(wide.slots, func(chunk []uint32) { slots = keepAbove(slots, chunk) })
 	return t.finish(p.store, h, slots, err)
 }
 
-// eachSlot calls f for each slot, with the rows locked for reading.
-func (p *Snapshot) eachSlot(slots []uint32, f func(uint32)) error {
-	for chunk := range slices.Chunk(slots, 1024) {
-		err := p.read(func() {
-			for _, slot := range chunk {
-				f(slot)
-			}
-		})
-		if err != nil {
+// readSlots is how many scattered rows are read under one hold of the lock.
+const readSlots = 256
+
+// inChunks passes on some slots a few at a time, with the rows locked for reading.
+func (p *Snapshot) inChunks(slots []uint32, f func([]uint32)) error {
+	for chunk := range slices.Chunk(slots, readSlots) {
+		if err := p.read(func() { f(chunk) }); err != nil {
 			return err
 		}
 	}
@@ -239,4 +276,23 @@ func (p *Snapshot) inIDOrder(keys []uint64) ([]uint32, error) {
 		slots[i] = uint32(k & slotMask)
 	}
 	return slots, err
+}
+
+// warm asks about each counter of all keys, so that no real question is the first.
+func (s *Store) warm() {
+	p := s.Pin()
+	defer p.Close()
+	if p.slots < warmSlots {
+		return
+	}
+	for counter := range s.opts.Counters {
+		// Any failure will be met again by whoever really asks.
+		if t, err := p.Select(item.Selection{Counter: counter}); err == nil && t.ready() {
+			levels, level := t.Histogram(), item.Level(item.Levels-1)
+			for room := levels.Above(0) / deepShare; level > 0 && int(levels[level]) <= room; level-- {
+				room -= int(levels[level])
+			}
+			_, _, _ = t.candidates(level.Ceiling())
+		}
+	}
 }

@@ -92,6 +92,9 @@ func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, err
 }
 
 func sharedPrefix(a, b []byte) (n int) {
+	for n+8 <= min(len(a), len(b)) && [8]byte(a[n:]) == [8]byte(b[n:]) {
+		n += 8
+	}
 	for n < len(a) && n < len(b) && a[n] == b[n] {
 		n++
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -38,6 +40,51 @@ func (f *freshKeys) keyOf(slot uint32) []byte {
 	}
 	i, _ := slices.BinarySearch(f.slots, slot)
 	return f.key(i)
+}
+
+// sorted returns the keys in order.
+func (f *freshKeys) sorted() keySource {
+	order := make([]sortable, len(f.slots))
+	for i := range order {
+		order[i].index = i
+	}
+	f.sort(order, 0)
+	return func() ([]byte, uint32, error) {
+		if len(order) == 0 {
+			return nil, 0, nil
+		}
+		i := order[0].index
+		order = order[1:]
+		return f.key(i), f.slots[i], nil
+	}
+}
+
+type sortable struct {
+	word  uint64
+	index int
+}
+
+// sort orders keys that agree in their first depth bytes. It takes them eight
+// bytes at a time, which spares comparing URLs' long common prefixes again and
+// again. No key holds a zero byte, so padding with zeros keeps their order.
+func (f *freshKeys) sort(order []sortable, depth int) {
+	for i := range order {
+		var word [8]byte
+		key := f.key(order[i].index)
+		copy(word[:], key[min(depth, len(key)):])
+		order[i].word = binary.BigEndian.Uint64(word[:])
+	}
+	slices.SortFunc(order, func(a, b sortable) int { return cmp.Compare(a.word, b.word) })
+	for len(order) > 0 {
+		n := 1
+		for n < len(order) && order[n].word == order[0].word {
+			n++
+		}
+		if n > 1 && order[0].word != 0 {
+			f.sort(order[:n], depth+8)
+		}
+		order = order[n:]
+	}
 }
 
 func (f *freshKeys) free() {

@@ -35,7 +35,7 @@ func free[T word](s *[]T) {
 // extend is append for an array outside the heap.
 func extend[T word](s *[]T, more ...T) {
 	if need := len(*s) + len(more); need > cap(*s) {
-		larger := allocate[T](max(4*need, 1<<16))[:len(*s)]
+		larger := allocate[T](max(4*need, 1<<24))[:len(*s)]
 		copy(larger, *s)
 		free(s)
 		*s = larger

@@ -86,7 +86,7 @@ func (f folder) initialize(o owner) error {
 // and returns the newest segment, closed.
 func (s *Store) recover() (*segment, error) {
 	s.ledger = s.saved.Ledger.clone()
-	s.rows = newRows(len(s.opts.Counters), maxSlots)
+	s.rows = newRows(len(s.opts.Counters))
 	s.history.width = 2 + len(s.opts.Counters)
 	if err := s.loadValues(); err != nil {
 		return nil, err

@@ -12,8 +12,8 @@ const (
 	slotMask = 1<<slotBits - 1
 	maxSlots = slotMask
 
-	// valueBits of a word hold a counter. The rest of a row's first counter
-	// holds the generation in which the row last changed (see history).
+	// valueBits of a word hold a counter. The rest are its stamp: the generation
+	// in which the row last changed (see history).
 	valueBits = 50
 
 	// chunkSlots is how many rows are read under one hold of the lock, and
@@ -41,8 +41,10 @@ type rows struct {
 	index []uint32
 }
 
-func newRows(counters, capacity int) *rows {
-	return &rows{counters: counters, words: allocate[uint64](capacity * (2 + counters)), home: allocate[uint8](capacity)[:0]}
+func newRows(counters int) *rows {
+	r := &rows{counters: counters, words: allocate[uint64](maxSlots * (2 + counters)), home: allocate[uint8](maxSlots)[:0]}
+	useHugePages(r.words)
+	return r
 }
 
 func (r *rows) free() {
@@ -67,6 +69,16 @@ func (r *rows) id(slot uint32) item.ID {
 
 func (r *rows) value(slot uint32, counter int) uint64 {
 	return r.words[int(slot)*(2+r.counters)+2+counter] & item.MaxValue
+}
+
+// load reads a counter of some slots, stamps and all. Scattered rows are mostly
+// a wait for memory, and a loop this short waits for dozens at once.
+func (r *rows) load(slots []uint32, counter int, values []uint64) {
+	words, width := r.words[2+counter:], 2+r.counters
+	values = values[:len(slots)]
+	for i, slot := range slots {
+		values[i] = words[int(slot)*width]
+	}
 }
 
 // nextFree returns the first free slot at or after from, which may be a new one.
@@ -144,6 +156,23 @@ func (r *rows) find(id item.ID) (slot uint32, ok bool) {
 	return 0, false
 }
 
+// prefetch reads what finding some ids will need, in loops that wait for many
+// cache lines at once. The result is only there to keep the reads.
+func (r *rows) prefetch(updates []update) (ignored uint64) {
+	var cells [prefetchUpdates]uint32
+	for i, u := range updates {
+		cells[i] = r.index[firstCell(u.id.Hi, len(r.index))]
+	}
+	for i, u := range updates {
+		if cells[i] != 0 && cells[i]&^slotMask == cellTag(u.id) {
+			ignored += r.words[int(cells[i]&slotMask-1)*(2+r.counters)]
+		}
+	}
+	return ignored
+}
+
+const prefetchUpdates = 64
+
 // between appends the slots whose ids have lo ≤ Hi ≤ hi, in no order.
 func (r *rows) between(slots []uint32, lo, hi uint64) []uint32 {
 	n := len(r.index)
@@ -165,6 +194,7 @@ func (r *rows) hasRoom(more int) bool { return 5*(r.keys+more) < 4*len(r.index) 
 // largerIndex builds an index with room for more keys, and changes nothing.
 func (r *rows) largerIndex(more int) []uint32 {
 	index := allocate[uint32](2*(r.keys+more) + 16)
+	useHugePages(index)
 	for slot, home := range r.home {
 		if home != 0 {
 			insert(index, r.id(uint32(slot)), uint32(slot))

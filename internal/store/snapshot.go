@@ -208,10 +208,10 @@ func (p *Snapshot) write(f func()) error {
 	return err
 }
 
-// mayHaveChanged reports whether a row's stamp is that of a later generation.
-// Stamps wrap around, so it errs towards yes.
-func (p *Snapshot) mayHaveChanged(firstValue uint64) bool {
-	return (firstValue>>valueBits-p.generation-1)&generationMask < p.store.history.generation-p.generation
+// mayHaveChanged reports whether a counter's stamp is that of a later
+// generation. Stamps wrap around, so it errs towards yes.
+func (p *Snapshot) mayHaveChanged(stamped, generations uint64) bool {
+	return (stamped>>valueBits-p.generation-1)&generationMask < generations
 }
 
 // value returns a slot's counter at the snapshot. The caller holds store.mu.
@@ -219,15 +219,26 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 	if slot >= p.slots {
 		return 0
 	}
-	values := p.store.rows.row(slot)[2:]
-	if p.mayHaveChanged(values[0]) {
-		h := &p.store.history
+	h, stamped := &p.store.history, p.store.rows.row(slot)[2+counter]
+	if p.mayHaveChanged(stamped, h.generation-p.generation) {
 		for position := h.newest[slot]; position >= p.position; {
 			entry := h.entry(position)
-			position, values = entry[1], entry[2:]
+			position, stamped = entry[1], entry[2+counter]
 		}
 	}
-	return values[counter] & item.MaxValue
+	return stamped & item.MaxValue
+}
+
+// load is value for many slots, but leaves stamps on. The caller holds store.mu.
+func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
+	p.store.rows.load(slots, counter, values)
+	if generations := p.store.history.generation - p.generation; generations > 0 {
+		for i, slot := range slots {
+			if p.mayHaveChanged(values[i], generations) {
+				values[i] = p.value(slot, counter)
+			}
+		}
+	}
 }
 
 // eachChanged calls f once for each slot that has changed since the snapshot.
@@ -246,9 +257,18 @@ func (p *Snapshot) eachChanged(counter int, f func(slot uint32, then uint64)) {
 
 // column fills values with a counter of the slots in one chunk.
 func (p *Snapshot) column(chunk, counter int, values *column) error {
+	first := uint32(chunk * chunkSlots)
+	n := min(p.slots-min(first, p.slots), chunkSlots)
+	clear(values[n:])
 	return p.read(func() {
-		for i := range values {
-			values[i] = p.value(uint32(chunk*chunkSlots+i), counter)
+		r, generations := p.store.rows, p.store.history.generation-p.generation
+		words, width := r.words[2+counter:], 2+r.counters
+		for i := range values[:n] {
+			stamped := words[(int(first)+i)*width]
+			if p.mayHaveChanged(stamped, generations) {
+				stamped = p.value(first+uint32(i), counter)
+			}
+			values[i] = stamped & item.MaxValue
 		}
 	})
 }

@@ -173,6 +173,8 @@ func Open(opts Options) (*Store, error) {
 			return nil, errors.Join(err, s.release())
 		}
 	}
+	s.warm()
+	s.committer.warmed = time.Now()
 	s.workers.Go(s.commitLoop)
 	return s, nil
 }

@@ -170,13 +170,13 @@ func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 			t.walk(0, math.MaxUint64, threshold, yield)
 			return
 		}
-		var items [256]valued
-		for chunk := range slices.Chunk(slots, len(items)) {
-			if !t.ok(t.snapshot.read(func() { t.gather(chunk, items[:]) })) {
+		var g gathered
+		for chunk := range slices.Chunk(slots, readSlots) {
+			if !t.ok(t.snapshot.read(func() { t.gather(chunk, &g) })) {
 				return
 			}
-			for _, it := range items[:len(chunk)] {
-				if it.value > threshold && !yield(it.id, it.value) {
+			for i, value := range g.values[:len(chunk)] {
+				if value > threshold && !yield(g.ids[i], value) {
 					return
 				}
 			}
@@ -193,15 +193,21 @@ func (t *Table) candidates(threshold uint64) ([]uint32, bool, error) {
 	return t.tally.candidates(t.snapshot, threshold)
 }
 
-// gather reads some slots. The first loop depends on nothing that it loads, so
-// the processor waits for many rows at once. The caller holds Store.mu.
-func (t *Table) gather(slots []uint32, items []valued) {
-	r := t.snapshot.store.rows
+type gathered struct {
+	ids    [readSlots]item.ID
+	values [readSlots]uint64
+}
+
+// gather reads the ids and values of slots that pass the filter. The caller
+// holds Store.mu.
+func (t *Table) gather(slots []uint32, g *gathered) {
+	p, r := t.snapshot, t.snapshot.store.rows
+	p.load(slots, t.tally.counter, g.values[:])
+	t.tally.inWindow(slots, g.values[:])
+	words, width := r.words, 2+r.counters
 	for i, slot := range slots {
-		items[i].id = r.id(slot)
-	}
-	for i, slot := range slots {
-		items[i].value = t.value(slot)
+		row := words[int(slot)*width:][:2]
+		g.ids[i] = item.ID{Hi: row[0], Lo: row[1]}
 	}
 }
 
@@ -226,13 +232,16 @@ func (t *Table) walk(lo, hi, threshold uint64, yield func(item.ID, uint64) bool)
 		last := lo + min(step, hi-lo)
 		err := p.read(func() {
 			slots = p.store.rows.between(slots[:0], lo, last)
-			items = slices.Grow(items[:0], len(slots))[:len(slots)]
-			t.gather(slots, items)
+			items = items[:0]
+			for _, slot := range slots {
+				if value := t.value(slot); value > threshold {
+					items = append(items, valued{p.store.rows.id(slot), value})
+				}
+			}
 		})
 		if !t.ok(err) {
 			return
 		}
-		items = slices.DeleteFunc(items, func(it valued) bool { return it.value <= threshold })
 		slices.SortFunc(items, func(a, b valued) int { return a.id.Compare(b.id) })
 		for _, it := range items {
 			if !yield(it.id, it.value) {

@@ -59,6 +59,16 @@ func (s *summary) move(from, to uint64) {
 	s.sumHi += carry - borrow
 }
 
+func (s *summary) addChunk(values []uint64) {
+	var sum, carry uint64 // chunkSlots × MaxValue < 2^64
+	for _, v := range values {
+		s.levels[item.LevelOf(v)]++
+		sum += v
+	}
+	s.sumLo, carry = bits.Add64(s.sumLo, sum, 0)
+	s.sumHi += carry
+}
+
 // selected turns a slot's counter into its value in the selection.
 func (t *tally) selected(slot uint32, counter uint64) uint64 {
 	if t.filter != nil && !t.filter.has(slot) {
@@ -92,23 +102,53 @@ func (t *tally) follow(slot uint32, from, to uint64) {
 	}
 }
 
-// scanChunk calls f with the live value of each slot of a chunk that has one.
-// The caller holds Store.mu.
-func (t *tally) scanChunk(r *rows, first uint32, f func(slot uint32, value uint64)) {
-	end := min(first+chunkSlots, r.slots())
-	for ; first < end; first += 64 {
-		members := uint64(math.MaxUint64)
-		if t.filter != nil {
-			members = t.filter.word(first)
+// A scan holds the selected slots of one chunk, and their live values.
+type scan struct {
+	slots  [chunkSlots]uint32
+	values column
+}
+
+// read fills the scan with a chunk of a tally. The caller holds Store.mu.
+func (sc *scan) read(t *tally, r *rows, first uint32) ([]uint32, []uint64) {
+	slots, end := sc.slots[:0], min(first+chunkSlots, r.slots())
+	if t.filter == nil {
+		for slot := first; slot < end; slot++ {
+			slots = append(slots, slot)
 		}
-		if end-first < 64 {
-			members &= 1<<(end-first) - 1
-		}
-		for ; members != 0; members &= members - 1 {
-			slot := first + uint32(bits.TrailingZeros64(members))
-			if v := t.selected(slot, r.value(slot, t.counter)); v != 0 {
-				f(slot, v)
+	} else {
+		for ; first < end; first += 64 {
+			for members := t.filter.word(first); members != 0; members &= members - 1 {
+				slots = append(slots, first+uint32(bits.TrailingZeros64(members)))
 			}
+		}
+	}
+	values := sc.values[:len(slots)]
+	t.live(r, slots, values)
+	return slots, values
+}
+
+// live reads the live values of slots that pass the filter. The caller holds Store.mu.
+func (t *tally) live(r *rows, slots []uint32, values []uint64) {
+	if t.until == nil {
+		r.load(slots, t.counter, values)
+	}
+	t.inWindow(slots, values)
+}
+
+// inWindow turns the counters of some slots into their values in the window.
+func (t *tally) inWindow(slots []uint32, values []uint64) {
+	values = values[:len(slots)]
+	for i := range values {
+		values[i] &= item.MaxValue
+	}
+	if t.until != nil {
+		for i, slot := range slots {
+			values[i] = t.until.at(slot)
+		}
+	}
+	if t.since != nil {
+		for i, slot := range slots {
+			values[i] -= t.since.at(slot)
 		}
 	}
 }
@@ -126,9 +166,10 @@ func (t *tally) count(p *Snapshot) error {
 			*following = append(*following, t)
 		}
 	})
-	for err == nil && t.counted != allSlots {
+	for sc := new(scan); err == nil && t.counted != allSlots; {
 		err = p.read(func() {
-			t.scanChunk(s.rows, t.counted, func(_ uint32, v uint64) { t.summary.move(0, v) })
+			_, values := sc.read(t, s.rows, t.counted)
+			t.summary.addChunk(values)
 			if t.counted += chunkSlots; t.counted >= s.rows.slots() {
 				t.counted = allSlots
 			}

@@ -93,7 +93,7 @@ func (t traffic) pass(b *testing.B, apply sink, hours float64, least uint64) {
 			var values [2]uint64
 			for i := n * batch; i < min((n+1)*batch, t.keys); i++ {
 				rank := int(uint64(i) * 2654435761 % uint64(t.keys))
-				mean := perWeight * (t.weight(rank+1) - t.weight(rank))
+				mean := perWeight * (1 - zipfExponent) * math.Exp(-zipfExponent*math.Log(float64(rank)+1.5))
 				if requests := max(poisson(mean), least); requests > 0 {
 					key, values = t.update(key, rank, requests)
 					add(key, values[:])
