@@ -50,10 +50,7 @@ With --run it starts only this host's part of a fleet that spans many hosts.`,
 	}
 	flags := cmd.Flags()
 	u.fleet.RegisterFlags(flags)
-	flags.StringVar(&u.traffic.Shape, "shape", u.traffic.Shape, "the shape of the traffic: "+strings.Join(workload.Shapes(), ", "))
-	flags.StringVar(&u.traffic.Data, "data", "", "a folder of real counts, one NAME.tsv for each branch, in place of --shape, --branches and --counters")
-	flags.IntVar(&u.traffic.Counters, "counters", u.traffic.Counters, "keys at each branch, on average")
-	flags.Float64Var(&u.traffic.Rate, "rate", u.traffic.Rate, "updates a second at each branch, on average")
+	u.traffic.RegisterFlags(flags)
 	flags.BoolVar(&u.idle, "idle", false, "send no traffic: leave the branches empty for your own")
 	flags.DurationVar(&u.report, "report", 0, "print the fleet's use of the machine this often (default: never)")
 	return cmd

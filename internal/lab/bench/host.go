@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -37,13 +36,9 @@ type Setup struct {
 func (s *Setup) RegisterFlags(flags *pflag.FlagSet) {
 	s.Fleet = launch.Spec{Branches: referenceBranches, Seed: 1, Loss: launch.ReferenceLoss}
 	s.Fleet.RegisterFlags(flags)
-	flags.StringVar(&s.Traffic.Shape, "shape", "mixed", "the shape of the traffic: "+strings.Join(workload.Shapes(), ", "))
-	flags.StringVar(&s.Traffic.Data, "data", "", "a `FOLDER` of real counts to use instead: for each branch NAME.tsv, with rows of key, requests and bytes")
-	flags.IntVar(&s.Traffic.Counters, "counters", 101_000, "a branch's keys, on average; those with no request within --age are not loaded")
-	flags.DurationVar(&s.Traffic.Age, "age", 24*time.Hour, "how long the branches have been counting when they are loaded")
+	s.Traffic = workload.Spec{Shape: "mixed", Counters: 101_000, Age: 24 * time.Hour, Rate: 100, Interval: time.Second}
+	s.Traffic.RegisterFlags(flags)
 	flags.DurationVar(&s.Traffic.Today, "today", 0, "load this much more traffic after an hour has struck, for phases with window=today")
-	flags.Float64Var(&s.Traffic.Rate, "rate", 100, "a branch's updates a second, on average")
-	flags.DurationVar(&s.Traffic.Interval, "interval", time.Second, "the time from one of a branch's batches to the next")
 	flags.DurationVar(&s.Hour, "hour", time.Hour, "the length of the fleet's hour; shorten it to measure windows")
 }
 
