@@ -138,6 +138,15 @@ func (r *run) strikeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
 func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 	inflict := func(do, undo func()) { s.inflict(ctx, node{branchPart, s.Index}, kind, outage(rng), do, undo) }
 	die := func() { s.kill(ctx) }
+	// A branch that has lost data may take new batches for a while before any coordinator sees it.
+	comeBack := func(life Life) {
+		unseen := rng.IntN(2) == 0
+		s.Link.Cut(unseen, unseen)
+		if s.start(ctx, life); unseen {
+			sleep(ctx, upTo(rng, 2*time.Second))
+			s.Link.Cut(false, false)
+		}
+	}
 	switch kind {
 	case kill:
 		inflict(die, func() { s.start(ctx, s.ownDisk()) })
@@ -150,11 +159,11 @@ func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 		bad := emulator.Shape{Kbps: oneOf(rng, 32, 128, 2000), RTT: upTo(rng, 2*time.Second), Loss: oneOf(rng, 0, 0.05, 0.3)}
 		inflict(func() { s.Link.Set(bad) }, func() { s.Link.Set(usual) })
 	case wipe:
-		inflict(die, func() { s.must(s.Wipe()); s.start(ctx, Life{Origin: fromNothing}) })
+		inflict(die, func() { s.must(s.Wipe()); comeBack(Life{Origin: fromNothing}) })
 	case rollBack:
-		inflict(die, func() { s.must(s.RestoreData(s.saved("copy"))); s.start(ctx, s.copy) })
+		inflict(die, func() { s.must(s.RestoreData(s.saved("copy"))); comeBack(s.copy) })
 	case restore:
-		inflict(die, func() { s.restoreBackup(ctx); s.start(ctx, s.backup) })
+		inflict(die, func() { s.restoreBackup(ctx); comeBack(s.backup) })
 	case twin:
 		s.runTwin(ctx, rng)
 	case wrongClock:

@@ -27,9 +27,14 @@ type history struct {
 	unanswered uint64
 	// slowest and fastest are the extremes of Skew over the life and its ancestors.
 	slowest, fastest time.Duration
-	// disk is the first life of an unbroken run of restarts.
-	disk *history
+	// disk is the first life of an unbroken run of restarts, and era the first
+	// of those since the clock last leapt.
+	disk, era *history
 }
+
+// leap is a jump of a clock that is longer than the hourly marks reach back. A
+// branch may disown the hours that it marked meanwhile, and mark them again.
+const leap = 48 * hour
 
 type step struct {
 	at    time.Time
@@ -38,11 +43,13 @@ type step struct {
 
 func newHistory(life *Life, parent *history) *history {
 	h := &history{Life: life, parent: parent, tried: life.Base, slowest: life.Skew, fastest: life.Skew}
-	h.disk = h
+	h.disk, h.era = h, h
 	if parent != nil {
 		h.slowest, h.fastest = min(h.slowest, parent.slowest), max(h.fastest, parent.fastest)
 		if life.Origin == fromOwnDisk {
-			h.disk = parent.disk
+			if h.disk = parent.disk; (life.Skew - parent.Skew).Abs() < leap {
+				h.era = parent.era
+			}
 		}
 	}
 	acked := life.Base

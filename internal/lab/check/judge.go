@@ -101,6 +101,7 @@ func Judge(record *Record) *Verdict {
 		j.freshness(byBranch[branch])
 		j.rollbacks(branch, byBranch[branch])
 		j.windows(branch, byBranch[branch])
+		j.countedOnce(byBranch[branch])
 	})
 	j.rounds()
 	j.hold(Recovers, true, nil)

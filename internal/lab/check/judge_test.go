@@ -151,6 +151,11 @@ func TestJudge(t *testing.T) {
 		{"a window is cut short", Windows, func(s story) { s.Exchanges[1].Question.Since = at(0) }},
 		{"a window starts early", Windows, func(s story) { s.Exchanges[2].Question.Since = at(10) }},
 		{"a window runs over", Windows, func(s story) { s.Exchanges[2].Question.Until = at(10) }},
+		{"a batch is in two windows after a clock's leap", Windows, func(s story) {
+			s.Lives[2].Skew = -time.Hour
+			s.Exchanges[4] = without("b1", client.Behind, answered(33, "c", none, Progress{2, 1}, "b", none, first))
+			s.Exchanges[4].Question.Until = at(10)
+		}},
 		{"four rounds owned to", ThreeRounds, func(s story) { s.Exchanges[1].Answer.Rounds = 4 }},
 		{"four rounds seen by a branch", ThreeRounds, func(s story) { s.Lives[0].Reads["more"] = 1 }},
 		{"a round hidden", ThreeRounds, func(s story) { s.Exchanges[0].Answer.Rounds = 1 }},

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -126,7 +127,7 @@ func (j *judge) remembers(earlier, later *Exchange) bool {
 // Each edge may be off by as much as the branch's clock has been.
 func (j *judge) windows(branch int, readings []*reading) {
 	type edge struct {
-		disk *history
+		era  *history
 		unix int64
 	}
 	edges := map[edge]*reading{}
@@ -167,7 +168,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 		// Once a batch has arrived after an edge, that edge is at the same seq in
 		// every window: otherwise a batch would count in two of them, or in none.
 		agree := func(hour time.Time, seq uint64) {
-			e := edge{r.life.disk, hour.Unix()}
+			e := edge{r.life.era, hour.Unix()}
 			if edges[e] == nil {
 				edges[e] = r
 			}
@@ -184,6 +185,41 @@ func (j *judge) windows(branch int, readings []*reading) {
 		if !until.IsZero() && !r.missing && r.Seq < r.life.ackedBefore(r.oldest()).seq() {
 			agree(until, r.Seq)
 		}
+	}
+}
+
+// countedOnce checks that no batch on one disk is ever counted in two windows
+// that do not overlap, whatever the clock has done.
+func (j *judge) countedOnce(readings []*reading) {
+	// A claim holds, of the windows that count one seq, the last to start and the first to end.
+	type claim struct{ since, until *reading }
+	claims := map[*history][]claim{}
+	for _, r := range readings {
+		since, until := r.Question.Since, r.Question.Until
+		if r.SinceSeq == nil {
+			continue
+		}
+		bySeq := claims[r.life.disk]
+		bySeq = append(bySeq, make([]claim, max(0, int(r.Seq)-len(bySeq)))...)
+		claims[r.life.disk] = bySeq
+		var rival *reading
+		for i := *r.SinceSeq; i < r.Seq; i++ {
+			c := &bySeq[i]
+			if c.until != nil && !since.Before(c.until.Question.Until) {
+				rival = c.until
+			}
+			if c.since != nil && !until.IsZero() && !c.since.Question.Since.Before(until) {
+				rival = c.since
+			}
+			if c.since == nil || since.After(c.since.Question.Since) {
+				c.since = r
+			}
+			if !until.IsZero() && (c.until == nil || until.Before(c.until.Question.Until)) {
+				c.until = r
+			}
+		}
+		other := cmp.Or(rival, r)
+		j.ofReading(r, Windows, rival == nil, "since seq %d it counts batches that exchange %d has in another window", *r.SinceSeq, other.exchange)
 	}
 }
 

@@ -38,7 +38,7 @@ func (s *site) startProducers(ctx context.Context) {
 			case index == anonymous:
 				p.sendAnonymously(ctx)
 			case index == 0 && lost > 0:
-				sleep(ctx, upTo(p.rng, 5*time.Second))
+				sleep(ctx, upTo(p.rng, 7*time.Second))
 				p.send(ctx, 0)
 			case index == 1:
 				p.send(ctx, min(lost, 200))
