@@ -150,9 +150,23 @@ func (in *inquiry) run(ctx context.Context, q *topk.Question, pins *pins) error 
 	for _, b := range in.result.OverBudget {
 		in.absences[b] = &fleet.Absence{Reason: client.OverBudget, Detail: "the proof needs more of its link than the question may use"}
 	}
+	in.dropEarlySnapshots()
 	in.explain.Seconds = time.Since(in.start).Seconds()
 	in.explain.OwnSeconds = in.explain.Seconds - waited.Seconds()
 	return err
+}
+
+// dropEarlySnapshots leaves a missing branch unbounded if its clock had not
+// reached the window. Its report is empty, so no lower bound rests on it.
+func (in *inquiry) dropEarlySnapshots() {
+	for b, report := range in.result.Reports {
+		if report == nil || in.absences[b] == nil {
+			continue
+		}
+		if s := report.Snapshot; s.TakenAtMillis < 1000*in.selection.Since && s.SinceSeq == s.Seq {
+			in.result.Reports[b], in.result.Unbounded = nil, true
+		}
+	}
 }
 
 // lease is how long a branch must keep its pin while the others are waited for.

@@ -149,7 +149,8 @@ func (j *judge) windows(branch int, readings []*reading) {
 		}
 		if !since.IsZero() {
 			mayFrom, mustFrom = times.ackedBefore(early(since)), times.sentBefore(late(since))
-			if r.missing {
+			// A snapshot with batches in the window is not from before it, even if the clock has since gone back.
+			if r.missing && *r.SinceSeq == r.Seq {
 				j.ofReading(r, Windows, !r.TakenAt.Before(since), "a snapshot from %v before the window bounds it", since.Sub(r.TakenAt))
 			}
 		}
