@@ -47,7 +47,7 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if err := n.unready(); err != nil {
+	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 		return err
 	}
 	answer, err := n.engine.Top(r.Context(), q)
@@ -67,7 +67,7 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	if err := query.Err(); err != nil {
 		return err
 	}
-	if err := n.unready(); err != nil {
+	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 		return err
 	}
 	answer, err := n.engine.Item(r.Context(), key, q)

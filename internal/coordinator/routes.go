@@ -1,12 +1,20 @@
 package coordinator
 
 import (
+	"context"
 	"net/http"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/console"
 	"github.com/fernway/treetop/internal/httpapi"
+)
+
+// While branches connect, /readyz says no, and a client that has another
+// coordinator goes there. One that has not is better served by a late answer.
+const (
+	probePatience    = 100 * time.Millisecond
+	questionPatience = 8 * time.Second
 )
 
 func (n *Node) addRoutes() {
@@ -37,27 +45,34 @@ func (n *Node) plain(handler httpapi.Handler) httpapi.Handler {
 			return err
 		}
 		if !n.caughtUp.Load() {
-			return n.unready()
+			return errNotCaughtUp
 		}
 		return handler(w, r)
 	}
 }
 
-// unready says why questions cannot be answered yet, or returns nil.
-func (n *Node) unready() error {
+var (
+	errNotCaughtUp = httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator has not caught up with its store: ask another, or see that etcd is up")
+	errUnsettled   = httpapi.Laterf(http.StatusServiceUnavailable, "branches are still connecting to this coordinator: ask another, or again in a moment")
+)
+
+// awaitReady says why questions cannot be answered, unless that passes within patience.
+func (n *Node) awaitReady(ctx context.Context, patience time.Duration) error {
 	if !n.caughtUp.Load() {
-		return httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator has not caught up with its store: ask another, or see that etcd is up")
+		return errNotCaughtUp
 	}
 	select {
 	case <-n.fleet.Settled():
 		return nil
-	default:
-		return httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator has just started and branches are still connecting: ask another, or again in a moment")
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(patience):
+		return errUnsettled
 	}
 }
 
-func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) error {
-	if err := n.unready(); err != nil {
+func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
+	if err := n.awaitReady(r.Context(), probePatience); err != nil {
 		return err
 	}
 	return httpapi.WriteJSON(w, map[string]string{"status": "ready"})

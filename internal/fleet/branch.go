@@ -56,12 +56,12 @@ func (b *branch) judge() verdict {
 	v := verdict{state: client.StateDown, lastHeard: b.lastHeard}
 	var live *session
 	for _, s := range slices.Backward(b.sessions) {
-		stats := s.conn.Stats()
-		if stats.LastHeard.After(v.lastHeard) {
-			v.lastHeard = stats.LastHeard
+		heard, silent := s.conn.Pulse()
+		if heard.After(v.lastHeard) {
+			v.lastHeard = heard
 		}
 		switch {
-		case stats.Silent:
+		case silent:
 		case live == nil:
 			live = s
 		case s.answered.After(live.greeted):
@@ -132,7 +132,7 @@ func (b *branch) remove(s *session) {
 		return
 	}
 	b.sessions = slices.Delete(b.sessions, i, i+1)
-	if heard := s.conn.Stats().LastHeard; b.last == nil || heard.After(b.lastHeard) {
+	if heard, _ := s.conn.Pulse(); b.last == nil || heard.After(b.lastHeard) {
 		b.last, b.lastHeard = new(s.facts), heard
 	}
 	// A coordinator that is stopping has nothing to say of its branches.
@@ -147,10 +147,11 @@ func (b *branch) turnAway(why error) {
 	b.turnedAway = why
 }
 
-func (b *branch) hasConnected() bool {
+// answeredSince reports whether the branch is connected, and has answered a request sent since t.
+func (b *branch) answeredSince(t time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.sessions) > 0 || b.last != nil
+	return slices.ContainsFunc(b.sessions, func(s *session) bool { return !s.answered.Before(t) })
 }
 
 // lastContact falls back on what other coordinators, or this one before a restart, have heard.

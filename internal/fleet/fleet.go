@@ -30,8 +30,6 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-const sweepEvery = 500 * time.Millisecond
-
 // Config sets up a Fleet.
 type Config struct {
 	// Addr is the UDP address that branches dial.
@@ -57,13 +55,15 @@ type Fleet struct {
 	listener *link.Listener
 	closing  sync.Once
 	changes  chan struct{}
-	settled  chan struct{}
 
 	// mu is never held together with a branch's.
 	mu sync.Mutex
 	// branches outlives changes to the roster.
 	branches map[string]*branch
 	lineup   lineup
+	// settled is replaced after a stall; swept is when watch last ran.
+	settled chan struct{}
+	swept   time.Time
 }
 
 // A lineup is a roster with the branch of each entry.
@@ -114,8 +114,8 @@ func (f *Fleet) Run(ctx context.Context) error {
 	defer f.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	running.Go(func() { f.watch(ctx) })
-	running.Go(func() { f.settle(ctx) })
+	started := time.Now()
+	running.Go(func() { f.watch(ctx, started) })
 	for {
 		conn, err := f.listener.Accept(ctx)
 		if ctx.Err() != nil {
@@ -167,18 +167,6 @@ func (f *Fleet) Enforce() {
 			if _, err := f.admit(b.name, s.conn.Certificate()); err != nil {
 				s.end(err.Error())
 			}
-		}
-	}
-}
-
-// watch notices what no message announces: silence, expiry, and other coordinators' changes.
-func (f *Fleet) watch(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(sweepEvery):
-			f.Enforce()
 		}
 	}
 }

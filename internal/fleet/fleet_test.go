@@ -89,7 +89,7 @@ func (r *rig) connect(name string, seq uint64, hello *wire.Hello) *puppet {
 		must(0, link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: []string{r.Addr()}, NewHandler: func() link.Handler { return p }}))
 	})
 	r.t.Cleanup(dialling.Wait)
-	eventually(r.t, name+" has connected", r.branch(name).hasConnected)
+	eventually(r.t, name+" has connected", func() bool { return r.branch(name).answeredSince(time.Time{}) })
 	return p
 }
 
@@ -294,8 +294,25 @@ func TestWhenANewCoordinatorHasSettled(t *testing.T) {
 	r.connect("b0000", 1, r.config.Hello)
 	r.ledger.Raise("b0001", roster.Mark{Seen: time.Now().Unix()})
 	r.ledger.Raise("b0002", roster.Mark{Seen: time.Now().Add(-time.Hour).Unix()})
-	if got := r.callRoll(time.Now().Add(-time.Minute).Unix()); got != (roll{branches: 4, absent: 3, expected: 1}) {
+	if got := r.callRoll(time.Time{}, time.Now().Add(-time.Minute).Unix()); got != (roll{branches: 4, absent: 3, expected: 1}) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAStalledCoordinatorSettlesAgain(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.connect("b0000", 1, r.config.Hello)
+	<-r.Settled()
+	p.mu.Lock()
+	r.mu.Lock()
+	r.swept = r.swept.Add(-time.Minute)
+	settled := r.settledLocked()
+	early := isClosed(settled)
+	r.mu.Unlock()
+	p.seq = 2
+	p.mu.Unlock()
+	if <-settled; early || r.ledger.Mark("b0000").Progress["p"] != 2 {
+		t.Error("it did not wait to hear from its branch")
 	}
 }
 

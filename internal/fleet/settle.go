@@ -6,6 +6,10 @@ import (
 )
 
 const (
+	sweepEvery = 500 * time.Millisecond
+	rollEvery  = 50 * time.Millisecond
+	// stallLimit is about when branches begin to doubt a coordinator that has stopped running.
+	stallLimit = 4 * time.Second
 	// settleQuiet without an arrival means that the rush is over.
 	settleQuiet = 2 * time.Second
 	// settlePatience is how long branches get to notice a restart and dial again.
@@ -19,7 +23,29 @@ const (
 
 // Settled is closed once branches have had their chance to connect. Before that,
 // an answer would be incomplete for no better reason than this coordinator's youth.
-func (f *Fleet) Settled() <-chan struct{} { return f.settled }
+// After a stall, such as a paused machine's, it returns a new channel, since the
+// branches may have hung up meanwhile.
+func (f *Fleet) Settled() <-chan struct{} {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.settledLocked()
+}
+
+func (f *Fleet) settledLocked() chan struct{} {
+	if isClosed(f.settled) && time.Since(f.swept) > stallLimit {
+		f.settled = make(chan struct{})
+	}
+	return f.settled
+}
+
+func isClosed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
 
 // A roll counts the roster, those on it that have not connected yet, and those
 // of them that were connected shortly before this coordinator started.
@@ -31,34 +57,53 @@ func (r roll) settled(age, quiet time.Duration) bool {
 	return r.absent == 0 || quiet >= settleQuiet && (few || age >= settlePatience) || age >= settleLimit
 }
 
-func (f *Fleet) settle(ctx context.Context) {
-	started := time.Now()
+// watch notices what no message announces: silence, expiry, other coordinators'
+// changes, and stalls of this process.
+func (f *Fleet) watch(ctx context.Context, started time.Time) {
+	for f.settle(ctx, started); sleep(ctx, sweepEvery); {
+		f.mu.Lock()
+		stalled, stall := !isClosed(f.settledLocked()), time.Since(f.swept)
+		f.swept = time.Now()
+		f.mu.Unlock()
+		if f.Enforce(); stalled {
+			f.log.Warn("the coordinator was stalled, and holds questions until its branches have answered again", "for", stall)
+			resumed := time.Now()
+			for _, b := range f.currentLineup().branches {
+				for _, s := range b.review() {
+					signal(s.wake)
+				}
+			}
+			f.settle(ctx, resumed)
+		}
+	}
+}
+
+// settle calls the roll until it is time to answer questions, and says so.
+func (f *Fleet) settle(ctx context.Context, started time.Time) {
 	var lastSeen int64
 	for _, mark := range f.ledger.Marks() {
 		lastSeen = max(lastSeen, mark.Seen)
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
 	var before roll
-	for arrived := started; ; {
-		now := f.callRoll(expectedSince)
+	for arrived := started; sleep(ctx, rollEvery); {
+		now := f.callRoll(started, expectedSince)
 		if now != before {
 			before, arrived = now, time.Now()
 		}
 		if now.settled(time.Since(started), time.Since(arrived)) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
 			close(f.settled)
+			f.swept = time.Now()
 			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }
 
-func (f *Fleet) callRoll(expectedSince int64) (r roll) {
+func (f *Fleet) callRoll(started time.Time, expectedSince int64) (r roll) {
 	for _, b := range f.currentLineup().branches {
-		if r.branches++; b.hasConnected() {
+		if r.branches++; b.answeredSince(started) {
 			continue
 		}
 		if r.absent++; f.ledger.Mark(b.name).Seen >= expectedSince {
@@ -66,4 +111,14 @@ func (f *Fleet) callRoll(expectedSince int64) (r roll) {
 		}
 	}
 	return r
+}
+
+// sleep reports whether ctx outlasted the pause.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pause):
+		return true
+	}
 }

@@ -93,6 +93,13 @@ func (c *Conn) Err() error { return context.Cause(c.quic.Context()) }
 // Close ends the connection, and tells the branch why.
 func (c *Conn) Close(reason string) { c.quic.CloseWithError(codeClosed, reason) }
 
+// Pulse returns the LastHeard and Silent of Stats, without the cost of the rest.
+func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pulse.lastHeard, c.pulse.silent()
+}
+
 // Stats returns what is known of the link now.
 func (c *Conn) Stats() Stats {
 	now, traffic := time.Now(), c.traffic()
