@@ -20,6 +20,13 @@ type route struct {
 	sender netip.AddrPort // the branch, as last heard; only the relay's loop uses it
 }
 
+// A datagram is a packet just read. It is valid until the next read.
+type datagram struct {
+	data []byte
+	from netip.AddrPort
+	age  time.Duration // how long it lay in the socket
+}
+
 // A packet is in flight on a route.
 type packet struct {
 	due   time.Duration

@@ -27,13 +27,6 @@ type socket struct {
 	dropped uint32 // by the kernel, as of the last packet read
 }
 
-// A datagram is a packet just read. It is valid until the next read.
-type datagram struct {
-	data []byte
-	from netip.AddrPort
-	age  time.Duration // how long it lay in the socket
-}
-
 // mmsghdr is the kernel's struct of that name.
 type mmsghdr struct {
 	unix.Msghdr

@@ -32,7 +32,7 @@ func newAddressBook() (*addressBook, error) {
 			return book, nil
 		}
 	}
-	return nil, fmt.Errorf("claiming a loopback address: %w", err)
+	return nil, fmt.Errorf("claiming an address in 127.0.0.0/8 (the lab needs Linux): %w", err)
 }
 
 // next returns an address that is free for both TCP and UDP. It skips the

@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// runMarker begins each run's part of a log.
-const runMarker = "--- started: "
-
 // parentThreads is how many programs can be forked at once.
 const parentThreads = 4
 

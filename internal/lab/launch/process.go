@@ -16,6 +16,9 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// runMarker begins each run's part of a log.
+const runMarker = "--- started: "
+
 // A Process is one node's program, through all of its restarts. It is safe for
 // concurrent use.
 //

@@ -1,0 +1,19 @@
+//go:build !linux
+
+package launch
+
+import "errors"
+
+// The lab needs Linux. This file lets the rest of the program build elsewhere.
+
+type parent struct{}
+
+func newParent() *parent { return nil }
+
+func (*parent) spawn(string, []string, []string, string) (int, error) {
+	return 0, errors.New("the lab needs Linux")
+}
+
+func (*parent) stop() {}
+
+func humble(int) {}
