@@ -18,7 +18,7 @@ a pipe that each node watches, would put a test mode in the product and would no
 ephemeral ones, which any outgoing connection may take while a node is down. Blocks of fixed ports would leave room for only nine large fleets.
 
 **Hosts share a folder and a seed, and never talk.** The roster follows from the seed. The HTTPS authority and the token are derived from the
-coordinators' bundle. So a fleet on many hosts needs no command of its own to prepare it, and no agent.
+coordinators' bundle. So a fleet on many hosts needs no command of its own to prepare it.
 
 **One `GOMAXPROCS` for each branch in a crowd; the collector as in production.** 200 branches of 50,000 counters at 30 updates/s, over 12 s,
 on a busy machine, so the cores are rough (`lab up --branches 200 --counters 50000 --rate 30 --report 12s --env …`):
