@@ -97,7 +97,7 @@ func TestAFleetFromTheCommandLine(t *testing.T) {
 
 // unusedAddress picks a loopback address of its own where it can, so that no other test takes the port.
 func unusedAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.1:0", 1+rand.N(250), rand.N(250)))
+	l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:7170", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
 	if err != nil {
 		l, err = net.Listen("tcp", "127.0.0.1:0")
 	}

@@ -108,6 +108,21 @@ func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
 	}
 }
 
+func TestATableThatFailedIsNotReported(t *testing.T) {
+	n := start(t)
+	post(t, n, "", oneUpdate)
+	s := n.newSession().(*session)
+	defer s.Close()
+	request := reading(&wire.Read{Pin: 1, Take: true})
+	ask(t, s, request)
+	// The store sheds a snapshot like this when too many rows have changed since.
+	s.pins.pins[1].Close()
+	request.GetRead().Take, request.GetRead().Ask.ValuesOf = false, [][]byte{[]byte("/a")}
+	if reply := ask(t, s, request); !lost(reply) {
+		t.Errorf("got %v", reply)
+	}
+}
+
 func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
 	n := start(t)
 	s := n.newSession()

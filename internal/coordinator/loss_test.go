@@ -17,6 +17,19 @@ func (n node) knowsItIsBehind() error {
 	return nil
 }
 
+// awaitSeq waits, without asking a question, until the coordinator has seen a branch at seq.
+func (n node) awaitSeq(name string, seq uint64) {
+	n.Helper()
+	n.eventually(func() error {
+		for _, b := range must(n.api.Branches(n.Context()))(n).Branches {
+			if b.Name == name && b.Seq == seq {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s has not been seen at seq %d", name, seq)
+	})
+}
+
 // rollBack has b1 acknowledge two batches that the coordinator sees, stops it,
 // and puts back its disk from between the two.
 func rollBack(c node, producer string) {
@@ -64,12 +77,7 @@ func TestMarksRiseWithoutQuestions(t *testing.T) {
 	c, b := r.coordinator(0), r.branch("b1")
 	c.await("b1", client.StateUp)
 	b.send("p", 1, "/a", 1)
-	r.eventually(func() error {
-		if c.await("b1", client.StateUp).Seq == 0 {
-			return errors.New("the branch has not been polled")
-		}
-		return nil
-	})
+	c.awaitSeq("b1", 1)
 	b.stop()
 	r.wipe("b1")
 	r.branch("b1")
@@ -139,6 +147,8 @@ func TestTwoProcessesWithOneIdentityAreNotCounted(t *testing.T) {
 		c.await("b1", client.StateDown, "duplicate")
 		// What the twin takes meanwhile must not leave the real branch in debt.
 		twin.send("", 0, "/twin", 1000)
+		twin.send("", 0, "/twin", 1000)
+		c.awaitSeq("b1", 2)
 		c.want("", "incomplete b1:unreachable")
 		twin.stop()
 		c.await("b1", client.StateUp)

@@ -50,8 +50,9 @@ func newRig(t *testing.T, coordinators int, names ...string) *rig {
 	}
 	r.writeRoster(names...)
 	for range coordinators {
-		// On an address of its own, no other test's socket can take the port during a restart.
-		socket, err := net.ListenPacket("udp", fmt.Sprintf("127.%d.%d.1:0", 1+rand.N(250), rand.N(250)))
+		// With an address of its own, and a port that the kernel never hands out,
+		// no other test's socket can take its place during a restart.
+		socket, err := net.ListenPacket("udp", fmt.Sprintf("127.%d.%d.%d:7170", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
 		if err != nil {
 			socket = must(net.ListenPacket("udp", "127.0.0.1:0"))(t)
 		}

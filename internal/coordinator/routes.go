@@ -14,7 +14,7 @@ import (
 // coordinator goes there. One that has not is better served by a late answer.
 const (
 	probePatience    = 100 * time.Millisecond
-	questionPatience = 8 * time.Second
+	questionPatience = 15 * time.Second
 )
 
 func (n *Node) addRoutes() {

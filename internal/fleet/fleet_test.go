@@ -280,8 +280,9 @@ func TestWhenANewCoordinatorHasSettled(t *testing.T) {
 		{"all are here", roll{2400, 0, 0}, 0, 0, true},
 		{"they are still arriving", roll{2400, 10, 10}, 20 * second, second, false},
 		{"they never stop arriving", roll{2400, 10, 10}, 30 * second, 0, true},
-		{"the usual few are out", roll{2400, 24, 24}, 4 * second, 2 * second, true},
-		{"most have yet to notice the restart", roll{2400, 2000, 2000}, 4 * second, 2 * second, false},
+		{"the usual few are out", roll{2400, 24, 24}, 6 * second, 4 * second, true},
+		{"a straggler may yet come", roll{2400, 1, 1}, 4 * second, 2 * second, false},
+		{"most have yet to notice the restart", roll{2400, 2000, 2000}, 6 * second, 4 * second, false},
 		{"one of three died with the coordinator", roll{3, 1, 1}, 10 * second, 9 * second, true},
 		{"one of three was down long before", roll{3, 1, 0}, 2 * second, 2 * second, true},
 	} {

@@ -53,8 +53,14 @@ type roll struct{ branches, absent, expected int }
 
 // settled decides for a coordinator of some age, at which no branch has arrived for quiet.
 func (r roll) settled(age, quiet time.Duration) bool {
-	few := float64(r.expected) <= usualOutage*float64(r.branches)
-	return r.absent == 0 || quiet >= settleQuiet && (few || age >= settlePatience) || age >= settleLimit
+	switch {
+	case r.absent == 0 || age >= settleLimit:
+		return true
+	case r.expected == 0 || age >= settlePatience:
+		return quiet >= settleQuiet
+	}
+	// A straggler's handshake may have lost a packet or two.
+	return float64(r.expected) <= usualOutage*float64(r.branches) && quiet >= 2*settleQuiet
 }
 
 // watch notices what no message announces: silence, expiry, other coordinators'

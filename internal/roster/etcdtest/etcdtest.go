@@ -2,6 +2,8 @@
 package etcdtest
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -36,8 +38,9 @@ func Start(t testing.TB) *Server {
 }
 
 func freeURL(t testing.TB) string {
-	// On an address of its own, no other test's socket can take the port while etcd is down.
-	l, err := net.Listen("tcp", "127.0.79.1:0")
+	// With an address of its own, and a port that the kernel never hands out, no
+	// other test's socket can take its place while etcd is down.
+	l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:7179", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
 	if err != nil {
 		l, err = net.Listen("tcp", "127.0.0.1:0")
 	}
