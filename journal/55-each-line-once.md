@@ -71,6 +71,11 @@ from a real Varnish 7.1 and Squid 5.7, and 10,000 lines of a public web server's
 reported as bad: it is cut off in the original. The top five agreed with `awk`. That log has no cache status, and
 `treetop top` would just show no bytes saved, so the shipper says why.
 
+## Forgetting
+
+At first the ledger dropped all trace of a file a day after it vanished. Then we wrote in the guide "put archived logs back",
+and saw that they would count again as new. Now a file's batches go after a week, and its cursor stays for a thousand rotations.
+
 ## What cannot be done
 
 - copytruncate itself drops the lines written between the copy and the truncation. Those that the shipper happened to read

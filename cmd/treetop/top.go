@@ -47,7 +47,8 @@ func newTopCommand() *cobra.Command {
 An exact answer is the true top k, and exits with 0. When branches are missing the answer is
 incomplete: it has bounds in place of totals, says who is missing, and exits with 3.
 
-Times are in your time zone, and are widened to the fleet's whole hours.`,
+Times are in your time zone, and are widened to the fleet's whole hours, or beyond 48 hours
+ago to midnights UTC.`,
 		Example: `  treetop top -k 10
   treetop top --by requests --prefix /video/ --where region=r07 --since today
   treetop top --since yesterday --until today --output csv > yesterday.csv

@@ -27,6 +27,8 @@ type cursor struct {
 	// Rotated means that it was read to its end after it had stopped being the
 	// live file, and Sealed that it was then compressed, and so can grow no more.
 	Rotated, Sealed bool
+	// Forgotten means that the ledger has dropped its extents.
+	Forgotten bool
 
 	missedSince time.Time // zero while some file holds it
 }
@@ -94,5 +96,5 @@ func (c *cursor) advance(f *file, data []byte) {
 	c.Head = append(c.Head, data[:min(len(data), headBytes-len(c.Head))]...)
 	c.Tail = slices.Concat(c.Tail, data[max(0, len(data)-tailBytes):])
 	c.Tail = c.Tail[max(0, len(c.Tail)-tailBytes):]
-	c.Offset, c.Inode = c.Offset+int64(len(data)), f.inode
+	c.Offset, c.Inode, c.Forgotten = c.Offset+int64(len(data)), f.inode, false
 }

@@ -161,9 +161,14 @@ func (l *ledger) lookUp(number uint64) (e extent, found bool, err error) {
 	return e, found, err
 }
 
-// forget drops a cursor, its extents, and the empty ones that come before them.
+// forget drops a cursor's extents, and the empty ones that come before them.
+// Called again, it drops the cursor.
 func (l *ledger) forget(c *cursor) error {
-	l.cursors = slices.DeleteFunc(l.cursors, func(other *cursor) bool { return other == c })
+	if c.Forgotten {
+		l.cursors = slices.DeleteFunc(l.cursors, func(other *cursor) bool { return other == c })
+		return l.commit(func(tx *bolt.Tx) error { return tx.Bucket(cursorBucket).Delete(numberKey(c.ID)) })
+	}
+	c.Forgotten = true
 	return l.commit(func(tx *bolt.Tx) error {
 		extents := tx.Bucket(extentBucket)
 		var doomed, empty []uint64
@@ -179,6 +184,6 @@ func (l *ledger) forget(c *cursor) error {
 		for _, number := range doomed {
 			err = errors.Join(err, extents.Delete(numberKey(number)))
 		}
-		return errors.Join(err, tx.Bucket(cursorBucket).Delete(numberKey(c.ID)))
-	})
+		return err
+	}, c)
 }

@@ -35,8 +35,10 @@ const (
 	pollEvery = time.Second
 	// An idle shipper still calls this often, or it would never learn that the branch was restored.
 	heartbeatEvery = 5 * time.Second
-	// forgetAfter is how long a file may be away, and still be known when it is put back.
-	forgetAfter = 24 * time.Hour
+	// A file that is put back can be replayed from if it was away for less than
+	// forgetAfter, and is at least not counted again if it is among the newest keptCursors.
+	forgetAfter = 7 * 24 * time.Hour
+	keptCursors = 1000
 	// warnEvery is how often each kind of warning may be logged.
 	warnEvery   = time.Minute
 	sampleBytes = 300
@@ -368,7 +370,7 @@ func (s *shipper) noteMissing(survey *survey) error {
 					return err
 				}
 			}
-		case time.Since(c.missedSince) > forgetAfter:
+		case time.Since(c.missedSince) > forgetAfter && !c.Forgotten, c.Forgotten && s.ledger.Cursors-c.ID >= keptCursors:
 			if err := s.ledger.forget(c); err != nil {
 				return err
 			}

@@ -162,14 +162,23 @@ func TestAVanishedFileIsReportedAndInTimeForgotten(t *testing.T) {
 	w.expectLogged("vanished")
 	w.rename(".elsewhere", ".1")
 	w.expectAll()
-	w.must(os.Remove(w.path(".1")))
+	w.rename(".1", ".elsewhere")
 	w.expectAll()
 	w.ship.ledger.cursors[0].missedSince = time.Now().Add(-2 * forgetAfter)
 	w.expectAll()
 	w.stop()
 	w.expectAll()
-	if _, found, _ := w.ship.ledger.lookUp(2); found || len(w.ship.ledger.cursors) != 1 {
-		t.Errorf("the ledger still has the file's batch (%t) or cursor (%d in all)", found, len(w.ship.ledger.cursors))
+	if _, found, _ := w.ship.ledger.lookUp(2); found {
+		t.Error("the ledger still has the file's batch")
+	}
+	w.rename(".elsewhere", ".1")
+	w.expectAll()
+	w.must(os.Remove(w.path(".1")))
+	w.ship.ledger.Cursors += keptCursors
+	w.expectAll()
+	w.expectAll()
+	if n := len(w.ship.ledger.cursors); n != 1 {
+		t.Errorf("the ledger has %d cursors for one file", n)
 	}
 	w.restore(2)
 	w.must(w.poll())

@@ -11,12 +11,30 @@ import (
 	"time"
 )
 
+// keptHours is how far back branches keep every hour. Before that they keep only midnights UTC.
+const keptHours = 48
+
 // Resolve reads both ends in the time zone of now, and widens them to whole
 // hours so that the window holds all that was asked for. A midnight always
 // rounds down: in a time zone that is half an hour off, yesterday must still end
 // where today begins. An empty text is an open end, and gives the zero time.
+//
+// An end before the hours that are kept is widened to a midnight UTC, or if it
+// is a midnight itself, moved to the nearest one.
 func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
-	floor := func(t time.Time) time.Time { return time.Unix(t.Unix()/hourSeconds*hourSeconds, 0) }
+	round := func(t time.Time, up bool) time.Time {
+		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0))
+		if t.Unix() < (now.Unix()/step-keptHours)*step {
+			if step *= 24; isMidnight {
+				t = t.Add(time.Duration(step/2) * time.Second)
+			}
+		}
+		rounded := time.Unix(t.Unix()/step*step, 0)
+		if up && !isMidnight && rounded.Before(t) {
+			return rounded.Add(time.Duration(step) * time.Second)
+		}
+		return rounded
+	}
 	if sinceText != "" {
 		t, err := parse(sinceText, now)
 		if err != nil {
@@ -25,18 +43,14 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 		if t.After(now) {
 			return since, until, fmt.Errorf("the window starts in the future, at %s", sinceText)
 		}
-		since = floor(t)
+		since = round(t, false)
 	}
 	if untilText != "" {
 		t, err := parse(untilText, now)
 		if err != nil {
 			return since, until, err
 		}
-		until = floor(t)
-		if until.Before(t) && !t.Equal(midnight(t, 0)) {
-			until = until.Add(time.Duration(hourSeconds) * time.Second)
-		}
-		if !until.After(since) {
+		if until = round(t, true); !until.After(since) {
 			return since, until, errors.New("the window must end after it starts: all of yesterday is since yesterday, until today")
 		}
 	}

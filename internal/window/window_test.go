@@ -20,6 +20,10 @@ func TestResolve(t *testing.T) {
 		{"Europe/Oslo", "01-04 14:20:00", "9:10", "09:20", 3600, "01-04 09:00:00..01-04 10:00:00"},
 		{"Europe/Oslo", "01-04 14:20:00", "2d", "2027-01-04T08:00:00Z", 3600, "01-02 14:00:00..01-04 09:00:00"},
 		{"Europe/Oslo", "01-04 14:20:07", "10s", "", 5, "01-04 14:19:55.."},
+		// Only midnights UTC are kept this far back.
+		{"Europe/Oslo", "01-14 14:20:00", "7d", "3d", 3600, "01-07 01:00:00..01-12 01:00:00"},
+		{"Europe/Oslo", "01-14 14:20:00", "2027-01-07", "2027-01-08", 3600, "01-07 01:00:00..01-08 01:00:00"},
+		{"America/Denver", "01-14 14:20:00", "2027-01-07", "yesterday", 3600, "01-06 17:00:00..01-13 00:00:00"},
 		// The 28th of March has 23 hours.
 		{"Europe/Oslo", "03-29 00:30:00", "yesterday", "today", 3600, "03-28 00:00:00..03-29 00:00:00"},
 		// India's midnight falls between the fleet's hours, and its days must still not overlap.

@@ -1,5 +1,7 @@
 // The twin of the Go package window, in the browser's time zone.
 
+const keptHours = 48;
+
 const midnight = (time, days) => new Date(time.getFullYear(), time.getMonth(), time.getDate() + days);
 
 function parse(text, now) {
@@ -23,15 +25,21 @@ function parse(text, now) {
 // resolve returns since and until in RFC 3339, widened to whole hours, or "" for an open end.
 export function resolve(sinceText, untilText, now, hourSeconds) {
   const hour = 1000 * hourSeconds;
+  const round = (time, widen) => {
+    const old = time < (Math.floor(now / hour) - keptHours) * hour;
+    const step = old ? 24 * hour : hour;
+    const how = +time !== +midnight(time, 0) ? widen : old ? Math.round : Math.floor;
+    return how(time / step) * step;
+  };
   let since, until;
   if (sinceText) {
     const time = parse(sinceText, now);
     if (time > now) throw new Error(`the window starts in the future, at ${sinceText}`);
-    since = Math.floor(time / hour) * hour;
+    since = round(time, Math.floor);
   }
   if (untilText) {
     const time = parse(untilText, now);
-    until = (+time === +midnight(time, 0) ? Math.floor : Math.ceil)(time / hour) * hour;
+    until = round(time, Math.ceil);
     if (until <= since) throw new Error("the window must end after it starts: all of yesterday is since yesterday, until today");
   }
   const stamp = (time) => (time === undefined ? "" : new Date(time).toISOString().replace(".000", ""));
