@@ -184,9 +184,11 @@ func BenchmarkBranch(b *testing.B) {
 
 	branch.Kill()
 	report("from a kill to ready (≤ 5 s)", "%.2f s", timed(func() { must(0, errors.Join(branch.Start(), branch.WaitReady(b.Context()))) }).Seconds())
-	must(0, fleet.WaitConnected(b.Context()))
 
 	coordinator, asked := must(fleet.Client()), 0
+	for len(must(coordinator.Top(b.Context(), client.Question{})).Missing) > 0 { // until the new process has connected
+		time.Sleep(100 * time.Millisecond)
+	}
 	question := func() {
 		sel := benchSelection(asked)
 		asked++
