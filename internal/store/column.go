@@ -107,7 +107,9 @@ func (b *baseline) load(p *Snapshot) error {
 	var held int
 	err := p.write(func() {
 		if loaded = b.starts != nil; !loaded {
-			s.tallies.evict(s.opts.limits, p.takenAt)
+			room := s.opts.limits
+			room.baselineBytes -= 4 * int(p.slots) // about what this one will take
+			s.tallies.evict(room, p.takenAt)
 			_, held = s.tallies.bytes()
 		}
 	})

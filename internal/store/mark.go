@@ -19,6 +19,8 @@ const (
 	hourlyMarks = 48
 	dailyMarks  = 35
 	hoursPerDay = 24
+	// wholeEvery bounds how many files must be added up to read a mark.
+	wholeEvery = 6
 )
 
 type mark struct {
@@ -29,10 +31,13 @@ type mark struct {
 	Slots   uint32 `json:"slots"`
 	// Serial counts the marks made before this one.
 	Serial int64 `json:"serial"`
-	// A Daily mark stands for a midnight UTC. Its file holds whole values;
-	// any other's holds the increase since the mark before it.
+	// A Daily mark stands for a midnight UTC.
 	Daily bool `json:"daily,omitempty"`
 }
+
+// whole reports whether the mark's file holds the counters themselves. If not,
+// it holds their increase since the mark before it, which is far smaller.
+func (m mark) whole() bool { return m.Daily || m.Serial%wholeEvery == 0 }
 
 // A marking makes a mark and retires old ones.
 type marking struct {
@@ -83,7 +88,7 @@ func (l *ledger) dueMark(now int64, slots uint32, hour, retention int64) *markin
 		}
 	}
 
-	needed := !m.Daily // whether a later mark's file builds on this one's
+	needed := !m.whole() // whether a later mark's file builds on this one's
 	for _, old := range slices.Backward(l.Marks) {
 		keep := m.Serial-old.Serial <= hourlyMarks
 		if old.Daily {
@@ -96,7 +101,7 @@ func (l *ledger) dueMark(now int64, slots uint32, hour, retention int64) *markin
 		if keep = keep || needed; !keep {
 			m.Drop = append(m.Drop, old.Seq)
 		}
-		needed = keep && !old.Daily
+		needed = keep && !old.whole()
 	}
 	return m
 }
@@ -162,13 +167,15 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, err error) {
 		}
 		return seq, nil
 	}
-	start := sel.Since
-	if start == 0 && opts.Retention > 0 {
-		start = OldestKept(p.takenAt, opts.Hour, opts.Retention)
+	var oldest int64
+	if opts.Retention > 0 {
+		oldest = OldestKept(p.takenAt, opts.Hour, opts.Retention)
 	}
+	start := cmp.Or(sel.Since, oldest)
+	everything := start <= oldest && sel.Until == 0
 	for _, lost := range l.Losses {
-		// A question that names no window only needs the loss to be on one side of its start.
-		if start <= lost.To && (sel.Until == 0 || sel.Until > lost.From) && (sel.Windowed() || start > lost.From) {
+		// A question about all that is kept needs only that no batch was replayed across its start.
+		if start <= lost.To && (sel.Until == 0 || sel.Until > lost.From) && (!everything || start > lost.From) {
 			return 0, 0, ErrWindowLost
 		}
 	}
@@ -212,7 +219,7 @@ func (p *Snapshot) openMark(seq uint64) (*markReader, error) {
 		if f, err = s.folder.openBlocks(fileName(markKind, marks[i].Seq)); err == nil {
 			r.files = append(r.files, f)
 		}
-		if marks[i].Daily {
+		if marks[i].whole() {
 			break
 		}
 	}
@@ -251,7 +258,7 @@ func (r *markReader) column(chunk, counter int, values *column) error {
 func (p *Snapshot) saveMark() error {
 	marks := p.ledger.Marks
 	previous := &markReader{}
-	if n := len(marks); !marks[n-1].Daily {
+	if n := len(marks); !marks[n-1].whole() {
 		var err error
 		if previous, err = p.openMark(marks[n-2].Seq); err != nil {
 			return err

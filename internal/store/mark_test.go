@@ -46,7 +46,7 @@ func TestMarksKept(t *testing.T) {
 			marks++
 		}
 	}
-	if marks > hourlyMarks+hoursPerDay+dailyMarks {
+	if marks > hourlyMarks+wholeEvery+dailyMarks {
 		t.Errorf("%d files of marks", marks)
 	}
 }
@@ -101,6 +101,22 @@ func TestWindowsOverALoss(t *testing.T) {
 	wantValue(t, s, "/a", at(0), at(1), 1)
 	wantValue(t, s, "/a", at(6), 0, 16)
 	wantValue(t, s, "/a", 0, 0, 31)
+}
+
+func TestLossUnderRetention(t *testing.T) {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Retention = 4 * time.Hour
+	s := mustOpen(t, opts)
+	mustSend(t, s, "p", 1, one("/a", 1))
+	c.Store(at(2) + 10)
+	wantError(t, s.Owe(map[string]uint64{"p": 2}), nil)
+	mustSend(t, s, "p", 2, one("/a", 2))
+	wantValue(t, s, "/a", at(-2), 0, 3) // the batch is in, whenever it first came
+	c.Store(at(5) + 10)
+	wantRefusal(t, s, 0, 0, ErrWindowLost)
+	c.Store(at(7) + 10)
+	wantValue(t, s, "/a", 0, 0, 0)
 }
 
 func TestRetentionKeepsTheSize(t *testing.T) {

@@ -368,8 +368,8 @@ func measureTargets(b *testing.B, open func(dir string) subject) {
 	report("resident, with questions (≤ 300 MB)", "%.0f MB", resident)
 }
 
-// BenchmarkWindows lives through enough days to keep the most marks that a
-// branch ever does.
+// BenchmarkWindows lives through enough days to keep about the most marks that
+// a branch ever does.
 func BenchmarkWindows(b *testing.B) {
 	dir, t, c := b.TempDir(), traffic{*benchKeys}, newClock()
 	s := openSubject(dir, c)
