@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/wire"
@@ -16,8 +17,12 @@ import (
 // alphas are tried for each question. A low α costs ceilings; a high one costs names, or a third round.
 var alphas = []float64{0.25, 0.35, 0.5, 0.65}
 
-// fleetCeilings bounds the ceilings of one question, at 4 bytes each.
-const fleetCeilings = 200e6
+const (
+	// fleetCeilings bounds the ceilings of one question, at 4 bytes each.
+	fleetCeilings = 200e6
+	// ceilingSeconds is what one more ceiling adds to the wait at the coordinator, where all links meet.
+	ceilingSeconds = 15e-9
+)
 
 // needsReports decides, after the first round, between step 2 and step 3.
 func (p *Adaptive) needsReports() bool {
@@ -58,7 +63,7 @@ func (p *Adaptive) askForReports() *Round {
 
 	// When most counters would be sent as ceilings, there is no skew to exploit.
 	listing := p.listingCost(false)
-	flat := choice.ceilings > fleetCeilings || choice.ceilings > p.counters()/2 && choice.seconds > 3
+	flat := choice.ceilings > fleetCeilings || choice.fewest > p.counters()/2 && choice.seconds > 3
 	closing := p.slowest(func(l Link, _ int) float64 { return l.seconds(0, float64(p.k*keyBytes)) })
 	if flat && p.spent+p.slowest(listing)+closing <= p.Budget {
 		return p.askToListAll(false)
@@ -199,40 +204,48 @@ type choice struct {
 	tau   uint64
 	alpha float64
 	names int
+	// fewest is how many ceilings the highest α would take.
+	fewest float64
 }
 
 // choose picks the α, and with it the number of names, for which step 2 ends soonest.
-func (p *Adaptive) choose(s splitter, candidates []candidate) (best choice) {
-	best.tau, best.seconds = 1, math.Inf(1)
+func (p *Adaptive) choose(s splitter, candidates []candidate) choice {
+	tau, tries := uint64(1), alphas
 	if len(candidates) >= p.depth {
-		best.tau = candidates[p.depth-1].lower
+		tau = candidates[p.depth-1].lower
 	}
-	allowance := func(alpha float64) uint64 {
-		if alpha > 1 {
-			return uint64(min(alpha*float64(best.tau), 1<<63))
-		}
-		return share(best.tau, alpha) - 1
-	}
-	tries := alphas
 	if p.Alpha != 0 {
 		tries = []float64{p.Alpha}
 	}
-	present := float64(p.present())
-	for _, alpha := range tries {
-		// Name whatever would otherwise survive: ceilings overshoot by an eighth
-		// on average, and each branch that lacks an item adds its threshold.
-		names := p.depth + p.depth/2 + 8
-		for i, c := range candidates {
-			if 1.2*float64(c.lower) >= float64(best.tau)*(1-alpha*(1-float64(c.holders)/present)) {
-				names = max(names, i+1)
+	choices := make([]choice, len(tries))
+	var wg sync.WaitGroup
+	for i, alpha := range tries {
+		wg.Go(func() {
+			c, s, allowance := choice{tau: tau, alpha: alpha, names: p.names(candidates, tau, alpha)}, s, share(tau, alpha)-1
+			if alpha > 1 {
+				allowance = uint64(min(alpha*float64(tau), 1<<63))
 			}
-		}
-		s.down, s.up = float64(names*item.IDBytes), float64(p.depth*valueBytes)
-		if seconds := s.soonest(allowance(alpha)); seconds < best.seconds || best.names == 0 {
-			best.seconds, best.alpha, best.names = seconds, alpha, names
+			s.down, s.up = float64(c.names*item.IDBytes), float64(p.depth*valueBytes)
+			c.split = s.split(allowance)
+			choices[i] = c
+		})
+	}
+	wg.Wait()
+	best := slices.MinFunc(choices, func(a, b choice) int {
+		return cmp.Compare(a.seconds+a.ceilings*ceilingSeconds, b.seconds+b.ceilings*ceilingSeconds)
+	})
+	best.fewest = choices[len(choices)-1].ceilings
+	return best
+}
+
+// names returns how many candidates to name: all that might otherwise survive.
+// Ceilings overshoot by up to a quarter, and each branch that lacks an item adds its threshold.
+func (p *Adaptive) names(candidates []candidate, tau uint64, alpha float64) int {
+	names, present := p.depth+p.depth/2+8, float64(p.present())
+	for i, c := range candidates {
+		if 1.25*float64(c.lower) >= float64(tau)*(1-alpha*(1-float64(c.holders)/present)) {
+			names = max(names, i+1)
 		}
 	}
-	s.down = float64(best.names * item.IDBytes)
-	best.split = s.split(allowance(best.alpha))
-	return best
+	return names
 }
