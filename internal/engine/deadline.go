@@ -26,6 +26,12 @@ const (
 	// waitSilence is how long a question with a wait holds out for a link whose heartbeats have stopped.
 	waitSilence = 10 * time.Second
 
+	// No link is a straggler within usualRTT and at usualRate bytes a second.
+	usualRTT  = 1200 * time.Millisecond
+	usualRate = 48_000 / 8
+	// stragglerGrace is how long stragglers are waited for after everyone else.
+	stragglerGrace = 50 * time.Millisecond
+
 	// defaultBudget is how long a proof may be expected to take without a wait.
 	defaultBudget = 20 * time.Second
 	// yardstickBudget is the same for TPUT, which is measured however long it takes.
@@ -116,10 +122,6 @@ func isCrowd(overdue, asked int) bool { return overdue > max(4, asked/32) }
 // stragglers marks the links that would set everyone's wait: those with a round
 // trip far beyond the rest of the fleet's, or with little left of their rate.
 func stragglers(members []*fleet.Member, stats []link.Stats) []bool {
-	const (
-		usualRTT  = 1200 * time.Millisecond
-		usualRate = 48_000 / 8
-	)
 	rtts := make([]time.Duration, len(stats))
 	for i, s := range stats {
 		rtts[i] = s.RTT

@@ -27,6 +27,8 @@ type inquiry struct {
 	stats  []link.Stats
 	// absences has one entry for each member, nil while it is answering.
 	absences []*fleet.Absence
+	// stragglers are asked, but take part only if they answer the first round about as soon as the rest.
+	stragglers map[int]bool
 
 	// round and wave tell onlookers how far it has come.
 	round atomic.Int64
@@ -49,7 +51,7 @@ func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inqui
 	}
 	in := &inquiry{
 		selection: q.Selection, k: q.K, budget: budget, roster: roster, start: start, limits: newLimits(start, q.Wait, budget),
-		stats: make([]link.Stats, len(members)), absences: make([]*fleet.Absence, len(members)),
+		stats: make([]link.Stats, len(members)), absences: make([]*fleet.Absence, len(members)), stragglers: map[int]bool{},
 	}
 	for b, m := range members {
 		in.stats[b] = m.Stats()
@@ -61,7 +63,9 @@ func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inqui
 		case m.Epoch == 0:
 			in.absences[b] = &fleet.Absence{Reason: client.Unreachable, Detail: m.Detail}
 		case slow && q.Wait == 0:
-			in.absences[b] = &fleet.Absence{Reason: client.Late, Detail: "its link is far slower than it should be; ask with a wait to include it"}
+			// If it keeps up with the first round, the estimate was wrong, and must not shape the plan.
+			s := &in.stats[b]
+			in.stragglers[b], s.RTT, s.Up, s.Down = true, min(s.RTT, usualRTT/2), max(s.Up, 2*usualRate), max(s.Down, 2*usualRate)
 		}
 	}
 	return in
@@ -105,7 +109,9 @@ func (in *inquiry) newWave(purpose string, l listener) *wave {
 		purpose: purpose, members: in.roster.Members, requests: make([]*wire.Request, len(in.absences)),
 		class: in.class, limits: in.limits, listener: l, absences: in.absences,
 	}
-	in.round.Add(1)
+	if in.round.Add(1) == 1 {
+		w.stragglers = in.stragglers
+	}
 	in.wave.Store(w)
 	return w
 }

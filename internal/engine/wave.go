@@ -34,6 +34,8 @@ type wave struct {
 	paged    bool
 	limits   limits
 	listener listener
+	// stragglers are the members that the wave does not wait for.
+	stragglers map[int]bool
 	// absences has one entry for each member. The wave fills in those that it loses.
 	absences []*fleet.Absence
 
@@ -54,7 +56,7 @@ type exchange struct {
 // run returns once every branch that was asked has answered or is lost.
 func (w *wave) run(ctx context.Context) {
 	start := time.Now()
-	open := map[*exchange]bool{}
+	open, awaited := map[*exchange]bool{}, 0
 	done := make(chan *exchange, len(w.members))
 	for b, request := range w.requests {
 		if request == nil {
@@ -62,7 +64,9 @@ func (w *wave) run(ctx context.Context) {
 		}
 		callCtx, cancel := context.WithCancelCause(ctx)
 		x := &exchange{b: b, cancel: cancel}
-		open[x] = true
+		if open[x] = true; !w.stragglers[b] {
+			awaited++
+		}
 		go func() {
 			if err := w.converse(callCtx, x, start); err != nil {
 				w.absences[b] = absenceOf(err)
@@ -77,11 +81,22 @@ func (w *wave) run(ctx context.Context) {
 	w.asked.Store(int64(len(open)))
 	ticker := time.NewTicker(judgeEvery)
 	defer ticker.Stop()
+	var lastCall <-chan time.Time
 	for lastTick := start; len(open) > 0; {
 		select {
 		case x := <-done:
 			delete(open, x)
+			if w.stragglers[x.b] && awaited > 0 || lastCall != nil {
+				continue
+			}
 			w.waitedFor = w.members[x.b].Name
+			if awaited--; awaited == 0 {
+				lastCall = time.After(stragglerGrace)
+			}
+		case <-lastCall:
+			for x := range open {
+				x.cancel(&fleet.Absence{Reason: client.Late, Detail: "its link is far slower than it should be; ask with a wait to include it"})
+			}
 		case <-ticker.C:
 			// A late tick means that this process stood still, with replies waiting unread.
 			now := time.Now()
