@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -219,4 +221,59 @@ func (r *crashRun) check(loss powerLoss, again bool) error {
 		}
 	}
 	return nil
+}
+
+// TestFailureThenPowerLoss fails each operation of a short history in turn,
+// either alone or with all that follow, as when the process is killed. What is
+// then only in the page cache must be synced before anything comes to rest on it.
+func TestFailureThenPowerLoss(t *testing.T) {
+	seed := rand.Uint64() &^ 1
+	t.Logf("seed %d", seed)
+	for fatal, met := 0, true; met; fatal++ {
+		for _, killed := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) { met = failThenLosePower(t, seed, fatal, killed) })
+		}
+	}
+}
+
+func failThenLosePower(t *testing.T, seed uint64, fatal int, killed bool) (met bool) {
+	r := &crashRun{rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock()}
+	d := newDisk(nil)
+	s := mustOpen(t, r.options(d))
+	var ops atomic.Int64
+	d.before = func(string) error {
+		if n := int(ops.Add(1)) - 1; n == fatal || n > fatal && killed {
+			return syscall.EIO
+		}
+		return nil
+	}
+	var acknowledged uint64
+	next := func() {
+		if int(acknowledged) == len(r.model.batches) {
+			r.model.add(r.clock.Load(), randomLines(r.rng, 15, 0, 150))
+		}
+		if _, err := send(s, "p", acknowledged+1, r.model.batches[acknowledged]...); err == nil {
+			acknowledged++
+		}
+		synctest.Wait()
+	}
+	for i := 0; i < 6 && int(ops.Load()) <= fatal; i++ {
+		next()
+	}
+	if met = int(ops.Load()) > fatal; killed {
+		s.Close()
+		d.before = func(string) error { return nil }
+		s = mustOpen(t, r.options(d))
+	}
+	for range 2 {
+		p := s.Pin()
+		for range 3 {
+			if err := r.check(powerLoss{d.powerLoss(r.rng), p.Seq(), ""}, false); err != nil {
+				t.Fatalf("operation %d failed (killed: %v): %v", fatal, killed, err)
+			}
+		}
+		p.Close()
+		next()
+	}
+	return met
 }
