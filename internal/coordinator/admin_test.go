@@ -52,7 +52,7 @@ func TestTheRosterFileAppliesOnlyWhenEditedOrAsked(t *testing.T) {
 	must(c.api.SetRoster(t.Context(), rosterOf("b2")))(t)
 	c.stop()
 
-	opened := must(coordinator.Open(r.coordinatorConfig(0)))(t)
+	opened := r.openCoordinator(r.coordinatorConfig(0))
 	c = r.run(opened.URL(), opened.Run)
 	c.awaitRoster("b2")
 	r.check(opened.ReloadRoster(t.Context()))
@@ -106,6 +106,8 @@ func TestNodesRefuseToStartOnAMistake(t *testing.T) {
 	r.coordinator(0)
 	r.branch("b1")
 	r.branch("b2").stop()
+	r.coordinator(1).stop()
+	other := must(pki.Init(r.path("other")))(t)
 	openBranch := func(name string, change func(*branch.Config)) error {
 		config := r.branchConfig(name)
 		change(&config)
@@ -128,6 +130,7 @@ func TestNodesRefuseToStartOnAMistake(t *testing.T) {
 		{"not a loopback", openBranch("b2", func(c *branch.Config) { c.HTTP.Addr, c.Dir = ":0", r.path("untouched") })},
 		{"in use", openCoordinator(func(c *coordinator.Config) { c.Dir = r.path("coordinator0") })},
 		{"in use", openCoordinator(func(c *coordinator.Config) { c.BranchAddr = r.addrs[0] })},
+		{"another fleet", openCoordinator(func(c *coordinator.Config) { c.Identity = must(pki.Load(other.Path(pki.Coordinator)))(t) })},
 		{"the branch b1", openCoordinator(func(c *coordinator.Config) { c.Identity = r.branchConfig("b1").Identity })},
 		{"--roster", openCoordinator(func(c *coordinator.Config) { c.RosterFile, c.Dir = r.path("none.csv"), r.path("untouched") })},
 	} {
@@ -151,7 +154,7 @@ func TestEachRouteNeedsItsRight(t *testing.T) {
 	}
 	config := r.coordinatorConfig(0)
 	config.HTTP.Tokens = r.path("tokens")
-	opened := must(coordinator.Open(config))(t)
+	opened := r.openCoordinator(config)
 	c, b := r.run(opened.URL(), opened.Run), r.branch("b1", func(c *branch.Config) { c.HTTP = config.HTTP })
 	c.awaitReady()
 	for _, route := range []struct {

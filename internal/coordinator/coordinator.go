@@ -126,13 +126,22 @@ func (n *Node) openLedger() (err error) {
 	if n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, "fleet.db")); err != nil {
 		return err
 	}
+	// Another fleet's marks would put every branch of the same name in debt.
+	fleetID := fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)
+	err = n.local.Update(context.Background(), []string{"fleet"}, func(_ string, old []byte) ([]byte, error) {
+		if old != nil && string(old) != fleetID {
+			return nil, fmt.Errorf("%s belongs to another fleet: give this coordinator its own --data", n.config.Dir)
+		}
+		return []byte(fleetID), nil
+	})
+	if err != nil {
+		return err
+	}
 	if len(n.config.Etcd) == 0 {
 		n.ledger = roster.NewLedger(n.local, n.log)
 		return nil
 	}
-	// Fleets that share an etcd must not share a roster.
-	prefix := fmt.Sprintf("treetop/%016x/", n.config.Identity.Secret().ID([]byte("\x00etcd")).Hi)
-	if n.shared, err = roster.OpenEtcd(n.config.Etcd, prefix, n.config.EtcdTLS); err != nil {
+	if n.shared, err = roster.OpenEtcd(n.config.Etcd, "treetop/"+fleetID+"/", n.config.EtcdTLS); err != nil {
 		return err
 	}
 	n.ledger = roster.NewLedger(n.shared, n.log)

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -174,8 +175,20 @@ func (r *rig) coordinatorConfig(i int) coordinator.Config {
 
 // coordinator starts coordinator i on the folder coordinatorI.
 func (r *rig) coordinator(i int) node {
-	c := must(coordinator.Open(r.coordinatorConfig(i)))(r)
+	c := r.openCoordinator(r.coordinatorConfig(i))
 	return r.run(c.URL(), c.Run)
+}
+
+// openCoordinator bears with a busy address: while another test starts etcd, the
+// child briefly holds a copy of every socket, also of one that has just been closed.
+func (r *rig) openCoordinator(config coordinator.Config) (c *coordinator.Node) {
+	r.eventually(func() (err error) {
+		if c, err = coordinator.Open(config); !errors.Is(err, syscall.EADDRINUSE) {
+			r.check(err)
+		}
+		return err
+	})
+	return c
 }
 
 // do makes one request, with no retries.
