@@ -112,7 +112,8 @@ func TestDamage(t *testing.T) {
 	t.Logf("seed %d", seed)
 	rng, d := rand.New(rand.NewPCG(seed, 0)), newDisk(nil)
 	s, c, m := busyStore(t, rng, d)
-	s.opts.limits = defaultLimits
+	s.Close()
+	s.opts.limits = defaultLimits // so that these batches stay in the log
 	for n := range uint64(4) {
 		if n%2 == 0 {
 			s = reopen(t, s)
