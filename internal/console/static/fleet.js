@@ -76,7 +76,7 @@ function drawMap() {
     const out = members.filter((b) => b.state !== "up").length;
     const term = group.value && `${group.value}=${value}`;
     const name = value || (group.value ? "(none)" : "All");
-    const caption = el("span.caption", el("span", name), out ? el("span.trouble", `${grouped(out)} out`) : el("span.soft", grouped(members.length)));
+    const caption = el("span.caption", el("span", name), out > 0 && el("span.trouble", `${grouped(out)} of ${grouped(members.length)} out`));
     return set(el(members.length > largeGroup ? "button.large" : "button", caption, el("span.cells", members.map(cell))), {
       tabIndex: i === 0 ? 0 : -1,
       ariaLabel: safe(`${name}: ${members.length - out} of ${members.length} up`),
