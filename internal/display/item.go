@@ -22,7 +22,7 @@ func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
 			covered++
 		}
 	}
-	return whoIsMissing(a.Missing, covered, now) + " The true totals may be higher."
+	return whoIsMissing(a.Missing, covered, now) + " Their counts are left out, so the true totals may be higher."
 }
 
 // A source is a branch, or all the branches with one value of a label.

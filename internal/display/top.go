@@ -82,8 +82,8 @@ func (p Page) Explanation(counter string, e *client.Explanation) string {
 
 // Progress writes one line about a question that is under way.
 func (p Page) Progress(q client.Progress) string {
-	s := Safe(fmt.Sprintf("%s: round %d (%s), %s of %s branches have answered, %s received",
-		age(q.Seconds), q.Round, q.Purpose, grouped(q.Answered), grouped(q.Asked), size(uint64(q.BytesReceived), nearest)))
+	s := Safe(fmt.Sprintf("%v: round %d (%s), %s of %s branches have answered, %s received",
+		time.Duration(q.Seconds)*time.Second, q.Round, q.Purpose, grouped(q.Answered), grouped(q.Asked), size(uint64(q.BytesReceived), nearest)))
 	if p.Width > 1 {
 		s = shorten(s, p.Width-1)
 	}

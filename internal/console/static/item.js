@@ -37,7 +37,7 @@ function describe(answer, question) {
     el("p.note", `Counted at ${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question.since)}`),
     exact
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, at fresh snapshots.`)
-      : banner("incomplete", "Incomplete", `${whoIsMissing(missing, covered)} The true totals may be higher.`),
+      : banner("incomplete", "Incomplete", `${whoIsMissing(missing, covered)} Their counts are left out, so the true totals may be higher.`),
     el("div.tallies", Object.entries(lower).map(([counter, n]) => tally(words(counter), exact ? amount(counter, n) : `≥ ${amount(counter, n, "down")}`))),
     group && breakdown(group, answer, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
     holders.length > 0 && breakdown("branch", answer, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
