@@ -33,3 +33,6 @@ The price is that CSV changes such keys; programs should read JSON.
 Windows are widened to the fleet's hours, so that they hold all that was asked for. In India midnight falls on the half hour,
 and widening both ends would count one hour in both yesterday and today. So a midnight always rounds down: today starts
 at 23:30, and the answer says so.
+
+We first rounded every end to an hour, and forgot that beyond 48 hours branches keep only daily marks. On a young lab fleet
+`--since 60d` worked all the same, which hid it. An old end now moves to a midnight UTC.
