@@ -68,6 +68,7 @@ exits with 1 if any was broken. Give --dir to keep the nodes' logs.`,
 	flags.IntVar(&config.Faults, "faults", 60, "go on until there have been this many faults")
 	flags.IntVar(&config.Answers, "answers", 1000, "and this many answers")
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from (default: all of ", check.Kinds(), ")"))
+	flags.BoolVar(&config.Forgetful, "forgetful", false, "give the fleet a retention, so that branches forget idle keys")
 	flags.StringVar(&save, "save", "check.json.gz", "where to write the record")
 	flags.StringVar(&judge, "judge", "", "judge this saved record again, and start no fleet")
 	flags.IntVar(&show, "show", 3, "how many violations of each promise to print")

@@ -50,7 +50,7 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 		q.Cold = rng.IntN(3) == 0
 	}
 	q.Explain = rng.IntN(4) > 0
-	q.Wait = oneOf(rng, 0, 0, 0, 0, 0, 0, 100*time.Millisecond, 3*time.Second)
+	q.Wait = oneOf(rng, 0, 0, 0, 0, 0, 0, 100*time.Millisecond, oneOf(rng, 3*time.Second, 3*time.Second, 45*time.Second))
 	switch rng.IntN(12) {
 	case 0, 1:
 		q.MaxAge = oneOf(rng, 300*time.Millisecond, 3*time.Second)
@@ -81,6 +81,9 @@ func (r *run) view(rng *rand.Rand) client.Question {
 	}
 	// Some windows begin before the oldest mark that a branch keeps, and some end in the future.
 	ago := oneOf(rng, 0, 1, 2, rng.IntN(10), rng.IntN(60))
+	if r.Forgetful {
+		ago = min(ago, int(retention/hour)*2/3)
+	}
 	switch rng.IntN(12) {
 	case 0, 1:
 		q.Since = hoursAgo(ago)
@@ -164,7 +167,7 @@ func (r *run) timeRounds(ctx context.Context) {
 	for _, s := range r.sites {
 		s.Link.Set(trialLink)
 	}
-	if !r.awaitExact(ctx, 0, func() client.Question { return client.Question{Wait: patience / 2} }) {
+	if !r.awaitExact(ctx, 0, func() client.Question { return client.Question{Where: r.whole(), Wait: patience / 2} }) {
 		return
 	}
 	var trials sync.WaitGroup
@@ -176,7 +179,7 @@ func (r *run) timeRounds(ctx context.Context) {
 		{Prefix: "/rising/", Cold: true, Alpha: 0.95},
 		{Prefix: "/odd/é", Plan: "tput"},
 	} {
-		q.By, q.K, q.Wait = counters[(i+1)%2], 5, patience/2
+		q.By, q.K, q.Where, q.Wait = counters[(i+1)%2], 5, r.whole(), patience/2
 		trials.Go(func() {
 			trial := &Trial{RoundTrip: trialLink.RTT}
 			for range trialAskings {

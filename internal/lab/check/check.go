@@ -33,6 +33,9 @@ import (
 // hour is short, so that a run crosses many windows' edges and outlives the oldest.
 const hour = 2 * time.Second
 
+// retention is that of a forgetful fleet. No asker names an older hour to one.
+const retention = 30 * hour
+
 // patience is how long anything may take that no fault is holding up. It is
 // there to end a run that is stuck, not to judge speed.
 const patience = 2 * time.Minute
@@ -44,8 +47,10 @@ type Config struct {
 	// The faults go on until there have been this many of them, and of answers.
 	Faults, Answers int
 	// Kinds are the faults to draw from. Nil means all.
-	Kinds  []Kind
-	Logger *slog.Logger
+	Kinds []Kind
+	// Forgetful gives the fleet a retention, so that every question is about a window.
+	Forgetful bool
+	Logger    *slog.Logger
 }
 
 // DefaultFleet has links that are short and wide, so that many questions fit
@@ -89,8 +94,11 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		return nil, err
 	}
 	spec := config.Fleet
-	spec.BranchArgs = append(slices.Clone(spec.BranchArgs), "--hour", hour.String())
-	spec.CoordinatorArgs = append(slices.Clone(spec.CoordinatorArgs), "--hour", hour.String())
+	settings := []string{"--hour", hour.String()}
+	if config.Forgetful {
+		settings = append(settings, "--retention", retention.String())
+	}
+	spec.BranchArgs, spec.CoordinatorArgs = slices.Concat(spec.BranchArgs, settings), slices.Concat(spec.CoordinatorArgs, settings)
 	fleet, err := launch.Start(ctx, spec)
 	if err != nil {
 		return nil, err
@@ -102,7 +110,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	r := &run{
 		Config: config, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
 		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}, clients: map[int]*client.Client{},
-		record: &Record{Seed: spec.Seed, Hour: hour, Coordinators: len(fleet.Coordinators)},
+		record: &Record{Seed: spec.Seed, Forgetful: config.Forgetful, Coordinators: len(fleet.Coordinators)},
 	}
 	r.Logger = cmp.Or(r.Logger, slog.New(slog.DiscardHandler))
 	defer r.http.CloseIdleConnections()
@@ -174,17 +182,11 @@ func (r *run) storm(ctx context.Context) {
 // recover reports whether every coordinator comes to give exact answers again:
 // by both plans, and for a window that begins now.
 func (r *run) recover(ctx context.Context) bool {
-	var steady []string
-	for _, s := range r.sites {
-		if !takesWrongClock(s.Index) {
-			steady = append(steady, "name="+s.Name)
-		}
-	}
 	for c := range r.fleet.Coordinators {
 		for _, question := range []func() client.Question{
-			func() client.Question { return client.Question{} },
-			func() client.Question { return client.Question{Plan: "tput", Wait: patience / 2} },
-			func() client.Question { return client.Question{Where: steady, Since: hoursAgo(1)} },
+			func() client.Question { return client.Question{Where: r.whole()} },
+			func() client.Question { return client.Question{Where: r.whole(), Plan: "tput", Wait: patience / 2} },
+			func() client.Question { return client.Question{Where: r.steady(), Since: hoursAgo(1)} },
 		} {
 			if !r.awaitExact(ctx, c, question) {
 				return false
@@ -192,6 +194,24 @@ func (r *run) recover(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// steady selects the branches whose clocks are never wrong.
+func (r *run) steady() (where []string) {
+	for _, s := range r.sites {
+		if !takesWrongClock(s.Index) {
+			where = append(where, "name="+s.Name)
+		}
+	}
+	return where
+}
+
+// whole selects the branches that must be able to answer a question that names no window.
+func (r *run) whole() []string {
+	if r.Forgetful {
+		return r.steady()
+	}
+	return nil
 }
 
 func (r *run) awaitExact(ctx context.Context, coordinator int, question func() client.Question) bool {

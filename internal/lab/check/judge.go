@@ -69,6 +69,8 @@ type reading struct {
 	exchange int
 	life     *history
 	missing  bool
+	// since and until are the answer's window.
+	since, until time.Time
 	// The answer counts what is in one of ends and not in one of starts.
 	starts, ends []Progress
 }

@@ -21,6 +21,7 @@ func (j *judge) exchange(i int) []*reading {
 		return nil
 	}
 	missing := j.attendance(i)
+	j.windowUsed(i)
 	_, snapshots, _ := x.scope()
 	var readings []*reading
 	for name, snapshot := range snapshots {
@@ -69,9 +70,25 @@ func (j *judge) attendance(i int) map[string]bool {
 	return missing
 }
 
+// windowUsed checks that an answer is for the window asked, and never a shorter one.
+func (j *judge) windowUsed(i int) {
+	x := j.Exchanges[i]
+	since, until := x.window()
+	right := since.Equal(x.Question.Since)
+	if j.Forgetful && x.Question.Since.IsZero() {
+		// The coordinator chooses the start by its own clock, which is true unless it is under a fault.
+		right = !since.IsZero() && !since.After(x.Received.Add(-retention))
+		for c := range j.Coordinators {
+			right = right || j.troubled(node{coordinatorPart, c}, x.Sent, x.Received, wrongClock)
+		}
+	}
+	j.ofExchange(i, Windows, right && until.Equal(x.Question.Until), "it is answered for the window from %v to %v", since, until)
+}
+
 // read works out which batches a named snapshot stands for.
 func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
 	r := &reading{Exchange: j.Exchanges[i], Snapshot: snapshot, exchange: i, starts: []Progress{{}}}
+	r.since, r.until = r.window()
 	if branch := slices.Index(j.Branches, name); branch >= 0 {
 		for _, h := range j.lives[branch] {
 			if h.Epoch == snapshot.Epoch {
@@ -82,12 +99,12 @@ func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
 	if !j.ofExchange(i, OneSnapshot, len(r.ends) > 0, "%s never was at seq %d in epoch %s", name, snapshot.Seq, snapshot.Epoch) {
 		return nil
 	}
-	if !r.Question.Since.IsZero() && !j.ofExchange(i, Windows, r.SinceSeq != nil, "%s has no since_seq", name) {
+	if !r.since.IsZero() && !j.ofExchange(i, Windows, r.SinceSeq != nil, "%s has no since_seq", name) {
 		return nil
 	}
 	if r.SinceSeq != nil {
 		r.starts = r.life.at(*r.SinceSeq)
-		sound := len(r.starts) > 0 && *r.SinceSeq <= r.Seq && (*r.SinceSeq == 0 || !r.Question.Since.IsZero())
+		sound := len(r.starts) > 0 && *r.SinceSeq <= r.Seq && (*r.SinceSeq == 0 || !r.since.IsZero())
 		if !j.ofExchange(i, Windows, sound, "%s has a window from seq %d to seq %d", name, *r.SinceSeq, r.Seq) {
 			return nil
 		}

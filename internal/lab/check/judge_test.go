@@ -27,7 +27,7 @@ func at(seconds float64) time.Time {
 }
 
 func newStory() story {
-	s := story{&Record{Seed: 1, Hour: 10 * time.Second, Branches: []string{"b0", "b1"}, Coordinators: 1}}
+	s := story{&Record{Seed: 1, Branches: []string{"b0", "b1"}, Coordinators: 1}}
 	post := func(t float64, epoch string, producer int, number, seq uint64) Post {
 		p := Post{Producer: producer, Number: number, Sent: at(t), Received: at(t + 0.1)}
 		if seq > 0 {
@@ -50,7 +50,7 @@ func newStory() story {
 		without("b0", client.Unreachable, answered(17, "a", Progress{}, Progress{1, 1}, "b", Progress{}, Progress{1, 1})),
 		without("b1", client.Behind, answered(33, "c", Progress{}, Progress{3, 2}, "b", Progress{}, Progress{1, 1})),
 	}
-	s.Exchanges[1].Question.Since = at(10)
+	since(s.Exchanges[1], at(10))
 	s.Trials = []*Trial{{RoundTrip: 200 * time.Millisecond, Exchanges: []int{0}}}
 	return s
 }
@@ -80,6 +80,9 @@ func answered(t float64, epoch0 string, start0, end0 Progress, epoch1 string, st
 	answer.UnlistedUpper = new(totals[keys[k]])
 	return &Exchange{Question: client.Question{By: counters[0], K: k}, Sent: at(t), Received: at(t + 0.5), Answer: answer}
 }
+
+func since(x *Exchange, t time.Time) { x.Question.Since, x.Answer.Since = t, &t }
+func until(x *Exchange, t time.Time) { x.Question.Until, x.Answer.Until = t, &t }
 
 func without(branch string, reason client.Reason, x *Exchange) *Exchange {
 	x.Answer.Status, x.Answer.Missing = client.Incomplete, []client.Missing{{Branch: branch, Reason: reason}}
@@ -148,13 +151,14 @@ func TestJudge(t *testing.T) {
 			s.Exchanges, s.Trials = []*Exchange{wiped()}, nil
 			s.Lives[3].Posts = []Post{{Number: 2, Status: http.StatusConflict, Expected: 1, Sent: at(32), Received: at(32.1)}}
 		}},
-		{"a window is cut short", Windows, func(s story) { s.Exchanges[1].Question.Since = at(0) }},
-		{"a window starts early", Windows, func(s story) { s.Exchanges[2].Question.Since = at(10) }},
-		{"a window runs over", Windows, func(s story) { s.Exchanges[2].Question.Until = at(10) }},
+		{"a window is cut short", Windows, func(s story) { since(s.Exchanges[1], at(0)) }},
+		{"another window than was asked", Windows, func(s story) { s.Exchanges[1].Question.Since = at(0) }},
+		{"a window starts early", Windows, func(s story) { since(s.Exchanges[2], at(10)) }},
+		{"a window runs over", Windows, func(s story) { until(s.Exchanges[2], at(10)) }},
 		{"a batch is in two windows after a clock's leap", Windows, func(s story) {
 			s.Lives[2].Skew = -time.Hour
 			s.Exchanges[4] = without("b1", client.Behind, answered(33, "c", none, Progress{2, 1}, "b", none, first))
-			s.Exchanges[4].Question.Until = at(10)
+			until(s.Exchanges[4], at(10))
 		}},
 		{"four rounds owned to", ThreeRounds, func(s story) { s.Exchanges[1].Answer.Rounds = 4 }},
 		{"four rounds seen by a branch", ThreeRounds, func(s story) { s.Lives[0].Reads["more"] = 1 }},

@@ -15,7 +15,7 @@ func (j *judge) freshness(readings []*reading) {
 			continue
 		}
 		j.ofReading(r, Fresh, r.life.Ended.After(r.oldest()), "that process had died %v before the question", r.Sent.Sub(r.life.Ended))
-		if r.Question.Until.IsZero() {
+		if r.until.IsZero() {
 			acked := r.life.ackedBefore(r.oldest())
 			j.ofReading(r, Fresh, ceiling(r.ends).covers(acked), "it holds batches %v, but %v had been acknowledged", r.ends, acked)
 		}
@@ -41,7 +41,7 @@ func (j *judge) rollbacks(branch int, readings []*reading) {
 		}
 	}
 	for _, r := range readings {
-		if r.missing || !r.Question.Until.IsZero() {
+		if r.missing || !r.until.IsZero() {
 			continue
 		}
 		has := ceiling(r.ends)
@@ -133,7 +133,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 	edges := map[edge]*reading{}
 	times := &j.times[branch]
 	for _, r := range readings {
-		since, until := r.Question.Since, r.Question.Until
+		since, until := r.since, r.until
 		if since.IsZero() && until.IsZero() {
 			continue
 		}
@@ -175,7 +175,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 			}
 			first := edges[e]
 			was := first.Seq
-			if first.Question.Since.Equal(hour) {
+			if first.since.Equal(hour) {
 				was = *first.SinceSeq
 			}
 			j.ofReading(r, Windows, seq == was, "hour %d begins after seq %d, and in exchange %d after seq %d", e.unix, seq, first.exchange, was)
@@ -193,10 +193,10 @@ func (j *judge) windows(branch int, readings []*reading) {
 // that do not overlap, whatever the clock has done.
 func (j *judge) countedOnce(readings []*reading) {
 	// A claim holds, of the windows that count one seq, the last to start and the first to end.
-	type claim struct{ since, until *reading }
+	type claim struct{ last, first *reading }
 	claims := map[*history][]claim{}
 	for _, r := range readings {
-		since, until := r.Question.Since, r.Question.Until
+		since, until := r.since, r.until
 		if r.SinceSeq == nil {
 			continue
 		}
@@ -206,17 +206,17 @@ func (j *judge) countedOnce(readings []*reading) {
 		var rival *reading
 		for i := *r.SinceSeq; i < r.Seq; i++ {
 			c := &bySeq[i]
-			if c.until != nil && !since.Before(c.until.Question.Until) {
-				rival = c.until
+			if c.first != nil && !since.Before(c.first.until) {
+				rival = c.first
 			}
-			if c.since != nil && !until.IsZero() && !c.since.Question.Since.Before(until) {
-				rival = c.since
+			if c.last != nil && !until.IsZero() && !c.last.since.Before(until) {
+				rival = c.last
 			}
-			if c.since == nil || since.After(c.since.Question.Since) {
-				c.since = r
+			if c.last == nil || since.After(c.last.since) {
+				c.last = r
 			}
-			if !until.IsZero() && (c.until == nil || until.Before(c.until.Question.Until)) {
-				c.until = r
+			if !until.IsZero() && (c.first == nil || until.Before(c.first.until)) {
+				c.first = r
 			}
 		}
 		other := cmp.Or(rival, r)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -16,7 +17,7 @@ import (
 type Record struct {
 	// Seed fixes the content of every batch, so the record holds only their numbers.
 	Seed         uint64
-	Hour         time.Duration
+	Forgetful    bool
 	Branches     []string
 	Coordinators int
 
@@ -102,6 +103,15 @@ func (x *Exchange) scope() (client.Status, map[string]client.Snapshot, []client.
 		return x.Item.Status, x.Item.Snapshots, x.Item.Missing
 	}
 	return x.Answer.Status, x.Answer.Snapshots, x.Answer.Missing
+}
+
+// window returns the window that the answer says it used. A zero time is an open end.
+func (x *Exchange) window() (since, until time.Time) {
+	from, to := new(time.Time), new(time.Time)
+	if x.Item != nil {
+		return *cmp.Or(x.Item.Since, from), *cmp.Or(x.Item.Until, to)
+	}
+	return *cmp.Or(x.Answer.Since, from), *cmp.Or(x.Answer.Until, to)
 }
 
 // A Part is a kind of node.
