@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -51,14 +52,15 @@ func (in *inquiry) answer(q Question, counter string, arrived time.Time) *client
 
 // uncounted guesses what share of all traffic the missing branches have had
 // since their snapshots, supposing that each has grown like the others. One
-// without a snapshot is taken to be of the mean size.
+// without a snapshot or a total is taken to be of the mean size.
 func (in *inquiry) uncounted(counted float64) *float64 {
 	var unseen, unknown float64
 	for b, report := range in.result.Reports {
 		if report == nil {
 			unknown++
 		} else if in.absences[b] != nil {
-			unseen += report.Total * in.growth * max(0, in.start.Sub(time.UnixMilli(report.Snapshot.TakenAtMillis)).Seconds())
+			size := cmp.Or(report.Total, counted/float64(len(in.result.Reports)))
+			unseen += size * in.growth * max(0, in.start.Sub(time.UnixMilli(report.Snapshot.TakenAtMillis)).Seconds())
 		}
 	}
 	if in.result.Exact || counted == 0 {

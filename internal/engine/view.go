@@ -173,7 +173,11 @@ func (e *Engine) recall(v *view, in *inquiry) ([]topk.Branch, *topk.Memory) {
 		br := &branches[b]
 		br.Last = cmp.Or(usable(lender, br.Name), usable(v, br.Name))
 		for i := 0; br.Last == nil && br.Wider == nil && i < len(wider); i++ {
-			br.Wider = usable(wider[i], br.Name)
+			if br.Wider = usable(wider[i], br.Name); br.Wider != nil && wider[i].key.Prefix != v.key.Prefix {
+				// Its bounds hold for the narrower prefix, but its total does not.
+				br.Wider = new(*br.Wider)
+				br.Wider.Total = 0
+			}
 		}
 	}
 	return branches, memory

@@ -182,9 +182,10 @@ func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding 
 		j.count(totals, s, slices.Index(counters[:], q.By))
 	}
 	var ranking []int
+	var all float64
 	for key, total := range totals {
 		if total > 0 && strings.HasPrefix(keys[key], q.Prefix) {
-			ranking = append(ranking, key)
+			ranking, all = append(ranking, key), all+float64(total)
 		}
 	}
 	slices.SortFunc(ranking, func(a, b int) int {
@@ -207,6 +208,10 @@ func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding 
 		}
 	} else if slices.ContainsFunc(answer.Items, func(it client.Item) bool { return it.Certain }) {
 		findings = append(findings, finding{promise: Certain})
+	}
+	// Shares are given of this sum. It may leave out a missing branch, but may not count other keys.
+	if answer.AllTraffic > all*(1+1e-5) || exact && answer.AllTraffic < all*(1-1e-5) {
+		broken(Bounds, "all_traffic is given as %g, and is %g", answer.AllTraffic, all)
 	}
 	// holds reports whether an upper bound is true of a total, and is null when it has to be.
 	holds := func(upper *client.Count, total uint64) bool {

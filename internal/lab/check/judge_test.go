@@ -77,6 +77,9 @@ func answered(t float64, epoch0 string, start0, end0 Progress, epoch1 string, st
 		total := totals[key]
 		answer.Items = append(answer.Items, client.Item{Rank: i + 1, Key: key, Total: new(total), Lower: total, Upper: new(total), Certain: true})
 	}
+	for _, total := range totals {
+		answer.AllTraffic += float64(total)
+	}
 	answer.UnlistedUpper = new(totals[keys[k]])
 	return &Exchange{Question: client.Question{By: counters[0], K: k}, Sent: at(t), Received: at(t + 0.5), Answer: answer}
 }

@@ -34,7 +34,7 @@ var plantedBugs = []struct {
 		{"fleet/member.go", "		c.snapshot.Epoch = m.Epoch\n", "		c.snapshot.Epoch = m.Epoch\n		m.branch.mu.Lock()\n		c.snapshot.Epoch = m.branch.sessions[0].epoch\n		m.branch.mu.Unlock()\n"},
 	}},
 	{"reads rows that changed after the pin", Exact, []Kind{slow}, []edit{
-		{"store/snapshot.go", "	if p.mayHaveChanged(values[0]) {", "	if false {"},
+		{"store/snapshot.go", "&generationMask < generations", "&generationMask < 0"},
 	}},
 	{"breaks ties the wrong way", Exact, []Kind{pause}, []edit{
 		{"topk/result.go", "strings.Compare(a.Key, b.Key)", "strings.Compare(b.Key, a.Key)"},
