@@ -71,6 +71,10 @@ from a real Varnish 7.1 and Squid 5.7, and 10,000 lines of a public web server's
 reported as bad: it is cut off in the original. The top five agreed with `awk`. That log has no cache status, and
 `treetop top` would just show no bytes saved, so the shipper says why.
 
+That test failed once, on an overloaded machine, and the test was wrong. It deleted a log, rolled the branch back and expected a
+loss to be reported. The shipper's log showed that it was still within the replay before, where it holds the files open, and
+it replayed every batch from the deleted file. The test now stops the shipper before it deletes the file, and demands the same.
+
 ## Forgetting
 
 At first the ledger dropped all trace of a file a day after it vanished. Then we wrote in the guide "put archived logs back",

@@ -182,8 +182,11 @@ func TestRealNginx(t *testing.T) {
 	eventually(t, agrees)
 
 	// Without those files nothing can make it whole, and it must not pretend to be.
+	// The shipper goes too: in the middle of a replay it has the files open, and could still read a deleted one.
+	killShipper()
 	branch.Kill()
 	must(os.Remove(filepath.Join(dir, "access.log.3.gz")))
+	killShipper = startShipper()
 	must(branch.RestoreData(filepath.Join(dir, "old-disk")))
 	must(branch.Start())
 	eventually(t, func() error {
