@@ -91,14 +91,35 @@ func (f folder) readState() (*state, error) {
 	return st, nil
 }
 
-// checkpointDue reports whether what only the log holds has reached so many
-// times its limit. The limit grows with the store, as a checkpoint's cost does.
-func (s *Store) checkpointDue(times int) bool {
+// backlog returns what only the log holds, as a multiple of what makes a
+// checkpoint due. That grows with the store, as a checkpoint's cost does.
+func (s *Store) backlog() int64 {
 	l := s.opts.limits
+	return max(s.committer.logged/min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes), int64(len(s.fresh.text)/l.freshBytes))
+}
+
+func (s *Store) checkpointDue() bool { return s.backlog() > 0 || s.committer.marked > 0 }
+
+// paceCheckpoints begins a checkpoint if one is due, and keeps batches from
+// running so far ahead that memory and the log would grow without bound. They
+// are held while the checkpoint is at work, and refused while it is failing.
+func (s *Store) paceCheckpoints() (held bool, refusal error) {
+	c := &s.committer
+	if c.checkpointed == nil && s.checkpointDue() {
+		refusal = s.beginCheckpoint()
+	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.committer.logged >= int64(times)*min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes) ||
-		len(s.fresh.text) >= times*l.freshBytes || s.committer.marked >= times*times
+	h := &s.history
+	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
+	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
+	if !outrun && s.backlog() < 2 && c.marked < hourlyMarks {
+		return false, nil
+	}
+	if s.checkpointErr != nil {
+		refusal = fmt.Errorf("%w: %w", ErrDisk, s.checkpointErr)
+	}
+	return refusal == nil, refusal
 }
 
 // A checkpoint saves the store as it was at the start of a segment of the log.

@@ -172,24 +172,6 @@ func (s *Store) commitLoop() {
 	}
 }
 
-// paceCheckpoints begins a checkpoint if one is due, and keeps batches from
-// running so far ahead that memory and the log would grow without bound. They
-// are held while the checkpoint is at work, and refused while it is failing.
-func (s *Store) paceCheckpoints() (held bool, refusal error) {
-	if s.committer.checkpointed == nil && s.checkpointDue(1) {
-		refusal = s.beginCheckpoint()
-	}
-	if !s.checkpointDue(2) {
-		return false, nil
-	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.checkpointErr != nil {
-		refusal = fmt.Errorf("%w: %w", ErrDisk, s.checkpointErr)
-	}
-	return refusal == nil, refusal
-}
-
 func (s *Store) commit(requests []*request, refusal error) {
 	g := s.newGroup(refusal)
 	bytes := 0

@@ -21,7 +21,7 @@ var testSecret = item.Secret{1, 2, 3}
 // tinyLimits make a few hundred keys go through every checkpoint, merge and eviction.
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4,
-	undoEntries: 1 << 20, headSlots: 600, tallies: 6, tallyBytes: 1 << 20, baselineBytes: 1 << 20,
+	undoEntries: 1 << 20, checkpointUndo: 200, headSlots: 600, tallies: 6, tallyBytes: 1 << 20, baselineBytes: 1 << 20,
 	retry: time.Millisecond,
 }
 
@@ -82,7 +82,7 @@ func mustSend(t testing.TB, s *Store, producer string, number uint64, lines ...l
 func settle(s *Store) {
 	for idle := false; !idle; {
 		var running chan struct{}
-		if s.alone(func(*group) { running, idle = s.committer.checkpointed, !s.checkpointDue(1) }) != nil {
+		if s.alone(func(*group) { running, idle = s.committer.checkpointed, !s.checkpointDue() }) != nil {
 			return
 		}
 		if running != nil {

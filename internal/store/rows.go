@@ -193,7 +193,8 @@ func (r *rows) hasRoom(more int) bool { return 5*(r.keys+more) < 4*len(r.index) 
 
 // largerIndex builds an index with room for more keys, and changes nothing.
 func (r *rows) largerIndex(more int) []uint32 {
-	index := allocate[uint32](2*(r.keys+more) + 16)
+	keys := r.keys + more
+	index := allocate[uint32](keys + max(keys*3/5, min(keys, 1<<21)) + 16)
 	useHugePages(index)
 	for slot, home := range r.home {
 		if home != 0 {

@@ -66,22 +66,24 @@ type Options struct {
 
 // limits bound the store's memory and files. They affect cost, never an answer.
 type limits struct {
-	queueBytes    int   // batches waiting for the log
-	minLogBytes   int64 // a checkpoint is never due sooner
-	maxLogBytes   int64 // nor later
-	freshBytes    int   // new keys held in memory until a checkpoint
-	keyFiles      int
-	undoEntries   int
-	headSlots     int // a longer result is streamed from the index
-	tallies       int
-	tallyBytes    int // heads and prefix filters
-	baselineBytes int
-	retry         time.Duration // after a failed checkpoint
+	queueBytes     int   // batches waiting for the log
+	minLogBytes    int64 // a checkpoint is never due sooner
+	maxLogBytes    int64 // nor later
+	freshBytes     int   // new keys held in memory until a checkpoint
+	keyFiles       int
+	undoEntries    int // since a snapshot, before it is lost
+	checkpointUndo int // since a checkpoint began, before batches wait for it
+	headSlots      int // a longer result is streamed from the index
+	tallies        int
+	tallyBytes     int // heads and prefix filters
+	baselineBytes  int
+	retry          time.Duration // after a failed checkpoint
 }
 
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 12 << 20, keyFiles: 48,
-	undoEntries: 1 << 20, headSlots: 1 << 18, tallies: 256, tallyBytes: 24 << 20, baselineBytes: 80 << 20,
+	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
+	headSlots: 1 << 18, tallies: 256, tallyBytes: 24 << 20, baselineBytes: 80 << 20,
 	retry: time.Second,
 }
 
