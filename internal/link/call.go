@@ -169,7 +169,9 @@ func (call *Call) tick(now time.Time) time.Time {
 		return now.Add(c.path.rtt + firstSignMargin)
 	}
 	call.askAt = later(call.askAt, request.lastSent.Add(c.path.rtt+firstSignMargin))
-	if due(call.askAt, now) {
+	if due(call.askAt, now) && !c.listener.asks.AllowN(now, 1) {
+		call.askAt = now.Add(firstSignMargin)
+	} else if due(call.askAt, now) {
 		call.askAt = now.Add(c.retryEvery(len(c.calls)))
 		// If a small request may be lost, do not spend a round trip on asking.
 		if call.heard.Before(request.firstSent) && request.size <= maxShard && c.path.doubts(request.firstSent, now) && !c.pulse.silent() {

@@ -42,7 +42,7 @@ type Conn struct {
 func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, nominal float64) *Conn {
 	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call)}
 	c.init(q, c, l.metrics, nominal, l.config.Share)
-	now := c.pacer.meter.origin
+	now := c.pacer.all.origin
 	c.upMeter.origin, c.path.trainAt = now, now
 	c.reported = report{kbps: round(c.path.nominal / bytesPerKbit), coordinators: 1}
 	c.beat(now, 2)
@@ -109,7 +109,7 @@ func (c *Conn) Stats() Stats {
 	up, down := goodput(c.upRate(), o), goodput(c.path.rate, o)
 	return Stats{
 		RTT: c.path.rtt, Up: up, Down: down,
-		UpCredit: up * c.upMeter.credit(now, c.pacer.share), DownCredit: down * c.pacer.meter.credit(now, c.pacer.share),
+		UpCredit: up * c.upMeter.credit(now, c.pacer.share), DownCredit: down * c.pacer.all.credit(now, c.pacer.share),
 		Share: sustained * c.pacer.share, Loss: o.loss,
 		LastHeard: c.pulse.lastHeard, Silent: c.pulse.silent(),
 		Sent: traffic.sent, Received: traffic.received,

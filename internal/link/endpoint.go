@@ -52,7 +52,7 @@ func (e *endpoint) init(q *quic.Conn, r role, m *metrics, nominal, share float64
 	now := time.Now()
 	e.quic, e.role, e.metrics, e.wake = q, r, m, make(chan struct{}, 1)
 	e.path = newPath(nominal, q.ConnectionStats().MinRTT)
-	e.pacer = pacer{share: share, meter: meter{origin: now}}
+	e.pacer = newPacer(now, share)
 	e.pulse.lastHeard = now
 }
 
@@ -69,7 +69,7 @@ func (e *endpoint) run() {
 		if err == nil {
 			e.mu.Lock()
 			now := time.Now()
-			e.pulse.lastHeard = now
+			e.heard(now, len(datagram))
 			err = e.role.receive(now, frame)
 			e.mu.Unlock()
 		}
@@ -144,6 +144,11 @@ func (e *endpoint) step(now time.Time, out [][]byte) ([][]byte, time.Time) {
 	return out, e.alarm
 }
 
+func (e *endpoint) heard(now time.Time, bytes int) {
+	e.pulse.lastHeard = now
+	e.path.crossed += int64(bytes)
+}
+
 func due(at, now time.Time) bool { return !at.IsZero() && !at.After(now) }
 
 // wakeBy makes the sending loop run no later than a deadline, if there is one.
@@ -162,7 +167,7 @@ func (e *endpoint) signal(frame []byte, copies int) {
 	for range min(copies, maxSignals-len(e.signals)) {
 		e.signals = append(e.signals, frame)
 	}
-	e.wakeBy(e.pacer.meter.origin)
+	e.wakeBy(e.pacer.all.origin)
 }
 
 // start queues a transfer.
@@ -173,7 +178,7 @@ func (e *endpoint) start(now time.Time, t transfer) {
 
 // send queues a message, with as much redundancy as the link calls for and can spare.
 func (e *endpoint) send(now time.Time, call uint64, f flags, body []byte) *outgoing {
-	spare := max(1-e.pacer.meter.spent(now, e.pacer.share), 0.2)
+	spare := max(1-e.pacer.all.spent(now, e.pacer.share), 0.2)
 	stake := stakePerRoundTrip * (e.path.rtt + maxAckDelay).Seconds() * math.Pow(spare, 4)
 	if f.class() == Background {
 		stake /= 1000
@@ -197,7 +202,7 @@ func (e *endpoint) repair(now time.Time, m *outgoing, spans []span) bool {
 
 // gap returns how long after one piece of a message the next is late, on a link of that rate.
 func gap(p piece, rate float64) time.Duration {
-	return 60*time.Millisecond + 2*airtime(len(p.data)+shardOverhead, rate)
+	return 200*time.Millisecond + 2*airtime(len(p.data)+shardOverhead, rate)
 }
 
 // workingEvery is how often a branch shows that a call is alive: four times in

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 func sampleFrames() [][]byte {
@@ -41,7 +43,7 @@ func FuzzDecode(f *testing.F) {
 
 func unconnected(e *endpoint, r role) {
 	e.role, e.metrics, e.path = r, newMetrics(nil), newPath(assumedRate, time.Second)
-	e.pacer = pacer{share: DefaultShare, meter: meter{origin: time.Now()}}
+	e.pacer = newPacer(time.Now(), DefaultShare)
 }
 
 // FuzzRoles plays any run of frames, each after a byte of length, to both ends of a connection.
@@ -57,9 +59,9 @@ func FuzzRoles(f *testing.F) {
 		defer s.handlers.Wait()
 		defer cancel()
 		unconnected(&s.endpoint, s)
-		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}}, calls: map[uint64]*Call{}, reported: report{128, 1}}
+		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}, asks: rate.NewLimiter(1, 1)}, calls: map[uint64]*Call{}, reported: report{128, 1}}
 		unconnected(&c.endpoint, c)
-		c.upMeter = c.pacer.meter
+		c.upMeter = c.pacer.all
 		for i := range 3 {
 			c.Call(ctx, Request{Body: make([]byte, 2000*i), Paged: i == 1})
 		}

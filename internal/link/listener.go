@@ -14,9 +14,14 @@ import (
 	"github.com/apernet/quic-go"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/internal/pki"
 )
+
+// When many calls go quiet at once the likely cause is an overloaded
+// coordinator, and asking after them all would add to its load.
+const asksPerSecond, asksAtOnce = 1000, 200
 
 // ListenConfig sets up a coordinator's end of its links.
 type ListenConfig struct {
@@ -39,6 +44,7 @@ type Listener struct {
 	quic      *quic.Listener
 	metrics   *metrics
 	loss      fleetLoss
+	asks      *rate.Limiter
 
 	admitted chan *Conn
 	ctx      context.Context // ends when the listener closes
@@ -79,7 +85,7 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 		return nil, err
 	}
 	l := &Listener{
-		config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn),
+		config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), asks: rate.NewLimiter(asksPerSecond, asksAtOnce),
 		transport: &quic.Transport{Conn: socket, StatelessResetKey: (*quic.StatelessResetKey)(&key), DisableGSO: true},
 	}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{

@@ -24,6 +24,10 @@ type shape struct {
 	delay time.Duration
 	// loss and twice are the chances that a packet is dropped and repeated.
 	loss, twice float64
+	// again, if set, is the chance of a loss after a loss.
+	again float64
+	// stall is the longest that the receiving host freezes, which it does half of the time.
+	stall time.Duration
 	// jitter is the most that a packet is held back while others pass it.
 	jitter time.Duration
 	// drop, if set, loses the packets that it picks.
@@ -50,8 +54,12 @@ type line struct {
 	random *rand.Rand
 	freeAt time.Time
 	last   time.Time
-	log    []passage
-	queue  time.Duration // the longest so far
+	losing bool
+	// The receiver's next or present freeze.
+	frozen, thawed time.Time
+	bytes, packets int
+	log            []passage
+	queue          time.Duration // the longest so far
 }
 
 func (l *line) set(s shape) {
@@ -70,11 +78,26 @@ func (l *line) carry(size int, deliver func()) {
 	if l.freeAt = later(l.freeAt, now); s.kbps > 0 {
 		l.freeAt = l.freeAt.Add(airtime(size, float64(s.kbps)*bytesPerKbit))
 	}
-	l.log = append(l.log, passage{l.freeAt, size})
-	if l.random.Float64() < s.loss || s.drop != nil && s.drop(size) {
+	if l.bytes, l.packets = l.bytes+size, l.packets+1; !*simulateWaves {
+		l.log = append(l.log, passage{l.freeAt, size})
+	}
+	if s.again > 0 && l.losing {
+		s.loss = s.again
+	} else if s.again > 0 {
+		s.loss *= (1 - s.again) / (1 - s.loss)
+	}
+	if l.losing = l.random.Float64() < s.loss; l.losing || s.drop != nil && s.drop(size) {
 		return
 	}
-	l.last = later(l.freeAt.Add(s.delay), l.last.Add(time.Microsecond))
+	due := l.freeAt.Add(s.delay)
+	for s.stall > 0 && !l.thawed.After(due) {
+		l.frozen = later(l.thawed, due.Add(-4*s.stall)).Add(time.Duration(l.random.Int64N(int64(s.stall))))
+		l.thawed = l.frozen.Add(time.Duration(l.random.Int64N(int64(s.stall))))
+	}
+	if s.stall > 0 && due.After(l.frozen) {
+		due = l.thawed
+	}
+	l.last = later(due, l.last.Add(time.Microsecond))
 	for more := true; more; more = l.random.Float64() < s.twice {
 		time.AfterFunc(l.last.Sub(now)+time.Duration(l.random.Float64()*float64(s.jitter)), deliver)
 	}
@@ -110,7 +133,7 @@ type packet struct {
 // A socket is a net.PacketConn on a testbed.
 type socket struct {
 	bed    *testbed
-	line   *line
+	line   func(to int) *line
 	addr   *net.UDPAddr // guarded by bed.mu
 	inbox  chan packet
 	wakeUp chan struct{}
@@ -132,7 +155,7 @@ func (s *socket) WriteTo(b []byte, to net.Addr) (int, error) {
 		return len(b), nil
 	}
 	p := packet{append([]byte(nil), b...), s.addr}
-	s.line.carry(len(b)+udpOverhead, func() {
+	s.line(to.(*net.UDPAddr).Port).carry(len(b)+udpOverhead, func() {
 		s.bed.mu.Lock()
 		defer s.bed.mu.Unlock()
 		if peer := s.bed.sockets[to.(*net.UDPAddr).Port]; peer != nil {
@@ -211,7 +234,7 @@ func (bed *testbed) set(s shape) {
 
 // open binds a port. A socket that had it is cut off, as if its process had been killed.
 func (bed *testbed) open(port int, l *line) *socket {
-	s := &socket{bed: bed, line: l, inbox: make(chan packet, 4096), wakeUp: make(chan struct{}, 1)}
+	s := &socket{bed: bed, line: func(int) *line { return l }, inbox: make(chan packet, 1024), wakeUp: make(chan struct{}, 1)}
 	bed.move(s, port)
 	return s
 }

@@ -13,6 +13,10 @@ const (
 	burstTime  = 15 * time.Millisecond
 	burstBytes = 24 << 10
 
+	// Transfers get this part of their budget whatever else has been sent. On a
+	// wretched link the signals that ask for them could otherwise starve them.
+	leastPaced = 0.4
+
 	// Ranks beyond any message's size.
 	rankPaged      = 2 * MaxMessage
 	rankBackground = 4 * MaxMessage
@@ -38,16 +42,21 @@ type claim struct {
 // A pacer decides what goes on the link and when. Keeping the queue here, and
 // not in the link's router, lets a small message overtake a large one.
 type pacer struct {
-	share     float64 // this connection's
-	meter     meter
-	freeAt    time.Time // when the link will have sent all that it was given
-	transfers []transfer
+	share float64 // this connection's
+	// all counts transfers, signals and acknowledgements; paced only transfers.
+	all, paced meter
+	freeAt     time.Time // when the link will have sent all that it was given
+	transfers  []transfer
 }
 
 func (p *pacer) add(t transfer) {
 	if !slices.Contains(p.transfers, t) {
 		p.transfers = append(p.transfers, t)
 	}
+}
+
+func newPacer(now time.Time, share float64) pacer {
+	return pacer{share: share, all: meter{origin: now}, paced: meter{origin: now}}
 }
 
 // charge accounts for a packet that is going out.
@@ -58,7 +67,7 @@ func (p *pacer) charge(now time.Time, path *path, size int, class Class) {
 	}
 	p.freeAt = later(p.freeAt, now).Add(airtime(size+packetOverhead, gain*path.rate))
 	if class != Exempt {
-		p.meter.add(now, size+packetOverhead, path.rate)
+		p.all.add(now, size+packetOverhead, path.rate)
 	}
 }
 
@@ -77,12 +86,12 @@ func (p *pacer) release(now time.Time, path *path, out [][]byte) ([][]byte, time
 			winner transfer
 			best   claim
 			retry  time.Time
-			spent  = p.meter.spent(now, p.share)
+			spent  = min(p.all.spent(now, p.share), p.paced.spent(now, p.share)/leastPaced)
 		)
 		for _, t := range p.transfers {
 			switch c := t.claim(path.rate); {
 			case c.class != Exempt && spent >= float64(c.tier):
-				retry = sooner(retry, p.meter.nextSlot())
+				retry = sooner(retry, p.all.nextSlot())
 			case c.notBefore.After(now):
 				retry = sooner(retry, c.notBefore)
 			case winner == nil || c.rank < best.rank:
@@ -93,7 +102,9 @@ func (p *pacer) release(now time.Time, path *path, out [][]byte) ([][]byte, time
 			return out, retry
 		}
 		datagram, size := winner.take(now)
-		p.charge(now, path, size, best.class)
+		if p.charge(now, path, size, best.class); best.class != Exempt {
+			p.paced.add(now, size+packetOverhead, path.rate)
+		}
 		if datagram != nil {
 			out = append(out, datagram)
 		}

@@ -91,7 +91,7 @@ func (call *Call) noteRead(class Class, received, announced int) {
 	defer c.mu.Unlock()
 	now := time.Now()
 	call.heard, call.received, call.announced = now, call.received+received, call.announced+announced
-	c.pulse.lastHeard = now
+	c.heard(now, received)
 	if class != Exempt {
 		c.upMeter.add(now, received+received*shardOverhead/maxShard, c.upRate())
 	}

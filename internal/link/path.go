@@ -11,6 +11,8 @@ const (
 	rttPeriod = 1500 * time.Millisecond
 	// maxAckDelay is how long a QUIC peer may sit on an acknowledgement.
 	maxAckDelay = 25 * time.Millisecond
+	// Among a connection's first packets, the handshake's troubles would pass for bursts of loss.
+	handshakePackets = 20
 	// A round trip longer by queueSeen means that the link's queue is filling.
 	queueSeen = 40 * time.Millisecond
 )
@@ -36,6 +38,7 @@ type path struct {
 	// delivered ≤ settled ≤ sent count the wire bytes that arrived, that have
 	// left the flight, and that entered it.
 	delivered, settled, sent int64
+	crossed                  int64 // bytes that have come the other way
 }
 
 type sentPacket struct {
@@ -70,8 +73,9 @@ func (p *path) doubts(since, now time.Time) bool {
 }
 
 func (p *path) send(now time.Time, number int64, size int) {
-	p.flight = append(p.flight, sentPacket{number: number, size: size, at: now, alone: now.After(p.busyUntil)})
-	p.busyUntil = now.Add(queueSeen + 2*airtime(size, p.rate))
+	alone := now.After(p.busyUntil) && p.sent-p.settled < 2*maxShard
+	p.flight = append(p.flight, sentPacket{number: number, size: size, at: now, alone: alone})
+	p.busyUntil = later(p.busyUntil, now.Add(queueSeen+2*airtime(size, p.rate)))
 	p.sent += int64(size)
 }
 
@@ -106,7 +110,7 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 			continue
 		}
 		p.delivered += int64(s.size)
-		if news.packets++; p.burst > 0 && p.burst <= longestBurst {
+		if news.packets++; p.burst > 0 && p.burst <= longestBurst && s.number > handshakePackets {
 			n := float64(p.burst)
 			news = tally{news.packets + n, news.lost + n, news.again + n - 1}
 		}
@@ -122,8 +126,15 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 	// QUIC's sample leaves out the peer's delay, but may be of a later packet.
 	elapsed := now.Sub(newest.at)
 	p.latestRTT = min(max(latest, elapsed-maxAckDelay), elapsed)
-	p.observeRTT(now, max(p.latestRTT-airtime(newest.size, p.rate), floor))
-	p.observe(point{newest.at, newest.at.Add(p.latestRTT), p.settled, p.delivered}, p.flight == nil, min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss))
+	sample := max(p.latestRTT-airtime(newest.size, p.rate), floor)
+	p.observeRTT(now, sample)
+	if oldest.alone && oldest.acked {
+		// The acknowledgement may have waited for a second packet.
+		delay := now.Sub(oldest.at) - airtime(oldest.size, p.rate) - p.rtt - 2*maxAckDelay
+		p.jitter = max(delay, p.jitter-p.jitter/8)
+	}
+	p.chance = min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss)
+	p.observe(point{newest.at, newest.at.Add(p.latestRTT), p.settled, p.delivered, p.crossed}, p.flight == nil)
 	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
 }
 
@@ -133,5 +144,5 @@ func (p *path) observeRTT(now time.Time, sample time.Duration) {
 	}
 	p.least[0] = min(p.least[0], sample)
 	p.rtt = slices.Min(p.least[:])
-	p.queueing = sample > p.rtt+queueSeen && p.flight != nil
+	p.queueing = sample > p.rtt+queueSeen+p.jitter && p.flight != nil
 }

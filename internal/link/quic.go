@@ -74,7 +74,7 @@ func (s *sensor) OnPacketSent(at monotime.Time, _ byteCount, number packetNumber
 		e.path.send(now, int64(number), int(size)+udpOverhead)
 		e.pulse.sent(now)
 	} else {
-		e.pacer.meter.add(now, int(size)+udpOverhead, e.path.rate)
+		e.pacer.all.add(now, int(size)+udpOverhead, e.path.rate)
 	}
 }
 

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -12,15 +13,17 @@ const (
 
 	// Within these factors a sample agrees with a rate.
 	agreeBelow, agreeAbove = 0.85, 1.25
-	// A sample needs this much time or this many bytes, to outweigh jitter.
+	// On a steady host a sample needs this much time or this many bytes.
 	sampleTime  = 100 * time.Millisecond
 	sampleBytes = 32 << 10
+	// More bytes than this coming the other way may have held up the acknowledgements.
+	crossBytes = 200
 
 	// A train is padding sent back to back, to be timed. It lasts about trainTime.
 	trainPackets = 8
 	trainTime    = 0.16
 	// A rate in doubt gets at most maxTrains in a row.
-	maxTrains = 6
+	maxTrains = 8
 	// While the nominal rate seems wrong it is checked again, ever more rarely.
 	minRetrain, maxRetrain = 10 * time.Second, 5 * time.Minute
 )
@@ -28,24 +31,34 @@ const (
 // A point is an acknowledged packet.
 type point struct {
 	sentAt, arrivedAt time.Time // the latter as its acknowledgement's arrival
-	// sent and delivered count the connection's wire bytes up to this packet's end.
-	sent, delivered int64
+	// sent and delivered count the connection's wire bytes up to this packet's
+	// end, and crossed the bytes that had come the other way by then.
+	sent, delivered, crossed int64
 }
 
 // A gauge learns the rate of one way of a link. If packets arrive further apart
 // than they were sent, the link set their pace; if not, it is at least as fast
-// as they went. One sample can be far out on a busy host, so the rate is a
-// median, and the nominal rate stands for as long as that agrees with it.
+// as they went.
+//
+// On a busy host any one sample can be far out. So a sample counts against the
+// rate only if jitter cannot explain it; the rate moves, to the median of the
+// last few, only when they all lie to one side of it; and the nominal rate
+// stands for as long as it agrees with that.
 type gauge struct {
 	nominal, rate float64
 	samples       [5]float64
 	taken         int
 	from          point // where the sample in the making starts
 
-	trainAt   time.Time // zero when none is due
-	lastTrain time.Time
-	trains    int       // in this row
-	strayed   time.Time // when the rate last was the nominal one
+	// jitter and chance are the delay and the loss that packets meet even when
+	// they have the link to themselves.
+	jitter time.Duration
+	chance float64
+
+	confirmed          bool      // the last sample agreed with the rate
+	trainAt, lastTrain time.Time // trainAt is zero when none is planned
+	trains             int       // in this row
+	strayed            time.Time // when the rate last was the nominal one
 }
 
 func newGauge(nominal float64) gauge {
@@ -59,23 +72,27 @@ func newGauge(nominal float64) gauge {
 
 func agrees(sample, rate float64) bool { return sample >= agreeBelow*rate && sample <= agreeAbove*rate }
 
-// observe takes the newest acknowledged packet, which is the last if no other
-// is in flight. The part of packets that is lost by chance took its turn on the
-// link all the same; further loss means that the link had no room.
-func (g *gauge) observe(p point, last bool, chance float64) {
-	sent, delivered := float64(p.sent-g.from.sent), float64(p.delivered-g.from.delivered)/(1-chance)
+// observe takes the newest acknowledged packet, which is the last if no other is in flight.
+func (g *gauge) observe(p point, last bool) {
+	sent := float64(p.sent - g.from.sent)
 	sending, arriving := p.sentAt.Sub(g.from.sentAt), p.arrivedAt.Sub(g.from.arrivedAt)
-	if sent < 0.7*g.rate*sending.Seconds() {
-		g.from = p // the sender was idle, which says nothing of the link
+	if idle := sent < 0.7*g.rate*sending.Seconds(); idle || p.crossed-g.from.crossed > crossBytes {
+		g.from = p
 		return
 	}
-	enough := sent > maxShard+shardOverhead && (arriving >= sampleTime || sent >= sampleBytes)
+	enough := sent > maxShard+shardOverhead && (arriving >= sampleTime || sent >= sampleBytes) && arriving >= 4*g.jitter
 	if !enough && !(last && sent >= trainPackets/2*float64(g.trainPacket())) {
 		return
 	}
+	// What was lost by chance took its turn on the link; the rest found no room.
+	carried := float64(p.delivered-g.from.delivered) / (1 - g.chance)
 	g.from = p
-	sample := delivered / max(arriving, time.Microsecond).Seconds()
-	if stretched := sample*sending.Seconds() < 0.95*sent; stretched || sample > g.rate {
+	speed := func(bytes float64, d time.Duration) float64 { return bytes / max(d, time.Microsecond).Seconds() }
+	sample, offered := speed(carried, arriving), speed(sent, sending)
+	if sample >= 0.95*offered {
+		sample = max(min(sample, offered), g.rate)
+	}
+	if agrees(sample, g.rate) || speed(carried, arriving+g.jitter) > g.rate || speed(carried, arriving-g.jitter) < g.rate {
 		g.record(p.arrivedAt, sample)
 	}
 }
@@ -96,36 +113,42 @@ func (g *gauge) record(now time.Time, sample float64) {
 		g.strayed = now
 	}
 	sorted := g.samples
-	slices.Sort(sorted[:])
-	if g.rate = sorted[len(sorted)/2]; agrees(g.rate, g.nominal) {
+	if slices.Sort(sorted[:]); sorted[0] > g.rate || sorted[len(sorted)-1] < g.rate {
+		g.rate = sorted[len(sorted)/2]
+	}
+	if agrees(g.rate, g.nominal) {
 		g.rate = g.nominal
 	}
-	if g.trainAt = g.retrainAt(now); !agrees(sample, g.rate) && g.trains < maxTrains {
-		g.trainAt = now
-	}
+	g.confirmed = agrees(sample, g.rate)
+	g.planTrain(now, 0)
 }
 
-func (g *gauge) retrainAt(now time.Time) time.Time {
-	if g.rate == g.nominal {
-		return time.Time{}
+// planTrain plans the next train: after a wait if the rate is in doubt. Its
+// time is a little random, or the two ends' trains would keep crossing.
+func (g *gauge) planTrain(now time.Time, wait time.Duration) {
+	switch {
+	case !g.confirmed && g.trains < maxTrains:
+	case g.rate != g.nominal:
+		wait = min(max(now.Sub(g.strayed)/8, minRetrain), maxRetrain)
+	default:
+		g.trainAt = time.Time{}
+		return
 	}
-	return now.Add(min(max(now.Sub(g.strayed)/8, minRetrain), maxRetrain))
+	g.trainAt = now.Add(wait + rand.N(wait/4+2*sampleTime))
+}
+
+// startTrain notes that a train has left, and plans another in case it yields no sample.
+func (g *gauge) startTrain(now time.Time, rtt time.Duration) {
+	if g.confirmed || g.trains >= maxTrains && now.Sub(g.lastTrain) >= maxRetrain {
+		g.trains = 0
+	}
+	g.trains, g.lastTrain = g.trains+1, now
+	g.planTrain(now, 2*rtt+time.Duration(g.trains)*time.Second)
 }
 
 // trainPacket returns the wire size of each packet in a train.
 func (g *gauge) trainPacket() int {
 	return int(min(max(g.rate*trainTime/trainPackets, 2*packetOverhead), maxShard+packetOverhead))
-}
-
-// startTrain notes that a train has left, and plans another in case it yields no sample.
-func (g *gauge) startTrain(now time.Time, rtt time.Duration) {
-	if now.Sub(g.lastTrain) >= minRetrain && g.rate != g.nominal {
-		g.trains = 0
-	}
-	g.trains, g.lastTrain = g.trains+1, now
-	if g.trainAt = g.retrainAt(now); g.taken == 0 && g.trains < maxTrains {
-		g.trainAt = now.Add(2*rtt + time.Second)
-	}
 }
 
 // airtime returns how long the link takes to send so many wire bytes.

@@ -216,8 +216,10 @@ func (s *server) obey(now time.Time, b beat) {
 		s.coordinators.Add(1)
 		s.metrics.connections.Inc()
 		close(s.admitted)
-		s.path.gauge, s.reported = newGauge(b.nominal), b.believed
-		s.path.trainAt = now
+		// This forgets the handshake's last packets, which QUIC never acknowledges.
+		s.path, s.reported = newPath(b.nominal, b.rtt), b.believed
+		s.pulse.answered(now, &s.path)
+		s.path.planTrain(now, 3*sampleTime) // after the coordinator's own
 		s.wakeBy(now)
 	}
 	s.terms, s.path.fleet = &b, b.fleet

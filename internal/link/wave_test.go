@@ -1,4 +1,4 @@
-package link_test
+package link
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strconv"
 	"sync"
@@ -15,96 +16,104 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/emulator"
-	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 )
 
+// A wave calls every link of a fleet at once, and waits for the slowest.
 var (
-	waveLinks = flag.Int("links", 240, "BenchmarkWave: links; every 20th is 128 Kb/s and 600 ms")
-	waveLoss  = flag.Float64("loss", 0.001, "BenchmarkWave: loss each way")
-	waveBurst = flag.Float64("burst", 0, "BenchmarkWave: mean losses in a row; 0 for independent loss")
-	waveEvery = flag.Duration("every", time.Second, "BenchmarkWave: time between waves, which may overlap")
-	waveWarm  = flag.Duration("warm", 10*time.Second, "BenchmarkWave: idle time before the first wave")
-	waveSeed  = flag.Uint64("seed", 1, "BenchmarkWave: seed of the links, their losses and the sizes")
+	emulateWaves  = flag.Bool("emulate", false, "measure waves in real time, through the lab's emulator")
+	simulateWaves = flag.Bool("simulate", false, "measure waves on a simulated clock, as if work took no time")
+
+	waveCount = flag.Int("waves", 100, "how many waves")
+	waveHeavy = flag.Bool("heavy", false, "send 3 KB and get 0.4 s of each link back, not 80 B and 100 to 900 B")
+	waveLinks = flag.Int("links", 2400, "how many links; every 20th is 128 Kb/s and 600 ms")
+	waveLoss  = flag.Float64("loss", 0.001, "loss each way")
+	waveBurst = flag.Float64("burst", 0, "mean losses in a row; 0 for independent loss")
+	waveStall = flag.Duration("stall", 0, "with -simulate: hosts freeze half of the time, for up to this long")
+	waveEvery = flag.Duration("every", 4500*time.Millisecond, "time between waves, which may overlap")
+	waveWarm  = flag.Duration("warm", 30*time.Second, "idle time before the first wave")
+	waveSeed  = flag.Uint64("seed", 1, "seed of the links, their losses and the sizes")
 )
 
-// BenchmarkWave calls every link of an emulated fleet at once and waits for the
-// slowest, once for each iteration:
-//
-//	go test ./internal/link -run - -bench Wave/familiar -benchtime 1000x -links 2400 -loss 0.01
-func BenchmarkWave(b *testing.B) {
-	b.Run("familiar", func(b *testing.B) {
-		waves(b, func(random *rand.Rand, _ int) (int, int) { return 80, 100 + random.IntN(801) })
-	})
-	// A first-time question's heaviest round: each reply is 0.4 s of its link.
-	b.Run("heavy", func(b *testing.B) {
-		waves(b, func(_ *rand.Rand, kbps int) (int, int) { return 3000, kbps * 125 * 4 / 10 })
-	})
-}
-
-// sized replies with as many bytes as the request's first four say.
-type sized struct{}
-
-var zeros = make([]byte, 1<<20)
-
-func (sized) Serve(_ context.Context, request []byte, send func([]byte) error) error {
-	return send(zeros[:binary.BigEndian.Uint32(request)])
-}
-
-func (sized) Close() {}
-
+// A waveLink is one branch of the fleet, on either kind of network.
 type waveLink struct {
-	shape emulator.Shape
-	line  *emulator.Link
-	conn  *link.Conn
+	shape  emulator.Shape
+	socket net.PacketConn
+	addr   string // the coordinator's, as the branch sees it
+	counts func() emulator.Counts
+	conn   *Conn
 }
 
-func waves(b *testing.B, sizes func(random *rand.Rand, kbps int) (request, reply int)) {
+// TestWaves is a measurement, and runs only when asked:
+//
+//	go test ./internal/link -v -run Waves -timeout 0 -simulate -loss 0.01
+func TestWaves(t *testing.T) {
 	random := rand.New(rand.NewPCG(*waveSeed, 0))
-	network := emulator.New(*waveSeed)
-	defer network.Close()
-	links, stop := startLinks(b, network, random)
-	defer stop()
+	links := make([]waveLink, *waveLinks)
+	for i := range links {
+		shape := emulator.Shape{Kbps: 128, RTT: 600 * time.Millisecond, Loss: *waveLoss, Burst: *waveBurst}
+		if i%20 != 0 {
+			shape.Kbps = int(128 * math.Pow(2000.0/128, random.Float64()))
+			shape.RTT = time.Duration(200+random.IntN(401)) * time.Millisecond
+		}
+		links[i].shape = shape
+	}
+	switch {
+	case *emulateWaves:
+		network, socket := emulator.New(*waveSeed), must(net.ListenPacket("udp", "127.0.0.1:0"))
+		defer network.Close()
+		for i := range links {
+			line := must(network.Add(links[i].shape, []string{socket.LocalAddr().String()}))
+			links[i].socket, links[i].addr, links[i].counts = must(net.ListenPacket("udp", "127.0.0.1:0")), line.Addrs()[0], line.Counts
+		}
+		waves(t, socket, links, random)
+		t.Log("the emulator", network.Lateness())
+	case *simulateWaves:
+		simulate(t, lan, func(t *testing.T, bed *testbed) {
+			down := make([]line, len(links))
+			for i, l := range links {
+				s := shape{kbps: l.shape.Kbps, delay: l.shape.RTT / 2, loss: l.shape.Loss, again: 1 - 1/max(l.shape.Burst, 1), stall: *waveStall}
+				up := &line{shape: s, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+				down[i].shape, down[i].random = s, rand.New(rand.NewPCG(random.Uint64(), 0))
+				links[i].socket, links[i].addr = bed.open(branchPort+i, up), "127.0.0.1:1"
+				links[i].counts = func() emulator.Counts { return emulator.Counts{Up: up.flow(), Down: down[i].flow()} }
+			}
+			socket := bed.open(1, nil)
+			socket.line = func(port int) *line { return &down[port-branchPort] }
+			waves(t, socket, links, random)
+		})
+	default:
+		t.Skip("give -simulate or -emulate to measure waves")
+	}
+}
+
+func (l *line) flow() emulator.Flow {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return emulator.Flow{Packets: int64(l.packets), Bytes: int64(l.bytes)}
+}
+
+func waves(t *testing.T, socket net.PacketConn, links []waveLink, random *rand.Rand) {
+	defer connectFleet(t, socket, links)()
 	time.Sleep(*waveWarm)
-
-	// use returns the mean bytes so far on a 128 Kb/s link.
-	use := func() (up, down float64) {
-		n := float64((len(links) + 19) / 20)
-		for i := 0; i < len(links); i += 20 {
-			counts := links[i].line.Counts()
-			up, down = up+float64(counts.Up.Bytes)/n, down+float64(counts.Down.Bytes)/n
-		}
-		return up, down
-	}
-	packets := func() (n float64) {
-		for _, l := range links {
-			counts := l.line.Counts()
-			n += float64(counts.Up.Packets + counts.Down.Packets)
-		}
-		return n
-	}
-	up0, down0 := use()
-	packets0, lateness := packets(), network.Lateness()
-
 	var (
+		before   = fleetUse(links)
 		wg       sync.WaitGroup
 		mu       sync.Mutex
 		waits    []float64
 		signless int // calls with no sign of life in two round trips and 200 ms
 	)
-	ticker := time.NewTicker(*waveEvery)
-	defer ticker.Stop()
-	for b.Loop() {
-		<-ticker.C
+	for range *waveCount {
 		var calls sync.WaitGroup
 		start := time.Now()
 		for _, l := range links {
-			requestSize, replySize := sizes(random, l.shape.Kbps)
-			body := make([]byte, requestSize)
-			binary.BigEndian.PutUint32(body, uint32(replySize))
-			call := l.conn.Call(b.Context(), link.Request{Body: body})
+			requestSize, replySize := 80, 100+random.IntN(801)
+			if *waveHeavy {
+				requestSize, replySize = 3000, l.shape.Kbps*bytesPerKbit*4/10
+			}
+			call := l.conn.Call(t.Context(), Request{Body: order(requestSize, 1, replySize)})
 			calls.Go(func() {
-				patience, cancel := context.WithTimeout(b.Context(), 2*l.shape.RTT+200*time.Millisecond)
+				patience, cancel := context.WithTimeout(t.Context(), 2*l.shape.RTT+200*time.Millisecond+2*airtime(requestSize, float64(l.shape.Kbps)*bytesPerKbit))
 				defer cancel()
 				reply, err := call.Next(patience)
 				if err != nil {
@@ -113,10 +122,10 @@ func waves(b *testing.B, sizes func(random *rand.Rand, kbps int) (request, reply
 						signless++
 						mu.Unlock()
 					}
-					reply, err = call.Next(b.Context())
+					reply, err = call.Next(t.Context())
 				}
 				if err != nil || len(reply) != replySize {
-					b.Errorf("%s: got %d bytes and %v, want %d bytes", l.conn.Name(), len(reply), err, replySize)
+					t.Errorf("link %s: got %d bytes and error %v, want %d bytes", l.conn.Name(), len(reply), err, replySize)
 				}
 			})
 		}
@@ -126,78 +135,79 @@ func waves(b *testing.B, sizes func(random *rand.Rand, kbps int) (request, reply
 			defer mu.Unlock()
 			waits = append(waits, time.Since(start).Seconds())
 		})
+		time.Sleep(time.Until(start.Add(*waveEvery)))
 	}
 	wg.Wait()
 
 	slices.Sort(waits)
-	n := float64(len(waits))
-	up, down := use()
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(waits[len(waits)/2], "s-median")
-	b.ReportMetric(waits[len(waits)*9/10], "s-p90")
+	n, after := float64(len(waits)), fleetUse(links)
+	summary := fmt.Sprintf("wait: median %.3f s, p90 %.3f s", waits[len(waits)/2], waits[len(waits)*9/10])
 	if len(waits) >= 1000 {
-		b.ReportMetric(waits[len(waits)*99/100], "s-p99")
+		summary += fmt.Sprintf(", p99 %.3f s", waits[len(waits)*99/100])
 	}
-	b.ReportMetric(waits[len(waits)-1], "s-worst")
-	b.ReportMetric((up-up0)/n, "B-up/slow-call")
-	b.ReportMetric((down-down0)/n, "B-down/slow-call")
-	b.ReportMetric((packets()-packets0)/n/float64(len(links)), "packets/call")
-	b.ReportMetric(float64(signless), "signless-calls")
-	b.Log("emulator:", network.Lateness().Since(lateness))
+	t.Logf("%s, worst %.3f s; %d of %d calls showed no sign in time", summary, waits[len(waits)-1], signless, len(waits)*len(links))
+	t.Logf("each wave, heartbeats included: %.0f B up and %.0f B down on a slowest link, %.1f packets on a mean link",
+		(after.up-before.up)/n, (after.down-before.down)/n, (after.packets-before.packets)/n)
+	var under, over, loss float64
+	for _, l := range links {
+		stats, rate := l.conn.Stats(), float64(l.shape.Kbps)*bytesPerKbit
+		if loss += stats.Loss / float64(len(links)); min(stats.Up, stats.Down) < 0.55*rate {
+			under++
+		} else if max(stats.Up, stats.Down) > 1.1*rate {
+			over++
+		}
+	}
+	t.Logf("learned: a loss of %.2f%%; %.0f links underrated and %.0f overrated", 100*loss, under, over)
 }
 
-func startLinks(b *testing.B, network *emulator.Emulator, random *rand.Rand) (links []waveLink, stop func()) {
-	check := func(err error) {
-		if err != nil {
-			b.Fatal(err)
-		}
-	}
-	authority, err := pki.Init(b.TempDir())
-	check(err)
-	identity, err := pki.Load(authority.Path(pki.Coordinator))
-	check(err)
-	links = make([]waveLink, *waveLinks)
-	for i := range links {
-		shape := emulator.Shape{Kbps: 128, RTT: 600 * time.Millisecond, Loss: *waveLoss, Burst: *waveBurst}
-		if i%20 != 0 {
-			shape.Kbps = int(128 * math.Pow(2000.0/128, random.Float64()))
-			shape.RTT = time.Duration(200+random.IntN(401)) * time.Millisecond
-		}
-		links[i].shape = shape
-	}
-	listener, err := link.Listen("127.0.0.1:0", link.ListenConfig{Identity: identity, Admit: func(name string, _ *x509.Certificate) (int, error) {
-		i, err := strconv.Atoi(name)
-		return links[i].shape.Kbps, err
-	}})
-	check(err)
+// A use is the mean bytes so far on a slowest link, and the mean packets on any.
+type use struct{ up, down, packets float64 }
 
-	ctx, cancel := context.WithCancel(context.Background())
+func fleetUse(links []waveLink) (u use) {
+	for i, l := range links {
+		counts, slow := l.counts(), float64(ceilDiv(len(links), 20))
+		if u.packets += float64(counts.Up.Packets+counts.Down.Packets) / float64(len(links)); i%20 == 0 {
+			u.up, u.down = u.up+float64(counts.Up.Bytes)/slow, u.down+float64(counts.Down.Bytes)/slow
+		}
+	}
+	return u
+}
+
+func connectFleet(t *testing.T, socket net.PacketConn, links []waveLink) (stop func()) {
+	authority, zeros := must(pki.Init(t.TempDir())), make([]byte, 1<<20)
+	listener := must(listen(socket, ListenConfig{
+		Identity: must(pki.Load(authority.Path(pki.Coordinator))),
+		Admit: func(name string, _ *x509.Certificate) (int, error) {
+			return links[must(strconv.Atoi(name))].shape.Kbps, nil
+		},
+	}))
+	handler := serveFunc(func(_ context.Context, request []byte, send func([]byte) error) error {
+		return send(zeros[:binary.BigEndian.Uint32(request[4:])])
+	})
+	ctx, cancel := context.WithCancel(t.Context())
 	var branches sync.WaitGroup
-	for i := range links {
-		links[i].line, err = network.Add(links[i].shape, []string{listener.Addr().String()})
-		check(err)
-		path, err := authority.Issue(fmt.Sprint(i), pki.DefaultLifetime)
-		check(err)
-		identity, err := pki.Load(path)
-		check(err)
-		config := link.DialConfig{Identity: identity, Coordinators: links[i].line.Addrs(), NewHandler: func() link.Handler { return sized{} }}
+	for i, l := range links {
+		config := DialConfig{
+			Identity:     must(pki.Load(must(authority.Issue(strconv.Itoa(i), pki.DefaultLifetime)))),
+			Coordinators: []string{l.addr}, NewHandler: func() Handler { return handler },
+		}
 		branches.Go(func() {
-			if err := link.Dial(ctx, config); err != nil {
-				b.Error(err)
+			defer l.socket.Close()
+			time.Sleep(time.Duration(i) * time.Millisecond)
+			if err := dial(ctx, l.socket, config); err != nil {
+				t.Error(err)
 			}
 		})
 	}
 	for waiting := len(links); waiting > 0; {
-		conn, err := listener.Accept(ctx)
-		check(err)
-		i, err := strconv.Atoi(conn.Name())
-		check(err)
-		if links[i].conn == nil {
+		conn := must(listener.Accept(ctx))
+		l := &links[must(strconv.Atoi(conn.Name()))]
+		if l.conn == nil {
 			waiting--
 		}
-		links[i].conn = conn
+		l.conn = conn
 	}
-	return links, func() {
+	return func() {
 		cancel()
 		branches.Wait()
 		listener.Close()
