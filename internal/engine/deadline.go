@@ -17,8 +17,8 @@ const (
 	leastPatience = 1350 * time.Millisecond
 	// beyondRTT is the least slack that a link with a long round trip gets.
 	beyondRTT = 750 * time.Millisecond
-	// crowdGrace is added when many branches are overdue at once, since the
-	// cause is then more likely at this end than at theirs.
+	// crowdGrace is the most that is added when the whole wave is slow, since
+	// the cause is then more likely at this end than at any one branch.
 	crowdGrace = 3 * time.Second
 	// pagedPatience replaces leastPatience for lists, which recover from loss
 	// by retransmission and yield to every other message.
@@ -61,7 +61,7 @@ type verdict int
 
 const (
 	keepWaiting verdict = iota
-	// overdue calls are given up unless there is a crowd of them.
+	// overdue calls are given up once the wave has lasted twice as long as it took to thin out.
 	overdue
 	tooLate
 	gone
@@ -115,9 +115,9 @@ func sendTime(s link.Stats, bytes int) time.Duration {
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-// isCrowd reports whether too many of the branches asked are overdue for chance
-// or for one region's outage to explain.
-func isCrowd(overdue, asked int) bool { return overdue > max(4, asked/32) }
+// isThin reports whether so few of a wave's calls are open that chance, or one
+// region's outage, would explain it if none of them were ever answered.
+func isThin(open, asked int) bool { return open <= max(4, asked/32) }
 
 // stragglers marks the links that would set everyone's wait: those with a round
 // trip far beyond the rest of the fleet's, or with little left of their rate.

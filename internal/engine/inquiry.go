@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +27,8 @@ type inquiry struct {
 	limits limits
 	class  link.Class
 	stats  []link.Stats
+	// order has the longest round trips first: calling everyone takes some milliseconds, and they have none to spare.
+	order []int
 	// absences has one entry for each member, nil while it is answering.
 	absences []*fleet.Absence
 	// stragglers are asked, but take part only if they answer the first round about as soon as the rest.
@@ -54,8 +58,9 @@ func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inqui
 		stats: make([]link.Stats, len(members)), absences: make([]*fleet.Absence, len(members)), stragglers: map[int]bool{},
 	}
 	for b, m := range members {
-		in.stats[b] = m.Stats()
+		in.stats[b], in.order = m.Stats(), append(in.order, b)
 	}
+	slices.SortFunc(in.order, func(a, b int) int { return cmp.Compare(in.stats[b].RTT, in.stats[a].RTT) })
 	for b, slow := range stragglers(members, in.stats) {
 		switch m := members[b]; {
 		case m.Epoch == 0 && m.State == client.StateBehind:
@@ -106,7 +111,7 @@ func (in *inquiry) kind(arrived time.Time) string {
 // newWave returns the inquiry's next wave, with no requests yet.
 func (in *inquiry) newWave(purpose string, l listener) *wave {
 	w := &wave{
-		purpose: purpose, members: in.roster.Members, requests: make([]*wire.Request, len(in.absences)),
+		purpose: purpose, order: in.order, members: in.roster.Members, requests: make([]*wire.Request, len(in.absences)),
 		class: in.class, limits: in.limits, listener: l, absences: in.absences,
 	}
 	if in.round.Add(1) == 1 {

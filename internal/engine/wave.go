@@ -28,6 +28,8 @@ type listener interface {
 type wave struct {
 	purpose string
 	members []*fleet.Member
+	// order is the order in which members are called.
+	order []int
 	// requests has one entry for each member, nil for those not asked.
 	requests []*wire.Request
 	class    link.Class
@@ -58,8 +60,8 @@ func (w *wave) run(ctx context.Context) {
 	start := time.Now()
 	open, awaited := map[*exchange]bool{}, 0
 	done := make(chan *exchange, len(w.members))
-	for b, request := range w.requests {
-		if request == nil {
+	for _, b := range w.order {
+		if w.requests[b] == nil {
 			continue
 		}
 		callCtx, cancel := context.WithCancelCause(ctx)
@@ -82,6 +84,7 @@ func (w *wave) run(ctx context.Context) {
 	ticker := time.NewTicker(judgeEvery)
 	defer ticker.Stop()
 	var lastCall <-chan time.Time
+	var thinned time.Duration // when the wave was last seen to be thick
 	for lastTick := start; len(open) > 0; {
 		select {
 		case x := <-done:
@@ -100,8 +103,11 @@ func (w *wave) run(ctx context.Context) {
 		case <-ticker.C:
 			// A late tick means that this process stood still, with replies waiting unread.
 			now := time.Now()
+			if !isThin(len(open), int(w.asked.Load())) {
+				thinned = now.Sub(start)
+			}
 			if now.Sub(start) > leastPatience && now.Sub(lastTick) < 4*judgeEvery {
-				w.giveUp(open, start, now)
+				w.giveUp(open, start, now, now.Sub(start) > 2*thinned)
 			}
 			lastTick = now
 		}
@@ -139,9 +145,8 @@ func (w *wave) converse(ctx context.Context, x *exchange, start time.Time) error
 }
 
 // giveUp cancels the calls that are no longer worth waiting for.
-func (w *wave) giveUp(open map[*exchange]bool, start, now time.Time) {
+func (w *wave) giveUp(open map[*exchange]bool, start, now time.Time, overdueToo bool) {
 	late := &fleet.Absence{Reason: client.Late, Detail: "it did not answer in the time that its link warrants"}
-	var overdues []*exchange
 	for x := range open {
 		call, due := x.call.Load(), time.Duration(x.due.Load())
 		if call == nil || due < 0 {
@@ -152,16 +157,13 @@ func (w *wave) giveUp(open map[*exchange]bool, start, now time.Time) {
 			stats: w.members[x.b].Stats(), progress: call.Progress(),
 		}) {
 		case overdue:
-			overdues = append(overdues, x)
+			if overdueToo {
+				x.cancel(late)
+			}
 		case tooLate:
 			x.cancel(late)
 		case gone:
 			x.cancel(&fleet.Absence{Reason: client.Unreachable, Detail: "it fell silent during the question"})
-		}
-	}
-	if !isCrowd(len(overdues), int(w.asked.Load())) {
-		for _, x := range overdues {
-			x.cancel(late)
 		}
 	}
 }

@@ -94,6 +94,9 @@ func humble(pid int) {
 			if id, err := strconv.Atoi(thread.Name()); err == nil {
 				// If this is refused, the emulator's lateness shows the cost.
 				_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+				// Go's monitor thread naps for 20 µs at a time while a program runs or
+				// waits for a core. In a crowd those wake-ups cost more than the work.
+				_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", id), []byte("2000000"), 0)
 			}
 		}
 		done = len(threads)
