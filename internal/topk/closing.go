@@ -74,32 +74,27 @@ func (p *Adaptive) askToClose() *Round {
 	if !p.listedAll {
 		survivors, hopeless = p.peaksAbove(slack), hopeless || p.below >= slack
 	}
+	// Short of the last round, the best few will raise τ and leave fewer to open. And
+	// if lost branches took τ down with them, the answer is incomplete anyway.
 	best := min(len(survivors), 4*p.k+64)
-	switch {
-	case !last && (hopeless || len(survivors) > 2*best):
-		// The best few will raise τ, and the last round has fewer left to open.
+	partial := !last && (hopeless || len(survivors) > 2*best) || hopeless && p.shortfall == nil && p.present() < len(p.branches)
+	if partial || hopeless {
 		survivors = survivors[:best]
-	case hopeless && p.shortfall == nil && p.present() < len(p.branches):
-		// Lost branches took τ down with them, and the answer is incomplete anyway.
-		survivors = survivors[:best]
-	default:
-		opening, listing := p.openingCost(len(survivors)), p.listingCost(true)
-		if hopeless || len(survivors) > unpagedEntries && p.slowest(listing) < p.slowest(opening) {
-			if p.spent+p.slowest(listing) > p.Budget {
-				return p.giveUp(listing)
-			}
-			return p.askToListAll(true)
-		}
-		if len(survivors) > best && p.spent+p.slowest(opening) > p.Budget {
-			if p.shortfall == nil && p.slowest(p.listingCost(false)) < p.slowest(opening) {
-				opening = func(l Link, b int) float64 { return max(listing(l, b), p.openingCost(len(survivors))(l, b)) }
-			}
-			return p.giveUp(opening)
-		}
 	}
-
 	keys := p.newKeyOrders()
 	keys.forSurvivors(survivors, slack)
+	opening, listing := p.openingCost(len(survivors), keys), p.listingCost(true)
+	switch {
+	case partial:
+	case hopeless || len(survivors) > unpagedEntries && p.slowest(listing) < p.slowest(opening):
+		if p.spent+p.slowest(listing) > p.Budget {
+			return p.giveUp(listing)
+		}
+		return p.askToListAll(true)
+	case len(survivors) > best && p.spent+p.slowest(opening) > p.Budget:
+		return p.giveUp(opening)
+	}
+
 	keys.fromHolders(p.keylessNames(), math.MaxInt)
 	keys.fromListers()
 	if p.Thorough && !last && !hopeless && !p.listedAll {
@@ -138,7 +133,7 @@ func (p *Adaptive) askToOpen(peaks []peak, keys *keyOrders) *Round {
 	}
 	keys.attach(round)
 	round.Paged = len(p.opening) > unpagedEntries || keys.most() > unpagedKeys || p.Bits < item.FingerprintBits
-	p.spent += p.slowest(p.openingCost(len(p.opening)))
+	p.spent += p.slowest(p.openingCost(len(p.opening), keys))
 	return round
 }
 
@@ -186,7 +181,7 @@ func (p *Adaptive) listingCost(wholeKeys bool) cost {
 
 // openingCost supposes that a branch holds as large a part of the survivors as
 // of the named items, and as many strangers under them as chance gives.
-func (p *Adaptive) openingCost(survivors int) cost {
+func (p *Adaptive) openingCost(survivors int, keys *keyOrders) cost {
 	n := float64(survivors)
 	return func(l Link, b int) float64 {
 		values, held := p.branches[b].report.values, 0
@@ -197,6 +192,6 @@ func (p *Adaptive) openingCost(survivors int) cost {
 			}
 		}
 		entries := n*float64(held)/float64(max(1, len(sample))) + n*p.size(b)/float64(int(1)<<p.Bits)
-		return l.seconds(setBytes(n, p.Bits), entryBytes*min(entries, p.size(b)))
+		return l.seconds(setBytes(n, p.Bits), entryBytes*min(entries, p.size(b))+float64(keyBytes*len(keys.fps[b])))
 	}
 }

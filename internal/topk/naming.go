@@ -22,6 +22,9 @@ const (
 	fleetCeilings = 200e6
 	// ceilingSeconds is what one more ceiling adds to the wait at the coordinator, where all links meet.
 	ceilingSeconds = 15e-9
+	// trialSeconds is how long ceilings may take on data that looks flat. They cost
+	// a tenth of a full list, and often prove a small k after all.
+	trialSeconds = 20
 )
 
 // needsReports decides, after the first round, between step 2 and step 3.
@@ -63,9 +66,10 @@ func (p *Adaptive) askForReports() *Round {
 
 	// When most counters would be sent as ceilings, there is no skew to exploit.
 	listing := p.listingCost(false)
-	flat := choice.ceilings > fleetCeilings || choice.fewest > p.counters()/2 && choice.seconds > 3
+	flat := choice.ceilings > fleetCeilings || choice.fewest > p.counters()/2
 	closing := p.slowest(func(l Link, _ int) float64 { return l.seconds(0, float64(p.k*keyBytes)) })
-	if flat && p.spent+p.slowest(listing)+closing <= p.Budget {
+	worthTrying := choice.ceilings <= fleetCeilings && p.spent+choice.seconds <= trialSeconds
+	if flat && !worthTrying && p.spent+p.slowest(listing)+closing <= p.Budget {
 		return p.askToListAll(false)
 	}
 	if choice.ceilings > fleetCeilings || p.spent+choice.seconds > p.Budget {
