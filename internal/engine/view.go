@@ -185,10 +185,8 @@ func (e *Engine) recall(v *view, in *inquiry) ([]topk.Branch, *topk.Memory) {
 
 // learn takes the lesson of an inquiry that set off when the view's memory was from.
 func (v *view) learn(in *inquiry, from *topk.Memory, lesson topk.Lesson) {
-	// Reports go with the memory that they were asked under. If another inquiry
-	// has replaced that meanwhile, these only fill gaps.
-	current := !lesson.Failed && (v.memory == from || lesson.Memory != nil && !v.readyFor(lesson.Memory.K))
-	if current {
+	// If another inquiry has replaced the memory meanwhile, that one stands, unless this is for a larger k.
+	if !lesson.Failed && (v.memory == from || lesson.Memory != nil && !v.readyFor(lesson.Memory.K)) {
 		v.memory = cmp.Or(lesson.Memory, v.memory)
 		v.unsettled = v.unsettled || lesson.Unsettled
 	}
@@ -202,7 +200,7 @@ func (v *view) learn(in *inquiry, from *topk.Memory, lesson topk.Lesson) {
 		if elapsed := in.start.Sub(old.since).Seconds(); known && elapsed > 0 && !old.since.IsZero() {
 			rise, total = rise+(report.Total-old.Total)/elapsed, total+report.Total
 		}
-		if !known || (current || !v.readyFor(1)) && !old.since.After(in.start) {
+		if !known || (!lesson.Failed || !v.readyFor(1)) && !old.since.After(in.start) {
 			v.reports[name] = remembered{report, in.start}
 		}
 	}
