@@ -143,7 +143,7 @@ func (s *Store) beginCheckpoint() error {
 		return s.logFailed(c.doubts, err)
 	}
 	s.mu.Lock()
-	cp := &checkpoint{Store: s, pin: s.pinLocked(true)}
+	cp := &checkpoint{Store: s, pin: s.pinLocked(s.opts.Now(), true)}
 	for _, seq := range slices.Sorted(maps.Keys(s.unsaved)) {
 		cp.marks = append(cp.marks, s.unsaved[seq])
 	}

@@ -193,6 +193,7 @@ func (s *Store) commit(requests []*request, refusal error) {
 
 // write makes a group durable and then visible.
 func (s *Store) write(g *group) error {
+	defer close(g.ended)
 	if len(g.entries) == 0 {
 		return nil
 	}
@@ -259,7 +260,8 @@ type group struct {
 	*Store
 	ledger  *ledger // as the entries will leave it
 	now     int64
-	refusal error // if set, no batch is taken
+	ended   chan struct{} // closed once it has applied or failed
+	refusal error         // if set, no batch is taken
 	entries [][]byte
 	updates int
 
@@ -274,7 +276,9 @@ type group struct {
 
 func (s *Store) newGroup(refusal error) *group {
 	g := &group{Store: s, refusal: refusal, ledger: s.ledger.clone(), owed: map[string]uint64{}}
-	g.now = max(s.opts.Now().Unix(), 1)
+	s.mu.Lock()
+	g.now, g.ended = s.boundary.stamp(max(s.opts.Now().Unix(), 1), s.hourSeconds())
+	s.mu.Unlock()
 	if g.ledger.undoesJump(g.now, s.hourSeconds()) {
 		g.addEvent(event{Rewind: true})
 	}

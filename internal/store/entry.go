@@ -177,7 +177,7 @@ func (s *Store) applyEvent(e *event) error {
 	s.ledger.addEvent(e)
 	if e.Mark != nil && s.ledger.Seq > 0 {
 		// The rest of this group of entries must not change what is pinned.
-		s.unsaved[s.ledger.Seq] = s.pinLocked(true)
+		s.unsaved[s.ledger.Seq] = s.pinLocked(s.opts.Now(), true)
 		s.ledger = s.ledger.clone()
 		s.committer.marked++
 	}

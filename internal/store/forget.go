@@ -13,7 +13,7 @@ func (s *Store) forget() error {
 	// An open snapshot may still ask for windows from its own, older horizon,
 	// and the oldest has the oldest.
 	s.mu.Lock()
-	p := s.pinLocked(true)
+	p := s.pinLocked(s.opts.Now(), true)
 	oldest := s.history.pins[0].duplicateLocked()
 	oldest.internal = true
 	s.mu.Unlock()

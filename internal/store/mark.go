@@ -143,6 +143,42 @@ func (l *ledger) rewind(now int64) {
 	l.lose(from, now)
 }
 
+// boundaryPatience is how long a pin waits for the last sync of the hour before.
+const boundaryPatience = 250 * time.Millisecond
+
+// A boundary keeps an hour from gaining batches after a snapshot has shown it
+// as over, so that asking about it twice gives one answer.
+type boundary struct {
+	shown   int64 // the start of the hour of the last pin
+	stamped int64 // the time of the last group
+	ended   chan struct{}
+}
+
+// stamp returns the time of a new group, and a channel to close when it ends.
+func (b *boundary) stamp(now, hour int64) (int64, chan struct{}) {
+	if now < b.shown && b.shown-now < hour { // the clock has stepped back a little
+		now = b.shown
+	}
+	b.stamped, b.ended = now, make(chan struct{})
+	return now, b.ended
+}
+
+// show notes a pin, and returns the end of the last group if that is of an
+// earlier hour and still being synced.
+func (b *boundary) show(now, hour int64) <-chan struct{} {
+	if start := now / hour * hour; start > b.shown || b.shown-now >= hour {
+		b.shown = start
+	}
+	select {
+	case <-b.ended:
+	default:
+		if b.stamped < b.shown {
+			return b.ended
+		}
+	}
+	return nil
+}
+
 // seqAt returns how many batches had arrived before a time.
 func (l *ledger) seqAt(t int64) (uint64, bool) {
 	if t > l.Clock || l.Seq == 0 {

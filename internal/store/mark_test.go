@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,6 +78,30 @@ func TestClockJumps(t *testing.T) {
 
 	add(-20*365*24, 128) // a dead clock battery
 	wantValue(t, s, "/a", at(10), at(11), 192)
+}
+
+// An hour that has been shown as over gains nothing from a sync that was under
+// way, or from a clock that steps back.
+func TestFinishedHourStaysPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, d := newClock(), newDisk(nil)
+		s := mustOpen(t, testOptions(d, c))
+		mustSend(t, s, "", 0, one("/a", 1))
+		synctest.Wait()
+		d.before = func(string) error {
+			time.Sleep(time.Millisecond)
+			return nil
+		}
+		c.Store(at(1) - 1)
+		go send(s, "", 0, one("/a", 2))
+		synctest.Wait()
+		c.Store(at(1))
+		wantValue(t, s, "/a", at(0), at(1), 3)
+		c.Store(at(1) - 1)
+		mustSend(t, s, "", 0, one("/a", 4))
+		wantValue(t, s, "/a", at(0), at(1), 3)
+		wantValue(t, s, "/a", at(1), 0, 4)
+	})
 }
 
 func TestWindowsOverALoss(t *testing.T) {

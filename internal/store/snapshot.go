@@ -116,13 +116,22 @@ type Snapshot struct {
 func (s *Store) Pin() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pinLocked(false)
+	now := s.opts.Now()
+	if ending := s.boundary.show(now.Unix(), s.hourSeconds()); ending != nil {
+		s.mu.Unlock()
+		select {
+		case <-ending:
+		case <-time.After(boundaryPatience):
+		}
+		s.mu.Lock()
+	}
+	return s.pinLocked(now, false)
 }
 
-func (s *Store) pinLocked(internal bool) *Snapshot {
+func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.history
 	p := &Snapshot{
-		store: s, ledger: s.ledger, takenAt: s.opts.Now(), doubted: s.doubted,
+		store: s, ledger: s.ledger, takenAt: now, doubted: s.doubted,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
 	}
 	h.pins, h.pinned = append(h.pins, p), true

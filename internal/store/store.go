@@ -144,16 +144,17 @@ type Store struct {
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
 	// every few thousand rows. Only the committer changes the ledger, the rows'
 	// values and logErr, so it reads them without the lock.
-	mu      sync.RWMutex
-	closed  bool
-	ledger  *ledger
-	logEnd  logEnd // of the entries that have applied
-	rows    *rows
-	fresh   *freshKeys // bound since the last checkpoint began
-	frozen  *freshKeys // being written by a checkpoint, or nil
-	history history
-	tallies tallies
-	unsaved map[uint64]*Snapshot // marks that have no file yet, by seq
+	mu       sync.RWMutex
+	closed   bool
+	ledger   *ledger
+	logEnd   logEnd // of the entries that have applied
+	rows     *rows
+	fresh    *freshKeys // bound since the last checkpoint began
+	frozen   *freshKeys // being written by a checkpoint, or nil
+	history  history
+	boundary boundary
+	tallies  tallies
+	unsaved  map[uint64]*Snapshot // marks that have no file yet, by seq
 	// doubted is set while evidence of a loss could not be written down.
 	doubted               bool
 	logErr, checkpointErr error
