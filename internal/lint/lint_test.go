@@ -19,8 +19,8 @@ const module = "github.com/fernway/treetop/"
 // layers lists every package. One may import only those on later lines, so the
 // product never imports the lab. Tests may import anything.
 var layers = [][]string{
-	{"cmd/treetop"},
-	{"internal/lab/bench", "internal/lab/check", "internal/lab/launch/launchtest"},
+	{"cmd/treetop", "cmd/treetop-plot"},
+	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/launch", "internal/lab/oracle"},
 	{"internal/lab/emulator", "internal/lab/workload"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},

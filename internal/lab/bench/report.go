@@ -43,6 +43,12 @@ func (f Figure) MarshalJSON() ([]byte, error) {
 	return json.Marshal(float64(f))
 }
 
+// UnmarshalJSON implements json.Unmarshaler.
+func (f *Figure) UnmarshalJSON(text []byte) error {
+	*f = infinite // which null leaves alone
+	return json.Unmarshal(text, (*float64)(f))
+}
+
 // A Result is what one phase measured.
 type Result struct {
 	Phase   string  `json:"phase"`

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/lab/compare"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+func newLabCompareCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "compare",
+		Short:   "Hold Treetop against the methods in common use",
+		Example: "  treetop lab compare clickhouse\n  treetop lab compare one-round",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(newCompareClickHouseCommand(), newCompareOneRoundCommand())
+	return cmd
+}
+
+// comparedTraffic is the traffic of `lab bench`.
+var comparedTraffic = workload.Spec{Shape: "mixed", Counters: 101_000, Age: 24 * time.Hour, Rate: 100, Interval: time.Second}
+
+func newCompareClickHouseCommand() *cobra.Command {
+	contest := compare.Contest{Fleet: launch.Spec{Branches: 24, Seed: 1, Loss: launch.ReferenceLoss}, Traffic: comparedTraffic}
+	cmd := &cobra.Command{
+		Use:   "clickhouse",
+		Short: "Ask Treetop and a real ClickHouse the same question over the same links",
+		Long: `Loads a fleet and a ClickHouse cluster, with a shard for each branch, with the same counts. Asks each for
+the top k, and fails unless the answers agree. It needs Debian's clickhouse-server, but not its service.
+
+Bytes are counted on the wire, both ways. "floor" is the longest that any one link needs for its bytes at its rate.
+ClickHouse's links have the same rates and delays as Treetop's, but no loss, slow start or acknowledgements.`,
+		Example: `  treetop lab compare clickhouse --branches 24 --counters 10000
+
+  # The bytes of branches at full size, without the hours of waiting.
+  treetop lab compare clickhouse --branches 2 --counters 5100000 --rate 3000 --unshaped`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := contest.Fleet.Validate(); err != nil {
+				return usageError{err}
+			}
+			if len(contest.Fleet.Run) > 0 || contest.Times < 1 {
+				return usagef("the comparison runs on one host, and asks at least once: leave out --run and --times")
+			}
+			return compare.ClickHouse(cmd.Context(), contest, cmd.OutOrStdout())
+		},
+	}
+	contest.Fleet.RegisterFlags(cmd.Flags())
+	contest.Traffic.RegisterFlags(cmd.Flags())
+	cmd.Flags().StringVar(&contest.By, "by", "bytes_saved", "the counter to rank by")
+	cmd.Flags().IntVarP(&contest.K, "k", "k", 100, "how many items to ask for")
+	cmd.Flags().IntVar(&contest.Times, "times", 3, "how often to ask Treetop")
+	return cmd
+}
+
+func newCompareOneRoundCommand() *cobra.Command {
+	var (
+		traffic = comparedTraffic
+		shapes  []string
+		seeds   uint64
+	)
+	// Five minutes of live traffic let the drifting shape drift.
+	const liveBatches = 300
+	ks := []int{10, 100}
+	cmd := &cobra.Command{
+		Use:   "one-round",
+		Short: "Count the errors of adding up each site's top 1.5k + 10",
+		Long: `Counts how often the one-round method of Elasticsearch's terms aggregation is wrong on each shape of traffic.
+This is a reimplementation of its default rule, with no processes or links. For each seed it asks for the top 10 and
+the top 100, by each counter, of all keys and under each of the five widest prefixes.
+
+A list is wrong if it has a key whose true total is below the true k-th; order and ties are forgiven.
+Its totals are wrong if any is too low. "wrong keys" is a share of the k, and "worst total" the most that one lacks.`,
+		Example: "  treetop lab compare one-round --branches 240 --shapes mixed,buried",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			out := cmd.OutOrStdout()
+			fmt.Fprintln(out, "shape        k  asked  wrong list  wrong totals  wrong keys mean/worst  worst total")
+			for _, traffic.Shape = range shapes {
+				var marks []compare.Mark
+				for traffic.Seed = 1; traffic.Seed <= seeds; traffic.Seed++ {
+					w, err := workload.New(traffic)
+					if err != nil {
+						return usageError{err}
+					}
+					more, err := compare.OneRound(cmd.Context(), w, liveBatches, compare.Views(w), ks)
+					if err != nil {
+						return err
+					}
+					marks = append(marks, more...)
+				}
+				for _, k := range ks {
+					s := compare.Summarize(marks, k)
+					fmt.Fprintf(out, "%-9s %4d %6d %11d %13d %15.1f%%/%4.0f%% %11.1f%%\n",
+						traffic.Shape, k, s.Asked, s.WrongLists, s.WrongTotals, 100*s.MeanIntruders, 100*s.WorstIntruders, 100*s.Shortfall)
+				}
+			}
+			return nil
+		},
+	}
+	cmd.Flags().IntVar(&traffic.Branches, "branches", 2400, "how many branches the fleet has")
+	cmd.Flags().IntVar(&traffic.Counters, "counters", traffic.Counters, "a branch's keys, on average")
+	cmd.Flags().StringSliceVar(&shapes, "shapes", workload.Shapes(), "the shapes of traffic")
+	cmd.Flags().Uint64Var(&seeds, "seeds", 2, "how many fleets of each shape, from seed 1 up")
+	return cmd
+}

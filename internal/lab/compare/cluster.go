@@ -1,0 +1,194 @@
+package compare
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// serverConfig takes the host, the two ports, the folder and the clusters. It is
+// also the file of users. The limits are only raised so that slow links and many
+// shards do not fail a query.
+const serverConfig = `<yandex>
+  <listen_host>%s</listen_host> <http_port>%s</http_port> <tcp_port>%s</tcp_port>
+  <path>%s/</path>
+  <logger><console>1</console><level>warning</level></logger>
+  <timezone>UTC</timezone>
+  <mark_cache_size>5368709120</mark_cache_size>
+  <max_concurrent_queries>0</max_concurrent_queries> <max_connections>65536</max_connections>
+  <users><default>
+    <password/> <profile>default</profile> <quota>default</quota>
+    <networks><ip>127.0.0.0/8</ip></networks>
+  </default></users>
+  <quotas><default/></quotas>
+  <profiles><default>
+    <max_threads>4</max_threads> <max_distributed_connections>65536</max_distributed_connections>
+    <connect_timeout_with_failover_ms>60000</connect_timeout_with_failover_ms>
+    <send_timeout>86400</send_timeout> <receive_timeout>86400</receive_timeout>
+  </default></profiles>
+  <remote_servers>%s</remote_servers>
+</yandex>
+`
+
+const shardConfig = `
+    <shard><replica>
+      <host>%s</host> <port>%s</port> <default_database>shard%d</default_database> <compression>true</compression>
+    </replica></shard>`
+
+const columns = "(key String, requests UInt64, bytes_saved UInt64)"
+
+// A cluster is two ClickHouse servers. One holds every branch's counts, each in
+// a database of its own. The other has the Distributed table, and reaches each
+// of those shards over that branch's link.
+type cluster struct {
+	centre, shards server
+	relays         []*relay
+}
+
+// A server is a running ClickHouse, known by the HOST:PORT of each protocol.
+type server struct{ http, native string }
+
+func findClickHouse() (path string, err error) {
+	// Debian keeps servers where an ordinary user's PATH does not look.
+	for _, name := range []string{"clickhouse-server", "/usr/sbin/clickhouse-server"} {
+		if path, err = exec.LookPath(name); err == nil {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("install ClickHouse (on Debian: apt-get install clickhouse-server): %w", err)
+}
+
+// start starts servers that end with the fleet. Call close even if it fails.
+func (c *cluster) start(ctx context.Context, program string, fleet *launch.Fleet, unshaped bool) (err error) {
+	if c.shards, err = startServer(ctx, program, fleet, "shards", ""); err != nil {
+		return err
+	}
+	var shards strings.Builder
+	for _, site := range fleet.Sites {
+		addr, err := fleet.NewAddress()
+		if err != nil {
+			return err
+		}
+		if unshaped {
+			site.Shape = emulator.Shape{}
+		}
+		r, err := newRelay(site.Shape, addr, c.shards.native)
+		if err != nil {
+			return err
+		}
+		c.relays = append(c.relays, r)
+		host, port, _ := net.SplitHostPort(addr)
+		fmt.Fprintf(&shards, shardConfig, host, port, site.Index)
+	}
+	c.centre, err = startServer(ctx, program, fleet, "centre", "<fleet>"+shards.String()+"</fleet>")
+	return err
+}
+
+func (c *cluster) close() {
+	for _, r := range c.relays {
+		r.listener.Close()
+	}
+}
+
+func startServer(ctx context.Context, program string, fleet *launch.Fleet, name, clusters string) (s server, err error) {
+	if s.http, err = fleet.NewAddress(); err != nil {
+		return s, err
+	}
+	if s.native, err = fleet.NewAddress(); err != nil {
+		return s, err
+	}
+	dir, err := os.MkdirTemp(filepath.Join(fleet.Dir, "data"), "clickhouse+")
+	if err != nil {
+		return s, err
+	}
+	host, httpPort, _ := net.SplitHostPort(s.http)
+	_, nativePort, _ := net.SplitHostPort(s.native)
+	config := filepath.Join(dir, "config.xml")
+	if err := os.WriteFile(config, fmt.Appendf(nil, serverConfig, host, httpPort, nativePort, dir, clusters), 0o644); err != nil {
+		return s, err
+	}
+	process := fleet.AddGuest(name, program, []string{"clickhouse-server", "--config-file", config}, "http://"+s.http+"/ping")
+	if err := process.Start(); err != nil {
+		return s, err
+	}
+	return s, process.WaitReady(ctx)
+}
+
+// load gives each shard the rows that its branch is loaded with, and opens the
+// connections, as Treetop's are open before anyone asks.
+func (c *cluster) load(ctx context.Context, w *workload.Workload) error {
+	group, loading := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.NumCPU())
+	for i, b := range w.Branches {
+		group.Go(func() error {
+			database := fmt.Sprint("shard", i)
+			table := database + ".counts"
+			if err := c.shards.run(loading, "CREATE DATABASE "+database, "CREATE TABLE "+table+columns+" ENGINE = SummingMergeTree ORDER BY key"); err != nil {
+				return err
+			}
+			// Few large parts, as ClickHouse likes them.
+			const insertRows = 500_000
+			var rows []workload.Update
+			for n := uint64(1); n <= b.LoadBatches; n++ {
+				if rows = w.AppendBatch(rows, i, n); len(rows) < insertRows && n < b.LoadBatches {
+					continue
+				}
+				if _, err := c.shards.query(loading, "INSERT INTO "+table+" FORMAT TabSeparatedWithNames", w.AppendTSV(nil, rows)); err != nil {
+					return err
+				}
+				rows = rows[:0]
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.centre.run(ctx, "CREATE TABLE everywhere"+columns+" ENGINE = Distributed(fleet, '', counts)", "SELECT count() FROM everywhere")
+}
+
+func (s server) run(ctx context.Context, statements ...string) error {
+	for _, sql := range statements {
+		if _, err := s.query(ctx, sql, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// query returns the lines of a statement's result.
+func (s server) query(ctx context.Context, sql string, data []byte) ([]string, error) {
+	body := io.MultiReader(strings.NewReader(sql+"\n"), bytes.NewReader(data))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.http, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("ClickHouse refused %.100q: %.500s", sql, text)
+	}
+	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }), nil
+}

@@ -1,0 +1,162 @@
+package compare
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"flag"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+var withClickHouse = flag.Bool("clickhouse", false, "also test against a real ClickHouse, which must be installed")
+
+func TestRealClickHouse(t *testing.T) {
+	if !*withClickHouse {
+		t.Skip("needs -clickhouse")
+	}
+	err := ClickHouse(t.Context(), Contest{
+		Fleet:   launch.Spec{Branches: 3, Seed: 7, Links: launch.NoLinks, Binary: launchtest.Binary(t)},
+		Traffic: workload.Spec{Shape: "lopsided", Counters: 15_000, Age: time.Hour, Rate: 100, Interval: time.Second},
+		By:      "requests", K: 50, Times: 1,
+	}, t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAgree(t *testing.T) {
+	list := []entry{{"a", 9}, {"b", 7}, {"c", 7}, {"d", 5}}
+	for name, c := range map[string]struct {
+		other []entry
+		want  bool
+	}{
+		"ties in another order":  {[]entry{{"a", 9}, {"c", 7}, {"b", 7}, {"d", 5}}, true},
+		"another key at the cut": {[]entry{{"a", 9}, {"b", 7}, {"c", 7}, {"e", 5}}, true},
+		"another key above it":   {[]entry{{"a", 9}, {"b", 7}, {"e", 7}, {"d", 5}}, false},
+		"swapped totals":         {[]entry{{"b", 9}, {"a", 7}, {"c", 7}, {"d", 5}}, false},
+		"a low total":            {[]entry{{"a", 9}, {"b", 7}, {"c", 7}, {"d", 4}}, false},
+		"a short list":           {list[:3], false},
+	} {
+		if err := agree(list, c.other); (err == nil) != c.want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestWireArithmetic(t *testing.T) {
+	// A full packet takes 100 ms at 120 Kb/s.
+	w := wire{shape: emulator.Shape{Kbps: 120, RTT: 600 * time.Millisecond}}
+	start := time.Now()
+	for _, c := range []struct{ at, due time.Duration }{{0, 400}, {10, 500}, {1000, 1400}} {
+		if due := w.enter(start.Add(c.at*time.Millisecond), segmentBytes).Sub(start); due != c.due*time.Millisecond {
+			t.Errorf("a segment sent at %d ms is due at %v, want %d ms", c.at, due, c.due)
+		}
+	}
+	if got := w.bytes.Load(); got != 3*emulator.MTU {
+		t.Errorf("counted %d bytes", got)
+	}
+}
+
+func TestRelayCarriesAllAndThenCloses(t *testing.T) {
+	target, err := net.Listen("tcp4", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer target.Close()
+	sent := make([]byte, 2*window*segmentBytes)
+	rand.Read(sent)
+	go func() {
+		if conn, err := target.Accept(); err == nil {
+			conn.Write(sent)
+			conn.Close()
+		}
+	}()
+	r, err := newRelay(emulator.Shape{RTT: 20 * time.Millisecond}, "127.0.0.1:0", target.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.listener.Close()
+	conn, err := net.Dial("tcp4", r.listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if got, err := io.ReadAll(conn); err != nil || !bytes.Equal(got, sent) {
+		t.Fatalf("got %d of %d bytes: %v", len(got), len(sent), err)
+	}
+	if got := r.bytes(); got[0] < 2*window*emulator.MTU || got[1] != 0 {
+		t.Errorf("counted %v", got)
+	}
+}
+
+// plainMark is OneRound done the slow and obvious way.
+func plainMark(w *workload.Workload, live uint64, view View, k int) Mark {
+	top := func(totals map[string]uint64, n int) []string {
+		keys := slices.SortedFunc(maps.Keys(totals), func(a, b string) int {
+			return cmp.Or(cmp.Compare(totals[b], totals[a]), strings.Compare(a, b))
+		})
+		return keys[:min(n, len(keys))]
+	}
+	truth, reported := map[string]uint64{}, map[string]uint64{}
+	for i, b := range w.Branches {
+		own := map[string]uint64{}
+		for n := range b.LoadBatches + live {
+			for _, u := range w.AppendBatch(nil, i, n+1) {
+				if key := string(w.AppendKey(nil, u.Item)); strings.HasPrefix(key, view.Prefix) {
+					own[key] += u.Values[view.Counter]
+					truth[key] += u.Values[view.Counter]
+				}
+			}
+		}
+		for _, key := range top(own, int(1.5*float64(k))+10) {
+			reported[key] += own[key]
+		}
+	}
+	mark, trueList := Mark{View: view, K: k}, top(truth, k)
+	for _, key := range top(reported, k) {
+		if truth[key] < truth[trueList[len(trueList)-1]] {
+			mark.Intruders++
+		}
+		if reported[key] != truth[key] {
+			mark.Short++
+			mark.Shortfall = max(mark.Shortfall, 1-float64(reported[key])/float64(truth[key]))
+		}
+	}
+	return mark
+}
+
+func TestOneRoundAgainstPlainSums(t *testing.T) {
+	const live = 3
+	var all []Mark
+	for i, shape := range workload.Shapes() {
+		// Over 48 branches, so that some regions have two and others one.
+		w, err := workload.New(workload.Spec{Shape: shape, Seed: uint64(40 + i), Branches: 60, Counters: 300, Age: time.Minute, Rate: 50, Interval: time.Second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		marks, err := OneRound(t.Context(), w, live, []View{{0, ""}, {1, "/img/"}, {1, "/docs/3/"}}, []int{5, 30})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, got := range marks {
+			if want := plainMark(w, live, got.View, got.K); got != want {
+				t.Errorf("%s: got %+v, want %+v", shape, got, want)
+			}
+		}
+		all = append(all, marks...)
+	}
+	if s := Summarize(all, 30); s.WrongLists == 0 || s.WrongTotals == s.Asked {
+		t.Errorf("the cases must include both right and wrong answers: %+v", s)
+	}
+}
