@@ -24,6 +24,8 @@ const (
 	longestPause = 2 * time.Second
 )
 
+var errSilent = errors.New("no sign of life")
+
 // get fetches and decodes one resource from whichever server can give it.
 func get[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
 	if len(query) > 0 {
@@ -31,6 +33,7 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 	}
 	var giveUp time.Time
 	for backoff := firstPause; ; backoff = min(2*backoff, longestPause) {
+		began := time.Now()
 		body, failures := c.tryEach(ctx, path)
 		if failures == nil {
 			result := new(T)
@@ -43,6 +46,10 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 			giveUp = time.Now().Add(c.patience)
 		}
 		pause, hopeful := retryAfter(failures, backoff)
+		if !hopeful && len(failures) > 1 && time.Since(began) > probeEvery && !errors.Is(errors.Join(failures...), errSilent) {
+			// The servers failed at different times, as in a rolling restart, so the first may be back.
+			pause, hopeful = backoff, true
+		}
 		if !hopeful || pause > time.Until(giveUp) {
 			return nil, errors.Join(failures...)
 		}
@@ -199,7 +206,7 @@ func (c *Client) fetch(ctx context.Context, server, path string, doubt func()) (
 				doubt()
 			}
 			if silence := time.Since(heard); silence >= c.patience {
-				abandon(fmt.Errorf("no sign of life for %v", silence.Round(time.Second)))
+				abandon(fmt.Errorf("%w for %v", errSilent, silence.Round(time.Second)))
 			}
 		}
 	}()

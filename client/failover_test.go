@@ -47,7 +47,10 @@ func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer := fmt.Sprintf(`{"status": "exact", "branches": 3, "by": %q}`, r.URL.Host)
 	early := time.Since(s.start) < 3*time.Second
 	switch host := r.URL.Host; {
-	case host == "dead":
+	case host == "crashing" && !probe:
+		time.Sleep(5 * time.Second)
+		return nil, io.EOF
+	case host == "dead", host == "rebooting" && early:
 		return nil, errors.New("connection refused")
 	case host == "hung":
 		return reply(24*time.Hour, 200, answer)
@@ -105,6 +108,7 @@ func TestFailOver(t *testing.T) {
 		{"far", "far", "far", time.Minute, time.Minute},
 		{"stalling slow", "stalling", "stalling slow", 5 * time.Second, 5 * time.Second},
 		{"busy dead", "busy", "busy dead busy", 4 * time.Second, 5 * time.Second},
+		{"rebooting crashing", "rebooting", "rebooting crashing rebooting", 5 * time.Second, 6 * time.Second},
 		{"starting", "starting", "", 3 * time.Second, 6 * time.Second},
 		{"missing1 good", "missing1", "missing1", 0, 0},
 		{"missing3 dead good missing1", "good", "missing3 dead good", 0, 0},
