@@ -2,6 +2,7 @@ package branch
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,7 +52,7 @@ func (s *pinSet) acquire(read *wire.Read) (*pin, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for number, p := range s.pins {
-		if number < read.OldestPin && number != read.Pin {
+		if number < read.OldestPin && number != read.Pin && !slices.Contains(read.LingeringPins, number) {
 			s.drop(p)
 		}
 	}

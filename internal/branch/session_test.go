@@ -59,6 +59,10 @@ func TestAQuestionReadsOneSnapshotOrNone(t *testing.T) {
 	if !lost(ask(t, n.newSession(), reading(&wire.Read{Pin: 1}))) {
 		t.Error("a later round was served on another connection")
 	}
+	ask(t, s, reading(&wire.Read{Pin: 2, OldestPin: 2, LingeringPins: []uint64{1}}))
+	if lost(ask(t, s, reading(&wire.Read{Pin: 1}))) {
+		t.Error("a lingering pin was freed")
+	}
 	if lost(ask(t, s, reading(&wire.Read{Pin: 2, OldestPin: 2}))) || !lost(ask(t, s, reading(&wire.Read{Pin: 1}))) {
 		t.Error("oldest_pin did not free just the older pin")
 	}

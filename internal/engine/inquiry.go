@@ -134,10 +134,11 @@ func (in *inquiry) run(ctx context.Context, q *topk.Question, pins *pins) error 
 		if w.paged = round.Paged; w.paged && w.class == link.Urgent {
 			w.class = link.Background
 		}
-		take, oldest, lease := len(in.explain.Rounds) == 0, pins.oldest(), in.lease()
+		take, lease := len(in.explain.Rounds) == 0, in.lease()
+		oldest, lingering := pins.oldest()
 		for b, ask := range round.Asks {
 			if ask != nil {
-				read := &wire.Read{Pin: pin, Take: take, OldestPin: oldest, LeaseSeconds: lease, Selection: selection, Ask: ask}
+				read := &wire.Read{Pin: pin, Take: take, OldestPin: oldest, LingeringPins: lingering, LeaseSeconds: lease, Selection: selection, Ask: ask}
 				w.requests[b] = &wire.Request{Body: &wire.Request_Read{Read: read}}
 			}
 		}

@@ -5,6 +5,11 @@ import (
 	"sync"
 )
 
+// A pin lingers once this many have been opened after it, and is then named on
+// its own. Otherwise one long question would keep every later pin from being
+// freed, until branches ran out of room and dropped some that were in use.
+const lingerAfter = 32
+
 // pins numbers the inquiries. Every request carries the lowest number still in
 // use, so branches free their snapshots without a message for that purpose.
 type pins struct {
@@ -27,9 +32,13 @@ func (p *pins) close(pin uint64) {
 	p.used = slices.DeleteFunc(p.used, func(n uint64) bool { return n == pin })
 }
 
-// oldest returns the lowest open number. The caller has one open.
-func (p *pins) oldest() uint64 {
+// oldest returns a number below which only the lingering pins are still open.
+func (p *pins) oldest() (oldest uint64, lingering []uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.used[0]
+	n, _ := slices.BinarySearch(p.used, p.last-min(p.last, lingerAfter))
+	if n == len(p.used) {
+		return p.last + 1, slices.Clone(p.used)
+	}
+	return p.used[n], slices.Clone(p.used[:n])
 }

@@ -636,8 +636,9 @@ type Read struct {
 	Pin uint64 `protobuf:"varint,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	// Set in a question's first round only. Later rounds never pin anew.
 	Take bool `protobuf:"varint,2,opt,name=take,proto3" json:"take,omitempty"`
-	// Every pin below this one may be freed.
-	OldestPin uint64 `protobuf:"varint,3,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
+	// Every pin below this one may be freed, except the lingering ones.
+	OldestPin     uint64   `protobuf:"varint,3,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
+	LingeringPins []uint64 `protobuf:"varint,7,rep,packed,name=lingering_pins,json=lingeringPins,proto3" json:"lingering_pins,omitempty"`
 	// How long the pin is kept after it was last used. 0 means 30.
 	LeaseSeconds  uint32     `protobuf:"varint,4,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
 	Selection     *Selection `protobuf:"bytes,5,opt,name=selection,proto3" json:"selection,omitempty"`
@@ -695,6 +696,13 @@ func (x *Read) GetOldestPin() uint64 {
 		return x.OldestPin
 	}
 	return 0
+}
+
+func (x *Read) GetLingeringPins() []uint64 {
+	if x != nil {
+		return x.LingeringPins
+	}
+	return nil
 }
 
 func (x *Read) GetLeaseSeconds() uint32 {
@@ -1062,12 +1070,13 @@ const file_session_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x03(\v2 .treetop.wire.Debt.ProgressEntryR\bprogress\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcc\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf3\x01\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\x04R\x03pin\x12\x12\n" +
 	"\x04take\x18\x02 \x01(\bR\x04take\x12\x1d\n" +
 	"\n" +
-	"oldest_pin\x18\x03 \x01(\x04R\toldestPin\x12#\n" +
+	"oldest_pin\x18\x03 \x01(\x04R\toldestPin\x12%\n" +
+	"\x0elingering_pins\x18\a \x03(\x04R\rlingeringPins\x12#\n" +
 	"\rlease_seconds\x18\x04 \x01(\rR\fleaseSeconds\x125\n" +
 	"\tselection\x18\x05 \x01(\v2\x17.treetop.wire.SelectionR\tselection\x12#\n" +
 	"\x03ask\x18\x06 \x01(\v2\x11.treetop.wire.AskR\x03ask\"i\n" +

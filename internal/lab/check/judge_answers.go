@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -41,6 +42,9 @@ func (j *judge) exchange(i int) []*reading {
 	return readings
 }
 
+// A question that is over this quickly cannot have outlived its lease or its connection.
+const quick = 2 * time.Second
+
 // attendance checks that an answer accounts for just the branches asked about, and returns the missing.
 func (j *judge) attendance(i int) map[string]bool {
 	x := j.Exchanges[i]
@@ -51,6 +55,10 @@ func (j *judge) attendance(i int) map[string]bool {
 	missing, mentioned := map[string]bool{}, map[string]bool{}
 	for _, m := range list {
 		j.ofExchange(i, MissingListed, !missing[m.Branch] && slices.Contains(reasons, m.Reason), "%s is listed twice, or for the unknown reason %q", m.Branch, m.Reason)
+		if m.Reason == client.Restarted && x.Received.Sub(x.oldest()) < quick {
+			cause := j.troubled(node{branchPart, slices.Index(j.Branches, m.Branch)}, x.oldest().Add(-time.Minute), x.Received)
+			j.ofExchange(i, MissingListed, cause, "%s is said to have restarted, but nothing had been done to it: %s", m.Branch, m.Detail)
+		}
 		missing[m.Branch], mentioned[m.Branch] = true, true
 	}
 	for name := range snapshots {
