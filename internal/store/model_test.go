@@ -214,6 +214,24 @@ func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 	return sel
 }
 
+func TestColumnRoundTrip(t *testing.T) {
+	var want, got column
+	for i := range want {
+		want[i] = rand.Uint64N(item.MaxValue+1) >> (i / 64 % 51) * rand.Uint64N(2)
+	}
+	f := folder{vfs.NewMem(), ""}
+	wantError(t, f.writeBlocks("c", func(w *blockWriter) error { w.add(want.append(nil)); return nil }), nil)
+	wantError(t, got.add(must(f.openBlocks("c")), 0, new([]byte)), nil)
+	b := baseline{starts: []uint32{0}, words: make([]uint64, 0, chunkSlots+2)}
+	b.pack(&got)
+	b.words = b.words[:len(b.words)+2]
+	for slot, v := range want {
+		if b.at(uint32(slot)) != v {
+			t.Fatalf("slot %d is %d, want %d", slot, b.at(uint32(slot)), v)
+		}
+	}
+}
+
 // TestAgainstModel reads old and new snapshots while batches, hours,
 // checkpoints and restarts go by, with and without forgetting.
 func TestAgainstModel(t *testing.T) {
