@@ -23,6 +23,8 @@ type Options struct {
 	ReportsOnly bool
 	// Alpha, if not 0, replaces the planner's choice.
 	Alpha float64
+	// NoScouts is for measuring what scouts are worth.
+	NoScouts bool
 	// Bits, if not 0, replaces item.FingerprintBits.
 	Bits int
 }
@@ -72,7 +74,8 @@ type part struct {
 	base *Report
 	// reported means that the branch's report is a full one at the pinned snapshot.
 	reported bool
-	// leaders is nil unless the branch sent them.
+	// leaders is nil unless the branch sent them, and depth is how many it would send.
+	depth     int
 	leaders   []entry
 	histogram *item.Histogram
 }
@@ -139,10 +142,12 @@ func (p *Adaptive) askToPin() *Round {
 	}
 	// The roll of a view with few items or for a smaller k may lack the winners.
 	needLeaders := !p.Familiar() || len(p.roll.ids) < p.depth
+	p.spent = p.slowest(func(l Link, _ int) float64 { return l.seconds(0, float64(p.depth*entryBytes)) })
+	p.pickScouts(p.spent)
 	amendments, whole := map[*roll]amendment{}, packIDs(p.roll.ids)
 	round := p.askAll("differences", func(b int) *wire.Ask {
-		br, part, leaders := &p.branches[b], &p.parts[b], &wire.Ask{Leaders: uint32(p.depth)}
-		ask := &wire.ReportAsk{View: p.View, FallbackLeaders: uint32(p.depth), Limit: uint32(min(1.5*br.Link.Up, 1<<20) + float64(40*p.depth))}
+		br, part, leaders := &p.branches[b], &p.parts[b], &wire.Ask{Leaders: uint32(p.parts[b].depth)}
+		ask := &wire.ReportAsk{View: p.View, FallbackLeaders: leaders.Leaders, Limit: uint32(min(1.5*br.Link.Up, 1<<20) + float64(40*p.depth))}
 		switch {
 		case br.Last == nil || p.Memory.Tau == 0:
 			return leaders
@@ -167,7 +172,6 @@ func (p *Adaptive) askToPin() *Round {
 	if !p.Familiar() {
 		round.Purpose = "leaders"
 	}
-	p.spent = p.slowest(func(l Link, _ int) float64 { return l.seconds(0, float64(p.depth*entryBytes)) })
 	return round
 }
 

@@ -74,13 +74,13 @@ func (p *Adaptive) askForReports() *Round {
 	}
 	if choice.ceilings > fleetCeilings || p.spent+choice.seconds > p.Budget {
 		cost := listing
-		if s.down = float64(choice.names * item.IDBytes); !flat && !math.IsInf(choice.seconds, 1) {
+		if s.down = float64(len(choice.names) * item.IDBytes); !flat && !math.IsInf(choice.seconds, 1) {
 			cost = func(_ Link, b int) float64 { return s.seconds(s.curves[b], choice.levels[b]) }
 		}
 		p.shortfall = p.fallShort(cost, closing)
 		// A cheap report still gives true bounds and keys, and may yet raise τ enough.
-		choice.names = min(choice.names, p.k+p.k/4+8)
-		s.down = float64(choice.names * item.IDBytes)
+		choice.names = choice.names[:min(len(choice.names), p.k+p.k/4+8)]
+		s.down = float64(len(choice.names) * item.IDBytes)
 		choice.seconds = s.soonest(math.MaxUint64)
 		for b, c := range s.curves {
 			if c != nil {
@@ -89,12 +89,12 @@ func (p *Adaptive) askForReports() *Round {
 		}
 	}
 
-	ids := make([]item.ID, min(choice.names, len(candidates)))
+	ids := make([]item.ID, len(choice.names))
 	for i := range ids {
-		ids[i] = candidates[i].id
+		ids[i] = choice.names[i].id
 	}
 	keys := p.newKeyOrders()
-	keys.fromHolders(ids[:min(len(ids), p.k+p.k/5+4)], unpagedKeys)
+	keys.fromHolders(ids[:min(len(ids), p.k+2*p.k/5+4)], unpagedKeys)
 	p.roll = newRoll(ids)
 	round := p.askToReport(s.curves, choice.split)
 	keys.attach(round)
@@ -161,62 +161,29 @@ func (p *Adaptive) curves(kind func(part) bool) []*curve {
 	return curves
 }
 
-// A candidate is an item of which some branches have told the value.
-type candidate struct {
-	id      item.ID
-	lower   uint64
-	holders int
-}
-
-// candidates returns the items with a known lower bound, the best first, as far as they could be named.
-func (p *Adaptive) candidates() []candidate {
-	index := make(map[item.ID]int32, 16*p.depth)
-	var all []candidate
-	add := func(id item.ID, value uint64) {
-		i, known := index[id]
-		if !known {
-			i, all = int32(len(all)), append(all, candidate{id: id})
-			index[id] = i
-		}
-		all[i].lower += value
-		all[i].holders++
-	}
-	// What the reports say of the roll is summed already.
-	for i, id := range p.roll.ids {
-		add(id, p.lower[i])
-	}
-	for b, part := range p.parts {
-		for _, e := range part.leaders {
-			if i, known := index[e.id]; !p.branches[b].Absent && (!known || int(i) >= len(p.roll.ids)) {
-				add(e.id, e.value)
-			}
-		}
-	}
-	lowers := make([]uint64, len(all))
-	for i, c := range all {
-		lowers[i] = c.lower
-	}
-	cut := kth(lowers, maxNames(p.depth))
-	all = slices.DeleteFunc(all, func(c candidate) bool { return c.lower < cut })
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(cmp.Compare(b.lower, a.lower), a.id.Compare(b.id)) })
-	return all[:min(len(all), maxNames(p.depth))]
-}
-
 // A choice is a plan for step 2.
 type choice struct {
 	split
-	tau   uint64
+	// names are the candidates to name, the best estimate first.
+	names []candidate
+	// tau is the k-th largest lower bound among them.
+	tau uint64
+	// alpha is the thresholds' allowance as a share of the k-th largest estimate.
 	alpha float64
-	names int
 	// fewest is how many ceilings the highest α would take.
 	fewest float64
 }
 
-// choose picks the α, and with it the number of names, for which step 2 ends soonest.
+// choose picks the α, and with it the names, for which step 2 ends soonest.
 func (p *Adaptive) choose(s splitter, candidates []candidate) choice {
-	tau, tries := uint64(1), alphas
+	lowers := make([]uint64, len(candidates))
+	for i, c := range candidates {
+		lowers[i] = c.lower
+	}
+	tau, tries := kth(lowers, p.depth), alphas
+	likely := float64(tau)
 	if len(candidates) >= p.depth {
-		tau = candidates[p.depth-1].lower
+		likely = max(likely, candidates[p.depth-1].estimate)
 	}
 	if p.Alpha != 0 {
 		tries = []float64{p.Alpha}
@@ -225,11 +192,20 @@ func (p *Adaptive) choose(s splitter, candidates []candidate) choice {
 	var wg sync.WaitGroup
 	for i, alpha := range tries {
 		wg.Go(func() {
-			c, s, allowance := choice{tau: tau, alpha: alpha, names: p.names(candidates, tau, alpha)}, s, share(tau, alpha)-1
+			allowance := share(tau, alpha*likely/float64(tau)) - 1
 			if alpha > 1 {
-				allowance = uint64(min(alpha*float64(tau), 1<<63))
+				allowance = uint64(min(alpha*likely, 1<<63))
 			}
-			s.down, s.up = float64(c.names*item.IDBytes), float64(p.depth*valueBytes)
+			c, s := choice{tau: tau, alpha: float64(allowance) / likely}, s
+			// Name all that might otherwise survive. Ceilings overshoot by up to a
+			// quarter, and each branch at which an item is small adds its threshold.
+			for i, candidate := range candidates {
+				risky := 1.25*candidate.estimate+float64(allowance)*(1-candidate.spread) >= likely
+				if risky || i < p.depth+p.depth/2+8 || candidate.lower >= tau {
+					c.names = append(c.names, candidate)
+				}
+			}
+			s.down, s.up = float64(len(c.names)*item.IDBytes), float64(p.depth*valueBytes)
 			c.split = s.split(allowance)
 			choices[i] = c
 		})
@@ -240,16 +216,4 @@ func (p *Adaptive) choose(s splitter, candidates []candidate) choice {
 	})
 	best.fewest = choices[len(choices)-1].ceilings
 	return best
-}
-
-// names returns how many candidates to name: all that might otherwise survive.
-// Ceilings overshoot by up to a quarter, and each branch that lacks an item adds its threshold.
-func (p *Adaptive) names(candidates []candidate, tau uint64, alpha float64) int {
-	names, present := p.depth+p.depth/2+8, float64(p.present())
-	for i, c := range candidates {
-		if 1.25*float64(c.lower) >= float64(tau)*(1-alpha*(1-float64(c.holders)/present)) {
-			names = max(names, i+1)
-		}
-	}
-	return names
 }
