@@ -228,8 +228,9 @@ func (m *measurement) readMeters(r *Result) {
 	for i, last := range m.last {
 		first := m.first[i]
 		if !first.Ready.Equal(last.Ready) {
-			// The host has started again, and its meters with it.
-			first = Reading{Now: last.Ready}
+			// The host has started again, and its meters with it. Its nodes'
+			// time is left out, being mostly that of starting.
+			first = Reading{Now: last.Ready, Branches: last.Branches, Lab: last.Lab}
 			r.Restarts++
 		}
 		seconds := last.Now.Sub(first.Now).Seconds()

@@ -83,7 +83,7 @@ func (r *Replayer) Acknowledged(_ context.Context, times []time.Time) ([][]uint6
 }
 
 // workers leaves half of the cores to the fleet, which is still running.
-func workers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+func workers() int { return max(1, runtime.NumCPU()/2) }
 
 // eachBranch calls f with the position of each of the ledger's branches. Calls
 // with the same worker do not overlap.
