@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,9 +44,10 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 		t.Fatalf("Promises were broken. The logs are beside the record: treetop lab check --judge %s", saved)
 	}
 	defer os.RemoveAll(dir)
-	// Certain and Behind need luck to come up in so short a run; TestJudge has them for sure.
+	// These need luck to come up in so short a run; TestJudge has them for sure.
+	rare := []Promise{Certain, StaysBounded, Behind}
 	for _, promise := range promises {
-		if verdict.Tests[promise] == 0 && promise != Certain && promise != Behind {
+		if verdict.Tests[promise] == 0 && !slices.Contains(rare, promise) {
 			t.Errorf("the run never put %q to the test", promise)
 		}
 	}

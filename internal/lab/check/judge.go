@@ -23,6 +23,7 @@ const (
 	Exact         Promise = "exact"          // an exact answer is the true top k there
 	Bounds        Promise = "bounds"         // any answer's bounds hold there
 	Certain       Promise = "certain"        // a certain row is in the top k
+	StaysBounded  Promise = "stays-bounded"  // a branch that was once counted has finite bounds
 	MissingListed Promise = "missing-listed" // who was left out is listed
 	Fresh         Promise = "fresh"          // snapshots are no older than asked
 	Behind        Promise = "behind"         // a branch known to have lost batches is left out
@@ -32,7 +33,7 @@ const (
 	Recovers      Promise = "recovers"       // answers are exact again once faults end
 )
 
-var promises = []Promise{Durable, Once, OneSnapshot, Exact, Bounds, Certain, MissingListed, Fresh, Behind, Windows, ThreeRounds, Available, Recovers}
+var promises = []Promise{Durable, Once, OneSnapshot, Exact, Bounds, Certain, StaysBounded, MissingListed, Fresh, Behind, Windows, ThreeRounds, Available, Recovers}
 
 // A Violation is evidence that a promise was broken.
 type Violation struct {
@@ -102,6 +103,7 @@ func Judge(record *Record) *Verdict {
 		j.updates(branch, byBranch[branch])
 		j.freshness(byBranch[branch])
 		j.rollbacks(branch, byBranch[branch])
+		j.memory(branch, byBranch[branch])
 		j.windows(branch, byBranch[branch])
 		j.countedOnce(byBranch[branch])
 	})

@@ -136,6 +136,10 @@ func TestJudge(t *testing.T) {
 			x.Question.K, x.Answer.Items = 1, x.Answer.Items[1:2]
 			x.Answer.Items[0].Rank, x.Answer.UnlistedUpper = 1, nil
 		}},
+		{"a branch that was counted is forgotten", StaysBounded, func(s story) {
+			s.Exchanges[0].Question.K = 100
+			delete(s.Exchanges[3].Answer.Snapshots, "b0")
+		}},
 		{"a dead branch is not listed", MissingListed, func(s story) { s.Exchanges[3] = answered(17, "a", none, Progress{3, 2}, "b", none, first) }},
 		{"a branch is passed over", MissingListed, func(s story) { delete(s.Exchanges[1].Answer.Snapshots, "b1") }},
 		{"exact with a branch missing", MissingListed, func(s story) { s.Exchanges[3].Answer.Status = client.Exact }},

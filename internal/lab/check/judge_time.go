@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 // freshness checks that each branch that answered was read after the question
@@ -120,6 +122,37 @@ func (j *judge) remembers(earlier, later *Exchange) bool {
 	return calm(asked, earlier.Sent.Add(-markDelay), saved) || slices.ContainsFunc(j.faults[asked], func(f *Fault) bool {
 		return f.Kind != pause && f.Lifted.After(saved) && f.Struck.Before(later.Sent)
 	})
+}
+
+// memory checks that a branch that a coordinator has once counted stays bounded
+// there while it is missing, also across the coordinator's restarts.
+func (j *judge) memory(branch int, readings []*reading) {
+	// Only these questions use, and add to, what is remembered of every key.
+	remembering := func(x *Exchange) bool {
+		q := x.Question
+		return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0 && x.Answer.Since == nil && x.Answer.Until == nil
+	}
+	var witnesses []*reading
+	for _, r := range readings {
+		q, asked := r.Question, node{coordinatorPart, r.Coordinator}
+		if !r.missing && remembering(r.Exchange) && q.Prefix == "" && q.Where == nil && q.K <= 100 && !j.troubled(asked, r.oldest(), r.Received.Add(2*markDelay)) {
+			witnesses = append(witnesses, r)
+		}
+	}
+	name := j.Branches[branch]
+	for i, x := range j.Exchanges {
+		if !remembering(x) || !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return m.Branch == name }) {
+			continue
+		}
+		for _, w := range slices.Backward(witnesses) {
+			if w.Coordinator == x.Coordinator && w.Question.By == x.Question.By && w.Received.Add(2*markDelay).Before(x.oldest()) {
+				if _, bounded := x.Answer.Snapshots[name]; !j.troubled(node{coordinatorPart, x.Coordinator}, w.Sent, x.Received, wipe, rollBack) {
+					j.ofExchange(i, StaysBounded, bounded, "%s has no snapshot, though exchange %d counted it %v earlier", name, w.exchange, x.Sent.Sub(w.Received))
+				}
+				break
+			}
+		}
+	}
 }
 
 // windows checks that a window holds the batches that first arrived in it, and

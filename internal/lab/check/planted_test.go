@@ -45,6 +45,9 @@ var plantedBugs = []struct {
 	{"calls every bounded row certain", Certain, []Kind{kill, pause, cutBoth}, []edit{
 		{"topk/result.go", " && row.Lower > r.Rest", ""},
 	}},
+	{"forgets its views when it restarts", StaysBounded, []Kind{kill, cutBoth}, []edit{
+		{"engine/saving.go", "		v.reports[name] = remembered{Report: report}\n", "		_, _ = name, report\n"},
+	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
 		{"engine/answer.go", "		if absence == nil {", "		if absence == nil || absence.Reason == client.Late {"},
 	}},

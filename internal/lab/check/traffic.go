@@ -80,6 +80,7 @@ type traffic struct {
 	own    []family // seen at one branch only
 	buried family   // far down every branch's list, yet high in the sum
 	flat   family   // no skew at all
+	wide   family   // many keys, all alike: only a list of them all proves anything
 	tied   family   // equal totals, so that only key bytes decide
 	zero   family   // mentioned, but one counter or both stay 0
 	huge   family   // near a branch's limit, so that totals pass 2^53
@@ -87,7 +88,7 @@ type traffic struct {
 	odd    family   // awkward text
 }
 
-var prefixes = []string{"/shared/", "/shared/1", "/own/", "/own/1", "/flat/", "/tied/", "/zero/", "/huge/", "/rising/", "/odd/", "/odd/é", "/none/", "/"}
+var prefixes = []string{"/shared/", "/shared/1", "/own/", "/own/1", "/flat/", "/wide/", "/wide/", "/tied/", "/zero/", "/huge/", "/rising/", "/odd/", "/odd/é", "/none/", "/"}
 
 func newTraffic(seed uint64, branches int) *traffic {
 	t := &traffic{seed: seed}
@@ -100,7 +101,7 @@ func newTraffic(seed uint64, branches int) *traffic {
 	}
 	t.shared, t.flat, t.tied = add("/shared/", 1500), add("/flat/", 400), add("/tied/", 120)
 	t.zero, t.huge, t.rising = add("/zero/", 20), add("/huge/", 4), add("/rising/", 500)
-	t.buried = add("/own/buried/", 12)
+	t.buried, t.wide = add("/own/buried/", 12), add("/wide/", 3000)
 	for branch := range branches {
 		t.own = append(t.own, add(fmt.Sprintf("/own/%d/", branch), 150))
 	}
@@ -148,6 +149,13 @@ func (t *traffic) batch(branch, producer int, number uint64) []update {
 		}
 		for i := range t.odd.size {
 			batch = append(batch, update{t.odd.at(i), [2]uint64{3, 3}})
+		}
+	}
+	if number == 1 && producer == 1 {
+		for i := range t.wide.size {
+			if (i+branch)%2 == 0 {
+				batch = append(batch, update{t.wide.at(i), [2]uint64{1, 100 + rng.Uint64N(2)}})
+			}
 		}
 	}
 	switch rng.IntN(8) {
