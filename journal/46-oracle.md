@@ -42,9 +42,3 @@ and fail the second, with half of the branches behind HTTP.
 - It trusts the generator and the feed. A bug there that changed what was sent would show as wrong answers, not hide them.
 - It takes `rounds` from the answer. `treetop lab check` counts them at the branches.
 - Across hosts, freshness is judged with the clocks' least possible offset and 20 ms more. A staler snapshot is caught; one staler by less is not.
-
-## A mistake
-
-The oracle took half of `GOMAXPROCS` for its workers. The launcher raises that on small hosts, to keep the links on time. So on
-a one-core host several replays ran at once, and the feed fell behind during a check: the next phase saw 7,200 updates a second
-instead of 3,000 as it caught up. It now takes half of the real cores, and at least one.
