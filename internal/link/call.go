@@ -146,7 +146,7 @@ func (call *Call) receive(now time.Time, p piece) error {
 	call.heard, call.received, call.announced = now, min(call.reply.held, p.size), p.size
 	switch {
 	case !complete:
-		call.expect(now.Add(gap(p, c.upRate())))
+		call.expect(now.Add(c.gap(p, c.upRate())))
 	case p.flags&flagFailed != 0:
 		c.finish(call, failure(message))
 	default:
@@ -168,7 +168,7 @@ func (call *Call) tick(now time.Time) time.Time {
 	if request.pending() {
 		return now.Add(c.path.rtt + firstSignMargin)
 	}
-	call.askAt = later(call.askAt, request.lastSent.Add(c.path.rtt+firstSignMargin))
+	call.askAt = later(call.askAt, request.lastSent.Add(c.path.rtt+firstSignMargin+c.path.slack()))
 	if due(call.askAt, now) && !c.listener.asks.AllowN(now, 1) {
 		call.askAt = now.Add(firstSignMargin)
 	} else if due(call.askAt, now) {

@@ -204,8 +204,8 @@ func (e *endpoint) repair(now time.Time, m *outgoing, spans []span) bool {
 }
 
 // gap returns how long after one piece of a message the next is late, on a link of that rate.
-func gap(p piece, rate float64) time.Duration {
-	return 200*time.Millisecond + 2*airtime(len(p.data)+shardOverhead, rate)
+func (e *endpoint) gap(p piece, rate float64) time.Duration {
+	return 200*time.Millisecond + e.path.slack() + 2*airtime(len(p.data)+shardOverhead, rate)
 }
 
 // workingEvery is how often a branch shows that a call is alive: four times in

@@ -21,7 +21,7 @@ import (
 
 // When many calls go quiet at once the likely cause is an overloaded
 // coordinator, and asking after them all would add to its load.
-const asksPerSecond, asksAtOnce = 1000, 200
+const asksPerSecond, asksAtOnce = 400, 200
 
 // ListenConfig sets up a coordinator's end of its links.
 type ListenConfig struct {
@@ -54,7 +54,7 @@ type Listener struct {
 
 // Listen opens a UDP address to branches.
 func Listen(addr string, config ListenConfig) (*Listener, error) {
-	socket, err := net.ListenPacket("udp", addr)
+	socket, err := openSharedSocket(addr)
 	if err != nil {
 		return nil, err
 	}

@@ -10,9 +10,9 @@ import (
 const (
 	// smallMessage is the most that a familiar question's request or reply takes.
 	smallMessage = 4 << 10
-	// spacing parts a small message's parity from the packet before it, so
-	// that a moment's trouble does not take both.
-	spacing = 10 * time.Millisecond
+	// spacing parts a small message's parity from its data, so that a moment's
+	// trouble does not take both, and so that all of a wave's data leaves first.
+	spacing = 20 * time.Millisecond
 	// A repair of at most fewShards is sent more than once.
 	fewShards = 8
 )
@@ -98,7 +98,7 @@ func (m *outgoing) claim(rate float64) claim {
 		c.rank = m.size - (m.block*blockShards+min(m.index, blockShards))*m.shard
 	default:
 		c.rank = maxShard + 1
-		if small {
+		if small && m.index == m.width(m.block) {
 			c.notBefore = m.lastSent.Add(spacing)
 		}
 	}

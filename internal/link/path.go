@@ -61,6 +61,9 @@ func (p *path) setRTT(rtt time.Duration) {
 
 func (p *path) odds() odds { return p.own.odds(p.fleet) }
 
+// slack is how much longer to wait for a peer that has lately been slow to answer.
+func (p *path) slack() time.Duration { return min(p.jitter, 500*time.Millisecond) }
+
 // full reports whether the flight is so large that the link must have slowed or stopped.
 func (p *path) full() bool {
 	return float64(p.sent-p.settled) > 1.5*p.rate*(p.rtt+2*maxAckDelay).Seconds()+4*maxShard

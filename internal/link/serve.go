@@ -126,7 +126,7 @@ func (s *server) gather(now time.Time, p piece) error {
 		s.begin(p.call, j, request)
 	default:
 		s.held += j.request.held
-		j.askAt = now.Add(gap(p, s.path.rate))
+		j.askAt = now.Add(s.gap(p, s.path.rate))
 		s.wakeBy(j.askAt)
 	}
 	return err

@@ -24,9 +24,9 @@ type Identity struct {
 	roots *x509.CertPool
 
 	mu      sync.Mutex
-	file    os.FileInfo // of the file last read, whether or not it was accepted
+	file    os.FileInfo // of the file that current came from, if that is still in place
 	current bundle
-	refusal error // why that file was not accepted
+	refusal error // why the file in place was not accepted
 }
 
 // Load reads a node's bundle. An expired one loads, so that a branch goes on
@@ -91,7 +91,10 @@ func (id *Identity) latest() bundle {
 	default:
 		id.current = b
 	}
-	id.file, id.refusal = file, err
+	// A refused file is read again each time: mending its mode would change nothing compared above.
+	if id.file, id.refusal = file, err; err != nil {
+		id.file = nil
+	}
 	return id.current
 }
 

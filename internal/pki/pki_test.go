@@ -34,7 +34,7 @@ func handshake(server, client *tls.Config) (string, error) {
 		_, _ = io.Copy(io.Discard, b)
 		failed <- err
 	}()
-	// An alert can meet a write in the unbuffered pipe, and wait for ever.
+	// An alert can meet a write in the unbuffered pipe. The test's clock is simulated.
 	_ = a.SetDeadline(time.Now().Add(time.Minute))
 	err := s.Handshake()
 	a.Close()
@@ -111,10 +111,9 @@ func TestOnlyATrueRenewalIsPickedUp(t *testing.T) {
 		"another branch":  must(os.ReadFile(must(ours.Issue("b1", time.Hour)))),
 		"another fleet's": must(os.ReadFile(must(theirs.Issue("b0", time.Hour)))),
 	} {
-		if err := errors.Join(os.Remove(id.path), os.WriteFile(id.path, text, 0o600)); err != nil {
+		if err := errors.Join(os.WriteFile(id.path+".new", text, 0o600), os.Rename(id.path+".new", id.path)); err != nil {
 			t.Fatal(err)
 		}
-		id.file = nil // a quick rewrite can have the same inode, size and time
 		if !id.Certificate().Equal(first) || id.RenewalError() == nil {
 			t.Errorf("%s was taken for a renewal", what)
 		}
