@@ -47,7 +47,7 @@ func (p *pulse) probeAt(path *path) time.Time {
 	case p.probes == 0:
 		// The latest round trip allows for a queue, but may be of a pause that is over.
 		expected := p.waitingSince.Add(min(max(path.rtt, path.latestRTT), path.rtt+time.Second))
-		return later(expected, p.lastAnswered).Add(overdueAfter + path.slack() + airtime(maxShard, path.rate))
+		return later(expected, p.lastAnswered).Add(overdueAfter + airtime(maxShard, path.rate))
 	case p.probes <= slowProbes:
 		return p.lastProbe.Add(slowProbeEvery)
 	case !p.silent():
