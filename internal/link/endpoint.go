@@ -185,6 +185,8 @@ func (e *endpoint) send(now time.Time, call uint64, f flags, body []byte) *outgo
 	stake := stakePerRoundTrip * (e.path.rtt + maxAckDelay).Seconds() * math.Pow(spare, 4)
 	if f.class() == Background {
 		stake /= 1000
+	} else if len(body) > maxShard {
+		stake /= 2 // large messages belong to longer questions, of which a repair is a smaller part
 	}
 	m := newOutgoing(call, f, body, planCode(len(body), e.path.odds(), e.path.rate, stake))
 	e.start(now, m)
