@@ -18,6 +18,8 @@ const (
 	scoutShare, leastScouts = 12, 16
 	// A scout sends from leastScouting to mostScouting times as many leaders as the others.
 	leastScouting, mostScouting = 3, 8
+	// mostCandidates × k are looked at, to tell how many would survive.
+	mostCandidates = 12
 	// shardBits splits the ids among goroutines.
 	shardBits = 3
 )
@@ -69,7 +71,7 @@ func (p *Adaptive) candidates() []candidate {
 	for i, id := range p.roll.ids {
 		all = append(all, candidate{id: id, lower: p.lower[i], estimate: float64(p.lower[i])})
 	}
-	return bestCandidates(all, maxNames(p.depth))
+	return bestCandidates(all, mostCandidates*p.depth+200)
 }
 
 // scouting reports whether the branch was a scout, and has sent its leaders.
@@ -121,7 +123,7 @@ func (p *Adaptive) shardCandidates(shard int, scale, scouts float64) []candidate
 			candidates = append(candidates, c)
 		}
 	}
-	return bestCandidates(candidates, maxNames(p.depth))
+	return bestCandidates(candidates, mostCandidates*p.depth+200)
 }
 
 // bestCandidates returns the n with the highest estimates, in that order.

@@ -15,7 +15,7 @@ const (
 	// tiedTallies is how many items beyond k a list without keys keeps, in case they tie with the k-th.
 	tiedTallies = 100_000
 	// unpagedEntries is the most entries that a branch is expected to list in one message.
-	unpagedEntries = 8000
+	unpagedEntries = 50_000
 )
 
 // A cost estimates the seconds that a round would take one branch.

@@ -21,7 +21,7 @@ const (
 	// fleetCeilings bounds the ceilings of one question, at 4 bytes each.
 	fleetCeilings = 200e6
 	// ceilingSeconds is what one more ceiling adds to the wait at the coordinator, where all links meet.
-	ceilingSeconds = 15e-9
+	ceilingSeconds = 30e-9
 	// trialSeconds is how long ceilings may take on data that looks flat. They cost
 	// a tenth of a full list, and often prove a small k after all.
 	trialSeconds = 20
@@ -170,11 +170,13 @@ type choice struct {
 	tau uint64
 	// alpha is the thresholds' allowance as a share of the k-th largest estimate.
 	alpha float64
+	// wait estimates the seconds to the answer.
+	wait float64
 	// fewest is how many ceilings the highest α would take.
 	fewest float64
 }
 
-// choose picks the α, and with it the names, for which step 2 ends soonest.
+// choose picks the α, and with it the names, with which the answer comes soonest.
 func (p *Adaptive) choose(s splitter, candidates []candidate) choice {
 	lowers := make([]uint64, len(candidates))
 	for i, c := range candidates {
@@ -188,32 +190,53 @@ func (p *Adaptive) choose(s splitter, candidates []candidate) choice {
 	if p.Alpha != 0 {
 		tries = []float64{p.Alpha}
 	}
-	choices := make([]choice, len(tries))
+	choices := make([]choice, 2*len(tries))
 	var wg sync.WaitGroup
-	for i, alpha := range tries {
+	for i := range choices {
 		wg.Go(func() {
+			alpha := tries[i/2]
 			allowance := share(tau, alpha*likely/float64(tau)) - 1
 			if alpha > 1 {
 				allowance = uint64(min(alpha*likely, 1<<63))
 			}
 			c, s := choice{tau: tau, alpha: float64(allowance) / likely}, s
-			// Name all that might otherwise survive. Ceilings overshoot by up to a
-			// quarter, and each branch at which an item is small adds its threshold.
-			for i, candidate := range candidates {
-				risky := 1.25*candidate.estimate+float64(allowance)*(1-candidate.spread) >= likely
-				if risky || i < p.depth+p.depth/2+8 || candidate.lower >= tau {
-					c.names = append(c.names, candidate)
-				}
-			}
+			closing := p.name(&c, candidates, likely, i%2 == 0)
 			s.down, s.up = float64(len(c.names)*item.IDBytes), float64(p.depth*valueBytes)
 			c.split = s.split(allowance)
+			c.wait = c.seconds + c.ceilings*ceilingSeconds + closing
 			choices[i] = c
 		})
 	}
 	wg.Wait()
-	best := slices.MinFunc(choices, func(a, b choice) int {
-		return cmp.Compare(a.seconds+a.ceilings*ceilingSeconds, b.seconds+b.ceilings*ceilingSeconds)
-	})
+	best := slices.MinFunc(choices, func(a, b choice) int { return cmp.Compare(a.wait, b.wait) })
 	best.fewest = choices[len(choices)-1].ceilings
 	return best
+}
+
+// name fills in a choice's names, given the likely τ: the best candidates, and
+// if widely then all that might otherwise survive. A name costs each link 16
+// bytes and a survivor only 3, but also a third round, whose seconds it returns.
+func (p *Adaptive) name(c *choice, candidates []candidate, likely float64, widely bool) (closing float64) {
+	var survivors, held float64
+	tied := 0
+	for i, candidate := range candidates {
+		// Ceilings overshoot by up to a quarter, and each branch at which an item is small adds its threshold.
+		risky := 1.25*candidate.estimate >= likely*(1-c.alpha*(1-candidate.spread))
+		needed := i < p.depth+p.depth/2+8 || candidate.lower > c.tau || candidate.lower == c.tau && tied < p.depth
+		if candidate.lower == c.tau {
+			tied++
+		}
+		if needed || risky && widely && len(c.names) < maxNames(p.depth) {
+			c.names = append(c.names, candidate)
+		} else if risky {
+			survivors, held = survivors+1, held+candidate.spread
+		}
+	}
+	if survivors == 0 {
+		return 0
+	}
+	perFingerprint := p.counters() / float64(p.present()) / float64(int(1)<<p.Bits)
+	return p.slowest(func(l Link, _ int) float64 {
+		return l.seconds(setBytes(survivors, p.Bits), entryBytes*(held+survivors*perFingerprint))
+	})
 }
