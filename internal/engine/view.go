@@ -70,7 +70,9 @@ type view struct {
 	key viewKey
 	tag uint32
 
-	memory  *topk.Memory
+	memory *topk.Memory
+	// planned is when the inquiry set off that last chose the memory's names and thresholds anew.
+	planned time.Time
 	reports map[string]remembered
 	bytes   int
 	// growth is the part by which the view's total grows each second.
@@ -185,10 +187,15 @@ func (e *Engine) recall(v *view, in *inquiry) ([]topk.Branch, *topk.Memory) {
 
 // learn takes the lesson of an inquiry that set off when the view's memory was from.
 func (v *view) learn(in *inquiry, from *topk.Memory, lesson topk.Lesson) {
-	// If another inquiry has replaced the memory meanwhile, that one stands, unless this is for a larger k.
-	if !lesson.Failed && (v.memory == from || lesson.Memory != nil && !v.readyFor(lesson.Memory.K)) {
+	// If another inquiry has replaced the memory meanwhile, that one stands, unless
+	// this is for a larger k, or has made a plan for the same k from later snapshots.
+	newer := lesson.Replanned && in.start.After(v.planned)
+	if !lesson.Failed && (v.memory == from || lesson.Memory != nil && (!v.readyFor(lesson.Memory.K) || newer && lesson.Memory.K == v.memory.K)) {
 		v.memory = cmp.Or(lesson.Memory, v.memory)
 		v.unsettled = v.unsettled || lesson.Unsettled
+		if newer {
+			v.planned = in.start
+		}
 	}
 	var rise, total float64
 	for b, report := range lesson.Reports {

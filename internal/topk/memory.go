@@ -75,6 +75,8 @@ type Lesson struct {
 	Reports []*Report
 	// Failed means that no cheap proof was found. The reports bound their branches, but are poor bases.
 	Failed bool
+	// Replanned means that the names or thresholds were chosen anew, from what the branches hold now.
+	Replanned bool
 	// Unsettled means that a thorough question would make the next one faster or surer.
 	Unsettled bool
 }
@@ -93,7 +95,7 @@ func (p *Adaptive) Lesson() Lesson {
 	}
 	thresholds, changed := p.Memory.thresholds, p.rethresholded || !p.Familiar()
 	if p.rethresholded {
-		thresholds = nil
+		thresholds, lesson.Replanned = nil, true
 	}
 
 	names, slack := p.nextRoll(), p.slack(p.deepTau)
