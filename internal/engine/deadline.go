@@ -23,8 +23,6 @@ const (
 	// pagedPatience replaces leastPatience for lists, which recover from loss
 	// by retransmission and yield to every other message.
 	pagedPatience = 15 * time.Second
-	// waitSilence is how long a question with a wait holds out for a link whose heartbeats have stopped.
-	waitSilence = 10 * time.Second
 
 	// No link is a straggler within usualRTT and at usualRate bytes a second.
 	usualRTT  = 1200 * time.Millisecond
@@ -42,7 +40,7 @@ const (
 
 // limits are the times that one question allows.
 type limits struct {
-	// waitUntil is zero without a wait. Before it, silence is no reason to give up.
+	// waitUntil is zero without a wait. Before it, a call is given up only if its connection ends.
 	waitUntil time.Time
 	// end is when even a branch that is making progress is late.
 	end time.Time
@@ -78,12 +76,11 @@ type watched struct {
 }
 
 func (l limits) judge(now time.Time, c watched) verdict {
-	waiting := now.Before(l.waitUntil)
 	switch {
-	case c.stats.Silent && (!waiting || now.Sub(c.stats.LastHeard) > waitSilence):
-		return gone
-	case waiting:
+	case now.Before(l.waitUntil):
 		return keepWaiting
+	case c.stats.Silent:
+		return gone
 	case now.After(l.end) && now.Sub(c.roundStart) > leastRound:
 		return tooLate
 	}

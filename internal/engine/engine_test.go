@@ -40,8 +40,8 @@ func TestWhenToGiveUpOnACall(t *testing.T) {
 		{"known to be down", 1.4, 0, func(c *watched) { c.stats.Silent = true }, gone},
 		{"asked to wait", 29, 30, nil, keepWaiting},
 		{"the wait is over", 31, 30, nil, tooLate},
-		{"a pause within the wait", 8, 30, func(c *watched) { c.stats.Silent = true }, keepWaiting},
-		{"an outage within the wait", 11, 30, func(c *watched) { c.stats.Silent = true }, gone},
+		{"a pause within the wait", 15, 30, func(c *watched) { c.stats.Silent = true }, keepWaiting},
+		{"a pause that outlasts the wait", 31, 30, func(c *watched) { c.stats.Silent = true }, gone},
 	} {
 		call := watched{roundStart: start, since: start, requestBytes: 80, stats: link.Stats{
 			RTT: 600 * time.Millisecond, Down: 16e3, DownCredit: 1e5, Share: .5, LastHeard: start,
