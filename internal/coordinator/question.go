@@ -81,7 +81,7 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 // explain turns the engine's errors that are the asker's business into problems.
 func explain(err error) error {
 	switch {
-	case errors.Is(err, fleet.ErrSelection):
+	case errors.Is(err, fleet.ErrSelection), errors.Is(err, engine.ErrWindow):
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, engine.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)

@@ -142,6 +142,23 @@ func TestWindows(t *testing.T) {
 	c.want(window(4, 100), "exact /c=7")
 }
 
+func TestAWindowThatNobodyKeepsIsABadQuestion(t *testing.T) {
+	r := newRig(t, 1, "busy", "idle")
+	r.setHour(0)
+	c, busy := r.coordinator(0), r.branch("busy")
+	r.branch("idle").send("p", 1, "/a", 1)
+	c.await("busy", client.StateUp)
+	c.await("idle", client.StateUp)
+	for hour := range 60 {
+		r.setHour(hour)
+		busy.send("p", hour+1, "/a", 1)
+	}
+	c.want(window(1, 100), "incomplete busy:unreachable")
+	for _, path := range []string{"/v1/top?", "/v1/item?key=/a&"} {
+		c.wantReply("GET", path+"where=name=busy&"+window(1, 100), "", 400, "no mark at 2027-01-04T13:00:00Z")
+	}
+}
+
 func TestRetentionGivesEveryQuestionAWindow(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.retention = 2 * time.Hour

@@ -3,6 +3,8 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -157,7 +159,10 @@ func (in *inquiry) run(ctx context.Context, q *topk.Question, pins *pins) error 
 			StartSeconds: start.Sub(in.start).Seconds(), Seconds: took.Seconds(), WaitedFor: w.waitedFor,
 		})
 	}
-	var err error
+	err := in.windowError()
+	if err != nil {
+		return err
+	}
 	in.result, err = q.Result()
 	for _, b := range in.result.OverBudget {
 		in.absences[b] = &fleet.Absence{Reason: client.OverBudget, Detail: "the proof needs more of its link than the question may use"}
@@ -166,6 +171,25 @@ func (in *inquiry) run(ctx context.Context, q *topk.Question, pins *pins) error 
 	in.explain.Seconds = time.Since(in.start).Seconds()
 	in.explain.OwnSeconds = in.explain.Seconds - waited.Seconds()
 	return err
+}
+
+// ErrWindow is wrapped by the error of a question about a window that the fleet has let go.
+var ErrWindow = errors.New("no branch that answers keeps that window: ask for a later one, or one between midnights UTC")
+
+// windowError tells a bad question from an outage: nobody has answered, and most have refused the window.
+func (in *inquiry) windowError() error {
+	var refused []int
+	for b, absence := range in.absences {
+		if absence == nil {
+			return nil
+		} else if absence.NotKept {
+			refused = append(refused, b)
+		}
+	}
+	if len(refused) <= len(in.absences)/2 {
+		return nil
+	}
+	return fmt.Errorf("%w (%s: %s)", ErrWindow, in.roster.Members[refused[0]].Name, in.absences[refused[0]].Detail)
 }
 
 // dropEarlySnapshots leaves a missing branch unbounded if its clock had not

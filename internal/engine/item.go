@@ -32,6 +32,9 @@ func (e *Engine) Item(ctx context.Context, key string, q Question) (*client.Item
 	if w.run(ctx); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	if err := in.windowError(); err != nil {
+		return nil, err
+	}
 
 	a := &client.ItemAnswer{
 		Status: client.Incomplete, Key: key, Lower: map[string]client.Count{}, Holders: []client.Holder{},

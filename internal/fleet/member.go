@@ -111,11 +111,13 @@ func (m *Member) Stats() link.Stats {
 type Absence struct {
 	Reason client.Reason
 	Detail string
+	// NotKept means that it is there, but does not keep the window that was asked for.
+	NotKept bool
 }
 
 func (a *Absence) Error() string { return string(a.Reason) + ": " + a.Detail }
 
-func unreachable(detail string) *Absence { return &Absence{client.Unreachable, detail} }
+func unreachable(detail string) *Absence { return &Absence{Reason: client.Unreachable, Detail: detail} }
 
 // A Call is one request to a member, and its reply. Next is for one goroutine at a time.
 type Call struct {
@@ -198,6 +200,8 @@ func (c *Call) accept(body []byte) (*wire.Reply, *Absence) {
 			absence.Reason = client.Restarted
 		case wire.Refusal_BEHIND:
 			absence.Reason = client.Behind
+		case wire.Refusal_WINDOW_NOT_KEPT:
+			absence.NotKept = true
 		}
 		return nil, absence
 	}
@@ -212,7 +216,7 @@ func (m *Member) lost(err error) *Absence {
 	m.branch.mu.Lock()
 	defer m.branch.mu.Unlock()
 	if v := m.branch.judge(); v.usable && v.session != m.session {
-		return &Absence{client.Restarted, "it has connected anew, without the pinned snapshot"}
+		return &Absence{Reason: client.Restarted, Detail: "it has connected anew, without the pinned snapshot"}
 	}
 	return unreachable(printable(err.Error()))
 }
