@@ -114,9 +114,12 @@ func (b *branch) review() []*session {
 func (b *branch) add(s *session) {
 	var kept []*session
 	for i, old := range b.sessions {
-		if old.epoch == s.epoch || i <= len(b.sessions)-maxSessions {
-			go old.conn.Close("a newer connection has taken its place")
-		} else {
+		switch {
+		case old.epoch == s.epoch:
+			go old.conn.Retire()
+		case i <= len(b.sessions)-maxSessions:
+			go old.conn.Close("too many processes are using this identity")
+		default:
 			kept = append(kept, old)
 			signal(old.wake)
 		}

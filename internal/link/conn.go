@@ -93,6 +93,11 @@ func (c *Conn) Err() error { return context.Cause(c.quic.Context()) }
 // Close ends the connection, and tells the branch why.
 func (c *Conn) Close(reason string) { c.quic.CloseWithError(codeClosed, reason) }
 
+// Retire ends a connection whose process has made a newer one.
+func (c *Conn) Retire() {
+	c.quic.CloseWithError(codeReplaced, "a newer connection has taken its place")
+}
+
 // Pulse returns the LastHeard and Silent of Stats, without the cost of the rest.
 func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
 	c.mu.Lock()

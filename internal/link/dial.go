@@ -61,6 +61,12 @@ type dialer struct {
 	metrics      *metrics
 	coordinators atomic.Int32
 	running      sync.WaitGroup
+
+	mu sync.Mutex
+	// held counts the addresses that have a connection.
+	held int
+	// spares wait for one of those to be lost.
+	spares []chan struct{}
 }
 
 func dial(ctx context.Context, socket net.PacketConn, config DialConfig) error {
@@ -94,7 +100,16 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		if err == nil {
 			log.Info("connected")
 			began := time.Now()
-			if err, complaint = d.hold(ctx, addr, s, log), ""; time.Since(began) > settledAfter {
+			d.gained()
+			err, complaint = d.hold(ctx, addr, s, log), ""
+			if needed := d.lost(err); needed != nil {
+				log.Warn("another address leads to the same coordinator; keeping this one in reserve")
+				select {
+				case <-needed:
+				case <-ctx.Done():
+				}
+			}
+			if time.Since(began) > settledAfter {
 				outage = time.Now()
 			}
 		} else {
@@ -114,6 +129,31 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			return
 		}
 	}
+}
+
+func (d *dialer) gained() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held++
+}
+
+// lost notes why a connection ended. A coordinator keeps one for each process,
+// so two addresses that lead to it would push each other out for ever. The one
+// pushed out gets a channel, and does not dial again until that is closed.
+func (d *dialer) lost(why error) (needed chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held--
+	if e, ok := errors.AsType[*quic.ApplicationError](why); ok && e.ErrorCode == codeReplaced && d.held > 0 {
+		needed = make(chan struct{})
+		d.spares = append(d.spares, needed)
+		return needed
+	}
+	for _, spare := range d.spares {
+		close(spare)
+	}
+	d.spares = nil
+	return nil
 }
 
 // A session is an admitted connection, and the certificate that made it.

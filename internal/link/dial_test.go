@@ -138,6 +138,23 @@ func TestARefusedBranchBacksOffAndTriesAgain(t *testing.T) {
 	})
 }
 
+func TestASecondAddressOfOneCoordinatorIsKeptInReserve(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		listeners := []*Listener{bed.listen(1), bed.listen(2)}
+		bed.dial(2, func() Handler { return serveFunc(supply) })
+		older, newer := bed.accept(listeners[0]), bed.accept(listeners[1])
+		time.Sleep(time.Second)
+		older.Retire()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := listeners[0].Accept(ctx); err == nil {
+			t.Fatal("the address that was pushed out dialled again")
+		}
+		newer.Close("its path has failed")
+		fetch(t, bed.accept(listeners[0]), familiar())
+	})
+}
+
 func TestRenewalNeedsNoRestart(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)

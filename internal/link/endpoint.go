@@ -15,6 +15,7 @@ const (
 	codeClosed quic.ApplicationErrorCode = iota
 	codeRefused
 	codeMalformed
+	codeReplaced
 )
 
 // maxSignals bounds what a flood of frames can make an endpoint queue in answer.
