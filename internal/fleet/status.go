@@ -65,8 +65,8 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 	known := b.last
 	if v.session != nil {
 		known = &v.session.facts
-		stats := v.session.conn.Stats()
-		d.MeasuredKbps, d.RTTMillis, d.Loss = stats.Up*8/1000, stats.RTT.Seconds()*1000, stats.Loss
+		d.MeasuredKbps, d.Loss = v.session.conn.Measured()
+		d.RTTMillis = v.session.conn.Stats().RTT.Seconds() * 1000
 	}
 	if known == nil {
 		return d

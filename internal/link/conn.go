@@ -121,6 +121,18 @@ func (c *Conn) Stats() Stats {
 	}
 }
 
+// Measured returns the link's rate from the branch in Kb/s on the wire, and the part of
+// the packets to it that were lost. Unlike Stats, it assumes nothing: both are 0 until seen.
+func (c *Conn) Measured() (kbps, loss float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// A branch reports no rate that agrees with the nominal one, but both ends time the link at once.
+	if c.path.taken > 0 || c.reported.kbps != round(c.path.nominal/bytesPerKbit) {
+		kbps = float64(c.reported.kbps)
+	}
+	return kbps, c.path.own.lost / max(c.path.own.packets, 1)
+}
+
 func (c *Conn) upRate() float64 { return float64(c.reported.kbps) * bytesPerKbit }
 
 func (c *Conn) receive(now time.Time, frame any) error {

@@ -63,6 +63,26 @@ func TestLossIsNotSilence(t *testing.T) {
 	})
 }
 
+func TestMeasuredFiguresAreNotGuesses(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		l := bed.listen(1)
+		bed.dial(1, func() Handler { return serveFunc(supply) })
+		c := bed.accept(l)
+		if kbps, loss := c.Measured(); kbps != 0 || loss != 0 {
+			t.Errorf("a new link has %v Kb/s and a loss of %v", kbps, loss)
+		}
+		time.Sleep(30 * time.Second)
+		if kbps, loss := c.Measured(); kbps != float64(slowest.kbps) || loss != 0 {
+			t.Errorf("a clean link has %v Kb/s and a loss of %v", kbps, loss)
+		}
+		bed.set(slowest.losing(0.1))
+		time.Sleep(time.Hour)
+		if _, loss := c.Measured(); loss < 0.05 || loss > 0.15 {
+			t.Errorf("a loss of 0.1 is measured as %v", loss)
+		}
+	})
+}
+
 type countingHandler struct {
 	serveFunc
 	open *atomic.Int32
