@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// spacing is how long a flight gathers askers for each flight on its view that is under way.
+	// A flight sets off at least spacing after the last on its view, for each that is still
+	// under way. So the busier a view, the more askers share a flight.
 	spacing = 80 * time.Millisecond
 	// followTime is the longest that a flight waits for one under way to make it familiar.
 	followTime = 4 * time.Second
@@ -52,7 +53,7 @@ func (e *Engine) join(v *view, q Question) *flight {
 	var delay time.Duration
 	var leader chan struct{}
 	if v != nil {
-		v.gathering, delay = append(v.gathering, f), spacing*time.Duration(min(len(v.running), 4))
+		v.gathering, delay = append(v.gathering, f), time.Until(v.setOff.Add(spacing*time.Duration(min(len(v.running), 4))))
 		if i := slices.IndexFunc(v.running, func(r *flight) bool { return r.question.K >= q.K }); i >= 0 && !v.readyFor(q.K) {
 			delay, leader = followTime, v.running[i].done
 		}
@@ -82,7 +83,7 @@ func (e *Engine) fly(ctx context.Context, f *flight) error {
 	}
 	if v != nil {
 		isThis := func(other *flight) bool { return other == f }
-		v.gathering, v.running = slices.DeleteFunc(v.gathering, isThis), append(v.running, f)
+		v.gathering, v.running, v.setOff = slices.DeleteFunc(v.gathering, isThis), append(v.running, f), time.Now()
 		defer func() {
 			e.mu.Lock()
 			defer e.mu.Unlock()

@@ -88,6 +88,7 @@ type view struct {
 
 	// gathering is the flights that have not set off, and running those that have.
 	gathering, running []*flight
+	setOff             time.Time
 	upkeep
 }
 
