@@ -26,7 +26,7 @@ var (
 // classColours has the classes that operators wait for.
 var classColours = map[string]color.Color{"familiar": blue, "first-time": vermilion, "within max_age": green}
 
-var dashes = []vg.Length{4, 3}
+var dashes, dots = []vg.Length{4, 3}, []vg.Length{1.5, 2}
 
 // A figure is rows of panels, with a note beneath.
 type figure struct {
@@ -36,7 +36,10 @@ type figure struct {
 }
 
 func (f figure) save(path string) error {
-	const width, margin, noteHeight = 720, 10, 30
+	const width, margin = 720, 10
+	style := f.panels[0][0].Legend.TextStyle
+	style.Color = grey
+	noteHeight := style.Height(f.note) + margin
 	image := vgimg.NewWith(vgimg.UseWH(width, f.panelHeight*vg.Length(len(f.panels))+noteHeight), vgimg.UseDPI(120))
 	canvas := draw.New(image)
 	tiles := draw.Tiles{
@@ -48,8 +51,6 @@ func (f figure) save(path string) error {
 			f.panels[i][j].Draw(tile)
 		}
 	}
-	style := f.panels[0][0].Legend.TextStyle
-	style.Color = grey
 	canvas.FillText(style, vg.Point{X: margin, Y: margin}, f.note)
 	var png bytes.Buffer
 	if _, err := (vgimg.PngCanvas{Canvas: image}).WriteTo(&png); err != nil {
@@ -86,6 +87,21 @@ func logarithmic(axis *plot.Axis, from, to float64, label func(float64) string, 
 		}
 	}
 	axis.Min, axis.Max, axis.Scale, axis.Tick.Marker = from, to, plot.LogScale{}, ticks
+}
+
+// fromZero makes an axis run from 0 to a round number above its data.
+func fromZero(axis *plot.Axis) {
+	most := max(axis.Max, .1)
+	step := math.Pow10(int(math.Floor(math.Log10(most))) - 1)
+	for i := 0; most > 6*step; i++ {
+		step *= []float64{2, 2.5, 2}[i%3]
+	}
+	var ticks plot.ConstantTicks
+	for i := range int(most/step) + 2 {
+		x := float64(i) * step
+		ticks, axis.Max = append(ticks, plot.Tick{Value: x, Label: short(x)}), x
+	}
+	axis.Min, axis.Tick.Marker = 0, ticks
 }
 
 // short writes a number to two digits, with a suffix for thousands.

@@ -54,14 +54,18 @@ func growthFigure(phases []phase) (figure, error) {
 		for _, q := range []struct {
 			name   string
 			share  float64
+			fewest int
 			dashes []vg.Length
-		}{{"90th percentile", .9, dashes}, {"median", .5, nil}} {
-			panel.Legend.Add(q.name, series(panel, classColours[class], q.dashes, func(p phase) float64 {
-				if i := slices.IndexFunc(p.rows, func(r row) bool { return r.Class == class }); i >= 0 {
+		}{{"p99", .99, minForP99, dots}, {"p90", .9, 10, dashes}, {"median", .5, 1, nil}} {
+			curve := series(panel, classColours[class], q.dashes, func(p phase) float64 {
+				if i := slices.IndexFunc(p.rows, func(r row) bool { return r.Class == class && r.asked() >= q.fewest }); i >= 0 {
 					return p.rows[i].quantile(q.share)
 				}
 				return math.Inf(1)
-			}))
+			})
+			if curve.Len() > 0 {
+				panel.Legend.Add(q.name, curve)
+			}
 		}
 		panel.Legend.Top = false
 		waits = append(waits, panel)
@@ -70,17 +74,16 @@ func growthFigure(phases []phase) (figure, error) {
 	series(cores, grey, nil, func(p phase) float64 { return p.CoordinatorCores })
 	series(memory, grey, nil, func(p phase) float64 { return float64(p.CoordinatorBytes) / 1e9 })
 	for _, panel := range append(waits, cores, memory) {
-		panel.X.Min, panel.X.Max = ticks[0].Value/1.2, ticks[len(ticks)-1].Value*1.2
-		panel.X.Scale, panel.X.Tick.Marker = plot.LogScale{}, ticks
-		panel.Y.Min, panel.Y.Max = 0, max(1.1*panel.Y.Max, .1)
+		panel.X.Min, panel.X.Max, panel.X.Tick.Marker = 0, 1.05*ticks[len(ticks)-1].Value, ticks
+		fromZero(&panel.Y)
 	}
 
 	// The note owns up to whatever else differs between the fleets.
 	var settings []string
 	for _, p := range phases {
-		settings = append(settings, fmt.Sprintf("%s, %s counters: %s", p.Shape, short(float64(p.Counters)), p.Phase))
+		settings = append(settings, fmt.Sprintf("%s, %s: %s", p.Shape, p.scale(), p.Phase))
 	}
-	note := strings.Join(slices.Compact(settings), "; then ") + ".\nA missing point is an infinite wait."
+	note := strings.Join(settings, "\n") + "\nA missing point is an infinite wait, or too few questions."
 	if slices.ContainsFunc(phases, func(p phase) bool { return !p.KeptTime }) {
 		note += " * The link emulator ran late."
 	}
