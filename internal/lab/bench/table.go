@@ -52,7 +52,10 @@ func (r Result) print(w io.Writer) {
 		fmt.Fprintf(w, "No familiar question took over %g s from %.1f s after the coordinator was killed.\n", slowFamiliar, *r.Recovery)
 	}
 	if l := r.Links; l.Kbps > 0 {
-		fmt.Fprintf(w, "%d Kb/s links: up %s, down %s; the busiest 20 s: up %s, down %s", l.Kbps, percent(l.MeanUp), percent(l.MeanDown), percent(l.PeakUp), percent(l.PeakDown))
+		fmt.Fprintf(w, "%d Kb/s links: up %s, down %s", l.Kbps, percent(l.MeanUp), percent(l.MeanDown))
+		if r.Seconds >= peakWindow.Seconds() {
+			fmt.Fprintf(w, "; the busiest 20 s: up %s, down %s", percent(l.PeakUp), percent(l.PeakDown))
+		}
 		if l.PerQuestion > 0 {
 			fmt.Fprintf(w, "; %s a question, all traffic included", size(l.PerQuestion))
 		}
@@ -156,7 +159,11 @@ func percent(share float64) string {
 	return fmt.Sprintf("%.2f%%", 100*share)
 }
 
+// size takes 0 to mean that there was nothing to measure.
 func size(bytes int64) string {
+	if bytes == 0 {
+		return "-"
+	}
 	value, unit := float64(bytes), 0
 	for ; value >= 999.5; unit++ {
 		value /= 1000
