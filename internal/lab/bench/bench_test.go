@@ -1,8 +1,8 @@
 package bench
 
 import (
+	"fmt"
 	"io"
-	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -71,13 +71,10 @@ func TestManyHosts(t *testing.T) {
 	if _, err := pki.Init(setup.Fleet.PKI); err != nil {
 		t.Fatal(err)
 	}
-	// No other test listens at this address, so the port stays free.
-	listener, err := net.Listen("tcp", "127.0.9.2:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener.Close()
-	setup.Fleet.CoordinatorsAt = []string{listener.Addr().String()}
+	// The address is this process's own, and the port is below those that the
+	// kernel hands out, which any of the machine's UDP sockets might hold.
+	pid := os.Getpid()
+	setup.Fleet.CoordinatorsAt = []string{fmt.Sprintf("127.%d.%d.%d:17070", 1+pid>>16, pid>>8&255, pid&255)}
 
 	dir := t.TempDir()
 	start := func(name string, parts ...string) (*Host, error) {
