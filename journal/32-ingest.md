@@ -33,15 +33,18 @@ many clients read no reply until they have finished sending, and would see a bro
 
 We sent twelve bodies of 32 MiB at once to an empty branch. One was taken and eleven got 429. Peak resident memory:
 
-| Body | Peak |
-| --- | --- |
-| 400,000 new 80-byte keys | 296 MB |
-| 8 million updates of one 1-byte key | 902 MB |
-| 4.8 million new 4-byte keys | 1,225 MB |
+| Body | Peak at first | Now (one body) |
+| --- | --- | --- |
+| 400,000 new 80-byte keys | 296 MB | 208 MB |
+| 8 million updates of one 1-byte key | 902 MB | 125 MB |
+| 4.8 million new 4-byte keys | 1,225 MB | 535 MB |
 
-So memory is bounded, but we had guessed a far lower bound. A decoded update takes 40 bytes beside its key, and for the second
-body all that was allocated was the batch's slices, growing. The interface allows such a body, so it cannot be refused. Folding
-repeated keys while decoding would cure the second row only. It is not done.
+Memory was bounded, but we had guessed a far lower bound. A decoded update took 40 bytes beside its key, and the map of new
+keys was sized as if every update would be one. The interface allows such a body, so it cannot be refused. Folding repeated
+keys while decoding would have cured the second row only.
+
+Now a batch is packed as varints, only its first 65,536 ids are kept, and the plan of a huge group is given back to the system
+before the rows grow. The last body creates a whole full-size branch in one step: 337 MB were resident six seconds later.
 
 ## Small processes
 

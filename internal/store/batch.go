@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -10,24 +11,30 @@ import (
 // maxProducerBytes bounds a producer's name.
 const maxProducerBytes = 256
 
+// hashedAhead is how many of a batch's keys are hashed by the caller, to spare
+// the committer. The ids of millions of tiny updates would outweigh them fourfold.
+const hashedAhead = 1 << 16
+
 // A Batch is a list of updates that applies whole or not at all. The caller
-// fills it from one goroutine; hashing the keys there spares the committer.
+// fills it from one goroutine. It takes about as much memory as its text.
 type Batch struct {
 	secret   item.Secret
 	counters int
 	producer string
 	number   uint64
 
-	updates []update
-	keys    []byte
-	values  []uint64 // counters for each update
+	// packed holds each update's key with its length, and then a varint for each counter.
+	packed []byte
+	count  int
+	ids    []item.ID // of the first updates
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum uint64
 }
 
 type update struct {
-	id     item.ID
-	keyEnd int // in Batch.keys
+	id         item.ID
+	key        []byte
+	increments [item.MaxCounters]uint64
 }
 
 // A Receipt names the first snapshot that holds a batch, or for a duplicate
@@ -62,9 +69,13 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 		return nil
 	}
 	b.sum = min(b.sum+largest, item.MaxValue+1)
-	b.keys = append(roomFor(b.keys, len(key)), key...)
-	b.values = append(roomFor(b.values, len(values)), values...)
-	b.updates = append(roomFor(b.updates, 1), update{b.secret.ID(key), len(b.keys)})
+	b.packed = appendBytes(roomFor(b.packed, len(key)+2+8*len(values)), key)
+	for _, v := range values {
+		b.packed = binary.AppendUvarint(b.packed, v)
+	}
+	if b.count++; b.count <= hashedAhead {
+		b.ids = append(roomFor(b.ids, 1), b.secret.ID(key))
+	}
 	return nil
 }
 
@@ -78,18 +89,31 @@ func roomFor[T any](s []T, more int) []T {
 }
 
 // Len returns how many updates add something.
-func (b *Batch) Len() int { return len(b.updates) }
+func (b *Batch) Len() int { return b.count }
 
-func (b *Batch) bytes() int { return len(b.keys) + 8*len(b.values) + 24*len(b.updates) }
+func (b *Batch) bytes() int { return len(b.packed) + item.IDBytes*len(b.ids) }
 
-func (b *Batch) key(i int) []byte {
-	if i == 0 {
-		return b.keys[:b.updates[0].keyEnd]
+// runs yields the updates, prefetchUpdates at a time. Each run overwrites the last.
+func (b *Batch) runs(yield func([]update) bool) {
+	d, buffer := decoder{rest: b.packed}, make([]update, min(b.count, prefetchUpdates))
+	for first := 0; first < b.count; first += prefetchUpdates {
+		run := buffer[:min(prefetchUpdates, b.count-first)]
+		for i := range run {
+			u := &run[i]
+			if u.key = d.bytes(); first+i < len(b.ids) {
+				u.id = b.ids[first+i]
+			} else {
+				u.id = b.secret.ID(u.key)
+			}
+			for c := range b.counters {
+				u.increments[c] = d.uvarint()
+			}
+		}
+		if !yield(run) {
+			return
+		}
 	}
-	return b.keys[b.updates[i-1].keyEnd:b.updates[i].keyEnd]
 }
-
-func (b *Batch) increments(i int) []uint64 { return b.values[i*b.counters:][:b.counters] }
 
 // CheckProducer says why a client may not use a producer's name, or returns nil.
 func CheckProducer(name string) error {

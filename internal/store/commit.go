@@ -15,7 +15,9 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +28,13 @@ import (
 // requestBytes is charged to the queue for each request, so that empty ones
 // are bounded too.
 const requestBytes = 1024
+
+// updateRoom is more than an update takes in the log, its key aside.
+const updateRoom = 128
+
+// hugeGroup is a number of new keys whose plan takes tens of megabytes. They go
+// back to the system before the rows grow, so that the two do not add up.
+const hugeGroup = 1 << 20
 
 type request struct {
 	plan    func(*group) (Receipt, error)
@@ -208,9 +217,13 @@ func (s *Store) write(g *group) error {
 	c.logged += written
 	c.doubts = nil
 
+	newKeys := len(g.bound)
+	if g.bound = nil; newKeys > hugeGroup {
+		debug.FreeOSMemory()
+	}
 	var index []uint32
-	if !s.rows.hasRoom(len(g.bound)) {
-		index = s.rows.largerIndex(len(g.bound))
+	if !s.rows.hasRoom(newKeys) {
+		index = s.rows.largerIndex(newKeys)
 	}
 	s.mu.Lock()
 	if index != nil {
@@ -226,6 +239,9 @@ func (s *Store) write(g *group) error {
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
 	s.mu.Unlock()
+	if g.entries = nil; newKeys > hugeGroup {
+		debug.FreeOSMemory()
+	}
 
 	if recovered {
 		s.opts.Logger.Info("the disk takes writes again")
@@ -359,27 +375,30 @@ func (g *group) overflows(b *Batch) bool {
 	if g.rows.largest+g.sum+b.sum <= item.MaxValue {
 		return false
 	}
-	totals := map[item.ID][item.MaxCounters]uint64{}
-	nextSlot := g.nextSlot
-	for _, batch := range append(g.batches[:len(g.batches):len(g.batches)], b) {
-		for i, u := range batch.updates {
-			total, seen := totals[u.id]
-			if !seen {
-				slot, known := g.find(u.id)
-				if !known {
-					slot = g.rows.nextFree(nextSlot)
-					nextSlot = slot + 1
-				}
-				for c := 0; c < b.counters && slot < g.rows.slots(); c++ {
-					total[c] = g.rows.value(slot, c)
+	batches, totals := append(slices.Clip(g.batches), b), map[item.ID]uint64{}
+	for c := range b.counters {
+		clear(totals)
+		nextSlot := g.nextSlot
+		for _, batch := range batches {
+			for run := range batch.runs {
+				for _, u := range run {
+					total, seen := totals[u.id]
+					if !seen {
+						slot, known := g.find(u.id)
+						if !known {
+							slot = g.rows.nextFree(nextSlot)
+							nextSlot = slot + 1
+						}
+						if slot < g.rows.slots() {
+							total = g.rows.value(slot, c)
+						}
+					}
+					if total += u.increments[c]; total > item.MaxValue {
+						return true
+					}
+					totals[u.id] = total
 				}
 			}
-			for c, v := range batch.increments(i) {
-				if total[c] += v; total[c] > item.MaxValue {
-					return true
-				}
-			}
-			totals[u.id] = total
 		}
 	}
 	return false
@@ -395,27 +414,32 @@ func (g *group) find(id item.ID) (uint32, bool) {
 
 // encode finds or assigns a slot for each update. If it fails it assigns none.
 func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
-	entry := h.append(make([]byte, 0, 64+len(h.producer)+b.Len()*(4+3*b.counters)))
-	firstNew := g.nextSlot
-	for i, u := range b.updates {
-		if i%prefetchUpdates == 0 {
-			g.prefetched += g.rows.prefetch(b.updates[i:min(i+prefetchUpdates, b.Len())])
-		}
-		slot, known := g.find(u.id)
-		var key []byte
-		if !known {
-			if g.rows.keys+len(g.bound) >= g.opts.KeyLimit {
-				g.unbindFrom(firstNew)
-				return nil, fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
+	room := 64 + len(h.producer) + b.Len()*(4+3*b.counters)
+	if b.Len() > hashedAhead {
+		// Room for every key to be new costs nothing until it is written, and growing would leave copies.
+		room = 64 + len(h.producer) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + updateRoom
+	}
+	entry, firstNew := h.append(make([]byte, 0, room)), g.nextSlot
+	for run := range b.runs {
+		g.prefetched += g.rows.prefetch(run)
+		for i := range run {
+			u := &run[i]
+			slot, known := g.find(u.id)
+			var key []byte
+			if !known {
+				if g.rows.keys+len(g.bound) >= g.opts.KeyLimit {
+					g.unbindFrom(firstNew)
+					return nil, fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
+				}
+				if g.bound == nil {
+					g.bound = make(map[item.ID]uint32, min(b.Len(), hashedAhead)/(i+1)) // as if new keys went on at this rate
+				}
+				slot, key = g.rows.nextFree(g.nextSlot), u.key
+				g.bound[u.id], g.nextSlot = slot, slot+1
+				entry = roomFor(entry, len(key)+updateRoom)
 			}
-			if g.bound == nil {
-				g.bound = make(map[item.ID]uint32, b.Len()/(i+1)) // as if new keys went on at this rate
-			}
-			slot, key = g.rows.nextFree(g.nextSlot), b.key(i)
-			g.bound[u.id], g.nextSlot = slot, slot+1
-			entry = roomFor(entry, len(key)+128)
+			entry = appendUpdate(entry, slot, u.id, key, u.increments[:b.counters])
 		}
-		entry = appendUpdate(entry, slot, u.id, key, b.increments(i))
 	}
 	return entry, nil
 }

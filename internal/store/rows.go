@@ -160,11 +160,11 @@ func (r *rows) find(id item.ID) (slot uint32, ok bool) {
 // cache lines at once. The result is only there to keep the reads.
 func (r *rows) prefetch(updates []update) (ignored uint64) {
 	var cells [prefetchUpdates]uint32
-	for i, u := range updates {
-		cells[i] = r.index[firstCell(u.id.Hi, len(r.index))]
+	for i := range updates {
+		cells[i] = r.index[firstCell(updates[i].id.Hi, len(r.index))]
 	}
-	for i, u := range updates {
-		if cells[i] != 0 && cells[i]&^slotMask == cellTag(u.id) {
+	for i := range updates {
+		if cells[i] != 0 && cells[i]&^slotMask == cellTag(updates[i].id) {
 			ignored += r.words[int(cells[i]&slotMask-1)*(2+r.counters)]
 		}
 	}

@@ -206,6 +206,28 @@ func TestGroup(t *testing.T) {
 	})
 }
 
+func TestALongBatchOfTinyUpdatesStaysSmallAndAppliesWhole(t *testing.T) {
+	s := mustOpen(t, testOptions(newDisk(nil), newClock()))
+	const updates = 16*hashedAhead + 1
+	fill := func(last uint64) *Batch {
+		b := s.NewBatch("", 0)
+		for range updates - 1 {
+			must(0, b.Add([]byte("a"), []uint64{1, 1}))
+		}
+		must(0, b.Add([]byte("b"), []uint64{1, last}))
+		return b
+	}
+	b := fill(1)
+	if b.bytes() > 6*updates {
+		t.Errorf("%d updates take %d bytes", updates, b.bytes())
+	}
+	must(s.Apply(t.Context(), b))
+	_, err := s.Apply(t.Context(), fill(item.MaxValue))
+	wantError(t, err, ErrOverflow)
+	wantValue(t, s, "a", 0, 0, updates-1)
+	wantValue(t, s, "b", 0, 0, 1)
+}
+
 func TestDiskFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDisk(nil)
