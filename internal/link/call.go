@@ -121,6 +121,9 @@ func (call *Call) Progress() Progress {
 		if departed := cmp.Or(call.request.departed, time.Now()); departed.Sub(call.started) > workingAfter {
 			p.Heard = later(p.Heard, departed)
 		}
+		if flow := call.conn.pulse.lastFlow; flow.After(call.started) {
+			p.Heard = later(p.Heard, flow)
+		}
 	}
 	return p
 }

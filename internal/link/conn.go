@@ -141,6 +141,9 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		if f.flags.class() != Exempt {
 			c.upMeter.add(now, len(f.data)+shardOverhead, c.upRate())
 		}
+		if f.size > longMessage {
+			c.pulse.flowing(now)
+		}
 		if call := c.calls[f.call]; call != nil {
 			return call.receive(now, f)
 		}

@@ -85,7 +85,8 @@ type Stats struct {
 // Progress is how far a call has got.
 type Progress struct {
 	// Heard is the last sign of this call from the branch, or zero before the first.
-	// A wait in this end's own queue is not the branch's silence, and counts as a sign.
+	// A wait in this end's own queue, or behind a long message that is getting
+	// through, is not the branch's silence, and counts as a sign.
 	Heard time.Time
 	// Received of the Announced bytes of reply have arrived.
 	Received, Announced int

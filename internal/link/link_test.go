@@ -216,6 +216,32 @@ func TestAWaitForCreditIsNotSilence(t *testing.T) {
 	})
 }
 
+func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
+	bloated := slowest
+	bloated.queue = 10 * time.Second
+	for _, long := range [][]byte{order(80, 1, 100e3), order(100e3, 1, 80)} {
+		simulate(t, bloated, func(t *testing.T, bed *testbed) {
+			bed.setNominal(2000)
+			l := bed.listen(1)
+			bed.dial(1, func() Handler { return serveFunc(supply) })
+			c := bed.accept(l)
+			c.Call(t.Context(), Request{Body: long, Class: Background})
+			time.Sleep(time.Second)
+			call := c.Call(t.Context(), familiar())
+			took := until(t, func() bool {
+				p := call.Progress()
+				if quiet := time.Since(later(call.started, p.Heard)); quiet > time.Second || c.Stats().Silent {
+					t.Fatalf("no sign for %v, with stats %+v", quiet, c.Stats())
+				}
+				return p.Received > 0
+			})
+			if took < 2*time.Second {
+				t.Errorf("the call took %v, so it met no queue", took)
+			}
+		})
+	}
+}
+
 func TestCancellingReachesTheHandler(t *testing.T) {
 	for _, paged := range []bool{false, true} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -22,6 +23,8 @@ import (
 type shape struct {
 	kbps  int // 0: no limit
 	delay time.Duration
+	// queue is how much the link holds before it drops; 0 means a second.
+	queue time.Duration
 	// loss and twice are the chances that a packet is dropped and repeated.
 	loss, twice float64
 	// again, if set, is the chance of a loss after a loss.
@@ -47,7 +50,7 @@ type passage struct {
 	size int
 }
 
-// A line is one way of a link, with a drop-tail queue of a second.
+// A line is one way of a link, with a drop-tail queue.
 type line struct {
 	mu     sync.Mutex
 	shape  shape
@@ -72,7 +75,7 @@ func (l *line) carry(size int, deliver func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, s := time.Now(), l.shape
-	if l.queue = max(l.queue, l.freeAt.Sub(now)); l.freeAt.Sub(now) > time.Second {
+	if l.queue = max(l.queue, l.freeAt.Sub(now)); l.freeAt.Sub(now) > cmp.Or(s.queue, time.Second) {
 		return
 	}
 	if l.freeAt = later(l.freeAt, now); s.kbps > 0 {

@@ -14,12 +14,17 @@ const (
 	slowProbes, slowProbeEvery = 3, 250 * time.Millisecond
 	allProbes, fastProbeEvery  = 24, 50 * time.Millisecond
 	silentProbeEvery           = 500 * time.Millisecond
+
+	// A link that is slower than it is thought to be queues whatever follows a message this long.
+	longMessage = 4 << 10
 )
 
 // A pulse decides whether the peer is still there. It counts probes and not
 // seconds, so a node that has itself been paused blames no one on waking.
 type pulse struct {
 	lastSent, lastAnswered, lastHeard time.Time
+	// lastFlow is when a long message was last seen to be getting through, either way.
+	lastFlow time.Time
 
 	waitingSince time.Time // when the oldest unanswered packet left, or zero
 	probes       int       // since the last answer
@@ -38,6 +43,9 @@ func (p *pulse) answered(now time.Time, path *path) {
 		p.waitingSince = path.flight[0].at
 	}
 }
+
+// flowing notes part of a long message from the peer. Its answers may be queued behind the rest.
+func (p *pulse) flowing(now time.Time) { p.lastFlow, p.probes = now, min(p.probes, 1) }
 
 // probeAt returns when to probe the peer, or zero if it owes no answer.
 func (p *pulse) probeAt(path *path) time.Time {

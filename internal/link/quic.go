@@ -86,6 +86,9 @@ func (s *sensor) OnCongestionEventEx(_ byteCount, at monotime.Time, acked []cong
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	held, rate := e.path.full(), e.path.rate
+	if e.path.sent-e.path.settled > longMessage {
+		e.pulse.lastFlow = now
+	}
 	for _, packet := range acked {
 		e.path.acknowledge(int64(packet.PacketNumber))
 	}
