@@ -6,7 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +21,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/topk"
 	"github.com/fernway/treetop/internal/wire"
@@ -63,6 +67,9 @@ type Node struct {
 func Open(config Config) (_ *Node, err error) {
 	if config.Identity.IsCoordinator() {
 		return nil, errors.New("--identity is a coordinator's: give the branch its own, from 'treetop pki issue'")
+	}
+	if _, err := os.Stat(filepath.Join(config.Dir, roster.BoltFile)); err == nil {
+		return nil, fmt.Errorf("%s belongs to a coordinator: give this branch its own --data", config.Dir)
 	}
 	if len(config.Counters) == 0 {
 		config.Counters = item.DefaultCounters()

@@ -130,7 +130,7 @@ func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) er
 		return err
 	}
 	if name, err := d.text(nil); err != nil || string(name) != "updates" {
-		return errors.Join(err, errJSONShape)
+		return errJSONShape
 	}
 	if err := d.expect('['); err != nil {
 		return err
@@ -150,7 +150,7 @@ func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) er
 		}
 	}
 	if _, err := d.ReadToken(); err != io.EOF {
-		return errors.Join(err, errJSONShape)
+		return errJSONShape
 	}
 	return nil
 }

@@ -126,6 +126,8 @@ func TestNodesRefuseToStartOnAMistake(t *testing.T) {
 	}{
 		{"in use", openBranch("b1", func(*branch.Config) {})},
 		{"b2", openBranch("b1", func(c *branch.Config) { c.Dir = r.path("b2") })},
+		{"belongs to a coordinator", openBranch("b2", func(c *branch.Config) { c.Dir = r.path("coordinator0") })},
+		{"belongs to a branch", openCoordinator(func(c *coordinator.Config) { c.Dir = r.path("b2") })},
 		{"a coordinator's", openBranch("b2", func(c *branch.Config) { c.Identity = r.coordinatorConfig(0).Identity })},
 		{"not a loopback", openBranch("b2", func(c *branch.Config) { c.HTTP.Addr, c.Dir = ":0", r.path("untouched") })},
 		{"in use", openCoordinator(func(c *coordinator.Config) { c.Dir = r.path("coordinator0") })},

@@ -24,6 +24,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -120,10 +121,13 @@ func Open(config Config) (_ *Node, err error) {
 }
 
 func (n *Node) openLedger() (err error) {
+	if store.Exists(n.config.Dir) {
+		return fmt.Errorf("%s belongs to a branch: give this coordinator its own --data", n.config.Dir)
+	}
 	if err := os.MkdirAll(n.config.Dir, 0o700); err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	if n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, "fleet.db")); err != nil {
+	if n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, roster.BoltFile)); err != nil {
 		return err
 	}
 	// Another fleet's marks would put every branch of the same name in debt.

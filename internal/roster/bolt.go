@@ -15,6 +15,9 @@ var boltBucket = []byte("fleet")
 
 type boltStore struct{ db *bolt.DB }
 
+// BoltFile is the name of the embedded store in a coordinator's data folder.
+const BoltFile = "fleet.db"
+
 // OpenBolt opens or creates the store of a single coordinator, and locks its file.
 func OpenBolt(path string) (Store, error) {
 	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})

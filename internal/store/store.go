@@ -182,6 +182,12 @@ func Open(opts Options) (*Store, error) {
 	return s, nil
 }
 
+// Exists reports whether a folder holds a store.
+func Exists(dir string) bool {
+	_, err := vfs.Default.Stat(vfs.Default.PathJoin(dir, stateName))
+	return err == nil
+}
+
 func newStore(opts Options) *Store {
 	var epoch [8]byte
 	rand.Read(epoch[:])
