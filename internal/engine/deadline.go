@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/link"
 )
 
 // A round lasts as long as its slowest branch, so these rules set the wait
 // whenever something is wrong. They judge silence, not duration: a branch that
-// is working or sending is waited for, and one that shows no sign is not.
+// is working or sending is waited for, unless its link turns out to have
+// collapsed, and one that shows no sign is not.
 const (
 	// leastPatience is how long any branch may stay silent. On the worst
 	// reference link it covers one lost round trip.
@@ -44,14 +44,16 @@ type limits struct {
 	waitUntil time.Time
 	// end is when even a branch that is making progress is late.
 	end time.Time
+	// pace is zero with a wait.
+	pace pace
 }
 
-func newLimits(start time.Time, wait, budget time.Duration) limits {
+func newLimits(start time.Time, wait, budget time.Duration, stats []link.Stats) limits {
 	if wait > 0 {
 		return limits{waitUntil: start.Add(wait), end: start.Add(wait)}
 	}
 	// Plans rest on estimated rates, so one that was within budget gets room to be wrong.
-	return limits{end: start.Add(budget + budget/2)}
+	return limits{end: start.Add(budget + budget/2), pace: paceOf(stats)}
 }
 
 // A verdict says what to do about a call that has not finished.
@@ -68,11 +70,11 @@ const (
 // A watched call is what the rules need to know of one.
 type watched struct {
 	// roundStart and since, when the reply last became due, are by the coordinator's clock.
-	roundStart, since time.Time
-	requestBytes      int
-	paged             bool
-	stats             link.Stats
-	progress          link.Progress
+	roundStart, since         time.Time
+	requestBytes, nominalKbps int
+	paged                     bool
+	stats                     link.Stats
+	progress                  link.Progress
 }
 
 func (l limits) judge(now time.Time, c watched) verdict {
@@ -98,7 +100,7 @@ func (l limits) judge(now time.Time, c watched) verdict {
 	switch silence := now.Sub(lastSign); {
 	case silence > patience+crowdGrace:
 		return tooLate
-	case silence > patience:
+	case silence > patience, now.Sub(c.roundStart) > patience && l.pace.straggles(c.stats, c.nominalKbps):
 		return overdue
 	}
 	return keepWaiting
@@ -116,19 +118,23 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 // region's outage, would explain it if none of them were ever answered.
 func isThin(open, asked int) bool { return open <= max(4, asked/32) }
 
-// stragglers marks the links that would set everyone's wait: those with a round
-// trip far beyond the rest of the fleet's, or with little left of their rate.
-func stragglers(members []*fleet.Member, stats []link.Stats) []bool {
+// A pace tells the stragglers, whose links would set everyone's wait: those with a
+// round trip far beyond the rest of the fleet's, or with little left of their rate.
+// The zero pace finds none.
+type pace struct{ rtt time.Duration }
+
+func paceOf(stats []link.Stats) pace {
+	if len(stats) < 2 {
+		return pace{}
+	}
 	rtts := make([]time.Duration, len(stats))
 	for i, s := range stats {
 		rtts[i] = s.RTT
 	}
 	slices.Sort(rtts)
-	limit := max(usualRTT, rtts[max(0, len(rtts)-2-len(rtts)/32)]*3/2)
-	slow := make([]bool, len(stats))
-	for i, s := range stats {
-		nominal := float64(members[i].Kbps) * 1000 / 8
-		slow[i] = s.RTT > limit || len(stats) > 1 && min(s.Up, s.Down) < min(usualRate, nominal/4)
-	}
-	return slow
+	return pace{max(usualRTT, rtts[len(rtts)-2-len(rtts)/32]*3/2)}
+}
+
+func (p pace) straggles(s link.Stats, nominalKbps int) bool {
+	return p.rtt > 0 && (s.RTT > p.rtt || min(s.Up, s.Down) < min(usualRate, float64(nominalKbps)*1000/8/4))
 }

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/topk"
@@ -34,6 +33,7 @@ func TestWhenToGiveUpOnACall(t *testing.T) {
 		{"a long round trip", 1.7, 0, func(c *watched) { c.stats.RTT = time.Second }, keepWaiting},
 		{"a long request", 2.3, 0, func(c *watched) { c.requestBytes = 8000 }, keepWaiting},
 		{"still sending", 25, 0, func(c *watched) { c.progress.Heard = at(24.5) }, keepWaiting},
+		{"trickling over a collapsed link", 2, 0, func(c *watched) { c.progress.Heard, c.stats.Up = at(2), 2e3 }, overdue},
 		{"still sending, past the budget", 31, 0, func(c *watched) { c.progress.Heard = at(31) }, tooLate},
 		{"the last round gets its chance", 31, 0, func(c *watched) { c.roundStart, c.since = at(30), at(30) }, keepWaiting},
 		{"a list that was held back", 20, 0, func(c *watched) { c.paged, c.since, c.progress.Heard = true, at(10), at(1) }, keepWaiting},
@@ -43,13 +43,13 @@ func TestWhenToGiveUpOnACall(t *testing.T) {
 		{"a pause within the wait", 15, 30, func(c *watched) { c.stats.Silent = true }, keepWaiting},
 		{"a pause that outlasts the wait", 31, 30, func(c *watched) { c.stats.Silent = true }, gone},
 	} {
-		call := watched{roundStart: start, since: start, requestBytes: 80, stats: link.Stats{
-			RTT: 600 * time.Millisecond, Down: 16e3, DownCredit: 1e5, Share: .5, LastHeard: start,
+		call := watched{roundStart: start, since: start, requestBytes: 80, nominalKbps: 128, stats: link.Stats{
+			RTT: 600 * time.Millisecond, Up: 16e3, Down: 16e3, DownCredit: 1e5, Share: .5, LastHeard: start,
 		}}
 		if c.change != nil {
 			c.change(&call)
 		}
-		if got := newLimits(start, seconds(c.wait), defaultBudget).judge(at(c.now), call); got != c.want {
+		if got := newLimits(start, seconds(c.wait), defaultBudget, make([]link.Stats, 2)).judge(at(c.now), call); got != c.want {
 			t.Errorf("%s: verdict %d, want %d", c.name, got, c.want)
 		}
 	}
@@ -69,8 +69,11 @@ func TestOnlyOutliersAreStragglers(t *testing.T) {
 		{[]link.Stats{far}, 128, []bool{false}},
 		{[]link.Stats{usual, choked}, 16, []bool{false, false}},
 	} {
-		members := slices.Repeat([]*fleet.Member{{Kbps: c.kbps}}, len(c.stats))
-		if got := stragglers(members, c.stats); !slices.Equal(got, c.want) {
+		var got []bool
+		for _, s := range c.stats {
+			got = append(got, paceOf(c.stats).straggles(s, c.kbps))
+		}
+		if !slices.Equal(got, c.want) {
 			t.Errorf("%+v: got %v, want %v", c.stats, got, c.want)
 		}
 	}

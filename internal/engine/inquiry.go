@@ -56,20 +56,21 @@ func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inqui
 		budget = max(q.Wait, leastRound)
 	}
 	in := &inquiry{
-		selection: q.Selection, k: q.K, budget: budget, roster: roster, start: start, limits: newLimits(start, q.Wait, budget),
+		selection: q.Selection, k: q.K, budget: budget, roster: roster, start: start,
 		stats: make([]link.Stats, len(members)), absences: make([]*fleet.Absence, len(members)), stragglers: map[int]bool{},
 	}
 	for b, m := range members {
 		in.stats[b], in.order = m.Stats(), append(in.order, b)
 	}
 	slices.SortFunc(in.order, func(a, b int) int { return cmp.Compare(in.stats[b].RTT, in.stats[a].RTT) })
-	for b, slow := range stragglers(members, in.stats) {
-		switch m := members[b]; {
+	in.limits = newLimits(start, q.Wait, budget, in.stats)
+	for b, m := range members {
+		switch {
 		case m.Epoch == 0 && m.State == client.StateBehind:
 			in.absences[b] = &fleet.Absence{Reason: client.Behind, Detail: m.Detail}
 		case m.Epoch == 0:
 			in.absences[b] = &fleet.Absence{Reason: client.Unreachable, Detail: m.Detail}
-		case slow && q.Wait == 0:
+		case in.limits.pace.straggles(in.stats[b], m.Kbps):
 			// If it keeps up with the first round, the estimate was wrong, and must not shape the plan.
 			s := &in.stats[b]
 			in.stragglers[b], s.RTT, s.Up, s.Down = true, min(s.RTT, usualRTT/2), max(s.Up, 2*usualRate), max(s.Down, 2*usualRate)

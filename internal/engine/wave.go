@@ -153,7 +153,7 @@ func (w *wave) giveUp(open map[*exchange]bool, start, now time.Time, overdueToo 
 			continue
 		}
 		switch w.limits.judge(now, watched{
-			roundStart: start, since: start.Add(due), requestBytes: call.Sent(), paged: w.paged,
+			roundStart: start, since: start.Add(due), requestBytes: call.Sent(), nominalKbps: w.members[x.b].Kbps, paged: w.paged,
 			stats: w.members[x.b].Stats(), progress: call.Progress(),
 		}) {
 		case overdue:

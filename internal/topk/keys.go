@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/wire"
@@ -113,20 +114,30 @@ func (o *keyOrders) fromListers() {
 // their thresholds, until the excess of those not asked is below the slack.
 // Then an item whose key nobody sends is below τ.
 func (o *keyOrders) forSurvivors(survivors []peak, slack uint64) {
-	left := slices.SortedFunc(slices.Values(survivors), func(a, b peak) int { return cmp.Compare(a.fp, b.fp) })
-	for _, b := range o.fastest {
-		c, kept := o.branches[b].report.cover, left[:0]
-		for _, s := range left {
-			if excess := c.excess(s.fp); excess > 0 {
-				o.order(b, s.fp, c.threshold)
-				s.excess -= excess
+	survivors = slices.SortedFunc(slices.Values(survivors), func(a, b peak) int { return cmp.Compare(a.fp, b.fp) })
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	// Each survivor is looked up at up to every branch, so the work is shared out.
+	for left := range slices.Chunk(survivors, len(survivors)/16+16) {
+		wg.Go(func() {
+			for _, b := range o.fastest {
+				c, kept := o.branches[b].report.cover, left[:0]
+				for _, s := range left {
+					if excess := c.excess(s.fp); excess > 0 {
+						s.excess -= excess
+						mu.Lock()
+						o.order(b, s.fp, c.threshold)
+						mu.Unlock()
+					}
+					if s.excess >= max(1, slack) {
+						kept = append(kept, s)
+					}
+				}
+				left = kept
 			}
-			if s.excess >= max(1, slack) {
-				kept = append(kept, s)
-			}
-		}
-		left = kept
+		})
 	}
+	wg.Wait()
 }
 
 // most returns the largest number of fingerprints ordered from one branch.
