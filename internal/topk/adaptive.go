@@ -142,8 +142,7 @@ func (p *Adaptive) askToPin() *Round {
 	}
 	// The roll of a view with few items or for a smaller k may lack the winners.
 	needLeaders := !p.Familiar() || len(p.roll.ids) < p.depth
-	p.spent = p.slowest(func(l Link, _ int) float64 { return l.seconds(0, float64(p.depth*entryBytes)) })
-	p.pickScouts(p.spent)
+	p.spent = p.allotLeaders()
 	amendments, whole := map[*roll]amendment{}, packIDs(p.roll.ids)
 	round := p.askAll("differences", func(b int) *wire.Ask {
 		br, part, leaders := &p.branches[b], &p.parts[b], &wire.Ask{Leaders: uint32(p.parts[b].depth)}

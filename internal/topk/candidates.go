@@ -18,28 +18,45 @@ const (
 	scoutShare, leastScouts = 12, 16
 	// A scout sends from leastScouting to mostScouting times as many leaders as the others.
 	leastScouting, mostScouting = 3, 8
+	// However slow its link, a branch sends k leaders or leastLeaders.
+	leastLeaders = 100
 	// mostCandidates × k are looked at, to tell how many would survive.
 	mostCandidates = 12
 	// shardBits splits the ids among goroutines.
 	shardBits = 3
 )
 
-// pickScouts decides how many leaders each branch would send, in a round of so many seconds.
-func (p *Adaptive) pickScouts(seconds float64) {
-	spare := func(b int) int {
-		l := p.branches[b].Link
-		return int(min((seconds-l.RTT)*l.Up/2, l.UpCredit/4) / entryBytes)
-	}
-	var able []int
+// allotLeaders decides how many leaders each branch would send, and returns how long that takes.
+func (p *Adaptive) allotLeaders() (seconds float64) {
+	var present []int
+	var times []float64
 	for b := range p.parts {
-		if p.parts[b].depth = p.depth; !p.NoScouts && !p.branches[b].Absent && min(spare(b), MaxK) >= leastScouting*p.depth {
-			able = append(able, b)
+		if br := &p.branches[b]; !br.Absent {
+			present, times = append(present, b), append(times, br.Link.seconds(0, float64(p.depth*entryBytes)))
 		}
 	}
-	slices.SortStableFunc(able, func(a, b int) int { return cmp.Compare(spare(b), spare(a)) })
-	for _, b := range able[:min(len(able), max(leastScouts, len(p.parts)/scoutShare))] {
-		p.parts[b].depth = min(spare(b), mostScouting*p.depth, MaxK)
+	if len(present) == 0 {
+		return 0
 	}
+	// For a large k the slowest quarter send fewer. The rest hold enough of the traffic to bound τ.
+	slices.Sort(times)
+	least := min(p.depth, leastLeaders)
+	seconds = max(times[len(times)*3/4], p.slowest(func(l Link, _ int) float64 { return l.seconds(0, float64(least*entryBytes)) }))
+	spare := make([]int, len(p.parts))
+	for _, b := range present {
+		l := p.branches[b].Link
+		p.parts[b].depth = p.depth
+		if l.seconds(0, float64(p.depth*entryBytes)) > seconds {
+			p.parts[b].depth = min(p.depth, max(least, int((seconds-l.RTT)*l.Up/entryBytes)))
+		}
+		spare[b] = int(min((seconds-l.RTT)*l.Up/2/entryBytes, l.UpCredit/4/entryBytes, MaxK))
+	}
+	able := slices.DeleteFunc(present, func(b int) bool { return p.NoScouts || spare[b] < leastScouting*p.depth })
+	slices.SortStableFunc(able, func(a, b int) int { return cmp.Compare(spare[b], spare[a]) })
+	for _, b := range able[:min(len(able), max(leastScouts, len(p.parts)/scoutShare))] {
+		p.parts[b].depth = min(spare[b], mostScouting*p.depth)
+	}
+	return seconds
 }
 
 // A candidate is an item of which some branches have told the value.
