@@ -127,7 +127,7 @@ func (c *Conn) Measured() (kbps, loss float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A branch reports no rate that agrees with the nominal one, but both ends time the link at once.
-	if c.path.taken > 0 || c.reported.kbps != round(c.path.nominal/bytesPerKbit) {
+	if c.path.timed || c.reported.kbps != round(c.path.nominal/bytesPerKbit) {
 		kbps = float64(c.reported.kbps)
 	}
 	return kbps, c.path.own.lost / max(c.path.own.packets, 1)

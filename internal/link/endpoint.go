@@ -177,9 +177,6 @@ func (e *endpoint) start(now time.Time, t transfer) {
 	e.wakeBy(now)
 }
 
-// planCode lets a measurement try other kinds of redundancy.
-var planCode = chooseCode
-
 // send queues a message, with as much redundancy as the link calls for and can spare.
 func (e *endpoint) send(now time.Time, call uint64, f flags, body []byte) *outgoing {
 	spare := max(1-e.pacer.all.spent(now, e.pacer.share), 0.2)
@@ -189,7 +186,7 @@ func (e *endpoint) send(now time.Time, call uint64, f flags, body []byte) *outgo
 	} else if len(body) > maxShard {
 		stake /= 2 // large messages belong to longer questions, of which a repair is a smaller part
 	}
-	m := newOutgoing(call, f, body, planCode(len(body), e.path.odds(), e.path.rate, stake))
+	m := newOutgoing(call, f, body, chooseCode(len(body), e.path.odds(), e.path.rate, stake))
 	e.start(now, m)
 	return m
 }

@@ -112,11 +112,26 @@ func TestAChangeOfRateIsFollowed(t *testing.T) {
 		c := bed.connect(supply)
 		bed.set(slowest)
 		fetch(t, c, Request{Body: order(40e3, 1, 40e3)})
-		time.Sleep(10 * time.Second)
+		time.Sleep(30 * time.Second)
 		checkRates(t, c, 128, 128)
 		bed.set(fastest)
 		time.Sleep(30 * time.Second)
 		checkRates(t, c, 2000, 2000)
+	})
+}
+
+func TestABusyHostDoesNotSpoilTheRate(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c, busy := bed.connect(supply), slowest
+		busy.stall = 300 * time.Millisecond
+		bed.set(busy)
+		for range 50 {
+			time.Sleep(5 * time.Second)
+			fetch(t, c, Request{Body: order(3000, 1, 6400)})
+			if s := c.Stats(); min(s.Up, s.Down) < 128*bytesPerKbit/4 {
+				t.Fatalf("the stats have become %+v", s)
+			}
+		}
 	})
 }
 

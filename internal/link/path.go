@@ -42,11 +42,12 @@ type path struct {
 }
 
 type sentPacket struct {
-	number int64
-	size   int
-	at     time.Time
-	alone  bool
-	acked  bool
+	number  int64
+	size    int
+	at      time.Time
+	crossed int64
+	alone   bool
+	acked   bool
 }
 
 func newPath(nominal float64, rtt time.Duration) path {
@@ -77,7 +78,7 @@ func (p *path) doubts(since, now time.Time) bool {
 
 func (p *path) send(now time.Time, number int64, size int) {
 	alone := now.After(p.busyUntil) && p.sent-p.settled < 2*maxShard
-	p.flight = append(p.flight, sentPacket{number: number, size: size, at: now, alone: alone})
+	p.flight = append(p.flight, sentPacket{number: number, size: size, at: now, alone: alone, crossed: p.crossed})
 	p.busyUntil = later(p.busyUntil, now.Add(queueSeen+2*airtime(size, p.rate)))
 	p.sent += int64(size)
 }
@@ -131,7 +132,7 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 	p.latestRTT = min(max(latest, elapsed-maxAckDelay), elapsed)
 	sample := max(p.latestRTT-airtime(newest.size, p.rate), floor)
 	p.observeRTT(now, sample)
-	if oldest.alone && oldest.acked {
+	if oldest.alone && oldest.acked && p.crossed-oldest.crossed <= crossBytes {
 		// The acknowledgement may have waited for a second packet.
 		delay := now.Sub(oldest.at) - airtime(oldest.size, p.rate) - p.rtt - 2*maxAckDelay
 		p.jitter = max(delay, p.jitter-p.jitter/8)
@@ -142,6 +143,9 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 }
 
 func (p *path) observeRTT(now time.Time, sample time.Duration) {
+	if p.periodEnd.IsZero() {
+		p.setRTT(sample) // the handshake may have ended before QUIC had timed anything
+	}
 	if now.After(p.periodEnd) {
 		p.least, p.periodEnd = [3]time.Duration{sample, p.least[0], p.least[1]}, now.Add(rttPeriod)
 	}

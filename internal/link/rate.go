@@ -13,7 +13,7 @@ const (
 
 	// Within these factors a sample agrees with a rate.
 	agreeBelow, agreeAbove = 0.85, 1.25
-	// On a steady host a sample needs this much time or this many bytes.
+	// On a steady host a sample is this much of the link, or this many bytes if that is less.
 	sampleTime  = 100 * time.Millisecond
 	sampleBytes = 32 << 10
 	// More bytes than this coming the other way may have held up the acknowledgements.
@@ -23,7 +23,7 @@ const (
 	trainPackets = 8
 	trainTime    = 0.16
 	// A rate in doubt gets at most maxTrains in a row.
-	maxTrains = 8
+	maxTrains = 12
 	// While the nominal rate seems wrong it is checked again, ever more rarely.
 	minRetrain, maxRetrain = 10 * time.Second, 5 * time.Minute
 )
@@ -41,13 +41,13 @@ type point struct {
 // as they went.
 //
 // On a busy host any one sample can be far out. So a sample counts against the
-// rate only if jitter cannot explain it; the rate moves, to the median of the
-// last few, only when they all lie to one side of it; and the nominal rate
-// stands for as long as it agrees with that.
+// rate only if jitter cannot explain it; the rate moves only when the last few
+// samples all lie to one side of it; and the nominal rate stands for as long as
+// it agrees with the result.
 type gauge struct {
 	nominal, rate float64
 	samples       [5]float64
-	taken         int
+	newest        int
 	from          point // where the sample in the making starts
 
 	// jitter and chance are the delay and the loss that packets meet even when
@@ -55,7 +55,8 @@ type gauge struct {
 	jitter time.Duration
 	chance float64
 
-	confirmed          bool      // the last sample agreed with the rate
+	timed              bool      // there has been a sample
+	confirmed          bool      // the last two samples agreed with the rate
 	trainAt, lastTrain time.Time // trainAt is zero when none is planned
 	trains             int       // in this row
 	strayed            time.Time // when the rate last was the nominal one
@@ -80,7 +81,9 @@ func (g *gauge) observe(p point, last bool) {
 		g.from = p
 		return
 	}
-	enough := sent > maxShard+shardOverhead && (arriving >= sampleTime || sent >= sampleBytes) && arriving >= 4*g.jitter
+	// A sample ends by its size. Ending by its time would pick out the delayed packets.
+	wanted := max(min(sampleTime.Seconds()*g.rate, sampleBytes), 4*g.jitter.Seconds()*g.rate, maxShard+shardOverhead)
+	enough := sent > wanted || sent > maxShard+shardOverhead && arriving > 5*(sampleTime+g.jitter)
 	if !enough && !(last && sent >= trainPackets/2*float64(g.trainPacket())) {
 		return
 	}
@@ -92,8 +95,11 @@ func (g *gauge) observe(p point, last bool) {
 	if sample >= 0.95*offered {
 		sample = max(min(sample, offered), g.rate)
 	}
-	if agrees(sample, g.rate) || speed(carried, arriving+g.jitter) > g.rate || speed(carried, arriving-g.jitter) < g.rate {
+	if agrees(sample, g.rate) || speed(carried, arriving+2*g.jitter) > g.rate || speed(carried, arriving-2*g.jitter) < g.rate {
 		g.record(p.arrivedAt, sample)
+	} else if (sample > g.rate) != (g.samples[g.newest] > g.rate) {
+		// It proves nothing, but it does break a run of samples on the other side.
+		g.samples[g.newest] = g.rate
 	}
 }
 
@@ -107,24 +113,27 @@ func (g *gauge) atLeast(now time.Time, rate float64) {
 
 func (g *gauge) record(now time.Time, sample float64) {
 	sample = min(max(sample, minRate), maxRate)
-	g.samples[g.taken%len(g.samples)] = sample
-	g.taken++
+	g.timed = true
+	previous := g.samples[g.newest]
+	g.newest = (g.newest + 1) % len(g.samples)
+	g.samples[g.newest] = sample
 	if g.rate == g.nominal {
 		g.strayed = now
 	}
 	sorted := g.samples
-	if slices.Sort(sorted[:]); sorted[0] > g.rate || sorted[len(sorted)-1] < g.rate {
+	if slices.Sort(sorted[:]); sorted[0] > g.rate {
+		g.rate = sorted[0] // too high a rate would break the share
+	} else if sorted[len(sorted)-1] < g.rate {
 		g.rate = sorted[len(sorted)/2]
 	}
 	if agrees(g.rate, g.nominal) {
 		g.rate = g.nominal
 	}
-	g.confirmed = agrees(sample, g.rate)
+	g.confirmed = agrees(sample, g.rate) && agrees(previous, g.rate)
 	g.planTrain(now, 0)
 }
 
-// planTrain plans the next train: after a wait if the rate is in doubt. Its
-// time is a little random, or the two ends' trains would keep crossing.
+// planTrain plans the next train: after a wait if the rate is in doubt.
 func (g *gauge) planTrain(now time.Time, wait time.Duration) {
 	switch {
 	case !g.confirmed && g.trains < maxTrains:
@@ -134,7 +143,7 @@ func (g *gauge) planTrain(now time.Time, wait time.Duration) {
 		g.trainAt = time.Time{}
 		return
 	}
-	g.trainAt = now.Add(wait + rand.N(wait/4+2*sampleTime))
+	g.trainAt = now.Add(wait + rand.N(wait/4+sampleTime))
 }
 
 // startTrain notes that a train has left, and plans another in case it yields no sample.
@@ -143,7 +152,7 @@ func (g *gauge) startTrain(now time.Time, rtt time.Duration) {
 		g.trains = 0
 	}
 	g.trains, g.lastTrain = g.trains+1, now
-	g.planTrain(now, 2*rtt+time.Duration(g.trains)*time.Second)
+	g.planTrain(now, rtt+time.Duration(g.trains)*time.Second/2)
 }
 
 // trainPacket returns the wire size of each packet in a train.

@@ -97,6 +97,11 @@ func (s *server) receive(now time.Time, frame any) error {
 		s.answerNeed(now, f)
 	case beat:
 		s.obey(now, f)
+	case nil:
+		// Trains that cross spoil each other, so the coordinator's go first.
+		if !s.path.trainAt.IsZero() {
+			s.path.trainAt = later(s.path.trainAt, now.Add(s.path.rtt+3*sampleTime))
+		}
 	}
 	return nil
 }

@@ -24,16 +24,15 @@ var (
 	emulateWaves  = flag.Bool("emulate", false, "measure waves in real time, through the lab's emulator")
 	simulateWaves = flag.Bool("simulate", false, "measure waves on a simulated clock, as if work took no time")
 
-	waveCount  = flag.Int("waves", 100, "how many waves")
-	waveHeavy  = flag.Bool("heavy", false, "send 3 KB and get 0.4 s of each link back, not 80 B and 100 to 900 B")
-	waveLinks  = flag.Int("links", 2400, "how many links; every 20th is 128 Kb/s and 600 ms")
-	waveLoss   = flag.Float64("loss", 0.001, "loss each way")
-	waveBurst  = flag.Float64("burst", 0, "mean losses in a row; 0 for independent loss")
-	waveStall  = flag.Duration("stall", 0, "with -simulate: hosts freeze half of the time, for up to this long")
-	waveEvery  = flag.Duration("every", 4500*time.Millisecond, "time between waves, which may overlap")
-	waveWarm   = flag.Duration("warm", 30*time.Second, "idle time before the first wave")
-	waveCopies = flag.Int("copies", 0, "send a message that fits a packet this many times, and others once, in place of the adaptive code")
-	waveSeed   = flag.Uint64("seed", 1, "seed of the links, their losses and the sizes")
+	waveCount = flag.Int("waves", 100, "how many waves")
+	waveHeavy = flag.Bool("heavy", false, "send 3 KB and get 0.4 s of each link back, not 80 B and 100 to 900 B")
+	waveLinks = flag.Int("links", 2400, "how many links; every 20th is 128 Kb/s and 600 ms")
+	waveLoss  = flag.Float64("loss", 0.001, "loss each way")
+	waveBurst = flag.Float64("burst", 0, "mean losses in a row; 0 for independent loss")
+	waveStall = flag.Duration("stall", 0, "with -simulate: hosts freeze half of the time, for up to this long")
+	waveEvery = flag.Duration("every", 4500*time.Millisecond, "time between waves, which may overlap")
+	waveWarm  = flag.Duration("warm", 30*time.Second, "idle time before the first wave")
+	waveSeed  = flag.Uint64("seed", 1, "seed of the links, their losses and the sizes")
 )
 
 // A waveLink is one branch of the fleet, on either kind of network.
@@ -50,14 +49,6 @@ type waveLink struct {
 //	go test ./internal/link -v -run Waves -timeout 0 -simulate -loss 0.01
 func TestWaves(t *testing.T) {
 	random := rand.New(rand.NewPCG(*waveSeed, 0))
-	if *waveCopies > 0 {
-		planCode = func(size int, _ odds, _, _ float64) code {
-			if size <= maxShard {
-				return code{size, *waveCopies - 1}
-			}
-			return code{ceilDiv(size, ceilDiv(size, maxShard)), 0}
-		}
-	}
 	links := make([]waveLink, *waveLinks)
 	for i := range links {
 		shape := emulator.Shape{Kbps: 128, RTT: 600 * time.Millisecond, Loss: *waveLoss, Burst: *waveBurst}
