@@ -1,6 +1,7 @@
 package topk
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"math/rand/v2"
@@ -30,6 +31,42 @@ func (v *view) branches(sites []*site, link func() Link) []Branch {
 		branches[b] = Branch{Name: s.name, Epoch: s.epoch, Last: v.reports[b], Link: link()}
 	}
 	return branches
+}
+
+// reload is a restart of the coordinator.
+func (v *view) reload(t failer, sites []*site) {
+	reports := map[string]*Report{}
+	for b, r := range v.reports {
+		if r != nil {
+			reports[sites[b].name] = r
+		}
+	}
+	var file bytes.Buffer
+	err := Archive(&file, v.memory, reports)
+	if err == nil {
+		v.memory, reports, err = Unarchive(&file)
+	}
+	if err != nil {
+		t.Fatalf("archive: %v", err)
+	}
+	for b, s := range sites {
+		v.reports[b] = reports[s.name]
+	}
+}
+
+// catchUp fetches the reports of some branches, as upkeep does.
+func (v *view) catchUp(t failer, sites []*site, r *rand.Rand, bits int) {
+	branches := v.branches(sites, plainLink)
+	for b := range branches {
+		branches[b].Absent = r.IntN(2) == 0
+	}
+	a := NewAdaptive(1, testSecret, branches, Options{View: 1, Memory: v.memory, Bits: bits, ReportsOnly: true})
+	for run := newRun(a.Question, sites, r.Uint64(), 0); run.step(t); {
+	}
+	if result, err := a.Result(); err != nil || result.Exact {
+		t.Fatalf("reports alone gave %+v, %v", result, err)
+	}
+	v.learn(a.Lesson())
 }
 
 func plainLink() Link { return Link{RTT: .3, Up: 1e5, Down: 1e5, Share: 1} }
@@ -65,14 +102,17 @@ func TestAdaptiveAgreesWithBruteForce(t *testing.T) {
 		}
 		for range rapid.IntRange(1, 40).Draw(t, "steps") {
 			s := sites[w.rand.IntN(len(sites))]
-			switch step := w.rand.IntN(20); {
+			switch step := w.rand.IntN(23); {
 			case step < 6:
 				options := Options{
 					View: 1, Memory: v.memory, Bits: bits, Thorough: w.rand.IntN(3) == 0,
-					Budget: []float64{math.Inf(1), math.Inf(1), 20, 2}[w.rand.IntN(4)],
+					Budget: []float64{math.Inf(1), math.Inf(1), 2000, 20, 2}[w.rand.IntN(5)],
 					Alpha:  []float64{0, 0, 0, 1e-6, .99, 1, 5}[w.rand.IntN(7)],
 				}
 				branches := v.branches(sites, func() Link { return anyLink(w.rand) })
+				if w.rand.IntN(3) == 0 {
+					branches = v.branches(sites, plainLink)
+				}
 				for b := range branches {
 					branches[b].Absent = w.rand.Float64() < lossRate
 				}
@@ -104,6 +144,12 @@ func TestAdaptiveAgreesWithBruteForce(t *testing.T) {
 				v.reports[w.rand.IntN(len(sites))] = nil
 			case step == 19:
 				v.memory = nil
+			case step == 20 && v.memory != nil:
+				v.memory = v.memory.Borrowed()
+			case step == 21:
+				v.reload(t, sites)
+			case step == 22:
+				v.catchUp(t, sites, w.rand, bits)
 			}
 		}
 		for _, p := range underway {

@@ -83,12 +83,13 @@ func (t table) Histogram() *item.Histogram {
 type site struct {
 	name     string
 	history  []map[string]uint64
+	tables   map[int]table
 	epoch    uint64
 	reporter *Reporter
 }
 
 func newSite(name string, counts map[string]uint64) *site {
-	s := &site{name: name, history: []map[string]uint64{counts}}
+	s := &site{name: name, history: []map[string]uint64{counts}, tables: map[int]table{}}
 	s.restart()
 	return s
 }
@@ -111,7 +112,10 @@ func (s *site) add(increments map[string]uint64) {
 
 // answer returns the pages of the reply to ask at seq, passed through their encoding.
 func (s *site) answer(t failer, seq int, ask *wire.Ask) (pages []*wire.Reply) {
-	err := s.reporter.Answer(newTable(s.history[seq]), recode(t, ask), func(tell *wire.Tell) error {
+	if s.tables[seq] == nil {
+		s.tables[seq] = newTable(s.history[seq])
+	}
+	err := s.reporter.Answer(s.tables[seq], recode(t, ask), func(tell *wire.Tell) error {
 		snapshot := &wire.Snapshot{Epoch: s.epoch, Seq: uint64(seq)}
 		pages = append(pages, recode(t, &wire.Reply{Snapshot: snapshot, Body: &wire.Reply_Tell{Tell: tell}}))
 		return nil
@@ -293,13 +297,16 @@ var valueLaws = []func(r *rand.Rand, rank int) uint64{
 	func(r *rand.Rand, rank int) uint64 { return r.Uint64N(2 + 100_000/uint64(rank+1)) },
 	func(r *rand.Rand, _ int) uint64 { return r.Uint64N(1 << r.IntN(50)) },
 	func(r *rand.Rand, _ int) uint64 { return item.MaxValue - r.Uint64N(3) },
+	// A few leaders over a plateau, and winners that lead nowhere.
+	func(r *rand.Rand, rank int) uint64 { return 50 + r.Uint64N(2)*1000/uint64(1+rank*rank) },
+	func(r *rand.Rand, _ int) uint64 { return 100 + r.Uint64N(200)/199*1000 },
 }
 
 func drawWorld(t *rapid.T) *world {
 	return &world{
 		rand:    rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 1)),
-		keys:    rapid.SampledFrom([]int{0, 1, 3, 10, 40, 300}).Draw(t, "shared keys"),
-		private: rapid.SampledFrom([]int{0, 2, 60}).Draw(t, "private keys"),
+		keys:    rapid.SampledFrom([]int{0, 1, 3, 10, 40, 300, 1500}).Draw(t, "shared keys"),
+		private: rapid.SampledFrom([]int{0, 2, 60, 700}).Draw(t, "private keys"),
 		value:   valueLaws[rapid.IntRange(0, len(valueLaws)-1).Draw(t, "law")],
 	}
 }
