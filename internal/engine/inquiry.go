@@ -58,6 +58,7 @@ func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inqui
 	in := &inquiry{
 		selection: q.Selection, k: q.K, budget: budget, roster: roster, start: start,
 		stats: make([]link.Stats, len(members)), absences: make([]*fleet.Absence, len(members)), stragglers: map[int]bool{},
+		explain: client.Explanation{Rounds: []client.Round{}},
 	}
 	for b, m := range members {
 		in.stats[b], in.order = m.Stats(), append(in.order, b)

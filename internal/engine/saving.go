@@ -23,7 +23,8 @@ import (
 // the counters, so a file from another version or fleet looks damaged, and is dropped.
 const (
 	savedFormat = "treetop view 1"
-	// A view is saved at once when it is new, and then at most every saveEvery
+	// A view is saved at once when it is new (a standing one, also when it gains a
+	// branch or a new plan), and then at most every saveEvery
 	// plus savePerBranch for each of its branches.
 	saveEvery     = time.Second
 	savePerBranch = 50 * time.Millisecond

@@ -205,6 +205,10 @@ func (v *view) learn(in *inquiry, from *topk.Memory, lesson topk.Lesson) {
 		}
 		name := in.roster.Members[b].Name
 		old, known := v.reports[name]
+		if v.standing && (!known || lesson.Replanned) {
+			// What is on disk would bound this branch badly after a crash, or not at all.
+			v.saved = time.Time{}
+		}
 		if elapsed := in.start.Sub(old.since).Seconds(); known && elapsed > 0 && !old.since.IsZero() {
 			rise, total = rise+(report.Total-old.Total)/elapsed, total+report.Total
 		}

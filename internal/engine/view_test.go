@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/topk"
 )
@@ -23,6 +24,19 @@ func TestOfTwoOverlappingPlansTheLaterStands(t *testing.T) {
 		}
 		if v.memory != plans[1] {
 			t.Errorf("after finishing in the order %v, the view has τ = %d", finished, v.memory.Tau)
+		}
+	}
+}
+
+func TestAStandingViewIsSavedAtOnceWhenItGainsABranch(t *testing.T) {
+	v := newView(viewKey{})
+	v.standing = true
+	for i, name := range []string{"a", "a", "b"} {
+		v.saved = time.Now()
+		in := &inquiry{start: time.Now(), roster: fleet.Selection{Members: []*fleet.Member{{Name: name}}}}
+		v.learn(in, nil, topk.Lesson{Reports: []*topk.Report{{}}})
+		if due := v.saved.IsZero(); due != (i != 1) {
+			t.Errorf("after report %d, from %s: due at once is %v", i, name, due)
 		}
 	}
 }
