@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,6 +56,8 @@ type Fleet struct {
 	listener *link.Listener
 	closing  sync.Once
 	changes  chan struct{}
+	// accepted counts connections. On a long link a branch says hello a second after it is counted here.
+	accepted atomic.Int64
 
 	// mu is never held together with a branch's.
 	mu sync.Mutex
@@ -123,6 +126,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("accept a branch: %w", err)
 		}
+		f.accepted.Add(1)
 		running.Go(func() { newSession(f.branch(conn.Name()), conn).run(ctx) })
 	}
 }

@@ -284,6 +284,8 @@ func TestWhenANewCoordinatorHasSettled(t *testing.T) {
 		{"a straggler may yet come", roll{2400, 1, 1}, 4 * second, 2 * second, false},
 		{"most have yet to notice the restart", roll{2400, 2000, 2000}, 6 * second, 4 * second, false},
 		{"one of three died with the coordinator", roll{3, 1, 1}, 10 * second, 9 * second, true},
+		{"the first may be on their way", roll{3, 3, 0}, 3 * second, 3 * second, false},
+		{"nobody has been started", roll{3, 3, 0}, 4 * second, 4 * second, true},
 		{"one of three was down long before", roll{3, 1, 0}, 2 * second, 2 * second, true},
 	} {
 		if got := c.settled(c.age, c.quiet); got != c.want {

@@ -56,6 +56,9 @@ func (r roll) settled(age, quiet time.Duration) bool {
 	switch {
 	case r.absent == 0 || age >= settleLimit:
 		return true
+	case r.expected == 0 && r.absent == r.branches:
+		// Nobody has come yet, and on a long link the first handshake and hello take that long.
+		return quiet >= 2*settleQuiet
 	case r.expected == 0 || age >= settlePatience:
 		return quiet >= settleQuiet
 	}
@@ -92,10 +95,11 @@ func (f *Fleet) settle(ctx context.Context, started time.Time) {
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
 	var before roll
+	var accepted int64
 	for arrived := started; sleep(ctx, rollEvery); {
 		now := f.callRoll(started, expectedSince)
-		if now != before {
-			before, arrived = now, time.Now()
+		if n := f.accepted.Load(); now != before || n != accepted {
+			before, accepted, arrived = now, n, time.Now()
 		}
 		if now.settled(time.Since(started), time.Since(arrived)) {
 			f.mu.Lock()
