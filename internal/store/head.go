@@ -61,7 +61,9 @@ func (t *tally) candidates(p *Snapshot, threshold uint64) (slots []uint32, ok bo
 	if h == nil {
 		depth := min(max(levels.Above(0)/deepShare, 2*needed, 256), p.store.opts.limits.headSlots)
 		h = &head{floor: deepest(depth), room: depth}
-		slots, err = t.fill(p, h)
+		if slots, err = t.inherit(p, h, threshold); slots == nil && err == nil {
+			slots, err = t.fill(p, h)
+		}
 	} else {
 		slots, err = t.refresh(p, h)
 	}
@@ -143,6 +145,71 @@ func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 	return t.finish(s, h, slots, err)
 }
 
+// inherit makes a new head for a prefix out of one for all keys, which spares a
+// scan. It may raise h's floor, but not above threshold. It returns nil if there
+// is no such head.
+func (t *tally) inherit(p *Snapshot, h *head, threshold uint64) ([]uint32, error) {
+	s, key := p.store, t.tallyKey
+	key.prefix = ""
+	var all *tally
+	if err := p.read(func() { all = s.tallies.all[key] }); err != nil || all == nil || all == t {
+		return nil, err
+	}
+	all.build.Lock()
+	defer all.build.Unlock()
+	var wide []uint32
+	err := p.write(func() {
+		if s.tallies.all[key] != all { // it has stopped following updates
+			return
+		}
+		if from := all.useHead(min(threshold, max(h.floor, all.deepestFloor()))); from != nil {
+			h.floor, wide = max(h.floor, from.floor), from.slots
+			h.risen = t.keepAbove(s.rows, nil, from.risen, h.floor)
+			t.addHead(h)
+		}
+	})
+	if err != nil || wide == nil {
+		return nil, err
+	}
+	slots := []uint32{}
+	err = p.inChunks(wide, func(chunk []uint32) { slots = t.keepAbove(s.rows, slots, chunk, h.floor) })
+	if _, err = t.finish(s, h, slots, err); err != nil {
+		return nil, err
+	}
+	return t.refresh(p, h)
+}
+
+// deepestFloor returns the lowest floor of the tally's heads. The caller holds Store.mu.
+func (t *tally) deepestFloor() uint64 {
+	floor := uint64(math.MaxUint64)
+	for _, h := range t.heads {
+		floor = min(floor, h.floor)
+	}
+	return floor
+}
+
+// keepAbove appends those of slots that are selected and have a live value above
+// floor. The caller holds Store.mu.
+func (t *tally) keepAbove(r *rows, kept, slots []uint32, floor uint64) []uint32 {
+	var room [readSlots]uint32
+	var values [readSlots]uint64
+	for chunk := range slices.Chunk(slots, readSlots) {
+		members := room[:0]
+		for _, slot := range chunk {
+			if t.filter == nil || t.filter.has(slot) {
+				members = append(members, slot)
+			}
+		}
+		t.live(r, members, values[:])
+		for i, slot := range members {
+			if values[i] > floor {
+				kept = append(kept, slot)
+			}
+		}
+	}
+	return kept
+}
+
 // refresh merges a head's risen slots into the rest.
 func (t *tally) refresh(p *Snapshot, h *head) ([]uint32, error) {
 	r := p.store.rows
@@ -198,22 +265,10 @@ func (r *rows) search(slots []uint32, id item.ID) int {
 func (t *tally) narrow(p *Snapshot, wide *head, floor uint64) ([]uint32, error) {
 	r := p.store.rows
 	h := &head{floor: floor, room: wide.room}
-	var values [readSlots]uint64
-	keepAbove := func(kept, slots []uint32) []uint32 {
-		for chunk := range slices.Chunk(slots, readSlots) {
-			t.live(r, chunk, values[:])
-			for i, slot := range chunk {
-				if values[i] > floor {
-					kept = append(kept, slot)
-				}
-			}
-		}
-		return kept
-	}
 	current := false
 	err := p.write(func() {
 		if current = slices.Contains(t.heads, wide); current {
-			h.risen = keepAbove(nil, wide.risen)
+			h.risen = t.keepAbove(r, nil, wide.risen, floor)
 			t.addHead(h)
 		}
 	})
@@ -221,7 +276,7 @@ func (t *tally) narrow(p *Snapshot, wide *head, floor uint64) ([]uint32, error) 
 		return wide.slots, err
 	}
 	slots := []uint32{}
-	err = p.inChunks(wide.slots, func(chunk []uint32) { slots = keepAbove(slots, chunk) })
+	err = p.inChunks(wide.slots, func(chunk []uint32) { slots = t.keepAbove(r, slots, chunk, floor) })
 	return t.finish(p.store, h, slots, err)
 }
 
