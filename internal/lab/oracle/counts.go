@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/fernway/treetop/internal/lab/workload"
 )
@@ -9,13 +10,14 @@ import (
 // blockRanks is how many ranks share a peak.
 const blockRanks = 64
 
-// counts are the sums of a run of one branch's batches.
+// counts are the sums of one branch's batches since+1 to seq.
 type counts struct {
-	workload *workload.Workload
-	branch   int
-	seq      uint64
-	shelves  []shelfCounts
-	rows     []workload.Update
+	mu         sync.Mutex
+	workload   *workload.Workload
+	branch     int
+	since, seq uint64
+	shelves    []shelfCounts // empty before the first seek
+	rows       []workload.Update
 }
 
 type shelfCounts struct {
@@ -27,7 +29,7 @@ type shelfCounts struct {
 // restart empties the counts, and makes since+1 the next batch to add.
 func (c *counts) restart(since uint64) {
 	shelves := c.workload.Branches[c.branch].Shelves
-	c.seq = since
+	c.since, c.seq = since, since
 	c.shelves = slices.Grow(c.shelves[:0], len(shelves))[:len(shelves)]
 	for i, shelf := range shelves {
 		s := &c.shelves[i]
@@ -36,19 +38,32 @@ func (c *counts) restart(since uint64) {
 	}
 }
 
-// advance adds the batches up to seq.
-func (c *counts) advance(seq uint64) {
-	for ; c.seq < seq; c.seq++ {
-		c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, c.seq+1)
-		for _, u := range c.rows {
-			shelf := 0
-			for c.shelves[shelf].catalogue != u.Item.Catalogue() {
-				shelf++
-			}
-			v := &c.shelves[shelf].values[u.Item.Rank()]
-			v[0] += u.Values[0]
-			v[1] += u.Values[1]
+// seek makes the counts those of a span, by adding batches or taking them back.
+func (c *counts) seek(span Span) {
+	if len(c.shelves) == 0 || c.since != span.Since {
+		c.restart(span.Since)
+	}
+	for ; c.seq < span.Seq; c.seq++ {
+		c.apply(c.seq+1, 1)
+	}
+	for ; c.seq > max(span.Seq, c.since); c.seq-- {
+		c.apply(c.seq, minus)
+	}
+}
+
+// minus is -1, modulo 2^64.
+const minus = ^uint64(0)
+
+func (c *counts) apply(batch, sign uint64) {
+	c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, batch)
+	for _, u := range c.rows {
+		shelf := 0
+		for c.shelves[shelf].catalogue != u.Item.Catalogue() {
+			shelf++
 		}
+		v := &c.shelves[shelf].values[u.Item.Rank()]
+		v[0] += sign * u.Values[0]
+		v[1] += sign * u.Values[1]
 	}
 }
 

@@ -62,12 +62,22 @@ type Replayer struct {
 	workload *workload.Workload
 	branches []int
 	acked    func(time.Time) []uint64
+	// kept holds, if there are few branches, each one's counts as the last replay
+	// left them. A check then costs as much after hours of traffic as after minutes.
+	kept []counts
 }
+
+// maxKept is the most branches for which a Replayer keeps counts, at 16 bytes a key.
+const maxKept = 16
 
 // NewReplayer returns the ledger of some branches. acked is the Acknowledged
 // method of the feed that has those branches as its targets.
 func NewReplayer(w *workload.Workload, branches []int, acked func(time.Time) []uint64) *Replayer {
-	return &Replayer{w, branches, acked}
+	r := &Replayer{workload: w, branches: branches, acked: acked}
+	if len(branches) <= maxKept {
+		r.kept = make([]counts, len(branches))
+	}
+	return r
 }
 
 // Branches implements Ledger.
@@ -92,10 +102,17 @@ func (r *Replayer) eachBranch(ctx context.Context, f func(worker, i int, c *coun
 	var wg sync.WaitGroup
 	for worker := range workers() {
 		wg.Go(func() {
-			c := &counts{workload: r.workload}
+			c := new(counts)
 			for i := int(next.Add(1) - 1); i < len(r.branches) && ctx.Err() == nil; i = int(next.Add(1) - 1) {
-				c.branch = r.branches[i]
+				if r.kept != nil {
+					c = &r.kept[i]
+				} else {
+					c.shelves = c.shelves[:0]
+				}
+				c.mu.Lock()
+				c.workload, c.branch = r.workload, r.branches[i]
 				f(worker, i, c)
+				c.mu.Unlock()
 			}
 		})
 	}
@@ -117,8 +134,7 @@ func (r *Replayer) Search(ctx context.Context, searches []Search) ([][]workload.
 		var items []workload.Item
 		var key []byte
 		for since, seq := range ends {
-			c.restart(since)
-			c.advance(seq)
+			c.seek(Span{since, seq})
 			c.findPeaks()
 			for n, s := range searches {
 				if s.Spans[i].Since != since || found[n].full() {
@@ -169,16 +185,15 @@ func (r *Replayer) Tally(ctx context.Context, tallies []Tally) ([]Totals, error)
 		for n, t := range tallies {
 			for row, spans := range t.Spans {
 				if s := spans[i]; !s.empty() && len(t.Items) > 0 {
-					stops = append(stops, stop{s.Since, n, row, ^uint64(0)}, stop{s.Seq, n, row, 1})
+					stops = append(stops, stop{s.Since, n, row, minus}, stop{s.Seq, n, row, 1})
 					first = min(first, s.Since)
 				}
 			}
 		}
 		stops = slices.DeleteFunc(stops, func(s stop) bool { return s.seq == first })
 		slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(a.seq, b.seq) })
-		c.restart(first)
 		for _, s := range stops {
-			c.advance(s.seq)
+			c.seek(Span{first, s.seq})
 			c.addTo(parts[worker][s.tally][s.row], tallies[s.tally], s.sign)
 		}
 	})
