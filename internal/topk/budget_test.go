@@ -37,3 +37,27 @@ func TestTheWaitThatIsQuotedSuffices(t *testing.T) {
 		t.Fatalf("%s\nand now it asks for %.0f s", story, budget)
 	})
 }
+
+// Ceilings prove nothing here, so every fingerprint survives to the last round,
+// and needs its key. That must not cost several times what listing the ids would have.
+func TestFlatDataCostsLittleMoreThanItsList(t *testing.T) {
+	const items, rate = 10_000, 6000
+	for _, branches := range []int{4, 12} {
+		r := rand.New(rand.NewPCG(1, 2))
+		var sites []*site
+		for b := range branches {
+			counts := map[string]uint64{}
+			for i := range items {
+				counts[fmt.Sprintf("/flat/%040d", i)] = 900 + r.Uint64N(200)
+			}
+			sites = append(sites, newSite(fmt.Sprint("b", b), counts))
+			sites[b].reporter.pageBytes = pageBytes
+		}
+		v := &view{reports: make([]*Report, branches)}
+		members := v.branches(sites, func() Link { return Link{RTT: .5, Up: rate, Down: rate, Share: 1} })
+		a := NewAdaptive(100, testSecret, members, Options{Budget: 2.5 * items * entryBytes / rate})
+		if !newRun(a.Question, sites, 1, 0).finish(t).Exact {
+			t.Errorf("%d branches: over a budget of %.0f s, and asks for %.0f s", branches, a.Budget, a.Needed())
+		}
+	}
+}

@@ -81,8 +81,7 @@ func (p *Adaptive) askToClose() *Round {
 	if partial || hopeless {
 		survivors = survivors[:best]
 	}
-	keys := p.newKeyOrders()
-	keys.forSurvivors(survivors, slack)
+	keys := p.survivorKeys(survivors, slack)
 	opening, listing := p.openingCost(len(survivors), keys), p.listingCost(true)
 	switch {
 	case partial:
@@ -174,7 +173,7 @@ func (p *Adaptive) counters() (sum float64) {
 func (p *Adaptive) listingCost(wholeKeys bool) cost {
 	each := float64(entryBytes)
 	if wholeKeys {
-		each = keyBytes
+		each = p.keySize()
 	}
 	return func(l Link, b int) float64 { return l.seconds(0, each*p.size(b)) }
 }
@@ -182,7 +181,7 @@ func (p *Adaptive) listingCost(wholeKeys bool) cost {
 // openingCost supposes that a branch holds as large a part of the survivors as
 // of the named items, and as many strangers under them as chance gives.
 func (p *Adaptive) openingCost(survivors int, keys *keyOrders) cost {
-	n := float64(survivors)
+	n, keySize := float64(survivors), p.keySize()
 	return func(l Link, b int) float64 {
 		values, held := p.branches[b].report.values, 0
 		sample := values[:min(len(values), 64)]
@@ -192,6 +191,6 @@ func (p *Adaptive) openingCost(survivors int, keys *keyOrders) cost {
 			}
 		}
 		entries := n*float64(held)/float64(max(1, len(sample))) + n*p.size(b)/float64(int(1)<<p.Bits)
-		return l.seconds(setBytes(n, p.Bits), entryBytes*min(entries, p.size(b))+float64(keyBytes*len(keys.fps[b])))
+		return l.seconds(setBytes(n, p.Bits), entryBytes*min(entries, p.size(b))+keySize*float64(len(keys.fps[b])))
 	}
 }

@@ -33,7 +33,7 @@ func appendEntry(to *wire.Entries, t Table, id item.ID, value uint64, wholeKeys 
 		return 0, errNoKey
 	}
 	to.Keys = append(to.Keys, []byte(key))
-	return len(key) + 6, nil
+	return len(key) + keyOverhead, nil
 }
 
 // readEntries decodes a message, and checks that its ids rise and that its values are in range.

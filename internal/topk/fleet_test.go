@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -50,7 +51,9 @@ func (t table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 }
 
 func (t table) Under(fp item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
-	return t.where(func(e entry) bool { return e.id.Fingerprint(bits) == fp })
+	from := sort.Search(len(t), func(i int) bool { return t[i].id.Fingerprint(bits) >= fp })
+	to := sort.Search(len(t), func(i int) bool { return t[i].id.Fingerprint(bits) > fp })
+	return t[from:to].Above(0)
 }
 
 func (t table) find(id item.ID) entry {

@@ -15,6 +15,10 @@ const (
 	unpagedKeys = 4000
 	// fairKeys is how many keys a branch is asked for while other holders are spared.
 	fairKeys = 16
+	// spreadKeys is how many survivors' keys one branch may be asked for before another way is looked for.
+	spreadKeys = 500
+	// keyOverhead is a key's framing and its value.
+	keyOverhead = 6
 )
 
 // key returns an item's key, or "" if it is unknown.
@@ -113,14 +117,23 @@ func (o *keyOrders) fromListers() {
 // known for sure. Branches with a ceiling there are asked, for the items above
 // their thresholds, until the excess of those not asked is below the slack.
 // Then an item whose key nobody sends is below τ.
-func (o *keyOrders) forSurvivors(survivors []peak, slack uint64) {
+//
+// The fastest are asked first. If spread, each part of the survivors starts at
+// another branch instead: without skew the same few would send every key.
+func (o *keyOrders) forSurvivors(survivors []peak, slack uint64, spread bool) {
 	survivors = slices.SortedFunc(slices.Values(survivors), func(a, b peak) int { return cmp.Compare(a.fp, b.fp) })
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	// Each survivor is looked up at up to every branch, so the work is shared out.
+	done := 0
 	for left := range slices.Chunk(survivors, len(survivors)/16+16) {
+		turns := o.fastest
+		if spread {
+			turns = o.fastestFrom(float64(done) / float64(len(survivors)))
+		}
+		done += len(left)
 		wg.Go(func() {
-			for _, b := range o.fastest {
+			for _, b := range turns {
 				c, kept := o.branches[b].report.cover, left[:0]
 				for _, s := range left {
 					if excess := c.excess(s.fp); excess > 0 {
@@ -138,6 +151,46 @@ func (o *keyOrders) forSurvivors(survivors []peak, slack uint64) {
 		})
 	}
 	wg.Wait()
+}
+
+// fastestFrom rotates the fastest, so that those with that part of all the links' rates come last.
+func (o *keyOrders) fastestFrom(part float64) []int {
+	var skip float64
+	for _, b := range o.fastest {
+		skip += part * o.branches[b].Link.Up
+	}
+	first := 0
+	for ; first < len(o.fastest) && skip >= o.branches[o.fastest[first]].Link.Up; first++ {
+		skip -= o.branches[o.fastest[first]].Link.Up
+	}
+	return slices.Concat(o.fastest[first:], o.fastest[:first])
+}
+
+// survivorKeys orders the keys under survivors in whichever way ends sooner.
+func (p *Adaptive) survivorKeys(survivors []peak, slack uint64) *keyOrders {
+	keys := p.newKeyOrders()
+	if keys.forSurvivors(survivors, slack, false); keys.most() <= spreadKeys {
+		return keys
+	}
+	spread := p.newKeyOrders()
+	spread.forSurvivors(survivors, slack, true)
+	if p.slowest(p.openingCost(len(survivors), spread)) < p.slowest(p.openingCost(len(survivors), keys)) {
+		return spread
+	}
+	return keys
+}
+
+// keySize estimates a key on the wire by those that this question has seen.
+func (p *Adaptive) keySize() float64 {
+	sum, count := keyBytes, 1
+	for _, keys := range []map[item.ID]string{p.keys, p.Memory.keys} {
+		for _, key := range keys {
+			if key != "" {
+				sum, count = sum+len(key)+keyOverhead, count+1
+			}
+		}
+	}
+	return float64(sum) / float64(count)
 }
 
 // most returns the largest number of fingerprints ordered from one branch.
