@@ -83,7 +83,7 @@ type limits struct {
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 12 << 20, keyFiles: 48,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, tallies: 256, tallyBytes: 24 << 20, baselineBytes: 80 << 20,
+	headSlots: 1 << 18, tallies: 256, tallyBytes: 24 << 20, baselineBytes: 72 << 20,
 	retry: time.Second,
 }
 

@@ -216,38 +216,24 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// A subject is a way to store counters, as far as the targets need one.
-type subject interface {
-	apply(fill func(adder)) error
-	pin() (release func())
-	// largest pins a snapshot and reads at least its n largest values.
-	largest(sel item.Selection, n int) (read int)
-	// checkpoint starts the subject's heaviest routine writing.
-	checkpoint()
-	close()
-}
-
-type storeSubject struct {
+// A subject is the store that is being measured.
+type subject struct {
 	*Store
-	clock *clock
 }
 
-func openSubject(dir string, c *clock) storeSubject {
-	return storeSubject{must(Open(Options{Dir: dir, Secret: testSecret, Now: c.now})), c}
+func openSubject(dir string, c *clock) subject {
+	return subject{must(Open(Options{Dir: dir, Secret: testSecret, Now: c.now}))}
 }
 
-func (s storeSubject) apply(fill func(adder)) error {
+func (s subject) apply(fill func(adder)) error {
 	b := s.NewBatch("", 0)
 	fill(b.Add)
 	_, err := s.Apply(context.Background(), b)
 	return err
 }
 
-func (s storeSubject) pin() func() { return s.Pin().Close }
-func (s storeSubject) checkpoint() { s.clock.Add(hour) }
-func (s storeSubject) close()      { s.Close() }
-
-func (s storeSubject) largest(sel item.Selection, n int) (read int) {
+// largest pins a snapshot and reads at least its n largest values.
+func (s subject) largest(sel item.Selection, n int) (read int) {
 	p := s.Pin()
 	defer p.Close()
 	table := must(p.Select(sel))
@@ -277,14 +263,9 @@ func benchSelection(i int) item.Selection {
 }
 
 func BenchmarkTargets(b *testing.B) {
-	c := newClock()
-	measureTargets(b, func(dir string) subject { return openSubject(dir, c) })
-}
-
-func measureTargets(b *testing.B, open func(dir string) subject) {
-	dir, t := b.TempDir(), traffic{*benchKeys}
-	s := open(dir)
-	defer func() { s.close() }()
+	dir, t, c := b.TempDir(), traffic{*benchKeys}, newClock()
+	s := openSubject(dir, c)
+	defer func() { s.Close() }()
 	disk := func() float64 { return folderMB(dir, "") }
 	steadily := func(length time.Duration) { paced(b, 10, length, func() error { return s.apply(t.requests(300)) }) }
 
@@ -306,9 +287,9 @@ func measureTargets(b *testing.B, open func(dir string) subject) {
 	report("peak ingest (≥ 500,000/s)", "%.0f a second", float64(updates)/took.Seconds())
 	report("disk (≤ 700 MB, not growing)", "at most %.0f MB, then %.0f MB, over %d M updates", peakDisk[0], peakDisk[1], updates/1e6)
 
-	s.close()
+	s.Close()
 	debug.FreeOSMemory() // as a new process would start
-	report("opening (≤ 5 s)", "%.2f s", timed(func() { s = open(dir) }).Seconds())
+	report("opening (≤ 5 s)", "%.2f s", timed(func() { s = openSubject(dir, c) }).Seconds())
 
 	ask := func(what string, sel item.Selection, n int) {
 		var read int
@@ -343,8 +324,7 @@ func measureTargets(b *testing.B, open func(dir string) subject) {
 	before := ownMB()
 	pinned := highest(ownMB, func() {
 		for range 64 {
-			release := s.pin()
-			defer release()
+			defer s.Pin().Close()
 			for range 5 {
 				must(0, s.apply(t.requests(300)))
 				time.Sleep(94 * time.Millisecond)
@@ -361,7 +341,7 @@ func measureTargets(b *testing.B, open func(dir string) subject) {
 	})
 	resident := highest(ownMB, func() {
 		defer repeating(100*time.Millisecond, question)()
-		defer repeating(2*time.Second, s.checkpoint)()
+		defer repeating(2*time.Second, func() { c.Add(hour) })() // each brings a mark and a checkpoint
 		acks = paced(b, 100, 20*time.Second, func() error { return s.apply(t.requests(30)) })
 	})
 	report("ack p99 in checkpoints (≤ fsync + 10 ms)", "%.1f ms, worst %.1f; a bare fsync's %.1f", p99(acks), millis(acks[len(acks)-1]), p99(bare))
@@ -373,7 +353,7 @@ func measureTargets(b *testing.B, open func(dir string) subject) {
 func BenchmarkWindows(b *testing.B) {
 	dir, t, c := b.TempDir(), traffic{*benchKeys}, newClock()
 	s := openSubject(dir, c)
-	defer func() { s.close() }()
+	defer func() { s.Close() }()
 	now := int64(0)
 	for ; now < (dailyMarks+1)*24+23; c.Store(at(now) + 10) {
 		hours := int64(1)
@@ -388,12 +368,13 @@ func BenchmarkWindows(b *testing.B) {
 	settle(s.Store)
 	report("disk for marks (≤ 2,000 MB)", "%.0f MB in %d marks", folderMB(dir, markKind), len(s.ledger.Marks))
 
-	s.close()
+	s.Close()
 	debug.FreeOSMemory()
 	s = openSubject(dir, c)
 	ask := func(what string, sel item.Selection) {
 		first := timed(func() { s.largest(sel, 10_000) })
-		must(0, s.apply(t.requests(60*updatesPerSecond)))
+		settle(s.Store) // a real minute is long beside a checkpoint, and this one is not
+		inParallel(b, 600, func(int) error { return s.apply(t.requests(updatesPerSecond / 10)) })
 		var read int
 		again := timed(func() { read = s.largest(sel, 10_000) })
 		report(what, "%d in %.0f ms at first, %.2f ms a minute later", read, millis(first), millis(again))
