@@ -19,7 +19,7 @@ import (
 func BenchmarkNewPrefix(b *testing.B) {
 	dir, t := b.TempDir(), traffic{*benchKeys}
 	s := openSubject(dir, newClock())
-	defer s.close()
+	defer s.Close()
 	t.pass(b, s.apply, 24, 1)
 	time.Sleep(3 * time.Second) // for the last checkpoint
 	s.warm()
