@@ -56,8 +56,3 @@ under a pinned snapshot, and so on. They caught 12. One survivor left out the sy
 between a rename and its sync, and then a power loss, which random faults hardly ever line up. `TestFailureThenPowerLoss`
 now tries that at every operation, and catches it. The other wrote over a failed write in place, and still passes; its
 plainer form, going on in the segment as if nothing had failed, is caught.
-
-## What we left
-
-One body of 32 MiB can hold millions of tiny rows, and a batch keeps 40 bytes for each. That is bounded, but at about 1 GB
-([32](32-ingest.md)).
