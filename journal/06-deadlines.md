@@ -32,4 +32,7 @@ with no way to prove the estimate wrong.
 Silence alone lets a link that has just collapsed trickle for ever. One did, and a familiar question waited 20.9 s. The test for stragglers now runs
 during a round too (`81d2a91`). We chose that over a cap on duration, which would drop healthy branches that are only queueing behind other questions.
 
+A link that missed its heartbeats used to end its call at once. Under k = 1,000 on `disjoint`, two starved processes of 2,400 did so for a moment, in two
+runs of three, and cost the exact answer. Such a call is now merely overdue, and is stretched with the wave like any other.
+
 With `wait` we first gave up after 10 s of silence. But someone who asks to wait 30 s means it, so now only a lost connection ends the wait (`7ce0e77`).

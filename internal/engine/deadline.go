@@ -64,7 +64,6 @@ const (
 	// overdue calls are given up once the wave has lasted twice as long as it took to thin out.
 	overdue
 	tooLate
-	gone
 )
 
 // A watched call is what the rules need to know of one.
@@ -81,13 +80,11 @@ func (l limits) judge(now time.Time, c watched) verdict {
 	switch {
 	case now.Before(l.waitUntil):
 		return keepWaiting
-	case c.stats.Silent:
-		return gone
 	case now.After(l.end) && now.Sub(c.roundStart) > leastRound:
 		return tooLate
 	}
 	patience := max(leastPatience, c.stats.RTT+beyondRTT)
-	if c.paged {
+	if c.paged && !c.stats.Silent {
 		patience = max(patience, pagedPatience)
 	}
 	lastSign := c.since
@@ -100,7 +97,7 @@ func (l limits) judge(now time.Time, c watched) verdict {
 	switch silence := now.Sub(lastSign); {
 	case silence > patience+crowdGrace:
 		return tooLate
-	case silence > patience, now.Sub(c.roundStart) > patience && l.pace.straggles(c.stats, c.nominalKbps):
+	case silence > patience, c.stats.Silent, now.Sub(c.roundStart) > patience && l.pace.straggles(c.stats, c.nominalKbps):
 		return overdue
 	}
 	return keepWaiting

@@ -37,11 +37,12 @@ func TestWhenToGiveUpOnACall(t *testing.T) {
 		{"still sending, past the budget", 31, 0, func(c *watched) { c.progress.Heard = at(31) }, tooLate},
 		{"the last round gets its chance", 31, 0, func(c *watched) { c.roundStart, c.since = at(30), at(30) }, keepWaiting},
 		{"a list that was held back", 20, 0, func(c *watched) { c.paged, c.since, c.progress.Heard = true, at(10), at(1) }, keepWaiting},
-		{"known to be down", 1.4, 0, func(c *watched) { c.stats.Silent = true }, gone},
+		{"heartbeats have stopped", 1.4, 0, func(c *watched) { c.stats.Silent, c.progress.Heard = true, at(1) }, overdue},
+		{"and in a list", 4.4, 0, func(c *watched) { c.stats.Silent, c.paged = true, true }, tooLate},
 		{"asked to wait", 29, 30, nil, keepWaiting},
 		{"the wait is over", 31, 30, nil, tooLate},
 		{"a pause within the wait", 15, 30, func(c *watched) { c.stats.Silent = true }, keepWaiting},
-		{"a pause that outlasts the wait", 31, 30, func(c *watched) { c.stats.Silent = true }, gone},
+		{"a pause that outlasts the wait", 31, 30, func(c *watched) { c.stats.Silent = true }, tooLate},
 	} {
 		call := watched{roundStart: start, since: start, requestBytes: 80, nominalKbps: 128, stats: link.Stats{
 			RTT: 600 * time.Millisecond, Up: 16e3, Down: 16e3, DownCredit: 1e5, Share: .5, LastHeard: start,

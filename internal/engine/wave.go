@@ -146,24 +146,22 @@ func (w *wave) converse(ctx context.Context, x *exchange, start time.Time) error
 
 // giveUp cancels the calls that are no longer worth waiting for.
 func (w *wave) giveUp(open map[*exchange]bool, start, now time.Time, overdueToo bool) {
-	late := &fleet.Absence{Reason: client.Late, Detail: "it did not answer in the time that its link warrants"}
 	for x := range open {
 		call, due := x.call.Load(), time.Duration(x.due.Load())
 		if call == nil || due < 0 {
 			continue
 		}
-		switch w.limits.judge(now, watched{
-			roundStart: start, since: start.Add(due), requestBytes: call.Sent(), nominalKbps: w.members[x.b].Kbps, paged: w.paged,
-			stats: w.members[x.b].Stats(), progress: call.Progress(),
-		}) {
-		case overdue:
-			if overdueToo {
-				x.cancel(late)
-			}
-		case tooLate:
-			x.cancel(late)
-		case gone:
+		member := w.members[x.b]
+		c := watched{
+			roundStart: start, since: start.Add(due), requestBytes: call.Sent(), nominalKbps: member.Kbps, paged: w.paged,
+			stats: member.Stats(), progress: call.Progress(),
+		}
+		switch verdict := w.limits.judge(now, c); {
+		case verdict == keepWaiting, verdict == overdue && !overdueToo:
+		case c.stats.Silent:
 			x.cancel(&fleet.Absence{Reason: client.Unreachable, Detail: "it fell silent during the question"})
+		default:
+			x.cancel(&fleet.Absence{Reason: client.Late, Detail: "it did not answer in the time that its link warrants"})
 		}
 	}
 }
