@@ -42,6 +42,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 				return usagef("--alpha must be above 0 and at most 1, not %v", config.Alpha)
 			case !(config.LinkShare > 0 && config.LinkShare <= 1):
 				return usagef("--link-share must be above 0 and at most 1, not %v", config.LinkShare)
+			case config.PacketRate < 1000:
+				return usagef("--packet-rate must be at least 1000, not %d", config.PacketRate)
 			}
 			if err := f.prepare(cmd); err != nil {
 				return err
@@ -76,6 +78,7 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.StringVar(&config.Plan, "plan", engine.Adaptive, "adaptive, or tput: the published algorithm, as a yardstick")
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
+	flags.IntVar(&config.PacketRate, "packet-rate", link.DefaultPacketRate, "the most packets a second to send to all branches together; lower it if this host's network drops bursts")
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return cmd
 }

@@ -45,9 +45,10 @@ type Config struct {
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
 	Hour, Retention time.Duration
-	// Plan, Alpha and LinkShare take the engine's and the link's defaults when zero.
+	// Plan, Alpha, LinkShare and PacketRate take the engine's and the link's defaults when zero.
 	Plan             string
 	Alpha, LinkShare float64
+	PacketRate       int
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -101,7 +102,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
-		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Share: config.LinkShare,
+		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Share: config.LinkShare, PacketRate: config.PacketRate,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})

@@ -42,6 +42,8 @@ type Config struct {
 	Hello *wire.Hello
 	// Share is the part of each link to take; 0 means link.DefaultShare.
 	Share float64
+	// PacketRate is as in link.ListenConfig.
+	PacketRate int
 	// Now is the clock that branches' clocks are compared with; nil means time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -93,7 +95,7 @@ func New(config Config) (*Fleet, error) {
 	}
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
-		Identity: config.Identity, Admit: f.admit, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
+		Identity: config.Identity, Admit: f.admit, Share: config.Share, PacketRate: config.PacketRate, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen for branches: %w", err)

@@ -32,7 +32,9 @@ type ListenConfig struct {
 	Admit func(name string, cert *x509.Certificate) (kbps int, err error)
 	// Share is the part of each link that all coordinators together may take
 	// over any 20 s, each way; 0 means DefaultShare.
-	Share      float64
+	Share float64
+	// PacketRate limits the packets sent each second to all branches together; 0 means DefaultPacketRate.
+	PacketRate int
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -54,7 +56,7 @@ type Listener struct {
 
 // Listen opens a UDP address to branches.
 func Listen(addr string, config ListenConfig) (*Listener, error) {
-	socket, err := openSharedSocket(addr)
+	socket, err := openSharedSocket(addr, cmp.Or(config.PacketRate, DefaultPacketRate))
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ func TestSharedSocketReachesEitherFamily(t *testing.T) {
 			continue
 		}
 		defer peer.Close()
-		socket := must(openSharedSocket(test.listen)).(*sharedSocket)
+		socket := must(openSharedSocket(test.listen, DefaultPacketRate)).(*sharedSocket)
 		defer socket.Close()
 		if n, _, err := socket.WriteMsgUDP([]byte("hello"), nil, peer.LocalAddr().(*net.UDPAddr)); n != 5 || err != nil {
 			t.Fatalf("%+v: wrote %d bytes with error %v", test, n, err)

@@ -60,7 +60,7 @@ func TestWaves(t *testing.T) {
 	}
 	switch {
 	case *emulateWaves:
-		network, socket := emulator.New(*waveSeed), must(openSharedSocket("127.0.0.1:0"))
+		network, socket := emulator.New(*waveSeed), must(openSharedSocket("127.0.0.1:0", DefaultPacketRate))
 		defer network.Close()
 		for i := range links {
 			line := must(network.Add(links[i].shape, []string{socket.LocalAddr().String()}))
