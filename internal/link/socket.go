@@ -14,6 +14,8 @@ const (
 	DefaultPacketRate = 100_000
 	// packetsAtOnce is half of the usual queue of a network interface.
 	packetsAtOnce = 500
+	// receiveBuffer holds a wave's replies while the reader waits for a core.
+	receiveBuffer = 32 << 20
 )
 
 // A sharedSocket lets many connections send at once. Go makes the writers of a
@@ -37,6 +39,7 @@ func openSharedSocket(addr string, packetRate int) (net.PacketConn, error) {
 		return nil, err
 	}
 	socket := conn.(*net.UDPConn)
+	_ = socket.SetReadBuffer(receiveBuffer) // the system's limit may be lower
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())

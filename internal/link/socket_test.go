@@ -3,6 +3,7 @@ package link
 import (
 	"net"
 	"testing"
+	"time"
 )
 
 func TestSharedSocketReachesEitherFamily(t *testing.T) {
@@ -22,5 +23,21 @@ func TestSharedSocketReachesEitherFamily(t *testing.T) {
 		if n, _, err := peer.ReadFrom(got); err != nil || string(got[:n]) != "hello" {
 			t.Errorf("%+v: read %q with error %v", test, got[:n], err)
 		}
+	}
+}
+
+func TestSharedSocketSpreadsABurst(t *testing.T) {
+	const packetRate, beyondBurst = 1000, 200
+	socket := must(openSharedSocket("127.0.0.1:0", packetRate)).(*sharedSocket)
+	defer socket.Close()
+	began := time.Now()
+	for range packetsAtOnce + beyondBurst {
+		if _, _, err := socket.WriteMsgUDP([]byte("hello"), nil, socket.LocalAddr().(*net.UDPAddr)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// A busy machine can only make it longer.
+	if took, least := time.Since(began), (beyondBurst-1)*time.Second/packetRate; took < least {
+		t.Errorf("the packets left in %v, under %v", took, least)
 	}
 }
