@@ -11,7 +11,7 @@ import (
 
 const (
 	// DefaultPacketRate is how many packets a second a coordinator sends at most.
-	DefaultPacketRate = 100_000
+	DefaultPacketRate = 70_000
 	// packetsAtOnce is half of the usual queue of a network interface.
 	packetsAtOnce = 500
 	// receiveBuffer holds a wave's replies while the reader waits for a core.
