@@ -42,6 +42,9 @@ On `drifting`, 92% took one round and the rest two, 1.7 s at worst. A flash crow
   the p99. Now a flight waits only if the last set off within 80 ms (`9524ede`).
 - **"The first plan to finish wins."** At start-up the upkeep of an empty fleet overlapped the first real question and won, so asking again took
   three rounds. An outside test found it. The plan from the later snapshots now wins (`2a186c7`).
+- **Keeping the α of the first question.** On `disjoint` by requests that was 0.65, so the roll filled up at 1,400 names. A full roll kept the largest
+  items, but five fingerprints survived on the sum of two smaller ones, in every question. Of 1,010 questions 5.8% took two rounds, and the p99 was 1.78 s.
+  Now upkeep brings α back to 0.5, a survivor is always named, and a name stays while its fingerprint is crowded.
 - **Fast schedules with first-time questions in them.** At 15 times the reference load with two coordinators, first-time questions alone spent the
   128 Kb/s links' whole share, and the familiar median rose to 2.4 s. The coordinator refuses by work under way, not by link credit, so such a load
   makes it slow before it makes it say 429.

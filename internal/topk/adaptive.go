@@ -98,7 +98,8 @@ func NewAdaptive(k int, secret item.Secret, branches []Branch, options Options) 
 	return p
 }
 
-// maxNames bounds the roll of a view. Each name costs every link 16 bytes once.
+// maxNames bounds the names that a view takes on as a precaution; survivors may
+// double it. Each name costs every link 16 bytes once.
 func maxNames(k int) int { return min(12*k+200, 3*k+2000) }
 
 // FewRestarted is how many of so many branches can lose their bases and still

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // A view is the coordinator's memory, kept as package engine keeps it.
@@ -156,4 +158,19 @@ func TestAdaptiveAgreesWithBruteForce(t *testing.T) {
 			finish(p)
 		}
 	})
+}
+
+// A view names its survivors even when its roll is full, or it would open them in every question.
+func TestAFullRollStillTakesASurvivor(t *testing.T) {
+	p := NewAdaptive(5, testSecret, nil, Options{})
+	var ids []item.ID
+	for i := range maxNames(5) {
+		ids, p.lower = append(ids, item.ID{Hi: uint64(i)}), append(p.lower, 1000)
+	}
+	// It is smaller than every named item, and survived by sharing a fingerprint.
+	survivor := item.ID{Hi: 1 << 63}
+	p.roll, p.deepTau, p.tallies = newRoll(ids), 1000, []*tally{{entry: entry{id: survivor, value: 300}}}
+	if _, named := p.nextRoll().index(survivor); !named {
+		t.Error("the survivor was not named")
+	}
 }

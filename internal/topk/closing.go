@@ -98,7 +98,7 @@ func (p *Adaptive) askToClose() *Round {
 	keys.fromListers()
 	if p.Thorough && !last && !hopeless && !p.listedAll {
 		near := p.peaksAbove(p.near())
-		survivors = append(survivors, near[:min(len(near), maxNames(p.depth))]...)
+		survivors = append(survivors, near[:min(len(near), max(0, maxNames(p.depth)-len(p.roll.ids)))]...)
 	}
 	return p.askToOpen(survivors, keys)
 }

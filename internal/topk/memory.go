@@ -17,7 +17,7 @@ const (
 	// A name is idle when its item, if unnamed, would be below this share of the slack.
 	idleShare = 0.5
 	// Thresholds are split anew when α leaves this range.
-	lowAlpha, restingAlpha, highAlpha = 0.42, 0.5, 0.7
+	lowAlpha, restingAlpha, highAlpha = 0.42, 0.5, 0.58
 	// alphaStep limits a rise of α, so that nothing that was short of near can survive it.
 	alphaStep = 0.12
 	// rejoinCeilings is how many ceilings a branch sends when it has lost its base.
@@ -101,6 +101,7 @@ func (p *Adaptive) Lesson() Lesson {
 	names, slack := p.nextRoll(), p.slack(p.deepTau)
 	alpha := float64(p.floor) / float64(p.deepTau)
 	lesson.Unsettled = !names.equal(p.roll) || len(p.roll.ids) < maxNames(p.depth) && len(p.peaksAbove(share(max(1, slack), alarmShare))) > 0
+	lesson.Unsettled = lesson.Unsettled || lesson.Replanned && alpha > highAlpha
 	if p.Thorough && (alpha < lowAlpha || alpha > highAlpha) {
 		if retuned := p.retune(min(restingAlpha, alpha+alphaStep)); retuned != nil {
 			thresholds, changed, lesson.Unsettled = retuned, true, true
@@ -142,8 +143,12 @@ func (p *Adaptive) nextRoll() *roll {
 			kept = append(kept, c)
 		}
 	}
-	if len(idle) <= len(kept)/4+8 {
-		kept = append(kept, idle...)
+	worthAChange := len(idle) > len(kept)/4+8
+	for _, c := range idle {
+		// An item may be named only because others share its fingerprint.
+		if !worthAChange || p.excess(c.id.Fingerprint(p.Bits)) >= cut/2 {
+			kept = append(kept, c)
+		}
 	}
 	same := len(kept) == len(p.roll.ids)
 	slices.SortFunc(p.tallies, byTally)
@@ -157,7 +162,7 @@ func (p *Adaptive) nextRoll() *roll {
 		return p.roll
 	}
 	slices.SortStableFunc(kept, func(a, b candidate) int { return cmp.Compare(b.lower, a.lower) })
-	ids := make([]item.ID, min(len(kept), maxNames(p.depth)))
+	ids := make([]item.ID, min(len(kept), 2*maxNames(p.depth)))
 	for i := range ids {
 		ids[i] = kept[i].id
 	}

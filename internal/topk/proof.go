@@ -114,6 +114,14 @@ func (p *Adaptive) sum() {
 	p.peaks, p.below = findPeaks(p.covers, p.Bits, p.near())
 }
 
+// excess is a fingerprint's excess over all branches.
+func (p *Adaptive) excess(fp item.Fingerprint) (sum uint64) {
+	for _, c := range p.covers {
+		sum += c.excess(fp)
+	}
+	return sum
+}
+
 // absentExcess is the absent branches' part of a fingerprint's excess.
 func (p *Adaptive) absentExcess(absent []int, fp item.Fingerprint) (sum uint64) {
 	for _, b := range absent {

@@ -9,7 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// maxRoll bounds a roll that a peer sends. It is above maxNames(MaxK).
+// maxRoll bounds a roll that a peer sends. It is above 2 × maxNames(MaxK).
 const maxRoll = 1 << 16
 
 // A roll is the items that a report names. It never changes, and the reports of
