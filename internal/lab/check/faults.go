@@ -72,7 +72,7 @@ func (r *run) troublemakers() []troublemaker {
 	for i, c := range r.fleet.Coordinators {
 		coordinators = append(coordinators, &server{run: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
 	}
-	add(12*time.Second, func(ctx context.Context, rng *rand.Rand, kind Kind) {
+	add(24*time.Second/time.Duration(len(coordinators)), func(ctx context.Context, rng *rand.Rand, kind Kind) {
 		oneOf(rng, coordinators...).strike(ctx, rng, kind)
 	}, kill, kill, pause, wipe, rollBack, wrongClock)
 	if e := r.fleet.Etcd; e != nil {
