@@ -66,7 +66,7 @@ var plantedBugs = []struct {
 		{"store/mark.go", "			return 0, 0, ErrWindowLost\n", ""},
 	}},
 	{"marks the hour late", Windows, []Kind{kill}, []edit{
-		{"store/commit.go", "g.now = max(s.opts.Now().Unix(), 1)", "g.now = max(s.opts.Now().Add(-300*time.Millisecond).Unix(), 1)"},
+		{"store/commit.go", "stamp(max(s.opts.Now().Unix(), 1)", "stamp(max(s.opts.Now().Add(-300*time.Millisecond).Unix(), 1)"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{deafListener,
 		{"engine/inquiry.go", "		waited += took\n", "		waited += took\n		if len(in.explain.Rounds) == 2 && !w.paged {\n" +
