@@ -138,12 +138,12 @@ func (r *run) strikeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
 func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 	inflict := func(do, undo func()) { s.inflict(ctx, node{branchPart, s.Index}, kind, outage(rng), do, undo) }
 	die := func() { s.kill(ctx) }
-	// A branch that has lost data may take new batches for a while before any coordinator sees it.
+	// A branch that has lost data may pass its old seq before any coordinator sees it.
 	comeBack := func(life Life) {
 		unseen := rng.IntN(2) == 0
 		s.Link.Cut(unseen, unseen)
 		if s.start(ctx, life); unseen {
-			sleep(ctx, upTo(rng, 2*time.Second))
+			s.awaitReplay(ctx, 1)
 			s.Link.Cut(false, false)
 		}
 	}

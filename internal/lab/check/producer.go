@@ -12,6 +12,9 @@ import (
 // rest is the longest that a producer waits between two batches.
 const rest = 400 * time.Millisecond
 
+// longestRush keeps each loss from making the next replay much longer.
+const longestRush = 300
+
 func producerName(p int) string { return fmt.Sprint("check-", p) }
 
 // A producer sends one stream of batches to one life of a branch.
@@ -38,16 +41,27 @@ func (s *site) startProducers(ctx context.Context) {
 			case index == anonymous:
 				p.sendAnonymously(ctx)
 			case index == 0 && lost > 0:
-				sleep(ctx, upTo(p.rng, 7*time.Second))
+				s.awaitReplay(ctx, 1)
+				sleep(ctx, upTo(p.rng, 5*time.Second))
 				p.send(ctx, 0)
-			case index == 1:
-				p.send(ctx, min(lost, 200))
+			case index == 1 && lost <= longestRush:
+				p.send(ctx, lost)
 			default:
 				p.send(ctx, 0)
 			}
 			s.write(func(*Record) { life.Posts = append(life.Posts, p.posts...) })
 		})
 	}
+}
+
+// awaitReplay reports whether all but so many producers caught up within patience.
+func (s *site) awaitReplay(ctx context.Context, but int32) bool {
+	for deadline := time.Now().Add(patience); s.replaying.Load() > but; {
+		if !sleep(ctx, 20*time.Millisecond) || time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
 }
 
 // send numbers its batches on from the last that was ever acknowledged, goes back
@@ -67,7 +81,7 @@ func (p *producer) send(ctx context.Context, rush uint64) {
 			continue
 		}
 		highest.Store(max(next, highest.Load()))
-		if next++; next <= first {
+		if next++; next <= first+rush {
 			continue
 		}
 		if !caughtUp {
@@ -80,9 +94,7 @@ func (p *producer) send(ctx context.Context, rush uint64) {
 		case 2:
 			p.record(ctx, Post{Number: next + 1 + p.rng.Uint64N(3), Skips: true})
 		}
-		if next > first+rush {
-			p.rest(ctx)
-		}
+		p.rest(ctx)
 	}
 }
 

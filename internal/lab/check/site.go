@@ -36,7 +36,7 @@ type site struct {
 
 	// acked is the highest batch of each producer that was ever acknowledged.
 	acked [named]atomic.Uint64
-	// replaying counts the producers that have yet to get a new batch into this life.
+	// replaying counts the producers that have yet to replay, rush, and get a new batch into this life.
 	replaying atomic.Int32
 	// hurry makes the producers send without rest, so that a kill finds batches under way.
 	hurry atomic.Bool
@@ -46,11 +46,9 @@ type site struct {
 // producer is known to it and there are disks to go back to.
 func (s *site) open(ctx context.Context) {
 	s.adopt(ctx, &Life{Origin: fromNothing, Started: now()})
-	for deadline := time.Now().Add(patience); s.replaying.Load() > 0 && sleep(ctx, 20*time.Millisecond); {
-		if time.Now().After(deadline) {
-			s.stuck(ctx, fmt.Errorf("%s takes no updates", s.Name))
-			return
-		}
+	if !s.awaitReplay(ctx, 0) {
+		s.stuck(ctx, fmt.Errorf("%s takes no updates", s.Name))
+		return
 	}
 	s.takeCopy()
 	s.takeBackup(ctx)
