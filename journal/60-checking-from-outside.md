@@ -45,7 +45,7 @@ coordinator says so" would check nothing. The judge demands it when the record s
 
 ## Faults that were too kind
 
-- A coordinator that compares marks by `seq` alone passed 75 roll-backs. It seems always to have seen the branch before new batches had carried
-  `seq` past the mark, and then to have noted the debt in full. Half of all returns now happen behind a cut link.
+- A branch that is seen at once after a roll-back is below its old `seq`, so even a mark that is only a `seq` would notice it.
+  Half of all returns now happen behind a cut link, which opens once new batches have passed the old `seq`.
 - With waits of at most 3 s, no question outlived many others. Allowing 45 s found two bugs in the next run.
 - Steady faults would leave no question about the whole fleet exact. Storms of 24 s alternate with calms of 8 s.

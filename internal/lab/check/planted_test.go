@@ -54,8 +54,9 @@ var plantedBugs = []struct {
 	{"lets a recent answer serve without max_age", Fresh, []Kind{pause}, []edit{
 		{"engine/inquiry.go", "q.MaxAge > 0 && arrived.Sub(in.start) <= q.MaxAge", "arrived.Sub(in.start) <= q.MaxAge+300*time.Millisecond"},
 	}},
-	{"compares marks by seq alone", Behind, []Kind{rollBack}, []edit{
+	{"keeps marks by seq alone", Behind, []Kind{rollBack}, []edit{
 		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
+		{"roster/mark.go", "		m.Progress = m.Progress.Join(other.Progress)\n", "		if other.Progress.seq() > m.Progress.seq() {\nm.Progress = other.Progress\n}\n"},
 		{"roster/mark.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
 	}},
 	{"forgets that a gap shows a loss", Behind, []Kind{rollBack, wipe, restore}, []edit{
