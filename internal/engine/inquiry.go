@@ -74,7 +74,10 @@ func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inqui
 		case in.limits.pace.straggles(in.stats[b], m.Kbps):
 			// If it keeps up with the first round, the estimate was wrong, and must not shape the plan.
 			s := &in.stats[b]
-			in.stragglers[b], s.RTT, s.Up, s.Down = true, min(s.RTT, usualRTT/2), max(s.Up, 2*usualRate), max(s.Down, 2*usualRate)
+			// Among thousands of learned rates a few are always too low, so only
+			// a long round trip keeps a branch from getting the usual patience.
+			in.stragglers[b] = s.RTT > in.limits.pace.rtt
+			s.RTT, s.Up, s.Down = min(s.RTT, usualRTT/2), max(s.Up, 2*usualRate), max(s.Down, 2*usualRate)
 		}
 	}
 	return in
