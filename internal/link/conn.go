@@ -185,12 +185,13 @@ func (c *Conn) beatAt() time.Time {
 	return sooner(later(c.pulse.lastSent, c.lastBeat).Add(beatEvery), c.lastBeat.Add(2*beatEvery))
 }
 
-func (c *Conn) probe(now time.Time) {
+func (c *Conn) probe(now time.Time) bool {
 	if c.pulse.probes <= slowProbes {
 		c.beat(now, 1)
 	} else {
 		c.signal([]byte{kindPadding}, 1)
 	}
+	return c.pulse.probes > slowProbes && !c.pulse.silent() && c.listener.probes.AllowN(now, 1)
 }
 
 func (c *Conn) beat(now time.Time, copies int) {

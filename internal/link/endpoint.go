@@ -29,7 +29,8 @@ type role interface {
 	// tick does what is due, and returns when something next will be.
 	tick(now time.Time) time.Time
 	// probe sends a frame whose acknowledgement will show that the peer is there.
-	probe(now time.Time)
+	// It reports whether the next may follow fast.
+	probe(now time.Time) (hurried bool)
 }
 
 // An endpoint is one end of a connection.
@@ -123,7 +124,7 @@ func (e *endpoint) step(now time.Time, out [][]byte) ([][]byte, time.Time) {
 
 	if due(e.pulse.probeAt(&e.path), now) {
 		e.pulse.probes, e.pulse.lastProbe = e.pulse.probes+1, now
-		e.role.probe(now)
+		e.pulse.hurried = e.role.probe(now)
 	}
 	alarm := e.role.tick(now)
 	if len(e.pacer.transfers) == 0 && e.pulse.waitingSince.IsZero() {

@@ -59,7 +59,7 @@ func FuzzRoles(f *testing.F) {
 		defer s.handlers.Wait()
 		defer cancel()
 		unconnected(&s.endpoint, s)
-		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}, asks: rate.NewLimiter(1, 1)}, calls: map[uint64]*Call{}, reported: report{128, 1}}
+		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}, asks: rate.NewLimiter(1, 1), probes: rate.NewLimiter(1, 1)}, calls: map[uint64]*Call{}, reported: report{128, 1}}
 		unconnected(&c.endpoint, c)
 		c.upMeter = c.pacer.all
 		for i := range 3 {

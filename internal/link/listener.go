@@ -47,6 +47,7 @@ type Listener struct {
 	metrics   *metrics
 	loss      fleetLoss
 	asks      *rate.Limiter
+	probes    *rate.Limiter
 
 	admitted chan *Conn
 	ctx      context.Context // ends when the listener closes
@@ -88,6 +89,7 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 	}
 	l := &Listener{
 		config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), asks: rate.NewLimiter(asksPerSecond, asksAtOnce),
+		probes:    rate.NewLimiter(fastProbesPerSecond, fastProbesPerSecond),
 		transport: &quic.Transport{Conn: socket, StatelessResetKey: (*quic.StatelessResetKey)(&key), DisableGSO: true},
 	}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{

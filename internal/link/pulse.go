@@ -11,9 +11,12 @@ const (
 
 	// An overdue peer is probed slowly at first, in case a host is only busy, and
 	// then fast, so that no burst of loss is long enough to pass for silence.
+	// Only a coordinator goes on fast, and only for so many branches at once: if
+	// thousands are overdue it is overloaded, and their probes would keep it so.
 	slowProbes, slowProbeEvery = 3, 250 * time.Millisecond
 	allProbes, fastProbeEvery  = 24, 50 * time.Millisecond
 	silentProbeEvery           = 500 * time.Millisecond
+	fastProbesPerSecond        = 4000
 
 	// A link that is slower than it is thought to be queues whatever follows a message this long.
 	longMessage = 4 << 10
@@ -29,6 +32,7 @@ type pulse struct {
 	waitingSince time.Time // when the oldest unanswered packet left, or zero
 	probes       int       // since the last answer
 	lastProbe    time.Time
+	hurried      bool // the next probe may follow the last one fast
 }
 
 func (p *pulse) silent() bool { return p.probes >= allProbes }
@@ -58,7 +62,7 @@ func (p *pulse) probeAt(path *path) time.Time {
 		return later(expected, p.lastAnswered).Add(overdueAfter + airtime(maxShard, path.rate))
 	case p.probes <= slowProbes:
 		return p.lastProbe.Add(slowProbeEvery)
-	case !p.silent():
+	case p.hurried && !p.silent():
 		return p.lastProbe.Add(max(fastProbeEvery, airtime(8*packetOverhead, path.rate)))
 	default:
 		return p.lastProbe.Add(silentProbeEvery)

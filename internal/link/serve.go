@@ -264,13 +264,14 @@ func (s *server) report() report {
 	return r
 }
 
-func (s *server) probe(now time.Time) {
+func (s *server) probe(now time.Time) bool {
 	frame := make([]byte, probeSize)
 	if s.terms != nil {
 		s.reported, s.lastReport = s.report(), now
 		copy(frame, s.reported.encode())
 	}
 	s.signal(frame, 1)
+	return false
 }
 
 func (s *server) tick(now time.Time) time.Time {
