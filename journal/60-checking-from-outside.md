@@ -42,6 +42,8 @@ coordinator says so" would check nothing. The judge demands it when the record s
   a leap of 48 hours. In its place, at any leap, no batch may be in two windows that do not overlap.
 - **"A snapshot is from before the window if `taken_at` says so."** After a clock steps back, a snapshot can hold batches of the
   window and still bear an earlier time. The rule now applies only if its window is empty.
+- **"A sound coordinator never refuses a question."** It came to refuse a window that no branch keeps, which the promise
+  allows. Just that refusal is now let pass, and only if the window really is older than the marks.
 
 ## Faults that were too kind
 

@@ -16,7 +16,7 @@ func (j *judge) exchange(i int) []*reading {
 	x := j.Exchanges[i]
 	// A client that fails over always has a sound coordinator to turn to.
 	if x.Coordinator == anyCoordinator || !j.troubled(node{coordinatorPart, x.Coordinator}, x.Sent, x.Received) {
-		j.ofExchange(i, Available, x.Failure == "", "%s", x.Failure)
+		j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x), "%s", x.Failure)
 	}
 	if x.Failure != "" {
 		return nil
@@ -40,6 +40,22 @@ func (j *judge) exchange(i int) []*reading {
 		j.figures(i, readings, unbounded)
 	}
 	return readings
+}
+
+// outOfReach reports whether a question was fairly refused, because an edge of
+// its window is older than the hourly marks of some branch, by that branch's clock.
+func (j *judge) outOfReach(x *Exchange) bool {
+	if !strings.HasSuffix(x.Failure, "(HTTP 400)") {
+		return false
+	}
+	edge, kept := cmp.Or(x.Question.Since, x.Question.Until), leap
+	if j.Forgetful {
+		edge, kept = cmp.Or(x.Question.Since, x.Sent.Add(-retention)), retention+hour
+	}
+	asked := slices.Concat(selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1))
+	return !edge.IsZero() && slices.ContainsFunc(slices.Concat(j.lives...), func(h *history) bool {
+		return slices.Contains(asked, j.Branches[h.Branch]) && h.Started.Before(x.Received) && x.Received.Add(h.fastest).Sub(edge) > kept
+	})
 }
 
 // A question that is over this quickly cannot have outlived its lease or its connection.

@@ -171,6 +171,11 @@ func TestJudge(t *testing.T) {
 		{"four rounds seen by a branch", ThreeRounds, func(s story) { s.Lives[0].Reads["more"] = 1 }},
 		{"a round hidden", ThreeRounds, func(s story) { s.Exchanges[0].Answer.Rounds = 1 }},
 		{"a sound coordinator fails", Available, func(s story) { s.Exchanges[1].Answer, s.Exchanges[1].Failure = nil, "503" }},
+		{"a window that is kept is refused", Available, func(s story) { s.Exchanges[1].Answer, s.Exchanges[1].Failure = nil, "no (HTTP 400)" }},
+		{"a window from long ago is refused", "", func(s story) {
+			since(s.Exchanges[1], at(-100))
+			s.Exchanges[1].Answer, s.Exchanges[1].Failure = nil, "no (HTTP 400)"
+		}},
 		{"never exact again", Recovers, func(s story) { s.Stuck = []string{"b1 is still behind"} }},
 	} {
 		s := newStory()
