@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -55,12 +54,12 @@ func Dial(ctx context.Context, config DialConfig) error {
 }
 
 type dialer struct {
-	config       DialConfig
-	tls          *tls.Config
-	transport    *quic.Transport
-	metrics      *metrics
-	coordinators atomic.Int32
-	running      sync.WaitGroup
+	config    DialConfig
+	tls       *tls.Config
+	transport *quic.Transport
+	metrics   *metrics
+	uplink    uplink
+	running   sync.WaitGroup
 
 	mu sync.Mutex
 	// held counts the addresses that have a connection.
@@ -174,7 +173,7 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	} else if err != nil {
 		return session{}, err
 	}
-	s := newServer(q, d.config.NewHandler(), &d.coordinators, d.metrics)
+	s := newServer(q, d.config.NewHandler(), &d.uplink, d.metrics)
 	d.running.Go(func() {
 		defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "the branch is stopping") })()
 		s.serve()

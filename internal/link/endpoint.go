@@ -39,6 +39,7 @@ type endpoint struct {
 	role    role
 	metrics *metrics
 	wake    chan struct{}
+	uplink  *uplink // nil at a coordinator
 
 	// mu also guards the role. QUIC's own goroutine takes it in the sensor, so
 	// nothing that waits for QUIC may be called under it.
@@ -46,6 +47,7 @@ type endpoint struct {
 	path    path
 	pacer   pacer
 	pulse   pulse
+	ownSent int64     // this connection's part of uplink.sent
 	signals [][]byte  // small frames that skip the pacer's queue
 	alarm   time.Time // when the sending loop will next run unbidden
 }
@@ -180,7 +182,8 @@ func (e *endpoint) start(now time.Time, t transfer) {
 
 // send queues a message, with as much redundancy as the link calls for and can spare.
 func (e *endpoint) send(now time.Time, call uint64, f flags, body []byte) *outgoing {
-	spare := max(1-e.pacer.all.spent(now, e.pacer.share), 0.2)
+	// Running out of credit costs seconds, far more than a repair, so copies stop well before that.
+	spare := max(1-e.pacer.all.spent(now, e.pacer.share)/float64(tierBulk), 0.1)
 	stake := stakePerRoundTrip * (e.path.rtt + maxAckDelay).Seconds() * math.Pow(spare, 4)
 	if f.class() == Background {
 		stake /= 1000

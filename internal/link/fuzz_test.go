@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"reflect"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,7 +54,7 @@ func FuzzRoles(f *testing.F) {
 	f.Add(script)
 	f.Fuzz(func(t *testing.T, script []byte) {
 		ctx, cancel := context.WithCancel(t.Context())
-		s := &server{ctx: ctx, handler: serveFunc(echo), coordinators: new(atomic.Int32), admitted: make(chan struct{}), jobs: map[uint64]*job{}}
+		s := &server{ctx: ctx, handler: serveFunc(echo), endpoint: endpoint{uplink: new(uplink)}, admitted: make(chan struct{}), jobs: map[uint64]*job{}}
 		defer s.handlers.Wait()
 		defer cancel()
 		unconnected(&s.endpoint, s)

@@ -162,3 +162,18 @@ func TestIdleTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherCoordinatorsRepliesDoNotLowerTheRate(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		var wg sync.WaitGroup
+		for _, c := range bed.connectAll(2, supply) {
+			wg.Go(func() {
+				fetch(t, c, Request{Body: order(80, 1, 40e3)})
+				if kbps, _ := c.Measured(); kbps < 128 {
+					t.Errorf("a link of 128 Kb/s was measured at %.0f", kbps)
+				}
+			})
+		}
+		wg.Wait()
+	})
+}

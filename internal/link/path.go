@@ -39,6 +39,7 @@ type path struct {
 	// left the flight, and that entered it.
 	delivered, settled, sent int64
 	crossed                  int64 // bytes that have come the other way
+	beside                   int64 // bytes that other connections have sent this way
 }
 
 type sentPacket struct {
@@ -46,6 +47,7 @@ type sentPacket struct {
 	size    int
 	at      time.Time
 	crossed int64
+	beside  int64
 	alone   bool
 	acked   bool
 }
@@ -78,7 +80,7 @@ func (p *path) doubts(since, now time.Time) bool {
 
 func (p *path) send(now time.Time, number int64, size int) {
 	alone := now.After(p.busyUntil) && p.sent-p.settled < 2*maxShard
-	p.flight = append(p.flight, sentPacket{number: number, size: size, at: now, alone: alone, crossed: p.crossed})
+	p.flight = append(p.flight, sentPacket{number: number, size: size, at: now, alone: alone, crossed: p.crossed, beside: p.beside})
 	p.busyUntil = later(p.busyUntil, now.Add(queueSeen+2*airtime(size, p.rate)))
 	p.sent += int64(size)
 }
@@ -138,7 +140,7 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 		p.jitter = max(delay, p.jitter-p.jitter/8)
 	}
 	p.chance = min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss)
-	p.observe(point{newest.at, newest.at.Add(p.latestRTT), p.settled, p.delivered, p.crossed}, p.flight == nil)
+	p.observe(point{newest.at, newest.at.Add(p.latestRTT), p.settled, p.delivered, p.crossed, newest.beside}, p.flight == nil)
 	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
 }
 

@@ -70,6 +70,10 @@ func (s *sensor) OnPacketSent(at monotime.Time, _ byteCount, number packetNumber
 	e, now := s.endpoint, at.ToTime()
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.uplink != nil {
+		e.ownSent += int64(size) + udpOverhead
+		e.path.beside = e.uplink.sent.Add(int64(size)+udpOverhead) - e.ownSent
+	}
 	if wantsAck {
 		e.path.send(now, int64(number), int(size)+udpOverhead)
 		e.pulse.sent(now)

@@ -16,7 +16,8 @@ const (
 	// On a steady host a sample is this much of the link, or this many bytes if that is less.
 	sampleTime  = 100 * time.Millisecond
 	sampleBytes = 32 << 10
-	// More bytes than this coming the other way may have held up the acknowledgements.
+	// More bytes than this coming the other way may have held up the acknowledgements,
+	// and more going to another coordinator the packets themselves.
 	crossBytes = 200
 
 	// A train is padding sent back to back, to be timed. It lasts about trainTime.
@@ -33,7 +34,8 @@ type point struct {
 	sentAt, arrivedAt time.Time // the latter as its acknowledgement's arrival
 	// sent and delivered count the connection's wire bytes up to this packet's
 	// end, and crossed the bytes that had come the other way by then.
-	sent, delivered, crossed int64
+	// beside counts those that other connections had sent the same way.
+	sent, delivered, crossed, beside int64
 }
 
 // A gauge learns the rate of one way of a link. If packets arrive further apart
@@ -77,7 +79,7 @@ func agrees(sample, rate float64) bool { return sample >= agreeBelow*rate && sam
 func (g *gauge) observe(p point, last bool) {
 	sent := float64(p.sent - g.from.sent)
 	sending, arriving := p.sentAt.Sub(g.from.sentAt), p.arrivedAt.Sub(g.from.arrivedAt)
-	if idle := sent < 0.7*g.rate*sending.Seconds(); idle || p.crossed-g.from.crossed > crossBytes {
+	if idle := sent < 0.7*g.rate*sending.Seconds(); idle || max(p.crossed-g.from.crossed, p.beside-g.from.beside) > crossBytes {
 		g.from = p
 		return
 	}

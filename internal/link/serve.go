@@ -35,17 +35,22 @@ const (
 	assumedRate = 128 * bytesPerKbit
 )
 
+// An uplink is what a branch's connections know of each other.
+type uplink struct {
+	coordinators atomic.Int32 // admitted connections
+	sent         atomic.Int64 // wire bytes, to all of them
+}
+
 // A server is a branch's connection to one coordinator.
 //
 // Serve runs at most once for a call because the call stays in jobs from its
 // first piece until the ledger says that it is over, and the ledger never forgets.
 type server struct {
 	endpoint
-	ctx          context.Context // ends with the connection
-	handler      Handler
-	coordinators *atomic.Int32 // the branch's admitted connections
-	admitted     chan struct{} // closed by the first beat
-	handlers     sync.WaitGroup
+	ctx      context.Context // ends with the connection
+	handler  Handler
+	admitted chan struct{} // closed by the first beat
+	handlers sync.WaitGroup
 
 	jobs    map[uint64]*job
 	ledger  ledger
@@ -71,8 +76,9 @@ type job struct {
 
 func (j *job) gathering() bool { return j.cancel == nil && j.reply == nil }
 
-func newServer(q *quic.Conn, handler Handler, coordinators *atomic.Int32, m *metrics) *server {
-	s := &server{ctx: q.Context(), handler: handler, coordinators: coordinators, admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
+func newServer(q *quic.Conn, handler Handler, u *uplink, m *metrics) *server {
+	s := &server{ctx: q.Context(), handler: handler, admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
+	s.uplink = u
 	s.init(q, s, m, assumedRate, DefaultShare)
 	return s
 }
@@ -82,7 +88,7 @@ func (s *server) serve() {
 	s.run()
 	<-s.ctx.Done()
 	if s.terms != nil {
-		s.coordinators.Add(-1)
+		s.uplink.coordinators.Add(-1)
 		s.metrics.connections.Dec()
 	}
 	s.handlers.Wait()
@@ -218,7 +224,7 @@ func (s *server) answerNeed(now time.Time, n need) {
 // obey takes in a beat.
 func (s *server) obey(now time.Time, b beat) {
 	if s.terms == nil {
-		s.coordinators.Add(1)
+		s.uplink.coordinators.Add(1)
 		s.metrics.connections.Inc()
 		close(s.admitted)
 		// This forgets the handshake's last packets, which QUIC never acknowledges.
@@ -257,7 +263,7 @@ func (s *server) obey(now time.Time, b beat) {
 
 // report returns what the coordinator should believe, leaving a rate that is nearly right alone.
 func (s *server) report() report {
-	r := report{round(s.path.rate / bytesPerKbit), min(max(int(s.coordinators.Load()), 1), maxCoordinators)}
+	r := report{round(s.path.rate / bytesPerKbit), min(max(int(s.uplink.coordinators.Load()), 1), maxCoordinators)}
 	if s.path.rate != s.path.nominal && math.Abs(float64(r.kbps-s.reported.kbps)) < 0.05*float64(r.kbps) {
 		r.kbps = s.reported.kbps
 	}
