@@ -37,19 +37,29 @@ The cost is that a long transfer runs in spurts, and could shut small questions 
 large transfers both ways at 1% loss, the busiest 20 s took 42.5% of a 128 Kb/s link, and small calls beside them stayed under 1.2 s.
 
 The meter first counted bytes. When the learned rate fell, what had been sent became a debt, and small calls waited 14 s. It now counts link time.
-One case remains: two coordinators that both fill the link can hold a small call for up to 6 s.
 
-## Silence
+## Two tests that we had eased
 
-Heartbeats from the branch cannot show a cut on the way down. Missing three in a row at 1% loss is also a false alarm every ten minutes in a fleet.
-So the coordinator sends, QUIC's acknowledgement answers, and 24 probes must go unanswered. On the simulated clock, at 128 Kb/s and 600 ms:
+Both had failed, and we had changed the test. A second reader found the link at fault both times, and the first limits are back.
 
-| What | Measured |
-| --- | --- |
-| A cut is noticed after | 2.6 to 4.8 s |
-| Its end is noticed after | 1.1 s |
-| False alarms in 48 hours at 1% loss | 0; 1 with bursts of 3 |
-| Idle traffic with two coordinators | 58 B/s up, 70 B/s down (0.4%) |
-| A killed and restarted coordinator has the branch back after | 3.4 to 4.5 s |
+**Small calls beside two coordinators' transfers** must take under 1.2 s. We had checked that for one coordinator only, and blamed credit for
+waits of up to 6 s. It was the queue: each sender paced at the whole rate, and the queue was full before either could know.
 
-The first link took 30 s to notice a restart. QUIC sends no stateless reset for a packet of 42 bytes or fewer, so a branch now pads its probes.
+| Change | Runs that failed | Slowest small call |
+| --- | --- | --- |
+| none | 30 of 30 | 3.1 s |
+| a long transfer keeps to its part of a round trip's bytes | 5 of 100 | 1.7 s |
+| + small messages keep their parity when it is a long transfer that spent the budget | 2 of 600 | 1.22 s |
+| + the packet about to go counts too | 0 of 1,000 | under 1.2 s |
+
+With two coordinators a lone 100 KB reply at 128 Kb/s now takes 29.9 s instead of 24.4, and 500 KB takes 188 s instead of 186.
+Holding back every message of over 2 s made 50 KB take 7.8 s instead of 4.0, so those that fit one budget still burst.
+**That leaves a miss:** when both coordinators burst at once (20 or 45 KB each), a small call takes up to 2.5 s.
+
+**A fall from 2 Mb/s to 128 Kb/s** must be learned within 10 s of a transfer. That failed in 1 run of 1,400, and we had made it 30 s.
+A train sized for the old rate gives one sample in 1.25 s, the two ends take turns, and each needs five in a row. One spoiled train is
+enough to miss: the slow runs took 11 to 16 s, and meanwhile the share is a share of the old rate.
+
+We tried letting three alike samples below an eighth of the rate decide. The limit then held in 4,000 runs of 4,000. But stalling hosts
+produce such samples too: one of four runs of heavy waves with `-stall 1s` had a median wait of 84 s instead of 2.5. We took it out.
+**This is a miss.** The test keeps its 10 s, and fails about once in a thousand runs. In the trials its second half, the rise, also failed once in 12,000.

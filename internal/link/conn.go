@@ -161,7 +161,7 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		}
 	case report:
 		c.reported = f
-		c.pacer.share = c.listener.config.Share / float64(f.coordinators)
+		c.pacer.divide(c.listener.config.Share, f.coordinators)
 	}
 	return nil
 }

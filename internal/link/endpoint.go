@@ -184,6 +184,9 @@ func (e *endpoint) start(now time.Time, t transfer) {
 func (e *endpoint) send(now time.Time, call uint64, f flags, body []byte) *outgoing {
 	// Running out of credit costs seconds, far more than a repair, so copies stop well before that.
 	spare := max(1-e.pacer.all.spent(now, e.pacer.share)/float64(tierBulk), 0.1)
+	if len(body) <= smallMessage && e.pacer.hasLong(&e.path) {
+		spare = max(spare, 0.35) // a long transfer spends all that it may, but that leaves the reserve
+	}
 	stake := stakePerRoundTrip * (e.path.rtt + maxAckDelay).Seconds() * math.Pow(spare, 4)
 	if f.class() == Background {
 		stake /= 1000

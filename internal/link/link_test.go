@@ -65,7 +65,7 @@ func familiar() Request { return Request{Body: order(80, 1, 500)} }
 func TestMessagesOfEverySize(t *testing.T) {
 	simulate(t, lan.losing(0.01), func(t *testing.T, bed *testbed) {
 		c := bed.connect(echo)
-		for _, size := range []int{0, 1, minShard, 2*minShard + 1, maxShard, maxShard + 1, blockShards * maxShard, blockShards*maxShard + 1, 2 * forgetBytes} {
+		for _, size := range []int{0, 1, minShard, 2*minShard + 1, maxShard, maxShard + 1, blockShards * maxShard, blockShards*maxShard + 1, 2 * forgetBytes, MaxMessage} {
 			body := noise(1, size)
 			call := c.Call(t.Context(), Request{Body: body})
 			if got, err := call.Next(t.Context()); err != nil || !bytes.Equal(got, body) {

@@ -81,7 +81,7 @@ func (m *outgoing) again(spans []span) {
 }
 
 func (m *outgoing) claim(rate float64) claim {
-	c := claim{class: m.flags.class(), tier: tierBulk}
+	c := claim{size: m.size, class: m.flags.class(), tier: tierBulk}
 	small := m.size <= smallMessage
 	switch {
 	case small && c.class != Background:

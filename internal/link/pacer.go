@@ -34,6 +34,7 @@ type transfer interface {
 // first, and among equals the one that has waited longest.
 type claim struct {
 	rank      int
+	size      int // of the whole transfer
 	class     Class
 	tier      tier
 	notBefore time.Time
@@ -43,6 +44,8 @@ type claim struct {
 // not in the link's router, lets a small message overtake a large one.
 type pacer struct {
 	share float64 // this connection's
+	// rivals is how many connections of other coordinators use the same link.
+	rivals int
 	// all counts transfers, signals and acknowledgements; paced only transfers.
 	all, paced meter
 	freeAt     time.Time // when the link will have sent all that it was given
@@ -57,6 +60,30 @@ func (p *pacer) add(t transfer) {
 
 func newPacer(now time.Time, share float64) pacer {
 	return pacer{share: share, all: meter{origin: now}, paced: meter{origin: now}}
+}
+
+// divide gives the connection its part of a share that so many coordinators have together.
+func (p *pacer) divide(share float64, coordinators int) {
+	p.share, p.rivals = share/float64(coordinators), coordinators-1
+}
+
+// outlasts reports whether a transfer is more than one window's budget, so that
+// the share and not its pace decides when it ends.
+func (p *pacer) outlasts(c claim, path *path) bool {
+	return c.tier == tierBulk && float64(c.size) > float64(tierBulk)*p.share*shareWindow.Seconds()*path.rate
+}
+
+// hasLong reports whether such a transfer is under way.
+func (p *pacer) hasLong(path *path) bool {
+	return slices.ContainsFunc(p.transfers, func(t transfer) bool { return t.pending() && p.outlasts(t.claim(path.rate), path) })
+}
+
+// crowded reports whether such a transfer must wait for an acknowledgement. A
+// sender cannot see its rivals until the link's queue has filled, so it keeps to
+// its part of what the link carries in a round trip.
+func (p *pacer) crowded(path *path) bool {
+	part := path.rate * (path.rtt + maxAckDelay).Seconds() / float64(p.rivals+1)
+	return p.rivals > 0 && float64(path.sent-path.settled) > max(part-maxShard-shardOverhead, maxShard)
 }
 
 // charge accounts for a packet that is going out.
@@ -92,6 +119,7 @@ func (p *pacer) release(now time.Time, path *path, out [][]byte) ([][]byte, time
 			switch c := t.claim(path.rate); {
 			case c.class != Exempt && spent >= float64(c.tier):
 				retry = sooner(retry, p.all.nextSlot())
+			case c.class != Exempt && p.outlasts(c, path) && p.crowded(path):
 			case c.notBefore.After(now):
 				retry = sooner(retry, c.notBefore)
 			case winner == nil || c.rank < best.rank:

@@ -19,8 +19,7 @@ func TestTheShareHoldsOverAnyWindow(t *testing.T) {
 				wg.Go(func() {
 					for range 30 {
 						time.Sleep(3 * time.Second)
-						// Two coordinators that both fill the link can run each other's reserve dry.
-						if took := fetch(t, c, familiar()); coordinators == 1 && took > 1200*time.Millisecond {
+						if took := fetch(t, c, familiar()); took > 1200*time.Millisecond {
 							t.Errorf("a small call took %v beside large ones", took)
 						}
 					}
@@ -53,11 +52,11 @@ func TestAQuestionMayBurstAtTheFullRate(t *testing.T) {
 }
 
 func TestExemptPagesFillTheLinkButNotItsQueue(t *testing.T) {
-	for _, s := range []shape{slowest, fastest.losing(0.01)} {
+	for _, s := range []shape{slowest, fastest, fastest.losing(0.001), fastest.losing(0.01)} {
 		simulate(t, s, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)
 			rate := float64(s.kbps) * bytesPerKbit
-			pages := int(20 * rate / (16 << 10))
+			pages := int(40 * rate / (16 << 10))
 			took := fetch(t, c, Request{Body: order(8, pages, 16<<10), Paged: true, Class: Exempt})
 			used, queue := float64(pages*16<<10)/took.Seconds()/rate, bed.up.longestQueue()
 			if t.Logf("%d Kb/s, loss %v: pages took %.0f%% of the link, with a queue of up to %v", s.kbps, s.loss, 100*used, queue); used < 0.75 || queue > 300*time.Millisecond {
@@ -107,12 +106,13 @@ func TestWrongNominalRatesAreLearnedWithoutACall(t *testing.T) {
 	})
 }
 
+// The link misses this limit in about one run of a thousand: see journal/22.
 func TestAChangeOfRateIsFollowed(t *testing.T) {
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		bed.set(slowest)
 		fetch(t, c, Request{Body: order(40e3, 1, 40e3)})
-		time.Sleep(30 * time.Second)
+		time.Sleep(10 * time.Second)
 		checkRates(t, c, 128, 128)
 		bed.set(fastest)
 		time.Sleep(30 * time.Second)

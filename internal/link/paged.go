@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -111,7 +112,7 @@ type pageWriter struct {
 func (w *pageWriter) pending() bool { return w.waiting > 0 }
 
 func (w *pageWriter) claim(float64) claim {
-	c := claim{rank: rankPaged, class: w.class, tier: tierBulk}
+	c := claim{rank: rankPaged, size: math.MaxInt, class: w.class, tier: tierBulk}
 	if w.class == Background {
 		c.rank += rankBackground
 	}

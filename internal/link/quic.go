@@ -89,7 +89,7 @@ func (s *sensor) OnCongestionEventEx(_ byteCount, at monotime.Time, acked []cong
 	e, now := s.endpoint, at.ToTime()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	held, rate := e.path.full(), e.path.rate
+	held, rate := e.path.full() || e.pacer.crowded(&e.path), e.path.rate
 	if e.path.sent-e.path.settled > longMessage {
 		e.pulse.lastFlow = now
 	}

@@ -287,7 +287,7 @@ func (s *server) tick(now time.Time) time.Time {
 		next = now.Add(lonelyAfter)
 	}
 	if r := s.report(); s.terms != nil {
-		s.pacer.share = s.terms.share / float64(r.coordinators)
+		s.pacer.divide(s.terms.share, r.coordinators)
 		if at := s.lastReport.Add(reportEvery); r != s.reported && at.After(now) {
 			next = sooner(next, at)
 		} else if r != s.reported {
