@@ -66,7 +66,7 @@ type Answer struct {
 	// UncountedEstimate guesses what share of all traffic, from 0 to 1, the
 	// missing branches have counted since their snapshots. It is not a bound.
 	UncountedEstimate *float64 `json:"uncounted_share_estimate,omitempty"`
-	// WaitNeededSeconds is the wait that an exact answer would take, when a
+	// WaitNeededSeconds is a wait that is enough for an exact answer, when a
 	// branch is missing as OverBudget.
 	WaitNeededSeconds float64 `json:"wait_needed_seconds,omitempty"`
 	// Explain is filled when the question asked for it.

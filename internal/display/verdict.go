@@ -28,8 +28,9 @@ func Verdict(a *client.Answer, now time.Time) string {
 		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
 	}
 	if a.WaitNeededSeconds > 0 {
-		// Half as much again, since the need is an estimate and an unused wait costs nothing.
-		s += fmt.Sprintf(" The proof needs about %s: ask again with --wait %.0fs.", age(a.WaitNeededSeconds), 10*math.Ceil(1.5*a.WaitNeededSeconds/10))
+		// Half as much again, since links change and an unused wait costs nothing. No coordinator takes over an hour.
+		wait := min(10*math.Ceil(1.5*a.WaitNeededSeconds/10), 3600)
+		s += fmt.Sprintf(" The proof may need %s: ask again with --wait %.0fs.", age(a.WaitNeededSeconds), wait)
 	}
 	return s
 }

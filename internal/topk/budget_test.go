@@ -8,34 +8,43 @@ import (
 	"pgregory.net/rapid"
 )
 
-// On flat data the wait that an answer asks for must be enough, whatever the first
-// try left behind. With skew it rests on a guess of the survivors, and may be short once.
+// The wait that an answer asks for must be enough, whatever the first try left behind.
 func TestTheWaitThatIsQuotedSuffices(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w, tries := drawWorld(t), 3
+		w := drawWorld(t)
 		if rapid.Bool().Draw(t, "flat") {
-			w.value, tries = func(r *rand.Rand, _ int) uint64 { return 900 + r.Uint64N(200) }, 2
+			w.value = func(r *rand.Rand, _ int) uint64 { return 900 + r.Uint64N(200) }
 		}
-		sites := w.sites(rapid.SampledFrom([]int{1, 3, 12}).Draw(t, "branches"))
+		branches := rapid.SampledFrom([]int{1, 3, 12}).Draw(t, "branches")
 		rate := rapid.SampledFrom([]float64{30, 300, 3000}).Draw(t, "rate")
-		k := rapid.SampledFrom([]int{1, 10, 100}).Draw(t, "k")
-		v, budget, story := &view{reports: make([]*Report, len(sites))}, 20.0, ""
-		for try := range tries {
-			branches := v.branches(sites, func() Link { return Link{RTT: .5, Up: rate, Down: rate, Share: 1} })
-			a := NewAdaptive(k, testSecret, branches, Options{View: 1, Memory: v.memory, Budget: budget})
-			run := newRun(a.Question, sites, w.rand.Uint64(), 0)
-			if run.finish(t).Exact {
-				return
-			}
-			story += fmt.Sprintf("\ntry %d, within %.0f s:", try, budget)
-			for _, round := range run.rounds {
-				story += " " + round.Purpose
-			}
-			v.learn(a.Lesson())
-			budget = a.Needed()
-		}
-		t.Fatalf("%s\nand now it asks for %.0f s", story, budget)
+		askTwice(t, w, branches, rate, rapid.SampledFrom([]int{1, 10, 100}).Draw(t, "k"))
 	})
+	// Few leaders among many keys say least about how many will survive.
+	for seed := range uint64(8 * len(valueLaws)) {
+		w := &world{rand: rand.New(rand.NewPCG(seed, 1)), keys: 1500, value: valueLaws[seed/8]}
+		askTwice(t, w, []int{3, 12}[seed%2], 30, []int{1, 10}[seed/2%2])
+	}
+}
+
+// askTwice asks without a wait and then, if need be, with the one that was quoted.
+func askTwice(t failer, w *world, branches int, rate float64, k int) {
+	sites := w.sites(branches)
+	v, budget, story := &view{reports: make([]*Report, len(sites))}, 20.0, ""
+	for try := range 2 {
+		members := v.branches(sites, func() Link { return Link{RTT: .5, Up: rate, Down: rate, Share: 1} })
+		a := NewAdaptive(k, testSecret, members, Options{View: 1, Memory: v.memory, Budget: budget})
+		run := newRun(a.Question, sites, w.rand.Uint64(), 0)
+		if run.finish(t).Exact {
+			return
+		}
+		story += fmt.Sprintf("\ntry %d, within %.0f s:", try, budget)
+		for _, round := range run.rounds {
+			story += " " + round.Purpose
+		}
+		v.learn(a.Lesson())
+		budget = a.Needed()
+	}
+	t.Fatalf("%s\nand now it asks for %.0f s", story, budget)
 }
 
 // Ceilings prove nothing here, so every fingerprint survives to the last round,

@@ -178,6 +178,40 @@ func (p *Adaptive) listingCost(wholeKeys bool) cost {
 	return func(l Link, b int) float64 { return l.seconds(0, each*p.size(b)) }
 }
 
+// dearestOpening is about the most that step 3 could cost after a step 2 that has not been
+// run. Each survivor takes a whole slack out of what the unnamed items exceed
+// their thresholds by, and the histograms tell how much that is in all.
+func (p *Adaptive) dearestOpening(curves []*curve, choice choice) cost {
+	named := map[item.ID]bool{}
+	for _, c := range choice.names {
+		named[c.id] = true
+	}
+	excess, slack := 0.0, float64(choice.tau)
+	for b, c := range curves {
+		if c == nil {
+			continue
+		}
+		threshold := choice.levels[b].Ceiling()
+		slack -= float64(threshold)
+		for level := choice.levels[b]; level < c.highest; level++ {
+			excess += float64(c.count[level]) * float64((level+1).Ceiling()-level.Ceiling())
+		}
+		for _, e := range p.parts[b].leaders {
+			// A report's ceilings leave the named items out already.
+			if named[e.id] && e.value > threshold && !p.parts[b].reported {
+				excess -= float64(item.LevelOf(e.value).Ceiling() - threshold)
+			}
+		}
+	}
+	n, keySize := min(max(excess, 0)/max(slack, 1), choice.ceilings), p.keySize()
+	// A survivor with m slacks of excess needs its key from (m-1)/m of its holders, and one more.
+	keys := n/4 + n/float64(p.present())
+	return func(l Link, b int) float64 {
+		entries := min(n+n*p.size(b)/float64(int(1)<<p.Bits), p.size(b))
+		return l.seconds(setBytes(n, p.Bits), entryBytes*entries+keySize*min(keys, float64(curves[b].count[choice.levels[b]])))
+	}
+}
+
 // openingCost supposes that a branch holds as large a part of the survivors as
 // of the named items, and as many strangers under them as chance gives.
 func (p *Adaptive) openingCost(survivors int, keys *keyOrders) cost {

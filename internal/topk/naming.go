@@ -76,7 +76,7 @@ func (p *Adaptive) askForReports() *Round {
 		cost := listing
 		if s.down = float64(len(choice.names) * item.IDBytes); !flat && !math.IsInf(choice.seconds, 1) {
 			cost = func(_ Link, b int) float64 { return s.seconds(s.curves[b], choice.levels[b]) }
-			closing += choice.wait - choice.seconds
+			closing += p.slowest(p.dearestOpening(s.curves, choice))
 		}
 		p.shortfall = p.fallShort(cost, closing)
 		// A cheap report still gives true bounds and keys, and may yet raise τ enough.

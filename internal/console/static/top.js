@@ -102,7 +102,7 @@ function showAnswer(question, answer, askedAt) {
     ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, as of ${askedAt.toLocaleTimeString("en-GB")}.`)
     : banner("incomplete", "Incomplete", doubts(answer, new Date()));
   if (answer.wait_needed_seconds) {
-    const wait = 10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10);
+    const wait = Math.min(10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10), 3600);
     verdict.append(set(el("button", `Wait up to ${age(wait)} for the proof`), { onclick: () => submit({ wait: `${wait}s` }) }));
   }
   fill(byId("verdict"), verdict);
