@@ -31,7 +31,7 @@ func TestPowerLoss(t *testing.T) {
 	var checked, inRecovery int
 	for runs := 0; checked < *crashes || runs < 8; runs, seed = runs+1, seed+1 {
 		r := &crashRun{seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock()}
-		if err := r.run(min(40, max(5, *crashes/200))); err != nil {
+		if err := r.run(min(40, max(6, *crashes/100))); err != nil {
 			t.Fatalf("-seed %d: %v", seed, err)
 		}
 		checked, inRecovery = checked+r.checked, inRecovery+r.inRecovery
@@ -147,7 +147,7 @@ func (r *crashRun) run(batches int) error {
 		r.losses = nil
 		r.mu.Unlock()
 		for _, loss := range losses {
-			if err := r.check(loss, r.rng.IntN(40) == 0); err != nil {
+			if err := r.check(loss, r.rng.IntN(20) == 0); err != nil {
 				return fmt.Errorf("power loss before a %s, at batch %d: %w", loss.before, n, err)
 			}
 		}

@@ -26,7 +26,7 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 )
 
-var kills = flag.Int("kills", 4, "how many times TestKill kills the branch")
+var kills = flag.Int("kills", 6, "how many times TestKill kills the branch")
 
 var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 

@@ -27,14 +27,23 @@ type history struct {
 	unanswered uint64
 	// slowest and fastest are the extremes of Skew over the life and its ancestors.
 	slowest, fastest time.Duration
-	// disk is the first life of an unbroken run of restarts, and era the first
-	// of those since the clock last leapt.
-	disk, era *history
+	// disk is the first life of an unbroken run of restarts.
+	disk *history
 }
 
-// leap is a jump of a clock that is longer than the hourly marks reach back. A
-// branch may disown the hours that it marked meanwhile, and mark them again.
+// leap is a step back of a clock that is longer than the hourly marks reach. A
+// branch may then disown the hours that lie ahead of it, and mark them again.
 const leap = 48 * hour
+
+// era returns the first life whose mark of an hour still binds this one.
+func (h *history) era(hour time.Time) *history {
+	for ; h != h.disk; h = h.parent {
+		if h.parent.Skew-h.Skew >= leap && hour.After(h.Started.Add(h.Skew)) {
+			break
+		}
+	}
+	return h
+}
 
 type step struct {
 	at    time.Time
@@ -43,13 +52,11 @@ type step struct {
 
 func newHistory(life *Life, parent *history) *history {
 	h := &history{Life: life, parent: parent, tried: life.Base, slowest: life.Skew, fastest: life.Skew}
-	h.disk, h.era = h, h
+	h.disk = h
 	if parent != nil {
 		h.slowest, h.fastest = min(h.slowest, parent.slowest), max(h.fastest, parent.fastest)
 		if life.Origin == fromOwnDisk {
-			if h.disk = parent.disk; (life.Skew - parent.Skew).Abs() < leap {
-				h.era = parent.era
-			}
+			h.disk = parent.disk
 		}
 	}
 	acked := life.Base

@@ -185,3 +185,12 @@ func TestJudge(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALeapBackFreesTheHoursAhead(t *testing.T) {
+	right := newHistory(&Life{Origin: fromNothing, Started: at(0)}, nil)
+	ahead := newHistory(&Life{Origin: fromOwnDisk, Started: at(20), Skew: 2 * leap}, right)
+	back := newHistory(&Life{Origin: fromOwnDisk, Started: at(40)}, ahead)
+	if ahead.era(at(10)) != right || ahead.era(at(50)) != right || back.era(at(10)) != right || back.era(at(50)) != back {
+		t.Error("an hour is held to the wrong life's mark")
+	}
+}

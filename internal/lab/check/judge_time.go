@@ -202,7 +202,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 		// Once a batch has arrived after an edge, that edge is at the same seq in
 		// every window: otherwise a batch would count in two of them, or in none.
 		agree := func(hour time.Time, seq uint64) {
-			e := edge{r.life.era, hour.Unix()}
+			e := edge{r.life.era(hour), hour.Unix()}
 			if edges[e] == nil {
 				edges[e] = r
 			}
