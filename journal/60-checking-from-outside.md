@@ -45,6 +45,11 @@ coordinator says so" would check nothing. The judge demands it when the record s
 - **"A sound coordinator never refuses a question."** It came to refuse a window that no branch keeps, which the promise
   allows. Just that refusal is now let pass, and only if the window really is older than the marks.
 
+All three, and the two replaced plants of entry 62, have had a second reader. The first rule had been eased too far: any leap, even
+forwards, freed every hour. Now only a leap back does, and only for the hours that then lie ahead. A run with 32 wrong clocks kept it.
+The second stands, since the batches of such a snapshot are still held against the window. The third stands, but is a little wider than
+it need be: it does not read the reason for the refusal, and would excuse one of an old midnight, which is kept.
+
 ## Faults that were too kind
 
 - A branch that is seen at once after a roll-back is below its old `seq`, so even a mark that is only a `seq` would notice it.

@@ -106,7 +106,7 @@ func TestWrongNominalRatesAreLearnedWithoutACall(t *testing.T) {
 	})
 }
 
-// The link misses this limit in about one run of a thousand: see journal/22.
+// The link misses this limit in 1 to 4 runs of a thousand: see journal/22.
 func TestAChangeOfRateIsFollowed(t *testing.T) {
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
