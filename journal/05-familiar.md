@@ -13,7 +13,7 @@ It costs 16 bytes a question. It also lets a view of some branches start from th
 
 **The branch makes the whole report and subtracts.** The alternative was a feed of changes from the store. That is less work a question,
 but it ties the store to views, and is right only if values never fall. In a profile of the whole machine under a tenfold load, making reports
-was 2 to 3% and waking processes far more, so we did not build the feed.
+was 2 to 3% and waking processes far more, so we did not build the feed. That profile was on `mixed`; see below for `disjoint`.
 
 **The coordinator adds up all ceilings for every proof.** Running sums by fingerprint would be 128 MB a view, and would have to be undone as
 branches come and go. Summing sorted lists in strips that fit a core's cache leaves no state. It was 9% of the coordinator's time on
@@ -45,6 +45,9 @@ On `drifting`, 92% took one round and the rest two, 1.7 s at worst. A flash crow
 - **Keeping the α of the first question.** On `disjoint` by requests that was 0.65, so the roll filled up at 1,400 names. A full roll kept the largest
   items, but five fingerprints survived on the sum of two smaller ones, in every question. Of 1,010 questions 5.8% took two rounds, and the p99 was 1.78 s.
   Now upkeep brings α back to 0.5, a survivor is always named, and a name stays while its fingerprint is crowded.
+- **Not mended: the tail on `disjoint` on one machine.** With that fixed, every question took one round, but the p99 was 1.85 s, and 1.21 s after the first minute.
+  The slow questions come in clusters, and wait for branches on *fast* links with replies of 40 bytes. A whole-fleet report there is thousands of ceilings a branch, and 75
+  branches share a core, so three questions at once fill the machine. A feed of changes from the store would cure it, and is the next thing to build.
 - **Fast schedules with first-time questions in them.** At 15 times the reference load with two coordinators, first-time questions alone spent the
   128 Kb/s links' whole share, and the familiar median rose to 2.4 s. The coordinator refuses by work under way, not by link credit, so such a load
   makes it slow before it makes it say 429.
