@@ -35,4 +35,8 @@ during a round too (`81d2a91`). We chose that over a cap on duration, which woul
 A link that missed its heartbeats used to end its call at once. Under k = 1,000 on `disjoint`, two starved processes of 2,400 did so for a moment, in two
 runs of three, and cost the exact answer. Such a call is now merely overdue, and is stretched with the wave like any other.
 
+At full size, 60 branches came back from a power loss together. Each had 20 views to report anew to two coordinators, spent its link's share on that, and kept
+saying "working". For 20 s familiar questions waited up to 30 s. So in a large fleet a familiar question now gives its last few branches a cutoff after all:
+4 s for one that has restarted, and 1.35 s for any once the answer is incomplete anyway. We had no time to repeat the power loss at full size with this rule.
+
 With `wait` we first gave up after 10 s of silence. But someone who asks to wait 30 s means it, so now only a lost connection ends the wait (`7ce0e77`).

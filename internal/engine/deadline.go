@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/topk"
 )
 
 // A round lasts as long as its slowest branch, so these rules set the wait
@@ -27,6 +28,8 @@ const (
 	// No link is a straggler within usualRTT and at usualRate bytes a second.
 	usualRTT  = 1200 * time.Millisecond
 	usualRate = 48_000 / 8
+	// rejoinTime is how long a familiar question waits for the longer report of a branch that has restarted.
+	rejoinTime = 4 * time.Second
 	// stragglerGrace is how long stragglers are waited for after everyone else.
 	stragglerGrace = 50 * time.Millisecond
 
@@ -72,8 +75,10 @@ type watched struct {
 	roundStart, since         time.Time
 	requestBytes, nominalKbps int
 	paged                     bool
-	stats                     link.Stats
-	progress                  link.Progress
+	// cutoff, if not 0, is how long the call may take however hard the branch is working.
+	cutoff   time.Duration
+	stats    link.Stats
+	progress link.Progress
 }
 
 func (l limits) judge(now time.Time, c watched) verdict {
@@ -97,6 +102,8 @@ func (l limits) judge(now time.Time, c watched) verdict {
 	switch silence := now.Sub(lastSign); {
 	case silence > patience+crowdGrace:
 		return tooLate
+	case c.cutoff > 0 && now.Sub(c.roundStart) > max(c.cutoff, patience):
+		return overdue
 	case silence > patience, c.stats.Silent, now.Sub(c.roundStart) > patience && l.pace.straggles(c.stats, c.nominalKbps):
 		return overdue
 	}
@@ -111,9 +118,31 @@ func sendTime(s link.Stats, bytes int) time.Duration {
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
+// cutoffs returns how long a familiar question's first round waits for each of
+// its last few branches. All have a recent report to bound them. So an answer
+// that will be incomplete anyway waits little, and no answer waits long for a
+// restarted branch that has many views to report anew.
+func cutoffs(branches []topk.Branch) []time.Duration {
+	incomplete := slices.ContainsFunc(branches, func(b topk.Branch) bool { return b.Absent })
+	cutoffs := make([]time.Duration, len(branches))
+	for i, b := range branches {
+		switch {
+		case b.Last == nil:
+		case incomplete:
+			cutoffs[i] = leastPatience
+		case !b.HasBase():
+			cutoffs[i] = rejoinTime
+		}
+	}
+	return cutoffs
+}
+
+// isFew reports whether the open calls are a small part of a wave, and of a large fleet.
+func isFew(open, asked int) bool { return open <= asked/32 }
+
 // isThin reports whether so few of a wave's calls are open that chance, or one
 // region's outage, would explain it if none of them were ever answered.
-func isThin(open, asked int) bool { return open <= max(4, asked/32) }
+func isThin(open, asked int) bool { return open <= 4 || isFew(open, asked) }
 
 // A pace tells the stragglers, whose links would set everyone's wait: those with a
 // round trip far beyond the rest of the fleet's, or with little left of their rate.

@@ -34,6 +34,8 @@ func TestWhenToGiveUpOnACall(t *testing.T) {
 		{"a long request", 2.3, 0, func(c *watched) { c.requestBytes = 8000 }, keepWaiting},
 		{"still sending", 25, 0, func(c *watched) { c.progress.Heard = at(24.5) }, keepWaiting},
 		{"trickling over a collapsed link", 2, 0, func(c *watched) { c.progress.Heard, c.stats.Up = at(2), 2e3 }, overdue},
+		{"still sending, past its cutoff", 4.1, 0, func(c *watched) { c.progress.Heard, c.cutoff = at(4), rejoinTime }, overdue},
+		{"a wait outranks a cutoff", 4.1, 30, func(c *watched) { c.cutoff = rejoinTime }, keepWaiting},
 		{"still sending, past the budget", 31, 0, func(c *watched) { c.progress.Heard = at(31) }, tooLate},
 		{"the last round gets its chance", 31, 0, func(c *watched) { c.roundStart, c.since = at(30), at(30) }, keepWaiting},
 		{"a list that was held back", 20, 0, func(c *watched) { c.paged, c.since, c.progress.Heard = true, at(10), at(1) }, keepWaiting},

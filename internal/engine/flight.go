@@ -125,6 +125,9 @@ func (e *Engine) adapt(ctx context.Context, in *inquiry, v *view, options topk.O
 	options.Budget = in.budget.Seconds()
 	q := topk.NewAdaptive(in.k, e.config.Secret, branches, options)
 	in.explain.Plan, in.explain.Familiar = Adaptive, q.Familiar()
+	if q.Familiar() && in.class == link.Urgent {
+		in.cutoffs = cutoffs(branches)
+	}
 	if err := in.run(ctx, q.Question, &e.pins); err != nil {
 		return topk.Lesson{}, err
 	}

@@ -35,6 +35,8 @@ type inquiry struct {
 	absences []*fleet.Absence
 	// stragglers are asked, but take part only if they answer the first round about as soon as the rest.
 	stragglers map[int]bool
+	// cutoffs limit the first round of a familiar question that someone is waiting for.
+	cutoffs []time.Duration
 
 	// round and wave tell onlookers how far it has come.
 	round atomic.Int64
@@ -122,7 +124,7 @@ func (in *inquiry) newWave(purpose string, l listener) *wave {
 		class: in.class, limits: in.limits, listener: l, absences: in.absences,
 	}
 	if in.round.Add(1) == 1 {
-		w.stragglers = in.stragglers
+		w.stragglers, w.cutoffs = in.stragglers, in.cutoffs
 	}
 	in.wave.Store(w)
 	return w

@@ -38,6 +38,8 @@ type wave struct {
 	listener listener
 	// stragglers are the members that the wave does not wait for.
 	stragglers map[int]bool
+	// cutoffs is nil, or has one entry for each member.
+	cutoffs []time.Duration
 	// absences has one entry for each member. The wave fills in those that it loses.
 	absences []*fleet.Absence
 
@@ -155,6 +157,9 @@ func (w *wave) giveUp(open map[*exchange]bool, start, now time.Time, overdueToo 
 		c := watched{
 			roundStart: start, since: start.Add(due), requestBytes: call.Sent(), nominalKbps: member.Kbps, paged: w.paged,
 			stats: member.Stats(), progress: call.Progress(),
+		}
+		if w.cutoffs != nil && isFew(len(open), int(w.asked.Load())) {
+			c.cutoff = w.cutoffs[x.b]
 		}
 		switch verdict := w.limits.judge(now, c); {
 		case verdict == keepWaiting, verdict == overdue && !overdueToo:

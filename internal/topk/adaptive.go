@@ -23,8 +23,6 @@ type Options struct {
 	ReportsOnly bool
 	// Alpha, if not 0, replaces the planner's choice.
 	Alpha float64
-	// NoScouts is for measuring what scouts are worth.
-	NoScouts bool
 	// Bits, if not 0, replaces item.FingerprintBits.
 	Bits int
 }

@@ -51,7 +51,7 @@ func (p *Adaptive) allotLeaders() (seconds float64) {
 		}
 		spare[b] = int(min((seconds-l.RTT)*l.Up/2/entryBytes, l.UpCredit/4/entryBytes, MaxK))
 	}
-	able := slices.DeleteFunc(present, func(b int) bool { return p.NoScouts || spare[b] < leastScouting*p.depth })
+	able := slices.DeleteFunc(present, func(b int) bool { return spare[b] < leastScouting*p.depth })
 	slices.SortStableFunc(able, func(a, b int) int { return cmp.Compare(spare[b], spare[a]) })
 	for _, b := range able[:min(len(able), max(leastScouts, len(p.parts)/scoutShare))] {
 		p.parts[b].depth = min(spare[b], mostScouting*p.depth)

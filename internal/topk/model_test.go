@@ -271,7 +271,6 @@ func (m *model) firstTime(b *testing.B, counter int) {
 		question *Question
 	}{
 		{"plan", adaptive(100, m.members(nil), 0)},
-		{"no-scouts", NewAdaptive(100, testSecret, m.members(nil), Options{Budget: math.Inf(1), NoScouts: true}).Question},
 		{"links-alike", adaptive(100, alike, 0)},
 		{"alpha-0.25", adaptive(100, m.members(nil), .25)},
 		{"alpha-0.5", adaptive(100, m.members(nil), .5)},
