@@ -24,6 +24,7 @@ the rounds: a starved wave trickles in, and its last 20 branches were cut off wh
 **Ask stragglers, but do not wait for them.** A link far slower than the fleet's is still asked, and counts if it answers within 50 ms of the rest.
 At first we did not ask it at all (`8f85cd2`). A busy host then spoiled some learned rates, and about 20 healthy branches were left out of every answer
 with no way to prove the estimate wrong.
+Since the [full fleet](71-the-coordinators-own-link.md), only a long round trip earns the 50 ms; a low learned rate alone gets the usual patience.
 
 **A late branch never joins a later round.** Its unreported items could need two more rounds. It stays `late`, bounded by its last report.
 

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -193,26 +191,19 @@ func (f *filter) load(p *Snapshot) error {
 	if err := p.read(func() { bits = make([]uint64, s.rows.slots()/64+1) }); err != nil {
 		return err
 	}
-	// Each search is a chain of reads, which may all have to go to the disk.
-	var searches errgroup.Group
-	var marking sync.Mutex
 	for _, file := range s.keyFiles {
-		searches.Go(func() error {
-			return file.slotsWithPrefix(f.prefix, func(slots []uint32) error {
-				marking.Lock()
-				defer marking.Unlock()
-				return p.read(func() {
-					for _, slot := range slots {
-						if slot < s.rows.slots() && s.rows.home[slot] == file.Home {
-							bits[slot/64] |= 1 << (slot % 64)
-						}
+		err := file.slotsWithPrefix(f.prefix, func(slots []uint32) error {
+			return p.read(func() {
+				for _, slot := range slots {
+					if slot < s.rows.slots() && s.rows.home[slot] == file.Home {
+						bits[slot/64] |= 1 << (slot % 64)
 					}
-				})
+				}
 			})
 		})
-	}
-	if err := searches.Wait(); err != nil {
-		return err
+		if err != nil {
+			return err
+		}
 	}
 	return p.write(func() {
 		f.bits, f.ready = bits, true
