@@ -9,7 +9,7 @@ nginx and Prometheus taking their settings from the page. That found things that
 | `--since 7d`, an example in the help, made every branch "unreachable". Beyond 48 hours branches keep only midnights UTC, and the command line rounded to an hour. | The command line and the console now widen such a time to a midnight, and show it. |
 | A mistyped log path bound the shipper's folder to the wrong name, and the corrected command was refused. | Nothing is recorded until the log has been found. |
 | Counters of questions did not exist until their first event, which an alert on their rate would miss. | They start at 0. A test holds every series in `deploy/alerts.yml` against real nodes. |
-| Two names for one coordinator make a branch's two connections push each other out for ever. | Only a sentence in the guide. |
+| Two names for one coordinator make a branch's two connections push each other out for ever. | At first only a sentence in the guide. Now the second address is kept in reserve. |
 
 ## The units
 

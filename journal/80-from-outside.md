@@ -33,8 +33,8 @@ out among the branches when that ends sooner, and sized by those already seen.
 | before | 561 s | 164 s | 1,141 KB |
 | after | 131 s | 90 s | 631 KB |
 
-The wait that an answer asks for is an estimate. On flat data it has always sufficed. With skew it guesses the survivors, and a
-property test found it short once, at 30 bytes a second: 112 s, and then 305 s.
+On flat data the wait that an answer asks for has always sufficed. With skew it guessed the survivors, and a property test found it
+short once, at 30 bytes a second: 112 s, and then 305 s. [07](07-no-skew.md#the-wait-that-is-quoted) has the cure.
 
 ## Smaller things
 

@@ -1,0 +1,62 @@
+# The journal
+
+Each entry is one decision: the problem, the options and their numbers, what we chose, and what we guessed wrong.
+For the core of the design, read 02 to 05 and then 20.
+
+| | The protocol |
+| --- | --- |
+| [01](01-literature.md) | What is already known about exact top k, and how much of it we could read. |
+| [02](02-baseline.md) | The baseline: classic TPUT on 2,400 branches. |
+| [03](03-first-time.md) | The plan for a question that nobody has asked before. |
+| [04](04-scouts.md) | Fast branches guess the winners, which saves a round. |
+| [05](05-familiar.md) | A familiar question takes one round: differences, and a proof made afresh. |
+| [06](06-deadlines.md) | When to give up on a branch. |
+| [07](07-no-skew.md) | Staying exact, in bounded memory, on data without skew. |
+
+| | The store |
+| --- | --- |
+| [10](10-store.md) | Rows in memory against Pebble, both built and measured. |
+| [11](11-log.md) | A log that can tell a torn write from damage. |
+| [12](12-largest-values.md) | Reading the largest values again and again without a scan. |
+| [13](13-windows.md) | Windows: marks, clocks and forgetting. |
+
+| | The links |
+| --- | --- |
+| [20](20-loss.md) | Parity, so that a round does not wait for a retransmission. |
+| [21](21-congestion-window.md) | Why QUIC's congestion window had to go. |
+| [22](22-learning-links.md) | Learning a link's rate, and keeping to a share of it. |
+| [23](23-one-socket.md) | Why a wave took 100 ms to leave the coordinator. |
+
+| | The nodes |
+| --- | --- |
+| [30](30-marks.md) | Noticing that a branch has lost data. |
+| [31](31-fleet-state.md) | Keeping the fleet's state in records that merge. |
+| [32](32-ingest.md) | Reading updates cheaply, and refusing too many. |
+
+| | The lab |
+| --- | --- |
+| [40](40-link-emulator.md) | A link emulator that says when not to believe it. |
+| [41](41-fleet-launcher.md) | 2,400 processes on one machine. |
+| [45](45-workload.md) | Traffic that can be made again instead of kept. |
+| [46](46-oracle.md) | Checking every answer in full. |
+| [47](47-measuring.md) | Keeping the benchmark honest. |
+
+| | Asking and shipping |
+| --- | --- |
+| [50](50-failing-over.md) | When a client should give up on a coordinator. |
+| [51](51-showing-doubt.md) | Showing an answer that is not exact. |
+| [52](52-console.md) | A console with no build step. |
+| [55](55-each-line-once.md) | Counting each log line once, through crashes and rotation. |
+| [56](56-replay-without-the-logs.md) | What to send when a batch cannot be replayed. |
+| [57](57-following-the-guide.md) | What following the operating guide word for word found. |
+
+| | Checking and comparing |
+| --- | --- |
+| [60](60-checking-from-outside.md) | Checking the promises from receipts and answers alone. |
+| [61](61-counting-rounds-from-outside.md) | Counting rounds without asking the coordinator. |
+| [62](62-planted-bugs.md) | Planted bugs, to show that the check can fail. |
+| [63](63-what-the-check-found.md) | The check's runs, and every bug that it found. |
+| [70](70-emulator-against-real-links.md) | The emulator against real shaping. |
+| [71](71-the-coordinators-own-link.md) | The coordinator's own link, at full size. |
+| [75](75-comparing.md) | Comparing fairly with ClickHouse and the one-round method. |
+| [80](80-from-outside.md) | What broke when the program was driven through its public names only. |
