@@ -29,6 +29,35 @@ are under a fault or replaying at most times. A seed fixes the batches and the d
 Shorter runs covered the reference links at 1% loss, links of 64 and 128 Kb/s, 36 branches, a retention, 24,000 keys that only
 a full list can rank, and nodes built with the race detector, which found no race.
 
+## After the last fixes
+
+Someone who wrote none of the code ran the check three more times, once each and with new seeds, on eight cores of a busy machine.
+Some of the engine's deadlines apply only from 32 branches, hence the larger fleets. 6bc5864 differs from 22ee67d only in how the store searches for a prefix.
+
+```
+treetop lab check --branches 24 --coordinators 2 --faults 200 --answers 2000 --seed 470471962
+treetop lab check --branches 48 --faults 500 --answers 1600 --seed 943036555
+treetop lab check --branches 48 --links reference --faults 750 --answers 600 --seed 849201318
+```
+
+| | 24 branches, two coordinators | 48, one | 48, one, reference links |
+| --- | --- | --- | --- |
+| commit | 22ee67d | 6bc5864 | 6bc5864 |
+| time | 3 min 22 s | 2 min 42 s | 4 min 31 s |
+| faults, not counting `accept-loss` | 333 | 486 | 731 |
+| of them at coordinators, and at etcd | 17, 10 | 10, none | 14, none |
+| batches applied, replays included | 194,610 | 268,994 | 455,843 |
+| answers | 2,050 | 2,633 | 698 |
+| of them exact | 847 | 1,338 | 163 |
+| questions that failed, each at a coordinator that was under a fault | 109 | 559 | 650 |
+| promises broken | 0 | 0 | 0 |
+
+No rule asks whether a missing branch deserved it, so we searched the records. We left out `behind`, and looked for a branch that was missing with no fault
+of its own in the last 30 s, and none at a coordinator in the last 10. The first two runs had none in 4,539 absences. The third had 5 in 2,615, all of one
+branch with the worst link: four `late` and one `over_budget`. Three of the five questions had asked for a wait of 100 ms.
+
+All 18 [planted bugs](62-planted-bugs.md) still match the source and compile at 22ee67d. They were not run again.
+
 ## The bugs
 
 All five were found in the shorter runs, and mended before the long one. None lost a batch or gave a wrong total.
