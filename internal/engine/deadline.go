@@ -88,7 +88,11 @@ func (l limits) judge(now time.Time, c watched) verdict {
 	case now.After(l.end) && now.Sub(c.roundStart) > leastRound:
 		return tooLate
 	}
-	patience := max(leastPatience, c.stats.RTT+beyondRTT)
+	patience, straggling := max(leastPatience, c.stats.RTT+beyondRTT), l.pace.straggles(c.stats, c.nominalKbps)
+	if straggling {
+		// Its round trip is what is wrong with it, and must not earn it time.
+		patience = min(patience, max(leastPatience, l.pace.rtt))
+	}
 	if c.paged && !c.stats.Silent {
 		patience = max(patience, pagedPatience)
 	}
@@ -104,7 +108,7 @@ func (l limits) judge(now time.Time, c watched) verdict {
 		return tooLate
 	case c.cutoff > 0 && now.Sub(c.roundStart) > max(c.cutoff, patience):
 		return overdue
-	case silence > patience, c.stats.Silent, now.Sub(c.roundStart) > patience && l.pace.straggles(c.stats, c.nominalKbps):
+	case silence > patience, c.stats.Silent, now.Sub(c.roundStart) > patience && straggling:
 		return overdue
 	}
 	return keepWaiting

@@ -34,6 +34,7 @@ func TestWhenToGiveUpOnACall(t *testing.T) {
 		{"a long request", 2.3, 0, func(c *watched) { c.requestBytes = 8000 }, keepWaiting},
 		{"still sending", 25, 0, func(c *watched) { c.progress.Heard = at(24.5) }, keepWaiting},
 		{"trickling over a collapsed link", 2, 0, func(c *watched) { c.progress.Heard, c.stats.Up = at(2), 2e3 }, overdue},
+		{"a round trip that has just grown", 1.4, 0, func(c *watched) { c.stats.RTT = 2600 * time.Millisecond }, overdue},
 		{"still sending, past its cutoff", 4.1, 0, func(c *watched) { c.progress.Heard, c.cutoff = at(4), rejoinTime }, overdue},
 		{"a wait outranks a cutoff", 4.1, 30, func(c *watched) { c.cutoff = rejoinTime }, keepWaiting},
 		{"still sending, past the budget", 31, 0, func(c *watched) { c.progress.Heard = at(31) }, tooLate},
