@@ -58,17 +58,20 @@ each waiting for one branch. That is the round trip of a slowed link, so we take
 
 ## Three disasters
 
-One run of 170 s with 300 operators, **before most of the fixes** (`c4e301c`), so the waits are too long by an unknown amount. 303 questions; none failed and none was wrong.
+Two runs with 300 operators, of 303 and 224 questions. None failed and none was wrong. In both, every familiar row was certain.
 
-| Fault | What happened |
-| --- | --- |
-| A region of 50 cut off for 40 s | Up to 4.6 s in the first seconds, then a median of 0.7 to 1.0 s. All 50 were listed, and every row was certain. |
-| Five hosts, 60 branches, lose power | Unsynced writes were dropped. **All 1,554,940 acknowledged batches were there.** The median was 0.9 to 1.0 s while they were away. |
-| Those hosts come back | **Waits of up to 30 s, for 20 s.** Each branch had to report every view in full, and every question waited for it. `0deb2f3` since limits that wait to 4 s; we did not repeat the test. |
-| A coordinator killed | No question failed. Waits reached 15 s, and the median was under 1.5 s again after 35 s: **a miss**, by 5 s. |
+| Fault | Before most of the fixes (`c4e301c`) | After (coordinators at `6bc5864`) |
+| --- | --- | --- |
+| A region of 50 cut off, for 40 and 22 s | median 0.7 to 1.0 s; worst 4.6 s | median 0.8 s; worst 1.7 s |
+| Five hosts, 60 branches, lose power and their unsynced writes | all 1,554,940 acknowledged batches were there | **all 2,725,576 were there** |
+| Those hosts come back | waits of up to 30 s, for 20 s | up to 4.1 s, for 35 s |
+| A coordinator killed | waits of up to 15 s; the median under 1.5 s after 35 s | worst 1.3 s; all 57 answers from 2 s later on were exact |
 
-In that run one slow link carried 51.6% of its rate for 20 s, where the limit is half. We think that the surviving coordinator took the whole share
-while the dead one's bytes were still in the window. It is not fixed.
+A branch that has restarted must report every view in full, and at first every question waited for it. `0deb2f3` limits that wait to 4 s. The price
+showed in the second run: one answer lacked a branch that had been back for over 30 s.
+
+In the first run one slow link carried 51.6% of its rate for 20 s, where the limit is half. We think that the surviving coordinator took the whole share
+while the dead one's bytes were still in the window. The second run peaked at 38%, but nothing that we changed rules it out.
 
 ## Left open
 
