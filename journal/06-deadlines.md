@@ -40,4 +40,8 @@ At full size, 60 branches came back from a power loss together. Each had 20 view
 saying "working". For 20 s familiar questions waited up to 30 s. So in a large fleet a familiar question now gives its last few branches a cutoff after all:
 4 s for one that has restarted, and 1.35 s for any once the answer is incomplete anyway. Repeated at full size, the worst wait was 4.1 s.
 
+With 1% failing the familiar p99 was 2.5 s, and the plot had a step at 2.4 to 2.7 s: the round trip of a slowed link. Patience grew with the round trip, so a link that
+slowed in mid-round earned the very time that it should have been denied (`5b474af`). On one machine, with one seed, the p99 fell from 2.61 s to 2.10 s. That still
+misses 1.5 s, and these rules cannot reach it: about a fifth of the questions meet a branch that has not been found out yet, and wait about 1.5 s for that alone.
+
 With `wait` we first gave up after 10 s of silence. But someone who asks to wait 30 s means it, so now only a lost connection ends the wait (`7ce0e77`).

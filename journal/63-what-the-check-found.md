@@ -81,6 +81,10 @@ All five were found in the shorter runs, and mended before the long one. None lo
 We expected the bugs to be in the proof, the store and the marks. None was. All five lay between parts, or in a figure that
 no brute-force twin covered. Two were found by reading the summary of a run that broke no rule about them, so read it.
 
+## After the last change
+
+At `5b474af`, `--branches 40 --coordinators 2 --faults 200 --answers 1500`, run once: 1,543 answers under 264 faults, and no promise broken.
+
 ## Still thin
 
 - The step that lists everything came up fewer than ten times in the runs where we counted, and `over_budget` a few dozen times.

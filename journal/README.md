@@ -58,5 +58,8 @@ For the core of the design, read 02 to 05 and then 20.
 | [63](63-what-the-check-found.md) | The check's runs, and every bug that it found. |
 | [70](70-emulator-against-real-links.md) | The emulator against real shaping. |
 | [71](71-the-coordinators-own-link.md) | The coordinator's own link, at full size. |
+| [72](72-headroom.md) | Headroom: from 600 to 10,000 branches, and what gives way first |
+| [73](73-the-full-fleet.md) | The full fleet: 12 billion counters: all up, with 1% failing, and three disasters |
+| [74](74-a-new-prefix-and-a-slow-check.md) | A new prefix, and a slow check: two costs that showed only at full size |
 | [75](75-comparing.md) | Comparing fairly with ClickHouse and the one-round method. |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. |
