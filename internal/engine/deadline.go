@@ -11,7 +11,7 @@ import (
 // A round lasts as long as its slowest branch, so these rules set the wait
 // whenever something is wrong. They judge silence, not duration: a branch that
 // is working or sending is waited for, unless its link turns out to have
-// collapsed, and one that shows no sign is not.
+// collapsed, and one that shows no sign is not. The exception is cutoffs.
 const (
 	// leastPatience is how long any branch may stay silent. On the worst
 	// reference link it covers one lost round trip.

@@ -24,7 +24,7 @@ const (
 	TPUT     = "tput"
 )
 
-// defaultAlpha is the pruning parameter that TPUT's authors recommend.
+// defaultAlpha is TPUT's pruning parameter, at the value that the baseline was measured with.
 const defaultAlpha = 0.5
 
 // Config sets up an Engine.
@@ -154,7 +154,7 @@ func (e *Engine) await(ctx context.Context, q Question, rosterVersion int64, arr
 	}
 }
 
-// admit waits for room in a lane, and returns the branches of q as they stand then.
+// admit selects the branches of q, and then waits for room for that many in a lane.
 func (e *Engine) admit(ctx context.Context, l lane, q Question) (roster fleet.Selection, leave func(), err error) {
 	if roster, err = e.config.Fleet.Select(q.Where); err != nil {
 		return roster, nil, err
