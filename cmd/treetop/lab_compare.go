@@ -24,7 +24,7 @@ func newLabCompareCommand() *cobra.Command {
 }
 
 // comparedTraffic is the traffic of `lab bench`.
-var comparedTraffic = workload.Spec{Shape: "mixed", Counters: 101_000, Age: 24 * time.Hour, Rate: 100, Interval: time.Second}
+var comparedTraffic = workload.Spec{Shape: "mixed", Counters: 101_000, Rate: 100, Interval: time.Second}
 
 func newCompareClickHouseCommand() *cobra.Command {
 	contest := compare.Contest{Fleet: launch.Spec{Branches: 24, Seed: 1, Loss: launch.ReferenceLoss}, Traffic: comparedTraffic}

@@ -27,7 +27,7 @@ type labUpCommand struct {
 func newLabUpCommand() *cobra.Command {
 	u := labUpCommand{
 		fleet:   launch.Spec{Branches: 24, Seed: 1, Loss: launch.ReferenceLoss},
-		traffic: workload.Spec{Shape: "mixed", Counters: 20_000, Age: 24 * time.Hour, Rate: 50, Interval: time.Second},
+		traffic: workload.Spec{Shape: "mixed", Counters: 20_000, Rate: 50, Interval: time.Second},
 	}
 	cmd := &cobra.Command{
 		Use:   "up",

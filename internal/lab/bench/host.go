@@ -36,7 +36,7 @@ type Setup struct {
 func (s *Setup) RegisterFlags(flags *pflag.FlagSet) {
 	s.Fleet = launch.Spec{Branches: referenceBranches, Seed: 1, Loss: launch.ReferenceLoss}
 	s.Fleet.RegisterFlags(flags)
-	s.Traffic = workload.Spec{Shape: "mixed", Counters: 101_000, Age: 24 * time.Hour, Rate: 100, Interval: time.Second}
+	s.Traffic = workload.Spec{Shape: "mixed", Counters: 101_000, Rate: 100, Interval: time.Second}
 	s.Traffic.RegisterFlags(flags)
 	flags.DurationVar(&s.Traffic.Today, "today", 0, "load this much more traffic after an hour has struck, for phases with window=today")
 	flags.DurationVar(&s.Hour, "hour", time.Hour, "the length of the fleet's hour; shorten it to measure windows")

@@ -1,30 +1,46 @@
 package workload
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // keyBytes is the length of every synthetic key, such as
 //
-//	/video/7/winter-garden-sale/5be1c07d93a24f68-0c9e41b7a85d36f2e07b19c4d8a35f6.mp4
+//	/video/7/winter/garden-sale_5be1c07d93a24f68-0c9e41b7a85d36f2e07b19c4d8a35f6.mp4
 //
-// After the section come a folder, three words, the scrambled item and a digest.
+// After the directories come two words, the scrambled item and a digest.
 // About 25 of the 80 bytes cannot be compressed, much as in real URLs.
 const keyBytes = 80
 
-// sections gives each section's share of the keys, in twentieths.
-var sections = []struct {
+// maxDepth is the most directories that fit in a key.
+const maxDepth = 6
+
+// A section is a top directory, with its share of the keys in twentieths.
+type section struct {
 	path, extension string
 	twentieths      int
-}{
+}
+
+var sections = []section{
 	{"/img/", ".webp", 10},
 	{"/video/", ".mp4", 4},
 	{"/static/", ".js", 3},
 	{"/api/", ".json", 2},
 	{"/docs/", ".pdf", 1},
+}
+
+// sparse is a section with at most 80 keys however large the fleet is, so that
+// some questions match fewer than k.
+var sparse = section{"/legal/", ".txt", 0}
+
+func isSparse(it Item) bool {
+	return (it.Catalogue() == chainWide || it.Catalogue() == firstPrivate) && it.Rank() < 4000 && it.Rank()%100 == 50
 }
 
 var words = strings.Fields(`autumn basket black blue cart classic coffee daily deal denim fresh
@@ -39,24 +55,52 @@ const (
 	unscramble = 0xf1de83e19937733d
 )
 
-func (s *synthetic) appendKey(b []byte, it Item) []byte {
-	r := s.keySeed.fork(uint64(it))
-	section := 0
-	for n := r.intn(20); n >= sections[section].twentieths; section++ {
-		n -= sections[section].twentieths
+// A tree puts items in directories. A section has 16, named by a digit, and each
+// deeper directory has 32, named by a word.
+type tree struct {
+	seed  stream
+	depth int
+	// digits and words list each subdirectory as often as its share of the keys.
+	digits, words [1 << 12]uint8
+}
+
+func newTree(seed uint64, shape Shape) *tree {
+	t := &tree{seed: newStream(seed, forKey, 0), depth: int(shape.Depth)}
+	fill := func(table []uint8, n int) {
+		z := newZipf(shape.Uneven, 0, 0)
+		for i := range table {
+			table[i] = uint8(z.rankAt(z.mass(n) * (float64(i) + .5) / float64(len(table))))
+		}
 	}
-	end := len(b) + keyBytes - len(sections[section].extension)
-	choice := r.next()
-	b = append(append(b, sections[section].path...), hexDigits[choice&15])
-	for _, separator := range []byte("/--") {
-		choice >>= 8
-		b = append(append(b, separator), words[choice&31]...)
+	fill(t.digits[:], len(hexDigits))
+	fill(t.words[:], len(words))
+	return t
+}
+
+func (t *tree) appendKey(b []byte, it Item) []byte {
+	r := t.seed.fork(uint64(it))
+	top := sparse
+	if !isSparse(it) {
+		at := 0
+		for n := r.intn(20); n >= sections[at].twentieths; at++ {
+			n -= sections[at].twentieths
+		}
+		top = sections[at]
 	}
-	b = appendHex(append(b, '/'), (uint64(it)^uint64(s.keySeed))*scramble)
+	end := len(b) + keyBytes - len(top.extension)
+	b = append(append(b, top.path...), hexDigits[t.digits[r.intn(len(t.digits))]], '/')
+	// One key in eight stays in each directory, beside the subdirectories.
+	for depth := 2; depth < t.depth && r.intn(8) > 0; depth++ {
+		b = append(append(b, words[t.words[r.intn(len(t.words))]]...), '/')
+	}
+	for _, separator := range []byte("-_") {
+		b = append(append(b, words[r.next()&31]...), separator)
+	}
+	b = appendHex(b, (uint64(it)^uint64(t.seed))*scramble)
 	for b = append(b, '-'); len(b) < end; {
 		b = appendHex(b, r.next())
 	}
-	return append(b[:end], sections[section].extension...)
+	return append(b[:end], top.extension...)
 }
 
 func appendHex(b []byte, x uint64) []byte {
@@ -65,24 +109,38 @@ func appendHex(b []byte, x uint64) []byte {
 	return hex.AppendEncode(b, raw[:])
 }
 
-func (s *synthetic) item(key string) (Item, bool) {
-	digits, _, _ := strings.Cut(key[strings.LastIndexByte(key, '/')+1:], "-")
+func (t *tree) item(key string) (Item, bool) {
+	digits, _, _ := strings.Cut(key[strings.LastIndexByte(key, '_')+1:], "-")
 	x, err := strconv.ParseUint(digits, 16, 64)
-	it := Item(x*unscramble ^ uint64(s.keySeed))
-	return it, err == nil && string(s.appendKey(make([]byte, 0, 2*keyBytes), it)) == key
+	it := Item(x*unscramble ^ uint64(t.seed))
+	return it, err == nil && string(t.appendKey(make([]byte, 0, 2*keyBytes), it)) == key
 }
 
-// prefixes returns the five sections (50% to 5% of the keys), and then
-// their folders (3% to 0.3%).
-func (*synthetic) prefixes() []string {
-	var prefixes []string
-	for _, section := range sections {
-		prefixes = append(prefixes, section.path)
+// prefixes returns the directories up to three deep, by their share of the keys.
+func (t *tree) prefixes() []string {
+	share := func(table []uint8, i int) float64 {
+		from, _ := slices.BinarySearch(table, uint8(i))
+		to, _ := slices.BinarySearch(table, uint8(i+1))
+		return float64(to-from) / float64(len(table))
 	}
-	for _, section := range sections {
-		for _, folder := range hexDigits {
-			prefixes = append(prefixes, section.path+string(folder)+"/")
+	widths := map[string]float64{}
+	for _, top := range append(slices.Clone(sections), sparse) {
+		widths[top.path] = max(float64(top.twentieths), 1e-12)
+		for i, digit := range hexDigits {
+			dir := top.path + string(digit) + "/"
+			widths[dir] = widths[top.path] * share(t.digits[:], i)
+			for j, word := range words {
+				if t.depth > 2 && top != sparse {
+					widths[dir+word+"/"] = widths[dir] * share(t.words[:], j) * 7 / 8
+				}
+			}
 		}
 	}
-	return prefixes
+	return widestFirst(widths)
+}
+
+func widestFirst(widths map[string]float64) []string {
+	return slices.SortedFunc(maps.Keys(widths), func(a, b string) int {
+		return cmp.Or(cmp.Compare(widths[b], widths[a]), cmp.Compare(a, b))
+	})
 }

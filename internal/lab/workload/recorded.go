@@ -1,9 +1,7 @@
 package workload
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -110,18 +108,18 @@ func (d *recorded) item(key string) (Item, bool) {
 	return it, ok
 }
 
-// prefixes returns the commonest beginnings of one to four characters.
+// prefixes returns the directories up to three deep. A key that is in none has
+// its first three characters stand for them.
 func (d *recorded) prefixes() []string {
-	widths := map[string]int{}
+	widths := map[string]float64{}
 	for _, key := range d.keys {
-		for n, end := 0, 0; n < 4 && end < len(key); n++ {
-			_, size := utf8.DecodeRuneInString(key[end:])
-			end += size
-			widths[key[:end]]++
+		plain, depth := !strings.Contains(key[1:], "/"), 0
+		for end := 1; end < len(key) && depth < 3; end++ {
+			if plain && utf8.RuneStart(key[end]) || end > 1 && key[end-1] == '/' {
+				widths[key[:end]]++
+				depth++
+			}
 		}
 	}
-	prefixes := slices.SortedFunc(maps.Keys(widths), func(a, b string) int {
-		return cmp.Or(cmp.Compare(widths[b], widths[a]), cmp.Compare(a, b))
-	})
-	return prefixes[:min(len(prefixes), 40)]
+	return widestFirst(widths)
 }

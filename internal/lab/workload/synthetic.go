@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"strings"
 	"time"
 )
 
@@ -17,56 +15,24 @@ const (
 	firstPrivate  = firstRegional + Regions
 )
 
-// A shape says how a branch's traffic and counters split over the chain-wide,
-// regional and private catalogues.
-type shape struct {
-	name              string
-	traffic, counters [3]float64
-	// lopsided spreads the branches' traffic and counters evenly over five powers of ten.
-	lopsided bool
-	// drifting adds surges to the live traffic.
-	drifting bool
-	// flat gives all items the same popularity and size.
-	flat bool
-}
-
-var shapes = []shape{
-	{name: "shared", traffic: [3]float64{1, 0, 0}, counters: [3]float64{1, 0, 0}},
-	{name: "mixed", traffic: [3]float64{.3, .3, .4}, counters: [3]float64{.3, .3, .4}},
-	{name: "buried", traffic: [3]float64{.005, 0, .995}, counters: [3]float64{.05, 0, .95}},
-	{name: "disjoint", traffic: [3]float64{0, 0, 1}, counters: [3]float64{0, 0, 1}},
-	{name: "lopsided", traffic: [3]float64{.3, .3, .4}, counters: [3]float64{.3, .3, .4}, lopsided: true},
-	{name: "drifting", traffic: [3]float64{.3, .3, .4}, counters: [3]float64{.3, .3, .4}, drifting: true},
-	{name: "flat", traffic: [3]float64{1, 0, 0}, counters: [3]float64{1, 0, 0}, flat: true},
-}
-
-// Shapes returns the names of the shapes of synthetic traffic.
-func Shapes() []string {
-	var names []string
-	for _, s := range shapes {
-		names = append(names, s.name)
-	}
-	return names
-}
-
-// The standard deviations of three logarithms, and the median object.
-const (
-	weightSpread = 0.7 // of a branch's traffic
-	tasteSpread  = 0.5 // of an item's popularity from branch to branch
-	sizeSpread   = 1.5 // of an object's size
-	medianSize   = 20e3
-)
+const medianSize = 20e3
 
 // synthetic is traffic in which an item's rate at a branch is the product of the
-// branch's weight, the catalogue's share, the rank's popularity (Zipf, 0.8) and
-// the branch's taste for that item.
+// branch's weight, the catalogue's share, the rank's popularity and the branch's
+// taste for that item.
 type synthetic struct {
+	*zipf
+	*tree
 	spec     Spec
-	shape    shape
+	shape    Shape
 	branches []profile
-	// Quantiles of taste (mean 1) and of size, and the popularity of the first ranks.
-	tastes, sizes, head []float32
-	sizeSeed, keySeed   stream
+	// Quantiles of taste (mean 1) and of size.
+	tastes, sizes []float32
+	sizeSeed      stream
+	// crowdSize is large, so that the crowd leads in bytes as it does in requests.
+	crowdSize uint64
+	// leaders is set only if there is churn: see leadingRates.
+	leaders []float64
 }
 
 // A profile is one branch's part of the distribution.
@@ -85,33 +51,28 @@ type stock struct {
 	share, mass float64
 }
 
-func newSynthetic(spec Spec) (*synthetic, []Branch, error) {
-	at := slices.IndexFunc(shapes, func(s shape) bool { return s.name == spec.Shape })
-	if at < 0 {
-		return nil, nil, fmt.Errorf("no shape is called %q: choose one of %s", spec.Shape, strings.Join(Shapes(), ", "))
-	}
+func newSynthetic(spec Spec, shape Shape) (*synthetic, []Branch, error) {
 	if spec.Branches < 1 || spec.Counters < 1 || spec.Age < 0 || spec.Today < 0 {
 		return nil, nil, errors.New("there must be at least one branch and one counter, and the age must not be negative")
 	}
 	s := &synthetic{
-		spec: spec, shape: shapes[at],
-		tastes:   quantiles(1<<8, func(z float64) float64 { return math.Exp(tasteSpread*z - tasteSpread*tasteSpread/2) }),
-		sizes:    quantiles(1<<16, func(z float64) float64 { return medianSize * math.Exp(sizeSpread*z) }),
-		head:     make([]float32, min(spec.Counters, 1<<17)),
-		sizeSeed: newStream(spec.Seed, forSize, 0), keySeed: newStream(spec.Seed, forKey, 0),
+		zipf: newZipf(shape.Skew, int(shape.Crowd), spec.Counters), tree: newTree(spec.Seed, shape), spec: spec, shape: shape,
+		tastes:   quantiles(1<<8, func(z float64) float64 { return math.Exp(shape.Taste*z - shape.Taste*shape.Taste/2) }),
+		sizes:    quantiles(1<<16, func(z float64) float64 { return max(1, medianSize*math.Exp(shape.Sizes*z)) }),
+		sizeSeed: newStream(spec.Seed, forSize, 0), crowdSize: uint64(medianSize * math.Exp(3*shape.Sizes)),
 	}
-	for rank := range s.head {
-		s.head[rank] = float32(s.mass(rank+1) - s.mass(rank))
-	}
+	r := newStream(spec.Seed, forWeight, 0)
+	weights := withMeanOne(spec.Branches, func(int) float64 { return math.Exp(shape.Spread * normalQuantile(r.float())) })
+	scales := withMeanOne(spec.Branches, func(int) float64 { return math.Pow(10, shape.Lopsided*r.float()) })
 	branches := make([]Branch, spec.Branches)
-	for i, weight := range s.weights() {
-		p := s.newProfile(i, weight)
+	for i, weight := range withMeanOne(spec.Branches, func(i int) float64 { return weights[i] * scales[i] }) {
+		p := s.newProfile(i, weight, float64(spec.Counters)*scales[i])
 		s.branches = append(s.branches, p)
 		b := Branch{Name: fmt.Sprintf("b%04d", i), Weight: weight, LoadBatches: p.walk}
 		for _, st := range p.stock {
 			b.Shelves = append(b.Shelves, st.Shelf)
 		}
-		if s.shape.drifting {
+		if s.shape.Churn > 0 {
 			b.Shelves = append(b.Shelves, Shelf{novelties, noveltyCount})
 		}
 		if spec.Today > 0 {
@@ -119,41 +80,42 @@ func newSynthetic(spec Spec) (*synthetic, []Branch, error) {
 		}
 		branches[i] = b
 	}
+	if shape.Churn > 0 {
+		s.leaders = s.leadingRates()
+	}
 	return s, branches, nil
 }
 
-// weights draws the branches' traffic, with a mean of exactly 1.
-func (s *synthetic) weights() []float64 {
-	r := newStream(s.spec.Seed, forWeight, 0)
-	weights, sum := make([]float64, s.spec.Branches), 0.0
-	for i := range weights {
-		if s.shape.lopsided {
-			weights[i] = math.Pow(1e5, r.float())
-		} else {
-			weights[i] = math.Exp(weightSpread * normalQuantile(r.float()))
-		}
-		sum += weights[i]
+// withMeanOne draws n values, and scales them to a mean of 1.
+func withMeanOne(n int, draw func(i int) float64) []float64 {
+	values, sum := make([]float64, n), 0.0
+	for i := range values {
+		values[i] = draw(i)
+		sum += values[i]
 	}
-	for i := range weights {
-		weights[i] *= float64(len(weights)) / sum
+	for i := range values {
+		values[i] *= float64(n) / sum
 	}
-	return weights
+	return values
 }
 
-func (s *synthetic) newProfile(branch int, weight float64) profile {
+func (s *synthetic) newProfile(branch int, weight, counters float64) profile {
 	p := profile{weight: weight, taste: newStream(s.spec.Seed, forTaste, uint64(branch))}
-	counters := float64(s.spec.Counters)
-	if s.shape.lopsided {
-		counters *= weight
-	}
 	sum, rows := 0.0, 0
-	for kind, catalogue := range []int{chainWide, firstRegional + branch%Regions, firstPrivate + branch} {
-		if s.shape.traffic[kind] == 0 {
+	for _, part := range []struct {
+		catalogue    int
+		keys, appeal float64
+	}{
+		{chainWide, s.shape.Overlap, s.shape.Appeal},
+		{firstRegional + branch%Regions, s.shape.Regional, 1},
+		{firstPrivate + branch, 1 - s.shape.Overlap - s.shape.Regional, 1},
+	} {
+		if part.keys < 1e-9 {
 			continue
 		}
-		st := stock{Shelf: Shelf{uint32(catalogue), max(1, int(counters*s.shape.counters[kind]+.5))}}
+		st := stock{Shelf: Shelf{uint32(part.catalogue), max(1, int(counters*part.keys+.5))}}
 		st.mass = s.mass(st.Len)
-		st.share = s.shape.traffic[kind] * st.mass
+		st.share = part.keys * part.appeal * st.mass
 		sum, rows = sum+st.share, rows+st.Len
 		p.stock = append(p.stock, st)
 	}
@@ -164,45 +126,14 @@ func (s *synthetic) newProfile(branch int, weight float64) profile {
 	return p
 }
 
-// halfRoot is 0.5^0.2.
-const halfRoot = 0.8705505632961241
-
-// mass is the popularity of the first n ranks together: the integral of x^-0.8
-// from 0.5 to n + 0.5. Its inverse is a fifth power, which makes sampling cheap.
-func (s *synthetic) mass(n int) float64 {
-	if s.shape.flat {
-		return float64(n)
-	}
-	return 5 * (math.Pow(float64(n)+.5, .2) - halfRoot)
-}
-
-// rankAt is the inverse of mass.
-func (s *synthetic) rankAt(mass float64) int {
-	if s.shape.flat {
-		return int(mass)
-	}
-	x := mass/5 + halfRoot
-	return int(x*x*x*x*x - .5)
-}
-
-func (s *synthetic) popularity(rank int) float64 {
-	switch {
-	case rank < len(s.head):
-		return float64(s.head[rank])
-	case s.shape.flat:
-		return 1
-	}
-	return math.Exp(-.8 * math.Log(float64(rank+1)))
-}
-
 func (s *synthetic) tasteFor(p *profile, it Item) float64 {
 	return float64(s.tastes[p.taste.fork(uint64(it))>>56])
 }
 
 // update returns the row for so many requests of an item.
 func (s *synthetic) update(it Item, requests uint64) Update {
-	size := uint64(medianSize)
-	if !s.shape.flat {
+	size := s.crowdSize
+	if it.Rank() >= s.crowd || it.Catalogue() == novelties {
 		size = uint64(s.sizes[s.sizeSeed.fork(uint64(it))>>48])
 	}
 	return Update{it, [2]uint64{requests, requests * size}}
@@ -248,7 +179,7 @@ func (s *synthetic) live(rows []Update, branch int, n uint64) []Update {
 			left--
 		}
 	}
-	if s.shape.drifting {
+	if s.shape.Churn > 0 {
 		rows = s.appendSurges(rows, branch, n, &r)
 	}
 	return rows

@@ -8,6 +8,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -22,7 +23,7 @@ const loadRows = 10_000
 
 // A Spec describes a fleet's traffic. Sizes and rates are fleet means.
 type Spec struct {
-	// Shape is one of Shapes.
+	// Shape is what ParseShape reads.
 	Shape string `json:"shape,omitempty"`
 	// Data is a folder of real counts, which replaces Shape, Branches, Counters,
 	// Age and Today: one NAME.tsv for each branch, with rows of key, requests and bytes.
@@ -33,6 +34,7 @@ type Spec struct {
 	// no request in Age is not loaded.
 	Counters int `json:"counters"`
 	// Age is how long the branches have been counting, at Rate, when they are loaded.
+	// 0: the shape's age.
 	Age time.Duration `json:"age_ns"`
 	// Today is how much longer they have been counting since midnight. It is
 	// loaded after the rest, so that an hour can strike in between.
@@ -93,7 +95,9 @@ type source interface {
 
 // A Workload is the traffic that a Spec describes. It is safe for concurrent use.
 type Workload struct {
-	Spec     Spec
+	Spec Spec
+	// Shape is zero for real counts.
+	Shape    Shape
 	Branches []Branch
 	source   source
 }
@@ -108,8 +112,10 @@ func New(spec Spec) (*Workload, error) {
 	if spec.Data != "" {
 		w.source, w.Branches, err = readRecorded(spec)
 		w.Spec.Shape, w.Spec.Branches, w.Spec.Counters, w.Spec.Age, w.Spec.Today = "", len(w.Branches), 0, 0, 0
-	} else {
-		w.source, w.Branches, err = newSynthetic(spec)
+	} else if w.Shape, err = ParseShape(spec.Shape); err == nil {
+		w.Spec.Age = cmp.Or(spec.Age, w.Shape.Age)
+		w.Shape.Age = w.Spec.Age
+		w.source, w.Branches, err = newSynthetic(w.Spec, w.Shape)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("workload: %w", err)
@@ -134,13 +140,21 @@ func (w *Workload) AppendBatch(rows []Update, branch int, n uint64) []Update {
 	return w.source.load(rows, branch, n-1)
 }
 
+// AppendLoad appends a branch's initial counts: the rows of all the batches before the live ones.
+func (w *Workload) AppendLoad(rows []Update, branch int) []Update {
+	for n := range w.Branches[branch].LoadBatches {
+		rows = w.source.load(rows, branch, n)
+	}
+	return rows
+}
+
 // AppendKey appends the key of an item that is on some branch's shelf.
 func (w *Workload) AppendKey(b []byte, it Item) []byte { return w.source.appendKey(b, it) }
 
 // Item returns the item that has this key, if the workload could have made it.
 func (w *Workload) Item(key string) (Item, bool) { return w.source.item(key) }
 
-// Prefixes returns prefixes worth asking about, the widest first.
+// Prefixes returns the directories up to three deep, the widest first. The last hold few keys or none.
 func (w *Workload) Prefixes() []string { return w.source.prefixes() }
 
 // AppendTSV appends rows as the body of an update request.

@@ -1,7 +1,11 @@
 package workload
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,11 +82,51 @@ func TestKeys(t *testing.T) {
 	}
 }
 
-func TestLoadIsZipf(t *testing.T) {
-	w := mustNew(t, smallSpec("shared"))
-	var near, far, all float64
+func TestDirectoriesAreUnevenAndSomeAreSparse(t *testing.T) {
+	for _, shape := range []string{"mixed", "disjoint,depth=6"} {
+		w := mustNew(t, smallSpec(shape))
+		prefixes, held, deepest := w.Prefixes(), map[string]int{}, 0
+		for _, u := range w.AppendLoad(nil, 0) {
+			key := string(w.AppendKey(nil, u.Item))
+			if it, ok := w.Item(key); !ok || it != u.Item || len(key) != keyBytes {
+				t.Fatalf("%q does not lead back to item %x", key, u.Item)
+			}
+			deepest = max(deepest, strings.Count(key, "/")-1)
+			for i := range key {
+				if key[i] == '/' {
+					held[key[:i+1]]++
+				}
+			}
+		}
+		if deepest != int(w.Shape.Depth) || held["/img/0/"] < 10*held["/img/f/"] || held["/img/0/autumn/"] < 10*held["/img/0/winter/"] {
+			t.Errorf("%s: keys are %d deep, and /img/0/ has %d where /img/f/ has %d", shape, deepest, held["/img/0/"], held["/img/f/"])
+		}
+		if n := held[sparse.path]; n == 0 || n > 80 || !strings.HasPrefix(prefixes[len(prefixes)-1], sparse.path) {
+			t.Errorf("%s: %s has %d keys, and the last prefix is %s", shape, sparse.path, n, prefixes[len(prefixes)-1])
+		}
+		if a, b, c := held[prefixes[0]], held[prefixes[20]], held[prefixes[400]]; a < 5*b || b < 5*c {
+			t.Errorf("%s: prefixes 0, 20 and 400 hold %d, %d and %d keys", shape, a, b, c)
+		}
+	}
+}
+
+// totals sums the first batches of all branches: the load and so many live ones.
+func totals(w *Workload, live uint64) map[Item]float64 {
+	sums := map[Item]float64{}
 	for branch, b := range w.Branches {
-		for it, v := range requests(w, branch, 1, b.LoadBatches) {
+		for it, v := range requests(w, branch, 1, b.LoadBatches+live) {
+			sums[it] += v
+		}
+	}
+	return sums
+}
+
+func TestLoadIsZipf(t *testing.T) {
+	for _, skew := range []float64{.5, .8, 1} {
+		spec := smallSpec(fmt.Sprint("shared,skew=", skew))
+		spec.Branches = 20
+		var near, far, all float64
+		for it, v := range totals(mustNew(t, spec), 0) {
 			all += v
 			if r := it.Rank() + 1; 50 <= r && r < 100 {
 				near += v / 50
@@ -90,63 +134,90 @@ func TestLoadIsZipf(t *testing.T) {
 				far += v / 5000
 			}
 		}
-	}
-	if exponent := math.Log(near/far) / math.Log(100); math.Abs(exponent-.8) > .02 {
-		t.Errorf("the exponent is %.3f, want 0.8", exponent)
-	}
-	if want := 60 * 100 * 86400.0; math.Abs(all/want-1) > .02 {
-		t.Errorf("%.0f requests were loaded, want %.0f", all, want)
+		if exponent := math.Log(near/far) / math.Log(100); math.Abs(exponent-skew) > .02 {
+			t.Errorf("the exponent is %.3f, want %g", exponent, skew)
+		}
+		if want := 20 * 100 * 86400.0; math.Abs(all/want-1) > .03 {
+			t.Errorf("skew %g: %.0f requests were loaded, want %.0f", skew, all, want)
+		}
 	}
 }
 
 func TestLiveTrafficFollowsTheLoad(t *testing.T) {
-	w := mustNew(t, smallSpec("mixed"))
-	const seconds = 3000
-	loads := w.Branches[7].LoadBatches
-	live := requests(w, 7, loads+1, loads+seconds)
-	compared := 0
-	for it, v := range requests(w, 7, 1, loads) {
-		if want := v * seconds / 86400; want > 100 {
-			compared++
-			if math.Abs(live[it]-want) > 5*math.Sqrt(want)+.05*want {
-				t.Errorf("item %x had %.0f live requests, want about %.0f", it, live[it], want)
+	for _, shape := range []string{"mixed", "steep", "mixed,skew=0.6", "mixed,crowd=40"} {
+		w := mustNew(t, smallSpec(shape))
+		const seconds = 3000
+		loads := w.Branches[7].LoadBatches
+		live := requests(w, 7, loads+1, loads+seconds)
+		compared := 0
+		for it, v := range requests(w, 7, 1, loads) {
+			if want := v * seconds / 86400; want > 100 {
+				compared++
+				if math.Abs(live[it]-want) > 5*math.Sqrt(want)+.05*want {
+					t.Errorf("%s: item %x had %.0f live requests, want about %.0f", shape, it, live[it], want)
+				}
 			}
 		}
-	}
-	if compared < 30 {
-		t.Errorf("only %d items were compared", compared)
+		if compared < 30 {
+			t.Errorf("%s: only %d items were compared", shape, compared)
+		}
 	}
 }
 
-func TestDriftingChangesTheLeaders(t *testing.T) {
-	newcomers := func(shape string) (n int) {
+func top(sums map[Item]float64, k int) []Item {
+	return slices.SortedFunc(maps.Keys(sums), func(a, b Item) int { return cmp.Or(cmp.Compare(sums[b], sums[a]), cmp.Compare(a, b)) })[:k]
+}
+
+func TestChurnReplacesTheLeaders(t *testing.T) {
+	for shape, want := range map[string][2]int{"mixed": {0, 2}, "drifting": {6, 30}, "churning": {50, 100}, "disjoint,churn=30": {50, 100}} {
 		spec := smallSpec(shape)
-		spec.Branches, spec.Counters = 4, 3000
+		spec.Branches, spec.Counters, spec.Age = 4, 3000, 0
 		w := mustNew(t, spec)
-		top := func(live uint64) []Item {
-			sums := map[Item]float64{}
-			var items []Item
-			for branch, b := range w.Branches {
-				for it, v := range requests(w, branch, 1, b.LoadBatches+live) {
-					if sums[it] == 0 {
-						items = append(items, it)
-					}
-					sums[it] += v
-				}
-			}
-			slices.SortFunc(items, func(a, b Item) int { return int(sums[b] - sums[a]) })
-			return items[:100]
+		before := top(totals(w, 0), 100)
+		newcomers := slices.DeleteFunc(top(totals(w, 600), 100), func(it Item) bool { return slices.Contains(before, it) })
+		if n := len(newcomers); n < want[0] || n > want[1] {
+			t.Errorf("%s: in ten minutes %d items entered the top 100, want %d to %d", shape, n, want[0], want[1])
 		}
-		before := top(0)
-		for _, it := range top(600) {
-			if !slices.Contains(before, it) {
+	}
+}
+
+func TestACrowdIsCloseAtTheCut(t *testing.T) {
+	within := func(shape string) (n int) {
+		sums := totals(mustNew(t, smallSpec(shape)), 0)
+		cut := sums[top(sums, 100)[99]]
+		for _, v := range sums {
+			if math.Abs(v/cut-1) < .1 {
 				n++
 			}
 		}
 		return n
 	}
-	if still, drifting := newcomers("mixed"), newcomers("drifting"); still > 2 || drifting < 6 {
-		t.Errorf("in ten minutes %d items entered the top 100 of mixed, and %d that of drifting", still, drifting)
+	if usual, crowded := within("shared"), within("shared,crowd=3000"); usual > 50 || crowded < 500 {
+		t.Errorf("%d keys are within a tenth of the 100th, and %d with a crowd", usual, crowded)
+	}
+}
+
+func isOrdinary(s Shape) bool {
+	return s.Overlap >= .3 && .7 <= s.Skew && s.Skew <= 1 && s.Age >= time.Hour && s.Churn <= 4 && s.Crowd == 0
+}
+
+func TestShapesAreOfTheirKind(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for _, kind := range []string{Ordinary, Hard} {
+		texts := Shapes(kind)
+		for range 500 {
+			texts = append(texts, DrawShape(r, kind))
+		}
+		for _, text := range texts {
+			if s, err := ParseShape(text); err != nil || isOrdinary(s) != (kind == Ordinary) || s.Skew < .5 || s.Age < 5*time.Minute {
+				t.Errorf("%s is not %s traffic: %+v, %v", text, kind, s, err)
+			}
+		}
+	}
+	for _, text := range []string{"round", "mixed,skew", "mixed,skew=NaN", "mixed,tilt=1", "shared,regional=0.1", "mixed,age=-1m"} {
+		if _, err := ParseShape(text); err == nil {
+			t.Errorf("%s passes for a shape", text)
+		}
 	}
 }
 

@@ -1,0 +1,62 @@
+package workload
+
+import "math"
+
+// zipf is the popularity of a catalogue's ranks, from 0. Rank r has the integral
+// of x^-skew from r + 0.5 to r + 1.5, except that the first ranks, the crowd,
+// are all as popular as the one that follows them. Being an integral, the sum of
+// the first n ranks has a closed form and so has its inverse: a draw needs no table.
+type zipf struct {
+	skew  float64
+	crowd int
+	// level is the popularity of each of the crowd, and start the integral where the crowd ends.
+	level, start float64
+	// head holds the popularity of the first ranks.
+	head []float32
+}
+
+func newZipf(skew float64, crowd, ranks int) *zipf {
+	z := &zipf{skew: skew, crowd: crowd, head: make([]float32, min(ranks, 1<<17))}
+	z.start = z.integral(float64(crowd) + .5)
+	z.level = z.integral(float64(crowd)+1.5) - z.start
+	for rank := range z.head {
+		z.head[rank] = float32(z.mass(rank+1) - z.mass(rank))
+	}
+	return z
+}
+
+// integral is an antiderivative of x^-skew.
+func (z *zipf) integral(x float64) float64 {
+	if z.skew == 1 {
+		return math.Log(x)
+	}
+	return math.Pow(x, 1-z.skew) / (1 - z.skew)
+}
+
+// mass is the popularity of the first n ranks together.
+func (z *zipf) mass(n int) float64 {
+	if n <= z.crowd {
+		return float64(n) * z.level
+	}
+	return float64(z.crowd)*z.level + z.integral(float64(n)+.5) - z.start
+}
+
+// rankAt is the inverse of mass.
+func (z *zipf) rankAt(mass float64) int {
+	beyond := mass - float64(z.crowd)*z.level
+	if beyond < 0 {
+		return int(mass / z.level)
+	}
+	log := beyond + z.start
+	if z.skew != 1 {
+		log = math.Log(log*(1-z.skew)) / (1 - z.skew)
+	}
+	return int(math.Exp(log) - .5)
+}
+
+func (z *zipf) popularity(rank int) float64 {
+	if rank < len(z.head) {
+		return float64(z.head[rank])
+	}
+	return math.Exp(-z.skew * math.Log(float64(max(rank, z.crowd)+1)))
+}
