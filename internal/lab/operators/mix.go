@@ -1,0 +1,266 @@
+// Package operators is the people who ask: who asks what and when, which class
+// each question falls in, and how the waits of a class are summed up.
+//
+// It reads no clock and does no I/O, so a fleet of real processes and a
+// simulated one can be asked the same questions and judged by the same rules.
+package operators
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A Mix says how much is asked, and of what kind.
+type Mix struct {
+	// Operators each ask every 1 to 5 minutes, or Speed times as often.
+	Operators int
+	Speed     float64
+	// First is the share of questions that are meant to be first-time, and Large
+	// the share that are large. However low First is, operators open standingViews views.
+	First, Large float64
+	// Incidents is the mean time, at Speed 1, from one incident to the next. 0: there are none.
+	Incidents time.Duration
+	Overload  Overload
+	// Duration is how long they ask, unless Questions is above 0 and says how many they ask.
+	Duration  time.Duration
+	Questions int
+}
+
+// An Overload is Rate more first-time questions a second, from At to At + For.
+type Overload struct {
+	Rate    float64
+	At, For time.Duration
+}
+
+// Reference is the mix for which Treetop's targets are set. Its overload is off.
+var Reference = Mix{
+	Operators: 40, Speed: 1, First: .2, Large: .1, Incidents: 4 * time.Minute,
+	Overload: Overload{At: time.Minute, For: time.Minute}, Duration: 5 * time.Minute,
+}
+
+const (
+	// An incident brings so many more questions, within incidentSpan.
+	incidentQuestions = 40
+	incidentSpan      = 20 * time.Second
+	standingViews     = 20
+	// recall is how far back operators repeat a question: a little under FamiliarFor.
+	recall = 55 * time.Minute
+	// narrowest is how many of the last prefixes are taken to match few keys.
+	narrowest = 17
+)
+
+var (
+	counters = []string{"bytes_saved", "requests"}
+	smallK   = []int{10, 20, 50, LargestSmall, LargestSmall}
+	largeK   = []int{200, 500, 1000, 1000}
+)
+
+// Validate says what is wrong with the mix, if anything.
+func (m Mix) Validate() error {
+	switch {
+	case m.Operators < 1 || !(m.Speed > 0 && m.Speed <= 1e6):
+		return errors.New("operators and speed must be above 0")
+	case !(0 <= m.First && m.First <= 1 && 0 <= m.Large && m.Large <= 1):
+		return errors.New("first and large are shares from 0 to 1")
+	case m.Incidents != 0 && m.Incidents < time.Second:
+		return errors.New("incidents must be at least 1s apart, or 0s for none")
+	case !(0 <= m.Overload.Rate && m.Overload.Rate <= 1e4):
+		return errors.New("an overload has up to 10,000 questions a second")
+	case m.Overload.Rate > 0 && (m.Questions > 0 || m.Overload.At+m.Overload.For >= m.Duration):
+		return errors.New("an overload must end before the asking does: give a longer for, and no number of questions")
+	}
+	return nil
+}
+
+// An Ask is a question on a schedule.
+type Ask struct {
+	// At is when it is due, from the start of the schedule, whatever has become of earlier ones.
+	At       time.Duration
+	Operator int
+	Question client.Question
+	overload bool
+}
+
+// A Team draws questions. It starts having asked none, and each of its schedules
+// carries on from the one before. The same seed gives the same schedules.
+type Team struct {
+	random            *rand.Rand
+	prefixes, regions []string
+	// elapsed is the length of the schedules so far.
+	elapsed time.Duration
+	// largest holds the largest k that each view has been asked at.
+	largest map[string]int
+	// recent holds the questions within recall, and recentLarge the large among them.
+	// Each has the k that its view was opened with, which no repeat exceeds.
+	recent, recentLarge []Ask
+	// filtered counts the asked questions that have a where. It is at most half of them.
+	asked, filtered int
+}
+
+// NewTeam returns operators who ask about these prefixes, the widest first, and
+// about these values of the label region, which may repeat.
+func NewTeam(seed uint64, prefixes, regions []string) *Team {
+	return &Team{
+		random: rand.New(rand.NewPCG(seed, 0xd0)), largest: map[string]int{},
+		prefixes: prefixes, regions: slices.Compact(slices.Sorted(slices.Values(regions))),
+	}
+}
+
+// Schedule draws the questions of a valid mix, in the order in which they are due.
+func (t *Team) Schedule(m Mix) []Ask {
+	schedule := t.times(m)
+	for i := range schedule {
+		schedule[i].Question = t.question(m, t.elapsed+schedule[i].At, schedule[i].overload)
+	}
+	if m.Questions > 0 {
+		m.Duration = schedule[len(schedule)-1].At
+	}
+	t.elapsed += m.Duration
+	return schedule
+}
+
+// times draws who asks when.
+func (t *Team) times(m Mix) (schedule []Ask) {
+	between := func(least, most time.Duration) time.Duration {
+		return least + time.Duration(t.random.Float64()*float64(most-least))
+	}
+	sped := func(d time.Duration) time.Duration { return time.Duration(float64(d) / m.Speed) }
+	end := m.Duration
+	if m.Questions > 0 {
+		end = time.Duration(m.Questions/m.Operators+1) * sped(5*time.Minute)
+	}
+	for operator := range m.Operators {
+		// Starting an hour back makes the rate steady from the first second.
+		for at := -sped(time.Hour); at < end; at += sped(between(time.Minute, 5*time.Minute)) {
+			schedule = append(schedule, Ask{At: at, Operator: operator})
+		}
+	}
+	if gap := sped(m.Incidents); gap > 0 {
+		for at := between(0, gap); at < end; at += between(gap/2, gap*3/2) {
+			for range incidentQuestions {
+				schedule = append(schedule, Ask{At: between(at, at+incidentSpan), Operator: t.random.IntN(m.Operators)})
+			}
+		}
+	}
+	for range int(m.Overload.Rate * m.Overload.For.Seconds()) {
+		at := between(m.Overload.At, m.Overload.At+m.Overload.For)
+		schedule = append(schedule, Ask{At: at, Operator: t.random.IntN(m.Operators), overload: true})
+	}
+	schedule = slices.DeleteFunc(schedule, func(a Ask) bool { return a.At < 0 || a.At >= end })
+	slices.SortStableFunc(schedule, func(a, b Ask) int { return cmp.Compare(a.At, b.At) })
+	return schedule[:cmp.Or(m.Questions, len(schedule))]
+}
+
+// question either opens a view or repeats a recent question, any one as likely
+// as another. So views that are asked about often are asked about more, and their
+// popularity comes to follow Zipf's law. Nobody returns to the views of an overload.
+func (t *Team) question(m Mix, now time.Duration, overload bool) client.Question {
+	forget := func(asks []Ask) []Ask {
+		for len(asks) > 0 && asks[0].At < now-recall {
+			asks = asks[1:]
+		}
+		return asks
+	}
+	t.recent, t.recentLarge = forget(t.recent), forget(t.recentLarge)
+	large := t.random.Float64() < m.Large
+	ks, recent := smallK, t.recent
+	if large {
+		ks, recent = largeK, t.recentLarge
+	}
+	if len(t.largest) < standingViews {
+		m.First = max(m.First, Reference.First)
+	}
+	k, mayFilter := pick(t.random, ks), 2*(t.filtered+1) <= t.asked+1
+
+	var q client.Question
+	repeat := !overload && len(recent) > 0 && t.random.Float64() >= m.First
+	for try := 0; repeat && (try == 0 || len(q.Where) > 0 && !mayFilter); try++ {
+		q, repeat = pick(t.random, recent).Question, try < maxTries
+	}
+	if !repeat {
+		q = t.open(k, mayFilter)
+	}
+
+	if t.asked++; len(q.Where) > 0 {
+		t.filtered++
+	}
+	if !overload {
+		if t.recent = append(t.recent, Ask{At: now, Question: q}); large {
+			t.recentLarge = append(t.recentLarge, Ask{At: now, Question: q})
+		}
+	}
+	q.K = min(q.K, k)
+	return q
+}
+
+// maxTries bounds each search for a question that suits.
+const maxTries = 100
+
+// open draws a question that has not been asked at this k or a larger one, if it
+// can find one. The first two views are each counter over everything.
+func (t *Team) open(k int, mayFilter bool) (q client.Question) {
+	for range maxTries {
+		by, scope := pick(t.random, counters), pick(t.random, scopeOdds)
+		if n := len(t.largest); n < len(counters) {
+			by, scope, k = counters[n], All, max(k, LargestSmall)
+		}
+		if !mayFilter && scope != All {
+			scope = Prefix
+		}
+		if q = t.view(by, scope, t.anyPrefix); t.largest[ViewName(q)] < k {
+			t.largest[ViewName(q)] = k
+			break
+		}
+	}
+	q.K = k
+	return q
+}
+
+// The scopes of a view: all keys of all branches, or narrowed by a prefix, a where or both.
+const (
+	All    = "all"
+	Prefix = "prefix"
+	Where  = "where"
+	Both   = "both"
+)
+
+// scopeOdds lists each scope as often as new views have it.
+var scopeOdds = []string{All, Prefix, Prefix, Prefix, Prefix, Prefix, Prefix, Where, Where, Both}
+
+// View draws a small question of a scope, with one of the five widest prefixes.
+func (t *Team) View(by, scope string) client.Question {
+	return t.view(by, scope, func() int { return t.random.IntN(min(5, len(t.prefixes))) })
+}
+
+// anyPrefix draws one time in ten among the narrowest prefixes, and otherwise by Zipf's law.
+func (t *Team) anyPrefix() int {
+	n := len(t.prefixes)
+	if t.random.IntN(10) == 0 {
+		return n - 1 - t.random.IntN(min(narrowest, n))
+	}
+	return min(int(math.Pow(float64(n+1), t.random.Float64())), n) - 1
+}
+
+func (t *Team) view(by, scope string, prefix func() int) client.Question {
+	q := client.Question{By: by, K: LargestSmall}
+	if (scope == Prefix || scope == Both) && len(t.prefixes) > 0 {
+		q.Prefix = t.prefixes[prefix()]
+	}
+	if n := len(t.regions); scope == Where || scope == Both {
+		// One region, an eighth of them, a quarter or a half.
+		count := max(1, pick(t.random, []int{1, n / 8, n / 4, n / 2}))
+		for _, i := range t.random.Perm(n)[:count] {
+			q.Where = append(q.Where, "region="+t.regions[i])
+		}
+		slices.Sort(q.Where)
+	}
+	return q
+}
+
+func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
