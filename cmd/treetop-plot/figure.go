@@ -12,19 +12,27 @@ import (
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 	"gonum.org/v1/plot/vg/vgimg"
+
+	"github.com/fernway/treetop/internal/lab/operators"
 )
 
 // From Okabe and Ito's palette, which survives colour blindness.
 var (
 	blue      = color.RGBA{0x00, 0x72, 0xb2, 0xff}
 	vermilion = color.RGBA{0xd5, 0x5e, 0x00, 0xff}
+	skyBlue   = color.RGBA{0x56, 0xb4, 0xe9, 0xff}
+	orange    = color.RGBA{0xe6, 0x9f, 0x00, 0xff}
 	green     = color.RGBA{0x00, 0x9e, 0x73, 0xff}
 	grey      = color.Gray{0x60}
 	faint     = color.Gray{0xe0}
 )
 
 // classColours has the classes that operators wait for.
-var classColours = map[string]color.Color{"familiar": blue, "first-time": vermilion, "within max_age": green}
+var classColours = map[string]color.Color{
+	operators.FamiliarSmall: blue, operators.FamiliarLarge: skyBlue,
+	operators.FirstTimeSmall: vermilion, operators.FirstTimeLarge: orange,
+	"within max_age": green,
+}
 
 var dashes, dots = []vg.Length{4, 3}, []vg.Length{1.5, 2}
 

@@ -14,6 +14,8 @@ import (
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
+
+	"github.com/fernway/treetop/internal/lab/operators"
 )
 
 // growthFigure draws the waits and the coordinator's cost against the number of branches.
@@ -49,14 +51,14 @@ func growthFigure(phases []phase) (figure, error) {
 	}
 
 	var waits []*plot.Plot
-	for _, class := range []string{"familiar", "first-time"} {
+	for _, class := range []string{operators.FamiliarSmall, operators.FirstTimeSmall} {
 		panel := newPanel("The wait for a "+class+" question", "branches", "seconds")
 		for _, q := range []struct {
 			name   string
 			share  float64
 			fewest int
 			dashes []vg.Length
-		}{{"p99", .99, minForP99, dots}, {"p90", .9, 10, dashes}, {"median", .5, 1, nil}} {
+		}{{"p99", .99, operators.MinForP99, dots}, {"p90", .9, 10, dashes}, {"median", .5, 1, nil}} {
 			curve := series(panel, classColours[class], q.dashes, func(p phase) float64 {
 				if i := slices.IndexFunc(p.rows, func(r row) bool { return r.Class == class && r.asked() >= q.fewest }); i >= 0 {
 					return p.rows[i].quantile(q.share)

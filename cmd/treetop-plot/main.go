@@ -10,7 +10,7 @@ import (
 
 const usage = `usage:
   treetop-plot keep   RUN.csv REPORT.json      keep what the plots need of 'treetop lab bench --json'
-  treetop-plot waits  PLOT.png RUN.csv[:N]...  the distribution of waits by class; a panel for each load or burst phase
+  treetop-plot waits  PLOT.png RUN.csv[:N]...  the distribution of waits by class; a panel for each load phase
   treetop-plot bytes  PLOT.png RUN.csv[:N]...  bytes by shape, from the first, familiar and tput phases
   treetop-plot growth PLOT.png RUN.csv[:N]...  waits and the coordinator's cost by the fleet's size, from load phases
 :N takes only a run's Nth phase, counted from 1`

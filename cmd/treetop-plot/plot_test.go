@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"gonum.org/v1/plot/plotter"
 
 	"github.com/fernway/treetop/internal/lab/bench"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -25,11 +25,11 @@ func keepRun(t *testing.T, branches int) string {
 			Questions: []bench.Record{{Class: "requests, all", Took: 3, Wait: 3}},
 		}, {
 			Phase:   "load,speed=10",
-			Classes: []bench.Class{{Name: "familiar"}},
+			Classes: []bench.Class{{Name: operators.FamiliarSmall}},
 			Questions: []bench.Record{
-				{Class: "familiar", Took: 2, Wait: 2},
-				{Class: "familiar", Took: 1.5, Wait: bench.Figure(math.Inf(1))},
-				{Class: "familiar", Took: 1, Wait: 1},
+				{Class: operators.FamiliarSmall, Took: 2, Wait: 2},
+				{Class: operators.FamiliarSmall, Took: 1.5, Wait: operators.Infinite},
+				{Class: operators.FamiliarSmall, Took: 1, Wait: 1},
 			},
 		}},
 	})
@@ -49,7 +49,7 @@ func TestAnInfiniteWaitStaysInfinite(t *testing.T) {
 		t.Fatal(phases, err)
 	}
 	r := phases[0].rows[0]
-	if got, want := describeWaits(r), "familiar: 3 asked, median 2.00 s, worst ∞, 1 infinite"; got != want {
+	if got, want := describeWaits(r), "familiar, small: 3 asked, median 2.00 s, worst ∞, 1 infinite"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 	want := plotter.XYs{{X: .5, Y: 1}, {X: 1, Y: 1}, {X: 1, Y: 2. / 3}, {X: 2, Y: 2. / 3}, {X: 2, Y: 1. / 3}, {X: 9, Y: 1. / 3}}

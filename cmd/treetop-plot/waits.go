@@ -8,17 +8,16 @@ import (
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
-)
 
-// minForP99 is the fewest questions from which the benchmark gives a p99.
-const minForP99 = 1000
+	"github.com/fernway/treetop/internal/lab/operators"
+)
 
 // waitsFigure draws the share of each class that is still waiting. The share's
 // axis is logarithmic, since the slowest 1% is what matters.
 func waitsFigure(phases []phase) (figure, error) {
-	phases = slices.DeleteFunc(phases, func(p phase) bool { return p.kind() != "load" && p.kind() != "burst" })
+	phases = slices.DeleteFunc(phases, func(p phase) bool { return p.kind() != "load" })
 	if len(phases) == 0 {
-		return figure{}, errors.New("give at least one load or burst phase")
+		return figure{}, errors.New("give at least one load phase")
 	}
 	const least, soonest = 0.0005, 0.5
 	longest := 5.0
@@ -83,7 +82,7 @@ func survival(waits []float64, n int, left, right, bottom float64) plotter.XYs {
 
 func describeWaits(r row) string {
 	tail, q := "worst", 1.0
-	if r.asked() >= minForP99 {
+	if r.asked() >= operators.MinForP99 {
 		tail, q = "p99", .99
 	}
 	text := fmt.Sprintf("%s: %d asked, median %.2f s, %s %.2f s", r.Class, r.asked(), r.quantile(.5), tail, r.quantile(q))

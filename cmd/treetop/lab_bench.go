@@ -1,11 +1,10 @@
 package main
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/lab/bench"
+	"github.com/fernway/treetop/internal/lab/workload"
 )
 
 func newLabBenchCommand() *cobra.Command {
@@ -16,20 +15,25 @@ func newLabBenchCommand() *cobra.Command {
 		Long: `Starts a fleet, loads it, keeps updates flowing, and runs each phase in turn. As a phase ends, its
 answers are checked against the traffic and its results are printed. The command fails if an answer is wrong.
 
-A wait runs from the moment that the question was due. With all branches up, an incomplete answer counts as an
-infinite wait. A p99 is given only from 1,000 questions. In the table, "healthy in" is the share of healthy
+The coordinators start knowing no views, and every question counts. A question is familiar if its view was answered
+in the last hour at its k or a larger one, and small up to k = 100. A wait runs from the moment that the question
+was due. A refusal counts as an infinite wait, and so does an incomplete answer with all branches up; the other
+answers are "useful". A p99 is given only from 1,000 questions. In the table, "healthy in" is the share of healthy
 branches that answers took in (a branch has 30 s to reconnect after a fault), "gap" the median distance between
 the bounds, "own" the coordinator's own time, "messages" its count of bytes for a mean branch, and "slow link"
 the wire bytes, both ways, on one of the slowest links.
 
 A phase is its kind and then any settings, with commas between. The default is: load
 
-` + bench.PhaseHelp(),
+` + bench.PhaseHelp() + "\n" + workload.ShapeHelp(),
 		Example: `  # A small fleet, in two minutes.
   treetop lab bench --branches 100 --counters 20000 first,times=1 load,speed=10,for=30s
 
-  # The reference load, then faster to gather a p99, and then with 1% of the branches failing.
-  treetop lab bench --json mixed.json idle load load,speed=12,questions=1200 load,speed=6,for=12m,faults=0.01
+  # The operators' mix, then with 400 operators to gather a p99, and then with 1% of the branches failing.
+  treetop lab bench --json mixed.json idle load load,operators=400,for=12m load,operators=160,for=12m,faults=0.01
+
+  # Hard traffic, and a minute with 20 more first-time questions a second.
+  treetop lab bench --shape disjoint,skew=0.5,age=10m load,operators=400,overload=20
 
   # First-time questions against classic TPUT.
   treetop lab bench --shape disjoint first first,k=1000,times=1 tput,alpha=0.5/0.8
@@ -60,7 +64,6 @@ A phase is its kind and then any settings, with commas between. The default is: 
 	}
 	config.RegisterFlags(cmd.Flags())
 	cmd.Flags().StringVar(&config.JSON, "json", "", "also write the results, with every question's wait and rounds, to this `FILE`")
-	cmd.Flags().DurationVar(&config.Settle, "settle", 5*time.Second, "the pause before each phase")
 	cmd.Flags().StringSliceVar(&config.Slices, "slices", nil, "measure a fleet on many hosts: the `HOST:PORT` of every 'treetop lab slice'")
 	return cmd
 }

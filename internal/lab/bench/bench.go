@@ -6,10 +6,8 @@
 // it ends. A fleet on many hosts has a Host on each; the one that runs the
 // benchmark reads the others' meters and ledgers over HTTP.
 //
-// The rules keep the numbers honest. A wait runs from the moment that the
-// question was due. Classes of question are never pooled. With all branches up,
-// an incomplete answer is an infinite wait, and so is a failure at any time. A
-// p99 is given only from a thousand questions.
+// Package operators has the questions that are asked, and the rules by which
+// waits are classed and counted.
 package bench
 
 import (
@@ -23,10 +21,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
 )
 
@@ -43,12 +43,18 @@ type Config struct {
 	Phases []*Phase
 	// Slices are the HOST:PORT of the fleet's other hosts, if it has any.
 	Slices []string
-	// Settle is the pause after loading, warming or checking, before the clock starts.
+	// Settle is the pause after loading or checking, before the clock starts.
 	Settle time.Duration
 	// JSON is a file to write the Report to after every phase. "": none.
 	JSON string
 	// Out takes the tables.
 	Out io.Writer
+}
+
+// RegisterFlags lets a command line fill the Setup and Settle.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	c.Setup.RegisterFlags(flags)
+	flags.DurationVar(&c.Settle, "settle", 5*time.Second, "the pause before each phase")
 }
 
 type bench struct {
@@ -57,10 +63,10 @@ type bench struct {
 	gauges []gauge
 	oracle oracle.Oracle
 	// clients[i] tries coordinator i first.
-	clients    []*client.Client
-	repertoire *repertoire
-	// warmed says when each view was last made familiar.
-	warmed   map[string]time.Time
+	clients []*client.Client
+	team    *operators.Team
+	// history spans the phases: the coordinators are cold only at the start of the first.
+	history  operators.History
 	midnight time.Time
 	report   Report
 }
@@ -68,36 +74,39 @@ type bench struct {
 // Run starts this host's part of the fleet and runs the phases. It fails if an
 // answer was wrong or unchecked, or a node died, but not for slowness.
 func Run(ctx context.Context, config Config) (Report, error) {
-	draws := config.Fleet.Seed
-	if len(config.Slices) > 0 {
-		// The fleet may have had earlier runs, whose first-time questions it now knows.
-		draws = uint64(time.Now().UnixNano())
-		if len(config.Fleet.Run) == 0 {
-			config.Fleet.Run = []string{launch.NoPart}
-		}
+	if len(config.Slices) > 0 && len(config.Fleet.Run) == 0 {
+		config.Fleet.Run = []string{launch.NoPart}
 	}
 	host, err := StartHost(ctx, config.Setup, config.Out)
 	if err != nil {
 		return Report{}, err
 	}
 	defer host.Stop()
-	b := &bench{
-		Config: config, host: host, warmed: map[string]time.Time{},
-		repertoire: newRepertoire(config.Fleet.Seed, draws, host.workload.Prefixes(), host.fleet.Sites),
-	}
+	b := &bench{Config: config, host: host}
+	transport := newTransport(host.fleet.Access.RootCAs)
+	defer transport.CloseIdleConnections()
 	urls := host.fleet.CoordinatorURLs
 	for i := range urls {
-		c, err := host.fleet.Client(slices.Concat(urls[i:], urls[:i])...)
+		c, err := client.New(client.Config{Servers: slices.Concat(urls[i:], urls[:i]), Token: host.fleet.Access.Token, Transport: transport})
 		if err != nil {
 			return Report{}, err
 		}
-		defer c.Close()
 		b.clients = append(b.clients, c)
 	}
 	if err := b.meetHosts(ctx); err != nil {
 		return Report{}, err
 	}
 	b.report.Fleet.print(b.Out)
+	seed := config.Fleet.Seed
+	if b.report.Fleet.Warm {
+		// The same seed would pass off an earlier run's questions as first-time.
+		seed = uint64(time.Now().UnixNano())
+	}
+	var regions []string
+	for _, site := range host.fleet.Sites {
+		regions = append(regions, site.Region)
+	}
+	b.team = operators.NewTeam(seed, host.workload.Prefixes(), regions)
 
 	var problems []error
 	for _, p := range b.Phases {
@@ -146,6 +155,7 @@ func (b *bench) meetHosts(ctx context.Context) error {
 	for _, info := range infos {
 		all = append(all, info.Branches...)
 		fleet.Audited += info.Audited
+		fleet.Warm = fleet.Warm || info.Warm
 		// A host that has started again knows neither what it loaded nor when.
 		if info.Audited == 0 {
 			loaded, loaders = loaded+info.Loaded, loaders+int64(len(info.Branches))
@@ -179,15 +189,6 @@ func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
 	}
 	began := time.Now()
 	sleepUntil(ctx, began.Add(b.Settle))
-	if p.kind.familiar {
-		var views []client.Question
-		for _, q := range b.repertoire.familiar {
-			views = append(views, s.inWindow(q))
-		}
-		if s.warm(views...) {
-			sleepUntil(ctx, time.Now().Add(2*b.Settle))
-		}
-	}
 
 	first, err := each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) { return g.read(ctx, time.Since(began)) })
 	if err != nil {
@@ -195,6 +196,7 @@ func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
 	}
 	b.host.weather.set(p.Conditions)
 	m := measurement{sites: b.host.fleet.Sites, start: time.Now(), first: first}
+	s.start = m.start
 	p.kind.ask(s)
 	m.end, m.exchanges = time.Now(), s.exchanges
 	m.last, err = each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) {
@@ -240,6 +242,16 @@ func (b *bench) check(ctx context.Context, exchanges []*exchange) (map[*exchange
 		verdicts[answered[i]] = v
 	}
 	return verdicts, err
+}
+
+// selected returns the places of the branches that a question is about.
+func selected(sites []launch.Site, q client.Question) (branches []int) {
+	for _, s := range sites {
+		if operators.Covers(q, s.Region) {
+			branches = append(branches, s.Index)
+		}
+	}
+	return branches
 }
 
 func (b *bench) wire(ctx context.Context) (sum Wire, err error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -46,7 +47,7 @@ func TestOneHost(t *testing.T) {
 	setup.Hour, setup.Traffic.Today = 2*time.Second, time.Minute
 	report := mustRun(t, Config{Setup: setup, Phases: mustParse(t,
 		"tput,by=requests,wait=1m",
-		"load,speed=100,questions=30,wait=1m",
+		"load,speed=100,questions=30,incidents=0s,wait=1m",
 		"first,window=today,scope=both,times=1,gap=0s,wait=1m",
 		"familiar,by=requests,times=2,gap=0s,cut=r02",
 	)})
@@ -60,7 +61,10 @@ func TestOneHost(t *testing.T) {
 	if q := report.Phases[0].Questions[0]; q.Explain.Plan != "tput" || q.LinkBytes < q.MessageBytes/2 || q.MessageBytes == 0 {
 		t.Errorf("plan %s sent %d bytes a branch, of which a link carried %d", q.Explain.Plan, q.MessageBytes, q.LinkBytes)
 	}
-	if r := report.Phases[3]; r.Classes[0].Exact != 0 || r.Classes[0].Worst == infinite {
+	if load := report.Phases[1].Questions; !strings.HasPrefix(load[0].Class, "first-time") || len(load) != 30 {
+		t.Errorf("the load counted %d questions, and the first was %s", len(load), load[0].Class)
+	}
+	if r := report.Phases[3]; r.Classes[0].Exact != 0 || r.Classes[0].Worst == operators.Infinite {
 		t.Errorf("with a region cut off: %+v", r.Classes[0])
 	}
 }
@@ -98,8 +102,11 @@ func TestManyHosts(t *testing.T) {
 	host, b := serve("b", "branches:2-5")
 
 	phases := mustParse(t, "first,by=bytes_saved,times=1,gap=0s,wait=1m")
-	if report := mustRun(t, Config{Setup: setup, Slices: []string{a, b}, Phases: phases}); report.Fleet.Audited < 4 {
-		t.Errorf("only %d batches were audited after a restart", report.Fleet.Audited)
+	if report := mustRun(t, Config{Setup: setup, Slices: []string{a, b}, Phases: phases}); report.Fleet.Audited < 4 || report.Fleet.Warm {
+		t.Errorf("the first run after a restart found %+v", report.Fleet)
+	}
+	if report := mustRun(t, Config{Setup: setup, Slices: []string{a, b}}); !report.Fleet.Warm {
+		t.Error("a second run took the coordinator to be cold")
 	}
 	if _, err := Run(t.Context(), Config{Setup: setup, Slices: []string{a}, Out: io.Discard}); err == nil || !strings.Contains(err.Error(), "each of the fleet's 6") {
 		t.Errorf("a run with a slice left out gave %v", err)

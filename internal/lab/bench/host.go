@@ -94,6 +94,8 @@ type Info struct {
 	Midnight time.Time `json:"midnight"`
 	// Ready is when live traffic began. It tells one run of a host from the next.
 	Ready time.Time `json:"ready"`
+	// Warm, unlike the rest, changes once: when a benchmark has measured this host's coordinator.
+	Warm bool `json:"warm"`
 }
 
 // StartHost starts the nodes, loads them and sets the live traffic going. It

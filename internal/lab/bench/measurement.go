@@ -2,26 +2,25 @@ package bench
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
 )
 
 const (
-	minForP99 = 1000
 	// reconnectGrace is how long a branch has to connect again after a fault.
 	reconnectGrace = 30 * time.Second
-	// slowFamiliar is the wait above which a fleet has not recovered from losing a coordinator.
+	// slowFamiliar is the wait above which a fleet has not recovered from a lost coordinator or an overload.
 	slowFamiliar = 1.5
 )
-
-var infinite = Figure(math.Inf(1))
 
 // A measurement is the raw material of a Result.
 type measurement struct {
@@ -51,9 +50,10 @@ func (m *measurement) result(p *Phase) Result {
 	slices.SortFunc(m.exchanges, func(a, b *exchange) int { return a.due.Compare(b.due) })
 	var tallies []*tally
 	for _, e := range m.exchanges {
-		i := slices.IndexFunc(tallies, func(t *tally) bool { return t.name == e.class })
+		period := m.period(p, e.due)
+		i := slices.IndexFunc(tallies, func(t *tally) bool { return t.name == e.class && t.period == period })
 		if i < 0 {
-			i, tallies = len(tallies), append(tallies, &tally{name: e.class})
+			i, tallies = len(tallies), append(tallies, &tally{name: e.class, period: period})
 		}
 		record := m.record(e, outages, tallies[i])
 		r.Questions = append(r.Questions, record)
@@ -68,14 +68,23 @@ func (m *measurement) result(p *Phase) Result {
 			r.Problems = append(r.Problems, fmt.Sprintf("the answer at %.1f s (%s, k = %d) is wrong: %s", record.At, record.View, record.K, record.Faults[0]))
 		}
 	}
+	slices.SortStableFunc(tallies, func(a, b *tally) int {
+		return cmp.Or(a.from.Compare(b.from), slices.Index(operators.Classes, a.name)-slices.Index(operators.Classes, b.name))
+	})
+	var all []operators.Outcome
 	for _, t := range tallies {
-		r.Classes = append(r.Classes, t.class())
+		r.Classes, all = append(r.Classes, t.class()), append(all, t.outcomes...)
 	}
-	if p.KillCoordinator > 0 {
+	r.All = operators.Summarize(all, m.start, m.end)
+	upset := p.KillCoordinator
+	if o := p.mix.Overload; o.Rate > 0 {
+		upset = max(upset, o.At+o.For)
+	}
+	if upset > 0 {
 		r.Recovery = new(0.0)
 		for _, q := range r.Questions {
-			if q.Class == classFamiliar && q.Wait > slowFamiliar {
-				*r.Recovery = max(*r.Recovery, q.At+q.Took-p.KillCoordinator.Seconds())
+			if strings.HasPrefix(q.Class, operators.FamiliarSmall) && q.Wait > slowFamiliar {
+				*r.Recovery = max(*r.Recovery, q.At+q.Took-upset.Seconds())
 			}
 		}
 	}
@@ -83,14 +92,35 @@ func (m *measurement) result(p *Phase) Result {
 	return r
 }
 
-// A tally gathers the questions of one class.
+// A period is a phase, or the part of one that is before, during or after its overload.
+type period struct {
+	label    string
+	from, to time.Time
+}
+
+func (m *measurement) period(p *Phase, due time.Time) period {
+	o := p.mix.Overload
+	switch from, to := m.start.Add(o.At), m.start.Add(o.At+o.For); {
+	case o.Rate == 0:
+		return period{"", m.start, m.end}
+	case due.Before(from):
+		return period{" (before)", m.start, from}
+	case due.Before(to):
+		return period{" (overload)", from, to}
+	default:
+		return period{" (after)", to, m.end}
+	}
+}
+
+// A tally gathers the questions of one class in one period.
 type tally struct {
-	name    string
-	records []Record
-	rounds  [4]int
-	gaps    []Figure
+	name string
+	period
+	records  []Record
+	outcomes []operators.Outcome
+	gaps     []operators.Figure
 	// Each ratio's parts are summed over the answers.
-	certain, healthy, healthyAtOnce ratio
+	healthy, healthyAtOnce ratio
 }
 
 type ratio struct{ part, whole int }
@@ -105,10 +135,14 @@ func (r ratio) share() float64 { return float64(r.part) / float64(max(1, r.whole
 
 // record describes an exchange, and adds it to its class's tally.
 func (m *measurement) record(e *exchange, outages []Outage, t *tally) (r Record) {
-	defer func() { t.records = append(t.records, r) }()
+	outcome := operators.Outcome{Due: e.due, Done: e.done, Refused: errors.Is(e.err, errRefused)}
+	defer func() {
+		r.Wait = outcome.Wait()
+		t.records, t.outcomes = append(t.records, r), append(t.outcomes, outcome)
+	}()
 	r = Record{
-		Class: e.class, View: viewName(e.question), K: e.question.K, Verdict: m.verdicts[e],
-		At: e.due.Sub(m.start).Seconds(), Took: e.done.Sub(e.due).Seconds(), Wait: infinite,
+		Class: e.class + t.label, View: operators.ViewName(e.question), K: e.question.K, Verdict: m.verdicts[e],
+		At: e.due.Sub(m.start).Seconds(), Took: e.done.Sub(e.due).Seconds(),
 	}
 	branches := selected(m.sites, e.question)
 	if e.wire != nil {
@@ -154,17 +188,17 @@ func (m *measurement) record(e *exchange, outages []Outage, t *tally) (r Record)
 			r.HealthyMissing = append(r.HealthyMissing, absence)
 		}
 	}
-	if len(r.Faults) == 0 && (a.Status == client.Exact || !allUp) {
-		r.Wait = Figure(r.Took)
-	}
 
-	t.rounds[min(max(a.Rounds, 0), len(t.rounds)-1)]++
+	outcome.Answered, outcome.Exact, outcome.Wrong, outcome.Faults = true, a.Status == client.Exact, len(r.Faults) > 0, !allUp
+	outcome.Rounds, outcome.Rows = a.Rounds, len(a.Items)
 	for _, row := range a.Items {
-		t.certain.count(row.Certain)
+		if row.Certain {
+			outcome.Certain++
+		}
 		if row.Upper == nil || row.Lower == 0 {
-			t.gaps = append(t.gaps, infinite)
+			t.gaps = append(t.gaps, operators.Infinite)
 		} else if a.Status != client.Exact {
-			t.gaps = append(t.gaps, Figure(*row.Upper-row.Lower)/Figure(row.Lower))
+			t.gaps = append(t.gaps, operators.Figure(*row.Upper-row.Lower)/operators.Figure(row.Lower))
 		}
 	}
 	if a.Explain != nil {
@@ -176,31 +210,16 @@ func (m *measurement) record(e *exchange, outages []Outage, t *tally) (r Record)
 	return r
 }
 
-// quantile returns the least value that a share q of the values do not exceed. It sorts them.
-func quantile[T cmp.Ordered](values []T, q float64) (value T) {
-	if len(values) == 0 {
-		return value
-	}
-	slices.Sort(values)
-	return values[max(0, int(math.Ceil(q*float64(len(values))-1e-9))-1)]
-}
-
 func (t *tally) class() Class {
 	c := Class{
-		Name: t.name, Questions: len(t.records), Healthy: t.healthy.share(), HealthyAtOnce: t.healthyAtOnce.share(),
-		Certain: t.certain.share(), Gap: quantile(t.gaps, .5),
+		Name: t.name + t.label, Summary: operators.Summarize(t.outcomes, t.from, t.to),
+		Healthy: t.healthy.share(), HealthyAtOnce: t.healthyAtOnce.share(), Gap: operators.Quantile(t.gaps, .5),
 		Slowest: slices.MaxFunc(t.records, func(a, b Record) int { return cmp.Or(cmp.Compare(a.Wait, b.Wait), cmp.Compare(a.Took, b.Took)) }),
 	}
-	var waits []Figure
 	var own []float64
 	var message, link, fleet []int64
-	var exact ratio
 	for _, r := range t.records {
-		waits, fleet = append(waits, r.Wait), append(fleet, r.FleetBytes)
-		exact.count(r.Status == client.Exact)
-		if r.Error != "" {
-			c.Failed++
-		}
+		fleet = append(fleet, r.FleetBytes)
 		if r.LinkBytes > 0 {
 			link = append(link, r.LinkBytes)
 		}
@@ -208,15 +227,8 @@ func (t *tally) class() Class {
 			own, message = append(own, r.Explain.OwnSeconds), append(message, r.MessageBytes)
 		}
 	}
-	c.P50, c.Worst, c.Exact = quantile(waits, .5), quantile(waits, 1), exact.share()
-	if len(waits) >= minForP99 {
-		c.P99 = new(quantile(waits, .99))
-	}
-	for _, n := range t.rounds {
-		c.Rounds = append(c.Rounds, ratio{n, c.Questions - c.Failed}.share())
-	}
-	c.Own, c.WorstOwn = quantile(own, .5), quantile(own, 1)
-	c.MessageBytes, c.LinkBytes, c.FleetBytes = quantile(message, .5), quantile(link, .5), quantile(fleet, .5)
+	c.Own, c.WorstOwn = operators.Quantile(own, .5), operators.Quantile(own, 1)
+	c.MessageBytes, c.LinkBytes, c.FleetBytes = operators.Quantile(message, .5), operators.Quantile(link, .5), operators.Quantile(fleet, .5)
 	return c
 }
 
@@ -265,7 +277,7 @@ func (m *measurement) readMeters(r *Result) {
 		use.MeanUp, use.MeanDown = float64(slowest.Up)/rate/linkSeconds, float64(slowest.Down)/rate/linkSeconds
 		use.PeakUp, use.PeakDown = float64(peak.Up)/rate/peakWindow.Seconds(), float64(peak.Down)/rate/peakWindow.Seconds()
 	}
-	if timed := len(slices.DeleteFunc(slices.Clone(r.Questions), func(q Record) bool { return q.At < 0 })); timed > 0 {
-		use.PerQuestion = int64(float64(slowest.Up+slowest.Down) / links / float64(timed))
+	if asked := len(r.Questions); asked > 0 {
+		use.PerQuestion = int64(float64(slowest.Up+slowest.Down) / links / float64(asked))
 	}
 }

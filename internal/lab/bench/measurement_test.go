@@ -3,13 +3,18 @@ package bench
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
 )
 
@@ -50,9 +55,9 @@ func near[T ~float64](got T, want float64) bool { return math.Abs(float64(got)-w
 func TestClassesAreKeptApart(t *testing.T) {
 	m := newMeasurement(t)
 	for i := range 1000 {
-		m.add(classFamiliar, 1, float64(i+1)/1000)
+		m.add(operators.FamiliarSmall, 1, float64(i+1)/1000)
 		if i > 0 {
-			m.add(classFirstTime, 2, 3)
+			m.add(operators.FirstTimeSmall, 2, 3)
 		}
 	}
 	r := m.result(&Phase{})
@@ -80,7 +85,7 @@ func TestGivingUpIsNotFast(t *testing.T) {
 
 	r := m.result(&Phase{})
 	for _, c := range r.Classes {
-		if finite := c.Name == "one down" || c.Name == "reconnecting"; finite == (c.Worst == infinite) {
+		if finite := c.Name == "one down" || c.Name == "reconnecting"; finite == (c.Worst == operators.Infinite) {
 			t.Errorf("%s: the wait counts as %v", c.Name, c.Worst)
 		}
 	}
@@ -92,6 +97,49 @@ func TestGivingUpIsNotFast(t *testing.T) {
 	}
 	if text, err := json.Marshal(r); err != nil || !strings.Contains(string(text), `"worst":null`) {
 		t.Errorf("an infinite wait is not null in JSON: %v", err)
+	}
+}
+
+func TestAnOverloadIsReportedApart(t *testing.T) {
+	m := newMeasurement(t)
+	m.add(operators.FamiliarSmall, 5, 1)
+	m.add(operators.FirstTimeSmall, 12, .25).err = fmt.Errorf("a server: %w", errRefused)
+	m.add(operators.FamiliarSmall, 15, 2)
+	m.add(operators.FamiliarSmall, 31, 3)
+	m.add(operators.FamiliarSmall, 60, 1)
+	r := m.result(mustParse(t, "load,overload=5,overload-at=10s,overload-for=20s")[0])
+	var names []string
+	for _, c := range r.Classes {
+		names = append(names, c.Name)
+	}
+	if got := strings.Join(names, "; "); got != "familiar, small (before); familiar, small (overload); first-time, small (overload); familiar, small (after)" {
+		t.Fatalf("the classes are %s", got)
+	}
+	if c := r.Classes[2]; c.Refused != 1 || c.Failed != 0 || !near(c.RefusalWorst, .25) || c.Worst != operators.Infinite {
+		t.Errorf("a refusal gave %+v", c.Summary)
+	}
+	if !near(r.Classes[1].UsefulPerSecond, 1./20) || !near(r.All.UsefulPerSecond, .04) || !near(*r.Recovery, 4) {
+		t.Errorf("%v useful answers a second in the overload and %v in all; recovery took %v s", r.Classes[1].UsefulPerSecond, r.All.UsefulPerSecond, *r.Recovery)
+	}
+}
+
+func TestARefusalIsNotWaitedOut(t *testing.T) {
+	var requests atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/top" {
+			requests.Add(1)
+			w.Header().Set("Retry-After", "1")
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
+	defer server.Close()
+	c, err := client.New(client.Config{Servers: []string{server.URL}, Transport: newTransport(nil)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := c.Top(t.Context(), client.Question{}); !errors.Is(err, errRefused) || requests.Load() != 1 {
+		t.Errorf("%d requests gave %v", requests.Load(), err)
 	}
 }
 

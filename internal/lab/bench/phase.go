@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -22,66 +23,62 @@ type Phase struct {
 	kind kind
 	Conditions
 
-	duration, within, gap       time.Duration
-	wait, maxAge, limit         time.Duration
-	operators, questions, times int
-	k                           int
-	speed, first                float64
-	window                      string
-	by, scopes, alphas          choices
+	mix                 operators.Mix
+	duration, gap       time.Duration
+	wait, maxAge, limit time.Duration
+	times, k            int
+	window              string
+	by, scopes, alphas  choices
 }
 
 // A kind of phase has its own settings, and its own way to ask.
 type kind struct {
 	name, summary string
 	settings      func(*Phase, *pflag.FlagSet)
-	// familiar kinds have the familiar views asked about before the clock starts.
-	familiar bool
-	ask      func(*session)
+	ask           func(*session)
 }
 
 var kinds = []kind{
-	{"load", "operators ask on a schedule, each every 1 to 5 minutes", func(p *Phase, f *pflag.FlagSet) {
-		f.IntVar(&p.operators, "operators", 40, "how many operators")
-		f.Float64Var(&p.speed, "speed", 1, "how many times faster than that they ask")
-		f.Float64Var(&p.first, "first", .1, "the share of questions that are first-time")
-		f.DurationVar(&p.duration, "for", 5*time.Minute, "how long they ask")
-		f.IntVar(&p.questions, "questions", 0, "or else how many questions they ask")
+	{"load", "the operators' mix: each asks every 1 to 5 minutes, and many ask together in an incident", func(p *Phase, f *pflag.FlagSet) {
+		m := &p.mix
+		f.IntVar(&m.Operators, "operators", m.Operators, "how many operators")
+		f.Float64Var(&m.Speed, "speed", m.Speed, "how many times faster than that they ask")
+		f.Float64Var(&m.First, "first", m.First, "the share of questions that are first-time; with 0, only those that open 20 views")
+		f.Float64Var(&m.Large, "large", m.Large, "the share of questions with a k from 200 to 1,000")
+		f.DurationVar(&m.Incidents, "incidents", m.Incidents, "how often 40 more questions come within 20 s; 0s for never")
+		f.Float64Var(&m.Overload.Rate, "overload", 0, "so many more first-time questions a second, for a while")
+		f.DurationVar(&m.Overload.At, "overload-at", m.Overload.At, "when the overload starts")
+		f.DurationVar(&m.Overload.For, "overload-for", m.Overload.For, "how long it lasts")
+		f.DurationVar(&m.Duration, "for", m.Duration, "how long they ask")
+		f.IntVar(&m.Questions, "questions", 0, "or else how many questions they ask")
 		f.DurationVar(&p.maxAge, "max-age", 0, "the max_age of familiar questions")
 		p.registerAsking(f, 0, 2*time.Minute)
-	}, true, (*session).askOnSchedule},
-	{"burst", "many familiar questions come close together", func(p *Phase, f *pflag.FlagSet) {
-		f.IntVar(&p.questions, "questions", 40, "how many questions in a burst")
-		f.DurationVar(&p.within, "within", 10*time.Second, "how long a burst lasts")
-		f.IntVar(&p.times, "times", 3, "how many bursts")
-		f.DurationVar(&p.gap, "gap", 20*time.Second, "the pause between bursts")
-		p.registerAsking(f, 0, 2*time.Minute)
-	}, true, (*session).askInBursts},
+	}, (*session).askOnSchedule},
 	{"idle", "nobody asks; put it first to see the links with no view in use", func(p *Phase, f *pflag.FlagSet) {
 		f.DurationVar(&p.duration, "for", 30*time.Second, "how long")
-	}, false, (*session).askNothing},
+	}, (*session).askNothing},
 	{"first", "first-time questions, one at a time, that use no memory of earlier ones", func(p *Phase, f *pflag.FlagSet) {
 		p.registerSingly(f, 2, scopes)
 		p.registerAsking(f, 0, 5*time.Minute)
-	}, false, (*session).askSingly},
-	{"familiar", "familiar questions, one at a time", func(p *Phase, f *pflag.FlagSet) {
+	}, (*session).askSingly},
+	{"familiar", "familiar questions, one at a time, after a first-time one on each view", func(p *Phase, f *pflag.FlagSet) {
 		p.registerSingly(f, 3, scopes[:1])
 		p.registerAsking(f, 0, 2*time.Minute)
-	}, false, (*session).askSingly},
+	}, (*session).askSingly},
 	{"tput", "classic TPUT, one question at a time", func(p *Phase, f *pflag.FlagSet) {
 		p.registerSingly(f, 1, scopes[:1])
 		p.alphas = choices{"0.5"}
 		f.Var(&p.alphas, "alpha", "the values of α")
 		p.registerAsking(f, 10*time.Minute, 10*time.Minute)
-	}, false, (*session).askSingly},
+	}, (*session).askSingly},
 	{"hour", "the first question after the hour strikes, about today, the last hour and the new one in turn; shorten --hour", func(p *Phase, f *pflag.FlagSet) {
 		p.window, p.limit = "today", 2*time.Minute
 		f.IntVar(&p.times, "times", 3, "how many hours")
-	}, false, (*session).askOnTheHour},
+	}, (*session).askOnTheHour},
 }
 
 // scopes are the ways in which a question asked on its own can be narrowed.
-var scopes = []string{"all", "prefix", "where", "both"}
+var scopes = []string{operators.All, operators.Prefix, operators.Where, operators.Both}
 
 func (p *Phase) registerAsking(f *pflag.FlagSet, wait, limit time.Duration) {
 	f.StringVar(&p.window, "window", "", "'today' to ask only about the traffic since the fleet's midnight; see --today")
@@ -135,7 +132,7 @@ func ParsePhase(text string) (*Phase, error) {
 	if i < 0 {
 		return nil, fmt.Errorf("there is no phase %q", name)
 	}
-	p, flags := &Phase{text: text, kind: kinds[i], operators: 1, speed: 1}, newSettings()
+	p, flags := &Phase{text: text, kind: kinds[i], mix: operators.Reference}, newSettings()
 	p.kind.settings(p, flags)
 	p.Conditions.register(flags)
 	if err := cmp.Or(readSettings(flags, settings), p.validate()); err != nil {
@@ -149,8 +146,6 @@ func (p *Phase) validate() error {
 		return func(s string) bool { return !slices.Contains(allowed, s) }
 	}
 	switch {
-	case p.operators < 1 || !(p.speed > 0) || !(p.first <= 1):
-		return errors.New("operators and speed must be above 0, and first at most 1")
 	case p.window != "" && p.window != "today":
 		return errors.New("the only window is today")
 	case slices.ContainsFunc(p.by, among(workload.CounterNames[:])):
@@ -163,7 +158,7 @@ func (p *Phase) validate() error {
 			return errors.New("alpha takes numbers above 0 and up to 1, such as 0.5/0.8")
 		}
 	}
-	return p.Conditions.validate()
+	return cmp.Or(p.mix.Validate(), p.Conditions.validate())
 }
 
 // PhaseHelp describes the kinds of phase and their settings.
@@ -171,7 +166,7 @@ func PhaseHelp() string {
 	var help strings.Builder
 	for _, k := range kinds {
 		flags := newSettings()
-		k.settings(new(Phase), flags)
+		k.settings(&Phase{mix: operators.Reference}, flags)
 		fmt.Fprintf(&help, "%s: %s\n%s", k.name, k.summary, describeSettings(flags))
 	}
 	return help.String() + "Any phase can have faults, which go on into the next phase if that has the same:\n" + ConditionsHelp()

@@ -1,10 +1,8 @@
 package bench
 
 import (
-	"encoding/json"
-	"math"
-
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
@@ -30,23 +28,8 @@ type FleetReport struct {
 	Cores int `json:"cores"`
 	// Audited is how many acknowledged batches were found again after hosts restarted.
 	Audited uint64 `json:"audited_batches"`
-}
-
-// A Figure is a measurement that may be infinite, which in JSON is null.
-type Figure float64
-
-// MarshalJSON implements json.Marshaler.
-func (f Figure) MarshalJSON() ([]byte, error) {
-	if math.IsInf(float64(f), 0) {
-		return []byte("null"), nil
-	}
-	return json.Marshal(float64(f))
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (f *Figure) UnmarshalJSON(text []byte) error {
-	*f = infinite // which null leaves alone
-	return json.Unmarshal(text, (*float64)(f))
+	// Warm means that the coordinators had answered an earlier run.
+	Warm bool `json:"warm,omitempty"`
 }
 
 // A Result is what one phase measured.
@@ -59,11 +42,13 @@ type Result struct {
 	MeanOut float64 `json:"mean_branches_out"`
 	// Restarts counts the hosts that started again during the phase.
 	Restarts int `json:"host_restarts,omitempty"`
-	// Recovery, if a coordinator was killed, is how many seconds later the last
-	// familiar question that took over slowFamiliar was answered.
+	// Recovery, if a coordinator was killed or an overload ended, is how many seconds
+	// later the last small familiar question that waited over slowFamiliar had its reply.
 	Recovery *float64 `json:"recovery_seconds,omitempty"`
-	Classes  []Class  `json:"classes"`
-	Links    LinkUse  `json:"links"`
+	// All counts the questions of all classes. Its waits mean little, and are not printed.
+	All     operators.Summary `json:"all"`
+	Classes []Class           `json:"classes"`
+	Links   LinkUse           `json:"links"`
 
 	// Coordinators is the most that any one took; Branches and Lab are sums.
 	Coordinators Consumption `json:"coordinators"`
@@ -105,26 +90,15 @@ type LinkUse struct {
 
 // A Class sums up the questions of one class. Times are in seconds.
 type Class struct {
-	Name      string `json:"name"`
-	Questions int    `json:"questions"`
-	Failed    int    `json:"failed"`
-
-	P50 Figure `json:"p50"`
-	// P99 is left out below minForP99 questions.
-	P99   *Figure `json:"p99,omitempty"`
-	Worst Figure  `json:"worst"`
-	// Rounds[n] is the share of answers that took n rounds.
-	Rounds []float64 `json:"rounds"`
-	Exact  float64   `json:"exact"`
+	Name string `json:"name"`
+	operators.Summary
 
 	// Healthy is the share of healthy branches that answers took in. A branch
 	// counts as healthy reconnectGrace after its fault ends; in HealthyAtOnce, at once.
 	Healthy       float64 `json:"healthy_included"`
 	HealthyAtOnce float64 `json:"healthy_included_at_once"`
-	// Certain is the share of rows that were certain, and Gap the median of
-	// (upper - lower) / lower over the rows of incomplete answers.
-	Certain float64 `json:"rows_certain"`
-	Gap     Figure  `json:"median_gap"`
+	// Gap is the median of (upper - lower) / lower over the rows of incomplete answers.
+	Gap operators.Figure `json:"median_gap"`
 
 	// Own is the median of the coordinator's own time, and WorstOwn the most.
 	Own      float64 `json:"own_p50"`
@@ -144,9 +118,9 @@ type Record struct {
 	K     int    `json:"k"`
 	// At is when it was due, from the start of the phase. Took is how long its
 	// reply took from then, and Wait what that counts as.
-	At   float64 `json:"at"`
-	Took float64 `json:"took"`
-	Wait Figure  `json:"wait"`
+	At   float64          `json:"at"`
+	Took float64          `json:"took"`
+	Wait operators.Figure `json:"wait"`
 
 	Error   string                `json:"error,omitempty"`
 	Status  client.Status         `json:"status,omitempty"`

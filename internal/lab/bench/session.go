@@ -3,25 +3,46 @@ package bench
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
-	"slices"
+	"io"
+	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/operators"
 )
 
-// The classes of question that operators ask.
 const (
-	classFamiliar  = "familiar"
-	classFirstTime = "first-time"
-	classMaxAge    = "within max_age"
-	// A warm-up is the question that makes a view familiar.
-	classWarmUp = "warm-up"
+	// byHistory, in place of a class, has a question classed by what has been answered before.
+	byHistory = ""
+	// classMaxAge holds the familiar questions that were answered from old snapshots.
+	classMaxAge = "within max_age"
 )
+
+var errRefused = errors.New("refused (HTTP 429)")
+
+// noRetry turns a refusal into an error that a client does not wait out, so that
+// it counts as a refusal and not as a slow answer. Other coordinators are still tried.
+type noRetry struct{ *http.Transport }
+
+func newTransport(roots *x509.CertPool) noRetry {
+	return noRetry{&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute}}
+}
+
+func (t noRetry) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := t.Transport.RoundTrip(request)
+	if err != nil || reply.StatusCode != http.StatusTooManyRequests {
+		return reply, err
+	}
+	defer reply.Body.Close()
+	_, _ = io.Copy(io.Discard, reply.Body) // only so that the connection can be used again
+	return nil, errRefused
+}
 
 // An exchange is one question and what came of it.
 type exchange struct {
@@ -40,7 +61,9 @@ type session struct {
 	*Phase
 	ctx   context.Context
 	bench *bench
+	start time.Time
 
+	// mu also guards the bench's history.
 	mu        sync.Mutex
 	exchanges []*exchange
 	err       error
@@ -55,139 +78,87 @@ func (s *session) inWindow(q client.Question) client.Question {
 }
 
 func (s *session) ask(operator int, class string, q client.Question, due time.Time) *exchange {
+	history := &s.bench.history
+	s.mu.Lock()
+	sent := time.Now()
+	if class == byHistory {
+		class = history.Class(q, sent)
+	}
+	if history.Familiar(q, sent) {
+		q.MaxAge = s.maxAge
+	}
+	s.mu.Unlock()
+
 	q.Explain, q.Wait = true, s.wait
-	e := &exchange{class: class, question: q, due: due, sent: time.Now()}
+	e := &exchange{class: class, question: q, due: due, sent: sent}
 	ctx, cancel := context.WithTimeout(s.ctx, s.limit)
 	defer cancel()
 	e.answer, e.err = s.bench.clients[operator%len(s.bench.clients)].Top(ctx, q)
 	e.done = time.Now()
-	if e.err == nil && e.answer.AgeSeconds > 0 && class == classFamiliar {
+	if e.err == nil && q.MaxAge > 0 && e.answer.AgeSeconds > 0 {
 		e.class = classMaxAge
 	}
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// A coordinator is told to learn nothing from a cold question or from another plan's.
+	if e.err == nil && !q.Cold && q.Plan == "" {
+		history.Answered(q, e.done)
+	}
 	s.exchanges = append(s.exchanges, e)
 	return e
 }
 
-// rewarmAfter is well within the hour for which a view stays familiar.
-const rewarmAfter = 30 * time.Minute
-
-// warm makes views familiar by asking about them, two at a time. It reports whether any was not yet.
-func (s *session) warm(views ...client.Question) (asked bool) {
-	var group errgroup.Group
-	group.SetLimit(2)
-	for i, q := range views {
-		name := fmt.Sprint(viewName(q), q.K)
-		if time.Since(s.bench.warmed[name]) < rewarmAfter {
-			continue
-		}
-		s.bench.warmed[name], asked = time.Now(), true
-		group.Go(func() error {
-			s.ask(i, classWarmUp, q, time.Now())
-			return nil
-		})
+// makeFamiliar asks about a view unless it is familiar. The question counts like any other.
+func (s *session) makeFamiliar(q client.Question) {
+	if !s.bench.history.Familiar(q, time.Now()) {
+		s.ask(0, byHistory, q, time.Now())
 	}
-	_ = group.Wait() // a question that fails is reported as such
-	return asked
 }
 
-// An appointment is a question on a schedule.
-type appointment struct {
-	at       time.Duration
-	operator int
-	class    string
-	question client.Question
-}
-
-// keep asks each question when it is due, whether or not earlier ones have been answered.
-func (s *session) keep(schedule []appointment) {
-	slices.SortFunc(schedule, func(a, b appointment) int { return cmp.Compare(a.at, b.at) })
+// askOnSchedule asks each question when it is due, whether or not earlier ones have been answered.
+func (s *session) askOnSchedule() {
 	var underway sync.WaitGroup
-	start := time.Now()
-	for _, a := range schedule {
-		if due := start.Add(a.at); sleepUntil(s.ctx, due) {
-			underway.Go(func() { s.ask(a.operator, a.class, s.inWindow(a.question), due) })
+	for _, a := range s.bench.team.Schedule(s.mix) {
+		if due := s.start.Add(a.At); sleepUntil(s.ctx, due) {
+			underway.Go(func() { s.ask(a.Operator, byHistory, s.inWindow(a.Question), due) })
 		}
 	}
 	underway.Wait()
-}
-
-// schedule draws the load of a phase: every operator asks every 1 to 5 minutes.
-func (p *Phase) schedule(r *repertoire) []appointment {
-	gap := func() time.Duration {
-		return time.Duration((1 + 4*r.random.Float64()) * float64(time.Minute) / p.speed)
+	if s.mix.Questions == 0 {
+		sleepUntil(s.ctx, s.start.Add(s.mix.Duration))
 	}
-	// Operators have been at it for a while, so that the rate is steady from the start.
-	next := make([]time.Duration, p.operators)
-	for i := range next {
-		for next[i] = -time.Duration(float64(time.Hour) / p.speed); next[i] < 0; {
-			next[i] += gap()
-		}
-	}
-	var schedule []appointment
-	for {
-		a := appointment{at: slices.Min(next), class: classFamiliar}
-		if p.questions > 0 && len(schedule) == p.questions || p.questions == 0 && a.at > p.duration {
-			return schedule
-		}
-		a.operator = slices.Index(next, a.at)
-		next[a.operator] += gap()
-		if r.random.Float64() < p.first {
-			a.class, a.question = classFirstTime, r.nextFirstTime()
-		} else {
-			a.question = r.nextFamiliar()
-			a.question.MaxAge = p.maxAge
-		}
-		schedule = append(schedule, a)
-	}
-}
-
-func (s *session) askOnSchedule() {
-	end := time.Now().Add(s.duration)
-	s.keep(s.schedule(s.bench.repertoire))
-	if s.questions == 0 {
-		sleepUntil(s.ctx, end)
-	}
-}
-
-func (s *session) askInBursts() {
-	r := s.bench.repertoire
-	var schedule []appointment
-	for burst := range s.times {
-		for operator := range s.questions {
-			at := time.Duration(burst)*(s.within+s.gap) + time.Duration(r.random.Float64()*float64(s.within))
-			schedule = append(schedule, appointment{at, operator, classFamiliar, r.nextFamiliar()})
-		}
-	}
-	s.keep(schedule)
 }
 
 func (s *session) askNothing() { sleepUntil(s.ctx, time.Now().Add(s.duration)) }
 
 // askSingly asks each variant of the phase's question in turn, and then all again.
 func (s *session) askSingly() {
-	var variants []appointment
+	type variant struct {
+		class    string
+		question client.Question
+	}
+	var variants []variant
 	for round := range s.times {
 		for _, scope := range s.scopes {
 			for _, by := range s.by {
-				q := s.inWindow(s.bench.repertoire.view(by, scope, 5))
+				q := s.inWindow(s.bench.team.View(by, scope))
 				q.K = s.k
 				class := fmt.Sprintf("%s, %s", by, scope)
 				switch s.kind.name {
 				case "first":
 					q.Cold = true
-					variants = append(variants, appointment{class: class, question: q})
+					variants = append(variants, variant{class: class, question: q})
 				case "familiar":
 					if round > 0 {
 						q = variants[len(variants)-len(s.scopes)*len(s.by)].question
 					}
-					variants = append(variants, appointment{class: class, question: q})
+					variants = append(variants, variant{class: class, question: q})
 				case "tput":
 					for _, alpha := range s.alphas {
 						q.Plan = "tput"
 						q.Alpha, _ = strconv.ParseFloat(alpha, 64) // checked with the phase
-						variants = append(variants, appointment{class: class + ", α " + alpha, question: q})
+						variants = append(variants, variant{class: class + ", α " + alpha, question: q})
 					}
 				}
 			}
@@ -195,7 +166,7 @@ func (s *session) askSingly() {
 	}
 	if s.kind.name == "familiar" {
 		for _, v := range variants {
-			s.warm(v.question)
+			s.makeFamiliar(v.question)
 		}
 	}
 	for i, v := range variants {
@@ -221,8 +192,8 @@ func (s *session) askAlone(class string, q client.Question) {
 }
 
 func (s *session) askOnTheHour() {
-	today := s.inWindow(s.bench.repertoire.familiar[0])
-	s.warm(today)
+	today := s.inWindow(s.bench.team.View("bytes_saved", operators.All))
+	s.makeFamiliar(today)
 	hour := s.bench.host.setup.Hour
 	for i := range s.times {
 		struck := nextHour(time.Now(), hour)

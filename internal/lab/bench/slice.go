@@ -5,13 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/oracle"
 )
 
 // Handler lets a benchmark on another host read this one's meters and ledger.
-// Nothing that it serves changes the host.
+// Nothing that it serves changes a node.
 func (h *Host) Handler() http.Handler {
 	mux := http.NewServeMux()
 	oracle.Serve(mux, h.ledger)
@@ -27,13 +28,19 @@ func (h *Host) Handler() http.Handler {
 			}
 		})
 	}
-	serve("/info", func(*http.Request) (any, error) { return h.info, nil })
+	var measured atomic.Bool
+	serve("/info", func(*http.Request) (any, error) {
+		info := h.info
+		info.Warm = measured.Load() && len(h.fleet.Coordinators) > 0
+		return info, nil
+	})
 	serve("/wire", func(r *http.Request) (any, error) { return h.wire(r.Context()) })
 	serve("/reading", func(r *http.Request) (any, error) {
 		period, err := time.ParseDuration(r.FormValue("period"))
 		if err != nil {
 			return nil, err
 		}
+		measured.Store(true)
 		return h.read(r.Context(), period)
 	})
 	return mux

@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/operators"
 )
 
 func (f FleetReport) print(w io.Writer) {
@@ -26,6 +27,9 @@ func (f FleetReport) print(w io.Writer) {
 		traffic, t.Seed, links, 100*f.Loss, f.Coordinators, f.Hosts, f.Cores)
 	fmt.Fprintf(w, "Scale: %d branches × %d counters × %g updates/s, where the reference fleet has %d × %d × %d.\n",
 		t.Branches, f.MeanCounters, t.Rate, referenceBranches, referenceCounters, referenceRate)
+	if f.Warm {
+		fmt.Fprintln(w, "WARNING: the coordinators have answered an earlier run. For cold figures, start their slices on empty folders.")
+	}
 	if f.Audited > 0 {
 		fmt.Fprintf(w, "Hosts that started again found all of their %d acknowledged batches.\n", f.Audited)
 	}
@@ -36,9 +40,11 @@ func (r Result) print(w io.Writer) {
 		r.printClasses(w)
 	}
 	for _, c := range r.Classes {
-		if c.Name != classWarmUp || c.Worst == infinite {
-			fmt.Fprintf(w, "Slowest %s: %s\n", c.Name, c.Slowest.describe())
-		}
+		fmt.Fprintf(w, "Slowest %s: %s\n", c.Name, c.Slowest.describe())
+	}
+	if a := r.All; a.Questions > 0 {
+		fmt.Fprintf(w, "Of %d questions, %d had a useful answer (%.2f a second), %d were refused and %d failed.\n",
+			a.Questions, a.Useful, a.UsefulPerSecond, a.Refused, a.Failed)
 	}
 	fmt.Fprintf(w, "Ran %.0f s at %.0f updates/s a branch", r.Seconds, r.UpdateRate)
 	if r.MeanOut > 0 {
@@ -49,7 +55,7 @@ func (r Result) print(w io.Writer) {
 	}
 	fmt.Fprintln(w, ".")
 	if r.Recovery != nil {
-		fmt.Fprintf(w, "No familiar question took over %g s from %.1f s after the coordinator was killed.\n", slowFamiliar, *r.Recovery)
+		fmt.Fprintf(w, "No small familiar question waited over %g s from %.1f s after the coordinator was killed or the overload ended.\n", slowFamiliar, *r.Recovery)
 	}
 	if l := r.Links; l.Kbps > 0 {
 		fmt.Fprintf(w, "%d Kb/s links: up %s, down %s", l.Kbps, percent(l.MeanUp), percent(l.MeanDown))
@@ -79,6 +85,7 @@ func (r Result) print(w io.Writer) {
 func (r Result) printClasses(w io.Writer) {
 	always := func(Class) bool { return true }
 	inexact := func(c Class) bool { return c.Exact < 1 }
+	refused := func(c Class) bool { return c.Refused > 0 }
 	alone := func(c Class) bool { return c.FleetBytes > 0 }
 	type column struct {
 		title  string
@@ -89,6 +96,8 @@ func (r Result) printClasses(w io.Writer) {
 		{"class", always, func(c Class) string { return c.Name }},
 		{"asked", always, func(c Class) string { return fmt.Sprint(c.Questions) }},
 		{"failed", func(c Class) bool { return c.Failed > 0 }, func(c Class) string { return fmt.Sprint(c.Failed) }},
+		{"refused", refused, func(c Class) string { return fmt.Sprint(c.Refused) }},
+		{"in s p50/worst", refused, func(c Class) string { return fmt.Sprintf("%.2f/%.2f", c.RefusalP50, c.RefusalWorst) }},
 		{"p50 s", always, func(c Class) string { return seconds(c.P50) }},
 		{"p99 s", always, func(c Class) string {
 			if c.P99 == nil {
@@ -97,6 +106,8 @@ func (r Result) printClasses(w io.Writer) {
 			return seconds(*c.P99)
 		}},
 		{"worst s", always, func(c Class) string { return seconds(c.Worst) }},
+		{"worst useful", func(c Class) bool { return c.Useful < c.Questions }, func(c Class) string { return fmt.Sprintf("%.3f", c.WorstUseful) }},
+		{"useful/s", always, func(c Class) string { return fmt.Sprintf("%.2f", c.UsefulPerSecond) }},
 		{"% in 1/2/3 rounds", always, func(c Class) string {
 			return fmt.Sprintf("%.4g/%.3g/%.3g", 100*c.Rounds[1], 100*c.Rounds[2], 100*c.Rounds[3])
 		}},
@@ -131,7 +142,7 @@ func (r Record) describe() string {
 	if len(view) > 50 {
 		view = view[:50] + "…"
 	}
-	parts := []string{fmt.Sprintf("%.2f s at %.0f s, %s", r.Took, r.At, view)}
+	parts := []string{fmt.Sprintf("%.2f s at %.0f s, top %d by %s", r.Took, r.At, r.K, view)}
 	if r.Explain != nil {
 		for _, round := range r.Explain.Rounds {
 			parts = append(parts, fmt.Sprintf("%s %.2f s (%s)", round.Purpose, round.Seconds, round.WaitedFor))
@@ -145,8 +156,8 @@ func (r Record) describe() string {
 
 func (c Consumption) String() string { return fmt.Sprintf("%.2f cores, %s", c.Cores, size(c.Bytes)) }
 
-func seconds(f Figure) string {
-	if f == infinite {
+func seconds(f operators.Figure) string {
+	if f == operators.Infinite {
 		return "∞"
 	}
 	return fmt.Sprintf("%.3f", f)

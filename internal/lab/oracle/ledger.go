@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,26 +131,19 @@ func (r *Replayer) Search(ctx context.Context, searches []Search) ([][]workload.
 				ends[span.Since] = max(ends[span.Since], span.Seq)
 			}
 		}
-		var items []workload.Item
-		var key []byte
 		for since, seq := range ends {
 			c.seek(Span{since, seq})
 			c.findPeaks()
-			for n, s := range searches {
-				if s.Spans[i].Since != since || found[n].full() {
-					continue
+			for counter := range workload.CounterNames {
+				var open []int
+				for n, s := range searches {
+					if s.Counter == counter && s.Spans[i].Since == since && len(s.Floors[i]) > 0 && !found[n].full() {
+						open = append(open, n)
+					}
 				}
-				items = items[:0]
-				for shelf, floor := range s.Floors[i] {
-					items = c.appendAbove(items, s.Counter, shelf, floor)
+				for n, items := range c.search(counter, searches, open, i) {
+					found[n].add(items)
 				}
-				if s.Prefix != "" {
-					items = slices.DeleteFunc(items, func(it workload.Item) bool {
-						key = r.workload.AppendKey(key[:0], it)
-						return !strings.HasPrefix(string(key[:min(len(key), len(s.Prefix))]), s.Prefix)
-					})
-				}
-				found[n].add(items)
 			}
 		}
 	})
@@ -159,6 +152,43 @@ func (r *Replayer) Search(ctx context.Context, searches []Search) ([][]workload.
 		results[n] = found[n].sorted()
 	}
 	return results, err
+}
+
+// search returns what the open searches find at the ledger's ith branch, by their
+// places in searches. A narrow prefix has a floor that nearly every item reaches,
+// so each item's key is made once and looked up among all the prefixes.
+func (c *counts) search(counter int, searches []Search, open []int, i int) map[int][]workload.Item {
+	byPrefix := map[string][]int{}
+	var lengths []int
+	for _, n := range open {
+		prefix := searches[n].Prefix
+		byPrefix[prefix], lengths = append(byPrefix[prefix], n), append(lengths, len(prefix))
+	}
+	slices.Sort(lengths)
+	lengths = slices.Compact(lengths)
+
+	found := map[int][]workload.Item{}
+	var key []byte
+	for shelf, s := range c.shelves {
+		lowest := uint64(math.MaxUint64)
+		for _, n := range open {
+			lowest = min(lowest, searches[n].Floors[i][shelf])
+		}
+		for _, it := range c.appendAbove(nil, counter, shelf, lowest) {
+			key = c.workload.AppendKey(key[:0], it)
+			for _, length := range lengths {
+				if length > len(key) {
+					break
+				}
+				for _, n := range byPrefix[string(key[:length])] {
+					if s.values[it.Rank()][counter] >= searches[n].Floors[i][shelf] {
+						found[n] = append(found[n], it)
+					}
+				}
+			}
+		}
+	}
+	return found
 }
 
 // Tally implements Ledger. It replays each branch once, and stops at the ends
