@@ -40,6 +40,8 @@ For the core of the design, read 02 to 05 and then 20.
 | [45](45-workload.md) | Traffic that can be made again instead of kept. |
 | [46](46-oracle.md) | Checking every answer in full. |
 | [47](47-measuring.md) | Keeping the benchmark honest. |
+| [48](48-traffic-as-parameters.md) | Traffic as a few parameters, ordinary and hard. |
+| [49](49-the-operators-mix.md) | The operators' mix, with no warm-up. |
 
 | | Asking and shipping |
 | --- | --- |
@@ -63,3 +65,4 @@ For the core of the design, read 02 to 05 and then 20.
 | [74](74-a-new-prefix-and-a-slow-check.md) | A new prefix, and a slow check: two costs that showed only at full size |
 | [75](75-comparing.md) | Comparing fairly with ClickHouse and the one-round method. |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. |
+| [81](81-searching-for-bad-cases.md) | Searching for bad cases, and running on real logs. |
