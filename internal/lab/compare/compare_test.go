@@ -139,7 +139,7 @@ func plainMark(w *workload.Workload, live uint64, view View, k int) Mark {
 func TestOneRoundAgainstPlainSums(t *testing.T) {
 	const live = 3
 	var all []Mark
-	for i, shape := range workload.Shapes() {
+	for i, shape := range []string{"shared", "mixed", "buried", "disjoint", "lopsided", "drifting", "flat"} {
 		// Over 48 branches, so that some regions have two and others one.
 		w, err := workload.New(workload.Spec{Shape: shape, Seed: uint64(40 + i), Branches: 60, Counters: 300, Age: time.Minute, Rate: 50, Interval: time.Second})
 		if err != nil {

@@ -102,7 +102,7 @@ func TestAgreesWithBruteForce(t *testing.T) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	r := rand.New(rand.NewPCG(seed, 0))
-	for _, shape := range workload.Shapes() {
+	for _, shape := range []string{"shared", "mixed", "lopsided", "drifting", "buried", "disjoint", "flat", "shallow,crowd=40,churn=60"} {
 		o := newOracle(t, shape, seed)
 		var cases []Case
 		var wrong []bool
