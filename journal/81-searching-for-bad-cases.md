@@ -29,6 +29,7 @@ treetop lab bench --branches=60 --counters=50000 --rate=60 --settle=2s --seed=62
 
 A small familiar question waited 22.5 s in the search, and 22.7 s when the command was repeated. The emulator ran late both times, by 34 ms at worst in the repeat.
 The question spent 13.7 s on differences and 9.0 s on reports, both on 128 Kb/s links, while large questions with rounds of up to 27 s were under way.
+The seventh trial kept the shape and had no fault, and still took 11.9 s. So the traffic is to blame, and it is now the preset `compound`.
 
 ## Real logs
 

@@ -82,6 +82,7 @@ var Presets = []Preset{
 	{"churning", Hard, "churn=30,age=1h"},
 	{"crowded", Hard, "crowd=3000"},
 	{"scattered", Hard, "overlap=0,regional=0,skew=0.5,age=10m"},
+	{"compound", Hard, "overlap=0.05,regional=0,appeal=0.095,skew=0.57,age=24m,churn=17,crowd=271,sizes=0.9,taste=0.8,uneven=0.7"},
 	{"flat", Hopeless, "overlap=1,regional=0,skew=0,sizes=0"},
 }
 
