@@ -55,6 +55,10 @@ type Answer struct {
 	// Since and Until are the window really used. Nil is an open end.
 	Since *time.Time `json:"since,omitempty"`
 	Until *time.Time `json:"until,omitempty"`
+	// KeptSince is the start of the fleet's retention, if it has one and the question
+	// has no window. The answer then covers all that each branch keeps. That starts at
+	// KeptSince unless the retention has changed or the branch's clock was in doubt.
+	KeptSince *time.Time `json:"kept_since,omitempty"`
 	// Branches is how many branches the question covers, in roster RosterVersion.
 	Branches      int   `json:"branches"`
 	RosterVersion int64 `json:"roster_version"`
@@ -87,7 +91,7 @@ type Item struct {
 }
 
 // A Snapshot names the state of one branch: batches 1 to Seq, or with a window
-// batches SinceSeq+1 to Seq.
+// or a retention, batches SinceSeq+1 to Seq.
 type Snapshot struct {
 	Epoch    string    `json:"epoch"`
 	Seq      uint64    `json:"seq"`
@@ -157,6 +161,7 @@ type ItemAnswer struct {
 	Missing   []Missing           `json:"missing"`
 	Since     *time.Time          `json:"since,omitempty"`
 	Until     *time.Time          `json:"until,omitempty"`
+	KeptSince *time.Time          `json:"kept_since,omitempty"`
 }
 
 // A Holder is one branch's share of an item.

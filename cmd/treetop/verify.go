@@ -52,7 +52,7 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 	if f.output == "json" {
 		return display.JSON(cmd.OutOrStdout(), r, true)
 	}
-	text := fmt.Sprintf("%s %s: branch %s, %d keys, %d marks, %d batches", f.dir, outcome, display.Safe(r.Branch), r.Keys, r.Marks, r.Seq)
+	text := fmt.Sprintf("%s %s: branch %s, %d keys, %d baselines, %d batches", f.dir, outcome, display.Safe(r.Branch), r.Keys, r.Baselines, r.Seq)
 	if r.Seq > 0 {
 		text += ", the last at " + r.LastBatch.Format(time.RFC3339)
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/topk"
+	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -41,6 +42,7 @@ type Config struct {
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
+	Uptime   func() uptime.Reading
 	Logger   *slog.Logger
 	Registry *prometheus.Registry
 }
@@ -89,7 +91,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		Dir: config.Dir, Branch: config.Identity.Name(), Secret: secret, Counters: config.Counters,
-		Hour: config.Hour, Retention: config.Retention, Now: config.Now, Logger: n.log, Registerer: config.Registry,
+		Hour: config.Hour, Retention: config.Retention, Now: config.Now, Uptime: config.Uptime, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.http.Close())

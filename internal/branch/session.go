@@ -41,7 +41,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	if err := proto.Unmarshal(body, request); err != nil {
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
-	r := &replier{node: s.node, knownSeq: request.KnownSeq, transmit: send}
+	r := &replier{node: s.node, knownSeq: request.KnownSeq, clocks: s.node.hearTime(request), transmit: send}
 	var err error
 	if read := request.GetRead(); read != nil {
 		err = s.read(r, read)
@@ -55,7 +55,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	switch {
 	case errors.Is(err, errPinLost), errors.Is(err, store.ErrSnapshotLost):
 		refusal.Code = wire.Refusal_PIN_LOST
-	case errors.Is(err, errBehind), errors.Is(err, store.ErrWindowLost):
+	case errors.Is(err, errBehind), errors.Is(err, store.ErrWindowLost), errors.Is(err, store.ErrTimeUnknown):
 		refusal.Code = wire.Refusal_BEHIND
 	case errors.Is(err, store.ErrWindowNotKept):
 		refusal.Code = wire.Refusal_WINDOW_NOT_KEPT
@@ -63,6 +63,20 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 		s.node.log.Error("cannot answer a coordinator", "error", err)
 	}
 	return r.send(&wire.Reply{Refusal: refusal})
+}
+
+// hearTime tells the store what a request says of the time. It returns the
+// branch's clocks if they need a correction.
+func (n *Node) hearTime(request *wire.Request) *wire.Clocks {
+	var correction *store.Correction
+	if c := request.Correction; c != nil {
+		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
+	}
+	clocks, wallAgrees := n.store.HearTime(time.UnixMilli(request.SentAtMillis), correction)
+	if wallAgrees {
+		return nil
+	}
+	return &wire.Clocks{UptimeMillis: clocks.Uptime.Elapsed.Milliseconds(), TimeMillis: clocks.Wall.UnixMilli()}
 }
 
 // read serves one round of a question.
@@ -154,6 +168,7 @@ func (n *Node) lookUp(r *replier, snap snapshot, lookup *wire.Lookup) (*wire.Fou
 type replier struct {
 	node     *Node
 	knownSeq uint64
+	clocks   *wire.Clocks
 	transmit func([]byte) error
 	snapshot *wire.Snapshot
 	standing *wire.Standing
@@ -164,7 +179,7 @@ type replier struct {
 func (r *replier) describe(snap snapshot) {
 	r.snapshot = &wire.Snapshot{Seq: snap.Seq(), TakenAtMillis: snap.TakenAt().UnixMilli()}
 	r.standing = &wire.Standing{
-		Progress: snap.Progress(r.knownSeq), Generation: snap.generation, Behind: snap.Behind(), Troubles: r.node.troubles(),
+		Progress: snap.Progress(r.knownSeq), Generation: snap.generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
 	}
 }
 

@@ -111,7 +111,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.engine, err = engine.New(engine.Config{
 		Fleet: n.fleet, Dir: config.Dir, Secret: secret, Counters: config.Counters, Plan: config.Plan, Alpha: config.Alpha,
-		OldestKept: n.oldestKept, Logger: n.log, Registerer: config.Registry,
+		Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
 		return nil, err

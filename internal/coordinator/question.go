@@ -54,7 +54,7 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return explain(err)
 	}
-	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
+	answer.Since, answer.Until, answer.KeptSince = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until), n.keptSince(q.Selection)
 	return httpapi.WriteJSON(w, answer)
 }
 
@@ -74,7 +74,7 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return explain(err)
 	}
-	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
+	answer.Since, answer.Until, answer.KeptSince = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until), n.keptSince(q.Selection)
 	return httpapi.WriteJSON(w, answer)
 }
 

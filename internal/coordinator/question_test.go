@@ -155,11 +155,11 @@ func TestAWindowThatNobodyKeepsIsABadQuestion(t *testing.T) {
 	}
 	c.want(window(1, 100), "incomplete busy:unreachable")
 	for _, path := range []string{"/v1/top?", "/v1/item?key=/a&"} {
-		c.wantReply("GET", path+"where=name=busy&"+window(1, 100), "", 400, "no mark at 2027-01-04T13:00:00Z")
+		c.wantReply("GET", path+"where=name=busy&"+window(1, 100), "", 400, "no baseline at 2027-01-04T13:00:00Z")
 	}
 }
 
-func TestRetentionGivesEveryQuestionAWindow(t *testing.T) {
+func TestAQuestionWithoutAWindowCoversTheRetention(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.retention = 2 * time.Hour
 	r.setHour(0)
@@ -169,8 +169,8 @@ func TestRetentionGivesEveryQuestionAWindow(t *testing.T) {
 		r.setHour(hour)
 		b.send("p", hour+1, "/a", 1<<hour)
 	}
-	if answer := c.want("", "exact /a=56"); answer.Since == nil || !answer.Since.Equal(noon.Add(3*time.Hour)) {
-		t.Errorf("the answer says that it starts at %v", answer.Since)
+	if answer := c.want("", "exact /a=56"); answer.KeptSince == nil || !answer.KeptSince.Equal(noon.Add(3*time.Hour)) || *answer.Snapshots["b1"].SinceSeq != 3 {
+		t.Errorf("the answer says that it starts at %v, in %+v", answer.KeptSince, answer.Snapshots)
 	}
 	c.want(window(4, 100), "exact /a=48")
 	c.wantReply("GET", "/v1/top?"+window(2, 100), "", 400, "keeps nothing before 2027-01-04T15:00:00Z")

@@ -25,6 +25,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 // A rig is a small fleet of real nodes in this process, on loopback.
@@ -85,6 +86,14 @@ func (r *rig) now() time.Time {
 		return time.Unix(unix, 0)
 	}
 	return time.Now()
+}
+
+// uptime runs with the rig's clock, so setting that lets time pass. A wrong clock is a node's own Now.
+func (r *rig) uptime() uptime.Reading {
+	if unix := r.clock.Load(); unix != 0 {
+		return uptime.Reading{Boot: "rig", Elapsed: time.Duration(unix) * time.Second}
+	}
+	return uptime.Now()
 }
 
 // rosterOf puts each branch in the region named by its first letter.
@@ -151,7 +160,7 @@ func (r *rig) logger(name string) *slog.Logger {
 func (r *rig) branchConfig(name string) branch.Config {
 	return branch.Config{
 		Dir: r.path(name), Identity: must(pki.Load(r.authority.Path(name)))(r), HTTP: httpapi.Config{Addr: "127.0.0.1:0"},
-		Coordinators: r.addrs, Retention: r.retention, Build: "test", Now: r.now, Logger: r.logger(name),
+		Coordinators: r.addrs, Retention: r.retention, Build: "test", Now: r.now, Uptime: r.uptime, Logger: r.logger(name),
 	}
 }
 

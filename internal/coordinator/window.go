@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store"
 )
 
@@ -12,8 +13,8 @@ import (
 func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 	since, until = n.readHour(query, "since"), n.readHour(query, "until")
 	now := n.config.Now()
-	if oldest := n.oldestKept(); oldest != 0 {
-		// Branches forget keys at their own pace, so only a window is the same everywhere.
+	// A question with no window stays one, and covers all that each branch keeps: see keptSince.
+	if oldest := n.oldestKept(); oldest != 0 && (since != 0 || until != 0) {
 		if since == 0 {
 			since = oldest
 		}
@@ -51,7 +52,19 @@ func windowEnd(unix int64) *time.Time {
 	return new(time.Unix(unix, 0).UTC())
 }
 
-// oldestKept returns the oldest mark that a fleet with a retention keeps, or else 0.
+// keptSince returns the start of the retention if a selection has no window, or else nil.
+//
+// Such a question is not turned into a window from that time. A branch that cannot
+// place that edge, or has had a replay since, would have to refuse it for weeks,
+// and each midnight would part it from the reports that bound missing branches.
+func (n *Node) keptSince(selection item.Selection) *time.Time {
+	if selection.Windowed() {
+		return nil
+	}
+	return windowEnd(n.oldestKept())
+}
+
+// oldestKept returns the start of the fleet's retention, or 0 if it has none.
 func (n *Node) oldestKept() int64 {
 	if n.config.Retention == 0 {
 		return 0

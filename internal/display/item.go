@@ -55,7 +55,7 @@ func sources(holders []client.Holder, by string, name func(client.Holder) string
 // values of the label group, and the first limit branches, ranked by q.By.
 func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit int) string {
 	counters := slices.Sorted(maps.Keys(a.Lower))
-	title, heading, style, r := a.Key+p.scope(q, a.Since, a.Until), "TOTAL", good, nearest
+	title, heading, style, r := a.Key+p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until), "TOTAL", good, nearest
 	if a.Status != client.Exact {
 		title, heading, style, r = "INCOMPLETE: "+title, "AT LEAST", warning, down
 	}

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,7 +13,7 @@ import (
 // Top writes an answer as a table of at most limit rows. An incomplete answer
 // says so above and below, and has a pair of bounds in place of the totals.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
-	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), a.By, p.scope(q, a.Since, a.Until))
+	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), a.By, p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until))
 	align, header, style := "rrr", []string{"RANK", strings.ToUpper(a.By), "SHARE", "KEY"}, good
 	if a.Status != client.Exact {
 		title = "INCOMPLETE: " + title
@@ -95,7 +96,7 @@ func (p Page) Progress(q client.Progress) string {
 // without items is one row of nothing else.
 func TopRows(a *client.Answer, askedAt time.Time) [][]string {
 	rows := [][]string{{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"}}
-	about := []string{string(a.Status), a.By, stamp(a.Since), stamp(a.Until), stamp(&askedAt)}
+	about := []string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt)}
 	for _, item := range a.Items {
 		row := []string{strconv.Itoa(item.Rank), item.Key, decimal(item.Total), decimal(&item.Lower), decimal(item.Upper), strconv.FormatBool(item.Certain)}
 		rows = append(rows, append(row, about...))

@@ -73,7 +73,7 @@ func (in *inquiry) uncounted(counted float64) *float64 {
 // name returns a snapshot as answers name it.
 func (in *inquiry) name(s topk.Snapshot) client.Snapshot {
 	named := client.Snapshot{Epoch: wire.FormatEpoch(s.Epoch), Seq: s.Seq, TakenAt: time.UnixMilli(s.TakenAtMillis).UTC()}
-	if in.selection.Windowed() {
+	if in.selection.Windowed() || s.SinceSeq > 0 {
 		named.SinceSeq = &s.SinceSeq
 	}
 	return named

@@ -34,8 +34,6 @@ type Config struct {
 	Dir      string
 	Secret   item.Secret
 	Counters []string
-	// OldestKept returns the Since of a question that names no window.
-	OldestKept func() int64
 	// Plan and Alpha are for questions that name none. Alpha is used by TPUT only; 0 means 0.5.
 	Plan       string
 	Alpha      float64

@@ -105,7 +105,7 @@ func TestHugeQuestionsLeaveRoomForOthers(t *testing.T) {
 }
 
 func testEngine(t *testing.T, dir string, secret item.Secret) *Engine {
-	e, err := New(Config{Dir: dir, Secret: secret, Counters: item.DefaultCounters(), OldestKept: func() int64 { return 0 }})
+	e, err := New(Config{Dir: dir, Secret: secret, Counters: item.DefaultCounters()})
 	if err != nil {
 		t.Fatal(err)
 	}

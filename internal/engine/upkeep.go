@@ -166,13 +166,13 @@ func (e *Engine) chores(left float64) (chores []chore) {
 	return chores
 }
 
-// markStanding puts the unfiltered view of each counter in use. With a retention, its window moves.
+// markStanding puts the unfiltered view of each counter in use.
 func (e *Engine) markStanding() {
 	for _, v := range e.views {
 		v.standing = false
 	}
 	for counter := range e.config.Counters {
-		v := e.view(viewKey{Selection: item.Selection{Counter: counter, Since: e.config.OldestKept()}})
+		v := e.view(viewKey{Selection: item.Selection{Counter: counter}})
 		v.standing, v.k = true, max(v.k, standingK)
 	}
 }

@@ -44,7 +44,7 @@ type Config struct {
 	Share float64
 	// PacketRate is as in link.ListenConfig.
 	PacketRate int
-	// Now is the clock that branches' clocks are compared with; nil means time.Now.
+	// Now is the wall clock, by which branches are told the time; nil means time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -60,6 +60,8 @@ type Fleet struct {
 	changes  chan struct{}
 	// accepted counts connections. On a long link a branch says hello a second after it is counted here.
 	accepted atomic.Int64
+	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
+	majorityTime atomic.Pointer[instant]
 
 	// mu is never held together with a branch's.
 	mu sync.Mutex

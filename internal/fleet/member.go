@@ -141,7 +141,7 @@ func (m *Member) Call(ctx context.Context, request *wire.Request, class link.Cla
 		c.err = unreachable(m.Detail)
 		return c
 	}
-	body, err := proto.Marshal(&wire.Request{KnownSeq: m.before.seq, Body: request.Body})
+	body, err := proto.Marshal(m.branch.fleet.tellTime(&wire.Request{KnownSeq: m.before.seq, Body: request.Body}, m.before.clock))
 	if err != nil {
 		c.err = unreachable(err.Error())
 		return c

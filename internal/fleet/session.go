@@ -24,8 +24,6 @@ const (
 	pollBehindIdleEvery = 1500 * time.Millisecond
 	// exchangeTimeout ends a request that a connected branch never answers.
 	exchangeTimeout = 30 * time.Second
-	// clockPrecision is the longest exchange from which a clock's error is judged.
-	clockPrecision = 5 * time.Second
 )
 
 // facts is what a branch has said of itself on one connection.
@@ -41,8 +39,7 @@ type facts struct {
 	generation uint64
 	behind     bool
 	troubles   uint32
-	// skew is the least by which its clock is ahead of ours.
-	skew time.Duration
+	clock      clockSample
 }
 
 // A session is one connection of one process. Its branch's mu guards all but branch, conn and wake.
@@ -65,7 +62,10 @@ type session struct {
 
 // A basis is what was known before a request was sent, and so what its reply is held against.
 type basis struct {
-	at       time.Time
+	at time.Time
+	// wall is the coordinator's wall clock at that time.
+	wall     time.Time
+	clock    clockSample
 	mark     roster.Mark
 	seq      uint64
 	progress roster.Progress
@@ -189,7 +189,7 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, class lin
 	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
 	s.branch.mu.Unlock()
 	request.KnownSeq = before.seq
-	body, err := proto.Marshal(request)
+	body, err := proto.Marshal(s.branch.fleet.tellTime(request, before.clock))
 	if err != nil {
 		return nil, before, err
 	}
@@ -204,7 +204,7 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, class lin
 }
 
 func (s *session) basis(now time.Time, mark roster.Mark) basis {
-	return basis{at: now, mark: mark, seq: s.seq, progress: s.progress}
+	return basis{at: now, wall: s.branch.fleet.config.Now().Round(0), clock: s.clock, mark: mark, seq: s.seq, progress: s.progress}
 }
 
 // observe learns from a reply's snapshot, and returns what stands against
@@ -228,7 +228,7 @@ func (s *session) observe(reply *wire.Reply, before basis, fresh bool) *Absence 
 			signal(s.wake)
 		}
 		s.behind = behind
-		s.measureClock(time.UnixMilli(reply.Snapshot.TakenAtMillis), before.at)
+		s.measureClock(reply, instant{before.at, before.wall})
 	}
 	v := b.judge()
 	if v.duplicate {
@@ -253,13 +253,5 @@ func (s *session) owe(debt roster.Mark) {
 	if s.told.Generation < debt.Generation || !s.told.Covers(debt) {
 		s.debt = &wire.Debt{Generation: debt.Generation, Progress: debt.Progress}
 		signal(s.wake)
-	}
-}
-
-// measureClock uses that the snapshot was taken between asked and now.
-func (s *session) measureClock(taken, asked time.Time) {
-	if elapsed := time.Since(asked); elapsed < clockPrecision {
-		least := taken.Sub(s.branch.fleet.config.Now())
-		s.skew = min(max(least, 0), least+elapsed)
 	}
 }

@@ -74,6 +74,7 @@ func (f *Fleet) watch(ctx context.Context, started time.Time) {
 		stalled, stall := !isClosed(f.settledLocked()), time.Since(f.swept)
 		f.swept = time.Now()
 		f.mu.Unlock()
+		f.countClocks()
 		if f.Enforce(); stalled {
 			f.log.Warn("the coordinator was stalled, and holds questions until its branches have answered again", "for", stall)
 			resumed := time.Now()
@@ -102,6 +103,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time) {
 			before, accepted, arrived = now, n, time.Now()
 		}
 		if now.settled(time.Since(started), time.Since(arrived)) {
+			f.countClocks()
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			close(f.settled)

@@ -82,8 +82,8 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 	if n := len(known.progress); n > manyProducers {
 		warn(warnProducers, fmt.Sprintf("it has had %d producers, and coordinators remember each for good: give each program one lasting name", n))
 	}
-	if known.skew.Abs() > b.fleet.skewLimit() {
-		warn(warnClock, fmt.Sprintf("its clock is %v off the coordinator's, and so are its windows: set up time synchronisation", known.skew.Round(time.Second)))
+	if known.clock.skew.Abs() > b.fleet.clockTolerance() {
+		warn(warnClock, fmt.Sprintf("its clock is %v off the coordinator's: set up time synchronisation on whichever is wrong", known.clock.skew.Round(time.Second)))
 	}
 	if known.troubles&uint32(wire.Trouble_TROUBLE_DISK) != 0 {
 		warn(warnDisk, "its disk is full or failing, and it may be refusing updates: see its log")
@@ -95,11 +95,6 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 		warn(warnCertificate, "its certificate expires soon, or its renewal cannot be read: replace its identity file with one from 'treetop pki issue'")
 	}
 	return d
-}
-
-// skewLimit is a tenth of the fleet's hour, from one second to thirty.
-func (f *Fleet) skewLimit() time.Duration {
-	return min(max(time.Duration(f.config.Hello.HourSeconds)*time.Second/10, time.Second), 30*time.Second)
 }
 
 // describeDebt names the first few producers that have batches to replay.

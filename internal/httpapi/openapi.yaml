@@ -433,7 +433,8 @@ components:
         unlisted_upper: {$ref: "#/components/schemas/Bound"}
         snapshots: {$ref: "#/components/schemas/Snapshots"}
         missing: {$ref: "#/components/schemas/Missing"}
-        since: {type: string, format: date-time, description: "The window really used. With a retention setting, it is there even if not asked for."}
+        since: {type: string, format: date-time, description: "The window really used."}
+        kept_since: {type: string, format: date-time, description: "The start of the retention, for a question without a window. The answer covers all that each branch keeps, which starts there unless the retention has changed or that branch's clock was in doubt."}
         until: {type: string, format: date-time}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
@@ -464,6 +465,7 @@ components:
         snapshots: {$ref: "#/components/schemas/Snapshots"}
         missing: {$ref: "#/components/schemas/Missing"}
         since: {type: string, format: date-time}
+        kept_since: {type: string, format: date-time}
         until: {type: string, format: date-time}
 
     Snapshots:
@@ -471,7 +473,7 @@ components:
       description: By branch. A missing branch is named at an older snapshot if enough is known of one.
       additionalProperties:
         type: object
-        description: Batches 1 to `seq`; with a window, `since_seq` + 1 to `seq`.
+        description: Batches 1 to `seq`; with a window or a retention, `since_seq` + 1 to `seq`.
         required: [epoch, seq, taken_at]
         properties:
           epoch: {$ref: "#/components/schemas/Epoch"}

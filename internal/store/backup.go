@@ -125,7 +125,7 @@ type Report struct {
 	Seq       uint64    `json:"seq"`
 	LastBatch time.Time `json:"last_batch,omitzero"`
 	Keys      int       `json:"keys"`
-	Marks     int       `json:"marks"`
+	Baselines int       `json:"baselines"`
 	Behind    bool      `json:"behind"`
 	// NextBatch is where each producer must go on from.
 	NextBatch map[string]uint64 `json:"next_batch"`
@@ -172,9 +172,9 @@ func (f folder) verify(st *state) (*Report, error) {
 		return nil, errors.Join(failures...)
 	}
 	l := s.ledger
-	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Marks: len(l.Marks), Behind: l.behind(), NextBatch: map[string]uint64{}}
+	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Baselines: len(l.Baselines), Behind: l.behind(), NextBatch: map[string]uint64{}}
 	if l.Seq > 0 {
-		report.LastBatch = time.Unix(l.Clock, 0).UTC()
+		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
 	}
 	for producer, last := range l.Producers {
 		if !isAnonymous(producer) {

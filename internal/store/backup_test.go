@@ -135,7 +135,7 @@ func TestDamage(t *testing.T) {
 		if damage, ok := errors.AsType[*DamageError](err); !ok || path.Base(damage.File) != name || damage.Offset > int64(offset) {
 			t.Fatalf("%s harmed at %d: Verify says %v", name, offset, err)
 		}
-		s, err := Open(testOptions(d, c))
+		s, err := openAgreed(testOptions(d, c))
 		if err != nil {
 			if !errors.As(err, new(*DamageError)) {
 				t.Fatalf("%s harmed at %d: %v", name, offset, err)
@@ -155,7 +155,7 @@ func TestDamage(t *testing.T) {
 		}
 	}
 	names := slices.Sorted(maps.Keys(good))
-	newestSegment := names[slices.IndexFunc(names, func(name string) bool { return name > markKind })-1]
+	newestSegment := names[slices.IndexFunc(names, func(name string) bool { return name > baselineKind })-1]
 	for _, name := range names {
 		data, first := good[name], 0
 		if strings.HasPrefix(name, logKind) {

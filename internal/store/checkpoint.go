@@ -37,7 +37,7 @@ type state struct {
 
 // files lists what the state needs besides itself and the log.
 func (st *state) files() []string {
-	names := markFiles(nil, st.Ledger)
+	names := baselineFiles(nil, st.Ledger)
 	if st.Number > 0 {
 		names = append(names, fileName(valuesKind, st.Number))
 	}
@@ -47,10 +47,10 @@ func (st *state) files() []string {
 	return names
 }
 
-func markFiles(names []string, l *ledger) []string {
-	for _, m := range l.Marks {
+func baselineFiles(names []string, l *ledger) []string {
+	for _, m := range l.Baselines {
 		if m.Seq > 0 {
-			names = append(names, fileName(markKind, m.Seq))
+			names = append(names, fileName(baselineKind, m.Seq))
 		}
 	}
 	return names
@@ -88,6 +88,7 @@ func (f folder) readState() (*state, error) {
 	if json.Unmarshal(text, st) != nil || st.Ledger == nil || st.Slots > maxSlots {
 		return nil, file.malformed(0)
 	}
+	st.Ledger.upgrade(len(st.Counters))
 	return st, nil
 }
 
@@ -98,7 +99,7 @@ func (s *Store) backlog() int64 {
 	return max(s.committer.logged/min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes), int64(len(s.fresh.text)/l.freshBytes))
 }
 
-func (s *Store) checkpointDue() bool { return s.backlog() > 0 || s.committer.marked > 0 }
+func (s *Store) checkpointDue() bool { return s.backlog() > 0 || s.committer.changes > 0 }
 
 // paceCheckpoints begins a checkpoint if one is due, and keeps batches from
 // running so far ahead that memory and the log would grow without bound. They
@@ -113,7 +114,7 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	h := &s.history
 	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
 	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
-	if !outrun && s.backlog() < 2 && c.marked < hourlyMarks {
+	if !outrun && s.backlog() < 2 && c.changes < hourlyBaselines {
 		return false, nil
 	}
 	if s.checkpointErr != nil {
@@ -125,9 +126,9 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 // A checkpoint saves the store as it was at the start of a segment of the log.
 type checkpoint struct {
 	*Store
-	pin   *Snapshot
-	marks []*Snapshot // still to be saved, oldest first
-	state state
+	pin       *Snapshot
+	baselines []*Snapshot // still to be saved, oldest first
+	state     state
 	// merging holds the key files that merged replaces.
 	merging []*keyFile
 	merged  keyFileInfo
@@ -145,13 +146,13 @@ func (s *Store) beginCheckpoint() error {
 	s.mu.Lock()
 	cp := &checkpoint{Store: s, pin: s.pinLocked(s.opts.Now(), true)}
 	for _, seq := range slices.Sorted(maps.Keys(s.unsaved)) {
-		cp.marks = append(cp.marks, s.unsaved[seq])
+		cp.baselines = append(cp.baselines, s.unsaved[seq])
 	}
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
 	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Ledger: cp.pin.ledger}
 	done := make(chan struct{})
-	c.logged, c.marked, c.checkpointed = 0, 0, done
+	c.logged, c.changes, c.checkpointed = 0, 0, done
 	s.workers.Go(func() {
 		defer close(done)
 		cp.run()
@@ -244,9 +245,9 @@ func (cp *checkpoint) frozenInfo() keyFileInfo {
 }
 
 func (cp *checkpoint) write() error {
-	for ; len(cp.marks) > 0; cp.marks = cp.marks[1:] {
-		pin := cp.marks[0]
-		if err := pin.saveMark(); err != nil {
+	for ; len(cp.baselines) > 0; cp.baselines = cp.baselines[1:] {
+		pin := cp.baselines[0]
+		if err := pin.saveBaseline(); err != nil {
 			return err
 		}
 		cp.mu.Lock()
@@ -287,7 +288,7 @@ func (cp *checkpoint) write() error {
 
 // writeValues writes every counter, and then every slot's home.
 func (cp *checkpoint) writeValues(w *blockWriter) error {
-	if err := cp.pin.writeColumns(w, &markReader{}); err != nil {
+	if err := cp.pin.writeColumns(w, &baselineReader{}); err != nil {
 		return err
 	}
 	var block []byte
@@ -376,7 +377,7 @@ func (s *Store) sweep() error {
 	keep, segment := s.saved.files(), s.saved.Segment
 	s.mu.RLock()
 	for _, p := range s.history.pins {
-		keep = markFiles(keep, p.ledger)
+		keep = baselineFiles(keep, p.ledger)
 	}
 	s.mu.RUnlock()
 	s.filesMu.Unlock()

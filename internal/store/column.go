@@ -45,28 +45,28 @@ func (c *column) add(f *blockFile, block int, buf *[]byte) error {
 	return nil
 }
 
-// A baseline is one counter of every slot at a mark, in memory. Each 64 slots
+// A loadedBaseline is one counter of every slot at a baseline, in memory. Each 64 slots
 // are packed to the width of their largest value. Its fields are guarded by
 // Store.mu.
-type baseline struct {
+type loadedBaseline struct {
 	seq     uint64
 	counter int
 	users   int // tallies
 	loading sync.Mutex
 	// Group g is words[starts[g]:starts[g+1]], and so many words hold 64 values
-	// of as many bits. Both are nil until the baseline is loaded.
+	// of as many bits. Both are nil until it is loaded.
 	starts []uint32
 	words  []uint64
 }
 
-func (b *baseline) bytes() int { return 4*len(b.starts) + 8*len(b.words) }
+func (b *loadedBaseline) bytes() int { return 4*len(b.starts) + 8*len(b.words) }
 
-func (b *baseline) free() {
+func (b *loadedBaseline) free() {
 	free(&b.starts)
 	free(&b.words)
 }
 
-func (b *baseline) at(slot uint32) uint64 {
+func (b *loadedBaseline) at(slot uint32) uint64 {
 	group := int(slot / 64)
 	if group+1 >= len(b.starts) {
 		return 0
@@ -78,7 +78,7 @@ func (b *baseline) at(slot uint32) uint64 {
 	return (pair[0]>>(bit%64) | pair[1]<<(64-bit%64)) & (1<<width - 1)
 }
 
-func (b *baseline) pack(c *column) {
+func (b *loadedBaseline) pack(c *column) {
 	for first := 0; first < len(c); first += 64 {
 		var all uint64
 		for _, v := range c[first : first+64] {
@@ -95,8 +95,8 @@ func (b *baseline) pack(c *column) {
 	}
 }
 
-// load reads the baseline from its mark, unless that is done.
-func (b *baseline) load(p *Snapshot) error {
+// load reads the counter from the baseline, unless that is done.
+func (b *loadedBaseline) load(p *Snapshot) error {
 	if b == nil {
 		return nil
 	}
@@ -120,13 +120,13 @@ func (b *baseline) load(p *Snapshot) error {
 		return ErrOverloaded
 	}
 
-	m, err := p.openMark(b.seq)
+	m, err := p.openBaseline(b.seq)
 	if err != nil {
 		return err
 	}
 	defer m.close()
 	groups := m.chunks * chunkSlots / 64
-	packed := baseline{starts: allocate[uint32](groups + 1)[:1], words: allocate[uint64](groups*64 + 2)[:0]}
+	packed := loadedBaseline{starts: allocate[uint32](groups + 1)[:1], words: allocate[uint64](groups*64 + 2)[:0]}
 	defer packed.free()
 	values := new(column)
 	for chunk := range m.chunks {

@@ -59,9 +59,10 @@ type committer struct {
 	heard map[string]bool
 	// doubts is evidence of loss that a failed write kept out of the log.
 	doubts map[string]uint64
-	// The log's bytes, and the marks made, since the last checkpoint began.
-	logged int64
-	marked int
+	// Since the last checkpoint began: the log's bytes, and the changes that wait
+	// for the next, which are new baselines and keys to forget.
+	logged  int64
+	changes int
 	// checkpointed is closed when the checkpoint under way ends; nil if none is.
 	checkpointed chan struct{}
 	warmed       time.Time
@@ -173,6 +174,7 @@ func (s *Store) commitLoop() {
 			return
 		default:
 		}
+		s.logTime()
 		held, refusal := s.paceCheckpoints()
 		if requests := s.queue.next(held); len(requests) > 0 {
 			s.commit(requests, refusal)
@@ -292,13 +294,8 @@ type group struct {
 
 func (s *Store) newGroup(refusal error) *group {
 	g := &group{Store: s, refusal: refusal, ledger: s.ledger.clone(), owed: map[string]uint64{}}
-	s.mu.Lock()
-	g.now, g.ended = s.boundary.stamp(max(s.opts.Now().Unix(), 1), s.hourSeconds())
-	s.mu.Unlock()
-	if g.ledger.undoesJump(g.now, s.hourSeconds()) {
-		g.addEvent(event{Rewind: true})
-	}
-	g.now = max(g.now, g.ledger.Clock)
+	g.keepTime()
+	g.age()
 	g.owe(s.committer.doubts)
 	return g
 }
@@ -359,9 +356,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	if m := g.ledger.dueMark(g.now, max(slots, g.rows.slots()), g.hourSeconds(), int64(g.opts.Retention.Seconds())); m != nil {
-		g.addEvent(event{Mark: m})
-	}
+	g.cutBeforeBatch(max(slots, g.rows.slots()))
 	g.ledger.addBatch(h)
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.updates += b.Len()
@@ -429,6 +424,10 @@ func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
 			if !known {
 				if g.rows.keys+len(g.bound) >= g.opts.KeyLimit {
 					g.unbindFrom(firstNew)
+					// Forgetting follows a checkpoint, and a full branch logs too little to bring one on.
+					if c := &g.committer; c.checkpointed == nil && g.forgotten.Load() < g.ledger.Horizon {
+						c.changes = max(c.changes, 1)
+					}
 					return nil, fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
 				}
 				if g.bound == nil {

@@ -98,7 +98,7 @@ func (r *crashRun) run(batches int) error {
 			s.Close()
 		}
 		for {
-			s, err := Open(r.options(d))
+			s, err := openAgreed(r.options(d))
 			if err == nil {
 				r.store.Store(s)
 			}
@@ -184,7 +184,7 @@ func (r *crashRun) check(loss powerLoss, again bool) error {
 			return nil
 		}
 	}
-	s, err := Open(r.options(d))
+	s, err := openAgreed(r.options(d))
 	if err != nil {
 		return err
 	}

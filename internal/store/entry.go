@@ -174,12 +174,16 @@ func (s *Store) applyEvent(e *event) error {
 		}
 		s.rows.unbind(slot)
 	}
+	e.upgrade(s.ledger, len(s.opts.Counters))
+	if e.Retire != nil && e.Retire.Horizon > s.ledger.Horizon {
+		s.committer.changes++
+	}
 	s.ledger.addEvent(e)
-	if e.Mark != nil && s.ledger.Seq > 0 {
+	if e.Baseline != nil && s.ledger.Seq > 0 {
 		// The rest of this group of entries must not change what is pinned.
 		s.unsaved[s.ledger.Seq] = s.pinLocked(s.opts.Now(), true)
 		s.ledger = s.ledger.clone()
-		s.committer.marked++
+		s.committer.changes++
 	}
 	return nil
 }

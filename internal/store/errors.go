@@ -19,6 +19,7 @@ var (
 var (
 	ErrWindowNotKept = errors.New("the branch does not keep that window")
 	ErrWindowLost    = errors.New("the window overlaps a loss of data at the branch, or its replay")
+	ErrTimeUnknown   = errors.New("the branch's clock was, or is, in doubt")
 	ErrSnapshotLost  = errors.New("the snapshot is no longer pinned")
 	ErrClosed        = errors.New("the store is closed")
 )

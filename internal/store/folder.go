@@ -13,18 +13,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// formatVersion is in the header of every file.
-const formatVersion = 1
+// The header of every file has the format in which it was written.
+const (
+	oldestFormat  = 1
+	formatVersion = 2
+)
 
 // The files of a data folder. All but the first two are numbered.
 const (
-	lockName   = "lock"
-	stateName  = "state"
-	logKind    = "log"
-	keysKind   = "keys"
-	valuesKind = "values"
-	markKind   = "mark"
-	tempSuffix = ".tmp"
+	lockName     = "lock"
+	stateName    = "state"
+	logKind      = "log"
+	keysKind     = "keys"
+	valuesKind   = "values"
+	baselineKind = "mark" // format 1's word, which the files' checksums cover
+	tempSuffix   = ".tmp"
 )
 
 func fileName(kind string, number uint64) string { return fmt.Sprintf("%s-%012d", kind, number) }
@@ -32,7 +35,7 @@ func fileName(kind string, number uint64) string { return fmt.Sprintf("%s-%012d"
 func parseName(name string) (kind string, number uint64, ok bool) {
 	kind, digits, _ := strings.Cut(name, "-")
 	number, err := strconv.ParseUint(digits, 10, 64)
-	return kind, number, err == nil && (kind == logKind || kind == keysKind || kind == valuesKind || kind == markKind)
+	return kind, number, err == nil && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind)
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -154,8 +157,8 @@ func (f folder) checkHeader(file vfs.File, name string) error {
 	if err != nil {
 		return err
 	}
-	if version := binary.LittleEndian.Uint32(header[len(magic):]); version != formatVersion {
-		return fmt.Errorf("%s has format %d and this program reads format %d; run the release that wrote it", f.path(name), version, formatVersion)
+	if version := binary.LittleEndian.Uint32(header[len(magic):]); version < oldestFormat || version > formatVersion {
+		return fmt.Errorf("%s has format %d and this program reads formats %d to %d; run the release that wrote it", f.path(name), version, oldestFormat, formatVersion)
 	}
 	return nil
 }

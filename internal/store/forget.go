@@ -19,11 +19,11 @@ func (s *Store) forget() error {
 	s.mu.Unlock()
 	defer p.Close()
 	horizon := oldest.ledger.Horizon
-	if horizon <= s.forgotten {
+	if horizon <= s.forgotten.Load() {
 		oldest.Close()
 		return nil
 	}
-	m, err := oldest.openMark(horizon)
+	m, err := oldest.openBaseline(horizon)
 	oldest.Close()
 	if err != nil {
 		return err
@@ -34,7 +34,7 @@ func (s *Store) forget() error {
 	sums, values := new(column), new(column)
 	for chunk := range m.chunks {
 		clear(sums[:])
-		for counter := range m.counters {
+		for counter := range s.opts.Counters {
 			if err := m.column(chunk, counter, values); err != nil {
 				return err
 			}
@@ -59,7 +59,7 @@ func (s *Store) forget() error {
 			found = nil
 		}
 	}
-	s.forgotten = horizon
+	s.forgotten.Store(horizon)
 	return nil
 }
 

@@ -2,23 +2,21 @@ package store
 
 import (
 	"maps"
-	"math"
 	"slices"
 )
 
 const (
 	maxProducers = 1 << 16
 	maxLosses    = 64
-	// ongoing is the end of a loss that has not been made good.
-	ongoing = math.MaxInt64
 )
 
 // A ledger is all that a store knows besides its rows. A published ledger never
-// changes, so a snapshot just points to one. Times are Unix seconds.
+// changes, so a snapshot just points to one.
 type ledger struct {
 	Seq uint64 `json:"seq"`
-	// Clock is when batch Seq arrived. It does not follow the wall clock back.
-	Clock     int64               `json:"clock"`
+	// LastBatch is the latest that batch Seq can have arrived.
+	LastBatch moment              `json:"clock"`
+	Timeline  timeline            `json:"timeline,omitzero"`
 	Producers map[string]progress `json:"producers"`
 
 	// Owed[p] > Producers[p].Batch: batches once acknowledged, and missing now.
@@ -26,27 +24,34 @@ type ledger struct {
 	// Unheard holds the producers of a restored backup that have yet to call.
 	Unheard map[string]bool `json:"unheard,omitempty"`
 	// Losses are in order of their ends. The last is ongoing iff behind().
-	Losses []loss `json:"losses,omitempty"`
+	Losses []loss `json:"lost,omitempty"`
+	// RestoredSeq is that of the newest backup that the folder was made from.
+	// Whatever the folder lacks arrived after that batch.
+	RestoredSeq uint64 `json:"restored_seq,omitempty"`
 
-	// Marks are in order of Seq.
-	Marks []mark `json:"marks,omitempty"`
-	// Horizon is the Seq of the oldest mark at which a window may start. Keys
+	// Baselines are in order of Seq.
+	Baselines []baseline `json:"baselines,omitempty"`
+	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
 	// that have not changed since then may have been forgotten.
 	Horizon uint64 `json:"horizon,omitempty"`
+
+	ledger1
 }
 
 // progress is a producer's last batch.
 type progress struct {
 	Batch uint64 `json:"batch"`
 	Seq   uint64 `json:"seq"`
-	At    int64  `json:"at"`
 }
 
 // A loss spans the times at which lost batches may first have arrived, and the
 // times at which they were replayed.
 type loss struct {
-	From int64 `json:"from"`
-	To   int64 `json:"to"`
+	// It began after batch FromSeq arrived.
+	FromSeq uint64 `json:"from_seq"`
+	// To is the latest that it can have ended, unless it is Ongoing.
+	To      moment `json:"to"`
+	Ongoing bool   `json:"ongoing,omitempty"`
 }
 
 // An event is any entry of the log but a batch. It has At and at most one other field.
@@ -56,9 +61,12 @@ type event struct {
 	Heard    string            `json:"heard,omitempty"`
 	Accept   bool              `json:"accept,omitempty"`
 	Restored bool              `json:"restored,omitempty"`
-	Mark     *marking          `json:"mark,omitempty"`
-	Rewind   bool              `json:"rewind,omitempty"`
+	Clock    *clockChange      `json:"clock,omitempty"`
+	Baseline *baseline         `json:"baseline,omitempty"`
+	Retire   *retirement       `json:"retire,omitempty"`
 	Forget   []uint32          `json:"forget,omitempty"`
+
+	event1
 }
 
 // anyProducer stands in Unheard for a backup that names no producer. No
@@ -68,8 +76,8 @@ const anyProducer = anonymousPrefix + "anonymous"
 func (l *ledger) clone() *ledger {
 	c := *l
 	c.Producers, c.Owed, c.Unheard = cloneMap(l.Producers), cloneMap(l.Owed), cloneMap(l.Unheard)
-	c.Losses = slices.Clone(l.Losses)
-	return &c // Marks is copied by whoever changes it
+	c.Losses, c.Baselines = slices.Clone(l.Losses), slices.Clone(l.Baselines)
+	return &c
 }
 
 func cloneMap[V any](m map[string]V) map[string]V {
@@ -91,8 +99,12 @@ func (l *ledger) lacks(want map[string]uint64) map[string]uint64 {
 }
 
 func (l *ledger) addBatch(h batchHeader) {
-	l.Seq, l.Clock = h.seq, h.at
-	l.Producers[h.producer] = progress{h.number, h.seq, h.at}
+	// The baseline may be much older than its batch, as when a crash came between them.
+	if n := len(l.Baselines); n > 0 && l.Baselines[n-1].Seq == l.Seq {
+		l.Baselines[n-1].Through = l.stamp(h.at)
+	}
+	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
+	l.Producers[h.producer] = progress{h.number, h.seq}
 	delete(l.Unheard, h.producer)
 	if h.number >= l.Owed[h.producer] {
 		delete(l.Owed, h.producer)
@@ -106,7 +118,7 @@ func (l *ledger) addEvent(e *event) {
 		for producer, batch := range l.lacks(e.Owe) {
 			l.Owed[producer] = batch
 			// What is lost came after the producer's last batch that is not.
-			l.lose(l.Producers[producer].At, ongoing)
+			l.lose(max(l.Producers[producer].Seq, l.RestoredSeq))
 		}
 	case e.Heard != "":
 		delete(l.Unheard, e.Heard)
@@ -122,27 +134,38 @@ func (l *ledger) addEvent(e *event) {
 		if len(l.Unheard) == 0 {
 			l.Unheard[anyProducer] = true
 		}
-		l.lose(l.Clock, ongoing)
-	case e.Mark != nil:
-		l.addMark(e.Mark)
-	case e.Rewind:
-		l.rewind(e.At)
+		l.RestoredSeq = l.Seq
+		l.lose(l.Seq)
+	case e.Clock != nil:
+		l.changeClock(e.Clock, e.At)
+	}
+	if e.Baseline != nil {
+		l.Baselines = append(l.Baselines, *e.Baseline)
+	}
+	if r := e.Retire; r != nil {
+		l.Baselines = slices.DeleteFunc(l.Baselines, func(b baseline) bool { return slices.Contains(r.Drop, b.Seq) })
+		l.Horizon = r.Horizon
 	}
 	l.settle(e.At)
 }
 
-// lose records a loss, joined with those that it overlaps.
-func (l *ledger) lose(from, to int64) {
-	for n := len(l.Losses); n > 0 && (l.Losses[n-1].To >= from || n >= maxLosses); n-- {
-		from, to = min(from, l.Losses[n-1].From), max(to, l.Losses[n-1].To)
-		l.Losses = l.Losses[:n-1]
+// lose begins a loss, or has the ongoing one reach further back. If there are
+// too many, the oldest two become one.
+func (l *ledger) lose(fromSeq uint64) {
+	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing {
+		l.Losses[n-1].FromSeq = min(l.Losses[n-1].FromSeq, fromSeq)
+		return
 	}
-	l.Losses = append(l.Losses, loss{from, to})
+	if len(l.Losses) >= maxLosses {
+		l.Losses[1].FromSeq = min(l.Losses[0].FromSeq, l.Losses[1].FromSeq)
+		l.Losses = l.Losses[1:]
+	}
+	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true})
 }
 
 // settle ends the ongoing loss once nothing is missing.
 func (l *ledger) settle(at int64) {
-	if n := len(l.Losses); n > 0 && l.Losses[n-1].To == ongoing && !l.behind() {
-		l.Losses[n-1].To = at
+	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing && !l.behind() {
+		l.Losses[n-1].To, l.Losses[n-1].Ongoing = l.stamp(at), false
 	}
 }

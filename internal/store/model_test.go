@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 var testSecret = item.Secret{1, 2, 3}
@@ -40,13 +41,27 @@ func newClock() *clock {
 
 func (c *clock) now() time.Time { return time.Unix(c.Load(), 0) }
 
+// uptime runs with the clock, so setting that lets time pass. A machine has clocks that go wrong.
+func (c *clock) uptime() uptime.Reading {
+	return uptime.Reading{Boot: "test", Elapsed: time.Duration(c.Load()) * time.Second}
+}
+
+// openAgreed opens a store, and has a coordinator agree with its clock.
+func openAgreed(opts Options) (*Store, error) {
+	s, err := Open(opts)
+	if err == nil {
+		s.HearTime(s.opts.Now(), nil)
+	}
+	return s, err
+}
+
 func testOptions(fs vfs.FS, c *clock) Options {
-	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, FS: fs, Now: c.now, limits: tinyLimits}
+	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, FS: fs, Now: c.now, Uptime: c.uptime, limits: tinyLimits}
 }
 
 func mustOpen(t testing.TB, opts Options) *Store {
 	t.Helper()
-	s, err := Open(opts)
+	s, err := openAgreed(opts)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -222,7 +237,7 @@ func TestColumnRoundTrip(t *testing.T) {
 	f := folder{vfs.NewMem(), ""}
 	wantError(t, f.writeBlocks("c", func(w *blockWriter) error { w.add(want.append(nil)); return nil }), nil)
 	wantError(t, got.add(must(f.openBlocks("c")), 0, new([]byte)), nil)
-	b := baseline{starts: []uint32{0}, words: make([]uint64, 0, chunkSlots+2)}
+	b := loadedBaseline{starts: []uint32{0}, words: make([]uint64, 0, chunkSlots+2)}
 	b.pack(&got)
 	b.words = b.words[:len(b.words)+2]
 	for slot, v := range want {

@@ -86,7 +86,7 @@ func checkFolder(t *testing.T, b *launch.Branch, dir string, producers []*produc
 }
 
 // TestKill sends SIGKILL to a real branch while it takes batches and writes
-// marks and checkpoints. It ends with a backup, a restore and some damage.
+// baselines and checkpoints. It ends with a backup, a restore and some damage.
 func TestKill(t *testing.T) {
 	second := []string{"--hour", "1s"}
 	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: second, CoordinatorArgs: second})

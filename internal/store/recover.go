@@ -94,7 +94,7 @@ func (s *Store) recover() (*segment, error) {
 	if err := s.loadIDs(); err != nil {
 		return nil, err
 	}
-	for _, name := range markFiles(nil, s.ledger) {
+	for _, name := range baselineFiles(nil, s.ledger) {
 		file, _, err := s.folder.open(name)
 		if err != nil {
 			return nil, err

@@ -100,11 +100,12 @@ type Snapshot struct {
 	store      *Store
 	ledger     *ledger
 	takenAt    time.Time
+	confirmed  bool // a coordinator has just agreed with the timeline, so its provisional times hold
 	doubted    bool
 	slots      uint32
 	generation uint64
 	position   uint64 // of the first undo entry made after it
-	internal   bool   // a checkpoint or a mark depends on it
+	internal   bool   // a checkpoint or a baseline depends on it
 
 	// Guarded by store.mu.
 	closed bool
@@ -116,7 +117,7 @@ type Snapshot struct {
 func (s *Store) Pin() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := s.opts.Now()
+	now, _ := s.timeAt(s.readClocks())
 	if ending := s.boundary.show(now.Unix(), s.hourSeconds()); ending != nil {
 		s.mu.Unlock()
 		select {
@@ -125,7 +126,9 @@ func (s *Store) Pin() *Snapshot {
 		}
 		s.mu.Lock()
 	}
-	return s.pinLocked(now, false)
+	p := s.pinLocked(now, false)
+	_, p.confirmed = s.timeAt(s.readClocks())
+	return p
 }
 
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
@@ -166,7 +169,7 @@ func (p *Snapshot) Epoch() uint64 { return p.store.epoch }
 // Seq is how many batches the snapshot holds.
 func (p *Snapshot) Seq() uint64 { return p.ledger.Seq }
 
-// TakenAt is when it was pinned, by the branch's clock.
+// TakenAt is when it was pinned: by the timeline, or by the wall clock while that is not known.
 func (p *Snapshot) TakenAt() time.Time { return p.takenAt }
 
 // Behind reports whether acknowledged batches are, or may be, missing from it.

@@ -11,9 +11,12 @@
 //   - A snapshot is the live rows, less the changes in an undo log (snapshot.go).
 //   - The slots above a floor now include those above it at any snapshot, so one
 //     short list serves every reader of the largest values (head.go).
-//   - A window is a subtraction: the rows, less their values at a mark (mark.go).
-//   - A slot that has not moved since the oldest mark is 0 in every window, so
+//   - A window is a subtraction: the rows, less their values at a baseline (baseline.go).
+//   - A slot that has not moved since the oldest baseline is 0 in every window, so
 //     it can pass to a new key without being reset (forget.go).
+//
+// Times come from the machine's uptime, and count only once two clocks have agreed
+// on what it stands for (timeline.go, clock.go).
 //
 // One goroutine writes the log and changes the rows (commit.go), and another
 // writes checkpoints (checkpoint.go).
@@ -30,12 +33,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 // DefaultKeyLimit is about 800 MB of memory with two counters.
@@ -48,7 +53,7 @@ type Options struct {
 	Secret item.Secret
 	// Counters names the counters. Nil means item.DefaultCounters.
 	Counters []string
-	// Hour is the time between marks, in whole seconds. Zero means an hour.
+	// Hour is the time between baselines, in whole seconds. Zero means an hour.
 	Hour time.Duration
 	// Retention is how far back questions may reach. Zero forgets nothing.
 	Retention time.Duration
@@ -57,6 +62,7 @@ type Options struct {
 
 	// Each of these has the obvious default.
 	Now        func() time.Time
+	Uptime     func() uptime.Reading
 	FS         vfs.FS
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -93,6 +99,9 @@ func (o *Options) complete() error {
 	}
 	if o.Now == nil {
 		o.Now = time.Now
+	}
+	if o.Uptime == nil {
+		o.Uptime = uptime.Now
 	}
 	if o.FS == nil {
 		o.FS = vfs.Default
@@ -138,8 +147,8 @@ type Store struct {
 	saved    *state // the last checkpoint
 	keyFiles []*keyFile
 
-	// forgotten is the last horizon that forget has dealt with. Only it looks.
-	forgotten uint64
+	// forgotten is the last horizon that forget has dealt with.
+	forgotten atomic.Uint64
 
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
 	// every few thousand rows. Only the committer changes the ledger, the rows'
@@ -152,9 +161,10 @@ type Store struct {
 	fresh    *freshKeys // bound since the last checkpoint began
 	frozen   *freshKeys // being written by a checkpoint, or nil
 	history  history
+	hearing  hearing
 	boundary boundary
 	tallies  tallies
-	unsaved  map[uint64]*Snapshot // marks that have no file yet, by seq
+	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
 	// doubted is set while evidence of a loss could not be written down.
 	doubted               bool
 	logErr, checkpointErr error

@@ -327,7 +327,7 @@ func TestSnapshotOutlivesStamps(t *testing.T) {
 }
 
 // TestConcurrentReaders has readers build tallies and heads in the midst of
-// updates, marks, checkpoints and forgetting.
+// updates, baselines, checkpoints and forgetting.
 func TestConcurrentReaders(t *testing.T) {
 	for _, retention := range []time.Duration{0, 3 * time.Hour} {
 		seed := rand.Uint64()

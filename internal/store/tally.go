@@ -14,7 +14,7 @@ import (
 // tallyIdle is how long a tally follows updates after its last question.
 const tallyIdle = 2 * time.Hour
 
-// A tallyKey is a selection with its times turned into marks, named by seq.
+// A tallyKey is a selection with its times turned into baselines, named by seq.
 type tallyKey struct {
 	counter  int
 	prefix   string
@@ -28,9 +28,9 @@ type tallyKey struct {
 // Tallies are a cache. Their fields are guarded by Store.mu.
 type tally struct {
 	tallyKey
-	filter       *filter   // nil: every key
-	since, until *baseline // nil: zeros, and the live rows
-	holders      int       // open snapshots
+	filter       *filter         // nil: every key
+	since, until *loadedBaseline // nil: zeros, and the live rows
+	holders      int             // open snapshots
 	usedAt       time.Time
 
 	// build is held to count the tally or to change its heads' slots.
@@ -183,7 +183,7 @@ type tallies struct {
 	all       map[tallyKey]*tally
 	following [item.MaxCounters][]*tally
 	filters   []*filter
-	baselines []*baseline
+	baselines []*loadedBaseline
 }
 
 // hold returns the tally for a key, and keeps it until the snapshot closes.
@@ -217,13 +217,13 @@ func (ts *tallies) filter(prefix string) *filter {
 	return ts.filters[i]
 }
 
-func (ts *tallies) baseline(seq uint64, counter int) *baseline {
+func (ts *tallies) baseline(seq uint64, counter int) *loadedBaseline {
 	if seq == 0 {
 		return nil
 	}
-	i := slices.IndexFunc(ts.baselines, func(b *baseline) bool { return b.seq == seq && b.counter == counter })
+	i := slices.IndexFunc(ts.baselines, func(b *loadedBaseline) bool { return b.seq == seq && b.counter == counter })
 	if i < 0 {
-		i, ts.baselines = len(ts.baselines), append(ts.baselines, &baseline{seq: seq, counter: counter})
+		i, ts.baselines = len(ts.baselines), append(ts.baselines, &loadedBaseline{seq: seq, counter: counter})
 	}
 	ts.baselines[i].users++
 	return ts.baselines[i]
@@ -273,7 +273,7 @@ func (ts *tallies) drop(t *tally) {
 			ts.filters = without(ts.filters, f)
 		}
 	}
-	for _, b := range []*baseline{t.since, t.until} {
+	for _, b := range []*loadedBaseline{t.since, t.until} {
 		if b != nil {
 			if b.users--; b.users == 0 {
 				ts.baselines = without(ts.baselines, b)

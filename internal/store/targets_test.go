@@ -222,7 +222,7 @@ type subject struct {
 }
 
 func openSubject(dir string, c *clock) subject {
-	return subject{must(Open(Options{Dir: dir, Secret: testSecret, Now: c.now}))}
+	return subject{must(openAgreed(Options{Dir: dir, Secret: testSecret, Now: c.now, Uptime: c.uptime}))}
 }
 
 func (s subject) apply(fill func(adder)) error {
@@ -341,23 +341,23 @@ func BenchmarkTargets(b *testing.B) {
 	})
 	resident := highest(ownMB, func() {
 		defer repeating(100*time.Millisecond, question)()
-		defer repeating(2*time.Second, func() { c.Add(hour) })() // each brings a mark and a checkpoint
+		defer repeating(2*time.Second, func() { c.Add(hour) })() // each brings a baseline and a checkpoint
 		acks = paced(b, 100, 20*time.Second, func() error { return s.apply(t.requests(30)) })
 	})
 	report("ack p99 in checkpoints (≤ fsync + 10 ms)", "%.1f ms, worst %.1f; a bare fsync's %.1f", p99(acks), millis(acks[len(acks)-1]), p99(bare))
 	report("resident, with questions (≤ 300 MB)", "%.0f MB", resident)
 }
 
-// BenchmarkWindows lives through enough days to keep about the most marks that
+// BenchmarkWindows lives through enough days to keep about the most baselines that
 // a branch ever does.
 func BenchmarkWindows(b *testing.B) {
 	dir, t, c := b.TempDir(), traffic{*benchKeys}, newClock()
 	s := openSubject(dir, c)
 	defer func() { s.Close() }()
 	now := int64(0)
-	for ; now < (dailyMarks+1)*24+23; c.Store(at(now) + 10) {
+	for ; now < (dailyBaselines+1)*24+23; c.Store(at(now) + 10) {
 		hours := int64(1)
-		if now < (dailyMarks-1)*24 {
+		if now < (dailyBaselines-1)*24 {
 			hours = 24
 		}
 		t.pass(b, s.apply, float64(hours), 0)
@@ -366,7 +366,7 @@ func BenchmarkWindows(b *testing.B) {
 	now--
 	c.Store(at(now) + 10)
 	settle(s.Store)
-	report("disk for marks (≤ 2,000 MB)", "%.0f MB in %d marks", folderMB(dir, markKind), len(s.ledger.Marks))
+	report("disk for baselines (≤ 2,000 MB)", "%.0f MB in %d baselines", folderMB(dir, baselineKind), len(s.ledger.Baselines))
 
 	s.Close()
 	debug.FreeOSMemory()

@@ -83,7 +83,8 @@ const (
 	Refusal_FAILED Refusal_Code = 0
 	// The pin is gone.
 	Refusal_PIN_LOST Refusal_Code = 1
-	// The branch lacks acknowledged batches, or did during the window.
+	// The branch lacks acknowledged batches, or did during the window, or cannot
+	// tell which batches the window holds.
 	Refusal_BEHIND Refusal_Code = 2
 	// The branch does not keep that window.
 	Refusal_WINDOW_NOT_KEPT Refusal_Code = 3
@@ -129,7 +130,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10, 0}
+	return file_session_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
@@ -144,7 +145,12 @@ type Request struct {
 	//	*Request_Hello
 	//	*Request_Owe
 	//	*Request_AcceptLoss
-	Body          isRequest_Body `protobuf_oneof:"body"`
+	Body isRequest_Body `protobuf_oneof:"body"`
+	// When the request was sent, by the coordinator's clock.
+	SentAtMillis int64 `protobuf:"varint,20,opt,name=sent_at_millis,json=sentAtMillis,proto3" json:"sent_at_millis,omitempty"`
+	// The true time at an uptime that the branch has reported. A coordinator sends
+	// it only if most of the fleet agrees with its clock.
+	Correction    *Clocks `protobuf:"bytes,21,opt,name=correction,proto3" json:"correction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +244,20 @@ func (x *Request) GetAcceptLoss() *Debt {
 	return nil
 }
 
+func (x *Request) GetSentAtMillis() int64 {
+	if x != nil {
+		return x.SentAtMillis
+	}
+	return 0
+}
+
+func (x *Request) GetCorrection() *Clocks {
+	if x != nil {
+		return x.Correction
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -275,6 +295,59 @@ func (*Request_Owe) isRequest_Body() {}
 
 func (*Request_AcceptLoss) isRequest_Body() {}
 
+// Clocks is a branch's uptime, and the time of day at the same instant.
+type Clocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UptimeMillis  int64                  `protobuf:"varint,1,opt,name=uptime_millis,json=uptimeMillis,proto3" json:"uptime_millis,omitempty"`
+	TimeMillis    int64                  `protobuf:"varint,2,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clocks) Reset() {
+	*x = Clocks{}
+	mi := &file_session_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clocks) ProtoMessage() {}
+
+func (x *Clocks) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clocks.ProtoReflect.Descriptor instead.
+func (*Clocks) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Clocks) GetUptimeMillis() int64 {
+	if x != nil {
+		return x.UptimeMillis
+	}
+	return 0
+}
+
+func (x *Clocks) GetTimeMillis() int64 {
+	if x != nil {
+		return x.TimeMillis
+	}
+	return 0
+}
+
 // Of the pages of one reply, only the first has a snapshot and a standing.
 type Reply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -293,7 +366,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_session_proto_msgTypes[1]
+	mi := &file_session_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +378,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[1]
+	mi := &file_session_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +391,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{1}
+	return file_session_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Reply) GetSnapshot() *Snapshot {
@@ -417,7 +490,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +502,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +515,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{2}
+	return file_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetOldestProtocol() uint32 {
@@ -506,14 +579,17 @@ type Standing struct {
 	// The branch knows that it lacks acknowledged batches.
 	Behind bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
 	// A sum of Trouble values.
-	Troubles      uint32 `protobuf:"varint,5,opt,name=troubles,proto3" json:"troubles,omitempty"`
+	Troubles uint32 `protobuf:"varint,5,opt,name=troubles,proto3" json:"troubles,omitempty"`
+	// The branch's uptime and its wall clock, if that disagrees with the request or
+	// with what the branch knows. Otherwise taken_at_millis stands for its wall clock.
+	Clocks        *Clocks `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +601,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +614,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{3}
+	return file_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Standing) GetProgress() map[string]uint64 {
@@ -576,6 +652,13 @@ func (x *Standing) GetTroubles() uint32 {
 	return 0
 }
 
+func (x *Standing) GetClocks() *Clocks {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
 type Debt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A branch ignores what it is said to owe by a generation before its own.
@@ -587,7 +670,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +682,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +695,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{4}
+	return file_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -649,7 +732,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +744,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +757,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{5}
+	return file_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -739,7 +822,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +834,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +847,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -807,7 +890,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +902,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +915,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lookup) GetKey() []byte {
@@ -865,7 +948,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +960,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +973,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Found) GetValues() []uint64 {
@@ -914,7 +997,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1009,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1022,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -980,7 +1063,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1075,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1088,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1026,7 +1109,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\x94\x02\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xf0\x02\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12(\n" +
 	"\x04read\x18\x02 \x01(\v2\x12.treetop.wire.ReadH\x00R\x04read\x12.\n" +
@@ -1034,8 +1117,16 @@ const file_session_proto_rawDesc = "" +
 	"\x05hello\x18\x04 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x12&\n" +
 	"\x03owe\x18\x05 \x01(\v2\x12.treetop.wire.DebtH\x00R\x03owe\x125\n" +
 	"\vaccept_loss\x18\x06 \x01(\v2\x12.treetop.wire.DebtH\x00R\n" +
-	"acceptLossB\x06\n" +
-	"\x04body\"\xac\x02\n" +
+	"acceptLoss\x12$\n" +
+	"\x0esent_at_millis\x18\x14 \x01(\x03R\fsentAtMillis\x124\n" +
+	"\n" +
+	"correction\x18\x15 \x01(\v2\x14.treetop.wire.ClocksR\n" +
+	"correctionB\x06\n" +
+	"\x04body\"N\n" +
+	"\x06Clocks\x12#\n" +
+	"\ruptime_millis\x18\x01 \x01(\x03R\fuptimeMillis\x12\x1f\n" +
+	"\vtime_millis\x18\x02 \x01(\x03R\n" +
+	"timeMillis\"\xac\x02\n" +
 	"\x05Reply\x122\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.treetop.wire.SnapshotR\bsnapshot\x12/\n" +
 	"\arefusal\x18\x02 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12(\n" +
@@ -1051,7 +1142,7 @@ const file_session_proto_rawDesc = "" +
 	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
-	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\"\xf3\x01\n" +
+	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\"\xa1\x02\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12\x1e\n" +
@@ -1059,7 +1150,8 @@ const file_session_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x1a\n" +
-	"\btroubles\x18\x05 \x01(\rR\btroubles\x1a;\n" +
+	"\btroubles\x18\x05 \x01(\rR\btroubles\x12,\n" +
+	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x01\n" +
@@ -1125,48 +1217,51 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
 	(*Request)(nil),   // 2: treetop.wire.Request
-	(*Reply)(nil),     // 3: treetop.wire.Reply
-	(*Hello)(nil),     // 4: treetop.wire.Hello
-	(*Standing)(nil),  // 5: treetop.wire.Standing
-	(*Debt)(nil),      // 6: treetop.wire.Debt
-	(*Read)(nil),      // 7: treetop.wire.Read
-	(*Selection)(nil), // 8: treetop.wire.Selection
-	(*Lookup)(nil),    // 9: treetop.wire.Lookup
-	(*Found)(nil),     // 10: treetop.wire.Found
-	(*Snapshot)(nil),  // 11: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 12: treetop.wire.Refusal
-	nil,               // 13: treetop.wire.Standing.ProgressEntry
-	nil,               // 14: treetop.wire.Debt.ProgressEntry
-	(*Tell)(nil),      // 15: treetop.wire.Tell
-	(*Ask)(nil),       // 16: treetop.wire.Ask
+	(*Clocks)(nil),    // 3: treetop.wire.Clocks
+	(*Reply)(nil),     // 4: treetop.wire.Reply
+	(*Hello)(nil),     // 5: treetop.wire.Hello
+	(*Standing)(nil),  // 6: treetop.wire.Standing
+	(*Debt)(nil),      // 7: treetop.wire.Debt
+	(*Read)(nil),      // 8: treetop.wire.Read
+	(*Selection)(nil), // 9: treetop.wire.Selection
+	(*Lookup)(nil),    // 10: treetop.wire.Lookup
+	(*Found)(nil),     // 11: treetop.wire.Found
+	(*Snapshot)(nil),  // 12: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 13: treetop.wire.Refusal
+	nil,               // 14: treetop.wire.Standing.ProgressEntry
+	nil,               // 15: treetop.wire.Debt.ProgressEntry
+	(*Tell)(nil),      // 16: treetop.wire.Tell
+	(*Ask)(nil),       // 17: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
-	7,  // 0: treetop.wire.Request.read:type_name -> treetop.wire.Read
-	9,  // 1: treetop.wire.Request.lookup:type_name -> treetop.wire.Lookup
-	4,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	6,  // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	6,  // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
-	11, // 5: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	12, // 6: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
-	15, // 7: treetop.wire.Reply.tell:type_name -> treetop.wire.Tell
-	10, // 8: treetop.wire.Reply.found:type_name -> treetop.wire.Found
-	4,  // 9: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
-	5,  // 10: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
-	13, // 11: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
-	14, // 12: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	8,  // 13: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	16, // 14: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 15: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 0: treetop.wire.Request.read:type_name -> treetop.wire.Read
+	10, // 1: treetop.wire.Request.lookup:type_name -> treetop.wire.Lookup
+	5,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
+	7,  // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	7,  // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	3,  // 5: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
+	12, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	13, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	16, // 8: treetop.wire.Reply.tell:type_name -> treetop.wire.Tell
+	11, // 9: treetop.wire.Reply.found:type_name -> treetop.wire.Found
+	5,  // 10: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
+	6,  // 11: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
+	14, // 12: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	3,  // 13: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
+	15, // 14: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	9,  // 15: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	17, // 16: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 17: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1182,7 +1277,7 @@ func file_session_proto_init() {
 		(*Request_Owe)(nil),
 		(*Request_AcceptLoss)(nil),
 	}
-	file_session_proto_msgTypes[1].OneofWrappers = []any{
+	file_session_proto_msgTypes[2].OneofWrappers = []any{
 		(*Reply_Tell)(nil),
 		(*Reply_Found)(nil),
 		(*Reply_Hello)(nil),
@@ -1193,7 +1288,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,7 @@ function moment(text) {
 }
 
 // windowUsed describes the window that an answer says it covers.
-export function windowUsed({ since, until }, askedSince) {
+export function windowUsed({ kept_since, since = kept_since, until }, askedSince) {
   const kept = since && !askedSince ? " (all that is kept)" : "";
   if (since && until) return `from ${moment(since)} to ${moment(until)}${kept}`;
   if (since) return `since ${moment(since)}${kept}`;
@@ -63,7 +63,7 @@ export function windowUsed({ since, until }, askedSince) {
 // csv gives the same file as `treetop top --output csv`.
 export function csv(answer, askedAt) {
   const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
-  const about = [answer.status, answer.by, stamp(answer.since), stamp(answer.until), stamp(askedAt)];
+  const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt)];
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about]);
   if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about]);
   rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"]);

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -21,7 +22,7 @@ func wantRefusal(t *testing.T, s *Store, since, until int64, want error) {
 	wantError(t, err, want)
 }
 
-func TestMarksKept(t *testing.T) {
+func TestBaselinesKept(t *testing.T) {
 	c, d := newClock(), newDisk(nil)
 	s := mustOpen(t, testOptions(d, c))
 	const now = 40*24 + 5
@@ -32,7 +33,7 @@ func TestMarksKept(t *testing.T) {
 	settle(s)
 	s = reopen(t, s)
 	for h := int64(0); h <= now; h++ {
-		hourly, daily := h >= now-hourlyMarks, h%24 == 0 && h >= now-dailyMarks*24
+		hourly, daily := h >= now-hourlyBaselines, h%24 == 0 && h >= now-dailyBaselines*24
 		got, err := valueOf(s, "/a", at(h), 0)
 		if err == nil && got != uint64(now-h+1) || err != nil && (hourly || daily) {
 			t.Errorf("since hour %d: %d, %v", h, got, err)
@@ -41,43 +42,28 @@ func TestMarksKept(t *testing.T) {
 	wantRefusal(t, s, at(24), 0, ErrWindowNotKept)
 	wantRefusal(t, s, 0, at(now-100), ErrWindowNotKept)
 	wantRefusal(t, s, at(now)+1, 0, ErrWindowNotKept)
-	marks := 0
+	baselines := 0
 	for name := range d.files() {
-		if strings.HasPrefix(name, markKind) {
-			marks++
+		if strings.HasPrefix(name, baselineKind) {
+			baselines++
 		}
 	}
-	if marks > hourlyMarks+wholeEvery+dailyMarks {
-		t.Errorf("%d files of marks", marks)
+	if baselines > hourlyBaselines+longestChain+dailyBaselines {
+		t.Errorf("%d files of baselines", baselines)
 	}
 }
 
-func TestClockJumps(t *testing.T) {
+// A power cut tears the log between a baseline and its batch, and the branch is off until the next day.
+func TestHoursAfterABaselineWithoutItsBatchAreKept(t *testing.T) {
 	c := newClock()
 	s := mustOpen(t, testOptions(vfs.NewMem(), c))
-	add := func(hours int64, v uint64) {
-		c.Store(at(hours) + 10)
-		mustSend(t, s, "", 0, one("/a", v))
-		s = reopen(t, s)
-	}
-	add(0, 1)
-	add(5, 2) // off for hours
-	add(3, 4) // the clock steps back; the hour does not
-	add(6, 8)
-	for h, want := range []uint64{1, 0, 0, 0, 0, 6, 8, 0} {
-		wantValue(t, s, "/a", at(int64(h)), at(int64(h+1)), want)
-	}
-
-	add(7+10*365*24, 16)
-	add(9, 32) // put right: when 16 arrived is unknown
-	add(10, 64)
-	wantValue(t, s, "/a", 0, 0, 127)
-	wantValue(t, s, "/a", at(0), at(6), 7)
-	wantRefusal(t, s, at(7), at(8), ErrWindowLost)
-	wantValue(t, s, "/a", at(10), 0, 64)
-
-	add(-20*365*24, 128) // a dead clock battery
-	wantValue(t, s, "/a", at(10), at(11), 192)
+	mustSend(t, s, "p", 1, one("/a", 1))
+	c.Store(at(20) + 10)
+	wantError(t, s.alone(func(g *group) { g.cutBeforeBatch(g.rows.slots()) }), nil) // all that is left of that write
+	c.Store(at(32) + 10)
+	s = reopen(t, s)
+	mustSend(t, s, "p", 2, one("/a", 2))
+	wantValue(t, s, "/a", at(24), 0, 2)
 }
 
 // An hour that has been shown as over gains nothing from a sync that was under
@@ -137,11 +123,106 @@ func TestLossUnderRetention(t *testing.T) {
 	c.Store(at(2) + 10)
 	wantError(t, s.Owe(map[string]uint64{"p": 2}), nil)
 	mustSend(t, s, "p", 2, one("/a", 2))
-	wantValue(t, s, "/a", at(-2), 0, 3) // the batch is in, whenever it first came
+	wantValue(t, s, "/a", 0, 0, 3)
 	c.Store(at(5) + 10)
-	wantRefusal(t, s, 0, 0, ErrWindowLost)
+	wantRefusal(t, s, at(1), 0, ErrWindowLost)
+	wantValue(t, s, "/a", 0, 0, 2) // a replayed batch is kept from its replay on
 	c.Store(at(7) + 10)
 	wantValue(t, s, "/a", 0, 0, 0)
+}
+
+// What a restored branch lacks came after its backup, even if the backup does not know the producer.
+func TestALossDoesNotReachBackBeforeTheBackup(t *testing.T) {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Retention = 840 * time.Hour
+	s := mustOpen(t, opts)
+	for d := range int64(10) {
+		c.Store(at(24*d) + 10)
+		mustSend(t, s, "p", uint64(d+1), one("/a", 1))
+	}
+	var backup bytes.Buffer
+	wantError(t, s.Backup(t.Context(), &backup), nil)
+	opts.FS = vfs.NewMem()
+	must(Restore(opts.FS, opts.Dir, &backup))
+	s = mustOpen(t, opts)
+	c.Add(hour)
+	mustSend(t, s, "p", 10)
+	wantError(t, s.Owe(map[string]uint64{"newer": 1}), nil)
+	mustSend(t, s, "newer", 1, one("/b", 1))
+	wantBehind(t, s, false)
+	wantValue(t, s, "/a", at(24), at(48), 1)
+	for d := int64(10); d < 43; d++ {
+		c.Store(at(24*d) + 10)
+		wantValue(t, s, "/a", 0, 0, uint64(min(10, 45-d)))
+	}
+}
+
+func TestABranchThatIsIdleAtNightForgets(t *testing.T) {
+	for _, test := range []struct{ retentionDays, hoursOpen int64 }{{7, 24}, {7, 16}, {7, 12}, {35, 24}, {35, 22}, {35, 12}} {
+		t.Run(fmt.Sprintf("%d days, open %d hours", test.retentionDays, test.hoursOpen), func(t *testing.T) {
+			c := newClock()
+			opts := testOptions(vfs.NewMem(), c)
+			opts.Retention = time.Duration(test.retentionDays) * 24 * time.Hour
+			s := mustOpen(t, opts)
+			// Without forgetting, the last five days would take it past the bound.
+			for d := range test.retentionDays + 7 {
+				for h := range test.hoursOpen {
+					c.Store(at(24*d+h) + 10)
+					mustSend(t, s, "", 0, one(fmt.Sprintf("/once/%d/%d", d, h), 1))
+				}
+				settle(s)
+			}
+			if keys, most := int64(s.Health().Keys), (test.retentionDays+2)*test.hoursOpen; keys > most {
+				t.Errorf("it holds %d keys, want at most %d", keys, most)
+			}
+		})
+	}
+}
+
+// A producer sends its batches in order, so one that is refused is all that a full branch ever hears.
+func TestAFullBranchRecoversByItsRetention(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		retention time.Duration
+		pinned    bool
+	}{{"set from the start", 3 * time.Hour, false}, {"set when the error says to", 0, false}, {"held up by a snapshot", 3 * time.Hour, true}} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newClock()
+			opts := testOptions(vfs.NewMem(), c)
+			opts.Retention, opts.KeyLimit = test.retention, 100
+			s := mustOpen(t, opts)
+			for h := range int64(10) {
+				c.Store(at(h) + 10)
+				mustSend(t, s, "ship", uint64(h+1), one("/a", 1))
+			}
+			var crawl []line
+			for i := range 99 {
+				crawl = append(crawl, one(fmt.Sprint("/crawled/", i), 1))
+			}
+			mustSend(t, s, "ship", 11, crawl...)
+			s.Close()
+			opts.Retention = 3 * time.Hour
+			s = mustOpen(t, opts)
+			p := s.Pin()
+			if !test.pinned {
+				p.Close()
+			}
+			for h := int64(9); h <= 14; h++ {
+				c.Store(at(h) + 10)
+				_, err := send(s, "ship", 12, one("/new", 1))
+				wantError(t, err, ErrFull)
+				settle(s)
+			}
+			if p.Close(); test.pinned {
+				_, err := send(s, "ship", 12, one("/new", 1))
+				wantError(t, err, ErrFull)
+				settle(s)
+			}
+			mustSend(t, s, "ship", 12, one("/new", 1))
+			wantValue(t, s, "/new", 0, 0, 1)
+		})
+	}
 }
 
 func TestRetentionKeepsTheSize(t *testing.T) {
@@ -174,9 +255,12 @@ func TestRetentionKeepsTheSize(t *testing.T) {
 	wantRefusal(t, s, at(180), 0, ErrWindowNotKept)
 
 	// A jump of the clock does not age the data.
-	c.Store(at(100_000))
+	s.Close()
+	opts.Now = func() time.Time { return time.Unix(at(100_000), 0) }
+	s = mustOpen(t, opts)
 	mustSend(t, s, "", 0)
 	settle(s)
+	s.HearTime(c.now(), nil)
 	wantValue(t, s, "/new/191/0", at(190), 0, 5)
 
 	s.Close()

@@ -1,0 +1,241 @@
+package store
+
+// Baselines. The first batch of each hour is preceded by a baseline: a copy of
+// every counter. It stands for each instant between the batch before it and that
+// one, so hours in which the branch was idle or off need nothing, not even a
+// timer. Baselines cut the sequence of batches, so no clock can lose a batch or
+// count it twice. A wrong one only puts a cut where no window has its edge.
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+)
+
+const (
+	hourlyBaselines = 48
+	dailyBaselines  = 35
+	hoursPerDay     = 24
+	// longestChain bounds how many files must be added up to read a baseline.
+	longestChain = 6
+)
+
+type baseline struct {
+	// Seq batches had arrived before each time t with After < t ≤ Through. After
+	// is the latest that batch Seq can have come, and Through the earliest for the next.
+	Seq     uint64 `json:"seq"`
+	After   moment `json:"after"`
+	Through moment `json:"through"`
+	// The file has so many slots and counters.
+	Slots    uint32 `json:"slots"`
+	Counters int    `json:"counters"`
+	// The file holds each counter's increase since the baseline at Base, which is
+	// far smaller than the counter. If Base is 0 it holds the counters themselves.
+	Base uint64 `json:"base,omitempty"`
+}
+
+// mayCover reports whether the baseline stands for a multiple of step, or may
+// turn out to: a final time and a provisional one cannot be compared yet.
+func (b baseline) mayCover(step int64) bool {
+	return b.Through.unix/step*step > b.After.unix || b.After.provisional != b.Through.provisional
+}
+
+// A retirement drops baselines, and moves the horizon.
+type retirement struct {
+	Drop    []uint64 `json:"drop,omitempty"`
+	Horizon uint64   `json:"horizon,omitempty"`
+}
+
+func (l *ledger) baselineAt(seq uint64) (baseline, bool) {
+	i, found := slices.BinarySearchFunc(l.Baselines, seq, func(b baseline, seq uint64) int { return cmp.Compare(b.Seq, seq) })
+	if !found {
+		return baseline{}, false
+	}
+	return l.Baselines[i], true
+}
+
+// chain yields the baselines whose files add up to the one at seq.
+func (l *ledger) chain(seq uint64) iter.Seq[baseline] {
+	return func(yield func(baseline) bool) {
+		for b, _ := l.baselineAt(seq); b.Seq > 0 && yield(b); {
+			b, _ = l.baselineAt(b.Base)
+		}
+	}
+}
+
+// cutBeforeBatch makes a baseline if the next batch may be of another hour than the last.
+func (g *group) cutBeforeBatch(slots uint32) {
+	l, hour := g.ledger, g.hourSeconds()
+	// Until a boot's time is known, its wall clock may hide any number of hours since the last.
+	if l.Seq == 0 || g.now/hour*hour > l.LastBatch.unix || !l.Timeline.Known && l.Seq == l.Timeline.BootSeq {
+		g.cut(slots)
+		g.retire(l.Horizon)
+	}
+}
+
+// cut makes a baseline of the present counters, unless there is one.
+func (g *group) cut(slots uint32) {
+	l := g.ledger
+	if _, found := l.baselineAt(l.Seq); found {
+		return
+	}
+	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Slots: slots, Counters: len(g.opts.Counters)}
+	// One for a midnight outlives its neighbours, so it builds on none.
+	if n := len(l.Baselines); n > 0 && !b.mayCover(hoursPerDay*g.hourSeconds()) {
+		if previous := l.Baselines[n-1].Seq; len(slices.Collect(l.chain(previous))) < longestChain {
+			b.Base = previous
+		}
+	}
+	g.addEvent(event{Baseline: &b})
+}
+
+// age moves the horizon past the batches that are older than the retention. It
+// needs no batch, so a branch that is closed, or full, ages too.
+func (g *group) age() {
+	l, hour := g.ledger, g.hourSeconds()
+	if g.opts.Retention == 0 || !l.Timeline.Known || g.now < l.Timeline.Settles {
+		return
+	}
+	// An hour is spared for a coordinator whose clock is slower.
+	horizon := l.lastBefore(oldestKept(g.now-hour, hour, int64(g.opts.Retention/time.Second)), true)
+	if horizon == l.Horizon {
+		return
+	}
+	if horizon == l.Seq {
+		g.cut(g.rows.slots())
+	}
+	g.retire(horizon)
+}
+
+// retire sets the horizon, and drops the baselines that no window needs any more.
+// They go by count and not by age, so no clock can make the branch drop them all.
+func (g *group) retire(horizon uint64) {
+	l, hour := g.ledger, g.hourSeconds()
+	days := int64(dailyBaselines)
+	if g.opts.Retention > 0 {
+		days = int64(g.opts.Retention/g.opts.Hour)/hoursPerDay + 2
+	}
+	// Of the baselines that stand for a multiple of each step, so many are kept.
+	// The one that starts the present hour or day is counted too.
+	tiers := []struct{ step, left int64 }{{hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}}
+
+	r, bases := retirement{Horizon: horizon}, map[uint64]bool{}
+	for _, b := range slices.Backward(l.Baselines) {
+		wanted := b.Seq == l.Seq
+		for i := range tiers {
+			if tier := &tiers[i]; b.mayCover(tier.step) && tier.left > 0 {
+				wanted, tier.left = true, tier.left-1
+			}
+		}
+		if b.Seq == horizon || b.Seq > horizon && wanted || b.Seq > 0 && bases[b.Seq] {
+			bases[b.Base] = true
+		} else {
+			r.Drop = append(r.Drop, b.Seq)
+		}
+	}
+	if len(r.Drop) > 0 || horizon != l.Horizon {
+		g.addEvent(event{Retire: &r})
+	}
+}
+
+// A baselineReader reads the counters at a baseline.
+type baselineReader struct {
+	chunks int
+	pin    *Snapshot      // if the baseline has no file yet
+	files  []baselineFile // otherwise its own, and those that it builds on
+	buf    []byte
+}
+
+type baselineFile struct {
+	*blockFile
+	counters int
+}
+
+// openBaseline opens one of the snapshot's baselines. Its files are kept for as
+// long as an open snapshot lists it. At seq 0 every counter is 0, and there is no file.
+func (p *Snapshot) openBaseline(seq uint64) (*baselineReader, error) {
+	s := p.store
+	b, found := p.ledger.baselineAt(seq)
+	if seq == 0 {
+		return &baselineReader{}, nil
+	} else if !found {
+		return nil, ErrWindowNotKept
+	}
+	r := &baselineReader{chunks: blocksFor(int(b.Slots), chunkSlots)}
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	err := p.write(func() {
+		if pin := s.unsaved[seq]; pin != nil {
+			r.pin = pin.duplicateLocked()
+		}
+	})
+	for b := range p.ledger.chain(seq) {
+		if err != nil || r.pin != nil {
+			break
+		}
+		var f *blockFile
+		if f, err = s.folder.openBlocks(fileName(baselineKind, b.Seq)); err == nil {
+			r.files = append(r.files, baselineFile{f, b.Counters})
+		}
+	}
+	if err != nil {
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *baselineReader) close() {
+	if r.pin != nil {
+		r.pin.Close()
+	}
+	for _, f := range r.files {
+		f.close()
+	}
+}
+
+func (r *baselineReader) column(chunk, counter int, values *column) error {
+	if r.pin != nil {
+		return r.pin.column(chunk, counter, values)
+	}
+	clear(values[:])
+	for _, f := range r.files {
+		// What an older file lacks, be it slots or counters, was 0 then.
+		if block := chunk*f.counters + counter; counter < f.counters && block < f.blocks() {
+			if err := values.add(f.blockFile, block, &r.buf); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// saveBaseline writes the file of the baseline at which p is pinned.
+func (p *Snapshot) saveBaseline() error {
+	b, _ := p.ledger.baselineAt(p.Seq())
+	previous, err := p.openBaseline(b.Base)
+	if err != nil {
+		return err
+	}
+	defer previous.close()
+	return p.store.folder.writeBlocks(fileName(baselineKind, p.Seq()), func(w *blockWriter) error { return p.writeColumns(w, previous) })
+}
+
+// writeColumns writes each counter of each chunk, less its value at a baseline.
+func (p *Snapshot) writeColumns(w *blockWriter, less *baselineReader) error {
+	values, base := new(column), new(column)
+	var block []byte
+	for chunk := range blocksFor(int(p.slots), chunkSlots) {
+		for counter := range p.store.opts.Counters {
+			if err := cmp.Or(p.column(chunk, counter, values), less.column(chunk, counter, base), w.err); err != nil {
+				return err
+			}
+			for i := range values {
+				values[i] -= base[i]
+			}
+			block = w.add(values.append(block))
+		}
+	}
+	return nil
+}

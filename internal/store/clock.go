@@ -1,0 +1,229 @@
+package store
+
+// No one clock is believed. The time is known when a coordinator's clock agrees
+// with a second, independent one:
+//
+//   - the branch's wall clock, which is how nearly every boot learns it;
+//   - the branch's timeline, once that is known;
+//   - the wall clocks of most of the fleet, in which case the coordinator sends a
+//     Correction. Only that can overrule what the branch already knows.
+
+import (
+	"time"
+
+	"github.com/fernway/treetop/internal/uptime"
+)
+
+// agreementPatience is how long HearTime waits for the log, which may be on a hung disk.
+const agreementPatience = 2 * time.Second
+
+// ClockTolerance returns by how much two clocks may differ and still agree, in a
+// fleet with this hour: a tenth of it, from one second to thirty.
+func ClockTolerance(hour time.Duration) time.Duration {
+	return time.Duration(toleranceSeconds(int64(hour/time.Second))) * time.Second
+}
+
+func toleranceSeconds(hour int64) int64 { return min(max(hour/10, 1), 30) }
+
+func (s *Store) hourSeconds() int64 { return int64(s.opts.Hour / time.Second) }
+
+func (s *Store) tolerance() int64 { return toleranceSeconds(s.hourSeconds()) }
+
+func (s *Store) agree(aMillis, bMillis int64) bool { return abs(aMillis-bMillis) <= 1000*s.tolerance() }
+
+// A Correction says what time it was at an uptime that the branch reported.
+type Correction struct {
+	Uptime time.Duration
+	Time   time.Time
+}
+
+// A ClockReading is the machine's two clocks at one instant.
+type ClockReading struct {
+	Wall   time.Time
+	Uptime uptime.Reading
+}
+
+func (s *Store) readClocks() ClockReading { return ClockReading{s.opts.Now(), s.opts.Uptime()} }
+
+func (r ClockReading) uptimeMillis() int64 { return r.Uptime.Elapsed.Milliseconds() }
+
+func (r ClockReading) wallOffset() int64 { return r.Wall.UnixMilli() - r.uptimeMillis() }
+
+// An agreement is an offset on which two clocks agreed, at some uptime.
+type agreement struct {
+	boot                       string
+	uptimeMillis, offsetMillis int64
+}
+
+func (a agreement) unix() int64 { return (a.uptimeMillis + a.offsetMillis) / 1000 }
+
+// hearing is what coordinators have said of the time. Store.mu guards it.
+type hearing struct {
+	newest agreement
+	// confirmed is set while the last coordinator to speak agreed with newest.
+	confirmed bool
+	// due asks the committer for a group. It was last set at the uptime askedAt.
+	due     bool
+	askedAt int64
+	// logged, if anyone waits for that group, is closed after it.
+	logged chan struct{}
+}
+
+// follows reports whether a ledger's timeline is that of the reading's boot.
+// Uptime goes back only if a virtual machine is reverted, which is as good as a boot.
+func (s *Store) follows(l *ledger, r ClockReading) bool {
+	t := l.Timeline
+	var latest int64
+	if t.Known {
+		latest = t.Agreed
+	}
+	if l.LastBatch.provisional {
+		latest = max(latest, l.LastBatch.unix)
+	}
+	return t.Boot == r.Uptime.Boot && (r.uptimeMillis()+t.OffsetMillis)/1000 >= latest-3*s.tolerance()
+}
+
+// HearTime tells the store when a coordinator sent a request, by that
+// coordinator's clock, and passes on its correction if there is one. A snapshot
+// serves recent windows only if the last coordinator to speak was right.
+// It returns the machine's clocks, and whether its wall clock is right.
+func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgrees bool) {
+	s.mu.Lock()
+	r, l, h := s.readClocks(), s.ledger, &s.hearing
+	up, boot := r.uptimeMillis(), r.Uptime.Boot
+	if h.newest.boot != boot || h.newest.uptimeMillis > up+1000*s.tolerance() {
+		h.newest = agreement{}
+	}
+	known := l.Timeline.Known && s.follows(l, r)
+	offset, agreed := l.Timeline.OffsetMillis, known
+	if h.newest.boot != "" {
+		offset, agreed = h.newest.offsetMillis, true
+	}
+	if c != nil && c.Uptime <= r.Uptime.Elapsed && (h.newest.boot == "" || c.Uptime.Milliseconds() > h.newest.uptimeMillis) {
+		offset, agreed = c.Time.UnixMilli()-c.Uptime.Milliseconds(), true
+		h.newest = agreement{boot, c.Uptime.Milliseconds(), offset}
+	}
+	// The wall clock is the more precise, since a request takes time to arrive.
+	wallAgrees = s.agree(r.Wall.UnixMilli(), sent.UnixMilli())
+	if agreed {
+		wallAgrees = wallAgrees && s.agree(r.wallOffset(), offset)
+	} else {
+		wallAgrees = wallAgrees && r.Wall.Unix() >= l.Timeline.Agreed-s.tolerance()
+	}
+	if wallAgrees {
+		offset = r.wallOffset()
+	}
+	if h.confirmed = wallAgrees || agreed && s.agree(up+offset, sent.UnixMilli()); h.confirmed {
+		h.newest = agreement{boot, up, offset}
+	}
+
+	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMillis, l.Timeline.OffsetMillis))
+	if news || !s.agree(up, h.askedAt) {
+		h.due, h.askedAt = true, up
+		s.queue.signal()
+	}
+	if news && h.logged == nil {
+		h.logged = make(chan struct{})
+	}
+	logged := h.logged
+	s.mu.Unlock()
+	if news {
+		select {
+		case <-logged:
+		case <-s.stop:
+		case <-time.After(agreementPatience):
+		}
+	}
+	return r, wallAgrees
+}
+
+// logTime commits a group that has only the timeline's events, if HearTime has asked for one.
+func (s *Store) logTime() {
+	s.mu.Lock()
+	due, logged := s.hearing.due, s.hearing.logged
+	s.hearing.due, s.hearing.logged = false, nil
+	s.mu.Unlock()
+	if due {
+		_ = s.write(s.newGroup(nil)) // s.logErr has it
+	}
+	if logged != nil {
+		close(logged)
+	}
+}
+
+// keepTime starts a group: it logs what has been learned of the time, and sets g.now.
+func (g *group) keepTime() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r, heard, t := g.readClocks(), g.hearing.newest, &g.ledger.Timeline
+	timeBy := func(offset int64) int64 { return max((r.uptimeMillis()+offset)/1000, 1) }
+	change := func(c clockChange) {
+		g.now, c.Hour = timeBy(c.OffsetMillis), g.hourSeconds()
+		g.addEvent(event{Clock: &c})
+	}
+	if !g.follows(g.ledger, r) {
+		change(clockChange{Boot: r.Uptime.Boot, OffsetMillis: r.wallOffset()})
+	}
+	switch {
+	case heard.boot == t.Boot && heard.uptimeMillis <= r.uptimeMillis()+1000*g.tolerance():
+		// An idle branch has no provisional times, and so writes nothing.
+		routine := heard.unix() > t.Agreed+g.tolerance() && g.ledger.hasProvisional()
+		if routine || !t.Known || abs(heard.offsetMillis-t.OffsetMillis) > 1000*g.tolerance()/2 {
+			change(clockChange{OffsetMillis: heard.offsetMillis, Agreed: heard.unix()})
+		}
+	case !t.Known && !g.agree(r.wallOffset(), t.OffsetMillis):
+		// The wall clock has been set, and is the best guess at where the hours fall.
+		change(clockChange{OffsetMillis: r.wallOffset()})
+	}
+	g.now = timeBy(t.OffsetMillis)
+	if last := g.ledger.LastBatch; t.Known || last.provisional {
+		g.now = max(g.now, last.unix) // an agreement may move the offset back a little
+	}
+	g.now, g.ended = g.boundary.stamp(g.now, g.tolerance())
+}
+
+// timeAt returns the time by the published timeline, and whether a coordinator
+// has just confirmed it. The caller holds s.mu.
+func (s *Store) timeAt(r ClockReading) (_ time.Time, confirmed bool) {
+	t, h := s.ledger.Timeline, s.hearing
+	if !t.Known || !s.follows(s.ledger, r) {
+		return r.Wall, false
+	}
+	return time.UnixMilli(r.uptimeMillis() + t.OffsetMillis), h.confirmed && h.newest.boot == t.Boot && s.agree(h.newest.offsetMillis, t.OffsetMillis)
+}
+
+// boundaryPatience is how long a pin waits for the last sync of the hour before.
+const boundaryPatience = 250 * time.Millisecond
+
+// A boundary keeps an hour from gaining batches after a snapshot has shown it
+// as over, so that asking about it twice gives one answer.
+type boundary struct {
+	shown   int64 // the start of the hour of the last pin
+	stamped int64 // the time of the last group
+	ended   chan struct{}
+}
+
+// stamp returns the time of a new group, and a channel to close when it ends.
+func (b *boundary) stamp(now, tolerance int64) (int64, chan struct{}) {
+	if now < b.shown && b.shown-now <= tolerance { // an agreement has moved the offset back a little
+		now = b.shown
+	}
+	b.stamped, b.ended = now, make(chan struct{})
+	return now, b.ended
+}
+
+// show notes a pin, and returns the end of the last group if that is of an
+// earlier hour and still being synced.
+func (b *boundary) show(now, hour int64) <-chan struct{} {
+	if start := now / hour * hour; start > b.shown || b.shown-now > toleranceSeconds(hour) {
+		b.shown = start
+	}
+	select {
+	case <-b.ended:
+	default:
+		if b.stamped < b.shown {
+			return b.ended
+		}
+	}
+	return nil
+}

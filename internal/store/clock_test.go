@@ -1,0 +1,302 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/uptime"
+)
+
+// A machine runs a store under clocks that can go wrong. Its embedded clock is the true time.
+type machine struct {
+	*testing.T
+	*clock
+	wallError atomic.Int64
+	// booted is the true time at which uptime was 0, moved on by any pause.
+	boots, booted atomic.Int64
+	driftPPM      int64
+	opts          Options
+	s             *Store
+}
+
+func newMachine(t *testing.T) *machine {
+	m := &machine{T: t, clock: newClock()}
+	m.opts = testOptions(vfs.NewMem(), m.clock)
+	m.opts.Now = func() time.Time { return time.Unix(m.Load()+m.wallError.Load(), 0) }
+	m.opts.Uptime = func() uptime.Reading {
+		seconds := time.Duration(m.Load() - m.booted.Load())
+		return uptime.Reading{Boot: fmt.Sprint(m.boots.Load()), Elapsed: seconds * (time.Second + time.Duration(m.driftPPM)*time.Microsecond)}
+	}
+	t.Cleanup(func() { m.s.Close() })
+	return m
+}
+
+func (m *machine) trueTime() time.Time { return m.clock.now() }
+
+// restart starts the program again, and no coordinator has spoken to it yet.
+func (m *machine) restart() {
+	if m.s != nil {
+		m.s.Close()
+	}
+	m.s = must(Open(m.opts))
+}
+
+// reboot switches the machine off for so many seconds.
+func (m *machine) reboot(off int64) {
+	if m.s != nil {
+		m.s.Close()
+	}
+	m.boots.Add(1)
+	m.booted.Store(m.Add(off))
+	m.restart()
+}
+
+// pause stops both of the machine's clocks for so many seconds.
+func (m *machine) pause(seconds int64) {
+	settle(m.s)
+	m.Add(seconds)
+	m.booted.Add(seconds)
+	m.wallError.Add(-seconds)
+}
+
+// meet has a coordinator poll the branch twice. Its clock, and the fleet's, is off by so many seconds.
+func (m *machine) meet(off int64) {
+	now := time.Unix(m.Load()+off, 0)
+	if heard, wallAgrees := m.s.HearTime(now, nil); !wallAgrees {
+		m.s.HearTime(now, &Correction{heard.Uptime.Elapsed, now})
+	}
+	settle(m.s)
+}
+
+// add sends a batch so many hours after the first midnight, and a few minutes.
+func (m *machine) add(hours int64, v uint64) {
+	m.Helper()
+	m.Store(max(m.Load()+1, at(hours)+600))
+	mustSend(m, m.s, "", 0, one("/a", v))
+}
+
+// want checks a window in hours. An end of 0 is open.
+func (m *machine) want(since, until int64, want uint64) {
+	m.Helper()
+	wantValue(m.T, m.s, "/a", at(since), min(until, 1)*at(until), want)
+}
+
+func (m *machine) wantUnknown(since int64) {
+	m.Helper()
+	wantRefusal(m.T, m.s, at(since), 0, ErrTimeUnknown)
+}
+
+func startMachine(t *testing.T, wallError int64) *machine {
+	m := newMachine(t)
+	m.wallError.Store(wallError)
+	m.reboot(0)
+	return m
+}
+
+const year = 365 * day
+
+func TestNoStepOfTheWallClockMovesABatch(t *testing.T) {
+	m := startMachine(t, 0)
+	m.meet(0)
+	for h, wrong := range []int64{0, -2 * hour, 10 * year, 0, -20 * year, 1800, 0} {
+		m.wallError.Store(wrong)
+		m.add(int64(h), 1<<h)
+		m.restart()
+	}
+	m.meet(0)
+	for h := range int64(7) {
+		m.want(h, h+1, 1<<h)
+	}
+}
+
+// A branch was off for four days, and weeks later its clock is briefly set to a time in that gap.
+func TestAStepBackIntoAnIdleGap(t *testing.T) {
+	m := startMachine(t, 0)
+	m.meet(0)
+	mustSend(t, m.s, "p", 1, one("/a", 1))
+	for d := int64(4); d < 20; d++ {
+		m.add(24*d, 100)
+		m.meet(0)
+	}
+	m.wallError.Store(at(24) - m.Load())
+	mustSend(t, m.s, "p", 1) // a shipper's heartbeat
+	m.wallError.Store(0)
+	m.add(24*19, 1)
+	m.want(24*10, 24*11, 100)
+}
+
+func TestABootWithAWrongClockIsDatedAfterwards(t *testing.T) {
+	for _, wrong := range []int64{-27*year - 1234, -5 * hour, 1234, year + 1234} {
+		m := startMachine(t, 0)
+		m.add(0, 1)
+		m.meet(0)
+		m.wallError.Store(wrong)
+		m.reboot(5 * hour)
+		m.add(5, 2)
+		m.add(8, 4)
+		m.want(0, 0, 7) // an edge from before the boot needs no clock
+		m.wantUnknown(6)
+		m.meet(0)
+		m.want(0, 1, 1)
+		m.want(1, 6, 2)
+		m.want(7, 0, 4)
+	}
+}
+
+// The wall clock is put right before any coordinator is heard, so the baselines fall on true hours.
+func TestAnUnknownTimelineFollowsTheWallClock(t *testing.T) {
+	m := startMachine(t, -27*year-1800)
+	m.add(0, 1)
+	m.wallError.Store(0)
+	m.Store(at(1) - 5)
+	mustSend(t, m.s, "", 0, one("/a", 2))
+	m.add(1, 4)
+	m.meet(0)
+	m.want(0, 1, 3)
+	m.want(1, 0, 4)
+}
+
+// A board without a clock battery resumes from the time at which it was switched off.
+func TestABootThatNeverMetACoordinatorLosesOnlyItsOwnHours(t *testing.T) {
+	m := startMachine(t, 0)
+	m.add(0, 1)
+	m.meet(0)
+	m.add(2, 2)
+	m.wallError.Store(-10 * hour)
+	m.reboot(10 * hour)
+	m.add(13, 4)
+	m.add(14, 8)
+	m.wallError.Store(0)
+	m.reboot(2 * hour)
+	m.meet(0)
+	m.add(18, 16)
+	m.want(0, 1, 1)
+	m.want(1, 17, 14)
+	m.want(17, 0, 16)
+	for h := int64(3); h <= 16; h++ {
+		m.wantUnknown(h)
+	}
+}
+
+func TestOneWrongCoordinatorMovesNothing(t *testing.T) {
+	m := startMachine(t, 0)
+	m.s.HearTime(m.trueTime().Add(5*time.Hour), nil)
+	m.add(0, 1)
+	m.wantUnknown(0)
+	m.meet(0)
+	m.add(1, 2)
+	// Not even if the wall clock has made the same mistake.
+	m.wallError.Store(5 * hour)
+	m.s.HearTime(m.opts.Now(), nil)
+	m.wantUnknown(2)
+	m.add(2, 4)
+	m.s.HearTime(m.trueTime(), nil)
+	m.want(1, 2, 2)
+	m.want(2, 0, 4)
+
+	// Nor can the two take a new boot back to before what is known.
+	m.wallError.Store(-27 * year)
+	m.reboot(hour)
+	m.s.HearTime(m.opts.Now(), nil)
+	m.add(4, 8)
+	m.meet(0)
+	m.want(1, 2, 2)
+	m.want(4, 0, 8)
+}
+
+func TestAPauseThatStopsUptimeCostsItsOwnHours(t *testing.T) {
+	m := startMachine(t, 0)
+	m.add(0, 1)
+	m.Add(100)
+	m.meet(0)
+	m.pause(5 * hour)
+	m.add(7, 2)
+	m.s.HearTime(m.trueTime(), nil)
+	m.wantUnknown(4) // before the correction
+	m.meet(0)
+	m.wantUnknown(4)
+	m.add(8, 4)
+	m.want(0, 1, 1)
+	m.want(8, 0, 4)
+}
+
+func TestDriftCountsAfterDaysWithoutACoordinator(t *testing.T) {
+	m := newMachine(t)
+	m.driftPPM = 90
+	m.reboot(0)
+	m.meet(0)
+	m.Store(at(24*20) - 100) // by uptime it is past midnight
+	mustSend(t, m.s, "", 0, one("/a", 1))
+	m.reboot(hour)
+	m.meet(0)
+	m.wantUnknown(24 * 20)
+	m.want(24*20-1, 0, 1)
+}
+
+// No design can tell when every clock agrees on a wrong time. It must do no lasting harm.
+func TestWhenEveryClockIsWrongForAWhile(t *testing.T) {
+	for _, wrong := range []int64{10 * year, -20 * year} {
+		m := newMachine(t)
+		m.opts.Retention = 10 * time.Hour
+		m.reboot(0)
+		mustSend(t, m.s, "", 0, one("/old", 7))
+		m.add(1, 1)
+		m.meet(0)
+		m.wallError.Store(wrong)
+		for h := int64(2); h < 4; h++ {
+			m.Add(1)
+			m.meet(wrong)
+			m.add(h, 2)
+		}
+		m.wallError.Store(0)
+		m.Add(1)
+		m.meet(0)
+		m.wantUnknown(3)
+		m.add(5, 4)
+		m.want(5, 0, 4)
+		wantValue(t, m.s, "/old", 0, 0, 7)
+	}
+}
+
+// testdata/format1 was written by the last release of format 1. Batch n came in
+// hour 19+n and added 2^(n-1); the third was a replay; the tenth is still in the log.
+func TestAFolderOfFormat1Opens(t *testing.T) {
+	files := image{}
+	for _, entry := range must(os.ReadDir("testdata/format1")) {
+		files[entry.Name()] = must(os.ReadFile("testdata/format1/" + entry.Name()))
+	}
+	m := newMachine(t)
+	m.opts.FS = newDisk(files)
+	if report, err := Verify(m.opts.FS, testDir); err != nil || report.Seq != 10 {
+		t.Fatalf("got %+v, %v", report, err)
+	}
+	check := func() {
+		t.Helper()
+		m.want(20, 21, 1)
+		wantRefusal(t, m.s, at(21), at(22), ErrWindowLost)
+		wantRefusal(t, m.s, at(22), 0, ErrWindowLost)
+		for h := int64(23); h <= 29; h++ {
+			m.want(h, h+1, 1<<(h-20))
+		}
+		wantValue(t, m.s, "/b", 0, 0, 1)
+	}
+	m.Store(at(30))
+	m.reboot(0)
+	check()
+	m.add(31, 1<<11)
+	m.meet(0)
+	var archive bytes.Buffer
+	wantError(t, m.s.Backup(t.Context(), &archive), nil)
+	m.s.Close()
+	m.opts.FS = vfs.NewMem()
+	must(Restore(m.opts.FS, testDir, &archive))
+	m.reboot(0)
+	m.meet(0)
+	check()
+}

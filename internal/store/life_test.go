@@ -1,0 +1,371 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+var (
+	lives    = flag.Int("lives", 6, "how many branches TestWholeLives follows")
+	lifeDays = flag.Int64("days", 45, "how many days each of them lives")
+	lifeSeed = flag.Uint64("life", 1, "the seed of the first")
+)
+
+const day = hoursPerDay * hour
+
+// edgeError is how near to an edge a batch may fall on either side of it: the
+// tolerance once for an agreement, and once for drift.
+const edgeError = 60
+
+// TestWholeLives follows branches through opening hours, outages, clock faults,
+// lost disks and changed settings. Every window must be right or refused, none may
+// be refused without a cause, and the folder and the keys must stay bounded.
+func TestWholeLives(t *testing.T) {
+	var mu sync.Mutex
+	counts := map[string]int{}
+	t.Cleanup(func() { t.Logf("%.1f branch-years: %v", float64(int64(*lives)**lifeDays)/365, counts) })
+	for n := range uint64(*lives) {
+		t.Run(fmt.Sprint("life=", *lifeSeed+n), func(t *testing.T) {
+			t.Parallel()
+			l := newLife(t, *lifeSeed+n)
+			defer func() { l.s.Close() }()
+			for end := l.Load() + *lifeDays*day; l.Load() < end; {
+				l.step()
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for what, n := range l.counts {
+				if counts[what] += n; what == mostBaselines || what == mostFiles {
+					counts[what] = max(counts[what]-n, n)
+				}
+			}
+		})
+	}
+}
+
+const mostBaselines, mostFiles = "most baselines", "most files"
+
+// A sent batch adds its value to "/hot", and to a key of its own.
+type sent struct {
+	key   string
+	value uint64
+	// first is when it first arrived, and last when it was last replayed.
+	first, last int64
+}
+
+type life struct {
+	*machine
+	rng *rand.Rand
+	// The shop is open so many hours a day, and may switch the machine off at night.
+	opens, hoursOpen int64
+	offAtNight       bool
+	// One step in faultEvery has a fault.
+	faultEvery int
+	// The link is down until linkUp, and the wall clock wrong until wallRight.
+	linkUp, wallRight int64
+
+	// The model: the batches on the disk, and when those arrived that are lost for good.
+	disk      []sent
+	lost      []int64
+	backup    []byte
+	backupSeq int
+
+	// A fault that can cost windows sets doubtful, until the next contact with a
+	// coordinator. No window that starts after calmSince may be refused.
+	doubtful, contacted    bool
+	calmSince, lastContact int64
+	counts                 map[string]int
+}
+
+func newLife(t *testing.T, seed uint64) *life {
+	rng := rand.New(rand.NewPCG(seed, 7))
+	l := &life{
+		machine: newMachine(t), rng: rng, counts: map[string]int{}, opens: rng.Int64N(24), hoursOpen: pick[int64](rng, 3, 8, 12, 24),
+		offAtNight: rng.IntN(2) == 0, faultEvery: pick(rng, 8, 40, 400),
+	}
+	l.driftPPM = pick[int64](rng, 0, -50, 20, 50)
+	l.opts.limits, l.opts.Retention = defaultLimits, l.someRetention()*pick[time.Duration](rng, 0, 1, 1)
+	l.lastContact = l.Load()
+	if rng.IntN(3) == 0 {
+		l.wrongWall()
+		l.linkUp = l.Load() + rng.Int64N(2*day)
+	}
+	l.reboot(0)
+	return l
+}
+
+func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
+
+func (l *life) someRetention() time.Duration {
+	return pick[time.Duration](l.rng, 3, 46, 47, 7*24, 35*24, 90*24) * time.Hour
+}
+
+// someError is that of a wrong clock. No two are the same.
+func (l *life) someError() int64 {
+	size := pick[int64](l.rng, 1000, hour, 4*day, 400*day, 24*365*day)
+	return pick[int64](l.rng, -1, 1) * (size + l.rng.Int64N(size))
+}
+
+func (l *life) wrongWall() {
+	l.wallError.Store(l.someError())
+	l.wallRight = l.Load() + pick[int64](l.rng, 100, hour, 3*day, 30*day)
+}
+
+// pass lets time go by, if only for a second, so that no two things happen at once.
+func (l *life) pass(seconds int64) {
+	if l.Add(1+seconds) >= l.wallRight {
+		l.wallError.Store(0)
+	}
+}
+
+func (l *life) reboot(off int64) {
+	l.doubtful = l.doubtful || !l.contacted && l.s != nil
+	l.machine.reboot(off)
+	l.doubtful, l.contacted = l.doubtful || l.wallError.Load() != 0, false
+	l.pass(0)
+}
+
+// contact has a coordinator with a right clock poll the branch, if the link is up.
+func (l *life) contact() bool {
+	if l.Load() < l.linkUp {
+		return false
+	}
+	l.meet(0)
+	// Over days without a coordinator, uptime may drift too far.
+	if l.doubtful || l.Load()-l.lastContact > 3*day {
+		l.calmSince = l.Load() + 2*edgeError
+	}
+	l.doubtful, l.contacted, l.lastContact = false, true, l.Load()
+	l.pass(0)
+	return true
+}
+
+func (l *life) step() {
+	l.pass(l.rng.Int64N(pick[int64](l.rng, 100, 3*hour)))
+	if sinceOpening := (l.Load() - l.opens*hour) % day; sinceOpening >= l.hoursOpen*hour {
+		if l.offAtNight {
+			l.reboot(day - sinceOpening)
+		} else {
+			l.pass(day - sinceOpening)
+		}
+	}
+	if l.rng.IntN(l.faultEvery) == 0 {
+		l.fault()
+	}
+	b := sent{fmt.Sprint("/once/", l.Load()), 1 + l.rng.Uint64N(1000), l.Load(), l.Load()}
+	l.deliver(b)
+	l.pass(0)
+	if l.contact() {
+		l.askWindows(true)
+		l.askAll()
+		l.checkSize()
+	}
+}
+
+func (l *life) deliver(b sent) {
+	b.last = l.Load()
+	l.disk = append(l.disk, b)
+	mustSend(l, l.s, "p", uint64(len(l.disk)), one("/hot", b.value), one(b.key, b.value))
+}
+
+func (l *life) fault() {
+	kind := pick(l.rng, "outage", "outage", "restart", "reboot", "reboot", "boot with a wrong clock", "clock step", "clock step",
+		"suspend", "pause", "wrong coordinator", "backup", "backup", "restore", "wipe", "retention")
+	l.counts["fault: "+kind]++
+	someTime := l.rng.Int64N(pick[int64](l.rng, hour, day, 10*day))
+	switch kind {
+	case "outage":
+		l.linkUp = l.Load() + someTime
+	case "restart":
+		l.restart()
+	case "boot with a wrong clock":
+		l.wrongWall()
+		l.wallRight += someTime
+		l.reboot(someTime)
+	case "reboot":
+		l.reboot(someTime)
+	case "clock step":
+		l.wrongWall()
+		l.doubtful = l.doubtful || !l.contacted
+	case "suspend": // uptime counts it, and the wall clock may not
+		l.pass(someTime)
+		l.wallError.Add(-someTime - 1000)
+		l.wallRight, l.doubtful = max(l.wallRight, l.Load()+hour), l.doubtful || !l.contacted
+	case "pause": // a virtual machine's, which stops uptime too
+		if l.contact() {
+			l.pause(someTime + 1000)
+			l.wallRight, l.doubtful = l.Load()+hour, true
+			l.deliver(sent{fmt.Sprint("/paused/", l.Load()), 1, l.Load(), l.Load()})
+			l.s.HearTime(l.trueTime(), nil)
+			l.askWindows(false)
+			l.pass(0)
+			l.contact()
+		}
+	case "wrong coordinator":
+		l.s.HearTime(l.trueTime().Add(time.Duration(l.someError())*time.Second), nil)
+		l.askWindows(false)
+	case "backup":
+		var archive bytes.Buffer
+		wantError(l.T, l.s.Backup(l.Context(), &archive), nil)
+		l.backup, l.backupSeq = archive.Bytes(), len(l.disk)
+	case "wipe":
+		l.backup, l.backupSeq = nil, 0
+		l.loseDisk(someTime)
+	case "restore":
+		l.loseDisk(someTime)
+	case "retention":
+		l.opts.Retention, l.doubtful = l.someRetention(), true
+		l.restart()
+	}
+	l.pass(0)
+}
+
+// loseDisk goes back to the backup, or to nothing, and then replays the rest or accepts its loss.
+func (l *life) loseDisk(off int64) {
+	l.s.Close()
+	l.opts.FS = vfs.NewMem()
+	if l.backup != nil {
+		_, err := Restore(l.opts.FS, l.opts.Dir, bytes.NewReader(l.backup))
+		wantError(l.T, err, nil)
+	}
+	l.reboot(off)
+	missing := slices.Clone(l.disk[l.backupSeq:])
+	wantError(l.T, l.s.Owe(map[string]uint64{"p": uint64(len(l.disk))}), nil)
+	l.disk, l.doubtful = l.disk[:l.backupSeq], true
+	// A disk that had lost batches for good before this one has no record of that either.
+	wantError(l.T, l.s.Owe(map[string]uint64{"gone": uint64(min(len(l.lost), 1))}), nil)
+	replay := l.rng.IntN(2) == 0
+	for _, b := range missing {
+		if replay {
+			l.deliver(b)
+		} else {
+			l.lost = append(l.lost, b.first)
+		}
+	}
+	l.pass(l.rng.Int64N(hour))
+	wantError(l.T, l.s.AcceptLoss(), nil)
+}
+
+// askWindows asks about the last hours and the last midnights.
+func (l *life) askWindows(mustAnswer bool) {
+	p := l.s.Pin()
+	defer p.Close()
+	for _, kept := range []struct{ step, count int64 }{{hour, hourlyBaselines}, {day, dailyBaselines}} {
+		// Some are from further back than is kept.
+		back := l.rng.Int64N(pick(l.rng, 4, kept.count, 2*kept.count))
+		sel := item.Selection{Since: (l.Load()/kept.step - back) * kept.step}
+		if l.rng.IntN(2) == 0 {
+			sel.Until = sel.Since + (1+l.rng.Int64N(back+2))*kept.step
+		}
+		owed := mustAnswer && sel.Since > l.calmSince && back < kept.count &&
+			(l.opts.Retention == 0 || sel.Since >= OldestKept(l.trueTime(), time.Hour, l.opts.Retention))
+		table, err := p.Select(sel)
+		switch {
+		case err == nil:
+			l.counts["windows right"]++
+			l.checkWindow(sel, table)
+		case owed || !errors.Is(err, ErrWindowLost) && !errors.Is(err, ErrWindowNotKept) && !errors.Is(err, ErrTimeUnknown):
+			l.Fatalf("at %d, %+v is refused without a cause since %d: %v\n%+v", l.Load(), sel, l.calmSince, err, p.ledger)
+		case errors.Is(err, ErrTimeUnknown):
+			l.counts["windows refused for the time"]++
+		default:
+			l.counts["windows lost or not kept"]++
+		}
+		if owed {
+			l.counts["windows that had to be answered"]++
+		}
+	}
+}
+
+func (l *life) checkWindow(sel item.Selection, table *Table) {
+	// within reports whether a time is in the window with its edges moved inwards.
+	within := func(t, margin int64) bool {
+		return t >= sel.Since+margin && (sel.Until == 0 || t < sel.Until-margin)
+	}
+	for i, b := range l.disk {
+		counted := uint64(i) >= table.SinceSeq() && uint64(i) < table.Seq()
+		if counted && !within(b.first, -edgeError) || !counted && within(b.first, edgeError) {
+			l.Fatalf("at %d, %+v has batches %d to %d, but batch %d came at %d\n%+v",
+				l.Load(), sel, table.SinceSeq()+1, table.Seq(), i+1, b.first, table.snapshot.ledger)
+		}
+	}
+	if i := slices.IndexFunc(l.lost, func(t int64) bool { return within(t, edgeError) }); i >= 0 {
+		l.Fatalf("%+v is answered without the batch of %d", sel, l.lost[i])
+	}
+	// Reading a baseline is most of a step's cost.
+	if l.rng.IntN(4) == 0 {
+		l.checkValues(table)
+	}
+}
+
+func (l *life) checkValues(table *Table) {
+	var sum uint64
+	covered := l.disk[table.SinceSeq():table.Seq()]
+	for _, b := range covered {
+		sum += b.value
+	}
+	if got := table.Value(testSecret.ID([]byte("/hot"))); got != sum || table.Total() != float64(2*sum) {
+		l.Fatalf("batches %d to %d add up to %d and %v, want %d and twice that (%v)", table.SinceSeq()+1, table.Seq(), got, table.Total(), sum, table.Err())
+	}
+	if len(covered) > 0 {
+		b := pick(l.rng, covered[0], pick(l.rng, covered...))
+		if key, _ := table.Key(testSecret.ID([]byte(b.key))); key != b.key {
+			l.Fatalf("%s is forgotten too soon (%v)", b.key, table.Err())
+		}
+	}
+}
+
+// askAll asks without a window, which must always be answered.
+func (l *life) askAll() {
+	p := l.s.Pin()
+	defer p.Close()
+	table, err := p.Select(item.Selection{})
+	if err != nil || p.Behind() || table.Seq() != uint64(len(l.disk)) || l.opts.Retention == 0 && table.SinceSeq() != 0 {
+		l.Fatalf("a question without a window: %+v, %v", table, err)
+	}
+	l.counts["questions without a window"]++
+	if start := OldestKept(l.trueTime(), time.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && l.Load()%hour > edgeError && l.Load()%hour < hour-edgeError {
+		l.checkWindow(item.Selection{Since: start}, table)
+	} else if l.rng.IntN(4) == 0 {
+		l.checkValues(table)
+	}
+}
+
+func (l *life) checkSize() {
+	baselines, files := len(l.s.ledger.Baselines), len(must(l.opts.FS.List(l.opts.Dir)))
+	l.counts[mostBaselines], l.counts[mostFiles] = max(l.counts[mostBaselines], baselines), max(l.counts[mostFiles], files)
+	retention := int64(l.opts.Retention / time.Second)
+	// After a fault a midnight's baseline may build on others, which then stay as long as it does.
+	most := hourlyBaselines + max(dailyBaselines, int(retention/day)) + 6*longestChain
+	if baselines > most || files > most+l.opts.limits.keyFiles+10 || len(l.s.ledger.Losses) > maxLosses {
+		l.Fatalf("%d baselines and %d files\n%+v", baselines, files, l.s.ledger)
+	}
+	if retention == 0 {
+		return
+	}
+	// A fault can leave no baseline at which to put the horizon, and holds it back for as long as the fault lasted.
+	oldest := l.Load() - retention - 2*day
+	if oldest-day < l.calmSince {
+		oldest -= 120 * day
+	}
+	recent := len(l.disk)
+	for _, b := range l.disk {
+		if b.last < oldest {
+			recent--
+		}
+	}
+	if keys := l.s.Health().Keys; keys > recent+1 {
+		l.Fatalf("it holds %d keys, and %d came since %d\n%+v", keys, recent+1, oldest, l.s.ledger)
+	}
+}

@@ -1,0 +1,185 @@
+package store
+
+// The timeline. A batch's time is never read from the wall clock, which anyone
+// can set. It is the machine's uptime plus an offset, and the ledger records
+// each change of that offset.
+//
+// After a boot the offset is only the wall clock's word, and times are
+// provisional: they say where to make baselines, and no window rests on them.
+// They become final when two independent clocks agree on the offset (clock.go).
+// Uptime is right about differences, so moving every provisional time by the
+// change of the offset makes them all true, however wrong the wall clock was.
+//
+// Each time in the ledger is a bound: the latest, or the earliest, at which
+// something can have happened. When knowledge is lost, as when a machine boots
+// again before anyone has told it the time, the bounds move apart. A window is
+// served only if each of its edges lies between two batches for certain.
+
+import (
+	"iter"
+	"strconv"
+	"strings"
+)
+
+// driftRatio bounds the error of uptime: one second in so many, which is twice what a cheap crystal makes.
+const driftRatio = 10_000
+
+// A moment is a time in Unix seconds.
+type moment struct {
+	unix        int64
+	provisional bool
+}
+
+// MarshalJSON writes a number, or for a provisional moment a string with "~" before the number.
+func (m moment) MarshalJSON() ([]byte, error) {
+	text := strconv.FormatInt(m.unix, 10)
+	if m.provisional {
+		text = `"~` + text + `"`
+	}
+	return []byte(text), nil
+}
+
+// UnmarshalJSON reads what MarshalJSON writes.
+func (m *moment) UnmarshalJSON(text []byte) (err error) {
+	digits, provisional := strings.CutPrefix(strings.Trim(string(text), `"`), "~")
+	m.unix, err = strconv.ParseInt(digits, 10, 64)
+	m.provisional = provisional
+	return err
+}
+
+// A timeline turns the uptime of one boot into times.
+type timeline struct {
+	// Boot is empty only before the first event of format 2.
+	Boot         string `json:"boot"`
+	OffsetMillis int64  `json:"offset_millis"`
+	// BootSeq batches had arrived before the boot.
+	BootSeq uint64 `json:"boot_seq,omitempty"`
+	// Known is set once two clocks have agreed on the offset.
+	Known bool `json:"known,omitempty"`
+	// Agreed is the time of the last agreement, in this boot or an earlier one.
+	// Every batch that is logged after it arrived after it.
+	Agreed int64 `json:"agreed,omitempty"`
+	// Settles is a day after an agreement contradicted an earlier one. Until then
+	// either may be the wrong one, so no time becomes final and no key is forgotten.
+	Settles int64 `json:"settles,omitempty"`
+}
+
+// A clockChange gives the timeline a new offset.
+type clockChange struct {
+	// Boot is set if the machine has started again.
+	Boot         string `json:"boot,omitempty"`
+	OffsetMillis int64  `json:"offset_millis"`
+	// Agreed is when two clocks agreed on the offset, or 0 if it is the wall clock's word.
+	Agreed int64 `json:"agreed,omitempty"`
+	// Hour is the fleet's, in seconds. The tolerance follows from it.
+	Hour int64 `json:"hour"`
+}
+
+// stamp returns the moment of an entry that was logged at a time.
+func (l *ledger) stamp(at int64) moment { return moment{at, l.Timeline.Boot != ""} }
+
+// moments yields each time in an unpublished ledger, and whether it is a latest time or an earliest.
+func (l *ledger) moments() iter.Seq2[*moment, bool] {
+	return func(yield func(*moment, bool) bool) {
+		more := yield(&l.LastBatch, true)
+		for i := range l.Baselines {
+			more = more && yield(&l.Baselines[i].After, true) && yield(&l.Baselines[i].Through, false)
+		}
+		for i := range l.Losses {
+			more = more && yield(&l.Losses[i].To, true)
+		}
+	}
+}
+
+func (l *ledger) hasProvisional() bool {
+	for m := range l.moments() {
+		if m.provisional {
+			return true
+		}
+	}
+	return false
+}
+
+// widen moves a bound outwards.
+func (m *moment) widen(latest bool, seconds int64) {
+	if latest {
+		m.unix += seconds
+	} else {
+		m.unix -= seconds
+	}
+}
+
+// allowForDrift widens a time that was read so long before or after an agreement that uptime may have strayed.
+func (m *moment) allowForDrift(latest bool, agreed, tolerance int64) {
+	if drift := abs(m.unix-agreed) / driftRatio; drift > tolerance {
+		m.widen(latest, drift)
+	}
+}
+
+func abs(n int64) int64 { return max(n, -n) }
+
+// endBoot settles the times of a boot that is over, since no agreement can reach them now.
+func (l *ledger) endBoot(now, tolerance int64) {
+	t := l.Timeline
+	for m, latest := range l.moments() {
+		switch {
+		case !m.provisional:
+		case t.Known:
+			m.provisional = false
+			m.allowForDrift(latest, t.Agreed, tolerance)
+		case latest: // all that is known is that it was before this boot, and after the last agreement
+			m.unix = now
+		default:
+			*m = moment{unix: t.Agreed}
+		}
+	}
+}
+
+// changeClock applies a change that was logged at the time now, by the new offset.
+func (l *ledger) changeClock(c *clockChange, now int64) {
+	t, tolerance := &l.Timeline, toleranceSeconds(c.Hour)
+	if c.Boot != "" {
+		l.endBoot(now, tolerance)
+		*t = timeline{Boot: c.Boot, OffsetMillis: c.OffsetMillis, BootSeq: l.Seq, Agreed: t.Agreed}
+		return
+	}
+	var step int64
+	if change := c.OffsetMillis - t.OffsetMillis; abs(change) > 1000*tolerance {
+		step = change / 1000
+	}
+	for m, latest := range l.moments() {
+		switch {
+		case !m.provisional:
+		case !t.Known:
+			if m.unix += step; c.Agreed != 0 {
+				m.allowForDrift(latest, c.Agreed, tolerance)
+			}
+		case latest == (step > 0):
+			// Uptime stood still or strayed, at some time since the last agreement.
+			m.unix += step
+		}
+	}
+	if t.OffsetMillis = c.OffsetMillis; c.Agreed == 0 {
+		return
+	}
+
+	contradicted := t.Known && step != 0
+	for m, latest := range l.moments() {
+		if m.unix <= now+tolerance {
+			continue
+		}
+		// A time in the future was wrong by an unknown amount.
+		if contradicted = contradicted || !m.provisional; latest {
+			*m = moment{now, true}
+		} else {
+			*m = moment{}
+		}
+	}
+	if contradicted {
+		t.Settles = now + hoursPerDay*c.Hour
+	}
+	t.Known, t.Agreed = true, c.Agreed
+	for m := range l.moments() {
+		m.provisional = m.provisional && (m.unix >= c.Agreed || c.Agreed < t.Settles)
+	}
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// OldestKept returns where the retention of a fleet with this hour starts at the time now, in Unix seconds.
+func OldestKept(now time.Time, hour, retention time.Duration) int64 {
+	return oldestKept(now.Unix(), int64(hour/time.Second), int64(retention/time.Second))
+}
+
+func oldestKept(now, hour, retention int64) int64 {
+	step := hour
+	if retention > (hourlyBaselines-2)*hour {
+		step *= hoursPerDay
+	}
+	return max(now-retention, 0) / step * step
+}
+
+// window returns the batches that a selection covers: since+1 to until.
+func (p *Snapshot) window(sel item.Selection) (since, until uint64, err error) {
+	l := p.ledger
+	if !sel.Windowed() {
+		return p.keptSince(), l.Seq, nil
+	}
+	until = l.Seq
+	var untilErr error
+	if sel.Since != 0 || l.Horizon > 0 {
+		since, err = p.seqAt(sel.Since)
+	}
+	if sel.Until != 0 {
+		until, untilErr = p.seqAt(sel.Until)
+	}
+	if err == nil {
+		err = untilErr
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	for _, lost := range l.Losses {
+		endsBefore := sel.Until != 0 && until < lost.FromSeq
+		startsAfter := !lost.Ongoing && sel.Since > lost.To.unix
+		switch {
+		case endsBefore:
+		case !startsAfter:
+			return 0, 0, ErrWindowLost
+		case lost.To.provisional && !p.confirmed:
+			return 0, 0, ErrTimeUnknown
+		}
+	}
+	return min(since, until), until, nil
+}
+
+// keptSince returns the last batch before those that a question without a window
+// covers. It cannot fail: if no baseline stands at the start of the retention, the
+// question starts at the one before, or at the oldest that there is.
+func (p *Snapshot) keptSince() uint64 {
+	l, opts := p.ledger, &p.store.opts
+	if opts.Retention == 0 {
+		return 0
+	}
+	now := p.takenAt
+	if !p.confirmed {
+		now = time.Unix(l.Timeline.Agreed, 0)
+	}
+	return l.lastBefore(OldestKept(now, opts.Hour, opts.Retention), p.confirmed)
+}
+
+// lastBefore returns the newest baseline, or else the present seq, that holds only
+// batches from before a time. It is never before the horizon.
+func (l *ledger) lastBefore(t int64, trustProvisional bool) uint64 {
+	before := func(m moment) bool { return m.unix < t && (trustProvisional || !m.provisional) }
+	if before(l.LastBatch) {
+		return l.Seq
+	}
+	for _, b := range slices.Backward(l.Baselines) {
+		if before(b.After) {
+			return max(b.Seq, l.Horizon)
+		}
+	}
+	return l.Horizon
+}
+
+// seqAt returns how many batches had arrived before a time.
+func (p *Snapshot) seqAt(t int64) (uint64, error) {
+	l, hour := p.ledger, p.store.hourSeconds()
+	trusted := func(m moment) bool { return p.confirmed || !m.provisional }
+	if t%hour == 0 {
+		if t > l.LastBatch.unix && trusted(l.LastBatch) {
+			return l.Seq, nil
+		}
+		for _, b := range l.Baselines {
+			if b.Seq >= l.Horizon && b.After.unix < t && t <= b.Through.unix && trusted(b.After) && trusted(b.Through) {
+				return b.Seq, nil
+			}
+		}
+	}
+	edge := time.Unix(t, 0).UTC().Format(time.RFC3339)
+	// A baseline would be kept for so recent an hour, had the branch known where to make it.
+	horizon, _ := l.baselineAt(l.Horizon)
+	recent := t%hour == 0 && t > max(p.takenAt.Unix()-hourlyBaselines*hour, horizon.After.unix)
+	if !p.confirmed || recent {
+		return 0, fmt.Errorf("%w: it cannot tell which batches came before %s", ErrTimeUnknown, edge)
+	}
+	return 0, fmt.Errorf("%w: it has no baseline at %s; it makes one each %v, and keeps %d of them and those at midnight UTC",
+		ErrWindowNotKept, edge, p.store.opts.Hour, hourlyBaselines)
+}
