@@ -60,6 +60,8 @@ func (a agreement) unix() int64 { return (a.uptimeMillis + a.offsetMillis) / 100
 // hearing is what coordinators have said of the time. Store.mu guards it.
 type hearing struct {
 	newest agreement
+	// measuredAt is the uptime at which its offset was measured, and not just found to be near enough.
+	measuredAt int64
 	// confirmed is set while the last coordinator to speak agreed with newest.
 	confirmed bool
 	// due asks the committer for a group. It was last set at the uptime askedAt.
@@ -92,16 +94,16 @@ func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgr
 	r, l, h := s.readClocks(), s.ledger, &s.hearing
 	up, boot := r.uptimeMillis(), r.Uptime.Boot
 	if h.newest.boot != boot || h.newest.uptimeMillis > up+1000*s.tolerance() {
-		h.newest = agreement{}
+		h.newest, h.measuredAt = agreement{}, 0
 	}
 	known := l.Timeline.Known && s.follows(l, r)
 	offset, agreed := l.Timeline.OffsetMillis, known
 	if h.newest.boot != "" {
 		offset, agreed = h.newest.offsetMillis, true
 	}
-	if c != nil && c.Uptime <= r.Uptime.Elapsed && (h.newest.boot == "" || c.Uptime.Milliseconds() > h.newest.uptimeMillis) {
-		offset, agreed = c.Time.UnixMilli()-c.Uptime.Milliseconds(), true
-		h.newest = agreement{boot, c.Uptime.Milliseconds(), offset}
+	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Milliseconds() >= h.measuredAt {
+		offset, agreed, h.measuredAt = c.Time.UnixMilli()-c.Uptime.Milliseconds(), true, c.Uptime.Milliseconds()
+		h.newest = agreement{boot, max(h.measuredAt, h.newest.uptimeMillis), offset}
 	}
 	// The wall clock is the more precise, since a request takes time to arrive.
 	wallAgrees = s.agree(r.Wall.UnixMilli(), sent.UnixMilli())
@@ -111,7 +113,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgr
 		wallAgrees = wallAgrees && r.Wall.Unix() >= l.Timeline.Agreed-s.tolerance()
 	}
 	if wallAgrees {
-		offset = r.wallOffset()
+		offset, h.measuredAt = r.wallOffset(), up
 	}
 	if h.confirmed = wallAgrees || agreed && s.agree(up+offset, sent.UnixMilli()); h.confirmed {
 		h.newest = agreement{boot, up, offset}
@@ -182,14 +184,21 @@ func (g *group) keepTime() {
 	g.now, g.ended = g.boundary.stamp(g.now, g.tolerance())
 }
 
-// timeAt returns the time by the published timeline, and whether a coordinator
-// has just confirmed it. The caller holds s.mu.
-func (s *Store) timeAt(r ClockReading) (_ time.Time, confirmed bool) {
-	t, h := s.ledger.Timeline, s.hearing
+// now returns the time by the published timeline if that is known, and else by
+// the wall clock. The caller holds s.mu.
+func (s *Store) now() (_ time.Time, known bool) {
+	r, t := s.readClocks(), s.ledger.Timeline
 	if !t.Known || !s.follows(s.ledger, r) {
 		return r.Wall, false
 	}
-	return time.UnixMilli(r.uptimeMillis() + t.OffsetMillis), h.confirmed && h.newest.boot == t.Boot && s.agree(h.newest.offsetMillis, t.OffsetMillis)
+	return time.UnixMilli(r.uptimeMillis() + t.OffsetMillis), true
+}
+
+// confirmed reports whether the last coordinator to speak agreed with the
+// published timeline. The caller holds s.mu.
+func (s *Store) confirmed() bool {
+	t, h := s.ledger.Timeline, s.hearing
+	return h.confirmed && h.newest.boot == t.Boot && s.agree(h.newest.offsetMillis, t.OffsetMillis)
 }
 
 // boundaryPatience is how long a pin waits for the last sync of the hour before.

@@ -100,6 +100,7 @@ type Snapshot struct {
 	store      *Store
 	ledger     *ledger
 	takenAt    time.Time
+	known bool // takenAt is by a known timeline
 	confirmed  bool // a coordinator has just agreed with the timeline, so its provisional times hold
 	doubted    bool
 	slots      uint32
@@ -117,7 +118,7 @@ type Snapshot struct {
 func (s *Store) Pin() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, _ := s.timeAt(s.readClocks())
+	now, known := s.now()
 	if ending := s.boundary.show(now.Unix(), s.hourSeconds()); ending != nil {
 		s.mu.Unlock()
 		select {
@@ -127,7 +128,7 @@ func (s *Store) Pin() *Snapshot {
 		s.mu.Lock()
 	}
 	p := s.pinLocked(now, false)
-	_, p.confirmed = s.timeAt(s.readClocks())
+	p.known, p.confirmed = known, known && s.confirmed()
 	return p
 }
 

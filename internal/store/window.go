@@ -64,10 +64,10 @@ func (p *Snapshot) keptSince() uint64 {
 		return 0
 	}
 	now := p.takenAt
-	if !p.confirmed {
+	if !p.known {
 		now = time.Unix(l.Timeline.Agreed, 0)
 	}
-	return l.lastBefore(OldestKept(now, opts.Hour, opts.Retention), p.confirmed)
+	return l.lastBefore(OldestKept(now, opts.Hour, opts.Retention), p.known)
 }
 
 // lastBefore returns the newest baseline, or else the present seq, that holds only

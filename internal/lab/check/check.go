@@ -48,7 +48,7 @@ type Config struct {
 	Faults, Answers int
 	// Kinds are the faults to draw from. Nil means all.
 	Kinds []Kind
-	// Forgetful gives the fleet a retention, so that every question is about a window.
+	// Forgetful gives the fleet a retention, so that branches forget keys.
 	Forgetful bool
 	Logger    *slog.Logger
 }
@@ -184,8 +184,8 @@ func (r *run) storm(ctx context.Context) {
 func (r *run) recover(ctx context.Context) bool {
 	for c := range r.fleet.Coordinators {
 		for _, question := range []func() client.Question{
-			func() client.Question { return client.Question{Where: r.whole()} },
-			func() client.Question { return client.Question{Where: r.whole(), Plan: "tput", Wait: patience / 2} },
+			func() client.Question { return client.Question{} },
+			func() client.Question { return client.Question{Plan: "tput", Wait: patience / 2} },
 			func() client.Question { return client.Question{Where: r.steady(), Since: hoursAgo(1)} },
 		} {
 			if !r.awaitExact(ctx, c, question) {
@@ -204,14 +204,6 @@ func (r *run) steady() (where []string) {
 		}
 	}
 	return where
-}
-
-// whole selects the branches that must be able to answer a question that names no window.
-func (r *run) whole() []string {
-	if r.Forgetful {
-		return r.steady()
-	}
-	return nil
 }
 
 func (r *run) awaitExact(ctx context.Context, coordinator int, question func() client.Question) bool {

@@ -72,6 +72,9 @@ type reading struct {
 	missing  bool
 	// since and until are the answer's window.
 	since, until time.Time
+	// mayStartEarly is set if the question has no window, and the branch has had a
+	// wrong clock or another disk. All that it keeps may then be more than the retention.
+	mayStartEarly bool
 	// The answer counts what is in one of ends and not in one of starts.
 	starts, ends []Progress
 }

@@ -43,13 +43,13 @@ func (j *judge) exchange(i int) []*reading {
 }
 
 // outOfReach reports whether a question was fairly refused, because an edge of
-// its window is older than the hourly marks of some branch, by that branch's clock.
+// its window is older than the hourly baselines of some branch, by that branch's clock.
 func (j *judge) outOfReach(x *Exchange) bool {
 	if !strings.HasSuffix(x.Failure, "(HTTP 400)") {
 		return false
 	}
 	edge, kept := cmp.Or(x.Question.Since, x.Question.Until), leap
-	if j.Forgetful {
+	if j.Forgetful && !edge.IsZero() {
 		edge, kept = cmp.Or(x.Question.Since, x.Sent.Add(-retention)), retention+hour
 	}
 	asked := slices.Concat(selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1))
@@ -100,8 +100,12 @@ func (j *judge) windowUsed(i int) {
 	since, until := x.window()
 	right := since.Equal(x.Question.Since)
 	if j.Forgetful && x.Question.Since.IsZero() {
-		// The coordinator chooses the start by its own clock, which is true unless it is under a fault.
-		right = !since.IsZero() && !since.After(x.Received.Add(-retention))
+		start := since
+		if x.Question.Until.IsZero() && since.IsZero() {
+			start = x.keptSince()
+		}
+		// The coordinator names the start by its own clock, which is true unless it is under a fault.
+		right = !start.IsZero() && !start.After(x.Received.Add(-retention))
 		for c := range j.Coordinators {
 			right = right || j.troubled(node{coordinatorPart, c}, x.Sent, x.Received, wrongClock)
 		}
@@ -122,6 +126,11 @@ func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
 	}
 	if !j.ofExchange(i, OneSnapshot, len(r.ends) > 0, "%s never was at seq %d in epoch %s", name, snapshot.Seq, snapshot.Epoch) {
 		return nil
+	}
+	if j.Forgetful && r.since.IsZero() {
+		// Each branch answers from where the retention started when it took its snapshot.
+		r.since, r.SinceSeq = snapshot.TakenAt.Add(-retention).Truncate(hour), cmp.Or(r.SinceSeq, new(uint64))
+		r.mayStartEarly = r.life.disk.parent != nil || r.life.slowest != 0 || r.life.fastest != 0
 	}
 	if !r.since.IsZero() && !j.ofExchange(i, Windows, r.SinceSeq != nil, "%s has no since_seq", name) {
 		return nil

@@ -182,6 +182,9 @@ func (j *judge) windows(branch int, readings []*reading) {
 		}
 		if !since.IsZero() {
 			mayFrom, mustFrom = times.ackedBefore(early(since)), times.sentBefore(late(since))
+			if r.mayStartEarly {
+				mayFrom = Progress{}
+			}
 			// A snapshot with batches in the window is not from before it, even if the clock has since gone back.
 			if r.missing && *r.SinceSeq == r.Seq {
 				j.ofReading(r, Windows, !r.TakenAt.Before(since), "a snapshot from %v before the window bounds it", since.Sub(r.TakenAt))
@@ -213,7 +216,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 			}
 			j.ofReading(r, Windows, seq == was, "hour %d begins after seq %d, and in exchange %d after seq %d", e.unix, seq, first.exchange, was)
 		}
-		if !since.IsZero() && *r.SinceSeq < r.Seq {
+		if !since.IsZero() && *r.SinceSeq < r.Seq && !r.mayStartEarly {
 			agree(since, *r.SinceSeq)
 		}
 		if !until.IsZero() && !r.missing && r.Seq < r.life.ackedBefore(r.oldest()).seq() {
@@ -230,7 +233,7 @@ func (j *judge) countedOnce(readings []*reading) {
 	claims := map[*history][]claim{}
 	for _, r := range readings {
 		since, until := r.since, r.until
-		if r.SinceSeq == nil {
+		if r.SinceSeq == nil || r.mayStartEarly {
 			continue
 		}
 		bySeq := claims[r.life.disk]

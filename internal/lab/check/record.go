@@ -114,6 +114,14 @@ func (x *Exchange) window() (since, until time.Time) {
 	return *cmp.Or(x.Answer.Since, from), *cmp.Or(x.Answer.Until, to)
 }
 
+// keptSince returns where the answer says that the retention starts, or the zero time.
+func (x *Exchange) keptSince() time.Time {
+	if x.Item != nil {
+		return *cmp.Or(x.Item.KeptSince, new(time.Time))
+	}
+	return *cmp.Or(x.Answer.KeptSince, new(time.Time))
+}
+
 // A Part is a kind of node.
 type Part string
 
