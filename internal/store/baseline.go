@@ -17,6 +17,9 @@ const (
 	hourlyBaselines = 48
 	dailyBaselines  = 35
 	hoursPerDay     = 24
+	// A few midnights, monthDays apart, are kept longer. Without them a long retention
+	// that is set on an old branch would have no horizon, and free nothing for months.
+	monthlyBaselines, monthDays = 4, 32
 	// longestChain bounds how many files must be added up to read a baseline.
 	longestChain = 6
 )
@@ -117,8 +120,8 @@ func (g *group) retire(horizon uint64) {
 		days = int64(g.opts.Retention/g.opts.Hour)/hoursPerDay + 2
 	}
 	// Of the baselines that stand for a multiple of each step, so many are kept.
-	// The one that starts the present hour or day is counted too.
-	tiers := []struct{ step, left int64 }{{hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}}
+	// The one that starts the present hour or day is not one of the 48, or the 35.
+	tiers := []struct{ step, left int64 }{{hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines}}
 
 	r, bases := retirement{Horizon: horizon}, map[uint64]bool{}
 	for _, b := range slices.Backward(l.Baselines) {
