@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"maps"
@@ -9,9 +10,11 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -179,4 +182,60 @@ func TestDamage(t *testing.T) {
 			try(name, 0, nil)
 		}
 	}
+}
+
+func TestWhatAFolderMustNotBeTakenFor(t *testing.T) {
+	d := newDisk(nil)
+	opts := testOptions(d, newClock())
+	mustSend(t, mustOpen(t, opts), "p", 1, one("/a", 1))
+	segment := fileName(logKind, 2)
+	for want, harm := range map[string]func(image){
+		"the file is missing": func(files image) { delete(files, stateName) },
+		"run the release that wrote it": func(files image) {
+			copy(files[segment], seal(segment, 0, binary.LittleEndian.AppendUint32([]byte(magic), formatVersion+1)))
+		},
+	} {
+		files := d.files()
+		harm(files)
+		opts.FS = newDisk(files)
+		if _, err := Open(opts); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// A power loss tears the witness that was being written. The other vouches for the batch before.
+func TestATornWitnessLeavesTheOneBefore(t *testing.T) {
+	d := newDisk(nil)
+	opts := testOptions(d, newClock())
+	s := mustOpen(t, opts)
+	mustSend(t, s, "p", 1, one("/first", 1))
+	mustSend(t, s, "p", 2, one("/second", 1))
+	segment := fileName(logKind, 2)
+	for _, torn := range []int{witnessAt, 2 * witnessAt} {
+		files := d.files()
+		files[segment][torn] ^= 1
+		if report, err := Verify(newDisk(files), testDir); err != nil || report.Seq != 2 {
+			t.Errorf("torn at %d: %+v, %v", torn, report, err)
+		}
+		files[segment][bytes.Index(files[segment], []byte("/first"))] ^= 1
+		if _, err := Verify(newDisk(files), testDir); !errors.As(err, new(*DamageError)) {
+			t.Errorf("torn at %d, with the first batch damaged: %v", torn, err)
+		}
+	}
+}
+
+func TestAnUnreadableLogIsNotAShortOne(t *testing.T) {
+	d := newDisk(nil)
+	mustSend(t, mustOpen(t, testOptions(d, newClock())), "p", 1, one("/a", 1))
+	files, name := d.files(), fileName(logKind, 2)
+	copy(files[name], logHead(name, 0, 0)) // the witness did not reach the disk
+	failing := errorfs.Wrap(newDisk(files), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && path.Base(op.Path) == name && op.Offset >= logHeadBytes {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	_, err := Verify(failing, testDir)
+	wantError(t, err, syscall.EIO)
 }

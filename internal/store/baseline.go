@@ -38,10 +38,13 @@ type baseline struct {
 	Base uint64 `json:"base,omitempty"`
 }
 
-// mayCover reports whether the baseline stands for a multiple of step, or may
-// turn out to: a final time and a provisional one cannot be compared yet.
-func (b baseline) mayCover(step int64) bool {
-	return b.Through.unix/step*step > b.After.unix || b.After.provisional != b.Through.provisional
+// covers reports whether the baseline stands for a multiple of step.
+func (b baseline) covers(step int64) bool { return b.Through.unix/step*step > b.After.unix }
+
+// spansBoot reports whether a baseline reaches from a final time to one that may
+// yet move by any amount, so that it could turn out to stand for anything.
+func (l *ledger) spansBoot(b baseline) bool {
+	return !l.Timeline.Known && !b.After.provisional && b.Through.provisional
 }
 
 // A retirement drops baselines, and moves the horizon.
@@ -85,7 +88,7 @@ func (g *group) cut(slots uint32) {
 	}
 	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Slots: slots, Counters: len(g.opts.Counters)}
 	// One for a midnight outlives its neighbours, so it builds on none.
-	if n := len(l.Baselines); n > 0 && !b.mayCover(hoursPerDay*g.hourSeconds()) {
+	if n := len(l.Baselines); n > 0 && !b.covers(hoursPerDay*g.hourSeconds()) && !l.spansBoot(b) {
 		if previous := l.Baselines[n-1].Seq; len(slices.Collect(l.chain(previous))) < longestChain {
 			b.Base = previous
 		}
@@ -125,9 +128,9 @@ func (g *group) retire(horizon uint64) {
 
 	r, bases := retirement{Horizon: horizon}, map[uint64]bool{}
 	for _, b := range slices.Backward(l.Baselines) {
-		wanted := b.Seq == l.Seq
+		wanted := b.Seq == l.Seq || l.spansBoot(b)
 		for i := range tiers {
-			if tier := &tiers[i]; b.mayCover(tier.step) && tier.left > 0 {
+			if tier := &tiers[i]; b.covers(tier.step) && tier.left > 0 && !l.spansBoot(b) {
 				wanted, tier.left = true, tier.left-1
 			}
 		}

@@ -300,3 +300,63 @@ func TestAFolderOfFormat1Opens(t *testing.T) {
 	m.meet(0)
 	check()
 }
+
+func TestCorrectionsApplyInTheOrderInWhichTheyWereMeasured(t *testing.T) {
+	m := startMachine(t, 5*hour)
+	m.meet(0)
+	correct := func(uptimeAgo, by time.Duration) {
+		m.s.HearTime(m.trueTime(), &Correction{m.opts.Uptime().Elapsed - uptimeAgo, m.trueTime().Add(by - uptimeAgo)})
+		settle(m.s)
+		p := m.s.Pin()
+		defer p.Close()
+		if got := p.TakenAt().Sub(m.trueTime()); got != 20*time.Second {
+			t.Errorf("the timeline is %v ahead, want 20s", got)
+		}
+	}
+	// A request that finds the timeline near enough does not make an earlier measurement stale.
+	m.Add(100)
+	m.s.HearTime(m.trueTime(), nil)
+	correct(5*time.Second, 20*time.Second)
+	correct(50*time.Second, 0)
+}
+
+// A virtual machine is reverted to an image of its memory, and keeps its disk.
+func TestUptimeThatGoesBackIsANewBoot(t *testing.T) {
+	m := startMachine(t, 0)
+	m.add(10, 1)
+	m.meet(0)
+	m.booted.Add(8 * hour)
+	m.restart()
+	m.add(12, 2)
+	m.meet(0)
+	m.want(11, 13, 2)
+}
+
+func TestAClockThatNobodyConfirmsAgesNothing(t *testing.T) {
+	m := newMachine(t)
+	m.opts.Retention = 10 * time.Hour
+	m.reboot(0)
+	mustSend(t, m.s, "", 0, one("/old", 7))
+	m.Add(100)
+	m.meet(0)
+	m.wallError.Store(year)
+	m.reboot(0)
+	m.add(1, 1)
+	settle(m.s)
+	wantValue(t, m.s, "/old", 0, 0, 7)
+}
+
+func TestALossThatEndedAtAnUnknownTimeMayBeInAnyLaterWindow(t *testing.T) {
+	m := startMachine(t, 0)
+	m.add(0, 1)
+	m.Add(100)
+	m.meet(0)
+	m.wallError.Store(-27 * year)
+	m.reboot(5 * hour)
+	wantError(t, m.s.Owe(map[string]uint64{"p": 1}), nil)
+	wantRefusal(t, m.s, at(2), 0, ErrWindowLost)
+	wantError(t, m.s.AcceptLoss(), nil)
+	m.wantUnknown(2)
+	m.meet(0)
+	wantRefusal(t, m.s, at(2), 0, ErrWindowLost)
+}

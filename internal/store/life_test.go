@@ -354,7 +354,7 @@ func (l *life) checkSize() {
 	if retention == 0 {
 		return
 	}
-	// A fault can leave no baseline at which to put the horizon, and holds it back for as long as the fault lasted.
+	// After a fault or a change of the retention, there may be no baseline near its start.
 	oldest := l.Load() - retention - 2*day
 	if oldest-day < l.calmSince {
 		oldest -= 120 * day

@@ -97,7 +97,7 @@ func mustSend(t testing.TB, s *Store, producer string, number uint64, lines ...l
 func settle(s *Store) {
 	for idle := false; !idle; {
 		var running chan struct{}
-		if s.alone(func(*group) { running, idle = s.committer.checkpointed, !s.checkpointDue() }) != nil {
+		if s.alone(func(g *group) { running, idle = s.committer.checkpointed, len(g.entries) == 0 && !s.checkpointDue() }) != nil {
 			return
 		}
 		if running != nil {

@@ -374,3 +374,58 @@ func TestConcurrentReaders(t *testing.T) {
 		readers.Wait()
 	}
 }
+
+func TestAFailingDiskDoesNotFillWithSegments(t *testing.T) {
+	d := newDisk(nil)
+	w := &logWriter{folder: folder{d, testDir}}
+	defer w.close()
+	for range 5 {
+		wantError(t, w.rotate(), nil)
+	}
+	if files := d.files(); len(files) != 1 {
+		t.Errorf("%d segments hold nothing", len(files))
+	}
+}
+
+func TestABatchRefusedAsFullLeavesItsSlotsToTheRestOfItsGroup(t *testing.T) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.KeyLimit = 2
+	s := mustOpen(t, opts)
+	var errs []error
+	wantError(t, s.alone(func(g *group) {
+		for _, keys := range []string{"a b c", "b d"} {
+			b := s.NewBatch("", 0)
+			for key := range strings.FieldsSeq(keys) {
+				must(0, b.Add([]byte(key), []uint64{1, 1}))
+			}
+			_, err := g.addBatch(b)
+			errs = append(errs, err)
+		}
+	}), nil)
+	wantError(t, errs[0], ErrFull)
+	wantError(t, errs[1], nil)
+	wantValue(t, s, "b", 0, 0, 1)
+}
+
+func TestACounterFromACheckpointCannotOverflow(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	mustSend(t, s, "", 0, one("/a", item.MaxValue))
+	c.Add(hour)
+	mustSend(t, s, "", 0) // it brings a baseline, and so a checkpoint
+	settle(s)
+	_, err := send(reopen(t, s), "", 0, one("/a", 1))
+	wantError(t, err, ErrOverflow)
+}
+
+func TestABaselineOutlivesTheUndoLogsLimit(t *testing.T) {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.limits.undoEntries = 1
+	s := mustOpen(t, opts)
+	for range 2 {
+		mustSend(t, s, "", 0, one("/a", 1), one("/b", 1), one("/c", 1))
+		c.Add(hour)
+	}
+	wantValue(t, s, "/a", at(1), 0, 1)
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -37,6 +38,11 @@ func TestBaselinesKept(t *testing.T) {
 		got, err := valueOf(s, "/a", at(h), 0)
 		if err == nil && got != uint64(now-h+1) || err != nil && (hourly || daily) {
 			t.Errorf("since hour %d: %d, %v", h, got, err)
+		}
+	}
+	for _, b := range s.ledger.Baselines {
+		if chain := slices.Collect(s.ledger.chain(b.Seq)); len(chain) > longestChain {
+			t.Errorf("the baseline at %d is the sum of %d files", b.Seq, len(chain))
 		}
 	}
 	wantRefusal(t, s, at(24), 0, ErrWindowNotKept)
@@ -292,5 +298,63 @@ func TestPinnedSnapshotDelaysForgetting(t *testing.T) {
 	p.Close()
 	if pass(); s.Health().Keys != 1 {
 		t.Errorf("%d keys are left, want 1", s.Health().Keys)
+	}
+}
+
+func TestABatchOnTheHourBelongsToThatHour(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	c.Store(at(1))
+	mustSend(t, s, "", 0, one("/a", 1))
+	wantValue(t, s, "/a", at(1), 0, 1)
+	c.Store(at(2))
+	mustSend(t, s, "", 0, one("/a", 2))
+	wantValue(t, s, "/a", at(1), at(2), 1)
+	// With the baseline for that hour gone, the next must not stand in for it.
+	wantError(t, s.alone(func(g *group) { g.addEvent(event{Retire: &retirement{Drop: []uint64{0}}}) }), nil)
+	wantRefusal(t, s, at(1), 0, ErrTimeUnknown)
+}
+
+func TestTheOldestOfManyLossesIsNotForgotten(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	mustSend(t, s, "p", 1)
+	for n := uint64(2); n <= 2*maxLosses+10; n += 2 {
+		c.Store(at(int64(min(n, 6))) + int64(n))
+		mustSend(t, s, "p", n)
+		wantError(t, s.Owe(map[string]uint64{"p": n + 1}), nil)
+		mustSend(t, s, "p", n+1)
+	}
+	wantRefusal(t, s, at(2), at(3), ErrWindowLost)
+	wantRefusal(t, s, at(0), at(1), nil)
+}
+
+// Keys have been forgotten since, although the baseline is kept for another to build on.
+func TestNoWindowStartsBeforeTheHorizon(t *testing.T) {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Retention = 2 * time.Hour
+	s := mustOpen(t, opts)
+	for h := range int64(7) {
+		c.Store(at(h) + 10)
+		mustSend(t, s, "", 0, one(fmt.Sprint("/", h), 1))
+	}
+	wantRefusal(t, s, at(2), 0, ErrWindowNotKept)
+	wantRefusal(t, s, at(3), 0, nil)
+}
+
+func TestABranchThatGetsNoMoreBatchesForgetsAllButItsHugeCounts(t *testing.T) {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Retention = 3 * time.Hour
+	s := mustOpen(t, opts)
+	mustSend(t, s, "", 0, one("/a", 1), one("/huge", maxInherited))
+	c.Store(at(2))
+	mustSend(t, s, "", 0, one("/b", 1))
+	for h, want := range []int{3, 3, 3, 2, 2, 1} {
+		c.Store(at(int64(h+2)) + 10)
+		if settle(s); s.Health().Keys != want {
+			t.Errorf("in hour %d it holds %d keys, want %d", h+2, s.Health().Keys, want)
+		}
 	}
 }

@@ -130,7 +130,7 @@ func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
 	if j.Forgetful && r.since.IsZero() {
 		// Each branch answers from where the retention started when it took its snapshot.
 		r.since, r.SinceSeq = snapshot.TakenAt.Add(-retention).Truncate(hour), cmp.Or(r.SinceSeq, new(uint64))
-		r.mayStartEarly = r.life.disk.parent != nil || r.life.slowest != 0 || r.life.fastest != 0
+		r.mayStartEarly = r.life.disk != j.lives[r.life.Branch][0] || r.life.slowest != 0 || r.life.fastest != 0
 	}
 	if !r.since.IsZero() && !j.ofExchange(i, Windows, r.SinceSeq != nil, "%s has no since_seq", name) {
 		return nil
