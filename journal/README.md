@@ -19,6 +19,10 @@ For the core of the design, read 02 to 05 and then 20.
 | [11](11-log.md) | A log that can tell a torn write from damage. |
 | [12](12-largest-values.md) | Reading the largest values again and again without a scan. |
 | [13](13-windows.md) | Windows: marks, clocks and forgetting. |
+| [14](14-time.md) | Time from uptime and two agreeing clocks, with no guess at what a step meant. |
+| [15](15-retention.md) | A retention that works at night, when full, and after a loss. |
+| [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. |
+| [17](17-breaking-the-store.md) | Breaking the store on purpose, to see what its tests miss. |
 
 | | The links |
 | --- | --- |

@@ -100,11 +100,15 @@ func (g *group) cut(slots uint32) {
 // needs no batch, so a branch that is closed, or full, ages too.
 func (g *group) age() {
 	l, hour := g.ledger, g.hourSeconds()
-	if g.opts.Retention == 0 || !l.Timeline.Known || g.now < l.Timeline.Settles {
+	if g.opts.Retention == 0 || !l.Timeline.Known {
 		return
 	}
+	now := g.now
+	if now < l.Timeline.Settles {
+		now = l.Timeline.Contradicted
+	}
 	// An hour is spared for a coordinator whose clock is slower.
-	horizon := l.lastBefore(oldestKept(g.now-hour, hour, int64(g.opts.Retention/time.Second)), true)
+	horizon := l.lastBefore(oldestKept(now-hour, hour, int64(g.opts.Retention/time.Second)), true)
 	if horizon == l.Horizon {
 		return
 	}

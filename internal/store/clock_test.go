@@ -139,7 +139,7 @@ func TestABootWithAWrongClockIsDatedAfterwards(t *testing.T) {
 		m.wallError.Store(wrong)
 		m.reboot(5 * hour)
 		m.add(5, 2)
-		m.add(8, 4)
+		m.add(32, 4)
 		m.want(0, 0, 7) // an edge from before the boot needs no clock
 		m.wantUnknown(6)
 		m.meet(0)
@@ -359,4 +359,20 @@ func TestALossThatEndedAtAnUnknownTimeMayBeInAnyLaterWindow(t *testing.T) {
 	m.wantUnknown(2)
 	m.meet(0)
 	wantRefusal(t, m.s, at(2), 0, ErrWindowLost)
+}
+
+func TestAMachineThatIsPausedEveryNightStillForgets(t *testing.T) {
+	m := newMachine(t)
+	m.opts.Retention = 30 * time.Hour
+	m.reboot(0)
+	for range 15 {
+		mustSend(t, m.s, "", 0, one(fmt.Sprint("/", m.Load()), 1))
+		m.Add(11 * hour)
+		m.meet(0)
+		m.pause(12 * hour)
+		m.meet(0)
+	}
+	if keys := m.s.Health().Keys; keys > 5 {
+		t.Errorf("it holds the keys of %d days", keys)
+	}
 }

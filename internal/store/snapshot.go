@@ -100,7 +100,7 @@ type Snapshot struct {
 	store      *Store
 	ledger     *ledger
 	takenAt    time.Time
-	known bool // takenAt is by a known timeline
+	known      bool // takenAt is by a known timeline
 	confirmed  bool // a coordinator has just agreed with the timeline, so its provisional times hold
 	doubted    bool
 	slots      uint32

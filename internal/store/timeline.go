@@ -60,8 +60,10 @@ type timeline struct {
 	// Every batch that is logged after it arrived after it.
 	Agreed int64 `json:"agreed,omitempty"`
 	// Settles is a day after an agreement contradicted an earlier one. Until then
-	// either may be the wrong one, so no time becomes final and no key is forgotten.
-	Settles int64 `json:"settles,omitempty"`
+	// either may be the wrong one, so times stay provisional for a day, and keys are
+	// aged only up to Contradicted, which is when that happened by the slower of the two.
+	Settles      int64 `json:"settles,omitempty"`
+	Contradicted int64 `json:"contradicted,omitempty"`
 }
 
 // A clockChange gives the timeline a new offset.
@@ -163,7 +165,10 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 		return
 	}
 
-	contradicted := t.Known && step != 0
+	contradicted, contradictedAt := t.Known && step != 0, now
+	if contradicted && step > 0 {
+		contradictedAt -= step
+	}
 	for m, latest := range l.moments() {
 		if m.unix <= now+tolerance {
 			continue
@@ -176,10 +181,14 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 		}
 	}
 	if contradicted {
-		t.Settles = now + hoursPerDay*c.Hour
+		t.Settles, t.Contradicted = now+hoursPerDay*c.Hour, contradictedAt
 	}
 	t.Known, t.Agreed = true, c.Agreed
+	finalBefore := c.Agreed
+	if c.Agreed < t.Settles {
+		finalBefore -= hoursPerDay * c.Hour
+	}
 	for m := range l.moments() {
-		m.provisional = m.provisional && (m.unix >= c.Agreed || c.Agreed < t.Settles)
+		m.provisional = m.provisional && m.unix >= finalBefore
 	}
 }

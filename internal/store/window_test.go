@@ -358,3 +358,14 @@ func TestABranchThatGetsNoMoreBatchesForgetsAllButItsHugeCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatMovesWhileItIsBeingForgottenStays(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	mustSend(t, s, "", 0, one("/a", 1))
+	c.Add(hour)
+	mustSend(t, s, "", 0, one("/a", 1))
+	settle(s)
+	wantError(t, s.forgetIfStillIdle([]idle{{slot: 0, sum: 2}}), nil) // as it was found before the second batch
+	wantValue(t, s, "/a", 0, 0, 2)
+}
