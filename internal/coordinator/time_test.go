@@ -139,6 +139,7 @@ func TestACoordinatorWithAWrongClockMisleadsNobody(t *testing.T) {
 	}
 	wrong.want(window(0, 100), "exact") // the majority is with it
 	wall.off.Store(5*3600 + 1200)
+	time.Sleep(time.Second) // it counts the clocks again, with samples from before the step
 	for hour := range 3 {
 		r.setHour(hour)
 		b1.send("p", hour+1, "/a", 1<<hour)
