@@ -73,7 +73,8 @@ func (n *Node) hearTime(request *wire.Request) *wire.Clocks {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
 	clocks, wallAgrees := n.store.HearTime(time.UnixMilli(request.SentAtMillis), correction)
-	if wallAgrees {
+	// A coordinator that is too old to tell the time sends no corrections either.
+	if wallAgrees || request.SentAtMillis == 0 {
 		return nil
 	}
 	return &wire.Clocks{UptimeMillis: clocks.Uptime.Elapsed.Milliseconds(), TimeMillis: clocks.Wall.UnixMilli()}

@@ -29,7 +29,9 @@ func (s *Store) hourSeconds() int64 { return int64(s.opts.Hour / time.Second) }
 
 func (s *Store) tolerance() int64 { return toleranceSeconds(s.hourSeconds()) }
 
-func (s *Store) agree(aMillis, bMillis int64) bool { return abs(aMillis-bMillis) <= 1000*s.tolerance() }
+func (s *Store) agree(aMicros, bMicros int64) bool {
+	return abs(aMicros-bMicros) <= microsPerSecond*s.tolerance()
+}
 
 // A Correction says what time it was at an uptime that the branch reported.
 type Correction struct {
@@ -43,19 +45,27 @@ type ClockReading struct {
 	Uptime uptime.Reading
 }
 
-func (s *Store) readClocks() ClockReading { return ClockReading{s.opts.Now(), s.opts.Uptime()} }
+// readClocks tries again if the process was held up between the two, which would pass for a step.
+func (s *Store) readClocks() ClockReading {
+	for tries := 1; ; tries++ {
+		r := ClockReading{Uptime: s.opts.Uptime(), Wall: s.opts.Now()}
+		if s.opts.Uptime().Elapsed-r.Uptime.Elapsed < 50*time.Microsecond || tries == 10 {
+			return r
+		}
+	}
+}
 
-func (r ClockReading) uptimeMillis() int64 { return r.Uptime.Elapsed.Milliseconds() }
+func (r ClockReading) uptimeMicros() int64 { return r.Uptime.Elapsed.Microseconds() }
 
-func (r ClockReading) wallOffset() int64 { return r.Wall.UnixMilli() - r.uptimeMillis() }
+func (r ClockReading) wallOffset() int64 { return r.Wall.UnixMicro() - r.uptimeMicros() }
 
 // An agreement is an offset on which two clocks agreed, at some uptime.
 type agreement struct {
 	boot                       string
-	uptimeMillis, offsetMillis int64
+	uptimeMicros, offsetMicros int64
 }
 
-func (a agreement) unix() int64 { return (a.uptimeMillis + a.offsetMillis) / 1000 }
+func (a agreement) unix() int64 { return (a.uptimeMicros + a.offsetMicros) / microsPerSecond }
 
 // hearing is what coordinators have said of the time. Store.mu guards it.
 type hearing struct {
@@ -82,7 +92,7 @@ func (s *Store) follows(l *ledger, r ClockReading) bool {
 	if l.LastBatch.provisional {
 		latest = max(latest, l.LastBatch.unix)
 	}
-	return t.Boot == r.Uptime.Boot && (r.uptimeMillis()+t.OffsetMillis)/1000 >= latest-3*s.tolerance()
+	return t.Boot == r.Uptime.Boot && (r.uptimeMicros()+t.OffsetMicros)/microsPerSecond >= latest-3*s.tolerance()
 }
 
 // HearTime tells the store when a coordinator sent a request, by that
@@ -92,21 +102,25 @@ func (s *Store) follows(l *ledger, r ClockReading) bool {
 func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgrees bool) {
 	s.mu.Lock()
 	r, l, h := s.readClocks(), s.ledger, &s.hearing
-	up, boot := r.uptimeMillis(), r.Uptime.Boot
-	if h.newest.boot != boot || h.newest.uptimeMillis > up+1000*s.tolerance() {
+	up, boot := r.uptimeMicros(), r.Uptime.Boot
+	if h.newest.boot != boot || h.newest.uptimeMicros > up+microsPerSecond*s.tolerance() {
 		h.newest, h.measuredAt = agreement{}, 0
 	}
 	known := l.Timeline.Known && s.follows(l, r)
-	offset, agreed := l.Timeline.OffsetMillis, known
+	offset, agreed := l.Timeline.OffsetMicros, known
 	if h.newest.boot != "" {
-		offset, agreed = h.newest.offsetMillis, true
+		offset, agreed = h.newest.offsetMicros, true
 	}
-	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Milliseconds() >= h.measuredAt {
-		offset, agreed, h.measuredAt = c.Time.UnixMilli()-c.Uptime.Milliseconds(), true, c.Uptime.Milliseconds()
-		h.newest = agreement{boot, max(h.measuredAt, h.newest.uptimeMillis), offset}
+	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Microseconds() >= h.measuredAt {
+		offset, agreed, h.measuredAt = c.Time.UnixMicro()-c.Uptime.Microseconds(), true, c.Uptime.Microseconds()
+		// A correction can be off by half a round trip, so a wall clock that it bears out is preferred.
+		if s.agree(r.wallOffset(), offset) {
+			offset = r.wallOffset()
+		}
+		h.newest = agreement{boot, max(h.measuredAt, h.newest.uptimeMicros), offset}
 	}
 	// The wall clock is the more precise, since a request takes time to arrive.
-	wallAgrees = s.agree(r.Wall.UnixMilli(), sent.UnixMilli())
+	wallAgrees = s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
 	if agreed {
 		wallAgrees = wallAgrees && s.agree(r.wallOffset(), offset)
 	} else {
@@ -115,11 +129,11 @@ func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgr
 	if wallAgrees {
 		offset, h.measuredAt = r.wallOffset(), up
 	}
-	if h.confirmed = wallAgrees || agreed && s.agree(up+offset, sent.UnixMilli()); h.confirmed {
+	if h.confirmed = wallAgrees || agreed && s.agree(up+offset, sent.UnixMicro()); h.confirmed {
 		h.newest = agreement{boot, up, offset}
 	}
 
-	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMillis, l.Timeline.OffsetMillis))
+	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMicros, l.Timeline.OffsetMicros))
 	if news || !s.agree(up, h.askedAt) {
 		h.due, h.askedAt = true, up
 		s.queue.signal()
@@ -158,26 +172,26 @@ func (g *group) keepTime() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r, heard, t := g.readClocks(), g.hearing.newest, &g.ledger.Timeline
-	timeBy := func(offset int64) int64 { return max((r.uptimeMillis()+offset)/1000, 1) }
+	timeBy := func(offset int64) int64 { return max((r.uptimeMicros()+offset)/microsPerSecond, 1) }
 	change := func(c clockChange) {
-		g.now, c.Hour = timeBy(c.OffsetMillis), g.hourSeconds()
+		g.now, c.Hour = timeBy(c.OffsetMicros), g.hourSeconds()
 		g.addEvent(event{Clock: &c})
 	}
 	if !g.follows(g.ledger, r) {
-		change(clockChange{Boot: r.Uptime.Boot, OffsetMillis: r.wallOffset()})
+		change(clockChange{Boot: r.Uptime.Boot, OffsetMicros: r.wallOffset()})
 	}
 	switch {
-	case heard.boot == t.Boot && heard.uptimeMillis <= r.uptimeMillis()+1000*g.tolerance():
+	case heard.boot == t.Boot && heard.uptimeMicros <= r.uptimeMicros()+microsPerSecond*g.tolerance():
 		// An idle branch has no provisional times, and so writes nothing.
 		routine := heard.unix() > t.Agreed+g.tolerance() && g.ledger.hasProvisional()
-		if routine || !t.Known || abs(heard.offsetMillis-t.OffsetMillis) > 1000*g.tolerance()/2 {
-			change(clockChange{OffsetMillis: heard.offsetMillis, Agreed: heard.unix()})
+		if routine || !t.Known || abs(heard.offsetMicros-t.OffsetMicros) > microsPerSecond*g.tolerance()/2 {
+			change(clockChange{OffsetMicros: heard.offsetMicros, Agreed: heard.unix()})
 		}
-	case !t.Known && !g.agree(r.wallOffset(), t.OffsetMillis):
+	case !t.Known && !g.agree(r.wallOffset(), t.OffsetMicros):
 		// The wall clock has been set, and is the best guess at where the hours fall.
-		change(clockChange{OffsetMillis: r.wallOffset()})
+		change(clockChange{OffsetMicros: r.wallOffset()})
 	}
-	g.now = timeBy(t.OffsetMillis)
+	g.now = timeBy(t.OffsetMicros)
 	if last := g.ledger.LastBatch; t.Known || last.provisional {
 		g.now = max(g.now, last.unix) // an agreement may move the offset back a little
 	}
@@ -191,14 +205,14 @@ func (s *Store) now() (_ time.Time, known bool) {
 	if !t.Known || !s.follows(s.ledger, r) {
 		return r.Wall, false
 	}
-	return time.UnixMilli(r.uptimeMillis() + t.OffsetMillis), true
+	return time.UnixMicro(r.uptimeMicros() + t.OffsetMicros), true
 }
 
 // confirmed reports whether the last coordinator to speak agreed with the
 // published timeline. The caller holds s.mu.
 func (s *Store) confirmed() bool {
 	t, h := s.ledger.Timeline, s.hearing
-	return h.confirmed && h.newest.boot == t.Boot && s.agree(h.newest.offsetMillis, t.OffsetMillis)
+	return h.confirmed && h.newest.boot == t.Boot && s.agree(h.newest.offsetMicros, t.OffsetMicros)
 }
 
 // boundaryPatience is how long a pin waits for the last sync of the hour before.

@@ -376,3 +376,14 @@ func TestAMachineThatIsPausedEveryNightStillForgets(t *testing.T) {
 		t.Errorf("it holds the keys of %d days", keys)
 	}
 }
+
+// On a slow link a request comes too late to agree with anything, and brings a correction that is rough.
+func TestACorrectionDoesNotDisplaceARightWallClock(t *testing.T) {
+	m := startMachine(t, 0)
+	m.meet(0)
+	m.Store(at(1) + 5)
+	m.s.HearTime(m.trueTime().Add(-time.Minute), &Correction{m.opts.Uptime().Elapsed, m.trueTime().Add(-20 * time.Second)})
+	mustSend(t, m.s, "", 0, one("/a", 1))
+	m.meet(0)
+	m.want(1, 0, 1)
+}

@@ -277,3 +277,15 @@ func failThenLosePower(t *testing.T, seed uint64, fatal int, killed bool) (met b
 	}
 	return met
 }
+
+// The last run may have been killed between renaming a file and syncing the folder.
+func TestOpeningSyncsTheNamesThatItFinds(t *testing.T) {
+	d := newDisk(nil)
+	opts := testOptions(d, newClock())
+	wantError(t, must(Open(opts)).Close(), nil)
+	clear(d.syncedNames)
+	wantError(t, must(Open(opts)).Close(), nil)
+	if d.syncedNames[stateName] == nil {
+		t.Error("a power loss could still take the state that it read")
+	}
+}

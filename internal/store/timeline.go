@@ -24,6 +24,8 @@ import (
 // driftRatio bounds the error of uptime: one second in so many, which is twice what a cheap crystal makes.
 const driftRatio = 10_000
 
+const microsPerSecond = 1_000_000
+
 // A moment is a time in Unix seconds.
 type moment struct {
 	unix        int64
@@ -51,7 +53,7 @@ func (m *moment) UnmarshalJSON(text []byte) (err error) {
 type timeline struct {
 	// Boot is empty only before the first event of format 2.
 	Boot         string `json:"boot"`
-	OffsetMillis int64  `json:"offset_millis"`
+	OffsetMicros int64  `json:"offset_micros"`
 	// BootSeq batches had arrived before the boot.
 	BootSeq uint64 `json:"boot_seq,omitempty"`
 	// Known is set once two clocks have agreed on the offset.
@@ -70,7 +72,7 @@ type timeline struct {
 type clockChange struct {
 	// Boot is set if the machine has started again.
 	Boot         string `json:"boot,omitempty"`
-	OffsetMillis int64  `json:"offset_millis"`
+	OffsetMicros int64  `json:"offset_micros"`
 	// Agreed is when two clocks agreed on the offset, or 0 if it is the wall clock's word.
 	Agreed int64 `json:"agreed,omitempty"`
 	// Hour is the fleet's, in seconds. The tolerance follows from it.
@@ -142,12 +144,12 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 	t, tolerance := &l.Timeline, toleranceSeconds(c.Hour)
 	if c.Boot != "" {
 		l.endBoot(now, tolerance)
-		*t = timeline{Boot: c.Boot, OffsetMillis: c.OffsetMillis, BootSeq: l.Seq, Agreed: t.Agreed}
+		*t = timeline{Boot: c.Boot, OffsetMicros: c.OffsetMicros, BootSeq: l.Seq, Agreed: t.Agreed}
 		return
 	}
 	var step int64
-	if change := c.OffsetMillis - t.OffsetMillis; abs(change) > 1000*tolerance {
-		step = change / 1000
+	if change := c.OffsetMicros - t.OffsetMicros; abs(change) > microsPerSecond*tolerance {
+		step = change / microsPerSecond
 	}
 	for m, latest := range l.moments() {
 		switch {
@@ -161,7 +163,7 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 			m.unix += step
 		}
 	}
-	if t.OffsetMillis = c.OffsetMillis; c.Agreed == 0 {
+	if t.OffsetMicros = c.OffsetMicros; c.Agreed == 0 {
 		return
 	}
 
