@@ -1,0 +1,56 @@
+# A thousand branch-years
+
+Each of the defects in [14](14-time.md) and [15](15-retention.md) needed two ordinary things to meet, weeks apart. `TestWholeLives` looks for their
+relatives. It runs the real store, on a file system in memory, through a seeded life: open 3, 8, 12 or 24 hours a day, switched off at night or not, with
+a crystal that drifts. The faults are outages, restarts, reboots, boots with a wrong clock, steps, suspends, pauses of a virtual machine, wrong
+coordinators, restores and wipes with a replay or an accepted loss, and changes of the retention. The model is a list of batches with their true times.
+
+After every batch, if the link is up, it demands that:
+
+- a window that is answered has just the batches that first arrived in it, give or take 60 s at an edge, and lacks none that was lost;
+- a window that is kept, and starts after the last fault that may cost windows, **is** answered. Clock steps, suspends, restarts, wrong coordinators and
+  short outages give no such excuse once a boot has met a coordinator;
+- the question without a window is answered;
+- baselines, files and keys are bounded. Memory is a row for each key, so that bounds it too; the heap itself is not measured.
+
+The sums and keys of one answer in four are read as well. `make test` runs six lives of 45 days.
+
+## The run
+
+`go test ./internal/store -run WholeLives -v -timeout 0 -days 365 -lives 210 -life N`, for N = 1, 211, 421, 631 and 841, side by side: under four minutes on five cores.
+
+| | |
+| --- | --- |
+| Branch-years | 1,050 |
+| Faults and backups | 132,796 |
+| Windows answered, all right | 4,770,050 |
+| Windows that had no excuse, all answered | 3,718,543 |
+| Refused because the time was in doubt | 72,410 |
+| Refused as lost, or not kept (many are asked from too far back on purpose) | 3,059,074 |
+| Questions without a window, all answered | 3,935,413 |
+| Most baselines and most files at any time, with retentions up to 90 days | 145 and 197 |
+
+## What it found
+
+No wrong window, in any run. It found three other defects.
+
+1. **A branch with a wrong wall clock never took a correction** while its timeline was near enough. After a week it had drifted past the tolerance, and
+   refused an hour for no reason.
+2. **A retention of 90 days freed nothing for 55,** when set on an old branch. Four older midnights are now kept.
+3. **Each boot pushed a good baseline out.** The one that spans a boot may turn out to stand for any hour or midnight, so it was counted as one of each.
+   It is now kept without being counted.
+
+## What it could not find
+
+It allows 60 s at an edge. `treetop lab check` allows nothing at a branch whose clock is right, and with an hour of two seconds it broke `windows` five times
+(`--seed 338294450 --coordinators 2 --only wrong-clock,kill,pause,slow,restore --faults 60 --answers 800`).
+
+- Three were at a branch whose link had been slowed. Its requests came too late to agree with anything, so it was sent a correction, which was
+  off by part of the round trip and displaced a right wall clock. A wall clock that a correction bears out now wins.
+- Two were one batch on the wrong side of one edge, with no fault near. The offset was in whole milliseconds, and the two clocks were read one after the other.
+  Either could do that, and the record cannot say which. The offset is now in microseconds, and a reading that was held up is taken again.
+
+With both changes the same seed kept every promise. A seed fixes the faults but not their timing, so that is weaker evidence than it sounds.
+
+The simulation also stays within [what is assumed](../docs/time.md#what-is-assumed): no two clocks share an error, and a pause is followed by a contact. It has one producer and
+no coordinator's code, and does not change `--hour`. `internal/coordinator/time_test.go` covers the corrections and the majority on real nodes.
