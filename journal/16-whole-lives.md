@@ -47,7 +47,7 @@ It allows 60 s at an edge. `treetop lab check` allows nothing at a branch whose 
 
 - Three were at a branch whose link had been slowed. Its requests came too late to agree with anything, so it was sent a correction, which was
   off by part of the round trip and displaced a right wall clock. A wall clock that a correction bears out now wins.
-- Two were one batch on the wrong side of one edge, with no fault near. The offset was in whole milliseconds, and the two clocks were read one after the other.
+- Two were one batch on the wrong side of one edge, at a branch with no fault in the 14 s before. The offset was in whole milliseconds, and the two clocks were read one after the other.
   Either could do that, and the record cannot say which. The offset is now in microseconds, and a reading that was held up is taken again.
 
 With both changes the same seed kept every promise. A seed fixes the faults but not their timing, so that is weaker evidence than it sounds.
