@@ -1,12 +1,12 @@
 # The baseline: classic TPUT on 2,400 branches
 
-The baseline is commit `713b698`, tagged `baseline`. It is the first in which 2,400 branch processes under live updates gave
+The baseline is commit `713b698`. It is the first in which 2,400 branch processes under live updates gave
 checked, exact answers. It has one plan: classic TPUT, with a uniform threshold ατ/m and whole keys.
 
 ## How it was measured
 
 ```
-git worktree add ../baseline baseline && go build -C ../baseline -o "$PWD/old" ./cmd/treetop
+git worktree add ../baseline 713b698 && go build -C ../baseline -o "$PWD/old" ./cmd/treetop
 treetop lab bench --binary ./old --shape mixed tput,by=bytes_saved,alpha=0.3/0.5/0.8/0.95 tput,by=requests
 ```
 
