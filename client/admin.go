@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -17,6 +19,20 @@ type RosterChange struct {
 	Branches int      `json:"branches"`
 	Added    []string `json:"added"`
 	Removed  []string `json:"removed"`
+	// Changed lists the branches that have a new rate or new labels.
+	Changed []string `json:"changed"`
+}
+
+// A RosterEdit says what a new roster may do to the one in force. The zero value may only add branches.
+type RosterEdit struct {
+	// IfVersion is the version that the new roster was made from, or 0. If another
+	// is in force by now, the edit is refused with 412.
+	IfVersion int64
+	// Remove allows branches to be left out. Otherwise that is refused with 409.
+	Remove bool
+	// Overwrite allows rates and labels to change without IfVersion, at the risk of
+	// undoing someone else's edit. Otherwise that is refused with 428.
+	Overwrite bool
 }
 
 // An AcceptedLoss is the reply to POST /v1/branches/{name}/accept-loss.
@@ -25,56 +41,102 @@ type AcceptedLoss struct {
 	// LastBatches holds, for each producer that the coordinator knew to have
 	// lost batches, the last that the branch once had.
 	LastBatches map[string]uint64 `json:"last_batches"`
+	// State is the branch's afterwards. It counts in exact answers only if that is up.
+	State State `json:"state"`
 }
 
 // A Revocation bars one branch certificate for good.
 type Revocation struct {
 	// Serial is the certificate's serial number in hexadecimal.
 	Serial string `json:"serial"`
-	Reason string `json:"reason,omitempty"`
-	// At is set by the coordinator.
-	At time.Time `json:"revoked_at,omitzero"`
+	// Branch is whose certificate it is, or empty if that is not known.
+	Branch string    `json:"branch,omitempty"`
+	Reason string    `json:"reason,omitempty"`
+	At     time.Time `json:"revoked_at,omitzero"`
 }
 
-// Roster returns the roster in force, as CSV.
-func (c *Client) Roster(ctx context.Context) ([]byte, error) {
-	body, failures := c.tryEach(ctx, "/v1/roster")
-	return body, errors.Join(failures...)
+// A RevocationRequest is the body of POST /v1/revocations.
+type RevocationRequest struct {
+	// Serial is the certificate's serial number in hexadecimal.
+	Serial string `json:"serial"`
+	Reason string `json:"reason,omitempty"`
+	// Certificate is the certificate itself, in DER. A coordinator needs it unless
+	// that is the certificate with which it last saw some branch connect.
+	Certificate []byte `json:"certificate,omitempty"`
+	// Force stores a serial number that nothing vouches for.
+	Force bool `json:"force,omitempty"`
+}
+
+// Roster returns the roster in force, as CSV, and its version.
+func (c *Client) Roster(ctx context.Context) (csv []byte, version int64, err error) {
+	csv, header, err := c.offer(ctx, http.MethodGet, "/v1/roster", nil, nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	// A proxy that compresses the reply marks its tag as weak.
+	if version, err = strconv.ParseInt(strings.Trim(header.Get("ETag"), `W/"`), 10, 64); err != nil {
+		return nil, 0, errors.New("the reply has no roster version in its ETag: upgrade the coordinator, or let the header through")
+	}
+	return csv, version, nil
 }
 
 // SetRoster replaces the roster with one in CSV. It needs the right to administer.
-func (c *Client) SetRoster(ctx context.Context, csv []byte) (*RosterChange, error) {
-	return change[RosterChange](ctx, c, http.MethodPut, "/v1/roster", "text/csv", csv)
+func (c *Client) SetRoster(ctx context.Context, csv []byte, edit RosterEdit) (*RosterChange, error) {
+	header := http.Header{"Content-Type": {"text/csv"}}
+	if edit.IfVersion != 0 {
+		header.Set("If-Match", fmt.Sprintf(`"%d"`, edit.IfVersion))
+	}
+	// Both are always sent, so that a coordinator too old to check them refuses the request.
+	path := fmt.Sprintf("/v1/roster?remove=%t&overwrite=%t", edit.Remove, edit.Overwrite)
+	return decode[RosterChange](c.offer(ctx, http.MethodPut, path, header, csv))
 }
 
 // AcceptLoss writes off what a branch that is behind has lost, so that it counts
 // in exact answers again. The reason is logged. It needs the right to administer.
 func (c *Client) AcceptLoss(ctx context.Context, branch, reason string) (*AcceptedLoss, error) {
-	body, _ := json.Marshal(map[string]string{"reason": reason}) // strings cannot fail
-	return change[AcceptedLoss](ctx, c, http.MethodPost, "/v1/branches/"+url.PathEscape(branch)+"/accept-loss", "application/json", body)
+	return decode[AcceptedLoss](c.postJSON(ctx, "/v1/branches/"+url.PathEscape(branch)+"/accept-loss", map[string]string{"reason": reason}))
 }
 
 // Revoke bars a branch's certificate. It needs the right to administer.
-func (c *Client) Revoke(ctx context.Context, serial, reason string) (*Revocation, error) {
-	body, _ := json.Marshal(Revocation{Serial: serial, Reason: reason}) // strings cannot fail
-	return change[Revocation](ctx, c, http.MethodPost, "/v1/revocations", "application/json", body)
+func (c *Client) Revoke(ctx context.Context, request RevocationRequest) (*Revocation, error) {
+	return decode[Revocation](c.postJSON(ctx, "/v1/revocations", request))
 }
 
-// change offers a request that is safe to repeat to one server after another.
-func change[T any](ctx context.Context, c *Client, method, path, contentType string, body []byte) (*T, error) {
+func (c *Client) postJSON(ctx context.Context, path string, request any) ([]byte, http.Header, error) {
+	body, _ := json.Marshal(request) // strings and bytes cannot fail
+	return c.offer(ctx, http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, body)
+}
+
+// offer sends a request that is safe to repeat to one server after another.
+func (c *Client) offer(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, http.Header, error) {
 	var failures []error
 	for _, server := range c.servers {
 		attempt, cancel := context.WithTimeout(ctx, c.patience)
-		reply, err := c.send(attempt, method, server+path, contentType, body)
+		var content []byte
+		reply, err := c.open(attempt, method, server+path, header, body)
+		if err == nil {
+			content, err = readBody(reply)
+		}
 		cancel()
 		if err == nil {
-			result := new(T)
-			return result, json.Unmarshal(reply, result)
+			return content, reply.Header, nil
 		}
 		if p, refused := errors.AsType[*Problem](err); refused && !p.Temporary() {
-			return nil, p
+			// A server that failed earlier may have acted, and so be the cause of this refusal.
+			return nil, nil, errors.Join(append([]error{p}, failures...)...)
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", server, err))
 	}
-	return nil, errors.Join(failures...)
+	return nil, nil, errors.Join(failures...)
+}
+
+func decode[T any](body []byte, _ http.Header, err error) (*T, error) {
+	if err != nil {
+		return nil, err
+	}
+	result := new(T)
+	if err := json.Unmarshal(body, result); err != nil {
+		return nil, fmt.Errorf("the reply is not from a Treetop coordinator: %w", err)
+	}
+	return result, nil
 }

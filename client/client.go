@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -63,7 +64,7 @@ func New(config Config) (*Client, error) {
 		}
 		c.servers = append(c.servers, strings.TrimRight(u.String(), "/"))
 	}
-	c.http = &http.Client{Transport: config.Transport}
+	c.http = &http.Client{Transport: config.Transport, CheckRedirect: checkRedirect}
 	if config.Transport == nil {
 		c.http.Transport = &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
@@ -73,6 +74,15 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	return c, nil
+}
+
+// checkRedirect refuses a redirect that turns a change into a GET, whose success
+// would pass for that of the change.
+func checkRedirect(next *http.Request, via []*http.Request) error {
+	if next.Method != via[0].Method || len(via) >= 10 {
+		return fmt.Errorf("the request was redirected to %s, and not carried out: name that server instead", next.URL.Redacted())
+	}
+	return nil
 }
 
 // Close drops the Client's idle connections.
@@ -86,7 +96,11 @@ func isLoopback(host string) bool {
 // send makes one request to one server and returns the body of a successful
 // reply. Any other reply is a *Problem.
 func (c *Client) send(ctx context.Context, method, target, contentType string, body []byte) ([]byte, error) {
-	reply, err := c.open(ctx, method, target, contentType, body)
+	header := http.Header{}
+	if contentType != "" {
+		header.Set("Content-Type", contentType)
+	}
+	reply, err := c.open(ctx, method, target, header, body)
 	if err != nil {
 		return nil, err
 	}
@@ -94,14 +108,12 @@ func (c *Client) send(ctx context.Context, method, target, contentType string, b
 }
 
 // open is send for a reply that the caller reads and closes.
-func (c *Client) open(ctx context.Context, method, target, contentType string, body []byte) (*http.Response, error) {
+func (c *Client) open(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	if contentType != "" {
-		request.Header.Set("Content-Type", contentType)
-	}
+	maps.Copy(request.Header, header)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/display"
 )
 
@@ -35,6 +36,9 @@ the loss will still list it as missing. The branch must be connected. Both nodes
 				return err
 			}
 			text := fmt.Sprintf("The loss at %s is accepted, and the branch counts again.\n", display.Safe(loss.Branch))
+			if loss.State != client.StateUp {
+				text = display.Safe(fmt.Sprintf("The loss at %s is accepted, but the branch is %s and does not count yet: see 'treetop branches'.", loss.Branch, loss.State)) + "\n"
+			}
 			for _, producer := range slices.Sorted(maps.Keys(loss.LastBatches)) {
 				text += fmt.Sprintf("  %s had reached batch %d\n", display.Safe(producer), loss.LastBatches[producer])
 			}

@@ -101,7 +101,7 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, node *coordinator.N
 			return
 		case <-hangups:
 			if err := node.ReloadRoster(ctx); err != nil {
-				log.Error("the roster stays as it was", "error", err)
+				log.Error("reloading the roster file failed; 'treetop roster' shows what is in force", "error", err)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -78,13 +79,28 @@ func TestAFleetFromTheCommandLine(t *testing.T) {
 
 	write("other.csv", "name,kbps\nb1,100000\nb2,128\n")
 	until("roster other.csv", 0, "version 2 has 2 branches. Added: b2. Removed: none.")
-	until("roster", 0, "b2,128")
+	printed := until("roster", 0, "b2,128")
+	write("one.csv", "name,kbps\nb1,100000\n")
+	until("roster one.csv", exitFailure, "leaves out branches (b2)")
+	write("mine.csv", strings.Replace(printed, "b2,128", "b2,256", 1))
+	write("yours.csv", printed+"\nb4,128\n")
+	until("roster mine.csv", 0, "Changed: b2.")
+	until("roster yours.csv --overwrite", exitFailure, "from version 2 to 3")
+	until("roster one.csv --remove", 0, "Removed: b2.")
 	write("roster.csv", "name,kbps\nb1,100000\nb3,256\n")
 	if err := syscall.Kill(os.Getpid(), syscall.SIGHUP); err != nil {
 		t.Fatal(err)
 	}
 	until("roster", 0, "b3,256")
-	until("revoke AB:CD", 0, "Certificate abcd is revoked")
+	until("revoke AB:CD", exitFailure, "nothing was revoked")
+	until("revoke AB:CD --force", 0, "abcd is stored as revoked, but")
+	serial := func(name string) string {
+		return regexp.MustCompile(name + ` +(\S+).*replaced`).FindStringSubmatch(until("pki list --dir pki", 0, ""))[1]
+	}
+	until("pki issue --dir pki b9", 0, "")
+	until("pki renew --dir pki b9 coordinator", 0, "has not been revoked")
+	until("revoke --dir pki "+serial("b9"), 0, "of b9 is revoked")
+	until("revoke --dir pki "+serial("coordinator"), exitFailure, "a coordinator's certificate")
 	until("roster --token wrong", exitFailure, "valid token")
 
 	if log := stopBranch(); !strings.Contains(log, "accepted this branch's loss") {

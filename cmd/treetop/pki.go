@@ -1,12 +1,11 @@
 package main
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -82,7 +81,14 @@ func (is *issuance) run(cmd *cobra.Command, names []string, check func(authority
 		}
 	}
 	lifetime := time.Duration(is.days) * 24 * time.Hour
+	if end := authority.NotAfter(); time.Until(end) < lifetime {
+		cmd.PrintErrf("The certificates expire with the authority, on %s: sooner than --days asks.\n", end.Format(time.DateOnly))
+	}
 	for _, name := range names {
+		var replaced *x509.Certificate
+		if old, err := pki.Load(authority.Path(name)); err == nil {
+			replaced = old.Certificate()
+		}
 		var path string
 		if name == pki.Coordinator {
 			path, err = authority.IssueCoordinator(lifetime)
@@ -93,6 +99,9 @@ func (is *issuance) run(cmd *cobra.Command, names []string, check func(authority
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), path)
+		if replaced != nil && time.Now().Before(replaced.NotAfter) {
+			cmd.PrintErrf("The earlier certificate of %s, %s, has not been revoked by this, and expires on %s.\n", name, pki.Serial(replaced), replaced.NotAfter.Format(time.DateOnly))
+		}
 	}
 	return nil
 }
@@ -120,8 +129,8 @@ func newPKIRenewCommand() *cobra.Command {
 		Long: `Replace the bundles of branches, or of the coordinators, with fresh ones.
 
 Copy each new bundle over the node's old one. The node uses it from its next handshake on, with no
-restart. The old certificate stays valid until it expires or is revoked; to revoke it, note its
-serial number from 'treetop pki list' first.`,
+restart. The old certificate stays valid until it expires or is revoked, and stays in
+'treetop pki list' as "replaced".`,
 		Example: "  treetop pki renew --dir pki coordinator b0000",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, names []string) error {
@@ -146,33 +155,30 @@ serial number from 'treetop pki list' first.`,
 func newPKIListCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use:     "list",
-		Short:   "Show each bundle's serial number and expiry, soonest first",
+		Use:   "list",
+		Short: "Show the serial number and expiry of each certificate, soonest first",
+		Long: `Show the serial number and expiry of each certificate, soonest first.
+
+A certificate is "current" if its bundle is in the folder. One whose bundle has been replaced or
+deleted is "replaced", and is listed until it expires, since a copy of it still works. Revocations
+are kept by the coordinators, and do not show here.`,
 		Example: "  treetop pki list --dir pki",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			files, err := os.ReadDir(dir)
-			if err != nil {
-				return err
+			all, unreadable := pki.List(dir)
+			if len(all) == 0 {
+				return unreadable
 			}
-			var identities []*pki.Identity
-			var unreadable error
-			for _, file := range files {
-				if !strings.HasSuffix(file.Name(), ".pem") {
-					continue
-				}
-				if id, err := pki.Load(filepath.Join(dir, file.Name())); err != nil {
-					unreadable = errors.Join(unreadable, err)
-				} else {
-					identities = append(identities, id)
-				}
-			}
-			slices.SortStableFunc(identities, func(a, b *pki.Identity) int { return a.NotAfter().Compare(b.NotAfter()) })
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tSERIAL\tEXPIRES\tDAYS LEFT")
-			for _, id := range identities {
-				cert := id.Certificate()
-				fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\n", id.Name(), pki.Serial(cert), cert.NotAfter.Format(time.DateOnly), time.Until(cert.NotAfter).Hours()/24)
+			fmt.Fprintln(table, "NAME\tSERIAL\tEXPIRES\tDAYS LEFT\tBUNDLE")
+			for _, cert := range all {
+				left, bundle := time.Until(cert.NotAfter), "current"
+				if !cert.Current {
+					bundle = "replaced"
+				}
+				if cert.Current || left > 0 {
+					fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%s\n", cert.Subject.CommonName, pki.Serial(cert.Certificate), cert.NotAfter.Format(time.DateOnly), left.Hours()/24, bundle)
+				}
 			}
 			return errors.Join(table.Flush(), unreadable)
 		},

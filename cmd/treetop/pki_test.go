@@ -24,7 +24,10 @@ func TestPKICommands(t *testing.T) {
 		{"renew b2", exitUsage, "treetop pki issue"},
 		{"renew b1 --days 30", 0, `b1\.pem`},
 		{"renew coordinator", 0, `coordinator\.pem`},
-		{"list", 0, `LEFT\nb1 +[0-9a-f]+ +\S+ +30\n`},
+		{"issue b0", 0, `earlier certificate of b0, [0-9a-f]+, has not been revoked`},
+		{"issue b3 --days 36500", 0, "expire with the authority"},
+		{"list", 0, `BUNDLE\nb1 +[0-9a-f]+ +\S+ +30 +current\n`},
+		{"list", 0, `\nb1 +[0-9a-f]+ +\S+ +730 +replaced\n`},
 	} {
 		var out strings.Builder
 		root := newRootCommand()

@@ -2,40 +2,82 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 func newRevokeCommand() *cobra.Command {
 	var server serverFlags
-	var reason string
+	var common client.RevocationRequest
+	var dir string
 	cmd := &cobra.Command{
-		Use:   "revoke SERIAL",
-		Short: "Bar a branch's certificate for good",
-		Long: `Bar a branch's certificate for good, at every coordinator and without a restart.
+		Use:   "revoke SERIAL...",
+		Short: "Bar branches' certificates for good",
+		Long: `Bar branches' certificates for good, without a restart. That holds at the coordinator that
+is asked, and at all that share its etcd. A coordinator's certificate cannot be revoked.
 
-'treetop branches --output json' shows the serial number that each branch connected with, and
-'treetop pki list' that of each file. To keep the branch in service, first replace its identity
+'treetop pki list' shows every serial number, and 'treetop branches --output json' the one that each
+branch last connected with. A coordinator recognizes only the latter, and forgets them when it
+restarts: for any other, give --dir. To keep the branch in service, first replace its identity
 file with a new one: it is cut off, and dials again with that.`,
-		Example: `  treetop revoke 5d1f0c9a7be2460183aa90cc21e7f3b4 --reason "the machine was stolen"`,
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		Example: `  treetop revoke --dir pki 5d1f0c9a7be2460183aa90cc21e7f3b4 --reason "the machine was stolen"`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, serials []string) error {
+			requests, err := revocationRequests(common, serials, dir)
+			if err != nil {
+				return err
+			}
 			c, err := server.connect()
 			if err != nil {
 				return err
 			}
 			defer c.Close()
-			revocation, err := c.Revoke(cmd.Context(), args[0], reason)
-			if err != nil {
-				return err
+			for _, request := range requests {
+				revocation, err := c.Revoke(cmd.Context(), request)
+				if err != nil {
+					return err
+				}
+				text := fmt.Sprintf("Certificate %s of %s is revoked.", revocation.Serial, revocation.Branch)
+				if revocation.Branch == "" {
+					text = fmt.Sprintf("The serial number %s is stored as revoked, but no certificate is known to have it. That has an effect only if it is a branch's.", revocation.Serial)
+				}
+				if _, err := fmt.Fprintln(cmd.OutOrStdout(), display.Safe(text)); err != nil {
+					return err
+				}
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Certificate %s is revoked.\n", display.Safe(revocation.Serial))
-			return err
+			return nil
 		},
 	}
-	cmd.Flags().StringVar(&reason, "reason", "", "`TEXT` to keep with the revocation")
+	cmd.Flags().StringVar(&common.Reason, "reason", "", "`TEXT` to keep with the revocation")
+	cmd.Flags().StringVar(&dir, "dir", "", "the `FOLDER` of the fleet's authority, in which to look the certificates up")
+	cmd.Flags().BoolVar(&common.Force, "force", false, "store a serial number even if no certificate is known to have it")
 	server.register(cmd, defaultCoordinator)
 	return cmd
+}
+
+// revocationRequests makes a request for each serial number, with its certificate if dir has that.
+func revocationRequests(request client.RevocationRequest, serials []string, dir string) (requests []client.RevocationRequest, err error) {
+	var issued []pki.Issued
+	if dir != "" {
+		// One damaged bundle must not hold up the revocation of another.
+		if issued, err = pki.List(dir); len(issued) == 0 {
+			return nil, err
+		}
+	}
+	for _, serial := range serials {
+		if request.Serial, err = pki.ParseSerial(serial); err != nil {
+			return nil, usageError{err}
+		}
+		request.Certificate = nil
+		if i := slices.IndexFunc(issued, func(cert pki.Issued) bool { return pki.Serial(cert.Certificate) == request.Serial }); i >= 0 {
+			request.Certificate = issued[i].Raw
+		}
+		requests = append(requests, request)
+	}
+	return requests, nil
 }

@@ -4,23 +4,29 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/roster"
 )
 
 func newRosterCommand() *cobra.Command {
 	var server serverFlags
+	var edit client.RosterEdit
 	cmd := &cobra.Command{
 		Use:   "roster [FILE]",
 		Short: "Print the roster, or replace it without a restart",
 		Long: `Print the roster in force as CSV, or replace it with FILE (- is standard input).
 
-A change reaches every coordinator. A branch that it removes is cut off, and no longer counts
-towards "all branches". Questions under way finish on the version that they began with.
-A new kbps is used from the branch's next connection.`,
+The printed copy ends in a line that names its version. Leave that line in: the edited copy is then
+refused if someone else has changed the roster meanwhile. A FILE without it may add branches, and
+needs --overwrite to change any. To leave branches out, either kind needs --remove.
+
+A change reaches every coordinator that shares etcd. A branch that it removes is cut off, and no
+longer counts towards "all branches". Questions under way finish on the version that they began
+with. A new kbps is used from the branch's next connection.`,
 		Example: "  treetop roster > roster.csv\n  treetop roster roster.csv",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -32,8 +38,9 @@ A new kbps is used from the branch's next connection.`,
 			var text []byte
 			switch {
 			case len(args) == 0:
-				if text, err = c.Roster(cmd.Context()); err == nil {
-					_, err = cmd.OutOrStdout().Write(text)
+				text, version, err := c.Roster(cmd.Context())
+				if err == nil {
+					_, err = cmd.OutOrStdout().Write(roster.WithVersion(text, version))
 				}
 				return err
 			case args[0] == "-":
@@ -44,26 +51,18 @@ A new kbps is used from the branch's next connection.`,
 			if err != nil {
 				return err
 			}
-			change, err := c.SetRoster(cmd.Context(), text)
+			text, edit.IfVersion = roster.CutVersion(text)
+			change, err := c.SetRoster(cmd.Context(), text, edit)
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Roster version %d has %d branches. Added: %s. Removed: %s.\n",
-				change.Version, change.Branches, someNames(change.Added), someNames(change.Removed))
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), display.Safe(fmt.Sprintf("Roster version %d has %d branches. Added: %s. Removed: %s. Changed: %s.",
+				change.Version, change.Branches, roster.SomeNames(change.Added), roster.SomeNames(change.Removed), roster.SomeNames(change.Changed))))
 			return err
 		},
 	}
+	cmd.Flags().BoolVar(&edit.Remove, "remove", false, "remove the branches that FILE leaves out")
+	cmd.Flags().BoolVar(&edit.Overwrite, "overwrite", false, "let a FILE that names no version change rates and labels")
 	server.register(cmd, defaultCoordinator)
 	return cmd
-}
-
-func someNames(names []string) string {
-	const most = 10
-	switch {
-	case len(names) == 0:
-		return "none"
-	case len(names) > most:
-		return fmt.Sprintf("%s and %d more", someNames(names[:most]), len(names)-most)
-	}
-	return display.Safe(strings.Join(names, ", "))
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -30,9 +31,13 @@ The token is shown only this once. To withdraw it, delete its line. Nodes need n
 			if err != nil {
 				return usagef("--rights: %v", err)
 			}
+			_, missing := os.Stat(file)
 			secret, err := httpapi.AddToken(file, args[0], rights...)
 			if err != nil {
 				return err
+			}
+			if missing != nil {
+				cmd.PrintErrf("%s is a new file: the token works only at nodes that have it as --tokens.\n", file)
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
 			return err

@@ -1,32 +1,43 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
-	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
 )
 
 // maxAdminBody bounds the JSON of an administrator's request.
 const maxAdminBody = 4 << 10
 
-var serialPattern = regexp.MustCompile(`^[0-9a-f]+$`)
-
 func (n *Node) serveRoster(w http.ResponseWriter, _ *http.Request) error {
+	current := n.ledger.Roster()
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	_, err := w.Write(n.ledger.Roster().CSV())
+	w.Header().Set("ETag", fmt.Sprintf(`"%d"`, current.Version))
+	_, err := w.Write(current.CSV())
 	return err
 }
 
 func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
+	edit, err := parseRosterEdit(r)
+	if err != nil {
+		return err
+	}
+	if !n.caughtUp.Load() {
+		return errNotCaughtUp
+	}
 	text, err := io.ReadAll(io.LimitReader(r.Body, roster.MaxBytes+1))
 	if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "the body was cut short: %v", err)
@@ -35,29 +46,49 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "the roster is not valid: %v", err)
 	}
-	change, err := n.setRoster(r.Context(), next, n.http.Caller(r))
-	if err != nil {
+	change, err := n.setRoster(r.Context(), next, edit, n.http.Caller(r))
+	switch {
+	case errors.Is(err, roster.ErrStale):
+		return httpapi.Problemf(http.StatusPreconditionFailed, "%v; nothing was stored: take a new copy with 'treetop roster', and make the edit again", err)
+	case errors.Is(err, roster.ErrRemoves):
+		return httpapi.Problemf(http.StatusConflict, "%v; nothing was stored: to remove them, add --remove (over HTTP, remove=true)", err)
+	case errors.Is(err, roster.ErrOverwrites):
+		return httpapi.Problemf(http.StatusPreconditionRequired,
+			"%v; nothing was stored: edit the copy that 'treetop roster' prints, or add --overwrite (over HTTP, If-Match or overwrite=true)", err)
+	case err != nil:
 		return n.unsaved(err)
 	}
 	return httpapi.WriteJSON(w, change)
 }
 
-func (n *Node) setRoster(ctx context.Context, next *roster.Roster, source string) (client.RosterChange, error) {
-	old := n.ledger.Roster()
-	version, err := n.ledger.SetRoster(ctx, next)
+func parseRosterEdit(r *http.Request) (client.RosterEdit, error) {
+	query := httpapi.ParseQuery(r)
+	edit := client.RosterEdit{Remove: query.Bool("remove"), Overwrite: query.Bool("overwrite")}
+	if tag := r.Header.Get("If-Match"); tag != "" && tag != "*" {
+		var err error
+		if edit.IfVersion, err = strconv.ParseInt(strings.Trim(tag, `"`), 10, 64); err != nil || edit.IfVersion < 1 {
+			query.Failf(`If-Match must be the ETag of GET /v1/roster, such as "7"`)
+		}
+	}
+	return edit, query.Err()
+}
+
+func (n *Node) setRoster(ctx context.Context, next *roster.Roster, edit client.RosterEdit, source string) (client.RosterChange, error) {
+	change, err := n.ledger.SetRoster(ctx, next, edit)
 	if err != nil {
-		return client.RosterChange{}, err
+		return change, err
 	}
 	n.fleet.Enforce()
-	change := client.RosterChange{Version: version, Branches: len(next.Entries), Added: next.Without(old), Removed: old.Without(next)}
-	n.log.Info("the roster is set", "by", source, "roster_version", version, "branches", change.Branches, "added", len(change.Added), "removed", change.Removed)
+	n.log.Info("the roster is set", "by", source, "roster_version", change.Version, "branches", change.Branches,
+		"added", len(change.Added), "changed", len(change.Changed), "removed", change.Removed)
 	return change, nil
 }
 
-// unsaved explains a change that the store did not confirm.
+// unsaved explains a change that the store did not confirm. A write that timed out may still have happened.
 func (n *Node) unsaved(err error) error {
 	n.log.Error("cannot store a change", "error", err)
-	return httpapi.Laterf(http.StatusServiceUnavailable, "the change is refused because the fleet's store did not confirm it: mend etcd or this coordinator's disk, and send it again")
+	return httpapi.Laterf(http.StatusServiceUnavailable,
+		"the fleet's store refused the change or did not confirm it in time, so it may or may not be stored: mend etcd or this coordinator's disk, and send it again")
 }
 
 func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
@@ -77,33 +108,64 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	case errors.Is(err, fleet.ErrNotBehind):
 		return httpapi.Problemf(http.StatusConflict, "%v", err)
 	case err != nil:
-		return httpapi.Problemf(http.StatusBadGateway, "%v", err)
+		return httpapi.Problemf(http.StatusBadGateway, "%v; the branch may have acted all the same: see 'treetop branches'", err)
 	}
 	n.log.Warn("a loss of data is accepted", "branch", name, "by", n.http.Caller(r), "reason", request.Reason, "last_batches_lost", lost)
-	return httpapi.WriteJSON(w, client.AcceptedLoss{Branch: name, LastBatches: lost})
+	after, _ := n.findBranch(func(b client.Branch) bool { return b.Name == name })
+	return httpapi.WriteJSON(w, client.AcceptedLoss{Branch: name, LastBatches: lost, State: cmp.Or(after.State, client.StateDown)})
+}
+
+func (n *Node) findBranch(match func(client.Branch) bool) (client.Branch, bool) {
+	all := n.fleet.Branches().Branches
+	if i := slices.IndexFunc(all, match); i >= 0 {
+		return all[i], true
+	}
+	return client.Branch{}, false
 }
 
 func (n *Node) serveRevocations(w http.ResponseWriter, _ *http.Request) error {
 	return httpapi.WriteJSON(w, map[string]any{"revocations": append([]client.Revocation{}, n.ledger.Revocations()...)})
 }
 
-func (n *Node) revoke(w http.ResponseWriter, r *http.Request) error {
-	var revocation client.Revocation
-	if err := readJSON(r, &revocation); err != nil {
+func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
+	var request client.RevocationRequest
+	if err := readJSON(r, &request); err != nil {
 		return err
 	}
-	// openssl prints serial numbers in capitals, with colons and leading zeros.
-	revocation.Serial = strings.TrimLeft(strings.ToLower(strings.ReplaceAll(revocation.Serial, ":", "")), "0")
-	if !serialPattern.MatchString(revocation.Serial) {
-		return httpapi.Problemf(http.StatusBadRequest, "serial must be a certificate's serial number in hexadecimal, as 'treetop pki list' prints it")
+	if request.Serial, err = pki.ParseSerial(request.Serial); err != nil {
+		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	}
-	revocation.At = n.config.Now().UTC()
-	if err := n.ledger.Revoke(r.Context(), revocation); err != nil {
+	holder, err := n.holder(request)
+	switch {
+	case err != nil:
+		return httpapi.Problemf(http.StatusBadRequest, "nothing was revoked: %v", err)
+	case holder == pki.Coordinator:
+		return httpapi.Problemf(http.StatusConflict,
+			"nothing was revoked: %s is a coordinator's certificate, and branches check no revocations. If its key is stolen, only a new authority shuts the thief out", request.Serial)
+	case holder == "" && !request.Force && !n.ledger.Revoked(request.Serial):
+		return httpapi.Problemf(http.StatusNotFound,
+			"nothing was revoked: this coordinator knows of no branch with the certificate %s. Check the number, or give the authority's folder as --dir (over HTTP, the certificate)", request.Serial)
+	}
+	revocation, err := n.ledger.Revoke(r.Context(), client.Revocation{Serial: request.Serial, Branch: holder, Reason: request.Reason, At: n.config.Now().UTC()})
+	if err != nil {
 		return n.unsaved(err)
 	}
 	n.fleet.Enforce()
-	n.log.Warn("a certificate is revoked", "serial", revocation.Serial, "by", n.http.Caller(r), "reason", revocation.Reason)
+	n.log.Warn("a certificate is revoked", "serial", request.Serial, "branch", holder, "by", n.http.Caller(r), "reason", request.Reason)
+	revocation.Branch = cmp.Or(revocation.Branch, holder)
 	return httpapi.WriteJSON(w, revocation)
+}
+
+// holder returns the name in the certificate that a request is about, or "" if that is not known.
+func (n *Node) holder(request client.RevocationRequest) (string, error) {
+	switch {
+	case request.Certificate != nil:
+		return n.config.Identity.Holder(request.Certificate, request.Serial)
+	case request.Serial == pki.Serial(n.config.Identity.Certificate()):
+		return pki.Coordinator, nil
+	}
+	branch, _ := n.findBranch(func(b client.Branch) bool { return b.Serial == request.Serial })
+	return branch.Name, nil
 }
 
 // readJSON leaves value as it is if the body is empty.

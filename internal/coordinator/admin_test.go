@@ -35,7 +35,7 @@ func TestTheRosterChangesWithoutARestart(t *testing.T) {
 	c.wantReply("PUT", "/v1/roster", "name,kbps\nb1,fast\n", 400, "line 2")
 	first := c.want("", "exact /a=1").RosterVersion
 
-	change := must(c.api.SetRoster(t.Context(), rosterOf("b2")))(t)
+	change := must(c.api.SetRoster(t.Context(), rosterOf("b2"), client.RosterEdit{Remove: true}))(t)
 	if got := fmt.Sprint(change.Added, change.Removed); got != "[b2] [b1]" || change.Version != first+1 {
 		t.Errorf("got %+v after version %d", change, first)
 	}
@@ -45,11 +45,37 @@ func TestTheRosterChangesWithoutARestart(t *testing.T) {
 	}
 }
 
+func TestARosterDoesOnlyWhatWasAsked(t *testing.T) {
+	c := newRig(t, 1, "b1", "b2").coordinator(0)
+	c.awaitRoster("b1", "b2")
+	slower := []byte(strings.Replace(string(rosterOf("b1", "b2", "b3")), "100000", "128", 1))
+	for i, step := range []struct {
+		roster []byte
+		edit   client.RosterEdit
+		want   string
+	}{
+		{rosterOf("b1"), client.RosterEdit{IfVersion: 1, Overwrite: true}, "HTTP 409"},
+		{slower, client.RosterEdit{Remove: true}, "HTTP 428"},
+		{rosterOf("b1", "b2", "b3"), client.RosterEdit{}, "{2 3 [b3] [] []}"},
+		{slower, client.RosterEdit{IfVersion: 1, Remove: true, Overwrite: true}, "HTTP 412"},
+		{slower, client.RosterEdit{IfVersion: 2}, "{3 3 [] [] [b1]}"},
+		{slower, client.RosterEdit{IfVersion: 2}, "{3 3 [] [] []}"}, // as after a lost reply
+		{rosterOf("b1"), client.RosterEdit{Remove: true, Overwrite: true}, "{4 1 [] [b2 b3] [b1]}"},
+	} {
+		if got := fmt.Sprint(c.api.SetRoster(t.Context(), step.roster, step.edit)); !strings.Contains(got, step.want) {
+			t.Errorf("step %d: got %s, want %s", i, got, step.want)
+		}
+	}
+	if _, version, err := c.api.Roster(t.Context()); err != nil || version != 4 {
+		t.Errorf("got version %d, %v", version, err)
+	}
+}
+
 func TestTheRosterFileAppliesOnlyWhenEditedOrAsked(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	c := r.coordinator(0)
 	c.awaitRoster("b1")
-	must(c.api.SetRoster(t.Context(), rosterOf("b2")))(t)
+	must(c.api.SetRoster(t.Context(), rosterOf("b2"), client.RosterEdit{Remove: true}))(t)
 	c.stop()
 
 	opened := r.openCoordinator(r.coordinatorConfig(0))
@@ -75,7 +101,7 @@ func TestCertificatesAreRevokedAndRenewedWithoutARestart(t *testing.T) {
 	r.branch("b1").send("", 0, "/a", 1)
 	old := c.await("b1", client.StateUp, "certificate_expiring").Serial
 	c.wantReply("POST", "/v1/revocations", `{"serial": "b1.pem"}`, 400, "hexadecimal")
-	must(c.api.Revoke(t.Context(), "00"+strings.ToUpper(old), "stolen"))(t)
+	must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "00" + strings.ToUpper(old), Reason: "stolen"}))(t)
 	c.want("", "incomplete b1:unreachable")
 
 	c.stop()
@@ -86,6 +112,44 @@ func TestCertificatesAreRevokedAndRenewedWithoutARestart(t *testing.T) {
 		t.Error("the revoked certificate is in use")
 	}
 	c.want("", "exact /a=1")
+}
+
+func TestOnlyABranchsCertificateIsCalledRevoked(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	certificate := func(path string, err error) client.RevocationRequest {
+		cert := must(pki.Load(must(path, err)(t)))(t).Certificate()
+		return client.RevocationRequest{Serial: pki.Serial(cert), Certificate: cert.Raw, Reason: "stolen"}
+	}
+	oldCoordinator := certificate(r.authority.Path(pki.Coordinator), nil)
+	coordinator := certificate(r.authority.IssueCoordinator(pki.DefaultLifetime))
+	stranger := certificate(must(pki.Init(r.path("other")))(t).Issue("b1", pki.DefaultLifetime))
+	stolen := certificate(r.authority.Path("b1"), nil)
+	c := r.coordinator(0)
+	c.awaitRoster("b1")
+	for _, refused := range []struct {
+		request client.RevocationRequest
+		want    string
+	}{
+		{client.RevocationRequest{Serial: "abc"}, "knows of no branch"},
+		{client.RevocationRequest{Serial: stolen.Serial}, "--dir"},
+		{client.RevocationRequest{Serial: coordinator.Serial, Force: true}, "a coordinator's"},
+		{oldCoordinator, "a coordinator's"},
+		{stranger, "of this fleet"},
+		{client.RevocationRequest{Serial: "abc", Certificate: stolen.Certificate}, "not abc"},
+	} {
+		if _, err := c.api.Revoke(t.Context(), refused.request); err == nil || !strings.Contains(err.Error(), refused.want) {
+			t.Errorf("got %v, want an error with %q", err, refused.want)
+		}
+	}
+	c.wantReply("GET", "/v1/revocations", "", 200, `[]`)
+
+	// The branch has never connected. Asking again tells of the revocation that is stored.
+	first := must(c.api.Revoke(t.Context(), stolen))(t)
+	if again := must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: stolen.Serial}))(t); first.Branch != "b1" || *again != *first {
+		t.Errorf("got %+v, and then %+v", first, again)
+	}
+	r.branch("b1")
+	c.await("b1", client.StateDown, "certificate_refused")
 }
 
 func TestStrangersAreNotCounted(t *testing.T) {

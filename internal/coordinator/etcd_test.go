@@ -22,7 +22,7 @@ func TestANewCoordinatorCatchesUpFromEtcd(t *testing.T) {
 	r.useEtcd()
 	first := r.coordinator(0)
 	first.awaitRoster("b1", "b2")
-	must(first.api.SetRoster(t.Context(), rosterOf("b1")))(t)
+	must(first.api.SetRoster(t.Context(), rosterOf("b1"), client.RosterEdit{Remove: true}))(t)
 	rollBack(first, "p")
 	first.stop()
 
@@ -74,7 +74,7 @@ func TestWhileEtcdIsDown(t *testing.T) {
 	r.branch("b1", func(c *branch.Config) { c.Coordinators = r.addrs[1:] })
 	late.await("b1", client.StateBehind, "behind")
 	late.awaitRoster("b1")
-	must(running.api.SetRoster(t.Context(), rosterOf("b1", "b2")))(t)
+	must(running.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
 	late.awaitRoster("b1", "b2")
 }
 
@@ -83,7 +83,7 @@ func TestMovingToEtcdKeepsMarksAndRevocations(t *testing.T) {
 	etcd := etcdtest.Start(t)
 	c := r.coordinator(0)
 	rollBack(c, "p")
-	must(c.api.Revoke(t.Context(), "abc", ""))(t)
+	must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "abc", Force: true}))(t)
 	c.stop()
 
 	r.etcd = []string{etcd.URL}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/roster"
 )
 
@@ -56,7 +57,8 @@ func (n *Node) applyRosterFile(ctx context.Context, always bool) error {
 	}
 	hash, last, stored := sha256.Sum256(file.CSV()), records[rosterFileKey], n.ledger.Roster()
 	if always || last != nil && !bytes.Equal(last, hash[:]) {
-		if _, err := n.setRoster(ctx, file, n.config.RosterFile); err != nil {
+		// The file is configuration: it says what the roster is to be, whatever it was.
+		if _, err := n.setRoster(ctx, file, client.RosterEdit{Remove: true, Overwrite: true}, n.config.RosterFile); err != nil {
 			return err
 		}
 	} else if !bytes.Equal(file.CSV(), stored.CSV()) {

@@ -30,7 +30,7 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))
 	s.Handle("GET /v1/roster", httpapi.Ask, n.plain(n.serveRoster))
 
-	s.Handle("PUT /v1/roster", httpapi.Admin, n.plain(n.changeRoster))
+	s.Handle("PUT /v1/roster", httpapi.Admin, n.changeRoster)
 	s.Handle("POST /v1/branches/{name}/accept-loss", httpapi.Admin, n.plain(n.acceptLoss))
 	s.Handle("GET /v1/revocations", httpapi.Admin, n.plain(n.serveRevocations))
 	s.Handle("POST /v1/revocations", httpapi.Admin, n.plain(n.revoke))

@@ -56,7 +56,7 @@ func newRig(t testing.TB, branches int) *rig {
 	for i := range branches {
 		text += fmt.Sprintf("b%04d,100000,r%02d\n", i, i%48)
 	}
-	must(ledger.SetRoster(t.Context(), must(roster.Parse([]byte(text)))))
+	must(ledger.SetRoster(t.Context(), must(roster.Parse([]byte(text))), client.RosterEdit{}))
 	hello := wire.NewHello("", identity.Secret(), item.DefaultCounters(), time.Hour, 0)
 	f := must(New(Config{Addr: "127.0.0.1:0", Identity: identity, Ledger: ledger, Hello: hello, Logger: log}))
 	done := make(chan error)
@@ -263,7 +263,7 @@ func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.connect("b0000", 1, r.config.Hello)
 	call, _ := p.read(t, r.member())
-	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nother,1\n")))))
+	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nother,1\n"))), client.RosterEdit{Remove: true}))
 	if _, err := call.Next(t.Context()); reason(err) != client.Unreachable {
 		t.Errorf("got %v", err)
 	}

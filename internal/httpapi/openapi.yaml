@@ -151,6 +151,7 @@ paths:
                 required: [branch]
                 properties:
                   branch: {type: string}
+                  state: {type: string, description: "The branch's afterwards: up, down or behind."}
                   last_batches: {$ref: "#/components/schemas/BatchNumbers"}
         "409": {description: The branch is not behind., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -162,13 +163,21 @@ paths:
       summary: The roster
       description: Needs `ask`.
       responses:
-        "200": {description: The roster in force., content: {text/csv: {schema: {$ref: "#/components/schemas/Roster"}}}}
+        "200":
+          description: The roster in force.
+          headers: {ETag: {description: "Its version, in quotes.", schema: {type: string}}}
+          content: {text/csv: {schema: {$ref: "#/components/schemas/Roster"}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
       tags: [coordinator]
       operationId: setRoster
       summary: Replace the roster
-      description: Needs `admin`. A branch that is left out is cut off.
+      description: |
+        Needs `admin`. With no parameter it may only add branches. A roster equal to the one in force is always accepted.
+      parameters:
+        - {name: If-Match, in: header, description: The `ETag` of the roster that this one was made from. 412 if another is in force., schema: {type: string}}
+        - {name: remove, in: query, description: Remove and cut off the branches that are left out. Otherwise that is 409., schema: {type: boolean}}
+        - {name: overwrite, in: query, description: Change rates and labels without `If-Match`. Otherwise that is 428., schema: {type: boolean}}
       requestBody: {required: true, content: {text/csv: {schema: {$ref: "#/components/schemas/Roster"}}}}
       responses:
         "200":
@@ -177,12 +186,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [roster_version, branches, added, removed]
+                required: [roster_version, branches, added, removed, changed]
                 properties:
                   roster_version: {type: integer, format: int64}
                   branches: {type: integer}
                   added: {type: array, items: {type: string}}
                   removed: {type: array, items: {type: string}}
+                  changed: {type: array, items: {type: string}}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -207,8 +217,19 @@ paths:
       tags: [coordinator]
       operationId: revoke
       summary: Revoke a branch's certificate
-      description: Needs `admin`. A branch that is connected with it is cut off.
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
+      description: Needs `admin`. A branch that is connected with it is cut off. An unknown serial number is 404, and a coordinator's 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [serial]
+              properties:
+                serial: {type: string, description: "In hexadecimal, as `treetop pki list` prints it."}
+                reason: {type: string}
+                certificate: {type: string, format: byte, description: In DER. Needed unless this coordinator last saw some branch connect with it.}
+                force: {type: boolean, description: Store a serial number that no certificate is known to have.}
       responses:
         "200": {description: The revocation is stored and in force., content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
         "503": {$ref: "#/components/responses/Later"}
@@ -568,5 +589,6 @@ components:
       required: [serial]
       properties:
         serial: {type: string, description: "In hexadecimal, as `treetop pki list` prints it."}
+        branch: {type: string, description: Whose certificate it is. Absent if the revocation was forced.}
         reason: {type: string}
         revoked_at: {type: string, format: date-time, readOnly: true}

@@ -240,14 +240,15 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	// A branch that has never connected leaves every bound open.
 	roster := string(a.get("coordinator", "/v1/roster", 200))
 	a.call("coordinator", "PUT", "/v1/roster", "text/csv", roster, 200)
-	a.call("coordinator", "PUT", "/v1/roster", "text/csv", "name,kbps\n"+branch.Name+",128\nstranger,128\n", 200)
+	a.call("coordinator", "PUT", "/v1/roster?remove=true&overwrite=true", "text/csv", "name,kbps\n"+branch.Name+",128\nstranger,128\n", 200)
 	a.call("branch", "POST", "/v1/updates", tsv, batch, 200)
 	a.await("/v1/top", `"upper":null`)
 	a.get("coordinator", "/v1/item?key=/a", 200)
 	a.get("coordinator", "/v1/branches", 200)
 	a.get("coordinator", "/v1/fleet", 200)
 	a.get("coordinator", "/v1/revocations", 200)
-	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123", "reason": "a test"}`, 200)
+	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123"}`, 404)
+	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123", "reason": "a test", "force": true}`, 200)
 	a.get("coordinator", "/v1/revocations", 200)
 
 	for _, operation := range operations(document) {

@@ -58,10 +58,14 @@ type Authority struct {
 	bundle
 }
 
-// Init creates a fleet's authority in dir, and the coordinators' bundle. It never replaces an authority.
+// Init creates a fleet's authority in dir, and the coordinators' bundle. It never
+// replaces an authority, nor the bundles of one whose key is kept elsewhere.
 func Init(dir string) (*Authority, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
+	}
+	if all, _ := List(dir); len(all) > 0 {
+		return nil, fmt.Errorf("%s already holds a fleet's certificates: use its %s to issue bundles, or choose another folder", dir, AuthorityFile)
 	}
 	public, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
@@ -128,6 +132,9 @@ func (a *Authority) IssueCoordinator(lifetime time.Duration) (string, error) {
 	})
 }
 
+// NotAfter returns when the authority expires. No certificate outlives it.
+func (a *Authority) NotAfter() time.Time { return a.cert.NotAfter }
+
 // Path returns where the bundle of the named node is, or would be.
 func (a *Authority) Path(name string) string { return filepath.Join(a.dir, name+".pem") }
 
@@ -144,6 +151,9 @@ func (a *Authority) issue(name string, lifetime time.Duration, template *x509.Ce
 	}
 	cert, err := sign(template, a.cert, public, a.key)
 	if err != nil {
+		return "", err
+	}
+	if err := a.record(cert); err != nil {
 		return "", err
 	}
 	b := bundle{cert: cert, key: key, authority: a.cert, secret: a.secret}

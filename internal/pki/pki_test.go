@@ -128,3 +128,38 @@ func FuzzParseBundle(f *testing.F) {
 	f.Add(must(os.ReadFile(must(Init(f.TempDir())).Path(Coordinator))))
 	f.Fuzz(func(_ *testing.T, text []byte) { _, _ = parseBundle(text) })
 }
+
+func TestAFolderRemembersItsCertificates(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := List(dir); err == nil {
+		t.Error("an empty folder was listed")
+	}
+	authority, err := Init(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, step := range []func() error{
+		func() error { return os.Remove(filepath.Join(dir, IssuedFile)) }, // as in a folder from before there was one
+		func() error {
+			return os.WriteFile(filepath.Join(dir, IssuedFile), []byte("-----BEGIN CERTIFICATE-----\nMIIB"), 0o644)
+		},
+		func() error { return os.Remove(authority.Path("b1")) },
+	} {
+		if _, err := authority.Issue("b1", DefaultLifetime); err != nil {
+			t.Fatal(err)
+		}
+		if err := step(); err != nil {
+			t.Fatal(err)
+		}
+		// The first two steps destroy the record, and leave the bundles of b1 and the coordinators.
+		if all, err := List(dir); err != nil || len(all) != []int{2, 2, 3}[i] {
+			t.Errorf("step %d: got %d certificates, %v", i, len(all), err)
+		}
+	}
+	if err := os.Remove(filepath.Join(dir, AuthorityFile)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Init(dir); err == nil {
+		t.Error("a new fleet replaced the bundles of one whose key is kept elsewhere")
+	}
+}

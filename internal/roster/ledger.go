@@ -241,11 +241,11 @@ func (l *Ledger) update(ctx context.Context, keys []string, change func(key stri
 }
 
 // commit changes one record in the store, and only then in memory.
-func (l *Ledger) commit(ctx context.Context, key string, change func(stored *record)) (result record, err error) {
+func (l *Ledger) commit(ctx context.Context, key string, change func(stored *record) error) (result record, err error) {
 	err = l.update(ctx, []string{key}, func(_ string, stored *record) error {
-		change(stored)
+		err := change(stored)
 		result = *stored
-		return nil
+		return err
 	})
 	if err != nil {
 		return result, err
@@ -271,34 +271,42 @@ func (l *Ledger) Roster() *Roster {
 	return l.roster
 }
 
-// SetRoster stores a roster and returns its version, which is new unless nothing changed.
-func (l *Ledger) SetRoster(ctx context.Context, roster *Roster) (version int64, err error) {
+// SetRoster stores a roster, and returns how it differs from the one that it replaced.
+// The version is new unless nothing changed. The edit's conditions are checked
+// against the store, in the same atomic step as the write, and not against memory,
+// which may lag behind another coordinator.
+func (l *Ledger) SetRoster(ctx context.Context, roster *Roster, edit client.RosterEdit) (change client.RosterChange, err error) {
 	l.mu.RLock()
 	known := record{Roster: l.all.Roster}
 	l.mu.RUnlock()
-	result, err := l.commit(ctx, rosterKey, func(stored *record) {
+	_, err = l.commit(ctx, rosterKey, func(stored *record) (err error) {
 		stored.merge(known)
-		next := packRoster(roster, 1)
-		if old := stored.Roster; old != nil {
-			if bytes.Equal(old.CSV, next.CSV) {
-				return
+		old := &Roster{}
+		if stored.Roster != nil {
+			if old, err = stored.Roster.unpack(); err != nil {
+				return fmt.Errorf("the stored roster is damaged: %w", err)
 			}
-			next.Version = old.Version + 1
 		}
-		stored.Roster = next
+		change = old.compare(roster)
+		change.Version = old.Version
+		// Nothing can be lost by this, and a request whose reply was lost may be sent again.
+		if bytes.Equal(old.CSV(), roster.CSV()) {
+			return nil
+		}
+		change.Version++
+		stored.Roster = packRoster(roster, change.Version)
+		return permit(edit, old.Version, change)
 	})
-	if err != nil {
-		return 0, err
-	}
-	return result.Roster.Version, nil
+	return change, err
 }
 
-// Revoke bars a certificate.
-func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) error {
-	_, err := l.commit(ctx, revocationsKey, func(stored *record) {
+// Revoke bars a certificate, and returns the revocation in force: the first, if there were several.
+func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) (client.Revocation, error) {
+	result, err := l.commit(ctx, revocationsKey, func(stored *record) error {
 		stored.merge(record{Revocations: map[string]client.Revocation{r.Serial: r}})
+		return nil
 	})
-	return err
+	return result.Revocations[r.Serial], err
 }
 
 // Revoked reports whether the certificate with this serial number is barred.

@@ -46,6 +46,7 @@ func Parse(text []byte) (*Roster, error) {
 	if len(text) > MaxBytes {
 		return nil, fmt.Errorf("a roster is at most %d bytes", MaxBytes)
 	}
+	text, _ = CutVersion(text)
 	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
 	header, err := reader.Read()
 	if err != nil && err != io.EOF {
@@ -138,17 +139,6 @@ func (r *Roster) Find(name string) (Entry, bool) {
 		return Entry{}, false
 	}
 	return r.Entries[i], true
-}
-
-// Without returns the names that are on r and not on other.
-func (r *Roster) Without(other *Roster) []string {
-	names := []string{}
-	for _, entry := range r.Entries {
-		if _, ok := other.Find(entry.Name); !ok {
-			names = append(names, entry.Name)
-		}
-	}
-	return names
 }
 
 // Values maps each label to its values, sorted.

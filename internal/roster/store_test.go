@@ -98,6 +98,46 @@ func TestUpdatesAreAtomicAndDurable(t *testing.T) {
 	})
 }
 
+var anyEdit = client.RosterEdit{Remove: true, Overwrite: true}
+
+func revoke(t *testing.T, l *Ledger, serial string) {
+	_, err := l.Revoke(t.Context(), client.Revocation{Serial: serial})
+	check(t, err)
+}
+
+// Each editor has a ledger of its own that follows nothing, so only the store can see the conflicts.
+func TestConcurrentEditsOfTheRosterAreAllKept(t *testing.T) {
+	forEachStore(t, func(t *testing.T, open func() Store) {
+		store := open()
+		ledger := func() *Ledger { return NewLedger(store, slog.New(slog.DiscardHandler)) }
+		_, err := ledger().SetRoster(t.Context(), mustParse(t, "name,kbps\nb1,1\neditor,1\n"), anyEdit)
+		check(t, err)
+		var editors sync.WaitGroup
+		for editor := range 4 {
+			editors.Go(func() {
+				for l, done := ledger(), 0; done < 5; {
+					err := l.Load(t.Context())
+					if read := l.Roster(); err == nil {
+						next := &Roster{Entries: []Entry{{Name: "b1", Kbps: read.Entries[0].Kbps + 1}, {Name: "editor", Kbps: editor + 1}}}
+						_, err = l.SetRoster(t.Context(), next, client.RosterEdit{IfVersion: read.Version})
+					}
+					if err == nil {
+						done++
+					} else if !errors.Is(err, ErrStale) {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
+		editors.Wait()
+		l := ledger()
+		if check(t, l.Load(t.Context())); l.Roster().Entries[0].Kbps != 21 || l.Roster().Version != 21 {
+			t.Errorf("twenty increments of 1 left %+v", l.Roster())
+		}
+	})
+}
+
 func TestALedgerSurvivesARestart(t *testing.T) {
 	forEachStore(t, func(t *testing.T, open func() Store) {
 		store := open()
@@ -111,11 +151,11 @@ func TestALedgerSurvivesARestart(t *testing.T) {
 			text    string
 			version int64
 		}{{"name,kbps\nb1,128\n", 1}, {"kbps,name\n128,b1\n", 1}, {text, 2}} {
-			if version, err := l.SetRoster(t.Context(), mustParse(t, step.text)); err != nil || version != step.version {
-				t.Fatalf("roster %d got version %d, %v", i, version, err)
+			if change, err := l.SetRoster(t.Context(), mustParse(t, step.text), anyEdit); err != nil || change.Version != step.version {
+				t.Fatalf("roster %d got version %d, %v", i, change.Version, err)
 			}
 		}
-		check(t, l.Revoke(t.Context(), client.Revocation{Serial: "ab"}))
+		revoke(t, l, "ab")
 		l.ShareHints(map[string][]byte{"\xff view": {1, 2}})
 		stop()
 		check(t, store.Close())
@@ -148,10 +188,10 @@ func TestLedgersConvergeAndMendAWipedEtcd(t *testing.T) {
 	a, _ := run(t, openEtcd(t, server))
 	b, _ := run(t, openEtcd(t, server))
 	for _, text := range []string{"name,kbps\nb0,128\n", "name,kbps\nb1,128\n"} {
-		_, err := a.SetRoster(t.Context(), mustParse(t, text))
+		_, err := a.SetRoster(t.Context(), mustParse(t, text), anyEdit)
 		check(t, err)
 	}
-	check(t, b.Revoke(t.Context(), client.Revocation{Serial: "ab"}))
+	revoke(t, b, "ab")
 	a.Raise("b1", Mark{Progress: Progress{"x": 5, "y": 1}})
 	b.Raise("b1", Mark{Progress: Progress{"x": 2, "y": 7}})
 	complete := func(l *Ledger) bool {
@@ -162,7 +202,7 @@ func TestLedgersConvergeAndMendAWipedEtcd(t *testing.T) {
 	server.Kill()
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	if _, err := a.SetRoster(ctx, mustParse(t, "name,kbps\nb2,128\n")); err == nil || !complete(a) {
+	if _, err := a.SetRoster(ctx, mustParse(t, "name,kbps\nb2,128\n"), anyEdit); err == nil || !complete(a) {
 		t.Fatalf("with etcd down, a change gave %v and left version %d", err, a.Roster().Version)
 	}
 

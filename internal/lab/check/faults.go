@@ -260,7 +260,7 @@ func (r *run) relabel(ctx context.Context, rng *rand.Rand, kind Kind) {
 		roster += fmt.Sprintf("%s,%d,%s\n", s.Name, s.NominalKbps, region(i, len(r.sites), shift))
 	}
 	r.inflict(ctx, node{rosterPart, 0}, kind, 0, func() {
-		r.call(ctx, http.MethodPut, oneOf(rng, r.fleet.CoordinatorURLs...)+"/v1/roster", "text/csv", roster)
+		r.call(ctx, http.MethodPut, oneOf(rng, r.fleet.CoordinatorURLs...)+"/v1/roster?overwrite=true", "text/csv", roster)
 	}, func() {})
 }
 

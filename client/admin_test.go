@@ -1,0 +1,49 @@
+package client_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+)
+
+func clientOf(t *testing.T, handlers ...http.HandlerFunc) *client.Client {
+	var config client.Config
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		config.Servers = append(config.Servers, server.URL)
+	}
+	c, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestARedirectDoesNotPassForAChange(t *testing.T) {
+	c := clientOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			http.Redirect(w, r, r.URL.Path, http.StatusMovedPermanently)
+			return
+		}
+		io.WriteString(w, `{"revocations": []}`)
+	})
+	if _, err := c.Revoke(t.Context(), client.RevocationRequest{Serial: "ab"}); err == nil || !strings.Contains(err.Error(), "not carried out") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARefusalDoesNotHideAnEarlierAttempt(t *testing.T) {
+	status := func(code int) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }
+	}
+	_, err := clientOf(t, status(502), status(409)).AcceptLoss(t.Context(), "b1", "")
+	if err == nil || !strings.Contains(err.Error(), "HTTP 502") || !strings.Contains(err.Error(), "HTTP 409") {
+		t.Errorf("got %v", err)
+	}
+}
