@@ -140,7 +140,10 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 		p.jitter = max(delay, p.jitter-p.jitter/8)
 	}
 	p.chance = min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss)
-	p.observe(point{newest.at, newest.at.Add(p.latestRTT), p.settled, p.delivered, p.crossed, newest.beside}, p.flight == nil)
+	p.observe(point{
+		sentAt: newest.at, arrivedAt: newest.at.Add(p.latestRTT), sent: p.settled, delivered: p.delivered, crossed: p.crossed, beside: newest.beside,
+		heldUp: p.crossed-newest.crossed > crossBytes && sample > p.rtt+queueSeen,
+	}, p.flight == nil)
 	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
 }
 

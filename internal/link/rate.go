@@ -36,6 +36,9 @@ type point struct {
 	// end, and crossed the bytes that had come the other way by then.
 	// beside counts those that other connections had sent the same way.
 	sent, delivered, crossed, beside int64
+	// heldUp means that its round trip was long while traffic came the other way,
+	// so its acknowledgement may have queued behind that.
+	heldUp bool
 }
 
 // A gauge learns the rate of one way of a link. If packets arrive further apart
@@ -84,20 +87,30 @@ func (g *gauge) observe(p point, last bool) {
 		return
 	}
 	// A sample ends by its size. Ending by its time would pick out the delayed packets.
-	wanted := max(min(sampleTime.Seconds()*g.rate, sampleBytes), 4*g.jitter.Seconds()*g.rate, maxShard+shardOverhead)
+	// If the link seems to have slowed, samples are sized for that, so one train yields several.
+	rate := min(g.rate, g.samples[g.newest])
+	wanted := max(min(sampleTime.Seconds()*rate, sampleBytes), 4*g.jitter.Seconds()*rate, maxShard+shardOverhead)
 	enough := sent > wanted || sent > maxShard+shardOverhead && arriving > 5*(sampleTime+g.jitter)
 	if !enough && !(last && sent >= trainPackets/2*float64(g.trainPacket())) {
 		return
 	}
 	// What was lost by chance took its turn on the link; the rest found no room.
 	carried := float64(p.delivered-g.from.delivered) / (1 - g.chance)
+	heldUp := g.from.heldUp
 	g.from = p
 	speed := func(bytes float64, d time.Duration) float64 { return bytes / max(d, time.Microsecond).Seconds() }
 	sample, offered := speed(carried, arriving), speed(sent, sending)
 	if sample >= 0.95*offered {
 		sample = max(min(sample, offered), g.rate)
 	}
-	if agrees(sample, g.rate) || speed(carried, arriving+2*g.jitter) > g.rate || speed(carried, arriving-2*g.jitter) < g.rate {
+	// Acknowledgements that have queued arrive in a bunch, however slowly their packets
+	// did ("ACK compression"). A sample that starts at one can only be too high.
+	bunched := heldUp && sample > agreeAbove*g.rate
+	if bunched {
+		g.confirmed = false // only another train can tell
+		g.planTrain(p.arrivedAt, 0)
+	}
+	if !bunched && (agrees(sample, g.rate) || speed(carried, arriving+2*g.jitter) > g.rate || speed(carried, arriving-2*g.jitter) < g.rate) {
 		g.record(p.arrivedAt, sample)
 	} else if (sample > g.rate) != (g.samples[g.newest] > g.rate) {
 		// It proves nothing, but it does break a run of samples on the other side.
