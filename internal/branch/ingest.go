@@ -7,7 +7,6 @@ import (
 	"mime"
 	"net/http"
 	"sync/atomic"
-	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
@@ -22,8 +21,6 @@ const (
 	intakeLimit = maxBody + 16<<20
 	// requestCost is charged for a request's buffers and goroutine.
 	requestCost = 16 << 10
-	// bodyTimeout stops a stalled sender from holding its share of the intake.
-	bodyTimeout = 2 * time.Minute
 )
 
 const (
@@ -32,7 +29,6 @@ const (
 )
 
 func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // every real connection has deadlines
 	body := &meteredBody{source: r.Body, intake: &n.intake}
 	err := n.ingest(w, r, body)
 	body.release()

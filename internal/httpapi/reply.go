@@ -59,12 +59,14 @@ func writeProblem(w http.ResponseWriter, problem *client.Problem) {
 }
 
 // fail tells the caller of a handler's error.
-func (s *Server) fail(w *replyWriter, r *http.Request, err error) {
+func (s *Server) fail(w *replyWriter, r *http.Request, right Right, err error) {
 	problem, public := errors.AsType[*client.Problem](err)
 	switch {
 	case w.status != 0:
 		// Part of a 200 has gone out. Only a broken connection can now say that it is not whole.
-		s.log.Warn("a reply was cut short", "route", r.Pattern, "error", err)
+		if right != Public { // or anyone could fill the log by hanging up
+			s.log.Warn("a reply was cut short", "route", r.Pattern, "error", err)
+		}
 		panic(http.ErrAbortHandler)
 	case public:
 		s.log.Debug("refused a request", "route", r.Pattern, "from", r.RemoteAddr, "status", problem.Status, "why", problem.Detail)

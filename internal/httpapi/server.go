@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,8 +19,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// drainTimeout is how long requests under way may go on once a node is told to stop.
-const drainTimeout = 10 * time.Second
+const (
+	// drainTimeout is how long requests under way may go on once a node is told to stop.
+	drainTimeout = 10 * time.Second
+	// readTimeout is for a TLS handshake, and then for all of a request. Only a
+	// caller that has the right to send a body gets bodyTimeout for it instead.
+	readTimeout = 10 * time.Second
+	bodyTimeout = 2 * time.Minute
+	idleTimeout = 2 * time.Minute
+)
 
 // Config says where a node listens and whom it trusts.
 type Config struct {
@@ -36,7 +44,7 @@ type Handler func(http.ResponseWriter, *http.Request) error
 
 // A Server is a node's HTTP listener.
 type Server struct {
-	listener net.Listener
+	listener *listener
 	mux      *http.ServeMux
 	log      *slog.Logger
 	// certificate and tokens are nil when not in use.
@@ -71,9 +79,11 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 			return nil, fmt.Errorf("--tokens: %w", err)
 		}
 	}
-	if s.listener, err = net.ListenTCP("tcp", addr); err != nil {
+	tcp, err := net.ListenTCP("tcp", addr)
+	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
+	s.listener = newListener(tcp, s.certificate != nil, registry)
 	s.requests = promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "treetop_http_requests_total", Help: "HTTP requests, by route and status code.",
 	}, []string{"route", "code"})
@@ -110,15 +120,27 @@ func (s *Server) Handle(pattern string, right Right, handler Handler) {
 		started := time.Now()
 		err := s.Authorize(r, right)
 		if err == nil {
+			if right != Public {
+				trust(w, r)
+			}
 			err = handler(w, r)
 		}
 		reply := w.(*replyWriter)
 		if err != nil {
-			s.fail(reply, r, err)
+			s.fail(reply, r, right, err)
 		}
 		s.requests.WithLabelValues(pattern, strconv.Itoa(max(reply.status, http.StatusOK))).Inc()
 		s.seconds.WithLabelValues(pattern).Observe(time.Since(started).Seconds())
 	})
+}
+
+// trust lifts the limits on anonymous callers from a request that has been authorized.
+func trust(w http.ResponseWriter, r *http.Request) {
+	connOf(r).setAnonymous(false)
+	// Without a body, a read deadline would cancel the request itself.
+	if r.Method != http.MethodGet && r.ContentLength != 0 {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // every real connection has deadlines
+	}
 }
 
 // Mount is Handle for a handler of the standard kind.
@@ -129,8 +151,13 @@ func (s *Server) Mount(pattern string, right Right, handler http.Handler) {
 	})
 }
 
-// ServeHTTP implements http.Handler.
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	c := connOf(r)
+	c.beginRequest()
+	if s.tokens != nil {
+		_, valid := s.token(r)
+		c.setAnonymous(!valid)
+	}
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("X-Frame-Options", "DENY")
 	s.mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r}, r)
@@ -139,12 +166,17 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Run serves until ctx ends, and then lets the requests under way finish.
 func (s *Server) Run(ctx context.Context) error {
 	server := &http.Server{
-		Handler:           s,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    256 << 10,
-		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		Handler:        http.HandlerFunc(s.serve),
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: 256 << 10,
+		ErrorLog:       log.New(newErrorLog(s.log), "", 0),
+		ConnContext:    withConn,
+		ConnState:      noteState,
+		Protocols:      new(http.Protocols),
 	}
+	// The listener's limits count on one request at a time on each connection.
+	server.Protocols.SetHTTP1(true)
 	failed := make(chan error, 1)
 	go func() {
 		if s.certificate == nil {
@@ -165,6 +197,8 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
+	// Shutdown waits for each idle peer in turn to take TLS's last alert, which strangers need not do.
+	defer context.AfterFunc(drain, func() { s.listener.evict(0) })()
 	if server.Shutdown(drain) != nil {
 		s.log.Warn("cutting off the requests that are still under way")
 		_ = server.Close()

@@ -41,13 +41,14 @@ type ListenConfig struct {
 
 // A Listener accepts the connections of branches.
 type Listener struct {
-	config    ListenConfig
-	transport *quic.Transport
-	quic      *quic.Listener
-	metrics   *metrics
-	loss      fleetLoss
-	asks      *rate.Limiter
-	probes    *rate.Limiter
+	config     ListenConfig
+	transport  *quic.Transport
+	quic       *quic.Listener
+	metrics    *metrics
+	handshakes *handshakeLimit
+	loss       fleetLoss
+	asks       *rate.Limiter
+	probes     *rate.Limiter
 
 	admitted chan *Conn
 	ctx      context.Context // ends when the listener closes
@@ -92,6 +93,8 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 		probes:    rate.NewLimiter(fastProbesPerSecond, fastProbesPerSecond),
 		transport: &quic.Transport{Conn: socket, StatelessResetKey: (*quic.StatelessResetKey)(&key), DisableGSO: true},
 	}
+	l.handshakes = newHandshakeLimit(config.Registerer)
+	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treetop_link_loss_ratio", Help: "The estimated part of packets to branches that is lost.",
 	}, func() float64 { return l.loss.pool(tally{}).loss })
@@ -122,6 +125,7 @@ func (l *Listener) serve(q *quic.Conn) {
 		q.CloseWithError(codeRefused, err.Error())
 		return
 	}
+	l.handshakes.succeed(q)
 	l.metrics.connections.Inc()
 	defer l.metrics.connections.Dec()
 	c := newConn(l, q, cert, float64(kbps)*bytesPerKbit)

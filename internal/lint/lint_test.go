@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/fleet"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/store", "internal/topk", "internal/window"},
 	{"client", "internal/pki", "internal/wire"},
-	{"internal/item", "internal/uptime"},
+	{"internal/item", "internal/peeraddr", "internal/uptime"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

@@ -1,0 +1,277 @@
+package httpapi
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fernway/treetop/internal/peeraddr"
+)
+
+const (
+	// anonymousBudget is the memory that anonymous connections may take together.
+	anonymousBudget = 64 << 20
+	// Each is charged connCost for its goroutines, buffers and TLS, and byteCost for
+	// each byte of its present request: parsed, short header lines grow that much.
+	connCost, byteCost = 64 << 10, 24
+
+	// A peer must take writeChunk bytes of a reply in each writeTimeout.
+	writeChunk   = 32 << 10
+	writeTimeout = time.Minute
+)
+
+// A listener bounds what peers without credentials can take from a node.
+//
+// A connection is anonymous until a request on it shows a valid token. Anonymous
+// connections share a budget. When it is spent, the source that holds most of it
+// loses its oldest connection. Refusing new ones instead would let a flood lock
+// honest callers out; this way they need only send their request before their own
+// source has opened a thousand more connections.
+type listener struct {
+	net.Listener
+	// connCost is raised if that keeps anonymous connections to half of the process's files.
+	connCost int
+	// cores limits how many TLS handshakes compute at once. It is nil without TLS.
+	cores   chan struct{}
+	evicted prometheus.Counter
+
+	// mu also guards the accounts in each conn and source.
+	mu        sync.Mutex
+	anonymous []*conn // oldest first
+	sources   map[netip.Prefix]*source
+	spent     int // the sum of the sources' costs
+}
+
+// A source is the anonymous connections of one sender.
+type source struct {
+	cost int
+	// queue admits one connection at a time to the wait for a core, so that sources take turns.
+	queue chan struct{}
+}
+
+func newListener(inner net.Listener, withTLS bool, registry prometheus.Registerer) *listener {
+	l := &listener{Listener: inner, connCost: connCost, sources: map[netip.Prefix]*source{}}
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur/2 < anonymousBudget/connCost {
+		l.connCost = anonymousBudget / int(files.Cur/2)
+	}
+	if withTLS {
+		l.cores = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	}
+	l.evicted = promauto.With(registry).NewCounter(prometheus.CounterOpts{
+		Name: "treetop_http_connections_evicted_total", Help: "Connections that had shown no token, closed to make room for others.",
+	})
+	return l
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	inner, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: inner, listener: l, from: peeraddr.Source(inner.RemoteAddr()), closed: make(chan struct{})}
+	c.setAnonymous(true)
+	return c, nil
+}
+
+// charge sets a connection's cost, where 0 takes it off the books. The caller holds mu.
+func (l *listener) charge(c *conn, cost int) {
+	if cost == c.cost {
+		return
+	}
+	if c.cost == 0 {
+		if l.sources[c.from] == nil {
+			l.sources[c.from] = &source{queue: make(chan struct{}, 1)}
+		}
+		c.source, l.anonymous = l.sources[c.from], append(l.anonymous, c)
+	}
+	c.source.cost += cost - c.cost
+	l.spent += cost - c.cost
+	if c.cost = cost; cost == 0 {
+		l.anonymous = slices.DeleteFunc(l.anonymous, func(other *conn) bool { return other == c })
+	}
+	if c.source.cost == 0 {
+		delete(l.sources, c.from)
+	}
+}
+
+// evict closes anonymous connections until they fit a budget.
+func (l *listener) evict(budget int) {
+	var victims []*conn
+	l.mu.Lock()
+	for l.spent > budget {
+		// MaxFunc returns the first of equals, which is the oldest.
+		victim := slices.MaxFunc(l.anonymous, func(a, b *conn) int { return a.source.cost - b.source.cost })
+		l.charge(victim, 0)
+		victims = append(victims, victim)
+	}
+	l.mu.Unlock()
+	for _, victim := range victims {
+		l.evicted.Inc()
+		_ = victim.Close() // nobody is left to tell
+	}
+}
+
+// A conn is a TCP connection that keeps its listener's accounts.
+type conn struct {
+	net.Conn
+	listener *listener
+	from     netip.Prefix
+	closing  sync.Once
+	closed   chan struct{}
+	// served is set once a request has reached its handler, and so the handshake is over.
+	served               atomic.Bool
+	hasCore, hasDeadline atomic.Bool
+
+	cost   int // 0 unless it is open and anonymous
+	source *source
+}
+
+type connKey struct{}
+
+// withConn is http.Server's ConnContext.
+func withConn(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, unwrap(c))
+}
+
+func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn) }
+
+func unwrap(c net.Conn) *conn {
+	if secure, ok := c.(interface{ NetConn() net.Conn }); ok {
+		c = secure.NetConn()
+	}
+	return c.(*conn)
+}
+
+// noteState is http.Server's ConnState. A request that is over costs nothing more.
+func noteState(inner net.Conn, state http.ConnState) {
+	if c := unwrap(inner); state == http.StateIdle {
+		c.recharge(func(int) int { return c.listener.connCost })
+	}
+}
+
+// recharge changes the cost of a connection that is anonymous.
+func (c *conn) recharge(change func(old int) int) {
+	l := c.listener
+	l.mu.Lock()
+	if c.cost > 0 {
+		l.charge(c, change(c.cost))
+	}
+	l.mu.Unlock()
+	l.evict(anonymousBudget)
+}
+
+func (c *conn) setAnonymous(anonymous bool) {
+	l := c.listener
+	l.mu.Lock()
+	select {
+	case <-c.closed:
+		anonymous = false
+	default:
+	}
+	if anonymous {
+		l.charge(c, max(c.cost, l.connCost))
+	} else {
+		l.charge(c, 0)
+	}
+	l.mu.Unlock()
+	l.evict(anonymousBudget)
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.releaseCore()
+	n, err := c.Conn.Read(p)
+	if n == 0 {
+		return n, err
+	}
+	c.recharge(func(old int) int { return old + n*byteCost })
+	if c.listener.cores != nil && !c.served.Load() && !c.awaitCore() {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+// awaitCore waits for leave to compute on what has been read, or reports that the
+// connection has closed. The core is held until the next read, write or close, so
+// never while waiting for the peer.
+func (c *conn) awaitCore() bool {
+	l := c.listener
+	l.mu.Lock()
+	queue := c.source.queue
+	l.mu.Unlock()
+	select {
+	case queue <- struct{}{}:
+		defer func() { <-queue }()
+	case <-c.closed:
+		return false
+	}
+	select {
+	case l.cores <- struct{}{}:
+		c.hasCore.Store(true)
+	case <-c.closed:
+		return false
+	}
+	// The server reads ahead while a handler runs, and a handler may wait.
+	if c.served.Load() {
+		c.releaseCore()
+	}
+	return true
+}
+
+func (c *conn) releaseCore() {
+	if c.hasCore.Swap(false) {
+		<-c.listener.cores
+	}
+}
+
+// beginRequest notes that a request has reached its handler.
+func (c *conn) beginRequest() {
+	c.served.Store(true)
+	c.releaseCore()
+}
+
+// Write fails if the peer stops reading. A reply of any length may take as long as it needs.
+func (c *conn) Write(p []byte) (written int, err error) {
+	c.releaseCore()
+	for chunk := range slices.Chunk(p, writeChunk) {
+		if !c.hasDeadline.Load() {
+			_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if it is closed, the write says so
+		}
+		n, err := c.Conn.Write(chunk)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// SetWriteDeadline takes the place of writeTimeout, for TLS's handshake and its last alert.
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	c.hasDeadline.Store(!t.IsZero())
+	return c.Conn.SetWriteDeadline(t)
+}
+
+// CloseWrite lets the server's last reply reach a peer that is still sending.
+func (c *conn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+func (c *conn) Close() error {
+	c.closing.Do(func() { close(c.closed) })
+	c.releaseCore()
+	c.setAnonymous(false)
+	return c.Conn.Close()
+}

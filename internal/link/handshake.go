@@ -1,0 +1,130 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/apernet/quic-go"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fernway/treetop/internal/peeraddr"
+)
+
+const (
+	// maxHandshakes bounds the connections that have not been admitted yet. Each takes about 55 KB.
+	maxHandshakes = 4096
+	// maxUnproven of them may come from addresses that could be forged.
+	maxUnproven = 256
+	// A handshake that fails keeps its slot this much longer. That turns the limit
+	// on memory into one on work: failing fast earns a stranger no more tries.
+	failurePenalty = 5 * time.Second
+	// A hello takes two packets, and a refusal of one ends the peer's attempt. The other
+	// would start a handshake that nobody finishes, so a refusal stands for this long.
+	refusalStands = time.Second
+	// maxRefusals bounds how many are remembered.
+	maxRefusals = 1 << 16
+)
+
+var errTooManyHandshakes = errors.New("too many handshakes are under way")
+
+// A handshakeLimit bounds what peers cost a coordinator before they are admitted.
+//
+// Once maxUnproven slots are taken, a peer must first prove its address by
+// echoing a Retry packet (RFC 9000, section 8.1.2), for which nothing is stored.
+// A proven source may take a slot while it holds fewer than are free. So a whole
+// fleet behind one NAT can use half of the slots, and n sources that flood get
+// about 1/(n+1) each and leave as much for everyone else.
+type handshakeLimit struct {
+	retried, refused prometheus.Counter
+
+	mu sync.Mutex
+	// held counts slots by source; total is its sum. Unproven addresses share the
+	// zero source, so a forger cannot use up the part of the address that it names.
+	held  map[netip.Prefix]int
+	total int
+	// refusals holds when each proven address and port was last refused for lack of a slot.
+	refusals map[string]time.Time
+}
+
+func newHandshakeLimit(registerer prometheus.Registerer) *handshakeLimit {
+	with := promauto.With(registerer)
+	deferred := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "treetop_link_handshakes_deferred_total", Help: "First packets of handshakes that were told to prove their address (retry) or to come back later (refuse).",
+	}, []string{"action"})
+	h := &handshakeLimit{
+		retried: deferred.WithLabelValues("retry"), refused: deferred.WithLabelValues("refuse"),
+		held: map[netip.Prefix]int{}, refusals: map[string]time.Time{},
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "treetop_link_handshakes", Help: "Handshakes that are under way or have just failed.",
+	}, func() float64 { return float64(h.taken()) })
+	return h
+}
+
+func (h *handshakeLimit) taken() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.total
+}
+
+// needsProof is QUIC's VerifySourceAddress.
+func (h *handshakeLimit) needsProof(net.Addr) bool {
+	if h.taken() < maxUnproven {
+		return false
+	}
+	h.retried.Inc()
+	return true
+}
+
+// releaseKey is the key, in a connection's context, of the function that frees its slot.
+type releaseKey struct{}
+
+// begin is QUIC's ConnContext. It runs before the connection is given any memory.
+func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (context.Context, error) {
+	var source netip.Prefix
+	if peer.AddrVerified {
+		source = peeraddr.Source(peer.RemoteAddr)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.refuses(source, peer) {
+		h.refused.Inc()
+		return nil, errTooManyHandshakes
+	}
+	h.held[source]++
+	h.total++
+	release := sync.OnceFunc(func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.total--
+		if h.held[source]--; h.held[source] == 0 {
+			delete(h.held, source)
+		}
+	})
+	spare := context.AfterFunc(ctx, func() { time.AfterFunc(failurePenalty, release) })
+	return context.WithValue(ctx, releaseKey{}, func() { spare(); release() }), nil
+}
+
+// refuses decides on a new handshake. The caller holds mu.
+func (h *handshakeLimit) refuses(source netip.Prefix, peer *quic.ClientInfo) bool {
+	addr := peer.RemoteAddr.String()
+	if time.Since(h.refusals[addr]) < refusalStands {
+		return true
+	}
+	full := h.held[source] >= maxHandshakes-h.total
+	if full && peer.AddrVerified {
+		if len(h.refusals) >= maxRefusals {
+			clear(h.refusals)
+		}
+		h.refusals[addr] = time.Now()
+	}
+	return full
+}
+
+// succeed frees the slot of a connection that has been admitted.
+func (*handshakeLimit) succeed(q *quic.Conn) { q.Context().Value(releaseKey{}).(func())() }
