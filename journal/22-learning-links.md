@@ -63,3 +63,4 @@ enough to miss: the slow runs took 11 to 16 s, and meanwhile the share is a shar
 We tried letting three alike samples below an eighth of the rate decide. The limit then held in 4,000 runs of 4,000. But stalling hosts
 produce such samples too: one of four runs of heavy waves with `-stall 1s` had a median wait of 84 s instead of 2.5. We took it out.
 **This is a miss.** The test keeps its 10 s, and fails in 1 to 4 runs of a thousand. In the trials its second half, the rise, also failed once in 12,000.
+The explanation above was only a part of the cause: see [24](24-bunched-acknowledgements.md).

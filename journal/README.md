@@ -30,12 +30,15 @@ For the core of the design, read 02 to 05 and then 20.
 | [21](21-congestion-window.md) | Why QUIC's congestion window had to go. |
 | [22](22-learning-links.md) | Learning a link's rate, and keeping to a share of it. |
 | [23](23-one-socket.md) | Why a wave took 100 ms to leave the coordinator. |
+| [24](24-bunched-acknowledgements.md) | Why a fall in a link's rate was sometimes learned late, or unlearned. |
 
 | | The nodes |
 | --- | --- |
 | [30](30-marks.md) | Noticing that a branch has lost data. |
 | [31](31-fleet-state.md) | Keeping the fleet's state in records that merge. |
 | [32](32-ingest.md) | Reading updates cheaply, and refusing too many. |
+| [35](35-floods.md) | Bounding what strangers cost, without locking honest peers out. |
+| [36](36-honest-commands.md) | Commands that claimed what they had not done. |
 
 | | The lab |
 | --- | --- |
