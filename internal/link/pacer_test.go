@@ -120,6 +120,20 @@ func TestAChangeOfRateIsFollowed(t *testing.T) {
 	})
 }
 
+func TestBunchedAcknowledgementsDoNotRaiseTheRate(t *testing.T) {
+	for _, heldUp := range []bool{false, true} {
+		g, start := newGauge(128*bytesPerKbit), time.Now()
+		for i := range int64(10) {
+			g.observe(point{
+				sentAt: start, arrivedAt: start.Add(time.Duration(i) * 8 * time.Millisecond), sent: i * 2500, delivered: i * 2500, heldUp: heldUp,
+			}, false)
+		}
+		if stayed := g.rate == g.nominal; stayed != heldUp {
+			t.Errorf("held up: %v; the rate went from %v to %v", heldUp, g.nominal, g.rate)
+		}
+	}
+}
+
 func TestABusyHostDoesNotSpoilTheRate(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		c, busy := bed.connect(supply), slowest

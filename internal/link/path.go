@@ -135,8 +135,10 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 	sample := max(p.latestRTT-airtime(newest.size, p.rate), floor)
 	p.observeRTT(now, sample)
 	if oldest.alone && oldest.acked && p.crossed-oldest.crossed <= crossBytes {
-		// The acknowledgement may have waited for a second packet.
-		delay := now.Sub(oldest.at) - airtime(oldest.size, p.rate) - p.rtt - 2*maxAckDelay
+		// The acknowledgement may have waited for a second packet. If the link has just
+		// slowed, the packet's longer time on it must not pass for jitter, which would
+		// cast doubt on good samples for a long while.
+		delay := now.Sub(oldest.at) - airtime(oldest.size, p.lowRate()) - p.rtt - 2*maxAckDelay
 		p.jitter = max(delay, p.jitter-p.jitter/8)
 	}
 	p.chance = min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss)

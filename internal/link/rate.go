@@ -78,6 +78,9 @@ func newGauge(nominal float64) gauge {
 
 func agrees(sample, rate float64) bool { return sample >= agreeBelow*rate && sample <= agreeAbove*rate }
 
+// lowRate is the rate, or the newest sample if that is lower.
+func (g *gauge) lowRate() float64 { return min(g.rate, g.samples[g.newest]) }
+
 // observe takes the newest acknowledged packet, which is the last if no other is in flight.
 func (g *gauge) observe(p point, last bool) {
 	sent := float64(p.sent - g.from.sent)
@@ -88,7 +91,7 @@ func (g *gauge) observe(p point, last bool) {
 	}
 	// A sample ends by its size. Ending by its time would pick out the delayed packets.
 	// If the link seems to have slowed, samples are sized for that, so one train yields several.
-	rate := min(g.rate, g.samples[g.newest])
+	rate := g.lowRate()
 	wanted := max(min(sampleTime.Seconds()*rate, sampleBytes), 4*g.jitter.Seconds()*rate, maxShard+shardOverhead)
 	enough := sent > wanted || sent > maxShard+shardOverhead && arriving > 5*(sampleTime+g.jitter)
 	if !enough && !(last && sent >= trainPackets/2*float64(g.trainPacket())) {
@@ -144,7 +147,9 @@ func (g *gauge) record(now time.Time, sample float64) {
 	if agrees(g.rate, g.nominal) {
 		g.rate = g.nominal
 	}
-	g.confirmed = agrees(sample, g.rate) && agrees(previous, g.rate)
+	// A sample that fits the nominal rate too does not confirm another. Otherwise one low
+	// sample among the five could hold the rate just below it until the next rare checks.
+	g.confirmed = agrees(sample, g.rate) && agrees(previous, g.rate) && (g.rate == g.nominal || !agrees(sample, g.nominal))
 	g.planTrain(now, 0)
 }
 
