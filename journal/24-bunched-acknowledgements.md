@@ -22,7 +22,7 @@ a link thought to have under half of its rate in `-simulate -heavy -links 200 -w
 | before | 11 of 12,500; 2 of 6,000 | 33 of 3,000 | 0 of 12 |
 | 1 alone, with the sample dropped | not run at length | 6 of 1,500 | 2 of 12 |
 | 1 and 2 | 2 of 12,500 | 1 of 1,500 | 0 of 12 |
-| 1 to 3 | 1 of 12,500 | | 0 of 12 |
+| 1 to 3 | 1 of 12,500 | 3 of 3,000 | 0 of 12 |
 | all four | **1 of 12,500; 0 of 17,500** | **2 of 3,000** | 0 of 12 |
 
 Where a cell has two figures, the runs with 11 and with 0 failures had the logging compiled in.
