@@ -65,6 +65,17 @@ func (b *Batch) Add(key string, values ...uint64) error {
 	return nil
 }
 
+// Without returns a copy of the batch that adds nothing to key.
+func (b *Batch) Without(key string) *Batch {
+	rest, n := NewBatch(b.counters...), len(b.counters)
+	for row, other := range b.keys {
+		if other != key {
+			_ = rest.Add(other, b.values[row*n:(row+1)*n]...) // what fitted b fits rest
+		}
+	}
+	return rest
+}
+
 // Len returns the number of distinct keys.
 func (b *Batch) Len() int { return len(b.keys) }
 

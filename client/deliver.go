@@ -16,6 +16,10 @@ import (
 // updateTimeout ends one attempt at a branch that has hung. Trying again is safe, since batches are numbered.
 const updateTimeout = time.Minute
 
+// NewBatchHeader, set to "true", says that no batch of this number has been sent before.
+// A branch that has lost one of that number refuses it with 412.
+const NewBatchHeader = "Treetop-New-Batch"
+
 // A Receipt says that a batch is on the branch's disk.
 type Receipt struct {
 	// Epoch is new each time that the branch starts.
@@ -38,9 +42,14 @@ type Delivery struct {
 	Producer string
 	Number   uint64
 	Batch    *Batch
+	// New means that the producer has never sent a batch of this number, as far as it knows.
+	New bool
 	// Earlier returns a batch that the branch once had and has lost, or ErrGone.
 	// It is called with rising numbers. Nil means that all are gone.
 	Earlier func(number uint64) (*Batch, error)
+	// Refused, if set, is asked about a batch whose content the branch will never take. It returns
+	// a batch with fewer keys to send in its place, or ErrGone, or an error that ends the delivery.
+	Refused func(batch *Batch, why *Problem) (*Batch, error)
 	// Retrying, if set, is told of each failure after which Deliver will try again.
 	Retrying func(error)
 }
@@ -56,8 +65,8 @@ type Delivery struct {
 // follow. That alone would hide the loss. So the branch is first shown a gap in
 // the batches of the producer "NAME.lost-NUMBER", which nobody will ever fill:
 // it then stays behind, and out of exact answers, until an administrator
-// accepts the loss. The same is done if the branch is owed batches beyond Number:
-// the producer has forgotten them too, and new ones would otherwise pass for them.
+// accepts the loss. The same is done if the branch is owed a batch that the
+// producer has forgotten too, since new ones would otherwise pass for it.
 func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 	var (
 		number    = d.Number
@@ -66,22 +75,24 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		retry     = backoff{tell: d.Retrying}
 	)
 	for {
+		var receipt Receipt
+		isNew := d.New && number == d.Number && !sent
 		batch, err := d.batch(number)
-		switch {
-		case errors.Is(err, ErrGone):
-			batch, err = NewBatch(d.Batch.counters...), nil
-			if !confessed {
-				err, confessed = c.confess(ctx, d.Producer, number, batch), true
-			}
-		case err != nil:
+		if err == nil {
+			receipt, err = c.offerBatch(ctx, d, number, batch, isNew)
+		} else if !errors.Is(err, ErrGone) {
 			return Receipt{}, fmt.Errorf("making batch %d again: %w", number, err)
 		}
-		var receipt Receipt
-		if err == nil {
-			receipt, err = c.post(ctx, d.Producer, number, batch)
+		if errors.Is(err, ErrGone) {
+			if err = nil; !confessed {
+				err, confessed = c.confess(ctx, d, number), true
+			}
+			if err == nil {
+				receipt, err = c.post(ctx, d.Producer, number, NewBatch(d.Batch.counters...), false)
+			}
 		}
 		if err == nil && receipt.OwedBatch > d.Number {
-			err = c.confess(ctx, d.Producer, receipt.OwedBatch, NewBatch(d.Batch.counters...))
+			err = c.confess(ctx, d, receipt.OwedBatch)
 		}
 		p, refused := errors.AsType[*Problem](err)
 		switch {
@@ -111,9 +122,32 @@ func (d Delivery) batch(number uint64) (*Batch, error) {
 	return d.Earlier(number)
 }
 
+// offerBatch posts a batch, and gets past the refusals that the same request would meet for ever.
+func (c *Client) offerBatch(ctx context.Context, d Delivery, number uint64, batch *Batch, isNew bool) (Receipt, error) {
+	for {
+		receipt, err := c.post(ctx, d.Producer, number, batch, isNew)
+		p, refused := errors.AsType[*Problem](err)
+		switch {
+		case !refused:
+			return receipt, err
+		case isNew && p.Status == http.StatusPreconditionFailed:
+			// The loss is recorded first, so that no answer sees the new batch in place of the lost one.
+			err, isNew = c.confess(ctx, d, p.OwedBatch), false
+		case d.Refused != nil && (p.Status == http.StatusBadRequest || p.Status == http.StatusRequestEntityTooLarge):
+			keys := batch.Len()
+			if batch, err = d.Refused(batch, p); err == nil && batch.Len() >= keys {
+				err = p
+			}
+		}
+		if err != nil {
+			return Receipt{}, err
+		}
+	}
+}
+
 // confess makes the branch owe a batch that will never come.
-func (c *Client) confess(ctx context.Context, producer string, lost uint64, empty *Batch) error {
-	_, err := c.post(ctx, fmt.Sprintf("%s.lost-%d", producer, lost), 2, empty)
+func (c *Client) confess(ctx context.Context, d Delivery, lost uint64) error {
+	_, err := c.post(ctx, fmt.Sprintf("%s.lost-%d", d.Producer, lost), 2, NewBatch(d.Batch.counters...), false)
 	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
 		return nil
 	}
@@ -126,16 +160,20 @@ func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, er
 	var reply struct {
 		Expected uint64 `json:"expected_batch"`
 	}
-	err := c.callBranch(ctx, http.MethodGet, "/v1/producers/"+url.PathEscape(producer), "", nil, &reply)
+	err := c.callBranch(ctx, http.MethodGet, "/v1/producers/"+url.PathEscape(producer), http.Header{}, nil, &reply)
 	if err == nil && reply.Expected == 0 {
 		err = errNotBranch
 	}
 	return reply.Expected, err
 }
 
-func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch) (receipt Receipt, err error) {
+func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool) (receipt Receipt, err error) {
 	query := url.Values{"producer": {producer}, "batch": {strconv.FormatUint(number, 10)}}
-	err = c.callBranch(ctx, http.MethodPost, "/v1/updates?"+query.Encode(), "text/tab-separated-values", batch.encode(), &receipt)
+	header := http.Header{"Content-Type": {"text/tab-separated-values"}}
+	if isNew {
+		header.Set(NewBatchHeader, "true")
+	}
+	err = c.callBranch(ctx, http.MethodPost, "/v1/updates?"+query.Encode(), header, batch.encode(), &receipt)
 	if err == nil && receipt.Epoch == "" {
 		err = errNotBranch
 	}
@@ -147,13 +185,17 @@ var (
 	errSeveralBranches = errors.New("updates go to one branch: name a single server")
 )
 
-func (c *Client) callBranch(ctx context.Context, method, path, contentType string, body []byte, reply any) error {
+func (c *Client) callBranch(ctx context.Context, method, path string, header http.Header, body []byte, reply any) error {
 	if len(c.servers) > 1 {
 		return errSeveralBranches
 	}
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
-	content, err := c.send(ctx, method, c.servers[0]+path, contentType, body)
+	var content []byte
+	response, err := c.open(ctx, method, c.servers[0]+path, header, body)
+	if err == nil {
+		content, err = readBody(response)
+	}
 	if err == nil && json.Unmarshal(content, reply) != nil {
 		err = errNotBranch
 	}

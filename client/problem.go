@@ -18,6 +18,10 @@ type Problem struct {
 	Detail string `json:"detail,omitempty"`
 	// ExpectedBatch is the number from which a producer must send again, when Status is 409.
 	ExpectedBatch uint64 `json:"expected_batch,omitempty"`
+	// OwedBatch is the newest batch that the branch has lost, when Status is 412.
+	OwedBatch uint64 `json:"owed_batch,omitempty"`
+	// FullKey is a key that the batch would take to 2^50, when that is why Status is 400.
+	FullKey string `json:"full_key,omitempty"`
 	// RetryAfter is the reply's Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -26,7 +26,8 @@ type Producer struct {
 	last     uint64   // the number of the newest batch cut
 	kept     []*Batch // batches last-len(kept)+1 to last
 	keptSize int
-	doubtful bool // batch last may not have arrived
+	doubtful bool  // batch last may not have arrived
+	dropped  error // says which increments the branch refused, until a Flush reports it
 
 	adding sync.Mutex
 	open   *Batch
@@ -51,7 +52,8 @@ func (p *Producer) Add(key string, values ...uint64) error {
 
 // Flush returns once all that was added before it is on the branch's disk, with
 // the number of the newest batch. It tries until ctx ends. After an error
-// nothing need be added again: the next Flush carries on.
+// nothing need be added again: the next Flush carries on. If a key's counter at
+// the branch is full, the rest is sent without that key, and the error names it.
 //
 // Call it on a timer, even when idle: a restored branch waits to hear from every producer.
 func (p *Producer) Flush(ctx context.Context) (last uint64, err error) {
@@ -66,19 +68,20 @@ func (p *Producer) Flush(ctx context.Context) (last uint64, err error) {
 		}
 	}
 	if p.doubtful {
-		if _, err := p.deliver(ctx); err != nil {
+		if _, err := p.deliver(ctx, false); err != nil {
 			return 0, err
 		}
 	}
 	fresh := p.cut()
-	receipt, err := p.deliver(ctx)
+	receipt, err := p.deliver(ctx, fresh)
 	if err != nil {
 		return 0, err
 	}
 	if fresh && receipt.Duplicate {
 		return 0, fmt.Errorf("batch %d was ignored, since another program also sends as producer %q: give each its own name", p.last, p.name)
 	}
-	return p.last, nil
+	err, p.dropped = p.dropped, nil
+	return p.last, err
 }
 
 // cut numbers the open batch, unless it and the newest one are both empty.
@@ -99,12 +102,20 @@ func (p *Producer) cut() bool {
 }
 
 // deliver sends the newest batch.
-func (p *Producer) deliver(ctx context.Context) (Receipt, error) {
+func (p *Producer) deliver(ctx context.Context, fresh bool) (Receipt, error) {
 	oldest := p.last + 1 - uint64(len(p.kept))
 	receipt, err := p.client.Deliver(ctx, Delivery{
 		Producer: p.name,
 		Number:   p.last,
 		Batch:    p.kept[len(p.kept)-1],
+		New:      fresh,
+		Refused: func(batch *Batch, why *Problem) (*Batch, error) {
+			if why.FullKey == "" {
+				return nil, why
+			}
+			p.dropped = fmt.Errorf("the increments of %q were left out: %w", why.FullKey, why)
+			return batch.Without(why.FullKey), nil
+		},
 		Earlier: func(number uint64) (*Batch, error) {
 			if number < oldest {
 				return nil, ErrGone

@@ -29,6 +29,8 @@ var scriptReplies = map[string]struct {
 	"ok":        {200, `{"epoch":"e","seq":1}`},
 	"duplicate": {200, `{"epoch":"e","seq":1,"duplicate":true}`},
 	"owed 9":    {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
+	"not new":   {412, `{"owed_batch":4}`},
+	"a is full": {400, `{"full_key":"a"}`},
 	"stranger":  {200, `{}`},
 	"busy":      {429, `{}`},
 	"bad":       {400, `{"detail":"no such counter"}`},
@@ -141,6 +143,22 @@ func TestNewBatchesDoNotPassForLostOnes(t *testing.T) {
 	scripted(t, 0, func(t *testing.T, p *Producer) {
 		flush(t, p, 4, "a")
 	}, "p? => 4", "p 4 [a 1] => owed 9", "p.lost-9 2 [] => 1")
+}
+
+func TestALossIsConfessedBeforeANewBatchTakesItsNumber(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 4, "a")
+	}, "p? => 4", "p 4 [a 1] => not new", "p.lost-4 2 [] => 1", "p 4 [a 1] => ok")
+}
+
+func TestAFullCounterDoesNotStopAProducer(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		_, _ = p.Add("a", 1), p.Add("b", 1)
+		if _, err := p.Flush(t.Context()); err == nil || !strings.Contains(err.Error(), `"a" were left out`) {
+			t.Errorf("Flush = %v", err)
+		}
+		flush(t, p, 2, "c")
+	}, "p? => 1", "p 1 [a 1 b 1] => a is full", "p 1 [b 1] => ok", "p 2 [c 1] => ok")
 }
 
 func TestFailuresThatRetryingCannotCure(t *testing.T) {

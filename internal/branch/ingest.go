@@ -57,6 +57,13 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err != nil {
 		return err
 	}
+	if r.Header.Get(client.NewBatchHeader) == "true" {
+		if owed := n.store.Health().Owed[producer]; owed >= max(number, 1) {
+			problem := httpapi.Problemf(http.StatusPreconditionFailed, "this batch is not new: the branch once had this producer's batches up to %d, and has lost them", owed)
+			problem.OwedBatch = owed
+			return problem
+		}
+	}
 	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err
@@ -102,8 +109,13 @@ func explain(err error) error {
 		problem.ExpectedBatch = gap.Expected
 		return problem
 	}
+	if full, ok := errors.AsType[*store.OverflowError](err); ok {
+		problem := httpapi.Problemf(http.StatusBadRequest, "%q: %v; nothing was applied", full.Key, err)
+		problem.FullKey = full.Key
+		return problem
+	}
 	switch {
-	case errors.Is(err, store.ErrOverflow), errors.Is(err, store.ErrInvalid):
+	case errors.Is(err, store.ErrInvalid):
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	case errors.Is(err, store.ErrOverloaded):
 		return errOverloaded

@@ -99,6 +99,36 @@ func TestABranchTellsACoordinatorWithAnEmptyDisk(t *testing.T) {
 	c.want("", "incomplete b1:behind")
 }
 
+// A producer that has forgotten its numbers must not fill a known loss with new batches, however few were lost.
+func TestANewProducerDoesNotPayAKnownDebt(t *testing.T) {
+	for _, lost := range []int{1, 2} {
+		t.Run(fmt.Sprint(lost, " lost"), func(t *testing.T) {
+			r := newRig(t, 1, "b1")
+			c, b := r.coordinator(0), r.branch("b1")
+			b.send("p", 1, "/a", 1)
+			b.stop()
+			r.copyDir("old", "b1")
+			b = r.branch("b1")
+			for i := range lost {
+				b.send("p", 2+i, "/a", 1000)
+			}
+			c.awaitSeq("b1", uint64(1+lost))
+			b.stop()
+			c.await("b1", client.StateDown)
+			r.copyDir("b1", "old")
+			b = r.branch("b1")
+			r.eventually(b.knowsItIsBehind)
+
+			p := b.api.NewProducer("p", 0, "bytes_saved")
+			for range 2 {
+				r.check(p.Add("/new", 1))
+				must(p.Flush(t.Context()))(t)
+			}
+			c.want("", "incomplete b1:behind")
+		})
+	}
+}
+
 func TestAnAcceptedLossStaysAccepted(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	c := r.coordinator(0)

@@ -248,6 +248,7 @@ paths:
       parameters:
         - {name: producer, in: query, schema: {$ref: "#/components/schemas/Producer"}}
         - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
+        - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has lost."}
       requestBody:
         required: true
         content:
@@ -285,6 +286,9 @@ paths:
         "409":
           description: The batch skips a number. Send again from `expected_batch`.
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
+        "412":
+          description: The batch was sent as new, but the branch has lost this producer's batches up to `owed_batch`.
+          content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [owed_batch]}]}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
@@ -428,6 +432,8 @@ components:
         status: {type: integer}
         detail: {type: string, description: What to change.}
         expected_batch: {type: integer, format: int64}
+        owed_batch: {type: integer, format: int64}
+        full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}
 
     Answer:
       type: object

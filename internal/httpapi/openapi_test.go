@@ -190,7 +190,9 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 			_, list, _ := strings.Cut(problem.Detail, "this route takes ")
 			var documented []string
 			for _, parameter := range operation.Parameters {
-				documented = append(documented, parameter.Value.Name)
+				if parameter.Value.In == "query" {
+					documented = append(documented, parameter.Value.Name)
+				}
 			}
 			if slices.Sort(documented); !slices.Equal(slices.Sorted(strings.SplitSeq(list, ", ")), documented) {
 				t.Errorf("%s takes %s, but the document has %s", path, list, documented)

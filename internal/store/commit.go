@@ -71,7 +71,7 @@ type committer struct {
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
 // Pin sees it. If ctx ends first the batch may still apply, and must not be
-// changed. It refuses with *GapError, ErrInvalid, ErrOverflow, ErrOverloaded,
+// changed. It refuses with *GapError, ErrInvalid, *OverflowError, ErrOverloaded,
 // ErrDisk or ErrFull.
 func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 	if err := b.check(); err != nil {
@@ -347,8 +347,8 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	if g.refusal != nil {
 		return Receipt{}, g.refusal
 	}
-	if g.overflows(b) {
-		return Receipt{}, ErrOverflow
+	if err := g.checkOverflow(b); err != nil {
+		return Receipt{}, err
 	}
 	h := batchHeader{g.ledger.Seq + 1, g.now, producer, number}
 	slots := g.nextSlot
@@ -364,11 +364,11 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	return Receipt{g.epoch, h.seq, false}, nil
 }
 
-// overflows reports whether b would take a counter past the limit. It looks at
+// checkOverflow fails if b would take a counter past the limit. It looks at
 // single keys only when the sum of everything could.
-func (g *group) overflows(b *Batch) bool {
+func (g *group) checkOverflow(b *Batch) error {
 	if g.rows.largest+g.sum+b.sum <= item.MaxValue {
-		return false
+		return nil
 	}
 	batches, totals := append(slices.Clip(g.batches), b), map[item.ID]uint64{}
 	for c := range b.counters {
@@ -389,14 +389,14 @@ func (g *group) overflows(b *Batch) bool {
 						}
 					}
 					if total += u.increments[c]; total > item.MaxValue {
-						return true
+						return &OverflowError{string(u.key)}
 					}
 					totals[u.id] = total
 				}
 			}
 		}
 	}
-	return false
+	return nil
 }
 
 func (g *group) find(id item.ID) (uint32, bool) {

@@ -31,6 +31,12 @@ func (e *GapError) Error() string {
 	return fmt.Sprintf("earlier batches are missing; send again from batch %d", e.Expected)
 }
 
+// An OverflowError is an ErrOverflow that names the first key at fault.
+type OverflowError struct{ Key string }
+
+func (e *OverflowError) Error() string { return ErrOverflow.Error() }
+func (e *OverflowError) Unwrap() error { return ErrOverflow }
+
 // A DamageError says where the data folder differs from what was written.
 type DamageError struct {
 	File   string
