@@ -31,22 +31,29 @@ func newShipCommand() *cobra.Command {
 		Short: "Follow a cache's access log and send its counts to a branch",
 		Long: `Follow a cache's access log and send its counts to a branch.
 
-Each line counts once, whichever of the two crashes, and through rotation. Rotated files must
-stay beside LOG, as LOG.1, LOG.2.gz, LOG-20270104.zst and the like. A branch that was restored
-is sent what it lacks from them. The first run counts them all, unless --from-end is given.
+Each line counts once, whichever of the two crashes, and through rotation. Rotated files are found
+beside LOG, as access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated.
+A branch that was restored is sent what it lacks from them. The first run counts them all, unless
+--from-end is given. A file that seems to have been edited is not read until you say what to do.
+
+An object's key is HOST/PATH?QUERY, with no scheme and no port, or /PATH?QUERY if the log has no
+host. Errors (status 400 and above), CONNECT and invalid requests are not counted.
 
 Formats:
-  nginx    the combined format, with $upstream_cache_status as the last field
+  nginx    the combined format, with $upstream_cache_status as the last field, and for the host
+           "$request_method $scheme://$host$request_uri $server_protocol" in place of "$request"
   varnish  varnishncsa's format, with %{Varnish:handling}x as the last field
-  squid    Squid's native format
-  json     an object on each line, with key (or request_uri, url, uri), bytes (or body_bytes_sent,
-           bytes_sent) and cache (or upstream_cache_status, cache_status)
+  squid    Squid's native format, with 'strip_query_terms off'
+  json     an object on each line, with url (or request_uri, uri), host (or http_host), status,
+           method (or request_method), bytes (or body_bytes_sent, bytes_sent) and cache (or
+           upstream_cache_status, cache_status). With key in place of url, that is the key as it is.
 
 Counters: ` + strings.Join(ship.Measures, ", ") + `. Any other takes its
 increment from the JSON field, or the pattern's group, of its own name.`,
 		Example: `  treetop ship --data /var/lib/treetop-ship/nginx /var/log/nginx/access.log
+  treetop ship --data ledger --rotated 'old/access.log*' /var/log/nginx/access.log
   treetop ship --data ledger --format squid --drop-query --counters requests,bytes_saved,bytes_missed access.log
-  treetop ship --data ledger --once --pattern '^\S+ (?P<cache>\w+) (?P<bytes>\d+) (?P<key>\S+)' cache.log`,
+  treetop ship --data ledger --once --pattern '^\S+ (?P<cache>\w+) (?P<bytes>\d+) (?P<url>\S+)' cache.log`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if config.Log = args[0]; config.Name == "" {
@@ -57,6 +64,11 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 			}
 			if err := config.Rules.Check(); err != nil {
 				return usageError{err}
+			}
+			for _, glob := range config.Rotated {
+				if _, err := filepath.Match(glob, ""); err != nil {
+					return usagef("--rotated %q: %v", glob, err)
+				}
 			}
 			if len(server.servers) != 1 {
 				return usagef("a log belongs to one branch: give one --server")
@@ -74,9 +86,13 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	flags.StringVar(&config.Dir, "data", "", "the `DIR` for the record of what has been sent; one for each log (required)")
 	flags.StringVar(&config.Name, "name", "", "the `NAME` that tells this log from others at the branch (default: the file's name)")
 	flags.StringVar(&config.Rules.Format, "format", "nginx", "the log's `FORMAT`: "+strings.Join(ship.Formats, ", "))
-	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` with the named groups key, bytes and cache, in place of --format")
+	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` whose groups are named like the JSON fields (url or key, host, status, method, bytes, cache), in place of --format")
 	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to")
 	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark")
+	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that the log gives none for")
+	flags.StringSliceVar(&config.Rotated, "rotated", nil, "`GLOBS` that match every rotated file and no other log, relative to LOG's folder (default: the usual names beside it)")
+	flags.StringSliceVar(&config.SkipFiles, "skip-file", nil, "go on from the end of the doubtful files with these `IDS`")
+	flags.StringSliceVar(&config.CountFiles, "count-file", nil, "count the doubtful files with these `IDS` from their start")
 	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new or older than the branch")
 	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log")
 	flags.StringVar(&listen.Addr, "listen", "", "serve /metrics at this `HOST:PORT`; off loopback it needs the next three")

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -17,6 +18,8 @@ var (
 	seeds     = flag.Int("seeds", 40, "how many histories TestEveryLineCountsOnce tries")
 	firstSeed = flag.Uint64("seed", 0, "the first of them; 0 picks one")
 )
+
+func pickSeed() uint64 { return cmp.Or(*firstSeed, rand.Uint64N(1<<40)) }
 
 // A rotator does what logrotate and a server do, one system call at a time, so
 // that the shipper can be shown every state in between.
@@ -97,10 +100,7 @@ func (r *rotator) serve() {
 
 // TestEveryLineCountsOnce interleaves writing, rotating, shipping, crashes and restores.
 func TestEveryLineCountsOnce(t *testing.T) {
-	first := *firstSeed
-	if first == 0 {
-		first = rand.Uint64N(1 << 40)
-	}
+	first := pickSeed()
 	for i := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", first+i), func(t *testing.T) {
 			t.Parallel()

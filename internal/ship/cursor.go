@@ -2,35 +2,34 @@ package ship
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 )
 
 const (
 	headBytes = 1024
-	tailBytes = 256
+	tailBytes = 512
 	// chunkBytes bounds a batch, and so a line.
 	chunkBytes = 1 << 20
 )
 
-// A cursor is how far the shipper has got in one stretch of log: all that was
-// written between two rotations. Rotation changes a stretch's name, its inode
-// and its encoding, and hands the old name and inode to the next stretch. So a
-// cursor knows its stretch by content, and uses the inode only to break ties.
+// A cursor is how far the shipper has got in one stretch of log: all that was written to one
+// file between two truncations. Any number of files may hold a stretch, or the start of it.
 type cursor struct {
 	ID     uint64
 	Offset int64  // every byte before it is in exactly one batch, or was skipped on request
-	Head   []byte // the first min(Offset, headBytes) bytes
-	Tail   []byte // the min(Offset, tailBytes) bytes before Offset
-	Inode  uint64 // of the file that held it last
-	// Rotated means that it was read to its end after it had stopped being the
-	// live file, and Sealed that it was then compressed, and so can grow no more.
-	Rotated, Sealed bool
+	Begin  int64  // where the text starts; as file.begin
+	Head   []byte // the first min(Offset-Begin, headBytes) bytes of text
+	Tail   []byte // at most tailBytes before Offset
+	Inode  uint64 // of the live file in which it was written, or 0 if that was never seen
+	// Rotated means that it has been seen in a rotated file while the live file did not hold it.
+	Rotated bool
+	// Finished lists compressed files that hold it and have nothing beyond Offset.
+	Finished []version `json:",omitempty"`
+	// MissedSince is zero while some listed file holds it.
+	MissedSince time.Time `json:",omitzero"`
 	// Forgotten means that the ledger has dropped its extents.
 	Forgotten bool
-
-	missedSince time.Time // zero while some file holds it
 }
 
 // A chunk is the bytes of one batch: whole lines, or part of one that is too long.
@@ -46,22 +45,32 @@ func agree(a, b []byte) bool {
 	return n > 0 && bytes.Equal(a[:n], b[:n])
 }
 
-// sealedIn reports whether f is a compressed file that c has read to its end.
-func (c *cursor) sealedIn(f *file) bool {
-	return c.Sealed && f.compressor != "" && c.Inode == f.inode
+// beginsLike reports whether f starts as c's stretch does.
+func (c *cursor) beginsLike(f *file) bool { return f.begin == c.Begin && agree(c.Head, f.head) }
+
+// finishedIn reports whether f is known to hold c's stretch and nothing new.
+func (c *cursor) finishedIn(f *file) bool {
+	return f.compressed() && slices.Contains(c.Finished, f.version)
 }
 
-// heldBy reports whether f has c's stretch. A copy may end before Offset, since
-// the shipper can read lines that arrive between the copy and the truncation.
-func (c *cursor) heldBy(f *file) (bool, error) {
-	if !agree(c.Head, f.head) {
-		return false, nil
-	}
-	if c.sealedIn(f) {
-		return true, nil
-	}
+// A reach is how a file that begins like a stretch compares with it at the cursor.
+type reach int
+
+const (
+	differs reach = iota // it has other bytes there
+	shorter              // it ends before the cursor, as a copy may
+	whole                // it has all that was counted
+)
+
+func (c *cursor) reachOf(f *file) (reach, error) {
 	tail, err := f.read(c.Offset-int64(len(c.Tail)), int64(len(c.Tail)))
-	return bytes.Equal(tail, c.Tail) || !f.live() && bytes.HasPrefix(c.Tail, tail), err
+	switch {
+	case err != nil || !bytes.HasPrefix(c.Tail, tail):
+		return differs, err
+	case len(tail) < len(c.Tail):
+		return shorter, nil
+	}
+	return whole, nil
 }
 
 // next returns the chunk of f that follows c, which is empty if no line is complete yet.
@@ -73,28 +82,28 @@ func (c *cursor) next(f *file) (chunk, error) {
 	last := len(data) < chunkBytes
 	if end := bytes.LastIndexByte(data, '\n') + 1; end > 0 || last {
 		data = data[:end]
+	} else if end := bytes.LastIndexByte(data, 0) + 1; end > 0 {
+		data = data[:end] // a line starts where a hole ends
 	}
-	if f.live() && len(data) > 0 {
+	if len(data) > 0 && !f.compressed() {
 		// Had the file been truncated and filled again, these bytes would be of another stretch.
-		if f.head, err = f.read(0, headBytes); err != nil {
+		if reach, err := c.reachOf(f); err != nil {
+			return chunk{}, err
+		} else if reach != whole {
+			return chunk{}, errRotating
+		}
+		if err := f.checkHead(); err != nil {
 			return chunk{}, err
 		}
-		held := agree(data, f.head)
-		if c.Offset > 0 {
-			held, err = c.heldBy(f)
-		}
-		if !held {
-			return chunk{}, cmp.Or(err, errRotating)
-		}
 	}
-	midLine := c.Offset > 0 && c.Tail[len(c.Tail)-1] != '\n' && c.Tail[len(c.Tail)-1] != 0
+	midLine := len(c.Tail) > 0 && c.Tail[len(c.Tail)-1] != '\n' && c.Tail[len(c.Tail)-1] != 0
 	return chunk{data, midLine, last}, nil
 }
 
-// advance moves c past data, which f holds.
-func (c *cursor) advance(f *file, data []byte) {
+// advance moves c past data.
+func (c *cursor) advance(data []byte) {
 	c.Head = append(c.Head, data[:min(len(data), headBytes-len(c.Head))]...)
 	c.Tail = slices.Concat(c.Tail, data[max(0, len(data)-tailBytes):])
 	c.Tail = c.Tail[max(0, len(c.Tail)-tailBytes):]
-	c.Offset, c.Inode, c.Forgotten = c.Offset+int64(len(data)), f.inode, false
+	c.Offset, c.Forgotten = c.Offset+int64(len(data)), false
 }

@@ -2,7 +2,7 @@ package ship
 
 import (
 	"bufio"
-	"cmp"
+	"bytes"
 	"compress/bzip2"
 	"errors"
 	"fmt"
@@ -10,126 +10,162 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
-	"regexp"
-	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
+	"golang.org/x/sys/unix"
 )
 
-// rotatedSuffix is what rotation adds to a log's name: a count or a date, then perhaps a compressor's ending.
-var rotatedSuffix = regexp.MustCompile(`^[.-](\d[\d._T-]*)(?:\.(gz|zst|bz2|xz|lz4))?$`)
-
-// A name is one file of a log's series, as the folder lists it.
-type name struct {
-	path       string
-	stamp      string // the count or date; empty for the live file
-	compressor string
-	inode      uint64
-	// size and modified are set for a compressed file, whose content its name thus settles.
-	size, modified int64
-}
-
-func (n name) live() bool { return n.stamp == "" }
-
-// list returns the live file and those rotated from it, oldest first.
-func list(live string) ([]name, error) {
-	dir, base := filepath.Dir(live), filepath.Base(live)
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	var names []name
-	for _, entry := range entries {
-		n := name{path: filepath.Join(dir, entry.Name())}
-		suffix, ours := strings.CutPrefix(entry.Name(), base)
-		if m := rotatedSuffix.FindStringSubmatch(suffix); ours && m != nil {
-			n.stamp, n.compressor = m[1], m[2]
-		} else if !ours || suffix != "" {
-			continue
+// decompressors are chosen by a file's first bytes, since logrotate can be told to give any ending.
+var decompressors = map[string]func(io.Reader) (io.ReadCloser, error){
+	"\x1f\x8b": func(packed io.Reader) (io.ReadCloser, error) { return gzip.NewReader(packed) },
+	"BZh":      func(packed io.Reader) (io.ReadCloser, error) { return io.NopCloser(bzip2.NewReader(packed)), nil },
+	"\xfd7zXZ": func(packed io.Reader) (io.ReadCloser, error) {
+		r, err := xz.NewReader(bufio.NewReader(packed))
+		return io.NopCloser(r), err
+	},
+	"\x28\xb5\x2f\xfd": func(packed io.Reader) (io.ReadCloser, error) {
+		r, err := zstd.NewReader(packed, zstd.WithDecoderConcurrency(1))
+		if err != nil {
+			return nil, err
 		}
-		if info, err := os.Stat(n.path); err == nil && info.Mode().IsRegular() {
-			if n.inode = inode(info); n.compressor != "" {
-				n.size, n.modified = info.Size(), info.ModTime().UnixNano()
-			}
-			names = append(names, n)
-		} else if err == nil || !errors.Is(err, fs.ErrNotExist) {
-			return nil, cmp.Or(err, fmt.Errorf("%s is not a regular file", n.path))
-		}
-	}
-	slices.SortFunc(names, byAge)
-	// While a file is being compressed it is there twice, and only the plain one is whole.
-	return slices.CompactFunc(names, func(a, b name) bool { return a.stamp == b.stamp }), nil
-}
-
-// byAge puts counts in falling order, then dates in rising order, then the live file.
-func byAge(a, b name) int {
-	rank := func(n name) int {
-		switch {
-		case n.live():
-			return 2
-		case len(n.stamp) > 4:
-			return 1
-		}
-		return 0
-	}
-	order := strings.Compare(a.stamp, b.stamp)
-	if rank(a) == 0 {
-		order = -cmp.Or(cmp.Compare(len(a.stamp), len(b.stamp)), order)
-	}
-	return cmp.Or(cmp.Compare(rank(a), rank(b)), order, strings.Compare(a.compressor, b.compressor))
-}
-
-func inode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
-
-// A file is an open log file, read by offsets in its uncompressed content.
-type file struct {
-	name
-	disk *os.File
-	head []byte // its first headBytes at most, when it was opened
-
-	// A compressed file can only be read forwards. ahead is the content from
-	// offset start up to where stream stands.
-	stream io.ReadCloser
-	start  int64
-	ahead  []byte
+		return r.IOReadCloser(), nil
+	},
 }
 
 // errRotating means that the files changed while they were being looked at.
 var errRotating = errors.New("the log is being rotated")
 
-// open opens a file, and reads its head unless that is given.
-func open(n name, head []byte) (*file, error) {
+// A version tells whether a compressed file is still what it was, without decompressing it.
+type version struct {
+	Inode          uint64
+	Size, Modified int64
+}
+
+// A file is an open log file, read by offsets in its uncompressed content.
+type file struct {
+	name
+	disk    *os.File
+	version version
+	// unlisted means that rotation has deleted it or moved it out of sight. borrowed means that disk is the source's to close.
+	unlisted, borrowed bool
+
+	// head is the first headBytes of text, which starts at offset begin. Before it there are only
+	// zeros: the hole that a truncation leaves if the writer does not append. It is empty until there is a whole line.
+	head    []byte
+	begin   int64
+	hasHead bool // the two have been read
+
+	// A compressed file can only be read forwards. ahead is the content from
+	// offset start up to where stream stands.
+	decompress func(io.Reader) (io.ReadCloser, error)
+	stream     io.ReadCloser
+	start      int64
+	ahead      []byte
+}
+
+func (f *file) compressed() bool { return f.decompress != nil }
+
+func open(n name) (*file, error) {
 	disk, err := os.Open(n.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errRotating
 	} else if err != nil {
 		return nil, err
 	}
-	f := &file{name: n, disk: disk, head: head}
-	info, err := disk.Stat()
-	if err == nil && inode(info) != n.inode {
-		err = errRotating
-	}
-	if err == nil && head == nil {
-		f.head, err = f.read(0, headBytes)
-	}
-	if err != nil {
+	f := &file{name: n, disk: disk}
+	if err := f.inspect(); err != nil {
 		f.close()
 		return nil, err
 	}
 	return f, nil
 }
 
+func (f *file) inspect() error {
+	info, err := f.disk.Stat()
+	if err != nil {
+		return err
+	} else if idOf(info) != f.id {
+		return errRotating
+	}
+	f.version = version{f.id.inode, info.Size(), info.ModTime().UnixNano()}
+	first, err := f.read(0, 8)
+	for magic, decompress := range decompressors {
+		if bytes.HasPrefix(first, []byte(magic)) {
+			f.decompress = decompress
+		}
+	}
+	return err
+}
+
 func (f *file) close() {
 	if f.stream != nil {
 		f.stream.Close()
 	}
-	f.disk.Close()
+	if !f.borrowed {
+		f.disk.Close()
+	}
+}
+
+// readHead sets head and begin, once.
+func (f *file) readHead() error {
+	if f.hasHead {
+		return nil
+	}
+	var begin int64
+	if !f.compressed() {
+		// A hole is as long as all that was ever logged, so it is worth not reading.
+		if data, err := f.disk.Seek(0, unix.SEEK_DATA); err == nil {
+			begin = data
+		}
+	}
+	var head []byte
+	for size := int64(headBytes); len(head) < headBytes; size = min(2*size, chunkBytes) {
+		data, err := f.read(begin, size)
+		if err != nil {
+			return err
+		}
+		head = bytes.TrimLeft(data, "\x00")
+		if begin += int64(len(data) - len(head)); int64(len(data)) < size {
+			break
+		}
+	}
+	head = bytes.Clone(head[:min(len(head), headBytes)])
+	if !isText(head) {
+		return fmt.Errorf("%s is neither text nor in gzip, zstd, bzip2 or xz: decompress it where it is, or move it away", f.path)
+	}
+	if len(head) < headBytes && !bytes.Contains(head, []byte("\n")) {
+		head = nil
+	}
+	f.head, f.begin, f.hasHead = head, begin, true
+	return nil
+}
+
+// isText tells a log from an unknown compression, and from a file that shred has begun to overwrite,
+// whose remaining lines would pass for new ones. One random byte in nine is a control character.
+func isText(head []byte) bool {
+	var controls int
+	for _, b := range head {
+		if 0 < b && b < ' ' && b != '\t' && b != '\n' && b != '\r' && b != '\x1b' {
+			controls++
+		}
+	}
+	return controls <= len(head)/32
+}
+
+// checkHead returns errRotating if the file has been truncated or overwritten since its head was
+// read. Both destroy the head first, so whatever was read before a check that passes belongs to that head.
+func (f *file) checkHead() error {
+	if f.compressed() {
+		return nil
+	}
+	head, err := f.read(f.begin, int64(len(f.head)))
+	if err == nil && !bytes.Equal(head, f.head) {
+		return errRotating
+	}
+	return err
 }
 
 // sync puts the file on disk. One on a read-only medium is there already.
@@ -142,7 +178,7 @@ func (f *file) sync() error {
 
 // read returns size bytes from offset, or fewer at the end of the file.
 func (f *file) read(offset, size int64) ([]byte, error) {
-	if f.compressor != "" {
+	if f.compressed() {
 		data, err := f.inflate(offset, size)
 		if err != nil {
 			f.start = math.MaxInt64 // the stream is of no more use
@@ -187,30 +223,9 @@ func (f *file) rewind() error {
 		f.stream.Close()
 	}
 	f.stream, f.start, f.ahead = nil, 0, nil
-	packed := io.NewSectionReader(f.disk, 0, math.MaxInt64)
-	switch f.compressor {
-	case "gz":
-		r, err := gzip.NewReader(packed)
-		if err != nil {
-			return err
-		}
-		f.stream = r
-	case "zst":
-		r, err := zstd.NewReader(packed, zstd.WithDecoderConcurrency(1))
-		if err != nil {
-			return err
-		}
-		f.stream = r.IOReadCloser()
-	case "bz2":
-		f.stream = io.NopCloser(bzip2.NewReader(packed))
-	case "xz":
-		r, err := xz.NewReader(bufio.NewReader(packed))
-		if err != nil {
-			return err
-		}
-		f.stream = io.NopCloser(r)
-	default:
-		return errors.New("only gzip, zstd, bzip2 and xz can be read: decompress it where it is")
+	stream, err := f.decompress(io.NewSectionReader(f.disk, 0, math.MaxInt64))
+	if err == nil {
+		f.stream = stream
 	}
-	return nil
+	return err
 }

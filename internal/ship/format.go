@@ -19,13 +19,17 @@ import (
 type Rules struct {
 	// Format is one of Formats. It is ignored when there is a Pattern.
 	Format string
-	// Pattern is a regular expression with the named groups key, bytes and cache.
+	// Pattern is a regular expression with the named groups url or key, and perhaps host, method, status, bytes and cache.
 	Pattern string
 	// Counters are the fleet's counters to add to. One that is not in Measures
 	// takes its increment from the group or JSON field of its own name.
 	Counters []string
 	// DropQuery cuts each key at its first question mark.
 	DropQuery bool
+	// Host is the host of each URL that the log gives none for.
+	Host string `json:",omitempty"`
+	// Verbatim takes every line, and its URL as it is spelt. Only batches from a ledger of version 1 have it.
+	Verbatim bool `json:",omitempty"`
 }
 
 // Formats are the log formats known by name.
@@ -38,10 +42,10 @@ const (
 	quoted = `"(?:[^"\\]|\\.)*"`
 	// ncsa is the common or combined format, then any other fields. The last of
 	// those is the cache status, if it looks like one.
-	ncsa = `^\S+ \S+ [^"]*\] "\S+ (?P<key>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" \d{3} (?P<bytes>\d+|-)` +
+	ncsa = `^\S+ \S+ [^"]*\] "(?P<method>\S+) (?P<url>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" (?P<status>\d{3}) (?P<bytes>\d+|-)` +
 		`(?: ` + quoted + ` ` + quoted + `)?(?: (?:` + quoted + `|[^ "]+(?:` + quoted + `)?))*?` +
 		`(?: (?:\w+=)?"?(?P<cache>[A-Za-z_]+|-)"?)?$`
-	squid = `^[\d.]+ +\d+ \S+ (?P<cache>\w+)/\d+ (?P<bytes>\d+) \S+ (?P<key>\S+) `
+	squid = `^[\d.]+ +\d+ \S+ (?P<cache>\w+)/(?P<status>\d+) (?P<bytes>\d+) (?P<method>\S+) (?P<url>\S+) `
 
 	// maxLineValue refuses a size that only a damaged line could have, before it fills a counter for good.
 	maxLineValue = 1 << 40
@@ -49,17 +53,23 @@ const (
 
 var (
 	patterns = map[string]string{"nginx": ncsa, "varnish": ncsa, "squid": squid}
-	// jsonAliases are nginx's and other usual names for the fields, in order of preference.
+	// jsonAliases are nginx's and other usual names for some fields, in order of preference.
 	jsonAliases = map[string][]string{
-		"key":   {"request_uri", "url", "uri"},
-		"bytes": {"body_bytes_sent", "bytes_sent"},
-		"cache": {"upstream_cache_status", "cache_status"},
+		"url":    {"request_uri", "url", "uri"},
+		"host":   {"host", "http_host"},
+		"method": {"method", "request_method"},
+		"bytes":  {"bytes", "body_bytes_sent", "bytes_sent"},
+		"cache":  {"cache", "upstream_cache_status", "cache_status"},
 	}
 )
 
 // The positions in a parser's fields. Counters that are not Measures follow.
 const (
 	keyField = iota
+	urlField
+	hostField
+	methodField
+	statusField
 	bytesField
 	cacheField
 )
@@ -83,8 +93,8 @@ func (r Rules) compile() (*parser, error) {
 	if n := len(r.Counters); n == 0 || n > item.MaxCounters {
 		return nil, fmt.Errorf("name 1 to %d counters, not %d", item.MaxCounters, n)
 	}
-	p := &parser{Rules: r, names: []string{"key", "bytes", "cache"}, values: make([]uint64, len(r.Counters))}
-	needed := []string{"key"}
+	p := &parser{Rules: r, names: []string{"key", "url", "host", "method", "status", "bytes", "cache"}, values: make([]uint64, len(r.Counters))}
+	var needed []string
 	for _, counter := range r.Counters {
 		if !slices.Contains(Measures, counter) {
 			p.names = append(p.names, counter)
@@ -107,6 +117,9 @@ func (r Rules) compile() (*parser, error) {
 	if p.pattern, err = regexp.Compile(pattern); err != nil {
 		return nil, err
 	}
+	if p.pattern.SubexpIndex("key") < 0 && p.pattern.SubexpIndex("url") < 0 {
+		return nil, errors.New("the pattern needs a group (?P<url>...), or (?P<key>...) for keys that are not URLs")
+	}
 	for _, name := range needed {
 		if p.pattern.SubexpIndex(name) < 0 {
 			return nil, fmt.Errorf("nothing in a line gives %q: give a pattern with a group (?P<%[1]s>...), or count only %s",
@@ -118,10 +131,10 @@ func (r Rules) compile() (*parser, error) {
 
 // A tally is what became of the lines of one batch.
 type tally struct {
-	counted, bad int
-	withStatus   int // of those counted, the lines that had a cache status
-	firstBad     []byte
-	whyBad       error
+	counted, ignored, bad int
+	withStatus            int // of those counted, the lines that had a cache status
+	firstBad              []byte
+	whyBad                error
 }
 
 // batch turns a chunk into increments. The same chunk always gives the same batch.
@@ -139,7 +152,10 @@ func (p *parser) batch(c chunk) (*client.Batch, tally) {
 		if whole {
 			err = p.add(batch, line)
 		}
-		if err != nil {
+		if errors.Is(err, errNoObject) {
+			t.ignored++
+			continue
+		} else if err != nil {
 			if t.bad++; t.bad == 1 {
 				t.firstBad, t.whyBad = line, err
 			}
@@ -160,6 +176,10 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 	if err := split(line); err != nil {
 		return err
 	}
+	key, err := p.key()
+	if err != nil {
+		return err
+	}
 	size, err := p.number(bytesField)
 	if err != nil {
 		return err
@@ -175,10 +195,6 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 		} else if p.values[i], err = p.number(slices.Index(p.names, counter)); err != nil {
 			return err
 		}
-	}
-	key := p.fields[keyField]
-	if p.DropQuery {
-		key, _, _ = strings.Cut(key, "?")
 	}
 	return batch.Add(key, p.values...)
 }
@@ -205,8 +221,8 @@ func (p *parser) splitJSON(line []byte) error {
 	for i, name := range p.names {
 		raw := object[name]
 		for _, alias := range jsonAliases[name] {
-			if raw == nil {
-				raw = object[alias]
+			if raw = object[alias]; raw != nil {
+				break
 			}
 		}
 		if p.fields[i] = ""; json.Unmarshal(raw, &p.fields[i]) != nil {

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -22,10 +23,10 @@ func TestFormats(t *testing.T) {
 		{"nginx", combined, miss},
 		{"nginx", combined[:len(combined)-9], bad},
 		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET /a.png?v=1 HTTP/2.0" 200 512 "-" "HIT"`, miss},
-		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET /a b HTTP/1.1" 304 - HIT`, "/a b [1 0 0]"},
+		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET /a b HTTP/1.1" 304 - HIT`, "/a%20b [1 0 0]"},
 		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "\x16\x03\x01" 400 157 "-" "-" -`, bad},
-		{"varnish", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET http://h/a HTTP/1.1" 200 512 "-" "x\" hit" pass`, "http://h/a [1 0 512]"},
-		{"varnish", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET http://h/a HTTP/1.1" 200 512 "-" "x" hit`, "http://h/a [1 512 0]"},
+		{"varnish", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET http://h/a HTTP/1.1" 200 512 "-" "x\" hit" pass`, "h/a [1 0 512]"},
+		{"varnish", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET http://h/a HTTP/1.1" 200 512 "-" "x" hit`, "h/a [1 512 0]"},
 		{"squid", `1799067602.123      4 192.0.2.1 TCP_MEM_HIT/200 512 GET /a.png?v=1 - HIER_NONE/- image/png`, hit},
 		{"squid", `1799067602.123    140 192.0.2.1 TCP_REFRESH_UNMODIFIED/200 512 GET /a.png?v=1 - HIER_DIRECT/192.0.2.2 -`, hit},
 		{"squid", `1799067602.123 123456 192.0.2.1 TCP_REFRESH_MODIFIED/200 512 GET /a.png?v=1 - HIER_DIRECT/192.0.2.2 -`, miss},
@@ -35,6 +36,14 @@ func TestFormats(t *testing.T) {
 		{"json", `{"key":"/a","bytes":-1}`, bad},
 		{"json", `{"bytes":1}`, bad},
 		{"json", `[`, bad},
+		{"json", `{"host":"Shop.Example","request_uri":"/a","bytes":1,"status":200}`, "shop.example/a [1 0 1]"},
+		{"json", `{"key":"http://Shop/as it is","bytes":1}`, "http://Shop/as it is [1 0 1]"},
+		{"json", `{"url":"/a","bytes":1,"status":"502"}`, "ignored"},
+		{"nginx", strings.Replace(combined, " 200 ", " 404 ", 1), "ignored"},
+		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "OPTIONS * HTTP/1.1" 200 0 "-" "-" -`, "ignored"},
+		{"squid", `1799067602.123 9 192.0.2.1 TCP_TUNNEL/200 512 CONNECT shop.example:443 - HIER_DIRECT/192.0.2.2 -`, "ignored"},
+		{"squid", `1799067602.123 0 192.0.2.1 NONE_NONE/000 0 - error:transaction-end-before-headers - HIER_NONE/- -`, "ignored"},
+		{"squid", `1799067602.123 0 192.0.2.1 TCP_MISS/200 512 GET cache_object://localhost/info - HIER_NONE/- -`, "ignored"},
 	} {
 		if got := parse(t, Rules{Format: c.format, Counters: []string{"requests", "bytes_saved", "bytes_missed"}}, c.line); got != c.want {
 			t.Errorf("%s line %s\ngave %s, want %s", c.format, c.line, got, c.want)
@@ -46,15 +55,38 @@ func TestFormats(t *testing.T) {
 	}
 }
 
+func TestObjectKeys(t *testing.T) {
+	for target, want := range map[string]string{
+		"/a":                                   "default/a",
+		"http:///a":                            "default/a",
+		"HTTPS://jo:pw@Shop.Example.:8443/A?B": "shop.example/A?B",
+		"http://[::1]:80":                      "[::1]/",
+		"http://[::1]?a=/":                     "[::1]/?a=/",
+		`http://h/\xC3\xa9%c3%A9é`:             "h/%C3%A9%C3%A9%C3%A9",
+		`http://h/\x22\"%22\\\x5C%5c`:          "h/%22%22%22%5C%5C%5C",
+		"http://h/%7e%41%5B%27":                "h/~A['",
+		"http://h/a%2fb/%3F%25%41%zz%":         "h/a%2Fb/%3F%25A%zz%",
+		"shop.example:443":                     "",
+		"error:invalid-request":                "",
+	} {
+		if got := objectKey(target, "default"); got != want {
+			t.Errorf("%s has the key %q, want %q", target, got, want)
+		}
+	}
+}
+
 func parse(t *testing.T, rules Rules, line string) string {
 	p, err := rules.compile()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if p.add(client.NewBatch(rules.Counters...), []byte(line)) != nil {
+	if err := p.add(client.NewBatch(rules.Counters...), []byte(line)); errors.Is(err, errNoObject) {
+		return "ignored"
+	} else if err != nil {
 		return "bad"
 	}
-	return fmt.Sprint(p.fields[keyField], " ", p.values)
+	key, _ := p.key()
+	return fmt.Sprint(key, " ", p.values)
 }
 
 func TestRulesThatCannotWork(t *testing.T) {

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -21,7 +22,7 @@ import (
 //	extents  batch number  -> an extent, its fields big-endian in order
 const (
 	ledgerFile    = "ledger.db"
-	ledgerVersion = 1
+	ledgerVersion = 2
 )
 
 var headerBucket, cursorBucket, extentBucket = []byte("header"), []byte("cursors"), []byte("extents")
@@ -81,14 +82,55 @@ func (l *ledger) load(tx *bolt.Tx) error {
 			return err
 		}
 	}
-	if l.Version != ledgerVersion {
-		return fmt.Errorf("it has version %d, and this treetop reads only %d", l.Version, ledgerVersion)
+	if l.Version < 1 || l.Version > ledgerVersion {
+		return fmt.Errorf("it has version %d, and this treetop reads only 1 to %d", l.Version, ledgerVersion)
 	}
-	return tx.Bucket(cursorBucket).ForEach(func(_, raw []byte) error {
+	err := tx.Bucket(cursorBucket).ForEach(func(_, raw []byte) error {
 		c := new(cursor)
 		l.cursors = append(l.cursors, c)
 		return json.Unmarshal(raw, c)
 	})
+	if err != nil || l.Version == ledgerVersion {
+		return err
+	}
+	l.upgrade()
+	return l.put(tx, l.cursors)
+}
+
+// upgrade converts version 1, whose keys were as the log spelt them, and whose heads began at offset 0.
+func (l *ledger) upgrade() {
+	l.Version = ledgerVersion
+	for i := range l.Rules {
+		l.Rules[i].Verbatim = true
+	}
+	for _, c := range l.cursors {
+		if c.Forgotten {
+			c.MissedSince = time.Now()
+		}
+		if bytes.HasPrefix(c.Head, []byte{0}) {
+			c.Head = nil // until recoverHeads
+		}
+	}
+}
+
+// recoverHeads gives f's head to each cursor of version 1 whose stretch began with a hole, and is in f.
+func (l *ledger) recoverHeads(f *file) error {
+	for _, c := range l.cursors {
+		if c.Head != nil || len(f.head) == 0 || f.begin == 0 || f.begin >= c.Offset {
+			continue
+		}
+		reach, err := c.reachOf(f)
+		if err != nil {
+			return err
+		}
+		if reach == whole || reach == shorter && c.Inode == f.id.inode {
+			c.Begin, c.Head = f.begin, bytes.Clone(f.head[:min(int64(len(f.head)), c.Offset-f.begin)])
+			if err := l.commit(nil, c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func syncDir(path string) error {
@@ -105,19 +147,24 @@ type ledgerError struct{ error }
 // commit durably saves the header and the cursors, along with whatever also does.
 func (l *ledger) commit(also func(*bolt.Tx) error, cursors ...*cursor) error {
 	err := l.db.Update(func(tx *bolt.Tx) error {
-		var err error
-		for _, c := range cursors {
-			err = errors.Join(err, putJSON(tx.Bucket(cursorBucket), numberKey(c.ID), c))
-		}
+		err := l.put(tx, cursors)
 		if also != nil {
 			err = errors.Join(err, also(tx))
 		}
-		return errors.Join(err, putJSON(tx.Bucket(headerBucket), headerBucket, l.header))
+		return err
 	})
 	if err != nil {
 		return ledgerError{fmt.Errorf("writing %s: %w", l.db.Path(), err)}
 	}
 	return nil
+}
+
+func (l *ledger) put(tx *bolt.Tx, cursors []*cursor) error {
+	err := putJSON(tx.Bucket(headerBucket), headerBucket, l.header)
+	for _, c := range cursors {
+		err = errors.Join(err, putJSON(tx.Bucket(cursorBucket), numberKey(c.ID), c))
+	}
+	return err
 }
 
 func putJSON(bucket *bolt.Bucket, key []byte, value any) error {

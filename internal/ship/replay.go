@@ -13,10 +13,13 @@ import (
 // A replay makes recorded batches again from whichever files now hold their
 // bytes. It keeps the files open, so that a run of batches decompresses each once.
 type replay struct {
-	source  *source
-	ledger  *ledger
-	series  *series
-	parsers map[uint32]*parser
+	source   *source
+	ledger   *ledger
+	series   *series
+	parsers  map[uint32]*parser
+	counters []string // of the present rules
+	// parserFor compiles the rules of an earlier time. It returns nil if the fleet has none of their counters any more.
+	parserFor func(Rules) (*parser, error)
 }
 
 func (r *replay) close() { r.series.close() }
@@ -29,12 +32,15 @@ func (r *replay) batch(number uint64) (*client.Batch, error) {
 	} else if !found {
 		return nil, client.ErrGone
 	}
-	p := r.parsers[e.Rules]
-	if p == nil {
-		if p, err = r.ledger.Rules[e.Rules].compile(); err != nil {
+	p, compiled := r.parsers[e.Rules]
+	if !compiled {
+		if p, err = r.parserFor(r.ledger.Rules[e.Rules]); err != nil {
 			return nil, err
 		}
 		r.parsers[e.Rules] = p
+	}
+	if p == nil {
+		return client.NewBatch(r.counters...), nil
 	}
 	var data []byte
 	if e.Size > 0 {
@@ -53,12 +59,14 @@ func (r *replay) find(e extent) ([]byte, error) {
 	if i < 0 {
 		return nil, client.ErrGone
 	}
+	c := r.ledger.cursors[i]
 	var before []name
 	for looks := 0; ; looks++ {
 		if r.series != nil {
 			unreadable := r.series.unreadable
 			for _, f := range r.series.files {
-				if !agree(f.head, r.ledger.cursors[i].Head) {
+				if err := f.readHead(); err != nil || c.Head != nil && !c.beginsLike(f) {
+					unreadable = errors.Join(unreadable, err)
 					continue
 				}
 				data, err := f.read(e.Start, e.Size)

@@ -15,18 +15,20 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"net/http"
 	"reflect"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/client"
 )
@@ -46,8 +48,10 @@ const (
 
 // A Config says what to ship, and where.
 type Config struct {
-	// Log is the path of the live file. Rotated files are found beside it.
+	// Log is the path of the live file. It may be a link, and need not always exist.
 	Log string
+	// Rotated are globs for its rotated files, relative to its folder. Without any, the usual names beside it are read.
+	Rotated []string
 	// Dir holds the ledger.
 	Dir string
 	// Name tells this log from the others that are shipped to the branch.
@@ -56,6 +60,8 @@ type Config struct {
 	// FromEnd skips what the files hold now, if the ledger is new or older than
 	// the branch. Otherwise it does nothing.
 	FromEnd bool
+	// SkipFiles and CountFiles settle doubts, by the ids that the shipper reported. Other ids do nothing.
+	SkipFiles, CountFiles []string
 	// Once stops at the end of the log instead of following it.
 	Once bool
 
@@ -78,6 +84,7 @@ type shipper struct {
 	epoch       string    // of the branch that was last told of Name
 	delivered   time.Time // when it was last heard from
 	warned      map[string]time.Time
+	doubts      map[doubtKey]datedDoubt
 	total       tally
 	knowsStatus bool // a cache status has been seen, or its absence reported
 }
@@ -92,10 +99,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	defer s.ledger.db.Close()
+	defer s.close()
 	defer func() {
 		if s.started {
-			s.Logger.Info("stopped", "lines", s.total.counted, "bad_lines", s.total.bad)
+			s.Logger.Info("stopped", "lines", s.total.counted, "ignored_lines", s.total.ignored, "bad_lines", s.total.bad)
 		}
 	}()
 	for {
@@ -129,9 +136,14 @@ func newShipper(config Config) (*shipper, error) {
 		l.Rules = append(l.Rules, config.Rules)
 	}
 	return &shipper{
-		Config: config, metrics: newMetrics(config.Registerer), source: &source{live: config.Log}, ledger: l, parser: parser,
-		rules: uint32(slices.IndexFunc(l.Rules, config.Rules.equal)), warned: map[string]time.Time{},
+		Config: config, metrics: newMetrics(config.Registerer), source: newSource(config.Log, config.Rotated), ledger: l, parser: parser,
+		rules: uint32(slices.IndexFunc(l.Rules, config.Rules.equal)), warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{},
 	}, nil
+}
+
+func (s *shipper) close() error {
+	s.source.close()
+	return s.ledger.db.Close()
 }
 
 func (r Rules) equal(other Rules) bool { return reflect.DeepEqual(r, other) }
@@ -148,26 +160,36 @@ func (s *shipper) poll(ctx context.Context) error {
 			return err
 		}
 	}
-	survey, err := s.source.survey(s.ledger.cursors)
+	survey, err := newSurvey(s.source, s.ledger)
 	if err != nil {
 		return err
 	}
 	defer survey.close()
+	defer s.source.keepOpen(survey.series)
 	failures := survey.unreadable
-	for i, c := range survey.cursors {
-		if c == nil {
-			continue
-		}
-		// A file that cannot be read must not hold up the newer ones.
-		err := s.drain(ctx, survey.files[i], c)
-		if failures = errors.Join(failures, err); !s.settled || errors.As(err, new(ledgerError)) {
+	maps.DeleteFunc(s.doubts, func(_ doubtKey, d datedDoubt) bool { return time.Since(d.at) >= warnEvery })
+	var doubtful float64
+	for _, f := range survey.files {
+		err := s.shipFile(ctx, survey, f)
+		if !s.settled || errors.As(err, new(ledgerError)) {
 			return err
 		}
+		// A file that cannot be read must not hold up the others. Nothing can be done about one that is deleted.
+		if !f.unlisted {
+			failures = errors.Join(failures, err)
+			if errors.As(err, new(*doubt)) {
+				doubtful++
+			}
+		}
 	}
-	if failures != nil {
+	if s.doubtful.Set(doubtful); failures != nil {
 		return failures
 	}
-	return s.noteMissing(survey)
+	// A folder cannot be read atomically, and a look taken across a rotation may have missed a file.
+	if names, err := s.source.list(); err != nil || !slices.Equal(names, survey.names) {
+		return cmp.Or(err, errRotating)
+	}
+	return s.noteWhereabouts(survey)
 }
 
 // start makes sure that the ledger knows of every batch that the branch has from this log.
@@ -214,7 +236,7 @@ func (s *shipper) start(ctx context.Context) error {
 // takeUp finds the log, so that a mistyped path binds the ledger to nothing.
 // With FromEnd it moves every cursor to the end of its file, without saving any.
 func (s *shipper) takeUp() error {
-	survey, err := s.source.survey(s.ledger.cursors)
+	survey, err := newSurvey(s.source, s.ledger)
 	if err != nil {
 		return err
 	}
@@ -222,21 +244,23 @@ func (s *shipper) takeUp() error {
 	if !s.FromEnd {
 		return nil
 	}
-	var skipped int
-	for i, c := range survey.cursors {
-		for c != nil {
-			next, err := c.next(survey.files[i])
-			if err != nil {
-				return err
-			} else if len(next.data) == 0 {
-				break
-			}
-			s.ledger.adopt(c)
-			c.advance(survey.files[i], next.data)
-			skipped += len(next.data)
+	for _, f := range survey.files {
+		if len(f.head) == 0 {
+			continue
+		}
+		c, err := survey.cursorFor(f)
+		if errors.As(err, new(*doubt)) {
+			c = newCursor(f)
+		} else if err != nil {
+			return err
+		}
+		if err := s.skip(f, c); err != nil {
+			return err
 		}
 	}
-	s.Logger.Warn("skipped what the log holds now", "bytes", skipped)
+	if names, err := s.source.list(); err != nil || !slices.Equal(names, survey.names) {
+		return cmp.Or(err, errRotating)
+	}
 	return survey.unreadable
 }
 
@@ -247,43 +271,12 @@ func (s *shipper) announce(ctx context.Context) error {
 	return err
 }
 
-// drain ships what f holds beyond c.
-func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
-	for more := !c.sealedIn(f); more; {
-		next, err := c.next(f)
-		if err != nil {
-			return err
-		} else if len(next.data) == 0 {
-			break
-		}
-		// Lines that a power cut could still take from the log must not be in the ledger.
-		if err := f.sync(); err != nil {
-			return err
-		}
-		s.ledger.adopt(c)
-		e := extent{c.ID, c.Offset, int64(len(next.data)), xxh3.Hash(next.data), s.rules, next.midLine}
-		c.advance(f, next.data)
-		batch, tally := s.parser.batch(next)
-		s.note(f, tally)
-		if err := s.send(ctx, batch, e, c); err != nil {
-			return err
-		}
-		// A busy live file always has a little more. That can wait for the next poll.
-		more = !next.last
-	}
-	if rotated, sealed := !f.live(), f.compressor != ""; c.ID != 0 && (c.Inode != f.inode || c.Rotated != rotated || c.Sealed != sealed) {
-		c.Inode, c.Rotated, c.Sealed = f.inode, rotated, sealed
-		return s.ledger.commit(nil, c)
-	}
-	return nil
-}
-
 // send records a new batch and delivers it.
 func (s *shipper) send(ctx context.Context, batch *client.Batch, e extent, moved ...*cursor) error {
 	if err := s.ledger.record(e, moved...); err != nil {
 		return err
 	}
-	receipt, err := s.deliver(ctx, batch)
+	receipt, err := s.deliver(ctx, batch, true)
 	if err == nil && receipt.Duplicate {
 		s.settled = false
 		return refusal{fmt.Errorf("the branch already had batch %d of %s: another shipper is using a copy of the ledger in %s", s.ledger.Last, s.ledger.Producer, s.Dir)}
@@ -294,10 +287,10 @@ func (s *shipper) send(ctx context.Context, batch *client.Batch, e extent, moved
 // settle makes sure that the branch holds every batch, by delivering the newest again.
 func (s *shipper) settle(ctx context.Context) error {
 	if !s.settled || s.idle {
-		r := s.newReplay()
+		r := s.newReplay(ctx)
 		defer r.close()
 		if batch, err := r.batch(s.ledger.Last); err == nil {
-			_, err = s.deliver(ctx, batch)
+			_, err = s.deliver(ctx, batch, false)
 			return err
 		}
 	}
@@ -306,13 +299,52 @@ func (s *shipper) settle(ctx context.Context) error {
 	return s.send(ctx, client.NewBatch(s.Rules.Counters...), extent{Rules: s.rules})
 }
 
-func (s *shipper) newReplay() *replay {
-	return &replay{source: s.source, ledger: s.ledger, parsers: map[uint32]*parser{s.rules: s.parser}}
+func (s *shipper) newReplay(ctx context.Context) *replay {
+	return &replay{
+		source: s.source, ledger: s.ledger, counters: s.Rules.Counters, parsers: map[uint32]*parser{s.rules: s.parser},
+		parserFor: func(rules Rules) (*parser, error) { return s.parserFor(ctx, rules) },
+	}
+}
+
+// parserFor compiles earlier rules, less the counters that the fleet has dropped since.
+func (s *shipper) parserFor(ctx context.Context, rules Rules) (*parser, error) {
+	var kept []string
+	for _, counter := range rules.Counters {
+		if !slices.Contains(s.Rules.Counters, counter) {
+			// The empty batch under the bare name changes nothing, but has its counters checked.
+			_, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewBatch(counter), Retrying: s.failed})
+			if p, ok := errors.AsType[*client.Problem](err); ok && p.Status == http.StatusBadRequest {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		kept = append(kept, counter)
+	}
+	if kept == nil {
+		return nil, nil
+	}
+	rules.Counters = kept
+	return rules.compile()
+}
+
+// leaveOut decides what to send in place of a batch that the branch will never take, so that later ones can follow.
+func (s *shipper) leaveOut(batch *client.Batch, why *client.Problem) (*client.Batch, error) {
+	if batch.Len() == 0 {
+		return nil, why // the fault is in the settings
+	}
+	s.refused.Inc()
+	if why.FullKey != "" {
+		s.warn("a key's counter is full, so its lines are left out", "key", why.FullKey)
+		return batch.Without(why.FullKey), nil
+	}
+	s.Logger.Error("the branch refuses a batch, so it is reported as lost; the branch stays behind until you run 'treetop accept-loss'", "error", why)
+	return nil, client.ErrGone
 }
 
 // deliver sends the newest batch, after any others that the branch turns out to lack.
-func (s *shipper) deliver(ctx context.Context, batch *client.Batch) (client.Receipt, error) {
-	r := s.newReplay()
+func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) (client.Receipt, error) {
+	r := s.newReplay(ctx)
 	defer r.close()
 	var replayed, lost int
 	var previous uint64
@@ -332,7 +364,9 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch) (client.Rece
 		return batch, err
 	}
 	s.settled = false
-	receipt, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.ledger.Producer, Number: s.ledger.Last, Batch: batch, Earlier: earlier, Retrying: s.failed})
+	receipt, err := s.Client.Deliver(ctx, client.Delivery{
+		Producer: s.ledger.Producer, Number: s.ledger.Last, Batch: batch, New: isNew, Earlier: earlier, Refused: s.leaveOut, Retrying: s.failed,
+	})
 	if lost > 0 {
 		s.Logger.Error("some batches could not be replayed, because their logs are gone; the branch stays behind until you run 'treetop accept-loss'",
 			"lost", lost, "replayed", replayed)
@@ -353,37 +387,12 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch) (client.Rece
 	return receipt, err
 }
 
-// noteMissing reports the stretches that no file holds any more, and in time forgets them.
-func (s *shipper) noteMissing(survey *survey) error {
-	for _, c := range slices.Clone(s.ledger.cursors) {
-		switch {
-		case slices.Contains(survey.cursors, c):
-			c.missedSince = time.Time{}
-		case c.missedSince.IsZero():
-			c.missedSince = time.Now()
-			if !c.Rotated {
-				s.vanished.Inc()
-				s.Logger.Warn("a log file vanished before it was seen rotated, so its last lines and any files after it may be uncounted; keep rotated files beside the log",
-					"log", s.Log, "read_bytes", c.Offset)
-				c.Rotated = true // or every start would say so again
-				if err := s.ledger.commit(nil, c); err != nil {
-					return err
-				}
-			}
-		case time.Since(c.missedSince) > forgetAfter && !c.Forgotten, c.Forgotten && s.ledger.Cursors-c.ID >= keptCursors:
-			if err := s.ledger.forget(c); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // note counts a new batch's lines, and logs what an operator should know of them.
 func (s *shipper) note(f *file, t tally) {
 	s.lines.Add(float64(t.counted))
 	s.badLines.Add(float64(t.bad))
-	s.total.counted, s.total.bad = s.total.counted+t.counted, s.total.bad+t.bad
+	s.ignoredLines.Add(float64(t.ignored))
+	s.total.counted, s.total.ignored, s.total.bad = s.total.counted+t.counted, s.total.ignored+t.ignored, s.total.bad+t.bad
 	if t.bad > 0 {
 		s.warn("skipped lines that could not be understood", "file", f.path, "bad_lines", s.total.bad, "good_lines", s.total.counted,
 			"why", t.whyBad, "sample", string(t.firstBad[:min(len(t.firstBad), sampleBytes)]))

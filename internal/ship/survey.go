@@ -2,148 +2,153 @@ package ship
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
-// A source is a log, wherever rotation has put its parts.
-type source struct {
-	live string
-	// heads are those of the compressed files last seen. Some formats must
-	// decompress a megabyte to give the first byte, which is too much for every poll.
-	heads map[name][]byte
-}
-
-// A series is the files of one log at one moment, open and oldest first.
-type series struct {
-	names []name
-	files []*file
-	// unreadable says why some names have no file.
-	unreadable error
-}
-
-func (src *source) open() (*series, error) {
-	names, err := list(src.live)
-	if err != nil {
-		return nil, err
-	}
-	if len(names) == 0 {
-		return nil, fmt.Errorf("there is no file %s", src.live)
-	}
-	s, heads := &series{names: names}, map[name][]byte{}
-	for _, n := range names {
-		f, err := open(n, src.heads[n])
-		switch {
-		case errors.Is(err, errRotating):
-			s.close()
-			return nil, err
-		case err != nil:
-			s.unreadable = errors.Join(s.unreadable, err)
-		default:
-			if s.files = append(s.files, f); n.compressor != "" {
-				heads[n] = f.head
-			}
-		}
-	}
-	src.heads = heads
-	return s, nil
-}
-
-func (s *series) close() {
-	if s != nil {
-		for _, f := range s.files {
-			f.close()
-		}
-	}
-}
-
-// A survey pairs each file with the cursor of its stretch.
+// A survey answers the question "which of this file's bytes have been counted?" for one look at the log.
+//
+// Rotation renames, links, copies and compresses files, in steps that can be seen half done.
+// None of that changes the text, or the offset at which it starts. So there is one rule:
+//
+//	A file that begins like a known stretch is that stretch, and only what it holds beyond the
+//	stretch's cursor is new. Any other file is a new stretch.
+//
+// A link, a half-made copy and a compressed twin therefore need no recognising: they share a
+// cursor, and whichever is read first moves it. The rule has two checks, and a file that fails
+// either is a doubt, which is not read until a person decides:
+//
+//   - it begins like a stretch, but has other bytes at the cursor;
+//   - it looks new, but contains the last counted bytes of a stretch that has disappeared.
+//
+// Timestamps keep real stretches from beginning alike. Where two do, see hasLeft.
 type survey struct {
 	*series
-	// cursors[i] belongs to files[i]. It has no ID if the stretch is new, and is
-	// nil if the file must be left alone for now.
-	cursors []*cursor
+	ledger *ledger
+	// live is the cursor of the live file, once that has been read.
+	live *cursor
 }
 
-// survey finds where each stretch is now, or returns errRotating.
-//
-// A folder cannot be read atomically, and one look taken across a rotation can
-// mistake an old stretch for a new one, which would count it twice. So any
-// change is believed only when a second look sees the same.
-func (src *source) survey(known []*cursor) (*survey, error) {
-	first, err := src.look(known)
-	if err != nil || first.asBefore(known) {
-		return first, err
-	}
-	defer first.close()
-	second, err := src.look(known)
-	if err != nil {
-		return nil, err
-	}
-	same := func(a, b *cursor) bool { return a == b || a != nil && b != nil && a.ID == b.ID }
-	if !slices.Equal(first.names, second.names) || !slices.EqualFunc(first.cursors, second.cursors, same) {
-		second.close()
-		return nil, errRotating
-	}
-	return second, nil
+// A doubt is a file of which the shipper cannot tell what it has counted.
+type doubt struct {
+	path, why string
+	// id names this doubt and no later one, whatever the file is renamed to.
+	id string
 }
 
-// asBefore reports whether every stretch is where it was, and none is new.
-func (s *survey) asBefore(known []*cursor) bool {
-	for i, c := range s.cursors {
-		if c != nil && (c.ID == 0 || c.Inode != s.files[i].inode) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(known, func(c *cursor) bool { return c.missedSince.IsZero() && !slices.Contains(s.cursors, c) })
+func (d *doubt) Error() string {
+	return fmt.Sprintf("cannot tell which lines of %s have been counted, so it is not being read: %s. "+
+		"Give --skip-file %[3]s to go on from its end, or --count-file %[3]s to count it from its start", d.path, d.why, d.id)
 }
 
-func (src *source) look(known []*cursor) (*survey, error) {
+func newSurvey(src *source, l *ledger) (*survey, error) {
 	series, err := src.open()
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{series, make([]*cursor, len(series.files))}
-	doubtful := make([]bool, len(s.files))
-	for _, sameInode := range []bool{true, false} {
-		for _, c := range slices.Backward(known) {
-			for i, f := range s.files {
-				if s.cursors[i] != nil || (f.inode == c.Inode) != sameInode || slices.Contains(s.cursors, c) {
-					continue
-				}
-				if held, err := c.heldBy(f); err != nil {
-					s.unreadable, doubtful[i] = errors.Join(s.unreadable, err), true
-				} else if held {
-					s.cursors[i] = c
-				}
-			}
+	for _, f := range series.files {
+		finished := slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.finishedIn(f) })
+		if !finished {
+			series.unreadable = errors.Join(series.unreadable, f.readHead(), l.recoverHeads(f))
 		}
 	}
-	for i, f := range s.files {
-		if s.cursors[i] == nil && len(f.head) > 0 && !doubtful[i] && !s.beingCopied(i) {
-			s.cursors[i] = new(cursor)
-		}
-	}
-	return s, nil
+	return &survey{series: series, ledger: l}, nil
 }
 
-// beingCopied reports whether files[i] may be a copy of the live file, which is about to be truncated.
-func (s *survey) beingCopied(i int) bool {
-	f := s.files[i]
-	if f.live() || f.compressor != "" || i != len(s.files)-2 {
-		return false
+// cursorFor returns the cursor from which f is to be read, or a *doubt. The cursor of a new stretch has no ID.
+// It must be called for the live file first, and each file must be read before it is called for the next.
+func (s *survey) cursorFor(f *file) (*cursor, error) {
+	var best, rival *cursor // the stretch that f fits and that is read furthest; the newest that it contradicts
+	for _, c := range slices.Backward(s.ledger.cursors) {
+		if !c.beginsLike(f) {
+			continue
+		}
+		reach, err := c.reachOf(f)
+		switch {
+		case err != nil:
+			return nil, err
+		case f.live && s.hasLeft(c, reach):
+		case f.live && reach == whole && c.Inode == f.id.inode:
+			return c, nil
+		case reach == differs,
+			// A live file that has lost bytes, or been replaced by one like it, may hold old lines or new.
+			f.live && (reach == shorter || c.Inode != 0 && len(s.rotatedCopies(c)) > 0):
+			rival = cmp.Or(rival, c)
+		case best == nil || c.Offset > best.Offset:
+			best = c
+		}
 	}
-	live := s.files[i+1]
-	if !live.live() || !agree(f.head, live.head) {
-		return false
+	// A stretch of a line or two, such as a header, fits too many files to clear one of doubt.
+	if best != nil && (rival == nil || len(best.Head) == headBytes) {
+		return best, nil
 	}
-	info, err := f.disk.Stat()
+	if rival != nil {
+		return nil, newDoubt(f, rival, "it begins like a file that has been read, but does not go on like it")
+	}
+	if c, err := s.lostStretchIn(f); err != nil {
+		return nil, err
+	} else if c != nil {
+		return nil, newDoubt(f, c, "it begins like no file that has been read, but contains lines of one that has disappeared")
+	}
+	return newCursor(f), nil
+}
+
+func newCursor(f *file) *cursor { return &cursor{Begin: f.begin, Offset: f.begin} }
+
+// hasLeft reports whether rotation has provably taken c's stretch out of the live file. If the live
+// file begins like it all the same, then the server has written the same lines again, and they are new.
+func (s *survey) hasLeft(c *cursor, reach reach) bool {
+	copies := s.rotatedCopies(c)
+	if len(copies) == 0 {
+		return reach == shorter && (c.Rotated || !c.MissedSince.IsZero())
+	}
+	renamed := slices.ContainsFunc(copies, func(f *file) bool { return f.id.inode == c.Inode && !f.compressed() })
+	return reach == shorter || c.Rotated && c.Inode != 0 || renamed && reach == whole
+}
+
+// rotatedCopies returns the listed files, other than the live one, that hold c's stretch.
+func (s *survey) rotatedCopies(c *cursor) (copies []*file) {
+	for _, f := range s.files {
+		if !f.live && !f.unlisted && (c.finishedIn(f) || c.beginsLike(f)) {
+			copies = append(copies, f)
+		}
+	}
+	return copies
+}
+
+// lostStretchIn returns a stretch that no file begins with, and whose tail is somewhere in f.
+// That is what is left of a log that was trimmed, or edited near its start.
+func (s *survey) lostStretchIn(f *file) (*cursor, error) {
+	lost := slices.DeleteFunc(slices.Clone(s.ledger.cursors), func(c *cursor) bool {
+		return c.Forgotten || len(c.Tail) < tailBytes || c == s.live || len(s.rotatedCopies(c)) > 0
+	})
+	for offset := f.begin; len(lost) > 0; offset += chunkBytes - tailBytes {
+		data, err := f.read(offset, chunkBytes)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(lost, func(c *cursor) bool { return bytes.Contains(data, c.Tail) }); i >= 0 {
+			return lost[i], nil
+		}
+		if len(data) < chunkBytes {
+			break
+		}
+	}
+	return nil, nil
+}
+
+// newDoubt returns a *doubt, unless f seems odd only because it changed while it was being read.
+func newDoubt(f *file, rival *cursor, why string) error {
+	head, err := f.read(f.begin, headBytes)
 	if err != nil {
-		return true
+		return err
+	} else if !bytes.Equal(head, f.head) {
+		return errRotating
 	}
-	start := max(0, info.Size()-tailBytes)
-	copied, err1 := f.read(start, info.Size()-start)
-	original, err2 := live.read(start, info.Size()-start)
-	return err1 != nil || err2 != nil || bytes.Equal(copied, original)
+	line, _, _ := bytes.Cut(head, []byte("\n"))
+	return &doubt{f.path, why, fmt.Sprintf("%08x", uint32(xxh3.HashSeed(line, rival.ID)))}
 }

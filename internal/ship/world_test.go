@@ -36,6 +36,7 @@ type world struct {
 	applied   []applied
 	epoch     int
 	confessed bool
+	refuse    string // if set, a batch with this text gets 400
 	// during runs before and after the branch applies a request. If it returns
 	// true, the shipper crashes there.
 	during func() bool
@@ -96,6 +97,9 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		return reply(409, `{"expected_batch":%d}`, expected)
 	case number == expected:
 		body, _ := io.ReadAll(r.Body)
+		if w.refuse != "" && strings.Contains(string(body), w.refuse) {
+			return reply(400, `{}`)
+		}
 		w.applied = append(w.applied, applied{producer, string(body)})
 	}
 	return reply(200, `{"epoch":"%d","duplicate":%t}`, w.epoch, number < expected)
@@ -135,7 +139,7 @@ func (w *world) poll() (err error) {
 
 func (w *world) stop() {
 	if w.ship != nil {
-		w.must(w.ship.ledger.db.Close())
+		w.must(w.ship.close())
 		w.ship = nil
 	}
 }

@@ -1,0 +1,155 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Finding a doubt can take a pass over the whole file, so it is remembered for warnEvery.
+type (
+	doubtKey struct {
+		id   fileID
+		head string
+	}
+	datedDoubt struct {
+		*doubt
+		at time.Time
+	}
+)
+
+// shipFile ships what f holds that has not been counted.
+func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
+	if len(f.head) == 0 {
+		return nil
+	}
+	key := doubtKey{f.id, string(f.head)}
+	if d, known := s.doubts[key]; known {
+		return d.doubt
+	}
+	c, err := survey.cursorFor(f)
+	if d, ok := errors.AsType[*doubt](err); ok {
+		if c, err = s.resolve(f, d); c == nil {
+			s.doubts[key] = datedDoubt{d, time.Now()}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	var changed bool
+	if f.live {
+		changed = c.Inode != f.id.inode || c.Rotated
+		survey.live, c.Inode, c.Rotated = c, f.id.inode, false
+	}
+	if changed && c.ID != 0 {
+		if err := s.ledger.commit(nil, c); err != nil {
+			return err
+		}
+	}
+	if err := s.drain(ctx, f, c); err != nil || !f.compressed() || c.ID == 0 || c.finishedIn(f) {
+		return err
+	}
+	c.Finished = append(c.Finished, f.version)
+	return s.ledger.commit(nil, c)
+}
+
+// resolve starts a new stretch for a doubtful file if a person has said where, and otherwise returns the doubt.
+func (s *shipper) resolve(f *file, d *doubt) (*cursor, error) {
+	c := newCursor(f)
+	switch {
+	case slices.Contains(s.SkipFiles, d.id):
+		if err := s.skip(f, c); err != nil || c.ID == 0 {
+			return c, err
+		}
+		return c, s.ledger.commit(nil, c)
+	case slices.Contains(s.CountFiles, d.id):
+		s.Logger.Warn("counting a doubtful file from its start", "file", f.path)
+		return c, nil
+	case !f.unlisted:
+		s.Logger.Error("stopped reading a file", "error", d)
+	}
+	return nil, d
+}
+
+// skip moves c to the end of f, without saving it.
+func (s *shipper) skip(f *file, c *cursor) error {
+	if f.live {
+		c.Inode = f.id.inode
+	}
+	for from := c.Offset; ; {
+		next, err := c.next(f)
+		if err != nil {
+			return err
+		} else if len(next.data) == 0 {
+			s.Logger.Warn("skipped what a file holds now", "file", f.path, "bytes", c.Offset-from)
+			return nil
+		}
+		s.ledger.adopt(c)
+		c.advance(next.data)
+	}
+}
+
+// drain ships what f holds beyond c.
+func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
+	for more := true; more; {
+		next, err := c.next(f)
+		if err != nil || len(next.data) == 0 {
+			return err
+		}
+		// Lines that a power cut could still take from the log must not be in the ledger.
+		if err := f.sync(); err != nil {
+			return err
+		}
+		s.ledger.adopt(c)
+		batch, tally := s.parser.batch(next)
+		e := extent{Rules: s.rules} // a batch that counts nothing can be made again without the log
+		if batch.Len() > 0 {
+			e = extent{c.ID, c.Offset, int64(len(next.data)), xxh3.Hash(next.data), s.rules, next.midLine}
+		}
+		c.advance(next.data)
+		s.note(f, tally)
+		if err := s.send(ctx, batch, e, c); err != nil {
+			return err
+		}
+		// A busy live file always has a little more. That can wait for the next poll.
+		more = !next.last
+	}
+	return nil
+}
+
+// noteWhereabouts records which stretches have been rotated and which are gone, and in time forgets those.
+// The survey must have read every file.
+func (s *shipper) noteWhereabouts(survey *survey) error {
+	hasLive := len(survey.names) > 0 && survey.names[0].live
+	for _, c := range slices.Clone(s.ledger.cursors) {
+		before, copies := *c, survey.rotatedCopies(c)
+		c.Finished = slices.DeleteFunc(c.Finished, func(v version) bool {
+			return !slices.ContainsFunc(copies, func(f *file) bool { return f.version == v })
+		})
+		switch {
+		case c == survey.live || len(copies) > 0:
+			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != survey.live
+		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
+			if c.MissedSince.IsZero() && !c.Rotated && c.Inode != 0 {
+				s.vanished.Inc()
+				s.Logger.Warn("a log file vanished before it was seen rotated, so its last lines and any files after it may be uncounted; keep rotated files, and give --rotated if they are not beside the log",
+					"log", s.Log, "read_bytes", c.Offset-c.Begin)
+			}
+			c.MissedSince = time.Now()
+		case time.Since(c.MissedSince) > forgetAfter && !c.Forgotten, c.Forgotten && s.ledger.Cursors-c.ID >= keptCursors:
+			if err := s.ledger.forget(c); err != nil {
+				return err
+			}
+			continue
+		}
+		if c.Rotated != before.Rotated || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
+			if err := s.ledger.commit(nil, c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package ship
+
+import (
+	"cmp"
+	"errors"
+	"strconv"
+	"strings"
+)
+
+// errNoObject is a line that was understood, and is not about an object that was served.
+var errNoObject = errors.New("no object was served")
+
+// key returns the key of the line that was last split, or errNoObject.
+func (p *parser) key() (string, error) {
+	key, url := p.fields[keyField], p.fields[urlField]
+	if !p.Verbatim {
+		status, err := strconv.Atoi(p.fields[statusField])
+		if err == nil && (status < 200 || status >= 400) || p.fields[methodField] == "CONNECT" {
+			return "", errNoObject
+		}
+		if key == "" && url != "" {
+			host := strings.TrimPrefix(p.fields[hostField], "-")
+			if url = objectKey(url, cmp.Or(host, p.Host)); url == "" {
+				return "", errNoObject
+			}
+		}
+	}
+	if key = cmp.Or(key, url); p.DropQuery {
+		key, _, _ = strings.Cut(key, "?")
+	}
+	return key, nil
+}
+
+// objectKey returns the one spelling of a request's target, whichever cache logged it: "host/path?query",
+// or "/path?query" if no host is known. It returns "" for a target that is not an HTTP URL or a path.
+//
+// Scheme and port are left out because caches disagree on them: behind a TLS terminator Varnish logs
+// http for all, and nginx's $host has no port. It also makes a key's first slash the end of its host.
+func objectKey(target, host string) string {
+	if !strings.HasPrefix(target, "/") {
+		scheme, rest, ok := strings.Cut(target, "://")
+		if !ok || !strings.EqualFold(scheme, "http") && !strings.EqualFold(scheme, "https") {
+			return ""
+		}
+		end := strings.IndexAny(rest, "/?")
+		if end < 0 {
+			end = len(rest)
+		}
+		host, target = cmp.Or(rest[:end], host), rest[end:]
+		if !strings.HasPrefix(target, "/") {
+			target = "/" + target
+		}
+	}
+	host = host[strings.LastIndexByte(host, '@')+1:]
+	if colon := strings.LastIndexByte(host, ':'); colon > strings.LastIndexByte(host, ']') {
+		host = host[:colon]
+	}
+	return respell(strings.ToLower(strings.TrimSuffix(host, ".")) + target)
+}
+
+// respell writes each byte in one way. Of the byte that a client sent as a raw quotation mark,
+// nginx logs \x22, Varnish \" and Squid %22.
+func respell(url string) string {
+	const hex = "0123456789ABCDEF"
+	out := make([]byte, 0, len(url))
+	for i := 0; i < len(url); i++ {
+		b, encoded := url[i], false
+		switch rest := url[i+1:]; {
+		case b == '%' && isHex(rest):
+			b, encoded, i = unhex(rest), true, i+2
+		case b == '\\' && strings.HasPrefix(rest, "x") && isHex(rest[1:]):
+			b, i = unhex(rest[1:]), i+3
+		case b == '\\' && (strings.HasPrefix(rest, `"`) || strings.HasPrefix(rest, `\`)):
+			b, i = rest[0], i+1
+		}
+		// A delimiter means one thing when it is encoded and another when it is not, so it stays as it came.
+		if b <= ' ' || b > '~' || strings.IndexByte("\"#<>\\^`{|}", b) >= 0 || encoded && strings.IndexByte("%/?:@!$&()*+,;=", b) >= 0 {
+			out = append(out, '%', hex[b>>4], hex[b&15])
+		} else {
+			out = append(out, b)
+		}
+	}
+	return string(out)
+}
+
+func isHex(text string) bool {
+	const digits = "0123456789abcdefABCDEF"
+	return len(text) >= 2 && strings.IndexByte(digits, text[0]) >= 0 && strings.IndexByte(digits, text[1]) >= 0
+}
+
+func unhex(text string) byte {
+	n, _ := strconv.ParseUint(text[:2], 16, 8)
+	return byte(n)
+}

@@ -1,0 +1,81 @@
+package ship
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	bolt "go.etcd.io/bbolt"
+)
+
+// A shipper that is restarted every few days, or run with --once, must forget deleted logs too.
+func TestTheLedgerForgetsAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"never restarted": false, "restarted every 6 days": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				for day := range 120 {
+					if restarts && day%6 == 0 {
+						w.stop()
+					}
+					for range 5 {
+						w.write(w.line("/a", 1, 0))
+						w.expectAll()
+					}
+					_ = os.Remove(w.path(".1"))
+					w.rename("", ".1")
+					w.reopen()
+					w.expectAll()
+					time.Sleep(24 * time.Hour)
+				}
+				var extents int
+				w.must(w.ship.ledger.db.View(func(tx *bolt.Tx) error {
+					extents = tx.Bucket(extentBucket).Stats().KeyN
+					return nil
+				}))
+				if t.Logf("%d of %d extents are kept", extents, w.ship.ledger.Last); extents > int(w.ship.ledger.Last)/4 {
+					t.Error("the ledger keeps the batches of logs that were deleted months ago")
+				}
+			})
+		})
+	}
+}
+
+// Version 1 counted errors, kept URLs as they were spelt, and took a hole for the head of a file.
+func TestALedgerOfVersion1GoesOn(t *testing.T) {
+	for _, hole := range []int{0, 100, 5000} {
+		w := newWorld(t)
+		line := `::1 - - [04/Jan/2027:13:00:0%d +0000] "GET http://Shop/a HTTP/1.1" %d 7` + "\n"
+		old := []byte(strings.Repeat("\x00", hole) + fmt.Sprintf(line, 1, 404))
+		w.write(string(old) + fmt.Sprintf(line, 2, 200) + fmt.Sprintf(line, 3, 404))
+		info, err := w.writer.Stat()
+		w.must(err)
+		l, err := openLedger(w.config.Dir)
+		w.must(err)
+		w.must(l.db.Update(func(tx *bolt.Tx) error {
+			w.must(tx.Bucket(headerBucket).Put(headerBucket,
+				[]byte(`{"Version":1,"Producer":"test.old","Last":1,"Cursors":1,"Rules":[{"Format":"nginx","Pattern":"","Counters":["bytes"],"DropQuery":false}]}`)))
+			w.must(putJSON(tx.Bucket(cursorBucket), numberKey(1), map[string]any{
+				"ID": 1, "Offset": len(old), "Head": old[:min(len(old), 1024)], "Tail": old[max(0, len(old)-256):], "Inode": idOf(info).inode, "Sealed": false,
+			}))
+			raw, err := binary.Append(nil, binary.BigEndian, extent{Cursor: 1, Size: int64(len(old)), Sum: xxh3.Hash(old)})
+			w.must(err)
+			return tx.Bucket(extentBucket).Put(numberKey(1), raw)
+		}))
+		w.must(l.db.Close())
+
+		w.config.Rules = Rules{Format: "nginx", Counters: []string{"bytes"}}
+		w.want = map[string]uint64{"http://Shop/a": 7, "shop/a": 7}
+		for range 2 {
+			w.expectAll()
+			w.stop()
+			w.restore(0)
+		}
+	}
+}

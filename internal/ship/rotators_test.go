@@ -1,0 +1,237 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+var matrix = flag.Bool("matrix", false, "have TestRealLogrotate try every combination of options, and not a sample")
+
+// logrotateOptions are all that change what becomes of a log's bytes or of its name. A rotation has one from each row.
+var logrotateOptions = [][]string{
+	{"create", "nocreate", "copytruncate", "copy", "renamecopy"},
+	{"nocompress", "compress", "compress;delaycompress", "compress;compressext .packed"},
+	{"start 1", "start 0", "dateext;dateformat -%Y%m%d%H"},
+	{"", "extension .log", "addextension .old"},
+	{"noolddir", "olddir old;createolddir"},
+	{"rotate 0", "rotate 2", "rotate 20"},
+	{"noshred", "shred"},
+	{"# the writer appends", "# the writer does not append"},
+}
+
+// A trial is a seeded schedule of writes, polls, crashes and restores beside a real rotating program.
+// The seed does not fix how the two processes interleave.
+type trial struct {
+	*world
+	*rand.Rand
+	crashes, restores bool
+}
+
+func newTrial(t *testing.T, seed uint64) *trial {
+	r := &trial{world: newWorld(t), Rand: rand.New(rand.NewPCG(seed, 0)), crashes: true}
+	r.during = func() bool { return r.crashes && r.IntN(10) == 0 }
+	return r
+}
+
+// someLines returns whole lines, fewer bytes than a pipe takes in one piece.
+func (r *trial) someLines() (text string) {
+	for range 1 + r.IntN(1<<r.IntN(5)) {
+		text += r.line(fmt.Sprint("/", r.IntN(8)), 1+r.Uint64N(1<<30), r.IntN(200))
+	}
+	return text
+}
+
+// step lets the shipper poll, or kills it, or rolls the branch back. No line may ever count twice.
+func (r *trial) step() {
+	r.t.Helper()
+	switch n := r.IntN(20); {
+	case n < 2 && r.crashes:
+		r.stop()
+	case n == 2 && r.restores:
+		r.restore(r.IntN(len(r.applied) + 1))
+	default:
+		if err := r.poll(); errors.As(err, new(refusal)) || errors.As(err, new(ledgerError)) || errors.As(err, new(*doubt)) {
+			r.must(err)
+		}
+	}
+	for key, n := range r.counted() {
+		if n > r.want[key] {
+			r.t.Fatalf("%s has counted %d, of %d written\n%s", key, n, r.want[key], &r.log)
+		}
+	}
+}
+
+func (r *trial) catchUp() {
+	r.t.Helper()
+	crashes := r.crashes
+	r.crashes = false
+	r.expectAll()
+	r.crashes = crashes
+}
+
+func TestRealLogrotate(t *testing.T) {
+	logrotate, seed := launchtest.Need(t, "logrotate"), pickSeed()
+	combinations := [][]string{nil}
+	for _, row := range logrotateOptions {
+		var longer [][]string
+		for _, combination := range combinations {
+			for _, option := range row {
+				longer = append(longer, append([]string{option}, combination...))
+			}
+		}
+		combinations = longer
+	}
+	order := rand.New(rand.NewPCG(seed, 0)).Perm(len(combinations))
+	if !*matrix {
+		order = order[:20]
+	}
+	for _, i := range order {
+		t.Run(fmt.Sprintf("seed=%d/combination=%d", seed, i), func(t *testing.T) {
+			t.Parallel()
+			t.Log(strings.Join(combinations[i], "; "))
+			playLogrotate(newTrial(t, seed<<16+uint64(i)), logrotate, strings.ReplaceAll(strings.Join(combinations[i], ";"), ";", "\n"))
+		})
+	}
+}
+
+func playLogrotate(r *trial, logrotate, options string) {
+	has := func(option string) bool { return strings.Contains("\n"+options+"\n", "\n"+option+"\n") }
+	dir := filepath.Dir(r.config.Log)
+	conf := filepath.Join(dir, "logrotate.conf")
+	r.must(os.WriteFile(conf, fmt.Appendf(nil, "%s {\n%s\n}\n", r.config.Log, options), 0o600))
+	if has("olddir old") {
+		r.config.Rotated = []string{"old/*", "access.log.tmp"}
+	} else if has("addextension .old") || has("compressext .packed") {
+		r.config.Rotated = []string{"access*"}
+	}
+	var keeps int
+	_, _ = fmt.Sscanf(options[strings.Index(options, "rotate "):], "rotate %d", &keeps)
+	r.restores = keeps == 20
+	renames := !has("copy") && !has("copytruncate")
+	// With other options, logrotate itself loses the lines that are written while it runs.
+	writesMeanwhile := has("copy") || (has("create") || has("nocreate")) && keeps > 0 && (has("nocompress") || has("delaycompress"))
+	reopen := func() {
+		flags := os.O_WRONLY | os.O_CREATE
+		if has("# the writer appends") {
+			flags |= os.O_APPEND
+		}
+		r.must(r.writer.Close())
+		var err error
+		r.writer, err = os.OpenFile(r.config.Log, flags, 0o600)
+		r.must(err)
+	}
+	reopen()
+
+	var behind int // rotations since the shipper was last known to have everything
+	for day := range 6 {
+		for range r.IntN(6) {
+			text := r.someLines()
+			cut := r.IntN(len(text))
+			for _, part := range []string{text[:cut], text[cut:]} {
+				if r.write(part); r.IntN(3) == 0 {
+					r.step()
+				}
+			}
+		}
+		if behind >= keeps {
+			r.catchUp()
+			behind = 0
+		}
+		// With no rotated file, only a shipper that stays up can read the last lines.
+		staysUp := keeps == 0 && renames && !has("shred")
+		if r.crashes = !staysUp; staysUp {
+			r.write(r.someLines())
+		}
+
+		var output bytes.Buffer
+		cmd := exec.Command(logrotate, "--force", "--state", filepath.Join(dir, "state"), conf)
+		cmd.Env = append(os.Environ(), fmt.Sprint("TZ=ZZZ+", 12-day)) // so that each date is new
+		cmd.Stdout, cmd.Stderr = &output, &output
+		r.must(cmd.Start())
+		done := make(chan error, 1)
+		go func() { done <- cmd.Wait() }()
+		for steps := r.IntN(3) * 50; steps > 0 && len(done) == 0; steps-- {
+			if writesMeanwhile && r.IntN(4) == 0 {
+				r.write(r.someLines())
+			}
+			r.step()
+		}
+		// With rotate 0, logrotate 3.21 makes no copy, and then complains that it cannot compress it.
+		if err := <-done; err != nil && (keeps > 0 || !strings.Contains(output.String(), "for compression: No such file")) {
+			r.t.Fatalf("logrotate: %v\n%s", err, &output)
+		}
+		if behind++; renames {
+			reopen()
+		}
+	}
+	r.catchUp()
+	if keeps > 0 && strings.Contains(r.log.String(), "vanished") {
+		r.t.Errorf("no file vanished, but the shipper said:\n%s", &r.log)
+	}
+	if r.restores {
+		r.restore(0)
+		r.catchUp()
+	}
+}
+
+// These programs read the log from a pipe, and start a new file each second or at a size.
+func TestRealPipedLoggers(t *testing.T) {
+	seed := pickSeed()
+	for i, c := range []struct{ command, rotated string }{
+		{"cronolog --symlink access.log access.log.%Y-%m-%dT%H%M%S", ""},
+		{"cronolog --hardlink access.log access-%Y%m%d%H%M%S.log", ""},
+		{"cronolog access.log.%Y%m%d%H%M%S", ""},
+		{"cronolog --symlink access.log %H/%M/%S/access.log", "*/*/*/access.log"},
+		{"rotatelogs -L access.log access.log 1", ""},
+		{"rotatelogs -f -c access.%Y-%m-%d-%H_%M_%S.log 1", ""},
+		{"rotatelogs -L access.log access.log.%Y%m%d%H%M%S 4K", ""},
+		{"rotatelogs -n 4 access.log 4K", ""},
+		{"rotatelogs -n 4 -L access.log ring 4K", "ring*"},
+	} {
+		t.Run(fmt.Sprintf("seed=%d/%d", seed, i), func(t *testing.T) {
+			t.Parallel()
+			t.Log(c.command)
+			words, r := strings.Fields(c.command), newTrial(t, seed<<16+uint64(i))
+			ring := words[1] == "-n" // it overwrites its oldest file
+			r.config.Rotated, r.restores = strings.Fields(c.rotated), !ring
+			r.must(os.Remove(r.config.Log))
+			cmd := exec.Command(launchtest.Need(t, words[0]), words[1:]...)
+			cmd.Dir = filepath.Dir(r.config.Log)
+			pipe, err := cmd.StdinPipe()
+			r.must(err)
+			r.must(cmd.Start())
+			defer func() { pipe.Close(); _ = cmd.Wait() }()
+			awaitAll := func() {
+				for deadline := time.Now().Add(time.Minute); !maps.Equal(r.counted(), r.want) && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+					r.step()
+				}
+			}
+			for round := range 60 {
+				_, err := pipe.Write([]byte(r.someLines()))
+				r.must(err)
+				if r.step(); ring && round%3 == 2 {
+					awaitAll()
+				}
+				time.Sleep(time.Duration(r.IntN(80)) * time.Millisecond)
+			}
+			r.must(pipe.Close())
+			_ = cmd.Wait() // cronolog's status at the end of its input is 3
+			r.catchUp()
+			if n := len(r.ship.ledger.cursors); n < 2 {
+				t.Errorf("the log had %d stretches, so it was never rotated", n)
+			}
+		})
+	}
+}

@@ -1,0 +1,204 @@
+package ship
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// keptOpenFor is how long a file that was once live stays open after it has stopped growing.
+const keptOpenFor = time.Minute
+
+const (
+	compressedEnding = `\.(?:gz|zst|bz2|xz|lz4)`
+	countOrDate      = `[._-]\d[\d._:T-]*`
+)
+
+var compressedName = regexp.MustCompile(`^(.*)` + compressedEnding + `$`)
+
+// A source is a log, wherever rotation has put its parts. Names say only which files to look at:
+// what a file holds is told from its content.
+type source struct {
+	live string
+	// The rotated files are those that match a glob or, if there is none, those beside live whose names match usual.
+	globs []string
+	usual *regexp.Regexp
+	// kept holds open the files that were lately live, so that their last lines can be read even if rotation deletes them.
+	kept map[fileID]*keptFile
+}
+
+type fileID struct{ device, inode uint64 }
+
+func idOf(info fs.FileInfo) fileID {
+	stat := info.Sys().(*syscall.Stat_t)
+	return fileID{uint64(stat.Dev), stat.Ino}
+}
+
+type keptFile struct {
+	disk  *os.File
+	size  int64
+	until time.Time
+}
+
+// A name is one file of a log, as a folder lists it.
+type name struct {
+	path string
+	id   fileID
+	live bool
+}
+
+func newSource(live string, globs []string) *source {
+	base, ending := filepath.Base(live), filepath.Ext(live)
+	whole, stem, ext := regexp.QuoteMeta(base), regexp.QuoteMeta(base[:len(base)-len(ending)]), regexp.QuoteMeta(ending)
+	// access.log.1, access.log-20270104 and renamecopy's access.log.tmp; then access.1.log and
+	// access-20270104.log, but not access-8080.log, which is more likely another server's.
+	usual := `^(?:` + whole + `(?:` + countOrDate + `|\.tmp)|` + stem + `(?:\.\d{1,3}|[._-]\d{4}[\d._:T-]{2,})` + ext + `)(?:` + compressedEnding + `)?$`
+	return &source{live: live, globs: globs, usual: regexp.MustCompile(usual), kept: map[fileID]*keptFile{}}
+}
+
+func (src *source) close() {
+	for _, k := range src.kept {
+		k.disk.Close()
+	}
+}
+
+// list returns the live file, if there is one, and then the rotated ones. A file with several names is listed once.
+func (src *source) list() ([]name, error) {
+	paths, err := src.rotatedPaths()
+	if err != nil {
+		return nil, err
+	}
+	var names []name
+	listed := map[fileID]bool{}
+	for i, path := range append([]string{src.live}, paths...) {
+		info, err := os.Stat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist), err == nil && i > 0 && info.IsDir():
+		case err != nil || !info.Mode().IsRegular():
+			return nil, cmp.Or(err, fmt.Errorf("%s is not a regular file", path))
+		case !listed[idOf(info)]:
+			names, listed[idOf(info)] = append(names, name{path, idOf(info), i == 0}), true
+		}
+	}
+	return names, nil
+}
+
+func (src *source) rotatedPaths() (paths []string, err error) {
+	dir := filepath.Dir(src.live)
+	for _, glob := range src.globs {
+		if !filepath.IsAbs(glob) {
+			glob = filepath.Join(dir, glob)
+		}
+		matches, err := filepath.Glob(glob)
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, matches...)
+	}
+	if len(src.globs) > 0 {
+		return paths, nil
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if src.usual.MatchString(entry.Name()) {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// A series is the files of one log at one moment, open. The live file is first.
+type series struct {
+	names []name
+	files []*file
+	// unreadable says why some names have no file.
+	unreadable error
+}
+
+// open opens every file, and reads the heads of those that are not compressed. It reads the live
+// one first: if that has been truncated, then its copy is complete.
+func (src *source) open() (*series, error) {
+	names, err := src.list()
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 && len(src.kept) == 0 {
+		return nil, fmt.Errorf("there is no file %s", src.live)
+	}
+	s := &series{names: names}
+	for _, n := range names {
+		f, err := open(n)
+		if err == nil {
+			err = s.add(f)
+		}
+		if errors.Is(err, errRotating) {
+			s.close()
+			return nil, err
+		}
+		s.unreadable = errors.Join(s.unreadable, err)
+	}
+	for id, k := range src.kept {
+		if !slices.ContainsFunc(names, func(n name) bool { return n.id == id }) {
+			_ = s.add(&file{name: name{path: k.disk.Name(), id: id}, disk: k.disk, unlisted: true, borrowed: true}) // it may have been shredded
+		}
+	}
+	return s, nil
+}
+
+// add takes a file into the series, or closes it.
+func (s *series) add(f *file) (err error) {
+	// While a file is being compressed it is there twice, and only the plain one is whole. Its name sorts first.
+	var plain *file
+	if m := compressedName.FindStringSubmatch(f.path); m != nil {
+		if i := slices.IndexFunc(s.files, func(other *file) bool { return other.path == m[1] }); i >= 0 {
+			plain = s.files[i]
+		}
+	}
+	if plain != nil || !f.compressed() {
+		err = f.readHead()
+	}
+	if plain != nil && len(plain.head) > 0 && (err != nil || agree(f.head, plain.head)) {
+		f.close()
+		return nil
+	}
+	if err != nil {
+		f.close()
+		return err
+	}
+	s.files = append(s.files, f)
+	return nil
+}
+
+func (s *series) close() {
+	if s != nil {
+		for _, f := range s.files {
+			f.close()
+		}
+	}
+}
+
+// keepOpen takes over the live file of a series that has been read, and closes the kept files that have gone quiet.
+func (src *source) keepOpen(s *series) {
+	if len(s.files) > 0 && s.files[0].live {
+		live := s.files[0]
+		if src.kept[live.id] == nil {
+			src.kept[live.id], live.borrowed = &keptFile{disk: live.disk}, true
+		}
+		src.kept[live.id].until = time.Now().Add(keptOpenFor)
+	}
+	for id, k := range src.kept {
+		if info, err := k.disk.Stat(); err == nil && info.Size() != k.size {
+			k.size, k.until = info.Size(), time.Now().Add(keptOpenFor)
+		} else if time.Now().After(k.until) {
+			k.disk.Close()
+			delete(src.kept, id)
+		}
+	}
+}
