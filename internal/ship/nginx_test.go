@@ -33,9 +33,7 @@ worker_processes 2;
 pid DIR/nginx.pid;
 events {}
 http {
-	log_format cache '$remote_addr - $remote_user [$time_local] "$request" $status $body_bytes_sent '
-		'"$http_referer" "$http_user_agent" $upstream_cache_status';
-	access_log DIR/access.log cache;
+	LOGGING
 	client_body_temp_path DIR/body;
 	proxy_temp_path DIR/proxy;
 	fastcgi_temp_path DIR/fastcgi;
@@ -53,6 +51,14 @@ http {
 	}
 }
 `
+
+func nginxConfig(t *testing.T) string {
+	conf := strings.Replace(nginxConf, "LOGGING", strings.ReplaceAll(deployed(t, "nginx.conf"), "/var/log/nginx", "DIR"), 1)
+	if os.Getuid() == 0 {
+		conf = "user root;" + conf // nobody else may enter DIR
+	}
+	return conf
+}
 
 const logrotateConf = `
 DIR/access.log {
@@ -88,11 +94,7 @@ func TestRealNginx(t *testing.T) {
 	}))
 	defer origin.Close()
 	fill := strings.NewReplacer("DIR", dir, "ORIGIN", origin.URL).Replace
-	conf := fill(nginxConf)
-	if os.Getuid() == 0 {
-		conf = "user root;" + conf // nobody else may enter dir
-	}
-	must(os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(conf), 0o600))
+	must(os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(fill(nginxConfig(t))), 0o600))
 	must(os.WriteFile(filepath.Join(dir, "logrotate.conf"), []byte(fill(logrotateConf)), 0o600))
 	defer start(t, syscall.SIGTERM, nginx, "-p", dir, "-e", "stderr", "-c", "nginx.conf")()
 
@@ -110,8 +112,8 @@ func TestRealNginx(t *testing.T) {
 	popular := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.3, 2, 200)
 	browse := func() {
 		for range 300 {
-			key := fmt.Sprint("/img/", popular.Uint64())
-			reply, err := browser.Get(fmt.Sprint("http://cache", key, "?v=", rand.IntN(2)))
+			key := fmt.Sprint("cache/img/", popular.Uint64())
+			reply, err := browser.Get(fmt.Sprint("http://", key, "?v=", rand.IntN(2)))
 			must(err)
 			size, err := io.Copy(io.Discard, reply.Body)
 			must(err)
@@ -219,7 +221,7 @@ func start(t *testing.T, signal syscall.Signal, program string, args ...string) 
 	return func() {
 		_ = cmd.Process.Signal(signal)
 		_ = cmd.Wait()
-		t.Logf("%s:\n%s", args[0], &output)
+		t.Logf("%s:\n%s", cmd.Args, &output)
 	}
 }
 
