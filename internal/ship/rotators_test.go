@@ -37,18 +37,21 @@ type trial struct {
 	*world
 	*rand.Rand
 	crashes, restores bool
+	// mayBeLost holds the keys of lines that were written at a moment when rotation itself can drop them.
+	mayBeLost []string
 }
 
 func newTrial(t *testing.T, seed uint64) *trial {
 	r := &trial{world: newWorld(t), Rand: rand.New(rand.NewPCG(seed, 0)), crashes: true}
-	r.during = func() bool { return r.crashes && r.IntN(10) == 0 }
+	// A batch with such a line cannot be made again, so a crash before it is delivered would be a loss.
+	r.during = func() bool { return r.crashes && r.mayBeLost == nil && r.IntN(10) == 0 }
 	return r
 }
 
 // someLines returns whole lines, fewer bytes than a pipe takes in one piece.
 func (r *trial) someLines() (text string) {
 	for range 1 + r.IntN(1<<r.IntN(5)) {
-		text += r.line(fmt.Sprint("/", r.IntN(8)), 1+r.Uint64N(1<<30), r.IntN(200))
+		text += r.line(fmt.Sprint("/", r.lines), 1+r.Uint64N(1<<30), r.IntN(200))
 	}
 	return text
 }
@@ -77,6 +80,13 @@ func (r *trial) catchUp() {
 	r.t.Helper()
 	crashes := r.crashes
 	r.crashes = false
+	r.must(r.poll())
+	counted := r.counted()
+	for _, key := range r.mayBeLost {
+		if counted[key] == 0 {
+			delete(r.want, key)
+		}
+	}
 	r.expectAll()
 	r.crashes = crashes
 }
@@ -118,10 +128,11 @@ func playLogrotate(r *trial, logrotate, options string) {
 	}
 	var keeps int
 	_, _ = fmt.Sscanf(options[strings.Index(options, "rotate "):], "rotate %d", &keeps)
-	r.restores = keeps == 20
 	renames := !has("copy") && !has("copytruncate")
 	// With other options, logrotate itself loses the lines that are written while it runs.
-	writesMeanwhile := has("copy") || (has("create") || has("nocreate")) && keeps > 0 && (has("nocompress") || has("delaycompress"))
+	lossless := has("copy") || (has("create") || has("nocreate")) && keeps > 0 && (has("nocompress") || has("delaycompress"))
+	writesMeanwhile := lossless || r.IntN(3) == 0
+	r.restores = keeps == 20 && lossless == writesMeanwhile
 	reopen := func() {
 		flags := os.O_WRONLY | os.O_CREATE
 		if has("# the writer appends") {
@@ -164,7 +175,10 @@ func playLogrotate(r *trial, logrotate, options string) {
 		go func() { done <- cmd.Wait() }()
 		for steps := r.IntN(3) * 50; steps > 0 && len(done) == 0; steps-- {
 			if writesMeanwhile && r.IntN(4) == 0 {
-				r.write(r.someLines())
+				key := fmt.Sprint("/", r.lines)
+				if r.write(r.line(key, 1, r.IntN(200))); !lossless {
+					r.mayBeLost = append(r.mayBeLost, key)
+				}
 			}
 			r.step()
 		}

@@ -23,7 +23,7 @@ import (
 // either is a doubt, which is not read until a person decides:
 //
 //   - it begins like a stretch, but has other bytes at the cursor;
-//   - it looks new, but contains the last counted bytes of a stretch that has disappeared.
+//   - what seems new in it contains counted bytes of another stretch.
 //
 // Timestamps keep real stretches from beginning alike. Where two do, see hasLeft.
 type survey struct {
@@ -71,7 +71,7 @@ func (s *survey) cursorFor(f *file) (*cursor, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case f.live && s.hasLeft(c, reach):
+		case f.live && s.hasLeft(c, f, reach):
 		case f.live && reach == whole && c.Inode == f.id.inode:
 			return c, nil
 		case reach == differs,
@@ -83,28 +83,27 @@ func (s *survey) cursorFor(f *file) (*cursor, error) {
 		}
 	}
 	// A stretch of a line or two, such as a header, fits too many files to clear one of doubt.
-	if best != nil && (rival == nil || len(best.Head) == headBytes) {
-		return best, nil
-	}
-	if rival != nil {
+	if rival != nil && (best == nil || len(best.Head) < headBytes) {
 		return nil, newDoubt(f, rival, "it begins like a file that has been read, but does not go on like it")
 	}
-	if c, err := s.lostStretchIn(f); err != nil {
+	c := cmp.Or(best, newCursor(f))
+	if other, err := s.countedIn(f, c); err != nil {
 		return nil, err
-	} else if c != nil {
-		return nil, newDoubt(f, c, "it begins like no file that has been read, but contains lines of one that has disappeared")
+	} else if other != nil {
+		return nil, newDoubt(f, other, "what seems new in it contains lines of a file that has been read")
 	}
-	return newCursor(f), nil
+	return c, nil
 }
 
 func newCursor(f *file) *cursor { return &cursor{Begin: f.begin, Offset: f.begin} }
 
 // hasLeft reports whether rotation has provably taken c's stretch out of the live file. If the live
 // file begins like it all the same, then the server has written the same lines again, and they are new.
-func (s *survey) hasLeft(c *cursor, reach reach) bool {
+func (s *survey) hasLeft(c *cursor, live *file, reach reach) bool {
 	copies := s.rotatedCopies(c)
 	if len(copies) == 0 {
-		return reach == shorter && (c.Rotated || !c.MissedSince.IsZero())
+		// All that a new file has in common with one that is long gone is a header.
+		return reach == shorter && len(live.head) < headBytes && (c.Rotated || !c.MissedSince.IsZero())
 	}
 	renamed := slices.ContainsFunc(copies, func(f *file) bool { return f.id.inode == c.Inode && !f.compressed() })
 	return reach == shorter || c.Rotated && c.Inode != 0 || renamed && reach == whole
@@ -120,19 +119,32 @@ func (s *survey) rotatedCopies(c *cursor) (copies []*file) {
 	return copies
 }
 
-// lostStretchIn returns a stretch that no file begins with, and whose tail is somewhere in f.
-// That is what is left of a log that was trimmed, or edited near its start.
-func (s *survey) lostStretchIn(f *file) (*cursor, error) {
-	lost := slices.DeleteFunc(slices.Clone(s.ledger.cursors), func(c *cursor) bool {
-		return c.Forgotten || len(c.Tail) < tailBytes || c == s.live || len(s.rotatedCopies(c)) > 0
-	})
-	for offset := f.begin; len(lost) > 0; offset += chunkBytes - tailBytes {
+// countedIn returns another stretch of which f has a part beyond c. A server can write the same
+// lines twice within a second, so this is asked only where rotation does not explain the bytes.
+func (s *survey) countedIn(f *file, c *cursor) (*cursor, error) {
+	type part struct {
+		of    *cursor
+		bytes []byte
+	}
+	var parts []part
+	for _, other := range s.ledger.cursors {
+		switch {
+		case other.Forgotten || other.Head == nil || len(other.Tail) < tailBytes || c.Begin == other.Begin && agree(c.Head, other.Head):
+		case c.ID == 0 && other != s.live && len(s.rotatedCopies(other)) == 0:
+			// One file has gone and another has come: it may be the same, trimmed or edited near its start.
+			parts = append(parts, part{other, other.Tail})
+		case c.Rotated && c.Inode != f.id.inode:
+			// A copy has outgrown a stretch that was over: other files may have been joined to it.
+			parts = append(parts, part{other, other.Head})
+		}
+	}
+	for offset := c.Offset; len(parts) > 0; offset += chunkBytes - headBytes {
 		data, err := f.read(offset, chunkBytes)
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(lost, func(c *cursor) bool { return bytes.Contains(data, c.Tail) }); i >= 0 {
-			return lost[i], nil
+		if i := slices.IndexFunc(parts, func(p part) bool { return bytes.Contains(data, p.bytes) }); i >= 0 {
+			return parts[i].of, nil
 		}
 		if len(data) < chunkBytes {
 			break

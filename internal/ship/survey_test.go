@@ -178,6 +178,26 @@ func TestALogThatMovesToAnotherDiskGoesOn(t *testing.T) {
 	w.expectAll()
 }
 
+// cat access.log.2 access.log.1 > access.log.202701
+func TestFilesThatAreJoinedAreNotCountedAgain(t *testing.T) {
+	w := newWorld(t)
+	for _, suffix := range []string{".2", ".1"} {
+		w.writeLines("/a", 30)
+		w.rename("", suffix)
+		w.reopen()
+		w.expectAll()
+	}
+	w.put(".202701", append(w.content(".2"), w.content(".1")...))
+	var d *doubt
+	if err := w.poll(); !errors.As(err, &d) {
+		t.Fatalf("poll = %v", err)
+	}
+	w.stop()
+	w.config.SkipFiles = []string{d.id}
+	w.expectAll()
+	w.expectAll()
+}
+
 func TestADoubtStopsItsFileUntilAPersonDecides(t *testing.T) {
 	without := func(text []byte, from, to int) []byte {
 		lines := bytes.SplitAfter(text, []byte("\n"))
@@ -187,6 +207,14 @@ func TestADoubtStopsItsFileUntilAPersonDecides(t *testing.T) {
 		"a line is cut from the middle": func(w *world) { w.put("", without(w.content(""), 50, 51)) },
 		"the start is trimmed":          func(w *world) { w.put("", without(w.content(""), 0, 50)) },
 		"the end is cut off":            func(w *world) { w.put("", without(w.content(""), 50, 100)) },
+		"it is cut while it is away": func(w *world) {
+			w.rename("", ".away")
+			w.stop()
+			w.put("", nil)
+			w.expectAll()
+			w.put("", without(w.content(".away"), 50, 100))
+			w.reopen()
+		},
 		"sed -i": func(w *world) {
 			w.put(".sed", without(w.content(""), 50, 51))
 			w.rename(".sed", "")
