@@ -105,9 +105,17 @@ groups:
           summary: "{{ $labels.instance }} cannot understand over 1% of its log."
           runbook: docs/operating.md#the-shipper-complains
 
-      - alert: TreetopLogLinesLost
-        expr: increase(treetop_ship_vanished_logs_total[1h]) > 0 or increase(treetop_ship_lost_batches_total[1h]) > 0
+      - alert: TreetopDoubtfulLogFile
+        expr: treetop_ship_doubtful_files > 0
+        for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} needed log files that are gone."
+          summary: "{{ $labels.instance }} has stopped reading a file that seems to have been edited."
+          runbook: docs/operating.md#the-shipper-doubts-a-file
+
+      - alert: TreetopLogLinesLost
+        expr: increase(treetop_ship_vanished_logs_total[1h]) > 0 or increase(treetop_ship_lost_batches_total[1h]) > 0 or increase(treetop_ship_refusals_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} needed log files that are gone, or had lines refused."
           runbook: docs/operating.md#the-shipper-complains

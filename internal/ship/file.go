@@ -10,7 +10,9 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -133,7 +135,7 @@ func (f *file) readHead() error {
 		}
 	}
 	head = bytes.Clone(head[:min(len(head), headBytes)])
-	if !isText(head) {
+	if !startsAsText(head) {
 		return fmt.Errorf("%s is neither text nor in gzip, zstd, bzip2 or xz: decompress it where it is, or move it away", f.path)
 	}
 	if len(head) < headBytes && !bytes.Contains(head, []byte("\n")) {
@@ -143,16 +145,18 @@ func (f *file) readHead() error {
 	return nil
 }
 
-// isText tells a log from an unknown compression, and from a file that shred has begun to overwrite,
-// whose remaining lines would pass for new ones. One random byte in nine is a control character.
-func isText(head []byte) bool {
-	var controls int
-	for _, b := range head {
-		if 0 < b && b < ' ' && b != '\t' && b != '\n' && b != '\r' && b != '\x1b' {
-			controls++
+// startsAsText tells a log from an unknown compression, and from a file that shred has begun to overwrite,
+// whose remaining lines would pass for new ones. It looks only at the first 24 bytes: shred may have
+// got no further than a line, and clients have no say in them. Random ones pass once in a billion times.
+func startsAsText(head []byte) bool {
+	for at := 0; at < 24 && utf8.FullRune(head[at:]); {
+		r, size := utf8.DecodeRune(head[at:])
+		if r == utf8.RuneError || r < ' ' && !strings.ContainsRune("\x00\t\n\r\x1b", r) {
+			return false
 		}
+		at += size
 	}
-	return controls <= len(head)/32
+	return true
 }
 
 // checkHead returns errRotating if the file has been truncated or overwritten since its head was

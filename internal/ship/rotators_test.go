@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -191,8 +192,15 @@ func playLogrotate(r *trial, logrotate, options string) {
 		}
 	}
 	r.catchUp()
-	if keeps > 0 && strings.Contains(r.log.String(), "vanished") {
-		r.t.Errorf("no file vanished, but the shipper said:\n%s", &r.log)
+	// A stretch does vanish if its very first line came between copytruncate's copy and its truncation.
+	var vanished int
+	for _, c := range r.ship.ledger.cursors {
+		if c.Inode != 0 && !c.Rotated && !c.MissedSince.IsZero() && slices.Contains(r.mayBeLost, strings.Fields(string(c.Head))[1]) {
+			vanished++
+		}
+	}
+	if keeps > 0 && strings.Count(r.log.String(), "vanished") != vanished {
+		r.t.Errorf("%d files vanished, but the shipper said:\n%s", vanished, &r.log)
 	}
 	if r.restores {
 		r.restore(0)

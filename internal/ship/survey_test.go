@@ -155,15 +155,17 @@ func TestTheLastLinesOfADeletedFileAreRead(t *testing.T) {
 }
 
 func TestAFileThatIsHalfShreddedIsNotRead(t *testing.T) {
-	w := newWorld(t)
-	w.writeLines("/a", 100)
-	text := w.content("")
-	w.put(".1.gz", pack(".gz", text))
-	_, _ = rand.NewChaCha8([32]byte{}).Read(text[:4096])
-	w.put(".1", text)
-	w.must(w.writer.Truncate(0))
-	if err := w.poll(); err == nil || !maps.Equal(w.counted(), w.want) {
-		t.Fatalf("poll = %v; counted %v, want %v", err, w.counted(), w.want)
+	for _, shredded := range []int{30, 200, 4096} {
+		w := newWorld(t)
+		w.writeLines("/a", 100)
+		text := w.content("")
+		w.put(".1.gz", pack(".gz", text))
+		_, _ = rand.NewChaCha8([32]byte{}).Read(text[:shredded])
+		w.put(".1", text)
+		w.must(w.writer.Truncate(0))
+		if err := w.poll(); err == nil || !maps.Equal(w.counted(), w.want) {
+			t.Fatalf("with %d bytes shredded, poll = %v; counted %v, want %v", shredded, err, w.counted(), w.want)
+		}
 	}
 }
 
