@@ -185,9 +185,8 @@ func (s *shipper) poll(ctx context.Context) error {
 	if s.doubtful.Set(doubtful); failures != nil {
 		return failures
 	}
-	// A folder cannot be read atomically, and a look taken across a rotation may have missed a file.
-	if names, err := s.source.list(); err != nil || !slices.Equal(names, survey.names) {
-		return cmp.Or(err, errRotating)
+	if err := s.source.checkStill(survey.series); err != nil {
+		return err
 	}
 	return s.noteWhereabouts(survey)
 }
@@ -258,10 +257,7 @@ func (s *shipper) takeUp() error {
 			return err
 		}
 	}
-	if names, err := s.source.list(); err != nil || !slices.Equal(names, survey.names) {
-		return cmp.Or(err, errRotating)
-	}
-	return survey.unreadable
+	return cmp.Or(survey.unreadable, s.source.checkStill(survey.series))
 }
 
 // announce leaves the empty batch under the bare name. A restored branch waits to hear it again.

@@ -70,21 +70,36 @@ func (src *source) close() {
 }
 
 // list returns the live file, if there is one, and then the rotated ones. A file with several names is listed once.
-func (src *source) list() ([]name, error) {
+//
+// It looks in the order in which rotation moves a file, and returns errRotating if one moves on before it
+// has been looked at, so that none is missed between two of its names.
+func (src *source) list() (names []name, err error) {
+	listed := map[fileID]bool{}
+	add := func(path string, live bool) error {
+		info, err := os.Stat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			if link, err := os.Lstat(path); !live && (err != nil || link.Mode()&fs.ModeSymlink == 0) {
+				return errRotating
+			}
+		case err == nil && !live && info.IsDir():
+		case err != nil || !info.Mode().IsRegular():
+			return cmp.Or(err, fmt.Errorf("%s is not a regular file", path))
+		case !listed[idOf(info)]:
+			names, listed[idOf(info)] = append(names, name{path, idOf(info), live}), true
+		}
+		return nil
+	}
+	if err := add(src.live, true); err != nil {
+		return nil, err
+	}
 	paths, err := src.rotatedPaths()
 	if err != nil {
 		return nil, err
 	}
-	var names []name
-	listed := map[fileID]bool{}
-	for i, path := range append([]string{src.live}, paths...) {
-		info, err := os.Stat(path)
-		switch {
-		case errors.Is(err, fs.ErrNotExist), err == nil && i > 0 && info.IsDir():
-		case err != nil || !info.Mode().IsRegular():
-			return nil, cmp.Or(err, fmt.Errorf("%s is not a regular file", path))
-		case !listed[idOf(info)]:
-			names, listed[idOf(info)] = append(names, name{path, idOf(info), i == 0}), true
+	for _, path := range paths {
+		if err := add(path, false); err != nil {
+			return nil, err
 		}
 	}
 	return names, nil
@@ -182,6 +197,14 @@ func (s *series) close() {
 			f.close()
 		}
 	}
+}
+
+// checkStill returns errRotating if the names are no longer those of s, which may then have missed a file.
+func (src *source) checkStill(s *series) error {
+	if names, err := src.list(); err != nil || !slices.Equal(names, s.names) {
+		return cmp.Or(err, errRotating)
+	}
+	return nil
 }
 
 // keepOpen takes over the live file of a series that has been read, and closes the kept files that have gone quiet.
