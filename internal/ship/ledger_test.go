@@ -52,7 +52,7 @@ func TestALedgerOfVersion1GoesOn(t *testing.T) {
 	for _, hole := range []int{0, 100, 5000} {
 		w := newWorld(t)
 		line := `::1 - - [04/Jan/2027:13:00:0%d +0000] "GET http://Shop/a HTTP/1.1" %d 7` + "\n"
-		old := []byte(strings.Repeat("\x00", hole) + fmt.Sprintf(line, 1, 404))
+		old := []byte(strings.Repeat("\x00", hole) + fmt.Sprintf(line, 0, 200) + fmt.Sprintf(line, 1, 404))
 		w.write(string(old) + fmt.Sprintf(line, 2, 200) + fmt.Sprintf(line, 3, 404))
 		info, err := w.writer.Stat()
 		w.must(err)
@@ -71,7 +71,7 @@ func TestALedgerOfVersion1GoesOn(t *testing.T) {
 		w.must(l.db.Close())
 
 		w.config.Rules = Rules{Format: "nginx", Counters: []string{"bytes"}}
-		w.want = map[string]uint64{"http://Shop/a": 7, "shop/a": 7}
+		w.want = map[string]uint64{"http://Shop/a": 14, "shop/a": 7}
 		for range 2 {
 			w.expectAll()
 			w.stop()

@@ -12,13 +12,13 @@ import (
 
 // A survey answers the question "which of this file's bytes have been counted?" for one look at the log.
 //
-// Rotation renames, links, copies and compresses files, in steps that can be seen half done.
+// Rotation renames, copies and compresses files, in steps that can be seen half done.
 // None of that changes the text, or the offset at which it starts. So there is one rule:
 //
 //	A file that begins like a known stretch is that stretch, and only what it holds beyond the
 //	stretch's cursor is new. Any other file is a new stretch.
 //
-// A link, a half-made copy and a compressed twin therefore need no recognising: they share a
+// A copy, whole, half made or compressed, therefore needs no recognising: it shares the original's
 // cursor, and whichever is read first moves it. The rule has two checks, and a file that fails
 // either is a doubt, which is not read until a person decides:
 //

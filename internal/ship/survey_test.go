@@ -143,6 +143,18 @@ func TestStretchesThatBeginAlike(t *testing.T) {
 	}
 }
 
+func TestTruncationBetweenTheHeadAndTheFirstChunk(t *testing.T) {
+	w := newWorld(t)
+	w.writeLines("/before", 1)
+	series, err := newSource(w.config.Log, nil).open()
+	w.must(err)
+	defer series.close()
+	w.put("", []byte(w.line("/after", 1, 0)))
+	if _, err := newCursor(series.files[0]).next(series.files[0]); !errors.Is(err, errRotating) {
+		t.Errorf("next = %v, want it to notice the rotation", err)
+	}
+}
+
 func TestTheLastLinesOfADeletedFileAreRead(t *testing.T) {
 	w := newWorld(t)
 	w.expectAll()
