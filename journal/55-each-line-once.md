@@ -21,6 +21,8 @@ counters of each batch. Otherwise a replay after a change of log format would tu
 
 ## Knowing a file again
 
+*These rules counted some lines twice. [Entry 53](53-knowing-a-file.md) replaces them, and what this entry says of edited logs.*
+
 Rotation moves a stretch of log to a new name (rename), a new inode (copytruncate) or a new encoding (gzip), and gives the
 old name and inode to the next stretch. So a cursor holds its stretch's first 1,024 bytes and the 256 before its offset,
 and the inode only breaks ties. Each stretch has its own cursor, because a server goes on writing to a renamed file after

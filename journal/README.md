@@ -55,9 +55,13 @@ For the core of the design, read 02 to 05 and then 20.
 | [50](50-failing-over.md) | When a client should give up on a coordinator. |
 | [51](51-showing-doubt.md) | Showing an answer that is not exact. |
 | [52](52-console.md) | A console with no build step. |
+| [53](53-knowing-a-file.md) | One rule for which bytes of a log have been counted, and stopping at a doubt. |
+| [54](54-real-rotators.md) | The shipper under real logrotate in 4,320 combinations, cronolog and rotatelogs. |
 | [55](55-each-line-once.md) | Counting each log line once, through crashes and rotation. |
 | [56](56-replay-without-the-logs.md) | What to send when a batch cannot be replayed. |
 | [57](57-following-the-guide.md) | What following the operating guide word for word found. |
+| [58](58-one-key.md) | One key for one object, whichever cache logged it. |
+| [59](59-refused-batches.md) | A batch that is refused, and one that must not pass for a lost one. |
 
 | | Checking and comparing |
 | --- | --- |
