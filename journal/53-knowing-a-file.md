@@ -75,6 +75,7 @@ By hand, we ran the old binary for two rotations and the new one for two more, w
 ## What is still not possible
 
 - A file with every line rewritten looks new, and counts again.
+- A log that is trimmed to its last lines while a whole copy stays among the rotated files counts those lines again.
 - An edit that keeps the file's length, its first kilobyte and the 512 bytes before the cursor goes unseen. It changes no count, but those batches cannot be replayed.
 - Without timestamps, a file that repeats an earlier one byte for byte can be taken for it, if the shipper did not see the rotation.
 - A line that rotation cuts in two is lost.
