@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -37,7 +38,7 @@ var (
 
 // A waveLink is one branch of the fleet, on either kind of network.
 type waveLink struct {
-	shape  emulator.Shape
+	shape  netmodel.Shape
 	socket net.PacketConn
 	addr   string // the coordinator's, as the branch sees it
 	counts func() emulator.Counts
@@ -51,7 +52,7 @@ func TestWaves(t *testing.T) {
 	random := rand.New(rand.NewPCG(*waveSeed, 0))
 	links := make([]waveLink, *waveLinks)
 	for i := range links {
-		shape := emulator.Shape{Kbps: 128, RTT: 600 * time.Millisecond, Loss: *waveLoss, Burst: *waveBurst}
+		shape := netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond, Loss: *waveLoss, Burst: *waveBurst}
 		if i%20 != 0 {
 			shape.Kbps = int(128 * math.Pow(2000.0/128, random.Float64()))
 			shape.RTT = time.Duration(200+random.IntN(401)) * time.Millisecond
@@ -87,10 +88,10 @@ func TestWaves(t *testing.T) {
 	}
 }
 
-func (l *line) flow() emulator.Flow {
+func (l *line) flow() netmodel.Flow {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return emulator.Flow{Packets: int64(l.packets), Bytes: int64(l.bytes)}
+	return netmodel.Flow{Packets: int64(l.packets), Bytes: int64(l.bytes)}
 }
 
 func waves(t *testing.T, socket net.PacketConn, links []waveLink, random *rand.Rand) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/lab/operators"
@@ -128,8 +129,8 @@ func TestStandingFaultsKeepTheirShareAndMend(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer host.Stop()
-	host.SetConditions(Conditions{Faults: 1. / 3, Outage: 100 * time.Millisecond, Loss: .5})
-	for kinds := map[string]bool{}; len(kinds) < 4; time.Sleep(20 * time.Millisecond) {
+	host.SetConditions(Conditions{Scenario: fault.Scenario{Faults: 1. / 3, Outage: 100 * time.Millisecond}, Loss: .5})
+	for kinds := map[string]bool{}; len(kinds) < len(fault.Kinds()); time.Sleep(20 * time.Millisecond) {
 		_, outages := host.weather.report()
 		for _, o := range outages {
 			kinds[o.Kind] = true

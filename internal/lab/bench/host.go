@@ -202,6 +202,7 @@ type Reading struct {
 	// Peak is the most that one of the slowest links carried in peakWindow, in the period asked about.
 	Peak     Bytes               `json:"peak"`
 	Lateness emulator.Lateness   `json:"lateness"`
+	Ports    emulator.Counts     `json:"ports"`
 	Feed     workload.FeedCounts `json:"feed"`
 
 	Branches     launch.Usage   `json:"branches"`
@@ -226,7 +227,7 @@ func (h *Host) wire(context.Context) (Wire, error) { return h.meter.wire(), nil 
 func (h *Host) read(_ context.Context, period time.Duration) (Reading, error) {
 	r := Reading{
 		Ready: h.info.Ready, Wire: h.meter.wire(), Peak: h.meter.peak(period), Lateness: h.fleet.Emulator.Lateness(),
-		Feed: h.feed.Counts(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
+		Ports: h.fleet.Emulator.PortCounts(), Feed: h.feed.Counts(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
 	}
 	for _, c := range h.fleet.Coordinators {
 		r.Coordinators = append(r.Coordinators, c.Usage())

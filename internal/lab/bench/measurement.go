@@ -257,6 +257,7 @@ func (m *measurement) readMeters(r *Result) {
 		r.UpdateRate += float64(last.Feed.Live-first.Feed.Live) / seconds / float64(len(m.sites))
 
 		lateness, peak = lateness.Add(last.Lateness.Since(first.Lateness)), peak.most(last.Peak)
+		r.Ports = cmp.Or(r.Ports, last.Ports.Since(first.Ports))
 		wire := last.Wire.since(first.Wire)
 		r.Links.Fleet = r.Links.Fleet.plus(wire.All)
 		for _, bytes := range wire.Slowest {
@@ -274,8 +275,9 @@ func (m *measurement) readMeters(r *Result) {
 	use := &r.Links
 	if use.Kbps = slowestKbps(m.sites); use.Kbps > 0 {
 		rate := float64(use.Kbps) * 1000 / 8
-		use.MeanUp, use.MeanDown = float64(slowest.Up)/rate/linkSeconds, float64(slowest.Down)/rate/linkSeconds
-		use.PeakUp, use.PeakDown = float64(peak.Up)/rate/peakWindow.Seconds(), float64(peak.Down)/rate/peakWindow.Seconds()
+		upRate := rate * float64(m.sites[0].Shape.UpRate()) / float64(m.sites[0].Shape.Kbps) // all links have one ratio
+		use.MeanUp, use.MeanDown = float64(slowest.Up)/upRate/linkSeconds, float64(slowest.Down)/rate/linkSeconds
+		use.PeakUp, use.PeakDown = float64(peak.Up)/upRate/peakWindow.Seconds(), float64(peak.Down)/rate/peakWindow.Seconds()
 	}
 	if asked := len(r.Questions); asked > 0 {
 		use.PerQuestion = int64(float64(slowest.Up+slowest.Down) / links / float64(asked))

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
 	"github.com/fernway/treetop/internal/lab/workload"
@@ -40,6 +41,8 @@ type Result struct {
 	Conditions []Conditions `json:"conditions,omitempty"`
 	// MeanOut is how many branches were failing, on average.
 	MeanOut float64 `json:"mean_branches_out"`
+	// Ports counts the packets at the coordinators' ports, if those have limits.
+	Ports emulator.Counts `json:"ports,omitzero"`
 	// Restarts counts the hosts that started again during the phase.
 	Restarts int `json:"host_restarts,omitempty"`
 	// Recovery, if a coordinator was killed or an overload ended, is how many seconds

@@ -3,26 +3,21 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/spf13/pflag"
 
-	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // Conditions are the faults that a fleet is under. The zero value has none.
 type Conditions struct {
-	// Faults is the share of branches that are killed, paused, cut off or slowed
-	// at any time, each for up to Outage.
-	Faults float64       `json:"faults,omitempty"`
-	Outage time.Duration `json:"outage_ns,omitempty"`
-	// Cut is a region whose links deliver nothing.
-	Cut string `json:"cut,omitempty"`
+	fault.Scenario
 	// Loss and Burst, where above 0, replace those of every link.
 	Loss  float64 `json:"loss,omitempty"`
 	Burst float64 `json:"burst,omitempty"`
@@ -31,22 +26,22 @@ type Conditions struct {
 	KillCoordinator time.Duration `json:"kill_coordinator_ns,omitempty"`
 }
 
-const defaultOutage = 10 * time.Minute
-
 func (c *Conditions) register(flags *pflag.FlagSet) {
-	flags.Float64Var(&c.Faults, "faults", 0, "the share of branches that are killed, paused, cut off or slowed at all times")
+	flags.Float64Var(&c.Faults, "faults", 0, "the share of branches that are failing at all times")
 	flags.DurationVar(&c.Outage, "outage", 0, "the longest that one such fault lasts (default 10m)")
-	flags.StringVar(&c.Cut, "cut", "", "a region to cut off, such as r07")
+	flags.StringVar(&c.Only, "only", "", fmt.Sprint("the ways in which they fail, such as kill/pause (default: all of ", fault.Kinds(), ")"))
+	flags.StringVar(&c.Cut, "cut", "", "regions to cut off, such as r07 or r07/r08")
+	flags.StringVar(&c.Slow, "slow", "", "regions whose links slow down")
+	flags.StringVar(&c.Flap, "flap", "", "regions whose links go down and up together, every 1 to 10 s")
+	flags.StringVar(&c.Kill, "kill", "", "regions whose branches are all killed")
+	flags.DurationVar(&c.Return, "return", 0, "how soon those regions return, all at once (default: when the faults change)")
 	flags.Float64Var(&c.Loss, "loss", 0, "the share of packets lost each way, in place of --loss")
 	flags.Float64Var(&c.Burst, "burst", 0, "the mean number of packets lost in a row, in place of --burst")
 	flags.DurationVar(&c.KillCoordinator, "kill-coordinator", 0, "kill the first coordinator after this long")
 }
 
 func (c Conditions) validate() error {
-	if !(c.Faults >= 0 && c.Faults <= 1) || c.Outage < 0 {
-		return errors.New("faults is a share from 0 to 1, and outage must not be negative")
-	}
-	return emulator.Shape{Loss: c.Loss, Burst: c.Burst}.Validate()
+	return cmp.Or(c.Scenario.Validate(), netmodel.Shape{Loss: c.Loss, Burst: c.Burst}.Validate())
 }
 
 // ParseConditions reads settings such as "faults=0.01,cut=r07".
@@ -59,7 +54,7 @@ func ParseConditions(text string) (c Conditions, err error) {
 	return c, c.validate()
 }
 
-// An Outage is a time for which a branch was made to fail. To is zero while it lasts.
+// An Outage is a time for which a branch was made to fail, at first by Kind. To is zero while it lasts.
 type Outage struct {
 	Branch int       `json:"branch"`
 	Kind   string    `json:"kind"`
@@ -73,7 +68,7 @@ type weather struct {
 	seed  uint64
 	// here holds the host's branches, and calm their links' own shapes, by place in the fleet.
 	here map[int]*launch.Branch
-	calm map[int]emulator.Shape
+	calm map[int]netmodel.Shape
 
 	// These belong to the one goroutine that calls set and stop.
 	changes uint64
@@ -83,12 +78,13 @@ type weather struct {
 	mu         sync.Mutex
 	conditions Conditions
 	outages    []Outage
+	failing    map[int]int // for each failing branch, its entry in outages
 	stopping   bool
 	failure    error
 }
 
 func newWeather(fleet *launch.Fleet, seed uint64) *weather {
-	w := &weather{fleet: fleet, seed: seed, here: map[int]*launch.Branch{}, calm: map[int]emulator.Shape{}, cancel: func() {}}
+	w := &weather{fleet: fleet, seed: seed, here: map[int]*launch.Branch{}, calm: map[int]netmodel.Shape{}, failing: map[int]int{}, cancel: func() {}}
 	for _, b := range fleet.Branches {
 		w.here[b.Index], w.calm[b.Index] = b, b.Link.Shape()
 	}
@@ -109,27 +105,15 @@ func (w *weather) set(c Conditions) bool {
 	var ctx context.Context
 	ctx, w.cancel = context.WithCancel(context.Background())
 	w.changes++
-	for i, b := range w.here {
-		shape := w.calm[i]
-		shape.Loss, shape.Burst = cmp.Or(c.Loss, shape.Loss), cmp.Or(c.Burst, shape.Burst)
-		b.Link.Set(shape)
-		if b.Region == c.Cut {
-			mend := w.inflict(b, "cut")
-			w.faults.Go(func() {
-				<-ctx.Done()
-				mend()
-			})
-		}
+	var regions []string
+	for _, site := range w.fleet.Sites {
+		regions = append(regions, site.Region)
 	}
-	branches := len(w.fleet.Sites)
-	shares := int(c.Faults*float64(branches) + .5)
-	if c.Faults > 0 {
-		shares = max(1, shares)
+	for _, b := range w.here {
+		w.inflict(b, c, nil)
 	}
-	for i := range shares {
-		random := rand.New(rand.NewPCG(w.seed, w.changes<<32|uint64(i)))
-		w.faults.Go(func() { w.roam(ctx, c, random, i*branches/shares, (i+1)*branches/shares) })
-	}
+	schedule := c.Schedule(w.seed+(w.changes-1)<<32, regions)
+	w.faults.Go(func() { w.follow(ctx, c, schedule) })
 	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 {
 		w.faults.Go(func() {
 			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, time.Now().Add(c.KillCoordinator)) {
@@ -142,51 +126,45 @@ func (w *weather) set(c Conditions) bool {
 	return true
 }
 
-// roam keeps one of the branches from..to-1 failing at all times. Every host
-// draws the same faults, and inflicts those that fall on its own branches.
-func (w *weather) roam(ctx context.Context, c Conditions, random *rand.Rand, from, to int) {
-	for end := time.Now(); ctx.Err() == nil; {
-		victim := from + random.IntN(to-from)
-		kind := []string{"killed", "paused", "cut", "slowed"}[random.IntN(4)]
-		end = end.Add(time.Duration(float64(cmp.Or(c.Outage, defaultOutage)) * (.02 + .98*random.Float64())))
-		mend := func() {}
-		if b := w.here[victim]; b != nil && b.Region != c.Cut {
-			mend = w.inflict(b, kind)
+// follow makes a schedule's changes as they fall due, and mends all when ctx ends.
+// Every host draws the same schedule, and makes the changes to its own branches.
+func (w *weather) follow(ctx context.Context, c Conditions, schedule *fault.Schedule) {
+	start := time.Now()
+	for change, ok := schedule.Next(); ok && sleepUntil(ctx, start.Add(change.At)); change, ok = schedule.Next() {
+		if b := w.here[change.Branch]; b != nil {
+			w.inflict(b, c, change.Faults)
 		}
-		sleepUntil(ctx, end)
-		mend()
+	}
+	<-ctx.Done()
+	for _, b := range w.here {
+		w.inflict(b, c, nil)
 	}
 }
 
-// inflict starts a fault, and returns the function that ends it.
-func (w *weather) inflict(b *launch.Branch, kind string) func() {
+// inflict puts a branch under the given faults and no others, and keeps the record of its outages.
+func (w *weather) inflict(b *launch.Branch, c Conditions, faults []fault.Kind) {
+	shape := w.calm[b.Index]
+	shape.Loss, shape.Burst = cmp.Or(c.Loss, shape.Loss), cmp.Or(c.Burst, shape.Burst)
+
 	w.mu.Lock()
-	entry := len(w.outages)
-	w.outages = append(w.outages, Outage{Branch: b.Index, Kind: kind, From: time.Now()})
-	w.mu.Unlock()
-	var mend func()
-	switch kind {
-	case "killed":
-		b.Kill()
-		mend = func() { w.revive(b.Process) }
-	case "paused":
-		b.Pause()
-		mend = b.Resume
-	case "cut":
-		b.Link.Cut(true, true)
-		mend = func() { b.Link.Cut(false, false) }
-	case "slowed":
-		shape := b.Link.Shape()
-		slow := shape
-		slow.Kbps, slow.RTT = (shape.Kbps+7)/8, shape.RTT+2*time.Second
-		b.Link.Set(slow)
-		mend = func() { b.Link.Set(shape) }
+	entry, failing := w.failing[b.Index]
+	if !failing && len(faults) > 0 {
+		w.failing[b.Index] = len(w.outages)
+		w.outages = append(w.outages, Outage{Branch: b.Index, Kind: string(faults[0]), From: time.Now()})
 	}
-	return func() {
-		mend()
-		w.mu.Lock()
-		defer w.mu.Unlock()
+	if w.stopping && failing {
+		// It would be started only to be killed.
+		faults = []fault.Kind{fault.Kill}
+	}
+	w.mu.Unlock()
+
+	err := b.SetState(fault.StateOf(shape, faults...))
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.failure = cmp.Or(w.failure, err); failing && len(faults) == 0 {
 		w.outages[entry].To = time.Now()
+		delete(w.failing, b.Index)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // familiarViews is how many views the askers keep coming back to.
@@ -157,7 +157,7 @@ func selected(names, where []string, shift int) (chosen []string) {
 }
 
 // trialLink is fast and loses nothing, so that a wait on it is made of round trips.
-var trialLink = emulator.Shape{Kbps: 100_000, RTT: 800 * time.Millisecond}
+var trialLink = netmodel.Shape{Kbps: 100_000, RTT: 800 * time.Millisecond}
 
 // trialAskings is how often a question is timed before its wait is believed.
 const trialAskings = 4

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // A Kind is a kind of fault.
@@ -156,7 +156,7 @@ func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 		inflict(func() { s.Link.Cut(kind != cutDown, kind != cutUp) }, func() { s.Link.Cut(false, false) })
 	case slow:
 		usual := s.Link.Shape()
-		bad := emulator.Shape{Kbps: oneOf(rng, 32, 128, 2000), RTT: upTo(rng, 2*time.Second), Loss: oneOf(rng, 0, 0.05, 0.3)}
+		bad := netmodel.Shape{Kbps: oneOf(rng, 32, 128, 2000), RTT: upTo(rng, 2*time.Second), Loss: oneOf(rng, 0, 0.05, 0.3)}
 		inflict(func() { s.Link.Set(bad) }, func() { s.Link.Set(usual) })
 	case wipe:
 		inflict(die, func() { s.must(s.Wipe()); comeBack(Life{Origin: fromNothing}) })

@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -84,7 +84,7 @@ func (c *cluster) start(ctx context.Context, program string, fleet *launch.Fleet
 			return err
 		}
 		if unshaped {
-			site.Shape = emulator.Shape{}
+			site.Shape = netmodel.Shape{}
 		}
 		r, err := newRelay(site.Shape, addr, c.shards.native)
 		if err != nil {

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -56,14 +56,14 @@ func TestAgree(t *testing.T) {
 
 func TestWireArithmetic(t *testing.T) {
 	// A full packet takes 100 ms at 120 Kb/s.
-	w := wire{shape: emulator.Shape{Kbps: 120, RTT: 600 * time.Millisecond}}
+	w := wire{shape: netmodel.Shape{Kbps: 120, RTT: 600 * time.Millisecond}}
 	start := time.Now()
 	for _, c := range []struct{ at, due time.Duration }{{0, 400}, {10, 500}, {1000, 1400}} {
 		if due := w.enter(start.Add(c.at*time.Millisecond), segmentBytes).Sub(start); due != c.due*time.Millisecond {
 			t.Errorf("a segment sent at %d ms is due at %v, want %d ms", c.at, due, c.due)
 		}
 	}
-	if got := w.bytes.Load(); got != 3*emulator.MTU {
+	if got := w.bytes.Load(); got != 3*netmodel.MTU {
 		t.Errorf("counted %d bytes", got)
 	}
 }
@@ -82,7 +82,7 @@ func TestRelayCarriesAllAndThenCloses(t *testing.T) {
 			conn.Close()
 		}
 	}()
-	r, err := newRelay(emulator.Shape{RTT: 20 * time.Millisecond}, "127.0.0.1:0", target.Addr().String())
+	r, err := newRelay(netmodel.Shape{RTT: 20 * time.Millisecond}, "127.0.0.1:0", target.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -95,7 +95,7 @@ func TestRelayCarriesAllAndThenCloses(t *testing.T) {
 	if got, err := io.ReadAll(conn); err != nil || !bytes.Equal(got, sent) {
 		t.Fatalf("got %d of %d bytes: %v", len(got), len(sent), err)
 	}
-	if got := r.bytes(); got[0] < 2*window*emulator.MTU || got[1] != 0 {
+	if got := r.bytes(); got[0] < 2*window*netmodel.MTU || got[1] != 0 {
 		t.Errorf("counted %v", got)
 	}
 }

@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 const (
 	// tcpHeaderBytes is what IPv4 and TCP, with timestamps, add to each segment.
 	tcpHeaderBytes = 52
-	segmentBytes   = emulator.MTU - tcpHeaderBytes
+	segmentBytes   = netmodel.MTU - tcpHeaderBytes
 	// window is how many segments may be on their way: far more than fill any
 	// of the lab's links, so that only the rate limits a transfer.
 	window = 1024
@@ -30,7 +30,7 @@ type relay struct {
 
 // A wire is one way of a link.
 type wire struct {
-	shape emulator.Shape
+	shape netmodel.Shape
 	bytes atomic.Int64 // with headers
 
 	mu     sync.Mutex
@@ -58,7 +58,7 @@ func timeToSend(bytes int64, kbps int) time.Duration {
 }
 
 // newRelay accepts connections until its listener is closed. Each lasts until one of its ends closes.
-func newRelay(shape emulator.Shape, addr, target string) (*relay, error) {
+func newRelay(shape netmodel.Shape, addr, target string) (*relay, error) {
 	listener, err := net.Listen("tcp4", addr)
 	if err != nil {
 		return nil, err

@@ -5,10 +5,10 @@
 // for each target (a coordinator). The branch sends to that socket instead of
 // the target; the target's replies go to whichever local address sent last, so
 // either end may restart. All of a link's sockets share one rate and one queue
-// each way.
+// each way. A target may also have a port: a limit that all links to it share.
 //
 // The kernel stamps each packet as it arrives, and the packet's fate and time
-// of delivery follow from that stamp by arithmetic alone (line.go). Reading
+// of delivery follow from that stamp by arithmetic alone (package netmodel). Reading
 // late therefore costs nothing. Only sending late does, and every packet's
 // lateness is recorded, so that a measurement can say whether to trust it.
 package emulator
@@ -16,11 +16,13 @@ package emulator
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"runtime"
 	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // A relay takes this many links in a row, so that a small fleet runs on one
@@ -32,34 +34,70 @@ const (
 
 // An Emulator carries any number of links. It is safe for concurrent use.
 type Emulator struct {
-	seed uint64
+	seed  uint64
+	start time.Time // all times are durations since this
 
 	mu     sync.Mutex
 	relays []*relay
+	ports  map[netip.AddrPort]*port
 	links  int
 	closed bool
 }
 
 // New returns an emulator with no links. The seed decides which of each link's
 // packets are lost.
-func New(seed uint64) *Emulator { return &Emulator{seed: seed} }
+func New(seed uint64) *Emulator {
+	return &Emulator{seed: seed, start: time.Now(), ports: map[netip.AddrPort]*port{}}
+}
+
+// Limit gives a target a port of that shape. Only links added later pass through it.
+func (e *Emulator) Limit(target string, shape netmodel.PortShape) error {
+	addr, err := resolve(target)
+	if err != nil {
+		return err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	model := netmodel.NewPort(shape, e.seed, len(e.ports))
+	e.ports[addr] = &port{queues: [2]*netmodel.PortQueue{up: &model.In, down: &model.Out}}
+	return nil
+}
+
+// PortCounts sums the totals of all ports.
+func (e *Emulator) PortCounts() (sum Counts) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, p := range e.ports {
+		c := p.counts()
+		sum = Counts{Up: sum.Up.Add(c.Up), Down: sum.Down.Add(c.Down)}
+	}
+	return sum
+}
+
+func resolve(target string) (netip.AddrPort, error) {
+	addr, err := net.ResolveUDPAddr("udp4", target)
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("a link's target must be an IPv4 HOST:PORT: %w", err)
+	}
+	if addr.IP == nil || addr.IP.IsUnspecified() {
+		return netip.AddrPort{}, fmt.Errorf("a link's target must name a host, such as 127.0.0.1, not %q", target)
+	}
+	return netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), uint16(addr.Port)), nil
+}
 
 // Add makes a link to the targets, which are IPv4 HOST:PORT addresses. The
 // link lasts until the emulator is closed.
-func (e *Emulator) Add(shape Shape, targets []string) (*Link, error) {
+func (e *Emulator) Add(shape netmodel.Shape, targets []string) (*Link, error) {
 	if err := shape.Validate(); err != nil {
 		return nil, err
 	}
 	addrs := make([]netip.AddrPort, len(targets))
 	for i, target := range targets {
-		addr, err := net.ResolveUDPAddr("udp4", target)
+		addr, err := resolve(target)
 		if err != nil {
-			return nil, fmt.Errorf("a link's target must be an IPv4 HOST:PORT: %w", err)
+			return nil, err
 		}
-		if addr.IP == nil || addr.IP.IsUnspecified() {
-			return nil, fmt.Errorf("a link's target must name a host, such as 127.0.0.1, not %q", target)
-		}
-		addrs[i] = netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), uint16(addr.Port))
+		addrs[i] = addr
 	}
 
 	e.mu.Lock()
@@ -69,18 +107,16 @@ func (e *Emulator) Add(shape Shape, targets []string) (*Link, error) {
 	}
 	n := e.links / linksInARow % min(maxRelays, (runtime.GOMAXPROCS(0)+1)/2)
 	if n >= len(e.relays) {
-		r, err := startRelay()
+		r, err := startRelay(e.start)
 		if err != nil {
 			return nil, err
 		}
 		n, e.relays = len(e.relays), append(e.relays, r)
 	}
-	link := &Link{shape: shape}
-	for way := range link.lines {
-		link.lines[way].random = rand.New(rand.NewPCG(e.seed, uint64(2*e.links+way)))
-	}
+	model := netmodel.NewLink(e.seed, e.links)
+	link := &Link{shape: shape, lines: [2]*netmodel.Line{up: &model.Up, down: &model.Down}}
 	for _, target := range addrs {
-		addr, err := e.relays[n].open(link, target)
+		addr, err := e.relays[n].open(link, target, e.ports[target])
 		if err != nil {
 			return nil, fmt.Errorf("opening a socket for link %d: %w", e.links, err)
 		}

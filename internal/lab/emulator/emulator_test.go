@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 func listen(t testing.TB, addr string) *net.UDPConn {
@@ -18,7 +20,7 @@ func listen(t testing.TB, addr string) *net.UDPConn {
 	return conn
 }
 
-func addLink(t testing.TB, e *Emulator, shape Shape, targets ...*net.UDPConn) *Link {
+func addLink(t testing.TB, e *Emulator, shape netmodel.Shape, targets ...*net.UDPConn) *Link {
 	t.Helper()
 	var addrs []string
 	for _, target := range targets {
@@ -42,7 +44,7 @@ func say(t *testing.T, conn *net.UDPConn, to, text string) {
 func hear(t *testing.T, conn *net.UDPConn, want string) string {
 	t.Helper()
 	conn.SetReadDeadline(time.Now().Add(time.Minute))
-	buf := make([]byte, 2*MTU)
+	buf := make([]byte, 2*netmodel.MTU)
 	n, from, err := conn.ReadFromUDPAddrPort(buf)
 	if err != nil || string(buf[:n]) != want {
 		t.Fatalf("heard %q, %v; want %q", buf[:n], err, want)
@@ -54,7 +56,7 @@ func TestRelaysInOrderToEachTarget(t *testing.T) {
 	e := New(1)
 	defer e.Close()
 	branch, targets := listen(t, "127.0.0.1:0"), []*net.UDPConn{listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")}
-	link := addLink(t, e, Shape{RTT: 10 * time.Millisecond}, targets...)
+	link := addLink(t, e, netmodel.Shape{RTT: 10 * time.Millisecond}, targets...)
 	for i, target := range targets {
 		var back string
 		for n := range 100 {
@@ -68,7 +70,7 @@ func TestRelaysInOrderToEachTarget(t *testing.T) {
 			t.Errorf("the reply came from %s, want %s", from, link.Addrs()[i])
 		}
 	}
-	want := Counts{Up: Flow{Packets: 200, Bytes: 200 * 31}, Down: Flow{Packets: 2, Bytes: 2 * 28}}
+	want := Counts{Up: netmodel.Flow{Packets: 200, Bytes: 200 * 31}, Down: netmodel.Flow{Packets: 2, Bytes: 2 * 28}}
 	if got := link.Counts(); got != want {
 		t.Errorf("counts are %+v, want %+v", got, want)
 	}
@@ -82,8 +84,8 @@ func TestNeverEarly(t *testing.T) {
 	e := New(1)
 	defer e.Close()
 	branch, a, b := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
-	link := addLink(t, e, Shape{Kbps: 400, RTT: 100 * time.Millisecond}, a, b)
-	full := string(make([]byte, maxPayload))
+	link := addLink(t, e, netmodel.Shape{Kbps: 400, RTT: 100 * time.Millisecond}, a, b)
+	full := string(make([]byte, netmodel.MaxPayload))
 	start := time.Now()
 	say(t, branch, link.Addrs()[0], full)
 	say(t, branch, link.Addrs()[1], full)
@@ -98,7 +100,7 @@ func TestEitherEndMayRestart(t *testing.T) {
 	e := New(1)
 	defer e.Close()
 	branch, target := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
-	link := addLink(t, e, Shape{}, target)
+	link := addLink(t, e, netmodel.Shape{}, target)
 	say(t, branch, link.Addrs()[0], "first")
 	hear(t, target, "first")
 
@@ -117,9 +119,9 @@ func TestOneWayCutAndMTU(t *testing.T) {
 	e := New(1)
 	defer e.Close()
 	branch, target := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
-	link := addLink(t, e, Shape{}, target)
+	link := addLink(t, e, netmodel.Shape{}, target)
 	link.Cut(false, true)
-	say(t, branch, link.Addrs()[0], string(make([]byte, maxPayload+1)))
+	say(t, branch, link.Addrs()[0], string(make([]byte, netmodel.MaxPayload+1)))
 	say(t, branch, link.Addrs()[0], "up")
 	back := hear(t, target, "up")
 	say(t, target, back, "unheard")

@@ -1,58 +1,19 @@
 package emulator
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
-// A Shape says how a link behaves, the same each way. The zero Shape passes
-// every packet at once.
-type Shape struct {
-	// Kbps is the rate in thousands of bits a second, headers included. 0: no limit.
-	Kbps int
-	// RTT is the round trip of an empty packet; half of it is spent each way.
-	RTT time.Duration
-	// Loss is the share of packets that are lost on the wire, from 0 to 1.
-	Loss float64
-	// Burst is the mean number of packets lost in a row. 0: losses are independent.
-	Burst float64
-	// Queue is the longest that a packet may wait for its turn; one that would
-	// wait longer is dropped. 0: one round trip, but room for ten full packets.
-	Queue time.Duration
-}
+// Counts are the totals of a link or a port since it was made. Up is from the branches to their targets.
+type Counts struct{ Up, Down netmodel.Flow }
 
-// Validate says what is wrong with the shape, if anything.
-func (s Shape) Validate() error {
-	switch {
-	case s.Kbps < 0 || s.RTT < 0 || s.Queue < 0:
-		return fmt.Errorf("a link's rate, round trip and queue cannot be negative: %+v", s)
-	case !(s.Loss >= 0 && s.Loss <= 1):
-		return fmt.Errorf("a link's loss is a share from 0 to 1, such as 0.001, not %v", s.Loss)
-	case s.Burst != 0 && !(s.Burst >= 1):
-		return fmt.Errorf("a burst of losses is at least 1 packet long (or 0, for independent losses), not %v", s.Burst)
-	case s.Burst != 0 && s.Loss > s.Burst/(s.Burst+1):
-		return fmt.Errorf("bursts of %v packets cannot add up to a loss of %v: lengthen them", s.Burst, s.Loss)
-	}
-	return nil
-}
-
-// Counts are a link's totals since it was made. Up is from the branch to its targets.
-type Counts struct{ Up, Down Flow }
-
-// A Flow counts one way of a link.
-type Flow struct {
-	// Packets and Bytes took their turn on the wire, whether or not they were
-	// then lost. Bytes include the IP and UDP headers.
-	Packets, Bytes int64
-	// Drops are the packets that never arrived: the sum of the four causes below.
-	Drops int64
-
-	Lost       int64 // on the wire, by chance
-	Overflowed int64 // the queue was full
-	Cut        int64 // the link was cut
-	Oversized  int64 // larger than the MTU
+// Since returns what was counted after an earlier reading.
+func (c Counts) Since(earlier Counts) Counts {
+	return Counts{Up: c.Up.Since(earlier.Up), Down: c.Down.Since(earlier.Down)}
 }
 
 // The two ways of a link.
@@ -67,8 +28,8 @@ type Link struct {
 	addrs []string
 
 	mu    sync.Mutex
-	shape Shape
-	lines [2]line
+	shape netmodel.Shape
+	lines [2]*netmodel.Line
 }
 
 // Addrs returns the loopback addresses that stand for the targets, in their
@@ -76,7 +37,7 @@ type Link struct {
 func (l *Link) Addrs() []string { return slices.Clone(l.addrs) }
 
 // Shape returns the link's present shape.
-func (l *Link) Shape() Shape {
+func (l *Link) Shape() netmodel.Shape {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.shape
@@ -84,7 +45,7 @@ func (l *Link) Shape() Shape {
 
 // Set changes the shape for the packets that arrive from now on. It panics if
 // the shape is not valid.
-func (l *Link) Set(shape Shape) {
+func (l *Link) Set(shape netmodel.Shape) {
 	if err := shape.Validate(); err != nil {
 		panic(err)
 	}
@@ -98,24 +59,43 @@ func (l *Link) Set(shape Shape) {
 func (l *Link) Cut(cutUp, cutDown bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lines[up].cut, l.lines[down].cut = cutUp, cutDown
+	l.lines[up].Cut, l.lines[down].Cut = cutUp, cutDown
 }
 
 // Counts returns the link's totals.
 func (l *Link) Counts() Counts {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return Counts{Up: l.lines[up].flow, Down: l.lines[down].flow}
+	return Counts{Up: l.lines[up].Flow, Down: l.lines[down].Flow}
 }
 
 func (l *Link) enter(way int, at time.Duration, payload int) (due time.Duration, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.lines[way].enter(l.shape, at, payload)
+	return l.lines[way].Enter(l.shape, at, payload)
 }
 
 func (l *Link) leave(way int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.lines[way].leave()
+	return l.lines[way].Leave()
+}
+
+// A port is a target's own connection, which all links to that target share.
+// Relays reach it up to a turn out of order, so it is exact only to their lateness.
+type port struct {
+	mu     sync.Mutex
+	queues [2]*netmodel.PortQueue
+}
+
+func (p *port) enter(way int, at time.Duration, payload int) (due time.Duration, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queues[way].Enter(at, payload)
+}
+
+func (p *port) counts() Counts {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return Counts{Up: p.queues[up].Flow, Down: p.queues[down].Flow}
 }

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // BenchmarkLoad sends packets at a steady rate, and measures from outside how
@@ -28,8 +30,8 @@ func BenchmarkLoad(b *testing.B) {
 
 func load(b *testing.B, links, perSecond int) {
 	const groups, payload, seconds = 8, 400, 5
-	shape := Shape{Kbps: 2000, RTT: 400 * ms}
-	trip := shape.RTT/2 + shape.timeToSend(payload+HeaderBytes)
+	shape := netmodel.Shape{Kbps: 2000, RTT: 400 * ms}
+	trip := shape.RTT/2 + shape.TimeToSend(payload+netmodel.HeaderBytes)
 	e := New(1)
 	defer e.Close()
 

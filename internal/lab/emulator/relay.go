@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // tick is the shortest sleep between turns. Under load it gathers hundreds of
@@ -17,6 +19,7 @@ type route struct {
 	socket
 	link   *Link
 	target netip.AddrPort
+	port   *port          // nil: the target has no limit
 	sender netip.AddrPort // the branch, as last heard; only the relay's loop uses it
 }
 
@@ -29,12 +32,13 @@ type datagram struct {
 
 // A packet is in flight on a route.
 type packet struct {
-	due   time.Duration
-	order uint64 // breaks ties, so that packets stay in order
-	route *route
-	way   int
-	to    netip.AddrPort
-	data  []byte
+	due    time.Duration
+	order  uint64 // breaks ties, so that packets stay in order
+	route  *route
+	way    int
+	onLink bool // or else in the port's queue
+	to     netip.AddrPort
+	data   []byte
 }
 
 // flight is a heap of packets, the first due on top.
@@ -70,25 +74,25 @@ type relay struct {
 	late   Lateness
 }
 
-func startRelay() (*relay, error) {
+func startRelay(start time.Time) (*relay, error) {
 	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	r := &relay{poller: p, start: time.Now(), stopped: make(chan struct{})}
+	r := &relay{poller: p, start: start, stopped: make(chan struct{})}
 	go r.run()
 	return r, nil
 }
 
 // open adds a route, and returns the address that stands for its target.
-func (r *relay) open(link *Link, target netip.AddrPort) (netip.AddrPort, error) {
+func (r *relay) open(link *Link, target netip.AddrPort, targetPort *port) (netip.AddrPort, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, port, err := r.poller.open(len(r.routes), target.Addr().IsLoopback())
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	r.routes = append(r.routes, &route{socket: s, link: link, target: target})
+	r.routes = append(r.routes, &route{socket: s, link: link, target: target, port: targetPort})
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port), nil
 }
 
@@ -141,36 +145,53 @@ func (r *relay) receive(route *route) {
 		if !to.IsValid() {
 			continue
 		}
-		due, ok := route.link.enter(way, now-d.age, len(d.data))
-		if !ok {
-			continue
-		}
-		r.arrivals++
 		p := r.sparePacket()
-		*p = packet{due: due, order: r.arrivals, route: route, way: way, to: to, data: append(p.data[:0], d.data...)}
-		heap.Push(&r.flight, p)
+		*p = packet{due: now - d.age, route: route, way: way, onLink: way == up || route.port == nil, to: to, data: append(p.data[:0], d.data...)}
+		r.enter(p)
 	}
+}
+
+// enter puts a packet on its next hop, which it reached at p.due.
+func (r *relay) enter(p *packet) {
+	var ok bool
+	if p.onLink {
+		p.due, ok = p.route.link.enter(p.way, p.due, len(p.data))
+	} else {
+		p.due, ok = p.route.port.enter(p.way, p.due, len(p.data))
+	}
+	if !ok {
+		r.spare = append(r.spare, p)
+		return
+	}
+	r.arrivals++
+	p.order = r.arrivals
+	heap.Push(&r.flight, p)
 }
 
 func (r *relay) sparePacket() *packet {
 	if len(r.spare) == 0 {
-		return &packet{data: make([]byte, 0, maxPayload)}
+		return &packet{data: make([]byte, 0, netmodel.MaxPayload)}
 	}
 	p := r.spare[len(r.spare)-1]
 	r.spare = r.spare[:len(r.spare)-1]
 	return p
 }
 
-// deliver sends the packets that were due when it was called.
+// deliver moves on the packets that were due when it was called.
 func (r *relay) deliver() {
 	for now := time.Since(r.start); len(r.flight) > 0 && r.flight[0].due <= now; {
 		p := heap.Pop(&r.flight).(*packet)
-		if p.route.link.leave(p.way) {
-			if p.route.send(p.data, p.to) {
-				r.late.record(time.Since(r.start) - p.due)
-			} else {
-				r.late.Missed++
-			}
+		switch {
+		case p.onLink && !p.route.link.leave(p.way):
+		case p.route.port != nil && p.onLink == (p.way == up):
+			// The way up is the link and then the port; the way down is the reverse.
+			p.onLink = !p.onLink
+			r.enter(p)
+			continue
+		case p.route.send(p.data, p.to):
+			r.late.record(time.Since(r.start) - p.due)
+		default:
+			r.late.Missed++
 		}
 		r.spare = append(r.spare, p)
 	}

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // Package net would cost a goroutine for each socket, a wake-up for each
@@ -35,7 +37,7 @@ type mmsghdr struct {
 
 // A slot receives one packet.
 type slot struct {
-	data    [maxPayload + 1]byte // one more, so that an oversized packet shows
+	data    [netmodel.MaxPayload + 1]byte // one more, so that an oversized packet shows
 	iovec   unix.Iovec
 	from    unix.RawSockaddrInet4
 	control [8]uint64 // aligned room for a time stamp and a count of drops

@@ -24,6 +24,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // patience is how long a fleet may make no progress in starting.
@@ -54,9 +55,12 @@ type Fleet struct {
 	etcdURL       string
 	addresses     *addressBook
 	parent        *parent
-	lock          *os.File // on Dir
-	http          *http.Client
-	stop          sync.Once
+	// branchParent starts the branches, whose calls to their disks pass through disks.
+	branchParent *parent
+	disks        *disks
+	lock         *os.File // on Dir
+	http         *http.Client
+	stop         sync.Once
 
 	mu        sync.Mutex
 	processes []*Process
@@ -78,7 +82,8 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fleet{Sites: l.sites, Emulator: emulator.New(spec.Seed), spec: spec, addresses: addresses, parent: newParent()}
+	f := &Fleet{Sites: l.sites, Emulator: emulator.New(spec.Seed), spec: spec, addresses: addresses, parent: newParent(nil), disks: newDisks()}
+	f.branchParent = newParent(f.disks.intercept)
 	if err = f.prepare(l); err == nil {
 		err = f.start(ctx)
 	}
@@ -113,6 +118,11 @@ func (f *Fleet) prepare(l layout) (err error) {
 	for i, here := range l.coordinatorHere {
 		if err := f.addCoordinator(i, here); err != nil {
 			return err
+		}
+		if l.port != (netmodel.PortShape{}) {
+			if err := f.Emulator.Limit(f.coordinatorAt[i], l.port); err != nil {
+				return err
+			}
 		}
 	}
 	for i, here := range l.branchHere {
@@ -292,6 +302,7 @@ func (f *Fleet) Stop() {
 		}
 		_ = group.Wait() // what could not be wiped is tried again below
 		f.parent.stop()
+		f.branchParent.stop()
 		f.Emulator.Close()
 		f.addresses.claim.Close()
 		if f.spec.Dir == "" && f.Dir != "" {

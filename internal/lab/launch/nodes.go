@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/fault"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -25,6 +27,10 @@ type Branch struct {
 	fleet  *Fleet
 	twinMu sync.Mutex
 	twin   *Branch
+
+	stateMu     sync.Mutex
+	state       fault.State
+	releaseDisk func()
 }
 
 // A Coordinator is a coordinator that runs on this host.
@@ -64,11 +70,12 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	}
 	shape := b.Shape
 	if f.spec.Unshaped {
-		shape = emulator.Shape{}
+		shape = netmodel.Shape{}
 	}
 	if b.Link, err = f.Emulator.Add(shape, f.coordinatorAt); err != nil {
 		return err
 	}
+	b.state = fault.State{Shape: shape}
 	b.URL, b.Dir, b.Identity = "http://"+addr, f.dataDir(processName), f.identity(b.Name)
 	args := []string{"treetop", "branch", "--data", b.Dir, "--identity", b.Identity, "--listen", addr}
 	for _, coordinator := range b.Link.Addrs() {
@@ -78,6 +85,7 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	// thousands of branches would then use up the machine's process ids.
 	cores := fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.NumCPU()/max(2, len(f.Branches))))
 	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", cores)
+	b.parent = f.branchParent
 	// A question wakes all branches at once. A crowd of them would keep the links
 	// and the coordinator, which in the field have their own machines, from running.
 	b.meek = runtime.NumCPU() >= 4 && len(f.Branches) > 4*runtime.NumCPU()

@@ -25,11 +25,15 @@ type parent struct {
 	stopped chan struct{}
 }
 
-func newParent() *parent {
+// newParent calls prepare, unless it is nil, on each of those threads, for what programs are to inherit.
+func newParent(prepare func(stopped <-chan struct{})) *parent {
 	p := &parent{jobs: make(chan func()), stopped: make(chan struct{})}
 	for range parentThreads {
 		go func() {
 			runtime.LockOSThread()
+			if prepare != nil {
+				prepare(p.stopped)
+			}
 			for {
 				select {
 				case job := <-p.jobs:

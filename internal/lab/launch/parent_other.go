@@ -8,12 +8,20 @@ import "errors"
 
 type parent struct{}
 
-func newParent() *parent { return nil }
+func newParent(func(<-chan struct{})) *parent { return nil }
 
 func (*parent) spawn(string, []string, []string, string) (int, error) {
 	return 0, errors.New("the lab needs Linux")
 }
 
 func (*parent) stop() {}
+
+type disks struct{}
+
+func newDisks() *disks { return nil }
+
+func (*disks) intercept(<-chan struct{}) {}
+
+func (*disks) hang(int) (func(), error) { return nil, errors.New("the lab needs Linux") }
 
 func humble(int) {}

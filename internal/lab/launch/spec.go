@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -65,8 +65,15 @@ type Spec struct {
 	// "512kbps/300ms". With NoLinks packets pass at once and none is lost, but
 	// they are still counted and can still be cut.
 	Links string
-	// Loss and Burst are as in emulator.Shape.
+	// Loss and Burst are as in netmodel.Shape.
 	Loss, Burst float64
+	// Uplink is each link's rate from the branch, as a share of its rate to the
+	// branch, which is the one in the roster. 0: the same each way.
+	Uplink float64
+	// CrossTraffic is as in netmodel.Shape.
+	CrossTraffic float64
+	// Port limits each coordinator's own port, as netmodel.ParsePort reads it. "": no limit.
+	Port string
 	// WrongRates is the share of branches whose rate in the roster is two to
 	// eight times too high or too low.
 	WrongRates float64
@@ -102,6 +109,9 @@ func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.Links, "links", cmp.Or(s.Links, ReferenceLinks), "the links: reference, none, or one shape for all, such as 512kbps/300ms")
 	flags.Float64Var(&s.Loss, "loss", s.Loss, "the share of packets lost, each way")
 	flags.Float64Var(&s.Burst, "burst", s.Burst, "the mean number of packets lost in a row (default: losses are independent)")
+	flags.Float64Var(&s.Uplink, "uplink", s.Uplink, "each link's rate from the branch, as a share of the rate in the roster (default: the same each way)")
+	flags.Float64Var(&s.CrossTraffic, "cross-traffic", s.CrossTraffic, "the share of each link that the site's other traffic asks for, in bursts")
+	flags.StringVar(&s.Port, "coordinator-port", s.Port, "limits on each coordinator's own port, such as pps=140000,kbps=1000000,queue=2000,stall=50ms,every=5s (default: none)")
 	flags.Float64Var(&s.WrongRates, "wrong-rates", s.WrongRates, "the share of branches whose rate in the roster is wrong by a factor of 2 to 8")
 	flags.BoolVar(&s.Unshaped, "unshaped", s.Unshaped, "put the links' rates in the roster, but leave slowing them to the real network")
 	flags.StringArrayVar(&s.BranchArgs, "branch-arg", s.BranchArgs, "an argument for every branch, such as --branch-arg=--hour=1m (repeatable)")
@@ -119,7 +129,7 @@ type Site struct {
 	Index        int
 	Name, Region string
 	// Shape is the link as it really is; NominalKbps is what the roster says.
-	Shape       emulator.Shape
+	Shape       netmodel.Shape
 	NominalKbps int
 }
 
@@ -137,6 +147,9 @@ func (s Spec) Sites() ([]Site, error) {
 	}
 	if !(s.WrongRates >= 0 && s.WrongRates <= 1) {
 		return nil, fmt.Errorf("--wrong-rates is a share from 0 to 1, not %v", s.WrongRates)
+	}
+	if !(s.Uplink >= 0 && s.Uplink <= 1) {
+		return nil, fmt.Errorf("--uplink is a share from 0 to 1, not %v", s.Uplink)
 	}
 	sites, seen := make([]Site, n), make(map[string]bool)
 	for i := range sites {
@@ -167,11 +180,11 @@ func (s Spec) Sites() ([]Site, error) {
 	return sites, nil
 }
 
-func (s Spec) shape(i int, random *rand.Rand) (emulator.Shape, error) {
-	shape := emulator.Shape{Loss: s.Loss, Burst: s.Burst}
+func (s Spec) shape(i int, random *rand.Rand) (netmodel.Shape, error) {
+	shape := netmodel.Shape{Loss: s.Loss, Burst: s.Burst, CrossTraffic: s.CrossTraffic}
 	switch s.Links {
 	case NoLinks:
-		return emulator.Shape{}, nil
+		return netmodel.Shape{}, nil
 	case ReferenceLinks, "":
 		shape.Kbps, shape.RTT = slowestKbps, longestRTT
 		if i%worstLinkEvery != 0 {
@@ -187,6 +200,9 @@ func (s Spec) shape(i int, random *rand.Rand) (emulator.Shape, error) {
 			return shape, fmt.Errorf("--links must be reference, none, or a rate and round trip such as 512kbps/300ms, not %q", s.Links)
 		}
 	}
+	if s.Uplink > 0 && shape.Kbps > 0 {
+		shape.UpKbps = max(1, int(s.Uplink*float64(shape.Kbps)))
+	}
 	return shape, shape.Validate()
 }
 
@@ -195,6 +211,7 @@ type layout struct {
 	sites        []Site
 	coordinators int
 	etcd         bool
+	port         netmodel.PortShape
 
 	branchHere, coordinatorHere []bool
 	etcdHere                    bool
@@ -208,6 +225,9 @@ func (s Spec) layout() (layout, error) {
 	l := layout{sites: sites, coordinators: cmp.Or(len(s.CoordinatorsAt), s.Coordinators, 1)}
 	if l.coordinators < 1 {
 		return l, fmt.Errorf("--coordinators must be at least 1, not %d", l.coordinators)
+	}
+	if l.port, err = netmodel.ParsePort(s.Port); err != nil {
+		return l, fmt.Errorf("--coordinator-port: %w", err)
 	}
 	l.etcd = l.coordinators > 1 || s.EtcdAt != ""
 	addrs := slices.Clone(s.CoordinatorsAt)
@@ -242,6 +262,8 @@ func (s Spec) layout() (layout, error) {
 	}
 	switch {
 	case whole:
+	case s.Port != "":
+		return l, errors.New("--coordinator-port needs the whole fleet on one machine: on many, each coordinator has a real port")
 	case s.PKI == "" || len(s.CoordinatorsAt) == 0:
 		return l, errors.New("--run needs --pki and --coordinators-at, the same on every host")
 	case s.EtcdAt == "" && (l.etcdHere || l.etcd && slices.Contains(l.coordinatorHere, true)):

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 func sitesOf(t *testing.T, spec Spec) []Site {
@@ -59,7 +59,7 @@ func TestReferenceFleet(t *testing.T) {
 }
 
 func TestOtherLinks(t *testing.T) {
-	for links, want := range map[string]emulator.Shape{
+	for links, want := range map[string]netmodel.Shape{
 		"512kbps/300ms": {Kbps: 512, RTT: 300 * time.Millisecond, Loss: 0.01, Burst: 3},
 		NoLinks:         {},
 	} {

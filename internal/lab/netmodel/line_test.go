@@ -1,8 +1,7 @@
-package emulator
+package netmodel
 
 import (
 	"math"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 
 const ms = time.Millisecond
 
-func newLine() *line { return &line{random: rand.New(rand.NewPCG(7, 7))} }
+func newLine() *Line { return &NewLink(7, 7).Down }
 
 func TestDelayByHand(t *testing.T) {
 	// 1,000 bytes on the wire take 62.5 ms at 128 Kb/s.
@@ -28,13 +27,13 @@ func TestDelayByHand(t *testing.T) {
 		{time.Second, 1473, 0},       // one byte over the MTU
 		{time.Second, 1472, 1393.75}, // an idle link has saved nothing up
 	} {
-		due, ok := l.enter(shape, step.at, step.payload)
+		due, ok := l.Enter(shape, step.at, step.payload)
 		if want := time.Duration(step.wantMs * float64(ms)); ok != (want > 0) || due != want {
 			t.Errorf("packet %d is due at %v (%v), want %v", i, due, ok, want)
 		}
 	}
-	if want := (Flow{Packets: 4, Bytes: 3532, Drops: 2, Overflowed: 1, Oversized: 1}); l.flow != want {
-		t.Errorf("counted %+v, want %+v", l.flow, want)
+	if want := (Flow{Packets: 4, Bytes: 3532, Drops: 2, Overflowed: 1, Oversized: 1}); l.Flow != want {
+		t.Errorf("counted %+v, want %+v", l.Flow, want)
 	}
 }
 
@@ -43,12 +42,12 @@ func TestOverloadDeliversTheRate(t *testing.T) {
 	shape, l := Shape{Kbps: 2000, RTT: 200 * ms}, newLine()
 	var longest time.Duration
 	for at := time.Duration(0); at < time.Minute; at += ms {
-		if due, ok := l.enter(shape, at, maxPayload); ok {
+		if due, ok := l.Enter(shape, at, MaxPayload); ok {
 			longest = max(longest, due-at)
 		}
 	}
 	// 15 MB in the minute, and the 200 ms (50 kB) that stand in the queue at its end.
-	if got := l.flow.Bytes; got < 15_050_000-MTU || got > 15_050_000+MTU {
+	if got := l.Flow.Bytes; got < 15_050_000-MTU || got > 15_050_000+MTU {
 		t.Errorf("carried %d bytes, want 15,050,000", got)
 	}
 	if want := (200 + 6 + 100) * ms; longest != want {
@@ -63,13 +62,13 @@ func TestLossAndBursts(t *testing.T) {
 		const packets = 4_000_000
 		l, bursts, lastOK := newLine(), 0, true
 		for range packets {
-			_, ok := l.enter(Shape{Loss: c.loss, Burst: c.burst}, 0, 100)
+			_, ok := l.Enter(Shape{Loss: c.loss, Burst: c.burst}, 0, 100)
 			if !ok && lastOK {
 				bursts++
 			}
 			lastOK = ok
 		}
-		loss, burst := float64(l.flow.Lost)/packets, float64(l.flow.Lost)/float64(bursts)
+		loss, burst := float64(l.Flow.Lost)/packets, float64(l.Flow.Lost)/float64(bursts)
 		if math.Abs(loss/c.loss-1) > 0.06 || math.Abs(burst/c.wantBurst-1) > 0.06 {
 			t.Errorf("%+v: lost %.5f in bursts of %.3f", c, loss, burst)
 		}
@@ -78,13 +77,13 @@ func TestLossAndBursts(t *testing.T) {
 
 func TestCutTakesPacketsInFlight(t *testing.T) {
 	l := newLine()
-	l.enter(Shape{RTT: time.Second}, 0, 10)
-	l.cut = true
-	if _, entered := l.enter(Shape{}, 0, 10); entered || l.leave() {
+	l.Enter(Shape{RTT: time.Second}, 0, 10)
+	l.Cut = true
+	if _, entered := l.Enter(Shape{}, 0, 10); entered || l.Leave() {
 		t.Error("a packet crossed a cut")
 	}
-	if want := (Flow{Packets: 1, Bytes: 38, Drops: 2, Cut: 2}); l.flow != want {
-		t.Errorf("counted %+v, want %+v", l.flow, want)
+	if want := (Flow{Packets: 1, Bytes: 38, Drops: 2, Cut: 2}); l.Flow != want {
+		t.Errorf("counted %+v, want %+v", l.Flow, want)
 	}
 }
 
@@ -97,7 +96,7 @@ func TestOrderAndAccountsSurviveChangesOfShape(t *testing.T) {
 		for range offered {
 			at += time.Duration(rapid.IntRange(0, 50).Draw(t, "gap")) * ms
 			shape := Shape{Kbps: rapid.IntRange(0, 2000).Draw(t, "kbps"), RTT: time.Duration(rapid.IntRange(0, 600).Draw(t, "rtt")) * ms, Loss: 0.1}
-			due, ok := l.enter(shape, at, rapid.IntRange(0, MTU).Draw(t, "payload"))
+			due, ok := l.Enter(shape, at, rapid.IntRange(0, MTU).Draw(t, "payload"))
 			if !ok {
 				continue
 			}
@@ -106,7 +105,7 @@ func TestOrderAndAccountsSurviveChangesOfShape(t *testing.T) {
 			}
 			lastDue, delivered = due, delivered+1
 		}
-		if f := l.flow; delivered+f.Drops != offered || f.Packets != delivered+f.Lost {
+		if f := l.Flow; delivered+f.Drops != offered || f.Packets != delivered+f.Lost {
 			t.Fatalf("%d offered and %d delivered, but counted %+v", offered, delivered, f)
 		}
 	})
@@ -117,28 +116,5 @@ func TestImpossibleShapes(t *testing.T) {
 		if shape.Validate() == nil {
 			t.Errorf("%+v passed", shape)
 		}
-	}
-}
-
-func TestLatenessVerdict(t *testing.T) {
-	var l Lateness
-	for range 990 {
-		l.record(ms)
-	}
-	early := l
-	for range 10 {
-		l.record(time.Second)
-	}
-	if p99, worst := l.Quantile(0.99), l.Quantile(1); !l.KeptTime() || p99 < ms || p99 > 6*ms/5 || worst < time.Second {
-		t.Errorf("with 1%% late: %v", l)
-	}
-	if recent := l.Since(early); recent.KeptTime() || recent.Packets() != 10 {
-		t.Errorf("with all late: %v", recent)
-	}
-	if l.record(Tolerance + 1); l.KeptTime() {
-		t.Errorf("with over 1%% late: %v", l)
-	}
-	if early.Missed++; early.KeptTime() {
-		t.Errorf("with a packet missed: %v", early)
 	}
 }
