@@ -23,8 +23,9 @@ func newLabCheckCommand() *cobra.Command {
 		Short: "Hold a fleet to its promises while its nodes fail under load",
 		Long: `Check starts a fleet, and records what producers and askers send and get back while
 nodes are killed, paused, cut off, slowed, wiped, rolled back, restored, cloned and given
-wrong clocks. It then holds the record against each promise in docs/promises.md, and
-exits with 1 if any was broken. Give --dir to keep the nodes' logs.`,
+wrong clocks, disks that hang and bad links, singly and by the region. It then holds the
+record against each promise in docs/promises.md, and exits with 1 if any was broken.
+Give --dir to keep the nodes' logs.`,
 		Example: `  treetop lab check
   treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000
   treetop lab check --only wipe,roll-back --dir /tmp/fleet --save run.json.gz

@@ -23,6 +23,8 @@ var layers = [][]string{
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/launch", "internal/lab/oracle"},
 	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/workload"},
+	{"internal/lab/fault"},
+	{"internal/lab/netmodel"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/fleet"},
@@ -44,6 +46,10 @@ var bans = []struct {
 	why:    "the proof touches no socket or disk",
 	from:   []string{"internal/topk", "internal/item"},
 	banned: []string{"net", "os", "syscall"},
+}, {
+	why:    "the models must also run on a virtual clock",
+	from:   []string{"internal/lab/fault", "internal/lab/netmodel"},
+	banned: []string{"net", "os", "syscall", "sync", "context"},
 }}
 
 const maxLines = 600

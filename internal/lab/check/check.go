@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -155,8 +156,10 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 func (r *run) storm(ctx context.Context) {
 	over := make(chan struct{})
 	var faults, askers sync.WaitGroup
+	// A flap or a region's outage is one fault here, and many in the record.
+	var strikes atomic.Int64
 	for i, worker := range r.troublemakers() {
-		faults.Go(func() { worker.run(ctx, r.random("faults", i), over) })
+		faults.Go(func() { worker.run(ctx, r.random("faults", i), over, &strikes) })
 	}
 	asking, stopAsking := context.WithCancel(ctx)
 	for i := range max(6, len(r.sites)/2) {
@@ -164,7 +167,7 @@ func (r *run) storm(ctx context.Context) {
 	}
 	for tick := 1; sleep(ctx, time.Second) && r.sound(); tick++ {
 		r.mu.Lock()
-		struck, answers := len(r.record.Faults), r.answers
+		struck, answers := int(strikes.Load()), r.answers
 		r.mu.Unlock()
 		if struck >= r.Faults && answers >= r.Answers {
 			break

@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
@@ -17,12 +20,22 @@ import (
 type Kind string
 
 const (
-	kill       Kind = "kill"        // SIGKILL, and a start on the same disk
-	pause      Kind = "pause"       // SIGSTOP and SIGCONT
-	cutBoth    Kind = "cut"         // a branch's link carries nothing
-	cutUp      Kind = "cut-up"      // it hears, but is not heard
-	cutDown    Kind = "cut-down"    // it is heard, but does not hear
-	slow       Kind = "slow"        // its link is thin, long and lossy
+	// Package fault describes these. Here a slow link's shape is drawn at random, and a flap is recorded as its cuts.
+	kill     = Kind(fault.Kill)
+	pause    = Kind(fault.Pause)
+	hangDisk = Kind(fault.HangDisk)
+	cutBoth  = Kind(fault.Cut)
+	cutUp    = Kind(fault.CutUp)
+	cutDown  = Kind(fault.CutDown)
+	flap     = Kind(fault.Flap)
+	slow     = Kind(fault.Slow)
+	throttle = Kind(fault.Throttle)
+	lossy    = Kind(fault.Lossy)
+	congest  = Kind(fault.Congest)
+
+	// regional is recorded as the fault of each branch.
+	regional Kind = "region" // a third of the branches are killed, cut off, slowed or flap, all in step
+
 	wipe       Kind = "wipe"        // a start on an empty disk
 	rollBack   Kind = "roll-back"   // a start on an old copy of the disk
 	restore    Kind = "restore"     // a branch starts from a backup
@@ -37,11 +50,17 @@ const (
 
 // Kinds lists the faults that a run can draw from.
 func Kinds() []Kind {
-	return []Kind{kill, pause, cutBoth, cutUp, cutDown, slow, wipe, rollBack, restore, twin, wrongClock, relabel}
+	var kinds []Kind
+	for _, kind := range fault.Kinds() {
+		kinds = append(kinds, Kind(kind))
+	}
+	return append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel)
 }
 
 // silences reports whether a branch cannot answer anything while the fault has struck.
-func (k Kind) silences() bool { return k != slow && k != twin && k != acceptLoss }
+func (k Kind) silences() bool {
+	return !slices.Contains([]Kind{hangDisk, slow, throttle, lossy, congest, twin, acceptLoss}, k)
+}
 
 // Storms alternate with calms, or a question about the whole fleet would never be exact.
 const stormLength, calmLength = 24 * time.Second, 8 * time.Second
@@ -80,11 +99,15 @@ func (r *run) troublemakers() []troublemaker {
 		add(30*time.Second, etcd.strike, kill, kill, pause, wipe, rollBack)
 	}
 	add(20*time.Second, r.relabel, relabel)
+	for range max(1, len(r.sites)/12) {
+		add(time.Second, r.strikeBranch, hangDisk, flap, throttle, lossy, congest)
+	}
+	add(20*time.Second, r.strikeRegion, regional)
 	return all
 }
 
-// run makes faults until over is closed. It always sees a fault through to its end.
-func (t troublemaker) run(ctx context.Context, rng *rand.Rand, over <-chan struct{}) {
+// run makes faults until over is closed, and counts them. It always sees a fault through to its end.
+func (t troublemaker) run(ctx context.Context, rng *rand.Rand, over <-chan struct{}, struck *atomic.Int64) {
 	for began := time.Now(); ; {
 		for _, card := range rng.Perm(len(t.deck)) {
 			wait := upTo(rng, t.gap)
@@ -96,6 +119,7 @@ func (t troublemaker) run(ctx context.Context, rng *rand.Rand, over <-chan struc
 				return
 			case <-time.After(wait):
 				t.strike(ctx, rng, t.deck[card])
+				struck.Add(1)
 			}
 		}
 	}
@@ -135,9 +159,31 @@ func (r *run) strikeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
 	}
 }
 
+// strikeRegion strikes many branches with one fault. They draw the same random
+// numbers, and so fail and return together.
+func (r *run) strikeRegion(ctx context.Context, rng *rand.Rand, _ Kind) {
+	kind, seed, first := oneOf(rng, kill, cutBoth, slow, flap), rng.Uint64(), rng.IntN(3)
+	var region sync.WaitGroup
+	for i := first; i < len(r.sites); i += 3 {
+		if s := r.sites[i]; s.busy.TryLock() {
+			region.Go(func() {
+				defer s.busy.Unlock()
+				if s.life != nil {
+					s.strike(ctx, rand.New(rand.NewPCG(seed, 0)), kind)
+				}
+			})
+		}
+	}
+	region.Wait()
+}
+
 func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 	inflict := func(do, undo func()) { s.inflict(ctx, node{branchPart, s.Index}, kind, outage(rng), do, undo) }
 	die := func() { s.kill(ctx) }
+	usual := s.Link.Shape()
+	suffer := func(recorded Kind, lasts time.Duration, state fault.State) {
+		s.inflict(ctx, node{branchPart, s.Index}, recorded, lasts, func() { s.must(s.SetState(state)) }, func() { s.must(s.SetState(fault.StateOf(usual))) })
+	}
 	// A branch that has lost data may pass its old seq before any coordinator sees it.
 	comeBack := func(life Life) {
 		unseen := rng.IntN(2) == 0
@@ -150,14 +196,19 @@ func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 	switch kind {
 	case kill:
 		inflict(die, func() { s.start(ctx, s.ownDisk()) })
-	case pause:
-		inflict(s.Pause, s.Resume)
-	case cutBoth, cutUp, cutDown:
-		inflict(func() { s.Link.Cut(kind != cutDown, kind != cutUp) }, func() { s.Link.Cut(false, false) })
+	case pause, hangDisk, cutBoth, cutUp, cutDown, lossy, congest:
+		suffer(kind, outage(rng), fault.StateOf(usual, fault.Kind(kind)))
+	case throttle:
+		// The check's links are so wide that once would hardly be felt.
+		suffer(kind, outage(rng), fault.StateOf(usual, fault.Throttle, fault.Throttle))
+	case flap:
+		for range 3 {
+			suffer(cutBoth, outage(rng), fault.StateOf(usual, fault.Cut))
+			sleep(ctx, upTo(rng, time.Second))
+		}
 	case slow:
-		usual := s.Link.Shape()
 		bad := netmodel.Shape{Kbps: oneOf(rng, 32, 128, 2000), RTT: upTo(rng, 2*time.Second), Loss: oneOf(rng, 0, 0.05, 0.3)}
-		inflict(func() { s.Link.Set(bad) }, func() { s.Link.Set(usual) })
+		suffer(kind, outage(rng), fault.State{Shape: bad})
 	case wipe:
 		inflict(die, func() { s.must(s.Wipe()); comeBack(Life{Origin: fromNothing}) })
 	case rollBack:

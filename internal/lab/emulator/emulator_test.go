@@ -135,3 +135,38 @@ func TestOneWayCutAndMTU(t *testing.T) {
 		t.Errorf("%d oversized packets, want 1", got)
 	}
 }
+
+func TestLinksShareTheirTargetsPort(t *testing.T) {
+	e := New(1)
+	defer e.Close()
+	target := listen(t, "127.0.0.1:0")
+	if err := e.Limit(target.LocalAddr().String(), netmodel.PortShape{PacketsPerSecond: 20}); err != nil {
+		t.Fatal(err)
+	}
+	branches := []*net.UDPConn{listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")}
+	shape := netmodel.Shape{RTT: 40 * ms}
+	links := []*Link{addLink(t, e, shape, target), addLink(t, e, shape, target)}
+	bothWays := []func(){
+		func() {
+			say(t, branches[0], links[0].Addrs()[0], "up")
+			say(t, branches[1], links[1].Addrs()[0], "up")
+			hear(t, target, "up")
+			hear(t, target, "up")
+		},
+		func() {
+			say(t, target, links[0].Addrs()[0], "down")
+			say(t, target, links[1].Addrs()[0], "down")
+			hear(t, branches[0], "down")
+			hear(t, branches[1], "down")
+		},
+	}
+	for way, exchange := range bothWays {
+		start := time.Now()
+		if exchange(); time.Since(start) < (20+50+50)*ms {
+			t.Errorf("way %d: two packets took %v; a link and two turns at the port need 120 ms", way, time.Since(start))
+		}
+	}
+	if got, want := e.PortCounts(), (Counts{Up: netmodel.Flow{Packets: 2, Bytes: 60}, Down: netmodel.Flow{Packets: 2, Bytes: 64}}); got != want {
+		t.Errorf("the port counted %+v, want %+v", got, want)
+	}
+}

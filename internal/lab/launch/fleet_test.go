@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/pki"
@@ -234,4 +235,41 @@ func TestNoNodeOutlivesTheLauncher(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAHungDiskHoldsOnlyItsOwnBranchsUpdates(t *testing.T) {
+	fleet := launchtest.Start(t, launch.Spec{Branches: 2, Links: launch.NoLinks})
+	b := fleet.Branches[0]
+	count(t, b, 1)
+	set := func(faults ...fault.Kind) { must(t, b.SetState(fault.StateOf(b.Shape, faults...))) }
+
+	set(fault.HangDisk)
+	acknowledged := make(chan error, 1)
+	go func() {
+		reply, err := http.Post(b.URL+"/v1/updates", "text/tab-separated-values", strings.NewReader("key\trequests\tbytes_saved\n/a\t1\t10\n"))
+		if err == nil {
+			reply.Body.Close()
+		}
+		acknowledged <- err
+	}()
+	count(t, fleet.Branches[1], 1)
+	time.Sleep(500 * time.Millisecond)
+	// A pause interrupts the call that waits, which must then wait again.
+	set(fault.HangDisk, fault.Pause)
+	set(fault.HangDisk)
+	must(t, b.WaitReady(t.Context()))
+	select {
+	case err := <-acknowledged:
+		t.Fatalf("an update returned (%v) while the disk hung", err)
+	case <-time.After(200 * time.Millisecond):
+	}
+	set()
+	must(t, <-acknowledged)
+	count(t, b, 3)
+
+	set(fault.HangDisk)
+	set(fault.HangDisk, fault.Kill)
+	set()
+	must(t, b.WaitReady(t.Context()))
+	count(t, b, 4)
 }

@@ -111,8 +111,40 @@ func TestOrderAndAccountsSurviveChangesOfShape(t *testing.T) {
 	})
 }
 
+func TestUplinkHasItsOwnRate(t *testing.T) {
+	shape, l := Shape{Kbps: 1000, UpKbps: 250}, NewLink(1, 0)
+	up, _ := l.Up.Enter(shape, 0, 972)
+	down, _ := l.Down.Enter(shape, 0, 972)
+	if up != 32*ms || down != 8*ms {
+		t.Errorf("1,000 bytes took %v up and %v down, want 32 and 8 ms", up, down)
+	}
+}
+
+func TestCrossTrafficSharesTheQueueInBursts(t *testing.T) {
+	for _, share := range []float64{0, .3, .9} {
+		shape, l := Shape{Kbps: 1000, RTT: 400 * ms, CrossTraffic: share}, newLine()
+		var probes, delayed float64
+		var longest time.Duration
+		for at := time.Duration(0); at < 3*time.Hour; at += 100 * ms {
+			due, ok := l.Enter(shape, at, 0)
+			wait := due - at - shape.RTT/2 - shape.TimeToSend(HeaderBytes)
+			if probes++; !ok || wait > 0 {
+				delayed++
+			}
+			longest = max(longest, wait)
+		}
+		// A probe finds the wire busy for the share of time that the other traffic has it.
+		if math.Abs(delayed/probes-share) > .03 {
+			t.Errorf("with cross traffic of %v, %.3f of the probes met it", share, delayed/probes)
+		}
+		if full := share > 0; full != (longest > 390*ms) || longest > 400*ms || full != (l.Flow.Overflowed > 0) {
+			t.Errorf("with cross traffic of %v, the longest wait was %v and %d probes found no room", share, longest, l.Flow.Overflowed)
+		}
+	}
+}
+
 func TestImpossibleShapes(t *testing.T) {
-	for _, shape := range []Shape{{Kbps: -1}, {RTT: -1}, {Loss: 2}, {Loss: math.NaN()}, {Loss: 0.1, Burst: 0.5}, {Loss: 0.9, Burst: 2}} {
+	for _, shape := range []Shape{{Kbps: -1}, {RTT: -1}, {Loss: 2}, {Loss: math.NaN()}, {Loss: 0.1, Burst: 0.5}, {Loss: 0.9, Burst: 2}, {UpKbps: -1}, {CrossTraffic: 1}} {
 		if shape.Validate() == nil {
 			t.Errorf("%+v passed", shape)
 		}
