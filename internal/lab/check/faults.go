@@ -100,7 +100,7 @@ func (r *run) troublemakers() []troublemaker {
 	}
 	add(20*time.Second, r.relabel, relabel)
 	for range max(1, len(r.sites)/12) {
-		add(time.Second, r.strikeBranch, hangDisk, flap, throttle, lossy, congest)
+		add(4*time.Second, r.strikeBranch, hangDisk, flap, throttle, lossy, congest)
 	}
 	add(20*time.Second, r.strikeRegion, regional)
 	return all
