@@ -35,7 +35,8 @@ func newCompareClickHouseCommand() *cobra.Command {
 the top k, and fails unless the answers agree. It needs Debian's clickhouse-server, but not its service.
 
 Bytes are counted on the wire, both ways. "floor" is the longest that any one link needs for its bytes at its rate.
-ClickHouse's links have the same rates and delays as Treetop's, but no loss, slow start or acknowledgements.`,
+ClickHouse's links have the same rates and delays as Treetop's, but no loss, slow start or acknowledgements.
+--uplink, --cross-traffic and --coordinator-port apply to Treetop alone.`,
 		Example: `  treetop lab compare clickhouse --branches 24 --counters 10000
 
   # The bytes of branches at full size, without the hours of waiting.

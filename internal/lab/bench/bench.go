@@ -148,6 +148,7 @@ func (b *bench) meetHosts(ctx context.Context) error {
 	spec := b.Fleet
 	fleet := FleetReport{
 		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, Unshaped: spec.Unshaped,
+		Uplink: spec.Uplink, CrossTraffic: spec.CrossTraffic, Port: spec.Port,
 		Coordinators: len(b.clients), Hosts: len(infos), Cores: runtime.NumCPU(),
 	}
 	var all []int

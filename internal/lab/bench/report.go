@@ -22,6 +22,9 @@ type FleetReport struct {
 	Links        string  `json:"links"`
 	Loss         float64 `json:"loss"`
 	Burst        float64 `json:"burst"`
+	Uplink       float64 `json:"uplink,omitempty"`
+	CrossTraffic float64 `json:"cross_traffic,omitempty"`
+	Port         string  `json:"coordinator_port,omitempty"`
 	Unshaped     bool    `json:"unshaped"`
 	Coordinators int     `json:"coordinators"`
 	Hosts        int     `json:"hosts"`

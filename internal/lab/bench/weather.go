@@ -105,15 +105,7 @@ func (w *weather) set(c Conditions) bool {
 	var ctx context.Context
 	ctx, w.cancel = context.WithCancel(context.Background())
 	w.changes++
-	var regions []string
-	for _, site := range w.fleet.Sites {
-		regions = append(regions, site.Region)
-	}
-	for _, b := range w.here {
-		w.inflict(b, c, nil)
-	}
-	schedule := c.Schedule(w.seed+(w.changes-1)<<32, regions)
-	w.faults.Go(func() { w.follow(ctx, c, schedule) })
+	w.follow(ctx, c)
 	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 {
 		w.faults.Go(func() {
 			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, time.Now().Add(c.KillCoordinator)) {
@@ -126,19 +118,38 @@ func (w *weather) set(c Conditions) bool {
 	return true
 }
 
-// follow makes a schedule's changes as they fall due, and mends all when ctx ends.
-// Every host draws the same schedule, and makes the changes to its own branches.
-func (w *weather) follow(ctx context.Context, c Conditions, schedule *fault.Schedule) {
-	start := time.Now()
-	for change, ok := schedule.Next(); ok && sleepUntil(ctx, start.Add(change.At)); change, ok = schedule.Next() {
+// follow starts the first faults of c. It then makes each change as it falls due, and mends all
+// when ctx ends. Every host draws the same schedule, and makes the changes to its own branches.
+func (w *weather) follow(ctx context.Context, c Conditions) {
+	var regions []string
+	for _, site := range w.fleet.Sites {
+		regions = append(regions, site.Region)
+	}
+	start, schedule := time.Now(), c.Schedule(w.seed+(w.changes-1)<<32, regions)
+	mendAll := func() {
+		for _, b := range w.here {
+			w.inflict(b, c, nil)
+		}
+	}
+	change, more := schedule.Next()
+	advance := func() {
 		if b := w.here[change.Branch]; b != nil {
 			w.inflict(b, c, change.Faults)
 		}
+		change, more = schedule.Next()
 	}
-	<-ctx.Done()
-	for _, b := range w.here {
-		w.inflict(b, c, nil)
+
+	mendAll() // which gives each link the loss of c
+	for more && change.At == 0 {
+		advance()
 	}
+	w.faults.Go(func() {
+		for more && sleepUntil(ctx, start.Add(change.At)) {
+			advance()
+		}
+		<-ctx.Done()
+		mendAll()
+	})
 }
 
 // inflict puts a branch under the given faults and no others, and keeps the record of its outages.
