@@ -20,6 +20,15 @@ func (f FleetReport) print(w io.Writer) {
 		traffic = "the counts in " + t.Data
 	}
 	links := f.Links + " links"
+	if f.Uplink > 0 {
+		links += fmt.Sprintf(", %g%% as fast up", 100*f.Uplink)
+	}
+	if f.CrossTraffic > 0 {
+		links += fmt.Sprintf(", %g%% cross traffic", 100*f.CrossTraffic)
+	}
+	if f.Port != "" {
+		links += ", coordinator's port " + f.Port
+	}
 	if f.Unshaped {
 		links += " (not emulated)"
 	}

@@ -69,24 +69,34 @@ func TestOtherLinks(t *testing.T) {
 	}
 }
 
+func TestAnUplinkIsSlowerThanTheRosterSays(t *testing.T) {
+	site := sitesOf(t, Spec{Branches: 1, Uplink: .25, CrossTraffic: .3})[0]
+	if s := site.Shape; site.NominalKbps != 128 || s.Kbps != 128 || s.UpKbps != 32 || s.CrossTraffic != .3 {
+		t.Errorf("the worst link is %+v", site)
+	}
+}
+
 func TestBadSpecs(t *testing.T) {
 	hosts := func(run ...string) Spec {
 		return Spec{Branches: 4, PKI: "pki", CoordinatorsAt: []string{"a:1", "b:1"}, Run: run}
 	}
 	for want, spec := range map[string]Spec{
-		"--branches":     {},
-		"--coordinators": {Branches: 1, Coordinators: -1},
-		"--links":        {Branches: 1, Links: "fast"},
-		"loss":           {Branches: 1, Loss: 5},
-		"--wrong-rates":  {Branches: 1, WrongRates: 10},
-		"two branches":   {Names: []string{"a", "a"}},
-		"cannot name":    {Names: []string{"../a"}},
-		"HOST:PORT":      {Branches: 1, CoordinatorsAt: []string{":7070"}},
-		"--pki":          {Branches: 1, Run: []string{"branches:0"}},
-		"within 0-3":     hosts("branches:2-4"),
-		"within 0-1":     hosts("coordinator:-1"),
-		"a part is":      hosts("everything"),
-		"--etcd-at":      hosts("coordinator:1"),
+		"--branches":         {},
+		"--coordinators":     {Branches: 1, Coordinators: -1},
+		"--links":            {Branches: 1, Links: "fast"},
+		"loss":               {Branches: 1, Loss: 5},
+		"--wrong-rates":      {Branches: 1, WrongRates: 10},
+		"--uplink":           {Branches: 1, Uplink: 2},
+		"cross traffic":      {Branches: 1, CrossTraffic: 1},
+		"--coordinator-port": {Branches: 1, Port: "fast"},
+		"two branches":       {Names: []string{"a", "a"}},
+		"cannot name":        {Names: []string{"../a"}},
+		"HOST:PORT":          {Branches: 1, CoordinatorsAt: []string{":7070"}},
+		"--pki":              {Branches: 1, Run: []string{"branches:0"}},
+		"within 0-3":         hosts("branches:2-4"),
+		"within 0-1":         hosts("coordinator:-1"),
+		"a part is":          hosts("everything"),
+		"--etcd-at":          hosts("coordinator:1"),
 	} {
 		if err := spec.Validate(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want an error that mentions %q", spec, err, want)
