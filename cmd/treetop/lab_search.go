@@ -15,7 +15,10 @@ import (
 )
 
 // searchedFaults has no fault as often as it has one.
-var searchedFaults = []string{"", "", "", "", "faults=0.01,outage=1m", "faults=0.05,outage=20s", "cut=r07", "loss=0.01,burst=3"}
+var searchedFaults = []string{
+	"", "", "", "", "", "", "faults=0.01,outage=1m", "faults=0.05,outage=20s", "cut=r07", "loss=0.01,burst=3",
+	"slow=r00/r04/r12,return=1m", "throttle=r00/r04/r12,return=1m", "flap=r00/r04/r12", "kill=r00/r04/r12,return=20s",
+}
 
 func newLabSearchCommand() *cobra.Command {
 	var config bench.Config

@@ -28,11 +28,12 @@ type Scenario struct {
 	Outage time.Duration `json:"outage_ns,omitempty"`
 	Only   string        `json:"only,omitempty"`
 
-	// These list the regions whose branches are all cut off, slowed, flapping in step, or killed.
-	Cut  string `json:"cut,omitempty"`
-	Slow string `json:"slow,omitempty"`
-	Flap string `json:"flap,omitempty"`
-	Kill string `json:"kill,omitempty"`
+	// These list the regions whose branches are all cut off, slowed, throttled, flapping in step, or killed.
+	Cut      string `json:"cut,omitempty"`
+	Slow     string `json:"slow,omitempty"`
+	Throttle string `json:"throttle,omitempty"`
+	Flap     string `json:"flap,omitempty"`
+	Kill     string `json:"kill,omitempty"`
 	// Return, if above 0, is how soon those regions return, all at once.
 	Return time.Duration `json:"return_ns,omitempty"`
 }
@@ -110,7 +111,7 @@ func (s Scenario) Schedule(seed uint64, regions []string) *Schedule {
 	regional := []struct {
 		kind    Kind
 		regions string
-	}{{Cut, s.Cut}, {Slow, s.Slow}, {Flap, s.Flap}, {Kill, s.Kill}}
+	}{{Cut, s.Cut}, {Slow, s.Slow}, {Flap, s.Flap}, {Kill, s.Kill}, {Throttle, s.Throttle}}
 	for i, r := range regional {
 		o := outage{kind: r.kind, end: cmp.Or(s.Return, never)}
 		for b, region := range regions {
