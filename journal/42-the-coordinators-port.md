@@ -23,7 +23,8 @@ All of it is in `internal/lab/netmodel`, which has no socket or clock, so that a
 ## Does it reproduce the collapse?
 
 A quarter of the fleet, with a quarter of the port and of the pacer's rate. The nodes are `dc36fe0`. A `--packet-rate` of ten million
-stands for the code that had no pacer. The load is that of `dc36fe0`: 400 operators for 80 s, 146 familiar questions, one run each.
+stands for the code that had no pacer. The load is also that of `dc36fe0`, with its warm-up and no large questions: 400 operators for 80 s,
+146 familiar questions, one run each. The same command now asks the harder [operators' mix](49-the-operators-mix.md).
 
 ```
 treetop lab bench --binary OLD --branches 600 --counters 10000 --rate 10 load,operators=400,for=80s \
@@ -41,8 +42,8 @@ treetop lab bench --binary OLD --branches 600 --counters 10000 --rate 10 load,op
 The emulator kept time in all three. **The loop is the same one:** drops at the port are met with copies, the same questions take about three times the packets,
 and the port goes on dropping. With the pacer, stalls alone start it, as entry 71 suspected.
 
-Without the pacer the result is milder than the real one: far fewer answers are incomplete. Our guess is that a wave must lose some branch's every copy
-to be incomplete, and that a quarter of the branches and much smaller messages make that rarer. The length and frequency of the stalls are guesses too:
+Without the pacer the result is milder than the real one: far fewer answers are incomplete. We do not know why. With a quarter of the
+branches an answer has fewer chances to miss one, and the run was short. The length and frequency of the stalls are guesses too:
 nobody measured the tunnel's. We did not run the full size, which is:
 
 ```

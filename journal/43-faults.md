@@ -51,3 +51,4 @@ No answer was wrong.
 
 - A branch whose disk hangs still answers familiar questions, from memory. A question that needs its disk waits the whole 30 s, since the branch says that it is working.
 - A link is a straggler only if its round trip is far beyond that of all but a thirty-second of the fleet. Eight slow branches of 190 are more than that, so they set the pace.
+  [Entry 44](44-a-minute-of-long-waits.md) follows that up.

@@ -44,6 +44,9 @@ For the core of the design, read 02 to 05 and then 20.
 | --- | --- |
 | [40](40-link-emulator.md) | A link emulator that says when not to believe it. |
 | [41](41-fleet-launcher.md) | 2,400 processes on one machine. |
+| [42](42-the-coordinators-port.md) | A port for the coordinator, so that one machine can collapse too. |
+| [43](43-faults.md) | More faults, drawn from one schedule, and a disk that hangs. |
+| [44](44-a-minute-of-long-waits.md) | A minute of long waits: more slow branches than "a few". |
 | [45](45-workload.md) | Traffic that can be made again instead of kept. |
 | [46](46-oracle.md) | Checking every answer in full. |
 | [47](47-measuring.md) | Keeping the benchmark honest. |
