@@ -99,10 +99,25 @@ type Snapshot struct {
 	TakenAt  time.Time `json:"taken_at"`
 }
 
+// A Violation names the kind of check that a branch's message failed. Later versions may add more.
+type Violation string
+
+// The ways to break the protocol.
+const (
+	ViolationSize     Violation = "size"     // a message is too long, or has too many elements
+	ViolationEncoding Violation = "encoding" // it cannot be decoded
+	ViolationHello    Violation = "hello"    // the branch's description of itself is impossible
+	ViolationSnapshot Violation = "snapshot" // so is a seq or a time
+	ViolationStanding Violation = "standing" // or its producers, or its count of accepted losses
+	ViolationBody     Violation = "body"     // a reply does not fit the question, or contradicts an earlier one
+)
+
 // Missing names a branch that an answer could not fully take into account.
 type Missing struct {
 	Branch string `json:"branch"`
 	Reason Reason `json:"reason"`
+	// Violation is set if the branch is unreachable because it broke the protocol.
+	Violation Violation `json:"violation,omitempty"`
 	// Detail is for people, and may change between versions.
 	Detail string `json:"detail,omitempty"`
 	// LastContact is nil if this coordinator has never heard from the branch.

@@ -48,7 +48,7 @@ groups:
           runbook: docs/operating.md#a-branch-refuses-updates
 
       - alert: TreetopBranchMisconfigured
-        expr: max by (code) (treetop_branch_warnings{code=~"duplicate|settings_differ|certificate_refused|certificate_expiring|clock_skew|many_producers"}) > 0
+        expr: max by (code) (treetop_branch_warnings{code=~"duplicate|protocol_violation|settings_differ|certificate_refused|certificate_expiring|clock_skew|many_producers"}) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -53,6 +54,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err := query.Err(); err != nil {
 		return err
 	}
+	if err := n.admitProducer(producer); err != nil {
+		return err
+	}
 	decode, err := chooseDecoder(r.Header)
 	if err != nil {
 		return err
@@ -83,6 +87,21 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate,
 		OwedBatch: n.store.Health().Owed[producer],
 	})
+}
+
+// admitProducer refuses a new producer well before coordinators would refuse the
+// branch for having too many. The rest of their limit is room for anonymous
+// batches, which count as a new producer after each start.
+func (n *Node) admitProducer(producer string) error {
+	if producer == "" || n.store.NextBatch(producer) > 1 || n.store.Health().Owed[producer] > 0 {
+		return nil
+	}
+	snap := n.store.Pin()
+	defer snap.Close()
+	if known := roster.Progress(snap.Progress(0)); known.Bytes() > roster.MaxProgressBytes/2 {
+		return httpapi.Problemf(http.StatusInsufficientStorage, "the branch knows %d producers, and can remember no more: reuse their names", len(known))
+	}
+	return nil
 }
 
 func chooseDecoder(header http.Header) (decoder, error) {

@@ -45,6 +45,11 @@ type rig struct {
 // newRig makes a roster of the named branches, and starts nothing.
 func newRig(t *testing.T, coordinators int, names ...string) *rig {
 	t.Parallel()
+	return newSerialRig(t, coordinators, names...)
+}
+
+// newSerialRig is for a test beside which no other may run.
+func newSerialRig(t *testing.T, coordinators int, names ...string) *rig {
 	r := &rig{T: t, dir: t.TempDir()}
 	r.authority = must(pki.Init(r.path("pki")))(t)
 	for _, name := range names {

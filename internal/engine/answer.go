@@ -87,7 +87,7 @@ func (in *inquiry) missing(snapshots map[string]client.Snapshot) []client.Missin
 			continue
 		}
 		member := in.roster.Members[b]
-		m := client.Missing{Branch: member.Name, Reason: absence.Reason, Detail: absence.Detail}
+		m := client.Missing{Branch: member.Name, Reason: absence.Reason, Violation: absence.Violation, Detail: absence.Detail}
 		if !member.LastContact.IsZero() {
 			m.LastContact = new(member.LastContact.UTC())
 		}

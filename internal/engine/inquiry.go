@@ -72,7 +72,7 @@ func newInquiry(q Question, roster fleet.Selection, budget time.Duration) *inqui
 		case m.Epoch == 0 && m.State == client.StateBehind:
 			in.absences[b] = &fleet.Absence{Reason: client.Behind, Detail: m.Detail}
 		case m.Epoch == 0:
-			in.absences[b] = &fleet.Absence{Reason: client.Unreachable, Detail: m.Detail}
+			in.absences[b] = &fleet.Absence{Reason: client.Unreachable, Detail: m.Detail, Violation: m.Violation}
 		case in.limits.pace.straggles(in.stats[b], m.Kbps):
 			// If it keeps up with the first round, the estimate was wrong, and must not shape the plan.
 			s := &in.stats[b]

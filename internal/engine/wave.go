@@ -132,8 +132,10 @@ func (w *wave) converse(ctx context.Context, x *exchange, start time.Time) error
 		x.due.Store(-1)
 		w.received.Add(int64(call.Received() - counted))
 		counted = call.Received()
-		if err := w.listener.Receive(x.b, reply); err != nil || !reply.GetTell().GetMore() {
-			return err
+		if err := w.listener.Receive(x.b, reply); err != nil {
+			return call.Reject(err)
+		} else if !reply.GetTell().GetMore() {
+			return nil
 		}
 		for moved := w.listener.Paused(x.b); moved != nil; moved = w.listener.Paused(x.b) {
 			select {

@@ -1,16 +1,23 @@
 package fleet
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/roster"
 )
 
-// maxSessions bounds the connections kept for one name; the oldest give way.
-const maxSessions = 4
+const (
+	// One name may hold maxSessions connections that have said hello, and as many that have not. The oldest give way.
+	maxSessions = 4
+	// It may connect this often. A branch that fails again and again dials less often than that.
+	connectionsPerSecond, connectionsAtOnce = 2, 20
+)
 
 // Details of a branch that is not up.
 const (
@@ -24,6 +31,8 @@ const (
 type branch struct {
 	fleet *Fleet
 	name  string
+	// connections limits how often the name connects.
+	connections *rate.Limiter
 
 	// mu also guards what changes in the branch's sessions. The ledger's lock comes after it.
 	mu sync.Mutex
@@ -31,11 +40,20 @@ type branch struct {
 	// There are several after a restart, until the dead one times out, and
 	// while two processes share the identity.
 	sessions []*session
+	// greeting holds those that have yet to say hello, oldest first.
+	greeting []*session
+	// arrived is the time of the last connection that counted as an arrival.
+	arrived time.Time
 	// last is the newest session that has ended, and lastHeard its last sign of life.
 	last      *facts
 	lastHeard time.Time
-	// turnedAway says why the latest connection was refused, until one is admitted.
+	// turnedAway says why the latest certificate was refused, and badHello what was wrong with
+	// the latest hello. Each lasts until a connection is put to use.
 	turnedAway error
+	badHello   *Absence
+	// violation is the last check that the branch failed, at the time violated.
+	violation *Absence
+	violated  time.Time
 	// state is what was last announced.
 	state client.State
 }
@@ -44,6 +62,8 @@ type branch struct {
 type verdict struct {
 	state  client.State
 	detail string
+	// violation is set if the branch is down because of one.
+	violation client.Violation
 	// session is the one that speaks for the branch, or nil. Only if usable may its replies count.
 	session   *session
 	usable    bool
@@ -72,6 +92,8 @@ func (b *branch) judge() verdict {
 	switch v.session = live; {
 	case len(b.sessions) == 0 && b.turnedAway != nil:
 		v.detail = b.turnedAway.Error()
+	case len(b.sessions) == 0 && b.badHello != nil:
+		v.detail, v.violation = b.badHello.Detail, b.badHello.Violation
 	case len(b.sessions) == 0:
 		v.detail = detailNotConnected
 	case live == nil:
@@ -109,6 +131,24 @@ func (b *branch) review() []*session {
 	return slices.Clone(b.sessions)
 }
 
+// arrive makes room for a new connection. It reports whether this is the name's
+// first for a while, since a coordinator that is settling waits while branches arrive.
+func (b *branch) arrive(s *session) (first bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.greeting) == maxSessions {
+		go b.greeting[0].conn.Close(reasonTooMany)
+		b.greeting = slices.Delete(b.greeting, 0, 1)
+	}
+	b.greeting = append(b.greeting, s)
+	if first = time.Since(b.arrived) > settleLimit; first {
+		b.arrived = time.Now()
+	}
+	return first
+}
+
+const reasonTooMany = "too many processes are using this identity"
+
 // add puts a greeted session to use at once, since the usual cause of a second
 // one is a restart, and has the others probed. The caller holds mu.
 func (b *branch) add(s *session) {
@@ -118,13 +158,13 @@ func (b *branch) add(s *session) {
 		case old.epoch == s.epoch:
 			go old.conn.Retire()
 		case i <= len(b.sessions)-maxSessions:
-			go old.conn.Close("too many processes are using this identity")
+			go old.conn.Close(reasonTooMany)
 		default:
 			kept = append(kept, old)
 			signal(old.wake)
 		}
 	}
-	b.sessions, b.turnedAway = append(kept, s), nil
+	b.sessions, b.turnedAway, b.badHello = append(kept, s), nil, nil
 }
 
 func (b *branch) remove(s *session) {
@@ -141,6 +181,16 @@ func (b *branch) remove(s *session) {
 	// A coordinator that is stopping has nothing to say of its branches.
 	if !s.stopping {
 		b.judge()
+	}
+}
+
+// endGreeting notes that a connection's hello is over, with the error if it failed.
+func (b *branch) endGreeting(s *session, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.greeting = slices.DeleteFunc(b.greeting, func(other *session) bool { return other == s })
+	if bad, ok := errors.AsType[*Absence](err); ok {
+		b.badHello = bad
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/link"
@@ -58,7 +59,7 @@ type Fleet struct {
 	listener *link.Listener
 	closing  sync.Once
 	changes  chan struct{}
-	// accepted counts connections. On a long link a branch says hello a second after it is counted here.
+	// accepted counts arrivals. On a long link a branch says hello a second after it is counted here.
 	accepted atomic.Int64
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[instant]
@@ -130,8 +131,16 @@ func (f *Fleet) Run(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("accept a branch: %w", err)
 		}
-		f.accepted.Add(1)
-		running.Go(func() { newSession(f.branch(conn.Name()), conn).run(ctx) })
+		b := f.branch(conn.Name())
+		if !b.connections.Allow() {
+			running.Go(func() { conn.Close("this identity connects too often") })
+			continue
+		}
+		s := newSession(b, conn)
+		if b.arrive(s) {
+			f.accepted.Add(1)
+		}
+		running.Go(func() { s.run(ctx) })
 	}
 }
 
@@ -188,7 +197,7 @@ func (f *Fleet) branch(name string) *branch {
 func (f *Fleet) branchLocked(name string) *branch {
 	b := f.branches[name]
 	if b == nil {
-		b = &branch{fleet: f, name: name, state: client.StateDown}
+		b = &branch{fleet: f, name: name, state: client.StateDown, connections: rate.NewLimiter(connectionsPerSecond, connectionsAtOnce)}
 		f.branches[name] = b
 	}
 	return b

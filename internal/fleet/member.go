@@ -40,8 +40,9 @@ type Member struct {
 	Labels map[string]string
 	Kbps   int
 	State  client.State
-	// Detail says why the branch is not up.
-	Detail string
+	// Detail says why the branch is not up, and Violation is set if it broke the protocol.
+	Detail    string
+	Violation client.Violation
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
 	// Epoch is that of the connected process. It is 0 for a branch that is down.
@@ -89,7 +90,7 @@ entries:
 		b.mu.Lock()
 		v := b.judge()
 		*m = Member{Name: b.name, Labels: entry.Labels, Kbps: entry.Kbps, State: v.state, Detail: v.detail, LastContact: v.lastContact(mark), branch: b}
-		if v.usable {
+		if m.Violation = v.violation; v.usable {
 			m.session, m.Epoch, m.before = v.session, v.session.epoch, v.session.basis(now, mark)
 		}
 		b.mu.Unlock()
@@ -111,6 +112,8 @@ func (m *Member) Stats() link.Stats {
 type Absence struct {
 	Reason client.Reason
 	Detail string
+	// Violation is set if it broke the protocol.
+	Violation client.Violation
 	// NotKept means that it is there, but does not keep the window that was asked for.
 	NotKept bool
 }
@@ -138,7 +141,7 @@ type Call struct {
 func (m *Member) Call(ctx context.Context, request *wire.Request, class link.Class, paged bool) *Call {
 	c := &Call{member: m, ctx: ctx, fresh: request.GetRead() == nil || request.GetRead().Take}
 	if m.session == nil {
-		c.err = unreachable(m.Detail)
+		c.err = &Absence{Reason: client.Unreachable, Detail: m.Detail, Violation: m.Violation}
 		return c
 	}
 	body, err := proto.Marshal(m.branch.fleet.tellTime(&wire.Request{KnownSeq: m.before.seq, Body: request.Body}, m.before.clock))
@@ -179,11 +182,15 @@ func (c *Call) Next(ctx context.Context) (*wire.Reply, error) {
 }
 
 func (c *Call) accept(body []byte) (*wire.Reply, *Absence) {
-	m, reply := c.member, &wire.Reply{}
-	if err := proto.Unmarshal(body, reply); err != nil {
-		return nil, unreachable("its reply is malformed")
+	m, before := c.member, &c.member.before
+	if c.snapshot != nil {
+		before = nil
 	}
-	if c.snapshot == nil && reply.Snapshot != nil {
+	reply, bad := m.session.decode(body, before)
+	if bad != nil {
+		return nil, bad
+	}
+	if reply.Snapshot != nil {
 		m.branch.mu.Lock()
 		absence := m.session.observe(reply, m.before, c.fresh)
 		m.branch.mu.Unlock()
@@ -205,14 +212,15 @@ func (c *Call) accept(body []byte) (*wire.Reply, *Absence) {
 		}
 		return nil, absence
 	}
-	if reply.Snapshot = c.snapshot; c.snapshot == nil {
-		return nil, unreachable("its reply names no snapshot")
-	}
+	reply.Snapshot = c.snapshot
 	return reply, nil
 }
 
 // lost explains a call that failed.
 func (m *Member) lost(err error) *Absence {
+	if bad := m.session.linkViolation(err); bad != nil {
+		return bad
+	}
 	m.branch.mu.Lock()
 	defer m.branch.mu.Unlock()
 	if v := m.branch.judge(); v.usable && v.session != m.session {

@@ -22,6 +22,8 @@ const (
 	pollBehindEvery = 500 * time.Millisecond
 	// Being behind can last for days, so the quick polls stop while nothing arrives.
 	pollBehindIdleEvery = 1500 * time.Millisecond
+	// Whatever a branch replies, this much time passes before its next poll, or pollRetry after a failure.
+	pollGap, pollRetry = 250 * time.Millisecond, time.Second
 	// exchangeTimeout ends a request that a connected branch never answers.
 	exchangeTimeout = 30 * time.Second
 )
@@ -84,7 +86,8 @@ func (s *session) run(ctx context.Context) {
 		b.mu.Unlock()
 		b.remove(s)
 	}()
-	if err := s.greet(ctx); err != nil {
+	err := s.greet(ctx)
+	if b.endGreeting(s, err); err != nil {
 		if ctx.Err() == nil {
 			b.fleet.log.Info("a branch did not say hello", "branch", b.name, "error", err)
 			s.conn.Close("no hello: " + err.Error())
@@ -107,13 +110,15 @@ func (s *session) run(ctx context.Context) {
 			}
 		}
 		moved, err := s.poll(ctx)
+		gap := pollGap
 		if pause, idle = pollEvery, !moved; err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
-			select {
-			case <-ctx.Done():
-			case <-s.conn.Done():
-			case <-time.After(time.Second):
-			}
+			gap = pollRetry
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.conn.Done():
+		case <-time.After(gap):
 		}
 	}
 }
@@ -142,8 +147,8 @@ func (s *session) greet(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if reply.GetHello() == nil {
-		return errors.New("the reply is not a hello")
+	if bad := checkHello(reply); bad != nil {
+		return b.blame(bad)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -193,28 +198,30 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, class lin
 	if err != nil {
 		return nil, before, err
 	}
-	if body, err = s.conn.Call(ctx, link.Request{Body: body, Class: class}).Next(ctx); err != nil {
+	body, err = s.conn.Call(ctx, link.Request{Body: body, Class: class, MaxReply: maxSessionReply}).Next(ctx)
+	if bad := s.linkViolation(err); bad != nil {
+		return nil, before, bad
+	} else if err != nil {
 		return nil, before, err
 	}
-	reply := &wire.Reply{}
-	if err = proto.Unmarshal(body, reply); err == nil && reply.Snapshot == nil {
-		err = errors.New("the branch refused: " + printable(reply.Refusal.GetDetail()))
+	reply, bad := s.decode(body, &before)
+	if bad != nil {
+		return nil, before, bad
+	} else if reply.Snapshot == nil {
+		return nil, before, errors.New("the branch refused: " + printable(reply.Refusal.Detail))
 	}
-	return reply, before, err
+	return reply, before, nil
 }
 
 func (s *session) basis(now time.Time, mark roster.Mark) basis {
 	return basis{at: now, wall: s.branch.fleet.config.Now().Round(0), clock: s.clock, mark: mark, seq: s.seq, progress: s.progress}
 }
 
-// observe learns from a reply's snapshot, and returns what stands against
+// observe learns from a checked reply's snapshot, and returns what stands against
 // counting it, or nil. Fresh means that it was pinned for this very request.
 func (s *session) observe(reply *wire.Reply, before basis, fresh bool) *Absence {
 	b, standing := s.branch, reply.Standing
 	seq := reply.Snapshot.Seq + standing.GetAhead()
-	if seq < before.seq {
-		return unreachable("it answered from a snapshot older than the question")
-	}
 	got := roster.Mark{Generation: standing.GetGeneration(), Progress: before.progress.Join(standing.GetProgress()), Seen: time.Now().Unix()}
 	covered := got.Covers(before.mark)
 	behind := !covered || standing.GetBehind()

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"math"
 	"time"
 )
 
@@ -95,12 +96,12 @@ func (f *Fleet) settle(ctx context.Context, started time.Time) {
 		lastSeen = max(lastSeen, mark.Seen)
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
-	var before roll
-	var accepted int64
+	fewest, accepted := math.MaxInt, int64(0)
 	for arrived := started; sleep(ctx, rollEvery); {
 		now := f.callRoll(started, expectedSince)
-		if n := f.accepted.Load(); now != before || n != accepted {
-			before, accepted, arrived = now, n, time.Now()
+		// A branch that comes and goes has arrived only once.
+		if n := f.accepted.Load(); now.absent < fewest || n != accepted {
+			fewest, accepted, arrived = min(fewest, now.absent), n, time.Now()
 		}
 		if now.settled(time.Since(started), time.Since(arrived)) {
 			f.countClocks()

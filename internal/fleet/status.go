@@ -19,6 +19,7 @@ import (
 const (
 	warnBehind      = "behind"
 	warnDuplicate   = "duplicate"
+	warnViolation   = "protocol_violation"
 	warnSettings    = "settings_differ"
 	warnRefused     = "certificate_refused"
 	warnCertificate = "certificate_expiring"
@@ -28,10 +29,10 @@ const (
 	warnProducers   = "many_producers"
 )
 
-// manyProducers is well below the number at which 2,400 marks would outgrow etcd's records.
+// manyProducers is a tenth of what roster.MaxProgressBytes holds, with names of the usual length.
 const manyProducers = 256
 
-var warningCodes = []string{warnBehind, warnDuplicate, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers}
+var warningCodes = []string{warnBehind, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers}
 
 // Branches describes every branch on the roster, in order of name.
 func (f *Fleet) Branches() client.Branches {
@@ -62,6 +63,9 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 		}
 		warn(warnDuplicate, detailDuplicate+" ("+strings.Join(addrs, ", ")+")")
 	}
+	if bad := b.recentViolation(); bad != nil {
+		warn(warnViolation, bad.Detail+"; it has a defect or has been taken over: see its log, and reinstall it or revoke its certificate")
+	}
 	known := b.last
 	if v.session != nil {
 		known = &v.session.facts
@@ -79,7 +83,7 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 	if v.state == client.StateBehind {
 		warn(warnBehind, detailBehind+describeDebt(known.progress, mark.Progress))
 	}
-	if n := len(known.progress); n > manyProducers {
+	if n := len(known.progress); n > manyProducers || known.progress.Bytes() > roster.MaxProgressBytes/4 {
 		warn(warnProducers, fmt.Sprintf("it has had %d producers, and coordinators remember each for good: give each program one lasting name", n))
 	}
 	if known.clock.skew.Abs() > b.fleet.clockTolerance() {

@@ -524,6 +524,11 @@ components:
               * `restarted`: it lost the pinned snapshot.
               * `behind`: it came back with less than it once had.
               * `over_budget`: the proof needs more of its link than the question may use.
+          violation:
+            type: string
+            description: |
+              Present if the branch is `unreachable` because it broke the protocol: it has a defect, or has been taken over.
+              Names the check that it failed: `size`, `encoding`, `hello`, `snapshot`, `standing` or `body`. More may be added.
           detail: {type: string, description: For people.}
           last_contact: {type: string, format: date-time}
           snapshot_age_seconds: {type: number, description: Absent if the answer names no snapshot of the branch.}

@@ -16,6 +16,7 @@ const firstSignMargin = workingAfter + 40*time.Millisecond
 type Call struct {
 	conn     *Conn
 	id       uint64
+	maxReply int
 	messages chan []byte   // holds one
 	over     chan struct{} // closed when the call leaves conn.calls
 	err      error         // set before that; io.EOF after a whole reply
@@ -26,13 +27,14 @@ type Call struct {
 	reply               incoming
 	started, heard      time.Time
 	received, announced int
+	unread              int       // this call's part of conn.unread
 	askAt               time.Time // when to send a need; zero until the request has gone
 	cancelStream        func()    // set once a paged reply's stream has arrived
 }
 
 // Call starts a call and does not block. Ending ctx cancels the call at both ends.
 func (c *Conn) Call(ctx context.Context, request Request) *Call {
-	call := &Call{conn: c, messages: make(chan []byte, 1), over: make(chan struct{})}
+	call := &Call{conn: c, maxReply: cmp.Or(request.MaxReply, MaxMessage), messages: make(chan []byte, 1), over: make(chan struct{})}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
@@ -60,12 +62,17 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 	call.unwatch = context.AfterFunc(ctx, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.finish(call, ctx.Err()) {
-			c.cancelled = true
-			c.wakeBy(call.started)
-		}
+		c.cancel(call, ctx.Err())
 	})
 	return call
+}
+
+// cancel ends a call that the branch is not done with, and tells it so.
+func (c *Conn) cancel(call *Call, err error) {
+	if c.finish(call, err) {
+		c.cancelled = true
+		c.wakeBy(call.started)
+	}
 }
 
 // finish ends a call, and reports whether it was still open.
@@ -74,6 +81,7 @@ func (c *Conn) finish(call *Call, err error) bool {
 		return false
 	}
 	delete(c.calls, call.id)
+	c.unread, call.unread = c.unread-call.unread, 0
 	call.unwatch()
 	call.request.stop()
 	if call.cancelStream != nil {
@@ -88,12 +96,38 @@ func (c *Conn) finish(call *Call, err error) bool {
 	return true
 }
 
+// hold counts the memory that an open call's reply has taken, or if negative given back.
+func (call *Call) hold(bytes int) error {
+	if call.err != nil {
+		return nil
+	}
+	call.unread, call.conn.unread = call.unread+bytes, call.conn.unread+bytes
+	if bytes > 0 && call.conn.unread > maxUnread {
+		return fmt.Errorf("%w: the branch's unread replies hold over %d MiB", ErrTooLong, maxUnread>>20)
+	}
+	return nil
+}
+
+func (call *Call) checkSize(size int) error {
+	if size > call.maxReply {
+		return fmt.Errorf("%w: %d bytes, where %d are allowed", ErrTooLong, size, call.maxReply)
+	}
+	return nil
+}
+
+// release hands a message to the caller.
+func (call *Call) release(message []byte) ([]byte, error) {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	return message, call.hold(-len(message))
+}
+
 // Next returns the next message of the reply, and io.EOF after the last.
 // If ctx ends first the call goes on, and Next may be called again.
 func (call *Call) Next(ctx context.Context) ([]byte, error) {
 	select {
 	case message := <-call.messages:
-		return message, nil
+		return call.release(message)
 	case <-call.over:
 	case <-ctx.Done():
 	}
@@ -106,7 +140,7 @@ func (call *Call) Next(ctx context.Context) ([]byte, error) {
 	}
 	select {
 	case message := <-call.messages:
-		return message, nil
+		return call.release(message)
 	default:
 		return nil, err
 	}
@@ -146,6 +180,10 @@ func (call *Call) receive(now time.Time, p piece) error {
 	}
 	call.request.stop()
 	message, complete, err := call.reply.add(p)
+	if tooLong := cmp.Or(call.checkSize(p.size), call.hold(call.reply.memory()-call.unread)); tooLong != nil {
+		c.cancel(call, tooLong)
+		return err
+	}
 	call.heard, call.received, call.announced = now, min(call.reply.held, p.size), p.size
 	switch {
 	case !complete:
@@ -172,7 +210,7 @@ func (call *Call) tick(now time.Time) time.Time {
 		return now.Add(c.path.rtt + firstSignMargin)
 	}
 	call.askAt = later(call.askAt, request.lastSent.Add(c.path.rtt+firstSignMargin+c.path.slack()))
-	if due(call.askAt, now) && !c.listener.asks.AllowN(now, 1) {
+	if due(call.askAt, now) && !(c.retries.AllowN(now, 1) && c.listener.asks.AllowN(now, 1)) {
 		call.askAt = now.Add(firstSignMargin)
 	} else if due(call.askAt, now) {
 		call.askAt = now.Add(c.retryEvery(len(c.calls)))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/apernet/quic-go"
+	"golang.org/x/time/rate"
 )
 
 // A beat goes early once this many calls, or bytes of reply, have finished
@@ -19,6 +20,10 @@ const (
 	forgetCalls = 64
 	forgetBytes = 1 << 20
 )
+
+// A connection asks after quiet calls, and repeats requests, only so often. The branch
+// decides how often either is called for, and both draw on limits that all links share.
+const retriesPerSecond, retriesAtOnce = 50, 100
 
 // A Conn is a coordinator's connection to one branch. It is safe for concurrent use.
 type Conn struct {
@@ -29,6 +34,9 @@ type Conn struct {
 	calls    map[uint64]*Call // the open ones
 	nextCall uint64
 	ended    error
+	unread   int // bytes that the open calls' replies hold
+	retries  *rate.Limiter
+	pooled   tally // this link's part of the fleet's loss
 
 	reported report
 	upMeter  meter // mirrors the branch's own
@@ -40,7 +48,8 @@ type Conn struct {
 }
 
 func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, nominal float64) *Conn {
-	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call)}
+	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call), retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce)}
+	l.loss.join()
 	c.init(q, c, l.metrics, nominal, l.config.Share)
 	now := c.pacer.all.origin
 	c.upMeter.origin, c.path.trainAt = now, now
@@ -66,6 +75,7 @@ func (c *Conn) serve() {
 	c.run()
 	c.mu.Lock()
 	c.ended = c.closedError()
+	c.listener.loss.leave(c.pooled)
 	for _, call := range c.calls {
 		c.finish(call, c.ended)
 	}
@@ -150,7 +160,9 @@ func (c *Conn) receive(now time.Time, frame any) error {
 	case need:
 		if call := c.calls[f.call]; call != nil {
 			call.heard = now
-			c.repair(now, call.request, f.spans)
+			if c.retries.TokensAt(now) >= 1 && c.repair(now, call.request, f.spans) {
+				c.retries.AllowN(now, 1)
+			}
 		}
 	case working:
 		for _, id := range f {
@@ -195,7 +207,8 @@ func (c *Conn) probe(now time.Time) bool {
 }
 
 func (c *Conn) beat(now time.Time, copies int) {
-	c.path.fleet, c.path.unpooled = c.listener.loss.pool(c.path.unpooled), tally{}
+	c.pooled, c.path.unpooled = c.listener.loss.pool(c.pooled, c.path.unpooled), tally{}
+	c.path.fleet = c.listener.loss.odds()
 	c.lastBeat, c.finishedCalls, c.finishedBytes, c.cancelled = now, 0, 0, false
 	c.signal(beat{
 		ledger:  ledger{c.nextCall, slices.Sorted(maps.Keys(c.calls))},

@@ -58,7 +58,8 @@ func FuzzRoles(f *testing.F) {
 		defer s.handlers.Wait()
 		defer cancel()
 		unconnected(&s.endpoint, s)
-		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}, asks: rate.NewLimiter(1, 1), probes: rate.NewLimiter(1, 1)}, calls: map[uint64]*Call{}, reported: report{128, 1}}
+		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}, asks: rate.NewLimiter(1, 1), probes: rate.NewLimiter(1, 1)}, calls: map[uint64]*Call{}, retries: rate.NewLimiter(1, 1), reported: report{128, 1}}
+		c.listener.loss.join()
 		unconnected(&c.endpoint, c)
 		c.upMeter = c.pacer.all
 		for i := range 3 {
@@ -92,7 +93,7 @@ func FuzzReadPage(f *testing.F) {
 	f.Add([]byte("\x06abc\x00\x05no"))
 	f.Add(appendNumbers(nil, 2*MaxMessage))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		call, r := &Call{conn: &Conn{}}, bufio.NewReader(bytes.NewReader(stream))
+		call, r := &Call{conn: &Conn{}, maxReply: MaxMessage}, bufio.NewReader(bytes.NewReader(stream))
 		for {
 			page, err := call.readPage(r, Exempt)
 			if err != nil {

@@ -23,12 +23,18 @@ const (
 	MaxMessage = 16 << 20
 	// MaxCalls is how many calls may be open on one connection.
 	MaxCalls = 256
+	// maxUnread bounds the memory that one connection's replies hold before their callers have read them.
+	maxUnread = 3 * MaxMessage
 	// DefaultShare is the part of a link that Treetop takes unless told otherwise.
 	DefaultShare = 0.5
 )
 
 // ErrClosed is wrapped by the error of a call whose connection has ended.
 var ErrClosed = errors.New("the connection has ended")
+
+// ErrTooLong is wrapped by the error of a call whose reply is beyond its
+// MaxReply, or does not fit beside the connection's other unread replies.
+var ErrTooLong = errors.New("its reply is too long")
 
 // A Class says how a call competes for its link.
 type Class uint8
@@ -49,6 +55,8 @@ type Request struct {
 	Class Class
 	// Paged asks for a reply of any number of messages, sent as fast as they are read.
 	Paged bool
+	// MaxReply bounds the reply, or each page of it, in bytes; 0 means MaxMessage.
+	MaxReply int
 }
 
 // A Handler serves the calls of one connection.

@@ -97,7 +97,7 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treetop_link_loss_ratio", Help: "The estimated part of packets to branches that is lost.",
-	}, func() float64 { return l.loss.pool(tally{}).loss })
+	}, func() float64 { return l.loss.odds().loss })
 	if l.quic, err = l.transport.Listen(tls, quicConfig(maxStreams)); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,9 @@ const (
 	fleetWeight = 300
 	// Tallies fade with these horizons, in packets.
 	aloneHorizon, linkHorizon, fleetHorizon = 200, 2000, 50000
+	// In the fleet's tally one link has at most so many losses, and so many that
+	// followed another, beyond partOfOthers of what all the other links have.
+	ownLosses, ownBursts, partOfOthers = 4, 1, 1.0 / 16
 	// More losses in a row than this are an outage, against which parity is no use.
 	longestBurst = 16
 )
@@ -38,17 +41,61 @@ func (t tally) odds(fleet odds) odds {
 	return odds{loss, min(max(t.again/(t.lost+10), fleet.again, loss), maxAgain)}
 }
 
-// fleetLoss pools the tallies of all of a coordinator's links.
-type fleetLoss struct {
-	mu    sync.Mutex
-	tally tally
+func (t tally) times(x float64) tally { return tally{x * t.packets, x * t.lost, x * t.again} }
+
+func (t tally) plus(u tally) tally {
+	// Rounding must not take a sum below zero when its last part is taken out.
+	return tally{max(t.packets+u.packets, 0), max(t.lost+u.lost, 0), max(t.again+u.again, 0)}
 }
 
-// pool adds a link's latest packets, and returns the fleet's odds.
-func (f *fleetLoss) pool(more tally) odds {
+// fleetLoss pools the tallies of all of a coordinator's links. Each has an equal
+// part of the horizon, and a link that has lost far more than the rest counts
+// for less. So neither a broken link nor a lying branch sets the odds of all.
+type fleetLoss struct {
+	mu    sync.Mutex
+	links int
+	sum   tally // of the links' parts
+}
+
+func (f *fleetLoss) join() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.tally.add(more, fleetHorizon)
-	t := f.tally
+	f.links++
+}
+
+// leave takes a link's part out, or a branch could add one with each connection.
+func (f *fleetLoss) leave(part tally) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.links, f.sum = f.links-1, f.sum.plus(part.times(-1))
+}
+
+// pool adds a link's latest packets to its part, and returns the new part.
+func (f *fleetLoss) pool(part, more tally) tally {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	others, horizon := f.sum.plus(part.times(-1)), fleetHorizon/float64(f.links)
+	part = part.times(within(part.packets, max(horizon-more.packets, 0))).plus(more)
+	part = part.times(min(
+		within(part.packets, horizon),
+		within(part.lost, ownLosses+others.lost*partOfOthers),
+		within(part.again, ownBursts+others.again*partOfOthers),
+	))
+	f.sum = others.plus(part)
+	return part
+}
+
+// within returns the factor, at most 1, that brings x down to limit.
+func within(x, limit float64) float64 {
+	if x <= limit {
+		return 1
+	}
+	return limit / x
+}
+
+func (f *fleetLoss) odds() odds {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t := f.sum
 	return odds{(t.lost + assumedLoss*assumedPackets) / (t.packets + assumedPackets), max(t.again-1, 0) / (t.lost + 10)}
 }

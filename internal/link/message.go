@@ -228,6 +228,12 @@ func (m *incoming) add(p piece) (message []byte, complete bool, err error) {
 	return message[:m.size], true, nil
 }
 
+// memory returns about how many bytes the pieces take. A block takes a slice for each shard, even if just one has arrived.
+func (m *incoming) memory() int {
+	const sliceBytes = 24
+	return m.held + len(m.gathered)*(blockShards+maxParity)*sliceBytes
+}
+
 // missing returns the first data shards that unfinished blocks lack, or none
 // if no piece has arrived.
 func (m *incoming) missing() (spans []span) {

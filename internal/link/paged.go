@@ -2,6 +2,7 @@ package link
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -64,7 +65,9 @@ func (call *Call) readPage(r *bufio.Reader, class Class) ([]byte, error) {
 		return nil, errMalformed
 	}
 	size := int(header / 2)
-	call.noteRead(class, 0, size)
+	if err := cmp.Or(call.checkSize(size), call.noteRead(class, 0, size)); err != nil {
+		return nil, err
+	}
 	var page []byte
 	for len(page) < size {
 		// Memory follows what has arrived, not what was announced.
@@ -73,8 +76,9 @@ func (call *Call) readPage(r *bufio.Reader, class Class) ([]byte, error) {
 		}
 		n, err := r.Read(page[len(page):min(size, cap(page))])
 		page = page[:len(page)+n]
-		call.noteRead(class, n, 0)
-		if err == io.EOF && len(page) < size {
+		if tooLong := call.noteRead(class, n, 0); tooLong != nil {
+			return nil, tooLong
+		} else if err == io.EOF && len(page) < size {
 			return nil, io.ErrUnexpectedEOF
 		} else if err != nil && err != io.EOF {
 			return nil, err
@@ -86,7 +90,7 @@ func (call *Call) readPage(r *bufio.Reader, class Class) ([]byte, error) {
 	return page, nil
 }
 
-func (call *Call) noteRead(class Class, received, announced int) {
+func (call *Call) noteRead(class Class, received, announced int) error {
 	c := call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -96,6 +100,7 @@ func (call *Call) noteRead(class Class, received, announced int) {
 	if class != Exempt {
 		c.upMeter.add(now, received+received*shardOverhead/maxShard, c.upRate())
 	}
+	return call.hold(received)
 }
 
 // A pageWriter sends a paged reply, a chunk in each turn that the pacer gives it.

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"cmd/treetop", "cmd/treetop-plot"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/launch", "internal/lab/oracle"},
-	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/workload"},
+	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
 	{"internal/lab/fault"},
 	{"internal/lab/netmodel"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},

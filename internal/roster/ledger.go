@@ -24,6 +24,8 @@ const (
 	// once, and a large fleet's cost the store a steady 1,000 marks a second.
 	minRest     = 100 * time.Millisecond
 	restPerMark = time.Millisecond
+	// A large mark counts as one for each bytesPerRest, or it could fill etcd with its history.
+	bytesPerRest = 256
 	// Every mendEvery the ledger reads and writes everything, in case the store
 	// was replaced by an old or empty one.
 	mendEvery = time.Minute
@@ -107,8 +109,10 @@ func (l *Ledger) Run(ctx context.Context) {
 func (l *Ledger) mend() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.touch(shardKeys[:]...)
 	l.touch(rosterKey, revocationsKey)
+	for branch, mark := range l.all.Marks {
+		l.touch(markKey(branch, mark))
+	}
 }
 
 func (l *Ledger) follow(ctx context.Context) {
@@ -171,14 +175,17 @@ func (l *Ledger) touch(keys ...string) {
 	}
 }
 
-// flush writes the dirty records, which stay dirty if it fails, and returns how many marks they hold.
+// flush writes the dirty records, which stay dirty if it fails, and returns how many marks they count as.
 func (l *Ledger) flush(ctx context.Context) (marks int) {
 	records := l.takeDirty()
 	if len(records) == 0 {
 		return 0
 	}
-	for _, r := range records {
+	for key, r := range records {
 		marks += len(r.Marks)
+		if branch, large := strings.CutPrefix(key, largeMarkKey); large {
+			marks += r.Marks[branch].Progress.Bytes() / bytesPerRest
+		}
 	}
 	keys := slices.Collect(maps.Keys(records))
 	err := l.update(ctx, keys, func(key string, stored *record) error {
@@ -218,7 +225,7 @@ func (l *Ledger) takeDirty() map[string]*record {
 	}
 	clear(l.dirty)
 	for branch, mark := range l.all.Marks {
-		if r := records[shardKey(branch)]; r != nil {
+		if r := records[markKey(branch, mark)]; r != nil {
 			r.Marks[branch] = mark
 		}
 	}
@@ -339,15 +346,22 @@ func (l *Ledger) Marks() map[string]Mark {
 }
 
 // Raise merges mark into the branch's. It reaches the store soon after.
+//
+// Progress that would take the mark past MaxProgressBytes is left out. A branch
+// may not have that many producers, so it lacks some of the mark's, and is behind
+// until it has them or its loss is accepted.
 func (l *Ledger) Raise(branch string, mark Mark) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.all.Marks[branch]
 	mark = old.Merge(mark)
+	if mark.Generation == old.Generation && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
+		mark.Progress = old.Progress
+	}
 	l.all.Marks[branch] = mark
 	// An idle branch's Seen waits for the next mending.
 	if !old.Covers(mark) || old.Generation != mark.Generation || old.Seen == 0 {
-		l.touch(shardKey(branch))
+		l.touch(markKey(branch, mark))
 	}
 }
 

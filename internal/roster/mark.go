@@ -1,6 +1,9 @@
 package roster
 
-import "maps"
+import (
+	"maps"
+	"strings"
+)
 
 // Progress maps each producer to the number of its last batch. Values of this
 // type are shared between goroutines, so they are replaced and never changed.
@@ -8,6 +11,26 @@ import "maps"
 // A branch's seq would not do: new updates can carry a rolled-back branch past
 // its old seq while the lost batches are still lost.
 type Progress map[string]uint64
+
+const (
+	// MaxProducerBytes bounds a producer's name.
+	MaxProducerBytes = 256
+	// MaxProgressBytes bounds what is remembered of one branch: about 3,000 producers.
+	MaxProgressBytes = 128 << 10
+)
+
+// Bytes returns the most that p can take in JSON, however far its batches rise.
+func (p Progress) Bytes() (n int) {
+	for producer := range p {
+		n += len(`"":9223372036854775807,`) + len(producer)
+		for _, r := range producer {
+			if r < ' ' || r > '~' || strings.ContainsRune(`"\<>&`, r) {
+				n += len(`\u0000`) - 1
+			}
+		}
+	}
+	return n
+}
 
 // Covers reports whether p holds every batch that other does.
 func (p Progress) Covers(other Progress) bool {

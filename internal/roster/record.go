@@ -21,11 +21,17 @@ const (
 	rosterKey      = "roster"
 	revocationsKey = "revocations"
 	hintsKey       = "hints"
-	marksKey       = "marks/" // followed by a shard's number
+	marksKey       = "marks/"            // followed by a shard's number
+	largeMarkKey   = marksKey + "large/" // followed by a branch's name
 )
 
-// markShards keeps each record of marks far below etcd's limit of 1.5 MiB.
-const markShards = 64
+// Marks share markShards records, so that a fleet's are saved in few writes. A mark
+// beyond largeMarkBytes has a record to itself. With 16,384 branches a shared record
+// is thus at most half of etcd's limit of 1.5 MiB, whatever the branches claim.
+const (
+	markShards     = 64
+	largeMarkBytes = 2 << 10
+)
 
 // Hints are dropped after hintLife, and the oldest go first past maxHintBytes.
 const (
@@ -40,7 +46,11 @@ var shardKeys = func() (keys [markShards]string) {
 	return keys
 }()
 
-func shardKey(branch string) string {
+// markKey returns the record to which a mark is written. Any older copy in the other merges into it.
+func markKey(branch string, mark Mark) string {
+	if mark.Progress.Bytes() > largeMarkBytes {
+		return largeMarkKey + branch
+	}
 	return shardKeys[crc32.ChecksumIEEE([]byte(branch))%markShards]
 }
 

@@ -76,6 +76,9 @@ type part struct {
 	depth     int
 	leaders   []entry
 	histogram *item.Histogram
+	// The branch owes the keys of these items, which it is known to hold, and of what it lists under keyed.
+	owedKeys []item.ID
+	keyed    []item.Fingerprint
 }
 
 // NewAdaptive returns a question for the top k.
@@ -205,6 +208,11 @@ func (p *Adaptive) receive(b int, tell *wire.Tell) error {
 		if report, err = applyDifference(part.base, tell.Report, p.roll, item.Level(ask.Report.Threshold), p.Bits); err != nil {
 			return err
 		}
+		for _, e := range part.leaders {
+			if !report.allows(e) {
+				return errContradiction
+			}
+		}
 		report.histogram = part.histogram
 	}
 	if err := p.receiveListed(b, tell); err != nil {
@@ -229,13 +237,15 @@ func (p *Adaptive) receiveListed(b int, tell *wire.Tell) error {
 		keys[p.secret.ID(key)] = string(key)
 	}
 	p.learn(keys)
-	if ask.List == nil {
-		return nil
+	if err := p.checkKeys(b, tell.More, entries, keys); err != nil || ask.List == nil {
+		return err
 	}
 	unnamed := entries[:0]
 	for _, e := range entries {
 		if !p.listedAll && !p.opening[e.id.Fingerprint(p.Bits)] {
 			return errMalformed
+		} else if !p.branches[b].report.allows(e) {
+			return errContradiction
 		}
 		if _, named := p.roll.index(e.id); !named {
 			e.key = cmp.Or(e.key, keys[e.id])

@@ -19,6 +19,11 @@ func byID(a, b entry) int { return a.id.Compare(b.id) }
 // errMalformed is the fault of a peer whose message breaks the protocol.
 var errMalformed = errors.New("malformed message")
 
+var (
+	errContradiction = errors.New("it gave values that cannot be of one snapshot")
+	errKeyWithheld   = errors.New("it withheld the key of an item that it holds")
+)
+
 var errNoKey = errors.New("an item's key could not be read")
 
 // appendEntry adds an item to a message, by its key or by its id, and returns about how many bytes that took.

@@ -38,6 +38,24 @@ func (p *Adaptive) learn(keys map[item.ID]string) {
 	}
 }
 
+// checkKeys fails if one page of branch b's reply lacks a key without which the proof might not close.
+func (p *Adaptive) checkKeys(b int, more bool, entries []entry, keys map[item.ID]string) error {
+	part, ask := &p.parts[b], p.branches[b].ask.Keys
+	if ask == nil {
+		return nil
+	}
+	for _, e := range entries {
+		if _, keyed := slices.BinarySearch(part.keyed, e.id.Fingerprint(p.Bits)); keyed && e.value > ask.Above && keys[e.id] == "" {
+			return errKeyWithheld
+		}
+	}
+	part.owedKeys = slices.DeleteFunc(part.owedKeys, func(id item.ID) bool { return keys[id] != "" })
+	if !more && len(part.owedKeys) > 0 {
+		return errKeyWithheld
+	}
+	return nil
+}
+
 // keyOrders decides which branches send which keys in one round. Keys are long,
 // so each is fetched from as few branches as is safe, and from fast links.
 type keyOrders struct {
@@ -47,10 +65,12 @@ type keyOrders struct {
 	// Branch b sends the key of each item under one of fps[b] that is above floors[b].
 	fps    [][]item.Fingerprint
 	floors []uint64
+	// held[b] are the items among those that branch b is known to hold.
+	held map[int][]item.ID
 }
 
 func (p *Adaptive) newKeyOrders() *keyOrders {
-	o := &keyOrders{Adaptive: p, fps: make([][]item.Fingerprint, len(p.branches)), floors: make([]uint64, len(p.branches))}
+	o := &keyOrders{Adaptive: p, held: map[int][]item.ID{}, fps: make([][]item.Fingerprint, len(p.branches)), floors: make([]uint64, len(p.branches))}
 	seconds := make([]float64, len(p.branches))
 	for b := range p.branches {
 		if br := &p.branches[b]; !br.Absent {
@@ -87,7 +107,7 @@ func (o *keyOrders) fromHolders(ids []item.ID, limit int) {
 				if value == 0 || len(o.fps[b]) >= limit {
 					return false
 				}
-				o.keys[id] = ""
+				o.keys[id], o.held[b] = "", append(o.held[b], id)
 				o.order(b, id.Fingerprint(o.Bits), value-1)
 				return true
 			})
@@ -107,7 +127,7 @@ func (o *keyOrders) fromListers() {
 		}
 		b := slices.MinFunc(t.holders, func(a, b uint16) int { return cmp.Compare(rank[a], rank[b]) })
 		if !o.branches[b].Absent {
-			o.keys[t.id] = ""
+			o.keys[t.id], o.held[int(b)] = "", append(o.held[int(b)], t.id)
 			o.order(int(b), t.id.Fingerprint(o.Bits), 0)
 		}
 	}
@@ -207,6 +227,7 @@ func (o *keyOrders) attach(round *Round) {
 		if len(fps) > 0 {
 			round.Asks[b] = cmp.Or(round.Asks[b], &wire.Ask{})
 			round.Asks[b].Keys = &wire.KeysAsk{Under: packFingerprints(fps), Above: o.floors[b]}
+			o.parts[b].owedKeys, o.parts[b].keyed = o.held[b], fps
 		}
 	}
 }

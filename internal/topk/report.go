@@ -92,6 +92,12 @@ func (r *Report) bounds(id item.ID) (lower, upper uint64) {
 	return 0, r.threshold + r.excess(id.Fingerprint(r.bits))
 }
 
+// allows reports whether an entry can be of the same snapshot as the report.
+func (r *Report) allows(e entry) bool {
+	lower, upper := r.bounds(e.id)
+	return lower <= e.value && e.value <= upper
+}
+
 // coverBeyond returns a cover for every item that is not on names. The values
 // of the items that only the report names become ceilings.
 func (r *Report) coverBeyond(names *roll) cover {

@@ -166,6 +166,11 @@ func (p *tput) receive(b int, tell *wire.Tell) (err error) {
 		if err != nil {
 			return err
 		}
+		for _, e := range entries {
+			if _, leader := br.report.roll.index(e.id); leader || !br.report.allows(e) {
+				return errContradiction
+			}
+		}
 		return p.list.page(b, entries, tell.More)
 	}
 	if len(tell.Values) != len(p.wanted[b]) || slices.Max(tell.Values) > item.MaxValue {

@@ -41,7 +41,7 @@ func Disagreement(coordinator, branch *Hello) error {
 	case b.GetSecretCheck() != c.GetSecretCheck():
 		return fmt.Errorf("the branch and the coordinator hold different fleet secrets: issue both identities from one folder")
 	case !slices.Equal(b.GetCounters(), c.GetCounters()):
-		return fmt.Errorf("the branch counts %q and the coordinator %q: give both the same --counters", b.GetCounters(), c.GetCounters())
+		return fmt.Errorf("the branch counts %.40q and the coordinator %.40q: give both the same --counters", b.GetCounters(), c.GetCounters())
 	case b.GetHourSeconds() != c.GetHourSeconds():
 		return fmt.Errorf("the branch's hour is %d s and the coordinator's %d s: give both the same --hour", b.GetHourSeconds(), c.GetHourSeconds())
 	case b.GetRetentionSeconds() != c.GetRetentionSeconds():

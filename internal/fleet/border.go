@@ -1,0 +1,148 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// This file is the border. Every message from a branch is decoded and checked
+// here before anything is learned from it, so the rest of the coordinator may
+// rely on what these checks say. A branch that fails one is missing from that
+// answer, and the message changes nothing else.
+//
+// Only the body of a read or a lookup passes unread, because only the asker
+// knows what it must hold. The asker reports a bad one through Call.Reject.
+
+const (
+	// maxSessionReply bounds the reply to a hello or a poll, which is little more than a standing.
+	maxSessionReply = 2 * roster.MaxProgressBytes
+	// violationShown is how long a branch has a warning after it broke the protocol.
+	violationShown = 10 * time.Minute
+)
+
+// JSON can hold the years 1 to 9999. A clock that is merely wrong is no violation.
+var (
+	earliestMillis = time.Date(1, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	latestMillis   = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli() - 1
+)
+
+// violation describes a failed check. An honest branch of any version passes them all.
+func violation(code client.Violation, format string, args ...any) *Absence {
+	return &Absence{Reason: client.Unreachable, Violation: code, Detail: printable("it broke the protocol: " + fmt.Sprintf(format, args...))}
+}
+
+// decode reads the first message of a reply, or a later page if before is nil.
+func (s *session) decode(body []byte, before *basis) (*wire.Reply, *Absence) {
+	reply := &wire.Reply{}
+	var bad *Absence
+	switch err := wire.Decode(body, reply); {
+	case errors.Is(err, wire.ErrTooMany):
+		bad = violation(client.ViolationSize, "its reply has %v", err)
+	case err != nil:
+		bad = violation(client.ViolationEncoding, "its reply cannot be decoded")
+	case before == nil:
+		reply.Snapshot, reply.Standing = nil, nil
+	default:
+		bad = check(reply, *before)
+	}
+	if bad != nil {
+		return nil, s.branch.blame(bad)
+	}
+	return reply, nil
+}
+
+// check holds the first message of a reply against what was known when it was asked for.
+func check(reply *wire.Reply, before basis) *Absence {
+	if reply.Snapshot == nil {
+		if reply.Refusal == nil {
+			return violation(client.ViolationSnapshot, "its reply names no snapshot")
+		}
+		return nil
+	}
+	if bad := checkSnapshot(reply.Snapshot, reply.Standing.GetAhead(), before.seq); bad != nil {
+		return bad
+	}
+	return checkStanding(reply.Standing, before)
+}
+
+func checkSnapshot(s *wire.Snapshot, ahead, knownSeq uint64) *Absence {
+	switch {
+	case s.Seq > math.MaxInt64 || ahead > math.MaxInt64-s.Seq || s.SinceSeq > s.Seq:
+		return violation(client.ViolationSnapshot, "no snapshot runs from seq %d to %d, with %d batches after it", s.SinceSeq, s.Seq, ahead)
+	case s.Seq+ahead < knownSeq:
+		return violation(client.ViolationSnapshot, "its seq fell from %d to %d", knownSeq, s.Seq+ahead)
+	case s.TakenAtMillis < earliestMillis || s.TakenAtMillis > latestMillis:
+		return violation(client.ViolationSnapshot, "its snapshot was taken in no year from 1 to 9999, but at %d ms", s.TakenAtMillis)
+	}
+	return nil
+}
+
+func checkStanding(s *wire.Standing, before basis) *Absence {
+	// Accepting a loss adds one to the generation, so there must always be room for one more.
+	// A coordinator with an empty disk must also believe any generation that another has believed.
+	// The time is a limit that has both properties, and no real generation comes near it.
+	if generation := s.GetGeneration(); generation > max(before.mark.Generation+1, uint64(max(before.at.UnixMilli(), 0))) {
+		return violation(client.ViolationStanding, "it claims that %d losses were accepted", generation)
+	}
+	for producer, batch := range s.GetProgress() {
+		if len(producer) > roster.MaxProducerBytes || item.CheckKey([]byte(producer)) != nil || batch == 0 || batch > math.MaxInt64 {
+			return violation(client.ViolationStanding, "there can be no batch %d of a producer %.40q", batch, producer)
+		}
+	}
+	if all := before.progress.Join(s.GetProgress()); all.Bytes() > roster.MaxProgressBytes {
+		return violation(client.ViolationStanding, "its %d producers take over %d KiB to remember", len(all), roster.MaxProgressBytes>>10)
+	}
+	return nil
+}
+
+// checkHello adds to check, for the first reply on a connection.
+func checkHello(reply *wire.Reply) *Absence {
+	switch hello := reply.GetHello(); {
+	case hello == nil || reply.Snapshot.Epoch == 0:
+		return violation(client.ViolationHello, "its first reply lacks a hello or an epoch")
+	case len(hello.Counters) > item.MaxCounters:
+		return violation(client.ViolationHello, "it has %d counters", len(hello.Counters))
+	}
+	return nil
+}
+
+// linkViolation returns the violation that made a call fail, or nil if it failed for another reason.
+func (s *session) linkViolation(err error) *Absence {
+	if errors.Is(err, link.ErrTooLong) {
+		return s.branch.blame(violation(client.ViolationSize, "%v", err))
+	}
+	return nil
+}
+
+// Reject records that the body of a reply cannot be an answer to the request,
+// and returns the branch's absence from the question.
+func (c *Call) Reject(why error) *Absence {
+	return c.member.branch.blame(violation(client.ViolationBody, "%v", why))
+}
+
+// blame remembers a violation for the branch's warning, and returns it. Only the first of a series is logged.
+func (b *branch) blame(bad *Absence) *Absence {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.recentViolation() == nil {
+		b.fleet.log.Error("a branch broke the protocol", "branch", b.name, "violation", bad.Violation, "detail", bad.Detail)
+	}
+	b.violation, b.violated = bad, time.Now()
+	return bad
+}
+
+// recentViolation returns the branch's last violation, unless that is long past. The caller holds mu.
+func (b *branch) recentViolation() *Absence {
+	if time.Since(b.violated) > violationShown {
+		return nil
+	}
+	return b.violation
+}

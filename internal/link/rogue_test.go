@@ -1,0 +1,163 @@
+package link
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/apernet/quic-go"
+
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// These tests have a branch that takes more than its share.
+
+// One branch on a 2 Mb/s link asks for a request again and again, and
+// acknowledges one packet in eight. Every other link loses nothing.
+func TestOneLinkCannotSetTheFleetsLoss(t *testing.T) {
+	const healthy = 300
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		newLine := func(s shape) *line { return &line{shape: s, random: rand.New(rand.NewPCG(1, 1))} }
+		identity := func(name string) *pki.Identity {
+			return must(pki.Load(must(bed.authority.Issue(name, pki.DefaultLifetime))))
+		}
+		good, seen := shape{kbps: 2000, delay: 100 * time.Millisecond}, 0
+		bad := good
+		bad.drop = func(int) bool { seen++; return seen > 40 && seen%8 != 0 }
+		down := []*line{healthy: newLine(bad)}
+		for i := range healthy {
+			down[i] = newLine(good)
+		}
+		socket := bed.open(1, nil)
+		socket.line = func(port int) *line { return down[port-branchPort] }
+		l := must(listen(socket, ListenConfig{
+			Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: func(string, *x509.Certificate) (int, error) { return good.kbps, nil },
+		}))
+		defer l.Close()
+		var conns []*Conn
+		for i := range healthy {
+			config := DialConfig{Identity: identity(fmt.Sprint("b", i)), Coordinators: []string{"127.0.0.1:1"}, NewHandler: func() Handler { return serveFunc(supply) }}
+			socket := bed.open(branchPort+i, newLine(good))
+			running.Go(func() { _ = dial(t.Context(), socket, config) })
+			time.Sleep(time.Millisecond)
+		}
+		for range healthy {
+			conns = append(conns, bed.accept(l))
+		}
+		// cost is what one question takes on a healthy link, towards the branch.
+		cost := func() int64 {
+			before := down[0].flow().Bytes
+			for _, c := range conns {
+				c.Call(t.Context(), Request{Body: order(3000, 1, 500)})
+			}
+			time.Sleep(time.Second)
+			return down[0].flow().Bytes - before
+		}
+		time.Sleep(20 * time.Second)
+		oddsBefore, costBefore := l.loss.odds(), cost()
+
+		config := must(identity("rogue").ClientTLS())
+		config.NextProtos = protocols
+		transport := &quic.Transport{Conn: bed.open(branchPort+healthy, newLine(good))}
+		defer transport.Close()
+		rogue := must(transport.Dial(t.Context(), &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, config, quicConfig(-1)))
+		conn := bed.accept(l)
+		for call := range uint64(2) { // two polls, each given up after 30 s
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			conn.Call(ctx, Request{Body: make([]byte, 4)})
+			for ctx.Err() == nil {
+				_ = rogue.SendDatagram(need{call: call}.encode())
+				if stream, err := rogue.OpenUniStream(); err == nil {
+					_, _ = stream.Write([]byte{99})
+					stream.CancelWrite(0)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			cancel()
+		}
+		oddsAfter, costAfter := l.loss.odds(), cost()
+		t.Logf("the fleet's odds went from %.4f to %.4f, and a request of 3,000 bytes on a healthy link from %d to %d bytes", oddsBefore, oddsAfter, costBefore, costAfter)
+		if oddsAfter.loss > 0.01 || oddsAfter.again > 0.5 || costAfter > costBefore*5/4 {
+			t.Error("one link has set the odds of all")
+		}
+	})
+}
+
+func TestTheFleetsLossFollowsTheLinks(t *testing.T) {
+	for _, links := range []int{12, 2400, 16384} {
+		var fleet fleetLoss
+		parts, random := make([]tally, links), rand.New(rand.NewPCG(1, 1))
+		for range links {
+			fleet.join()
+		}
+		for _, loss := range []float64{0.001, 0.05, 0.005} {
+			// Each link pools its news ten packets at a time.
+			for range max(3*fleetHorizon/links/10, 3) {
+				for i := range parts {
+					news := tally{packets: 10}
+					for range 10 {
+						if random.Float64() < loss {
+							news.lost++
+						}
+					}
+					parts[i] = fleet.pool(parts[i], news)
+				}
+			}
+			if got := fleet.odds().loss; got < loss*0.7 || got > loss*1.3+0.002 {
+				t.Errorf("%d links lose %v, and the estimate is %v", links, loss, got)
+			}
+		}
+		for _, part := range parts {
+			fleet.leave(part)
+		}
+		if fleet.sum.packets > 0.01 {
+			t.Errorf("links that have ended still count for %+v", fleet.sum)
+		}
+	}
+}
+
+func TestAReplyBeyondItsLimitFailsOnlyItsCall(t *testing.T) {
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		for _, paged := range []bool{false, true} {
+			fetch(t, c, Request{Body: order(0, 1, 5000), Paged: paged, MaxReply: 5000})
+			if _, err := c.Call(t.Context(), Request{Body: order(0, 1, 5001), Paged: paged, MaxReply: 5000}).Next(t.Context()); !errors.Is(err, ErrTooLong) {
+				t.Errorf("paged %t: got %v", paged, err)
+			}
+		}
+		fetch(t, c, Request{Body: order(0, 5, 5000), Paged: true, MaxReply: 5000})
+		if c.mu.Lock(); c.unread != 0 {
+			t.Errorf("%d bytes are still counted as unread", c.unread)
+		}
+		c.mu.Unlock()
+	})
+}
+
+// One small piece for each block of a long reply takes far more memory than it has bytes.
+func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
+	c := &Conn{calls: map[uint64]*Call{}, reported: report{128, 1}}
+	unconnected(&c.endpoint, c)
+	shard, failed := make([]byte, minShard), 0
+	for range 20 {
+		call := c.Call(t.Context(), Request{})
+		c.mu.Lock()
+		for block := range maxShards / blockShards {
+			must(0, c.receive(time.Now(), piece{call: call.id, size: MaxMessage, block: block, data: shard}))
+		}
+		if errors.Is(call.err, ErrTooLong) {
+			failed++
+		}
+		c.mu.Unlock()
+	}
+	if failed < 5 || failed > 12 {
+		t.Errorf("%d of 20 calls of about 4 MB failed, within a limit of %d MB", failed, maxUnread>>20)
+	}
+}
