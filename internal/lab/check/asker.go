@@ -167,7 +167,7 @@ func (r *run) timeRounds(ctx context.Context) {
 	for _, s := range r.sites {
 		s.Link.Set(trialLink)
 	}
-	if !r.awaitExact(ctx, 0, func() client.Question { return client.Question{Wait: patience / 2} }) {
+	if !r.awaitExact(ctx, 0, func() client.Question { return client.Question{Where: r.honest(), Wait: patience / 2} }) {
 		return
 	}
 	var trials sync.WaitGroup
@@ -179,7 +179,7 @@ func (r *run) timeRounds(ctx context.Context) {
 		{Prefix: "/rising/", Cold: true, Alpha: 0.95},
 		{Prefix: "/odd/é", Plan: "tput"},
 	} {
-		q.By, q.K, q.Wait = counters[(i+1)%2], 5, patience/2
+		q.By, q.K, q.Where, q.Wait = counters[(i+1)%2], 5, r.honest(), patience/2
 		trials.Go(func() {
 			trial := &Trial{RoundTrip: trialLink.RTT}
 			for range trialAskings {

@@ -51,7 +51,9 @@ type Config struct {
 	Kinds []Kind
 	// Forgetful gives the fleet a retention, so that branches forget keys.
 	Forgetful bool
-	Logger    *slog.Logger
+	// Rogue makes the last branch one that has been taken over, for the whole run.
+	Rogue  bool
+	Logger *slog.Logger
 }
 
 // DefaultFleet has links that are short and wide, so that many questions fit
@@ -80,6 +82,8 @@ type run struct {
 	// clients has one for each coordinator, and one for anyCoordinator.
 	clients map[int]*client.Client
 	sites   []*site
+	// rogue is one of the sites, or nil.
+	rogue *site
 	// abort ends the run when the lab itself fails, which says nothing of the promises.
 	abort context.CancelCauseFunc
 
@@ -132,6 +136,12 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	r.eachSite(func(s *site) { s.open(ctx) })
 	admin, stopAdmin := context.WithCancel(ctx)
 	var background sync.WaitGroup
+	if r.Rogue {
+		r.rogue = r.sites[len(r.sites)-1]
+		r.record.Rogue = r.rogue.Name
+		r.rogue.busy.Lock() // no other fault is done to it
+		background.Go(func() { r.rogue.takeOver(ctx, admin.Done()) })
+	}
 	background.Go(func() { r.administer(admin) })
 	r.storm(ctx)
 	r.Logger.Info("the faults are over; waiting for exact answers")
@@ -187,8 +197,8 @@ func (r *run) storm(ctx context.Context) {
 func (r *run) recover(ctx context.Context) bool {
 	for c := range r.fleet.Coordinators {
 		for _, question := range []func() client.Question{
-			func() client.Question { return client.Question{} },
-			func() client.Question { return client.Question{Plan: "tput", Wait: patience / 2} },
+			func() client.Question { return client.Question{Where: r.honest()} },
+			func() client.Question { return client.Question{Where: r.honest(), Plan: "tput", Wait: patience / 2} },
 			func() client.Question { return client.Question{Where: r.steady(), Since: hoursAgo(1)} },
 		} {
 			if !r.awaitExact(ctx, c, question) {
@@ -199,10 +209,20 @@ func (r *run) recover(ctx context.Context) bool {
 	return true
 }
 
-// steady selects the branches whose clocks are never wrong.
+// steady selects the honest branches whose clocks are never wrong.
 func (r *run) steady() (where []string) {
 	for _, s := range r.sites {
-		if !takesWrongClock(s.Index) {
+		if !takesWrongClock(s.Index) && s != r.rogue {
+			where = append(where, "name="+s.Name)
+		}
+	}
+	return where
+}
+
+// honest selects every branch but the rogue.
+func (r *run) honest() (where []string) {
+	for _, s := range r.sites {
+		if r.rogue != nil && s != r.rogue {
 			where = append(where, "name="+s.Name)
 		}
 	}

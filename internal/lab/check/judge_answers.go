@@ -16,7 +16,7 @@ func (j *judge) exchange(i int) []*reading {
 	x := j.Exchanges[i]
 	// A client that fails over always has a sound coordinator to turn to.
 	if x.Coordinator == anyCoordinator || !j.troubled(node{coordinatorPart, x.Coordinator}, x.Sent, x.Received) {
-		j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x), "%s", x.Failure)
+		j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.refusedByRogue(x), "%s", x.Failure)
 	}
 	if x.Failure != "" {
 		return nil
@@ -24,6 +24,9 @@ func (j *judge) exchange(i int) []*reading {
 	missing := j.attendance(i)
 	j.windowUsed(i)
 	_, snapshots, _ := x.scope()
+	_, tainted := snapshots[j.Rogue]
+	snapshots = maps.Clone(snapshots)
+	delete(snapshots, j.Rogue)
 	var readings []*reading
 	for name, snapshot := range snapshots {
 		if r := j.read(i, name, snapshot); r != nil {
@@ -35,9 +38,9 @@ func (j *judge) exchange(i int) []*reading {
 		unbounded := false
 		for name := range missing {
 			_, bounded := snapshots[name]
-			unbounded = unbounded || !bounded
+			unbounded = unbounded || !bounded && !(tainted && name == j.Rogue)
 		}
-		j.figures(i, readings, unbounded)
+		j.figures(i, readings, unbounded, tainted)
 	}
 	return readings
 }
@@ -71,7 +74,8 @@ func (j *judge) attendance(i int) map[string]bool {
 	missing, mentioned := map[string]bool{}, map[string]bool{}
 	for _, m := range list {
 		j.ofExchange(i, MissingListed, !missing[m.Branch] && slices.Contains(reasons, m.Reason), "%s is listed twice, or for the unknown reason %q", m.Branch, m.Reason)
-		if m.Reason == client.Restarted && x.Received.Sub(x.oldest()) < quick {
+		j.ofExchange(i, MissingListed, m.Violation == "" || m.Branch == j.Rogue, "%s is honest, but is blamed: %s", m.Branch, m.Detail)
+		if m.Reason == client.Restarted && m.Branch != j.Rogue && x.Received.Sub(x.oldest()) < quick {
 			cause := j.troubled(node{branchPart, slices.Index(j.Branches, m.Branch)}, x.oldest().Add(-time.Minute), x.Received)
 			j.ofExchange(i, MissingListed, cause, "%s is said to have restarted, but nothing had been done to it: %s", m.Branch, m.Detail)
 		}
@@ -162,7 +166,8 @@ const maxWorlds = 1024
 
 // figures recounts an answer from the batches themselves. It must be true in
 // at least one world: one choice, for each branch, of what its seq stands for.
-func (j *judge) figures(i int, readings []*reading, unbounded bool) {
+// Tainted means that the figures also hold something that the rogue has said.
+func (j *judge) figures(i int, readings []*reading, unbounded, tainted bool) {
 	choices, worlds := make([][]span, len(readings)), 1
 	for b, r := range readings {
 		for _, end := range r.ends {
@@ -183,9 +188,12 @@ func (j *judge) figures(i int, readings []*reading, unbounded bool) {
 		for b, options := range choices {
 			spans[b], world = options[world%len(options)], world/len(options)
 		}
-		if x := j.Exchanges[i]; x.Item != nil {
+		switch x := j.Exchanges[i]; {
+		case x.Item != nil:
 			findings = j.itemFigures(x, spans)
-		} else {
+		case tainted:
+			findings = j.taintedFigures(x, spans, unbounded)
+		default:
 			findings = j.topFigures(x, spans, unbounded)
 		}
 		if !slices.ContainsFunc(findings, func(f finding) bool { return f.broken != "" }) {
@@ -305,7 +313,7 @@ func (j *judge) itemFigures(x *Exchange, spans []span) []finding {
 		for _, holder := range x.Item.Holders {
 			held[holder.Branch] = holder.Values[counter]
 		}
-		var sum client.Count
+		sum := held[j.Rogue]
 		for _, s := range spans {
 			totals := make([]uint64, len(j.traffic.keys))
 			j.count(totals, s, c)

@@ -176,6 +176,26 @@ func TestJudge(t *testing.T) {
 			since(s.Exchanges[1], at(-100))
 			s.Exchanges[1].Answer, s.Exchanges[1].Failure = nil, "no (HTTP 400)"
 		}},
+		{"an honest branch is blamed", MissingListed, func(s story) { s.Exchanges[3].Answer.Missing[0].Violation = client.ViolationBody }},
+		{"a rogue adds to an item, and makes one up", "", func(s story) {
+			s.Rogue = "b1"
+			a := s.Exchanges[0].Answer
+			a.Snapshots["b1"], a.UnlistedUpper = client.Snapshot{Epoch: "never", Seq: 1 << 60}, a.Items[0].Upper
+			a.Items[0].Key = "/made up"
+		}},
+		{"a rogue takes from an honest branch's count", Bounds, func(s story) {
+			s.Rogue = "b1"
+			for i := range s.Exchanges[0].Answer.Items {
+				it := &s.Exchanges[0].Answer.Items[i]
+				it.Lower, it.Upper, it.Total = 0, new(client.Count), new(client.Count)
+			}
+		}},
+		{"a rogue hides an honest branch's items", Bounds, func(s story) {
+			s.Rogue, s.Exchanges[0].Answer.Items = "b1", nil
+		}},
+		{"a rogue fails a question", Available, func(s story) {
+			s.Rogue, s.Exchanges[1].Answer, s.Exchanges[1].Failure = "b1", nil, "no (HTTP 400)"
+		}},
 		{"never exact again", Recovers, func(s story) { s.Stuck = []string{"b1 is still behind"} }},
 	} {
 		s := newStory()

@@ -20,6 +20,8 @@ type Record struct {
 	Forgetful    bool
 	Branches     []string
 	Coordinators int
+	// Rogue names the branch whose replies were changed at random, if there was one.
+	Rogue string `json:",omitempty"`
 
 	// Lives are in order of starting, so a parent comes before its children.
 	Lives     []*Life

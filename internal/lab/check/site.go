@@ -55,10 +55,10 @@ func (s *site) open(ctx context.Context) {
 }
 
 // start starts the branch on the disk that life describes, which is in place.
-func (s *site) start(ctx context.Context, life Life) {
+func (s *site) start(ctx context.Context, life Life, args ...string) {
 	s.lostDisk = s.lostDisk || life.Origin != fromOwnDisk
 	life.Started = now()
-	s.must(s.Start(skewArgs(life.Skew)...))
+	s.must(s.Start(append(skewArgs(life.Skew), args...)...))
 	s.adopt(ctx, &life)
 }
 

@@ -50,6 +50,9 @@ func newVerdict(record *Record) *Verdict {
 		}
 		for _, m := range missing {
 			kind := string(m.Reason)
+			if m.Violation != "" {
+				kind = fmt.Sprintf("violation (%s)", m.Violation)
+			}
 			if _, bounded := snapshots[m.Branch]; bounded {
 				kind += " but bounded"
 			}

@@ -51,7 +51,18 @@ type route struct {
 	// branch is the real branch's newest connection, or nil.
 	branch    atomic.Pointer[link.Conn]
 	reconnect chan struct{}
+	sessions  atomic.Uint64
 }
+
+// A session serves one connection to a coordinator.
+type session struct {
+	*route
+	// firstPin is added to the numbers of pins. The real branch's connection outlasts
+	// this one, and a coordinator that has restarted uses the same numbers again.
+	firstPin uint64
+}
+
+func (r *route) newSession() link.Handler { return session{r, r.sessions.Add(1) << 32} }
 
 // Start opens the relay's addresses. It connects to each coordinator once the real branch has connected to it.
 func Start(config Config) (*Relay, error) {
@@ -136,22 +147,29 @@ func (r *route) dial(ctx context.Context, identity *pki.Identity, addr string) {
 		var dialling sync.WaitGroup
 		dialling.Go(func() {
 			// It fails only for a bad address, and the branch then never comes up.
-			_ = link.Dial(connected, link.DialConfig{Identity: identity, Coordinators: []string{addr}, NewHandler: func() link.Handler { return r }})
+			_ = link.Dial(connected, link.DialConfig{Identity: identity, Coordinators: []string{addr}, NewHandler: r.newSession})
 		})
 		hangUp = func() { cancel(); dialling.Wait() }
 	}
 }
 
 // Close implements link.Handler.
-func (*route) Close() {}
+func (session) Close() {}
 
 // Serve implements link.Handler.
-func (r *route) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
-	request, branch := &wire.Request{}, r.branch.Load()
+func (s session) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
+	request, branch := &wire.Request{}, s.branch.Load()
 	if err := proto.Unmarshal(body, request); err != nil {
 		return err
 	} else if branch == nil {
 		return errors.New("the real branch has not connected")
+	}
+	if read := request.GetRead(); read != nil {
+		read.Pin, read.OldestPin = read.Pin+s.firstPin, read.OldestPin+s.firstPin
+		for i := range read.LingeringPins {
+			read.LingeringPins[i] += s.firstPin
+		}
+		body, _ = proto.Marshal(request) // it has just been decoded
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -168,7 +186,7 @@ func (r *route) Serve(ctx context.Context, body []byte, send func([]byte) error)
 		if err != nil {
 			return err
 		}
-		r.tamper(ctx, request, reply)
+		s.tamper(ctx, request, reply)
 		// Text that is not UTF-8 is an error, but is encoded all the same.
 		page, _ = proto.Marshal(reply)
 		if err := send(page); err != nil {
