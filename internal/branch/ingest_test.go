@@ -199,3 +199,20 @@ func BenchmarkIngest(b *testing.B) {
 		}
 	}
 }
+
+func TestNewProducersAreRefusedBeforeCoordinatorsWouldRefuseTheBranch(t *testing.T) {
+	n := start(t)
+	name := func(i int) string { return fmt.Sprint(strings.Repeat("é", 120), i) }
+	send := func(i, batch int) string {
+		return post(t, n, fmt.Sprintf("?producer=%s&batch=%d", name(i), batch), oneUpdate)
+	}
+	known := 0
+	for known < 200 && strings.HasPrefix(send(known, 1), "200") {
+		known++
+	}
+	want(t, send(known, 1), "507", "reuse their names")
+	want(t, send(0, 2), "200", "")
+	want(t, post(t, n, "", oneUpdate), "200", "")
+	check(t, n.store.Owe(map[string]uint64{name(known): 1}))
+	want(t, send(known, 1), "200", "")
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -180,5 +181,43 @@ func TestRequestsThatMakeNoSenseAreRefused(t *testing.T) {
 		if reply := ask(t, s, request); reply.Refusal == nil {
 			t.Errorf("%v got %v", request, reply)
 		}
+	}
+}
+
+func debtOf(generation, batch uint64) *wire.Debt {
+	return &wire.Debt{Generation: generation, Progress: map[string]uint64{"p": batch}}
+}
+
+func TestAnAcceptedLossSpoilsTheWindowsThatItOverlaps(t *testing.T) {
+	n := start(t)
+	s := n.newSession()
+	defer s.Close()
+	post(t, n, "?producer=p&batch=1", oneUpdate)
+	// The branch hears of the debt for the first time as it is written off.
+	if got := ask(t, s, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debtOf(4, 5)}}).Standing; got.Behind || got.Generation != 5 {
+		t.Errorf("after the acceptance: %v", got)
+	}
+	window := &wire.Selection{Since: time.Now().Add(-time.Minute).Truncate(time.Hour).Unix()}
+	if reply := ask(t, s, reading(&wire.Read{Pin: 1, Take: true, Selection: window})); reply.Refusal.GetCode() != wire.Refusal_BEHIND {
+		t.Errorf("a window with the loss in it got %v", reply)
+	}
+}
+
+func TestWhatCannotBeSavedIsNotConfirmed(t *testing.T) {
+	n := start(t)
+	check(t, n.standing.owe(debtOf(0, 5)))
+	check(t, os.Mkdir(n.standing.path+".new", 0o700))
+	err := n.standing.acceptLoss(debtOf(0, 5))
+	snap := n.standing.pin()
+	defer snap.Close()
+	if err == nil || !snap.Behind() || snap.generation != 0 {
+		t.Errorf("without a new generation, accepting gave %v; behind: %t, in generation %d", err, snap.Behind(), snap.generation)
+	}
+
+	closed, err := store.Open(store.Options{Dir: t.TempDir(), Branch: "b1", Counters: item.DefaultCounters()})
+	check(t, err)
+	check(t, closed.Close())
+	if err := (&standing{store: closed, log: n.log}).owe(debtOf(0, 5)); err == nil {
+		t.Error("a debt that the store did not take was confirmed")
 	}
 }

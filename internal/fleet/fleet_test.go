@@ -77,19 +77,28 @@ type puppet struct {
 	mu   sync.Mutex
 	seq  uint64
 	owed map[string]uint64
+	// asked holds every request. edit, if set, changes the replies to all but reads.
+	asked []*wire.Request
+	edit  func(*wire.Request, *wire.Reply)
 }
 
 // connect runs a puppet and waits until it has said hello.
 func (r *rig) connect(name string, seq uint64, hello *wire.Hello) *puppet {
-	ctx, stop := context.WithCancel(r.t.Context())
-	p := &puppet{hello: hello, stop: stop, seq: seq, reads: make(chan chan *wire.Reply)}
+	p := r.dial(name, &puppet{hello: hello, seq: seq})
+	eventually(r.t, name+" has connected", func() bool { return r.branch(name).answeredSince(time.Time{}) })
+	return p
+}
+
+func (r *rig) dial(name string, p *puppet) *puppet {
+	var ctx context.Context
+	ctx, p.stop = context.WithCancel(r.t.Context())
+	p.reads = make(chan chan *wire.Reply)
 	identity := must(pki.Load(must(r.authority.Issue(name, pki.DefaultLifetime))))
 	var dialling sync.WaitGroup
 	dialling.Go(func() {
 		must(0, link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: []string{r.Addr()}, NewHandler: func() link.Handler { return p }}))
 	})
 	r.t.Cleanup(dialling.Wait)
-	eventually(r.t, name+" has connected", func() bool { return r.branch(name).answeredSince(time.Time{}) })
 	return p
 }
 
@@ -98,6 +107,9 @@ func (p *puppet) Close() {}
 func (p *puppet) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
 	request := &wire.Request{}
 	must(0, proto.Unmarshal(body, request))
+	p.mu.Lock()
+	p.asked = append(p.asked, request)
+	p.mu.Unlock()
 	if request.GetRead() != nil {
 		pages := make(chan *wire.Reply)
 		p.reads <- pages
@@ -118,10 +130,13 @@ func (p *puppet) Serve(ctx context.Context, body []byte, send func([]byte) error
 	if debt := request.GetOwe(); debt != nil {
 		p.owed = debt.Progress
 	}
-	p.mu.Unlock()
 	if request.GetHello() != nil {
 		reply.Snapshot.Epoch, reply.Body = 7, &wire.Reply_Hello{Hello: p.hello}
 	}
+	if p.edit != nil {
+		p.edit(request, reply)
+	}
+	p.mu.Unlock()
 	return send(must(proto.Marshal(reply)))
 }
 
@@ -140,7 +155,11 @@ func at(seq uint64) *wire.Reply {
 
 // read starts a first round, and returns the function that has the puppet answer it.
 func (p *puppet) read(t testing.TB, m *Member) (*Call, func(pages ...*wire.Reply) (*wire.Reply, error)) {
-	call := m.Call(t.Context(), &wire.Request{Body: &wire.Request_Read{Read: &wire.Read{Take: true}}}, link.Urgent, true)
+	return p.round(t, m, true)
+}
+
+func (p *puppet) round(t testing.TB, m *Member, first bool) (*Call, func(pages ...*wire.Reply) (*wire.Reply, error)) {
+	call := m.Call(t.Context(), &wire.Request{Body: &wire.Request_Read{Read: &wire.Read{Take: first}}}, link.Urgent, true)
 	replies := <-p.reads
 	return call, func(pages ...*wire.Reply) (*wire.Reply, error) {
 		go func() {

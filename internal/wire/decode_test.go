@@ -1,0 +1,35 @@
+package wire
+
+import (
+	"errors"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+)
+
+func TestDecodeLimitsElementsAtAnyDepth(t *testing.T) {
+	found := func(n int) *Reply { return &Reply{Body: &Reply_Found{Found: &Found{Values: make([]uint64, n)}}} }
+	hello := func(n int) *Reply { return &Reply{Body: &Reply_Hello{Hello: &Hello{Counters: make([]string, n)}}} }
+	for i, c := range []struct {
+		reply *Reply
+		want  error
+	}{{found(MaxNumbers), nil}, {found(MaxNumbers + 1), ErrTooMany}, {hello(MaxFields - 1), nil}, {hello(MaxFields), ErrTooMany}} {
+		data, _ := proto.Marshal(c.reply)
+		got := &Reply{}
+		if err := Decode(data, got); !errors.Is(err, c.want) || err == nil && proto.Size(got) != len(data) || err != nil && got.Body != nil {
+			t.Errorf("case %d: got %v, and %d of %d bytes", i, err, proto.Size(got), len(data))
+		}
+	}
+}
+
+// Within the limits, Decode accepts just what protobuf does.
+func FuzzDecode(f *testing.F) {
+	seed, _ := proto.Marshal(&Reply{Snapshot: &Snapshot{Seq: 1}, Standing: &Standing{Progress: map[string]uint64{"p": 1}}})
+	f.Add(seed)
+	f.Add(seed[:len(seed)-1])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if err := Decode(data, &Reply{}); !errors.Is(err, ErrTooMany) && (err == nil) != (proto.Unmarshal(data, &Reply{}) == nil) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
