@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,18 +35,21 @@ type shop struct {
 
 // feed sends a batch with some skew, some ties, and keys that only this branch has.
 func (s *shop) feed(rng *rand.Rand, updates int) {
-	body := "key\trequests\tbytes_saved\n"
+	body := []byte("key\trequests\tbytes_saved\n")
 	for range updates {
-		n := min(rng.IntN(400), rng.IntN(400))
-		key, value := fmt.Sprintf("/%d/%d", n%7, n), 1+rng.IntN(1+4000/(1+n))
+		n := min(rng.IntN(2000), rng.IntN(2000))
+		key, value := fmt.Sprintf("/%d/%d", n%7, n), 1+rng.IntN(20+400/(1+n))
 		if rng.IntN(4) == 0 {
 			key += s.name
 		}
-		body += fmt.Sprintf("%s\t1\t%d\n", key, value)
+		body = fmt.Appendf(body, "%s\t1\t%d\n", key, value)
 		s.counts[key] += client.Count(value)
 	}
+	// A new leader's key can be had only from this branch.
 	s.batches++
-	s.wantReply("POST", fmt.Sprintf("/v1/updates?producer=p&batch=%d", s.batches), body, 200, `"duplicate":false`)
+	leader, value := fmt.Sprintf("/1/%s/%d", s.name, s.batches), 1000+20*s.batches
+	body, s.counts[leader] = fmt.Appendf(body, "%s\t1\t%d\n", leader, value), client.Count(value)
+	s.wantReply("POST", fmt.Sprintf("/v1/updates?producer=p&batch=%d", s.batches), string(body), 200, `"duplicate":false`)
 }
 
 // Rogue branches change any field of any reply. The honest ones beside them must be
@@ -54,7 +58,7 @@ func (s *shop) feed(rng *rand.Rand, updates int) {
 func TestSeededRoguesSpoilOnlyTheirOwnCounts(t *testing.T) {
 	honestNames, rogueNames := []string{"h1", "h2", "h3"}, []string{"x1", "x2", "x3"}
 	r := newSerialRig(t, 1, slices.Concat(honestNames, rogueNames)...)
-	rng, mutator := rand.New(rand.NewPCG(*rogueSeed, 1)), rogue.NewMutator(*rogueSeed, 0.3)
+	rng, mutator := rand.New(rand.NewPCG(*rogueSeed, 1)), rogue.NewMutator(*rogueSeed, 0.15)
 	c := r.coordinator(0)
 	var honest, all []*shop
 	var relays []*rogue.Relay
@@ -68,12 +72,13 @@ func TestSeededRoguesSpoilOnlyTheirOwnCounts(t *testing.T) {
 	}
 	all = append(all, honest...)
 	for _, s := range all {
-		s.feed(rng, 1000)
+		s.feed(rng, 4000)
 	}
 	c.awaitReady()
 
 	before, most, outcomes := liveMegabytes(), 0, map[string]int{}
-	revived := map[string]time.Time{}
+	// A rogue whose seq has leapt is stuck: every later one is lower.
+	revived, stuck := map[string]time.Time{}, map[string]bool{}
 	for i := 0; i < *rogueQuestions && !t.Failed(); i++ {
 		all[rng.IntN(len(all))].feed(rng, 30)
 		// A rogue that is out can tell no more lies, so it is let back in.
@@ -82,22 +87,22 @@ func TestSeededRoguesSpoilOnlyTheirOwnCounts(t *testing.T) {
 			switch {
 			case b.State == client.StateBehind:
 				c.do("POST", "/v1/branches/"+b.Name+"/accept-loss", "")
-			case time.Since(revived[b.Name]) > 600*time.Millisecond && (b.State == client.StateDown || rng.IntN(10) == 0):
-				revived[b.Name] = time.Now()
+			case time.Since(revived[b.Name]) > 600*time.Millisecond && (b.State == client.StateDown || stuck[b.Name] || rng.IntN(30) == 0):
+				revived[b.Name], stuck[b.Name] = time.Now(), false
 				relays[j].Reconnect()
-			case b.State == client.StateUp:
+			case b.State == client.StateUp && !stuck[b.Name]:
 				up = append(up, b.Name)
 			}
 		}
 		// Only an answer from which nobody is missing must prove itself, so most questions have one rogue.
-		q := client.Question{K: oneOf(rng, 1, 5, 20, 1000), Wait: time.Minute, Where: []string{"name=h1", "name=h2", "name=h3"}}
-		if kind := rng.IntN(10); kind < 2 {
+		q := client.Question{K: oneOf(rng, 1, 5, 20, 20, 300), Wait: time.Minute, Where: []string{"name=h1", "name=h2", "name=h3"}}
+		if kind := rng.IntN(10); kind == 0 {
 			q.Where = nil
-		} else if kind > 2 && len(up) > 0 {
+		} else if kind > 1 && len(up) > 0 {
 			q.Where = append(q.Where, "name="+oneOf(rng, up...))
 		}
 		q.Prefix, q.Plan, q.Cold = oneOf(rng, "", "", "/1/", "/2/2"), oneOf(rng, "", "", "", "tput"), rng.IntN(3) == 0
-		if rng.IntN(10) == 0 {
+		if q.Alpha = oneOf(rng, 0, 0, 0.95); rng.IntN(10) == 0 {
 			checkItem(t, must(c.api.Item(t.Context(), "/1/1", client.Question{Wait: q.Wait, Where: q.Where}))(t), honest)
 			continue
 		}
@@ -108,10 +113,12 @@ func TestSeededRoguesSpoilOnlyTheirOwnCounts(t *testing.T) {
 		if flaw := judgeAnswer(q, answer, honest); flaw != "" {
 			t.Fatalf("question %d, %+v: %s; missing: %+v", i, q, flaw, answer.Missing)
 		}
+		outcomes[fmt.Sprint(answer.Rounds, " rounds")]++
 		if outcomes[string(answer.Status)]++; i%25 == 0 {
 			most = max(most, liveMegabytes()-before)
 		}
 		for _, m := range answer.Missing {
+			stuck[m.Branch] = stuck[m.Branch] || m.Violation == client.ViolationSnapshot
 			outcomes[strings.TrimSpace(fmt.Sprint(m.Reason, " ", m.Violation))]++
 		}
 	}
@@ -186,6 +193,45 @@ func judgeAnswer(q client.Question, a *client.Answer, honest []*shop) (flaw stri
 		}
 	}
 	return ""
+}
+
+// Each of these lies is well formed. Believed, it would leave a question with no proof and nobody to blame.
+func TestABranchThatContradictsItselfIsListedAsMissing(t *testing.T) {
+	t.Parallel()
+	leaders := func(tell *wire.Tell) *wire.Entries { return tell.GetLeaders().GetEntries() }
+	for name, c := range map[string]struct {
+		query string
+		lie   func(*wire.Tell) *wire.Entries
+	}{
+		"leaders above its report":  {"cold=true", leaders},
+		"a list above its ceilings": {"cold=true&alpha=0.95", (*wire.Tell).GetListed},
+		"a list above its leaders":  {"plan=tput", (*wire.Tell).GetListed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "h1", "h2", "x1")
+			coordinator, rng := r.coordinator(0), rand.New(rand.NewPCG(1, 1))
+			var lied atomic.Bool
+			liar, _ := r.rogue("x1", func(request *wire.Request, reply *wire.Reply) {
+				// The prefix tells this test's questions from the coordinator's own.
+				if values := c.lie(reply.GetTell()).GetValues(); len(values) > 0 && len(request.GetRead().GetSelection().GetPrefix()) > 0 {
+					lied.Store(true)
+					copy(values, slices.Repeat([]uint64{1 << 49}, len(values)))
+				}
+			})
+			for _, s := range []*shop{{node: r.branch("h1"), name: "h1"}, {node: r.branch("h2"), name: "h2"}, {node: liar, name: "x1", batches: 1}} {
+				s.counts = map[string]client.Count{}
+				s.feed(rng, 20_000)
+				coordinator.awaitConnected(s.name)
+			}
+			// Not every question needs a list.
+			for k := 50; !lied.Load(); k += 10 {
+				missing := coordinator.top(fmt.Sprintf("%s&prefix=/&k=%d", c.query, k)).Missing
+				if blamed := len(missing) == 1 && missing[0].Branch == "x1" && missing[0].Violation == client.ViolationBody; blamed != lied.Load() || k > 1000 {
+					t.Fatalf("k = %d: it has lied: %t; missing: %+v", k, lied.Load(), missing)
+				}
+			}
+		})
+	}
 }
 
 func checkItem(t *testing.T, a *client.ItemAnswer, honest []*shop) {

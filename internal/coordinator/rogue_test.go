@@ -166,8 +166,11 @@ func TestAFallingSeqDoesNotMakeThePollsSpin(t *testing.T) {
 	})
 	// This one names a producer in each reply that it lacks in the next, so it always has a new debt to be told of.
 	r.rogue("b2", func(request *wire.Request, reply *wire.Reply) {
-		if reply.Snapshot != nil && request.GetRead() == nil {
-			reply.Snapshot.Seq, reply.Standing.Progress = 0, map[string]uint64{fmt.Sprint(owing.Add(1)): 1}
+		if request.GetRead() == nil {
+			owing.Add(1)
+		}
+		if reply.Snapshot != nil {
+			reply.Snapshot.Seq, reply.Standing.Progress = 0, map[string]uint64{fmt.Sprint(owing.Load()): 1}
 		}
 	})
 	start := time.Now()

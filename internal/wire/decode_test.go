@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -32,4 +33,21 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+// BenchmarkDecode compares Decode with protobuf alone, on a reply with one producer and a few hundred bytes of body.
+func BenchmarkDecode(b *testing.B) {
+	data, _ := proto.Marshal(&Reply{
+		Snapshot: &Snapshot{Seq: 1e6, TakenAtMillis: 1.8e12}, Standing: &Standing{Progress: map[string]uint64{"nginx-1": 1e6}},
+		Refusal: &Refusal{Detail: strings.Repeat("x", 400)},
+	})
+	for name, decode := range map[string]func([]byte, proto.Message) error{"checked": Decode, "plain": proto.Unmarshal} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := decode(data, &Reply{}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

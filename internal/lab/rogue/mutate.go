@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -18,7 +19,7 @@ import (
 // A Mutator changes one field of a message at random. It finds the fields by
 // reflection, so a field that is added to the protocol is covered at once.
 type Mutator struct {
-	// chance is the part of replies that Tamper changes.
+	// chance is the part of replies that Tamper changes. It is higher in a question's later rounds.
 	chance float64
 
 	mu      sync.Mutex
@@ -32,10 +33,14 @@ func NewMutator(seed uint64, chance float64) *Mutator {
 }
 
 // Tamper is a Tamper that mutates some of the replies.
-func (m *Mutator) Tamper(_ context.Context, _ *wire.Request, reply *wire.Reply) {
+func (m *Mutator) Tamper(_ context.Context, request *wire.Request, reply *wire.Reply) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.rng.Float64() < m.chance {
+	chance := m.chance
+	if read := request.GetRead(); read != nil && !read.Take {
+		chance *= 4 // few questions come this far
+	}
+	if m.rng.Float64() < chance {
 		m.mutate(reply)
 	}
 }
@@ -82,7 +87,11 @@ func (m *Mutator) mutate(message proto.Message) {
 		m.changed["the encoding"]++
 		return
 	}
-	m.change(oneOf(m.rng, places(message.ProtoReflect())...))
+	// Of a few fields the one least changed so far is taken, or those of every reply would crowd out the rare ones.
+	all := places(message.ProtoReflect())
+	m.change(slices.MinFunc([]place{oneOf(m.rng, all...), oneOf(m.rng, all...), oneOf(m.rng, all...), oneOf(m.rng, all...)}, func(a, b place) int {
+		return m.changed[string(a.field.FullName())] - m.changed[string(b.field.FullName())]
+	}))
 }
 
 func (m *Mutator) change(p place) {
