@@ -37,6 +37,8 @@ For the core of the design, read 02 to 05 and then 20.
 | [30](30-marks.md) | Noticing that a branch has lost data. |
 | [31](31-fleet-state.md) | Keeping the fleet's state in records that merge. |
 | [32](32-ingest.md) | Reading updates cheaply, and refusing too many. |
+| [33](33-one-border.md) | One border for all that a branch says. |
+| [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. |
 | [35](35-floods.md) | Bounding what strangers cost, without locking honest peers out. |
 | [36](36-honest-commands.md) | Commands that claimed what they had not done. |
 
@@ -72,6 +74,7 @@ For the core of the design, read 02 to 05 and then 20.
 | [61](61-counting-rounds-from-outside.md) | Counting rounds without asking the coordinator. |
 | [62](62-planted-bugs.md) | Planted bugs, to show that the check can fail. |
 | [63](63-what-the-check-found.md) | The check's runs, and every bug that it found. |
+| [65](65-breaking-the-marks.md) | Breaking the marks in 70 small ways, and the tests that this called for. |
 | [70](70-emulator-against-real-links.md) | The emulator against real shaping. |
 | [71](71-the-coordinators-own-link.md) | The coordinator's own link, at full size. |
 | [72](72-headroom.md) | Headroom: from 600 to 10,000 branches, and what gives way first |

@@ -41,7 +41,12 @@ type reader struct {
 	last            item.ID
 	// span is how much of the id space its newest page covered.
 	span uint64
+	// pending counts its entries since the horizon last moved.
+	pending int
 }
+
+// maxPending is dozens of pages. Ids are hashes, so an honest list passes the horizon within a few.
+const maxPending = 1 << 16
 
 func newListing(branches int, sift func([]*tally) []*tally) *listing {
 	return &listing{open: map[item.ID]*tally{}, sift: sift, readers: make([]reader, branches), moved: make(chan struct{})}
@@ -77,7 +82,10 @@ func (l *listing) page(b int, entries []entry, more bool) error {
 			return errMalformed
 		}
 		last := entries[len(entries)-1].id
-		r = reader{started: true, last: last, span: last.Hi - r.last.Hi}
+		r = reader{started: true, last: last, span: last.Hi - r.last.Hi, pending: r.pending + len(entries)}
+		if more && r.pending > maxPending {
+			return errMalformed
+		}
 	}
 	for _, e := range entries {
 		l.count(b, e)
@@ -118,8 +126,8 @@ func (l *listing) move(b int, to reader) {
 	}
 	l.settle(func(id item.ID) bool { return id.Hi < passed })
 	l.horizon = saturate(passed, step)
-	for _, r := range l.readers {
-		if l.isBehind(r) {
+	for i, r := range l.readers {
+		if l.readers[i].pending = 0; l.isBehind(r) {
 			l.behind++
 		}
 	}

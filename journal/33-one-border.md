@@ -1,0 +1,70 @@
+# One border for all that a branch says
+
+Seven tests showed one branch harming the rest. Each was in a different place, and each had the same cause: a field was used where it
+arrived, and checked, if at all, by whoever used it.
+
+| What one branch did | Before | Now |
+| --- | --- | --- |
+| gave its time in microseconds | every question failed, also after a restart | it is missing, for `snapshot` |
+| withheld a key | 500, and no culprit | it is missing, for `body` |
+| named 40,000 producers | its neighbours' marks were not saved, so a wiped one was exact and wrong | refused; no mark passes 128 KiB |
+| claimed the last generation | its name could never be counted again | refused, for `standing` |
+| put 8 MiB in its hello | every answer took 40 MB | refused at the first packet; answers stay under 8 KiB |
+| let its `seq` fall | polls without pause | at most four a second |
+| opened 60 connections and finished no hello | 961 MB | 6 MB |
+| sent four million empty keys | 970 MB allocated | 62 MB, sender included |
+| acknowledged one packet in eight | twice the bytes on every other link | 5,356 bytes before and after |
+
+Now one function decodes and checks every reply, for questions and for the session's own requests alike.
+[docs/fleet-state.md](../docs/fleet-state.md#the-border) lists the checks. This entry has the choices that were not obvious.
+
+## What a violation costs the branch
+
+It is missing from that answer, and has a warning. We considered shutting it out for some seconds as well, and did not build that: the work for
+each reply is bounded, replies come only when asked for, and a check that wrongly blamed an honest branch would then cost many answers
+instead of one. `treetop lab check` now fails if an honest branch is ever blamed.
+
+## Size is not length
+
+Protobuf turns 2 bytes into a 24-byte slice header, so a limit on length does not limit memory. A limit on the ratio does not work either:
+honest lists of small numbers expand eightfold. `wire.Decode` counts the fields before it decodes, using the message's descriptor, so it
+needs no change when the messages do. A small reply takes 3.1 to 4.4 µs with it and 3.0 µs without, on a busy machine (`BenchmarkDecode`).
+
+The link had the same flaw. One 128-byte piece for each block of a 16 MiB reply holds about 3 MB of empty slices, so the limit on a
+connection's unread replies counts those too.
+
+## Marks in etcd
+
+A record may have 1.5 MiB. With 16,384 branches in 64 records that is 6 KiB for a branch, or 150 producers. A shop that takes anonymous batches
+gains a producer at each restart, so an honest branch can pass that.
+
+| Option | Saving 2,400 marks | Why not |
+| --- | --- | --- |
+| 64 records, and a limit that fits them | 55 ms | It shuts out honest branches. |
+| A record for each branch | 1,360 ms | 25 times the cost, for every fleet, and it needs a limit all the same. |
+| Sum the producers into a few buckets | not built | New batches can hide lost ones, as with `seq` in [30](30-marks.md). |
+| **64 records, and one more for each mark over 2 KiB** | 55 ms | Chosen. |
+
+The times are `BenchmarkSaveMarks/etcd/2400`, the second with `largeMarkBytes` set to -1. A shared record of the largest fleet, with every mark at
+2 KiB, takes 502 KB. Records merge, so moving a mark needs no migration, and older coordinators read the new keys.
+
+Three details mattered. Size is counted in JSON, where `<` takes six bytes. The limit must hold for the merged mark, or a branch adds 128 KiB
+with each connection. But refusing a *reply* because the merged mark would be too large lets a rogue lock out the clean box that replaces it.
+So the border judges the branch's own progress, and the ledger stops the mark from growing.
+
+## The generation
+
+Any fixed limit can be reached by a rogue, and then no loss can be accepted. "At most one more than the mark's" shuts out an honest branch at a
+coordinator that has lost its disk. The time in milliseconds is a limit that rises by itself and needs no memory.
+
+## The fleet's loss
+
+Each link now has an equal part of the estimate, and a link that has lost far more than the others together is scaled down. Its own estimate is
+untouched. Our first version limited only the losses, and passed the test that we had been given: the fleet's loss stayed at 0.05%. But the
+chance of a second loss rose from 0 to 0.17, and a request on a healthy link grew from 5,356 to 7,592 bytes. The test now checks the bytes.
+
+## What is not bounded
+
+- A branch's `total`. It enters the estimate of a view's growth, and so how often the view is refreshed (at most every 15 s) and `uncounted_share_estimate`.
+- A well-formed report with millions of ceilings. It could make a proof dear enough to put slow honest links over budget.
+- The work of decrypting packets that a branch sends unasked. Only its link limits that.
