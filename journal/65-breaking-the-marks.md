@@ -6,15 +6,16 @@ that would still compile.
 
     go test ./internal/fleet -v -run Defects -breaks -timeout 1h
 
-builds each defect in by an overlay, and runs its package's tests and then package coordinator's. **Of 70 defects in the marks, 29 passed every
-test.** All are caught now, as are 16 more in [the border](33-one-border.md). No defect of the real code came to light.
+builds each defect in by an overlay, and runs its package's tests and then package coordinator's. **Of 70 defects in the marks, 29 passed
+both.** All are caught now, as are 16 more in [the border](33-one-border.md). No defect of the real code came to light.
 
 The survivors had three things in common. Debts were tested only when told once and accepted, never refused, repeated or of another generation.
 Writes were never made to fail. And tests of whole nodes hide a missing step, since the next poll makes it good. So most of the new tests
 script one branch, or one store, and look straight after the step.
 
 A failure is not always a catch. `TestBoundsOutliveTheCoordinator` fails about one time in five on a very busy machine, with or without a defect,
-and at first seemed to catch three. They were run again without it, and one, in the gap between polls, showed that our new test was too weak.
+and so seemed to catch three. On a second look one had survived, and two were caught by other tests. One defect of the border, in the gap
+between polls, showed that the new test for it was too weak.
 
 | Defect | In | Caught before | Caught now by |
 | --- | --- | --- | --- |
