@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -15,11 +16,13 @@ import (
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/schedule"
 )
 
 func newCoordinatorCommand() *cobra.Command {
 	var f nodeFlags
 	var config coordinator.Config
+	var memoryMiB int
 	var etcdFiles transport.TLSInfo
 	cmd := &cobra.Command{
 		Use:   "coordinator",
@@ -42,6 +45,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 				return usagef("--alpha must be above 0 and at most 1, not %v", config.Alpha)
 			case !(config.LinkShare > 0 && config.LinkShare <= 1):
 				return usagef("--link-share must be above 0 and at most 1, not %v", config.LinkShare)
+			case memoryMiB != 0 && (memoryMiB < schedule.LeastMemory>>20 || memoryMiB > 1<<30):
+				return usagef("--memory must be at least %d MiB, not %d", schedule.LeastMemory>>20, memoryMiB)
 			case config.PacketRate < 1000:
 				return usagef("--packet-rate must be at least 1000, not %d", config.PacketRate)
 			}
@@ -54,6 +59,7 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 			config.Dir, config.Identity, config.HTTP = f.dir, f.identity, f.http
 			config.Counters, config.Hour, config.Retention = f.counters, f.hour, f.retention
 			config.Build, config.Now, config.Logger, config.Registry = buildVersion(), f.now, f.log, f.registry
+			config.Memory, config.LimitMemory = memoryMiB<<20, limitMemory
 			hangups := make(chan os.Signal, 1)
 			signal.Notify(hangups, syscall.SIGHUP)
 			defer signal.Stop(hangups)
@@ -79,8 +85,18 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
 	flags.IntVar(&config.PacketRate, "packet-rate", link.DefaultPacketRate, "the most packets a second to send to all branches together; lower it if this host's network drops bursts")
+	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2048, and 0.4 for each branch)")
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return cmd
+}
+
+// limitMemory has the garbage collector keep to a limit. Most of a coordinator's
+// heap is numbers, which cost nothing to scan, so it also collects sooner than usual.
+func limitMemory(bytes int) {
+	debug.SetMemoryLimit(int64(bytes))
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
 }
 
 func etcdSecurity(files transport.TLSInfo) (*tls.Config, error) {

@@ -21,9 +21,9 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/topk"
 	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -54,7 +54,7 @@ type Node struct {
 	hello    *wire.Hello
 	store    *store.Store
 	standing *standing
-	reporter *topk.Reporter
+	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
 	intake             atomic.Int64
@@ -83,7 +83,7 @@ func Open(config Config) (_ *Node, err error) {
 		config:   config,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
-		reporter: topk.NewReporter(secret),
+		reporter: report.NewReporter(secret, report.PageBytes),
 	}
 	// The address comes first, so that a mistake in it leaves the folder untouched.
 	if n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry); err != nil {

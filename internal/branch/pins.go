@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,20 +15,19 @@ import (
 )
 
 const (
-	// maxPins bounds the memory that one coordinator can hold in a branch.
-	maxPins      = 128
 	defaultLease = 30 * time.Second
 	longestLease = 2 * time.Hour
 )
 
-// A pin is the snapshot of one question. Its set's mu guards all but the snapshot.
+// A pin is the snapshot of one question. Its set's mu guards all but the snapshot and rounds.
 type pin struct {
 	snapshot
-	number uint64
-	// readers > 0 keeps the snapshot open, whatever the lease says.
+	// sharers counts the pins that have the same snapshot, and are still open.
+	sharers *int
+	number  uint64
+	// readers > 0 keeps the pin open, whatever the lease says.
 	readers int
-	// reads counts the rounds so far.
-	reads int
+	rounds  atomic.Int64
 	// expires is when the lease ends if there are no readers.
 	expires time.Time
 	timer   *time.Timer
@@ -46,28 +46,38 @@ type pinSet struct {
 	pins map[uint64]*pin
 }
 
-// acquire returns a read's pin and the read's place among those of the pin,
-// from 1. It returns nil if the pin is gone, or there is no room for it.
-func (s *pinSet) acquire(read *wire.Read) (*pin, int) {
+// acquire returns the pin of each read. It returns nil if one is gone, or there is no room for them.
+func (s *pinSet) acquire(reads *wire.Reads) (pins []*pin) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !reads.Take {
+		if p := s.pins[reads.Reads[0].Pin]; p != nil {
+			p.readers, pins = p.readers+1, []*pin{p}
+		}
+	}
 	for number, p := range s.pins {
-		if number < read.OldestPin && number != read.Pin && !slices.Contains(read.LingeringPins, number) {
+		if number < reads.OldestPin && !slices.Contains(reads.LingeringPins, number) {
 			s.drop(p)
 		}
 	}
-	p := s.pins[read.Pin]
-	if p == nil {
-		if !read.Take || len(s.pins) >= maxPins && !s.evict() {
-			return nil, 0
+	if !reads.Take {
+		return pins
+	}
+	for len(s.pins)+len(reads.Reads) > wire.MaxPins {
+		if !s.evict() {
+			return nil
 		}
-		p = &pin{snapshot: s.take(), number: read.Pin}
-		s.pins[read.Pin] = p
+	}
+	snap, sharers := s.take(), new(len(reads.Reads))
+	for _, read := range reads.Reads {
+		if old := s.pins[read.Pin]; old != nil {
+			s.drop(old)
+		}
+		s.pins[read.Pin] = &pin{snapshot: snap, sharers: sharers, number: read.Pin, readers: 1}
+		pins = append(pins, s.pins[read.Pin])
 		s.gauge.Inc()
 	}
-	p.readers++
-	p.reads++
-	return p, p.reads
+	return pins
 }
 
 // evict drops the idle pin whose lease would end first, if there is one.
@@ -84,15 +94,20 @@ func (s *pinSet) evict() bool {
 	return first != nil
 }
 
-// release starts the lease afresh, so a reply may take as long as its link needs.
-func (s *pinSet) release(p *pin, read *wire.Read) {
+// release starts the leases afresh, so a reply may take as long as its link needs.
+func (s *pinSet) release(pins []*pin, reads *wire.Reads) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.readers--; s.pins[p.number] != p {
-		s.closeIfUnread(p)
-		return
+	for i, p := range pins {
+		if p.readers--; s.pins[p.number] != p {
+			s.closeIfUnread(p)
+		} else {
+			s.lease(p, min(cmp.Or(time.Duration(reads.Reads[i].LeaseSeconds)*time.Second, defaultLease), longestLease))
+		}
 	}
-	lease := min(cmp.Or(time.Duration(read.LeaseSeconds)*time.Second, defaultLease), longestLease)
+}
+
+func (s *pinSet) lease(p *pin, lease time.Duration) {
 	p.expires = time.Now().Add(lease)
 	if p.timer != nil {
 		p.timer.Reset(lease)
@@ -130,9 +145,12 @@ func (s *pinSet) drop(p *pin) {
 }
 
 func (s *pinSet) closeIfUnread(p *pin) {
-	if p.readers == 0 {
+	if p.readers > 0 {
+		return
+	}
+	s.gauge.Dec()
+	if *p.sharers--; *p.sharers == 0 {
 		p.Close()
-		s.gauge.Dec()
 	}
 }
 

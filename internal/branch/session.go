@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,14 +44,18 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	}
 	r := &replier{node: s.node, knownSeq: request.KnownSeq, clocks: s.node.hearTime(request), transmit: send}
 	var err error
-	if read := request.GetRead(); read != nil {
-		err = s.read(r, read)
+	if reads := request.GetReads(); reads != nil {
+		err = s.serveReads(r, reads)
 	} else {
 		err = s.serveFresh(r, request)
 	}
 	if err == nil || r.broken || ctx.Err() != nil {
 		return err
 	}
+	return r.send(&wire.Reply{Refusal: s.node.refusal(err)})
+}
+
+func (n *Node) refusal(err error) *wire.Refusal {
 	refusal := &wire.Refusal{Detail: err.Error()}
 	switch {
 	case errors.Is(err, errPinLost), errors.Is(err, store.ErrSnapshotLost):
@@ -60,9 +65,9 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	case errors.Is(err, store.ErrWindowNotKept):
 		refusal.Code = wire.Refusal_WINDOW_NOT_KEPT
 	default:
-		s.node.log.Error("cannot answer a coordinator", "error", err)
+		n.log.Error("cannot answer a coordinator", "error", err)
 	}
-	return r.send(&wire.Reply{Refusal: refusal})
+	return refusal
 }
 
 // hearTime tells the store what a request says of the time. It returns the
@@ -80,35 +85,65 @@ func (n *Node) hearTime(request *wire.Request) *wire.Clocks {
 	return &wire.Clocks{UptimeMillis: clocks.Uptime.Elapsed.Milliseconds(), TimeMillis: clocks.Wall.UnixMilli()}
 }
 
-// read serves one round of a question.
-func (s *session) read(r *replier, read *wire.Read) error {
-	p, round := s.pins.acquire(read)
-	if p == nil {
+// serveReads serves one round of each of some questions, all from one snapshot.
+func (s *session) serveReads(r *replier, reads *wire.Reads) error {
+	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && (!reads.Take || slices.ContainsFunc(reads.Reads, isPaged)) {
+		return fmt.Errorf("it cannot serve these %d reads together", n)
+	}
+	pins := s.pins.acquire(reads)
+	if pins == nil {
 		return errPinLost
 	}
-	defer s.pins.release(p, read)
-	s.node.reads.WithLabelValues(roundLabels[min(round, len(roundLabels))-1]).Inc()
-	if r.describe(p.snapshot); p.Behind() {
+	defer s.pins.release(pins, reads)
+	if r.describe(pins[0].snapshot); !reads.Take {
+		r.standing = nil
+	}
+	if pins[0].Behind() {
 		return errBehind
 	}
-	asked := read.GetSelection()
-	if int(asked.GetCounter()) >= len(s.node.config.Counters) {
-		return fmt.Errorf("it has no counter number %d", asked.GetCounter())
+	reply := &wire.Reply{}
+	for i, read := range reads.Reads {
+		s.node.reads.WithLabelValues(roundLabels[min(int(pins[i].rounds.Add(1)), len(roundLabels))-1]).Inc()
+		err := s.read(pins[i], read, func(part *wire.Part) error {
+			if part.Tell.More {
+				return r.send(&wire.Reply{Parts: []*wire.Part{part}})
+			}
+			reply.Parts = append(reply.Parts, part)
+			return nil
+		})
+		if r.broken {
+			return err
+		} else if err != nil {
+			reply.Parts = append(reply.Parts, &wire.Part{Refusal: s.node.refusal(err)})
+		}
 	}
-	table, err := s.pins.table(p, item.Selection{
-		Counter: int(asked.GetCounter()), Prefix: string(asked.GetPrefix()), Since: asked.GetSince(), Until: asked.GetUntil(),
-	})
+	return r.send(reply)
+}
+
+func isPaged(read *wire.Read) bool { return read.Ask.GetPaged() }
+
+// read calls send with each page of the reply to one read.
+func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) error {
+	selection := read.Selection.Item()
+	table, err := s.pins.table(p, selection)
 	if err != nil {
 		return err
 	}
-	r.narrow(table)
-	return s.node.reporter.Answer(table, read.Ask, func(tell *wire.Tell) error {
+	tell := func(tell *wire.Tell) error {
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := table.Err(); err != nil {
 			return err
 		}
-		return r.send(&wire.Reply{Body: &wire.Reply_Tell{Tell: tell}})
-	})
+		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
+	}
+	if key := read.Ask.GetLookup(); key != nil {
+		values, err := s.node.lookUp(p.snapshot, selection, key)
+		if err != nil {
+			return err
+		}
+		return tell(&wire.Tell{Values: values})
+	}
+	return s.node.reporter.Answer(table, read.Ask, tell)
 }
 
 // serveFresh serves the requests that are answered from a snapshot of their own.
@@ -127,16 +162,11 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	snap := n.standing.pin()
 	defer snap.Close()
 	r.describe(snap)
-	switch body := request.Body.(type) {
-	case *wire.Request_Hello:
-		if err := wire.Disagreement(body.Hello, n.hello); err != nil {
+	if hello := request.GetHello(); hello != nil {
+		if err := wire.Disagreement(hello, n.hello); err != nil {
 			n.log.Error("a coordinator will not count this branch", "error", err)
 		}
-		r.snapshot.Epoch, reply.Body = snap.Epoch(), &wire.Reply_Hello{Hello: n.hello}
-	case *wire.Request_Lookup:
-		var found *wire.Found
-		found, err = n.lookUp(r, snap, body.Lookup)
-		reply.Body = &wire.Reply_Found{Found: found}
+		r.snapshot.Epoch, reply.Hello = snap.Epoch(), n.hello
 	}
 	if err != nil {
 		return err
@@ -144,24 +174,19 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	return r.send(reply)
 }
 
-func (n *Node) lookUp(r *replier, snap snapshot, lookup *wire.Lookup) (*wire.Found, error) {
-	if snap.Behind() {
-		return nil, errBehind
-	}
-	id, found := n.config.Identity.Secret().ID(lookup.GetKey()), &wire.Found{}
-	for counter := range n.config.Counters {
-		table, err := snap.Select(item.Selection{Counter: counter, Since: lookup.GetSince(), Until: lookup.GetUntil()})
+// lookUp returns every counter of a key, in the selection's window.
+func (n *Node) lookUp(snap snapshot, selection item.Selection, key []byte) (values []uint64, err error) {
+	id := n.config.Identity.Secret().ID(key)
+	for selection.Counter = range n.config.Counters {
+		table, err := snap.Select(selection)
 		if err != nil {
 			return nil, err
 		}
-		if counter == 0 {
-			r.narrow(table)
-		}
-		if found.Values = append(found.Values, table.Value(id)); table.Err() != nil {
+		if values = append(values, table.Value(id)); table.Err() != nil {
 			return nil, table.Err()
 		}
 	}
-	return found, nil
+	return values, nil
 }
 
 // A replier sends the pages of one reply. The first carries the snapshot and the
@@ -182,12 +207,6 @@ func (r *replier) describe(snap snapshot) {
 	r.standing = &wire.Standing{
 		Progress: snap.Progress(r.knownSeq), Generation: snap.generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
 	}
-}
-
-// narrow names only the batches that a table's window covers.
-func (r *replier) narrow(table *store.Table) {
-	r.standing.Ahead = r.snapshot.Seq - table.Seq()
-	r.snapshot.Seq, r.snapshot.SinceSeq = table.Seq(), table.SinceSeq()
 }
 
 func (r *replier) send(reply *wire.Reply) error {

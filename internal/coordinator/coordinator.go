@@ -49,6 +49,9 @@ type Config struct {
 	Plan             string
 	Alpha, LinkShare float64
 	PacketRate       int
+	// Memory and LimitMemory are as in engine.Config.
+	Memory      int
+	LimitMemory func(bytes int)
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -111,7 +114,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.engine, err = engine.New(engine.Config{
 		Fleet: n.fleet, Dir: config.Dir, Secret: secret, Counters: config.Counters, Plan: config.Plan, Alpha: config.Alpha,
-		Logger: n.log, Registerer: config.Registry,
+		Memory: config.Memory, LimitMemory: config.LimitMemory, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
 		return nil, err
@@ -263,9 +266,7 @@ func (n *Node) work(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		// Views are warmed only now, or they would be planned for the first few branches.
-		if err := n.engine.Run(ctx); !errors.Is(err, context.Canceled) {
-			return err
-		}
+		n.engine.Run(ctx)
 		return nil
 	})
 	return group.Wait()

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/topk"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/schedule"
 )
 
 const (
@@ -25,24 +25,25 @@ const (
 
 func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
-	counter, k, prefix := n.readCounter(query), query.Uint("k", defaultK, 1, topk.MaxK), query.Text("prefix")
-	q := n.readScope(query)
+	counter, k, prefix := n.readCounter(query), query.Uint("k", defaultK, 1, plan.MaxK), query.Text("prefix")
+	q := n.readScope(r, query)
 	q.K, q.Selection.Counter, q.Selection.Prefix = int(k), counter, prefix
 	q.MaxAge, q.Explain, q.Tag = query.Duration("max_age", longestMaxAge), query.Bool("explain"), query.Text("tag")
-	q.Plan, q.Alpha, q.Cold = query.Text("plan"), query.Fraction("alpha"), query.Bool("cold")
+	chosen := query.Text("plan")
+	q.Alpha, q.Cold = query.Fraction("alpha"), query.Bool("cold")
 	switch {
 	case len(prefix) > item.MaxKeyBytes:
 		query.Failf("prefix must be at most %d bytes, as keys are", item.MaxKeyBytes)
 	case q.Tag != "" && (len(q.Tag) > maxTagBytes || item.CheckKey([]byte(q.Tag)) != nil):
 		query.Failf("tag must be at most %d bytes of UTF-8 with no control characters", maxTagBytes)
-	case query.Has("plan") && q.Plan != engine.Adaptive && q.Plan != engine.TPUT:
-		query.Failf("plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, q.Plan)
+	case query.Has("plan") && chosen != engine.Adaptive && chosen != engine.TPUT:
+		query.Failf("plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, chosen)
 	}
 	if err := query.Err(); err != nil {
 		return err
 	}
 	// These can fill every link for minutes.
-	if q.Plan != "" || q.Alpha != 0 || q.Cold {
+	if chosen != "" || q.Alpha != 0 || q.Cold {
 		if err := n.http.Authorize(r, httpapi.Admin); err != nil {
 			return err
 		}
@@ -50,7 +51,7 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 		return err
 	}
-	answer, err := n.engine.Top(r.Context(), q)
+	answer, err := n.engine.Top(r.Context(), q, chosen)
 	if err != nil {
 		return explain(err)
 	}
@@ -60,7 +61,7 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 
 func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
-	key, q := query.Text("key"), n.readScope(query)
+	key, q := query.Text("key"), n.readScope(r, query)
 	if err := item.CheckKey([]byte(key)); err != nil {
 		query.Failf("key: %v", err)
 	}
@@ -70,7 +71,8 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 		return err
 	}
-	answer, err := n.engine.Item(r.Context(), key, q)
+	q.Key = key
+	answer, err := n.engine.Item(r.Context(), q)
 	if err != nil {
 		return explain(err)
 	}
@@ -81,10 +83,12 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 // explain turns the engine's errors that are the asker's business into problems.
 func explain(err error) error {
 	switch {
-	case errors.Is(err, fleet.ErrSelection), errors.Is(err, engine.ErrWindow):
+	case errors.Is(err, schedule.ErrWhere), errors.Is(err, schedule.ErrWindow):
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
-	case errors.Is(err, engine.ErrBusy):
+	case errors.Is(err, schedule.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)
+	case errors.Is(err, engine.ErrStopping):
+		return httpapi.Laterf(http.StatusServiceUnavailable, "%v: ask another, or this one in a moment", err)
 	}
 	return err
 }
@@ -103,7 +107,8 @@ func (n *Node) readCounter(query *httpapi.Query) int {
 }
 
 // readScope reads the parameters that every kind of question takes.
-func (n *Node) readScope(query *httpapi.Query) (q engine.Question) {
+func (n *Node) readScope(r *http.Request, query *httpapi.Query) *schedule.Question {
+	q := &schedule.Question{Asker: n.http.Asker(r)}
 	for _, text := range query.All("where") {
 		label, value, ok := strings.Cut(text, "=")
 		if !ok {

@@ -1,13 +1,16 @@
-// Package engine runs questions over a live fleet. Package topk decides what to
-// ask and what is proven; this package decides whom to ask, how long to wait,
-// and what to remember.
+// Package engine carries out over a live fleet what package schedule decides. It
+// has the clock, the goroutines, the calls and the files, and makes no decisions.
 package engine
 
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -16,6 +19,9 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/schedule"
 )
 
 // The plans that a question can follow.
@@ -24,8 +30,12 @@ const (
 	TPUT     = "tput"
 )
 
-// defaultAlpha is TPUT's pruning parameter, at the value that the baseline was measured with.
-const defaultAlpha = 0.5
+const (
+	// defaultAlpha is TPUT's pruning parameter, at the value that the baseline was measured with.
+	defaultAlpha = 0.5
+	observeEvery = time.Second
+	hintsEvery   = 5 * time.Second
+)
 
 // Config sets up an Engine.
 type Config struct {
@@ -35,52 +45,35 @@ type Config struct {
 	Secret   item.Secret
 	Counters []string
 	// Plan and Alpha are for questions that name none. Alpha is used by TPUT only; 0 means 0.5.
-	Plan       string
-	Alpha      float64
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
-}
-
-// A Question asks for the top K items of a selection, over the branches that match Where.
-type Question struct {
-	Selection item.Selection
-	K         int
-	Where     map[string][]string
-	// Wait is how long to wait for slow branches and large transfers; 0 leaves that to each link.
-	Wait time.Duration
-	// MaxAge lets an answer serve whose snapshots were asked for up to that long ago.
-	MaxAge time.Duration
-	// Plan and Alpha replace those of the Config.
 	Plan  string
 	Alpha float64
-	// Cold neither uses nor changes the memory of earlier questions. Nor does a question with an Alpha.
-	Cold    bool
-	Explain bool
-	// Tag names the question in Underway.
-	Tag string
+	// Memory is the most bytes that the coordinator may take; 0 means schedule.DefaultMemory.
+	// LimitMemory, if not nil, is told that figure, so that the garbage collector can keep to it.
+	Memory      int
+	LimitMemory func(bytes int)
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
-// An Engine answers questions. It is safe for concurrent use.
+// An Engine answers questions while it Runs. It is safe for concurrent use.
 type Engine struct {
 	config  Config
 	metrics metrics
-	gate    gate
-	pins    pins
+	// nudged asks Run to advance the scheduler.
+	nudged chan struct{}
+	// stopped is closed when Run has returned.
+	stopped chan struct{}
 
-	// nudged and unsaved wake the goroutines that tend and that save views.
-	nudged, unsaved chan struct{}
+	// observing makes askers who come together share one look at the fleet, which began at observed.
+	observing sync.Mutex
+	observed  time.Time
 
-	// mu guards the views and the flights. It is never held across a round.
-	mu     sync.Mutex
-	views  map[viewKey]*view
-	askers map[*asker]bool
-}
-
-// An asker is a question that is waiting for its answer.
-type asker struct {
-	tag     string
-	arrived time.Time
-	flight  *flight
+	// mu guards the rest. Nothing slow is done under it.
+	mu        sync.Mutex
+	scheduler *schedule.Scheduler
+	members   []fleet.Member
+	askers    map[*schedule.Question]chan schedule.Answer
+	calls     map[*schedule.Call]*call
 }
 
 // New returns an Engine that remembers what an earlier one saved in config.Dir.
@@ -94,85 +87,213 @@ func New(config Config) (*Engine, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
-		config: config, metrics: newMetrics(config.Registerer), gate: newGate(),
-		nudged: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), views: map[viewKey]*view{}, askers: map[*asker]bool{},
+		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}),
+		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
+		scheduler: schedule.New(schedule.Config{
+			Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
+			Memory: config.Memory,
+		}),
 	}
-	if err := e.loadViews(); err != nil {
+	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {
+		e.locked(func(time.Time) { usage = e.scheduler.Usage() })
+		return usage
+	})
+	if err := e.loadFiles(); err != nil {
 		return nil, fmt.Errorf("read saved views: %w", err)
 	}
 	return e, nil
 }
 
-// Top answers a question.
-func (e *Engine) Top(ctx context.Context, q Question) (*client.Answer, error) {
-	arrived := time.Now()
-	roster, err := e.config.Fleet.Select(q.Where)
-	if err != nil {
-		return nil, err
+// locked runs f with the scheduler to itself. Times are read under the lock, so they never go back.
+func (e *Engine) locked(f func(now time.Time)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	f(time.Now())
+}
+
+// event is locked for an f that tells the scheduler of something.
+func (e *Engine) event(f func(now time.Time)) {
+	e.locked(f)
+	select {
+	case e.nudged <- struct{}{}:
+	default:
 	}
-	q.Plan = cmp.Or(q.Plan, e.config.Plan)
-	in, err := e.await(ctx, q, roster.Version, arrived)
+}
+
+// Run serves questions, and tends and saves views, until ctx ends.
+func (e *Engine) Run(ctx context.Context) {
+	defer close(e.stopped)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	e.observe(time.Now())
+	workers.Go(func() { every(ctx, observeEvery, e.observe) })
+	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
+	workers.Go(func() { every(ctx, progressEvery, e.reportProgress) })
+	workers.Go(func() {
+		every(ctx, saveEvery, func(time.Time) { e.saveFiles(false) })
+		e.saveFiles(true)
+	})
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.nudged:
+		case <-timer.C:
+		}
+		timer.Reset(time.Until(e.advance(ctx, &workers)))
+	}
+}
+
+func every(ctx context.Context, period time.Duration, f func(now time.Time)) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			f(now)
+		}
+	}
+}
+
+// advance carries out the scheduler's actions, and returns when it next wants to run.
+func (e *Engine) advance(ctx context.Context, workers *sync.WaitGroup) time.Time {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	actions := e.scheduler.Advance(time.Now())
+	for _, c := range actions.Send {
+		call := e.newCall(ctx, c)
+		workers.Go(call.run)
+	}
+	for _, c := range actions.Resume {
+		if call := e.calls[c]; call != nil {
+			call.resumed <- struct{}{}
+		}
+	}
+	for _, c := range actions.Cancel {
+		if call := e.calls[c]; call != nil {
+			call.cancel()
+		}
+	}
+	for _, r := range actions.Reject {
+		if r.Place < len(e.members) {
+			e.members[r.Place].Reject(r.Why)
+		}
+	}
+	for _, task := range actions.Compute {
+		workers.Go(func() {
+			task.Run()
+			e.event(func(now time.Time) { e.scheduler.Computed(now, task) })
+		})
+	}
+	for _, answer := range actions.Answers {
+		if asker := e.askers[answer.Question]; asker != nil {
+			asker <- answer
+		}
+	}
+	return actions.Wake
+}
+
+// observe tells the scheduler how the fleet stands, as of since or later.
+func (e *Engine) observe(since time.Time) {
+	e.observing.Lock()
+	defer e.observing.Unlock()
+	if e.observed.After(since) {
+		return
+	}
+	e.observed = time.Now()
+	members := e.config.Fleet.Members()
+	f := schedule.Fleet{RosterVersion: members.Version, Labels: members.Labels, Branches: make([]schedule.Branch, len(members.All)), Port: link.DefaultPacketRate}
+	for i, m := range members.All {
+		s := m.Stats
+		f.Branches[i] = schedule.Branch{
+			Name: m.Name, Labels: m.Labels, Absence: m.Absence, Epoch: m.Epoch, LastContact: m.LastContact, Nominal: float64(m.Kbps) * 1000 / 8, Miss: 2 * s.Loss * s.Loss,
+			Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
+		}
+	}
+	if len(members.All) != len(e.members) && e.config.LimitMemory != nil {
+		e.config.LimitMemory(cmp.Or(e.config.Memory, schedule.DefaultMemory(len(members.All))))
+	}
+	e.locked(func(time.Time) {
+		e.members = members.All
+		e.scheduler.Observe(f)
+	})
+}
+
+// ask waits for a question's outcome.
+func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*schedule.Outcome, error) {
+	e.observe(time.Now())
+	answered := make(chan schedule.Answer, 1)
+	e.event(func(now time.Time) {
+		e.askers[q] = answered
+		e.scheduler.Ask(now, q)
+	})
+	defer e.event(func(now time.Time) {
+		delete(e.askers, q)
+		e.scheduler.Withdraw(now, q)
+	})
+	select {
+	case answer := <-answered:
+		return answer.Outcome, answer.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-e.stopped:
+		return nil, ErrStopping
+	}
+}
+
+// ErrStopping is the error of a question that was under way when the engine stopped.
+var ErrStopping = errors.New("the coordinator is stopping")
+
+// Top answers a question by the named plan, or if that is "" by the engine's own.
+func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*client.Answer, error) {
+	arrived := time.Now()
+	if q.TPUT = cmp.Or(plan, e.config.Plan) == TPUT; q.TPUT {
+		q.Alpha = cmp.Or(q.Alpha, e.config.Alpha)
+	}
+	outcome, err := e.ask(ctx, q)
 	if err != nil {
 		e.metrics.failed(err)
 		return nil, err
 	}
-	a := in.answer(q, e.config.Counters[q.Selection.Counter], arrived)
-	e.metrics.answered(in.kind(arrived), a, time.Since(arrived))
+	a := outcome.Top(q, e.config.Counters[q.Selection.Counter])
+	e.metrics.answered(outcome.Kind(q), a, time.Since(arrived))
 	return a, nil
 }
 
-// await returns a finished inquiry that serves q: a recent one if q allows that, or else a new one.
-func (e *Engine) await(ctx context.Context, q Question, rosterVersion int64, arrived time.Time) (*inquiry, error) {
-	e.mu.Lock()
-	var v *view
-	if q.Plan == Adaptive && !q.Cold && q.Alpha == 0 {
-		v = e.viewFor(q, arrived)
-		if in := v.recent; in != nil && in.serves(q, rosterVersion, arrived) {
-			e.mu.Unlock()
-			return in, nil
-		}
+// Item returns every counter of the question's Key, in one round.
+func (e *Engine) Item(ctx context.Context, q *schedule.Question) (*client.ItemAnswer, error) {
+	outcome, err := e.ask(ctx, q)
+	if err != nil {
+		return nil, err
 	}
-	f := e.join(v, q)
-	a := &asker{tag: q.Tag, arrived: arrived, flight: f}
-	e.askers[a] = true
-	e.mu.Unlock()
-	defer func() {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		delete(e.askers, a)
-		if f.askers--; f.askers == 0 {
-			f.cancel()
-		}
-	}()
-	select {
-	case <-f.done:
-		return f.inquiry.Load(), f.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// admit selects the branches of q, and then waits for room for that many in a lane.
-func (e *Engine) admit(ctx context.Context, l lane, q Question) (roster fleet.Selection, leave func(), err error) {
-	if roster, err = e.config.Fleet.Select(q.Where); err != nil {
-		return roster, nil, err
-	}
-	leave, err = e.gate.enter(ctx, l, len(roster.Members), q.K)
-	return roster, leave, err
+	return outcome.Item(q, e.config.Counters), nil
 }
 
 // Underway describes the questions that are waiting for their answers.
-func (e *Engine) Underway() []client.Progress {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	underway := []client.Progress{}
-	for a := range e.askers {
-		var p client.Progress
-		if in := a.flight.inquiry.Load(); in != nil {
-			p = in.progress()
-		}
-		p.Tag, p.Seconds = a.tag, time.Since(a.arrived).Seconds()
-		underway = append(underway, p)
-	}
+func (e *Engine) Underway() (underway []client.Progress) {
+	e.locked(func(now time.Time) { underway = e.scheduler.Underway(now) })
 	return underway
+}
+
+func (e *Engine) exchangeHints(time.Time) {
+	var theirs []schedule.Hint
+	for text := range maps.Values(e.config.Fleet.SharedViews()) {
+		var h schedule.Hint
+		if json.Unmarshal(text, &h) == nil {
+			theirs = append(theirs, h)
+		}
+	}
+	ours := map[string][]byte{}
+	e.event(func(now time.Time) {
+		for name, h := range e.scheduler.ExchangeHints(now, theirs) {
+			ours[name], _ = json.Marshal(h) // it has only numbers, strings and bytes
+		}
+	})
+	if len(ours) > 0 {
+		e.config.Fleet.ShareViews(ours)
+	}
 }

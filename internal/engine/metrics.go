@@ -9,18 +9,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/schedule"
 )
 
 type metrics struct {
-	questions        *prometheus.CounterVec
-	waits            *prometheus.HistogramVec
-	rounds           *prometheus.CounterVec
-	missing          *prometheus.CounterVec
-	views, viewBytes prometheus.Gauge
-	upkeep           prometheus.Counter
+	questions *prometheus.CounterVec
+	waits     *prometheus.HistogramVec
+	rounds    *prometheus.CounterVec
+	missing   *prometheus.CounterVec
 }
 
-func newMetrics(r prometheus.Registerer) metrics {
+func newMetrics(r prometheus.Registerer, usage func() schedule.Usage) metrics {
 	f := promauto.With(r)
 	m := metrics{
 		questions: f.NewCounterVec(prometheus.CounterOpts{
@@ -36,10 +35,15 @@ func newMetrics(r prometheus.Registerer) metrics {
 		missing: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "treetop_missing_branches_total", Help: "Branches missing from answers, by reason.",
 		}, []string{"reason"}),
-		views:     f.NewGauge(prometheus.GaugeOpts{Name: "treetop_views", Help: "Views that the coordinator remembers."}),
-		viewBytes: f.NewGauge(prometheus.GaugeOpts{Name: "treetop_view_bytes", Help: "The memory that those views hold."}),
-		upkeep:    f.NewCounter(prometheus.CounterOpts{Name: "treetop_upkeep_rounds_total", Help: "Rounds spent keeping views ready, with nobody waiting."}),
 	}
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_views", Help: "Views that the coordinator remembers."},
+		func() float64 { return float64(usage().Views) })
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_view_bytes", Help: "The memory that those views and the catalogues hold."},
+		func() float64 { return float64(usage().CacheBytes) })
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_question_bytes", Help: "The memory that is set aside for the replies to questions and upkeep under way."},
+		func() float64 { return float64(usage().JobBytes) })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_upkeep_rounds_total", Help: "Rounds spent keeping views and catalogues ready, with nobody waiting."},
+		func() float64 { return float64(usage().UpkeepRounds) })
 	// A series that is born at 1 has no rate, so an alert would miss its first event.
 	for _, outcome := range []string{"exact", "incomplete", "refused", "failed"} {
 		m.questions.WithLabelValues(outcome)
@@ -59,7 +63,7 @@ func (m metrics) answered(class string, a *client.Answer, wait time.Duration) {
 
 func (m metrics) failed(err error) {
 	outcome := "failed"
-	if errors.Is(err, ErrBusy) {
+	if errors.Is(err, schedule.ErrBusy) {
 		outcome = "refused"
 	}
 	m.questions.WithLabelValues(outcome).Inc()

@@ -18,8 +18,8 @@ import (
 // rely on what these checks say. A branch that fails one is missing from that
 // answer, and the message changes nothing else.
 //
-// Only the body of a read or a lookup passes unread, because only the asker
-// knows what it must hold. The asker reports a bad one through Call.Reject.
+// Only what a read's part tells passes unread, because only the asker
+// knows what it must hold. The asker reports a bad one through Member.Reject.
 
 const (
 	// maxSessionReply bounds the reply to a hello or a poll, which is little more than a standing.
@@ -67,18 +67,18 @@ func check(reply *wire.Reply, before basis) *Absence {
 		}
 		return nil
 	}
-	if bad := checkSnapshot(reply.Snapshot, reply.Standing.GetAhead(), before.seq); bad != nil {
+	if bad := checkSnapshot(reply.Snapshot, before.seq); bad != nil {
 		return bad
 	}
 	return checkStanding(reply.Standing, before)
 }
 
-func checkSnapshot(s *wire.Snapshot, ahead, knownSeq uint64) *Absence {
+func checkSnapshot(s *wire.Snapshot, knownSeq uint64) *Absence {
 	switch {
-	case s.Seq > math.MaxInt64 || ahead > math.MaxInt64-s.Seq || s.SinceSeq > s.Seq:
-		return violation(client.ViolationSnapshot, "no snapshot runs from seq %d to %d, with %d batches after it", s.SinceSeq, s.Seq, ahead)
-	case s.Seq+ahead < knownSeq:
-		return violation(client.ViolationSnapshot, "its seq fell from %d to %d", knownSeq, s.Seq+ahead)
+	case s.Seq > math.MaxInt64:
+		return violation(client.ViolationSnapshot, "no snapshot has the seq %d", s.Seq)
+	case s.Seq < knownSeq:
+		return violation(client.ViolationSnapshot, "its seq fell from %d to %d", knownSeq, s.Seq)
 	case s.TakenAtMillis < earliestMillis || s.TakenAtMillis > latestMillis:
 		return violation(client.ViolationSnapshot, "its snapshot was taken in no year from 1 to 9999, but at %d ms", s.TakenAtMillis)
 	}
@@ -99,6 +99,19 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 	}
 	if all := before.progress.Join(s.GetProgress()); all.Bytes() > roster.MaxProgressBytes {
 		return violation(client.ViolationStanding, "its %d producers take over %d KiB to remember", len(all), roster.MaxProgressBytes>>10)
+	}
+	return nil
+}
+
+// checkParts holds the parts of a reply against its snapshot, and the number of reads.
+func checkParts(parts []*wire.Part, snapshot *wire.Snapshot, reads int) *Absence {
+	if len(parts) != reads {
+		return violation(client.ViolationBody, "it answered %d reads with %d parts", reads, len(parts))
+	}
+	for _, p := range parts {
+		if p.Ahead > snapshot.Seq || p.SinceSeq > snapshot.Seq-p.Ahead {
+			return violation(client.ViolationSnapshot, "no window runs from seq %d to %d before %d", p.SinceSeq, p.Ahead, snapshot.Seq)
+		}
 	}
 	return nil
 }
@@ -124,8 +137,8 @@ func (s *session) linkViolation(err error) *Absence {
 
 // Reject records that the body of a reply cannot be an answer to the request,
 // and returns the branch's absence from the question.
-func (c *Call) Reject(why error) *Absence {
-	return c.member.branch.blame(violation(client.ViolationBody, "%v", why))
+func (m *Member) Reject(why error) *Absence {
+	return m.branch.blame(violation(client.ViolationBody, "%v", why))
 }
 
 // blame remembers a violation for the branch's warning, and returns it. Only the first of a series is logged.

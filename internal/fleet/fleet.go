@@ -4,7 +4,7 @@
 // One rule keeps a branch that has lost data out of exact answers. Everything in
 // a branch's mark was seen in an earlier snapshot, by this coordinator or another,
 // so it had been acknowledged before the mark was read. A snapshot pinned after
-// that must cover the mark. Select therefore reads the marks first, and each reply
+// that must cover the mark. Each call therefore reads the mark first, and each reply
 // is held against the mark of that moment. The rule needs no clocks and no epochs,
 // and it does not matter in what order replies or other coordinators' marks arrive.
 //

@@ -55,6 +55,6 @@ func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]ui
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	s.observe(reply, before, true)
+	s.observe(reply, before)
 	return debt.Progress, nil
 }

@@ -2,13 +2,7 @@ package fleet
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"maps"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -16,214 +10,193 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
-
-// ErrSelection is wrapped by the errors of Select, which are the asker's to mend.
-var ErrSelection = errors.New("where")
 
 // nominalRTT stands in for the round trip of a branch that is not connected.
 const nominalRTT = 600 * time.Millisecond
 
-// A Selection is some branches of one version of the roster.
-type Selection struct {
+// Members are the branches of one version of the roster.
+type Members struct {
 	Version int64
-	// Members is sorted by name.
-	Members []*Member
+	Labels  []string
+	// All is sorted by name.
+	All []Member
 }
 
-// A Member is a branch as it stood at Select. Use one for all rounds of a
-// question, and only for snapshots pinned after the Select.
+// A Member is a branch as it stood when it was listed.
 type Member struct {
 	Name string
 	// Labels is shared, and must not be changed.
 	Labels map[string]string
 	Kbps   int
-	State  client.State
-	// Detail says why the branch is not up, and Violation is set if it broke the protocol.
-	Detail    string
-	Violation client.Violation
+	// Absence is nil if the branch can be asked. Epoch is then that of its process.
+	Absence *Absence
+	Epoch   uint64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
-	// Epoch is that of the connected process. It is 0 for a branch that is down.
-	Epoch uint64
+	// Stats has the nominal figures of a branch that is down.
+	Stats link.Stats
 
 	branch *branch
-	// session is nil for a branch that is down.
-	session *session
-	before  basis
 }
 
-// Select returns the branches that match: for every label in where, one of its
-// values. A branch's name is a label too.
-func (f *Fleet) Select(where map[string][]string) (Selection, error) {
+// Members lists the branches as they stand now.
+func (f *Fleet) Members() Members {
 	lineup := f.currentLineup()
-	for label := range where {
-		if label != "name" && !slices.Contains(lineup.Labels, label) {
-			return Selection{}, fmt.Errorf("%w: the roster has no label %q; it has %s",
-				ErrSelection, label, strings.Join(append([]string{"name"}, lineup.Labels...), ", "))
-		}
-	}
-	var matches []int
-entries:
+	members := Members{lineup.Version, lineup.Labels, make([]Member, len(lineup.Entries))}
 	for i, entry := range lineup.Entries {
-		for label, values := range where {
-			value := entry.Name
-			if label != "name" {
-				value = entry.Labels[label]
-			}
-			if !slices.Contains(values, value) {
-				continue entries
-			}
-		}
-		matches = append(matches, i)
-	}
-	if len(matches) == 0 {
-		return Selection{}, fmt.Errorf("%w: no branch on the roster has such a %s; 'treetop branches' lists them",
-			ErrSelection, strings.Join(slices.Sorted(maps.Keys(where)), " and "))
-	}
-	now := time.Now()
-	members, selection := make([]Member, len(matches)), Selection{lineup.Version, make([]*Member, len(matches))}
-	for n, i := range matches {
-		entry, b, m := lineup.Entries[i], lineup.branches[i], &members[n]
-		mark := f.ledger.Mark(b.name)
+		b, m := lineup.branches[i], &members.All[i]
 		b.mu.Lock()
 		v := b.judge()
-		*m = Member{Name: b.name, Labels: entry.Labels, Kbps: entry.Kbps, State: v.state, Detail: v.detail, LastContact: v.lastContact(mark), branch: b}
-		if m.Violation = v.violation; v.usable {
-			m.session, m.Epoch, m.before = v.session, v.session.epoch, v.session.basis(now, mark)
-		}
 		b.mu.Unlock()
-		selection.Members[n] = m
+		*m = Member{Name: b.name, Labels: entry.Labels, Kbps: entry.Kbps, LastContact: v.lastHeard, branch: b}
+		if v.usable {
+			m.Epoch, m.Stats = v.session.epoch, v.session.conn.Stats()
+			continue
+		}
+		rate := float64(m.Kbps) * 1000 / 8
+		m.Absence, m.LastContact = v.absence(), v.lastContact(f.ledger.Mark(b.name))
+		m.Stats = link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: f.config.Share}
 	}
-	return selection, nil
+	return members
 }
 
-// Stats returns what is known of the link now, or its nominal figures if the branch is down.
-func (m *Member) Stats() link.Stats {
-	if m.session != nil {
-		return m.session.conn.Stats()
-	}
-	rate := float64(m.Kbps) * 1000 / 8
-	return link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: m.branch.fleet.config.Share, LastHeard: m.LastContact, Silent: true}
+// absence is that of a branch that is not usable.
+func (v verdict) absence() *Absence {
+	return &Absence{Reason: client.Unreachable, Detail: v.detail, Violation: v.violation}
 }
 
 // An Absence says why a branch's reply cannot be counted.
-type Absence struct {
-	Reason client.Reason
-	Detail string
-	// Violation is set if it broke the protocol.
-	Violation client.Violation
-	// NotKept means that it is there, but does not keep the window that was asked for.
-	NotKept bool
-}
-
-func (a *Absence) Error() string { return string(a.Reason) + ": " + a.Detail }
+type Absence = report.Absence
 
 func unreachable(detail string) *Absence { return &Absence{Reason: client.Unreachable, Detail: detail} }
 
-// A Call is one request to a member, and its reply. Next is for one goroutine at a time.
+// A Call is some reads of a member, and their reply. Next is for one goroutine at a time.
 type Call struct {
-	member *Member
-	ctx    context.Context
-	call   *link.Call
-	// fresh means that the request pins a snapshot.
-	fresh bool
-	// snapshot is the first page's; err, once set, is all that Next returns.
+	session *session
+	call    *link.Call
+	reads   *wire.Reads
+	before  basis
+	// snapshot is the first page's; absence, once set, is all that Next returns.
 	snapshot *wire.Snapshot
-	err      error
-	sent     int
-	received atomic.Int64
+	absence  *Absence
 }
 
-// Call sends a request on the connection that Select saw, and does not block.
-// It leaves request unchanged, so calls may share one. Ending ctx cancels the call.
-func (m *Member) Call(ctx context.Context, request *wire.Request, class link.Class, paged bool) *Call {
-	c := &Call{member: m, ctx: ctx, fresh: request.GetRead() == nil || request.GetRead().Take}
-	if m.session == nil {
-		c.err = &Absence{Reason: client.Unreachable, Detail: m.Detail, Violation: m.Violation}
+// A Part is one read's share of a reply: what the branch told, or why it did not.
+type Part struct {
+	// Snapshot covers the branch's mark, and has its epoch. The part speaks of the batches in its window.
+	Snapshot report.Snapshot
+	Tell     *wire.Tell
+	Absence  *Absence
+}
+
+// Call sends reads on the branch's present connection, and does not block. Pins
+// belong to a connection, so a read that takes none fails on any other than its
+// pin's. Ending ctx cancels the call.
+func (m *Member) Call(ctx context.Context, reads *wire.Reads, class link.Class, paged bool) *Call {
+	b, c := m.branch, &Call{reads: reads}
+	// The mark is read before the snapshot is asked for.
+	mark := b.fleet.ledger.Mark(b.name)
+	b.mu.Lock()
+	if v := b.judge(); v.usable {
+		c.session, c.before = v.session, v.session.basis(time.Now(), mark)
+	} else {
+		c.absence = v.absence()
+	}
+	b.mu.Unlock()
+	if c.absence != nil {
 		return c
 	}
-	body, err := proto.Marshal(m.branch.fleet.tellTime(&wire.Request{KnownSeq: m.before.seq, Body: request.Body}, m.before.clock))
+	if !reads.Take {
+		c.before.seq = 0 // the pinned snapshot may be older than what has been seen since
+	}
+	body, err := proto.Marshal(b.fleet.tellTime(&wire.Request{KnownSeq: c.before.seq, Body: &wire.Request_Reads{Reads: reads}}, c.before.clock))
 	if err != nil {
-		c.err = unreachable(err.Error())
+		c.absence = unreachable(err.Error())
 		return c
 	}
-	c.call, c.sent = m.session.conn.Call(ctx, link.Request{Body: body, Class: class, Paged: paged}), len(body)
+	c.call = c.session.conn.Call(ctx, link.Request{Body: body, Class: class, Paged: paged})
 	return c
 }
 
-// Next returns the reply, or the next page of it and then io.EOF. Each has a
-// Snapshot, with its epoch, that covers the branch's mark. Any other error is a
-// context's or an *Absence. If ctx ends the call goes on, and Next may be called again.
-func (c *Call) Next(ctx context.Context) (*wire.Reply, error) {
-	if c.err != nil {
-		return nil, c.err
+// Next returns the reply or its next page, with one part for each read, and its
+// length. If the whole call has failed, it returns why instead.
+func (c *Call) Next(ctx context.Context) (parts []Part, bytes int, _ *Absence) {
+	if c.absence != nil {
+		return nil, 0, c.absence
 	}
 	body, err := c.call.Next(ctx)
-	switch {
-	case err == io.EOF && c.snapshot != nil:
-		return nil, err
-	case err != nil && ctx.Err() != nil:
-		return nil, ctx.Err()
-	case err != nil && c.ctx.Err() != nil:
-		return nil, c.ctx.Err()
-	case err != nil:
-		c.err = c.member.lost(err)
-		return nil, c.err
+	if err != nil {
+		c.absence = c.lost(err)
+	} else {
+		parts, c.absence = c.accept(body)
 	}
-	c.received.Add(int64(len(body)))
-	reply, absence := c.accept(body)
-	if absence != nil {
-		c.err = absence
-		return nil, absence
-	}
-	return reply, nil
+	return parts, len(body), c.absence
 }
 
-func (c *Call) accept(body []byte) (*wire.Reply, *Absence) {
-	m, before := c.member, &c.member.before
+func (c *Call) accept(body []byte) ([]Part, *Absence) {
+	s, before := c.session, &c.before
 	if c.snapshot != nil {
 		before = nil
 	}
-	reply, bad := m.session.decode(body, before)
+	reply, bad := s.decode(body, before)
 	if bad != nil {
 		return nil, bad
 	}
 	if reply.Snapshot != nil {
-		m.branch.mu.Lock()
-		absence := m.session.observe(reply, m.before, c.fresh)
-		m.branch.mu.Unlock()
+		c.snapshot = reply.Snapshot
+	}
+	if c.snapshot != nil && reply.Refusal == nil {
+		if bad := checkParts(reply.Parts, c.snapshot, len(c.reads.Reads)); bad != nil {
+			return nil, s.branch.blame(bad)
+		}
+	}
+	// A later round's snapshot was held against the mark when it was pinned.
+	if reply.Snapshot != nil && c.reads.Take {
+		s.branch.mu.Lock()
+		absence := s.observe(reply, c.before)
+		s.branch.mu.Unlock()
 		if absence != nil {
 			return nil, absence
 		}
-		c.snapshot = reply.Snapshot
-		c.snapshot.Epoch = m.Epoch
 	}
-	if refusal := reply.Refusal; refusal != nil {
-		absence := unreachable(printable(refusal.Detail))
-		switch refusal.Code {
-		case wire.Refusal_PIN_LOST:
-			absence.Reason = client.Restarted
-		case wire.Refusal_BEHIND:
-			absence.Reason = client.Behind
-		case wire.Refusal_WINDOW_NOT_KEPT:
-			absence.NotKept = true
+	if reply.Refusal != nil {
+		return nil, refused(reply.Refusal)
+	}
+	parts := make([]Part, len(reply.Parts))
+	for i, p := range reply.Parts {
+		snapshot := report.Snapshot{Epoch: s.epoch, Seq: c.snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
+		if parts[i] = (Part{Snapshot: snapshot, Tell: p.Tell}); p.Refusal != nil {
+			parts[i] = Part{Absence: refused(p.Refusal)}
 		}
-		return nil, absence
 	}
-	reply.Snapshot = c.snapshot
-	return reply, nil
+	return parts, nil
+}
+
+func refused(refusal *wire.Refusal) *Absence {
+	absence := unreachable(printable(refusal.Detail))
+	switch refusal.Code {
+	case wire.Refusal_PIN_LOST:
+		absence.Reason = client.Restarted
+	case wire.Refusal_BEHIND:
+		absence.Reason = client.Behind
+	case wire.Refusal_WINDOW_NOT_KEPT:
+		absence.NotKept = true
+	}
+	return absence
 }
 
 // lost explains a call that failed.
-func (m *Member) lost(err error) *Absence {
-	if bad := m.session.linkViolation(err); bad != nil {
+func (c *Call) lost(err error) *Absence {
+	if bad := c.session.linkViolation(err); bad != nil {
 		return bad
 	}
-	m.branch.mu.Lock()
-	defer m.branch.mu.Unlock()
-	if v := m.branch.judge(); v.usable && v.session != m.session {
+	b := c.session.branch
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if v := b.judge(); v.usable && v.session != c.session {
 		return &Absence{Reason: client.Restarted, Detail: "it has connected anew, without the pinned snapshot"}
 	}
 	return unreachable(printable(err.Error()))
@@ -236,12 +209,6 @@ func (c *Call) Progress() link.Progress {
 	}
 	return c.call.Progress()
 }
-
-// Sent returns the length of the request.
-func (c *Call) Sent() int { return c.sent }
-
-// Received returns the length of the messages that Next has read.
-func (c *Call) Received() int { return int(c.received.Load()) }
 
 // printable makes a branch's words fit for logs, terminals and answers.
 func printable(text string) string {

@@ -155,7 +155,7 @@ func (s *session) greet(ctx context.Context) error {
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement = wire.Disagreement(ours, reply.GetHello())
 	b.add(s)
-	s.observe(reply, before, true)
+	s.observe(reply, before)
 	return nil
 }
 
@@ -179,7 +179,7 @@ func (s *session) poll(ctx context.Context) (moved bool, err error) {
 		// Any debt that arose meanwhile is found again by the next poll.
 		s.debt = nil
 	}
-	s.observe(reply, before, true)
+	s.observe(reply, before)
 	if reply.Refusal != nil {
 		return false, errors.New(printable(reply.Refusal.Detail))
 	}
@@ -218,10 +218,10 @@ func (s *session) basis(now time.Time, mark roster.Mark) basis {
 }
 
 // observe learns from a checked reply's snapshot, and returns what stands against
-// counting it, or nil. Fresh means that it was pinned for this very request.
-func (s *session) observe(reply *wire.Reply, before basis, fresh bool) *Absence {
+// counting it, or nil. The snapshot was pinned for this very request.
+func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	b, standing := s.branch, reply.Standing
-	seq := reply.Snapshot.Seq + standing.GetAhead()
+	seq := reply.Snapshot.Seq
 	got := roster.Mark{Generation: standing.GetGeneration(), Progress: before.progress.Join(standing.GetProgress()), Seen: time.Now().Unix()}
 	covered := got.Covers(before.mark)
 	behind := !covered || standing.GetBehind()
@@ -229,7 +229,7 @@ func (s *session) observe(reply *wire.Reply, before basis, fresh bool) *Absence 
 		s.seq, s.progress = seq, got.Progress
 	}
 	// Replies overtake one another, and only the newest says how things stand.
-	if fresh && !before.at.Before(s.answered) {
+	if !before.at.Before(s.answered) {
 		s.answered, s.generation, s.troubles = before.at, got.Generation, standing.GetTroubles()
 		if behind && !s.behind {
 			signal(s.wake)

@@ -48,6 +48,17 @@ func (s *Server) Caller(r *http.Request) string {
 	return r.RemoteAddr
 }
 
+// Asker names whom a request counts against when there is too little for all: its token, or else its address.
+func (s *Server) Asker(r *http.Request) string {
+	if s.tokens != nil {
+		if token, ok := s.token(r); ok {
+			return token.name
+		}
+	}
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return host
+}
+
 // token looks a secret up by its hash, so the time taken says nothing of any real one.
 func (s *Server) token(r *http.Request) (token, bool) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")

@@ -42,3 +42,12 @@ func (h *Histogram) Above(l Level) (n int) {
 	}
 	return n
 }
+
+// Leaving returns the lowest level, from least up, that has at most n items above it.
+func (h *Histogram) Leaving(n int, least Level) Level {
+	level := least
+	for left := h.Above(level); left > n; left -= int(h[level]) {
+		level++
+	}
+	return level
+}

@@ -27,9 +27,10 @@ var layers = [][]string{
 	{"internal/lab/netmodel"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
-	{"internal/fleet"},
-	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/store", "internal/topk", "internal/window"},
-	{"client", "internal/pki", "internal/wire"},
+	{"internal/fleet", "internal/schedule"},
+	{"internal/plan"},
+	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store", "internal/window"},
+	{"client", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/item", "internal/peeraddr", "internal/uptime"},
 }
 
@@ -41,10 +42,10 @@ var bans = []struct {
 	why:  "a judge shares no code with what it judges",
 	from: []string{"internal/lab/oracle", "internal/lab/check", "internal/lab/workload"},
 	banned: []string{"internal/coordinator", "internal/branch", "internal/engine", "internal/fleet", "internal/link",
-		"internal/roster", "internal/store", "internal/topk", "internal/wire", "internal/item"},
+		"internal/roster", "internal/store", "internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/wire", "internal/item"},
 }, {
-	why:    "the proof touches no socket or disk",
-	from:   []string{"internal/topk", "internal/item"},
+	why:    "what decides and what proves touches no socket or disk",
+	from:   []string{"internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/item"},
 	banned: []string{"net", "os", "syscall"},
 }, {
 	why:    "the models must also run on a virtual clock",

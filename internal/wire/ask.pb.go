@@ -38,7 +38,11 @@ type Ask struct {
 	// Fingerprints are this many bits short of 24.
 	SpareBits uint32 `protobuf:"varint,7,opt,name=spare_bits,json=spareBits,proto3" json:"spare_bits,omitempty"`
 	// The reply may have several pages.
-	Paged         bool `protobuf:"varint,8,opt,name=paged,proto3" json:"paged,omitempty"`
+	Paged bool `protobuf:"varint,8,opt,name=paged,proto3" json:"paged,omitempty"`
+	// Send every counter of this key as values, and nothing else.
+	Lookup []byte `protobuf:"bytes,9,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	// If not 0, send the items that have risen out of step since the last ask with this number.
+	Rising        uint32 `protobuf:"varint,10,opt,name=rising,proto3" json:"rising,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +131,20 @@ func (x *Ask) GetPaged() bool {
 		return x.Paged
 	}
 	return false
+}
+
+func (x *Ask) GetLookup() []byte {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
+}
+
+func (x *Ask) GetRising() uint32 {
+	if x != nil {
+		return x.Rising
+	}
+	return 0
 }
 
 // List asks for exact values, in id order.
@@ -251,22 +269,21 @@ func (x *KeysAsk) GetAbove() uint64 {
 type ReportAsk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Groups the reports that replace one another, so that the branch knows which to forget.
-	View uint32 `protobuf:"fixed32,1,opt,name=view,proto3" json:"view,omitempty"`
+	// With 0 the branch keeps no copy.
+	View uint32 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
 	// The digest of the earlier report, or 0.
 	Base uint64 `protobuf:"fixed64,2,opt,name=base,proto3" json:"base,omitempty"`
 	// Pairs (index, 0): the base's names that are no longer named.
 	Drop []byte `protobuf:"bytes,3,opt,name=drop,proto3" json:"drop,omitempty"`
-	// The ids that are newly named, rising, 16 bytes each.
+	// The new names, rising. A name is the first bytes of an id, as many as in the base.
 	Add []byte `protobuf:"bytes,4,opt,name=add,proto3" json:"add,omitempty"`
-	// add is the whole roll, so the ask can be answered without the base.
-	WholeRoll bool `protobuf:"varint,5,opt,name=whole_roll,json=wholeRoll,proto3" json:"whole_roll,omitempty"`
-	// A level.
-	Threshold uint32 `protobuf:"varint,6,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	// If not 0, the branch sends this many leaders instead of a report that it
-	// cannot make or that takes over limit bytes, and beside a report whose total
-	// is far from the base's.
-	FallbackLeaders uint32 `protobuf:"varint,7,opt,name=fallback_leaders,json=fallbackLeaders,proto3" json:"fallback_leaders,omitempty"`
-	Limit           uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If not 0, add is all the names and each has this many bytes, so the ask can be answered without the base.
+	NameBytes uint32 `protobuf:"varint,5,opt,name=name_bytes,json=nameBytes,proto3" json:"name_bytes,omitempty"`
+	// A level. The branch takes a higher one if this would give it more than most_ceilings.
+	Threshold    uint32 `protobuf:"varint,6,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	MostCeilings uint32 `protobuf:"varint,7,opt,name=most_ceilings,json=mostCeilings,proto3" json:"most_ceilings,omitempty"`
+	// The branch sends this many leaders if it cannot make the report, or if its total is far from the base's.
+	FallbackLeaders uint32 `protobuf:"varint,8,opt,name=fallback_leaders,json=fallbackLeaders,proto3" json:"fallback_leaders,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -329,11 +346,11 @@ func (x *ReportAsk) GetAdd() []byte {
 	return nil
 }
 
-func (x *ReportAsk) GetWholeRoll() bool {
+func (x *ReportAsk) GetNameBytes() uint32 {
 	if x != nil {
-		return x.WholeRoll
+		return x.NameBytes
 	}
-	return false
+	return 0
 }
 
 func (x *ReportAsk) GetThreshold() uint32 {
@@ -343,16 +360,16 @@ func (x *ReportAsk) GetThreshold() uint32 {
 	return 0
 }
 
-func (x *ReportAsk) GetFallbackLeaders() uint32 {
+func (x *ReportAsk) GetMostCeilings() uint32 {
 	if x != nil {
-		return x.FallbackLeaders
+		return x.MostCeilings
 	}
 	return 0
 }
 
-func (x *ReportAsk) GetLimit() uint32 {
+func (x *ReportAsk) GetFallbackLeaders() uint32 {
 	if x != nil {
-		return x.Limit
+		return x.FallbackLeaders
 	}
 	return 0
 }
@@ -369,7 +386,9 @@ type Tell struct {
 	Values []uint64    `protobuf:"varint,5,rep,packed,name=values,proto3" json:"values,omitempty"`
 	Report *Difference `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// A key is on the same page as its entry, if it has one.
-	Keys          [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Pairs (fingerprint, level of the rise).
+	Rising        []byte `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +468,13 @@ func (x *Tell) GetReport() *Difference {
 func (x *Tell) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Tell) GetRising() []byte {
+	if x != nil {
+		return x.Rising
 	}
 	return nil
 }
@@ -577,20 +603,24 @@ func (x *Entries) GetValues() []uint64 {
 	return nil
 }
 
-// A Difference turns the base into the new report. A base's ceiling that is
-// not above the new threshold lapses unless it is among the changed.
+// A Difference turns the base into the new report. Both ends first carry the
+// base forward: the values of dropped names become ceilings, ceilings above
+// level 8 rise by the shift, and those not above the new threshold lapse.
 type Difference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the new report. The coordinator checks it after applying the difference.
+	// Of the new report, and of the whole ids behind its names. The coordinator checks it.
 	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The branch lacks the base, and starts from an empty report instead.
 	FromNothing bool `protobuf:"varint,2,opt,name=from_nothing,json=fromNothing,proto3" json:"from_nothing,omitempty"`
-	// Pairs (index in the new roll, increment modulo 2^50).
+	// Pairs (index among the new names, increment modulo 2^50).
 	Increments []byte `protobuf:"bytes,3,opt,name=increments,proto3" json:"increments,omitempty"`
-	// Pairs (index among the base's ceilings, new level - old level - 1 modulo 256). Level 0 removes it.
+	// Pairs (index among the carried ceilings, 2 × (rise - 1) or 2 × fall - 1). A fall to the threshold removes it.
 	Changed []byte `protobuf:"bytes,4,opt,name=changed,proto3" json:"changed,omitempty"`
 	// Pairs (fingerprint, level - threshold - 1).
-	Added         []byte `protobuf:"bytes,5,opt,name=added,proto3" json:"added,omitempty"`
+	Added []byte `protobuf:"bytes,5,opt,name=added,proto3" json:"added,omitempty"`
+	// How many levels the threshold is above the one asked for.
+	Raised        uint32 `protobuf:"varint,6,opt,name=raised,proto3" json:"raised,omitempty"`
+	Shift         uint32 `protobuf:"varint,7,opt,name=shift,proto3" json:"shift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,11 +690,25 @@ func (x *Difference) GetAdded() []byte {
 	return nil
 }
 
+func (x *Difference) GetRaised() uint32 {
+	if x != nil {
+		return x.Raised
+	}
+	return 0
+}
+
+func (x *Difference) GetShift() uint32 {
+	if x != nil {
+		return x.Shift
+	}
+	return 0
+}
+
 var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\"\x94\x02\n" +
+	"\task.proto\x12\ftreetop.wire\"\xc4\x02\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -675,24 +719,27 @@ const file_ask_proto_rawDesc = "" +
 	"\x04keys\x18\x06 \x01(\v2\x15.treetop.wire.KeysAskR\x04keys\x12\x1d\n" +
 	"\n" +
 	"spare_bits\x18\a \x01(\rR\tspareBits\x12\x14\n" +
-	"\x05paged\x18\b \x01(\bR\x05paged\"U\n" +
+	"\x05paged\x18\b \x01(\bR\x05paged\x12\x16\n" +
+	"\x06lookup\x18\t \x01(\fR\x06lookup\x12\x16\n" +
+	"\x06rising\x18\n" +
+	" \x01(\rR\x06rising\"U\n" +
 	"\x04List\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\x12!\n" +
 	"\fskip_leaders\x18\x02 \x01(\rR\vskipLeaders\x12\x14\n" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xd7\x01\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xe6\x01\n" +
 	"\tReportAsk\x12\x12\n" +
-	"\x04view\x18\x01 \x01(\aR\x04view\x12\x12\n" +
+	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
 	"\x04drop\x18\x03 \x01(\fR\x04drop\x12\x10\n" +
 	"\x03add\x18\x04 \x01(\fR\x03add\x12\x1d\n" +
 	"\n" +
-	"whole_roll\x18\x05 \x01(\bR\twholeRoll\x12\x1c\n" +
-	"\tthreshold\x18\x06 \x01(\rR\tthreshold\x12)\n" +
-	"\x10fallback_leaders\x18\a \x01(\rR\x0ffallbackLeaders\x12\x14\n" +
-	"\x05limit\x18\b \x01(\rR\x05limit\"\xee\x01\n" +
+	"name_bytes\x18\x05 \x01(\rR\tnameBytes\x12\x1c\n" +
+	"\tthreshold\x18\x06 \x01(\rR\tthreshold\x12#\n" +
+	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
+	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\"\x86\x02\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -700,7 +747,8 @@ const file_ask_proto_rawDesc = "" +
 	"\x06listed\x18\x04 \x01(\v2\x15.treetop.wire.EntriesR\x06listed\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\x04R\x06values\x120\n" +
 	"\x06report\x18\x06 \x01(\v2\x18.treetop.wire.DifferenceR\x06report\x12\x12\n" +
-	"\x04keys\x18\a \x03(\fR\x04keys\"l\n" +
+	"\x04keys\x18\a \x03(\fR\x04keys\x12\x16\n" +
+	"\x06rising\x18\b \x01(\fR\x06rising\"l\n" +
 	"\aLeaders\x12/\n" +
 	"\aentries\x18\x01 \x01(\v2\x15.treetop.wire.EntriesR\aentries\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04rest\x12\x1c\n" +
@@ -708,7 +756,7 @@ const file_ask_proto_rawDesc = "" +
 	"\aEntries\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x03 \x03(\x04R\x06values\"\x97\x01\n" +
+	"\x06values\x18\x03 \x03(\x04R\x06values\"\xc5\x01\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -717,7 +765,9 @@ const file_ask_proto_rawDesc = "" +
 	"increments\x18\x03 \x01(\fR\n" +
 	"increments\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\fR\achanged\x12\x14\n" +
-	"\x05added\x18\x05 \x01(\fR\x05addedB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	"\x05added\x18\x05 \x01(\fR\x05added\x12\x16\n" +
+	"\x06raised\x18\x06 \x01(\rR\x06raised\x12\x14\n" +
+	"\x05shift\x18\a \x01(\rR\x05shiftB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_ask_proto_rawDescOnce sync.Once

@@ -11,8 +11,8 @@ import (
 // The protocol versions that this build speaks. Adding a field that old nodes
 // may ignore needs no new version; changing what a field means does.
 const (
-	OldestProtocol = 1
-	NewestProtocol = 1
+	OldestProtocol = 2
+	NewestProtocol = 2
 )
 
 // NewHello describes a node of this build with the given settings.

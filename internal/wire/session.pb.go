@@ -140,8 +140,7 @@ type Request struct {
 	KnownSeq uint64 `protobuf:"varint,1,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
-	//	*Request_Read
-	//	*Request_Lookup
+	//	*Request_Reads
 	//	*Request_Hello
 	//	*Request_Owe
 	//	*Request_AcceptLoss
@@ -199,19 +198,10 @@ func (x *Request) GetBody() isRequest_Body {
 	return nil
 }
 
-func (x *Request) GetRead() *Read {
+func (x *Request) GetReads() *Reads {
 	if x != nil {
-		if x, ok := x.Body.(*Request_Read); ok {
-			return x.Read
-		}
-	}
-	return nil
-}
-
-func (x *Request) GetLookup() *Lookup {
-	if x != nil {
-		if x, ok := x.Body.(*Request_Lookup); ok {
-			return x.Lookup
+		if x, ok := x.Body.(*Request_Reads); ok {
+			return x.Reads
 		}
 	}
 	return nil
@@ -262,12 +252,8 @@ type isRequest_Body interface {
 	isRequest_Body()
 }
 
-type Request_Read struct {
-	Read *Read `protobuf:"bytes,2,opt,name=read,proto3,oneof"`
-}
-
-type Request_Lookup struct {
-	Lookup *Lookup `protobuf:"bytes,3,opt,name=lookup,proto3,oneof"`
+type Request_Reads struct {
+	Reads *Reads `protobuf:"bytes,7,opt,name=reads,proto3,oneof"`
 }
 
 type Request_Hello struct {
@@ -285,9 +271,7 @@ type Request_AcceptLoss struct {
 	AcceptLoss *Debt `protobuf:"bytes,6,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
-func (*Request_Read) isRequest_Body() {}
-
-func (*Request_Lookup) isRequest_Body() {}
+func (*Request_Reads) isRequest_Body() {}
 
 func (*Request_Hello) isRequest_Body() {}
 
@@ -352,14 +336,13 @@ func (x *Clocks) GetTimeMillis() int64 {
 type Reply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Refusal  *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Types that are valid to be assigned to Body:
-	//
-	//	*Reply_Tell
-	//	*Reply_Found
-	//	*Reply_Hello
-	Body          isReply_Body `protobuf_oneof:"body"`
-	Standing      *Standing    `protobuf:"bytes,5,opt,name=standing,proto3" json:"standing,omitempty"`
+	// The whole request is refused.
+	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Hello   *Hello   `protobuf:"bytes,6,opt,name=hello,proto3" json:"hello,omitempty"`
+	// Left out for reads that take no snapshot.
+	Standing *Standing `protobuf:"bytes,5,opt,name=standing,proto3" json:"standing,omitempty"`
+	// One for each read.
+	Parts         []*Part `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,36 +391,9 @@ func (x *Reply) GetRefusal() *Refusal {
 	return nil
 }
 
-func (x *Reply) GetBody() isReply_Body {
-	if x != nil {
-		return x.Body
-	}
-	return nil
-}
-
-func (x *Reply) GetTell() *Tell {
-	if x != nil {
-		if x, ok := x.Body.(*Reply_Tell); ok {
-			return x.Tell
-		}
-	}
-	return nil
-}
-
-func (x *Reply) GetFound() *Found {
-	if x != nil {
-		if x, ok := x.Body.(*Reply_Found); ok {
-			return x.Found
-		}
-	}
-	return nil
-}
-
 func (x *Reply) GetHello() *Hello {
 	if x != nil {
-		if x, ok := x.Body.(*Reply_Hello); ok {
-			return x.Hello
-		}
+		return x.Hello
 	}
 	return nil
 }
@@ -449,27 +405,82 @@ func (x *Reply) GetStanding() *Standing {
 	return nil
 }
 
-type isReply_Body interface {
-	isReply_Body()
+func (x *Reply) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
-type Reply_Tell struct {
-	Tell *Tell `protobuf:"bytes,3,opt,name=tell,proto3,oneof"`
+// Part is the reply to one read: a refusal or a tell. It speaks of batches
+// since_seq+1 to the snapshot's seq less ahead, which is 0 unless the window has ended.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceSeq      uint64                 `protobuf:"varint,1,opt,name=since_seq,json=sinceSeq,proto3" json:"since_seq,omitempty"`
+	Ahead         uint64                 `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Refusal       *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Tell          *Tell                  `protobuf:"bytes,4,opt,name=tell,proto3" json:"tell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-type Reply_Found struct {
-	Found *Found `protobuf:"bytes,4,opt,name=found,proto3,oneof"`
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_session_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
 }
 
-type Reply_Hello struct {
-	Hello *Hello `protobuf:"bytes,6,opt,name=hello,proto3,oneof"`
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reply_Tell) isReply_Body() {}
+func (*Part) ProtoMessage() {}
 
-func (*Reply_Found) isReply_Body() {}
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
 
-func (*Reply_Hello) isReply_Body() {}
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Part) GetSinceSeq() uint64 {
+	if x != nil {
+		return x.SinceSeq
+	}
+	return 0
+}
+
+func (x *Part) GetAhead() uint64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+func (x *Part) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *Part) GetTell() *Tell {
+	if x != nil {
+		return x.Tell
+	}
+	return nil
+}
 
 // Hello is what the two ends must agree on before any value is trusted.
 type Hello struct {
@@ -490,7 +501,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +513,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +526,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{3}
+	return file_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hello) GetOldestProtocol() uint32 {
@@ -572,8 +583,6 @@ type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last batch of each producer that has applied one after known_seq.
 	Progress map[string]uint64 `protobuf:"bytes,1,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Batches applied after the snapshot's seq: 0 unless the window has ended.
-	Ahead uint64 `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// Rises each time that a loss is accepted.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The branch knows that it lacks acknowledged batches.
@@ -589,7 +598,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +610,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +623,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{4}
+	return file_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Standing) GetProgress() map[string]uint64 {
@@ -622,13 +631,6 @@ func (x *Standing) GetProgress() map[string]uint64 {
 		return x.Progress
 	}
 	return nil
-}
-
-func (x *Standing) GetAhead() uint64 {
-	if x != nil {
-		return x.Ahead
-	}
-	return 0
 }
 
 func (x *Standing) GetGeneration() uint64 {
@@ -670,7 +672,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +684,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +697,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{5}
+	return file_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -712,27 +714,94 @@ func (x *Debt) GetProgress() map[string]uint64 {
 	return nil
 }
 
-// Read is one round of a question.
+// Reads carries a round of each of some questions.
+type Reads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Reads []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	// Set in the questions' first round only: pin one new snapshot under all their
+	// numbers. Otherwise there is one read, and it never pins anew.
+	Take bool `protobuf:"varint,2,opt,name=take,proto3" json:"take,omitempty"`
+	// Every pin below this one may be freed, except the lingering ones.
+	OldestPin     uint64   `protobuf:"varint,3,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
+	LingeringPins []uint64 `protobuf:"varint,4,rep,packed,name=lingering_pins,json=lingeringPins,proto3" json:"lingering_pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reads) Reset() {
+	*x = Reads{}
+	mi := &file_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reads) ProtoMessage() {}
+
+func (x *Reads) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reads.ProtoReflect.Descriptor instead.
+func (*Reads) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Reads) GetReads() []*Read {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Reads) GetTake() bool {
+	if x != nil {
+		return x.Take
+	}
+	return false
+}
+
+func (x *Reads) GetOldestPin() uint64 {
+	if x != nil {
+		return x.OldestPin
+	}
+	return 0
+}
+
+func (x *Reads) GetLingeringPins() []uint64 {
+	if x != nil {
+		return x.LingeringPins
+	}
+	return nil
+}
+
+// Read is one round of one question.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Numbers the question on this connection, rising.
 	Pin uint64 `protobuf:"varint,1,opt,name=pin,proto3" json:"pin,omitempty"`
-	// Set in a question's first round only. Later rounds never pin anew.
-	Take bool `protobuf:"varint,2,opt,name=take,proto3" json:"take,omitempty"`
-	// Every pin below this one may be freed, except the lingering ones.
-	OldestPin     uint64   `protobuf:"varint,3,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
-	LingeringPins []uint64 `protobuf:"varint,7,rep,packed,name=lingering_pins,json=lingeringPins,proto3" json:"lingering_pins,omitempty"`
 	// How long the pin is kept after it was last used. 0 means 30.
-	LeaseSeconds  uint32     `protobuf:"varint,4,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
-	Selection     *Selection `protobuf:"bytes,5,opt,name=selection,proto3" json:"selection,omitempty"`
-	Ask           *Ask       `protobuf:"bytes,6,opt,name=ask,proto3" json:"ask,omitempty"`
+	LeaseSeconds  uint32     `protobuf:"varint,2,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
+	Selection     *Selection `protobuf:"bytes,3,opt,name=selection,proto3" json:"selection,omitempty"`
+	Ask           *Ask       `protobuf:"bytes,4,opt,name=ask,proto3" json:"ask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +813,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +826,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -765,27 +834,6 @@ func (x *Read) GetPin() uint64 {
 		return x.Pin
 	}
 	return 0
-}
-
-func (x *Read) GetTake() bool {
-	if x != nil {
-		return x.Take
-	}
-	return false
-}
-
-func (x *Read) GetOldestPin() uint64 {
-	if x != nil {
-		return x.OldestPin
-	}
-	return 0
-}
-
-func (x *Read) GetLingeringPins() []uint64 {
-	if x != nil {
-		return x.LingeringPins
-	}
-	return nil
 }
 
 func (x *Read) GetLeaseSeconds() uint32 {
@@ -822,7 +870,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +882,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +895,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -878,118 +926,12 @@ func (x *Selection) GetUntil() int64 {
 	return 0
 }
 
-// Lookup asks for every counter of one key, at a fresh snapshot.
-type Lookup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Lookup) Reset() {
-	*x = Lookup{}
-	mi := &file_session_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Lookup) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Lookup) ProtoMessage() {}
-
-func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
-func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Lookup) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Lookup) GetSince() int64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-func (x *Lookup) GetUntil() int64 {
-	if x != nil {
-		return x.Until
-	}
-	return 0
-}
-
-type Found struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Values        []uint64               `protobuf:"varint,1,rep,packed,name=values,proto3" json:"values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Found) Reset() {
-	*x = Found{}
-	mi := &file_session_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Found) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Found) ProtoMessage() {}
-
-func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Found.ProtoReflect.Descriptor instead.
-func (*Found) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Found) GetValues() []uint64 {
-	if x != nil {
-		return x.Values
-	}
-	return nil
-}
-
-// Snapshot names the state that a reply speaks of: batches since_seq+1 to seq.
+// Snapshot names the state that a reply speaks of: batches 1 to seq.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sent with the hello only, since a connection never outlives an epoch.
 	Epoch         uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq           uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	SinceSeq      uint64 `protobuf:"varint,3,opt,name=since_seq,json=sinceSeq,proto3" json:"since_seq,omitempty"`
 	TakenAtMillis int64  `protobuf:"varint,4,opt,name=taken_at_millis,json=takenAtMillis,proto3" json:"taken_at_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1035,13 +977,6 @@ func (x *Snapshot) GetEpoch() uint64 {
 func (x *Snapshot) GetSeq() uint64 {
 	if x != nil {
 		return x.Seq
-	}
-	return 0
-}
-
-func (x *Snapshot) GetSinceSeq() uint64 {
-	if x != nil {
-		return x.SinceSeq
 	}
 	return 0
 }
@@ -1109,11 +1044,10 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xf0\x02\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xcf\x02\n" +
 	"\aRequest\x12\x1b\n" +
-	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12(\n" +
-	"\x04read\x18\x02 \x01(\v2\x12.treetop.wire.ReadH\x00R\x04read\x12.\n" +
-	"\x06lookup\x18\x03 \x01(\v2\x14.treetop.wire.LookupH\x00R\x06lookup\x12+\n" +
+	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12+\n" +
+	"\x05reads\x18\a \x01(\v2\x13.treetop.wire.ReadsH\x00R\x05reads\x12+\n" +
 	"\x05hello\x18\x04 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x12&\n" +
 	"\x03owe\x18\x05 \x01(\v2\x12.treetop.wire.DebtH\x00R\x03owe\x125\n" +
 	"\vaccept_loss\x18\x06 \x01(\v2\x12.treetop.wire.DebtH\x00R\n" +
@@ -1122,19 +1056,22 @@ const file_session_proto_rawDesc = "" +
 	"\n" +
 	"correction\x18\x15 \x01(\v2\x14.treetop.wire.ClocksR\n" +
 	"correctionB\x06\n" +
-	"\x04body\"N\n" +
+	"\x04bodyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"N\n" +
 	"\x06Clocks\x12#\n" +
 	"\ruptime_millis\x18\x01 \x01(\x03R\fuptimeMillis\x12\x1f\n" +
 	"\vtime_millis\x18\x02 \x01(\x03R\n" +
-	"timeMillis\"\xac\x02\n" +
+	"timeMillis\"\x81\x02\n" +
 	"\x05Reply\x122\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.treetop.wire.SnapshotR\bsnapshot\x12/\n" +
-	"\arefusal\x18\x02 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12(\n" +
-	"\x04tell\x18\x03 \x01(\v2\x12.treetop.wire.TellH\x00R\x04tell\x12+\n" +
-	"\x05found\x18\x04 \x01(\v2\x13.treetop.wire.FoundH\x00R\x05found\x12+\n" +
-	"\x05hello\x18\x06 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x122\n" +
-	"\bstanding\x18\x05 \x01(\v2\x16.treetop.wire.StandingR\bstandingB\x06\n" +
-	"\x04body\"\xfe\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12)\n" +
+	"\x05hello\x18\x06 \x01(\v2\x13.treetop.wire.HelloR\x05hello\x122\n" +
+	"\bstanding\x18\x05 \x01(\v2\x16.treetop.wire.StandingR\bstanding\x12(\n" +
+	"\x05parts\x18\a \x03(\v2\x12.treetop.wire.PartR\x05partsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x92\x01\n" +
+	"\x04Part\x12\x1b\n" +
+	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
+	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
+	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xfe\x01\n" +
 	"\x05Hello\x12'\n" +
 	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
 	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
@@ -1142,10 +1079,9 @@ const file_session_proto_rawDesc = "" +
 	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
-	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\"\xa1\x02\n" +
+	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\"\x91\x02\n" +
 	"\bStanding\x12@\n" +
-	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x14\n" +
-	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12\x1e\n" +
+	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
@@ -1154,7 +1090,7 @@ const file_session_proto_rawDesc = "" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x02\x10\x03\"\xa1\x01\n" +
 	"\x04Debt\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1162,32 +1098,27 @@ const file_session_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x03(\v2 .treetop.wire.Debt.ProgressEntryR\bprogress\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf3\x01\n" +
-	"\x04Read\x12\x10\n" +
-	"\x03pin\x18\x01 \x01(\x04R\x03pin\x12\x12\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x01\n" +
+	"\x05Reads\x12(\n" +
+	"\x05reads\x18\x01 \x03(\v2\x12.treetop.wire.ReadR\x05reads\x12\x12\n" +
 	"\x04take\x18\x02 \x01(\bR\x04take\x12\x1d\n" +
 	"\n" +
 	"oldest_pin\x18\x03 \x01(\x04R\toldestPin\x12%\n" +
-	"\x0elingering_pins\x18\a \x03(\x04R\rlingeringPins\x12#\n" +
-	"\rlease_seconds\x18\x04 \x01(\rR\fleaseSeconds\x125\n" +
-	"\tselection\x18\x05 \x01(\v2\x17.treetop.wire.SelectionR\tselection\x12#\n" +
-	"\x03ask\x18\x06 \x01(\v2\x11.treetop.wire.AskR\x03ask\"i\n" +
+	"\x0elingering_pins\x18\x04 \x03(\x04R\rlingeringPins\"\x99\x01\n" +
+	"\x04Read\x12\x10\n" +
+	"\x03pin\x18\x01 \x01(\x04R\x03pin\x12#\n" +
+	"\rlease_seconds\x18\x02 \x01(\rR\fleaseSeconds\x125\n" +
+	"\tselection\x18\x03 \x01(\v2\x17.treetop.wire.SelectionR\tselection\x12#\n" +
+	"\x03ask\x18\x04 \x01(\v2\x11.treetop.wire.AskR\x03ask\"i\n" +
 	"\tSelection\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\rR\acounter\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x03R\x05until\"F\n" +
-	"\x06Lookup\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\x1f\n" +
-	"\x05Found\x12\x16\n" +
-	"\x06values\x18\x01 \x03(\x04R\x06values\"w\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\"`\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
-	"\tsince_seq\x18\x03 \x01(\x04R\bsinceSeq\x12&\n" +
-	"\x0ftaken_at_millis\x18\x04 \x01(\x03R\rtakenAtMillis\"\x94\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12&\n" +
+	"\x0ftaken_at_millis\x18\x04 \x01(\x03R\rtakenAtMillisJ\x04\b\x03\x10\x04\"\x94\x01\n" +
 	"\aRefusal\x12.\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1a.treetop.wire.Refusal.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"A\n" +
@@ -1224,13 +1155,13 @@ var file_session_proto_goTypes = []any{
 	(*Request)(nil),   // 2: treetop.wire.Request
 	(*Clocks)(nil),    // 3: treetop.wire.Clocks
 	(*Reply)(nil),     // 4: treetop.wire.Reply
-	(*Hello)(nil),     // 5: treetop.wire.Hello
-	(*Standing)(nil),  // 6: treetop.wire.Standing
-	(*Debt)(nil),      // 7: treetop.wire.Debt
-	(*Read)(nil),      // 8: treetop.wire.Read
-	(*Selection)(nil), // 9: treetop.wire.Selection
-	(*Lookup)(nil),    // 10: treetop.wire.Lookup
-	(*Found)(nil),     // 11: treetop.wire.Found
+	(*Part)(nil),      // 5: treetop.wire.Part
+	(*Hello)(nil),     // 6: treetop.wire.Hello
+	(*Standing)(nil),  // 7: treetop.wire.Standing
+	(*Debt)(nil),      // 8: treetop.wire.Debt
+	(*Reads)(nil),     // 9: treetop.wire.Reads
+	(*Read)(nil),      // 10: treetop.wire.Read
+	(*Selection)(nil), // 11: treetop.wire.Selection
 	(*Snapshot)(nil),  // 12: treetop.wire.Snapshot
 	(*Refusal)(nil),   // 13: treetop.wire.Refusal
 	nil,               // 14: treetop.wire.Standing.ProgressEntry
@@ -1239,29 +1170,30 @@ var file_session_proto_goTypes = []any{
 	(*Ask)(nil),       // 17: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
-	8,  // 0: treetop.wire.Request.read:type_name -> treetop.wire.Read
-	10, // 1: treetop.wire.Request.lookup:type_name -> treetop.wire.Lookup
-	5,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	7,  // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	7,  // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
-	3,  // 5: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
-	12, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	13, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
-	16, // 8: treetop.wire.Reply.tell:type_name -> treetop.wire.Tell
-	11, // 9: treetop.wire.Reply.found:type_name -> treetop.wire.Found
-	5,  // 10: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
-	6,  // 11: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
+	9,  // 0: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
+	6,  // 1: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
+	8,  // 2: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	8,  // 3: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	3,  // 4: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
+	12, // 5: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	13, // 6: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	6,  // 7: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
+	7,  // 8: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
+	5,  // 9: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
+	13, // 10: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
+	16, // 11: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
 	14, // 12: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
 	3,  // 13: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
 	15, // 14: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	9,  // 15: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	17, // 16: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 17: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 15: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	11, // 16: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	17, // 17: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 18: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1271,16 +1203,10 @@ func file_session_proto_init() {
 	}
 	file_ask_proto_init()
 	file_session_proto_msgTypes[0].OneofWrappers = []any{
-		(*Request_Read)(nil),
-		(*Request_Lookup)(nil),
+		(*Request_Reads)(nil),
 		(*Request_Hello)(nil),
 		(*Request_Owe)(nil),
 		(*Request_AcceptLoss)(nil),
-	}
-	file_session_proto_msgTypes[2].OneofWrappers = []any{
-		(*Reply_Tell)(nil),
-		(*Reply_Found)(nil),
-		(*Reply_Hello)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -37,7 +37,7 @@ func (m *Mutator) Tamper(_ context.Context, request *wire.Request, reply *wire.R
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	chance := m.chance
-	if read := request.GetRead(); read != nil && !read.Take {
+	if reads := request.GetReads(); reads != nil && !reads.Take {
 		chance *= 4 // few questions come this far
 	}
 	if m.rng.Float64() < chance {

@@ -164,10 +164,13 @@ func (s session) Serve(ctx context.Context, body []byte, send func([]byte) error
 	} else if branch == nil {
 		return errors.New("the real branch has not connected")
 	}
-	if read := request.GetRead(); read != nil {
-		read.Pin, read.OldestPin = read.Pin+s.firstPin, read.OldestPin+s.firstPin
-		for i := range read.LingeringPins {
-			read.LingeringPins[i] += s.firstPin
+	if reads := request.GetReads(); reads != nil {
+		reads.OldestPin += s.firstPin
+		for i := range reads.LingeringPins {
+			reads.LingeringPins[i] += s.firstPin
+		}
+		for _, read := range reads.Reads {
+			read.Pin += s.firstPin
 		}
 		body, _ = proto.Marshal(request) // it has just been decoded
 	}

@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/internal/fleet"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// progressEvery is how often the calls that are overdue are looked at.
+const progressEvery = 50 * time.Millisecond
+
+var classes = [...]link.Class{
+	schedule.Urgent: link.Urgent, schedule.Ordinary: link.Urgent, schedule.Background: link.Background, schedule.Exempt: link.Exempt,
+}
+
+// A call carries out one of the scheduler's.
+type call struct {
+	*schedule.Call
+	engine *Engine
+	member *fleet.Member
+	ctx    context.Context
+	cancel context.CancelFunc
+	// resumed says that the next page is wanted.
+	resumed chan struct{}
+	sent    atomic.Pointer[fleet.Call]
+}
+
+// newCall is called under the engine's lock.
+func (e *Engine) newCall(ctx context.Context, scheduled *schedule.Call) *call {
+	c := &call{Call: scheduled, engine: e, member: &e.members[scheduled.Place]}
+	if c.ctx, c.cancel = context.WithCancel(ctx); c.Paged {
+		c.resumed = make(chan struct{}, 1)
+	}
+	e.calls[scheduled] = c
+	return c
+}
+
+// run sends the call, and tells the scheduler of each page of its reply.
+func (c *call) run() {
+	e := c.engine
+	defer c.cancel()
+	sent := c.member.Call(c.ctx, c.Reads, classes[c.Class], c.Paged)
+	c.sent.Store(sent)
+	for more := true; more; {
+		told, bytes, absence := sent.Next(c.ctx)
+		parts := c.Failed(absence)
+		for i, p := range told {
+			if parts[i].Absence = p.Absence; p.Absence == nil {
+				parts[i] = c.Read(i, p.Snapshot, p.Tell, bytes/len(told))
+			}
+		}
+		more = parts[0].Reply != nil && parts[0].Reply.More
+		e.event(func(now time.Time) {
+			// Shutting down says nothing about the branch.
+			if c.ctx.Err() == nil {
+				e.scheduler.Replied(now, c.Call, parts)
+			}
+			if !more {
+				delete(e.calls, c.Call)
+			}
+		})
+		if more {
+			select {
+			case <-c.resumed:
+			case <-c.ctx.Done():
+			}
+		}
+	}
+}
+
+func (e *Engine) reportProgress(time.Time) {
+	e.locked(func(now time.Time) {
+		for _, c := range e.calls {
+			if now.Before(c.Due) || c.sent.Load() == nil {
+				continue
+			}
+			if p := c.sent.Load().Progress(); !p.Heard.IsZero() {
+				e.scheduler.Progressed(p.Heard, c.Call, p.Received, p.Announced)
+			}
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// A file is what the scheduler has written, and then an 8-byte checksum. The
+// checksum also covers the format, the secret and the counters, so a file from
+// another version or fleet looks damaged, and is dropped.
+const (
+	savedFormat = "treetop view 2"
+	saveEvery   = 250 * time.Millisecond
+)
+
+func (e *Engine) viewsDir() string { return filepath.Join(e.config.Dir, "views") }
+
+func (e *Engine) newChecksum() *xxh3.Hasher {
+	return xxh3.NewSeed(e.config.Secret.ID(fmt.Appendf(nil, "%s\n%q", savedFormat, e.config.Counters)).Lo)
+}
+
+// saveFiles writes and removes the files that are due.
+func (e *Engine) saveFiles(stopping bool) {
+	var files []schedule.File
+	e.locked(func(now time.Time) { files = e.scheduler.Unsaved(now, stopping) })
+	for _, file := range files {
+		if path := filepath.Join(e.viewsDir(), file.Name); file.Write == nil {
+			_ = os.Remove(path) // one that stays is dropped at the next start
+		} else if err := e.save(path, file.Write); err != nil {
+			e.config.Logger.Warn("cannot save a view: after a restart, branches that are away may be unbounded", "error", err)
+		}
+	}
+}
+
+func (e *Engine) save(path string, write func(io.Writer) error) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(e.viewsDir()), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup()
+	checksum, buffered := e.newChecksum(), bufio.NewWriter(file)
+	if err := write(io.MultiWriter(buffered, checksum)); err != nil {
+		return err
+	}
+	if err := errors.Join(binary.Write(buffered, binary.LittleEndian, checksum.Sum64()), buffered.Flush()); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+// loadFiles reads the saved files, and removes whatever else is in their folder.
+func (e *Engine) loadFiles() error {
+	if err := os.MkdirAll(e.viewsDir(), 0o700); err != nil {
+		return err
+	}
+	files, err := os.ReadDir(e.viewsDir())
+	for _, file := range files {
+		path := filepath.Join(e.viewsDir(), file.Name())
+		if err := e.load(path); err != nil {
+			e.config.Logger.Warn("dropping a saved view, which will be learned again", "file", path, "error", err)
+			_ = os.Remove(path)
+		}
+	}
+	return err
+}
+
+func (e *Engine) load(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	body, checksum := data[:max(0, len(data)-8)], e.newChecksum()
+	_, _ = checksum.Write(body) // a hash cannot fail
+	if !bytes.Equal(data[len(body):], binary.LittleEndian.AppendUint64(nil, checksum.Sum64())) {
+		return errors.New("it is damaged, or from another version or fleet")
+	}
+	return e.scheduler.Load(time.Now(), filepath.Base(path), body)
+}

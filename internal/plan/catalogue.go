@@ -1,0 +1,204 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// A Catalogue has each branch's largest items by one counter, with their keys,
+// as of its last [Survey]. A question on any prefix and any branches can pick its
+// names from it without a round of leaders, and bound a branch that is away. It
+// is a cache, and it never changes once made. A nil Catalogue is empty.
+type Catalogue struct {
+	// keys rise, so that a prefix is a range. ids is in the same order, and byID has their places in id order.
+	keys []string
+	ids  []item.ID
+	byID []int32
+	// shared counts the items that several branches have listed.
+	shared int
+	// listings is by the branch's number, nil for a branch that no survey has reached.
+	listings []*listing
+	// newcomers is the version of the Newcomers when the survey began.
+	newcomers uint64
+}
+
+// A listing is what the catalogue knows of one branch, at one snapshot.
+type listing struct {
+	Snapshot report.Snapshot
+	Total    float64
+	// Items are rising places in the catalogue, and Values their exact values.
+	Items  []int32
+	Values []uint64
+	// Cover bounds every other item, with fingerprints of so many Bits.
+	Cover proof.Cover
+	Bits  int
+	// Rest is the largest value that was not among the branch's leaders.
+	Rest      uint64
+	Histogram *item.Histogram
+}
+
+func (c *Catalogue) listing(number int) *listing {
+	if c == nil || number >= len(c.listings) {
+		return nil
+	}
+	return c.listings[number]
+}
+
+// Surveyed returns the snapshot at which a branch was surveyed and its total then, if it ever was.
+func (c *Catalogue) Surveyed(number int) (snapshot report.Snapshot, total float64, ok bool) {
+	if l := c.listing(number); l != nil {
+		return l.Snapshot, l.Total, true
+	}
+	return snapshot, 0, false
+}
+
+// Bytes is roughly the memory that c holds.
+func (c *Catalogue) Bytes() (size int) {
+	if c == nil {
+		return 0
+	}
+	for _, key := range c.keys {
+		size += 48 + len(key)
+	}
+	for _, l := range c.listings {
+		if l != nil {
+			size += 1024 + 12*len(l.Items) + 4*len(l.Cover.Ceilings)
+		}
+	}
+	return size
+}
+
+func (c *Catalogue) key(id item.ID) string {
+	if c != nil {
+		if i, found := slices.BinarySearchFunc(c.byID, id, func(at int32, id item.ID) int { return c.ids[at].Compare(id) }); found {
+			return c.keys[c.byID[i]]
+		}
+	}
+	return ""
+}
+
+// under returns the places of the keys that start with prefix.
+func (c *Catalogue) under(prefix string) (first, end int32) {
+	from, _ := slices.BinarySearch(c.keys, prefix)
+	n := sort.Search(len(c.keys)-from, func(i int) bool { return !strings.HasPrefix(c.keys[from+i], prefix) })
+	return int32(from), int32(from + n)
+}
+
+// within returns the part of the listing's items that is from first to end-1.
+func (l *listing) within(first, end int32) (items []int32, values []uint64) {
+	from, _ := slices.BinarySearch(l.Items, first)
+	to, _ := slices.BinarySearch(l.Items, end)
+	return l.Items[from:to], l.Values[from:to]
+}
+
+// report returns what the catalogue proves about a branch's keys under a prefix,
+// or nil. The listed items outside the prefix are left out, and that is what
+// makes it tighter than a report on all keys.
+func (c *Catalogue) report(number int, prefix string) *report.Report {
+	l := c.listing(number)
+	if l == nil {
+		return nil
+	}
+	items, values := l.within(c.under(prefix))
+	ids := make([]item.ID, len(items))
+	for i, at := range items {
+		ids[i] = c.ids[at]
+	}
+	r := &report.Report{Snapshot: l.Snapshot, Bounds: proof.Bounds{Names: proof.NewNames(ids), Values: make([]uint64, len(ids)), Cover: l.Cover, Bits: l.Bits}}
+	for i, at := range items {
+		place, _ := r.Names.Index(c.ids[at])
+		r.Values[place] = values[i]
+	}
+	if prefix == "" {
+		r.Total = l.Total
+	}
+	return r
+}
+
+// A search is what the catalogue suggests for one prefix and some branches.
+type search struct {
+	*estimator
+	candidates []candidate
+	// parts has the share of each member's items that is under the prefix.
+	parts []float64
+	// shared is about how many items under the prefix several branches list.
+	shared float64
+	// complete means that every branch listed all that it had.
+	complete bool
+}
+
+// priorItems is the weight, in items, of the fleet's share of a prefix against one branch's own.
+const priorItems = 32
+
+// search returns the n best candidates.
+func (c *Catalogue) search(prefix string, members []member, n int) search {
+	first, end := c.under(prefix)
+	part := float64(end-first) / float64(max(1, len(c.keys)))
+	s := search{parts: make([]float64, len(members)), shared: part * float64(c.shared), complete: true}
+	var lists []list
+	for _, m := range members {
+		l := c.listing(m.Number)
+		if s.complete = s.complete && l != nil && l.Cover.Threshold == 0 && len(l.Cover.Ceilings) == 0; l != nil {
+			lists = append(lists, list{l.Total, float64(l.Rest)})
+		}
+	}
+	if len(lists) <= len(members)*9/10 {
+		return s
+	}
+	s.estimator = newEstimator(lists)
+	seen := make([]observed, end-first)
+	for b, m := range members {
+		if l := c.listing(m.Number); l != nil {
+			items, values := l.within(first, end)
+			for i, at := range items {
+				s.observe(&seen[at-first], values[i], l.Total)
+			}
+			s.parts[b] = (float64(len(items)) + priorItems*part) / float64(len(l.Items)+priorItems)
+		}
+	}
+	for i, o := range seen {
+		if o.holders > 0 {
+			s.candidates = append(s.candidates, o.candidate(c.ids[int(first)+i]))
+		}
+	}
+	s.candidates = bestCandidates(s.candidates, n)
+	return s
+}
+
+// An entry is a listed item on its way into a catalogue.
+type entry struct {
+	key string
+	id  item.ID
+}
+
+// newCatalogue returns a catalogue of some items, with no listings yet.
+func newCatalogue(entries []entry) *Catalogue {
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
+	c := &Catalogue{keys: make([]string, len(entries)), ids: make([]item.ID, len(entries)), byID: make([]int32, len(entries))}
+	for i, e := range entries {
+		c.keys[i], c.ids[i], c.byID[i] = e.key, e.id, int32(i)
+	}
+	slices.SortFunc(c.byID, func(a, b int32) int { return c.ids[a].Compare(c.ids[b]) })
+	return c
+}
+
+// countShared completes a catalogue whose listings are in.
+func (c *Catalogue) countShared() {
+	holders := make([]uint16, len(c.keys))
+	for _, l := range c.listings {
+		for i := 0; l != nil && i < len(l.Items); i++ {
+			holders[l.Items[i]]++
+		}
+	}
+	for _, n := range holders {
+		if n > 1 {
+			c.shared++
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// This file is step 3 of a query, and the way out for data without skew: to list every item.
+
+const (
+	// tiedSubtotals is how many items beyond k a list without keys keeps, in case they tie with the k-th.
+	tiedSubtotals = 100_000
+	// unpagedEntries is the most entries that a branch is expected to list in one message.
+	unpagedEntries = 50_000
+)
+
+// A shortfall is a step that did not fit the budget.
+type shortfall struct {
+	// seconds is a budget that would have been enough.
+	seconds float64
+	// blamed are the branches whose part did not fit.
+	blamed []int
+}
+
+// fallShort describes a step of the given cost, after which another would take then seconds.
+func (q *Query) fallShort(c cost, then float64) *shortfall {
+	most := q.slowest(c)
+	s := &shortfall{seconds: max(1.5*(q.spent+most+then), q.Budget) + 5}
+	for _, b := range q.present() {
+		if c(q.members[b].Link, b) >= min(most, q.Budget-q.spent) {
+			s.blamed = append(s.blamed, b)
+		}
+	}
+	return s
+}
+
+// giveUp ends the query over budget.
+func (q *Query) giveUp(c cost) *Round {
+	s := q.fallShort(c, 0)
+	if q.shortfall == nil {
+		q.shortfall = s
+	}
+	q.overBudget = slices.DeleteFunc(q.shortfall.blamed, func(b int) bool { return q.members[b].Absent })
+	if len(q.overBudget) == 0 {
+		q.overBudget = s.blamed
+	}
+	return nil
+}
+
+// askToClose fetches whatever still stands between the reports and the proof.
+func (q *Query) askToClose() *Round {
+	slack, last := q.slack(q.tau), q.count == 2
+	var survivors []proof.Peak
+	// If hopeless, no set of fingerprints that could be opened would close the proof.
+	hopeless := q.list != nil && q.list.Dropped().Upper >= q.tau && q.list.Dropped().Key == ""
+	if !q.listedAll {
+		var all bool
+		survivors, all = q.peaksAbove(slack)
+		hopeless = hopeless || !all
+	}
+	// Short of the last round, the best few will raise τ and leave fewer to open. And
+	// if lost branches took τ down with them, the answer is incomplete anyway.
+	best := min(len(survivors), 4*q.k+64)
+	partial := !last && (hopeless || len(survivors) > 2*best) || hopeless && q.shortfall == nil && len(q.absent) > 0
+	if partial || hopeless {
+		survivors = survivors[:best]
+	}
+	keys := q.survivorKeys(survivors, slack)
+	opening, listing := q.openingCost(len(survivors), keys), q.listingCost(true)
+	switch {
+	case partial:
+	case hopeless || len(survivors) > unpagedEntries && q.slowest(listing) < q.slowest(opening):
+		if q.spent+q.slowest(listing) > q.Budget {
+			return q.giveUp(listing)
+		}
+		return q.askToListAll(true)
+	case len(survivors) > best && q.spent+q.slowest(opening) > q.Budget:
+		return q.giveUp(opening)
+	}
+	keys.fromHolders(q.keylessNames(q.tau), math.MaxInt)
+	keys.fromListers()
+	return q.askToOpen(survivors, keys)
+}
+
+// keylessNames returns the named items that reach cut and lack a key.
+func (q *Query) keylessNames(cut uint64) (ids []item.ID) {
+	for i, id := range q.names.IDs() {
+		if lower, _ := q.sum.Named(i); lower >= cut && q.key(id) == "" {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (q *Query) askToOpen(peaks []proof.Peak, keys *keyOrders) *Round {
+	if len(peaks) == 0 && keys.most() == 0 {
+		return nil
+	}
+	round := &Round{Purpose: "keys", Reads: make([]*Read, len(q.members))}
+	if len(peaks) > 0 {
+		fps := make([]item.Fingerprint, len(peaks))
+		for i, peak := range peaks {
+			fps[i] = peak.Fingerprint
+		}
+		if q.list == nil {
+			q.newList(maxNames(q.depth))
+		}
+		q.list.Open(q.present(), fps)
+		list := &wire.List{Under: report.PackFingerprints(fps)}
+		round, q.listing = q.askAll("survivors", func(b int, _ *member) *Read {
+			return newRead(&wire.Ask{List: list}, float64(len(list.Under)), report.EntryBytes*q.openedEntries(b, len(peaks)))
+		}), true
+	}
+	keys.attach(round)
+	round.Paged = len(peaks) > unpagedEntries || keys.most() > unpagedKeys || q.bits() < item.FingerprintBits
+	return round
+}
+
+// newList starts a list that keeps the best subtotals.
+func (q *Query) newList(keep int) {
+	q.list = proof.NewList(make([]uint64, len(q.members)), q.bits(), func(subtotals []*proof.Subtotal) int {
+		if len(subtotals) > keep {
+			slices.SortFunc(subtotals, bySubtotal)
+		}
+		return min(keep, len(subtotals))
+	})
+}
+
+func bySubtotal(a, b *proof.Subtotal) int {
+	return proof.ByRank(proof.Row{Key: a.Entry().Key, Lower: a.Entry().Value}, proof.Row{Key: b.Entry().Key, Lower: b.Entry().Value})
+}
+
+// askToListAll has every branch list all that it has, which always decides the query.
+func (q *Query) askToListAll(wholeKeys bool) *Round {
+	q.listing, q.listedAll, q.names = true, true, proof.NoNames
+	each := q.keySize()
+	if q.newList(q.k); !wholeKeys {
+		q.newList(q.k + tiedSubtotals)
+		each = report.EntryBytes
+	}
+	q.list.OpenAll(q.present())
+	round := q.askAll("everything", func(b int, _ *member) *Read {
+		return newRead(&wire.Ask{List: &wire.List{}, WholeKeys: wholeKeys}, 0, each*q.size(b))
+	})
+	round.Paged = true
+	return round
+}
+
+func (q *Query) listingCost(wholeKeys bool) cost {
+	each := float64(report.EntryBytes)
+	if wholeKeys {
+		each = q.keySize()
+	}
+	return func(l Link, b int) float64 { return l.Seconds(0, each*q.size(b)) }
+}
+
+// dearestOpening is about the most that step 3 could cost after a step 2 that has not been
+// run. Each survivor takes a whole slack out of what the unnamed items exceed
+// their thresholds by, and the histograms tell how much that is in all.
+func (q *Query) dearestOpening(c chooser, choice choice) cost {
+	named := proof.NewNames(choice.ids())
+	excess, slack := 0.0, float64(c.proven)
+	for b, curve := range c.curves {
+		if curve == nil {
+			continue
+		}
+		threshold := choice.levels[b].Ceiling()
+		slack -= float64(threshold)
+		for level := choice.levels[b]; level < curve.highest; level++ {
+			excess += float64(curve.count[level]) * float64((level+1).Ceiling()-level.Ceiling())
+		}
+		if m := &q.members[b]; m.leaders() != nil {
+			for _, e := range m.leaders().Entries {
+				if _, found := named.Index(e.ID); found && e.Value > threshold {
+					excess -= float64(item.LevelOf(e.Value).Ceiling() - threshold)
+				}
+			}
+		}
+	}
+	n, keySize := min(max(excess, 0)/max(slack, 1), choice.ceilings), q.keySize()
+	// A survivor with m slacks of excess needs its key from (m-1)/m of its holders, and one more.
+	keys := n/4 + n/float64(len(q.present()))
+	return func(l Link, b int) float64 {
+		entries := min(n+n*q.size(b)/float64(int(1)<<q.bits()), q.size(b))
+		return l.Seconds(ceilingBytes(n, q.bits()), report.EntryBytes*entries+keySize*min(keys, float64(c.curves[b].count[choice.levels[b]])))
+	}
+}
+
+// openedEntries supposes that a branch holds as large a part of the survivors as
+// of the named items, and as many strangers under them as chance gives.
+func (q *Query) openedEntries(b, survivors int) float64 {
+	values, held := q.reports[b].Values, 0
+	sample := values[:min(len(values), 64)]
+	for _, value := range sample {
+		if value > 0 {
+			held++
+		}
+	}
+	size := q.size(b)
+	return min(size, float64(survivors)*(float64(held)/float64(max(1, len(sample)))+size/float64(int(1)<<q.bits())))
+}
+
+// openingCost is that of opening so many survivors, with any keys.
+func (q *Query) openingCost(survivors int, keys *keyOrders) cost {
+	keySize := 0.0
+	if keys.most() > 0 {
+		keySize = q.keySize()
+	}
+	return func(l Link, b int) float64 {
+		if survivors == 0 {
+			return 0
+		}
+		up := report.EntryBytes * q.openedEntries(b, survivors)
+		if keys != nil {
+			up += keySize * float64(len(keys.fps[b]))
+		}
+		return l.Seconds(ceilingBytes(float64(survivors), q.bits()), up)
+	}
+}

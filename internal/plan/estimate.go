@@ -1,0 +1,179 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// An item that every branch holds a little of leads at few of them, so the sum
+// of the values on the branches' lists ranks it far too low. But if the i-th
+// fastest branch lists its depth/i largest items, then an item of any total is on
+// about as many lists whether one branch holds it or thousands. Each value that
+// is seen then stands for those of its size that the shorter lists hide, as in
+// the Horvitz-Thompson estimator. Estimates pick names; only lower bounds prove.
+
+// listDepth returns how many leaders the i-th fastest branch lists, counting from 0.
+func listDepth(depth float64, i int) int { return int(depth / float64(i+1)) }
+
+// A list is how much traffic a branch has, and the largest value that it did not list.
+type list struct{ weight, rest float64 }
+
+// An estimator knows which share of the traffic is at branches whose lists show
+// a value of some size, relative to the branch's traffic.
+type estimator struct {
+	weight float64
+	// shown and lists are by sizeClass.
+	shown [sizeClasses]float32
+	lists [sizeClasses]int32
+}
+
+const sizeClasses = 1 << 10
+
+// sizeClass puts a ratio on a scale of four steps to each doubling.
+func sizeClass(value, weight float64) int {
+	return int(math.Float32bits(float32(value/max(weight, 1))) >> 21 % sizeClasses)
+}
+
+func newEstimator(lists []list) *estimator {
+	e := &estimator{}
+	for _, l := range lists {
+		e.weight += l.weight
+	}
+	for _, l := range lists {
+		class := sizeClass(l.rest, l.weight)
+		e.shown[class] += float32(l.weight / max(e.weight, 1))
+		e.lists[class]++
+	}
+	for class := 1; class < sizeClasses; class++ {
+		e.shown[class] += e.shown[class-1]
+		e.lists[class] += e.lists[class-1]
+	}
+	return e
+}
+
+// witnesses returns how many lists would show an item with that total if all branches held it alike.
+func (e *estimator) witnesses(total float64) int { return int(e.lists[sizeClass(total, e.weight)]) }
+
+// An observed item gathers the values that are on the lists.
+type observed struct {
+	lower uint64
+	// hidden is what they stand for at other branches, and most the largest part of that.
+	hidden, most float32
+	spread       float32
+	holders      int32
+}
+
+func (e *estimator) observe(o *observed, value uint64, weight float64) {
+	own := float32(weight / max(e.weight, 1))
+	shown := min(1, max(e.shown[sizeClass(float64(value), weight)], own, 1e-6))
+	hidden := float32(value) * (1/shown - 1)
+	o.lower, o.hidden, o.most = o.lower+value, o.hidden+hidden, max(o.most, hidden)
+	o.spread, o.holders = o.spread+own/shown, o.holders+1
+}
+
+// A candidate is an item that might be named.
+type candidate struct {
+	id item.ID
+	// lower is the sum of the values that were seen. The total is likely to be from low to high.
+	lower     uint64
+	low, high float64
+	// spread is the share of the branches at which it is large.
+	spread float64
+}
+
+// candidate leaves out what the largest value stands for, so that an item which
+// one branch holds alone is not taken for one that all do.
+func (o observed) candidate(id item.ID) candidate {
+	hidden, doubt := float64(max(0, o.hidden-o.most)), 1/math.Sqrt(float64(o.holders))
+	c := candidate{id: id, lower: o.lower, low: float64(o.lower) + hidden*(1-doubt/2), high: float64(o.lower) + hidden*(1+1.5*doubt)}
+	if o.holders > 1 {
+		c.spread = min(1, float64(o.spread))
+	}
+	return c
+}
+
+// shardBits splits the ids among goroutines.
+const shardBits = 3
+
+// leadingCandidates returns the n best of the members' leaders that are not among known.
+func (r *rounds) leadingCandidates(known *proof.Names, n int) []candidate {
+	var listers []*member
+	var lists []list
+	for b := range r.members {
+		if m := &r.members[b]; !m.Absent && m.leaders() != nil {
+			listers, lists = append(listers, m), append(lists, list{m.fresh().Total, float64(m.leaders().Rest)})
+		}
+	}
+	e := newEstimator(lists)
+	var shards [1 << shardBits][]candidate
+	var wg sync.WaitGroup
+	for shard := range shards {
+		wg.Go(func() {
+			var ids []item.ID
+			var seen []observed
+			index := map[item.ID]int32{}
+			for i, m := range listers {
+				entries := m.leaders().Entries
+				first, _ := slices.BinarySearchFunc(entries, shard, func(e proof.Entry, shard int) int { return int(e.ID.Fingerprint(shardBits)) - shard })
+				for _, entry := range entries[first:] {
+					if int(entry.ID.Fingerprint(shardBits)) != shard {
+						break
+					}
+					at, found := index[entry.ID]
+					if !found {
+						at, ids, seen = int32(len(ids)), append(ids, entry.ID), append(seen, observed{})
+						index[entry.ID] = at
+					}
+					e.observe(&seen[at], entry.Value, lists[i].weight)
+				}
+			}
+			var all []candidate
+			for i, id := range ids {
+				if _, named := known.Index(id); !named {
+					all = append(all, seen[i].candidate(id))
+				}
+			}
+			shards[shard] = bestCandidates(all, n)
+		})
+	}
+	wg.Wait()
+	return bestCandidates(slices.Concat(shards[:]...), n)
+}
+
+// bestCandidates returns the n that might be the largest, in that order.
+func bestCandidates(all []candidate, n int) []candidate {
+	// Most candidates are far from the best, and dropping them first is cheaper than sorting them.
+	if stride := len(all) / (4 * n); stride > 1 {
+		var sample []float64
+		for i := 0; i < len(all); i += stride {
+			sample = append(sample, all[i].high)
+		}
+		cut := kth(sample, n)
+		all = slices.DeleteFunc(all, func(c candidate) bool { return c.high < cut })
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(cmp.Compare(b.high, a.high), a.id.Compare(b.id)) })
+	return all[:min(len(all), n)]
+}
+
+// kth returns the k-th largest of values, and at least 1. It reorders them.
+func kth[T uint64 | float64](values []T, k int) T {
+	if len(values) < k {
+		return 1
+	}
+	slices.Sort(values)
+	return max(1, values[len(values)-k])
+}
+
+// kthOf returns the k-th largest of some figure of the candidates, and at least 1.
+func kthOf[T uint64 | float64](candidates []candidate, k int, figure func(candidate) T) T {
+	values := make([]T, len(candidates))
+	for i, c := range candidates {
+		values[i] = figure(c)
+	}
+	return kth(values, k)
+}

@@ -1,0 +1,166 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// This file is step 1 of a query. Nothing in it is needed for exactness or for
+// the three rounds: the later steps make up for any first round.
+
+const (
+	// Beyond what it must send, a branch may use its link until the farthest branch
+	// has had spareSeconds, but for at most politeSeconds: other questions need it too.
+	spareSeconds, politeSeconds = 0.05, 0.15
+	// enoughWitnesses is on how many of the catalogue's lists an item at the cut must be for a guess to be trusted.
+	enoughWitnesses = 4
+	// leastLeaders is how many leaders even the slowest branch sends when there is no guess to trust.
+	leastLeaders = 32
+)
+
+// spareBytes returns what each present branch can send at almost no cost to the wait.
+func (q *Query) spareBytes() []float64 {
+	farthest := q.slowest(func(l Link, _ int) float64 { return l.RTT })
+	spare := make([]float64, len(q.members))
+	for b, m := range q.members {
+		spare[b] = m.Link.Up * min(politeSeconds, max(0, farthest-m.Link.RTT)+spareSeconds)
+	}
+	return spare
+}
+
+// byRate returns the present branches, the fastest first.
+func (r *rounds) byRate() []int {
+	branches := r.present()
+	slices.SortStableFunc(branches, func(a, b int) int { return cmp.Compare(r.members[b].Link.Up, r.members[a].Link.Up) })
+	return branches
+}
+
+// leaderDepths returns how many leaders each branch sends so that the top k can be estimated.
+func (q *Query) leaderDepths(spare []float64) []int {
+	depths, fastest := make([]int, len(q.members)), q.byRate()
+	depth := 4 * float64(q.depth) * math.Sqrt(float64(len(fastest)))
+	for i, b := range fastest {
+		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
+		needed := max(min(q.depth+1, leastLeaders), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
+		depths[b] = min(max(needed, min(max(listDepth(depth, i), q.depth/2), int(spare[b]/report.EntryBytes))), report.MaxLeaders)
+	}
+	return depths
+}
+
+// askFirst pins the snapshots, and asks for reports if there is a guess.
+func (q *Query) askFirst() *Round {
+	spare, familiar, trusted := q.spareBytes(), q.Guess.Covers(q.k), true
+	if familiar {
+		q.Guess = q.narrowed()
+		q.depth = q.Guess.K
+	} else {
+		q.Guess, trusted = q.guessFromCatalogue()
+	}
+	depths := q.leaderDepths(spare)
+	if q.Guess == nil {
+		return q.askAll("leaders", func(b int, _ *member) *Read {
+			return newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, histogramBytes+float64(depths[b]*report.EntryBytes))
+		})
+	}
+	q.Guess = q.Guess.with(q.Newcomers, q.Prefix)
+	q.names = q.Guess.names
+	reports := q.newReportReads(spare)
+	round := q.askAll("differences", func(b int, m *member) *Read {
+		read, leaders := reports.read(b, m, trusted), 0
+		switch {
+		case !trusted:
+			leaders = depths[b]
+		case !familiar:
+			leaders = 1 + depths[b]/16
+		case !m.Last.IsBaseFor(m.Epoch):
+			leaders = 1 // for the histogram
+		}
+		if read.Ask.Leaders, read.Ask.Report.FallbackLeaders = uint32(leaders), uint32(depths[b]); leaders > 0 {
+			read.Up += histogramBytes + float64(leaders*report.EntryBytes)
+		}
+		return read
+	})
+	if round.Alpha = q.Guess.alpha; !familiar {
+		round.Purpose = "guess"
+	}
+	return round
+}
+
+// reportReads makes the reads of a round that asks for reports as the guess says.
+type reportReads struct {
+	*Query
+	renamer *report.Renamer
+	spare   []float64
+	// leeway is how far the threshold of a branch without a base may rise, so that it need not send all its ceilings at once.
+	leeway float64
+}
+
+func (q *Query) newReportReads(spare []float64) reportReads {
+	lacking := 0
+	for _, m := range q.members {
+		if !m.Absent && !m.Last.IsBaseFor(m.Epoch) {
+			lacking++
+		}
+	}
+	return reportReads{q, report.NewRenamer(q.names), spare, float64(q.Guess.Tau) / 8 / float64(lacking+8)}
+}
+
+// read asks one branch. Unless the guess is trusted, it gets no more time than is spare.
+func (r reportReads) read(b int, m *member, trusted bool) *Read {
+	planned, spare := r.Guess.forBranch(m.Number), r.spare[b]/ceilingBytes(1, r.bits()-10)
+	base, renaming := m.Last, (*report.Renaming)(nil)
+	var most, expected float64
+	if base.IsBaseFor(m.Epoch) {
+		// If its counters have outgrown the threshold, the branch raises it.
+		held := float64(len(base.Ceilings))
+		most, expected = min(1.125*held, 4*float64(planned.ceilings))+spare+16, held/16
+		renaming = r.renamer.From(base)
+	} else {
+		threshold := float64(planned.level.Ceiling() + 1)
+		if expected = float64(planned.ceilings) * threshold / (threshold + r.leeway); !trusted {
+			expected = min(expected, spare/2)
+		}
+		base, renaming, most = nil, r.renamer.Whole(r.Guess.nameBytes), max(spare, 2*expected)+16
+	}
+	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(r.names.Len()*valueBytes)+ceilingBytes(expected, r.bits()))
+	read.AskForReport(&wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
+	return read
+}
+
+// guessFromCatalogue plans a round of reports from the lists that the catalogue
+// holds. The guess is trusted if those are deep enough to show every item at the cut.
+func (q *Query) guessFromCatalogue() (g *Guess, trusted bool) {
+	if q.Catalogue == nil {
+		return nil, false
+	}
+	found := q.Catalogue.search(q.Prefix, q.members, 2*maxNames(q.depth))
+	if len(found.candidates) == 0 {
+		return nil, false
+	}
+	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: found.candidates}
+	for b, m := range q.members {
+		if l := q.Catalogue.listing(m.Number); l != nil && !m.Absent {
+			c.curves[b] = newCurve(m.Link, l.Histogram, found.parts[b], nil, q.bits())
+			c.items += found.parts[b] * float64(l.Histogram.Above(0))
+		}
+	}
+	choice := c.choose()
+	trusted = found.complete || len(found.candidates) >= q.depth && (found.witnesses(choice.tau) >= enoughWitnesses || found.shared < 1)
+	if choice.wait > q.Budget/2 || choice.ceilings > fleetCeilings {
+		return nil, false
+	}
+	g = &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), nameBytes: choice.nameBytes, alpha: choice.alpha}
+	g.keys = make(map[item.ID]string, len(choice.names))
+	for _, c := range choice.names {
+		g.keys[c.id] = q.Catalogue.key(c.id)
+	}
+	g.setThresholds(q.members, c.curves, choice.split)
+	g.newcomers = q.Catalogue.newcomers
+	return g, trusted
+}

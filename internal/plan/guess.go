@@ -1,0 +1,245 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// A view is kept so that its next proof closes in one round: whatever comes near
+// the cut is named, and the thresholds sum to a steady share of τ.
+const (
+	// A name is idle when its item is below this share of τ, and if unnamed would be below this share of the slack.
+	idleShare = 0.5
+	// keyShare of τ is where a named item's key is fetched ahead of need.
+	keyShare = 0.6
+	// A view rests at the α that its plan chose, within these limits. Its
+	// thresholds are split anew when α has strayed from that by alphaDrift.
+	lowAlpha, highAlpha, alphaDrift = 0.4, 0.6, 0.1
+)
+
+// A Guess is what a first round asks for: the names, and a threshold for each
+// branch. It is a cache, and it never changes once made.
+type Guess struct {
+	// K is the largest k that it is meant to prove.
+	K int
+	// Tau is about the K-th largest total.
+	Tau uint64
+	// Unsettled means that a Refresh would make the next query more likely to take one round.
+	Unsettled bool
+
+	names     *proof.Names
+	keys      map[item.ID]string
+	nameBytes int
+	alpha     float64
+	// branches is by the branch's number.
+	branches []threshold
+	// newcomers is the version of the Newcomers whose items have been named.
+	newcomers uint64
+}
+
+// A threshold is a branch's level, and about how many ceilings that gives it.
+type threshold struct {
+	ceilings uint32
+	level    item.Level
+	set      bool
+}
+
+// Covers reports whether g is meant to prove the top k. It may be nil.
+func (g *Guess) Covers(k int) bool { return g != nil && g.K >= k }
+
+// Bytes is roughly the memory that g holds, with the forms of its names that reports share.
+func (g *Guess) Bytes() int {
+	size := 4*item.IDBytes*g.names.Len() + 8*len(g.branches)
+	for _, key := range g.keys {
+		size += 64 + len(key)
+	}
+	return size
+}
+
+func (g *Guess) key(id item.ID) string {
+	if g == nil {
+		return ""
+	}
+	return g.keys[id]
+}
+
+// forBranch returns a branch's threshold. One that the guess was made without
+// gets a small share of τ, and raises that itself if it must.
+func (g *Guess) forBranch(number int) threshold {
+	if number < len(g.branches) && g.branches[number].set {
+		return g.branches[number]
+	}
+	return threshold{ceilings: uint32(8 * g.K), level: item.LevelOf(min(g.Tau/uint64(4*len(g.branches)+8), item.MaxValue))}
+}
+
+// setThresholds takes a split's thresholds for the members that have curves.
+func (g *Guess) setThresholds(members []member, curves []*curve, s split) {
+	g.branches = slices.Clone(g.branches)
+	for b, c := range curves {
+		if c != nil {
+			g.setThreshold(members[b].Number, threshold{uint32(c.count[s.levels[b]]), s.levels[b], true})
+		}
+	}
+}
+
+func (g *Guess) setThreshold(number int, t threshold) {
+	g.branches = grown(g.branches, number)
+	g.branches[number] = t
+}
+
+// naming returns g with more names. A key may be "".
+func (g *Guess) naming(keys map[item.ID]string) *Guess {
+	next, ids := *g, g.names.IDs()
+	for id := range keys {
+		if _, named := g.names.Index(id); !named && len(ids) < 2*maxNames(g.K) {
+			ids = append(slices.Clip(ids), id)
+		}
+	}
+	if len(ids) > g.names.Len() {
+		next.names = proof.NewNames(ids)
+	}
+	shared := true
+	for id, key := range keys {
+		if _, named := next.names.Index(id); named && key != "" && g.keys[id] == "" {
+			if shared {
+				next.keys, shared = make(map[item.ID]string, len(g.keys)+1), false
+				maps.Copy(next.keys, g.keys)
+			}
+			next.keys[id] = key
+		}
+	}
+	return &next
+}
+
+// with returns g with the newcomers that might matter to it, and that it has not been offered before.
+func (g *Guess) with(n *Newcomers, prefix string) *Guess {
+	if n == nil || n.version == g.newcomers {
+		return g
+	}
+	next := g.naming(n.since(g.newcomers, prefix, g.Tau/newcomerShare, 64+g.K/2))
+	next.newcomers = n.version
+	return next
+}
+
+// narrowed returns the query's guess, cut down to its depth if it was made for
+// a far larger k. The branches' last reports show what can go.
+func (q *Query) narrowed() *Guess {
+	if q.Guess.K < 2*q.depth || slices.ContainsFunc(q.members, func(m member) bool { return !m.Absent && m.Last == nil }) {
+		return q.Guess
+	}
+	old := &Query{rounds: newRounds(q.Fleet, nil), Options: q.Options, k: q.depth, depth: q.depth, names: q.Guess.names}
+	for _, m := range q.members {
+		old.members = append(old.members, member{Branch: m.Branch})
+	}
+	old.assess()
+	return old.nextGuess()
+}
+
+// nextGuess returns the guess for the view's next query.
+func (q *Query) nextGuess() *Guess {
+	g := &Guess{names: proof.NoNames, keys: map[item.ID]string{}, nameBytes: item.IDBytes}
+	if q.Guess != nil {
+		*g = *q.Guess
+	}
+	g.K, g.Tau = q.depth, q.deepTau
+	q.retune(g)
+	// The largest item under each fingerprint that was opened is named, or it would survive every time.
+	learned, seen := map[item.ID]string{}, map[item.Fingerprint]bool{}
+	for _, t := range slices.SortedFunc(slices.Values(q.subtotals), bySubtotal) {
+		e := t.Entry()
+		if fp := e.ID.Fingerprint(q.bits()); !seen[fp] || e.Value >= q.deepTau/2 {
+			learned[e.ID], seen[fp] = cmp.Or(e.Key, q.key(e.ID)), true
+		}
+	}
+	q.dropIdleNames(g)
+	for _, id := range g.names.IDs() {
+		if g.keys[id] == "" {
+			learned[id] = q.key(id)
+		}
+	}
+	g = g.naming(learned)
+	if len(q.lacking) == 0 {
+		near, _ := q.peaksAbove(q.near())
+		g.Unsettled = len(near) > 0 && g.names.Len() < maxNames(g.K) || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
+	}
+	return g
+}
+
+// retune splits the thresholds anew if they have strayed from the view's α.
+func (q *Query) retune(g *Guess) {
+	var known []int
+	var planned float64
+	for b, m := range q.members {
+		if r := cmp.Or(m.fresh(), m.Last); r != nil {
+			known, planned = append(known, b), planned+float64(g.forBranch(m.Number).level.Ceiling())
+		}
+	}
+	alpha, now := min(max(g.alpha, lowAlpha), highAlpha), planned/float64(g.Tau)
+	if math.Abs(now-alpha) < alphaDrift && float64(q.floor)/float64(g.Tau) < alpha+2*alphaDrift || g.Tau == 1 && planned == 0 {
+		return
+	}
+	// A rise is limited, so that nothing that was short of near can survive it.
+	if g.alpha = alpha; q.count > 0 {
+		alpha = min(alpha, float64(q.floor)/float64(g.Tau)+2*alphaDrift)
+	}
+	curves := q.curves(known)
+	if s := (splitter{curves: curves}).split(share(g.Tau, alpha) - 1); !math.IsInf(s.seconds, 1) {
+		g.setThresholds(q.members, curves, s)
+	}
+}
+
+// dropIdleNames takes from g the names that are far from the cut, once they are worth a change.
+func (q *Query) dropIdleNames(g *Guess) {
+	var small []int
+	for i := range q.names.Len() {
+		if _, upper := q.sum.Named(i); upper < share(g.Tau, idleShare) {
+			small = append(small, i)
+		}
+	}
+	worthAChange := func(idle int) bool { return idle > (q.names.Len()-idle)/4+8 }
+	if !worthAChange(len(small)) {
+		return
+	}
+	// bounds has what each small item's bound would be if it were not named.
+	bounds, floor := make([]uint64, len(small)), uint64(0)
+	for b, r := range q.reports {
+		if r == nil {
+			continue
+		}
+		threshold := g.forBranch(q.members[b].Number).level.Ceiling()
+		floor += threshold
+		for n, i := range small {
+			var value uint64
+			if r.Names == q.names {
+				value = r.Values[i]
+			} else {
+				value, _ = r.Of(q.names.IDs()[i])
+			}
+			bounds[n] += max(threshold, item.LevelOf(value).Ceiling())
+		}
+	}
+	cut, idle := share(max(1, g.Tau-min(g.Tau, floor)), idleShare), map[item.ID]bool{}
+	peaks, _ := q.sum.Peaks(max(1, cut/2))
+	crowded := map[item.Fingerprint]bool{}
+	for _, peak := range peaks {
+		crowded[peak.Fingerprint] = peak.Excess >= cut/2 && q.count > 0
+	}
+	for n, i := range small {
+		// An item may be named only because others share its fingerprint.
+		if id := q.names.IDs()[i]; bounds[n]-floor < cut && !crowded[id.Fingerprint(q.bits())] {
+			idle[id] = true
+		}
+	}
+	if worthAChange(len(idle)) {
+		g.names = proof.NewNames(slices.DeleteFunc(slices.Clone(q.names.IDs()), func(id item.ID) bool { return idle[id] }))
+		g.keys = maps.Clone(g.keys)
+	}
+	if g.names != q.names {
+		maps.DeleteFunc(g.keys, func(id item.ID, _ string) bool { _, named := g.names.Index(id); return !named })
+	}
+}

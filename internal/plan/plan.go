@@ -1,0 +1,263 @@
+// Package plan decides what to ask each branch in each round. All of it is
+// guesswork: a poor plan costs time, and package proof alone says what an answer
+// may claim. Beyond that, a plan must keep one promise, that three rounds are
+// enough; docs/proof.md says which of its rules that rests on.
+//
+// A [Query] answers a question. The other jobs run in the background, so that a
+// query's first round can be its last: a [Survey] makes the [Catalogue], a [Watch]
+// finds the [Newcomers], and a [Refresh] keeps the [Guess] of one view up to date.
+//
+// The package touches no socket, disk or clock.
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A Job reads some branches, each at one snapshot, in a few rounds. Its caller
+// takes the Next round, and for each branch in it either Accepts every page of
+// the reply or Loses the branch, until there is no next round. Branches are
+// numbered by their place among those that the job was made with.
+//
+// Next may compute for a long time, and the other methods do not. None is safe for concurrent use.
+type Job interface {
+	Next() *Round
+	// After an error from Accept the caller must Lose the branch.
+	Accept(b int, reply *report.Reply) error
+	// Lose gives up on a branch for the rest of the job. What it has already said still bounds it.
+	Lose(b int)
+	// Paused reports whether the branch's next page should wait for the pages of others.
+	Paused(b int) bool
+}
+
+// A Round is one request to each of some branches.
+type Round struct {
+	Purpose string
+	// Reads has one entry for each branch, nil where there is nothing to ask.
+	Reads []*Read
+	// Paged says that a reply may have several pages.
+	Paged bool
+	// Alpha is the sum of the thresholds as a share of τ, or 0.
+	Alpha float64
+}
+
+// A Read is one branch's part in a round.
+type Read struct {
+	report.Request
+	// Down and Up estimate the bytes of the request and of the reply.
+	Down, Up float64
+}
+
+func newRead(ask *wire.Ask, down, up float64) *Read {
+	return &Read{report.Request{Ask: ask}, readBytes + down, readBytes + up}
+}
+
+// A Fleet is what all jobs have in common.
+type Fleet struct {
+	Secret item.Secret
+	// Port is how many bytes a second the coordinator can take from all links together. 0 means no limit.
+	Port float64
+	// Bits, if not 0, replaces item.FingerprintBits, and NameBytes the length
+	// of a short name. With few, collisions become common enough to test.
+	Bits, NameBytes int
+}
+
+func (f Fleet) bits() int { return cmp.Or(f.Bits, item.FingerprintBits) }
+
+// A Branch is what the coordinator knows of one branch before it asks.
+type Branch struct {
+	// Number is the branch's own, the same in every job.
+	Number int
+	// Absent branches are not asked.
+	Absent bool
+	Link   Link
+	// Epoch is that of the branch's process. One that has restarted has lost its bases.
+	Epoch uint64
+	// Last is the branch's newest report on this view, or nil. Other bounds a
+	// branch that has none: it is on the same keys or, if Wider, on more of them.
+	Last, Other *report.Report
+	Wider       bool
+}
+
+// A Link is what is known of a branch's link. Wrong figures cost time.
+type Link struct {
+	// RTT is in seconds. Up, towards the coordinator, and Down are in bytes a second.
+	RTT, Up, Down float64
+	// After UpCredit or DownCredit bytes, only Share of that rate may be used.
+	UpCredit, DownCredit, Share float64
+}
+
+// Seconds estimates an exchange in which down bytes are sent and up bytes come back.
+func (l Link) Seconds(down, up float64) float64 {
+	send := func(bytes, credit, rate float64) float64 {
+		burst := min(bytes, max(0, credit))
+		return (burst + (bytes-burst)/max(l.Share, 0.01)) / max(rate, 1)
+	}
+	return l.RTT + send(down, l.DownCredit, l.Down) + send(up, l.UpCredit, l.Up)
+}
+
+// Sizes on the wire in bytes, for estimates.
+const (
+	readBytes      = 40
+	valueBytes     = 3
+	keyBytes       = 100
+	histogramBytes = 100
+)
+
+// ceilingBytes estimates n packed ceilings.
+func ceilingBytes(n float64, bits int) float64 {
+	return n * (max(0, float64(bits)-math.Log2(max(n, 1))) + 5.5) / 8
+}
+
+// rounds is what every job keeps of its branches.
+type rounds struct {
+	Fleet
+	members []member
+	// count is how many rounds have been planned.
+	count int
+	// keys has those that the job has fetched, and "" for those that it has asked for.
+	keys map[item.ID]string
+}
+
+// A member is one branch's part in a job.
+type member struct {
+	Branch
+	// said gathers what it has said about its pinned snapshot. It is nil before the first reply.
+	said *report.Reply
+	// owes has the items whose keys it must send in this round, since it has said that it holds them.
+	owes []item.ID
+}
+
+func newRounds(fleet Fleet, branches []Branch) rounds {
+	r := rounds{Fleet: fleet, members: make([]member, len(branches)), keys: map[item.ID]string{}}
+	for b, branch := range branches {
+		r.members[b].Branch = branch
+	}
+	return r
+}
+
+// askAll returns a round with a read, unless that is nil, for each branch still present.
+func (r *rounds) askAll(purpose string, read func(b int, m *member) *Read) *Round {
+	round := &Round{Purpose: purpose, Reads: make([]*Read, len(r.members))}
+	for b := range r.members {
+		if m := &r.members[b]; !m.Absent {
+			round.Reads[b] = read(b, m)
+		}
+	}
+	return round
+}
+
+// begin completes a round's requests. It returns nil if there are none.
+func (r *rounds) begin(round *Round) (begun *Round) {
+	r.count++
+	if round == nil {
+		return nil
+	}
+	for b, read := range round.Reads {
+		if read != nil {
+			read.Ask.SpareBits, read.Ask.Paged, read.Earlier = uint32(item.FingerprintBits-r.bits()), round.Paged, r.members[b].said
+			begun = round
+		}
+	}
+	return begun
+}
+
+var errWithheld = errors.New("it withheld the key of an item that it holds")
+
+// Accept implements Job for all but lists.
+func (r *rounds) Accept(b int, reply *report.Reply) error {
+	m := &r.members[b]
+	for id, key := range reply.Keys {
+		if _, wanted := r.keys[id]; wanted {
+			r.keys[id] = key
+		}
+	}
+	if !reply.More {
+		for _, id := range m.owes {
+			if r.keys[id] == "" {
+				return errWithheld
+			}
+		}
+		m.owes = nil
+	}
+	// Requests under way refer to what was said before, so that is replaced and not changed.
+	said := report.Reply{Snapshot: reply.Snapshot}
+	if m.said != nil {
+		said = *m.said
+	}
+	if reply.Report != nil {
+		said.Report, said.Reported = reply.Report, reply.Reported
+	}
+	said.Leaders, said.Garbled = cmp.Or(reply.Leaders, said.Leaders), reply.Garbled
+	m.said = &said
+	return nil
+}
+
+// Lose implements Job.
+func (r *rounds) Lose(b int) { r.members[b].Absent = true }
+
+// Paused implements Job for all but lists.
+func (r *rounds) Paused(int) bool { return false }
+
+// fresh returns the member's report on its pinned snapshot, or nil.
+func (m *member) fresh() *report.Report {
+	if m.said == nil {
+		return nil
+	}
+	return m.said.Report
+}
+
+// leaders returns the member's leaders at its pinned snapshot, or nil.
+func (m *member) leaders() *report.Leaders {
+	if m.said == nil {
+		return nil
+	}
+	return m.said.Leaders
+}
+
+// present returns the branches that are still answering.
+func (r *rounds) present() (branches []int) {
+	for b := range r.members {
+		if !r.members[b].Absent {
+			branches = append(branches, b)
+		}
+	}
+	return branches
+}
+
+// A cost estimates the seconds that a round would take one branch.
+type cost func(l Link, b int) float64
+
+// slowest returns the largest cost over the present branches.
+func (r *rounds) slowest(c cost) (most float64) {
+	for b := range r.members {
+		if m := &r.members[b]; !m.Absent {
+			most = max(most, c(m.Link, b))
+		}
+	}
+	return most
+}
+
+// seconds estimates a round.
+func (r *rounds) seconds(round *Round) (most float64) {
+	for b, read := range round.Reads {
+		if read != nil {
+			most = max(most, r.members[b].Link.Seconds(read.Down, read.Up))
+		}
+	}
+	return most
+}
+
+// share returns about alpha × tau, from 1 to tau.
+func share(tau uint64, alpha float64) uint64 {
+	if part := alpha * float64(tau); part < float64(tau) {
+		return min(tau, max(1, uint64(part)))
+	}
+	return tau
+}

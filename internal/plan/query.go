@@ -1,0 +1,283 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// MaxK is the most items that a question may ask for.
+const MaxK = 10_000
+
+// Options shape a query. None of them can change its answer.
+type Options struct {
+	// View tells the branches which of their reports replace one another. With 0 they keep none.
+	View uint32
+	// Guess is what earlier queries on the view have left. Without one for at
+	// least this k, the query makes its own from the Catalogue. Any of these may be nil.
+	Guess     *Guess
+	Catalogue *Catalogue
+	Newcomers *Newcomers
+	// Prefix is the question's. It picks the keys of the Catalogue and the Newcomers.
+	Prefix string
+	// Depth is the k for which the view is to be kept ready, if that is more than the question's.
+	Depth int
+	// Budget is how many seconds the proof may be expected to take.
+	Budget float64
+	// Alpha, if not 0, replaces the planner's choice.
+	Alpha float64
+}
+
+// A Query finds the top k in at most three rounds:
+//
+//  1. Pin, and try a guess: each branch reports on the items that are expected
+//     to matter. Without a good guess it also sends its leaders.
+//  2. If any report is lacking or too coarse: name the best candidates, split
+//     less than τ into thresholds, and fetch reports.
+//  3. Open the fingerprints that survive: fetch the exact values under them, and the keys.
+//
+// A step with nothing to ask is skipped. docs/proof.md shows why step 3 always ends the query.
+type Query struct {
+	rounds
+	Options
+	k, depth int
+	// names are the items that the newest reports were asked for.
+	names *proof.Names
+	// spent estimates the seconds that the rounds so far have taken.
+	spent float64
+	// shortfall is set when a step was cut down to fit the budget.
+	shortfall *shortfall
+	// overBudget lists the branches whose share of the proof was too large to ask for.
+	overBudget []int
+
+	assessment
+	list *proof.List
+	// listing means that the present round has lists, and listedAll that they have had every item.
+	listing, listedAll bool
+
+	result Result
+}
+
+// NewQuery returns a job that finds the top k.
+func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
+	return &Query{rounds: newRounds(fleet, branches), Options: options, k: k, depth: max(k, options.Depth), names: proof.NoNames}
+}
+
+// Next implements Job.
+func (q *Query) Next() *Round {
+	var round *Round
+	switch {
+	case q.count == 0:
+		round = q.askFirst()
+	case q.assess() == 0:
+	case q.count == 1 && q.needsReports():
+		round = q.askForReports()
+	case q.count < 3:
+		round = q.askToClose()
+	}
+	if round == nil {
+		q.conclude()
+		return nil
+	}
+	if q.spent += q.seconds(round); q.begin(round) == nil {
+		return q.Next()
+	}
+	return round
+}
+
+var errGarbled = errors.New("its report does not match its digest")
+
+// Accept implements Job.
+func (q *Query) Accept(b int, reply *report.Reply) error {
+	if q.count > 1 && q.members[b].said.Report == nil && !reply.Reported || q.count > 1 && reply.Garbled {
+		return errGarbled
+	}
+	if err := q.rounds.Accept(b, reply); err != nil || !q.listing {
+		return err
+	}
+	return q.list.Page(b, reply.Listed, reply.More)
+}
+
+// Lose implements Job.
+func (q *Query) Lose(b int) {
+	if q.rounds.Lose(b); q.listing {
+		q.list.Abandon(b)
+	}
+}
+
+// Paused implements Job.
+func (q *Query) Paused(b int) bool { return q.listing && q.list.Paused(b) }
+
+// bound returns the report that speaks for a member: one on its pinned snapshot,
+// or else the best that there is on an earlier one, or nil.
+func (q *Query) bound(m *member) *report.Report {
+	if r := cmp.Or(m.fresh(), m.Last); r != nil {
+		return r
+	}
+	// A report on more keys bounds the question poorly, since its largest items may be among the others.
+	if m.Other == nil || m.Wider {
+		if r := q.Catalogue.report(m.Number, q.Prefix); r != nil {
+			m.Other = r
+		} else if m.Other != nil {
+			m.Other = m.Other.Coarsened(report.MaxCeilings)
+			m.Other.Total = 0
+		}
+		m.Wider = false
+	}
+	return m.Other
+}
+
+// key returns the key of an item that the question is about, or "".
+func (q *Query) key(id item.ID) string {
+	key := cmp.Or(q.keys[id], q.Guess.key(id))
+	if key == "" {
+		key = q.Catalogue.key(id)
+	}
+	if !strings.HasPrefix(key, q.Prefix) {
+		return ""
+	}
+	return key
+}
+
+// nearShare sets which fingerprints are near the cut: those whose excess is at
+// least this share of the slack, which is τ less the sum of the thresholds.
+// At the whole slack a fingerprint survives.
+const nearShare = 0.7
+
+// An assessment is what the replies so far add up to.
+type assessment struct {
+	reports   []*report.Report
+	sum       *proof.Sum
+	subtotals []*proof.Subtotal
+	// tau is the k-th largest lower bound, and deepTau the depth-th. Both are at least 1.
+	tau, deepTau uint64
+	// floor is the sum of the present branches' thresholds.
+	floor uint64
+	// lacking are the present branches that have not reported on the names.
+	lacking []int
+	absent  []int
+	// survivors is how many fingerprints stood between the reports and the proof.
+	survivors int
+}
+
+// assess brings the assessment up to date, and returns how many branches are present.
+func (q *Query) assess() (present int) {
+	a := assessment{reports: make([]*report.Report, len(q.members)), sum: q.sum}
+	bounds := make([]*proof.Bounds, len(q.members))
+	for b := range q.members {
+		m := &q.members[b]
+		if r := q.bound(m); r != nil {
+			a.reports[b], bounds[b] = r, &r.Bounds
+		}
+		if m.Absent {
+			a.absent = append(a.absent, b)
+			continue
+		}
+		if present++; m.fresh() != nil {
+			a.floor += m.fresh().Threshold
+		}
+		if m.fresh() == nil || !m.said.Reported || m.fresh().Names != q.names {
+			a.lacking = append(a.lacking, b)
+		}
+	}
+	if a.sum == nil || a.sum.Names() != q.names || !slices.Equal(a.reports, q.reports) {
+		a.sum = proof.Add(q.names, bounds, q.bits())
+	}
+	totals := make([]uint64, q.names.Len())
+	for i := range totals {
+		totals[i], _ = a.sum.Named(i)
+	}
+	if q.listing = false; q.list != nil {
+		a.subtotals = q.list.Subtotals()
+	}
+	for _, t := range a.subtotals {
+		if i, named := q.names.Index(t.Entry().ID); named {
+			totals[i] = max(totals[i], t.Entry().Value)
+		} else {
+			totals = append(totals, t.Entry().Value)
+		}
+	}
+	a.tau, a.deepTau = kth(totals, q.k), kth(totals, q.depth)
+	if q.assessment = a; len(a.lacking) == 0 && !q.listedAll && q.slack(q.tau) > 0 {
+		survivors, _ := q.peaksAbove(q.slack(q.tau))
+		q.survivors = len(survivors)
+	}
+	return present
+}
+
+// slack returns the excess at which a fingerprint's upper bound reaches tau.
+// It is 0 if the thresholds alone reach it.
+func (q *Query) slack(tau uint64) uint64 { return tau - min(tau, q.floor) }
+
+// near returns the excess from which a fingerprint is worth knowing about.
+func (q *Query) near() uint64 {
+	return share(max(1, cmp.Or(q.slack(q.deepTau), q.slack(q.tau), q.floor/4)), nearShare)
+}
+
+// peaksAbove returns the unopened peaks whose excess over the present branches
+// is at least cut, the highest first, and whether those are all. No round can learn
+// more from an absent branch, so its ceilings widen bounds but make nothing survive.
+func (q *Query) peaksAbove(cut uint64) (found []proof.Peak, all bool) {
+	peaks, below := q.sum.Peaks(q.near())
+	for _, peak := range peaks {
+		if peak.Excess < cut || q.list != nil && q.list.Opened(peak.Fingerprint) {
+			continue
+		}
+		for _, b := range q.absent {
+			peak.Excess -= q.sum.Cover(b).Excess(peak.Fingerprint)
+		}
+		if peak.Excess >= max(1, cut) {
+			found = append(found, peak)
+		}
+	}
+	slices.SortFunc(found, func(a, b proof.Peak) int {
+		return cmp.Or(cmp.Compare(b.Excess, a.Excess), cmp.Compare(a.Fingerprint, b.Fingerprint))
+	})
+	return found, below < cut
+}
+
+// A Standing is how far a proof has come.
+type Standing struct {
+	// Tau is the k-th largest lower bound, and at least 1.
+	Tau                   uint64
+	Candidates, Survivors int
+}
+
+// Standing returns the state of the proof as of the last call of Next.
+func (q *Query) Standing() Standing {
+	return Standing{q.tau, q.names.Len() + len(q.subtotals), q.survivors}
+}
+
+// A Result is the outcome of a query.
+type Result struct {
+	proof.Verdict
+	// Reports has the report behind each branch's figures, nil where there is none.
+	Reports []*report.Report
+	// OverBudget lists the branches whose share of the proof was too large to ask
+	// for, and Needed is a budget in seconds that would have been enough.
+	OverBudget []int
+	Needed     float64
+	// Guess is for the view's next query. It is nil if no cheap proof was found.
+	Guess *Guess
+}
+
+// Result returns the outcome, once Next has returned nil.
+func (q *Query) Result() Result { return q.result }
+
+func (q *Query) conclude() {
+	complete := len(q.absent) == 0 && len(q.overBudget) == 0
+	verdict := q.sum.Judge(q.k, proof.Evidence{List: q.list, Key: q.key, Secret: q.Secret, Complete: complete})
+	q.result = Result{Verdict: verdict, Reports: q.reports, OverBudget: q.overBudget}
+	if len(q.overBudget) > 0 {
+		q.result.Needed = min(q.shortfall.seconds, math.MaxFloat32)
+	}
+	if !q.listedAll && len(q.overBudget) < max(1, len(q.members)/10) && len(q.absent) < len(q.members) {
+		q.result.Guess = q.nextGuess()
+	}
+}

@@ -1,0 +1,222 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// This file is step 2 of a query. All of it is estimates, but for one rule: the
+// k best candidates are named, and the thresholds sum to less than the k-th
+// best's lower bound.
+
+const (
+	// fleetCeilings bounds the ceilings of one query, at 4 bytes each.
+	fleetCeilings = 150e6
+	// trialSeconds is how long ceilings may take on data that looks flat. They cost
+	// a tenth of a full list, and often prove a small k after all.
+	trialSeconds = 20
+)
+
+// needsReports decides, after the first round, between step 2 and step 3.
+func (q *Query) needsReports() bool {
+	if len(q.lacking) > 0 || q.slack(q.tau) == 0 {
+		return true
+	}
+	if q.survivors == 0 || !q.mostHaveLeaders() {
+		return false
+	}
+	// Opening the survivors ends the query, and new reports may not. So it is worth a round trip more than they would take.
+	reports := q.slowest(func(l Link, _ int) float64 {
+		return l.RTT + l.Seconds(float64(2*q.depth*(q.Guess.nameBytes+2)), float64(2*q.depth*valueBytes))
+	})
+	return q.slowest(q.openingCost(q.survivors, nil)) > reports
+}
+
+// mostHaveLeaders reports whether over a tenth of the present branches have sent their leaders.
+func (q *Query) mostHaveLeaders() bool {
+	n, present := 0, q.present()
+	for _, b := range present {
+		if q.members[b].leaders() != nil {
+			n++
+		}
+	}
+	return n > len(present)/10
+}
+
+func (q *Query) askForReports() *Round {
+	if round := q.askTheLacking(); round != nil {
+		return round
+	}
+	c := chooser{Query: q, curves: q.curves(q.present()), candidates: q.candidates()}
+	for _, b := range q.present() {
+		c.items += q.size(b)
+	}
+	choose := func() choice {
+		c.proven = kthOf(c.candidates, q.depth, func(c candidate) uint64 { return c.lower })
+		return c.choose()
+	}
+	choice := choose()
+	if q.spent+choice.seconds > q.Budget && q.depth > q.k {
+		q.depth = q.k
+		choice = choose()
+	}
+
+	// When most counters would be sent as ceilings, there is no skew to exploit.
+	listing := q.listingCost(false)
+	flat := choice.ceilings > fleetCeilings || choice.fewest > c.items/2
+	closing := q.slowest(func(l Link, _ int) float64 { return l.Seconds(0, float64(q.k*keyBytes)) })
+	worthTrying := choice.ceilings <= fleetCeilings && q.spent+choice.seconds <= trialSeconds
+	if flat && !worthTrying && q.spent+q.slowest(listing)+closing <= q.Budget {
+		return q.askToListAll(false)
+	}
+	if choice.ceilings > fleetCeilings || q.spent+choice.seconds > q.Budget {
+		cost := listing
+		if s := (splitter{curves: c.curves, down: float64(len(choice.names) * choice.nameBytes)}); !flat && !math.IsInf(choice.seconds, 1) {
+			cost = func(_ Link, b int) float64 { return s.seconds(s.curves[b], choice.levels[b]) }
+			closing += q.slowest(q.dearestOpening(c, choice))
+		}
+		q.shortfall = q.fallShort(cost, closing)
+		// A cheap report still gives true bounds and keys, and may yet raise τ enough.
+		choice.names = choice.names[:min(len(choice.names), q.k+q.k/4+8)]
+		for b, curve := range c.curves {
+			if curve != nil {
+				choice.levels[b] = curve.levelLeaving(float32(q.k))
+			}
+		}
+	}
+
+	ids, keys := choice.ids(), q.newKeyOrders()
+	keys.fromHolders(ids[:min(len(ids), q.k+2*q.k/5+4)], unpagedKeys)
+	q.names = proof.NewNames(ids)
+	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, nameBytes: q.nameBytes(len(ids), c.items, guessBits), alpha: choice.alpha}
+	if q.Guess != nil {
+		g.keys, g.newcomers = q.Guess.keys, q.Guess.newcomers
+	}
+	g.setThresholds(q.members, c.curves, choice.split)
+	q.Guess = g
+	round := q.askToReport(c.curves, choice.split, choice.nameBytes)
+	keys.attach(round)
+	round.Alpha = choice.alpha
+	return round
+}
+
+// candidates returns the items that might be named, the best first.
+func (q *Query) candidates() []candidate {
+	n := 2 * maxNames(q.depth)
+	if len(q.lacking) > len(q.present())/2 && q.mostHaveLeaders() {
+		return q.leadingCandidates(proof.NoNames, n)
+	}
+	return bestCandidates(append(q.leadingCandidates(q.names, n), q.namedCandidates()...), n)
+}
+
+// namedCandidates returns the names, with their totals.
+func (q *Query) namedCandidates() (all []candidate) {
+	// A present branch that has said nothing of its pinned snapshot must not count, since it may have less now.
+	stale := slices.DeleteFunc(slices.Clone(q.lacking), func(b int) bool { return q.members[b].fresh() != nil || q.reports[b] == nil })
+	for i, id := range q.names.IDs() {
+		lower, _ := q.sum.Named(i)
+		for _, b := range stale {
+			old, _ := q.reports[b].Of(id)
+			lower -= old
+		}
+		all = append(all, candidate{id: id, lower: lower, low: float64(lower), high: float64(lower), spread: q.spread(i)})
+	}
+	return all
+}
+
+// spread returns the share of some branches at which the i-th name is above the threshold.
+func (q *Query) spread(i int) float64 {
+	var above, asked float64
+	for b := 0; b < len(q.members); b += 1 + len(q.members)/32 {
+		if r := q.reports[b]; r != nil && r.Names == q.names {
+			if asked++; r.Values[i] > r.Threshold {
+				above++
+			}
+		}
+	}
+	return above / max(asked, 1)
+}
+
+// askTheLacking keeps the names and the reports in hand, and gives the few
+// branches without one a little of the slack. It returns nil if there is not enough.
+func (q *Query) askTheLacking() *Round {
+	present := len(q.present())
+	if len(q.lacking) == 0 || len(q.lacking) > present/10 {
+		return nil
+	}
+	kept, tau := q.floor, kthOf(q.namedCandidates(), q.depth, func(c candidate) uint64 { return c.lower })
+	for _, b := range q.lacking {
+		if r := q.members[b].fresh(); r != nil {
+			kept -= r.Threshold
+		}
+	}
+	if kept >= share(tau, 0.8) {
+		return nil
+	}
+	// Whole ids, since a short name that matched a stranger may be why it is lacking.
+	s := splitter{curves: q.curves(q.lacking), down: float64(q.names.Len() * item.IDBytes)}
+	split := s.split(share(tau-kept, min(0.2, max(0.02, 4*float64(len(q.lacking))/float64(present)))) - 1)
+	if split.seconds > min(q.Budget-q.spent, s.soonest(math.MaxUint64)+2) {
+		return nil
+	}
+	return q.askToReport(s.curves, split, item.IDBytes)
+}
+
+// askToReport asks the branches that have a curve. Each request carries all the
+// names, so that a branch can answer it whatever it has forgotten.
+func (q *Query) askToReport(curves []*curve, s split, nameBytes int) *Round {
+	renamer := report.NewRenamer(q.names)
+	return q.askAll("reports", func(b int, m *member) *Read {
+		if curves[b] == nil {
+			return nil
+		}
+		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(nameBytes)
+		if m.leaders() != nil {
+			most = min(most, m.leaders().Histogram.Above(level))
+		}
+		if m.said.Garbled {
+			renaming = renamer.Whole(item.IDBytes)
+		}
+		var base *report.Report
+		if m.fresh().IsBaseFor(m.Epoch) {
+			base = m.fresh()
+		}
+		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+float64(curves[b].bytes[level]))
+		read.AskForReport(&wire.ReportAsk{View: q.View, Threshold: uint32(level), MostCeilings: uint32(most)}, base, renaming)
+		return read
+	})
+}
+
+// curves returns the curves of some branches, and nil for all others.
+func (q *Query) curves(branches []int) []*curve {
+	curves := make([]*curve, len(q.members))
+	for _, b := range branches {
+		m, held := &q.members[b], q.reports[b]
+		var h *item.Histogram
+		if m.leaders() != nil {
+			if h = m.leaders().Histogram; !m.said.Reported {
+				held = nil
+			}
+		}
+		curves[b] = newCurve(m.Link, h, 1, held, q.bits())
+	}
+	return curves
+}
+
+// size returns about how many items branch b has.
+func (q *Query) size(b int) float64 {
+	if leaders := q.members[b].leaders(); leaders != nil {
+		return float64(leaders.Histogram.Above(0))
+	} else if l := q.Catalogue.listing(q.members[b].Number); l != nil {
+		return float64(l.Histogram.Above(0))
+	} else if r := q.reports[b]; r != nil {
+		// Most of a branch's items are below its threshold.
+		return float64(len(r.Values)+len(r.Ceilings)) * min(100, float64(r.Threshold+1))
+	}
+	return 0
+}

@@ -1,0 +1,173 @@
+package plan
+
+import (
+	"math"
+	"sort"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// A curve is what each possible threshold would cost one branch.
+type curve struct {
+	link Link
+	// Levels from lowest to highest may be chosen. At highest there are no ceilings.
+	lowest, highest item.Level
+	// count and bytes are by level, and never rise with it. Ceilings that the
+	// coordinator already holds take almost no bytes.
+	count, bytes [item.Levels]float32
+}
+
+// newCurve draws on a histogram, of which the selection is some part, on the
+// report that the coordinator holds, or on both.
+func newCurve(link Link, h *item.Histogram, part float64, held *report.Report, bits int) *curve {
+	c, have, heldLevel := &curve{link: link}, &item.Histogram{}, item.Level(item.Levels)
+	if held != nil {
+		have, heldLevel = held.Levels(), item.LevelOf(held.Threshold)
+	}
+	var all, had float64
+	for level := item.Level(item.Levels - 1); ; level-- {
+		count := had
+		if level < heldLevel && h != nil {
+			count = max(all, had)
+		} else if level < heldLevel && held != nil {
+			// Nothing is known below a report's threshold. Suppose the least skew that is worth a plan.
+			count = (had + 1) * math.Pow(float64(held.Threshold+1)/float64(level.Ceiling()+1), 2)
+		}
+		if count > report.MaxCeilings/2 && level < heldLevel && level < item.Levels-1 {
+			return c
+		}
+		if c.lowest = level; count == 0 {
+			c.highest = level
+		} else if c.count[level] = float32(count); c.count[level] == c.count[level+1] {
+			c.bytes[level] = c.bytes[level+1]
+		} else {
+			c.bytes[level] = float32(ceilingBytes(count-had, bits) + had/16)
+		}
+		if level == 0 {
+			return c
+		}
+		if had += float64(have[level]); h != nil {
+			all += part * float64(h[level])
+		}
+	}
+}
+
+// levelLeaving returns the lowest threshold that leaves at most n ceilings.
+func (c *curve) levelLeaving(n float32) item.Level {
+	level := c.lowest
+	for c.count[level] > n {
+		level++
+	}
+	return level
+}
+
+// A split is one threshold for each branch.
+type split struct {
+	levels []item.Level
+	// seconds is when the last link would finish: infinite if no thresholds fit the allowance.
+	seconds float64
+	// ceilings and bytes are for all branches together.
+	ceilings, bytes float64
+}
+
+// A splitter shares an allowance, the most that the thresholds may sum to,
+// among the branches. Curves are nil for the branches that take no part.
+type splitter struct {
+	curves []*curve
+	// down and up are the bytes that each branch moves whatever its threshold.
+	down, up float64
+}
+
+func (s splitter) seconds(c *curve, level item.Level) float64 {
+	return c.link.Seconds(s.down, s.up+float64(c.bytes[level]))
+}
+
+// deepest returns the lowest threshold that each branch can report within limit seconds, and their sum.
+func (s splitter) deepest(limit float64) (levels []item.Level, sum uint64) {
+	levels = make([]item.Level, len(s.curves))
+	for b, c := range s.curves {
+		if c != nil {
+			fits := func(i int) bool { return s.seconds(c, c.lowest+item.Level(i)) <= limit }
+			levels[b] = c.lowest + item.Level(sort.Search(int(c.highest-c.lowest), fits))
+			sum += levels[b].Ceiling()
+		}
+	}
+	return levels, sum
+}
+
+// soonest returns the least time in which all links can report thresholds within the allowance.
+func (s splitter) soonest(allowance uint64) float64 {
+	if _, sum := s.deepest(math.Inf(1)); sum > allowance {
+		return math.Inf(1)
+	}
+	base := 0.0
+	for _, c := range s.curves {
+		if c != nil {
+			base = max(base, s.seconds(c, c.highest))
+		}
+	}
+	extra := bisect(1e-3, 1e9, 10, func(extra float64) bool {
+		_, sum := s.deepest(base + extra)
+		return sum <= allowance
+	})
+	return base + extra
+}
+
+// split returns thresholds within the allowance with which all links finish
+// about as soon as they can. Among those it takes the cheapest, by setting one
+// price on each unit of threshold. A byte costs its time on its own link, which
+// other questions need too, and as much again as it would on a mean link.
+func (s splitter) split(allowance uint64) split {
+	floors, _ := s.deepest(s.soonest(allowance)*1.02 + 0.03)
+	var rates, links float64
+	for _, c := range s.curves {
+		if c != nil {
+			rates, links = rates+c.link.Up, links+1
+		}
+	}
+	result := split{levels: make([]item.Level, len(s.curves)), seconds: math.Inf(1)}
+	choose := func(price float64) bool {
+		var sum uint64
+		for b, c := range s.curves {
+			if c == nil {
+				continue
+			}
+			least, weight := math.Inf(1), 1+rates/links/max(c.link.Up, 1)
+			for level := floors[b]; level <= c.highest; level++ {
+				rent := price * float64(level.Ceiling())
+				if rent > least {
+					break
+				} else if cost := rent + weight*float64(c.bytes[level]); cost < least {
+					least, result.levels[b] = cost, level
+				}
+			}
+			sum += result.levels[b].Ceiling()
+		}
+		return sum <= allowance
+	}
+	if !choose(bisect(1e-18, 1e18, 13, choose)) {
+		return result
+	}
+	result.seconds = 0
+	for b, c := range s.curves {
+		if c != nil {
+			level := result.levels[b]
+			result.seconds = max(result.seconds, s.seconds(c, level))
+			result.ceilings, result.bytes = result.ceilings+float64(c.count[level]), result.bytes+s.down+s.up+float64(c.bytes[level])
+		}
+	}
+	return result
+}
+
+// bisect returns about the least x from low to high for which holds is true, on a log scale.
+func bisect(low, high float64, steps int, holds func(float64) bool) float64 {
+	for range steps {
+		if middle := math.Sqrt(low * high); holds(middle) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	return high
+}

@@ -1,0 +1,184 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+const (
+	// The lists' depth is this many times the root of the fleet's size: see listDepth.
+	surveyDepth = 6000
+	// The fastest tenth of the links may spend deepSeconds on their lists, and
+	// the others listSeconds. Each may spend keySeconds times as long on keys that are new.
+	deepSeconds, listSeconds, keySeconds = 6, 0.25, 4
+	// Every branch lists ownItems if its link allows, and the fleet fleetItems.
+	// Those get keys whoever else holds them. Deeper items get one only if several branches list them.
+	ownItems, fleetItems = 300, 600_000
+	// mostKeys bounds a catalogue.
+	mostKeys = 1_000_000
+	// surveyCeilings is how many more of a branch's items are bounded by fingerprint, if its link allows.
+	surveyCeilings = 2000
+)
+
+// A Survey makes a new catalogue. Its first round fetches leaders and ceilings,
+// and its second the keys that the old catalogue lacks. A branch that takes no
+// part keeps its old listing.
+type Survey struct {
+	rounds
+	old       *Catalogue
+	newcomers uint64
+	// own is how many items every branch lists, and allowed has the seconds that each may spend on its list.
+	own     int
+	allowed []float64
+	made    *Catalogue
+}
+
+// NewSurvey returns a job that surveys the branches that are not Absent. They are all that the fleet has.
+func NewSurvey(fleet Fleet, branches []Branch, old *Catalogue, n *Newcomers) *Survey {
+	s := &Survey{rounds: newRounds(fleet, branches), old: old, own: min(ownItems, fleetItems/len(branches)), allowed: make([]float64, len(branches))}
+	if n != nil {
+		s.newcomers = n.version
+	}
+	return s
+}
+
+// Next implements Job.
+func (s *Survey) Next() *Round {
+	switch s.count {
+	case 0:
+		if round := s.begin(s.askForLists()); round != nil {
+			return round
+		}
+		fallthrough
+	case 1:
+		if round := s.begin(s.askForKeys()); round != nil {
+			return round
+		}
+	}
+	s.build()
+	return nil
+}
+
+func (s *Survey) askForLists() *Round {
+	// A branch has its place among the whole fleet, however few are surveyed.
+	order := make([]int, len(s.members))
+	for b := range order {
+		order[b] = b
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(s.members[b].Link.Up, s.members[a].Link.Up) })
+	depths, depth := make([]int, len(order)), surveyDepth*math.Sqrt(float64(len(order)))
+	for i, b := range order {
+		if s.allowed[b] = listSeconds; i < len(order)/10 {
+			s.allowed[b] = deepSeconds
+		}
+		depths[b] = min(max(listDepth(depth, i), s.own), 1+int(s.allowed[b]*s.members[b].Link.Up/report.EntryBytes), report.MaxLeaders)
+	}
+	none := report.Whole(report.Shorten(proof.NoNames, item.IDBytes))
+	return s.askAll("leaders", func(b int, m *member) *Read {
+		ceilings := min(surveyCeilings, listSeconds*m.Link.Up/ceilingBytes(1, s.bits()-10))
+		read := newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, histogramBytes+float64(depths[b]*report.EntryBytes))
+		if float64(depths[b]) < ceilings {
+			read.AskForReport(&wire.ReportAsk{MostCeilings: uint32(ceilings)}, nil, none)
+			read.Up += ceilingBytes(ceilings, s.bits())
+		}
+		return read
+	})
+}
+
+func (s *Survey) askForKeys() *Round {
+	holders := map[item.ID]uint8{}
+	for b := range s.members {
+		for i := 0; s.members[b].leaders() != nil && i < len(s.members[b].leaders().Entries); i++ {
+			id := s.members[b].leaders().Entries[i].ID
+			holders[id] = min(holders[id]+1, 2)
+		}
+	}
+	round := &Round{Purpose: "keys", Reads: make([]*Read, len(s.members))}
+	for _, b := range s.byRate() {
+		m := &s.members[b]
+		var fps []item.Fingerprint
+		room, floor := int(min(keySeconds*s.allowed[b], deepSeconds)*m.Link.Up/keyBytes), uint64(0)
+		for rank, e := range slices.SortedFunc(slices.Values(m.leaders().Entries), func(a, b proof.Entry) int { return cmp.Compare(b.Value, a.Value) }) {
+			if _, taken := s.keys[e.ID]; taken {
+				continue
+			}
+			if key := s.old.key(e.ID); key != "" {
+				s.keys[e.ID] = key
+			} else if len(fps) < room && (rank < s.own || holders[e.ID] > 1 && len(s.keys) < mostKeys-fleetItems) {
+				s.keys[e.ID], fps, floor = "", append(fps, e.ID.Fingerprint(s.bits())), e.Value-1
+			}
+		}
+		if len(fps) > 0 {
+			round.Reads[b], round.Paged = withKeys(nil, fps, floor), round.Paged || len(fps) > unpagedKeys
+		}
+	}
+	return round
+}
+
+// build makes the catalogue from the new lists and the old ones that stand.
+func (s *Survey) build() {
+	for _, m := range s.members {
+		if l := s.old.listing(m.Number); l != nil && m.leaders() == nil {
+			for _, at := range l.Items {
+				s.keys[s.old.ids[at]] = s.old.keys[at]
+			}
+		}
+	}
+	entries := make([]entry, 0, len(s.keys))
+	for id, key := range s.keys {
+		if key != "" {
+			entries = append(entries, entry{key, id})
+		}
+	}
+	c, places := newCatalogue(entries), make(map[item.ID]int32, len(entries))
+	for at, id := range c.ids {
+		places[id] = int32(at)
+	}
+	type placed struct {
+		at    int32
+		value uint64
+	}
+	var items []placed
+	for _, m := range s.members {
+		var l listing
+		items = items[:0]
+		if leaders := m.leaders(); leaders != nil {
+			l = listing{Snapshot: m.said.Snapshot, Total: m.fresh().Total, Bits: s.bits(), Rest: leaders.Rest, Histogram: leaders.Histogram}
+			l.Cover = m.said.CoverBeside(func(id item.ID) bool { _, kept := places[id]; return kept })
+			for _, e := range leaders.Entries {
+				if at, kept := places[e.ID]; kept {
+					items = append(items, placed{at, e.Value})
+				}
+			}
+		} else if old := s.old.listing(m.Number); old != nil {
+			l = *old
+			for i, at := range old.Items {
+				items = append(items, placed{places[s.old.ids[at]], old.Values[i]})
+			}
+		} else {
+			continue
+		}
+		slices.SortFunc(items, func(a, b placed) int { return cmp.Compare(a.at, b.at) })
+		l.Items, l.Values = make([]int32, len(items)), make([]uint64, len(items))
+		for i, it := range items {
+			l.Items[i], l.Values[i] = it.at, it.value
+		}
+		c.listings = grown(c.listings, m.Number)
+		c.listings[m.Number] = &l
+	}
+	// Newcomers from before a survey of the whole fleet are on its lists.
+	if c.newcomers = s.newcomers; s.old != nil && len(s.present()) <= len(s.members)/2 {
+		c.newcomers = s.old.newcomers
+	}
+	c.countShared()
+	s.made = c
+}
+
+// Catalogue returns the new catalogue, once Next has returned nil.
+func (s *Survey) Catalogue() *Catalogue { return s.made }

@@ -1,0 +1,178 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// maxSurvivorBytes bounds the keys that TPUT's last round sends to each branch.
+// On data without skew every key survives, and the question is over budget.
+const maxSurvivorBytes = 8 << 20
+
+// TPUT is the three-phase algorithm of Cao and Wang (2004), with whole keys
+// and one threshold for all. It is the yardstick for every other plan.
+//
+//  1. Each branch sends its top k. τ is the k-th largest partial sum.
+//  2. Each of the m branches sends every other value of at least ατ/m. An item
+//     that none sends is below ατ, and so is not in the top k.
+//  3. The items whose upper bound still reaches τ survive, and each branch
+//     sends the values that it has not sent yet.
+type TPUT struct {
+	rounds
+	k        int
+	alpha    float64
+	list     *proof.List
+	floors   []uint64
+	standing Standing
+	// wanted lists, for each branch, the survivors that round 3 asked it about.
+	wanted [][]item.ID
+	result Result
+}
+
+// NewTPUT returns a job that finds the top k by classic TPUT, for 0 < alpha ≤ 1.
+func NewTPUT(fleet Fleet, k int, branches []Branch, alpha float64) *TPUT {
+	return &TPUT{rounds: newRounds(fleet, branches), k: k, alpha: alpha, standing: Standing{Tau: 1}}
+}
+
+// Next implements Job.
+func (p *TPUT) Next() *Round {
+	for steps := []func() *Round{p.askLeaders, p.askAbove, p.askSurvivors}; p.count < len(steps); {
+		if round := p.begin(steps[p.count]()); round != nil {
+			return round
+		}
+	}
+	p.result.Reports = make([]*report.Report, len(p.members))
+	bounds := make([]*proof.Bounds, len(p.members))
+	for b, m := range p.members {
+		if r := m.fresh(); r != nil {
+			p.result.Reports[b], bounds[b] = r, &r.Bounds
+		}
+	}
+	p.result.Verdict = proof.Add(proof.NoNames, bounds, p.bits()).Judge(p.k, proof.Evidence{
+		List: p.list, Key: func(item.ID) string { return "" }, Secret: p.Secret, Complete: len(p.present()) == len(p.members) && p.result.OverBudget == nil,
+	})
+	return nil
+}
+
+func (p *TPUT) askLeaders() *Round {
+	return p.askAll("leaders", func(int, *member) *Read {
+		return newRead(&wire.Ask{Leaders: uint32(p.k), WholeKeys: true}, 0, float64(p.k*keyBytes))
+	})
+}
+
+func (p *TPUT) askAbove() *Round {
+	sums := map[item.ID]uint64{}
+	p.eachLeader(func(_ int, e proof.Entry) { sums[e.ID] += e.Value })
+	totals := make([]uint64, 0, len(sums))
+	for _, sum := range sums {
+		totals = append(totals, sum)
+	}
+	p.standing = Standing{Tau: kth(totals, p.k), Candidates: len(sums)}
+	present := p.present()
+	floor := min((share(p.standing.Tau, p.alpha)-1)/uint64(max(1, len(present))), item.MaxValue)
+	p.floors = make([]uint64, len(p.members))
+	for _, b := range present {
+		p.floors[b] = min(floor, p.members[b].leaders().Rest)
+	}
+	p.list = proof.NewList(p.floors, p.bits(), p.sift)
+	p.list.OpenAll(present)
+	p.eachLeader(p.list.Count)
+	round := p.askAll("above threshold", func(b int, m *member) *Read {
+		if m.leaders().Rest <= floor {
+			_ = p.list.Page(b, nil, false) // an empty last page cannot be out of order
+			return nil
+		}
+		return newRead(&wire.Ask{WholeKeys: true, List: &wire.List{Above: floor, SkipLeaders: uint32(p.k)}}, 0, report.PageBytes)
+	})
+	round.Paged, round.Alpha = true, p.alpha
+	return round
+}
+
+func (p *TPUT) eachLeader(f func(b int, e proof.Entry)) {
+	for b := range p.members {
+		for i := 0; p.members[b].leaders() != nil && i < len(p.members[b].leaders().Entries); i++ {
+			f(b, p.members[b].leaders().Entries[i])
+		}
+	}
+}
+
+// sift keeps the items whose upper bound reaches τ, the largest first if not all fit.
+func (p *TPUT) sift(subtotals []*proof.Subtotal) (keep int) {
+	slices.SortFunc(subtotals, bySubtotal)
+	if len(subtotals) >= p.k {
+		p.standing.Tau = max(p.standing.Tau, subtotals[p.k-1].Entry().Value)
+	}
+	room := maxSurvivorBytes
+	for i, t := range subtotals {
+		if p.list.Upper(t) >= p.standing.Tau && room > 0 {
+			subtotals[i], subtotals[keep] = subtotals[keep], t
+			keep, room = keep+1, room-len(t.Entry().Key)
+		}
+	}
+	return keep
+}
+
+func (p *TPUT) askSurvivors() *Round {
+	survivors := p.list.Subtotals()
+	if p.standing.Survivors = len(survivors); p.list.Dropped().Upper >= p.standing.Tau {
+		p.result.OverBudget = p.present()
+		return nil
+	}
+	p.wanted = make([][]item.ID, len(p.members))
+	keys, bytes := make([][][]byte, len(p.members)), make([]int, len(p.members))
+	for _, t := range survivors {
+		key, holders := []byte(t.Entry().Key), slices.Sorted(slices.Values(t.Holders()))
+		for b := range p.members {
+			if len(holders) > 0 && int(holders[0]) == b {
+				holders = holders[1:]
+			} else if p.floors[b] > 0 {
+				p.wanted[b], keys[b], bytes[b] = append(p.wanted[b], t.Entry().ID), append(keys[b], key), bytes[b]+len(key)
+			}
+		}
+	}
+	return p.askAll("survivors", func(b int, _ *member) *Read {
+		if keys[b] == nil {
+			return nil
+		}
+		read := newRead(&wire.Ask{ValuesOf: keys[b]}, float64(bytes[b]), float64(len(keys[b])*valueBytes))
+		read.Values = len(keys[b])
+		return read
+	})
+}
+
+// Accept implements Job.
+func (p *TPUT) Accept(b int, reply *report.Reply) error {
+	switch p.count {
+	case 1:
+		return p.rounds.Accept(b, reply)
+	case 2:
+		if slices.ContainsFunc(reply.Listed, func(e proof.Entry) bool { return p.members[b].held(e.ID) > 0 }) {
+			return proof.ErrPage
+		}
+		return p.list.Page(b, reply.Listed, reply.More)
+	}
+	for i, id := range p.wanted[b] {
+		p.list.Count(b, proof.Entry{ID: id, Value: reply.Values[i]})
+	}
+	return nil
+}
+
+// Lose implements Job.
+func (p *TPUT) Lose(b int) {
+	if p.rounds.Lose(b); p.count == 2 {
+		p.list.Abandon(b)
+	}
+}
+
+// Paused implements Job.
+func (p *TPUT) Paused(b int) bool { return p.count == 2 && p.list.Paused(b) }
+
+// Standing returns the state of the proof as of the last call of Next.
+func (p *TPUT) Standing() Standing { return p.standing }
+
+// Result returns the outcome, once Next has returned nil.
+func (p *TPUT) Result() Result { return p.result }

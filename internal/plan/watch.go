@@ -1,0 +1,184 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+const (
+	// A view names a newcomer that branches have seen rise by one part in newcomerShare
+	// of its τ. That leaves room for the branches that have not been heard yet.
+	newcomerShare = 64
+	// A key is fetched at one part in keyedShare of the τ of all keys, which is early enough for narrow prefixes.
+	keyedShare = 4096
+	// keysPerWatch and mostNewcomers bound what noisy counters can cost.
+	keysPerWatch, mostNewcomers = 64, 1 << 13
+)
+
+// Newcomers are the items that branches have seen rising out of step, by one
+// counter. It is a cache, and it never changes once made. Nil is empty.
+type Newcomers struct {
+	version uint64
+	// list is in order of version.
+	list []newcomer
+}
+
+// A newcomer is offered to the views again each time that it has risen by another level.
+type newcomer struct {
+	id      item.ID
+	key     string
+	rise    uint64
+	version uint64
+}
+
+// since returns the n largest newcomers under prefix that have risen by at least least, and some of that after a version.
+func (n *Newcomers) since(version uint64, prefix string, least uint64, most int) map[item.ID]string {
+	var found []newcomer
+	for _, c := range slices.Backward(n.list) {
+		if c.version <= version {
+			break
+		} else if c.rise >= least && strings.HasPrefix(c.key, prefix) {
+			found = append(found, c)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b newcomer) int { return cmp.Compare(b.rise, a.rise) })
+	keys := map[item.ID]string{}
+	for _, c := range found[:min(len(found), most)] {
+		keys[c.id] = c.key
+	}
+	return keys
+}
+
+// A Watcher adds up what its watches hear about one counter. Only one of its watches may run at a time.
+type Watcher struct {
+	rises     map[item.Fingerprint]*newcomer
+	newcomers *Newcomers
+}
+
+// A Watch asks some branches what is rising, and fetches the keys of what is new.
+type Watch struct {
+	rounds
+	*Watcher
+	tag   uint32
+	tau   uint64
+	heard [][]proof.Ceiling
+	// changed has the newcomers that are to be offered to the views.
+	changed map[item.Fingerprint]bool
+}
+
+// NewWatch returns a job for the branches. Tag tells them since when to look,
+// and tau is about the hundredth largest total of all keys.
+func (w *Watcher) NewWatch(fleet Fleet, branches []Branch, tag uint32, tau uint64) *Watch {
+	if w.rises == nil {
+		w.rises, w.newcomers = map[item.Fingerprint]*newcomer{}, &Newcomers{}
+	}
+	return &Watch{newRounds(fleet, branches), w, tag, tau, make([][]proof.Ceiling, len(branches)), map[item.Fingerprint]bool{}}
+}
+
+// Next implements Job.
+func (w *Watch) Next() *Round {
+	switch w.count {
+	case 0:
+		return w.begin(w.askAll("rising", func(int, *member) *Read { return newRead(&wire.Ask{Rising: w.tag}, 0, 0) }))
+	case 1:
+		if round := w.begin(w.askForKeys()); round != nil {
+			return round
+		}
+	}
+	w.publish()
+	return nil
+}
+
+// Accept implements Job.
+func (w *Watch) Accept(b int, reply *report.Reply) error {
+	w.heard[b] = append(w.heard[b], reply.Rising...)
+	for _, id := range slices.SortedFunc(maps.Keys(reply.Keys), item.ID.Compare) {
+		if c := w.rises[id.Fingerprint(w.bits())]; c != nil && c.key == "" {
+			c.id, c.key = id, reply.Keys[id]
+		}
+	}
+	return w.rounds.Accept(b, reply)
+}
+
+func (w *Watch) askForKeys() *Round {
+	type holder struct {
+		b     int
+		level item.Level
+	}
+	holders := map[item.Fingerprint]holder{}
+	for _, b := range w.byRate() {
+		for _, risen := range w.heard[b] {
+			fp := risen.Fingerprint()
+			if w.rises[fp] == nil {
+				w.rises[fp] = &newcomer{}
+			}
+			// No one branch can push a newcomer past all others.
+			c := w.rises[fp]
+			before := c.rise
+			c.rise = min(c.rise+min(risen.Level().Ceiling(), w.tau), item.MaxValue)
+			if c.rise >= w.tau/keyedShare && item.LevelOf(c.rise) > item.LevelOf(before) {
+				w.changed[fp] = true
+			}
+			if _, found := holders[fp]; !found {
+				holders[fp] = holder{b, risen.Level()}
+			}
+		}
+	}
+	unknown := slices.DeleteFunc(slices.Sorted(maps.Keys(w.changed)), func(fp item.Fingerprint) bool { return w.rises[fp].key != "" })
+	slices.SortStableFunc(unknown, func(a, b item.Fingerprint) int { return cmp.Compare(w.rises[b].rise, w.rises[a].rise) })
+	fps, floors := make([][]item.Fingerprint, len(w.members)), slices.Repeat([]item.Level{item.Levels}, len(w.members))
+	for _, fp := range unknown[:min(len(unknown), keysPerWatch)] {
+		h := holders[fp]
+		fps[h.b], floors[h.b] = append(fps[h.b], fp), min(floors[h.b], h.level-1)
+	}
+	return w.askAll("keys", func(b int, _ *member) *Read {
+		if fps[b] == nil {
+			return nil
+		}
+		return withKeys(nil, fps[b], floors[b].Ceiling())
+	})
+}
+
+func (w *Watch) publish() {
+	next := &Newcomers{version: w.newcomers.version + 1}
+	var offered []newcomer
+	for _, fp := range slices.Sorted(maps.Keys(w.changed)) {
+		if c := w.rises[fp]; c.key != "" {
+			c.version = next.version
+			offered = append(offered, *c)
+		}
+	}
+	if len(w.rises) > 2*mostNewcomers {
+		// The larger half stays. What it has gathered fades, so that later newcomers can take its place.
+		var rises []uint64
+		for _, c := range w.rises {
+			rises = append(rises, c.rise)
+		}
+		cut := kth(rises, mostNewcomers)
+		maps.DeleteFunc(w.rises, func(_ item.Fingerprint, c *newcomer) bool {
+			small := c.rise <= cut
+			c.rise -= c.rise / 8
+			return small
+		})
+	}
+	if len(offered) == 0 {
+		return
+	}
+	for _, c := range w.newcomers.list {
+		if now := w.rises[c.id.Fingerprint(w.bits())]; now != nil && now.version == c.version {
+			next.list = append(next.list, c)
+		}
+	}
+	next.list = append(next.list, offered...)
+	w.newcomers = next
+}
+
+// Newcomers returns all that the watcher knows of, once Next has returned nil.
+func (w *Watch) Newcomers() *Newcomers { return w.newcomers }

@@ -1,0 +1,150 @@
+// Package proof decides what an answer may claim: bounds in, verdict out. All
+// that exactness rests on is here, and docs/proof.md follows it step by step.
+//
+//  1. [Bounds] is what one branch has said about one snapshot.
+//  2. A [Sum] adds up the bounds of all branches.
+//  3. A [List] adds up the exact values that branches list under some fingerprints.
+//  4. [Sum.Judge] turns those into a [Verdict], which no other package can make or change.
+//
+// The package does not know how the names, thresholds and fingerprints were
+// chosen. A poor choice makes the verdict inexact, never wrong.
+package proof
+
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// Names is a set of items, in rising order of id. It never changes, so many
+// branches' bounds can share one.
+type Names struct{ ids []item.ID }
+
+// NoNames is the empty set.
+var NoNames = NewNames(nil)
+
+// NewNames takes over ids, which may be in any order and may repeat.
+func NewNames(ids []item.ID) *Names {
+	slices.SortFunc(ids, item.ID.Compare)
+	return &Names{slices.Compact(ids)}
+}
+
+// IDs returns the items in order. The caller must not change them.
+func (n *Names) IDs() []item.ID { return n.ids }
+
+// Len returns how many items there are.
+func (n *Names) Len() int { return len(n.ids) }
+
+// Index returns an item's place among the IDs.
+func (n *Names) Index(id item.ID) (i int, named bool) {
+	return slices.BinarySearchFunc(n.ids, id, item.ID.Compare)
+}
+
+// Equal reports whether two sets have the same items.
+func (n *Names) Equal(other *Names) bool { return n == other || slices.Equal(n.ids, other.ids) }
+
+// Join calls each for every item of either set, with its index in both, or -1 where it is absent.
+func Join(a, b *Names, each func(i, j int)) {
+	for i, j := 0, 0; i < len(a.ids) || j < len(b.ids); {
+		switch {
+		case j == len(b.ids) || i < len(a.ids) && a.ids[i].Compare(b.ids[j]) < 0:
+			each(i, -1)
+			i++
+		case i == len(a.ids) || a.ids[i] != b.ids[j]:
+			each(-1, j)
+			j++
+		default:
+			each(i, j)
+			i, j = i+1, j+1
+		}
+	}
+}
+
+// A Ceiling says that no unnamed item under a fingerprint is above a level.
+// Ceilings sort by fingerprint, and then by level.
+type Ceiling uint32
+
+// NewCeiling packs a fingerprint and a level.
+func NewCeiling(fp item.Fingerprint, level item.Level) Ceiling {
+	return Ceiling(fp)<<8 | Ceiling(level)
+}
+
+// Fingerprint returns the fingerprint that c is about.
+func (c Ceiling) Fingerprint() item.Fingerprint { return item.Fingerprint(c >> 8) }
+
+// Level returns how high c is.
+func (c Ceiling) Level() item.Level { return item.Level(c) }
+
+// Raise appends c to ceilings in rising order of fingerprint, or merges it with the last.
+func Raise(ceilings []Ceiling, c Ceiling) []Ceiling {
+	if last := len(ceilings) - 1; last >= 0 && ceilings[last].Fingerprint() == c.Fingerprint() {
+		ceilings[last] = max(ceilings[last], c)
+		return ceilings
+	}
+	return append(ceilings, c)
+}
+
+// Merge returns the higher ceiling under each fingerprint of two lists in rising order.
+func Merge(a, b []Ceiling) []Ceiling {
+	merged := make([]Ceiling, 0, len(a)+len(b))
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && b[0] < a[0] {
+			a, b = b, a
+		}
+		merged, a = Raise(merged, a[0]), a[1:]
+	}
+	return merged
+}
+
+// A Cover bounds items by fingerprint: an item is at most its fingerprint's
+// ceiling, or the threshold if there is none.
+type Cover struct {
+	Threshold uint64
+	// Fingerprints strictly rise, and every ceiling is above the threshold.
+	Ceilings []Ceiling
+}
+
+// Excess returns by how much the bound for fp is above the threshold.
+func (c Cover) Excess(fp item.Fingerprint) uint64 {
+	if i, _ := slices.BinarySearch(c.Ceilings, NewCeiling(fp, 0)); i < len(c.Ceilings) && c.Ceilings[i].Fingerprint() == fp {
+		return c.Ceilings[i].Level().Ceiling() - c.Threshold
+	}
+	return 0
+}
+
+// Bounds bound every item at one snapshot of one branch. They never change.
+// No value is above item.MaxValue, so a sum over a roster fits 64 bits.
+type Bounds struct {
+	// Each of the Names has exactly its value.
+	Names  *Names
+	Values []uint64
+	// Cover holds for all other items, with fingerprints of so many Bits.
+	Cover
+	Bits int
+}
+
+// Of returns the least and the most that an item can have.
+func (b *Bounds) Of(id item.ID) (lower, upper uint64) {
+	if i, named := b.Names.Index(id); named {
+		return b.Values[i], b.Values[i]
+	}
+	return 0, b.Threshold + b.Excess(id.Fingerprint(b.Bits))
+}
+
+// Beyond returns a cover for every item that is not among names: the values of
+// the items that only b names become ceilings.
+func (b *Bounds) Beyond(names *Names) Cover {
+	if b.Names.Equal(names) {
+		return b.Cover
+	}
+	var more []Ceiling
+	Join(b.Names, names, func(i, j int) {
+		if j < 0 && b.Values[i] > b.Threshold {
+			more = Raise(more, NewCeiling(b.Names.ids[i].Fingerprint(b.Bits), item.LevelOf(b.Values[i])))
+		}
+	})
+	if more == nil {
+		return b.Cover
+	}
+	return Cover{b.Threshold, Merge(b.Ceilings, more)}
+}

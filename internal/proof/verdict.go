@@ -1,0 +1,202 @@
+package proof
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// A Row bounds the total of one item, or of each item of some kind.
+type Row struct {
+	// Key is empty if it is unknown. Such a row is never listed.
+	Key          string
+	Lower, Upper uint64
+}
+
+// ByRank orders rows by lower bound falling, then by key, with unknown keys last.
+func ByRank(a, b Row) int {
+	if a.Lower != b.Lower {
+		return cmp.Compare(b.Lower, a.Lower)
+	}
+	if a.Key == "" || b.Key == "" {
+		return cmp.Compare(len(b.Key), len(a.Key))
+	}
+	return strings.Compare(a.Key, b.Key)
+}
+
+// stronger returns the row that could rank higher. An unknown key could be the first of all.
+func stronger(a, b Row) Row {
+	if b.Upper > a.Upper || b.Upper == a.Upper && b.Key < a.Key {
+		return b
+	}
+	return a
+}
+
+// beats reports whether row is sure to rank above rival.
+func (row Row) beats(rival Row) bool {
+	return row.Lower > rival.Upper || row.Lower == rival.Upper && row.Key < rival.Key
+}
+
+// A Verdict is all that is proven about the top k. The zero Verdict proves nothing.
+type Verdict struct {
+	k    int
+	rows []Row
+	// rival could rank higher than any other item that is not in rows.
+	rival Row
+	// bounded means that something is known of every branch, and complete that none is missing.
+	bounded, complete bool
+}
+
+// Evidence is what a verdict rests on, beside the sum.
+type Evidence struct {
+	// List holds what the branches have listed, at the snapshots of their bounds. It may be nil.
+	List *List
+	// Key returns an item's key, or "". A key that does not hash to its id is ignored.
+	Key    func(item.ID) string
+	Secret item.Secret
+	// Complete means that no branch is missing from the answer.
+	Complete bool
+}
+
+// Judge lists the k best items, and bounds all others. Every item is of one of
+// four kinds: it has a subtotal, or else it is named, or else its fingerprint is
+// open, or else it is not.
+func (s *Sum) Judge(k int, e Evidence) Verdict {
+	list := e.List
+	if list == nil {
+		list = NewList(make([]uint64, len(s.branches)), s.bits, func([]*Subtotal) int { return 0 })
+	}
+	// The list speaks for the branches that have finished it. The others have only their bounds.
+	var others []int
+	for b, bounds := range s.branches {
+		if bounds != nil && list.readers[b].finished < list.passes {
+			others = append(others, b)
+		}
+	}
+	v := Verdict{k: k, bounded: !slices.Contains(s.branches, nil), complete: e.Complete}
+	keyed := func(id item.ID, key string) string {
+		if key = cmp.Or(key, e.Key(id)); key == "" || e.Secret.ID([]byte(key)) != id {
+			return ""
+		}
+		return key
+	}
+
+	for _, t := range list.Subtotals() {
+		row := Row{keyed(t.entry.ID, t.entry.Key), t.entry.Value, list.Upper(t)}
+		for _, b := range others {
+			if !slices.Contains(t.holders, uint16(b)) {
+				lower, upper := s.branches[b].Of(t.entry.ID)
+				row.Lower, row.Upper = row.Lower+lower, row.Upper-list.readers[b].floor+upper
+			}
+		}
+		if i, named := s.names.Index(t.entry.ID); named {
+			row = row.within(s.lower[i], s.upper[i])
+		}
+		v.rows = append(v.rows, row)
+	}
+	for i, id := range s.names.ids {
+		if list.open[id] != nil {
+			continue
+		}
+		row := Row{keyed(id, ""), s.lower[i], s.upper[i]}
+		if list.Opened(id.Fingerprint(s.bits)) {
+			most := list.Dropped().Upper
+			for _, b := range others {
+				_, upper := s.branches[b].Of(id)
+				most = saturate(most, upper)
+			}
+			row = row.within(0, most)
+		}
+		v.rows = append(v.rows, row)
+	}
+	v.rival = stronger(s.openRival(list, others), s.closedRival(list))
+	slices.SortFunc(v.rows, ByRank)
+	return v.Top(k)
+}
+
+// within narrows a row by other bounds on the same total.
+func (row Row) within(lower, upper uint64) Row {
+	lower = max(row.Lower, lower)
+	return Row{row.Key, lower, max(lower, min(row.Upper, upper))}
+}
+
+// openRival bounds the items under open fingerprints that have neither a name nor a subtotal.
+func (s *Sum) openRival(list *List, others []int) Row {
+	var floor, excess uint64
+	covers := make([]Cover, len(others))
+	for i, b := range others {
+		covers[i] = s.covers[b]
+		floor += covers[i].Threshold
+	}
+	if list.all {
+		_, excess = findPeaks(covers, s.bits, math.MaxUint64)
+	}
+	for fp := range list.opened {
+		var sum uint64
+		for _, c := range covers {
+			sum += c.Excess(fp)
+		}
+		excess = max(excess, sum)
+	}
+	rival := list.Dropped()
+	if floor+excess > 0 {
+		rival = Row{Upper: saturate(rival.Upper, floor+excess)}
+	}
+	return rival
+}
+
+// closedRival bounds the unnamed items under the fingerprints that are not open.
+func (s *Sum) closedRival(list *List) Row {
+	if list.all {
+		return Row{}
+	}
+	if !s.peaked {
+		s.Peaks(math.MaxUint64)
+	}
+	excess := s.below
+	for _, peak := range s.peaks {
+		if !list.opened[peak.Fingerprint] {
+			excess = max(excess, peak.Excess)
+		}
+	}
+	return Row{Upper: s.floor + excess}
+}
+
+// Top returns the verdict for a k that is no larger.
+func (v Verdict) Top(k int) Verdict {
+	v.k = min(k, v.k)
+	var listed []Row
+	for _, row := range v.rows {
+		if row.Key != "" && row.Lower > 0 && len(listed) < v.k {
+			listed = append(listed, row)
+		} else {
+			v.rival = stronger(v.rival, row)
+		}
+	}
+	v.rows = listed
+	return v
+}
+
+// Rows returns at most k items, in falling order of their lower bounds.
+func (v Verdict) Rows() []Row { return slices.Clone(v.rows) }
+
+// Rest bounds every item that is not among the Rows. If bounded is false,
+// nothing is known of some branch, and neither this nor any row's Upper holds.
+func (v Verdict) Rest() (upper uint64, bounded bool) { return v.rival.Upper, v.bounded }
+
+// Certain reports whether a row is proven to be in the top k: it beats every
+// unlisted item, so only the other k-1 rows could rank above it.
+func (v Verdict) Certain(row Row) bool { return v.bounded && row.beats(v.rival) }
+
+// Exact reports whether the Rows are the true top k, with Lower = Upper = the total.
+func (v Verdict) Exact() bool {
+	for _, row := range v.rows {
+		if row.Lower != row.Upper || !v.Certain(row) {
+			return false
+		}
+	}
+	return v.bounded && v.complete && (len(v.rows) == v.k || v.rival.Upper == 0)
+}

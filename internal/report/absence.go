@@ -1,0 +1,15 @@
+package report
+
+import "github.com/fernway/treetop/client"
+
+// An Absence says why a branch's reply cannot be counted.
+type Absence struct {
+	Reason client.Reason
+	Detail string
+	// Violation is set if it broke the protocol.
+	Violation client.Violation
+	// NotKept means that it is there, but does not keep the window that was asked for.
+	NotKept bool
+}
+
+func (a *Absence) Error() string { return string(a.Reason) + ": " + a.Detail }

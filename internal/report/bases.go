@@ -1,0 +1,77 @@
+package report
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+const (
+	// basesBytes bounds the reports that a branch keeps.
+	basesBytes = 16 << 20
+	// basesPerView leaves room for that many questions on one view to overlap.
+	basesPerView = 12
+)
+
+// bases are the reports that a branch remembers having sent. They are a cache:
+// losing any of them costs a question some rounds, and nothing else.
+type bases struct {
+	mu sync.Mutex
+	// views is in order of use, the most recent last. Their bytes add up to total.
+	views []*viewBases
+	total int
+}
+
+type viewBases struct {
+	tag uint32
+	// reports is in order of making. The coordinator's newest choice of base is
+	// first, or second behind one kept for a request that was overtaken.
+	reports []*Report
+	bytes   int
+}
+
+// find returns the report with that digest, or nil. A coordinator never goes
+// back to an older base of a view, so those are forgotten. A view may start from
+// the report of another.
+func (c *bases) find(tag uint32, digest uint64) (found *Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, v := range slices.Backward(c.views) {
+		if i := slices.IndexFunc(v.reports, func(r *Report) bool { return r.digest == digest }); i >= 0 {
+			if v.tag == tag {
+				found, v.reports = v.reports[i], slices.Delete(v.reports, 0, max(0, i-1))
+				return found
+			}
+			found = v.reports[i]
+		}
+	}
+	return found
+}
+
+func (c *bases) keep(tag uint32, r *Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	v := &viewBases{tag: tag}
+	if i := slices.IndexFunc(c.views, func(v *viewBases) bool { return v.tag == tag }); i >= 0 {
+		v = c.views[i]
+		c.views = slices.Delete(c.views, i, i+1)
+	}
+	c.views = append(c.views, v)
+	if last := len(v.reports) - 1; last < 0 || v.reports[last].digest != r.digest {
+		v.reports = append(v.reports, r)
+	}
+	if len(v.reports) > basesPerView {
+		v.reports = slices.Delete(v.reports, 2, 3)
+	}
+	c.total -= v.bytes
+	v.bytes = 0
+	for i, r := range v.reports {
+		if v.bytes += r.Bytes(); i == 0 || r.names != v.reports[i-1].names {
+			v.bytes += item.IDBytes*r.names.Len() + r.names.Bytes()
+		}
+	}
+	for c.total += v.bytes; c.total > basesBytes && len(c.views) > 1; c.views = slices.Delete(c.views, 0, 1) {
+		c.total -= c.views[0].bytes
+	}
+}

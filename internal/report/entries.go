@@ -1,0 +1,61 @@
+package report
+
+import (
+	"errors"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// EntryBytes is about the size of an id and its value on the wire, and KeyOverhead that of a key's framing and value.
+const (
+	EntryBytes  = item.IDBytes + 4
+	KeyOverhead = 6
+)
+
+func byID(a, b proof.Entry) int { return a.ID.Compare(b.ID) }
+
+// errMalformed is the fault of a peer whose message breaks the protocol.
+var errMalformed = errors.New("malformed message")
+
+var errNoKey = errors.New("an item's key could not be read")
+
+// appendEntry adds an item to a message, by its key or by its id, and returns about how many bytes that took.
+func appendEntry(to *wire.Entries, t Table, id item.ID, value uint64, wholeKeys bool) (int, error) {
+	to.Values = append(to.Values, value)
+	if !wholeKeys {
+		to.Ids = id.Append(to.Ids)
+		return EntryBytes, nil
+	}
+	key, ok := t.Key(id)
+	if !ok {
+		return 0, errNoKey
+	}
+	to.Keys = append(to.Keys, []byte(key))
+	return len(key) + KeyOverhead, nil
+}
+
+// readEntries decodes a message, and checks that its ids rise and that its values are in range.
+func readEntries(from *wire.Entries, secret item.Secret, wholeKeys bool) ([]proof.Entry, error) {
+	values, ids, keys := from.GetValues(), from.GetIds(), from.GetKeys()
+	if wholeKeys && len(keys) != len(values) || !wholeKeys && len(ids) != len(values)*item.IDBytes {
+		return nil, errMalformed
+	}
+	entries := make([]proof.Entry, len(values))
+	for i, value := range values {
+		e := proof.Entry{Value: value}
+		if !wholeKeys {
+			e.ID = item.ReadID(ids[i*item.IDBytes:])
+		} else if item.CheckKey(keys[i]) == nil {
+			e.ID, e.Key = secret.ID(keys[i]), string(keys[i])
+		} else {
+			return nil, errMalformed
+		}
+		if value == 0 || value > item.MaxValue || i > 0 && byID(entries[i-1], e) >= 0 {
+			return nil, errMalformed
+		}
+		entries[i] = e
+	}
+	return entries, nil
+}

@@ -1,0 +1,107 @@
+package report
+
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A pager writes the entries and keys of a reply, and sends each page but the last.
+type pager struct {
+	table           Table
+	ask             *wire.Ask
+	page            *wire.Tell
+	size, pageBytes int
+	send            func(*wire.Tell) error
+}
+
+// add puts an item's entry, its key or both on one page.
+func (p *pager) add(id item.ID, value uint64, listed, keyed bool) error {
+	if p.ask.Paged && p.size >= p.pageBytes {
+		p.page.More = true
+		if err := p.send(p.page); err != nil {
+			return err
+		}
+		p.page, p.size = &wire.Tell{}, 0
+	}
+	if listed {
+		if p.page.Listed == nil {
+			p.page.Listed = &wire.Entries{}
+		}
+		size, err := appendEntry(p.page.Listed, p.table, id, value, p.ask.WholeKeys)
+		if p.size += size; err != nil {
+			return err
+		}
+	}
+	if keyed {
+		key, ok := p.table.Key(id)
+		if !ok {
+			return errNoKey
+		}
+		p.page.Keys, p.size = append(p.page.Keys, []byte(key)), p.size+len(key)
+	}
+	if p.size > unpagedBytes {
+		return errTooLarge
+	}
+	return nil
+}
+
+func (p *pager) listAbove() error {
+	var skip []proof.Entry
+	if n := p.ask.List.SkipLeaders; n > 0 {
+		skip, _ = leaders(p.table, p.table.Histogram(), int(n))
+	}
+	for id, value := range p.table.Above(p.ask.List.Above) {
+		if _, sent := slices.BinarySearchFunc(skip, proof.Entry{ID: id}, byID); sent {
+			continue
+		}
+		if err := p.add(id, value, true, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUnder adds the entries and the keys that are asked for by fingerprint.
+func (p *pager) listUnder(bits int) error {
+	listed, err := unpackFingerprints(p.ask.List.GetUnder(), bits)
+	if err != nil {
+		return err
+	}
+	keyed, err := unpackFingerprints(p.ask.Keys.GetUnder(), bits)
+	if err != nil {
+		return err
+	}
+	for _, fp := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, keyed)))) {
+		_, isListed := slices.BinarySearch(listed, fp)
+		_, isKeyed := slices.BinarySearch(keyed, fp)
+		for id, value := range p.table.Under(fp, bits) {
+			if err := p.add(id, value, isListed, isKeyed && value > p.ask.Keys.Above); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// PackFingerprints takes fingerprints in any order, and sorts them.
+func PackFingerprints(fps []item.Fingerprint) []byte {
+	slices.Sort(fps)
+	var pairs []wire.Pair
+	for i, fp := range fps {
+		if i == 0 || fp != fps[i-1] {
+			pairs = append(pairs, wire.Pair{At: uint32(fp)})
+		}
+	}
+	return wire.Pack(pairs)
+}
+
+func unpackFingerprints(packed []byte, bits int) (fps []item.Fingerprint, err error) {
+	if wire.Count(packed) > 2*proof.MaxPeaks {
+		return nil, errMalformed
+	}
+	err = wire.Unpack(packed, 1<<bits, func(p wire.Pair) { fps = append(fps, item.Fingerprint(p.At)) })
+	return fps, err
+}

@@ -1,0 +1,145 @@
+// Package report is what a branch says about a snapshot: how a [Reporter] makes
+// it at the branch, how it travels as a difference from an earlier one, and how
+// a [Request] reads it at the coordinator without trusting it. The package
+// touches no socket, disk or clock.
+package report
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// These bound what a coordinator may ask of a branch.
+const (
+	MaxLeaders  = 1 << 17
+	MaxNames    = 1 << 16
+	MaxCeilings = 4 << 20
+)
+
+// A Snapshot names one state of a branch: batches SinceSeq+1 to Seq.
+type Snapshot struct {
+	Epoch, Seq, SinceSeq uint64
+	TakenAtMillis        int64
+}
+
+// A Report bounds every item of a selection at one snapshot. It never changes.
+type Report struct {
+	Snapshot Snapshot
+	// Total is the sum of all selected values, roughly. It is 0 if unknown.
+	Total float64
+	proof.Bounds
+
+	// names are the Bounds' names as they travel, and digest names the report as
+	// a base. Both are zero if the branch has no copy.
+	names  *ShortNames
+	digest uint64
+}
+
+// IsBaseFor reports whether the branch's process of that epoch has probably kept the report.
+func (r *Report) IsBaseFor(epoch uint64) bool {
+	return r != nil && r.digest != 0 && r.Snapshot.Epoch == epoch
+}
+
+// Bytes is the memory that the report holds. Names that it shares with the
+// reports of other branches are left out.
+func (r *Report) Bytes() int {
+	size := 144 + 8*cap(r.Values) + 4*cap(r.Ceilings)
+	if r.names == nil {
+		size += item.IDBytes * r.Names.Len()
+	}
+	return size
+}
+
+// Levels counts the report's ceilings by level.
+func (r *Report) Levels() *item.Histogram {
+	var counts item.Histogram
+	for _, c := range r.Ceilings {
+		counts[c.Level()]++
+	}
+	return &counts
+}
+
+// Coarsened returns a report on the same snapshot with at most n ceilings. It
+// bounds the branch a little less tightly, and is no base.
+func (r *Report) Coarsened(n int) *Report {
+	coarse := &Report{Snapshot: r.Snapshot, Total: r.Total, Bounds: r.Bounds}
+	if len(r.Ceilings) > n {
+		coarse.Cover = above(r.Ceilings, r.Levels().Leaving(n, item.LevelOf(r.Threshold)))
+	}
+	return coarse
+}
+
+// above returns the cover that some ceilings give with a threshold no lower than their own.
+func above(ceilings []proof.Ceiling, threshold item.Level) proof.Cover {
+	kept := slices.DeleteFunc(slices.Clone(ceilings), func(c proof.Ceiling) bool { return c.Level() <= threshold })
+	return proof.Cover{Threshold: threshold.Ceiling(), Ceilings: slices.Clone(kept)}
+}
+
+// seal sets the digest. It depends on the content alone, so two ends that hold
+// the same digest hold the same report, whatever was lost or repeated between
+// them. Matched adds up the low halves of the whole ids that have a value, and so
+// differs if the branch took another item for a name.
+func (r *Report) seal(matched uint64) {
+	var buffer [4096]byte
+	var h xxh3.Hasher
+	for _, part := range [][]uint64{{r.names.digest, matched, r.Threshold, uint64(r.Bits)}, r.Values} {
+		for chunk := range slices.Chunk(part, len(buffer)/8) {
+			for i, v := range chunk {
+				binary.LittleEndian.PutUint64(buffer[8*i:], v)
+			}
+			_, _ = h.Write(buffer[:8*len(chunk)])
+		}
+	}
+	for chunk := range slices.Chunk(r.Ceilings, len(buffer)/4) {
+		for i, c := range chunk {
+			binary.LittleEndian.PutUint32(buffer[4*i:], uint32(c))
+		}
+		_, _ = h.Write(buffer[:4*len(chunk)])
+	}
+	r.digest = h.Sum64() | 1
+}
+
+// Leaders are a branch's largest items.
+type Leaders struct {
+	// Entries are in id order.
+	Entries []proof.Entry
+	// Rest is the largest value that is not among them.
+	Rest uint64
+	// Histogram counts all the selected items. It guides plans, and proves nothing.
+	Histogram *item.Histogram
+}
+
+// bounds returns what the leaders alone say about every item.
+func (l *Leaders) bounds(bits int) proof.Bounds {
+	ids, values := make([]item.ID, len(l.Entries)), make([]uint64, len(l.Entries))
+	for i, e := range l.Entries {
+		ids[i], values[i] = e.ID, e.Value
+	}
+	return proof.Bounds{Names: proof.NewNames(ids), Values: values, Cover: proof.Cover{Threshold: l.Rest}, Bits: bits}
+}
+
+// CoverBeside returns a cover for every item but some of the leaders, which the
+// caller keeps with their exact values. The reply has leaders, and a report with no names.
+func (reply *Reply) CoverBeside(kept func(item.ID) bool) proof.Cover {
+	r, rest := reply.Report, reply.Leaders.Rest
+	cover := proof.Cover{Threshold: rest}
+	if r.Names.Len() == 0 && r.Threshold < rest {
+		cover.Threshold = r.Threshold
+		for _, c := range r.Ceilings {
+			cover.Ceilings = append(cover.Ceilings, proof.NewCeiling(c.Fingerprint(), min(c.Level(), item.LevelOf(rest))))
+		}
+	}
+	var others []proof.Ceiling
+	for _, e := range reply.Leaders.Entries {
+		if e.Value > cover.Threshold && !kept(e.ID) {
+			others = proof.Raise(others, proof.NewCeiling(e.ID.Fingerprint(r.Bits), item.LevelOf(e.Value)))
+		}
+	}
+	cover.Ceilings = slices.Clone(proof.Merge(cover.Ceilings, others))
+	return cover
+}

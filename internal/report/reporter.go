@@ -1,0 +1,191 @@
+package report
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A Table is one counter of the selected keys at one snapshot of a branch.
+// Items whose value is 0 do not exist. Sequences are in rising order of id.
+type Table interface {
+	Total() float64
+	Histogram() *item.Histogram
+	Above(threshold uint64) iter.Seq2[item.ID, uint64]
+	Under(fp item.Fingerprint, bits int) iter.Seq2[item.ID, uint64]
+	Value(item.ID) uint64
+	Key(item.ID) (string, bool)
+}
+
+const (
+	// PageBytes is the size at which a page is sent. The coordinator holds about two pages of every branch.
+	PageBytes = 16 << 10
+	// unpagedBytes bounds a reply that may not be paged.
+	unpagedBytes = 15 << 20
+)
+
+var errTooLarge = errors.New("the reply would be too large")
+
+// A Reporter is the branch's half of the protocol. It is safe for concurrent use.
+type Reporter struct {
+	secret    item.Secret
+	pageBytes int
+	bases     bases
+	watches   watches
+}
+
+// NewReporter returns a Reporter for a fleet with the given secret, which sends pages of about pageBytes.
+func NewReporter(secret item.Secret, pageBytes int) *Reporter {
+	return &Reporter{secret: secret, pageBytes: pageBytes}
+}
+
+// Answer tells what ask wants to know of t. It calls send once for each page.
+func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) (err error) {
+	if ask == nil || max(ask.Leaders, ask.List.GetSkipLeaders(), ask.Report.GetFallbackLeaders()) > MaxLeaders ||
+		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings {
+		return errMalformed
+	}
+	bits := item.FingerprintBits - int(ask.SpareBits)
+	tell, leaders := &wire.Tell{Total: float32(t.Total())}, ask.Leaders
+	if ask.Report != nil {
+		var asExpected bool
+		if tell.Report, asExpected, err = r.report(t, ask.Report, bits); err != nil {
+			return err
+		} else if !asExpected {
+			leaders = max(leaders, ask.Report.FallbackLeaders)
+		}
+	}
+	if leaders > 0 {
+		if tell.Leaders, err = tellLeaders(t, int(leaders), ask.WholeKeys); err != nil {
+			return err
+		}
+	}
+	if ask.Rising != 0 {
+		tell.Rising = r.watches.rising(t, ask.Rising, bits)
+	}
+	for _, key := range ask.ValuesOf {
+		tell.Values = append(tell.Values, t.Value(r.secret.ID(key)))
+	}
+	p := pager{table: t, ask: ask, page: tell, pageBytes: r.pageBytes, send: send}
+	if ask.List != nil && len(ask.List.Under) == 0 {
+		err = p.listAbove()
+	} else {
+		err = p.listUnder(bits)
+	}
+	if err != nil {
+		return err
+	}
+	return send(p.page)
+}
+
+// report makes the report that ask describes, unless that needs a base which is
+// gone. Things are not as the coordinator expects if there is none, or if the
+// total has halved or doubled since the base.
+func (r *Reporter) report(t Table, ask *wire.ReportAsk, bits int) (d *wire.Difference, asExpected bool, err error) {
+	base := r.bases.find(ask.View, ask.Base)
+	if base == nil && ask.NameBytes == 0 {
+		return nil, false, nil
+	}
+	names, err := rename(base, ask)
+	if err != nil || 8*names.width < bits {
+		return nil, false, errMalformed
+	}
+	base = cmp.Or(base, nothing)
+	made, matched := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
+	d = difference(base, made)
+	made.seal(matched)
+	d.Digest, d.Raised = made.digest, uint32(item.LevelOf(made.Threshold))-ask.Threshold
+	if ask.View != 0 {
+		r.bases.keep(ask.View, made)
+	}
+	return d, base == nothing || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
+}
+
+// makeReport returns a report with the lowest threshold, from least up, that
+// gives at most so many ceilings. Matched is for its seal.
+func makeReport(t Table, names *ShortNames, least item.Level, most, bits int) (r *Report, matched uint64) {
+	h, ids := t.Histogram(), names.IDs()
+	threshold := h.Leaving(most+len(ids), least)
+	r = &Report{Total: t.Total(), names: names, Bounds: proof.Bounds{
+		Names: names.Names, Values: make([]uint64, len(ids)), Bits: bits,
+		Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: make([]proof.Ceiling, 0, h.Above(threshold))},
+	}}
+	next := 0
+	for id, value := range t.Above(r.Threshold) {
+		name := cut(id, names.width)
+		for next < len(ids) && ids[next].Compare(name) < 0 {
+			next++
+		}
+		if next < len(ids) && ids[next] == name {
+			r.Values[next], matched = value, matched+id.Lo
+		} else {
+			r.Ceilings = proof.Raise(r.Ceilings, proof.NewCeiling(id.Fingerprint(bits), item.LevelOf(value)))
+		}
+	}
+	searchBits := min(8*names.width, item.FingerprintBits)
+	for i, name := range ids {
+		if r.Values[i] > 0 || r.Threshold == 0 {
+			continue
+		}
+		for id, value := range t.Under(name.Fingerprint(searchBits), searchBits) {
+			if cut(id, names.width) == name {
+				r.Values[i], matched = value, matched+id.Lo
+			}
+		}
+	}
+	if len(r.Ceilings) > most {
+		r.Cover = above(r.Ceilings, r.Levels().Leaving(most, threshold))
+	}
+	return r, matched
+}
+
+func tellLeaders(t Table, n int, wholeKeys bool) (*wire.Leaders, error) {
+	h := t.Histogram()
+	top, rest := leaders(t, h, n)
+	told := &wire.Leaders{Entries: &wire.Entries{}, Rest: rest}
+	for _, e := range top {
+		if _, err := appendEntry(told.Entries, t, e.ID, e.Value, wholeKeys); err != nil {
+			return nil, err
+		}
+	}
+	if !wholeKeys {
+		var counts []wire.Pair
+		for level, count := range h {
+			if count > 0 {
+				counts = append(counts, wire.Pair{At: uint32(level), N: uint64(count)})
+			}
+		}
+		told.Histogram = wire.Pack(counts)
+	}
+	return told, nil
+}
+
+// leaders returns the n largest items in id order, and the largest value left
+// out. Ties go to the lower id, so the same table always has the same leaders.
+func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64) {
+	level := item.Level(item.Levels - 1)
+	for count := 0; level > 0 && count <= n; level-- {
+		count += int(h[level])
+	}
+	trim := func() {
+		slices.SortFunc(top, func(a, b proof.Entry) int { return cmp.Or(cmp.Compare(b.Value, a.Value), byID(a, b)) })
+		if len(top) > n {
+			top, rest = top[:n], max(rest, top[n].Value)
+		}
+	}
+	for id, value := range t.Above(level.Ceiling()) {
+		if value > rest {
+			if top = append(top, proof.Entry{ID: id, Value: value}); len(top) > 4*n {
+				trim()
+			}
+		}
+	}
+	trim()
+	slices.SortFunc(top, byID)
+	return top, rest
+}

@@ -1,0 +1,188 @@
+package report
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A Request is an ask, with what is needed to read the reply. Once it has been
+// sent it never changes, so replies can be read on any goroutine.
+type Request struct {
+	Ask *wire.Ask
+	// Earlier, if not nil, is what the branch has already said about the same
+	// snapshot. A reply must agree with it.
+	Earlier *Reply
+	// Values is how many values the ask is for.
+	Values int
+
+	base  *Report
+	names *ShortNames
+	keyed []item.Fingerprint
+}
+
+// AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
+func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Renaming) {
+	r.Ask.Report, r.base, r.names = ask, base, renaming.to
+	if ask.Drop, ask.Add = renaming.drop, renaming.add; renaming.whole {
+		ask.NameBytes = uint32(renaming.to.width)
+	}
+	if base != nil {
+		ask.Base = base.digest
+	}
+}
+
+// AskForKeys adds to the request the key of each item under one of fps that is above floor.
+func (r *Request) AskForKeys(fps []item.Fingerprint, floor uint64) {
+	r.Ask.Keys, r.keyed = &wire.KeysAsk{Under: PackFingerprints(fps), Above: floor}, fps
+}
+
+// BaseBytes is the memory of the base, which the reply's report will about match.
+func (r *Request) BaseBytes() int {
+	if r.base == nil {
+		return 0
+	}
+	return r.base.Bytes()
+}
+
+// A Reply is one page of what a branch has told, checked.
+type Reply struct {
+	Snapshot Snapshot
+	// Total is the sum of all selected values, roughly.
+	Total float64
+	// More means that further pages follow.
+	More bool
+	// Report is the report that was asked for, or else what the Leaders amount to, or else nil.
+	Report *Report
+	// Reported means that it is the one that was asked for.
+	Reported bool
+	// Garbled means that a report came, but failed the check of its digest.
+	// Usually a short name has matched a stranger.
+	Garbled bool
+	Leaders *Leaders
+	// Listed has the entries of a list, with any keys that came beside them.
+	Listed []proof.Entry
+	Keys   map[item.ID]string
+	// Values are those of the ask's ValuesOf or Lookup.
+	Values []uint64
+	// Rising has the level by which the item under each fingerprint has risen. It is a hint, and bounds nothing.
+	Rising []proof.Ceiling
+}
+
+var (
+	errRepinned      = errors.New("it answered from another snapshot than in an earlier round")
+	errContradiction = errors.New("it contradicted what it said in an earlier round")
+	errWithheld      = errors.New("it withheld a key")
+)
+
+// Read checks one page of the reply. Whatever a branch sends, the result is
+// within the limits of the request, and consistent with itself and with Earlier.
+func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (*Reply, error) {
+	ask, bits := r.Ask, item.FingerprintBits-int(r.Ask.SpareBits)
+	if tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) || tell.More && !ask.Paged ||
+		len(tell.Values) != r.Values || slices.ContainsFunc(tell.Values, func(v uint64) bool { return v > item.MaxValue }) {
+		return nil, errMalformed
+	}
+	if r.Earlier != nil && snapshot != r.Earlier.Snapshot {
+		return nil, errRepinned
+	}
+	reply := &Reply{Snapshot: snapshot, Total: float64(tell.Total), More: tell.More, Values: tell.Values}
+	var err error
+	if ask.Report != nil && tell.Report != nil {
+		reply.Report, err = apply(r.base, tell.Report, r.names, ask.Report, bits)
+		if reply.Reported, reply.Garbled = err == nil, err == errDigest; err != nil && !reply.Garbled {
+			return nil, err
+		}
+	}
+	if ask.Leaders > 0 || ask.Report != nil && (tell.Report == nil || tell.Leaders != nil) {
+		if reply.Leaders, err = readLeaders(tell.Leaders, max(ask.Leaders, ask.Report.GetFallbackLeaders()), secret, ask.WholeKeys); err != nil {
+			return nil, err
+		}
+		if !reply.Reported {
+			reply.Report = &Report{Bounds: reply.Leaders.bounds(bits)}
+		}
+	}
+	if reply.Report != nil {
+		reply.Report.Snapshot, reply.Report.Total = snapshot, reply.Total
+	}
+	if ask.Rising != 0 {
+		if reply.Rising, err = readRising(tell.Rising, bits); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.readListed(reply, tell, secret, bits); err != nil {
+		return nil, err
+	}
+	if !reply.agrees(reply) || r.Earlier != nil && !(reply.agrees(r.Earlier) && r.Earlier.agrees(reply)) {
+		return nil, errContradiction
+	}
+	return reply, nil
+}
+
+func readLeaders(told *wire.Leaders, most uint32, secret item.Secret, wholeKeys bool) (*Leaders, error) {
+	if told == nil || told.Rest > item.MaxValue || len(told.Entries.GetValues()) > int(most) {
+		return nil, errMalformed
+	}
+	entries, err := readEntries(told.Entries, secret, wholeKeys)
+	if err != nil {
+		return nil, err
+	}
+	h := new(item.Histogram)
+	if wire.Unpack(told.Histogram, item.Levels, func(c wire.Pair) { h[c.At] = uint32(min(c.N, math.MaxUint32)) }) != nil {
+		return nil, errMalformed
+	}
+	return &Leaders{entries, told.Rest, h}, nil
+}
+
+func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, bits int) (err error) {
+	if r.Ask.Keys != nil {
+		reply.Keys = map[item.ID]string{}
+		for _, key := range tell.Keys {
+			if item.CheckKey(key) != nil {
+				return errMalformed
+			}
+			reply.Keys[secret.ID(key)] = string(key)
+		}
+	}
+	if r.Ask.List == nil {
+		return nil
+	}
+	if reply.Listed, err = readEntries(tell.Listed, secret, r.Ask.WholeKeys); err != nil || r.Ask.Keys == nil {
+		return err
+	}
+	for i, e := range reply.Listed {
+		if _, keyed := slices.BinarySearch(r.keyed, e.ID.Fingerprint(bits)); keyed && e.Value > r.Ask.Keys.Above {
+			if reply.Listed[i].Key = reply.Keys[e.ID]; reply.Listed[i].Key == "" {
+				return errWithheld
+			}
+		}
+	}
+	return nil
+}
+
+// agrees reports whether every exact value in the reply is within the bounds of the other's report.
+func (reply *Reply) agrees(other *Reply) bool {
+	if other.Report == nil {
+		return true
+	}
+	within := func(id item.ID, value uint64) bool {
+		lower, upper := other.Report.Of(id)
+		return lower <= value && value <= upper
+	}
+	outside := func(e proof.Entry) bool { return !within(e.ID, e.Value) }
+	if reply.Leaders != nil && other.Reported && slices.ContainsFunc(reply.Leaders.Entries, outside) {
+		return false
+	}
+	if reply.Reported && reply != other {
+		for i, id := range reply.Report.Names.IDs() {
+			if !within(id, reply.Report.Values[i]) {
+				return false
+			}
+		}
+	}
+	return !slices.ContainsFunc(reply.Listed, outside)
+}

@@ -1,0 +1,359 @@
+package schedule
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A Class says how a call competes for its link.
+type Class uint8
+
+const (
+	// Urgent is for small familiar questions, which overtake all others.
+	Urgent Class = iota
+	// Ordinary is for the other questions.
+	Ordinary
+	// Background is for upkeep and for long lists.
+	Background
+	// Exempt ignores Treetop's share of the link. It is for the yardstick plan.
+	Exempt
+	classes
+)
+
+const (
+	// A call that nobody waits for stays open for lingerTime if its reply is
+	// at most lingerBytes. The reply is the base of the branch's next report, and
+	// shows that the branch is back.
+	lingerTime  = 20 * time.Second
+	lingerBytes = 16 << 10
+)
+
+// A Call carries the reads of some jobs to one branch, in one message.
+type Call struct {
+	// Place is the branch's in the Fleet as last observed.
+	Place int
+	// Reads is the request. The reply has one part for each read, and if Paged there is only one.
+	Reads *wire.Reads
+	Class Class
+	Paged bool
+	// Due is when the reply is expected.
+	Due time.Time
+
+	secret item.Secret
+	branch *branch
+	parts  []part
+	take   bool
+	depart time.Time
+	// down and up are the seconds of its link that it owes, and bytes the size of reply that is expected.
+	down, up, bytes float64
+	received        int
+	sent, ended     bool
+	// limit is set once it is abandoned: the time after which no question would have waited for it.
+	limit time.Time
+}
+
+// A part is one member's read in one round.
+type part struct {
+	round  *round
+	member int
+	read   *plan.Read
+}
+
+// A Part is what came of one read: a page of its reply, or an absence.
+type Part struct {
+	Reply   *report.Reply
+	Absence *Absence
+	Bytes   int
+	// invalid is why the reply cannot be an answer to the read.
+	invalid error
+}
+
+// Read checks the i-th part of a reply, which is so many bytes long. It may be
+// slow, and may be called on any goroutine.
+func (c *Call) Read(i int, snapshot report.Snapshot, tell *wire.Tell, bytes int) Part {
+	reply, err := c.parts[i].read.Read(c.secret, snapshot, tell)
+	return Part{Reply: reply, Bytes: bytes, invalid: err}
+}
+
+// Failed returns the parts of a call that has failed as a whole.
+func (c *Call) Failed(absence *Absence) []Part {
+	return slices.Repeat([]Part{{Absence: absence}}, len(c.parts))
+}
+
+// A Rejection says that a branch has sent what no honest one would.
+type Rejection struct {
+	Place int
+	Why   error
+}
+
+type calls struct {
+	// queue has the calls that have not left, and lingering the abandoned ones, oldest first.
+	queue     departures
+	lingering []*Call
+	// The calendars' slots are counted from origin.
+	origin            time.Time
+	outbound, inbound calendar
+}
+
+// book puts a read on a call. A first read joins one that has not left yet, if there is one.
+func (s *Scheduler) book(now time.Time, p part) *Call {
+	j := p.round.job
+	b, class := j.members[p.member], j.class
+	if p.round.paged && class != Exempt {
+		class = Background
+	}
+	l, take := s.link(j, b), !j.pinned[p.member]
+	shares := take && !p.round.paged && (class == Urgent || j.hasty)
+	c := b.boarding[class]
+	if c == nil || !shares || len(c.parts) == wire.MaxReads {
+		c = &Call{Class: class, Paged: p.round.paged, secret: s.config.Secret, branch: b, take: take, depart: s.bookPort(now, class, l, p.read)}
+		// Beside other large messages it has half of the link at least, since the shortest goes first.
+		c.Due = c.depart.Add(seconds(l.RTT))
+		if class != Urgent {
+			c.Due = c.Due.Add(seconds(b.down.owed + b.up.owed))
+		}
+		if heap.Push(&s.queue, c); shares {
+			b.boarding[class] = c
+		}
+	}
+	c.parts, c.bytes = append(c.parts, p), c.bytes+p.read.Up
+	c.Due = c.Due.Add(seconds(l.Seconds(p.read.Down, p.read.Up) - l.RTT))
+	if class == Urgent && len(c.parts) > 1 {
+		// Its fellows wait for the longer message too.
+		for _, other := range c.parts {
+			other.round.due = later(other.round.due, c.Due)
+		}
+	}
+	if class <= Ordinary {
+		down, up := linkTime(l, p.read)
+		if len(c.parts) > 1 {
+			down, up = 1.5*p.read.Down/l.Down, 1.5*p.read.Up/l.Up
+		}
+		c.down, c.up = c.down+down, c.up+up
+		b.down.level, b.down.owed = b.down.drain(now, l.Share)+down, b.down.owed+down
+		b.up.level, b.up.owed = b.up.drain(now, l.Share)+up, b.up.owed+up
+	}
+	p.round.describe().BytesSent += int64(p.read.Down)
+	return c
+}
+
+// sendCalls sends the calls whose time has come, and ends those that have lingered long enough.
+func (s *Scheduler) sendCalls(now time.Time) {
+	oldest, lingering := s.openPins()
+	for len(s.queue) > 0 && !s.queue[0].depart.After(now) {
+		c := heap.Pop(&s.queue).(*Call)
+		if c.branch.boarding[c.Class] == c {
+			c.branch.boarding[c.Class] = nil
+		}
+		if c.ended {
+			continue
+		}
+		if c.branch.Absence == offRoster {
+			s.Replied(now, c, c.Failed(offRoster))
+			continue
+		}
+		c.Place, c.sent, c.Reads = c.branch.place, true, &wire.Reads{Take: c.take, OldestPin: oldest, LingeringPins: lingering}
+		for _, p := range c.parts {
+			j := p.round.job
+			// The branch keeps its pin while the others are waited for.
+			lease := max(0, j.end.Sub(now)) + 4*leastRound
+			c.Reads.Reads = append(c.Reads.Reads, &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: wire.NewSelection(j.selection), Ask: p.read.Ask})
+		}
+		s.out.Send = append(s.out.Send, c)
+	}
+	if len(s.queue) > 0 {
+		s.wakeBy(s.queue[0].depart)
+	}
+	for len(s.lingering) > 0 && (s.lingering[0].ended || now.Sub(s.lingering[0].limit) > lingerTime) {
+		s.cancel(now, s.lingering[0])
+		s.lingering = s.lingering[1:]
+	}
+}
+
+// Replied takes a call's reply, or a page of it, with one part for each read.
+// The caller fetches the next page only when the call is among Resume.
+func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
+	if c.ended {
+		return
+	}
+	for i, p := range c.parts {
+		if reply := parts[i].Reply; reply != nil && p.read.Ask.Rising != 0 {
+			s.counters[p.round.job.selection.Counter].observe(c.branch.number, reply.Total)
+		}
+		s.accept(now, c, p, parts[i])
+	}
+	switch more := parts[0].Reply != nil && parts[0].Reply.More; {
+	case !more:
+		if parts[0].Reply != nil && (c.limit.IsZero() || now.Before(c.limit)) {
+			c.branch.late = false
+		}
+		s.end(now, c)
+	case !c.wanted():
+		s.cancel(now, c)
+	}
+}
+
+// Progressed takes the newest sign that a call is alive: the branch said that it is
+// working, or some of a reply of the announced size has been received. It
+// matters only once the call is due.
+func (s *Scheduler) Progressed(heard time.Time, c *Call, received, announced int) {
+	for _, p := range c.parts {
+		r := p.round
+		if r.calls[p.member] != c {
+			continue
+		}
+		if r.sign = later(r.sign, heard); received > c.received && r.isCrowded() {
+			r.crowded = later(r.crowded, heard)
+		}
+		// The plan only estimated the size.
+		if float64(announced) > c.bytes && !r.doubted[p.member] {
+			l := s.link(r.job, c.branch)
+			r.due = later(r.due, heard.Add(seconds(l.Seconds(0, float64(announced-received))-l.RTT)))
+		}
+	}
+	c.received, c.bytes = received, max(c.bytes, float64(announced))
+}
+
+// wanted reports whether some round is waiting for the call.
+func (c *Call) wanted() bool {
+	return slices.ContainsFunc(c.parts, func(p part) bool { return p.round.calls[p.member] == c })
+}
+
+// abandon notes that a round has stopped waiting for a call.
+func (s *Scheduler) abandon(now time.Time, c *Call, limit time.Time, blame bool) {
+	if !c.limit.IsZero() || c.wanted() {
+		return
+	}
+	c.limit = limit
+	if blame = blame && c.sent && c.Class != Background; c.Paged || !c.sent || c.bytes > lingerBytes {
+		c.branch.late = c.branch.late || blame && !now.Before(limit)
+		s.cancel(now, c)
+		return
+	}
+	if s.lingering = append(s.lingering, c); blame {
+		c.branch.abandoned = append(c.branch.abandoned, c)
+	}
+}
+
+func (s *Scheduler) cancel(now time.Time, c *Call) {
+	if !c.ended && c.sent {
+		s.out.Cancel = append(s.out.Cancel, c)
+	}
+	s.end(now, c)
+}
+
+func (s *Scheduler) end(now time.Time, c *Call) {
+	if c.ended {
+		return
+	}
+	b := c.branch
+	c.ended, b.down.owed, b.up.owed = true, max(0, b.down.owed-c.down), max(0, b.up.owed-c.up)
+	if b.boarding[c.Class] == c {
+		b.boarding[c.Class] = nil
+	}
+	if slices.Contains(b.abandoned, c) {
+		b.abandoned, b.late = without(b.abandoned, c), b.late || now.After(c.limit)
+	}
+}
+
+// departures is a heap of calls, the first to leave on top.
+type departures []*Call
+
+func (d departures) Len() int           { return len(d) }
+func (d departures) Less(i, j int) bool { return d[i].depart.Before(d[j].depart) }
+func (d departures) Swap(i, j int)      { d[i], d[j] = d[j], d[i] }
+func (d *departures) Push(c any)        { *d = append(*d, c.(*Call)) }
+
+func (d *departures) Pop() any {
+	last := len(*d) - 1
+	c := (*d)[last]
+	(*d)[last], *d = nil, (*d)[:last]
+	return c
+}
+
+// All links meet at the coordinator's port, and a round that left at once would
+// overflow its queue, as would the replies. So the port's time is booked in slots,
+// each way, and a call leaves when there is room both for it and, a round trip
+// later, for its reply. Most links are near enough that this costs no time.
+const (
+	slotTime = 5 * time.Millisecond
+	// packetBytes is the size of a full packet's share of a message.
+	packetBytes = 1200
+	// horizonSlots is how far ahead a reply is booked. Little is known about the pace of a longer one.
+	horizonSlots = int64(10 * time.Second / slotTime)
+)
+
+// portShare is the part of a slot up to which each class may book, so that a
+// small question finds room beside a large one.
+var portShare = [classes]float64{Urgent: 1, Ordinary: 0.75, Background: 0.25, Exempt: 0.75}
+
+// packets estimates a message with its copies or parity, and the acknowledgements of a message the other way.
+func packets(bytes, otherWay float64) float64 {
+	return 2 + math.Floor(1.15*bytes/packetBytes) + otherWay/packetBytes/2
+}
+
+// bookPort returns when a read can leave.
+func (s *Scheduler) bookPort(now time.Time, class Class, l plan.Link, read *plan.Read) time.Time {
+	if s.Port == 0 {
+		return now
+	}
+	if s.origin.IsZero() {
+		s.origin = now
+	}
+	first := int64(now.Sub(s.origin) / slotTime)
+	s.outbound.advance(first)
+	s.inbound.advance(first)
+	room := portShare[class] * s.Port * slotTime.Seconds()
+	delay := int64((l.RTT + read.Down/max(l.Down, 1)) / slotTime.Seconds())
+	slot := s.outbound.firstBelow(class, room)
+	for s.outbound.at(slot) >= room || s.inbound.at(slot+delay) >= room {
+		slot++
+	}
+	s.outbound.add(slot, packets(read.Down, 0), max(2, l.Down*slotTime.Seconds()/packetBytes), l.Down, room)
+	s.inbound.add(slot+delay, packets(read.Up, read.Down), max(2, l.Up*slotTime.Seconds()/packetBytes), l.Up, room)
+	return later(now, s.origin.Add(time.Duration(slot)*slotTime))
+}
+
+// A calendar holds the packets that are booked in each slot from the present on.
+type calendar struct {
+	first int64
+	slots []float32
+	// full has for each class a slot before which none has room for it.
+	full [classes]int64
+}
+
+func (c *calendar) advance(to int64) {
+	c.slots, c.first = c.slots[min(max(to-c.first, 0), int64(len(c.slots))):], max(to, c.first)
+}
+
+func (c *calendar) at(slot int64) float64 {
+	if i := slot - c.first; i < int64(len(c.slots)) {
+		return float64(c.slots[i])
+	}
+	return 0
+}
+
+func (c *calendar) firstBelow(class Class, room float64) int64 {
+	for c.full[class] = max(c.full[class], c.first); c.at(c.full[class]) >= room; {
+		c.full[class]++
+	}
+	return c.full[class]
+}
+
+// add books a message that starts with a burst and goes on at the rate of its link.
+func (c *calendar) add(slot int64, packets, burst, rate, room float64) {
+	each := max(rate*slotTime.Seconds()/packetBytes, 0.05)
+	for n, end := burst, slot+horizonSlots; packets > 0 && slot < end; slot, n = slot+1, each {
+		i := int(slot - c.first)
+		c.slots = append(c.slots, make([]float32, max(0, i+1-len(c.slots)))...)
+		c.slots[i] += float32(min(n, packets))
+		packets -= n
+	}
+}

@@ -1,0 +1,191 @@
+package schedule
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// A Fleet is the roster and the state of its links at one moment. The Scheduler keeps it, and does not change it.
+type Fleet struct {
+	RosterVersion int64
+	// Labels are the roster's, and Branches is sorted by name.
+	Labels   []string
+	Branches []Branch
+	// Port is how many packets a second the coordinator's own port carries, each way. 0 means no limit.
+	Port float64
+}
+
+// A Branch is one row of a Fleet.
+type Branch struct {
+	Name   string
+	Labels map[string]string
+	// Absence is nil if the branch can be asked. Epoch is then that of its process.
+	Absence     *Absence
+	Epoch       uint64
+	LastContact time.Time
+	Link        plan.Link
+	// Nominal is the link's rate by the roster, in bytes a second.
+	Nominal float64
+	// Miss is the chance that a small message or its reply is lost with all its copies.
+	Miss float64
+}
+
+// An Absence says why a branch's reply cannot be counted.
+type Absence = report.Absence
+
+// A branch is all that is known under one name. It outlives changes to the roster.
+type branch struct {
+	// Branch is as last observed, at place in the Fleet.
+	*Branch
+	number, place int
+
+	// abandoned has the calls that a question has stopped waiting for, and that are still open.
+	abandoned []*Call
+	// late means that the last such call took longer than any question would have waited.
+	late bool
+	// boarding has the call of each class that has not left yet, and that other first reads can join.
+	boarding [classes]*Call
+	up, down account
+}
+
+// stuck reports whether the branch has yet to answer a call that is long overdue.
+// It is not asked again until it has, so a failing link builds up no queue.
+func (b *branch) stuck(now time.Time) bool {
+	return slices.ContainsFunc(b.abandoned, func(c *Call) bool { return now.After(c.limit) })
+}
+
+type fleet struct {
+	Fleet
+	// branches is by number, and roster by place.
+	branches, roster []*branch
+	numbers          map[string]int
+	// usualRTT is the longest round trip that questions wait for.
+	usualRTT float64
+	// slowness is the sum over the roster of the weights by which upkeep is charged.
+	slowness float64
+}
+
+const (
+	// No link is an outlier within leastUsualRTT seconds, or at usualRate bytes a second.
+	leastUsualRTT = 1.2
+	usualRate     = 48_000 / 8
+)
+
+var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}
+
+// Observe replaces what is known of the fleet. Call it before each Ask, so that
+// the question sees every branch that was up when it arrived, and about once a second.
+func (s *Scheduler) Observe(f Fleet) {
+	if f.RosterVersion != s.RosterVersion || len(f.Branches) != len(s.roster) {
+		for _, b := range s.roster {
+			b.Branch = &Branch{Name: b.Name, Absence: offRoster}
+		}
+		s.roster = make([]*branch, len(f.Branches))
+		for place := range f.Branches {
+			s.roster[place] = s.branchNamed(f.Branches[place].Name)
+		}
+	}
+	s.Fleet, s.slowness = f, 0
+	rtts := make([]float64, 0, len(s.roster))
+	for place, b := range s.roster {
+		b.Branch, b.place = &f.Branches[place], place
+		if s.slowness += b.weight(); b.Absence == nil {
+			rtts = append(rtts, b.Link.RTT)
+		}
+	}
+	// Long round trips are usual only if most links have them.
+	s.usualRTT = leastUsualRTT
+	if long := slices.DeleteFunc(slices.Clone(rtts), func(rtt float64) bool { return rtt <= leastUsualRTT/2 }); 2*len(long) > len(rtts) {
+		slices.Sort(rtts)
+		s.usualRTT = 2 * rtts[(len(rtts)-1)/2]
+	}
+}
+
+func (f *fleet) branchNamed(name string) *branch {
+	number, known := f.numbers[name]
+	if !known {
+		number, f.numbers[name] = len(f.branches), len(f.branches)
+		f.branches = append(f.branches, &branch{Branch: &Branch{Name: name, Absence: offRoster}, number: number})
+	}
+	return f.branches[number]
+}
+
+// weight makes the slowest links count the most.
+func (b *branch) weight() float64 { return 1 / max(b.Nominal*b.Nominal, 1) }
+
+// collapsed reports whether a link has a round trip far beyond the fleet's, or has little left of its rate.
+func (f *fleet) collapsed(b *branch) bool {
+	return b.Link.RTT > f.usualRTT || min(b.Link.Up, b.Link.Down) < min(usualRate, b.Nominal/4)
+}
+
+// usualLink returns the branch's link, or what it should be if it has collapsed.
+// One bad link must shape neither everyone's plan nor everyone's wait.
+func (f *fleet) usualLink(b *branch) plan.Link {
+	l := b.Link
+	if f.collapsed(b) {
+		rate := min(3*usualRate, b.Nominal)
+		l.RTT, l.Up, l.Down, l.UpCredit, l.DownCredit = min(l.RTT, f.usualRTT/2), max(l.Up, rate), max(l.Down, rate), math.Inf(1), math.Inf(1)
+	}
+	return l
+}
+
+// ErrWhere is wrapped by the error of a question whose Where is the asker's to mend.
+var ErrWhere = errors.New("where")
+
+// matching returns the branches that have, for every label in where, one of its values. A branch's name is a label too.
+func (f *fleet) matching(where map[string][]string) ([]*branch, error) {
+	for label := range where {
+		if label != "name" && !slices.Contains(f.Labels, label) {
+			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, label, strings.Join(append([]string{"name"}, f.Labels...), ", "))
+		}
+	}
+	members := f.roster
+	for label, values := range where {
+		wanted := map[string]bool{}
+		for _, value := range values {
+			wanted[value] = true
+		}
+		members = slices.DeleteFunc(slices.Clone(members), func(b *branch) bool {
+			if label == "name" {
+				return !wanted[b.Name]
+			}
+			return !wanted[b.Labels[label]]
+		})
+	}
+	if len(members) == 0 {
+		return nil, fmt.Errorf("%w: no branch on the roster has such a %s; 'treetop branches' lists them",
+			ErrWhere, strings.Join(slices.Sorted(maps.Keys(where)), " and "))
+	}
+	return members, nil
+}
+
+// An account is what questions have lately spent of one way of a link, in seconds of its time.
+type account struct {
+	// level drains at the rate that Treetop may use the link for long, and was last brought up to date at.
+	level float64
+	at    time.Time
+	// owed is for the calls that are still open.
+	owed float64
+}
+
+func (a *account) drain(now time.Time, share float64) float64 {
+	a.level, a.at = max(0, a.level-share*now.Sub(a.at).Seconds()), now
+	return a.level
+}
+
+// wireBytes estimates a message with its headers, and its copies or parity.
+func wireBytes(message float64) float64 { return message + min(message, 500) + message/8 + 150 }
+
+// linkTime returns the seconds for which a read keeps each way of a link busy.
+func linkTime(l plan.Link, read *plan.Read) (down, up float64) {
+	return wireBytes(read.Down) / max(l.Down, 1), wireBytes(read.Up) / max(l.Up, 1)
+}

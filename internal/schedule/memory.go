@@ -1,0 +1,101 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A coordinator has one limit on its memory. The connections take their part of
+// it, the garbage collector needs room, and the scheduler spends the rest.
+const (
+	// baseBytes and branchBytes are what a coordinator holds with no view and no question.
+	baseBytes, branchBytes = 64 << 20, 160 << 10
+	// liveShare is the part of the limit that may be in use. Garbage fills the rest between collections.
+	liveShare = 0.7
+	// LeastMemory is the lowest limit that a coordinator accepts.
+	LeastMemory = 256 << 20
+)
+
+// DefaultMemory returns the limit for a coordinator of so many branches that has been given none.
+func DefaultMemory(branches int) int { return 2<<30 + branches*(400<<10) }
+
+// memory returns how much of the limit views and jobs may hold.
+func (s *Scheduler) memory() int {
+	limit := cmp.Or(s.config.Memory, DefaultMemory(len(s.roster)))
+	return max(int(liveShare*float64(limit))-baseBytes-len(s.roster)*branchBytes, limit/8)
+}
+
+func (s *Scheduler) cacheBytes() (size int) {
+	for _, v := range s.all {
+		size += v.reportBytes + v.otherBytes
+	}
+	for _, c := range s.counters {
+		size += c.catalogueBytes
+	}
+	return size
+}
+
+func (s *Scheduler) jobBytes() (size int) {
+	for _, j := range s.jobs {
+		size += j.bytes
+	}
+	return size
+}
+
+// hasMemory reports whether a job's planned round may start, and if so makes room
+// for it. Jobs may take half of the memory, and small questions more. A job is
+// never held up by later ones, so the oldest can always finish.
+func (s *Scheduler) hasMemory(j *job) bool {
+	need, used := replyBytes(j.planned), s.jobBytes()
+	limit := s.memory() / 2
+	if j.class == Urgent {
+		limit += limit / 2
+	}
+	first := slices.IndexFunc(s.jobs, func(other *job) bool { return other.bytes > 0 && other.class != Urgent })
+	if used+need > limit && used > 0 && (first < 0 || s.jobs[first] != j) {
+		return false
+	}
+	if s.cacheBytes()+used+need > s.memory() {
+		s.evict(j.start, need)
+	}
+	return true
+}
+
+// evict forgets the views that are out of use. Beyond the limits, with room for
+// so many more bytes, the least valuable lose their reports and then their guesses.
+func (s *Scheduler) evict(now time.Time, more int) {
+	busy := map[*view]bool{}
+	for _, j := range s.jobs {
+		busy[j.view] = true
+	}
+	for _, q := range s.waiting {
+		busy[q.view] = true
+	}
+	room := s.memory() - more - s.jobBytes()
+	for _, c := range s.counters {
+		room -= c.catalogueBytes
+	}
+	views := s.byWorth(now)
+	guessRoom := s.memory() / 8
+	for i, v := range views {
+		if !busy[v] && !v.standing && (i >= maxViews-maxViews/8 || v.otherBytes > guessRoom || now.Sub(v.asked) > viewLife) {
+			delete(s.all, v.key)
+			if views[i] = nil; !v.saved.IsZero() {
+				s.forgotten = append(s.forgotten, v.key)
+			}
+			continue
+		}
+		room, guessRoom = room-v.otherBytes, guessRoom-v.otherBytes
+	}
+	// Most views are asked for once. They may not fill the memory, so that on easy traffic it stays mostly free.
+	onceRoom := s.memory() / 8
+	for i, v := range without(views, nil) {
+		if !busy[v] && !v.standing && (i >= maxReported || v.reportBytes > room || !v.regular() && v.reportBytes > onceRoom) {
+			v.reports, v.recent, v.reportBytes = nil, nil, 0
+		}
+		if room -= v.reportBytes; !v.regular() {
+			onceRoom -= v.reportBytes
+		}
+	}
+}

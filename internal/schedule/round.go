@@ -1,0 +1,244 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/plan"
+)
+
+// A round lasts as long as its slowest branch, so its deadline sets the wait
+// whenever something is wrong. The plan says how large each read is, and so the
+// round has one time at which it is due. How long it waits beyond that depends on
+// what waiting could buy:
+//
+//   - An answer that can still be exact is worth patience: the time that it takes
+//     to repair a lost message, counted from the last sign of life.
+//   - So is any answer while over a tenth of its branches are still to come. Then
+//     the fault is common to them, and probably at this end.
+//   - An answer that is incomplete anyway gets a short grace. A report from a
+//     minute ago bounds a branch almost as well as a new one.
+//   - A branch that was late last time, or whose link has collapsed,
+//     has earned neither. It counts if it answers by the time that the round is due.
+const (
+	// repairMargin is how much longer than a round trip a repair takes.
+	repairMargin = 0.15
+	// Patience covers so many repairs that about one round in 1/missOdds loses a healthy branch.
+	missOdds, mostRepairs = 5e-4, 4
+	// leastWait is how long a round with patience lasts however near its branches are, since hosts stall too.
+	leastWait = 1350 * time.Millisecond
+	// leastWork is how long a branch that says it is working may go on past the due time.
+	leastWork = 4 * time.Second
+	// leastGrace is the grace of a short round. A longer one gets a third of its time.
+	leastGrace = 250 * time.Millisecond
+	// pagedPatience is for lists, which recover from loss by retransmission and yield to every other message.
+	pagedPatience = 15 * time.Second
+)
+
+// A round is a read for each of some of a job's members.
+type round struct {
+	job   *job
+	paged bool
+	// calls has the call of each member that has yet to answer, and nil for all others.
+	calls []*Call
+	// open counts those, and awaited the ones among them that are not doubted.
+	open, awaited int
+	doubted       []bool
+	// paused has the paged calls whose next page is not wanted yet.
+	paused []*Call
+
+	start, due time.Time
+	patience   time.Duration
+	// sign is the last sign of life from an open call. Crowded is the last time that
+	// part of a reply came while over a tenth of the calls were open.
+	sign, crowded time.Time
+}
+
+func (r *round) describe() *client.Round { return &r.job.rounds[len(r.job.rounds)-1] }
+
+func (r *round) isCrowded() bool { return r.awaited > r.describe().Asked/10 }
+
+func (s *Scheduler) startRound(now time.Time, j *job) {
+	planned := j.planned
+	r := &round{job: j, paged: planned.Paged, calls: make([]*Call, len(j.members)), doubted: make([]bool, len(j.members)), start: now, due: now}
+	j.planned, j.round, j.bytes = nil, r, j.bytes+replyBytes(planned)
+	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
+
+	// The reads that take longest are booked first, since they have no time to spare.
+	type timed struct {
+		member  int
+		seconds float64
+	}
+	var order []timed
+	var farthest, miss, slowTime float64
+	for i, read := range planned.Reads {
+		if read == nil {
+			continue
+		}
+		b := j.members[i]
+		l := s.link(j, b)
+		order, farthest, miss = append(order, timed{i, l.Seconds(read.Down, read.Up)}), max(farthest, l.RTT), miss+b.Miss
+		r.doubted[i] = !j.patient && (b.late || s.collapsed(b))
+		down, up := linkTime(l, read)
+		slowTime += max(down, up) * b.weight() / s.slowness
+	}
+	slices.SortFunc(order, func(a, b timed) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), a.member-b.member) })
+	for _, o := range order {
+		if r.open++; !r.doubted[o.member] {
+			r.awaited++
+		}
+		r.calls[o.member] = s.book(now, part{r, o.member, planned.Reads[o.member]})
+		r.due = later(r.due, r.calls[o.member].Due)
+	}
+	r.describe().Asked = r.open
+
+	// Each try misses some branch with the chance miss, and a given one with miss/open.
+	repairs := math.Ceil(math.Log(missOdds/max(miss, 1e-9)) / math.Log(min(max(miss/float64(r.open), 1e-9), 0.5)))
+	r.patience = max(seconds(min(max(repairs, 1), mostRepairs)*(farthest+repairMargin)), leastWait-r.due.Sub(now))
+	if r.paged || j.patient {
+		r.patience = max(r.patience, pagedPatience)
+	}
+	if len(j.questions) > 0 {
+		s.charge(now, j.questions[0].Asker, slowTime)
+	} else if !j.free {
+		s.allowance -= slowTime
+		s.upkeepRounds++
+	}
+}
+
+// deadline returns when the round gives up on the calls that are still open.
+func (s *Scheduler) deadline(r *round) time.Time {
+	j, settled := r.job, later(later(r.due, r.crowded), s.resumed)
+	var at time.Time
+	switch {
+	case r.paged || j.patient:
+		at = later(settled, r.sign).Add(r.patience)
+	case r.awaited == 0:
+		at = later(settled, r.start.Add(leastGrace))
+	case j.hasty || j.missing > 0 && !r.isCrowded():
+		at = settled.Add(max(leastGrace, settled.Sub(r.start)/3))
+	default:
+		working := earlier(r.sign, r.due.Add(max(leastWork, r.due.Sub(r.start))))
+		// A round that has been slow so far will be slow to the end.
+		at = later(settled.Add(max(0, r.crowded.Sub(r.due))), working).Add(r.patience)
+	}
+	return later(j.waitUntil, earlier(at, later(j.end, later(r.start, s.resumed).Add(leastRound))))
+}
+
+// endRounds ends the rounds whose deadlines have passed.
+func (s *Scheduler) endRounds(now time.Time) {
+	for _, j := range s.jobs {
+		// Giving up on one list lets the others go on, so the deadline is looked at again.
+		for r := j.round; r != nil; r = j.round {
+			if at := s.deadline(r); now.Before(at) {
+				s.wakeBy(at)
+				break
+			}
+			s.abandonRound(now, r, true)
+		}
+	}
+}
+
+var tooLate = &Absence{Reason: client.Late, Detail: "it did not answer in the time that its link warrants; ask with a wait to include it"}
+
+// abandonRound stops waiting for a round's open calls. If they are to blame, it
+// leaves alone those that were only waiting for the others.
+func (s *Scheduler) abandonRound(now time.Time, r *round, blame bool) {
+	var given []int
+	for i, c := range r.calls {
+		if c != nil && !(blame && slices.Contains(r.paused, c) && now.Before(r.job.end)) {
+			given = append(given, i)
+		}
+	}
+	for _, i := range given {
+		c := r.calls[i]
+		s.settle(now, r, i, tooLate)
+		s.abandon(now, c, r.due.Add(r.patience), blame)
+	}
+}
+
+// accept gives a page of a member's reply to the job, unless it is no longer wanted.
+func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
+	r, j := p.round, p.round.job
+	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
+		j.view.keep(j.members[p.member].number, got.Reply.Report, j.pin)
+	}
+	if r.calls[p.member] != c {
+		return
+	}
+	if r.describe().BytesReceived += int64(got.Bytes); r.isCrowded() {
+		r.crowded = now
+	}
+	if got.Reply != nil {
+		j.pinned[p.member], got.invalid = true, j.plan.Accept(p.member, got.Reply)
+	}
+	if got.invalid != nil {
+		got.Absence = &Absence{Reason: client.Unreachable, Violation: client.ViolationBody, Detail: "it broke the protocol: " + got.invalid.Error()}
+		if c.branch.Absence != offRoster {
+			s.out.Reject = append(s.out.Reject, Rejection{c.branch.place, got.invalid})
+		}
+	}
+	if got.Absence != nil || !got.Reply.More {
+		s.settle(now, r, p.member, got.Absence)
+		return
+	}
+	r.sign, r.paused = now, append(r.paused, c)
+	s.resume(now, r)
+}
+
+// settle ends a member's part in a round: it has answered in full, or it is absent.
+func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence) {
+	j, described := r.job, r.describe()
+	r.paused, r.calls[member] = without(r.paused, r.calls[member]), nil
+	if r.open--; !r.doubted[member] {
+		r.awaited--
+	}
+	if absence != nil {
+		j.absences[member], j.missing = absence, j.missing+1
+		j.plan.Lose(member)
+	} else {
+		described.Answered++
+	}
+	if s.resume(now, r); r.open == 0 {
+		described.Seconds, described.WaitedFor = now.Sub(r.start).Seconds(), j.members[member].Name
+		j.round, s.unplanned = nil, append(s.unplanned, j)
+	}
+}
+
+// resume asks for the next page of the lists that are no longer ahead of the others.
+func (s *Scheduler) resume(now time.Time, r *round) {
+	isPaused := func(c *Call) bool { return r.job.plan.Paused(c.parts[0].member) }
+	// The newest may go on at once, and the others only when no list is left that they wait for.
+	from := max(0, len(r.paused)-1)
+	if len(r.paused) == r.open {
+		from = 0
+	}
+	kept := r.paused[:from]
+	for _, c := range r.paused[from:] {
+		if isPaused(c) {
+			kept = append(kept, c)
+		} else {
+			r.sign, s.out.Resume = now, append(s.out.Resume, c)
+		}
+	}
+	r.paused = kept
+}
+
+// replyBytes estimates the memory that a round takes, with its replies and what is made of them.
+func replyBytes(planned *plan.Round) (size int) {
+	for _, read := range planned.Reads {
+		if read == nil {
+			continue
+		}
+		// A list is read two pages at a time. Entries and ceilings grow about threefold when unpacked.
+		up := read.Up
+		if planned.Paged {
+			up = min(up, 256<<10)
+		}
+		size += 3<<10 + 4*int(up) + read.BaseBytes()
+	}
+	return size
+}

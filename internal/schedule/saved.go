@@ -1,0 +1,172 @@
+package schedule
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// What has been learned outlives the process in two ways. Files keep a branch
+// that is away bounded across a restart, and the views familiar. Hints tell other
+// coordinators which views to keep warm, for the day that askers fail over to them.
+
+const (
+	// A view is saved at once when it is new, or bounds a branch that it did not.
+	// Otherwise it is saved at most every saveEvery plus savePerBranch for each of its branches.
+	saveEvery     = time.Second
+	savePerBranch = 50 * time.Millisecond
+)
+
+// A File is a view or a catalogue that is to be saved.
+type File struct {
+	Name string
+	// Write may be called on any goroutine. It is nil if the file is to be removed.
+	Write func(io.Writer) error
+}
+
+// A header starts each file.
+type header struct {
+	// View is nil in the file of a counter's catalogue.
+	View    *viewKey
+	Counter int
+	K, Asks int
+	Asked   time.Time
+	// Branches has the name of each number.
+	Branches []string
+}
+
+func (h header) name() string {
+	if h.View == nil {
+		return fmt.Sprint("catalogue-", h.Counter)
+	}
+	return h.View.name()
+}
+
+func (key viewKey) name() string {
+	return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprintf("%#v", key)).Bytes())
+}
+
+// Unsaved returns the files that are due. If the process is stopping, the views that bound all others are due at once.
+func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
+	for _, key := range s.forgotten {
+		files = append(files, File{Name: key.name()})
+	}
+	s.forgotten = nil
+	var names []string
+	add := func(h header, write func(io.Writer) error) {
+		for _, b := range s.branches[len(names):] {
+			names = append(names, b.Name)
+		}
+		h.Branches = names
+		files = append(files, File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }})
+	}
+	for _, v := range s.all {
+		pause := saveEvery + savePerBranch*time.Duration(len(v.reports))
+		if !v.standing {
+			pause *= 4
+		}
+		if !v.unsaved || now.Sub(v.saved) < pause && !(v.standing && (stopping || v.gained && now.Sub(v.saved) > pause/16)) {
+			continue
+		}
+		// The standing views and the catalogues bound every view that has no window.
+		var reports []*report.Report
+		for i := 0; (v.regular() || v.key.Windowed()) && i < len(v.reports); i++ {
+			reports = append(reports, v.reports[i].Report)
+		}
+		guess := v.guess
+		v.unsaved, v.gained, v.saved = false, false, now
+		add(header{View: new(v.key), K: v.k, Asks: v.asks, Asked: v.asked}, func(w io.Writer) error { return plan.WriteView(w, guess, reports) })
+	}
+	for i := range s.counters {
+		if c := &s.counters[i]; c.unsaved && !stopping {
+			catalogue := c.catalogue
+			c.unsaved = false
+			add(header{Counter: i}, func(w io.Writer) error { return plan.WriteCatalogue(w, catalogue) })
+		}
+	}
+	return files
+}
+
+// Load takes back a file, which the caller has checked for damage. It is called before any other method.
+func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
+	var h header
+	r := bytes.NewReader(data)
+	if err := gob.NewDecoder(r).Decode(&h); err != nil {
+		return err
+	}
+	if h.name() != name {
+		return errors.New("it was never published")
+	}
+	numbers := make([]int, len(h.Branches))
+	for i, name := range h.Branches {
+		numbers[i] = s.branchNamed(name).number
+	}
+	if h.View == nil {
+		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
+		if c := &s.counters[h.Counter]; err == nil {
+			c.catalogue, c.catalogueBytes = catalogue, catalogue.Bytes()
+		}
+		return err
+	}
+	guess, reports, err := plan.ReadView(r, numbers)
+	if err != nil {
+		return err
+	}
+	v := s.view(*h.View)
+	for number, r := range reports {
+		v.keep(number, r, 0)
+	}
+	// However long the coordinator was down, the branches that are away need their bounds.
+	v.guess, v.k, v.asks, v.asked, v.saved, v.unsaved, v.gained = guess, h.K, h.Asks, later(h.Asked, now.Add(-viewLife/2)), now, false, false
+	v.measure()
+	return nil
+}
+
+// A Hint tells other coordinators of a view in use. It is coarse, so that it seldom changes.
+type Hint struct {
+	Counter      int
+	Prefix       []byte
+	Since, Until int64
+	Where        string
+	K, Asks      int
+	Asked        int64
+}
+
+// mostHints is how many views a coordinator tells the others of.
+const mostHints = 256
+
+// ExchangeHints takes the hints that coordinators have shared, and returns those of this one that are new, by a name for each.
+func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint {
+	for _, h := range theirs {
+		asked := time.Unix(h.Asked, 0)
+		if h.Counter < 0 || h.Counter >= len(s.counters) || h.K < 1 || h.K > plan.MaxK || now.Sub(asked) > viewLife {
+			continue
+		}
+		key := keyOf(&Question{K: h.K, Selection: item.Selection{Counter: h.Counter, Prefix: string(h.Prefix), Since: h.Since, Until: h.Until}})
+		if key.Where = h.Where; s.all[key] != nil || len(s.all) < maxViews/2 {
+			v := s.view(key)
+			v.k, v.asks, v.asked, v.hinted = max(v.k, h.K), max(v.asks, h.Asks), later(v.asked, asked), v.hinted || v.asks == 0
+		}
+	}
+	ours, views := map[string]Hint{}, s.byWorth(now)
+	for _, v := range views[:min(len(views), mostHints)] {
+		h := Hint{
+			Counter: v.key.Counter, Prefix: []byte(v.key.Prefix), Since: v.key.Since, Until: v.key.Until, Where: v.key.Where,
+			K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix(),
+		}
+		if v.asks > 0 && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
+			ours[v.key.name()], v.shared = h, h
+		}
+	}
+	return ours
+}

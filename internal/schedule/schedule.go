@@ -1,0 +1,204 @@
+// Package schedule makes all of a coordinator's decisions about time: which
+// questions to admit, who is asked when and what shares a message, how long to
+// wait, and what to do between questions. It owns the links' time, the
+// coordinator's port and the coordinator's memory.
+//
+// A [Scheduler] is a state machine with no I/O. Its caller reports events (a
+// question, a reply, the end of a computation), calls [Scheduler.Advance], and
+// carries out the [Actions] that come back. The caller owns the sockets, the clock
+// and the goroutines, so the same code runs a real fleet and a simulated one.
+//
+// A question waits at the door (door.go) until it is served by a job (job.go). A
+// job is a few rounds that package plan lays out. Each round is one read for each
+// of some branches, reads travel in calls (calls.go), and the round ends when all
+// have been answered or its deadline passes (round.go). What a job learns is kept
+// in a view (views.go), and other jobs keep the views fresh (upkeep.go).
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/plan"
+)
+
+// Config sets up a Scheduler.
+type Config struct {
+	Secret   item.Secret
+	Counters int
+	// Memory is the coordinator's limit in bytes; 0 means DefaultMemory.
+	Memory int
+	// NoUpkeep leaves the links alone between questions.
+	NoUpkeep bool
+	// Seed decides the tags by which branches tell one coordinator's views from another's.
+	Seed uint64
+}
+
+// A Question asks for the top K items of a selection, over the branches that
+// match Where. With a Key it asks for that key's counters instead.
+type Question struct {
+	Selection item.Selection
+	K         int
+	Key       string
+	Where     map[string][]string
+	// Wait is how long to wait for slow branches and large transfers; 0 leaves that to each link.
+	Wait time.Duration
+	// MaxAge lets an answer serve whose snapshots were asked for up to that long ago.
+	MaxAge time.Duration
+	// TPUT chooses the yardstick plan, which needs an Alpha. For the usual plan an Alpha is optional.
+	TPUT  bool
+	Alpha float64
+	// Cold neither uses nor changes what the coordinator has learned. Nor does a question with an Alpha.
+	Cold    bool
+	Explain bool
+	// Asker is the token or the address that the question counts against.
+	Asker string
+	// Tag names the question in Underway.
+	Tag string
+
+	arrived time.Time
+	view    *view
+	// job is nil while the question is at the door.
+	job *job
+}
+
+// An Answer is what came of a Question: an Outcome or an error.
+type Answer struct {
+	Question *Question
+	Outcome  *Outcome
+	Err      error
+}
+
+// Actions are what the caller is to do, in this order. They are valid until the next event.
+type Actions struct {
+	// Send starts calls. Each ends with Replied, unless it is in a later Cancel.
+	Send []*Call
+	// Resume has the paged calls whose next page is wanted.
+	Resume []*Call
+	Cancel []*Call
+	Reject []Rejection
+	// Compute has tasks to Run, on any goroutine. Each ends with Computed.
+	Compute []*Task
+	Answers []Answer
+	// Wake is when to call Advance again if nothing else happens.
+	Wake time.Time
+}
+
+// A Scheduler decides for one coordinator. It is not safe for concurrent use.
+type Scheduler struct {
+	config Config
+	random *rand.Rand
+	fleet
+	door
+	calls
+	views
+	upkeep
+
+	// jobs is in order of starting, and so of pin.
+	jobs    []*job
+	lastPin uint64
+	// unplanned are the jobs whose next round is to be planned.
+	unplanned []*job
+	// resumed is when the process last ran again after standing still.
+	resumed time.Time
+	// wake is what the last Actions asked for, and out what the next will be.
+	wake time.Time
+	out  Actions
+}
+
+// stallAfter is how late a call of Advance must be to show that the process stood still.
+const stallAfter = 150 * time.Millisecond
+
+// New returns a Scheduler that knows of no branch yet.
+func New(config Config) *Scheduler {
+	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
+	s.numbers, s.all, s.use = map[string]int{}, map[viewKey]*view{}, map[string]*decaying{}
+	s.counters = make([]counter, config.Counters)
+	for i := range s.counters {
+		s.counters[i].tag = s.newTag()
+	}
+	return s
+}
+
+func (s *Scheduler) newTag() uint32 { return 1<<27 | s.random.Uint32()>>5 }
+
+// Advance does what is due, and returns all that has been decided since it was last called.
+func (s *Scheduler) Advance(now time.Time) Actions {
+	if !s.wake.IsZero() && now.Sub(s.wake) > stallAfter {
+		s.resumed = now
+	}
+	s.wake = now.Add(time.Second)
+	s.endRounds(now)
+	s.startQuestions(now)
+	s.startUpkeep(now)
+	s.startRounds(now)
+	s.sendCalls(now)
+	s.planRounds()
+	out := s.out
+	s.out, out.Wake = Actions{}, s.wake
+	return out
+}
+
+// wakeBy has Advance called again no later than at.
+func (s *Scheduler) wakeBy(at time.Time) {
+	if at.Before(s.wake) {
+		s.wake = at
+	}
+}
+
+// Underway describes the questions that are waiting for their answers.
+func (s *Scheduler) Underway(now time.Time) []client.Progress {
+	underway, questions := []client.Progress{}, slices.Clone(s.waiting)
+	for _, j := range s.jobs {
+		questions = append(questions, j.questions...)
+	}
+	for _, q := range questions {
+		p := client.Progress{Tag: q.Tag, Seconds: now.Sub(q.arrived).Seconds()}
+		if q.job != nil && len(q.job.rounds) > 0 {
+			r := q.job.rounds[len(q.job.rounds)-1]
+			p.Round, p.Purpose, p.Asked, p.Answered, p.BytesReceived = len(q.job.rounds), r.Purpose, r.Asked, r.Answered, r.BytesReceived
+		}
+		underway = append(underway, p)
+	}
+	return underway
+}
+
+// Usage is what a Scheduler holds and has done.
+type Usage struct {
+	Views int
+	// CacheBytes are in views and catalogues, and JobBytes set aside for the jobs under way.
+	CacheBytes, JobBytes int
+	UpkeepRounds         int
+}
+
+// Usage returns the present figures.
+func (s *Scheduler) Usage() Usage {
+	return Usage{len(s.all), s.cacheBytes(), s.jobBytes(), s.upkeepRounds}
+}
+
+func (s *Scheduler) planFleet() plan.Fleet {
+	return plan.Fleet{Secret: s.config.Secret, Port: s.Port * packetBytes}
+}
+
+func seconds(s float64) time.Duration { return time.Duration(min(s, 1e6) * float64(time.Second)) }
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func without[T comparable](list []T, x T) []T {
+	return slices.DeleteFunc(list, func(y T) bool { return y == x })
+}

@@ -1,0 +1,304 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/plan"
+)
+
+// Between questions the scheduler keeps its guesses good, so that the next
+// question takes one short round. Nothing depends on it but speed.
+const (
+	upkeepEvery = 500 * time.Millisecond
+	// Upkeep may take upkeepShare of the slowest links, and save up upkeepBurst seconds of their time.
+	// The watches are not counted: they take the place of the polls by which marks are kept.
+	upkeepShare, upkeepBurst = 0.02, 8
+	// upkeepBudget is how long a proof in the background may be expected to take.
+	upkeepBudget = 10 * time.Second
+	// mostRefreshes is how many views are worked on at once. There is also a watch for each counter, and one survey.
+	mostRefreshes  = 4
+	mostUpkeepJobs = mostRefreshes + item.MaxCounters + 1
+
+	// Each watch asks the next of so many parts of the fleet.
+	watchTurns, watchEvery = 4, time.Second
+
+	// A branch is surveyed again when its total has changed by surveyGrowth, or after surveyLife.
+	surveyGrowth, surveyLife = 1.3, time.Hour
+	surveyBudget             = time.Minute
+	// After a survey there is a pause of half the time that it took, and at least leastSurveyPause.
+	leastSurveyPause = time.Second
+
+	// A regular view is refreshed whenever its total has grown by refreshGrowth, within these bounds.
+	refreshGrowth             = 0.1
+	leastRefresh, mostRefresh = 15 * time.Second, 15 * time.Minute
+	// standingRefresh replaces mostRefresh for the views that bound a branch when it goes away.
+	standingRefresh = 2 * time.Minute
+	// Of the most valuable catchUpViews, a branch that has lost its bases is given new ones before anyone asks.
+	catchUpViews, catchUpEvery = 16, 3 * time.Second
+)
+
+type upkeep struct {
+	counters []counter
+	// next is when upkeep is next considered.
+	next time.Time
+	// allowance is the seconds of the slowest links' time that upkeep has left.
+	allowance    float64
+	upkeepRounds int
+
+	// watching counts the watches under way. The last began at watched, and turn counts them.
+	watching, turn int
+	watched        time.Time
+	// The counters take turns to be surveyed.
+	surveying  bool
+	surveyTurn int
+	nextSurvey time.Time
+}
+
+// A counter is what all views of one counter share.
+type counter struct {
+	catalogue      *plan.Catalogue
+	catalogueBytes int
+	// surveyed has when each branch last was, by its number.
+	surveyed []time.Time
+	unsaved  bool
+
+	tag       uint32
+	watcher   plan.Watcher
+	newcomers *plan.Newcomers
+	// totals has each branch's as of its last watch, by its number, and total is their sum.
+	totals []float64
+	total  float64
+}
+
+func (c *counter) observe(number int, total float64) {
+	c.totals = append(c.totals, make([]float64, max(0, number+1-len(c.totals)))...)
+	c.total, c.totals[number] = c.total+total-c.totals[number], total
+}
+
+// freshness is what upkeep knows of a view.
+type freshness struct {
+	// read is when all its branches were last asked. Its total then was total, and the counter's was counted.
+	read           time.Time
+	total, counted float64
+	// growth is the part by which its total grows each second.
+	growth float64
+	// failures counts the background queries in a row that have left no guess, and sets notBefore.
+	failures  int
+	notBefore time.Time
+	caughtUp  time.Time
+}
+
+// measureGrowth follows a job that asked all the branches of its view.
+func (s *Scheduler) measureGrowth(j *job) {
+	v, total := j.view, 0.0
+	for _, b := range j.members {
+		if r := v.report(b.number); r != nil {
+			total += r.Total
+		}
+	}
+	if elapsed := j.start.Sub(v.read).Seconds(); elapsed > 1 && total > 0 {
+		v.growth = max(0, 1-v.total/total) / elapsed
+	}
+	if j.start.Sub(v.read) > time.Second {
+		v.read, v.total, v.counted = j.start, total, s.counters[v.key.Counter].total
+	}
+}
+
+func (s *Scheduler) startUpkeep(now time.Time) {
+	if s.config.NoUpkeep || len(s.roster) == 0 {
+		return
+	}
+	if !now.Before(s.next) {
+		s.allowance = min(s.allowance+upkeepShare*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
+		s.next = now.Add(upkeepEvery)
+		for i := range s.counters {
+			v := s.standingView(i)
+			v.standing, v.k = true, max(v.k, standingK)
+		}
+		s.watch(now)
+		s.refreshViews(now)
+		s.survey(now)
+	}
+	s.wakeBy(s.next)
+}
+
+// standingView is that of all keys and branches. It bounds a branch that has gone away, whatever is asked.
+func (s *Scheduler) standingView(counter int) *view {
+	return s.view(viewKey{Selection: item.Selection{Counter: counter}})
+}
+
+// watch asks the next part of the fleet what is rising, by every counter.
+func (s *Scheduler) watch(now time.Time) {
+	if s.watching > 0 || now.Sub(s.watched) < watchEvery {
+		return
+	}
+	var members []*branch
+	for place := s.turn % watchTurns; place < len(s.roster); place += watchTurns {
+		if s.roster[place].Absence == nil {
+			members = append(members, s.roster[place])
+		}
+	}
+	s.turn, s.watched = s.turn+1, now
+	for i := 0; i < len(s.counters) && len(members) > 0; i++ {
+		c, tau := &s.counters[i], uint64(1)
+		if guess := s.standingView(i).guess; guess != nil {
+			tau = guess.Tau
+		}
+		j := s.newJob(now, Background, item.Selection{Counter: i}, members, 0, upkeepBudget)
+		j.hasty, j.free, s.watching = true, true, s.watching+1
+		j.make = func() plan.Job { return c.watcher.NewWatch(s.planFleet(), s.planBranches(j), c.tag, tau) }
+		j.finish = func(time.Time) { c.newcomers, s.watching = j.plan.(*plan.Watch).Newcomers(), s.watching-1 }
+	}
+}
+
+// survey renews a counter's catalogue for the branches whose listings are out of date, once there are enough of them.
+func (s *Scheduler) survey(now time.Time) {
+	if s.surveying || s.allowance <= 0 || now.Before(s.nextSurvey) {
+		return
+	}
+	s.surveyTurn++
+	i := s.surveyTurn % len(s.counters)
+	c := &s.counters[i]
+	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
+	stale := func(b *branch, growth float64) bool {
+		_, total, listed := c.catalogue.Surveyed(b.number)
+		watched := b.number < len(c.totals) && c.totals[b.number] > 0
+		return !listed || now.Sub(c.surveyed[b.number]) > surveyLife || watched && max(c.totals[b.number]/total, total/c.totals[b.number]) > growth
+	}
+	due := 0
+	for _, b := range s.roster {
+		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.stuck(now) && stale(b, surveyGrowth) {
+			// A catalogue takes long to build, but a branch without a listing is poorly bounded.
+			if due++; !listed && now.Sub(s.nextSurvey) > time.Minute {
+				due = len(s.roster)
+			}
+		}
+	}
+	if due <= len(s.roster)/10 {
+		return
+	}
+	j := s.newJob(now, Background, item.Selection{Counter: i}, s.roster, 0, surveyBudget)
+	for place, b := range j.members {
+		// Those that will soon be due go along.
+		if j.absences[place] == nil && (!stale(b, math.Sqrt(surveyGrowth)) || b.Link.RTT > 4*s.usualRTT) {
+			j.absences[place] = notAsked
+		}
+	}
+	j.patient, s.surveying = true, true
+	j.make = func() plan.Job { return plan.NewSurvey(s.planFleet(), s.planBranches(j), c.catalogue, c.newcomers) }
+	j.finish = func(now time.Time) {
+		c.catalogue, c.unsaved = j.plan.(*plan.Survey).Catalogue(), true
+		for place, b := range j.members {
+			if j.pinned[place] {
+				c.surveyed[b.number] = j.start
+			}
+		}
+		c.catalogueBytes, s.surveying, s.nextSurvey = c.catalogue.Bytes(), false, now.Add(max(leastSurveyPause, now.Sub(j.start)/2))
+	}
+}
+
+var notAsked = &Absence{Reason: client.Late, Detail: "it was not asked"}
+
+// refreshViews works on the most valuable views that need it. Those that were asked for once get only what the others leave.
+func (s *Scheduler) refreshViews(now time.Time) {
+	busy, refreshing := map[*view]bool{}, 0
+	for _, j := range s.jobs {
+		if busy[j.view] = true; j.view != nil && j.class == Background {
+			refreshing++
+		}
+	}
+	s.evict(now, 0)
+	for rank, v := range s.byWorth(now) {
+		if refreshing == mostRefreshes {
+			return
+		}
+		if !busy[v] && !now.Before(v.notBefore) && s.refresh(now, v, rank) {
+			refreshing++
+		}
+	}
+}
+
+// refresh starts the job that a view needs, if it needs one and there is time for it.
+func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
+	afford := s.allowance > 0 && (v.regular() || s.allowance > upkeepBurst/2)
+	counted := s.counters[v.key.Counter].total
+	// A guess is of little use once the counters have doubled.
+	outgrown := v.standing && (counted > 2*v.counted || v.counted > 2*counted) && now.Sub(v.read) > watchEvery*watchTurns
+	anew := afford && (!v.guess.Covers(v.k) && (v.regular() || v.hinted) || outgrown)
+	if !anew && v.guess == nil {
+		return false
+	}
+	longest := mostRefresh
+	if v.standing {
+		longest = standingRefresh
+	}
+	reported := v.reports != nil && v.regular()
+	due := afford && reported && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
+	catchUp := afford && reported && rank < catchUpViews && now.Sub(v.caughtUp) > catchUpEvery
+	if !anew && !due && !catchUp && !(v.guess.Unsettled && v.reports != nil) {
+		return false
+	}
+	members, err := s.matching(v.key.where())
+	if v.caughtUp = now; err != nil {
+		v.notBefore = now.Add(mostRefresh)
+		return false
+	}
+	lacksBase := func(b *branch) bool {
+		return b.Absence == nil && !b.late && !b.stuck(now) && !v.report(b.number).IsBaseFor(b.Epoch)
+	}
+	if !anew && !due && !v.guess.Unsettled && !slices.ContainsFunc(members, lacksBase) ||
+		!slices.ContainsFunc(members, func(b *branch) bool { return b.Absence == nil }) {
+		return false
+	}
+	j := s.newJob(now, Background, v.key.Selection, members, 0, upkeepBudget)
+	j.view, j.k = v, v.k
+	if anew {
+		s.warm(j)
+		return true
+	}
+	stale := make([]bool, len(members))
+	for i, b := range members {
+		stale[i] = due || catchUp && lacksBase(b)
+	}
+	from := v.guess
+	j.hasty = true
+	j.make = func() plan.Job {
+		branches, options := s.planBranches(j), plan.Options{Prefix: v.key.Prefix}
+		s.recall(j, v, branches, &options)
+		options.Guess = from
+		return plan.NewRefresh(s.planFleet(), branches, stale, options)
+	}
+	j.finish = func(now time.Time) {
+		v.learn(j, from, j.plan.(*plan.Refresh).Guess())
+		// A branch that cannot be given a base must not be asked for one every few seconds.
+		if slices.ContainsFunc(members, lacksBase) {
+			v.caughtUp = now.Add(leastRefresh)
+		}
+		if due {
+			s.measureGrowth(j)
+		}
+	}
+	return true
+}
+
+// warm makes j the view's own question, with nobody waiting for the answer.
+func (s *Scheduler) warm(j *job) {
+	v := j.view
+	if v.failures > 0 && v.guess != nil {
+		j.k = v.guess.K
+	}
+	s.query(j, nil, 0)
+	finish := j.finish
+	j.finish = func(now time.Time) {
+		if finish(now); v.guess.Covers(v.k) && v.guessed >= j.pin {
+			v.failures = 0
+		} else {
+			v.failures++
+			v.notBefore = now.Add(min(mostRefresh, time.Second<<min(2*v.failures, 20)))
+		}
+	}
+}

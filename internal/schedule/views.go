@@ -1,0 +1,231 @@
+package schedule
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
+)
+
+const (
+	// viewLife is how long a view stays in use after its last question.
+	viewLife = time.Hour + 5*time.Minute
+	// maxViews bounds what is remembered, and maxReported how many of those keep
+	// their reports: a branch keeps the bases of about that many.
+	maxViews, maxReported = 4096, 256
+	// standingK is the k for which the unfiltered views are always ready.
+	standingK = 100
+)
+
+// tiers keeps views for very different k apart, so that one question for
+// thousands of items does not lengthen every later question for ten.
+var tiers = []int{150, 1500, plan.MaxK}
+
+// A viewKey is what questions must have in common to build on one another.
+type viewKey struct {
+	item.Selection
+	// Where is in JSON with its values sorted, or empty for the whole roster.
+	Where string
+	Tier  int
+}
+
+func keyOf(q *Question) viewKey {
+	key := viewKey{Selection: q.Selection}
+	key.Tier, _ = slices.BinarySearch(tiers, q.K)
+	if len(q.Where) > 0 {
+		sorted := map[string][]string{}
+		for label, values := range q.Where {
+			sorted[label] = slices.Compact(slices.Sorted(slices.Values(values)))
+		}
+		text, _ := json.Marshal(sorted)
+		key.Where = string(text)
+	}
+	return key
+}
+
+func (key viewKey) where() (where map[string][]string) {
+	// What does not parse selects the whole roster, and so warms a view that nobody asks for.
+	_ = json.Unmarshal([]byte(key.Where), &where)
+	return where
+}
+
+// covers reports whether a branch's report on this view bounds its values on other.
+func (key viewKey) covers(other viewKey) bool {
+	return key.Counter == other.Counter && key.Since == other.Since && key.Until == other.Until && strings.HasPrefix(other.Prefix, key.Prefix)
+}
+
+// A view is what the coordinator remembers of one kind of question. All of it is a
+// cache. With its reports the next question moves only differences. They are most
+// of its bytes, and with the guess alone that question still takes one round.
+type view struct {
+	key viewKey
+	tag uint32
+
+	guess *plan.Guess
+	// guessed is the pin of the job that made the guess.
+	guessed uint64
+	// reports is by the branch's number.
+	reports []kept
+	// recent is the newest outcome, for max_age.
+	recent *Outcome
+	// reportBytes and otherBytes are as of the end of its last job.
+	reportBytes, otherBytes int
+
+	// k is the largest that was asked for, asks counts the questions, and asked is the time of the last.
+	k, asks int
+	asked   time.Time
+	// standing views are in use whether anyone asks or not.
+	standing bool
+	// hinted means that another coordinator has been asked for it.
+	hinted bool
+
+	freshness
+	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
+	unsaved, gained bool
+	saved           time.Time
+	// shared is the view as last told to other coordinators.
+	shared Hint
+}
+
+// A kept report came in the job with that pin.
+type kept struct {
+	*report.Report
+	pin uint64
+}
+
+type views struct {
+	all map[viewKey]*view
+	// forgotten has the views that are to be removed from the disk.
+	forgotten []viewKey
+}
+
+func (s *Scheduler) view(key viewKey) *view {
+	if s.all[key] == nil {
+		s.all[key] = &view{key: key, tag: s.newTag()}
+	}
+	return s.all[key]
+}
+
+// viewFor notes a question, and returns its view.
+func (s *Scheduler) viewFor(now time.Time, q *Question) *view {
+	v := s.view(keyOf(q))
+	v.k, v.asks, v.asked = max(v.k, q.K), v.asks+1, now
+	if len(s.all) > maxViews {
+		s.evict(now, 0)
+	}
+	return v
+}
+
+// guideFor returns the view that makes q familiar: its own, or else one that is kept for a larger k. It may be nil.
+func (s *Scheduler) guideFor(q *Question) *view {
+	if q.view == nil || q.view.guess.Covers(q.K) {
+		return q.view
+	}
+	for key := q.view.key; key.Tier < len(tiers); key.Tier++ {
+		if v := s.all[key]; v != nil && v.guess.Covers(q.K) {
+			return v
+		}
+	}
+	return nil
+}
+
+// report returns the view's report of a branch, or nil. A snapshot from before the window says nothing about it.
+func (v *view) report(number int) *report.Report {
+	if number < len(v.reports) && v.reports[number].Report != nil && v.reports[number].Snapshot.TakenAtMillis >= 1000*v.key.Since {
+		return v.reports[number].Report
+	}
+	return nil
+}
+
+// recall adds to a job's branches and options what the guide and the other views know.
+func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
+	c := &s.counters[j.selection.Counter]
+	options.View, options.Guess, options.Newcomers = j.view.tag, guide.guess, c.newcomers
+	if !j.selection.Windowed() {
+		options.Catalogue = c.catalogue
+	}
+	var wider []*view
+	for i := range branches {
+		b := &branches[i]
+		if b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number)); b.Last != nil {
+			continue
+		}
+		if wider == nil {
+			wider = s.widerThan(j.view)
+		}
+		for _, w := range wider {
+			if b.Other = w.report(b.Number); b.Other != nil {
+				b.Wider = w.key.Prefix != j.selection.Prefix
+				break
+			}
+		}
+	}
+}
+
+// widerThan returns a few of the views whose reports bound those of v, the tightest first. It ends with v.
+func (s *Scheduler) widerThan(v *view) (wider []*view) {
+	for _, w := range s.all {
+		if w != v && w.key.covers(v.key) && w.reports != nil && (w.key.Where == "" || w.key.Prefix == v.key.Prefix) {
+			wider = append(wider, w)
+		}
+	}
+	slices.SortFunc(wider, func(a, b *view) int {
+		return cmp.Or(len(b.key.Prefix)-len(a.key.Prefix), b.read.Compare(a.read), cmp.Compare(a.tag, b.tag))
+	})
+	return append(wider, v)
+}
+
+// keep takes a report that came in the job with that pin, even if it came late.
+func (v *view) keep(number int, r *report.Report, pin uint64) {
+	v.reports = append(v.reports, make([]kept, max(0, number+1-len(v.reports)))...)
+	// Leaders alone are kept only for want of anything better.
+	old := v.reports[number]
+	if old.Report == nil || pin >= old.pin && (r.IsBaseFor(r.Snapshot.Epoch) || !old.IsBaseFor(r.Snapshot.Epoch)) {
+		v.reports[number], v.unsaved, v.gained = kept{r, pin}, true, v.gained || old.Report == nil
+	}
+}
+
+// learn takes the guess of a job that started when the view's was from. If another
+// job has replaced that meanwhile, the one for the larger k stands, or else the later.
+func (v *view) learn(j *job, from, guess *plan.Guess) {
+	if guess != nil && (v.guess == from || v.guess == nil || cmp.Or(cmp.Compare(guess.K, v.guess.K), cmp.Compare(j.pin, v.guessed)) > 0) {
+		v.gained = v.gained || v.guess == nil || guess.Tau > 2*v.guess.Tau
+		v.guess, v.guessed, v.unsaved = guess, j.pin, true
+	}
+}
+
+func (v *view) measure() {
+	v.reportBytes, v.otherBytes = 16*cap(v.reports), 1<<10
+	for _, r := range v.reports {
+		if r.Report != nil {
+			v.reportBytes += r.Bytes()
+		}
+	}
+	if v.recent != nil {
+		v.reportBytes += v.recent.bytes()
+	}
+	if v.guess != nil {
+		v.otherBytes += v.guess.Bytes()
+	}
+}
+
+// regular views have been asked for again, and so probably will be.
+func (v *view) regular() bool { return v.standing || v.asks > 1 }
+
+// byWorth returns the views from the most valuable to the least: by how many
+// questions each has had, discounted by the time since the last.
+func (s *Scheduler) byWorth(now time.Time) []*view {
+	worth := func(v *view) float64 {
+		if v.standing {
+			return 1e18
+		}
+		return float64(v.asks) / (now.Sub(v.asked).Minutes() + 5)
+	}
+	return slices.SortedFunc(maps.Values(s.all), func(a, b *view) int { return cmp.Or(cmp.Compare(worth(b), worth(a)), cmp.Compare(a.tag, b.tag)) })
+}

@@ -1,0 +1,20 @@
+package wire
+
+import "github.com/fernway/treetop/internal/item"
+
+const (
+	// MaxPins is how many snapshots a branch keeps for one coordinator, and so how many questions that may have under way.
+	MaxPins = 256
+	// MaxReads is how many reads one request may carry.
+	MaxReads = 32
+)
+
+// NewSelection returns a selection as it travels.
+func NewSelection(s item.Selection) *Selection {
+	return &Selection{Counter: uint32(s.Counter), Prefix: []byte(s.Prefix), Since: s.Since, Until: s.Until}
+}
+
+// Item is the inverse of NewSelection.
+func (s *Selection) Item() item.Selection {
+	return item.Selection{Counter: int(s.GetCounter()), Prefix: string(s.GetPrefix()), Since: s.GetSince(), Until: s.GetUntil()}
+}
