@@ -94,8 +94,8 @@ func (q *Query) askForReports() *Round {
 	keys.fromHolders(ids[:min(len(ids), q.k+2*q.k/5+4)], unpagedKeys)
 	q.names = proof.NewNames(ids)
 	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, nameBytes: q.nameBytes(len(ids), c.items, guessBits), alpha: choice.alpha}
-	if q.Guess != nil {
-		g.keys, g.newcomers = q.Guess.keys, q.Guess.newcomers
+	if g.newcomers = q.Newcomers.latest(); q.Guess != nil {
+		g.keys = q.Guess.keys
 	}
 	g.setThresholds(q.members, c.curves, choice.split)
 	q.Guess = g

@@ -41,11 +41,10 @@ type Survey struct {
 
 // NewSurvey returns a job that surveys the branches that are not Absent. They are all that the fleet has.
 func NewSurvey(fleet Fleet, branches []Branch, old *Catalogue, n *Newcomers) *Survey {
-	s := &Survey{rounds: newRounds(fleet, branches), old: old, own: min(ownItems, fleetItems/len(branches)), allowed: make([]float64, len(branches))}
-	if n != nil {
-		s.newcomers = n.version
+	return &Survey{
+		rounds: newRounds(fleet, branches), old: old, newcomers: n.latest(),
+		own: min(ownItems, fleetItems/len(branches)), allowed: make([]float64, len(branches)),
 	}
-	return s
 }
 
 // Next implements Job.

@@ -38,6 +38,13 @@ type newcomer struct {
 	version uint64
 }
 
+func (n *Newcomers) latest() uint64 {
+	if n == nil {
+		return 0
+	}
+	return n.version
+}
+
 // since returns the n largest newcomers under prefix that have risen by at least least, and some of that after a version.
 func (n *Newcomers) since(version uint64, prefix string, least uint64, most int) map[item.ID]string {
 	var found []newcomer

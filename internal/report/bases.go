@@ -39,11 +39,10 @@ func (c *bases) find(tag uint32, digest uint64) (found *Report) {
 	defer c.mu.Unlock()
 	for _, v := range slices.Backward(c.views) {
 		if i := slices.IndexFunc(v.reports, func(r *Report) bool { return r.digest == digest }); i >= 0 {
-			if v.tag == tag {
-				found, v.reports = v.reports[i], slices.Delete(v.reports, 0, max(0, i-1))
-				return found
+			if found = v.reports[i]; v.tag == tag {
+				v.reports = slices.Delete(v.reports, 0, max(0, i-1))
+				break
 			}
-			found = v.reports[i]
 		}
 	}
 	return found

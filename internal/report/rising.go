@@ -21,6 +21,8 @@ const (
 	// An item is rising if it has grown outOfStep times faster than the total,
 	// and by at least one part in noticeable of the smallest value watched.
 	outOfStep, noticeable = 4, 4
+	// A total that has grown by this factor between two looks is being loaded, and everything rises.
+	loading = 1.25
 	// mostWatches is enough for each counter and a few coordinators.
 	mostWatches = 2 * item.MaxCounters
 )
@@ -61,7 +63,7 @@ func (w *watches) rising(t Table, tag uint32, bits int) []byte {
 		now.items = append(now.items, watched{id.Hi, value})
 	}
 	before := w.swap(now)
-	if before == nil || before.total == 0 || now.total <= before.total {
+	if before == nil || now.total <= before.total || now.total > loading*before.total {
 		return nil
 	}
 	var risen []proof.Ceiling
