@@ -18,9 +18,9 @@ const (
 	// Beyond what it must send, a branch may use its link until the farthest branch
 	// has had spareSeconds, but for at most politeSeconds: other questions need it too.
 	spareSeconds, politeSeconds = 0.05, 0.15
-	// enoughWitnesses is on how many of the catalogue's lists an item at the cut must be for a guess to be trusted.
+	// enoughWitnesses is on how many of the catalogue's lists an item at the cut must be for a guess to be made.
 	enoughWitnesses = 4
-	// leastLeaders is how many leaders even the slowest branch sends when there is no guess to trust.
+	// leastLeaders is how many leaders even the slowest branch sends when there is no guess.
 	leastLeaders = 32
 )
 
@@ -48,19 +48,24 @@ func (q *Query) leaderDepths(spare []float64) []int {
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		needed := max(min(q.depth+1, leastLeaders), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
-		depths[b] = min(max(needed, min(max(listDepth(depth, i), q.depth/2), int(spare[b]/report.EntryBytes))), report.MaxLeaders)
+		wanted, room := max(listDepth(depth, i), q.depth/2), int(spare[b]/report.EntryBytes)
+		// A branch that can list all that it has need not be asked again.
+		if q.sizes != nil && q.sizes[b] <= float64(room) {
+			needed = max(needed, 2*room)
+		}
+		depths[b] = min(max(needed, min(wanted, room)), report.MaxLeaders)
 	}
 	return depths
 }
 
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {
-	spare, familiar, trusted := q.spareBytes(), q.Guess.Covers(q.k), true
+	spare, familiar := q.spareBytes(), q.Guess.Covers(q.k)
 	if familiar {
 		q.Guess = q.narrowed()
 		q.depth = q.Guess.K
 	} else {
-		q.Guess, trusted = q.guessFromCatalogue()
+		q.Guess = q.guessFromCatalogue()
 	}
 	depths := q.leaderDepths(spare)
 	if q.Guess == nil {
@@ -72,10 +77,8 @@ func (q *Query) askFirst() *Round {
 	q.names = q.Guess.names
 	reports := q.newReportReads(spare)
 	round := q.askAll("differences", func(b int, m *member) *Read {
-		read, leaders := reports.read(b, m, trusted), 0
+		read, leaders := reports.read(b, m), 0
 		switch {
-		case !trusted:
-			leaders = depths[b]
 		case !familiar:
 			leaders = 1 + depths[b]/16
 		case !m.Last.IsBaseFor(m.Epoch):
@@ -111,8 +114,7 @@ func (q *Query) newReportReads(spare []float64) reportReads {
 	return reportReads{q, report.NewRenamer(q.names), spare, float64(q.Guess.Tau) / 8 / float64(lacking+8)}
 }
 
-// read asks one branch. Unless the guess is trusted, it gets no more time than is spare.
-func (r reportReads) read(b int, m *member, trusted bool) *Read {
+func (r reportReads) read(b int, m *member) *Read {
 	planned, spare := r.Guess.forBranch(m.Number), r.spare[b]/ceilingBytes(1, r.bits()-10)
 	base, renaming := m.Last, (*report.Renaming)(nil)
 	var most, expected float64
@@ -123,9 +125,7 @@ func (r reportReads) read(b int, m *member, trusted bool) *Read {
 		renaming = r.renamer.From(base)
 	} else {
 		threshold := float64(planned.level.Ceiling() + 1)
-		if expected = float64(planned.ceilings) * threshold / (threshold + r.leeway); !trusted {
-			expected = min(expected, spare/2)
-		}
+		expected = float64(planned.ceilings) * threshold / (threshold + r.leeway)
 		base, renaming, most = nil, r.renamer.Whole(r.Guess.nameBytes), max(spare, 2*expected)+16
 	}
 	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(r.names.Len()*valueBytes)+ceilingBytes(expected, r.bits()))
@@ -134,33 +134,37 @@ func (r reportReads) read(b int, m *member, trusted bool) *Read {
 }
 
 // guessFromCatalogue plans a round of reports from the lists that the catalogue
-// holds. The guess is trusted if those are deep enough to show every item at the cut.
-func (q *Query) guessFromCatalogue() (g *Guess, trusted bool) {
+// holds. It returns nil unless those are deep enough to show every item at the cut.
+func (q *Query) guessFromCatalogue() *Guess {
 	if q.Catalogue == nil {
-		return nil, false
+		return nil
 	}
 	found := q.Catalogue.search(q.Prefix, q.members, 2*maxNames(q.depth))
-	if len(found.candidates) == 0 {
-		return nil, false
+	if found.estimator == nil {
+		return nil
 	}
 	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: found.candidates}
+	q.sizes = make([]float64, len(q.members))
 	for b, m := range q.members {
 		if l := q.Catalogue.listing(m.Number); l != nil && !m.Absent {
-			c.curves[b] = newCurve(m.Link, l.Histogram, found.parts[b], nil, q.bits())
-			c.items += found.parts[b] * float64(l.Histogram.Above(0))
+			c.curves[b], q.sizes[b] = newCurve(m.Link, l.Histogram, found.parts[b], nil, q.bits()), found.parts[b]*float64(l.Histogram.Above(0))
+			c.items += q.sizes[b]
 		}
 	}
-	choice := c.choose()
-	trusted = found.complete || len(found.candidates) >= q.depth && (found.witnesses(choice.tau) >= enoughWitnesses || found.shared < 1)
-	if choice.wait > q.Budget/2 || choice.ceilings > fleetCeilings {
-		return nil, false
+	if len(found.candidates) == 0 {
+		return nil
 	}
-	g = &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), nameBytes: choice.nameBytes, alpha: choice.alpha}
+	choice := c.choose()
+	trusted := found.complete || len(found.candidates) >= q.depth && (found.witnesses(choice.tau) >= enoughWitnesses || found.shared < 1)
+	if !trusted || choice.wait > q.Budget/2 || choice.ceilings > fleetCeilings {
+		return nil
+	}
+	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), nameBytes: choice.nameBytes, alpha: choice.alpha}
 	g.keys = make(map[item.ID]string, len(choice.names))
 	for _, c := range choice.names {
 		g.keys[c.id] = q.Catalogue.key(c.id)
 	}
 	g.setThresholds(q.members, c.curves, choice.split)
 	g.newcomers = q.Catalogue.newcomers
-	return g, trusted
+	return g
 }

@@ -15,12 +15,17 @@ import (
 const (
 	// A name is idle when its item is below this share of τ, and if unnamed would be below this share of the slack.
 	idleShare = 0.5
+	// manyNames take a slow link a twentieth of a second.
+	manyNames = 128
 	// keyShare of τ is where a named item's key is fetched ahead of need.
 	keyShare = 0.6
 	// A view rests at the α that its plan chose, within these limits. Its
 	// thresholds are split anew when α has strayed from that by alphaDrift.
-	lowAlpha, highAlpha, alphaDrift = 0.4, 0.6, 0.1
+	lowAlpha, highAlpha, alphaDrift = 0.3, 0.6, 0.1
 )
+
+// spareNames bounds the names that a view takes on as a precaution.
+func spareNames(k int) int { return min(8*k+200, 2*k+1500) }
 
 // A Guess is what a first round asks for: the names, and a threshold for each
 // branch. It is a cache, and it never changes once made.
@@ -31,6 +36,8 @@ type Guess struct {
 	Tau uint64
 	// Unsettled means that a Refresh would make the next query more likely to take one round.
 	Unsettled bool
+	// Renamed means that it has so many new names that the branches should hear of them before the next question.
+	Renamed bool
 
 	names     *proof.Names
 	keys      map[item.ID]string
@@ -121,7 +128,7 @@ func (g *Guess) with(n *Newcomers, prefix string) *Guess {
 	if n == nil || n.version == g.newcomers {
 		return g
 	}
-	next := g.naming(n.since(g.newcomers, prefix, g.Tau/newcomerShare, 64+g.K/2))
+	next := g.naming(n.since(g.newcomers, prefix, g.Tau, 64+g.K/2))
 	next.newcomers = n.version
 	return next
 }
@@ -150,9 +157,9 @@ func (q *Query) nextGuess() *Guess {
 	q.retune(g)
 	// The largest item under each fingerprint that was opened is named, or it would survive every time.
 	learned, seen := map[item.ID]string{}, map[item.Fingerprint]bool{}
-	for _, t := range slices.SortedFunc(slices.Values(q.subtotals), bySubtotal) {
+	for rank, t := range slices.SortedFunc(slices.Values(q.subtotals), bySubtotal) {
 		e := t.Entry()
-		if fp := e.ID.Fingerprint(q.bits()); !seen[fp] || e.Value >= q.deepTau/2 {
+		if fp := e.ID.Fingerprint(q.bits()); !seen[fp] && rank < spareNames(q.depth) || e.Value >= share(q.slack(q.deepTau), nearShare) {
 			learned[e.ID], seen[fp] = cmp.Or(e.Key, q.key(e.ID)), true
 		}
 	}
@@ -163,9 +170,10 @@ func (q *Query) nextGuess() *Guess {
 		}
 	}
 	g = g.naming(learned)
+	g.Renamed = g.names.Len() > q.names.Len()+manyNames
 	if len(q.lacking) == 0 {
 		near, _ := q.peaksAbove(q.near())
-		g.Unsettled = len(near) > 0 && g.names.Len() < maxNames(g.K) || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
+		g.Unsettled = len(near) > 0 && g.names.Len() < spareNames(g.K) || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
 	}
 	return g
 }

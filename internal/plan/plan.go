@@ -187,7 +187,7 @@ func (r *rounds) Accept(b int, reply *report.Reply) error {
 		m.owes = nil
 	}
 	// Requests under way refer to what was said before, so that is replaced and not changed.
-	said := report.Reply{Snapshot: reply.Snapshot}
+	said := report.Reply{Snapshot: reply.Snapshot, Total: reply.Total}
 	if m.said != nil {
 		said = *m.said
 	}

@@ -37,7 +37,7 @@ type Options struct {
 // A Query finds the top k in at most three rounds:
 //
 //  1. Pin, and try a guess: each branch reports on the items that are expected
-//     to matter. Without a good guess it also sends its leaders.
+//     to matter. Without a good guess it sends its leaders instead.
 //  2. If any report is lacking or too coarse: name the best candidates, split
 //     less than τ into thresholds, and fetch reports.
 //  3. Open the fingerprints that survive: fetch the exact values under them, and the keys.
@@ -49,6 +49,8 @@ type Query struct {
 	k, depth int
 	// names are the items that the newest reports were asked for.
 	names *proof.Names
+	// sizes has about how many items each branch has, by the catalogue. It may be nil.
+	sizes []float64
 	// spent estimates the seconds that the rounds so far have taken.
 	spent float64
 	// shortfall is set when a step was cut down to fit the budget.
@@ -148,7 +150,7 @@ func (q *Query) key(id item.ID) string {
 // nearShare sets which fingerprints are near the cut: those whose excess is at
 // least this share of the slack, which is τ less the sum of the thresholds.
 // At the whole slack a fingerprint survives.
-const nearShare = 0.7
+const nearShare = 0.75
 
 // An assessment is what the replies so far add up to.
 type assessment struct {
@@ -159,7 +161,7 @@ type assessment struct {
 	tau, deepTau uint64
 	// floor is the sum of the present branches' thresholds.
 	floor uint64
-	// lacking are the present branches that have not reported on the names.
+	// lacking are the present branches that have not given the value of every name.
 	lacking []int
 	absent  []int
 	// survivors is how many fingerprints stood between the reports and the proof.
@@ -182,7 +184,7 @@ func (q *Query) assess() (present int) {
 		if present++; m.fresh() != nil {
 			a.floor += m.fresh().Threshold
 		}
-		if m.fresh() == nil || !m.said.Reported || m.fresh().Names != q.names {
+		if r := m.fresh(); r == nil || !r.Complete() && (!m.said.Reported || r.Names != q.names) {
 			a.lacking = append(a.lacking, b)
 		}
 	}

@@ -46,7 +46,7 @@ func (r *Refresh) Next() *Round {
 			if !r.stale[b] {
 				return nil
 			}
-			read := reports.read(b, m, true)
+			read := reports.read(b, m)
 			read.Ask.Report.FallbackLeaders = 1
 			return read
 		})
@@ -60,6 +60,7 @@ func (r *Refresh) Next() *Round {
 		}
 	}
 	r.guess = r.guess.naming(r.found)
+	r.guess.Renamed = r.guess.names.Len() > r.q.names.Len()+manyNames || r.q.Guess.Renamed && !slices.Contains(r.stale, true)
 	return nil
 }
 
@@ -76,11 +77,21 @@ func (r *Refresh) identify() *Round {
 		}
 	}
 	q.assess()
+	named := map[item.Fingerprint]bool{}
+	if len(q.lacking) > 0 {
+		// Reports from before an item was named hide its total, and show it as a peak.
+		q.deepTau = max(q.deepTau, q.Guess.Tau)
+		q.tau = q.deepTau
+		for _, id := range q.names.IDs() {
+			named[id.Fingerprint(q.bits())] = true
+		}
+	}
 	r.guess = q.nextGuess()
 	r.guess.Unsettled = false
 	near, _ := q.peaksAbove(q.near())
+	near = slices.DeleteFunc(near, func(p proof.Peak) bool { return named[p.Fingerprint] })
 	keys := q.newKeyOrders()
-	for _, peak := range near[:min(len(near), max(0, maxNames(q.depth)-r.guess.names.Len()))] {
+	for _, peak := range near[:min(len(near), max(0, spareNames(q.depth)-r.guess.names.Len()))] {
 		r.orderLargest(keys, peak)
 	}
 	keyless := q.keylessNames(share(q.deepTau, keyShare))

@@ -30,12 +30,19 @@ func (q *Query) needsReports() bool {
 	if q.survivors == 0 || !q.mostHaveLeaders() {
 		return false
 	}
-	// Opening the survivors ends the query, and new reports may not. So it is worth a round trip more than they would take.
+	// If the leaders are all that there is, only keys are lacking, and near links can send those.
+	if q.Guess == nil || !slices.ContainsFunc(q.present(), func(b int) bool { return !q.members[b].listedAll() }) {
+		return true
+	}
+	// Opening the survivors ends the query, and new reports may not. So it is worth half a round trip more than they would take.
 	reports := q.slowest(func(l Link, _ int) float64 {
-		return l.RTT + l.Seconds(float64(2*q.depth*(q.Guess.nameBytes+2)), float64(2*q.depth*valueBytes))
+		return l.RTT/2 + l.Seconds(float64(2*q.depth*(q.Guess.nameBytes+2)), float64(2*q.depth*valueBytes))
 	})
 	return q.slowest(q.openingCost(q.survivors, nil)) > reports
 }
+
+// listedAll reports whether the member's leaders are all its items.
+func (m *member) listedAll() bool { return m.leaders() != nil && m.leaders().Rest == 0 }
 
 // mostHaveLeaders reports whether over a tenth of the present branches have sent their leaders.
 func (q *Query) mostHaveLeaders() bool {
@@ -174,6 +181,9 @@ func (q *Query) askToReport(curves []*curve, s split, nameBytes int) *Round {
 	return q.askAll("reports", func(b int, m *member) *Read {
 		if curves[b] == nil {
 			return nil
+		} else if m.listedAll() {
+			m.said = &report.Reply{Snapshot: m.said.Snapshot, Total: m.said.Total, Leaders: m.leaders(), Report: m.said.LeadersReport(q.bits())}
+			return nil
 		}
 		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(nameBytes)
 		if m.leaders() != nil {
@@ -213,7 +223,8 @@ func (q *Query) size(b int) float64 {
 	if leaders := q.members[b].leaders(); leaders != nil {
 		return float64(leaders.Histogram.Above(0))
 	} else if l := q.Catalogue.listing(q.members[b].Number); l != nil {
-		return float64(l.Histogram.Above(0))
+		first, end := q.Catalogue.under(q.Prefix)
+		return float64(l.Histogram.Above(0)) * float64(end-first+1) / float64(len(q.Catalogue.keys)+1)
 	} else if r := q.reports[b]; r != nil {
 		// Most of a branch's items are below its threshold.
 		return float64(len(r.Values)+len(r.Ceilings)) * min(100, float64(r.Threshold+1))

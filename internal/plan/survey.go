@@ -16,7 +16,7 @@ const (
 	surveyDepth = 6000
 	// The fastest tenth of the links may spend deepSeconds on their lists, and
 	// the others listSeconds. Each may spend keySeconds times as long on keys that are new.
-	deepSeconds, listSeconds, keySeconds = 6, 0.25, 4
+	deepSeconds, listSeconds, keySeconds = 4, 0.25, 4
 	// Every branch lists ownItems if its link allows, and the fleet fleetItems.
 	// Those get keys whoever else holds them. Deeper items get one only if several branches list them.
 	ownItems, fleetItems = 300, 600_000
@@ -31,8 +31,11 @@ const (
 // part keeps its old listing.
 type Survey struct {
 	rounds
-	old       *Catalogue
-	newcomers uint64
+	counter int
+	// catalogues has one for each counter. Keys are taken from any of them.
+	catalogues []*Catalogue
+	old        *Catalogue
+	newcomers  uint64
 	// own is how many items every branch lists, and allowed has the seconds that each may spend on its list.
 	own     int
 	allowed []float64
@@ -40,9 +43,9 @@ type Survey struct {
 }
 
 // NewSurvey returns a job that surveys the branches that are not Absent. They are all that the fleet has.
-func NewSurvey(fleet Fleet, branches []Branch, old *Catalogue, n *Newcomers) *Survey {
+func NewSurvey(fleet Fleet, branches []Branch, counter int, catalogues []*Catalogue, n *Newcomers) *Survey {
 	return &Survey{
-		rounds: newRounds(fleet, branches), old: old, newcomers: n.latest(),
+		rounds: newRounds(fleet, branches), counter: counter, catalogues: catalogues, old: catalogues[counter], newcomers: n.latest(),
 		own: min(ownItems, fleetItems/len(branches)), allowed: make([]float64, len(branches)),
 	}
 }
@@ -71,9 +74,13 @@ func (s *Survey) askForLists() *Round {
 		order[b] = b
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(s.members[b].Link.Up, s.members[a].Link.Up) })
+	// Each counter has its longest lists on other links.
+	deep := order[:len(order)/10]
+	from := s.counter * len(deep) / len(s.catalogues)
+	copy(deep, slices.Concat(deep[from:], deep[:from]))
 	depths, depth := make([]int, len(order)), surveyDepth*math.Sqrt(float64(len(order)))
 	for i, b := range order {
-		if s.allowed[b] = listSeconds; i < len(order)/10 {
+		if s.allowed[b] = listSeconds; i < len(deep) {
 			s.allowed[b] = deepSeconds
 		}
 		depths[b] = min(max(listDepth(depth, i), s.own), 1+int(s.allowed[b]*s.members[b].Link.Up/report.EntryBytes), report.MaxLeaders)
@@ -107,7 +114,7 @@ func (s *Survey) askForKeys() *Round {
 			if _, taken := s.keys[e.ID]; taken {
 				continue
 			}
-			if key := s.old.key(e.ID); key != "" {
+			if key := s.knownKey(e.ID); key != "" {
 				s.keys[e.ID] = key
 			} else if len(fps) < room && (rank < s.own || holders[e.ID] > 1 && len(s.keys) < mostKeys-fleetItems) {
 				s.keys[e.ID], fps, floor = "", append(fps, e.ID.Fingerprint(s.bits())), e.Value-1
@@ -118,6 +125,13 @@ func (s *Survey) askForKeys() *Round {
 		}
 	}
 	return round
+}
+
+func (s *Survey) knownKey(id item.ID) (key string) {
+	for i := 0; key == "" && i < len(s.catalogues); i++ {
+		key = s.catalogues[i].key(id)
+	}
+	return key
 }
 
 // build makes the catalogue from the new lists and the old ones that stand.

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// A view names a newcomer that branches have seen rise by one part in newcomerShare
-	// of its τ. That leaves room for the branches that have not been heard yet.
-	newcomerShare = 64
+	// A view names a newcomer that branches have seen rise by one part in risenShare of its τ.
+	// One that was rising in the last few watches needs only one part in risingShare:
+	// most branches have not been heard since, and it will have gone on.
+	risenShare, risingShare, fewWatches = 4, 32, 4
 	// A key is fetched at one part in keyedShare of the τ of all keys, which is early enough for narrow prefixes.
 	keyedShare = 4096
 	// keysPerWatch and mostNewcomers bound what noisy counters can cost.
@@ -25,6 +26,7 @@ const (
 // Newcomers are the items that branches have seen rising out of step, by one
 // counter. It is a cache, and it never changes once made. Nil is empty.
 type Newcomers struct {
+	// version counts the watches.
 	version uint64
 	// list is in order of version.
 	list []newcomer
@@ -32,9 +34,11 @@ type Newcomers struct {
 
 // A newcomer is offered to the views again each time that it has risen by another level.
 type newcomer struct {
-	id      item.ID
-	key     string
-	rise    uint64
+	id   item.ID
+	key  string
+	rise uint64
+	// seen counts the times that a branch has volunteered it. Once is what chance does to a rare, large item.
+	seen    int
 	version uint64
 }
 
@@ -45,13 +49,15 @@ func (n *Newcomers) latest() uint64 {
 	return n.version
 }
 
-// since returns the n largest newcomers under prefix that have risen by at least least, and some of that after a version.
-func (n *Newcomers) since(version uint64, prefix string, least uint64, most int) map[item.ID]string {
+// since returns the most largest newcomers under prefix that might reach tau, and have risen after a version.
+func (n *Newcomers) since(version uint64, prefix string, tau uint64, most int) map[item.ID]string {
 	var found []newcomer
 	for _, c := range slices.Backward(n.list) {
 		if c.version <= version {
 			break
-		} else if c.rise >= least && strings.HasPrefix(c.key, prefix) {
+		}
+		large := c.rise >= tau/risenShare || c.rise >= tau/risingShare && c.version+fewWatches > n.version
+		if large && strings.HasPrefix(c.key, prefix) {
 			found = append(found, c)
 		}
 	}
@@ -129,8 +135,8 @@ func (w *Watch) askForKeys() *Round {
 			// No one branch can push a newcomer past all others.
 			c := w.rises[fp]
 			before := c.rise
-			c.rise = min(c.rise+min(risen.Level().Ceiling(), w.tau), item.MaxValue)
-			if c.rise >= w.tau/keyedShare && item.LevelOf(c.rise) > item.LevelOf(before) {
+			c.rise, c.seen = min(c.rise+min(risen.Level().Ceiling(), w.tau), item.MaxValue), c.seen+1
+			if c.seen > 1 && c.rise >= w.tau/keyedShare && (item.LevelOf(c.rise) > item.LevelOf(before) || c.key == "") || c.rise >= w.tau/risenShare && c.key == "" {
 				w.changed[fp] = true
 			}
 			if _, found := holders[fp]; !found {
@@ -175,15 +181,12 @@ func (w *Watch) publish() {
 			return small
 		})
 	}
-	if len(offered) == 0 {
-		return
+	if next.list = w.newcomers.list; len(offered) > 0 {
+		next.list = append(slices.DeleteFunc(slices.Clone(next.list), func(c newcomer) bool {
+			now := w.rises[c.id.Fingerprint(w.bits())]
+			return now == nil || now.version != c.version
+		}), offered...)
 	}
-	for _, c := range w.newcomers.list {
-		if now := w.rises[c.id.Fingerprint(w.bits())]; now != nil && now.version == c.version {
-			next.list = append(next.list, c)
-		}
-	}
-	next.list = append(next.list, offered...)
 	w.newcomers = next
 }
 

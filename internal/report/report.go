@@ -55,6 +55,9 @@ func (r *Report) Bytes() int {
 	return size
 }
 
+// Complete reports whether the report names every item that the branch has.
+func (r *Report) Complete() bool { return r.Threshold == 0 && len(r.Ceilings) == 0 }
+
 // Levels counts the report's ceilings by level.
 func (r *Report) Levels() *item.Histogram {
 	var counts item.Histogram
@@ -114,13 +117,14 @@ type Leaders struct {
 	Histogram *item.Histogram
 }
 
-// bounds returns what the leaders alone say about every item.
-func (l *Leaders) bounds(bits int) proof.Bounds {
+// LeadersReport returns what the reply's leaders alone say about every item.
+func (reply *Reply) LeadersReport(bits int) *Report {
+	l := reply.Leaders
 	ids, values := make([]item.ID, len(l.Entries)), make([]uint64, len(l.Entries))
 	for i, e := range l.Entries {
 		ids[i], values[i] = e.ID, e.Value
 	}
-	return proof.Bounds{Names: proof.NewNames(ids), Values: values, Cover: proof.Cover{Threshold: l.Rest}, Bits: bits}
+	return &Report{Snapshot: reply.Snapshot, Total: reply.Total, Bounds: proof.Bounds{Names: proof.NewNames(ids), Values: values, Cover: proof.Cover{Threshold: l.Rest}, Bits: bits}}
 }
 
 // CoverBeside returns a cover for every item but some of the leaders, which the

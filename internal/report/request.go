@@ -103,7 +103,7 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 			return nil, err
 		}
 		if !reply.Reported {
-			reply.Report = &Report{Bounds: reply.Leaders.bounds(bits)}
+			reply.Report = reply.LeadersReport(bits)
 		}
 	}
 	if reply.Report != nil {

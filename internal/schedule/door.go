@@ -130,11 +130,16 @@ func (s *Scheduler) startQuestions(now time.Time) {
 	})
 }
 
-// hasLeader reports whether another question's job is about to make q familiar.
+// hasLeader reports whether q should wait for other questions' jobs to make it
+// familiar. A second small one costs the links little, and saves its asker a round.
 func (s *Scheduler) hasLeader(q *Question) bool {
-	return q.view != nil && slices.ContainsFunc(s.jobs, func(j *job) bool {
-		return j.view == q.view && j.k >= q.K && len(j.questions) > 0 && len(j.rounds) > 0
-	})
+	leaders := 0
+	for _, j := range s.jobs {
+		if q.view != nil && j.view == q.view && j.k >= q.K && len(j.questions) > 0 && len(j.rounds) > 0 {
+			leaders++
+		}
+	}
+	return leaders > 1 || leaders == 1 && q.K > tiers[0]
 }
 
 // hasPin reports whether another job may start. Each holds a pin at each of its

@@ -29,8 +29,8 @@ const (
 	// A branch is surveyed again when its total has changed by surveyGrowth, or after surveyLife.
 	surveyGrowth, surveyLife = 1.3, time.Hour
 	surveyBudget             = time.Minute
-	// After a survey there is a pause of half the time that it took, and at least leastSurveyPause.
-	leastSurveyPause = time.Second
+	// A counter's next survey comes at least surveyPause times as long after the last as that took.
+	surveyPause = 2
 
 	// A regular view is refreshed whenever its total has grown by refreshGrowth, within these bounds.
 	refreshGrowth             = 0.1
@@ -55,7 +55,6 @@ type upkeep struct {
 	// The counters take turns to be surveyed.
 	surveying  bool
 	surveyTurn int
-	nextSurvey time.Time
 }
 
 // A counter is what all views of one counter share.
@@ -63,8 +62,9 @@ type counter struct {
 	catalogue      *plan.Catalogue
 	catalogueBytes int
 	// surveyed has when each branch last was, by its number.
-	surveyed []time.Time
-	unsaved  bool
+	surveyed   []time.Time
+	nextSurvey time.Time
+	unsaved    bool
 
 	tag       uint32
 	watcher   plan.Watcher
@@ -157,12 +157,15 @@ func (s *Scheduler) watch(now time.Time) {
 
 // survey renews a counter's catalogue for the branches whose listings are out of date, once there are enough of them.
 func (s *Scheduler) survey(now time.Time) {
-	if s.surveying || s.allowance <= 0 || now.Before(s.nextSurvey) {
+	if s.surveying || s.allowance <= 0 {
 		return
 	}
 	s.surveyTurn++
 	i := s.surveyTurn % len(s.counters)
 	c := &s.counters[i]
+	if now.Before(c.nextSurvey) {
+		return
+	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
 	stale := func(b *branch, growth float64) bool {
 		_, total, listed := c.catalogue.Surveyed(b.number)
@@ -173,7 +176,7 @@ func (s *Scheduler) survey(now time.Time) {
 	for _, b := range s.roster {
 		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.stuck(now) && stale(b, surveyGrowth) {
 			// A catalogue takes long to build, but a branch without a listing is poorly bounded.
-			if due++; !listed && now.Sub(s.nextSurvey) > time.Minute {
+			if due++; !listed && now.Sub(c.nextSurvey) > time.Minute {
 				due = len(s.roster)
 			}
 		}
@@ -189,7 +192,13 @@ func (s *Scheduler) survey(now time.Time) {
 		}
 	}
 	j.patient, s.surveying = true, true
-	j.make = func() plan.Job { return plan.NewSurvey(s.planFleet(), s.planBranches(j), c.catalogue, c.newcomers) }
+	j.make = func() plan.Job {
+		var catalogues []*plan.Catalogue
+		for _, c := range s.counters {
+			catalogues = append(catalogues, c.catalogue)
+		}
+		return plan.NewSurvey(s.planFleet(), s.planBranches(j), i, catalogues, c.newcomers)
+	}
 	j.finish = func(now time.Time) {
 		c.catalogue, c.unsaved = j.plan.(*plan.Survey).Catalogue(), true
 		for place, b := range j.members {
@@ -197,7 +206,7 @@ func (s *Scheduler) survey(now time.Time) {
 				c.surveyed[b.number] = j.start
 			}
 		}
-		c.catalogueBytes, s.surveying, s.nextSurvey = c.catalogue.Bytes(), false, now.Add(max(leastSurveyPause, now.Sub(j.start)/2))
+		c.catalogueBytes, c.nextSurvey, s.surveying = c.catalogue.Bytes(), now.Add(surveyPause*now.Sub(j.start)), false
 	}
 }
 
@@ -237,7 +246,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 		longest = standingRefresh
 	}
 	reported := v.reports != nil && v.regular()
-	due := afford && reported && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
+	due := afford && reported && (v.guess != nil && v.guess.Renamed || now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest)))
 	catchUp := afford && reported && rank < catchUpViews && now.Sub(v.caughtUp) > catchUpEvery
 	if !anew && !due && !catchUp && !(v.guess.Unsettled && v.reports != nil) {
 		return false
