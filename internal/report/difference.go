@@ -21,7 +21,8 @@ const exactLevels = 8
 var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten(proof.NoNames, 1)}
 
 // carry returns the base's values for the new names, and its ceilings for all
-// other items. The caller may change the values, but not the ceilings.
+// other items. Both ends must get the same, so it compares names as a branch has
+// them. The caller may change the values, but not the ceilings.
 func carry(base *Report, names *ShortNames) (values []uint64, ceilings []proof.Ceiling) {
 	if base.names.digest == names.digest {
 		return slices.Clone(base.Values), base.Ceilings
@@ -29,14 +30,16 @@ func carry(base *Report, names *ShortNames) (values []uint64, ceilings []proof.C
 	values, shared := make([]uint64, names.Len()), proof.NoNames
 	// Names of different widths cannot be compared at a branch.
 	if base.names.width == names.width {
-		shared = names.Names
+		shared = names.short
 	}
-	proof.Join(base.Names, shared, func(i, j int) {
+	old := base.Bounds
+	old.Names = base.names.short
+	proof.Join(old.Names, shared, func(i, j int) {
 		if i >= 0 && j >= 0 {
 			values[j] = base.Values[i]
 		}
 	})
-	return values, base.Beyond(shared).Ceilings
+	return values, old.Beyond(shared).Ceilings
 }
 
 // shifted returns a carried ceiling's level.

@@ -16,6 +16,8 @@ import (
 type ShortNames struct {
 	// Names has whole ids at a coordinator. At a branch the bytes beyond width are 0.
 	*proof.Names
+	// short is the names as a branch has them.
+	short  *proof.Names
 	width  int
 	packed []byte
 	digest uint64
@@ -33,7 +35,15 @@ func Shorten(names *proof.Names, width int) *ShortNames {
 	for i, id := range ids {
 		packed = id.Append(packed)[:(i+1)*width]
 	}
-	return &ShortNames{names, width, packed, xxh3.HashSeed(packed, uint64(width))}
+	short := names
+	if slices.ContainsFunc(ids, func(id item.ID) bool { return cut(id, width) != id }) {
+		cuts := make([]item.ID, len(ids))
+		for i, id := range ids {
+			cuts[i] = cut(id, width)
+		}
+		short = proof.NewNames(cuts)
+	}
+	return &ShortNames{names, short, width, packed, xxh3.HashSeed(packed, uint64(width))}
 }
 
 // Bytes is the length of all the names on the wire.
