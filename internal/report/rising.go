@@ -48,7 +48,8 @@ func (w *watches) swap(now *watch) (before *watch) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if i := slices.IndexFunc(w.list, func(old *watch) bool { return old.tag == now.tag }); i >= 0 {
-		before, w.list = w.list[i], slices.Delete(w.list, i, i+1)
+		before = w.list[i]
+		w.list = slices.Delete(w.list, i, i+1)
 	}
 	w.list = append(slices.Delete(w.list, 0, max(0, len(w.list)+1-mostWatches)), now)
 	return before
