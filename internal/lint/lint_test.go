@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/fleet", "internal/schedule"},
-	{"internal/plan"},
+	{"internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store", "internal/window"},
 	{"client", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/item", "internal/peeraddr", "internal/uptime"},

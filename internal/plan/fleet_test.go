@@ -1,0 +1,291 @@
+package plan
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"pgregory.net/rapid"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof/prooftest"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+var plainFleet = Fleet{Secret: reporttest.Secret}
+
+type failer interface {
+	Helper()
+	Fatalf(string, ...any)
+}
+
+// A site is a simulated branch. It keeps every state that it has had, by seq.
+type site struct {
+	name     string
+	history  []map[string]uint64
+	tables   map[selection]reporttest.Table
+	epoch    uint64
+	reporter *report.Reporter
+}
+
+type selection struct {
+	seq    int
+	prefix string
+}
+
+func newSite(name string, counts map[string]uint64) *site {
+	s := &site{name: name, history: []map[string]uint64{counts}, tables: map[selection]reporttest.Table{}, epoch: 1}
+	s.forget()
+	return s
+}
+
+// forget loses the site's bases, and makes its pages tiny.
+func (s *site) forget() { s.reporter = report.NewReporter(reporttest.Secret, 64) }
+
+func (s *site) seq() int { return len(s.history) - 1 }
+
+func (s *site) add(increments map[string]uint64) {
+	counts := maps.Clone(s.history[s.seq()])
+	for key, n := range increments {
+		counts[key] = min(counts[key]+n, item.MaxValue)
+	}
+	s.history = append(s.history, counts)
+}
+
+// fall takes some share off every count, as a window does when it moves on.
+func (s *site) fall(r *rand.Rand) {
+	counts := map[string]uint64{}
+	for _, e := range s.table(s.seq(), "") {
+		counts[e.Key] = e.Value - r.Uint64N(e.Value+1)
+	}
+	s.history = append(s.history, counts)
+}
+
+func (s *site) table(seq int, prefix string) reporttest.Table {
+	at := selection{seq, prefix}
+	if s.tables[at] == nil {
+		counts := maps.Clone(s.history[seq])
+		maps.DeleteFunc(counts, func(key string, _ uint64) bool { return !strings.HasPrefix(key, prefix) })
+		s.tables[at] = reporttest.NewTable(counts)
+	}
+	return s.tables[at]
+}
+
+// answer returns the pages of the reply to ask.
+func (s *site) answer(seq int, prefix string, ask *wire.Ask) (pages []*wire.Tell, err error) {
+	err = s.reporter.Answer(s.table(seq, prefix), reporttest.Recode(ask), func(tell *wire.Tell) error {
+		pages = append(pages, reporttest.Recode(tell))
+		return nil
+	})
+	return pages, err
+}
+
+// A run drives one job over simulated sites, a round at a time.
+type run struct {
+	job    Job
+	sites  []*site
+	prefix string
+	rand   *rand.Rand
+	// lossRate is the chance that a branch is lost before any one page.
+	lossRate float64
+	// rogue, if set, may change the pages of branch 0, whose faults then go to refused instead of failing the test.
+	rogue   func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell
+	refused error
+
+	pins   map[int]int
+	lost   map[int]bool
+	rounds []*Round
+	done   bool
+}
+
+func newRun(job Job, sites []*site, branches []Branch, seed uint64) *run {
+	r := &run{job: job, sites: sites, rand: rand.New(rand.NewPCG(seed, 0)), pins: map[int]int{}, lost: map[int]bool{}}
+	for b, branch := range branches {
+		if branch.Absent {
+			r.lost[b] = true
+		}
+	}
+	return r
+}
+
+// step runs one round, delivering pages in any order that the job allows.
+// It returns false when there was none left.
+func (r *run) step(t failer) bool {
+	if r.done {
+		return false
+	}
+	round := r.job.Next()
+	if r.done = round == nil; r.done {
+		return false
+	}
+	if r.rounds = append(r.rounds, round); len(r.rounds) > 3 {
+		t.Fatalf("a fourth round: %s", r.story())
+	}
+	var waiting []int
+	pages := map[int][]*wire.Tell{}
+	for b, read := range round.Reads {
+		if read == nil {
+			continue
+		}
+		_, pinned := r.pins[b]
+		// Only a Refresh may leave a branch out of its first round and still ask it later.
+		if _, refresh := r.job.(keeper); r.lost[b] || !pinned && len(r.rounds) > 1 && !refresh {
+			t.Fatalf("%s asks branch %d, which is lost or was never pinned", r.story(), b)
+		} else if !pinned {
+			r.pins[b] = r.sites[b].seq()
+		}
+		told, err := r.sites[b].answer(r.pins[b], r.prefix, read.Ask)
+		if err != nil || len(told) > 1 && !round.Paged {
+			t.Fatalf("%s: branch %d answers with %d pages: %v", r.story(), b, len(told), err)
+		}
+		if b == 0 && r.rogue != nil {
+			told = r.rogue(read.Ask, told)
+		}
+		waiting, pages[b] = append(waiting, b), told
+	}
+	for len(waiting) > 0 {
+		ready := slices.DeleteFunc(slices.Clone(waiting), r.job.Paused)
+		if len(ready) == 0 {
+			t.Fatalf("%s: every branch is paused", r.story())
+		}
+		b := ready[r.rand.IntN(len(ready))]
+		if len(pages[b]) == 0 || r.rand.Float64() < r.lossRate || !r.deliver(t, b, round.Reads[b], pages[b][0]) {
+			r.job.Lose(b)
+			r.lost[b] = true
+		} else if pages[b][0].More {
+			pages[b] = pages[b][1:]
+			continue
+		}
+		waiting = slices.DeleteFunc(waiting, func(other int) bool { return other == b })
+	}
+	return true
+}
+
+func (r *run) deliver(t failer, b int, read *Read, page *wire.Tell) bool {
+	reply, err := read.Read(reporttest.Secret, report.Snapshot{Epoch: r.sites[b].epoch, Seq: uint64(r.pins[b])}, page)
+	if err == nil {
+		err = r.job.Accept(b, reply)
+	}
+	if err != nil && (b > 0 || r.rogue == nil) {
+		t.Fatalf("%s: honest branch %d is refused: %v", r.story(), b, err)
+	} else if err != nil {
+		r.refused = err
+	}
+	return err == nil
+}
+
+func (r *run) story() string {
+	var purposes []string
+	for _, round := range r.rounds {
+		purposes = append(purposes, round.Purpose)
+	}
+	return fmt.Sprintf("%T %q", r.job, purposes)
+}
+
+func (r *run) toEnd(t failer) *run {
+	for r.step(t) {
+	}
+	return r
+}
+
+// finish runs the remaining rounds of a job for the top k, and holds its result against a brute-force sum.
+func (r *run) finish(t failer, k int) Result {
+	t.Helper()
+	result := r.toEnd(t).job.(interface{ Result() Result }).Result()
+	if want := len(r.lost) == 0 && len(result.OverBudget) == 0; result.Exact() != want {
+		t.Fatalf("%s: exact is %v with branches %v lost and %v over budget", r.story(), result.Exact(), r.lost, result.OverBudget)
+	}
+	totals := map[string]uint64{}
+	for b, behind := range result.Reports {
+		if !r.lost[b] && (behind == nil || int(behind.Snapshot.Seq) != r.pins[b]) {
+			t.Fatalf("%s: branch %d was pinned at %d, but is named by %v", r.story(), b, r.pins[b], behind)
+		}
+		if behind != nil {
+			for _, e := range r.sites[b].table(int(behind.Snapshot.Seq), r.prefix) {
+				totals[e.Key] += e.Value
+			}
+		}
+	}
+	if _, bounded := result.Rest(); bounded == slices.Contains(result.Reports, nil) {
+		t.Fatalf("%s: bounded is %v with the reports %v", r.story(), bounded, result.Reports)
+	}
+	for _, k := range []int{k, 1 + r.rand.IntN(k)} {
+		top := result.Top(k)
+		if err := prooftest.Check(top, k, totals); err != nil || result.Exact() && !top.Exact() {
+			t.Fatalf("%s, top %d: %v", r.story(), k, err)
+		}
+	}
+	return result
+}
+
+// A world draws counts that are rich in ties, zeros, empty branches and huge totals.
+type world struct {
+	rand          *rand.Rand
+	keys, private int
+	value         func(r *rand.Rand, rank int) uint64
+}
+
+func zipf(r *rand.Rand, rank int) uint64 { return r.Uint64N(2 + 100_000/uint64(rank+1)) }
+
+var valueLaws = []func(r *rand.Rand, rank int) uint64{
+	func(r *rand.Rand, _ int) uint64 { return r.Uint64N(3) },
+	func(*rand.Rand, int) uint64 { return 7 },
+	func(r *rand.Rand, _ int) uint64 { return 1000 + r.Uint64N(100) },
+	zipf,
+	func(r *rand.Rand, _ int) uint64 { return r.Uint64N(1 << r.IntN(50)) },
+	func(r *rand.Rand, _ int) uint64 { return item.MaxValue - r.Uint64N(3) },
+	// A few leaders over a plateau, and winners that lead nowhere.
+	func(r *rand.Rand, rank int) uint64 { return 50 + r.Uint64N(2)*1000/uint64(1+rank*rank) },
+	func(r *rand.Rand, _ int) uint64 { return 100 + r.Uint64N(200)/199*1000 },
+}
+
+// prefixes each narrow the one before.
+var prefixes = []string{"", "/0/", "/0/1/", "/0/1/none"}
+
+func drawWorld(t *rapid.T) *world {
+	return &world{
+		rand:    rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 1)),
+		keys:    rapid.SampledFrom([]int{0, 1, 3, 10, 40, 300, 1500}).Draw(t, "shared keys"),
+		private: rapid.SampledFrom([]int{0, 2, 60, 700}).Draw(t, "private keys"),
+		value:   valueLaws[rapid.IntRange(0, len(valueLaws)-1).Draw(t, "law")],
+	}
+}
+
+func (w *world) counts(name string) map[string]uint64 {
+	counts, held := map[string]uint64{}, []float64{0, .1, .7, 1, 1}[w.rand.IntN(5)]
+	for i := range w.keys + w.private {
+		owner, rank := "k", i
+		if i >= w.keys {
+			owner, rank = name, i-w.keys
+		}
+		if w.rand.Float64() < held {
+			counts[fmt.Sprintf("/%d/%d/%s/%d", i%3, i%2, owner, i)] = w.value(w.rand, rank)
+		}
+	}
+	return counts
+}
+
+func (w *world) sites(n int) (sites []*site) {
+	for i := range n {
+		name := fmt.Sprint("b", i)
+		sites = append(sites, newSite(name, w.counts(name)))
+	}
+	return sites
+}
+
+// tabulate returns n sites with the same keys, and value(i, b) for the i-th key at site b.
+func tabulate(n, keys int, format string, value func(i, b int) uint64) (sites []*site) {
+	for b := range n {
+		counts := map[string]uint64{}
+		for i := range keys {
+			counts[fmt.Sprintf(format, i)] = value(i, b)
+		}
+		sites = append(sites, newSite(fmt.Sprint("b", b), counts))
+		sites[b].reporter = report.NewReporter(reporttest.Secret, 4096)
+	}
+	return sites
+}
