@@ -48,6 +48,8 @@ type branch struct {
 	*Branch
 	number, place int
 
+	// process is the last epoch that was seen.
+	process uint64
 	// abandoned has the calls that a question has stopped waiting for, and that are still open.
 	abandoned []*Call
 	// late means that the last such call took longer than any question would have waited.
@@ -98,6 +100,10 @@ func (s *Scheduler) Observe(f Fleet) {
 	rtts := make([]float64, 0, len(s.roster))
 	for place, b := range s.roster {
 		b.Branch, b.place = &f.Branches[place], place
+		// A new process is not to blame for the calls that the last one left open.
+		if b.Epoch != 0 && b.Epoch != b.process {
+			b.process, b.abandoned, b.late = b.Epoch, nil, false
+		}
 		if s.slowness += b.weight(); b.Absence == nil {
 			rtts = append(rtts, b.Link.RTT)
 		}
