@@ -41,29 +41,41 @@ A phase is its kind and then any settings, with commas between. The default is: 
   # Time windows.
   treetop lab bench --hour 1m --today 9h first,window=today load,window=today,speed=10 hour`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 0 {
-				args = []string{"load"}
+			if err := readPhases(cmd, args, &config); err != nil {
+				return err
 			}
-			for _, arg := range args {
-				phase, err := bench.ParsePhase(arg)
-				if err != nil {
-					return usageError{err}
-				}
-				if len(config.Slices) > 0 && phase.Conditions != (bench.Conditions{}) {
-					return usagef("phase %s: a fleet on many hosts takes its faults from each slice's --conditions", arg)
-				}
-				config.Phases = append(config.Phases, phase)
-			}
-			if err := config.Validate(); err != nil {
-				return usageError{err}
-			}
-			config.Out = cmd.OutOrStdout()
 			_, err := bench.Run(cmd.Context(), config)
 			return err
 		},
 	}
-	config.RegisterFlags(cmd.Flags())
-	cmd.Flags().StringVar(&config.JSON, "json", "", "also write the results, with every question's wait and rounds, to this `FILE`")
+	registerBenchFlags(cmd, &config)
 	cmd.Flags().StringSliceVar(&config.Slices, "slices", nil, "measure a fleet on many hosts: the `HOST:PORT` of every 'treetop lab slice'")
 	return cmd
+}
+
+func registerBenchFlags(cmd *cobra.Command, config *bench.Config) {
+	config.RegisterFlags(cmd.Flags())
+	cmd.Flags().StringVar(&config.JSON, "json", "", "also write the results, with every question's wait and rounds, to this `FILE`")
+}
+
+// readPhases completes a benchmark's config from the command's arguments, and checks it.
+func readPhases(cmd *cobra.Command, args []string, config *bench.Config) error {
+	if len(args) == 0 {
+		args = []string{"load"}
+	}
+	for _, arg := range args {
+		phase, err := bench.ParsePhase(arg)
+		if err != nil {
+			return usageError{err}
+		}
+		if len(config.Slices) > 0 && phase.Conditions != (bench.Conditions{}) {
+			return usagef("phase %s: a fleet on many hosts takes its faults from each slice's --conditions", arg)
+		}
+		config.Phases = append(config.Phases, phase)
+	}
+	if err := config.Validate(); err != nil {
+		return usageError{err}
+	}
+	config.Out = cmd.OutOrStdout()
+	return nil
 }

@@ -21,6 +21,7 @@ const module = "github.com/fernway/treetop/"
 var layers = [][]string{
 	{"cmd/treetop", "cmd/treetop-plot"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
+	{"internal/lab/sim"},
 	{"internal/lab/launch", "internal/lab/oracle"},
 	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
 	{"internal/lab/fault"},

@@ -28,6 +28,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
+	"github.com/fernway/treetop/internal/lab/workload"
 )
 
 // The reference fleet.
@@ -59,16 +60,30 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 type bench struct {
 	Config
-	host   *Host
+	testbed
+	sites  []launch.Site
 	gauges []gauge
 	oracle oracle.Oracle
-	// clients[i] tries coordinator i first.
-	clients []*client.Client
-	team    *operators.Team
+	team   *operators.Team
 	// history spans the phases: the coordinators are cold only at the start of the first.
 	history  operators.History
 	midnight time.Time
 	report   Report
+}
+
+// A testbed is the fleet that a benchmark asks, with its clock: real or simulated.
+type testbed interface {
+	now() time.Time
+	// sleepUntil reports whether ctx is still alive.
+	sleepUntil(ctx context.Context, t time.Time) bool
+	// send asks for an operator and does not wait. It has done called once, perhaps on another goroutine.
+	send(ctx context.Context, operator int, q client.Question, limit time.Duration, done func(*client.Answer, error))
+	// awaitReplies returns when every such call has been made.
+	awaitReplies()
+	// mend ends the present faults, unless they are those of next, and waits for the fleet to be whole.
+	mend(ctx context.Context, next Conditions) error
+	// inflict starts the faults of c, unless they are the present ones.
+	inflict(c Conditions)
 }
 
 // Run starts this host's part of the fleet and runs the phases. It fails if an
@@ -82,7 +97,8 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	defer host.Stop()
-	b := &bench{Config: config, host: host}
+	live := &liveFleet{host: host}
+	b := &bench{Config: config, testbed: live, sites: host.fleet.Sites}
 	transport := newTransport(host.fleet.Access.RootCAs)
 	defer transport.CloseIdleConnections()
 	urls := host.fleet.CoordinatorURLs
@@ -91,22 +107,22 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		if err != nil {
 			return Report{}, err
 		}
-		b.clients = append(b.clients, c)
+		live.clients = append(live.clients, c)
 	}
-	if err := b.meetHosts(ctx); err != nil {
+	if err := b.meetHosts(ctx, host); err != nil {
 		return Report{}, err
 	}
+	return b.runPhases(ctx)
+}
+
+func (b *bench) runPhases(ctx context.Context) (Report, error) {
 	b.report.Fleet.print(b.Out)
-	seed := config.Fleet.Seed
+	seed := b.Fleet.Seed
 	if b.report.Fleet.Warm {
 		// The same seed would pass off an earlier run's questions as first-time.
 		seed = uint64(time.Now().UnixNano())
 	}
-	var regions []string
-	for _, site := range host.fleet.Sites {
-		regions = append(regions, site.Region)
-	}
-	b.team = operators.NewTeam(seed, host.workload.Prefixes(), regions)
+	b.team = operators.NewTeam(seed, b.oracle.Workload.Prefixes(), regionsOf(b.sites))
 
 	var problems []error
 	for _, p := range b.Phases {
@@ -127,10 +143,10 @@ func Run(ctx context.Context, config Config) (Report, error) {
 }
 
 // meetHosts waits for the other hosts, and checks that together they are the fleet.
-func (b *bench) meetHosts(ctx context.Context) error {
-	w := b.host.workload
-	infos := []Info{b.host.info}
-	b.gauges, b.oracle = []gauge{b.host}, oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{b.host.ledger}}
+func (b *bench) meetHosts(ctx context.Context, host *Host) error {
+	w := host.workload
+	infos := []Info{host.info}
+	b.gauges, b.oracle = []gauge{host}, oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{host.ledger}}
 	for _, addr := range b.Slices {
 		s := slice("http://" + addr)
 		info, err := s.info(ctx)
@@ -145,12 +161,8 @@ func (b *bench) meetHosts(ctx context.Context) error {
 			b.oracle.Ledgers = append(b.oracle.Ledgers, oracle.NewRemote(string(s), info.Branches))
 		}
 	}
-	spec := b.Fleet
-	fleet := FleetReport{
-		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, Unshaped: spec.Unshaped,
-		Uplink: spec.Uplink, CrossTraffic: spec.CrossTraffic, Port: spec.Port,
-		Coordinators: len(b.clients), Hosts: len(infos), Cores: runtime.NumCPU(),
-	}
+	fleet := b.describe(w)
+	fleet.Coordinators, fleet.Hosts = len(host.fleet.CoordinatorURLs), len(infos)
 	var all []int
 	var loaded, loaders int64
 	for _, info := range infos {
@@ -165,7 +177,7 @@ func (b *bench) meetHosts(ctx context.Context) error {
 			}
 		}
 	}
-	if slices.Sort(all); !slices.Equal(all, selected(b.host.fleet.Sites, client.Question{})) {
+	if slices.Sort(all); !slices.Equal(all, selected(b.sites, client.Question{})) {
 		return fmt.Errorf("the hosts run %d branches: they must run each of the fleet's %d once", len(all), len(w.Branches))
 	}
 	fleet.MeanCounters = loaded / max(1, loaders)
@@ -173,36 +185,43 @@ func (b *bench) meetHosts(ctx context.Context) error {
 	return nil
 }
 
+// describe returns what the setup says of the fleet.
+func (b *bench) describe(w *workload.Workload) FleetReport {
+	spec := b.Fleet
+	return FleetReport{
+		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, Unshaped: spec.Unshaped,
+		Uplink: spec.Uplink, CrossTraffic: spec.CrossTraffic, Port: spec.Port, Coordinators: spec.Coordinators, Cores: runtime.NumCPU(),
+	}
+}
+
 func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
 	fmt.Fprintf(b.Out, "\n== %s\n", p.text)
 	s := &session{Phase: p, ctx: ctx, bench: b}
-	if before, _ := b.host.weather.report(); before != p.Conditions && b.host.weather.set(Conditions{}) {
-		// The last phase's faults must not be charged to this one.
-		if err := b.host.fleet.WaitConnected(ctx); err != nil {
-			return Result{}, err
-		}
+	// The last phase's faults must not be charged to this one.
+	if err := b.mend(ctx, p.Conditions); err != nil {
+		return Result{}, err
 	}
 	if p.window == "today" {
 		if b.midnight.IsZero() {
 			return Result{}, errors.New("no host knows when today began: load the fleet afresh")
 		}
-		sleepUntil(ctx, b.midnight.Add(2*time.Second))
+		b.sleepUntil(ctx, b.midnight.Add(2*time.Second))
 	}
-	began := time.Now()
-	sleepUntil(ctx, began.Add(b.Settle))
+	began := b.now()
+	b.sleepUntil(ctx, began.Add(b.Settle))
 
-	first, err := each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) { return g.read(ctx, time.Since(began)) })
+	first, err := each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) { return g.read(ctx, b.now().Sub(began)) })
 	if err != nil {
 		return Result{}, err
 	}
-	b.host.weather.set(p.Conditions)
-	m := measurement{sites: b.host.fleet.Sites, start: time.Now(), first: first}
+	b.inflict(p.Conditions)
+	m := measurement{sites: b.sites, start: b.now(), first: first}
 	s.start = m.start
 	p.kind.ask(s)
-	m.end, m.exchanges = time.Now(), s.exchanges
+	m.end, m.exchanges = b.now(), s.exchanges
 	m.last, err = each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) {
-		r, err := g.read(ctx, time.Since(m.start))
-		r.moveOutages(time.Since(r.Now))
+		r, err := g.read(ctx, b.now().Sub(m.start))
+		r.moveOutages(b.now().Sub(r.Now))
 		return r, err
 	})
 	if err = errors.Join(err, s.err, ctx.Err()); err != nil {
@@ -233,7 +252,7 @@ func (b *bench) check(ctx context.Context, exchanges []*exchange) (map[*exchange
 	for _, e := range answered {
 		q := e.question
 		cases = append(cases, oracle.Case{
-			By: q.By, K: q.K, Prefix: q.Prefix, Branches: selected(b.host.fleet.Sites, q),
+			By: q.By, K: q.K, Prefix: q.Prefix, Branches: selected(b.sites, q),
 			Since: q.Since, Until: q.Until, Fresh: e.sent.Add(-q.MaxAge), Answer: e.answer,
 		})
 	}

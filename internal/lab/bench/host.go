@@ -110,12 +110,16 @@ func StartHost(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{setup: setup, workload: w, fleet: fleet, meter: newMeter(fleet), weather: newWeather(fleet, spec.Seed), info: Info{Traffic: w.Spec}}
+	h := &Host{setup: setup, workload: w, fleet: fleet, weather: newWeather(fleet, spec.Seed), info: Info{Traffic: w.Spec}}
 	var targets []workload.Target
 	for _, b := range fleet.Branches {
 		targets = append(targets, workload.Target{Branch: b.Index, URL: b.URL})
 		h.info.Branches = append(h.info.Branches, b.Index)
 	}
+	h.meter = newMeter(fleet.Sites, h.info.Branches, func(branch int) Bytes {
+		counts := h.weather.here[branch].Link.Counts()
+		return Bytes{counts.Up.Bytes, counts.Down.Bytes}
+	})
 	h.feed = workload.NewFeed(w, targets)
 	h.ledger = oracle.NewReplayer(w, h.info.Branches, h.feed.Acknowledged)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -212,6 +216,8 @@ type Reading struct {
 
 	Conditions Conditions `json:"conditions"`
 	Outages    []Outage   `json:"outages"`
+	// Simulated is set by a simulated fleet, which has no processes to measure.
+	Simulated *Simulated `json:"simulated,omitempty"`
 	// Trouble tells of a node that died unbidden, or of traffic that was refused or lost.
 	Trouble string `json:"trouble,omitempty"`
 }
@@ -226,7 +232,7 @@ func (h *Host) wire(context.Context) (Wire, error) { return h.meter.wire(), nil 
 
 func (h *Host) read(_ context.Context, period time.Duration) (Reading, error) {
 	r := Reading{
-		Ready: h.info.Ready, Wire: h.meter.wire(), Peak: h.meter.peak(period), Lateness: h.fleet.Emulator.Lateness(),
+		Ready: h.info.Ready, Wire: h.meter.wire(), Peak: h.meter.peak(time.Now().Add(-period)), Lateness: h.fleet.Emulator.Lateness(),
 		Ports: h.fleet.Emulator.PortCounts(), Feed: h.feed.Counts(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
 	}
 	for _, c := range h.fleet.Coordinators {

@@ -266,6 +266,7 @@ func (m *measurement) readMeters(r *Result) {
 		if last.Conditions != (Conditions{}) && !slices.Contains(r.Conditions, last.Conditions) {
 			r.Conditions = append(r.Conditions, last.Conditions)
 		}
+		r.Simulated = last.Simulated
 		if last.Trouble != "" {
 			r.Problems = append(r.Problems, last.Trouble)
 		}

@@ -153,7 +153,7 @@ func TestPeakIsOverTwentySeconds(t *testing.T) {
 		}
 		m.samples = append(m.samples, sample{now.Add(time.Duration(second-100) * time.Second), []Bytes{{}, sum}})
 	}
-	if all, late := m.peak(time.Hour), m.peak(50*time.Second); all != (Bytes{5000, 200}) || late != (Bytes{0, 200}) {
+	if all, late := m.peak(time.Now().Add(-time.Hour)), m.peak(time.Now().Add(-50*time.Second)); all != (Bytes{5000, 200}) || late != (Bytes{0, 200}) {
 		t.Errorf("the peaks are %v, and %v in the second half", all, late)
 	}
 }

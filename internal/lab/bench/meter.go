@@ -62,7 +62,9 @@ func slowestKbps(sites []launch.Site) int {
 
 // A meter reads a host's slowest links every second.
 type meter struct {
-	all, slowest []*launch.Branch
+	// all and slowest are places in the fleet, and carried tells what the link at one has carried.
+	all, slowest []int
+	carried      func(branch int) Bytes
 
 	mu      sync.Mutex
 	samples []sample
@@ -73,53 +75,52 @@ type sample struct {
 	links []Bytes
 }
 
-func newMeter(fleet *launch.Fleet) *meter {
-	m, kbps := &meter{all: fleet.Branches}, slowestKbps(fleet.Sites)
-	for _, b := range fleet.Branches {
-		if b.Shape.Kbps == kbps {
+func newMeter(sites []launch.Site, here []int, carried func(branch int) Bytes) *meter {
+	m, kbps := &meter{all: here, carried: carried}, slowestKbps(sites)
+	for _, b := range here {
+		if sites[b].Shape.Kbps == kbps {
 			m.slowest = append(m.slowest, b)
 		}
 	}
 	return m
 }
 
-func carried(b *launch.Branch) Bytes {
-	counts := b.Link.Counts()
-	return Bytes{counts.Up.Bytes, counts.Down.Bytes}
-}
-
 func (m *meter) wire() Wire {
 	w := Wire{Slowest: map[int]Bytes{}}
 	for _, b := range m.all {
-		w.All = w.All.plus(carried(b))
+		w.All = w.All.plus(m.carried(b))
 	}
 	for _, b := range m.slowest {
-		w.Slowest[b.Index] = carried(b)
+		w.Slowest[b] = m.carried(b)
 	}
 	return w
 }
 
 func (m *meter) run(ctx context.Context) {
 	for sleepUntil(ctx, time.Now().Add(time.Second)) {
-		s := sample{at: time.Now()}
-		for _, b := range m.slowest {
-			s.links = append(s.links, carried(b))
-		}
-		m.mu.Lock()
-		if m.samples = append(m.samples, s); s.at.Sub(m.samples[0].at) > longestPeriod {
-			m.samples = m.samples[1:]
-		}
-		m.mu.Unlock()
+		m.sample(time.Now())
 	}
 }
 
-// peak returns the most that any link carried, each way, in peakWindow within the last period.
-func (m *meter) peak(period time.Duration) (peak Bytes) {
+func (m *meter) sample(now time.Time) {
+	s := sample{at: now}
+	for _, b := range m.slowest {
+		s.links = append(s.links, m.carried(b))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.samples = append(m.samples, s); s.at.Sub(m.samples[0].at) > longestPeriod {
+		m.samples = m.samples[1:]
+	}
+}
+
+// peak returns the most that any link carried, each way, in peakWindow since a time.
+func (m *meter) peak(since time.Time) (peak Bytes) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	from := 0
 	for _, s := range m.samples {
-		if time.Since(s.at) > period {
+		if s.at.Before(since) {
 			from++
 			continue
 		}

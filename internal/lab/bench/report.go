@@ -65,6 +65,9 @@ type Result struct {
 	Emulator   string  `json:"emulator"`
 	KeptTime   bool    `json:"emulator_kept_time"`
 
+	// Simulated is set for a simulated fleet. It has no Consumption and no emulator.
+	Simulated *Simulated `json:"simulated,omitempty"`
+
 	Checked      int     `json:"checked"`
 	ListedOnly   int     `json:"checked_listed_only"`
 	Wrong        int     `json:"wrong"`

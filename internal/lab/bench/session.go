@@ -44,6 +44,37 @@ func (t noRetry) RoundTrip(request *http.Request) (*http.Response, error) {
 	return nil, errRefused
 }
 
+// A liveFleet is the testbed of real processes.
+type liveFleet struct {
+	host *Host
+	// clients[i] tries coordinator i first.
+	clients  []*client.Client
+	underway sync.WaitGroup
+}
+
+func (*liveFleet) now() time.Time { return time.Now() }
+
+func (*liveFleet) sleepUntil(ctx context.Context, t time.Time) bool { return sleepUntil(ctx, t) }
+
+func (f *liveFleet) send(ctx context.Context, operator int, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
+	f.underway.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		done(f.clients[operator%len(f.clients)].Top(ctx, q))
+	})
+}
+
+func (f *liveFleet) awaitReplies() { f.underway.Wait() }
+
+func (f *liveFleet) mend(ctx context.Context, next Conditions) error {
+	if before, _ := f.host.weather.report(); before != next && f.host.weather.set(Conditions{}) {
+		return f.host.fleet.WaitConnected(ctx)
+	}
+	return nil
+}
+
+func (f *liveFleet) inflict(c Conditions) { f.host.weather.set(c) }
+
 // An exchange is one question and what came of it.
 type exchange struct {
 	class    string
@@ -77,10 +108,18 @@ func (s *session) inWindow(q client.Question) client.Question {
 	return q
 }
 
-func (s *session) ask(operator int, class string, q client.Question, due time.Time) *exchange {
+// ask returns when the question has its reply.
+func (s *session) ask(class string, q client.Question) *exchange {
+	e := s.send(0, class, q, s.bench.now())
+	s.bench.awaitReplies()
+	return e
+}
+
+// send does not wait. The exchange is complete once the bench has awaited its replies.
+func (s *session) send(operator int, class string, q client.Question, due time.Time) *exchange {
 	history := &s.bench.history
 	s.mu.Lock()
-	sent := time.Now()
+	sent := s.bench.now()
 	if class == byHistory {
 		class = history.Class(q, sent)
 	}
@@ -91,10 +130,15 @@ func (s *session) ask(operator int, class string, q client.Question, due time.Ti
 
 	q.Explain, q.Wait = true, s.wait
 	e := &exchange{class: class, question: q, due: due, sent: sent}
-	ctx, cancel := context.WithTimeout(s.ctx, s.limit)
-	defer cancel()
-	e.answer, e.err = s.bench.clients[operator%len(s.bench.clients)].Top(ctx, q)
-	e.done = time.Now()
+	s.bench.send(s.ctx, operator, q, s.limit, func(answer *client.Answer, err error) {
+		e.answer, e.err, e.done = answer, err, s.bench.now()
+		s.record(e)
+	})
+	return e
+}
+
+func (s *session) record(e *exchange) {
+	q := e.question
 	if e.err == nil && q.MaxAge > 0 && e.answer.AgeSeconds > 0 {
 		e.class = classMaxAge
 	}
@@ -103,34 +147,32 @@ func (s *session) ask(operator int, class string, q client.Question, due time.Ti
 	defer s.mu.Unlock()
 	// A coordinator is told to learn nothing from a cold question or from another plan's.
 	if e.err == nil && !q.Cold && q.Plan == "" {
-		history.Answered(q, e.done)
+		s.bench.history.Answered(q, e.done)
 	}
 	s.exchanges = append(s.exchanges, e)
-	return e
 }
 
 // makeFamiliar asks about a view unless it is familiar. The question counts like any other.
 func (s *session) makeFamiliar(q client.Question) {
-	if !s.bench.history.Familiar(q, time.Now()) {
-		s.ask(0, byHistory, q, time.Now())
+	if !s.bench.history.Familiar(q, s.bench.now()) {
+		s.ask(byHistory, q)
 	}
 }
 
 // askOnSchedule asks each question when it is due, whether or not earlier ones have been answered.
 func (s *session) askOnSchedule() {
-	var underway sync.WaitGroup
 	for _, a := range s.bench.team.Schedule(s.mix) {
-		if due := s.start.Add(a.At); sleepUntil(s.ctx, due) {
-			underway.Go(func() { s.ask(a.Operator, byHistory, s.inWindow(a.Question), due) })
+		if due := s.start.Add(a.At); s.bench.sleepUntil(s.ctx, due) {
+			s.send(a.Operator, byHistory, s.inWindow(a.Question), due)
 		}
 	}
-	underway.Wait()
+	s.bench.awaitReplies()
 	if s.mix.Questions == 0 {
-		sleepUntil(s.ctx, s.start.Add(s.mix.Duration))
+		s.bench.sleepUntil(s.ctx, s.start.Add(s.mix.Duration))
 	}
 }
 
-func (s *session) askNothing() { sleepUntil(s.ctx, time.Now().Add(s.duration)) }
+func (s *session) askNothing() { s.bench.sleepUntil(s.ctx, s.bench.now().Add(s.duration)) }
 
 // askSingly asks each variant of the phase's question in turn, and then all again.
 func (s *session) askSingly() {
@@ -170,7 +212,7 @@ func (s *session) askSingly() {
 		}
 	}
 	for i, v := range variants {
-		if (i > 0 || len(s.exchanges) > 0) && !sleepUntil(s.ctx, time.Now().Add(s.gap)) {
+		if (i > 0 || len(s.exchanges) > 0) && !s.bench.sleepUntil(s.ctx, s.bench.now().Add(s.gap)) {
 			return
 		}
 		s.askAlone(v.class, v.question)
@@ -183,8 +225,8 @@ const lastAcks = 700 * time.Millisecond
 // askAlone also counts the bytes that the links carry meanwhile.
 func (s *session) askAlone(class string, q client.Question) {
 	before, err1 := s.bench.wire(s.ctx)
-	e := s.ask(0, class, q, time.Now())
-	sleepUntil(s.ctx, time.Now().Add(lastAcks))
+	e := s.ask(class, q)
+	s.bench.sleepUntil(s.ctx, s.bench.now().Add(lastAcks))
 	after, err2 := s.bench.wire(s.ctx)
 	if s.err = cmp.Or(s.err, err1, err2); s.err == nil {
 		e.wire = new(after.since(before))
@@ -194,10 +236,10 @@ func (s *session) askAlone(class string, q client.Question) {
 func (s *session) askOnTheHour() {
 	today := s.inWindow(s.bench.team.View("bytes_saved", operators.All))
 	s.makeFamiliar(today)
-	hour := s.bench.host.setup.Hour
+	hour := s.bench.Hour
 	for i := range s.times {
-		struck := nextHour(time.Now(), hour)
-		if !sleepUntil(s.ctx, struck.Add(time.Second/2)) {
+		struck := nextHour(s.bench.now(), hour)
+		if !s.bench.sleepUntil(s.ctx, struck.Add(time.Second/2)) {
 			return
 		}
 		q := today

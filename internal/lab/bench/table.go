@@ -76,11 +76,15 @@ func (r Result) print(w io.Writer) {
 		}
 		fmt.Fprintln(w, ".")
 	}
-	fmt.Fprintf(w, "Coordinator: %v. All branches: %v. The lab: %v.\n", r.Coordinators, r.Branches, r.Lab)
+	if r.Simulated != nil {
+		r.Simulated.print(w, r)
+	} else {
+		fmt.Fprintf(w, "Coordinator: %v. All branches: %v. The lab: %v.\n", r.Coordinators, r.Branches, r.Lab)
+		fmt.Fprintf(w, "Emulator: %s.\n", r.Emulator)
+	}
 	if in, out := r.Ports.Up, r.Ports.Down; out.Packets > 0 {
 		fmt.Fprintf(w, "Coordinators' ports: in, %d packets passed and %d were dropped; out, %d and %d.\n", in.Packets, in.Drops, out.Packets, out.Drops)
 	}
-	fmt.Fprintf(w, "Emulator: %s.\n", r.Emulator)
 	if len(r.Questions) > 0 {
 		fmt.Fprintf(w, "Checked %d answers in %.1f s: %d wrong", r.Checked, r.CheckSeconds, r.Wrong)
 		if r.ListedOnly > 0 {

@@ -45,6 +45,24 @@ func (c Conditions) validate() error {
 	return cmp.Or(c.Scenario.Validate(), netmodel.Shape{Loss: c.Loss, Burst: c.Burst}.Validate())
 }
 
+// schedule draws the faults of a run's nth conditions, from 1.
+func (c Conditions) schedule(seed, n uint64, sites []launch.Site) *fault.Schedule {
+	return c.Schedule(seed+(n-1)<<32, regionsOf(sites))
+}
+
+// stateOf returns the state of a branch under these conditions and some faults, given its link's own shape.
+func (c Conditions) stateOf(shape netmodel.Shape, faults []fault.Kind) fault.State {
+	shape.Loss, shape.Burst = cmp.Or(c.Loss, shape.Loss), cmp.Or(c.Burst, shape.Burst)
+	return fault.StateOf(shape, faults...)
+}
+
+func regionsOf(sites []launch.Site) (regions []string) {
+	for _, site := range sites {
+		regions = append(regions, site.Region)
+	}
+	return regions
+}
+
 // ParseConditions reads settings such as "faults=0.01,cut=r07".
 func ParseConditions(text string) (c Conditions, err error) {
 	flags := newSettings()
@@ -122,11 +140,7 @@ func (w *weather) set(c Conditions) bool {
 // follow starts the first faults of c. It then makes each change as it falls due, and mends all
 // when ctx ends. Every host draws the same schedule, and makes the changes to its own branches.
 func (w *weather) follow(ctx context.Context, c Conditions) {
-	var regions []string
-	for _, site := range w.fleet.Sites {
-		regions = append(regions, site.Region)
-	}
-	start, schedule := time.Now(), c.Schedule(w.seed+(w.changes-1)<<32, regions)
+	start, schedule := time.Now(), c.schedule(w.seed, w.changes, w.fleet.Sites)
 	mendAll := func() {
 		for _, b := range w.here {
 			w.inflict(b, c, nil)
@@ -155,9 +169,6 @@ func (w *weather) follow(ctx context.Context, c Conditions) {
 
 // inflict puts a branch under the given faults and no others, and keeps the record of its outages.
 func (w *weather) inflict(b *launch.Branch, c Conditions, faults []fault.Kind) {
-	shape := w.calm[b.Index]
-	shape.Loss, shape.Burst = cmp.Or(c.Loss, shape.Loss), cmp.Or(c.Burst, shape.Burst)
-
 	w.mu.Lock()
 	entry, failing := w.failing[b.Index]
 	if !failing && len(faults) > 0 {
@@ -170,7 +181,7 @@ func (w *weather) inflict(b *launch.Branch, c Conditions, faults []fault.Kind) {
 	}
 	w.mu.Unlock()
 
-	err := b.SetState(fault.StateOf(shape, faults...))
+	err := b.SetState(c.stateOf(w.calm[b.Index], faults))
 
 	w.mu.Lock()
 	defer w.mu.Unlock()

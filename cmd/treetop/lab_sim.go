@@ -1,0 +1,68 @@
+package main
+
+import (
+	"os"
+	"runtime/debug"
+	"runtime/pprof"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/lab/bench"
+)
+
+// processFlags are the flags of a benchmark that mean nothing without real processes.
+var processFlags = []string{"dir", "binary", "unshaped", "branch-arg", "coordinator-arg", "env", "coordinators-at", "etcd-at", "run", "pki"}
+
+func newLabSimCommand() *cobra.Command {
+	var config bench.Config
+	var settings bench.Simulation
+	var profile string
+	cmd := &cobra.Command{
+		Use:   "sim [PHASE...]",
+		Short: "Run the benchmark on a simulated fleet, many times faster",
+		Long: `Does what 'treetop lab bench' does, with the same flags, phases and results, on a virtual clock. The scheduler,
+the plans and both halves of the protocol are the real ones. Links, stores and processes are models. The same
+seed gives the same run. See 'treetop lab bench --help' for the phases and for how to read the table.
+
+It needs about 60 bytes of memory for each counter of each branch, and what the coordinators need.`,
+		Example: `  # Two minutes to learn the catalogue, and then an hour of the operators' mix.
+  treetop lab sim idle,for=2m load,for=1h
+
+  # A small fleet with 1% of its branches failing.
+  treetop lab sim --branches 160 --json faults.json idle,for=2m load,operators=400,for=12m,faults=0.01`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			for _, name := range processFlags {
+				if cmd.Flags().Changed(name) {
+					return usagef("--%s is for real processes: use 'treetop lab bench'", name)
+				}
+			}
+			if err := readPhases(cmd, args, &config); err != nil {
+				return err
+			}
+			if profile != "" {
+				file, err := os.Create(profile)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				if err := pprof.StartCPUProfile(file); err != nil {
+					return err
+				}
+				defer pprof.StopCPUProfile()
+			}
+			// Most of the heap is the branches' counts, which never become garbage.
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(40)
+			}
+			_, err := bench.Simulate(cmd.Context(), config, settings)
+			return err
+		},
+	}
+	registerBenchFlags(cmd, &config)
+	settings.RegisterFlags(cmd.Flags())
+	cmd.Flags().StringVar(&profile, "cpu-profile", "", "write a profile of the run to this `FILE`, for 'go tool pprof'")
+	for _, name := range processFlags {
+		cmd.Flags().Lookup(name).Hidden = true
+	}
+	return cmd
+}

@@ -1,0 +1,214 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/fault"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/lab/oracle"
+	"github.com/fernway/treetop/internal/lab/sim"
+	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// A Simulation has the settings that only a simulated fleet takes. They are those of sim.Config.
+type Simulation struct {
+	Planning time.Duration
+	MemoryMB int
+	Workers  int
+}
+
+// RegisterFlags lets a command line fill the settings.
+func (s *Simulation) RegisterFlags(flags *pflag.FlagSet) {
+	flags.DurationVar(&s.Planning, "planning", 5*time.Microsecond, "how long planning a round takes, for each branch; 0s charges the time that it really takes, which no seed repeats")
+	flags.IntVar(&s.MemoryMB, "memory-mb", 0, "each coordinator's limit on memory, in MB (default: a coordinator's own)")
+	flags.IntVar(&s.Workers, "workers", runtime.GOMAXPROCS(0), "how many goroutines work out the branches' replies")
+}
+
+// Simulated is what only a simulation measures, over one phase.
+type Simulated struct {
+	// RealSeconds is how long the phase took to simulate.
+	RealSeconds float64 `json:"real_seconds"`
+	// Views and Bytes are the most that a scheduler held, and JobBytes the part of those for questions and upkeep under way.
+	Views    int `json:"views"`
+	Bytes    int `json:"bytes"`
+	JobBytes int `json:"job_bytes"`
+	// PeakIn and PeakOut are the most packets that the ports passed in a second.
+	PeakIn  int64 `json:"peak_packets_in"`
+	PeakOut int64 `json:"peak_packets_out"`
+}
+
+func (s *Simulated) print(w io.Writer, r Result) {
+	fmt.Fprintf(w, "Simulated in %.1f s. The scheduler held at most %d views and %s, %s of it for jobs.\n", s.RealSeconds, s.Views, size(int64(s.Bytes)), size(int64(s.JobBytes)))
+	fmt.Fprintf(w, "Packets a second at the ports: in %.0f, out %.0f; in the busiest second %d and %d.\n",
+		float64(r.Ports.Up.Packets)/r.Seconds, float64(r.Ports.Down.Packets)/r.Seconds, s.PeakIn, s.PeakOut)
+}
+
+// Simulate is Run on a simulated fleet.
+func Simulate(ctx context.Context, config Config, settings Simulation) (Report, error) {
+	w, spec, err := config.resolve()
+	if err != nil {
+		return Report{}, err
+	}
+	sites, badSites := spec.Sites()
+	port, badPort := netmodel.ParsePort(spec.Port)
+	if err := cmp.Or(badSites, badPort); err != nil {
+		return Report{}, err
+	}
+	began := time.Now()
+	fleet, err := sim.New(sim.Config{
+		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed,
+		Memory: settings.MemoryMB << 20, Planning: settings.Planning, Workers: settings.Workers,
+	})
+	if err != nil {
+		return Report{}, err
+	}
+	defer fleet.Close()
+	fmt.Fprintf(config.Out, "Loaded %d counters in %.0f s.\n", fleet.Loaded(), time.Since(began).Seconds())
+
+	all := selected(sites, client.Question{})
+	s := &simulatedFleet{fleet: fleet, traffic: w.Spec, sites: sites, failing: map[int]int{}, lastRead: time.Now()}
+	s.meter = newMeter(sites, all, func(branch int) Bytes {
+		up, down := fleet.Carried(branch)
+		return Bytes{up.Bytes, down.Bytes}
+	})
+	s.sample()
+	b := &bench{
+		Config: config, testbed: s, sites: sites, gauges: []gauge{s}, midnight: sim.Midnight(),
+		oracle: oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{oracle.NewReplayer(w, all, fleet.Acknowledged)}},
+	}
+	b.report.Fleet = b.describe(w)
+	b.report.Fleet.MeanCounters = fleet.Loaded() / int64(len(sites))
+	return b.runPhases(ctx)
+}
+
+// A simulatedFleet is a testbed, and the gauge of its only host.
+type simulatedFleet struct {
+	fleet    *sim.Fleet
+	traffic  workload.Spec
+	sites    []launch.Site
+	meter    *meter
+	underway int
+
+	conditions Conditions
+	changes    uint64
+	outages    []Outage
+	failing    map[int]int // for each failing branch, its entry in outages
+
+	// ports is as of the last sample, and measured since the last reading.
+	ports    emulator.Counts
+	measured Simulated
+	lastRead time.Time
+}
+
+func (s *simulatedFleet) now() time.Time { return s.fleet.Now() }
+
+func (s *simulatedFleet) sleepUntil(ctx context.Context, t time.Time) bool {
+	for ctx.Err() == nil && s.now().Before(t) {
+		s.fleet.RunUntil(s.now().Add(min(time.Second, t.Sub(s.now()))))
+	}
+	return ctx.Err() == nil
+}
+
+// send has all operators share one token, as they do on real processes.
+func (s *simulatedFleet) send(_ context.Context, operator int, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
+	s.underway++
+	s.fleet.Ask(operator, "lab", q, limit, func(answer *client.Answer, err error) {
+		if s.underway--; errors.Is(err, schedule.ErrBusy) {
+			err = errRefused
+		}
+		done(answer, err)
+	})
+}
+
+func (s *simulatedFleet) awaitReplies() { s.fleet.RunWhile(func() bool { return s.underway > 0 }) }
+
+func (s *simulatedFleet) mend(ctx context.Context, next Conditions) error {
+	if s.conditions != next {
+		s.inflict(Conditions{})
+		s.fleet.RunWhile(func() bool { return ctx.Err() == nil && !s.fleet.Connected() })
+	}
+	return ctx.Err()
+}
+
+// inflict draws the faults that weather would.
+func (s *simulatedFleet) inflict(c Conditions) {
+	if c == s.conditions {
+		return
+	}
+	s.conditions, s.changes = c, s.changes+1
+	start, changes := s.now(), s.changes
+	after := func(d time.Duration, run func()) {
+		s.fleet.At(start.Add(d), func() {
+			if s.changes == changes {
+				run()
+			}
+		})
+	}
+	for b := range s.sites {
+		s.setFaults(b, nil)
+	}
+	if s.fleet.Revive(0); c.KillCoordinator > 0 {
+		after(c.KillCoordinator, func() { s.fleet.Kill(0, false) })
+	}
+	faults := c.schedule(s.traffic.Seed, changes, s.sites)
+	var follow func()
+	follow = func() {
+		if change, more := faults.Next(); more {
+			after(change.At, func() {
+				s.setFaults(change.Branch, change.Faults)
+				follow()
+			})
+		}
+	}
+	follow()
+}
+
+func (s *simulatedFleet) setFaults(branch int, faults []fault.Kind) {
+	s.fleet.SetState(branch, s.conditions.stateOf(s.sites[branch].Shape, faults))
+	if entry, failing := s.failing[branch]; !failing && len(faults) > 0 {
+		s.failing[branch], s.outages = len(s.outages), append(s.outages, Outage{Branch: branch, Kind: string(faults[0]), From: s.now()})
+	} else if failing && len(faults) == 0 {
+		s.outages[entry].To = s.now()
+		delete(s.failing, branch)
+	}
+}
+
+// sample reads the meters now, and once a second from now on.
+func (s *simulatedFleet) sample() {
+	s.meter.sample(s.now())
+	in, out := s.fleet.Ports()
+	m := &s.measured
+	m.PeakIn, m.PeakOut = max(m.PeakIn, in.Packets-s.ports.Up.Packets), max(m.PeakOut, out.Packets-s.ports.Down.Packets)
+	s.ports = emulator.Counts{Up: in, Down: out}
+	s.fleet.At(s.now().Add(time.Second), s.sample)
+}
+
+func (s *simulatedFleet) wire(context.Context) (Wire, error) { return s.meter.wire(), nil }
+
+func (s *simulatedFleet) read(_ context.Context, period time.Duration) (Reading, error) {
+	m, usage := s.measured, s.fleet.PeakUsage()
+	m.RealSeconds, m.Views, m.Bytes, m.JobBytes = time.Since(s.lastRead).Seconds(), usage.Views, usage.CacheBytes+usage.JobBytes, usage.JobBytes
+	s.measured, s.lastRead = Simulated{}, time.Now()
+	r := Reading{
+		Now: s.now(), Wire: s.meter.wire(), Peak: s.meter.peak(s.now().Add(-period)), Simulated: &m, Conditions: s.conditions, Outages: slices.Clone(s.outages),
+		Feed: workload.FeedCounts{Live: int64(s.traffic.Rate * float64(len(s.sites)) * s.now().Sub(sim.Midnight()).Seconds())},
+	}
+	r.Ports.Up, r.Ports.Down = s.fleet.Ports()
+	if err := s.fleet.Err(); err != nil {
+		r.Trouble = err.Error()
+	}
+	return r, nil
+}

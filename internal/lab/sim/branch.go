@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lab/fault"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// mostWindows is how many windows a branch keeps counts for, beside those of all time.
+const mostWindows = 3
+
+// A branch is a site: its link, its process and its data.
+type branch struct {
+	launch.Site
+	fleet  *Fleet
+	labels map[string]string
+	state  fault.State
+	link   *netmodel.Link
+	// epoch is new for each process, and so is reporter, which holds the bases.
+	epoch    uint64
+	reporter *report.Reporter
+	// peers has one for each coordinator.
+	peers []*peer
+	// held has the replies that wait for a paused process or a hung disk.
+	held []func()
+
+	// counts belongs to the branch's work in the pool. The first is that of all time.
+	counts []*counts
+}
+
+func (b *branch) start() {
+	b.epoch, b.held = b.fleet.random.Uint64()|1, nil
+	b.forgetBases()
+}
+
+func (b *branch) forgetBases() { b.reporter = report.NewReporter(b.fleet.secret, report.PageBytes) }
+
+func (b *branch) stuck() bool { return b.state.Paused || b.state.DiskHung }
+
+func (b *branch) setState(state fault.State) {
+	was := b.state
+	b.state, b.link.Up.Cut, b.link.Down.Cut = state, state.CutUp, state.CutDown
+	if state.Killed != was.Killed {
+		b.start()
+	}
+	for _, p := range b.peers {
+		p.review()
+	}
+	if !b.stuck() {
+		for _, release := range b.held {
+			release()
+		}
+		b.held = nil
+	}
+}
+
+// seqAt returns how many batches the branch has acknowledged before a time. The
+// branches take turns within the interval. One that was away has caught up by the time that it answers.
+func (b *branch) seqAt(t time.Time) uint64 {
+	w := b.fleet.config.Workload
+	traffic, interval := w.Branches[b.Index], w.Spec.Interval
+	live := t.Sub(origin) - Start - interval*time.Duration(b.Index)/time.Duration(len(w.Branches))
+	switch {
+	case t.Before(origin.Add(-Start)):
+		return 0
+	case t.Before(origin.Add(Start)):
+		return traffic.LoadBatches - traffic.TodayBatches
+	}
+	return traffic.LoadBatches + uint64((max(live, 0)+interval-1)/interval)
+}
+
+// A session is the branch's side of one connection. It belongs to the branch's work in the pool.
+type session struct {
+	branch *branch
+	pins   map[uint64]pin
+}
+
+// A pin is a snapshot, which is kept until its lease expires.
+type pin struct{ takenAt, expires time.Time }
+
+// serve returns the pages of the reply to a request that arrives at the given time, as package branch would send them.
+func (s *session) serve(now time.Time, reporter *report.Reporter, body []byte) (pages [][]byte) {
+	request := &wire.Request{}
+	if err := proto.Unmarshal(body, request); err != nil {
+		s.branch.fleet.failf("a request is malformed: %v", err)
+	}
+	reads, reply := request.GetReads(), &wire.Reply{}
+	send := func() {
+		page, err := proto.Marshal(reply)
+		if err != nil {
+			s.branch.fleet.failf("a reply cannot be encoded: %v", err)
+		}
+		pages, reply = append(pages, page), &wire.Reply{}
+	}
+	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && (!reads.Take || reads.Reads[0].Ask.GetPaged()) {
+		s.branch.fleet.failf("a branch was sent %d reads that it cannot serve together", n)
+	}
+	takenAt, ok := s.acquire(now, reads)
+	if !ok {
+		reply.Refusal = &wire.Refusal{Code: wire.Refusal_PIN_LOST, Detail: "it no longer holds the question's snapshot"}
+		send()
+		return pages
+	}
+	seq := s.branch.seqAt(takenAt)
+	if reply.Snapshot = (&wire.Snapshot{Seq: seq, TakenAtMillis: takenAt.UnixMilli()}); reads.Take {
+		if reply.Standing = (&wire.Standing{}); seq > request.KnownSeq {
+			reply.Standing.Progress = map[string]uint64{workload.Producer: seq}
+		}
+	}
+	for _, read := range reads.Reads {
+		err := s.read(reporter, seq, read, func(part *wire.Part) {
+			if reply.Parts = append(reply.Parts, part); part.Tell.More {
+				send()
+			}
+		})
+		if err != nil {
+			s.branch.fleet.failf("%s refused a read: %v", s.branch.Name, err)
+			reply.Parts = append(reply.Parts, &wire.Part{Refusal: &wire.Refusal{Detail: err.Error()}})
+		}
+	}
+	send()
+	return pages
+}
+
+// acquire returns when the reads' snapshot was pinned, or false if it is gone.
+func (s *session) acquire(now time.Time, reads *wire.Reads) (takenAt time.Time, ok bool) {
+	takenAt, ok = now, true
+	if !reads.Take {
+		p, held := s.pins[reads.Reads[0].Pin]
+		takenAt, ok = p.takenAt, held && now.Before(p.expires)
+	}
+	for _, read := range reads.Reads {
+		if ok {
+			s.pins[read.Pin] = pin{takenAt, now.Add(time.Duration(read.LeaseSeconds) * time.Second)}
+		}
+	}
+	for number, p := range s.pins {
+		if number < reads.OldestPin && !slices.Contains(reads.LingeringPins, number) || now.After(p.expires) {
+			delete(s.pins, number)
+		}
+	}
+	if len(s.pins) > wire.MaxPins {
+		s.branch.fleet.failf("%s is asked to hold %d pins", s.branch.Name, len(s.pins))
+	}
+	return takenAt, ok
+}
+
+// renew starts the leases afresh, as a branch does when it has sent a reply's last page.
+func (s *session) renew(now time.Time, reads *wire.Reads) {
+	for _, read := range reads.Reads {
+		if p, held := s.pins[read.Pin]; held {
+			s.pins[read.Pin] = pin{p.takenAt, now.Add(time.Duration(read.LeaseSeconds) * time.Second)}
+		}
+	}
+}
+
+// read calls send with each page of the reply to one read, of the snapshot that ends at seq.
+func (s *session) read(reporter *report.Reporter, seq uint64, read *wire.Read, send func(*wire.Part)) error {
+	b, selection := s.branch, read.Selection.Item()
+	dir, ok := b.counts[0].numbers[selection.Prefix]
+	if !ok {
+		return fmt.Errorf("the traffic has no directory %q", selection.Prefix)
+	}
+	c := b.countsOf(selection, seq)
+	tell := func(tell *wire.Tell) error {
+		send(&wire.Part{SinceSeq: c.since, Ahead: seq - c.seq, Tell: tell})
+		return nil
+	}
+	if key := read.Ask.GetLookup(); key != nil {
+		values := make([]uint64, counters)
+		for counter := range values {
+			values[counter] = c.table(0, counter).Value(b.fleet.secret.ID(key))
+		}
+		return tell(&wire.Tell{Values: values})
+	}
+	return reporter.Answer(c.table(dir, selection.Counter), read.Ask, tell)
+}
+
+// countsOf returns the counts of a selection's window, in the snapshot that ends at seq.
+func (b *branch) countsOf(selection item.Selection, seq uint64) *counts {
+	if selection.Until != 0 {
+		seq = min(seq, b.seqAt(time.Unix(selection.Until, 0)))
+	}
+	since := min(seq, b.seqAt(time.Unix(selection.Since, 0)))
+	i := slices.IndexFunc(b.counts, func(c *counts) bool { return c.since == since })
+	if i < 0 {
+		b.counts = append(slices.Delete(b.counts, 1, max(1, len(b.counts)+1-mostWindows)), newCounts(b.counts[0].index, since))
+		i = len(b.counts) - 1
+	}
+	b.counts[i].seek(seq)
+	return b.counts[i]
+}

@@ -1,0 +1,318 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// The periods are those of package engine.
+const (
+	observeEvery  = time.Second
+	progressEvery = 50 * time.Millisecond
+	saveEvery     = 250 * time.Millisecond
+	hintsEvery    = 5 * time.Second
+	// advanceEvery is how long events gather before the scheduler is advanced.
+	advanceEvery = 500 * time.Microsecond
+	// nominalRTT stands in for the round trip of a branch that is not connected, in seconds.
+	nominalRTT = 0.6
+)
+
+// ErrDown is the error of a question that no coordinator lived to answer.
+var ErrDown = errors.New("no coordinator is running")
+
+// A coordinator is a host: its port, its disk and its process.
+type coordinator struct {
+	fleet *Fleet
+	// peers is by branch.
+	peers []*peer
+	port  *netmodel.Port
+	// socket holds what is sent to the packet rate.
+	socket *netmodel.PortQueue
+	// files are written only if a process comes to read them.
+	files map[string]func(io.Writer) error
+	// process is nil while it is down.
+	process *process
+}
+
+// A process drives one scheduler, as package engine does.
+type process struct {
+	*coordinator
+	scheduler *schedule.Scheduler
+	// members has the branches as last observed, by place.
+	members []*peer
+	calls   map[*schedule.Call]*call
+	// open has the calls in order of starting, and some that are over.
+	open   []*call
+	askers []*asker
+	// advanceAt is when the scheduler is next advanced, and stalledUntil when the process runs again.
+	advanceAt, stalledUntil time.Duration
+	// stalled has what is to be done then.
+	stalled []func()
+}
+
+// An asker waits for the answer to one question.
+type asker struct {
+	question *schedule.Question
+	done     func(*schedule.Outcome, error)
+}
+
+func (c *coordinator) start() {
+	f := c.fleet
+	p := &process{coordinator: c, calls: map[*schedule.Call]*call{}, scheduler: schedule.New(schedule.Config{
+		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Seed: f.random.Uint64(),
+	})}
+	for _, name := range slices.Sorted(maps.Keys(c.files)) {
+		var file bytes.Buffer
+		if err := errors.Join(c.files[name](&file), p.scheduler.Load(f.time(), name, file.Bytes())); err != nil {
+			f.failf("the saved file %s cannot be loaded: %v", name, err)
+		}
+	}
+	c.process = p
+	for _, peer := range c.peers {
+		peer.review()
+	}
+	p.observe()
+	p.nudge()
+	p.every(observeEvery, p.observe)
+	p.every(progressEvery, p.reportProgress)
+	p.every(saveEvery, p.save)
+	p.every(hintsEvery, p.exchangeHints)
+	// A few connections at a time, since real ones do not beat together.
+	turn := 0
+	p.every(beatEvery/200, func() {
+		for i := turn; i < len(c.peers); i += 200 {
+			if conn := c.peers[i].conn; conn != nil {
+				conn.beat()
+			}
+		}
+		turn = (turn + 1) % 200
+	})
+}
+
+func (c *coordinator) kill() {
+	p := c.process
+	c.process = nil
+	for _, peer := range c.peers {
+		if peer.conn != nil {
+			peer.conn.end()
+		}
+		peer.review()
+	}
+	for _, a := range slices.Clone(p.askers) {
+		a.done(nil, ErrDown)
+	}
+}
+
+// do runs something in the process: now, or when it has stopped standing still, or never if it is dead.
+func (p *process) do(run func()) {
+	switch {
+	case p.process != p:
+	case p.fleet.now < p.stalledUntil || len(p.stalled) > 0:
+		p.stalled = append(p.stalled, run)
+	default:
+		run()
+	}
+}
+
+func (p *process) stall(d time.Duration) {
+	p.stalledUntil = max(p.stalledUntil, p.fleet.now+d)
+	p.fleet.at(p.stalledUntil, func() {
+		stalled := p.stalled
+		p.stalled = nil
+		// Goroutines wake in any order, so a deadline may be looked at before the replies that came meanwhile.
+		for _, run := range stalled {
+			p.do(run)
+		}
+	})
+}
+
+func (p *process) every(period time.Duration, run func()) {
+	p.fleet.every(period, func() bool {
+		if p.process == p && p.fleet.now >= p.stalledUntil {
+			run()
+		}
+		return p.process == p
+	})
+}
+
+func (p *process) nudge() { p.advanceBy((p.fleet.now/advanceEvery + 1) * advanceEvery) }
+
+func (p *process) advanceBy(at time.Duration) {
+	if p.advanceAt != 0 && p.advanceAt <= at {
+		return
+	}
+	p.advanceAt = at
+	p.fleet.at(at, func() {
+		if p.advanceAt == at {
+			p.do(p.advance)
+		}
+	})
+}
+
+// advance carries out the scheduler's actions.
+func (p *process) advance() {
+	f := p.fleet
+	p.advanceAt = 0
+	actions := p.scheduler.Advance(f.time())
+	for _, c := range actions.Send {
+		p.send(c)
+	}
+	for _, c := range actions.Resume {
+		if call := p.calls[c]; call != nil {
+			call.wanted = true
+			f.after(0, func() { p.do(call.deliver) })
+		}
+	}
+	for _, c := range actions.Cancel {
+		if call := p.calls[c]; call != nil {
+			call.end()
+		}
+	}
+	for _, r := range actions.Reject {
+		f.failf("the honest %s was rejected: %v", p.members[r.Place].branch.Name, r.Why)
+	}
+	for _, task := range actions.Compute {
+		p.compute(task)
+	}
+	for _, answer := range actions.Answers {
+		i := slices.IndexFunc(p.askers, func(a *asker) bool { return a.question == answer.Question })
+		if i >= 0 {
+			p.askers[i].done(answer.Outcome, answer.Err)
+		}
+	}
+	p.advanceBy(max(actions.Wake.Sub(origin), f.now+1))
+}
+
+func (p *process) send(c *schedule.Call) {
+	conn := p.members[c.Place].conn
+	if conn == nil || conn.silent || len(conn.calls) >= link.MaxCalls {
+		p.fleet.after(0, func() {
+			p.do(func() {
+				p.scheduler.Replied(p.fleet.time(), c, c.Failed(notConnected))
+				p.nudge()
+			})
+		})
+		return
+	}
+	call := conn.call(c)
+	p.calls[c], p.open = call, append(p.open, call)
+}
+
+// compute runs a task, and tells the scheduler once the time that it is charged has passed.
+func (p *process) compute(task *schedule.Task) {
+	charge, done := p.fleet.config.Planning*time.Duration(len(p.members)), make(chan struct{})
+	began := time.Now()
+	run := func() {
+		task.Run()
+		close(done)
+	}
+	if charge > 0 {
+		go run()
+	} else {
+		run()
+		charge = time.Since(began)
+	}
+	p.fleet.after(charge, func() {
+		<-done
+		p.do(func() {
+			p.scheduler.Computed(p.fleet.time(), task)
+			p.nudge()
+		})
+	})
+}
+
+var notConnected = unreachable("it is not connected, or is silent")
+
+func (p *process) observe() {
+	f := p.fleet
+	seen := schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: make([]schedule.Branch, len(f.roster)), Port: link.DefaultPacketRate}
+	p.members = p.members[:0]
+	for place, b := range f.roster {
+		peer, rate := p.peers[b.Index], float64(b.NominalKbps)*1000/8
+		row := &seen.Branches[place]
+		*row, p.members = schedule.Branch{Name: b.Name, Labels: b.labels, Nominal: rate, LastContact: f.time()}, append(p.members, peer)
+		if c := peer.conn; c != nil && !c.silent {
+			loss, _ := c.odds()
+			row.Epoch, row.Link, row.Miss = c.epoch, c.stats(), 2*loss*loss
+		} else {
+			row.Absence, row.LastContact = notConnected, origin.Add(peer.lostAt)
+			row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}
+		}
+	}
+	p.scheduler.Observe(seen)
+	p.noteUsage()
+}
+
+func (p *process) noteUsage() {
+	usage, peak := p.scheduler.Usage(), &p.fleet.peak
+	if peak.Views = max(peak.Views, usage.Views); usage.CacheBytes+usage.JobBytes > peak.CacheBytes+peak.JobBytes {
+		peak.CacheBytes, peak.JobBytes = usage.CacheBytes, usage.JobBytes
+	}
+	peak.UpkeepRounds = usage.UpkeepRounds
+}
+
+func (p *process) reportProgress() {
+	now := p.fleet.time()
+	p.open = slices.DeleteFunc(p.open, func(c *call) bool { return c.over })
+	for _, c := range p.open {
+		if now.Before(c.Due) {
+			continue
+		}
+		if sign := c.lastSign(); sign > 0 {
+			p.scheduler.Progressed(origin.Add(sign), c.Call, c.received, c.announced)
+		}
+	}
+	p.noteUsage()
+}
+
+func (p *process) save() {
+	for _, file := range p.scheduler.Unsaved(p.fleet.time(), false) {
+		if p.files[file.Name] = file.Write; file.Write == nil {
+			delete(p.files, file.Name)
+		}
+	}
+}
+
+func (p *process) exchangeHints() {
+	f := p.fleet
+	var theirs []schedule.Hint
+	for _, name := range slices.Sorted(maps.Keys(f.hints)) {
+		theirs = append(theirs, f.hints[name])
+	}
+	maps.Copy(f.hints, p.scheduler.ExchangeHints(f.time(), theirs))
+	p.nudge()
+}
+
+// ask calls done once: with the question's outcome, or with ErrDown, or with ErrWithdrawn at the deadline.
+func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*schedule.Outcome, error)) {
+	a := &asker{question: q}
+	a.done = func(outcome *schedule.Outcome, err error) {
+		p.askers, a.done = slices.DeleteFunc(p.askers, func(other *asker) bool { return other == a }), nil
+		done(outcome, err)
+	}
+	p.askers = append(p.askers, a)
+	p.do(func() {
+		p.observe()
+		p.scheduler.Ask(p.fleet.time(), q)
+		p.nudge()
+	})
+	p.fleet.at(deadline, func() {
+		if a.done == nil {
+			return
+		}
+		a.done(nil, ErrWithdrawn)
+		p.do(func() {
+			p.scheduler.Withdraw(p.fleet.time(), q)
+			p.nudge()
+		})
+	})
+}

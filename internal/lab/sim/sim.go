@@ -1,0 +1,306 @@
+// Package sim runs a whole fleet in one process, on a virtual clock, from a seed.
+//
+// What decides and what proves is real: each coordinator is a schedule.Scheduler,
+// each branch has a report.Reporter, and their messages are encoded and decoded.
+// What only carries and keeps is modelled: the link layer (link.go), a branch's
+// store (table.go) and its session (branch.go), and the engine round the scheduler
+// (coordinator.go). Packets cross the lines and ports of package netmodel.
+//
+// One goroutine runs all events, and the caller lends it by calling a Run method.
+// Branches work out their replies on other goroutines while the requests are on
+// their way (clock.go), which changes how long a run takes and nothing else.
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lab/fault"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// Start is how long after Midnight a fleet starts, with today's traffic loaded.
+// The traffic of earlier days was loaded as long before Midnight.
+const Start = 1500 * time.Millisecond
+
+// Midnight returns the hour on which the traffic of "today" starts.
+func Midnight() time.Time { return origin }
+
+// A Config describes a fleet.
+type Config struct {
+	Workload *workload.Workload
+	// Sites has one for each of the workload's branches, in order of name.
+	Sites []launch.Site
+	// Coordinators each have such a Port, and so much Memory (0: the default).
+	Coordinators int
+	Port         netmodel.PortShape
+	Memory       int
+	Seed         uint64
+	// Planning is the virtual time that planning a round takes, for each branch on
+	// the roster. With 0 it takes as long as it really does, and no run can be repeated.
+	Planning time.Duration
+	// Workers is how many goroutines work for the branches. With 0 the caller's does.
+	Workers int
+}
+
+// A Fleet is a simulated fleet. It is not safe for concurrent use.
+type Fleet struct {
+	clock
+	config       Config
+	random       *rand.Rand
+	secret       item.Secret
+	pool         *pool
+	branches     []*branch
+	coordinators []*coordinator
+
+	roster        []*branch
+	rosterVersion int64
+	hints         map[string]schedule.Hint
+	peak          schedule.Usage
+	loaded        int64
+
+	mu      sync.Mutex
+	failure error
+}
+
+// New returns a fleet that is loaded and connected, and whose coordinators know no views. Close it.
+func New(config Config) (*Fleet, error) {
+	dirs, err := newDirectories(config.Workload.Prefixes())
+	if err != nil {
+		return nil, err
+	}
+	f := &Fleet{config: config, random: rand.New(rand.NewPCG(config.Seed, 0x51)), pool: newPool(config.Workers), hints: map[string]schedule.Hint{}}
+	f.now = Start
+	for i := range f.secret {
+		f.secret[i] = byte(f.random.Uint32())
+	}
+	var loading []*work
+	for i, site := range config.Sites {
+		b := &branch{Site: site, fleet: f, labels: map[string]string{"region": site.Region}, state: fault.StateOf(site.Shape), link: netmodel.NewLink(config.Seed, i)}
+		b.start()
+		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() {
+			b.counts = []*counts{newCounts(newIndex(config.Workload, i, f.secret, dirs), 0)}
+			b.counts[0].seek(b.seqAt(origin.Add(Start)))
+			b.counts[0].table(0, 0)
+		}))
+	}
+	for i, w := range loading {
+		w.wait()
+		f.loaded += int64(f.branches[i].counts[0].table(0, 0).histogram.Above(0))
+	}
+	f.roster, f.rosterVersion = f.branches, 1
+	for i := range max(config.Coordinators, 1) {
+		c := &coordinator{
+			fleet: f, port: netmodel.NewPort(config.Port, config.Seed, i), files: map[string]func(io.Writer) error{},
+			socket: &netmodel.NewPort(netmodel.PortShape{PacketsPerSecond: link.DefaultPacketRate}, 0, 0).Out,
+		}
+		for _, b := range f.branches {
+			p := &peer{branch: b, coordinator: c, lostAt: f.now}
+			c.peers, b.peers = append(c.peers, p), append(b.peers, p)
+		}
+		f.coordinators = append(f.coordinators, c)
+		c.start()
+	}
+	f.RunWhile(func() bool { return !f.Connected() })
+	return f, nil
+}
+
+// Close ends the fleet's goroutines.
+func (f *Fleet) Close() { f.pool.close() }
+
+// failf notes something that no honest fleet does. Any goroutine may call it.
+func (f *Fleet) failf(format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failure = cmp.Or(f.failure, fmt.Errorf(format, args...))
+}
+
+// Err returns the first breach of the protocol between coordinators and branches, or nil.
+func (f *Fleet) Err() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.failure
+}
+
+// Now returns the virtual time.
+func (f *Fleet) Now() time.Time { return f.time() }
+
+// At has run called when the fleet has run until t.
+func (f *Fleet) At(t time.Time, run func()) { f.at(t.Sub(origin), run) }
+
+// RunUntil runs the fleet until t.
+func (f *Fleet) RunUntil(t time.Time) {
+	reached := false
+	f.At(t, func() { reached = true })
+	for !reached {
+		f.step()
+	}
+}
+
+// RunWhile runs the fleet until a condition fails, which it tests every 10 ms.
+func (f *Fleet) RunWhile(condition func() bool) {
+	for condition() {
+		f.RunUntil(f.time().Add(10 * time.Millisecond))
+	}
+}
+
+func (f *Fleet) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(f.random.Int64N(int64(most-least)))
+}
+
+// ErrWithdrawn is the error of a question that was not answered within its limit.
+var ErrWithdrawn = errors.New("the asker gave up")
+
+// Ask puts a question to a coordinator, or to the next that is running, and to
+// the next again if that dies or refuses. It has done called once, within limit.
+// A refusal is schedule.ErrBusy.
+func (f *Fleet) Ask(coordinator int, asker string, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
+	deadline := f.now + limit
+	var try func(tried int, err error)
+	try = func(tried int, err error) {
+		if tried == len(f.coordinators) {
+			done(nil, err)
+			return
+		}
+		p, question := f.coordinators[(coordinator+tried)%len(f.coordinators)].process, scheduled(q, asker)
+		if p == nil {
+			try(tried+1, err)
+			return
+		}
+		p.ask(question, deadline, func(outcome *schedule.Outcome, err error) {
+			switch {
+			case errors.Is(err, ErrDown), errors.Is(err, schedule.ErrBusy):
+				try(tried+1, err)
+			case err != nil:
+				done(nil, err)
+			default:
+				a := outcome.Top(question, q.By)
+				a.Since, a.Until = windowEnd(q.Since), windowEnd(q.Until)
+				done(a, nil)
+			}
+		})
+	}
+	try(0, ErrDown)
+}
+
+func windowEnd(t time.Time) *time.Time {
+	if t.IsZero() {
+		return nil
+	}
+	return &t
+}
+
+// scheduled does to a question what the coordinator's HTTP interface does.
+func scheduled(q client.Question, asker string) *schedule.Question {
+	s := &schedule.Question{
+		Selection: item.Selection{Counter: slices.Index(workload.CounterNames[:], q.By), Prefix: q.Prefix, Since: max(0, q.Since.Unix()), Until: max(0, q.Until.Unix())},
+		K:         q.K, Wait: q.Wait, MaxAge: q.MaxAge, TPUT: q.Plan == "tput", Alpha: q.Alpha, Cold: q.Cold, Explain: q.Explain, Asker: asker,
+	}
+	for _, where := range q.Where {
+		if s.Where == nil {
+			s.Where = map[string][]string{}
+		}
+		label, value, _ := strings.Cut(where, "=")
+		s.Where[label] = append(s.Where[label], value)
+	}
+	return s
+}
+
+// SetState puts a branch and its link in a state. A branch that is no longer killed is a new process.
+func (f *Fleet) SetState(branch int, state fault.State) { f.branches[branch].setState(state) }
+
+// ForgetBases makes a branch forget the reports that it has sent, as when it is short of memory.
+func (f *Fleet) ForgetBases(branch int) { f.branches[branch].forgetBases() }
+
+// SetRoster makes a new version of the roster, with the given branches in rising order. It returns that version.
+func (f *Fleet) SetRoster(branches []int) int64 {
+	f.roster, f.rosterVersion = nil, f.rosterVersion+1
+	for _, i := range branches {
+		f.roster = append(f.roster, f.branches[i])
+	}
+	return f.rosterVersion
+}
+
+// Kill ends a coordinator's process, if it has one. Its disk is lost too if wipe is set.
+func (f *Fleet) Kill(coordinator int, wipe bool) {
+	c := f.coordinators[coordinator]
+	if wipe {
+		clear(c.files)
+	}
+	if c.process != nil {
+		c.kill()
+	}
+}
+
+// Revive starts a coordinator on its saved files, unless it is running.
+func (f *Fleet) Revive(coordinator int) {
+	if c := f.coordinators[coordinator]; c.process == nil {
+		c.start()
+	}
+}
+
+// Stall makes a coordinator's process stand still, as on a host that is swapping.
+func (f *Fleet) Stall(coordinator int, d time.Duration) {
+	if p := f.coordinators[coordinator].process; p != nil {
+		p.stall(d)
+	}
+}
+
+// Connected reports whether every branch can be asked by every coordinator.
+func (f *Fleet) Connected() bool {
+	for _, b := range f.branches {
+		if slices.ContainsFunc(b.peers, func(p *peer) bool { return p.conn == nil || p.conn.silent || !p.conn.passing() }) {
+			return false
+		}
+	}
+	return true
+}
+
+// Acknowledged returns how many batches each branch had acknowledged before t.
+func (f *Fleet) Acknowledged(t time.Time) []uint64 {
+	// A snapshot is worked out before its request arrives, but no answer names it until then.
+	if now := f.time(); t.After(now) {
+		t = now
+	}
+	counts := make([]uint64, len(f.branches))
+	for i, b := range f.branches {
+		counts[i] = b.seqAt(t)
+	}
+	return counts
+}
+
+// Loaded returns how many counters the branches were loaded with.
+func (f *Fleet) Loaded() int64 { return f.loaded }
+
+// Carried returns what a branch's link has carried.
+func (f *Fleet) Carried(branch int) (up, down netmodel.Flow) {
+	l := f.branches[branch].link
+	return l.Up.Flow, l.Down.Flow
+}
+
+// Ports returns what the coordinators' ports have carried.
+func (f *Fleet) Ports() (in, out netmodel.Flow) {
+	for _, c := range f.coordinators {
+		in, out = in.Add(c.port.In.Flow), out.Add(c.port.Out.Flow)
+	}
+	return in, out
+}
+
+// PeakUsage returns the most that a scheduler has held since the last call.
+func (f *Fleet) PeakUsage() (peak schedule.Usage) {
+	peak, f.peak = f.peak, schedule.Usage{}
+	return peak
+}
