@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ type call struct {
 	// resumed says that the next page is wanted.
 	resumed chan struct{}
 	sent    atomic.Pointer[fleet.Call]
+	// progress is what reportProgress last saw.
+	progress link.Progress
 }
 
 // newCall is called under the engine's lock.
@@ -72,15 +75,26 @@ func (c *call) run() {
 	}
 }
 
-func (e *Engine) reportProgress(time.Time) {
+// reportProgress tells the scheduler of new signs from the calls that are overdue.
+// When the coordinator is overloaded those are many, and it must not add to that.
+func (e *Engine) reportProgress(began time.Time) {
+	var overdue []*call
 	e.locked(func(now time.Time) {
 		for _, c := range e.calls {
-			if now.Before(c.Due) || c.sent.Load() == nil {
-				continue
-			}
-			if p := c.sent.Load().Progress(); !p.Heard.IsZero() {
-				e.scheduler.Progressed(p.Heard, c.Call, p.Received, p.Announced)
+			if now.After(c.Due) && c.sent.Load() != nil {
+				overdue = append(overdue, c)
 			}
 		}
 	})
+	overdue = slices.DeleteFunc(overdue, func(c *call) bool {
+		before := c.progress
+		c.progress = c.sent.Load().Progress()
+		return c.progress == before
+	})
+	e.locked(func(time.Time) {
+		for _, c := range overdue {
+			e.scheduler.Progressed(c.progress.Heard, c.Call, c.progress.Received, c.progress.Announced)
+		}
+	})
+	time.Sleep(min(4*time.Since(began), 4*progressEvery))
 }

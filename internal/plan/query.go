@@ -164,6 +164,10 @@ type assessment struct {
 	// lacking are the present branches that have not given the value of every name.
 	lacking []int
 	absent  []int
+	// peaks has the present branches' excess under the fingerprints near the cut, the
+	// highest first, and below bounds it under all others. It is nil until it is needed.
+	peaks []proof.Peak
+	below uint64
 	// survivors is how many fingerprints stood between the reports and the proof.
 	survivors int
 }
@@ -226,22 +230,38 @@ func (q *Query) near() uint64 {
 // is at least cut, the highest first, and whether those are all. No round can learn
 // more from an absent branch, so its ceilings widen bounds but make nothing survive.
 func (q *Query) peaksAbove(cut uint64) (found []proof.Peak, all bool) {
-	peaks, below := q.sum.Peaks(q.near())
-	for _, peak := range peaks {
-		if peak.Excess < cut || q.list != nil && q.list.Opened(peak.Fingerprint) {
-			continue
-		}
-		for _, b := range q.absent {
-			peak.Excess -= q.sum.Cover(b).Excess(peak.Fingerprint)
-		}
-		if peak.Excess >= max(1, cut) {
+	if q.peaks == nil {
+		q.findPeaks()
+	}
+	for _, peak := range q.peaks {
+		if peak.Excess < max(1, cut) {
+			break
+		} else if q.list == nil || !q.list.Opened(peak.Fingerprint) {
 			found = append(found, peak)
 		}
 	}
-	slices.SortFunc(found, func(a, b proof.Peak) int {
-		return cmp.Or(cmp.Compare(b.Excess, a.Excess), cmp.Compare(a.Fingerprint, b.Fingerprint))
-	})
-	return found, below < cut
+	return found, q.below < cut
+}
+
+func (q *Query) findPeaks() {
+	peaks, below := q.sum.Peaks(q.near())
+	slices.SortFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
+	for _, b := range q.absent {
+		cover, rest := q.sum.Cover(b), peaks
+		for _, c := range cover.Ceilings {
+			if len(rest) == 0 {
+				break
+			} else if rest[0].Fingerprint > c.Fingerprint() {
+				continue
+			}
+			i, found := slices.BinarySearchFunc(rest, c.Fingerprint(), func(p proof.Peak, fp item.Fingerprint) int { return cmp.Compare(p.Fingerprint, fp) })
+			if rest = rest[i:]; found {
+				rest[0].Excess -= c.Level().Ceiling() - cover.Threshold
+			}
+		}
+	}
+	slices.SortStableFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(b.Excess, a.Excess) })
+	q.peaks, q.below = append([]proof.Peak{}, peaks...), below
 }
 
 // A Standing is how far a proof has come.

@@ -81,7 +81,7 @@ func (r *Refresh) identify() *Round {
 	if len(q.lacking) > 0 {
 		// Reports from before an item was named hide its total, and show it as a peak.
 		q.deepTau = max(q.deepTau, q.Guess.Tau)
-		q.tau = q.deepTau
+		q.tau, q.peaks = q.deepTau, nil
 		for _, id := range q.names.IDs() {
 			named[id.Fingerprint(q.bits())] = true
 		}
