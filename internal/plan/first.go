@@ -70,7 +70,11 @@ func (q *Query) askFirst() *Round {
 	depths := q.leaderDepths(spare)
 	if q.Guess == nil {
 		return q.askAll("leaders", func(b int, _ *member) *Read {
-			return newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, histogramBytes+float64(depths[b]*report.EntryBytes))
+			expected := float64(depths[b])
+			if q.sizes != nil {
+				expected = min(expected, 1.5*q.sizes[b]+8)
+			}
+			return newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, histogramBytes+expected*report.EntryBytes)
 		})
 	}
 	q.Guess = q.Guess.with(q.Newcomers, q.Prefix)

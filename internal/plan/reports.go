@@ -153,7 +153,7 @@ func (q *Query) spread(i int) float64 {
 // branches without one a little of the slack. It returns nil if there is not enough.
 func (q *Query) askTheLacking() *Round {
 	present := len(q.present())
-	if len(q.lacking) == 0 || len(q.lacking) > present/10 {
+	if q.Guess == nil || len(q.lacking) == 0 || len(q.lacking) > present/10 {
 		return nil
 	}
 	kept, tau := q.floor, kthOf(q.namedCandidates(), q.depth, func(c candidate) uint64 { return c.lower })
