@@ -85,7 +85,7 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
 	flags.IntVar(&config.PacketRate, "packet-rate", link.DefaultPacketRate, "the most packets a second to send to all branches together; lower it if this host's network drops bursts")
-	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2048, and 0.4 for each branch)")
+	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560, and 0.5 for each branch)")
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return cmd
 }

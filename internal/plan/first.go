@@ -20,6 +20,8 @@ const (
 	spareSeconds, politeSeconds = 0.05, 0.15
 	// enoughWitnesses is on how many of the catalogue's lists an item at the cut must be for a guess to be made.
 	enoughWitnesses = 4
+	// A branch with few items lists them all each time, if sending it the names once would cost as much as so many lists.
+	listsPerRenaming = 3
 	// leastLeaders is how many leaders even the slowest branch sends when there is no guess.
 	leastLeaders = 32
 )
@@ -61,11 +63,13 @@ func (q *Query) leaderDepths(spare []float64) []int {
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {
 	spare, familiar := q.spareBytes(), q.Guess.Covers(q.k)
-	if familiar {
+	if familiar && q.Guess.K >= 2*q.depth {
 		q.Guess = q.narrowed()
-		q.depth = q.Guess.K
-	} else {
+	} else if !familiar {
 		q.Guess = q.guessFromCatalogue()
+	}
+	if familiar {
+		q.depth = q.Guess.K
 	}
 	depths := q.leaderDepths(spare)
 	if q.Guess == nil {
@@ -83,6 +87,8 @@ func (q *Query) askFirst() *Round {
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reports.read(b, m), 0
 		switch {
+		case read.Ask.Report == nil:
+			return read
 		case !familiar:
 			leaders = 1 + depths[b]/16
 		case !m.Last.IsBaseFor(m.Epoch):
@@ -118,6 +124,14 @@ func (q *Query) newReportReads(spare []float64) reportReads {
 	return reportReads{q, report.NewRenamer(q.names), spare, float64(q.Guess.Tau) / 8 / float64(lacking+8)}
 }
 
+// fewItems returns how many items the member had if it then listed them all, and otherwise more than any names.
+func (m *member) fewItems() int {
+	if m.Last == nil || !m.Last.Complete() {
+		return report.MaxNames
+	}
+	return m.Last.Names.Len()
+}
+
 func (r reportReads) read(b int, m *member) *Read {
 	planned, spare := r.Guess.forBranch(m.Number), r.spare[b]/ceilingBytes(1, r.bits()-10)
 	base, renaming := m.Last, (*report.Renaming)(nil)
@@ -127,6 +141,8 @@ func (r reportReads) read(b int, m *member) *Read {
 		held := float64(len(base.Ceilings))
 		most, expected = min(1.125*held, 4*float64(planned.ceilings))+spare+16, held/16
 		renaming = r.renamer.From(base)
+	} else if size := m.fewItems(); size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.Guess.nameBytes {
+		return newRead(&wire.Ask{Leaders: uint32(2*size + leastLeaders)}, 0, histogramBytes+float64(size*report.EntryBytes))
 	} else {
 		threshold := float64(planned.level.Ceiling() + 1)
 		expected = float64(planned.ceilings) * threshold / (threshold + r.leeway)

@@ -133,11 +133,11 @@ func (g *Guess) with(n *Newcomers, prefix string) *Guess {
 	return next
 }
 
-// narrowed returns the query's guess, cut down to its depth if it was made for
-// a far larger k. The branches' last reports show what can go.
+// narrowed returns a guess for the query's depth in place of its own, which was
+// made for a far larger k. The branches' last reports show what can go.
 func (q *Query) narrowed() *Guess {
-	if q.Guess.K < 2*q.depth || slices.ContainsFunc(q.members, func(m member) bool { return !m.Absent && m.Last == nil }) {
-		return q.Guess
+	if slices.ContainsFunc(q.members, func(m member) bool { return !m.Absent && m.Last == nil }) {
+		return cmp.Or(q.guessFromCatalogue(), q.Guess)
 	}
 	old := &Query{rounds: newRounds(q.Fleet, nil), Options: q.Options, k: q.depth, depth: q.depth, names: q.Guess.names}
 	for _, m := range q.members {

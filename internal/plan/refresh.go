@@ -47,7 +47,9 @@ func (r *Refresh) Next() *Round {
 				return nil
 			}
 			read := reports.read(b, m)
-			read.Ask.Report.FallbackLeaders = 1
+			if read.Ask.Report != nil {
+				read.Ask.Report.FallbackLeaders = 1
+			}
 			return read
 		})
 		if q.begin(round) != nil {
@@ -72,7 +74,7 @@ func (r *Refresh) identify() *Round {
 		if m := &q.members[b]; m.said == nil && !m.Absent && m.Last != nil {
 			m.said = &report.Reply{Report: m.Last, Reported: true}
 			defer func() { m.said = nil }()
-		} else if m.said == nil || !m.said.Reported {
+		} else if m.fresh() == nil || !m.said.Reported && !m.fresh().Complete() {
 			m.Absent, m.said = true, nil
 		}
 	}

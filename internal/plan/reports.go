@@ -24,14 +24,14 @@ const (
 
 // needsReports decides, after the first round, between step 2 and step 3.
 func (q *Query) needsReports() bool {
-	if len(q.lacking) > 0 || q.slack(q.tau) == 0 {
+	if q.Guess == nil || len(q.lacking) > 0 || q.slack(q.tau) == 0 {
 		return true
 	}
 	if q.survivors == 0 || !q.mostHaveLeaders() {
 		return false
 	}
 	// If the leaders are all that there is, only keys are lacking, and near links can send those.
-	if q.Guess == nil || !slices.ContainsFunc(q.present(), func(b int) bool { return !q.members[b].listedAll() }) {
+	if !slices.ContainsFunc(q.present(), func(b int) bool { return !q.members[b].listedAll() }) {
 		return true
 	}
 	// Opening the survivors ends the query, and new reports may not. So it is worth half a round trip more than they would take.
@@ -98,7 +98,11 @@ func (q *Query) askForReports() *Round {
 	}
 
 	ids, keys := choice.ids(), q.newKeyOrders()
-	keys.fromHolders(ids[:min(len(ids), q.k+2*q.k/5+4)], unpagedKeys)
+	likely := min(len(ids), q.k+2*q.k/5+4)
+	for likely < min(len(ids), 4*q.k+unpagedKeys/4) && choice.names[likely].low >= choice.tau {
+		likely++ // it ties with the k-th
+	}
+	keys.fromHolders(ids[:likely], unpagedKeys)
 	q.names = proof.NewNames(ids)
 	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, nameBytes: q.nameBytes(len(ids), c.items, guessBits), alpha: choice.alpha}
 	if g.newcomers = q.Newcomers.latest(); q.Guess != nil {
@@ -115,7 +119,7 @@ func (q *Query) askForReports() *Round {
 // candidates returns the items that might be named, the best first.
 func (q *Query) candidates() []candidate {
 	n := 2 * maxNames(q.depth)
-	if len(q.lacking) > len(q.present())/2 && q.mostHaveLeaders() {
+	if q.mostHaveLeaders() && len(q.lacking) > len(q.present())/2 {
 		return q.leadingCandidates(proof.NoNames, n)
 	}
 	return bestCandidates(append(q.leadingCandidates(q.names, n), q.namedCandidates()...), n)

@@ -72,6 +72,8 @@ type fleet struct {
 	numbers          map[string]int
 	// usualRTT is the longest round trip that questions wait for.
 	usualRTT float64
+	// farthest is the longest of those.
+	farthest float64
 	// slowness is the sum over the roster of the weights by which upkeep is charged.
 	slowness float64
 }
@@ -113,6 +115,12 @@ func (s *Scheduler) Observe(f Fleet) {
 	if long := slices.DeleteFunc(slices.Clone(rtts), func(rtt float64) bool { return rtt <= leastUsualRTT/2 }); 2*len(long) > len(rtts) {
 		slices.Sort(rtts)
 		s.usualRTT = 2 * rtts[(len(rtts)-1)/2]
+	}
+	s.farthest = 0
+	for _, rtt := range rtts {
+		if rtt <= s.usualRTT {
+			s.farthest = max(s.farthest, rtt)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 )
 
 // DefaultMemory returns the limit for a coordinator of so many branches that has been given none.
-func DefaultMemory(branches int) int { return 2<<30 + branches*(400<<10) }
+func DefaultMemory(branches int) int { return 5<<29 + branches*(512<<10) }
 
 // memory returns how much of the limit views and jobs may hold.
 func (s *Scheduler) memory() int {
@@ -63,7 +63,7 @@ func (s *Scheduler) hasMemory(j *job) bool {
 }
 
 // evict forgets the views that are out of use. Beyond the limits, with room for
-// so many more bytes, the least valuable lose their reports and then their guesses.
+// so many more bytes, the least valuable lose some reports, then all, and then their guesses.
 func (s *Scheduler) evict(now time.Time, more int) {
 	busy := map[*view]bool{}
 	for _, j := range s.jobs {
@@ -88,14 +88,30 @@ func (s *Scheduler) evict(now time.Time, more int) {
 		}
 		room, guessRoom = room-v.otherBytes, guessRoom-v.otherBytes
 	}
-	// Most views are asked for once. They may not fill the memory, so that on easy traffic it stays mostly free.
-	onceRoom := s.memory() / 8
+	// On easy traffic the memory stays mostly free: only a few views keep all their
+	// reports. The others keep those that would take long to send again.
+	thinRoom := s.memory() / 4
 	for i, v := range without(views, nil) {
-		if !busy[v] && !v.standing && (i >= maxReported || v.reportBytes > room || !v.regular() && v.reportBytes > onceRoom) {
-			v.reports, v.recent, v.reportBytes = nil, nil, 0
+		if !busy[v] && !v.standing && (i >= mostWhole || v.reportBytes > room) {
+			if !v.thin {
+				s.thin(v)
+			}
+			if thinRoom -= v.reportBytes; i >= mostReported || v.reportBytes > room || thinRoom < 0 {
+				v.reports, v.recent, v.reportBytes = nil, nil, 0
+			}
 		}
-		if room -= v.reportBytes; !v.regular() {
-			onceRoom -= v.reportBytes
+		room -= v.reportBytes
+	}
+}
+
+// thin drops the reports of the branches that could send a whole new one and
+// still answer before the farthest. Those are most of a view's bytes.
+func (s *Scheduler) thin(v *view) {
+	for number, r := range v.reports {
+		if b := s.branches[number]; r.Report != nil && b.Absence == nil && b.Link.RTT+float64(r.Bytes())/b.Link.Up < s.farthest {
+			v.reports[number] = kept{}
 		}
 	}
+	v.thin = true
+	v.measure()
 }

@@ -16,9 +16,9 @@ import (
 const (
 	// viewLife is how long a view stays in use after its last question.
 	viewLife = time.Hour + 5*time.Minute
-	// maxViews bounds what is remembered, and maxReported how many of those keep
-	// their reports: a branch keeps the bases of about that many.
-	maxViews, maxReported = 4096, 256
+	// maxViews bounds what is remembered. Of those, mostReported keep some reports,
+	// since a branch keeps the bases of about that many, and mostWhole keep all.
+	maxViews, mostReported, mostWhole = 4096, 768, 48
 	// standingK is the k for which the unfiltered views are always ready.
 	standingK = 100
 )
@@ -72,6 +72,8 @@ type view struct {
 	guessed uint64
 	// reports is by the branch's number.
 	reports []kept
+	// thin means that some have been dropped, and none has come since.
+	thin bool
 	// recent is the newest outcome, for max_age.
 	recent *Outcome
 	// reportBytes and otherBytes are as of the end of its last job.
@@ -187,7 +189,7 @@ func (v *view) keep(number int, r *report.Report, pin uint64) {
 	// Leaders alone are kept only for want of anything better.
 	old := v.reports[number]
 	if old.Report == nil || pin >= old.pin && (r.IsBaseFor(r.Snapshot.Epoch) || !old.IsBaseFor(r.Snapshot.Epoch)) {
-		v.reports[number], v.unsaved, v.gained = kept{r, pin}, true, v.gained || old.Report == nil
+		v.reports[number], v.thin, v.unsaved, v.gained = kept{r, pin}, false, true, v.gained || old.Report == nil
 	}
 }
 
