@@ -1,8 +1,10 @@
 package branch
 
 import (
+	"cmp"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,20 +36,45 @@ func ask(t *testing.T, s link.Handler, request *wire.Request, meanwhile ...func(
 	return first
 }
 
-func reading(read *wire.Read) *wire.Request {
-	read.Ask = &wire.Ask{}
-	return &wire.Request{Body: &wire.Request_Read{Read: read}}
+// reading returns the request of a later round.
+func reading(reads ...*wire.Read) *wire.Request {
+	for _, read := range reads {
+		read.Ask = cmp.Or(read.Ask, &wire.Ask{})
+	}
+	return &wire.Request{Body: &wire.Request_Reads{Reads: &wire.Reads{Reads: reads}}}
 }
 
-func lost(reply *wire.Reply) bool { return reply.Refusal.GetCode() == wire.Refusal_PIN_LOST }
+// taking returns the request of some first rounds.
+func taking(reads ...*wire.Read) *wire.Request {
+	request := reading(reads...)
+	request.GetReads().Take = true
+	return request
+}
+
+// freeing returns a later round that frees the pins below its own, except some.
+func freeing(pin uint64, lingering ...uint64) *wire.Request {
+	request := reading(&wire.Read{Pin: pin})
+	request.GetReads().OldestPin, request.GetReads().LingeringPins = pin, lingering
+	return request
+}
+
+// refusalOf returns the refusal of a whole request, or of its first read.
+func refusalOf(reply *wire.Reply) *wire.Refusal {
+	if len(reply.Parts) > 0 {
+		return reply.Parts[0].Refusal
+	}
+	return reply.Refusal
+}
+
+func lost(reply *wire.Reply) bool { return refusalOf(reply).GetCode() == wire.Refusal_PIN_LOST }
 
 func TestAQuestionReadsOneSnapshotOrNone(t *testing.T) {
 	n := start(t)
 	s := n.newSession()
 	post(t, n, "", oneUpdate)
-	ask(t, s, reading(&wire.Read{Pin: 1, Take: true}))
+	ask(t, s, taking(&wire.Read{Pin: 1}))
 	post(t, n, "", oneUpdate)
-	ask(t, s, reading(&wire.Read{Pin: 2, Take: true}))
+	ask(t, s, taking(&wire.Read{Pin: 2}))
 	post(t, n, "", oneUpdate)
 	for _, pin := range []uint64{1, 2} {
 		if got := ask(t, s, reading(&wire.Read{Pin: pin})).Snapshot.GetSeq(); got != pin {
@@ -60,21 +87,71 @@ func TestAQuestionReadsOneSnapshotOrNone(t *testing.T) {
 	if !lost(ask(t, n.newSession(), reading(&wire.Read{Pin: 1}))) {
 		t.Error("a later round was served on another connection")
 	}
-	ask(t, s, reading(&wire.Read{Pin: 2, OldestPin: 2, LingeringPins: []uint64{1}}))
+	ask(t, s, freeing(2, 1))
 	if lost(ask(t, s, reading(&wire.Read{Pin: 1}))) {
 		t.Error("a lingering pin was freed")
 	}
-	if lost(ask(t, s, reading(&wire.Read{Pin: 2, OldestPin: 2}))) || !lost(ask(t, s, reading(&wire.Read{Pin: 1}))) {
+	if lost(ask(t, s, freeing(2))) || !lost(ask(t, s, reading(&wire.Read{Pin: 1}))) {
 		t.Error("oldest_pin did not free just the older pin")
 	}
-	for pin := range uint64(3 * maxPins) {
-		ask(t, s, reading(&wire.Read{Pin: 10 + pin, Take: true}))
+	for pin := range uint64(3 * wire.MaxPins) {
+		ask(t, s, taking(&wire.Read{Pin: 10 + pin}))
 	}
-	if got := testutil.ToFloat64(n.pins); got != maxPins {
+	if got := testutil.ToFloat64(n.pins); got != wire.MaxPins {
 		t.Errorf("%v snapshots are pinned", got)
 	}
 	if s.Close(); testutil.ToFloat64(n.pins) != 0 {
 		t.Error("pins outlive their connection")
+	}
+}
+
+func valueOfA(pin uint64) *wire.Read {
+	return &wire.Read{Pin: pin, Ask: &wire.Ask{ValuesOf: [][]byte{[]byte("/a")}}}
+}
+
+func TestReadsThatTravelTogetherShareOneSnapshot(t *testing.T) {
+	n := start(t)
+	s := n.newSession().(*session)
+	defer s.Close()
+	wantOld := func(reply *wire.Reply, parts int) {
+		t.Helper()
+		isWrong := func(p *wire.Part) bool { return !slices.Equal(p.Tell.GetValues(), []uint64{1}) }
+		if reply.Snapshot.GetSeq() != 1 || len(reply.Parts) != parts || slices.ContainsFunc(reply.Parts, isWrong) {
+			t.Errorf("got %v", reply)
+		}
+	}
+	post(t, n, "", oneUpdate)
+	wantOld(ask(t, s, taking(valueOfA(1), valueOfA(2), valueOfA(3))), 3)
+	post(t, n, "", oneUpdate)
+	shared := s.pins.pins[1].snapshot
+	if s.pins.pins[3].snapshot != shared {
+		t.Error("each read has a snapshot of its own")
+	}
+	wantOld(ask(t, s, reading(valueOfA(2))), 1)
+
+	ask(t, s, freeing(3))
+	if wantOld(ask(t, s, reading(valueOfA(3))), 1); testutil.ToFloat64(n.pins) != 1 || !lost(ask(t, s, reading(valueOfA(2)))) {
+		t.Error("two of the three pins were not freed")
+	}
+	ask(t, s, freeing(4))
+	if table, err := shared.Select(item.Selection{}); err == nil && table.Value(n.config.Identity.Secret().ID([]byte("/a"))) != 0 || testutil.ToFloat64(n.pins) != 0 {
+		t.Error("the snapshot outlives its last pin")
+	}
+}
+
+func TestOneReadIsRefusedWithoutTheOthers(t *testing.T) {
+	n := start(t)
+	s := n.newSession()
+	defer s.Close()
+	post(t, n, "", oneUpdate)
+	reply := ask(t, s, taking(valueOfA(1), &wire.Read{Pin: 2, Selection: &wire.Selection{Counter: 2}}, valueOfA(3)))
+	if reply.Refusal != nil || len(reply.Parts) != 3 {
+		t.Fatalf("got %v", reply)
+	}
+	for i, part := range reply.Parts {
+		if refused := i == 1; (part.Refusal != nil) != refused || slices.Equal(part.Tell.GetValues(), []uint64{1}) == refused {
+			t.Errorf("part %d is %v", i, part)
+		}
 	}
 }
 
@@ -83,7 +160,7 @@ func TestAPinIsALease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := n.newSession()
 		defer s.Close()
-		ask(t, s, reading(&wire.Read{Pin: 1, Take: true}))
+		ask(t, s, taking(&wire.Read{Pin: 1}))
 		for range 3 {
 			time.Sleep(defaultLease - time.Second)
 			// A slow link holds a reply up for far longer than the lease.
@@ -101,14 +178,14 @@ func TestAPinIsALease(t *testing.T) {
 func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
 	n := start(t)
 	post(t, n, "", oneUpdate)
-	pins, read := &n.newSession().(*session).pins, &wire.Read{Pin: 1, Take: true}
-	p, _ := pins.acquire(read)
+	pins, reads := &n.newSession().(*session).pins, taking(&wire.Read{Pin: 1}).GetReads()
+	held := pins.acquire(reads)
 	pins.dropAll()
-	table, err := pins.table(p, item.Selection{})
+	table, err := pins.table(held[0], item.Selection{})
 	if err != nil || table.Total() != 1 || table.Err() != nil {
 		t.Errorf("the reader lost its snapshot: %v", errors.Join(err, table.Err()))
 	}
-	if pins.release(p, read); testutil.ToFloat64(n.pins) != 0 {
+	if pins.release(held, reads); testutil.ToFloat64(n.pins) != 0 {
 		t.Error("the last reader did not close it")
 	}
 }
@@ -118,11 +195,11 @@ func TestATableThatFailedIsNotReported(t *testing.T) {
 	post(t, n, "", oneUpdate)
 	s := n.newSession().(*session)
 	defer s.Close()
-	request := reading(&wire.Read{Pin: 1, Take: true})
+	request := taking(&wire.Read{Pin: 1})
 	ask(t, s, request)
 	// The store sheds a snapshot like this when too many rows have changed since.
 	s.pins.pins[1].Close()
-	request.GetRead().Take, request.GetRead().Ask.ValuesOf = false, [][]byte{[]byte("/a")}
+	request.GetReads().Take, request.GetReads().Reads[0].Ask.ValuesOf = false, [][]byte{[]byte("/a")}
 	if reply := ask(t, s, request); !lost(reply) {
 		t.Errorf("got %v", reply)
 	}
@@ -136,7 +213,7 @@ func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
 		debt := &wire.Debt{Generation: generation, Progress: map[string]uint64{"p": 5}}
 		return ask(t, s, &wire.Request{Body: &wire.Request_Owe{Owe: debt}}).Standing
 	}
-	if !owe(0).Behind || ask(t, s, reading(&wire.Read{Pin: 1, Take: true})).Refusal.GetCode() != wire.Refusal_BEHIND {
+	if !owe(0).Behind || ask(t, s, taking(&wire.Read{Pin: 1})).Refusal.GetCode() != wire.Refusal_BEHIND {
 		t.Fatal("a branch in debt answers")
 	}
 	ask(t, s, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: &wire.Debt{}}})
@@ -175,10 +252,14 @@ func TestRequestsThatMakeNoSenseAreRefused(t *testing.T) {
 	fromTheFuture.ProtoReflect().SetUnknown([]byte{15<<3 | 2, 0})
 	for _, request := range []*wire.Request{
 		fromTheFuture,
-		reading(&wire.Read{Pin: 1, Take: true, Selection: &wire.Selection{Counter: 2}}),
-		reading(&wire.Read{Pin: 2, Take: true, Selection: &wire.Selection{Since: 1}}),
+		taking(),
+		taking(slices.Repeat([]*wire.Read{{Pin: 3}}, wire.MaxReads+1)...),
+		taking(&wire.Read{Pin: 4}, &wire.Read{Pin: 5, Ask: &wire.Ask{Paged: true}}),
+		reading(&wire.Read{Pin: 6}, &wire.Read{Pin: 7}),
+		taking(&wire.Read{Pin: 1, Selection: &wire.Selection{Counter: 2}}),
+		taking(&wire.Read{Pin: 2, Selection: &wire.Selection{Since: 1}}),
 	} {
-		if reply := ask(t, s, request); reply.Refusal == nil {
+		if reply := ask(t, s, request); refusalOf(reply) == nil {
 			t.Errorf("%v got %v", request, reply)
 		}
 	}
@@ -198,7 +279,7 @@ func TestAnAcceptedLossSpoilsTheWindowsThatItOverlaps(t *testing.T) {
 		t.Errorf("after the acceptance: %v", got)
 	}
 	window := &wire.Selection{Since: time.Now().Add(-time.Minute).Truncate(time.Hour).Unix()}
-	if reply := ask(t, s, reading(&wire.Read{Pin: 1, Take: true, Selection: window})); reply.Refusal.GetCode() != wire.Refusal_BEHIND {
+	if reply := ask(t, s, taking(&wire.Read{Pin: 1, Selection: window})); refusalOf(reply).GetCode() != wire.Refusal_BEHIND {
 		t.Errorf("a window with the loss in it got %v", reply)
 	}
 }

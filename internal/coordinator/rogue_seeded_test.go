@@ -212,8 +212,7 @@ func TestABranchThatContradictsItselfIsListedAsMissing(t *testing.T) {
 			coordinator, rng := r.coordinator(0), rand.New(rand.NewPCG(1, 1))
 			var lied atomic.Bool
 			liar, _ := r.rogue("x1", func(request *wire.Request, reply *wire.Reply) {
-				// The prefix tells this test's questions from the coordinator's own.
-				if values := c.lie(reply.GetTell()).GetValues(); len(values) > 0 && len(request.GetRead().GetSelection().GetPrefix()) > 0 {
+				if values := c.lie(prefixedTell(request, reply)).GetValues(); len(values) > 0 {
 					lied.Store(true)
 					copy(values, slices.Repeat([]uint64{1 << 49}, len(values)))
 				}

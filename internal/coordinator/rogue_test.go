@@ -39,6 +39,17 @@ func (r *rig) rogue(name string, tamper func(*wire.Request, *wire.Reply)) (node,
 	return b, relay
 }
 
+// prefixedTell returns what a branch has told of a read with a prefix, or nil. The
+// prefix tells a test's questions from the coordinator's own.
+func prefixedTell(request *wire.Request, reply *wire.Reply) *wire.Tell {
+	for i, part := range reply.Parts {
+		if len(request.GetReads().Reads[i].Selection.GetPrefix()) > 0 {
+			return part.Tell
+		}
+	}
+	return nil
+}
+
 // wantBlamed asks for a list, and checks that just one branch is missing, for a violation.
 func (n node) wantBlamed(query, name string, violation client.Violation) *client.Answer {
 	n.Helper()
@@ -138,8 +149,10 @@ func TestABranchThatWithholdsAKeyIsListedAsMissing(t *testing.T) {
 	c := r.coordinator(0)
 	r.branch("b1").send("p", 1, "/a", 1)
 	r.rogue("b2", func(_ *wire.Request, reply *wire.Reply) {
-		if tell := reply.GetTell(); tell != nil {
-			tell.Keys = nil
+		for _, part := range reply.Parts {
+			if part.Tell != nil {
+				part.Tell.Keys = nil
+			}
 		}
 	})
 	c.await("b1", client.StateUp)
@@ -166,7 +179,7 @@ func TestAFallingSeqDoesNotMakeThePollsSpin(t *testing.T) {
 	})
 	// This one names a producer in each reply that it lacks in the next, so it always has a new debt to be told of.
 	r.rogue("b2", func(request *wire.Request, reply *wire.Reply) {
-		if request.GetRead() == nil {
+		if request.GetReads() == nil {
 			owing.Add(1)
 		}
 		if reply.Snapshot != nil {
@@ -325,8 +338,8 @@ func TestAReplyCostsMemoryInProportionToItsSize(t *testing.T) {
 	padding := []byte(strings.Repeat("\x3a\x00", 4<<20)) // Tell.keys
 	var armed atomic.Bool
 	r.rogue("b1", func(request *wire.Request, reply *wire.Reply) {
-		if len(request.GetRead().GetSelection().GetPrefix()) > 0 && armed.Swap(false) {
-			reply.GetTell().ProtoReflect().SetUnknown(padding)
+		if tell := prefixedTell(request, reply); tell != nil && armed.Swap(false) {
+			tell.ProtoReflect().SetUnknown(padding)
 		}
 	})
 	c.await("b1", client.StateUp)

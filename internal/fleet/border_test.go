@@ -34,8 +34,11 @@ func TestTheBorder(t *testing.T) {
 		{"too many fields", func(r *wire.Reply) { r.ProtoReflect().SetUnknown([]byte(strings.Repeat("\x78\x00", wire.MaxFields))) }, client.ViolationSize},
 		{"no snapshot", func(r *wire.Reply) { r.Snapshot = nil }, snapshot},
 		{"a seq that fell", func(r *wire.Reply) { r.Snapshot.Seq-- }, snapshot},
-		{"a seq that wraps around", func(r *wire.Reply) { r.Snapshot.Seq, r.Standing.Ahead = 10, math.MaxUint64 }, snapshot},
-		{"a window that runs backwards", func(r *wire.Reply) { r.Snapshot.SinceSeq = 6 }, snapshot},
+		{"a seq past the last", func(r *wire.Reply) { r.Snapshot.Seq = math.MaxInt64 + 1 }, snapshot},
+		{"a seq that wraps around", func(r *wire.Reply) { r.Snapshot.Seq, r.Parts[0].Ahead = 10, math.MaxUint64 }, snapshot},
+		{"no part", func(r *wire.Reply) { r.Parts = nil }, client.ViolationBody},
+		{"a part too many", func(r *wire.Reply) { r.Parts = append(r.Parts, &wire.Part{}) }, client.ViolationBody},
+		{"a window that runs backwards", func(r *wire.Reply) { r.Parts[0].SinceSeq = 6 }, snapshot},
 		{"the year 10000", func(r *wire.Reply) { r.Snapshot.TakenAtMillis = latestMillis + 1 }, snapshot},
 		{"the year 0", func(r *wire.Reply) { r.Snapshot.TakenAtMillis = earliestMillis - 1 }, snapshot},
 		{"the last generation", func(r *wire.Reply) { r.Standing.Generation = math.MaxUint64 }, standing},
@@ -72,9 +75,9 @@ func TestAHelloWithoutAnEpochIsAViolation(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.dial(first, &puppet{hello: r.config.Hello, seq: 1, edit: func(_ *wire.Request, reply *wire.Reply) { reply.Snapshot.Epoch = 0 }})
-	eventually(t, "its hello is read", func() bool { return r.member().Detail != detailNotConnected })
-	if m := r.member(); m.State != client.StateDown || m.Violation != client.ViolationHello {
-		t.Errorf("the branch is %s, for %q", m.State, m.Violation)
+	eventually(t, "its hello is read", func() bool { return r.member().Absence.Detail != detailNotConnected })
+	if state, m := r.verdict().state, r.member().Absence; state != client.StateDown || m.Violation != client.ViolationHello {
+		t.Errorf("the branch is %s, for %q", state, m.Violation)
 	}
 }
 

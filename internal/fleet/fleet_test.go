@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -65,7 +64,15 @@ func newRig(t testing.TB, branches int) *rig {
 	return &rig{f, t, authority}
 }
 
-func (r *rig) member() *Member { return must(r.Select(nil)).Members[0] }
+func (r *rig) member() *Member { return &r.Members().All[0] }
+
+// verdict returns how the first branch stands.
+func (r *rig) verdict() verdict {
+	b := r.branch(first)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.judge()
+}
 
 // A puppet is a branch with one producer, p, whose batch number is its seq.
 type puppet struct {
@@ -110,7 +117,7 @@ func (p *puppet) Serve(ctx context.Context, body []byte, send func([]byte) error
 	p.mu.Lock()
 	p.asked = append(p.asked, request)
 	p.mu.Unlock()
-	if request.GetRead() != nil {
+	if request.GetReads() != nil {
 		pages := make(chan *wire.Reply)
 		p.reads <- pages
 		for {
@@ -127,11 +134,12 @@ func (p *puppet) Serve(ctx context.Context, body []byte, send func([]byte) error
 	}
 	p.mu.Lock()
 	reply := at(p.seq)
+	reply.Parts = nil
 	if debt := request.GetOwe(); debt != nil {
 		p.owed = debt.Progress
 	}
 	if request.GetHello() != nil {
-		reply.Snapshot.Epoch, reply.Body = 7, &wire.Reply_Hello{Hello: p.hello}
+		reply.Snapshot.Epoch, reply.Hello = 7, p.hello
 	}
 	if p.edit != nil {
 		p.edit(request, reply)
@@ -150,26 +158,39 @@ func at(seq uint64) *wire.Reply {
 	return &wire.Reply{
 		Snapshot: &wire.Snapshot{Seq: seq, TakenAtMillis: time.Now().UnixMilli()},
 		Standing: &wire.Standing{Progress: map[string]uint64{"p": seq}},
+		Parts:    []*wire.Part{{}},
 	}
 }
 
 // read starts a first round, and returns the function that has the puppet answer it.
-func (p *puppet) read(t testing.TB, m *Member) (*Call, func(pages ...*wire.Reply) (*wire.Reply, error)) {
+func (p *puppet) read(t testing.TB, m *Member) (*Call, func(pages ...*wire.Reply) (Part, error)) {
 	return p.round(t, m, true)
 }
 
-func (p *puppet) round(t testing.TB, m *Member, first bool) (*Call, func(pages ...*wire.Reply) (*wire.Reply, error)) {
-	call := m.Call(t.Context(), &wire.Request{Body: &wire.Request_Read{Read: &wire.Read{Take: first}}}, link.Urgent, true)
+func (p *puppet) round(t testing.TB, m *Member, first bool) (*Call, func(pages ...*wire.Reply) (Part, error)) {
+	call := m.Call(t.Context(), &wire.Reads{Reads: []*wire.Read{{}}, Take: first}, link.Urgent, true)
 	replies := <-p.reads
-	return call, func(pages ...*wire.Reply) (*wire.Reply, error) {
+	return call, func(pages ...*wire.Reply) (Part, error) {
 		go func() {
 			defer close(replies)
 			for _, page := range pages {
 				replies <- page
 			}
 		}()
-		return call.Next(t.Context())
+		return next(t, call)
 	}
+}
+
+// next returns the next page of the reply to a single read.
+func next(t testing.TB, call *Call) (Part, error) {
+	parts, _, absence := call.Next(t.Context())
+	if absence == nil {
+		absence = parts[0].Absence
+	}
+	if absence != nil {
+		return Part{}, absence
+	}
+	return parts[0], nil
 }
 
 func reason(err error) client.Reason {
@@ -189,8 +210,8 @@ func TestAnOvertakenReplyIsNoLoss(t *testing.T) {
 	if reply, err := slow(at(2)); err != nil || reply.Snapshot.Epoch != 7 {
 		t.Fatalf("the older snapshot gave %v, %v", reply, err)
 	}
-	if m, mark := r.member(), r.ledger.Mark("b0000"); m.State != client.StateUp || mark.Progress["p"] != 9 {
-		t.Errorf("the branch is %s, with the mark %v", m.State, mark)
+	if m, mark := r.verdict(), r.ledger.Mark("b0000"); m.state != client.StateUp || mark.Progress["p"] != 9 {
+		t.Errorf("the branch is %s, with the mark %v", m.state, mark)
 	}
 }
 
@@ -202,8 +223,8 @@ func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
 	r.ledger.Raise("b0000", roster.Mark{Progress: roster.Progress{"p": 5}})
 	_, later := p.read(t, r.member())
 	must(earlier(at(1)))
-	if _, err := later(at(1)); reason(err) != client.Behind || r.member().State != client.StateBehind {
-		t.Fatalf("got %v, and the branch is %s", err, r.member().State)
+	if _, err := later(at(1)); reason(err) != client.Behind || r.verdict().state != client.StateBehind {
+		t.Fatalf("got %v, and the branch is %s", err, r.verdict().state)
 	}
 	eventually(t, "the branch is told its debt", func() bool {
 		p.mu.Lock()
@@ -212,8 +233,8 @@ func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
 	})
 	p.advance(5)
 	<-r.Changes()
-	if m := r.member(); m.State != client.StateUp {
-		t.Errorf("after its replay the branch is %s", m.State)
+	if m := r.verdict(); m.state != client.StateUp {
+		t.Errorf("after its replay the branch is %s", m.state)
 	}
 }
 
@@ -233,6 +254,7 @@ func TestRepliesThatCannotCount(t *testing.T) {
 		{[]*wire.Reply{refusal(wire.Refusal_PIN_LOST)}, client.Restarted},
 		{[]*wire.Reply{refusal(wire.Refusal_BEHIND)}, client.Behind},
 		{[]*wire.Reply{refusal(99)}, client.Unreachable},
+		{[]*wire.Reply{{Snapshot: at(5).Snapshot, Parts: []*wire.Part{{Refusal: refusal(wire.Refusal_BEHIND).Refusal}}}}, client.Behind},
 	} {
 		_, answer := p.read(t, r.member())
 		if _, err := answer(c.pages...); reason(err) != c.want || len(err.Error()) > 1000 || strings.Contains(err.Error(), "\x1b") {
@@ -242,23 +264,23 @@ func TestRepliesThatCannotCount(t *testing.T) {
 
 	call, answer := p.read(t, r.member())
 	must(answer(at(5), at(6), refusal(wire.Refusal_FAILED)))
-	if page := must(call.Next(t.Context())); page.Snapshot.Seq != 5 {
+	if page := must(next(t, call)); page.Snapshot.Seq != 5 {
 		t.Errorf("a later page names seq %d", page.Snapshot.Seq)
 	}
 	for range 2 {
-		if _, err := call.Next(t.Context()); reason(err) != client.Unreachable {
+		if _, err := next(t, call); reason(err) != client.Unreachable {
 			t.Errorf("a reply that failed halfway ended with %v", err)
 		}
 	}
 	call, answer = p.read(t, r.member())
 	must(answer(at(5)))
-	if _, err := call.Next(t.Context()); err != io.EOF {
-		t.Errorf("a whole reply ended with %v", err)
+	if _, err := next(t, call); reason(err) != client.Unreachable {
+		t.Errorf("a page that never came gave %v", err)
 	}
 
 	call, _ = p.read(t, r.member())
 	p.stop()
-	if _, err := call.Next(t.Context()); reason(err) != client.Unreachable {
+	if _, err := next(t, call); reason(err) != client.Unreachable {
 		t.Errorf("a lost connection gave %v", err)
 	}
 }
@@ -272,9 +294,9 @@ func TestVersionsNeedOnlyOverlap(t *testing.T) {
 	}
 	r.connect("b0000", 1, hello(wire.NewestProtocol, wire.NewestProtocol+1))
 	r.connect("b0001", 1, hello(wire.NewestProtocol+1, wire.NewestProtocol+2))
-	members := must(r.Select(nil)).Members
-	if members[0].State != client.StateUp || members[1].State != client.StateDown || !strings.Contains(members[1].Detail, "upgrade the coordinator") {
-		t.Errorf("got %s, and %s because %s", members[0].State, members[1].State, members[1].Detail)
+	branches, absence := r.Branches().Branches, r.Members().All[1].Absence
+	if branches[0].State != client.StateUp || branches[1].State != client.StateDown || absence == nil || !strings.Contains(absence.Detail, "upgrade the coordinator") {
+		t.Errorf("got %s, and %s because %+v", branches[0].State, branches[1].State, absence)
 	}
 }
 
@@ -283,7 +305,7 @@ func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
 	p := r.connect("b0000", 1, r.config.Hello)
 	call, _ := p.read(t, r.member())
 	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nother,1\n"))), client.RosterEdit{Remove: true}))
-	if _, err := call.Next(t.Context()); reason(err) != client.Unreachable {
+	if _, err := next(t, call); reason(err) != client.Unreachable {
 		t.Errorf("got %v", err)
 	}
 }
@@ -338,17 +360,13 @@ func TestAStalledCoordinatorSettlesAgain(t *testing.T) {
 	}
 }
 
-func BenchmarkSelect(b *testing.B) {
+func BenchmarkMembers(b *testing.B) {
 	const branches = 2400
 	r := newRig(b, branches)
 	for i := range branches {
 		r.connect(fmt.Sprintf("b%04d", i), 1, r.config.Hello)
 	}
-	for name, where := range map[string]map[string][]string{"all": nil, "region": {"region": {"r07"}}} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				must(r.Select(where))
-			}
-		})
+	for b.Loop() {
+		r.Members()
 	}
 }

@@ -24,7 +24,7 @@ func single(t *testing.T) (*rig, *puppet) {
 }
 
 func (r *rig) poll() error {
-	_, err := r.member().session.poll(r.t.Context())
+	_, err := r.verdict().session.poll(r.t.Context())
 	return err
 }
 
@@ -37,8 +37,8 @@ func (r *rig) wantMark(generation uint64, progress roster.Progress) {
 
 func (r *rig) wantState(state client.State) {
 	r.t.Helper()
-	if m := r.member(); m.State != state {
-		r.t.Errorf("the branch is %s (%s), want %s", m.State, m.Detail, state)
+	if m := r.verdict(); m.state != state {
+		r.t.Errorf("the branch is %s (%s), want %s", m.state, m.detail, state)
 	}
 }
 
@@ -124,7 +124,7 @@ func TestHellosAndPollsAreHeldAgainstTheMark(t *testing.T) {
 			reply.Snapshot, reply.Refusal = nil, &wire.Refusal{}
 		}
 	}})
-	eventually(t, "it has connected", func() bool { return r.member().State != client.StateDown })
+	eventually(t, "it has connected", func() bool { return r.verdict().state != client.StateDown })
 	r.wantState(client.StateBehind)
 	p.editReplies(nil)
 	must(0, r.poll())
@@ -140,17 +140,23 @@ func TestRequestsNameTheSeqWhoseProgressIsKnown(t *testing.T) {
 	// A window that has ended names an old snapshot, and the progress of a new one.
 	_, answer := p.read(t, early)
 	p.advance(8)
-	must(answer(with(2, &wire.Standing{Ahead: 6, Progress: roster.Progress{"p": 8}})))
+	reply := at(8)
+	reply.Parts[0].Ahead = 6
+	if seq := must(answer(reply)).Snapshot.Seq; seq != 2 {
+		t.Errorf("the window ends at seq %d", seq)
+	}
 	p.read(t, early)
+	// A later round's snapshot may be older than any seq that is known.
+	p.round(t, early, false)
 	must(0, r.poll())
 	var reads []uint64
 	requests := p.requests()
 	for _, request := range requests {
-		if request.GetRead() != nil {
+		if request.GetReads() != nil {
 			reads = append(reads, request.KnownSeq)
 		}
 	}
-	if polled := requests[len(requests)-1].KnownSeq; !slices.Equal(reads, []uint64{5, 5}) || polled != 8 {
+	if polled := requests[len(requests)-1].KnownSeq; !slices.Equal(reads, []uint64{5, 8, 0}) || polled != 8 {
 		t.Errorf("the reads knew seq %v, and the poll %d", reads, polled)
 	}
 }
@@ -220,7 +226,7 @@ func TestABranchThatMayNotCountDoesNotRaiseTheMark(t *testing.T) {
 
 func TestTheOlderOfTwinsIsProbedAtOnce(t *testing.T) {
 	r, p := single(t)
-	old := r.member().session
+	old := r.verdict().session
 	// Without a probe its next poll would be an hour away.
 	r.branch(first).mu.Lock()
 	old.answered = time.Now().Add(time.Hour)

@@ -9,15 +9,15 @@ import (
 )
 
 func TestDecodeLimitsElementsAtAnyDepth(t *testing.T) {
-	found := func(n int) *Reply { return &Reply{Body: &Reply_Found{Found: &Found{Values: make([]uint64, n)}}} }
-	hello := func(n int) *Reply { return &Reply{Body: &Reply_Hello{Hello: &Hello{Counters: make([]string, n)}}} }
+	found := func(n int) *Reply { return &Reply{Parts: []*Part{{Tell: &Tell{Values: make([]uint64, n)}}}} }
+	hello := func(n int) *Reply { return &Reply{Hello: &Hello{Counters: make([]string, n)}} }
 	for i, c := range []struct {
 		reply *Reply
 		want  error
 	}{{found(MaxNumbers), nil}, {found(MaxNumbers + 1), ErrTooMany}, {hello(MaxFields - 1), nil}, {hello(MaxFields), ErrTooMany}} {
 		data, _ := proto.Marshal(c.reply)
 		got := &Reply{}
-		if err := Decode(data, got); !errors.Is(err, c.want) || err == nil && proto.Size(got) != len(data) || err != nil && got.Body != nil {
+		if err := Decode(data, got); !errors.Is(err, c.want) || err == nil && proto.Size(got) != len(data) || err != nil && proto.Size(got) > 0 {
 			t.Errorf("case %d: got %v, and %d of %d bytes", i, err, proto.Size(got), len(data))
 		}
 	}

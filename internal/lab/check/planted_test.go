@@ -31,28 +31,29 @@ var plantedBugs = []struct {
 		{"store/commit.go", "	if number != last+1 {", "	if number != last+1 && number != last {"},
 	}},
 	{"names an old epoch after a restart", OneSnapshot, []Kind{kill}, []edit{
-		{"fleet/member.go", "		c.snapshot.Epoch = m.Epoch\n", "		c.snapshot.Epoch = m.Epoch\n		m.branch.mu.Lock()\n		c.snapshot.Epoch = m.branch.sessions[0].epoch\n		m.branch.mu.Unlock()\n"},
+		{"fleet/member.go", "\tparts := make([]Part, len(reply.Parts))\n", "\tparts := make([]Part, len(reply.Parts))\ns.branch.mu.Lock()\nif len(s.branch.sessions) > 0 {\ns = s.branch.sessions[0]\n}\ns.branch.mu.Unlock()\n"},
 	}},
 	{"reads rows that changed after the pin", Exact, []Kind{slow}, []edit{
 		{"store/snapshot.go", "&generationMask < generations", "&generationMask < 0"},
 	}},
 	{"breaks ties the wrong way", Exact, []Kind{pause}, []edit{
-		{"topk/result.go", "strings.Compare(a.Key, b.Key)", "strings.Compare(b.Key, a.Key)"},
+		{"proof/verdict.go", "strings.Compare(a.Key, b.Key)", "strings.Compare(b.Key, a.Key)"},
 	}},
 	{"takes an unknown branch for an empty one", Bounds, []Kind{kill}, []edit{
-		{"topk/result.go", "r.Unbounded = r.Unbounded || b.report == nil", ""},
+		{"proof/verdict.go", "bounded: !slices.Contains(s.branches, nil)", "bounded: true"},
+		{"schedule/answer.go", "bounded = bounded && len(a.Snapshots) == len(o.branches)", ""},
 	}},
 	{"calls every bounded row certain", Certain, []Kind{kill, pause, cutBoth}, []edit{
-		{"topk/result.go", " && row.Lower > r.Rest", ""},
+		{"proof/verdict.go", " && row.beats(v.rival)", ""},
 	}},
 	{"forgets its views when it restarts", StaysBounded, []Kind{kill, cutBoth}, []edit{
-		{"engine/saving.go", "		v.reports[name] = remembered{Report: report}\n", "		_, _ = name, report\n"},
+		{"engine/files.go", "return e.scheduler.Load(time.Now(), filepath.Base(path), body)", "return nil"},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
-		{"engine/answer.go", "		if absence == nil {", "		if absence == nil || absence.Reason == client.Late {"},
+		{"schedule/answer.go", "); absence == nil {", "); absence == nil || absence.Reason == client.Late {"},
 	}},
 	{"lets a recent answer serve without max_age", Fresh, []Kind{pause}, []edit{
-		{"engine/inquiry.go", "q.MaxAge > 0 && arrived.Sub(in.start) <= q.MaxAge", "arrived.Sub(in.start) <= q.MaxAge+300*time.Millisecond"},
+		{"schedule/answer.go", "q.MaxAge > 0 && q.arrived.Sub(o.start) <= q.MaxAge", "q.arrived.Sub(o.start) <= q.MaxAge+300*time.Millisecond"},
 	}},
 	{"keeps marks by seq alone", Behind, []Kind{rollBack}, []edit{
 		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
@@ -69,31 +70,19 @@ var plantedBugs = []struct {
 	{"marks the hour late", Windows, []Kind{kill}, []edit{
 		{"store/commit.go", "stamp(max(s.opts.Now().Unix(), 1)", "stamp(max(s.opts.Now().Add(-300*time.Millisecond).Unix(), 1)"},
 	}},
-	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{deafListener,
-		{"engine/inquiry.go", "		waited += took\n", "		waited += took\n		if len(in.explain.Rounds) == 2 && !w.paged {\n" +
-			"again := in.newWave(`again`, deaf{})\nagain.requests, again.absences = w.requests, make([]*fleet.Absence, len(w.requests))\nagain.run(ctx)\n}\n"},
+	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
+		{"engine/call.go", "\tdefer c.cancel()\n", "\tdefer c.cancel()\nif !c.Reads.Take && !c.Paged {\nc.member.Call(c.ctx, c.Reads, classes[c.Class], false).Next(c.ctx)\n}\n"},
 	}},
-	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{deafListener,
-		{"engine/inquiry.go", "	var waited time.Duration\n", "	var waited time.Duration\nhello := in.newWave(`hello`, deaf{})\n" +
-			"for b := range hello.requests {\nif in.absences[b] == nil {\nhello.requests[b] = &wire.Request{}\n}\n}\n" +
-			"hello.absences = make([]*fleet.Absence, len(in.absences))\nhello.run(ctx)\n"},
+	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{
+		{"fleet/member.go", "\tif !reads.Take {\n", "\tif reads.Take {\n_, _ = c.session.poll(ctx)\n} else {\n"},
 	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
-		{"engine/inquiry.go", "		waited += took\n", "		waited += took\n		if w.answered.Load() < w.asked.Load() {\n			return context.DeadlineExceeded\n		}\n"},
+		{"schedule/answer.go", "\to.explain.OwnSeconds = o.explain.Seconds\n", "\to.explain.OwnSeconds = o.explain.Seconds\nif slices.ContainsFunc(j.rounds, func(r client.Round) bool { return r.Answered < r.Asked }) {\nreturn nil, errUnproven\n}\n"},
 	}},
 	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
 		{"store/ledger.go", "		delete(l.Owed, h.producer)\n", ""},
 	}},
 }
-
-// deafListener lets a planted wave throw its replies away.
-var deafListener = edit{"engine/wave.go", "func absenceOf(", `type deaf struct{}
-
-func (deaf) Receive(int, *wire.Reply) error { return nil }
-func (deaf) Lose(int)                       {}
-func (deaf) Paused(int) <-chan struct{}     { return nil }
-
-func absenceOf(`}
 
 func TestPlantedBugsAreFound(t *testing.T) {
 	if !*planted {
