@@ -188,8 +188,12 @@ func (r *rig) coordinatorConfig(i int) coordinator.Config {
 }
 
 // coordinator starts coordinator i on the folder coordinatorI.
-func (r *rig) coordinator(i int) node {
-	c := r.openCoordinator(r.coordinatorConfig(i))
+func (r *rig) coordinator(i int, changes ...func(*coordinator.Config)) node {
+	config := r.coordinatorConfig(i)
+	for _, change := range changes {
+		change(&config)
+	}
+	c := r.openCoordinator(config)
 	return r.run(c.URL(), c.Run)
 }
 

@@ -29,9 +29,14 @@ import (
 
 // rogue starts a real branch with the key /rogue, whose replies pass through tamper. Closing the relay disconnects it.
 func (r *rig) rogue(name string, tamper func(*wire.Request, *wire.Reply)) (node, *rogue.Relay) {
+	return r.relayed(name, func(_ context.Context, request *wire.Request, reply *wire.Reply) { tamper(request, reply) })
+}
+
+// relayed is rogue for a tamper that may hold a reply back, at most until its call ends.
+func (r *rig) relayed(name string, tamper func(context.Context, *wire.Request, *wire.Reply)) (node, *rogue.Relay) {
 	relay := must(rogue.Start(rogue.Config{
 		BranchIdentity: r.authority.Path(name), CoordinatorIdentity: r.authority.Path(pki.Coordinator), Coordinators: r.addrs,
-		Tamper: func(_ context.Context, request *wire.Request, reply *wire.Reply) { tamper(request, reply) },
+		Tamper: tamper,
 	}))(r)
 	r.Cleanup(relay.Close)
 	b := r.branch(name, func(c *branch.Config) { c.Dir, c.Coordinators = r.path(name+" taken over"), relay.Addrs() })
@@ -183,7 +188,10 @@ func TestAFallingSeqDoesNotMakeThePollsSpin(t *testing.T) {
 			owing.Add(1)
 		}
 		if reply.Snapshot != nil {
-			reply.Snapshot.Seq, reply.Standing.Progress = 0, map[string]uint64{fmt.Sprint(owing.Load()): 1}
+			reply.Snapshot.Seq = 0
+		}
+		if reply.Standing != nil {
+			reply.Standing.Progress = map[string]uint64{fmt.Sprint(owing.Load()): 1}
 		}
 	})
 	start := time.Now()
