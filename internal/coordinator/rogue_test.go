@@ -287,11 +287,13 @@ func TestALossCanBeAcceptedWhateverGenerationABranchClaimed(t *testing.T) {
 
 // The tests that weigh the heap run alone.
 
-func liveMegabytes() int {
+func liveMegabytes() int { return liveBytes() >> 20 }
+
+func liveBytes() int {
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
-	return int((stats.HeapAlloc + stats.StackInuse) >> 20)
+	return int(stats.HeapAlloc + stats.StackInuse)
 }
 
 // Each of these connections sends most of a 16 MiB hello, or a little of one that is within the limit, and never the rest.

@@ -1,0 +1,168 @@
+package coordinator_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A branch whose reads hang, say on a dying disk, goes on saying that it is working.
+// Having been late once, it must not cost every later question its whole budget.
+func TestABranchThatHangsDoesNotHoldEveryQuestion(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	c := r.coordinator(0)
+	r.branch("b1").send("p", 1, "/a", 1)
+	var hung atomic.Bool
+	r.relayed("b2", func(ctx context.Context, request *wire.Request, _ *wire.Reply) {
+		if hung.Load() && request.GetReads() != nil {
+			<-ctx.Done()
+		}
+	})
+	c.await("b1", client.StateUp)
+	c.awaitConnected("b2")
+	c.want("", "exact /rogue=1000 /a=1")
+	hung.Store(true)
+	c.wantReply("GET", "/v1/top", "", 200, `"late"`)
+
+	var askers sync.WaitGroup
+	var slow, refused atomic.Int64
+	const questions = 125 // five a second
+	for range questions {
+		askers.Go(func() {
+			start := time.Now()
+			if status, _ := c.do("GET", "/v1/top", ""); status != 200 {
+				refused.Add(1)
+			} else if time.Since(start) > 20*time.Second {
+				slow.Add(1)
+			}
+		})
+		time.Sleep(200 * time.Millisecond)
+	}
+	askers.Wait()
+	if slow.Load()+refused.Load() > 0 {
+		t.Errorf("of %d familiar questions, %d waited over 20 s and %d were refused", questions, slow.Load(), refused.Load())
+	}
+}
+
+// More questions come than a branch has pins. One honest branch is slow for some
+// seconds, so that they pile up in their first round.
+func TestAdmittedQuestionsKeepTheirPins(t *testing.T) {
+	const questions = wire.MaxPins * 3 / 2
+	r := newRig(t, 1, "b1", "b2")
+	c, body := r.coordinator(0), "key\tbytes_saved\n"
+	for i := range questions {
+		body += fmt.Sprintf("/%d/x\t2000\n", i)
+	}
+	r.branch("b1").wantReply("POST", "/v1/updates", body, 200, "seq")
+	var slow atomic.Bool
+	resume := make(chan struct{})
+	r.relayed("b2", func(ctx context.Context, request *wire.Request, _ *wire.Reply) {
+		if slow.Load() && request.GetReads() != nil {
+			select {
+			case <-resume:
+			case <-ctx.Done():
+			}
+		}
+	})
+	c.await("b1", client.StateUp)
+	c.awaitConnected("b2")
+	// A third of them are familiar, a third large, and a third cold, which takes more than one round.
+	kinds := []string{"", "&k=200", "&cold=true"}
+	for i := 0; i < questions; i += len(kinds) {
+		c.top(fmt.Sprintf("prefix=/%d/", i))
+	}
+
+	slow.Store(true)
+	var askers sync.WaitGroup
+	var admitted atomic.Int64
+	for i := range questions {
+		askers.Go(func() {
+			status, text := c.do("GET", fmt.Sprintf("/v1/top?wait=1m&prefix=/%d/%s", i, kinds[i%len(kinds)]), "")
+			if status == 200 && strings.Contains(text, `"status":"exact"`) {
+				admitted.Add(1)
+			} else if status != 429 {
+				t.Errorf("nothing was done to any branch, yet question %d got %d %s", i, status, text)
+			}
+		})
+		time.Sleep(5 * time.Millisecond)
+	}
+	time.Sleep(time.Second)
+	close(resume)
+	askers.Wait()
+	if t.Logf("%d of %d were admitted", admitted.Load(), questions); admitted.Load() < wire.MaxPins/2 {
+		t.Error("that is too few to put the pins to the test")
+	}
+}
+
+var viewScale = flag.Int("view-scale", 1, "multiplies the branches and the memory of the tests that weigh views")
+
+// gauge returns the value of a metric that has no labels.
+func (n node) gauge(name string) float64 {
+	_, text := n.do("GET", "/metrics", "")
+	return must(strconv.ParseFloat(regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindStringSubmatch(text)[1], 64))(n)
+}
+
+// weighViews has a coordinator with some memory remember many large views. It returns the bytes that
+// it counts for them, and by how much the heap has grown. The branches have gone by then, with their part of it.
+func weighViews(t *testing.T, memory int) (counted, grown int) {
+	var names []string
+	for i := range 4 * *viewScale {
+		names = append(names, fmt.Sprint("b", i))
+	}
+	r, prefix := newSerialRig(t, 1, names...), "/"+strings.Repeat("a", 64)
+	c := r.coordinator(0, func(c *coordinator.Config) { c.Memory = memory })
+	c.awaitRoster(names...)
+	before := liveBytes()
+	func() {
+		var branches []node
+		for i, name := range names {
+			body := []byte("key\tbytes_saved\n")
+			for k := 1; k <= 4000; k++ {
+				body = fmt.Appendf(body, "%s/%d\t%d\n", prefix, k, 1e8/k*(50+(k*31+i*57)%100)/100)
+			}
+			branches = append(branches, r.branch(name))
+			branches[i].wantReply("POST", "/v1/updates", string(body), 200, "seq")
+			c.await(name, client.StateUp)
+		}
+		for n := 1; n <= 40; n++ {
+			// The second question makes the view one that is worth keeping whole.
+			for range 2 {
+				if answer := c.top("k=1000&prefix=" + prefix[:n]); answer.Status != client.Exact {
+					t.Fatalf("missing: %+v", answer.Missing)
+				}
+			}
+		}
+		for i, b := range branches {
+			b.stop()
+			c.await(names[i], client.StateDown)
+		}
+	}()
+	counted, grown = int(c.gauge("treetop_view_bytes")), liveBytes()-before
+	t.Logf("%v views are counted as %d KB, and the heap has grown by %d KB", c.gauge("treetop_views"), counted>>10, grown>>10)
+	return counted, grown
+}
+
+func TestWhatViewsAreCountedAsIsCloseToTheHeap(t *testing.T) {
+	if counted, grown := weighViews(t, 0); counted < grown*3/4 || counted > grown*3/2 {
+		t.Error("those are too far apart")
+	}
+}
+
+func TestViewsKeepToTheLimitOnMemory(t *testing.T) {
+	// Without a limit these views would take more than twice as much.
+	memory := *viewScale * 4 << 20
+	if _, grown := weighViews(t, memory); grown > memory {
+		t.Errorf("the limit is %d KB", memory>>10)
+	}
+}
