@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -118,11 +119,12 @@ func (n node) gauge(name string) float64 {
 func weighViews(t *testing.T, memory int) (counted, grown int) {
 	var names []string
 	for i := range 4 * *viewScale {
-		names = append(names, fmt.Sprint("b", i))
+		names = append(names, fmt.Sprintf("b%03d", i))
 	}
 	r, prefix := newSerialRig(t, 1, names...), "/"+strings.Repeat("a", 64)
 	c := r.coordinator(0, func(c *coordinator.Config) { c.Memory = memory })
 	c.awaitRoster(names...)
+	runtime.GC()
 	before := liveBytes()
 	func() {
 		var branches []node
@@ -148,6 +150,7 @@ func weighViews(t *testing.T, memory int) (counted, grown int) {
 			c.await(names[i], client.StateDown)
 		}
 	}()
+	runtime.GC() // what the branches left in pools outlasts one collection
 	counted, grown = int(c.gauge("treetop_view_bytes")), liveBytes()-before
 	t.Logf("%v views are counted as %d KB, and the heap has grown by %d KB", c.gauge("treetop_views"), counted>>10, grown>>10)
 	return counted, grown
