@@ -137,6 +137,7 @@ func TestNodeFlagsAreChecked(t *testing.T) {
 		branch + "--log-level loud":          "--log-level",
 		coordinator + "--plan fast":          "adaptive or tput",
 		coordinator + "--alpha 0":            "--alpha",
+		coordinator + "--memory 100":         "at least 256 MiB",
 		coordinator + "--link-share 2":       "--link-share",
 		"token --tokens t --rights root bob": "not a right",
 	} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"regexp"
 	"runtime"
 	"strconv"
@@ -114,58 +115,77 @@ func (n node) gauge(name string) float64 {
 	return must(strconv.ParseFloat(regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindStringSubmatch(text)[1], 64))(n)
 }
 
-// weighViews has a coordinator with some memory remember many large views. It returns the bytes that
-// it counts for them, and by how much the heap has grown. The branches have gone by then, with their part of it.
+// engineBytes estimates from the heap's profile what is left of all that engines have
+// allocated. The heap's own figure would include the branches, which share the process.
+func engineBytes() int {
+	runtime.GC()
+	runtime.GC() // the profile lags by one collection
+	n, _ := runtime.MemProfile(nil, false)
+	records := make([]runtime.MemProfileRecord, 2*n+100)
+	n, _ = runtime.MemProfile(records, false)
+	isEngine := regexp.MustCompile(`treetop/internal/(engine|schedule|plan)\.`)
+	var sum float64
+	for _, r := range records[:n] {
+		for frames, more := runtime.CallersFrames(r.Stack()), r.InUseObjects() > 0; more; {
+			var frame runtime.Frame
+			if frame, more = frames.Next(); isEngine.MatchString(frame.Function) {
+				// An object is sampled with a chance that grows with its size.
+				size := float64(r.InUseBytes()) / float64(r.InUseObjects())
+				sum, more = sum+float64(r.InUseBytes())/-math.Expm1(-size/float64(runtime.MemProfileRate)), false
+			}
+		}
+	}
+	return int(sum)
+}
+
+// weighViews has a coordinator with some memory remember many large views. It
+// returns the bytes that it counts for them, and by how much its heap has grown.
 func weighViews(t *testing.T, memory int) (counted, grown int) {
 	var names []string
 	for i := range 4 * *viewScale {
-		names = append(names, fmt.Sprintf("b%03d", i))
+		names = append(names, fmt.Sprint("b", i))
 	}
 	r, prefix := newSerialRig(t, 1, names...), "/"+strings.Repeat("a", 64)
+	before := engineBytes()
 	c := r.coordinator(0, func(c *coordinator.Config) { c.Memory = memory })
-	c.awaitRoster(names...)
-	runtime.GC()
-	before := liveBytes()
-	func() {
-		var branches []node
-		for i, name := range names {
-			body := []byte("key\tbytes_saved\n")
-			for k := 1; k <= 4000; k++ {
-				body = fmt.Appendf(body, "%s/%d\t%d\n", prefix, k, 1e8/k*(50+(k*31+i*57)%100)/100)
-			}
-			branches = append(branches, r.branch(name))
-			branches[i].wantReply("POST", "/v1/updates", string(body), 200, "seq")
-			c.await(name, client.StateUp)
+	for i, name := range names {
+		body := []byte("key\tbytes_saved\n")
+		for k := 1; k <= 4000; k++ {
+			body = fmt.Appendf(body, "%s/%d\t%d\n", prefix, k, 1e8/k*(50+(k*31+i*57)%100)/100)
 		}
-		for n := 1; n <= 40; n++ {
-			// The second question makes the view one that is worth keeping whole.
-			for range 2 {
-				if answer := c.top("k=1000&prefix=" + prefix[:n]); answer.Status != client.Exact {
-					t.Fatalf("missing: %+v", answer.Missing)
-				}
+		r.branch(name).wantReply("POST", "/v1/updates", string(body), 200, "seq")
+		c.await(name, client.StateUp)
+	}
+	for n := 1; n <= 40; n++ {
+		// The second question makes the view one that is worth keeping whole.
+		for range 2 {
+			if answer := c.top("k=1000&prefix=" + prefix[:n]); answer.Status != client.Exact {
+				t.Fatalf("missing: %+v", answer.Missing)
 			}
 		}
-		for i, b := range branches {
-			b.stop()
-			c.await(names[i], client.StateDown)
-		}
-	}()
-	runtime.GC() // what the branches left in pools outlasts one collection
-	counted, grown = int(c.gauge("treetop_view_bytes")), liveBytes()-before
+	}
+	counted, grown = int(c.gauge("treetop_view_bytes")), engineBytes()-before
 	t.Logf("%v views are counted as %d KB, and the heap has grown by %d KB", c.gauge("treetop_views"), counted>>10, grown>>10)
 	return counted, grown
 }
 
-func TestWhatViewsAreCountedAsIsCloseToTheHeap(t *testing.T) {
-	if counted, grown := weighViews(t, 0); counted < grown*3/4 || counted > grown*3/2 {
-		t.Error("those are too far apart")
-	}
-}
+// The usual rate is too coarse for engineBytes, and it may be set only once.
+func init() { runtime.MemProfileRate = 16 << 10 }
 
-func TestViewsKeepToTheLimitOnMemory(t *testing.T) {
-	// Without a limit these views would take more than twice as much.
-	memory := *viewScale * 4 << 20
-	if _, grown := weighViews(t, memory); grown > memory {
-		t.Errorf("the limit is %d KB", memory>>10)
-	}
+func TestViewsAreCountedInFullAndKeepToTheLimitOnMemory(t *testing.T) {
+	// The limited run is first, since a stopped engine may stay in the heap for a moment.
+	limit := *viewScale * 2 << 20
+	t.Run("limited", func(t *testing.T) {
+		if _, grown := weighViews(t, limit); grown > limit {
+			t.Errorf("the limit is %d KB", limit>>10)
+		}
+	})
+	t.Run("unlimited", func(t *testing.T) {
+		// A key that a view shares with the catalogue counts in both, since either may outlive the other.
+		if counted, grown := weighViews(t, 0); counted < grown || counted > 2*grown {
+			t.Error("those are too far apart")
+		} else if grown < limit*5/4 {
+			t.Error("that is too little to have put the limit to the test")
+		}
+	})
 }
