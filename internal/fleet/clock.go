@@ -4,9 +4,12 @@ package fleet
 // own clocks agrees. A branch whose clocks do not agree needs a correction, and
 // cannot check it. So a coordinator sends corrections only while its clock is
 // that of a majority, counting itself and every branch on the roster. A
-// coordinator with a wrong clock therefore misleads nobody.
+// coordinator with a wrong clock therefore misleads nobody. One that is off by less
+// than the tolerance is still of the majority, so a correction gives that
+// majority's median time, and not the coordinator's own.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/store"
@@ -59,21 +62,27 @@ func (s *session) measureClock(reply *wire.Reply, asked instant) {
 	s.clock.skew = min(max(least, 0), least+elapsed)
 }
 
+// A majority is most of the fleet's clocks. Their median was so far ahead of the coordinator's at an instant.
+type majority struct {
+	at    instant
+	ahead time.Duration
+}
+
 // countClocks finds out whether the coordinator's clock is that of a majority.
 func (f *Fleet) countClocks() {
-	now, branches, votes := f.now(), f.currentLineup().branches, 1
+	now, branches, votes := f.now(), f.currentLineup().branches, []time.Duration{0}
 	for _, b := range branches {
 		b.mu.Lock()
 		if n := len(b.sessions); n > 0 {
 			// A sample from before a step of our clock says nothing for the new time.
 			if c := b.sessions[n-1].clock; c.at != (instant{}) && (c.skew-c.at.stepTo(now)).Abs() <= f.clockTolerance() {
-				votes++
+				votes = append(votes, c.skew-c.at.stepTo(now))
 			}
 		}
 		b.mu.Unlock()
 	}
-	if 2*votes > len(branches)+1 {
-		f.majorityTime.Store(&now)
+	if slices.Sort(votes); 2*len(votes) > len(branches)+1 {
+		f.majorityTime.Store(&majority{now, votes[len(votes)/2]})
 	} else {
 		f.majorityTime.Store(nil)
 	}
@@ -83,8 +92,8 @@ func (f *Fleet) countClocks() {
 // coordinator's clock was then set as the majority's is.
 func (f *Fleet) tellTime(request *wire.Request, sample clockSample) *wire.Request {
 	request.SentAtMillis = f.config.Now().UnixMilli()
-	if majority := f.majorityTime.Load(); majority != nil && sample.at.stepTo(*majority).Abs() <= f.clockTolerance()/2 {
-		request.Correction = sample.correction
+	if m, c := f.majorityTime.Load(), sample.correction; m != nil && c != nil && sample.at.stepTo(m.at).Abs() <= f.clockTolerance()/2 {
+		request.Correction = &wire.Clocks{UptimeMillis: c.UptimeMillis, TimeMillis: c.TimeMillis + m.ahead.Milliseconds()}
 	}
 	return request
 }

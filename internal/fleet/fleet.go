@@ -62,7 +62,7 @@ type Fleet struct {
 	// accepted counts arrivals. On a long link a branch says hello a second after it is counted here.
 	accepted atomic.Int64
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
-	majorityTime atomic.Pointer[instant]
+	majorityTime atomic.Pointer[majority]
 
 	// mu is never held together with a branch's.
 	mu sync.Mutex

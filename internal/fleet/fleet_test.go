@@ -360,6 +360,26 @@ func TestAStalledCoordinatorSettlesAgain(t *testing.T) {
 	}
 }
 
+// A coordinator whose clock is slow by less than the tolerance must not pass its error on.
+func TestACorrectionGivesTheMajoritysTime(t *testing.T) {
+	const slow = 20 * time.Second
+	r := newRig(t, 3)
+	for i := range 3 {
+		r.dial(fmt.Sprintf("b%04d", i), &puppet{hello: r.config.Hello, seq: 1, edit: func(_ *wire.Request, reply *wire.Reply) {
+			reply.Snapshot.TakenAtMillis += slow.Milliseconds()
+		}})
+	}
+	var told *wire.Clocks
+	eventually(t, "there is a majority", func() bool {
+		r.countClocks()
+		told = r.tellTime(&wire.Request{}, clockSample{at: r.now(), correction: &wire.Clocks{}}).Correction
+		return told != nil
+	})
+	if moved := time.Duration(told.TimeMillis) * time.Millisecond; moved < slow-clockPrecision || moved > slow {
+		t.Errorf("the correction was moved by %v", moved)
+	}
+}
+
 func BenchmarkMembers(b *testing.B) {
 	const branches = 2400
 	r := newRig(b, branches)
