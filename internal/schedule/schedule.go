@@ -118,7 +118,7 @@ func New(config Config) *Scheduler {
 	s.numbers, s.all, s.use = map[string]int{}, map[viewKey]*view{}, map[string]*decaying{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {
-		s.counters[i].tag = s.newTag()
+		s.counters[i].tag, s.counters[i].watcher = s.newTag(), &plan.Watcher{}
 	}
 	return s
 }

@@ -66,8 +66,9 @@ type counter struct {
 	nextSurvey time.Time
 	unsaved    bool
 
-	tag       uint32
-	watcher   plan.Watcher
+	tag uint32
+	// watcher belongs to the watch under way, which changes it while the Scheduler runs.
+	watcher   *plan.Watcher
 	newcomers *plan.Newcomers
 	// totals has each branch's as of its last watch, by its number, and total is their sum.
 	totals []float64
