@@ -20,6 +20,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/lab/rogue"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/wire"
@@ -172,7 +174,8 @@ func TestABranchThatWithholdsAKeyIsListedAsMissing(t *testing.T) {
 
 func TestAFallingSeqDoesNotMakeThePollsSpin(t *testing.T) {
 	r := newRig(t, 1, "b1", "b2")
-	c := r.coordinator(0)
+	// This plan has no upkeep, whose reads would take the place of the polls.
+	c := r.coordinator(0, func(c *coordinator.Config) { c.Plan = engine.TPUT })
 	var falling, owing atomic.Int64
 	r.rogue("b1", func(request *wire.Request, reply *wire.Reply) {
 		if reply.Snapshot == nil {
