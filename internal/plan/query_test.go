@@ -101,7 +101,7 @@ func (d *desk) survey(t failer, share float64) {
 	for b := range branches {
 		branches[b].Absent = d.rand.Float64() >= share
 	}
-	s := NewSurvey(d.Fleet, branches, d.catalogue, d.newcomers)
+	s := NewSurvey(d.Fleet, branches, 0, []*Catalogue{d.catalogue}, d.newcomers)
 	d.run(s, 0, branches).toEnd(t)
 	d.catalogue = s.Catalogue()
 }
