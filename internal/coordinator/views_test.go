@@ -66,8 +66,21 @@ func TestMaxAgeTakesARecentAnswerAndShowsItsAge(t *testing.T) {
 }
 
 func TestBoundsOutliveTheCoordinator(t *testing.T) {
+	t.Parallel()
+	t.Run("loaded at once", func(t *testing.T) { boundsOutliveTheCoordinator(t, false) })
+	t.Run("first seen empty", func(t *testing.T) { boundsOutliveTheCoordinator(t, true) })
+}
+
+func boundsOutliveTheCoordinator(t *testing.T, seenEmpty bool) {
 	r := newRig(t, 1, "a", "b")
 	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
+	if seenEmpty {
+		r.eventually(func() error {
+			_, err := os.Stat(r.path("coordinator0/views/catalogue-1"))
+			return err
+		})
+		c.want("", "exact")
+	}
 	a.skewed()
 	b.skewed()
 	c.await("a", client.StateUp)

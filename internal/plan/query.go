@@ -124,7 +124,9 @@ func (q *Query) bound(m *member) *report.Report {
 	}
 	// A report on more keys bounds the question poorly, since its largest items may be among the others.
 	if m.Other == nil || m.Wider {
-		if r := q.Catalogue.report(m.Number, q.Prefix); r != nil {
+		// But the catalogue is no better if the branch has since outgrown it.
+		_, surveyed, _ := q.Catalogue.Surveyed(m.Number)
+		if r := q.Catalogue.report(m.Number, q.Prefix); r != nil && (m.Other == nil || m.Other.Total <= 2*surveyed) {
 			m.Other = r
 		} else if m.Other != nil {
 			m.Other = m.Other.Coarsened(report.MaxCeilings)

@@ -34,6 +34,10 @@ func (q *Query) needsReports() bool {
 	if !slices.ContainsFunc(q.present(), func(b int) bool { return !q.members[b].listedAll() }) {
 		return true
 	}
+	// Reports without names, on a guess from an empty fleet, would leave no lower bound for a branch that then goes away.
+	if q.names.Len() == 0 {
+		return true
+	}
 	// Opening the survivors ends the query, and new reports may not. So it is worth half a round trip more than they would take.
 	reports := q.slowest(func(l Link, _ int) float64 {
 		return l.RTT/2 + l.Seconds(float64(2*q.depth*(q.Guess.nameBytes+2)), float64(2*q.depth*valueBytes))
@@ -185,7 +189,9 @@ func (q *Query) askToReport(curves []*curve, s split, nameBytes int) *Round {
 	return q.askAll("reports", func(b int, m *member) *Read {
 		if curves[b] == nil {
 			return nil
-		} else if m.listedAll() {
+		}
+		// The view would keep a report without names in place of the leaders, so that one is replaced.
+		if m.listedAll() && !(m.said.Reported && m.fresh().Names.Len() == 0) {
 			m.said = &report.Reply{Snapshot: m.said.Snapshot, Total: m.said.Total, Leaders: m.leaders(), Report: m.said.LeadersReport(q.bits())}
 			return nil
 		}
