@@ -54,3 +54,10 @@ With both changes the same seed kept every promise. A seed fixes the faults but 
 
 The simulation also stays within [what is assumed](../docs/time.md#what-is-assumed): no two clocks share an error, and a pause is followed by a contact. It has one producer and
 no coordinator's code, and does not change `--hour`. `internal/coordinator/time_test.go` covers the corrections and the majority on real nodes.
+
+## A coordinator that is only a little wrong
+
+`treetop lab check --seed 312179098` broke `windows` 12 and 18 times in two runs, at branches with wrong clocks, by about 0.65 s.
+The check sometimes sets a coordinator's clock off by a third of its two-second hour. That is within the tolerance, so the coordinator
+is of the majority, and its corrections passed its own error on. A correction now gives the median of the majority's clocks.
+The same seed then broke nothing, in one run. `TestACorrectionGivesTheMajoritysTime` pins it.
