@@ -121,13 +121,22 @@ func (q *Query) askToOpen(peaks []proof.Peak, keys *keyOrders) *Round {
 	return round
 }
 
-// newList starts a list that keeps the best subtotals.
+// newList starts a list that keeps the best subtotals. It keeps those of named
+// items too: they come without keys, so if dropped they could win any tie.
 func (q *Query) newList(keep int) {
 	q.list = proof.NewList(make([]uint64, len(q.members)), q.bits(), func(subtotals []*proof.Subtotal) int {
-		if len(subtotals) > keep {
-			slices.SortFunc(subtotals, bySubtotal)
+		if len(subtotals) <= keep {
+			return len(subtotals)
 		}
-		return min(keep, len(subtotals))
+		slices.SortFunc(subtotals, bySubtotal)
+		kept := keep
+		for i := keep; i < len(subtotals); i++ {
+			if _, named := q.names.Index(subtotals[i].Entry().ID); named {
+				subtotals[i], subtotals[kept] = subtotals[kept], subtotals[i]
+				kept++
+			}
+		}
+		return kept
 	})
 }
 
