@@ -82,7 +82,9 @@ func (q *Query) askForReports() *Round {
 	flat := choice.ceilings > fleetCeilings || choice.fewest > c.items/2
 	closing := q.slowest(func(l Link, _ int) float64 { return l.Seconds(0, float64(q.k*keyBytes)) })
 	worthTrying := choice.ceilings <= fleetCeilings && q.spent+choice.seconds <= trialSeconds
-	if flat && !worthTrying && q.spent+q.slowest(listing)+closing <= q.Budget {
+	// A list adds to a report on the same snapshot, so a branch whose first report was garbled must send another.
+	silent := slices.ContainsFunc(q.lacking, func(b int) bool { return q.members[b].fresh() == nil })
+	if flat && !worthTrying && !silent && q.spent+q.slowest(listing)+closing <= q.Budget {
 		return q.askToListAll(false)
 	}
 	if choice.ceilings > fleetCeilings || q.spent+choice.seconds > q.Budget {
