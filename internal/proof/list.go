@@ -91,9 +91,10 @@ func NewList(floors []uint64, bits int, sift func([]*Subtotal) (keep int)) *List
 
 // Open begins a pass by some branches over fingerprints that are not open yet.
 func (l *List) Open(branches []int, fps []item.Fingerprint) {
+	l.Subtotals()
 	l.opening = map[item.Fingerprint]bool{}
 	for _, fp := range fps {
-		l.opening[fp] = !l.opened[fp]
+		l.opening[fp] = !l.Opened(fp)
 	}
 	for _, fp := range fps {
 		l.opened[fp] = true
@@ -114,8 +115,14 @@ func (l *List) OpenAll(branches []int) {
 // Opened reports whether some pass has been over a fingerprint.
 func (l *List) Opened(fp item.Fingerprint) bool { return l.all || l.opened[fp] }
 
-// Count adds a value that branch b gives outside its pages, and only once. It
-// ignores an item whose fingerprint is not open, of which silence says nothing.
+// inPass reports whether the present pass is the first to cover an item. Any later one would count it twice.
+func (l *List) inPass(id item.ID) bool {
+	return l.all && l.passes == 1 || l.opening[id.Fingerprint(l.bits)]
+}
+
+// Count adds a value that branch b gives outside its pages, and only once: either
+// before the list's first page, or for one of the Subtotals before the next pass.
+// It ignores an item whose fingerprint is not open, of which silence says nothing.
 func (l *List) Count(b int, e Entry) {
 	if !l.Opened(e.ID.Fingerprint(l.bits)) {
 		return
@@ -141,7 +148,7 @@ func (l *List) Page(b int, entries []Entry, more bool) error {
 	}
 	from := r.last.Hi
 	for _, e := range entries {
-		if r.started && e.ID.Compare(r.last) <= 0 || !l.all && !l.opening[e.ID.Fingerprint(l.bits)] {
+		if r.started && e.ID.Compare(r.last) <= 0 || !l.inPass(e.ID) {
 			return ErrPage
 		}
 		r.started, r.last, r.span = true, e.ID, e.ID.Hi-from
@@ -211,8 +218,12 @@ func (l *List) settle(final func(item.ID) bool) {
 	l.kept = slices.Delete(l.kept, keep, len(l.kept))
 }
 
-// Subtotals ends a pass, and returns the subtotals that were kept. Count can still add to them.
+// Subtotals ends a pass, abandoning any branch that has not finished it, and
+// returns the subtotals that were kept. Count can still add to them.
 func (l *List) Subtotals() []*Subtotal {
+	for b := range l.readers {
+		l.readers[b].active = false
+	}
 	l.settle(func(item.ID) bool { return true })
 	kept := l.kept
 	for _, t := range kept {
