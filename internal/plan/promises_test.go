@@ -1,0 +1,253 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/report/reporttest"
+)
+
+// The wait that an answer asks for must be enough, whatever the first try left behind.
+func TestTheWaitThatIsQuotedSuffices(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := drawWorld(t)
+		if rapid.Bool().Draw(t, "flat") {
+			w.value = func(r *rand.Rand, _ int) uint64 { return 900 + r.Uint64N(200) }
+		}
+		branches := rapid.SampledFrom([]int{1, 3, 12}).Draw(t, "branches")
+		rate := rapid.SampledFrom([]float64{30, 300, 3000}).Draw(t, "rate")
+		askTwice(t, w, branches, rate, rapid.SampledFrom([]int{1, 10, 100}).Draw(t, "k"), rapid.Bool().Draw(t, "catalogue"))
+	})
+	// Few leaders among many keys say least about how many will survive.
+	for seed := range uint64(8 * len(valueLaws)) {
+		w := &world{rand: rand.New(rand.NewPCG(seed, 1)), keys: 1500, value: valueLaws[seed/8]}
+		askTwice(t, w, []int{3, 12}[seed%2], 30, []int{1, 10}[seed/2%2], false)
+	}
+}
+
+// askTwice asks without a wait and then, if need be, with the one that was quoted.
+func askTwice(t failer, w *world, branches int, rate float64, k int, catalogue bool) {
+	d := newDesk(w.sites(branches), Link{RTT: .5, Up: rate, Down: rate, Share: 1})
+	if catalogue {
+		d.survey(t, 1)
+	}
+	budget, story := 20.0, ""
+	for range 2 {
+		result, run := d.ask(t, 0, k, budget)
+		if result.Exact() {
+			return
+		}
+		story += fmt.Sprintf("%s within %.0f s; ", run.story(), budget)
+		budget = result.Needed
+	}
+	t.Fatalf("%sand now it asks for %.0f s", story, budget)
+}
+
+// Ceilings prove nothing here, so every fingerprint survives to the last round,
+// and needs its key. That must not cost several times what listing the ids would have.
+func TestFlatDataCostsLittleMoreThanItsList(t *testing.T) {
+	const items, rate = 10_000, 6000
+	for _, branches := range []int{4, 12} {
+		r := rand.New(rand.NewPCG(1, 2))
+		sites := tabulate(branches, items, "/flat/%040d", func(int, int) uint64 { return 900 + r.Uint64N(200) })
+		d := newDesk(sites, Link{RTT: .5, Up: rate, Down: rate, Share: 1})
+		if result, run := d.ask(t, 0, 100, 2.5*items*report.EntryBytes/rate); !result.Exact() {
+			t.Errorf("%d branches: %s is over budget, and asks for %.0f s", branches, run.story(), result.Needed)
+		}
+	}
+}
+
+// Without skew no cheap proof exists. The query says so, and says what would be enough.
+func TestFlatDataIsOverBudgetUntilGivenTheTimeThatItAsksFor(t *testing.T) {
+	for name, value := range map[string]func(i, b int) uint64{
+		"noisy": func(i, b int) uint64 { return uint64(1000 + (i*i+b*i)%37) },
+		"tied":  func(int, int) uint64 { return 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sites, link := tabulate(4, 20_000, "/k/%06d", value), Link{RTT: .6, Up: 16e3, Down: 16e3, Share: .5}
+			result, run := newDesk(sites, link).ask(t, 0, 10, 20)
+			if _, bounded := result.Rest(); len(result.OverBudget) == 0 || len(result.Rows()) != 10 || !bounded {
+				t.Fatalf("%s within 20 s: %v, with %v over budget", run.story(), result.Rows(), result.OverBudget)
+			}
+			if again, _ := newDesk(sites, link).ask(t, 0, 10, result.Needed); !again.Exact() {
+				t.Fatalf("%v s were not enough", result.Needed)
+			}
+		})
+	}
+}
+
+// More items tie than a list keeps, and some that are named lie under the fingerprints that are opened.
+func TestAVastTieIsDecidedByKey(t *testing.T) {
+	var sites []*site
+	for b := range 2 {
+		sites = append(sites, tabulate(1, maxNames(5), fmt.Sprint("/", b, "/%d"), func(int, int) uint64 { return 7 })...)
+	}
+	d := newDesk(sites, Link{RTT: .3, Up: 1e7, Down: 1e7, Share: 1})
+	d.Bits = 8
+	for range 3 {
+		d.ask(t, 0, 5, math.Inf(1))
+	}
+}
+
+// A branch whose first report is spoilt by a stranger has said nothing of its snapshot, and must still be counted.
+func TestAStrangerInTheFirstRoundCostsNoBranch(t *testing.T) {
+	for name, value := range map[string]func(i, b int) uint64{
+		"skewed": func(i, _ int) uint64 { return uint64(1 + 100_000/(i+1)) },
+		"flat":   func(i, b int) uint64 { return uint64(1000 + (i*i+b*i)%37) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(tabulate(3, 3000, "/k/%d", value), Link{RTT: .5, Up: 100, Down: 100, Share: 1})
+			// Until now a few items have had the same total, so the first branch has no cause to send leaders.
+			now := make([]map[string]uint64, len(d.sites))
+			for b, s := range d.sites {
+				total := uint64(reporttest.NewTable(s.history[0]).Total()) / uint64(1+4*b)
+				now[b], s.history[0] = s.history[0], map[string]uint64{"/a": total / 2, "/b": total / 2}
+			}
+			d.Bits, d.NameBytes = 8, 1
+			d.ask(t, 0, 2, math.Inf(1))
+			clear(d.views[0].reports)
+			d.ask(t, 0, 2, math.Inf(1))
+			for b, s := range d.sites {
+				s.history = append(s.history, now[b])
+			}
+			branches := d.branches(0)
+			q := NewQuery(d.Fleet, 2, branches, d.options(0, math.Inf(1)))
+			r := d.run(q, 0, branches)
+			if r.step(t); q.members[0].fresh() != nil {
+				t.Fatal("no stranger matched")
+			}
+			r.finish(t, 2)
+		})
+	}
+}
+
+func skewedDesk() *desk {
+	r := rand.New(rand.NewPCG(1, 2))
+	sites := tabulate(12, 3000, "/0/%d", func(i, _ int) uint64 { return (1e6 + r.Uint64N(2e5)) / uint64(i+1) })
+	for _, s := range sites {
+		s.add(map[string]uint64{"/1/elsewhere": 1e9, "/0/1/a": 5000, "/0/1/b": 4000})
+	}
+	return newDesk(sites, plainLink)
+}
+
+func (d *desk) wantOneRound(t *testing.T, v, k int) (Result, *Round) {
+	t.Helper()
+	result, run := d.ask(t, v, k, 20)
+	if len(run.rounds) != 1 || !result.Exact() {
+		t.Fatalf("took %s, and exact is %v", run.story(), result.Exact())
+	}
+	return result, run.rounds[0]
+}
+
+func TestAQuestionAskedAgainTakesOneRound(t *testing.T) {
+	d := skewedDesk()
+	d.ask(t, 0, 10, 20)
+	d.wantOneRound(t, 0, 10)
+	d.reload(t)
+	d.wantOneRound(t, 0, 10)
+	d.wantOneRound(t, 0, 3)
+}
+
+func TestAFreshCatalogueMakesAFirstQuestionTakeOneRound(t *testing.T) {
+	d := skewedDesk()
+	d.survey(t, 1)
+	for v := range 3 {
+		d.wantOneRound(t, v, 10)
+	}
+}
+
+func TestAWatchedFlashCrowdTakesOneRound(t *testing.T) {
+	d := skewedDesk()
+	d.ask(t, 1, 10, 20)
+	d.watch(t, 1e5)
+	for _, s := range d.sites {
+		s.add(map[string]uint64{"/0/crowd": 3e6})
+	}
+	d.watch(t, 1e5)
+	if result, _ := d.wantOneRound(t, 1, 10); result.Rows()[0].Key != "/0/crowd" {
+		t.Errorf("got %v", result.Rows())
+	}
+}
+
+func TestARefreshNamesWhatHasComeNearTheCut(t *testing.T) {
+	d := skewedDesk()
+	d.ask(t, 1, 10, 20)
+	for _, s := range d.sites {
+		s.add(map[string]uint64{"/0/climber": 3e5})
+	}
+	d.refresh(t, 1, 1)
+	d.wantOneRound(t, 1, 10)
+}
+
+func TestALargeGuessIsNarrowedForASmallQuestion(t *testing.T) {
+	d := skewedDesk()
+	large, _ := d.ask(t, 0, 500, 20)
+	if small, _ := d.wantOneRound(t, 0, 5); small.Guess.names.Len() > large.Guess.names.Len()/2 {
+		t.Errorf("the top 5 names %d items, and the top 500 %d", small.Guess.names.Len(), large.Guess.names.Len())
+	}
+}
+
+// A view names its survivors even when it has all the names that it should, or it would open them in every query.
+func TestAFullGuessStillTakesASurvivor(t *testing.T) {
+	ids := make([]item.ID, maxNames(5))
+	for i := range ids {
+		ids[i].Hi = uint64(i)
+	}
+	survivor := item.ID{Hi: 1 << 63}
+	g := (&Guess{K: 5, names: proof.NewNames(ids)}).naming(map[item.ID]string{survivor: "key"})
+	if _, named := g.names.Index(survivor); !named {
+		t.Error("the survivor was not named")
+	}
+}
+
+// The missing branch's largest item is outside the prefix, and must not widen the bounds.
+func TestTheCatalogueBoundsAMissingBranchUnderAnyPrefix(t *testing.T) {
+	d := skewedDesk()
+	d.survey(t, 1)
+	d.reload(t)
+	d.sites[3].add(map[string]uint64{"/0/unseen": 1e12})
+	result, _ := d.ask(t, 1, 3, 20, 3)
+	for _, row := range result.Rows() {
+		if !result.Certain(row) || row.Lower != row.Upper {
+			t.Errorf("%v is not certain", row)
+		}
+	}
+	if len(result.Rows()) != 3 {
+		t.Errorf("got %v", result.Rows())
+	}
+}
+
+func TestAWiderViewBoundsAMissingBranch(t *testing.T) {
+	d := skewedDesk()
+	d.ask(t, 0, 10, 20)
+	result, _ := d.ask(t, 2, 2, 20, 3)
+	if _, bounded := result.Rest(); !bounded || len(result.Rows()) != 2 {
+		t.Errorf("got %v, and bounded is %v", result.Rows(), bounded)
+	}
+}
+
+func TestArchivedReportsStillBoundTheirBranches(t *testing.T) {
+	d := newDesk(tabulate(1, 4*archivedCeilings, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
+	branches, options := d.branches(0), d.options(0, math.Inf(1))
+	options.Alpha = 1e-6
+	r := d.run(NewQuery(d.Fleet, 9, branches, options), 0, branches)
+	d.views[0].learn(r, r.finish(t, 9))
+	before := d.views[0].reports[0]
+	d.reload(t)
+	after := d.views[0].reports[0]
+	if len(before.Ceilings) <= archivedCeilings || len(after.Ceilings) > archivedCeilings || after.IsBaseFor(d.sites[0].epoch) {
+		t.Fatalf("%d ceilings became %d, or the report is still a base", len(before.Ceilings), len(after.Ceilings))
+	}
+	for _, e := range reporttest.NewTable(d.sites[0].history[0]) {
+		if lower, upper := after.Of(e.ID); lower > e.Value || upper < e.Value || e.Value >= 1_000_000/9 && lower != upper {
+			t.Fatalf("%v is bounded by %d and %d", e, lower, upper)
+		}
+	}
+}
