@@ -4,7 +4,7 @@
 This time we went through `internal/roster`, `internal/fleet` and `branch/standing.go` line by line, and broke each condition in the smallest way
 that would still compile.
 
-    go test ./internal/fleet -v -run Defects -breaks -timeout 1h
+    go test ./internal/fleet -v -run EachMutation -mutate -timeout 1h
 
 builds each defect in by an overlay, and runs its package's tests and then package coordinator's. **Of 70 defects in the marks, 29 passed
 both.** All are caught now, as are 16 more in [the border](33-one-border.md). No defect of the real code came to light.

@@ -1,20 +1,15 @@
 package fleet
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/internal/mutation"
 )
 
-var (
-	breakMarks = flag.Bool("breaks", false, "break the marks and the border in one small way after another, and see that some test fails (slow)")
-	breakSkip  = flag.String("breaks-skip", "", "the tests to leave out, as for -skip")
-)
+var mutateSkip = flag.String("mutate-skip", "", "with -mutate, the tests to leave out, as for -skip")
 
 // A defect replaces text that occurs once in a file under internal.
 type defect struct{ name, file, old, new string }
@@ -113,40 +108,13 @@ var defects = []defect{
 	{"polls need no gap", "fleet/session.go", "gap := pollGap", "gap := 0 * pollGap"},
 }
 
-var failedTest = regexp.MustCompile(`--- FAIL: (\w+)|(panic): `)
-
-// TestDefectsAreCaught tests the tests. Each defect is built in by an overlay, so the source is left alone.
-//
-//	go test ./internal/fleet -v -run Defects -breaks -timeout 1h
-func TestDefectsAreCaught(t *testing.T) {
-	if !*breakMarks {
-		t.Skip("it takes minutes: give -breaks")
-	}
+func TestEachMutationIsCaught(t *testing.T) {
 	for _, d := range defects {
-		t.Run(d.name, func(t *testing.T) {
-			t.Parallel()
-			source, dir := must(filepath.Abs(filepath.Join("..", d.file))), t.TempDir()
-			text := string(must(os.ReadFile(source)))
-			if n := strings.Count(text, d.old); n != 1 {
-				t.Fatalf("%s has %q %d times: write this defect anew", d.file, d.old, n)
-			}
-			if text = strings.Replace(text, d.old, d.new, 1); strings.Contains(d.new, "roster.") && !strings.Contains(text, `/roster"`) {
-				text = strings.Replace(text, "import (", `import ("github.com/fernway/treetop/internal/roster"`, 1)
-			}
-			edited, overlay := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json")
-			must(0, os.WriteFile(edited, []byte(text), 0o600))
-			must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{source: edited}})), 0o600))
-			// Its own package's tests are the quickest, and those of the nodes together the slowest.
-			for _, pkg := range []string{filepath.Dir(d.file), "coordinator"} {
-				out, err := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", "-skip", *breakSkip, "../"+pkg).CombinedOutput()
-				if match := failedTest.FindSubmatch(out); match != nil {
-					t.Logf("caught by %s.%s%s", pkg, match[1], match[2])
-					return
-				} else if err != nil {
-					t.Fatalf("%v\n%s", err, out)
-				}
-			}
-			t.Error("no test fails")
-		})
+		m := mutation.Mutation{Name: d.name, File: filepath.Join("..", d.file), Old: d.old, New: d.new}
+		if strings.Contains(d.new, "roster.") {
+			m.Import = "github.com/fernway/treetop/internal/roster"
+		}
+		// Its own package's tests are the quickest, and those of the nodes together the slowest.
+		m.Check(t, *mutateSkip, filepath.Dir(m.File), "../coordinator")
 	}
 }
