@@ -1,0 +1,168 @@
+package proof_test
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/mutation"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+func TestEachMutationIsCaught(t *testing.T) { mutation.CheckTable(t, "") }
+
+func dropAll([]*proof.Subtotal) int { return 0 }
+
+func TestTheZeroVerdictProvesNothing(t *testing.T) {
+	var v proof.Verdict
+	if _, bounded := v.Rest(); bounded || v.Exact() || v.Certain(proof.Row{Key: "a", Lower: 1, Upper: 1}) {
+		t.Error("it claims something")
+	}
+}
+
+func TestUnknownKeysRankLast(t *testing.T) {
+	want := []proof.Row{{Lower: 6}, {Key: "a", Lower: 5}, {Key: "b", Lower: 5}, {Lower: 5}}
+	got := []proof.Row{want[3], want[2], want[0], want[1]}
+	if slices.SortFunc(got, proof.ByRank); !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+// There are enough ceilings for several goroutines, and more peaks than are kept.
+func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
+	r, want := rand.New(rand.NewPCG(1, 1)), make([]uint64, 1<<19)
+	var branches []*proof.Bounds
+	for threshold := range item.Level(2) {
+		b := &proof.Bounds{Names: proof.NoNames, Bits: 19, Cover: proof.Cover{Threshold: uint64(threshold)}}
+		for fp := range want {
+			if level := item.Level(r.IntN(3) * r.IntN(30)); level > threshold {
+				b.Ceilings = append(b.Ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
+				want[fp] += level.Ceiling() - b.Threshold
+			}
+		}
+		branches = append(branches, b)
+	}
+	sum := proof.Add(proof.NoNames, branches, 19)
+	for _, cut := range []uint64{math.MaxUint64, 20_000, 1} {
+		peaks, below := sum.Peaks(cut)
+		others := slices.Clone(want)
+		for _, peak := range peaks {
+			if peak.Excess != others[peak.Fingerprint] || peak.Excess < cut {
+				t.Fatalf("at %d: %v should have %d", cut, peak, others[peak.Fingerprint])
+			}
+			others[peak.Fingerprint] = 0
+		}
+		if len(peaks) > proof.MaxPeaks || below != slices.Max(others) || (below < cut) != (cut > 1) {
+			t.Errorf("at %d: %d peaks and %d below, want %d", cut, len(peaks), below, slices.Max(others))
+		}
+	}
+}
+
+func TestABadPageIsRefusedWhole(t *testing.T) {
+	at := func(his ...uint64) (page []proof.Entry) {
+		for _, hi := range his {
+			page = append(page, proof.Entry{ID: item.ID{Hi: hi}, Value: 1})
+		}
+		return page
+	}
+	for name, c := range map[string]struct {
+		branch int
+		page   []proof.Entry
+	}{
+		"an item twice":             {0, at(6, 7, 7)},
+		"the last page's item":      {0, at(5)},
+		"out of order":              {0, at(7, 6)},
+		"another fingerprint":       {0, at(6, 1<<63)},
+		"a branch that has ended":   {1, at(6)},
+		"a branch that was dropped": {2, at(6)},
+		"a branch not asked":        {3, at(6)},
+	} {
+		l := proof.NewList(make([]uint64, 4), 1, func(all []*proof.Subtotal) int { return len(all) })
+		l.Open([]int{0, 1, 2}, []item.Fingerprint{0})
+		if l.Abandon(2); l.Page(0, at(0, 5), true) != nil || l.Page(1, nil, false) != nil {
+			t.Fatal("a good page was refused")
+		}
+		if err := l.Page(c.branch, c.page, false); err == nil || len(l.Subtotals()) != 2 {
+			t.Errorf("%s: got %v, and %d subtotals", name, err, len(l.Subtotals()))
+		}
+	}
+}
+
+func TestAListThatGetsNowhereIsCutOff(t *testing.T) {
+	// An honest list of any length moves through the ids.
+	for step, honest := range map[uint64]bool{1 << 40: true, 0: false} {
+		l := proof.NewList([]uint64{0}, 24, dropAll)
+		l.OpenAll([]int{0})
+		var err error
+		n, page := uint64(0), make([]proof.Entry, 1000)
+		for n < 3<<16 && err == nil {
+			for i := range page {
+				n++
+				page[i] = proof.Entry{ID: item.ID{Hi: n * step, Lo: n}, Value: 1}
+			}
+			err = l.Page(0, page, true)
+		}
+		if (err == nil) != honest || !honest && n > 1<<16+1000 {
+			t.Errorf("honest: %t; got %v after %d entries", honest, err, n)
+		}
+	}
+}
+
+// The fastest branch always goes first, unless it is paused. No item is shared.
+func TestListsAreMergedInBoundedMemory(t *testing.T) {
+	const pageSize = 50
+	r, sifted, most := rand.New(rand.NewPCG(1, 1)), 0, 0
+	l := proof.NewList(make([]uint64, 3), 24, func(all []*proof.Subtotal) int {
+		sifted += len(all)
+		return 0
+	})
+	l.OpenAll([]int{0, 1, 2})
+	left, listed := map[int][]proof.Entry{}, 0
+	for b, n := range []int{20_000, 5000, 10} {
+		for range n {
+			left[b] = append(left[b], proof.Entry{ID: item.ID{Hi: r.Uint64()}, Value: 1})
+		}
+		slices.SortFunc(left[b], func(a, b proof.Entry) int { return a.ID.Compare(b.ID) })
+	}
+	for len(left) > 0 {
+		ready := slices.DeleteFunc(slices.Sorted(maps.Keys(left)), l.Paused)
+		if len(ready) == 0 {
+			t.Fatal("every branch is paused")
+		}
+		b := ready[0]
+		page := left[b][:min(pageSize, len(left[b]))]
+		if left[b] = left[b][len(page):]; len(left[b]) == 0 {
+			delete(left, b)
+		}
+		listed += len(page)
+		if most = max(most, listed-sifted); l.Page(b, page, left[b] != nil) != nil {
+			t.Fatal("a page was refused")
+		}
+	}
+	if most > 3*3*pageSize {
+		t.Errorf("%d subtotals were open at once", most)
+	}
+}
+
+// A dropped subtotal counts an abandoned branch, and so do that branch's bounds.
+func TestBoundsThatCountABranchTwiceDoNotWrapAround(t *testing.T) {
+	id, all := idOf("a"), make([]int, item.MaxBranches)
+	branches := slices.Repeat([]*proof.Bounds{{Names: proof.NoNames, Bits: 24, Cover: proof.Cover{Threshold: item.MaxValue}}}, len(all))
+	for b := range all {
+		all[b] = b
+	}
+	for _, names := range []*proof.Names{proof.NoNames, proof.NewNames([]item.ID{id})} {
+		l := proof.NewList(make([]uint64, len(all)), 24, dropAll)
+		l.OpenAll(all)
+		for b := range all {
+			l.Count(b, proof.Entry{ID: id, Value: item.MaxValue})
+		}
+		v := proof.Add(names, branches, 24).Judge(1, proof.Evidence{List: l, Key: func(item.ID) string { return "" }})
+		if rest, _ := v.Rest(); rest < item.MaxBranches*item.MaxValue {
+			t.Errorf("the rest is at most %d", rest)
+		}
+	}
+}

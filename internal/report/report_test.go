@@ -1,0 +1,303 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/mutation"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+func TestEachMutationIsCaught(t *testing.T) { mutation.CheckTable(t, "") }
+
+var secret = reporttest.Secret
+
+func idOf(key string) item.ID { return secret.ID([]byte(key)) }
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+// tell returns the pages with which a branch answers.
+func tell(t testing.TB, branch *Reporter, table Table, ask *wire.Ask) (pages []*wire.Tell) {
+	t.Helper()
+	err := branch.Answer(table, reporttest.Recode(ask), func(page *wire.Tell) error {
+		pages = append(pages, reporttest.Recode(page))
+		return nil
+	})
+	if err != nil {
+		t.Fatalf("the branch cannot answer: %v", err)
+	}
+	return pages
+}
+
+// exchange sends a request to an honest branch, and reads the pages of its reply.
+func exchange(t testing.TB, branch *Reporter, table Table, r *Request) (replies []*Reply) {
+	t.Helper()
+	for _, page := range tell(t, branch, table, r.Ask) {
+		reply, err := r.Read(secret, Snapshot{Epoch: 1, Seq: 7}, page)
+		if err != nil {
+			t.Fatalf("an honest reply is refused: %v", err)
+		}
+		replies = append(replies, reply)
+	}
+	return replies
+}
+
+// wantTrue checks that bounds are well formed, and hold for every key.
+func wantTrue(t *testing.T, what string, b proof.Bounds, counts map[string]uint64) {
+	t.Helper()
+	for i, c := range b.Ceilings {
+		if c.Level().Ceiling() <= b.Threshold || i > 0 && c.Fingerprint() <= b.Ceilings[i-1].Fingerprint() {
+			t.Fatalf("%s has the ceilings %x with the threshold %d", what, b.Ceilings, b.Threshold)
+		}
+	}
+	for key, value := range counts {
+		if lower, upper := b.Of(idOf(key)); value < lower || value > upper {
+			t.Fatalf("%s bounds %s = %d by %d and %d", what, key, value, lower, upper)
+		}
+	}
+}
+
+// A world is one branch's counts, which rise and fall.
+type world struct {
+	*rand.Rand
+	bits   int
+	keys   []string
+	counts map[string]uint64
+	table  reporttest.Table
+}
+
+// inWorlds runs f in many worlds.
+func inWorlds(t *testing.T, f func(t *testing.T, w *world)) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		w := &world{Rand: r, bits: pick(r, 1, 4, 8, 8, 16, 24), counts: map[string]uint64{}}
+		for i := range pick(r, 1, 10, 60, 300) {
+			w.keys = append(w.keys, fmt.Sprint("/", seed, "/", i))
+		}
+		w.draw()
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { f(t, w) }) {
+			return
+		}
+	}
+}
+
+func (w *world) draw() {
+	widest := pick(w.Rand, 3, 6, 20, 51)
+	for _, key := range w.keys {
+		w.counts[key] = w.Uint64N(1 << w.IntN(widest))
+	}
+	w.table = reporttest.NewTable(w.counts)
+}
+
+func (w *world) change() {
+	if w.IntN(6) == 0 {
+		w.draw()
+	}
+	growth := pick(w.Rand, .7, 1, 1.1, 1.5, 3)
+	for _, key := range w.keys {
+		w.counts[key] = min(uint64(float64(w.counts[key])*growth*pick(w.Rand, 1, 1, 1, .8, 1.2)), item.MaxValue)
+	}
+	w.table = reporttest.NewTable(w.counts)
+}
+
+func (w *world) someIDs() (ids []item.ID) {
+	share := pick(w.Rand, 0, .03, .3, 1)
+	for _, key := range w.keys {
+		if w.Float64() < share {
+			ids = append(ids, idOf(key))
+		}
+	}
+	return ids
+}
+
+func (w *world) ask() *wire.Ask { return &wire.Ask{SpareBits: uint32(item.FingerprintBits - w.bits)} }
+
+// hasStranger reports whether the table has an item that is not named, but starts as a name does.
+func (w *world) hasStranger(names *ShortNames) bool {
+	return slices.ContainsFunc(w.table, func(e proof.Entry) bool {
+		_, named := names.Index(e.ID)
+		_, matches := names.short.Index(cut(e.ID, names.width))
+		return matches && !named
+	})
+}
+
+// Replies are lost, old bases are used again, the branch forgets, names change, and strangers match them.
+func TestEveryReportIsTrueOrGarbled(t *testing.T) {
+	inWorlds(t, func(t *testing.T, w *world) {
+		branch, names := NewReporter(secret, PageBytes), proof.NoNames
+		var held []*Report
+		for range 12 {
+			if w.change(); w.IntN(2) == 0 {
+				names = proof.NewNames(w.someIDs())
+			}
+			var base *Report
+			kept := w.IntN(10) > 0
+			if !kept {
+				branch, held = NewReporter(secret, PageBytes), held[:min(len(held), 1)]
+			}
+			renamer := NewRenamer(names)
+			renaming := renamer.Whole(max((w.bits+7)/8, pick(w.Rand, 1, 1, 2, 8, 9, 16)))
+			if len(held) > 0 && w.IntN(8) > 0 {
+				if base = held[len(held)-1]; w.IntN(4) == 0 {
+					base, kept = pick(w.Rand, held...), false
+				}
+				if w.IntN(4) > 0 {
+					renaming = renamer.From(base)
+				}
+			}
+			r, ask := &Request{Ask: w.ask()}, &wire.ReportAsk{
+				View: 1, Threshold: pick[uint32](w.Rand, 0, 1, 8, 12, 40, item.Levels-1), MostCeilings: pick[uint32](w.Rand, 0, 3, 30, 1000), FallbackLeaders: 2,
+			}
+			r.AskForReport(ask, base, renaming)
+			reply := exchange(t, branch, w.table, r)[0]
+			if reply.Garbled && !w.hasStranger(renaming.to) || !reply.Garbled && !reply.Reported && (renaming.whole || kept && branch.bases.find(0, base.digest) != nil) {
+				t.Fatalf("no report came, and garbled is %v", reply.Garbled)
+			}
+			got := reply.Report
+			if got == nil {
+				continue
+			}
+			wantTrue(t, "the report", got.Bounds, w.counts)
+			coarse := got.Coarsened(2)
+			wantTrue(t, "the coarse report", coarse.Bounds, w.counts)
+			if got.Snapshot != reply.Snapshot || coarse.Snapshot != got.Snapshot || len(coarse.Ceilings) > 2 || coarse.IsBaseFor(1) || got.IsBaseFor(2) || got.IsBaseFor(1) != reply.Reported {
+				t.Fatalf("got %+v, and coarsened %+v", got, coarse)
+			}
+			if !reply.Reported {
+				continue
+			}
+			// Three rounds rest on this: a branch raises its threshold only if it must.
+			asked := item.Level(ask.Threshold)
+			if held = append(held, got); got.Names != names || len(got.Ceilings) > int(ask.MostCeilings) ||
+				got.Threshold != asked.Ceiling() && w.table.Histogram().Above(asked) <= int(ask.MostCeilings) {
+				t.Fatalf("asked for %v, and got %d ceilings above %d", ask, len(got.Ceilings), got.Threshold)
+			}
+		}
+	})
+}
+
+func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
+	inWorlds(t, func(t *testing.T, w *world) {
+		n, r := pick(w.Rand, 1, 2, 7, 400), &Request{Ask: w.ask()}
+		r.Ask.Leaders, r.Ask.WholeKeys = uint32(n), w.IntN(2) == 0
+		if w.IntN(2) == 0 {
+			r.AskForReport(&wire.ReportAsk{MostCeilings: pick[uint32](w.Rand, 0, 5, 1000)}, nil, Whole(Shorten(proof.NoNames, item.IDBytes)))
+		}
+		reply := exchange(t, NewReporter(secret, PageBytes), w.table, r)[0]
+		ranked := append(slices.Clone(w.table), make([]proof.Entry, n+1)...)
+		slices.SortStableFunc(ranked, func(a, b proof.Entry) int { return cmp.Compare(b.Value, a.Value) })
+		want := slices.SortedFunc(slices.Values(ranked[:min(n, len(w.table))]), byID)
+		if !sameValues(reply.Leaders.Entries, want) || reply.Leaders.Rest != ranked[n].Value || !r.Ask.WholeKeys && *reply.Leaders.Histogram != *w.table.Histogram() {
+			t.Fatalf("got %+v, want %v and then %d", reply.Leaders, want, ranked[n].Value)
+		}
+		wantTrue(t, "the report", reply.Report.Bounds, w.counts)
+
+		kept := slices.DeleteFunc(want, func(proof.Entry) bool { return w.IntN(2) == 0 })
+		beside := (&Leaders{Entries: kept}).bounds(w.bits)
+		beside.Cover = reply.CoverBeside(func(id item.ID) bool { _, found := beside.Names.Index(id); return found })
+		wantTrue(t, "the cover beside some leaders", beside, w.counts)
+	})
+}
+
+func sameValues(a, b []proof.Entry) bool {
+	return slices.EqualFunc(a, b, func(a, b proof.Entry) bool { return a.ID == b.ID && a.Value == b.Value })
+}
+
+func TestAListHasAllThatWasAskedForAndNoMore(t *testing.T) {
+	inWorlds(t, func(t *testing.T, w *world) {
+		some := func() (fps []item.Fingerprint) {
+			for _, id := range w.someIDs() {
+				fps = append(fps, id.Fingerprint(w.bits))
+			}
+			return fps
+		}
+		branch, r := NewReporter(secret, 64), &Request{Ask: w.ask()}
+		listed, keyed, floor := some(), some(), w.counts[pick(w.Rand, w.keys...)]
+		r.Ask.Paged, r.Ask.List = w.IntN(2) == 0, &wire.List{Under: PackFingerprints(listed)}
+		wanted := func(e proof.Entry) bool { return slices.Contains(listed, e.ID.Fingerprint(w.bits)) }
+		if len(listed) > 0 {
+			r.AskForKeys(keyed, floor)
+		} else {
+			first := exchange(t, branch, w.table, &Request{Ask: &wire.Ask{Leaders: 3}})[0].Leaders.Entries
+			keyed, r.Ask.List = nil, &wire.List{Above: floor, SkipLeaders: 3}
+			wanted = func(e proof.Entry) bool {
+				return e.Value > floor && !slices.ContainsFunc(first, func(l proof.Entry) bool { return l.ID == e.ID })
+			}
+		}
+		var got, want []proof.Entry
+		keys, replies := map[item.ID]string{}, exchange(t, branch, w.table, r)
+		for i, reply := range replies {
+			if got = append(got, reply.Listed...); reply.More != (i < len(replies)-1) || r.Ask.Paged && len(reply.Listed) > 4 {
+				t.Fatalf("page %d of %d has %d entries, and more is %v", i, len(replies), len(reply.Listed), reply.More)
+			}
+			for id, key := range reply.Keys {
+				keys[id] = key
+			}
+		}
+		for _, e := range w.table {
+			if !slices.Contains(keyed, e.ID.Fingerprint(w.bits)) || e.Value <= floor {
+				e.Key = ""
+			}
+			if wanted(e) {
+				want = append(want, e)
+			}
+			if keys[e.ID] != e.Key {
+				t.Fatalf("%v came with the key %q", e, keys[e.ID])
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	})
+}
+
+func harmonic(n int, scale uint64) map[string]uint64 {
+	counts := map[string]uint64{}
+	for i := range n {
+		counts[fmt.Sprint("/", i)] = scale / uint64(i+1)
+	}
+	return counts
+}
+
+// reportOn asks for a report that names the first two of the harmonic keys.
+func reportOn(base *Report) *Request {
+	r, renamer := &Request{Ask: &wire.Ask{}}, NewRenamer(proof.NewNames([]item.ID{idOf("/0"), idOf("/1")}))
+	renaming := renamer.Whole(4)
+	if base != nil {
+		renaming = renamer.From(base)
+	}
+	r.AskForReport(&wire.ReportAsk{View: 1, Threshold: 20, MostCeilings: 1000, FallbackLeaders: 3}, base, renaming)
+	return r
+}
+
+func TestCountersThatGrowTogetherCostAlmostNothing(t *testing.T) {
+	branch := NewReporter(secret, PageBytes)
+	var base *Report
+	for scale := uint64(1 << 20); scale < 1<<25; scale *= 2 {
+		r := reportOn(base)
+		page := tell(t, branch, reporttest.NewTable(harmonic(500, scale)), r.Ask)[0]
+		reply, err := r.Read(secret, Snapshot{}, page)
+		if err != nil || !reply.Reported || base != nil && len(page.Report.Changed)+len(page.Report.Added) > 8 {
+			t.Fatalf("at %d: %v, %v", scale, page.Report, err)
+		}
+		base = reply.Report
+	}
+}
+
+func TestAFlashCrowdIsVolunteered(t *testing.T) {
+	branch, r := NewReporter(secret, PageBytes), &Request{Ask: &wire.Ask{Rising: 1}}
+	before, after := harmonic(500, 1_000_000), harmonic(500, 1_010_000)
+	after["/crowd"] = 50_000
+	exchange(t, branch, reporttest.NewTable(before), r)
+	exchange(t, branch, reporttest.NewTable(before), &Request{Ask: &wire.Ask{Rising: 2}})
+	got := exchange(t, branch, reporttest.NewTable(after), r)[0].Rising
+	if want := proof.NewCeiling(idOf("/crowd").Fingerprint(24), item.LevelOf(50_000)); !slices.Equal(got, []proof.Ceiling{want}) {
+		t.Errorf("got %x, want %x", got, want)
+	}
+}

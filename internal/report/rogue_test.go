@@ -1,0 +1,130 @@
+package report
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+func pack(at uint32, n uint64) []byte { return wire.Pack([]wire.Pair{{At: at, N: n}}) }
+
+// Each case spoils an honest reply to a request that asks for some of everything.
+func TestASpoiltReplyIsNotBelieved(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(p *wire.Tell)
+		want  error
+	}{
+		"nothing":                  {func(*wire.Tell) {}, nil},
+		"a total that is not one":  {func(p *wire.Tell) { p.Total = float32(math.NaN()) }, errMalformed},
+		"a page not asked for":     {func(p *wire.Tell) { p.More = true }, errMalformed},
+		"too few values":           {func(p *wire.Tell) { p.Values = nil }, errMalformed},
+		"a value too large":        {func(p *wire.Tell) { p.Values[0] = item.MaxValue + 1 }, errMalformed},
+		"no leaders":               {func(p *wire.Tell) { p.Leaders = nil }, errMalformed},
+		"too many leaders":         {func(p *wire.Tell) { p.Leaders.Entries = p.Listed }, errMalformed},
+		"a rest too large":         {func(p *wire.Tell) { p.Leaders.Rest = item.MaxValue + 1 }, errMalformed},
+		"a level off the scale":    {func(p *wire.Tell) { p.Leaders.Histogram = pack(item.Levels, 1) }, errMalformed},
+		"an entry of 0":            {func(p *wire.Tell) { p.Listed.Values[0] = 0 }, errMalformed},
+		"an entry too large":       {func(p *wire.Tell) { p.Listed.Values[0] = item.MaxValue + 1 }, errMalformed},
+		"an entry twice":           {func(p *wire.Tell) { copy(p.Listed.Ids[item.IDBytes:], p.Listed.Ids[:item.IDBytes]) }, errMalformed},
+		"an id cut short":          {func(p *wire.Tell) { p.Listed.Ids = p.Listed.Ids[1:] }, errMalformed},
+		"a key that is none":       {func(p *wire.Tell) { p.Keys = append(p.Keys, []byte("\n")) }, errMalformed},
+		"a key withheld":           {func(p *wire.Tell) { p.Keys = p.Keys[1:] }, errWithheld},
+		"a leader over its report": {func(p *wire.Tell) { p.Leaders.Entries.Values[0] *= 2 }, errContradiction},
+		"an entry over its report": {func(p *wire.Tell) { p.Listed.Values[0] *= 2 }, errContradiction},
+		"a shift off the scale":    {func(p *wire.Tell) { p.Report.Shift = item.Levels }, errMalformed},
+		"a threshold off it":       {func(p *wire.Tell) { p.Report.Raised = item.Levels - 20 }, errMalformed},
+		"a new ceiling off it":     {func(p *wire.Tell) { p.Report.Added = pack(0, item.Levels-21) }, errMalformed},
+		"a ceiling raised off it":  {func(p *wire.Tell) { p.Report.Changed = pack(0, 2*item.Levels) }, errMalformed},
+		"a ceiling below it":       {func(p *wire.Tell) { p.Report.Changed = pack(0, 2*item.Levels-1) }, errMalformed},
+		"a change to no ceiling":   {func(p *wire.Tell) { p.Report.Changed = pack(18, 0) }, errMalformed},
+		"a value for no name":      {func(p *wire.Tell) { p.Report.Increments = pack(2, 1) }, errMalformed},
+		"a fingerprint too wide":   {func(p *wire.Tell) { p.Report.Added = pack(1<<24, 0) }, errMalformed},
+		"too many ceilings":        {func(p *wire.Tell) { p.Report.Added = pack(0, 0) }, errMalformed},
+		"another digest":           {func(p *wire.Tell) { p.Report.Digest += 2 }, errDigest},
+		"another value":            {func(p *wire.Tell) { p.Report.Increments = pack(0, 1) }, errDigest},
+		"another ceiling":          {func(p *wire.Tell) { p.Report.Changed = pack(0, 0) }, errDigest},
+		"another threshold":        {func(p *wire.Tell) { p.Report.Raised = 1 }, errDigest},
+		"another base":             {func(p *wire.Tell) { p.Report.FromNothing = true }, errDigest},
+	} {
+		branch, table := NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(20, 100_000))
+		r := reportOn(exchange(t, branch, table, reportOn(nil))[0].Report)
+		var all []item.Fingerprint
+		for _, e := range table {
+			all = append(all, e.ID.Fingerprint(24))
+		}
+		r.AskForKeys(all, 0)
+		r.Ask.Leaders, r.Ask.List, r.Ask.Report.MostCeilings = 3, &wire.List{Under: PackFingerprints(all)}, 18
+		r.Ask.ValuesOf, r.Values = [][]byte{[]byte("/1")}, 1
+		page := tell(t, branch, table, r.Ask)[0]
+		c.spoil(page)
+		reply, err := r.Read(secret, Snapshot{}, page)
+		if err == nil && reply.Garbled && !reply.Reported && !reply.Report.IsBaseFor(0) {
+			err = errDigest
+		}
+		if !errors.Is(err, c.want) || err == nil && reply.Values[0] != 50_000 {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestALaterRoundMustAgreeWithAnEarlierOne(t *testing.T) {
+	leaders := func() *Request { return &Request{Ask: &wire.Ask{Leaders: 3}} }
+	reports := func() *Request { return reportOn(nil) }
+	list := func() *Request { return &Request{Ask: &wire.Ask{List: &wire.List{}}} }
+	for name, c := range map[string]struct {
+		first, second func() *Request
+		change        map[string]uint64
+		seq           uint64
+		want          error
+	}{
+		"the same":                    {leaders, reports, nil, 7, nil},
+		"another snapshot":            {leaders, reports, nil, 8, errRepinned},
+		"a named leader falls":        {leaders, reports, map[string]uint64{"/0": 5}, 7, errContradiction},
+		"an unnamed leader falls":     {leaders, reports, map[string]uint64{"/2": 5}, 7, errContradiction},
+		"a named item rises":          {reports, reports, map[string]uint64{"/0": 100_001}, 7, errContradiction},
+		"a listed item falls":         {reports, list, map[string]uint64{"/0": 99_999}, 7, errContradiction},
+		"an item is over the ceiling": {reports, list, map[string]uint64{"/5": 100_000}, 7, errContradiction},
+		"an item is over the leaders": {leaders, list, map[string]uint64{"/5": 25_001}, 7, errContradiction},
+	} {
+		branch, counts, r := NewReporter(secret, PageBytes), harmonic(20, 100_000), c.second()
+		r.Earlier = exchange(t, branch, reporttest.NewTable(counts), c.first())[0]
+		maps.Copy(counts, c.change)
+		if _, err := r.Read(secret, Snapshot{Epoch: 1, Seq: c.seq}, tell(t, branch, reporttest.NewTable(counts), r.Ask)[0]); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestADifferenceAppliedToTheWrongBaseIsGarbled(t *testing.T) {
+	branch, table := NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(20, 100_000))
+	other := exchange(t, branch, reporttest.NewTable(harmonic(20, 100_001)), reportOn(nil))[0].Report
+	page := tell(t, branch, table, reportOn(exchange(t, branch, table, reportOn(nil))[0].Report).Ask)[0]
+	if reply, err := reportOn(other).Read(secret, Snapshot{}, page); err != nil || !reply.Garbled || reply.Report != nil {
+		t.Errorf("got %+v, %v", reply, err)
+	}
+}
+
+func TestABranchRefusesAnAskBeyondItsLimits(t *testing.T) {
+	for name, ask := range map[string]*wire.Ask{
+		"no ask":                          nil,
+		"too many leaders":                {Leaders: MaxLeaders + 1},
+		"no bits":                         {SpareBits: 24},
+		"a threshold off the scale":       {Report: &wire.ReportAsk{NameBytes: 4, Threshold: item.Levels}},
+		"too many ceilings":               {Report: &wire.ReportAsk{NameBytes: 4, MostCeilings: MaxCeilings + 1}},
+		"names shorter than fingerprints": {Report: &wire.ReportAsk{NameBytes: 2}},
+		"names longer than ids":           {Report: &wire.ReportAsk{NameBytes: 17}},
+		"half a name":                     {Report: &wire.ReportAsk{NameBytes: 4, Add: []byte{1, 2}}},
+		"too many names":                  {Report: &wire.ReportAsk{NameBytes: 4, Add: slices.Repeat([]byte{1, 2, 3, 4}, MaxNames+1)}},
+		"a fingerprint too wide":          {List: &wire.List{Under: pack(1<<24, 0)}},
+	} {
+		if err := NewReporter(secret, PageBytes).Answer(reporttest.Table{}, ask, func(*wire.Tell) error { return nil }); err == nil {
+			t.Errorf("%s: it was answered", name)
+		}
+	}
+}
