@@ -116,7 +116,7 @@ func converse(t failer, tamper func(proto.Message) proto.Message) {
 	play(NewLookup(d.Fleet, "all", 0, all), all)
 	for n := range 3 {
 		if n == 1 {
-			survey := NewSurvey(d.Fleet, all, nil, nil)
+			survey := NewSurvey(d.Fleet, all, 0, []*Catalogue{nil}, nil)
 			play(survey, all)
 			d.catalogue, d.views[0].guess = survey.Catalogue(), nil
 		}

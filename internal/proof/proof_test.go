@@ -38,7 +38,11 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 	for threshold := range item.Level(2) {
 		b := &proof.Bounds{Names: proof.NoNames, Bits: 19, Cover: proof.Cover{Threshold: uint64(threshold)}}
 		for fp := range want {
-			if level := item.Level(r.IntN(3) * r.IntN(30)); level > threshold {
+			level := item.Level(r.IntN(3) * r.IntN(30))
+			if fp == len(want)-1 {
+				level = 70 // the highest is in the last strip
+			}
+			if level > threshold {
 				b.Ceilings = append(b.Ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
 				want[fp] += level.Ceiling() - b.Threshold
 			}
@@ -58,6 +62,16 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 		if len(peaks) > proof.MaxPeaks || below != slices.Max(others) || (below < cut) != (cut > 1) {
 			t.Errorf("at %d: %d peaks and %d below, want %d", cut, len(peaks), below, slices.Max(others))
 		}
+	}
+}
+
+func TestASubtotalKeepsItsKeyAndOnlySilenceCostsAFloor(t *testing.T) {
+	l := proof.NewList([]uint64{1, 2, 4}, 24, func(all []*proof.Subtotal) int { return len(all) })
+	l.OpenAll(nil)
+	l.Count(0, proof.Entry{ID: idOf("a"), Value: 10, Key: "a"})
+	l.Count(1, proof.Entry{ID: idOf("a"), Value: 20})
+	if got := l.Subtotals()[0]; got.Entry().Key != "a" || l.Upper(got) != 34 {
+		t.Errorf("got %v, and at most %d", got.Entry(), l.Upper(got))
 	}
 }
 
@@ -121,7 +135,7 @@ func TestListsAreMergedInBoundedMemory(t *testing.T) {
 	})
 	l.OpenAll([]int{0, 1, 2})
 	left, listed := map[int][]proof.Entry{}, 0
-	for b, n := range []int{20_000, 5000, 10} {
+	for b, n := range []int{20_000, 5000, 400} {
 		for range n {
 			left[b] = append(left[b], proof.Entry{ID: item.ID{Hi: r.Uint64()}, Value: 1})
 		}

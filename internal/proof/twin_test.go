@@ -245,7 +245,9 @@ func TestNoChoiceMakesAVerdictWrong(t *testing.T) {
 		if err := cmp.Or(prooftest.Check(v, k, totals), prooftest.Check(v.Top(other), min(k, other), totals)); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if v.Exact() {
+		if v.Exact() && !v.Top(other).Exact() {
+			t.Fatalf("seed %d: the top %d is exact, but not its top %d", seed, k, other)
+		} else if v.Exact() {
 			exact++
 		}
 	}

@@ -142,9 +142,7 @@ func (s *Sum) openRival(list *List, others []int) Row {
 		excess = max(excess, sum)
 	}
 	rival := list.Dropped()
-	if floor+excess > 0 {
-		rival = Row{Upper: saturate(rival.Upper, floor+excess)}
-	}
+	rival.Upper = saturate(rival.Upper, floor+excess)
 	return rival
 }
 

@@ -182,6 +182,16 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 	})
 }
 
+// Both items are below the threshold, so the name is looked up by its fingerprint.
+func TestAnItemThatSharesOnlyAFingerprintIsNoStranger(t *testing.T) {
+	table := reporttest.Table{{ID: item.ID{Hi: 1 << 32, Lo: 1}, Value: 3}, {ID: item.ID{Hi: 2 << 32, Lo: 2}, Value: 4}}
+	r := &Request{Ask: &wire.Ask{}}
+	r.AskForReport(&wire.ReportAsk{Threshold: 8}, nil, Whole(Shorten(proof.NewNames([]item.ID{table[0].ID}), 4)))
+	if reply := exchange(t, NewReporter(secret, PageBytes), table, r)[0]; !reply.Reported || reply.Report.Values[0] != 3 {
+		t.Errorf("got %+v", reply)
+	}
+}
+
 func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
 	inWorlds(t, func(t *testing.T, w *world) {
 		n, r := pick(w.Rand, 1, 2, 7, 400), &Request{Ask: w.ask()}
@@ -199,7 +209,7 @@ func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
 		wantTrue(t, "the report", reply.Report.Bounds, w.counts)
 
 		kept := slices.DeleteFunc(want, func(proof.Entry) bool { return w.IntN(2) == 0 })
-		beside := (&Leaders{Entries: kept}).bounds(w.bits)
+		beside := (&Reply{Leaders: &Leaders{Entries: kept}}).LeadersReport(w.bits).Bounds
 		beside.Cover = reply.CoverBeside(func(id item.ID) bool { _, found := beside.Names.Index(id); return found })
 		wantTrue(t, "the cover beside some leaders", beside, w.counts)
 	})

@@ -39,7 +39,7 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		"an entry over its report": {func(p *wire.Tell) { p.Listed.Values[0] *= 2 }, errContradiction},
 		"a shift off the scale":    {func(p *wire.Tell) { p.Report.Shift = item.Levels }, errMalformed},
 		"a threshold off it":       {func(p *wire.Tell) { p.Report.Raised = item.Levels - 20 }, errMalformed},
-		"a new ceiling off it":     {func(p *wire.Tell) { p.Report.Added = pack(0, item.Levels-21) }, errMalformed},
+		"a new ceiling off it":     {func(p *wire.Tell) { p.Report.FromNothing, p.Report.Added = true, pack(0, item.Levels-21) }, errMalformed},
 		"a ceiling raised off it":  {func(p *wire.Tell) { p.Report.Changed = pack(0, 2*item.Levels) }, errMalformed},
 		"a ceiling below it":       {func(p *wire.Tell) { p.Report.Changed = pack(0, 2*item.Levels-1) }, errMalformed},
 		"a change to no ceiling":   {func(p *wire.Tell) { p.Report.Changed = pack(18, 0) }, errMalformed},
