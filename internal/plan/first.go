@@ -176,7 +176,8 @@ func (q *Query) guessFromCatalogue() *Guess {
 	}
 	choice := c.choose()
 	trusted := found.complete || len(found.candidates) >= q.depth && (found.witnesses(choice.tau) >= enoughWitnesses || found.shared < 1)
-	if !trusted || choice.wait > q.Budget/2 || choice.ceilings > fleetCeilings {
+	// A longer wait was quoted for a proof without this guess, so the guess gets none of it.
+	if !trusted || choice.wait > min(q.Budget, trialSeconds)/2 || choice.ceilings > fleetCeilings {
 		return nil
 	}
 	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), nameBytes: choice.nameBytes, alpha: choice.alpha}
