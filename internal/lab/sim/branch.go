@@ -83,10 +83,15 @@ func (b *branch) seqAt(t time.Time) uint64 {
 type session struct {
 	branch *branch
 	pins   map[uint64]pin
+	// mostReads is the most round trips that any one pin has served.
+	mostReads int
 }
 
 // A pin is a snapshot, which is kept until its lease expires.
-type pin struct{ takenAt, expires time.Time }
+type pin struct {
+	takenAt, expires time.Time
+	reads            int
+}
 
 // serve returns the pages of the reply to a request that arrives at the given time, as package branch would send them.
 func (s *session) serve(now time.Time, reporter *report.Reporter, body []byte) (pages [][]byte) {
@@ -139,11 +144,15 @@ func (s *session) acquire(now time.Time, reads *wire.Reads) (takenAt time.Time, 
 		p, held := s.pins[reads.Reads[0].Pin]
 		takenAt, ok = p.takenAt, held && now.Before(p.expires)
 	}
-	for _, read := range reads.Reads {
-		if ok {
-			s.pins[read.Pin] = pin{takenAt, now.Add(time.Duration(read.LeaseSeconds) * time.Second)}
+	for i := 0; ok && i < len(reads.Reads); i++ {
+		number := reads.Reads[i].Pin
+		p := pin{takenAt: takenAt, reads: s.pins[number].reads + 1}
+		if s.pins[number] = p; reads.Take && p.reads > 1 {
+			s.branch.fleet.failf("%s is asked to pin a second snapshot for one question", s.branch.Name)
 		}
+		s.mostReads = max(s.mostReads, p.reads)
 	}
+	s.renew(now, reads)
 	for number, p := range s.pins {
 		if number < reads.OldestPin && !slices.Contains(reads.LingeringPins, number) || now.After(p.expires) {
 			delete(s.pins, number)
@@ -159,7 +168,8 @@ func (s *session) acquire(now time.Time, reads *wire.Reads) (takenAt time.Time, 
 func (s *session) renew(now time.Time, reads *wire.Reads) {
 	for _, read := range reads.Reads {
 		if p, held := s.pins[read.Pin]; held {
-			s.pins[read.Pin] = pin{p.takenAt, now.Add(time.Duration(read.LeaseSeconds) * time.Second)}
+			p.expires = now.Add(time.Duration(read.LeaseSeconds) * time.Second)
+			s.pins[read.Pin] = p
 		}
 	}
 }

@@ -62,7 +62,17 @@ type process struct {
 // An asker waits for the answer to one question.
 type asker struct {
 	question *schedule.Question
-	done     func(*schedule.Outcome, error)
+	// done is nil once it has been called.
+	done func(*schedule.Outcome, error)
+	// withdrawn means that the scheduler has been told. An answer may be in its next actions even so.
+	withdrawn bool
+}
+
+func (a *asker) finish(outcome *schedule.Outcome, err error) {
+	if done := a.done; done != nil {
+		a.done = nil
+		done(outcome, err)
+	}
 }
 
 func (c *coordinator) start() {
@@ -107,8 +117,8 @@ func (c *coordinator) kill() {
 		}
 		peer.review()
 	}
-	for _, a := range slices.Clone(p.askers) {
-		a.done(nil, ErrDown)
+	for _, a := range p.askers {
+		a.finish(nil, ErrDown)
 	}
 }
 
@@ -128,7 +138,6 @@ func (p *process) stall(d time.Duration) {
 	p.fleet.at(p.stalledUntil, func() {
 		stalled := p.stalled
 		p.stalled = nil
-		// Goroutines wake in any order, so a deadline may be looked at before the replies that came meanwhile.
 		for _, run := range stalled {
 			p.do(run)
 		}
@@ -185,10 +194,15 @@ func (p *process) advance() {
 	}
 	for _, answer := range actions.Answers {
 		i := slices.IndexFunc(p.askers, func(a *asker) bool { return a.question == answer.Question })
-		if i >= 0 {
-			p.askers[i].done(answer.Outcome, answer.Err)
+		if i < 0 {
+			f.failf("a question was answered twice, or after it was withdrawn")
+			continue
 		}
+		a := p.askers[i]
+		p.askers = slices.Delete(p.askers, i, i+1)
+		a.finish(answer.Outcome, answer.Err)
 	}
+	p.askers = slices.DeleteFunc(p.askers, func(a *asker) bool { return a.withdrawn })
 	p.advanceBy(max(actions.Wake.Sub(origin), f.now+1))
 }
 
@@ -294,11 +308,7 @@ func (p *process) exchangeHints() {
 
 // ask calls done once: with the question's outcome, or with ErrDown, or with ErrWithdrawn at the deadline.
 func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*schedule.Outcome, error)) {
-	a := &asker{question: q}
-	a.done = func(outcome *schedule.Outcome, err error) {
-		p.askers, a.done = slices.DeleteFunc(p.askers, func(other *asker) bool { return other == a }), nil
-		done(outcome, err)
-	}
+	a := &asker{question: q, done: done}
 	p.askers = append(p.askers, a)
 	p.do(func() {
 		p.observe()
@@ -309,8 +319,9 @@ func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*s
 		if a.done == nil {
 			return
 		}
-		a.done(nil, ErrWithdrawn)
+		a.finish(nil, ErrWithdrawn)
 		p.do(func() {
+			a.withdrawn = true
 			p.scheduler.Withdraw(p.fleet.time(), q)
 			p.nudge()
 		})

@@ -104,7 +104,7 @@ func (p *peer) dial() {
 
 func (p *peer) connect() {
 	b, old := p.branch, p.conn
-	c := &conn{peer: p, process: p.coordinator.process, epoch: b.epoch, session: &session{b, map[uint64]pin{}}}
+	c := &conn{peer: p, process: p.coordinator.process, epoch: b.epoch, session: &session{branch: b, pins: map[uint64]pin{}}}
 	c.down, c.up = way{conn: c, line: &b.link.Down}, way{conn: c, line: &b.link.Up, isUp: true}
 	c.down.wake, c.up.wake = c.down.pump, c.up.pump
 	c.learn()

@@ -177,14 +177,31 @@ func (c *counts) seek(seq uint64) {
 
 func (c *counts) apply(batch, sign uint64) {
 	c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, batch)
-	for _, u := range c.rows {
-		slot := c.slotOf(u.Item)
-		for counter, values := range c.values {
-			old := values[slot]
-			values[slot] += sign * u.Values[counter]
-			for dir := range c.upwards(c.dirs[slot]) {
-				if tables := c.tables[dir]; tables != nil && tables[counter].counts != nil {
-					tables[counter].change(slot, old, values[slot])
+	// As in Above, the loads that miss the cache have loops of their own.
+	var changes [128]struct {
+		slot uint32
+		dir  uint16
+		old  [counters]uint64
+	}
+	for rows := range slices.Chunk(c.rows, len(changes)) {
+		for i, u := range rows {
+			changes[i].slot = c.slotOf(u.Item)
+		}
+		for i, u := range rows {
+			change := &changes[i]
+			change.dir = c.dirs[change.slot]
+			for counter, values := range c.values {
+				change.old[counter] = values[change.slot]
+				values[change.slot] += sign * u.Values[counter]
+			}
+		}
+		for i, u := range rows {
+			for dir := range c.upwards(changes[i].dir) {
+				tables := c.tables[dir]
+				for counter := 0; tables != nil && counter < counters; counter++ {
+					if t, old := &tables[counter], changes[i].old[counter]; t.counts != nil {
+						t.change(changes[i].slot, old, old+sign*u.Values[counter])
+					}
 				}
 			}
 		}
@@ -227,7 +244,7 @@ type head struct {
 	sorted int
 }
 
-const mostHeads = 4
+const mostHeads = 6
 
 func (t *table) selects(slot int) bool { return t.counts.dirs[slot]-t.first < t.width }
 
@@ -245,7 +262,7 @@ func (t *table) change(slot uint32, old, value uint64) {
 
 // head returns, in order, some slots that include all whose values are above threshold.
 func (t *table) head(threshold uint64) []uint32 {
-	floor := uint64(1) << bits.Len64(threshold) >> 1
+	floor := ((item.LevelOf(min(threshold+1, item.MaxValue)) - 1) &^ 1).Ceiling()
 	var nearest *head
 	for _, h := range t.heads {
 		if h.floor <= floor && (nearest == nil || h.floor > nearest.floor) {
@@ -298,9 +315,17 @@ func (t *table) Histogram() *item.Histogram { return &t.histogram }
 
 func (t *table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
-		for _, slot := range t.head(threshold) {
-			if value := t.values[slot]; value > threshold && !yield(t.counts.ids[slot], value) {
-				return
+		// Nearly every slot misses the cache. A loop that only loads lets the misses overlap.
+		var ids [128]item.ID
+		var values [len(ids)]uint64
+		for slots := range slices.Chunk(t.head(threshold), len(ids)) {
+			for i, slot := range slots {
+				ids[i], values[i] = t.counts.ids[slot], t.values[slot]
+			}
+			for i, value := range values[:len(slots)] {
+				if value > threshold && !yield(ids[i], value) {
+					return
+				}
 			}
 		}
 	}
