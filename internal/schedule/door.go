@@ -101,6 +101,9 @@ func (s *Scheduler) startQuestions(now time.Time) {
 			s.wakeBy(s.departure)
 			return false
 		case !familiar && s.hasLeader(q) && now.Sub(q.arrived) < followTime:
+			if q.admitted = now.Sub(q.arrived) >= doorTime; !q.admitted {
+				s.wakeBy(q.arrived.Add(doorTime))
+			}
 			s.wakeBy(q.arrived.Add(followTime))
 			return false
 		case familiar:
@@ -115,11 +118,11 @@ func (s *Scheduler) startQuestions(now time.Time) {
 			}
 		}
 		members, err := s.matching(q.Where)
-		if err == nil && s.hasPin(q.Asker) && (familiar || s.hasRoom(now, members, nil, q.Asker)) {
+		if err == nil && s.hasPin(q.Asker) && (familiar || q.admitted && !s.hasLeader(q) || s.hasRoom(now, members, nil, q.Asker)) {
 			s.startQuestion(now, q, members)
 			return true
 		}
-		if err == nil && now.Sub(q.arrived) < doorTime {
+		if err == nil && (q.admitted || now.Sub(q.arrived) < doorTime) {
 			s.wakeBy(now.Add(doorRetry))
 			return false
 		} else if err == nil {
@@ -203,7 +206,7 @@ func (s *Scheduler) startRounds(now time.Time) {
 		if j.planned == nil {
 			continue
 		}
-		atDoor := len(j.rounds) == 0 && len(j.questions) > 0
+		atDoor := len(j.rounds) == 0 && len(j.questions) > 0 && !j.questions[0].admitted
 		if j.retry.After(now) {
 			s.wakeBy(j.retry)
 		} else if s.hasMemory(j) && (!atDoor || j.class != Ordinary || s.hasRoom(now, j.members, j.planned.Reads, j.questions[0].Asker)) {

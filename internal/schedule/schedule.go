@@ -61,6 +61,8 @@ type Question struct {
 
 	arrived time.Time
 	view    *view
+	// admitted means that it has waited for another's job for longer than doorTime, so it is too late to refuse it.
+	admitted bool
 	// job is nil while the question is at the door.
 	job *job
 }
