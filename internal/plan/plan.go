@@ -63,6 +63,8 @@ type Fleet struct {
 	Secret item.Secret
 	// Port is how many bytes a second the coordinator can take from all links together. 0 means no limit.
 	Port float64
+	// Replies is how many bytes of one round's replies the coordinator has memory for. 0 means no limit.
+	Replies float64
 	// Bits, if not 0, replaces item.FingerprintBits, and NameBytes the length
 	// of a short name. With few, collisions become common enough to test.
 	Bits, NameBytes int

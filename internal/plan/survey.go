@@ -85,6 +85,14 @@ func (s *Survey) askForLists() *Round {
 		}
 		depths[b] = min(max(listDepth(depth, i), s.own), 1+int(s.allowed[b]*s.members[b].Link.Up/report.EntryBytes), report.MaxLeaders)
 	}
+	// Fast links could bring more than there is memory for. Half is left for the keys.
+	listed := 0.0
+	for _, b := range s.present() {
+		listed += float64(depths[b] * report.EntryBytes)
+	}
+	for b := 0; s.Replies > 0 && listed > s.Replies/2 && b < len(depths); b++ {
+		depths[b] = 1 + int(float64(depths[b])*s.Replies/2/listed)
+	}
 	none := report.Whole(report.Shorten(proof.NoNames, item.IDBytes))
 	return s.askAll("leaders", func(b int, m *member) *Read {
 		ceilings := min(surveyCeilings, listSeconds*m.Link.Up/ceilingBytes(1, s.bits()-10))

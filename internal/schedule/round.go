@@ -227,18 +227,21 @@ func (s *Scheduler) resume(now time.Time, r *round) {
 	r.paused = kept
 }
 
+// unpacked is how many times its size on the wire a reply takes in memory, with what is made of it.
+const unpacked = 4
+
 // replyBytes estimates the memory that a round takes, with its replies and what is made of them.
 func replyBytes(planned *plan.Round) (size int) {
 	for _, read := range planned.Reads {
 		if read == nil {
 			continue
 		}
-		// A list is read two pages at a time. Entries and ceilings grow about threefold when unpacked.
+		// A list is read two pages at a time.
 		up := read.Up
 		if planned.Paged {
 			up = min(up, 256<<10)
 		}
-		size += 3<<10 + 4*int(up) + read.BaseBytes()
+		size += 3<<10 + unpacked*int(up) + read.BaseBytes()
 	}
 	return size
 }
