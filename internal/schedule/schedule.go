@@ -170,7 +170,7 @@ func (s *Scheduler) Underway(now time.Time) []client.Progress {
 
 // Usage is what a Scheduler holds and has done.
 type Usage struct {
-	Views int
+	Views, Jobs int
 	// CacheBytes are in views and catalogues, and JobBytes set aside for the jobs under way.
 	CacheBytes, JobBytes int
 	UpkeepRounds         int
@@ -178,7 +178,7 @@ type Usage struct {
 
 // Usage returns the present figures.
 func (s *Scheduler) Usage() Usage {
-	return Usage{len(s.all), s.cacheBytes(), s.jobBytes(), s.upkeepRounds}
+	return Usage{len(s.all), len(s.jobs), s.cacheBytes(), s.jobBytes(), s.upkeepRounds}
 }
 
 func (s *Scheduler) planFleet() plan.Fleet {

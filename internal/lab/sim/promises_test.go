@@ -383,7 +383,7 @@ func (tr *trial) calm() {
 	for i, c := range tr.coordinators {
 		p := c.process
 		tr.within(20*time.Minute, "no question, job or call is left", func() bool {
-			return len(p.calls) == 0 && len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && p.scheduler.Usage().JobBytes == 0
+			return len(p.calls) == 0 && len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && p.scheduler.Usage().Jobs == 0
 		})
 		quiet := tr.Now()
 		tr.ask(i, client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, time.Hour, func(a *client.Answer) {
