@@ -51,6 +51,9 @@ func TestPromises(t *testing.T) {
 				for name, n := range tr.counts {
 					total[name] += n
 				}
+				if total["fleets"]%250 == 0 {
+					t.Logf("%d fleets so far, with %d answers and %d faults", total["fleets"], total["answers"], total["faults"])
+				}
 				if len(tr.breaches) > 0 {
 					failed++
 					t.Errorf("-seed %d -fleets 1 -branches %d (%s): %d breaches, first: %s", seed, *mostBranches, tr.about, len(tr.breaches), tr.breaches[0])
