@@ -6,6 +6,8 @@
 // it ends. A fleet on many hosts has a Host on each; the one that runs the
 // benchmark reads the others' meters and ledgers over HTTP.
 //
+// Simulate runs the same phases on the simulated fleet of package sim.
+//
 // Package operators has the questions that are asked, and the rules by which
 // waits are classed and counted.
 package bench

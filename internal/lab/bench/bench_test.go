@@ -146,3 +146,33 @@ func TestStandingFaultsKeepTheirShareAndMend(t *testing.T) {
 		}
 	}
 }
+
+func TestASimulatedFleet(t *testing.T) {
+	report, err := Simulate(t.Context(), Config{Out: t.Output(), Phases: mustParse(t,
+		"idle,for=10s",
+		"familiar,by=requests,times=2,window=today",
+		"tput,by=requests",
+		"hour",
+		"load,speed=10,for=30s,cut=r02,kill-coordinator=10s",
+	), Setup: Setup{
+		Fleet:   launch.Spec{Branches: 6, Coordinators: 2, Seed: 1, Links: "256kbps/400ms"},
+		Traffic: workload.Spec{Shape: "drifting", Counters: 1500, Age: time.Hour, Today: time.Minute, Rate: 20, Interval: time.Second},
+		Hour:    10 * time.Second,
+	}}, Simulation{Planning: time.Microsecond, Workers: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, r := range report.Phases[1:] {
+		if r.Checked == 0 || r.Checked != len(r.Questions) || r.Links.MeanUp == 0 || r.Simulated.Bytes == 0 {
+			t.Errorf("%s: %d of %d answers were checked; links %+v; %+v", r.Phase, r.Checked, len(r.Questions), r.Links, r.Simulated)
+		}
+		for _, q := range r.Questions {
+			if cut := i == 3; q.Explain == nil || q.Status == "exact" && q.Took < 0.4 || !cut && q.Status != "exact" || len(q.HealthyMissing) > 0 {
+				t.Errorf("%s: %+v", r.Phase, q)
+			}
+		}
+	}
+	if cut := report.Phases[4]; cut.All.Exact == 1 || cut.MeanOut < 0.99 {
+		t.Errorf("with a region cut off, %v of the answers were exact and %v branches were out", cut.All.Exact, cut.MeanOut)
+	}
+}

@@ -27,7 +27,8 @@ type FleetReport struct {
 	Port         string  `json:"coordinator_port,omitempty"`
 	Unshaped     bool    `json:"unshaped"`
 	Coordinators int     `json:"coordinators"`
-	Hosts        int     `json:"hosts"`
+	// Hosts is 0 for a simulated fleet.
+	Hosts int `json:"hosts"`
 	// Cores are those of the host that asked.
 	Cores int `json:"cores"`
 	// Audited is how many acknowledged batches were found again after hosts restarted.

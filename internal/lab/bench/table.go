@@ -32,8 +32,12 @@ func (f FleetReport) print(w io.Writer) {
 	if f.Unshaped {
 		links += " (not emulated)"
 	}
-	fmt.Fprintf(w, "Fleet: %s; seed %d; %s, loss %g%%; coordinators: %d; hosts: %d; cores here: %d.\n",
-		traffic, t.Seed, links, 100*f.Loss, f.Coordinators, f.Hosts, f.Cores)
+	hosts := fmt.Sprint("hosts: ", f.Hosts)
+	if f.Hosts == 0 {
+		hosts = "simulated"
+	}
+	fmt.Fprintf(w, "Fleet: %s; seed %d; %s, loss %g%%; coordinators: %d; %s; cores here: %d.\n",
+		traffic, t.Seed, links, 100*f.Loss, f.Coordinators, hosts, f.Cores)
 	fmt.Fprintf(w, "Scale: %d branches × %d counters × %g updates/s, where the reference fleet has %d × %d × %d.\n",
 		t.Branches, f.MeanCounters, t.Rate, referenceBranches, referenceCounters, referenceRate)
 	if f.Warm {

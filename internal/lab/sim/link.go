@@ -68,8 +68,8 @@ type conn struct {
 	calls    []*call
 	knownSeq uint64
 	// broken counts the times that packets have stopped or started passing. It is odd while they do not.
-	broken        int
-	silent, ended bool
+	broken                int
+	silent, ended, putOff bool
 	// lastFlow is when a long message was last seen to be getting through.
 	lastFlow time.Duration
 }
@@ -194,8 +194,11 @@ func (c *conn) stats() plan.Link {
 	}
 }
 
-// beat sends what keeps a connection alive, and stands for the polls too.
+// beat sends what keeps a connection alive. Other packets put it off, but only once.
 func (c *conn) beat() {
+	if c.putOff = !c.putOff && c.branch.fleet.now-c.down.freeAt < beatEvery; c.putOff {
+		return
+	}
 	c.down.transmit(beatBytes, false, nil)
 	if c.passing() {
 		c.up.transmit(beatBytes, false, nil)
