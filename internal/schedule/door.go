@@ -97,8 +97,8 @@ func (s *Scheduler) startQuestions(now time.Time) {
 	s.waiting = slices.DeleteFunc(s.waiting, func(q *Question) bool {
 		familiar := s.guideFor(q) != nil
 		switch {
-		case familiar && !leaving:
-			s.wakeBy(s.departure)
+		case familiar && !leaving && now.Sub(q.arrived) < doorTime:
+			s.wakeBy(earlier(s.departure, q.arrived.Add(doorTime)))
 			return false
 		case !familiar && s.hasLeader(q) && now.Sub(q.arrived) < followTime:
 			if q.admitted = now.Sub(q.arrived) >= doorTime; !q.admitted {
