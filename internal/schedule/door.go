@@ -118,7 +118,9 @@ func (s *Scheduler) startQuestions(now time.Time) {
 			}
 		}
 		members, err := s.matching(q.Where)
-		if err == nil && s.hasPin(q.Asker) && (familiar || q.admitted && !s.hasLeader(q) || s.hasRoom(now, members, nil, q.Asker)) {
+		// Questions that cannot be refused queue here, where they can still share a job, and not as jobs.
+		queued := q.admitted && !familiar && slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == q.view && len(j.questions) > 0 && len(j.rounds) == 0 })
+		if err == nil && !queued && s.hasPin(q.Asker) && (familiar || q.admitted && !s.hasLeader(q) || s.hasRoom(now, members, nil, q.Asker)) {
 			s.startQuestion(now, q, members)
 			return true
 		}
@@ -199,6 +201,11 @@ func (d *door) charge(now time.Time, asker string, linkSeconds float64) {
 	d.allUse.add(now, useHalfLife, linkSeconds)
 }
 
+// atDoor reports whether the job can still be refused.
+func (j *job) atDoor() bool {
+	return len(j.rounds) == 0 && len(j.questions) > 0 && !j.questions[0].admitted
+}
+
 // startRounds starts each round that has been planned, if there is room for it.
 // Once a job's first round has started, the job is never refused.
 func (s *Scheduler) startRounds(now time.Time) {
@@ -206,7 +213,7 @@ func (s *Scheduler) startRounds(now time.Time) {
 		if j.planned == nil {
 			continue
 		}
-		atDoor := len(j.rounds) == 0 && len(j.questions) > 0 && !j.questions[0].admitted
+		atDoor := j.atDoor()
 		if j.retry.After(now) {
 			s.wakeBy(j.retry)
 		} else if s.hasMemory(j) && (!atDoor || j.class != Ordinary || s.hasRoom(now, j.members, j.planned.Reads, j.questions[0].Asker)) {

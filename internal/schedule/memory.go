@@ -44,15 +44,15 @@ func (s *Scheduler) jobBytes() (size int) {
 }
 
 // hasMemory reports whether a job's planned round may start, and if so makes room
-// for it. Jobs may take half of the memory, and small questions more. A job is
-// never held up by later ones, so the oldest can always finish.
+// for it. Jobs may take half of the memory, and small questions more. Of either
+// kind, the oldest job that has been admitted is never held up, so it can always finish.
 func (s *Scheduler) hasMemory(j *job) bool {
 	need, used := replyBytes(j.planned), s.jobBytes()
 	limit := s.memory() / 2
 	if j.class == Urgent {
 		limit += limit / 2
 	}
-	first := slices.IndexFunc(s.jobs, func(other *job) bool { return other.bytes > 0 && other.class != Urgent })
+	first := slices.IndexFunc(s.jobs, func(other *job) bool { return !other.atDoor() && (other.class == Urgent) == (j.class == Urgent) })
 	if used+need > limit && used > 0 && (first < 0 || s.jobs[first] != j) {
 		return false
 	}
