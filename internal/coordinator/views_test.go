@@ -26,12 +26,12 @@ func TestAFamiliarQuestionTakesOneRoundAndIsFresh(t *testing.T) {
 	b.skewed()
 	c.await("a", client.StateUp)
 	c.await("b", client.StateUp)
-	if first := c.want("k=3&prefix=/v/&where=region=a&where=region=b", "exact /v/1=240000 /v/2=120000 /v/3=80000"); first.Rounds < 2 {
-		t.Errorf("a first-time question took %d round", first.Rounds)
+	if first := c.want("k=3&prefix=/v/&where=region=a&where=region=b&explain=true", "exact /v/1=240000 /v/2=120000 /v/3=80000"); first.Explain.Familiar {
+		t.Error("a first-time question was taken for a familiar one")
 	}
 	b.send("", 0, "/v/3", 50_000)
-	again := c.want("k=2&prefix=/v/&where=region=b&where=region=a", "exact /v/1=240000 /v/3=130000")
-	if again.Rounds != 1 || again.AgeSeconds != 0 {
+	again := c.want("k=2&prefix=/v/&where=region=b&where=region=a&explain=true", "exact /v/1=240000 /v/3=130000")
+	if !again.Explain.Familiar || again.Rounds != 1 || again.AgeSeconds != 0 {
 		t.Errorf("a familiar question took %d rounds, and is %v s old", again.Rounds, again.AgeSeconds)
 	}
 
