@@ -51,6 +51,8 @@ type Call struct {
 	parts  []part
 	take   bool
 	depart time.Time
+	// expected is Due, or later if the reply has turned out larger. sign is its last sign of life.
+	expected, sign time.Time
 	// down and up are the seconds of its link that it owes, and bytes the size of reply that is expected.
 	down, up, bytes float64
 	received        int
@@ -125,12 +127,7 @@ func (s *Scheduler) book(now time.Time, p part) *Call {
 	}
 	c.parts, c.bytes = append(c.parts, p), c.bytes+p.read.Up
 	c.Due = c.Due.Add(seconds(l.Seconds(p.read.Down, p.read.Up) - l.RTT))
-	if class == Urgent && len(c.parts) > 1 {
-		// Its fellows wait for the longer message too.
-		for _, other := range c.parts {
-			other.round.due = later(other.round.due, c.Due)
-		}
-	}
+	c.expected = c.Due
 	if class <= Ordinary {
 		down, up := linkTime(l, p.read)
 		if len(c.parts) > 1 {
@@ -204,6 +201,7 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 // working, or some of a reply of the announced size has been received. It
 // matters only once the call is due.
 func (s *Scheduler) Progressed(heard time.Time, c *Call, received, announced int) {
+	c.sign = later(c.sign, heard)
 	for _, p := range c.parts {
 		r := p.round
 		if r.calls[p.member] != c {
@@ -215,7 +213,7 @@ func (s *Scheduler) Progressed(heard time.Time, c *Call, received, announced int
 		// The plan only estimated the size.
 		if float64(announced) > c.bytes && !r.doubted[p.member] {
 			l := s.link(r.job, c.branch)
-			r.due = later(r.due, heard.Add(seconds(l.Seconds(0, float64(announced-received))-l.RTT)))
+			c.expected = later(c.expected, heard.Add(seconds(l.Seconds(0, float64(announced-received))-l.RTT)))
 		}
 	}
 	c.received, c.bytes = received, max(c.bytes, float64(announced))

@@ -11,18 +11,19 @@ import (
 )
 
 // A round lasts as long as its slowest branch, so its deadline sets the wait
-// whenever something is wrong. The plan says how large each read is, and so the
-// round has one time at which it is due. How long it waits beyond that depends on
-// what waiting could buy:
+// whenever something is wrong. The plan says how large each read is, and so when
+// each is due. How long a round waits beyond that depends on what waiting could buy:
 //
-//   - An answer that can still be exact is worth patience: the time that it takes
-//     to repair a lost message, counted from the last sign of life.
-//   - So is any answer while over a tenth of its branches are still to come. Then
-//     the fault is common to them, and probably at this end.
-//   - An answer that is incomplete anyway gets a short grace. A report from a
-//     minute ago bounds a branch almost as well as a new one.
+//   - An answer that can still be exact is worth patience: the time that it takes to
+//     repair a lost message, counted from the last sign of life. When it has run out
+//     for one branch, the answer cannot be exact, and it has run out for all.
+//   - Any answer is worth patience while over a tenth of its branches are still to
+//     come. Then the fault is common to them, and probably at this end.
+//   - An answer that is incomplete anyway gives each branch a short grace, and does not
+//     wait for the few that are due long after the rest. A report from a minute ago
+//     bounds a branch almost as well as a new one.
 //   - A branch that was late last time, or whose link has collapsed,
-//     has earned neither. It counts if it answers by the time that the round is due.
+//     has earned neither. It counts if it answers while the others do.
 const (
 	// repairMargin is how much longer than a round trip a repair takes.
 	repairMargin = 0.15
@@ -32,8 +33,10 @@ const (
 	leastWait = 1350 * time.Millisecond
 	// leastWork is how long a branch that says it is working may go on past the due time.
 	leastWork = 4 * time.Second
-	// leastGrace is the grace of a short round. A longer one gets a third of its time.
+	// leastGrace is the grace of a short read. A longer one gets a third of its time.
 	leastGrace = 250 * time.Millisecond
+	// One read in outliers may be due long after the rest.
+	outliers = 50
 	// pagedPatience is for lists, which recover from loss by retransmission and yield to every other message.
 	pagedPatience = 15 * time.Second
 )
@@ -50,9 +53,13 @@ type round struct {
 	// paused has the paged calls whose next page is not wanted yet.
 	paused []*Call
 
-	start, due time.Time
-	patience   time.Duration
-	// sign is the last sign of life from an open call. Crowded is the last time that
+	// All awaited calls are due by due, and all but the outliers by mostDue. An incomplete answer waits no longer than cutoff.
+	start, mostDue, due, cutoff time.Time
+	patience                    time.Duration
+	// Until the last call has departed, other reads may join the booked ones and make them longer.
+	departed time.Time
+	booked   []*Call
+	// sign is the last sign of life from any open call. Crowded is the last time that
 	// part of a reply came while over a tenth of the calls were open.
 	sign, crowded time.Time
 }
@@ -87,13 +94,13 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	}
 	slices.SortFunc(order, func(a, b timed) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), a.member-b.member) })
 	for _, o := range order {
-		if r.open++; !r.doubted[o.member] {
-			r.awaited++
+		c := s.book(now, part{r, o.member, planned.Reads[o.member]})
+		if r.calls[o.member], r.open, r.departed = c, r.open+1, later(r.departed, c.depart); !r.doubted[o.member] {
+			r.awaited, r.booked, r.due = r.awaited+1, append(r.booked, c), later(r.due, c.Due)
 		}
-		r.calls[o.member] = s.book(now, part{r, o.member, planned.Reads[o.member]})
-		r.due = later(r.due, r.calls[o.member].Due)
 	}
 	r.describe().Asked = r.open
+	s.wakeBy(r.due)
 
 	// Each try misses some branch with the chance miss, and a given one with miss/open.
 	repairs := math.Ceil(math.Log(missOdds/max(miss, 1e-9)) / math.Log(min(max(miss/float64(r.open), 1e-9), 0.5)))
@@ -109,23 +116,64 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	}
 }
 
+func (r *round) fixDues(farthest time.Duration) {
+	r.mostDue = r.start
+	if n := len(r.booked); n > 0 {
+		slices.SortFunc(r.booked, func(a, b *Call) int { return a.Due.Compare(b.Due) })
+		r.due, r.mostDue, r.booked = r.booked[n-1].Due, r.booked[n-1-n/outliers].Due, nil
+	}
+	// Round trips are known well, and the time that bytes take is not.
+	r.cutoff = r.mostDue.Add(max(leastGrace, 2*(r.mostDue.Sub(r.start)-farthest)-leastGrace))
+}
+
 // deadline returns when the round gives up on the calls that are still open.
-func (s *Scheduler) deadline(r *round) time.Time {
+func (s *Scheduler) deadline(now time.Time, r *round) time.Time {
+	if r.cutoff.IsZero() {
+		if !now.After(r.departed) {
+			return later(r.due, r.departed.Add(leastGrace))
+		}
+		r.fixDues(seconds(s.farthest))
+	}
 	j, settled := r.job, later(later(r.due, r.crowded), s.resumed)
 	var at time.Time
 	switch {
 	case r.paged || j.patient:
 		at = later(settled, r.sign).Add(r.patience)
-	case r.awaited == 0:
-		at = later(settled, r.start.Add(leastGrace))
-	case j.hasty || j.missing > 0 && !r.isCrowded():
-		at = settled.Add(max(leastGrace, settled.Sub(r.start)/3))
-	default:
-		working := earlier(r.sign, r.due.Add(max(leastWork, r.due.Sub(r.start))))
+	case now.Before(r.mostDue):
+		at = r.mostDue
+	case r.isCrowded() && !j.hasty:
 		// A round that has been slow so far will be slow to the end.
-		at = later(settled.Add(max(0, r.crowded.Sub(r.due))), working).Add(r.patience)
+		at = later(settled.Add(max(0, r.crowded.Sub(r.due))), r.working(r.sign)).Add(r.patience)
+	default:
+		at = r.lastWorthwhile(later(r.crowded, s.resumed), seconds(s.farthest))
 	}
 	return later(j.waitUntil, earlier(at, later(j.end, later(r.start, s.resumed).Add(leastRound))))
+}
+
+// working limits how far signs of life can put off the end.
+func (r *round) working(sign time.Time) time.Time {
+	return earlier(sign, r.due.Add(max(leastWork, r.due.Sub(r.start))))
+}
+
+// lastWorthwhile returns when the few calls that are open will have had their grace, or else
+// when the first of them will have cost the answer its exactness. All were held up until held.
+func (r *round) lastWorthwhile(held time.Time, farthest time.Duration) time.Time {
+	graced, exact := r.start.Add(leastGrace), r.job.end
+	for i, c := range r.calls {
+		switch {
+		case c == nil:
+		case r.doubted[i]:
+			graced, exact = later(graced, earlier(c.expected, later(r.mostDue, r.start.Add(farthest)))), earlier(exact, later(later(r.due, held), c.expected))
+		default:
+			due := later(c.expected, held)
+			graced = later(graced, earlier(due.Add(max(leastGrace, due.Sub(r.start)/3)), later(r.cutoff, held.Add(held.Sub(r.start)/3))))
+			exact = earlier(exact, later(later(r.due, due).Add(max(0, held.Sub(r.due))), r.working(c.sign)).Add(r.patience))
+		}
+	}
+	if r.job.missing > 0 || r.job.hasty {
+		return graced
+	}
+	return later(graced, exact)
 }
 
 // endRounds ends the rounds whose deadlines have passed.
@@ -133,7 +181,7 @@ func (s *Scheduler) endRounds(now time.Time) {
 	for _, j := range s.jobs {
 		// Giving up on one list lets the others go on, so the deadline is looked at again.
 		for r := j.round; r != nil; r = j.round {
-			if at := s.deadline(r); now.Before(at) {
+			if at := s.deadline(now, r); now.Before(at) {
 				s.wakeBy(at)
 				break
 			}
@@ -156,7 +204,7 @@ func (s *Scheduler) abandonRound(now time.Time, r *round, blame bool) {
 	for _, i := range given {
 		c := r.calls[i]
 		s.settle(now, r, i, tooLate)
-		s.abandon(now, c, r.due.Add(r.patience), blame)
+		s.abandon(now, c, later(r.due, c.Due).Add(r.patience), blame)
 	}
 }
 
