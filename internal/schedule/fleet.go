@@ -191,8 +191,12 @@ type account struct {
 	owed float64
 }
 
+// mostSpent is the most seconds that calls which are over can have taken of a link
+// lately, since the link keeps to its share. The rest of their estimates was never sent.
+const mostSpent = 10
+
 func (a *account) drain(now time.Time, share float64) float64 {
-	a.level, a.at = max(0, a.level-share*now.Sub(a.at).Seconds()), now
+	a.level, a.at = min(max(0, a.level-share*now.Sub(a.at).Seconds()), a.owed+mostSpent), now
 	return a.level
 }
 
