@@ -170,15 +170,21 @@ func (s *Scheduler) Underway(now time.Time) []client.Progress {
 
 // Usage is what a Scheduler holds and has done.
 type Usage struct {
-	Views, Jobs int
+	Views int
 	// CacheBytes are in views and catalogues, and JobBytes set aside for the jobs under way.
 	CacheBytes, JobBytes int
 	UpkeepRounds         int
+	// OldestJob is when the oldest job under way began, or zero if there is none.
+	OldestJob time.Time
 }
 
 // Usage returns the present figures.
 func (s *Scheduler) Usage() Usage {
-	return Usage{len(s.all), len(s.jobs), s.cacheBytes(), s.jobBytes(), s.upkeepRounds}
+	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes(), UpkeepRounds: s.upkeepRounds}
+	if len(s.jobs) > 0 {
+		usage.OldestJob = s.jobs[0].start
+	}
+	return usage
 }
 
 func (s *Scheduler) planFleet() plan.Fleet {

@@ -230,7 +230,8 @@ func (tr *trial) askAll() {
 				tr.lookUp(a.Operator, q)
 				return
 			}
-			tr.ask(a.Operator, q, limit, nil)
+			first := a.Operator % len(tr.coordinators)
+			tr.ask(slices.Concat(tr.coordinators[first:], tr.coordinators[:first]), fmt.Sprint("token ", a.Operator%3), q, limit, nil)
 		})
 	}
 }
@@ -247,10 +248,10 @@ func (tr *trial) window() (since, until time.Time) {
 // longestWait is beyond any budget of a question that has no wait, but for TPUT's.
 const longestWait = 3 * time.Minute
 
-func (tr *trial) ask(operator int, q client.Question, limit time.Duration, answered func(*client.Answer)) {
+func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Question, limit time.Duration, answered func(*client.Answer)) {
 	sent, replies, name := tr.Now(), 0, fmt.Sprintf("top %d by %s (plan %q, wait %v)", q.K, operators.ViewName(q), q.Plan, q.Wait)
 	tr.underway++
-	tr.Ask(operator, fmt.Sprint("token ", operator%3), q, limit, func(a *client.Answer, err error) {
+	tr.askEach(coordinators, asker, q, limit, func(a *client.Answer, err error) {
 		took := tr.Now().Sub(sent)
 		if tr.underway, replies = tr.underway-1, replies+1; replies > 1 {
 			tr.breachf("%s had a second reply", name)
@@ -263,7 +264,7 @@ func (tr *trial) ask(operator int, q client.Question, limit time.Duration, answe
 		case errors.Is(err, schedule.ErrBusy):
 			tr.counts["refused"]++
 			// Each coordinator is tried in turn.
-			if tr.upset.Before(sent) && took > time.Duration(len(tr.coordinators))*time.Second {
+			if tr.upset.Before(sent) && took > time.Duration(len(coordinators))*time.Second {
 				tr.breachf("%s was refused after %v", name, took)
 			}
 		case errors.Is(err, ErrWithdrawn) && limit < time.Hour:
@@ -383,14 +384,16 @@ func (tr *trial) calm() {
 	tr.rosters[tr.SetRoster(tr.everyone())] = tr.everyone()
 	tr.within(time.Hour, "every question has its reply", func() bool { return tr.underway == 0 })
 	tr.within(time.Minute, "every branch is connected", tr.Connected)
-	for i, c := range tr.coordinators {
-		p := c.process
+	for _, c := range tr.coordinators {
+		// Upkeep need never pause, so what must go is all that is there now.
+		p, quiet, answered := c.process, tr.Now(), false
 		tr.within(20*time.Minute, "no question, job or call is left", func() bool {
-			return len(p.calls) == 0 && len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && p.scheduler.Usage().Jobs == 0
+			oldest := p.scheduler.Usage().OldestJob
+			return len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && (oldest.IsZero() || oldest.After(quiet)) &&
+				!slices.ContainsFunc(p.open, func(c *call) bool { return !c.over && !origin.Add(c.started).After(quiet) })
 		})
-		quiet := tr.Now()
-		tr.ask(i, client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, time.Hour, func(a *client.Answer) {
-			if a.Status != client.Exact {
+		check := func(a *client.Answer) {
+			if answered = true; a.Status != client.Exact {
 				tr.breachf("with every fault mended, an answer lacks %+v", a.Missing)
 			}
 			tr.eachSession(c, func(s *session) {
@@ -400,8 +403,13 @@ func (tr *trial) calm() {
 					}
 				}
 			})
+		}
+		tr.within(20*time.Minute, "a last question is answered", func() bool {
+			if !answered && tr.underway == 0 {
+				tr.ask([]*coordinator{c}, "last", client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, time.Hour, check)
+			}
+			return answered
 		})
-		tr.within(time.Hour, "the last question has its reply", func() bool { return tr.underway == 0 })
 	}
 }
 

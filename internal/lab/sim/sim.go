@@ -168,14 +168,19 @@ var ErrWithdrawn = errors.New("the asker gave up")
 // the next again if that dies or refuses. It has done called once, within limit.
 // A refusal is schedule.ErrBusy.
 func (f *Fleet) Ask(coordinator int, asker string, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
+	first := coordinator % len(f.coordinators)
+	f.askEach(slices.Concat(f.coordinators[first:], f.coordinators[:first]), asker, q, limit, done)
+}
+
+func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
 	deadline := f.now + limit
 	var try func(tried int, err error)
 	try = func(tried int, err error) {
-		if tried == len(f.coordinators) {
+		if tried == len(coordinators) {
 			done(nil, err)
 			return
 		}
-		p, question := f.coordinators[(coordinator+tried)%len(f.coordinators)].process, scheduled(q, asker)
+		p, question := coordinators[tried].process, scheduled(q, asker)
 		if p == nil {
 			try(tried+1, err)
 			return
