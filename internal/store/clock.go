@@ -120,7 +120,8 @@ func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgr
 		h.newest = agreement{boot, max(h.measuredAt, h.newest.uptimeMicros), offset}
 	}
 	// The wall clock is the more precise, since a request takes time to arrive.
-	wallAgrees = s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
+	// An old coordinator tells no time, which must not pass for 1970.
+	wallAgrees = sent.UnixMicro() != 0 && s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
 	if agreed {
 		wallAgrees = wallAgrees && s.agree(r.wallOffset(), offset)
 	} else {
@@ -178,6 +179,10 @@ func (g *group) keepTime() {
 		g.addEvent(event{Clock: &c})
 	}
 	if !g.follows(g.ledger, r) {
+		if t.Boot == r.Uptime.Boot {
+			// Uptime has gone back, and the boot's name cannot tell on which side of that an agreement was.
+			heard, g.hearing.newest, g.hearing.measuredAt = agreement{}, agreement{}, 0
+		}
 		change(clockChange{Boot: r.Uptime.Boot, OffsetMicros: r.wallOffset()})
 	}
 	switch {

@@ -210,6 +210,16 @@ func TestOneWrongCoordinatorMovesNothing(t *testing.T) {
 	m.want(4, 0, 8)
 }
 
+// Its requests carry the time 0, which is also what a machine without a clock battery may boot with.
+func TestACoordinatorTooOldToTellTheTimeAgreesWithNoClock(t *testing.T) {
+	m := newMachine(t)
+	m.wallError.Store(10 - m.Load())
+	m.reboot(0)
+	if _, wallAgrees := m.s.HearTime(time.UnixMilli(0), nil); wallAgrees || m.s.ledger.Timeline.Known {
+		t.Errorf("the branch believes that it is 1970: %+v", m.s.ledger.Timeline)
+	}
+}
+
 func TestAPauseThatStopsUptimeCostsItsOwnHours(t *testing.T) {
 	m := startMachine(t, 0)
 	m.add(0, 1)
@@ -330,6 +340,22 @@ func TestUptimeThatGoesBackIsANewBoot(t *testing.T) {
 	m.add(12, 2)
 	m.meet(0)
 	m.want(11, 13, 2)
+}
+
+// Here uptime steps back with the wall clock, under a program that goes on running.
+func TestAnAgreementFromBeforeUptimeWentBackDatesNothing(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	mustSend(t, s, "p", 1, one("/a", 1))
+	for d := int64(4); d < 20; d++ {
+		c.Store(at(24*d) + 600) // clear of midnight by more than uptime can have drifted
+		mustSend(t, s, "p", uint64(d-2), one("/a", 100))
+	}
+	c.Store(at(24))
+	mustSend(t, s, "p", 17) // a shipper's heartbeat
+	c.Store(at(24*19) + 610)
+	mustSend(t, s, "p", 18, one("/b", 1))
+	wantValue(t, s, "/a", at(24*10), at(24*11), 100)
 }
 
 func TestAClockThatNobodyConfirmsAgesNothing(t *testing.T) {
