@@ -91,7 +91,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 
 // admitProducer refuses a new producer well before coordinators would refuse the
 // branch for having too many. The rest of their limit is room for anonymous
-// batches, which count as a new producer after each start.
+// batches, which count as a new producer after each start until a coordinator is met.
 func (n *Node) admitProducer(producer string) error {
 	if producer == "" || n.store.NextBatch(producer) > 1 || n.store.Health().Owed[producer] > 0 {
 		return nil

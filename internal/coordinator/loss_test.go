@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/branch"
 )
 
@@ -127,6 +128,44 @@ func TestANewProducerDoesNotPayAKnownDebt(t *testing.T) {
 			c.want("", "incomplete b1:behind")
 		})
 	}
+}
+
+// Anonymous batches count under a new name after each start, and a shop may start every day for years.
+func TestAMarkDoesNotGrowWithRestarts(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setHour(0)
+	c, sent := r.coordinator(0), 0
+	day := func(connected bool) {
+		sent++
+		r.setHour(24 * sent)
+		b := r.branch("b1", func(config *branch.Config) {
+			if !connected {
+				config.Coordinators = []string{"127.0.0.1:1"}
+			}
+		})
+		if b.send("", 0, "/a", 1); connected {
+			c.awaitSeq("b1", uint64(sent))
+			c.want("", fmt.Sprint("exact /a=", sent))
+		}
+		b.stop()
+		c.await("b1", client.StateDown)
+	}
+	for range 24 {
+		day(true)
+	}
+	if _, marks := c.do("GET", "/debug/marks", ""); strings.Count(marks, "~") > 2*anonymous.Kept {
+		t.Errorf("the mark is %s", marks)
+	}
+
+	// However often it starts unseen, the new names do not push out the one that was lost.
+	r.copyDir("old", "b1")
+	day(true)
+	r.copyDir("b1", "old")
+	for range 3 * anonymous.Kept {
+		day(false)
+	}
+	r.branch("b1")
+	c.await("b1", client.StateBehind, "behind")
 }
 
 func TestAnAcceptedLossStaysAccepted(t *testing.T) {

@@ -15,12 +15,14 @@ var mutateSkip = flag.String("mutate-skip", "", "with -mutate, the tests to leav
 type defect struct{ name, file, old, new string }
 
 var defects = []defect{
-	{"a producer one batch short is covered", "roster/mark.go", "if p[producer] < batch {\n\t\t\treturn false", "if p[producer]+1 < batch {\n\t\t\treturn false"},
-	{"an absent producer is covered", "roster/mark.go", "if p[producer] < batch {\n\t\t\treturn false", "if has, ok := p[producer]; ok && has < batch {\n\t\t\treturn false"},
+	{"a producer one batch short is covered", "roster/mark.go", "if p[producer] < batch && !anonymous.Expired(producer, newest) {\n\t\t\treturn", "if p[producer]+1 < batch && !anonymous.Expired(producer, newest) {\n\t\t\treturn"},
+	{"an absent producer is covered", "roster/mark.go", "if p[producer] < batch && !anonymous.Expired(producer, newest) {\n\t\t\treturn", "if has, ok := p[producer]; ok && has < batch && !anonymous.Expired(producer, newest) {\n\t\t\treturn"},
 	{"a join takes the second batch", "roster/mark.go", "max(joined[producer], batch)", "batch"},
 	{"a join changes a shared map", "roster/mark.go", "joined := maps.Clone(p)", "joined, _ := p, maps.Clone(p)"},
 	{"a debt names what the branch has", "roster/mark.go", "lacking[producer] = batch", "lacking[producer] = p[producer]"},
-	{"a debt names producers that lack nothing", "roster/mark.go", "if p[producer] < batch {\n\t\t\tlacking", "if p[producer] <= batch {\n\t\t\tlacking"},
+	{"a debt names producers that lack nothing", "roster/mark.go", "< batch && !anonymous.Expired(producer, newest) {\n\t\t\tlacking", "<= batch && !anonymous.Expired(producer, newest) {\n\t\t\tlacking"},
+	{"a debt names anonymous batches that are forgotten", "roster/mark.go", " && !anonymous.Expired(producer, newest) {\n\t\t\tlacking", " && newest >= 0 {\n\t\t\tlacking"},
+	{"a mark keeps every anonymous name", "roster/mark.go", "\tanonymous.DropExpired(joined)\n", ""},
 	{"an equal generation covers anything", "roster/mark.go", "return m.Generation > other.Generation", "return m.Generation >= other.Generation"},
 	{"a newer generation forgives nothing", "roster/mark.go", "return m.Generation > other.Generation ||", "return"},
 	{"a newer generation keeps the old progress", "roster/mark.go", "other.Generation, other.Progress", "other.Generation, m.Progress.Join(other.Progress)"},

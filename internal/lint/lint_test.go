@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store", "internal/window"},
 	{"client", "internal/pki", "internal/proof", "internal/wire"},
-	{"internal/item", "internal/mutation", "internal/peeraddr", "internal/uptime"},
+	{"internal/anonymous", "internal/item", "internal/mutation", "internal/peeraddr", "internal/uptime"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

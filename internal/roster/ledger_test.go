@@ -61,6 +61,18 @@ func TestProgress(t *testing.T) {
 	}
 }
 
+func TestOnlyOldAnonymousNamesAreForgotten(t *testing.T) {
+	has := Progress{"~e.10": 1}
+	had := Progress{"~a": 1, "~b.2": 1, "~c.3": 1, "~d.10": 1, "named.1": 1}
+	kept := Progress{"~c.3": 1, "~d.10": 1, "named.1": 1}
+	if got := has.Lacks(had); !maps.Equal(got, kept) {
+		t.Errorf("it lacks %v", got)
+	}
+	if kept["~e.10"] = 1; !maps.Equal(has.Join(had), kept) || !kept.Covers(had) {
+		t.Errorf("the two join to %v", has.Join(had))
+	}
+}
+
 func TestEveryRiseOfAMarkIsSaved(t *testing.T) {
 	store := newMemoryStore()
 	l := store.ledger()

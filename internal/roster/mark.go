@@ -3,6 +3,8 @@ package roster
 import (
 	"maps"
 	"strings"
+
+	"github.com/fernway/treetop/internal/anonymous"
 )
 
 // Progress maps each producer to the number of its last batch. Values of this
@@ -32,10 +34,11 @@ func (p Progress) Bytes() (n int) {
 	return n
 }
 
-// Covers reports whether p holds every batch that other does.
+// Covers reports whether p holds every batch that other does, but for anonymous ones that it has forgotten.
 func (p Progress) Covers(other Progress) bool {
+	newest := anonymous.Newest(p)
 	for producer, batch := range other {
-		if p[producer] < batch {
+		if p[producer] < batch && !anonymous.Expired(producer, newest) {
 			return false
 		}
 	}
@@ -54,14 +57,15 @@ func (p Progress) Join(other Progress) Progress {
 	for producer, batch := range other {
 		joined[producer] = max(joined[producer], batch)
 	}
+	anonymous.DropExpired(joined)
 	return joined
 }
 
 // Lacks returns the entries of other that p does not cover.
 func (p Progress) Lacks(other Progress) Progress {
-	lacking := Progress{}
+	lacking, newest := Progress{}, anonymous.Newest(p)
 	for producer, batch := range other {
-		if p[producer] < batch {
+		if p[producer] < batch && !anonymous.Expired(producer, newest) {
 			lacking[producer] = batch
 		}
 	}

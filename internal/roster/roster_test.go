@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/fernway/treetop/internal/anonymous"
 )
 
 func mustParse(t testing.TB, text string) *Roster {
@@ -55,9 +57,11 @@ func TestParseSaysWhatIsWrong(t *testing.T) {
 
 func TestMarksMergeInAnyOrder(t *testing.T) {
 	marks := rapid.Custom(func(t *rapid.T) Mark {
+		progress := rapid.MapOf(rapid.SampledFrom([]string{"a", "b", "c", "~1", "~2.1", "~3.8", "~4.9", "~5.9", "~6.17"}), rapid.Uint64Range(1, 4)).Draw(t, "progress")
+		anonymous.DropExpired(progress)
 		return Mark{
 			Generation: rapid.Uint64Max(2).Draw(t, "generation"),
-			Progress:   rapid.MapOf(rapid.SampledFrom([]string{"a", "b", "c"}), rapid.Uint64Range(1, 4)).Draw(t, "progress"),
+			Progress:   progress,
 			Seen:       rapid.Int64Range(0, 3).Draw(t, "seen"),
 		}
 	})

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/anonymous"
 )
 
 // Backup writes a tar archive of the store, with every batch acknowledged
@@ -177,7 +179,7 @@ func (f folder) verify(st *state) (*Report, error) {
 		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
 	}
 	for producer, last := range l.Producers {
-		if !isAnonymous(producer) {
+		if !anonymous.Is(producer) {
 			report.NextBatch[producer] = last.Batch + 1
 		}
 	}

@@ -3,8 +3,8 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
-	"strings"
 
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -117,8 +117,8 @@ func (b *Batch) runs(yield func([]update) bool) {
 
 // CheckProducer says why a client may not use a producer's name, or returns nil.
 func CheckProducer(name string) error {
-	if len(name) > maxProducerBytes || item.CheckKey([]byte(name)) != nil || isAnonymous(name) {
-		return fmt.Errorf("a producer's name must be 1 to %d bytes of printable UTF-8, and not start with %q", maxProducerBytes, anonymousPrefix)
+	if len(name) > maxProducerBytes || item.CheckKey([]byte(name)) != nil || anonymous.Is(name) {
+		return fmt.Errorf("a producer's name must be 1 to %d bytes of printable UTF-8, and not start with %q", maxProducerBytes, anonymous.Prefix)
 	}
 	return nil
 }
@@ -135,11 +135,3 @@ func (b *Batch) check() error {
 	}
 	return nil
 }
-
-const anonymousPrefix = "~"
-
-// anonymous names the producer under which an epoch's anonymous batches count.
-// No later epoch can add to it, so nothing can disguise their loss.
-func anonymous(epoch uint64) string { return fmt.Sprintf("%s%016x", anonymousPrefix, epoch) }
-
-func isAnonymous(producer string) bool { return strings.HasPrefix(producer, anonymousPrefix) }

@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -57,6 +58,8 @@ type committer struct {
 	log *logWriter
 	// heard holds the producers that have made a request in this epoch.
 	heard map[string]bool
+	// anonymous is the producer of this epoch's anonymous batches, once there is one.
+	anonymous string
 	// doubts is evidence of loss that a failed write kept out of the log.
 	doubts map[string]uint64
 	// Since the last checkpoint began: the log's bytes, and the changes that wait
@@ -318,7 +321,10 @@ func (g *group) owe(progress map[string]uint64) {
 func (g *group) addBatch(b *Batch) (Receipt, error) {
 	producer, number := b.producer, b.number
 	if producer == "" {
-		producer = anonymous(g.epoch)
+		if g.committer.anonymous == "" {
+			g.committer.anonymous = anonymous.Name(g.epoch, g.ledger.nextSerial())
+		}
+		producer = g.committer.anonymous
 		number = g.ledger.Producers[producer].Batch + 1
 	}
 	last := g.ledger.Producers[producer].Batch

@@ -3,6 +3,8 @@ package store
 import (
 	"maps"
 	"slices"
+
+	"github.com/fernway/treetop/internal/anonymous"
 )
 
 const (
@@ -18,6 +20,8 @@ type ledger struct {
 	LastBatch moment              `json:"clock"`
 	Timeline  timeline            `json:"timeline,omitzero"`
 	Producers map[string]progress `json:"producers"`
+	// AgreedSeq batches had arrived when a coordinator last agreed on the time.
+	AgreedSeq uint64 `json:"agreed_seq,omitempty"`
 
 	// Owed[p] > Producers[p].Batch: batches once acknowledged, and missing now.
 	Owed map[string]uint64 `json:"owed,omitempty"`
@@ -71,7 +75,7 @@ type event struct {
 
 // anyProducer stands in Unheard for a backup that names no producer. No
 // producer has this name, so only accepting the loss clears it.
-const anyProducer = anonymousPrefix + "anonymous"
+const anyProducer = anonymous.Prefix + "anonymous"
 
 func (l *ledger) clone() *ledger {
 	c := *l
@@ -98,6 +102,18 @@ func (l *ledger) lacks(want map[string]uint64) map[string]uint64 {
 	return lacking
 }
 
+// nextSerial returns the serial for a new anonymous producer. It is a new one only if a
+// coordinator has been met since the last batch of a producer with the newest.
+func (l *ledger) nextSerial() uint32 {
+	newest := anonymous.Newest(l.Producers)
+	for name, last := range l.Producers {
+		if anonymous.Is(name) && anonymous.Serial(name) == newest && last.Seq <= l.AgreedSeq {
+			return newest + 1
+		}
+	}
+	return newest
+}
+
 func (l *ledger) addBatch(h batchHeader) {
 	// The baseline may be much older than its batch, as when a crash came between them.
 	if n := len(l.Baselines); n > 0 && l.Baselines[n-1].Seq == l.Seq {
@@ -105,6 +121,9 @@ func (l *ledger) addBatch(h batchHeader) {
 	}
 	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
 	l.Producers[h.producer] = progress{h.number, h.seq}
+	if h.number == 1 && anonymous.Is(h.producer) {
+		anonymous.DropExpired(l.Producers)
+	}
 	delete(l.Unheard, h.producer)
 	if h.number >= l.Owed[h.producer] {
 		delete(l.Owed, h.producer)
@@ -127,7 +146,7 @@ func (l *ledger) addEvent(e *event) {
 		clear(l.Unheard)
 	case e.Restored:
 		for producer := range l.Producers {
-			if !isAnonymous(producer) {
+			if !anonymous.Is(producer) {
 				l.Unheard[producer] = true
 			}
 		}
@@ -137,7 +156,9 @@ func (l *ledger) addEvent(e *event) {
 		l.RestoredSeq = l.Seq
 		l.lose(l.Seq)
 	case e.Clock != nil:
-		l.changeClock(e.Clock, e.At)
+		if l.changeClock(e.Clock, e.At); e.Clock.Agreed != 0 {
+			l.AgreedSeq = l.Seq
+		}
 	}
 	if e.Baseline != nil {
 		l.Baselines = append(l.Baselines, *e.Baseline)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -102,7 +103,7 @@ func TestBatchNumbers(t *testing.T) {
 	mustSend(t, s, "q", 1)
 	wantGap(t, s, "p", 3, 2)
 	wantBehind(t, s, false) // not its first request, so only its mistake
-	for _, name := range []string{anonymous(first.Epoch), "a\n"} {
+	for _, name := range []string{anonymous.Name(first.Epoch, 0), "a\n"} {
 		_, err := send(s, name, 3)
 		wantError(t, err, ErrInvalid)
 	}
@@ -117,7 +118,7 @@ func TestBatchNumbers(t *testing.T) {
 	wantGap(t, s, "p", 3, 2)
 	wantBehind(t, s, false)
 	wantValue(t, s, "/a", 0, 0, 23)
-	if got := s.Pin().Progress(1); !maps.Equal(got, map[string]uint64{anonymous(first.Epoch): 2, "q": 1}) {
+	if got := s.Pin().Progress(1); !maps.Equal(got, map[string]uint64{anonymous.Name(first.Epoch, 0): 2, "q": 1}) {
 		t.Errorf("progress after seq 1 is %v", got)
 	}
 }
@@ -136,7 +137,7 @@ func TestBehind(t *testing.T) {
 
 	wantError(t, s.Owe(map[string]uint64{"p": 3}), nil)
 	wantBehind(t, s, false)
-	wantError(t, s.Owe(map[string]uint64{"p": 4, anonymous(7): 1}), nil)
+	wantError(t, s.Owe(map[string]uint64{"p": 4, anonymous.Name(7, 0): 1}), nil)
 	mustSend(t, s, "p", 4)
 	mustSend(t, s, "", 0)
 	s = reopen(t, s)
