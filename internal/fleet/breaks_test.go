@@ -92,7 +92,7 @@ var defects = []defect{
 
 	{"a mark may grow without limit", "roster/ledger.go", "mark.Progress.Bytes() > MaxProgressBytes", "false"},
 	{"large marks share a record", "roster/record.go", "mark.Progress.Bytes() > largeMarkBytes", "false"},
-	{"a large mark earns no longer rest", "roster/ledger.go", "r.Marks[branch].Progress.Bytes() / bytesPerRest", "0 * len(branch)"},
+	{"a large mark earns no longer rest", "roster/ledger.go", "time.Duration(size)*restPerByte", "0*time.Duration(size)"},
 	{"escapes are not counted in a mark's size", "roster/mark.go", "n += len(`\\u0000`) - 1", "n += 0"},
 	{"a seq may fall", "fleet/border.go", "s.Seq < knownSeq", "false"},
 	{"a seq may wrap around", "fleet/border.go", "p.Ahead > snapshot.Seq || ", ""},

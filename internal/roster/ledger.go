@@ -19,13 +19,12 @@ import (
 const (
 	// storeTimeout is how long one operation waits for a store that is down.
 	storeTimeout = 5 * time.Second
-	// After a write the ledger rests for minRest, or restPerMark for each mark
-	// written if that is longer: a small fleet's marks are durable almost at
-	// once, and a large fleet's cost the store a steady 1,000 marks a second.
-	minRest     = 100 * time.Millisecond
-	restPerMark = time.Millisecond
-	// A large mark counts as one for each bytesPerRest, or it could fill etcd with its history.
-	bytesPerRest = 256
+	// After a write the ledger rests for restPerMark for each mark written, from minRest
+	// to maxRest: a small fleet's marks are durable almost at once, and any fleet's in seconds.
+	minRest, maxRest = 100 * time.Millisecond, 2400 * time.Millisecond
+	restPerMark      = time.Millisecond
+	// It rests longer only to keep to half a megabyte a second, or large marks could fill etcd with their history.
+	restPerByte = 2 * time.Microsecond
 	// Every mendEvery the ledger reads and writes everything, in case the store
 	// was replaced by an old or empty one.
 	mendEvery = time.Minute
@@ -98,8 +97,7 @@ func (l *Ledger) Run(ctx context.Context) {
 		case <-mend.C:
 			l.mend()
 		}
-		marks := l.flush(context.WithoutCancel(ctx))
-		sleep(ctx, max(minRest, time.Duration(marks)*restPerMark))
+		sleep(ctx, max(minRest, l.flush(context.WithoutCancel(ctx))))
 	}
 	if l.Trouble() == nil {
 		l.flush(context.WithoutCancel(ctx))
@@ -175,16 +173,16 @@ func (l *Ledger) touch(keys ...string) {
 	}
 }
 
-// flush writes the dirty records, which stay dirty if it fails, and returns how many marks they count as.
-func (l *Ledger) flush(ctx context.Context) (marks int) {
+// flush writes the dirty records, which stay dirty if it fails, and returns the rest that is due.
+func (l *Ledger) flush(ctx context.Context) (rest time.Duration) {
 	records := l.takeDirty()
 	if len(records) == 0 {
 		return 0
 	}
-	for key, r := range records {
-		marks += len(r.Marks)
-		if branch, large := strings.CutPrefix(key, largeMarkKey); large {
-			marks += r.Marks[branch].Progress.Bytes() / bytesPerRest
+	var marks, size int
+	for _, r := range records {
+		for branch, mark := range r.Marks {
+			marks, size = marks+1, size+len(branch)+len(`"":{"progress":{},"seen":1800000000},`)+mark.Progress.Bytes()
 		}
 	}
 	keys := slices.Collect(maps.Keys(records))
@@ -203,7 +201,7 @@ func (l *Ledger) flush(ctx context.Context) (marks int) {
 	if l.trouble = err; err != nil {
 		l.touch(keys...)
 	}
-	return marks
+	return max(min(time.Duration(marks)*restPerMark, maxRest), time.Duration(size)*restPerByte)
 }
 
 // takeDirty copies the dirty records out of memory.

@@ -10,6 +10,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 )
 
 // A memoryStore lets a test say when writes fail, and see what is stored. It is for one goroutine.
@@ -121,6 +122,17 @@ func TestSavingAMarkLosesNothing(t *testing.T) {
 	}
 }
 
+// docs/promises.md gives a mark five seconds to be saved, and the write itself needs one of them.
+func TestTheLargestFleetsMarksAreSavedInTime(t *testing.T) {
+	l := newMemoryStore().ledger()
+	for i := range 16384 {
+		l.Raise(fmt.Sprintf("b%05d", i), Mark{Progress: Progress{"nginx": 1, "nginx.k3v9x2ab": 1e8}, Seen: 1.8e9})
+	}
+	if rest := l.flush(t.Context()); rest > 4*time.Second {
+		t.Errorf("the ledger rests for %v", rest)
+	}
+}
+
 // longest returns progress that takes about so many bytes of JSON, of which the names are a sixth.
 func longest(prefix string, bytes int) Progress {
 	p := Progress{}
@@ -154,8 +166,8 @@ func TestNoBranchCanMakeARecordTooLargeForEtcd(t *testing.T) {
 			t.Fatalf("a mark takes %d bytes", len(text))
 		}
 	}
-	if marks := l.flush(t.Context()); marks < 11*MaxProgressBytes/bytesPerRest {
-		t.Errorf("the large marks earn the rest of only %d small ones", marks)
+	if rest := l.flush(t.Context()); rest < 11*MaxProgressBytes*restPerByte {
+		t.Errorf("the large marks earn a rest of only %v", rest)
 	}
 	for key, value := range store.records {
 		if len(value) > etcdLimit/2 {

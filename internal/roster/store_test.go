@@ -235,7 +235,7 @@ func BenchmarkSaveMarks(b *testing.B) {
 		"etcd": func(b *testing.B) (Store, error) { return OpenEtcd([]string{etcdtest.Start(b).URL}, "test/", nil) },
 	}
 	for name, open := range stores {
-		for _, branches := range []int{1, 2400} {
+		for _, branches := range []int{1, 2400, 16384} {
 			b.Run(fmt.Sprint(name, "/", branches), func(b *testing.B) {
 				store := opened(b)(open(b))
 				l, batch := NewLedger(store, slog.New(slog.DiscardHandler)), uint64(1e8)
