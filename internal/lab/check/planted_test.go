@@ -65,10 +65,10 @@ var plantedBugs = []struct {
 		{"store/commit.go", "if number > last && (first || unheard) {", "if number > last && first && unheard {"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
-		{"store/mark.go", "			return 0, 0, ErrWindowLost\n", ""},
+		{"store/window.go", "			return 0, 0, ErrWindowLost\n", ""},
 	}},
-	{"marks the hour late", Windows, []Kind{kill}, []edit{
-		{"store/commit.go", "stamp(max(s.opts.Now().Unix(), 1)", "stamp(max(s.opts.Now().Add(-300*time.Millisecond).Unix(), 1)"},
+	{"begins each hour late", Windows, []Kind{kill}, []edit{
+		{"store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
 		{"engine/call.go", "\tdefer c.cancel()\n", "\tdefer c.cancel()\nif !c.Reads.Take && !c.Paged {\nc.member.Call(c.ctx, c.Reads, classes[c.Class], false).Next(c.ctx)\n}\n"},
@@ -106,8 +106,25 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	}
 }
 
+// The long test is seldom run, so this one says when the code has moved from under a bug.
+func TestPlantedBugsStillApply(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) { overlayWith(t, bug.edits) })
+	}
+}
+
 // buildWith builds treetop as if the edits had been made, and leaves the source alone.
 func buildWith(t *testing.T, edits []edit) (binary string) {
+	binary = filepath.Join(t.TempDir(), "treetop")
+	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayWith(t, edits), "-o", binary, "github.com/fernway/treetop/cmd/treetop")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}
+
+// overlayWith writes edited copies of the source, and returns the file that has go build use them.
+func overlayWith(t *testing.T, edits []edit) (path string) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -132,11 +149,7 @@ func buildWith(t *testing.T, edits []edit) (binary string) {
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})
 	must(err)
-	must(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600))
-	binary = filepath.Join(dir, "treetop")
-	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary, "github.com/fernway/treetop/cmd/treetop")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return binary
+	path = filepath.Join(dir, "overlay.json")
+	must(os.WriteFile(path, overlay, 0o600))
+	return path
 }
