@@ -72,8 +72,11 @@ type reading struct {
 	missing  bool
 	// since and until are the answer's window.
 	since, until time.Time
-	// mayStartEarly is set if the question has no window, and the branch has had a
-	// wrong clock or another disk. All that it keeps may then be more than the retention.
+	// retained is set if the question has no window, and since is the start of the retention.
+	// A replayed batch then counts from its replay.
+	retained bool
+	// mayStartEarly is set if, besides, the disk began empty in mid-run and has had a wrong clock.
+	// It may never have learned the time, and then covers more than the retention.
 	mayStartEarly bool
 	// The answer counts what is in one of ends and not in one of starts.
 	starts, ends []Progress

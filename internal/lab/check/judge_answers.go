@@ -134,7 +134,11 @@ func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
 	if j.Forgetful && r.since.IsZero() {
 		// Each branch answers from where the retention started when it took its snapshot.
 		r.since, r.SinceSeq = snapshot.TakenAt.Add(-retention).Truncate(hour), cmp.Or(r.SinceSeq, new(uint64))
-		r.mayStartEarly = r.life.disk != j.lives[r.life.Branch][0] || r.life.slowest != 0 || r.life.fastest != 0
+		origin := r.life
+		for origin.parent != nil {
+			origin = origin.parent
+		}
+		r.retained, r.mayStartEarly = true, origin != j.lives[r.life.Branch][0] && (r.life.slowest != 0 || r.life.fastest != 0)
 	}
 	if !r.since.IsZero() && !j.ofExchange(i, Windows, r.SinceSeq != nil, "%s has no since_seq", name) {
 		return nil

@@ -102,6 +102,16 @@ func TestJudge(t *testing.T) {
 	}
 	none, first := Progress{}, Progress{1, 1}
 	wiped := func() *Exchange { return answered(33, "c", none, Progress{3, 2}, "d", none, none) }
+	// retained asks without a window, long after b1 has had its batches replayed. It counts b1 from start.
+	retained := func(s story, start Progress) {
+		s.Forgetful, s.Trials, s.Lives[2].Ended, s.Lives[3].Ended = true, nil, at(200), at(200)
+		for i, p := range []Post{{Number: 1, Sent: at(32)}, {Producer: 1, Number: 1, Sent: at(33)}, {Number: 2, Sent: at(90)}} {
+			p.Received, p.Status, p.Epoch, p.Seq = p.Sent.Add(time.Millisecond), http.StatusOK, "d", uint64(i+1)
+			s.Lives[3].Posts = append(s.Lives[3].Posts, p)
+		}
+		s.Exchanges = []*Exchange{answered(100, "c", Progress{3, 2}, Progress{3, 2}, "d", start, Progress{2, 1})}
+		s.Exchanges[0].Answer.KeptSince = new(at(40))
+	}
 	for _, test := range []struct {
 		lie    string
 		breaks Promise // "" if the promises allow it
@@ -167,6 +177,8 @@ func TestJudge(t *testing.T) {
 			s.Exchanges[4] = without("b1", client.Behind, answered(33, "c", none, Progress{2, 1}, "b", none, first))
 			until(s.Exchanges[4], at(10))
 		}},
+		{"a replay has left the retention", "", func(s story) { retained(s, first) }},
+		{"a replay never leaves the retention", Windows, func(s story) { retained(s, none) }},
 		{"four rounds owned to", ThreeRounds, func(s story) { s.Exchanges[1].Answer.Rounds = 4 }},
 		{"four rounds seen by a branch", ThreeRounds, func(s story) { s.Lives[0].Reads["more"] = 1 }},
 		{"a round hidden", ThreeRounds, func(s story) { s.Exchanges[0].Answer.Rounds = 1 }},

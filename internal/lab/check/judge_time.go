@@ -184,6 +184,8 @@ func (j *judge) windows(branch int, readings []*reading) {
 			mayFrom, mustFrom = times.ackedBefore(early(since)), times.sentBefore(late(since))
 			if r.mayStartEarly {
 				mayFrom = Progress{}
+			} else if r.retained {
+				mayFrom = r.life.ackedBefore(early(since))
 			}
 			// A snapshot with batches in the window is not from before it, even if the clock has since gone back.
 			if r.missing && *r.SinceSeq == r.Seq {
