@@ -124,7 +124,6 @@ func totals(w *Workload, live uint64) map[Item]float64 {
 func TestLoadIsZipf(t *testing.T) {
 	for _, skew := range []float64{.5, .8, 1} {
 		spec := smallSpec(fmt.Sprint("shared,skew=", skew))
-		spec.Branches = 20
 		var near, far, all float64
 		for it, v := range totals(mustNew(t, spec), 0) {
 			all += v
@@ -137,7 +136,7 @@ func TestLoadIsZipf(t *testing.T) {
 		if exponent := math.Log(near/far) / math.Log(100); math.Abs(exponent-skew) > .02 {
 			t.Errorf("the exponent is %.3f, want %g", exponent, skew)
 		}
-		if want := 20 * 100 * 86400.0; math.Abs(all/want-1) > .03 {
+		if want := 60 * 100 * 86400.0; math.Abs(all/want-1) > .02 {
 			t.Errorf("skew %g: %.0f requests were loaded, want %.0f", skew, all, want)
 		}
 	}
