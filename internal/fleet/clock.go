@@ -5,8 +5,8 @@ package fleet
 // cannot check it. So a coordinator sends corrections only while its clock is
 // that of a majority, counting itself and every branch on the roster. A
 // coordinator with a wrong clock therefore misleads nobody. One that is off by less
-// than the tolerance is still of the majority, so a correction gives that
-// majority's median time, and not the coordinator's own.
+// than the tolerance is still of the majority, so a correction goes by that
+// majority's median time, and not by the coordinator's own.
 
 import (
 	"slices"
@@ -34,8 +34,10 @@ type clockSample struct {
 	at instant
 	// skew is the least by which the branch's wall clock was ahead.
 	skew time.Duration
-	// correction is what the coordinator would tell the branch, or nil if that needs none.
-	correction *wire.Clocks
+	// clocks is nil unless the branch needs a correction. It read them, and dated a
+	// snapshot takenAt, between earliest and latest by the coordinator's clock. All are in milliseconds.
+	clocks                    *wire.Clocks
+	takenAt, earliest, latest int64
 }
 
 func (f *Fleet) clockTolerance() time.Duration {
@@ -51,10 +53,9 @@ func (s *session) measureClock(reply *wire.Reply, asked instant) {
 		return
 	}
 	wall := reply.Snapshot.TakenAtMillis
-	s.clock = clockSample{at: now}
-	if clocks := reply.Standing.GetClocks(); clocks != nil {
-		wall = clocks.TimeMillis
-		s.clock.correction = &wire.Clocks{UptimeMillis: clocks.UptimeMillis, TimeMillis: now.wall.Add(-elapsed / 2).UnixMilli()}
+	s.clock = clockSample{at: now, clocks: reply.Standing.GetClocks(), takenAt: wall, earliest: now.wall.Add(-elapsed).UnixMilli(), latest: now.wall.UnixMilli()}
+	if s.clock.clocks != nil {
+		wall = s.clock.clocks.TimeMillis
 	}
 	// The bound keeps sums of durations from overflowing.
 	const century = 100 * 365 * 24 * time.Hour
@@ -66,6 +67,21 @@ func (s *session) measureClock(reply *wire.Reply, asked instant) {
 type majority struct {
 	at    instant
 	ahead time.Duration
+}
+
+// correct returns the correction for a sample, given how far the true time is ahead of ours, or nil
+// if the branch's timeline fits. It names the possible time that is nearest to the branch's own. The middle
+// would be a better guess, but on an uneven path it would put a right timeline wrong.
+func (f *Fleet) correct(sample clockSample, ahead time.Duration) *wire.Clocks {
+	clocks, takenAt, earliest, latest := sample.clocks, sample.takenAt, sample.earliest+ahead.Milliseconds(), sample.latest+ahead.Milliseconds()
+	believed := clocks.TimeMillis
+	// A snapshot's time is the wall clock's until the branch has a timeline.
+	if time.UnixMilli(takenAt).Sub(time.UnixMilli(believed)).Abs() > f.clockTolerance() {
+		if believed = takenAt; earliest <= believed && believed <= latest {
+			return nil
+		}
+	}
+	return &wire.Clocks{UptimeMillis: clocks.UptimeMillis, TimeMillis: min(max(believed, earliest), latest)}
 }
 
 // countClocks finds out whether the coordinator's clock is that of a majority.
@@ -92,8 +108,8 @@ func (f *Fleet) countClocks() {
 // coordinator's clock was then set as the majority's is.
 func (f *Fleet) tellTime(request *wire.Request, sample clockSample) *wire.Request {
 	request.SentAtMillis = f.config.Now().UnixMilli()
-	if m, c := f.majorityTime.Load(), sample.correction; m != nil && c != nil && sample.at.stepTo(m.at).Abs() <= f.clockTolerance()/2 {
-		request.Correction = &wire.Clocks{UptimeMillis: c.UptimeMillis, TimeMillis: c.TimeMillis + m.ahead.Milliseconds()}
+	if m := f.majorityTime.Load(); m != nil && sample.clocks != nil && sample.at.stepTo(m.at).Abs() <= f.clockTolerance()/2 {
+		request.Correction = f.correct(sample, m.ahead)
 	}
 	return request
 }

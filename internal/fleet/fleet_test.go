@@ -372,7 +372,7 @@ func TestACorrectionGivesTheMajoritysTime(t *testing.T) {
 	var told *wire.Clocks
 	eventually(t, "there is a majority", func() bool {
 		r.countClocks()
-		told = r.tellTime(&wire.Request{}, clockSample{at: r.now(), correction: &wire.Clocks{}}).Correction
+		told = r.tellTime(&wire.Request{}, clockSample{at: r.now(), clocks: &wire.Clocks{}}).Correction
 		return told != nil
 	})
 	if moved := time.Duration(told.TimeMillis) * time.Millisecond; moved < slow-clockPrecision || moved > slow {

@@ -113,7 +113,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgr
 	}
 	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Microseconds() >= h.measuredAt {
 		offset, agreed, h.measuredAt = c.Time.UnixMicro()-c.Uptime.Microseconds(), true, c.Uptime.Microseconds()
-		// A correction can be off by half a round trip, so a wall clock that it bears out is preferred.
+		// A correction can be off by a round trip, so a wall clock that it bears out is preferred.
 		if s.agree(r.wallOffset(), offset) {
 			offset = r.wallOffset()
 		}
