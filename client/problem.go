@@ -32,7 +32,7 @@ func (p *Problem) Error() string {
 
 // Temporary reports whether the same request may succeed later or at another server.
 func (p *Problem) Temporary() bool {
-	return p.Status == http.StatusTooManyRequests || p.Status >= 500
+	return p.Status == http.StatusRequestTimeout || p.Status == http.StatusTooManyRequests || p.Status >= 500
 }
 
 // readProblem also copes with a body that is no problem document, such as a proxy's error page.

@@ -185,7 +185,7 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	n, err := b.source.Read(p)
 	b.read += int64(n)
 	if b.err = b.reserve(b.read); b.err == nil && err != nil && err != io.EOF {
-		b.err = httpapi.Problemf(http.StatusBadRequest, "the body was cut short (%v); nothing was applied", err)
+		b.err = httpapi.Problemf(http.StatusRequestTimeout, "the body was cut short (%v); nothing was applied, so send it again", err)
 	}
 	if b.err != nil {
 		return 0, b.err

@@ -1,11 +1,14 @@
 package branch
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"syscall"
@@ -14,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
@@ -215,4 +219,20 @@ func TestNewProducersAreRefusedBeforeCoordinatorsWouldRefuseTheBranch(t *testing
 	want(t, post(t, n, "", oneUpdate), "200", "")
 	check(t, n.store.Owe(map[string]uint64{name(known): 1}))
 	want(t, send(known, 1), "200", "")
+}
+
+// A shipper gives up for good on a batch that is refused for its content.
+func TestABodyThatIsCutShortMayBeSentAgain(t *testing.T) {
+	n := start(t)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(n.URL(), "http://"))
+	check(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "POST /v1/updates HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/tab-separated-values\r\nContent-Length: 1000\r\n\r\n%s", oneUpdate)
+	check(t, errors.Join(err, conn.(*net.TCPConn).CloseWrite()))
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	check(t, err)
+	defer reply.Body.Close()
+	if problem := (client.Problem{Status: reply.StatusCode}); !problem.Temporary() {
+		t.Errorf("got %s", reply.Status)
+	}
 }

@@ -283,6 +283,7 @@ paths:
                   seq: {$ref: "#/components/schemas/Seq"}
                   duplicate: {type: boolean, description: The batch had been applied before. `seq` is then the branch's present one.}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
+        "408": {$ref: "#/components/responses/Problem"}
         "409":
           description: The batch skips a number. Send again from `expected_batch`.
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
