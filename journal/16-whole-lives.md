@@ -50,7 +50,7 @@ It allows 60 s at an edge. `treetop lab check` allows nothing at a branch whose 
 - Two were one batch on the wrong side of one edge, at a branch with no fault in the 14 s before. The offset was in whole milliseconds, and the two clocks were read one after the other.
   Either could do that, and the record cannot say which. The offset is now in microseconds, and a reading that was held up is taken again.
 
-With both changes the same seed kept every promise. A seed fixes the faults but not their timing, so that is weaker evidence than it sounds.
+With both changes the same seed kept every promise. A seed fixes the faults but not their timing, so that is weaker evidence than it sounds. [Entry 66](66-reviewing-time-and-the-border.md) found a likelier cause of the two.
 
 The simulation also stays within [what is assumed](../docs/time.md#what-is-assumed): no two clocks share an error, and a pause is followed by a contact. It has one producer and
 no coordinator's code, and does not change `--hour`. `internal/coordinator/time_test.go` covers the corrections and the majority on real nodes.
