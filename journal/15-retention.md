@@ -29,7 +29,7 @@ The coordinator turned it into one from the start of the retention. It thereby t
 We took the second. `since_seq` names each branch's start exactly, and with no fault and no recent change of the setting they are all at the same midnight.
 The answer gives that as `kept_since`. It has no `since`, which would promise a window that a replayed batch does not respect.
 
-A loss now begins at a batch and not at a time, so it needs no clock, and never before the backup that the folder was restored from.
+A loss now begins at a batch and not at a time, so it needs no clock, and not [long before](66-reviewing-time-and-the-border.md#a-backup-vouched-for-what-it-lacked) the backup that the folder was restored from.
 
 ## What is left
 

@@ -22,6 +22,15 @@ sets it, so this fits the two older breaks as well; their record is gone, and we
 Afterwards that seed, entry 16's, and `--only wrong-clock,wipe,slow --faults 200` kept every promise, in 175,801 tests of `windows`. The break needs a batch within
 milliseconds of an edge, so the record's arithmetic and `TestACorrectionMovesABranchsTimeNoFurtherThanItMust` are the better evidence.
 
+## A backup vouched for what it lacked
+
+`treetop lab check --rogue --seed 531286385` gave an empty window that should have had 163 batches. A disk was wiped, and backed up 70 ms later, before any producer's gap had
+told it of the loss. That backup was restored. Since [15](15-retention.md) no loss reached back before a backup, so the hours before the wipe were served as empty.
+
+The branch cannot tell a producer that is newer than the backup from one that the backup had lost. Assuming the worst refuses every earlier window after most restores, which
+was the defect that 15 mended. So a backup now vouches only for batches that are a day older than its last: the gap in which the lost ones arrived then lies inside the loss.
+That is an assumption, and [the limits](../docs/fleet-state.md#limits) state it. A coordinator's word that the disk covered its mark would be better evidence, but the protocol does not carry it.
+
 ## Restarts filled the mark
 
 Anonymous batches count under a new name after each start, which took 40 bytes of the mark for good. A shop that is fed by `curl` and switched on daily had a record

@@ -10,6 +10,9 @@ import (
 const (
 	maxProducers = 1 << 16
 	maxLosses    = 64
+	// unnoticedSeconds is how long a wiped or rolled-back disk may take batches before it learns
+	// of its loss. A backup from that time lacks batches that are older than its last.
+	unnoticedSeconds = 24 * 60 * 60
 )
 
 // A ledger is all that a store knows besides its rows. A published ledger never
@@ -29,7 +32,7 @@ type ledger struct {
 	Unheard map[string]bool `json:"unheard,omitempty"`
 	// Losses are in order of their ends. The last is ongoing iff behind().
 	Losses []loss `json:"lost,omitempty"`
-	// RestoredSeq is that of the newest backup that the folder was made from.
+	// RestoredSeq is the last batch that the folder's newest backup can vouch for.
 	// Whatever the folder lacks arrived after that batch.
 	RestoredSeq uint64 `json:"restored_seq,omitempty"`
 
@@ -153,7 +156,7 @@ func (l *ledger) addEvent(e *event) {
 		if len(l.Unheard) == 0 {
 			l.Unheard[anyProducer] = true
 		}
-		l.RestoredSeq = l.Seq
+		l.RestoredSeq = l.lastBefore(l.LastBatch.unix-unnoticedSeconds, true)
 		l.lose(l.Seq)
 	case e.Clock != nil:
 		if l.changeClock(e.Clock, e.At); e.Clock.Agreed != 0 {

@@ -164,6 +164,34 @@ func TestALossDoesNotReachBackBeforeTheBackup(t *testing.T) {
 	}
 }
 
+// The disk is wiped or rolled back at hour 200, and backed up before anyone has told it so.
+func TestABackupMayLackBatchesWithoutKnowingIt(t *testing.T) {
+	for _, left := range []int64{0, 3} {
+		c := newClock()
+		opts := testOptions(vfs.NewMem(), c)
+		s := mustOpen(t, opts)
+		for d := range left {
+			c.Store(at(24*d) + 10)
+			mustSend(t, s, "p", uint64(d+1), one("/a", 1))
+		}
+		for h := int64(200); h < 203; h++ {
+			c.Store(at(h) + 10)
+			mustSend(t, s, "", 0, one("/b", 1))
+		}
+		var backup bytes.Buffer
+		wantError(t, s.Backup(t.Context(), &backup), nil)
+		opts.FS = vfs.NewMem()
+		must(Restore(opts.FS, opts.Dir, &backup))
+		s = mustOpen(t, opts)
+		wantGap(t, s, "p", 9, uint64(left+1))
+		wantError(t, s.AcceptLoss(), nil)
+		wantRefusal(t, s, at(96), at(120), ErrWindowLost)
+		if left > 0 {
+			wantValue(t, s, "/a", at(0), at(24), 1)
+		}
+	}
+}
+
 func TestABranchThatIsIdleAtNightForgets(t *testing.T) {
 	for _, test := range []struct{ retentionDays, hoursOpen int64 }{{7, 24}, {7, 16}, {7, 12}, {35, 24}, {35, 22}, {35, 12}} {
 		t.Run(fmt.Sprintf("%d days, open %d hours", test.retentionDays, test.hoursOpen), func(t *testing.T) {
