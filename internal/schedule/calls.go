@@ -33,6 +33,8 @@ const (
 	// shows that the branch is back.
 	lingerTime  = 20 * time.Second
 	lingerBytes = 16 << 10
+	// mostSlack is that of a call that nobody waits for.
+	mostSlack = time.Minute
 )
 
 // A Call carries the reads of some jobs to one branch, in one message.
@@ -43,8 +45,9 @@ type Call struct {
 	Reads *wire.Reads
 	Class Class
 	Paged bool
-	// Due is when the reply is expected.
-	Due time.Time
+	// Due is when the reply is expected. It may come Slack later without holding up a round.
+	Due   time.Time
+	Slack time.Duration
 
 	secret item.Secret
 	branch *branch
@@ -102,9 +105,11 @@ type calls struct {
 	// The calendars' slots are counted from origin.
 	origin            time.Time
 	outbound, inbound calendar
+	// backlog has the last departure that is booked for each class.
+	backlog [classes]time.Time
 }
 
-// book puts a read on a call. A first read joins one that has not left yet, if there is one.
+// book puts a read on a call. A short first read joins one that has not left yet, if there is one.
 func (s *Scheduler) book(now time.Time, p part) *Call {
 	j := p.round.job
 	b, class := j.members[p.member], j.class
@@ -112,7 +117,7 @@ func (s *Scheduler) book(now time.Time, p part) *Call {
 		class = Background
 	}
 	l, take := s.link(j, b), !j.pinned[p.member]
-	shares := take && !p.round.paged && (class == Urgent || j.hasty)
+	shares := take && !p.round.paged && (j.hasty || class <= Ordinary && p.read.Down+p.read.Up <= packetBytes)
 	c := b.boarding[class]
 	if c == nil || !shares || len(c.parts) == wire.MaxReads {
 		c = &Call{Class: class, Paged: p.round.paged, secret: s.config.Secret, branch: b, take: take, depart: s.bookPort(now, class, l, p.read)}
@@ -121,6 +126,7 @@ func (s *Scheduler) book(now time.Time, p part) *Call {
 		if class != Urgent {
 			c.Due = c.Due.Add(seconds(b.down.owed + b.up.owed))
 		}
+		s.backlog[class] = later(s.backlog[class], c.depart)
 		if heap.Push(&s.queue, c); shares {
 			b.boarding[class] = c
 		}
@@ -157,8 +163,12 @@ func (s *Scheduler) sendCalls(now time.Time) {
 			continue
 		}
 		c.Place, c.sent, c.Reads = c.branch.place, true, &wire.Reads{Take: c.take, OldestPin: oldest, LingeringPins: lingering}
+		c.Slack = mostSlack
 		for _, p := range c.parts {
 			j := p.round.job
+			if c.Class != Background {
+				c.Slack = min(c.Slack, max(0, p.round.due.Sub(c.Due)))
+			}
 			// The branch keeps its pin while the others are waited for.
 			lease := max(0, j.end.Sub(now)) + 4*leastRound
 			c.Reads.Reads = append(c.Reads.Reads, &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: wire.NewSelection(j.selection), Ask: p.read.Ask})

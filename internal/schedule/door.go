@@ -31,6 +31,8 @@ const (
 	useHalfLife = 20 * time.Second
 	// A question is held up if over one link in crowdedLinks has no room for it. A few are always in trouble.
 	crowdedLinks = 40
+	// And it is held up while the port is booked further ahead than portBacklog.
+	portBacklog = 500 * time.Millisecond
 
 	// Familiar questions leave together, and share their messages. They gather
 	// for gatherEach for each one that comes in a second, but at most for mostGather.
@@ -140,7 +142,7 @@ func (s *Scheduler) startQuestions(now time.Time) {
 func (s *Scheduler) hasLeader(q *Question) bool {
 	leaders := 0
 	for _, j := range s.jobs {
-		if q.view != nil && j.view == q.view && j.k >= q.K && len(j.questions) > 0 && len(j.rounds) > 0 {
+		if q.view != nil && j.view == q.view && j.depth >= q.K && len(j.questions) > 0 {
 			leaders++
 		}
 	}
@@ -162,10 +164,13 @@ func (s *Scheduler) hasPin(asker string) bool {
 	return all < room && own < room*7/8
 }
 
-// hasRoom reports whether the links can take some reads now. With none, it
+// hasRoom reports whether the port and the links can take some reads now. With none, it
 // reports whether they could take any. A link that is idle takes whatever comes,
 // and the plan's budget decides whether that is too much.
 func (s *Scheduler) hasRoom(now time.Time, members []*branch, reads []*plan.Read, asker string) bool {
+	if s.backlog[Ordinary].Sub(now) > portBacklog {
+		return false
+	}
 	var reserve float64
 	if use := s.use[asker]; use != nil {
 		reserve = reserveSeconds * use.add(now, useHalfLife, 0) / max(s.allUse.add(now, useHalfLife, 0), 1e-9)

@@ -35,7 +35,8 @@ type job struct {
 	// view is nil for a job that leaves no reports.
 	view      *view
 	questions []*Question
-	k         int
+	// Its answer has k items, and the guess that it leaves is for depth.
+	k, depth int
 
 	members []*branch
 	// absences has one entry for each member, nil while it is answering, and missing counts the others.
@@ -50,6 +51,8 @@ type job struct {
 	budget         time.Duration
 	// patient jobs wait for every branch that makes progress, and hasty ones for none that is late.
 	patient, hasty bool
+	// familiar means that it starts from a guess that has served before.
+	familiar bool
 	// free means that it is not charged to the allowance of upkeep.
 	free bool
 
@@ -126,7 +129,7 @@ func (s *Scheduler) startQuestion(now time.Time, q *Question, members []*branch)
 			s.conclude(now, j, j.plan.(*plan.TPUT).Result(), client.Explanation{Plan: "tput"})
 		}
 	default:
-		if guide != nil && q.K <= tiers[0] {
+		if j.familiar = guide != nil; j.familiar && q.K <= tiers[0] {
 			j.class = Urgent
 		}
 		s.query(j, guide, q.Alpha)
@@ -145,6 +148,7 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 			if options.Depth = v.k; guide != nil {
 				options.Depth = min(v.k, options.Guess.K)
 			}
+			j.depth = options.Depth
 		}
 		return plan.NewQuery(s.planFleet(), j.k, branches, options)
 	}
@@ -219,8 +223,21 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		if j.planned = t.rounds[i]; j.planned == nil {
 			j.finish(now)
 			s.drop(now, j)
+		} else if j.familiar && len(j.rounds) == 0 && isLight(j.planned) {
+			j.class = Urgent
 		}
 	}
+}
+
+// isLight reports whether a round's reads fit a packet each, on average.
+func isLight(round *plan.Round) bool {
+	var over float64
+	for _, read := range round.Reads {
+		if read != nil {
+			over += read.Down + read.Up - packetBytes
+		}
+	}
+	return over <= 0
 }
 
 // drop ends a job, finished or not.
