@@ -83,6 +83,11 @@ var Presets = []Preset{
 	{"crowded", Hard, "crowd=3000"},
 	{"scattered", Hard, "overlap=0,regional=0,skew=0.5,age=10m"},
 	{"compound", Hard, "overlap=0.05,regional=0,appeal=0.095,skew=0.57,age=24m,churn=17,crowd=271,sizes=0.9,taste=0.8,uneven=0.7"},
+	{"crowded-churning", Hard, "skew=0.54,age=97m,churn=52,crowd=3916,sizes=1.1,taste=0.8,uneven=1.4"},
+	{"crowded-buried", Hard, "overlap=0.05,regional=0,appeal=0.095,skew=0.78,age=1073m,crowd=2040,taste=0.8,uneven=1.7"},
+	{"crowded-disjoint", Hard, "overlap=0,regional=0,skew=0.79,age=664m,crowd=3989,sizes=2.5,uneven=0.7"},
+	{"shallow-buried", Hard, "overlap=0.05,regional=0,appeal=0.095,skew=0.51,age=990m,sizes=2,taste=0.3,uneven=0.5"},
+	{"crowded-shallow", Hard, "skew=0.54,age=235m,crowd=1110,sizes=0.6,uneven=0.6"},
 	{"flat", Hopeless, "overlap=1,regional=0,skew=0,sizes=0"},
 }
 
