@@ -94,6 +94,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	if len(config.Slices) > 0 && len(config.Fleet.Run) == 0 {
 		config.Fleet.Run = []string{launch.NoPart}
 	}
+	config.Fleet.DirectDisks = !slices.ContainsFunc(config.Phases, func(p *Phase) bool { return p.Conditions.mayHangDisks() })
 	host, err := StartHost(ctx, config.Setup, config.Out)
 	if err != nil {
 		return Report{}, err

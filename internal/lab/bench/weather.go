@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,6 +44,10 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 
 func (c Conditions) validate() error {
 	return cmp.Or(c.Scenario.Validate(), netmodel.Shape{Loss: c.Loss, Burst: c.Burst}.Validate())
+}
+
+func (c Conditions) mayHangDisks() bool {
+	return c.Faults > 0 && (c.Only == "" || strings.Contains(c.Only, string(fault.HangDisk)))
 }
 
 // schedule draws the faults of a run's nth conditions, from 1.

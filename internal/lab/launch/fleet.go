@@ -83,7 +83,11 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 		return nil, err
 	}
 	f := &Fleet{Sites: l.sites, Emulator: emulator.New(spec.Seed), spec: spec, addresses: addresses, parent: newParent(nil), disks: newDisks()}
-	f.branchParent = newParent(f.disks.intercept)
+	intercept := f.disks.intercept
+	if spec.DirectDisks {
+		intercept = nil
+	}
+	f.branchParent = newParent(intercept)
 	if err = f.prepare(l); err == nil {
 		err = f.start(ctx)
 	}

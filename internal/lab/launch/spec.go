@@ -80,6 +80,9 @@ type Spec struct {
 	// Unshaped puts the links' rates in the roster but passes packets at once,
 	// for hosts whose own networks are slow.
 	Unshaped bool
+	// DirectDisks spares the branches' reads and syncs a trip through the
+	// launcher, where a large fleet's would queue. No disk can then be hung.
+	DirectDisks bool
 
 	// BranchArgs and CoordinatorArgs are added to the nodes' command lines, and
 	// Env (NAME=VALUE) to their environments.

@@ -31,6 +31,9 @@ func (b *Branch) SetState(s fault.State) (err error) {
 		err = b.Start()
 	}
 	switch {
+	case s.DiskHung && b.fleet.spec.DirectDisks:
+		b.state.DiskHung = false
+		err = errors.Join(err, fmt.Errorf("hanging the disk of %s: the fleet was started with DirectDisks", b.Name))
 	case s.DiskHung && !was.DiskHung:
 		var refused error
 		if b.releaseDisk, refused = b.fleet.disks.hang(b.PID()); refused != nil {
