@@ -85,3 +85,4 @@ For the core of the design, read 02 to 05 and then 20.
 | [75](75-comparing.md) | Comparing fairly with ClickHouse and the one-round method. |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. |
 | [81](81-searching-for-bad-cases.md) | Searching for bad cases, and running on real logs. |
+| [82](82-the-baseline.md) | The first design on every kind of traffic and fault, and the five worst cases. |
