@@ -148,7 +148,11 @@ func (r reportReads) read(b int, m *member) *Read {
 		expected = float64(planned.ceilings) * threshold / (threshold + r.leeway)
 		base, renaming, most = nil, r.renamer.Whole(r.Guess.nameBytes), max(spare, 2*expected)+16
 	}
-	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(r.names.Len()*valueBytes)+ceilingBytes(expected, r.bits()))
+	up := float64(r.names.Len()*valueBytes) + ceilingBytes(expected, r.bits())
+	if base != nil && m.Drift > 0 {
+		up = min(up, m.Drift+float64(renaming.Bytes()))
+	}
+	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up)
 	read.AskForReport(&wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
 	return read
 }

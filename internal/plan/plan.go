@@ -85,6 +85,8 @@ type Branch struct {
 	// branch that has none: it is on the same keys or, if Wider, on more of them.
 	Last, Other *report.Report
 	Wider       bool
+	// Drift, if not 0, estimates the bytes of a difference from Last.
+	Drift float64
 }
 
 // A Link is what is known of a branch's link. Wrong figures cost time.

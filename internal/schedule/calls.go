@@ -140,8 +140,8 @@ func (s *Scheduler) book(now time.Time, p part) *Call {
 			down, up = 1.5*p.read.Down/l.Down, 1.5*p.read.Up/l.Up
 		}
 		c.down, c.up = c.down+down, c.up+up
-		b.down.level, b.down.owed = b.down.drain(now, l.Share)+down, b.down.owed+down
-		b.up.level, b.up.owed = b.up.drain(now, l.Share)+up, b.up.owed+up
+		b.down.spend(now, l.Share, down)
+		b.up.spend(now, l.Share, up)
 	}
 	p.round.describe().BytesSent += int64(p.read.Down)
 	return c

@@ -27,6 +27,8 @@ const (
 	burstSeconds = 5
 	// An asker who has had all of the links' time lately must leave reserveSeconds of it to others.
 	reserveSeconds = 0.5
+	// Even a short read is not admitted behind more than mostOwed seconds of others, since its next round may be long.
+	mostOwed = 8
 	// useHalfLife is how fast an asker's use is forgotten.
 	useHalfLife = 20 * time.Second
 	// A question is held up if over one link in crowdedLinks has no room for it. A few are always in trouble.
@@ -120,8 +122,10 @@ func (s *Scheduler) startQuestions(now time.Time) {
 			}
 		}
 		members, err := s.matching(q.Where)
-		// Questions that cannot be refused queue here, where they can still share a job, and not as jobs.
-		queued := q.admitted && !familiar && slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == q.view && len(j.questions) > 0 && len(j.rounds) == 0 })
+		// Behind a job that is held up, questions queue here, where they can still share a job.
+		queued := q.view != nil && slices.ContainsFunc(s.jobs, func(j *job) bool {
+			return j.view == q.view && len(j.questions) > 0 && len(j.rounds) == 0 && (j.planned != nil || q.admitted && !familiar)
+		})
 		if err == nil && !queued && s.hasPin(q.Asker) && (familiar || q.admitted && !s.hasLeader(q) || s.hasRoom(now, members, nil, q.Asker)) {
 			s.startQuestion(now, q, members)
 			return true
@@ -187,7 +191,10 @@ func (s *Scheduler) hasRoom(now time.Time, members []*branch, reads []*plan.Read
 		}
 		fits := func(a *account, cost, credit float64) bool {
 			level := a.drain(now, l.Share)
-			return level+a.owed < reserveSeconds || level+cost+reserve <= burstSeconds && a.owed+cost+reserve <= credit
+			if cost > longSeconds {
+				return a.owed < reserveSeconds && level < mostLong || level+cost+reserve <= burstSeconds && a.owed+cost+reserve <= credit
+			}
+			return level+cost+reserve <= burstSeconds && a.owed <= mostOwed
 		}
 		if !fits(&b.down, down, l.DownCredit/max(l.Down, 1)) || !fits(&b.up, up, l.UpCredit/max(l.Up, 1)) {
 			crowded++

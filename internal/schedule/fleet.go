@@ -191,13 +191,22 @@ type account struct {
 	owed float64
 }
 
-// mostSpent is the most seconds that calls which are over can have taken of a link
-// lately, since the link keeps to its share. The rest of their estimates was never sent.
-const mostSpent = 10
+// A read is long if it takes over longSeconds of a link. Long ones yield to
+// shorter ones, so together they count for at most mostLong seconds, and leave room.
+const longSeconds, mostLong = 1, 3.5
 
 func (a *account) drain(now time.Time, share float64) float64 {
-	a.level, a.at = min(max(0, a.level-share*now.Sub(a.at).Seconds()), a.owed+mostSpent), now
+	a.level, a.at = max(0, a.level-share*now.Sub(a.at).Seconds()), now
 	return a.level
+}
+
+func (a *account) spend(now time.Time, share, seconds float64) {
+	// The link keeps to its share, so what was booked beyond a few bursts has never been sent.
+	level, most := a.drain(now, share), 2.0*burstSeconds
+	if seconds > longSeconds {
+		most = max(level, mostLong)
+	}
+	a.level, a.owed = min(level+seconds, most), a.owed+seconds
 }
 
 // wireBytes estimates a message with its headers, and its copies or parity.

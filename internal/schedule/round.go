@@ -212,7 +212,7 @@ func (s *Scheduler) abandonRound(now time.Time, r *round, blame bool) {
 func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	r, j := p.round, p.round.job
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
-		j.view.keep(j.members[p.member].number, got.Reply.Report, j.pin)
+		j.view.keep(j.members[p.member].number, got.Reply.Report, j.pin, got.Bytes*min(p.read.BaseBytes(), 1))
 	}
 	if r.calls[p.member] != c {
 		return

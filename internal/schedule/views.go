@@ -99,6 +99,14 @@ type view struct {
 type kept struct {
 	*report.Report
 	pin uint64
+	// If it came as a difference, that took so many bytes for so many seconds of change.
+	bytes, seconds float32
+}
+
+// drift estimates the bytes of the next difference, or returns 0.
+func (k kept) drift(now time.Time) float64 {
+	age := now.Sub(time.UnixMilli(k.Snapshot.TakenAtMillis)).Seconds()
+	return 1.5 * float64(k.bytes) * max(1, age/max(float64(k.seconds), 1))
 }
 
 type views struct {
@@ -155,7 +163,10 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 	var wider []*view
 	for i := range branches {
 		b := &branches[i]
-		if b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number)); b.Last != nil {
+		if b.Last = guide.report(b.Number); b.Last != nil {
+			b.Drift = guide.reports[b.Number].drift(j.start)
+			continue
+		} else if b.Last = j.view.report(b.Number); b.Last != nil {
 			continue
 		}
 		if wider == nil {
@@ -184,12 +195,17 @@ func (s *Scheduler) widerThan(v *view) (wider []*view) {
 }
 
 // keep takes a report that came in the job with that pin, even if it came late.
-func (v *view) keep(number int, r *report.Report, pin uint64) {
+// difference is the size of the reply, or 0 if it had no base.
+func (v *view) keep(number int, r *report.Report, pin uint64, difference int) {
 	v.reports = append(v.reports, make([]kept, max(0, number+1-len(v.reports)))...)
 	// Leaders alone are kept only for want of anything better.
 	old := v.reports[number]
 	if old.Report == nil || pin >= old.pin && (r.IsBaseFor(r.Snapshot.Epoch) || !old.IsBaseFor(r.Snapshot.Epoch)) {
-		v.reports[number], v.thin, v.unsaved, v.gained = kept{r, pin}, false, true, v.gained || old.Report == nil
+		k := kept{Report: r, pin: pin}
+		if old.Report != nil {
+			k.bytes, k.seconds = float32(difference), float32(r.Snapshot.TakenAtMillis-old.Snapshot.TakenAtMillis)/1000
+		}
+		v.reports[number], v.thin, v.unsaved, v.gained = k, false, true, v.gained || old.Report == nil
 	}
 }
 
@@ -203,7 +219,7 @@ func (v *view) learn(j *job, from, guess *plan.Guess) {
 }
 
 func (v *view) measure() {
-	v.reportBytes, v.otherBytes = 16*cap(v.reports), 1<<10
+	v.reportBytes, v.otherBytes = 24*cap(v.reports), 1<<10
 	for _, r := range v.reports {
 		if r.Report != nil {
 			v.reportBytes += r.Bytes()
