@@ -45,6 +45,15 @@ type waveLink struct {
 	conn   *Conn
 }
 
+func referenceLink(i int, random *rand.Rand) netmodel.Shape {
+	shape := netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond, Loss: *waveLoss, Burst: *waveBurst}
+	if i%20 != 0 {
+		shape.Kbps = int(128 * math.Pow(2000.0/128, random.Float64()))
+		shape.RTT = time.Duration(200+random.IntN(401)) * time.Millisecond
+	}
+	return shape
+}
+
 // TestWaves is a measurement, and runs only when asked:
 //
 //	go test ./internal/link -v -run Waves -timeout 0 -simulate -loss 0.01
@@ -52,12 +61,7 @@ func TestWaves(t *testing.T) {
 	random := rand.New(rand.NewPCG(*waveSeed, 0))
 	links := make([]waveLink, *waveLinks)
 	for i := range links {
-		shape := netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond, Loss: *waveLoss, Burst: *waveBurst}
-		if i%20 != 0 {
-			shape.Kbps = int(128 * math.Pow(2000.0/128, random.Float64()))
-			shape.RTT = time.Duration(200+random.IntN(401)) * time.Millisecond
-		}
-		links[i].shape = shape
+		links[i].shape = referenceLink(i, random)
 	}
 	switch {
 	case *emulateWaves:
