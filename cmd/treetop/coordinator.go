@@ -47,8 +47,6 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 				return usagef("--link-share must be above 0 and at most 1, not %v", config.LinkShare)
 			case memoryMiB != 0 && (memoryMiB < schedule.LeastMemory>>20 || memoryMiB > 1<<30):
 				return usagef("--memory must be at least %d MiB, not %d", schedule.LeastMemory>>20, memoryMiB)
-			case config.PacketRate < 1000:
-				return usagef("--packet-rate must be at least 1000, not %d", config.PacketRate)
 			}
 			if err := f.prepare(cmd); err != nil {
 				return err
@@ -84,7 +82,6 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.StringVar(&config.Plan, "plan", engine.Adaptive, "adaptive, or tput: the published algorithm, as a yardstick")
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
-	flags.IntVar(&config.PacketRate, "packet-rate", link.DefaultPacketRate, "the most packets a second to send to all branches together; lower it if this host's network drops bursts")
 	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560, and 0.5 for each branch)")
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return cmd

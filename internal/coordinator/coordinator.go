@@ -45,10 +45,9 @@ type Config struct {
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
 	Hour, Retention time.Duration
-	// Plan, Alpha, LinkShare and PacketRate take the engine's and the link's defaults when zero.
+	// Plan, Alpha and LinkShare take the engine's and the link's defaults when zero.
 	Plan             string
 	Alpha, LinkShare float64
-	PacketRate       int
 	// Memory and LimitMemory are as in engine.Config.
 	Memory      int
 	LimitMemory func(bytes int)
@@ -105,7 +104,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
-		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Share: config.LinkShare, PacketRate: config.PacketRate,
+		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Share: config.LinkShare,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})

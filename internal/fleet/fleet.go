@@ -43,8 +43,6 @@ type Config struct {
 	Hello *wire.Hello
 	// Share is the part of each link to take; 0 means link.DefaultShare.
 	Share float64
-	// PacketRate is as in link.ListenConfig.
-	PacketRate int
 	// Now is the wall clock, by which branches are told the time; nil means time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -98,7 +96,8 @@ func New(config Config) (*Fleet, error) {
 	}
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
-		Identity: config.Identity, Admit: f.admit, Share: config.Share, PacketRate: config.PacketRate, Logger: config.Logger, Registerer: config.Registerer,
+		Identity: config.Identity, Admit: f.admit, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
+		Outdated: func(name string, why error) { f.branch(name).turnAway(why) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen for branches: %w", err)
@@ -111,6 +110,9 @@ func New(config Config) (*Fleet, error) {
 
 // Addr returns the address that branches dial, with its port chosen.
 func (f *Fleet) Addr() string { return f.listener.Addr().String() }
+
+// Port returns how much the coordinator's own port is thought to carry each way: see link.Listener.Port.
+func (f *Fleet) Port() (packetsPerSecond, bytesPerSecond float64) { return f.listener.Port() }
 
 // Close frees the address of a fleet that may not have been run.
 func (f *Fleet) Close() { f.closing.Do(func() { _ = f.listener.Close() }) }

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -17,9 +18,10 @@ type Call struct {
 	conn     *Conn
 	id       uint64
 	maxReply int
-	messages chan []byte   // holds one
-	over     chan struct{} // closed when the call leaves conn.calls
-	err      error         // set before that; io.EOF after a whole reply
+	done     func([]byte, error) // if set, there are no messages and over
+	messages chan []byte         // holds one
+	over     chan struct{}       // closed when the call leaves conn.calls
+	err      error               // set before that; io.EOF after a whole reply
 
 	// The rest is guarded by conn.mu.
 	unwatch             func() bool
@@ -27,6 +29,7 @@ type Call struct {
 	reply               incoming
 	started, heard      time.Time
 	received, announced int
+	nextPiece           int       // the position of the piece that should come next
 	unread              int       // this call's part of conn.unread
 	askAt               time.Time // when to send a need; zero until the request has gone
 	cancelStream        func()    // set once a paged reply's stream has arrived
@@ -34,7 +37,10 @@ type Call struct {
 
 // Call starts a call and does not block. Ending ctx cancels the call at both ends.
 func (c *Conn) Call(ctx context.Context, request Request) *Call {
-	call := &Call{conn: c, maxReply: cmp.Or(request.MaxReply, MaxMessage), messages: make(chan []byte, 1), over: make(chan struct{})}
+	call := &Call{conn: c, maxReply: cmp.Or(request.MaxReply, MaxMessage), done: request.Done}
+	if call.done == nil {
+		call.messages, call.over = make(chan []byte, 1), make(chan struct{})
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
@@ -42,13 +48,15 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 		call.err = ctx.Err()
 	case c.ended != nil:
 		call.err = c.ended
+	case request.Paged && call.done != nil:
+		call.err = errors.New("a paged call is read with Next, not Done")
 	case len(request.Body) > MaxMessage:
 		call.err = fmt.Errorf("a request may have at most %d bytes, not %d", MaxMessage, len(request.Body))
 	case len(c.calls) >= MaxCalls:
 		call.err = fmt.Errorf("%d calls to this branch are open already: ask fewer questions at once", MaxCalls)
 	}
 	if call.err != nil {
-		close(call.over)
+		call.tell()
 		return call
 	}
 	f := flags(min(request.Class, Exempt)) << classShift
@@ -58,13 +66,29 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 	call.id, call.started = c.nextCall, time.Now()
 	c.calls[call.id] = call
 	c.nextCall++
-	call.request = c.send(call.started, call.id, f, request.Body)
-	call.unwatch = context.AfterFunc(ctx, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.cancel(call, ctx.Err())
-	})
+	call.request = c.send(call.started, header{call.id, f, min(max(request.Slack, 0), maxSlack)}, request.Body)
+	if ctx.Done() != nil {
+		call.unwatch = context.AfterFunc(ctx, func() { call.abort(ctx.Err()) })
+	}
 	return call
+}
+
+// Cancel ends the call at both ends, as if its context had been cancelled.
+func (call *Call) Cancel() { call.abort(context.Canceled) }
+
+func (call *Call) abort(err error) {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	call.conn.cancel(call, err)
+}
+
+// tell passes a call's end on to its caller.
+func (call *Call) tell() {
+	if call.done == nil {
+		close(call.over)
+	} else if call.err != io.EOF {
+		go call.done(nil, call.err)
+	}
 }
 
 // cancel ends a call that the branch is not done with, and tells it so.
@@ -82,13 +106,15 @@ func (c *Conn) finish(call *Call, err error) bool {
 	}
 	delete(c.calls, call.id)
 	c.unread, call.unread = c.unread-call.unread, 0
-	call.unwatch()
+	if call.unwatch != nil {
+		call.unwatch()
+	}
 	call.request.stop()
 	if call.cancelStream != nil {
 		go call.cancelStream()
 	}
 	call.err, call.request, call.reply = err, nil, incoming{}
-	close(call.over)
+	call.tell()
 	c.finishedCalls, c.finishedBytes = c.finishedCalls+1, c.finishedBytes+call.received
 	if c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes {
 		c.wakeBy(call.started)
@@ -179,6 +205,7 @@ func (call *Call) receive(now time.Time, p piece) error {
 		return errMalformed
 	}
 	call.request.stop()
+	c.port.arrived(now, call.skipsTo(p), &c.lastGap)
 	message, complete, err := call.reply.add(p)
 	if tooLong := cmp.Or(call.checkSize(p.size), call.hold(call.reply.memory()-call.unread)); tooLong != nil {
 		c.cancel(call, tooLong)
@@ -192,10 +219,21 @@ func (call *Call) receive(now time.Time, p piece) error {
 		c.finish(call, failure(message))
 	default:
 		call.received = p.size
-		call.messages <- message
+		if call.done == nil {
+			call.messages <- message
+		} else {
+			c.unlocked = func() { call.done(message, nil) }
+		}
 		c.finish(call, io.EOF)
 	}
 	return err
+}
+
+// skipsTo reports whether a piece that was sent before this one has not arrived.
+func (call *Call) skipsTo(p piece) bool {
+	position, expected := p.block*(blockShards+maxParity)+p.index, call.nextPiece
+	call.nextPiece = max(expected, position+1)
+	return p.index > 0 && position > expected
 }
 
 func failure(text []byte) error { return fmt.Errorf("the branch failed: %.*q", maxFailure, text) }

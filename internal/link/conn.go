@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -21,6 +22,12 @@ const (
 	forgetBytes = 1 << 20
 )
 
+const (
+	beatGrid = 100 * time.Millisecond
+	// Stats.Miss is for a request and a reply of these sizes.
+	usualRequest, usualReply = 100, 500
+)
+
 // A connection asks after quiet calls, and repeats requests, only so often. The branch
 // decides how often either is called for, and both draw on limits that all links share.
 const retriesPerSecond, retriesAtOnce = 50, 100
@@ -38,6 +45,9 @@ type Conn struct {
 	retries  *rate.Limiter
 	pooled   tally // this link's part of the fleet's loss
 
+	lastGap int64   // for the port
+	miss    float64 // as of the last beat
+
 	reported report
 	upMeter  meter // mirrors the branch's own
 
@@ -50,6 +60,7 @@ type Conn struct {
 func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, nominal float64) *Conn {
 	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call), retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce)}
 	l.loss.join()
+	c.port = l.port
 	c.init(q, c, l.metrics, nominal, l.config.Share)
 	now := c.pacer.all.origin
 	c.upMeter.origin, c.path.trainAt = now, now
@@ -125,7 +136,7 @@ func (c *Conn) Stats() Stats {
 	return Stats{
 		RTT: c.path.rtt, Up: up, Down: down,
 		UpCredit: up * c.upMeter.credit(now, c.pacer.share), DownCredit: down * c.pacer.all.credit(now, c.pacer.share),
-		Share: sustained * c.pacer.share, Loss: o.loss,
+		Share: sustained * c.pacer.share, Loss: o.loss, Miss: c.miss,
 		LastHeard: c.pulse.lastHeard, Silent: c.pulse.silent(),
 		Sent: traffic.sent, Received: traffic.received,
 	}
@@ -172,8 +183,15 @@ func (c *Conn) receive(now time.Time, frame any) error {
 			}
 		}
 	case report:
+		c.pacer.divide(now, c.listener.config.Share, f.coordinators)
+		if f.coordinators > c.reported.coordinators {
+			c.upMeter.forgive(now, c.pacer.share, tierOrdinary)
+		}
+		if c.reported.debt == 0 {
+			c.pacer.owe(now, 1000*min(f.debt, int(shareWindow.Seconds()*c.path.nominal/1000)), c.path.nominal)
+		}
+		f.debt = cmp.Or(c.reported.debt, f.debt)
 		c.reported = f
-		c.pacer.divide(c.listener.config.Share, f.coordinators)
 	}
 	return nil
 }
@@ -192,9 +210,11 @@ func (c *Conn) tick(now time.Time) (next time.Time) {
 }
 
 // beatAt returns when a beat is due. Other packets serve as heartbeats, but
-// cannot put off the beat for long, since it carries the ledger.
+// cannot put off the beat for long, since it carries the ledger. All links'
+// beats fall on the same instants, since waking up costs more than a packet.
 func (c *Conn) beatAt() time.Time {
-	return sooner(later(c.pulse.lastSent, c.lastBeat).Add(beatEvery), c.lastBeat.Add(2*beatEvery))
+	at := sooner(later(c.pulse.lastSent, c.lastBeat).Add(beatEvery), c.lastBeat.Add(2*beatEvery))
+	return at.Add(-(at.Sub(c.port.origin) % beatGrid))
 }
 
 func (c *Conn) probe(now time.Time) bool {
@@ -207,12 +227,16 @@ func (c *Conn) probe(now time.Time) bool {
 }
 
 func (c *Conn) beat(now time.Time, copies int) {
+	c.path.blame(c.port.judged(now), c.port.overflowedAt)
 	c.pooled, c.path.unpooled = c.listener.loss.pool(c.pooled, c.path.unpooled), tally{}
 	c.path.fleet = c.listener.loss.odds()
+	_, down := c.code(now, header{}, usualRequest)
+	_, up := c.code(now, header{}, usualReply)
+	c.miss = min(down+up, 1)
 	c.lastBeat, c.finishedCalls, c.finishedBytes, c.cancelled = now, 0, 0, false
 	c.signal(beat{
 		ledger:  ledger{c.nextCall, slices.Sorted(maps.Keys(c.calls))},
 		nominal: c.path.nominal, share: c.listener.config.Share, rtt: c.path.rtt,
-		fleet: c.path.fleet, believed: c.reported,
+		fleet: c.path.fleet, believed: c.reported, overflowed: c.port.overflowedLately(now),
 	}.encode(), copies)
 }

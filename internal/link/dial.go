@@ -169,11 +169,15 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	serial := pki.Serial(d.config.Identity.Certificate())
 	q, err := d.transport.Dial(ctx, remote, d.tls, quicConfig(-1))
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
-		return session{}, fmt.Errorf("the coordinator speaks none of %v: upgrade whichever of the two is older", d.tls.NextProtos)
+		return session{}, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", d.tls.NextProtos)
 	} else if err != nil {
 		return session{}, err
 	}
-	s := newServer(q, d.config.NewHandler(), &d.uplink, d.metrics)
+	if err := checkProtocol(q, "coordinator"); err != nil {
+		q.CloseWithError(codeRefused, err.Error())
+		return session{}, err
+	}
+	s := newServer(q, d.config.NewHandler(), &d.uplink, addr, d.metrics)
 	d.running.Go(func() {
 		defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "the branch is stopping") })()
 		s.serve()

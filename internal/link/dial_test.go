@@ -199,20 +199,38 @@ func TestVersions(t *testing.T) {
 		identity := must(pki.Load(must(bed.authority.Issue("b0", time.Hour))))
 		transport := &quic.Transport{Conn: bed.open(branchPort, &bed.up)}
 		defer transport.Close()
-		connect := func(versions ...string) (session, error) {
+		connectTo := func(addr string, versions ...string) (session, error) {
 			d := &dialer{
 				config: DialConfig{Identity: identity, NewHandler: func() Handler { return serveFunc(supply) }},
 				tls:    must(identity.ClientTLS()), transport: transport, metrics: newMetrics(nil),
 			}
 			d.tls.NextProtos = versions
-			return d.connect(t.Context(), "127.0.0.1:1")
+			return d.connect(t.Context(), addr)
 		}
-		if _, err := connect("treetop/99"); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		if _, err := connectTo("127.0.0.1:1", "treetop/99"); err == nil || !strings.Contains(err.Error(), "upgrade") {
 			t.Errorf("with no version in common: %v", err)
 		}
-		s := must(connect("treetop/99", "treetop/1"))
+		// An older branch knows nothing of this, so it must be told.
+		old := must(identity.ClientTLS())
+		old.NextProtos = protocols[1:]
+		q, err := transport.Dial(t.Context(), l.Addr(), old, quicConfig(-1))
+		if err == nil {
+			<-q.Context().Done()
+			err = context.Cause(q.Context())
+		}
+		if !strings.Contains(err.Error(), "upgrade the branch") {
+			t.Errorf("an older branch is told: %v", err)
+		}
+		oldServer, oldTransport := must(l.config.Identity.ServerTLS()), &quic.Transport{Conn: bed.open(2, &bed.down)}
+		defer oldTransport.Close()
+		oldServer.NextProtos = protocols[1:]
+		must(oldTransport.Listen(oldServer, quicConfig(maxStreams)))
+		if _, err := connectTo("127.0.0.1:2", protocols...); err == nil || !strings.Contains(err.Error(), "upgrade the coordinator") {
+			t.Errorf("with an older coordinator: %v", err)
+		}
+		s := must(connectTo("127.0.0.1:1", "treetop/99", protocols[0]))
 		c := bed.accept(l)
-		for _, frame := range [][]byte{{kindMask, 1, 2, 3}, append(report{128, 1}.encode(), 4, 5, 6)} {
+		for _, frame := range [][]byte{{kindMask, 1, 2, 3}, append(report{128, 1, 0}.encode(), 4, 5, 6)} {
 			if err := s.quic.SendDatagram(frame); err != nil {
 				t.Fatal(err)
 			}

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"math"
 	"net"
 	"sync"
 	"time"
@@ -39,17 +38,25 @@ type endpoint struct {
 	role    role
 	metrics *metrics
 	wake    chan struct{}
-	uplink  *uplink // nil at a coordinator
+	// A branch has an uplink and a user, and a coordinator a port.
+	uplink *uplink
+	user   *user
+	port   *port
 
 	// mu also guards the role. QUIC's own goroutine takes it in the sensor, so
 	// nothing that waits for QUIC may be called under it.
-	mu      sync.Mutex
-	path    path
-	pacer   pacer
-	pulse   pulse
-	ownSent int64     // this connection's part of uplink.sent
-	signals [][]byte  // small frames that skip the pacer's queue
-	alarm   time.Time // when the sending loop will next run unbidden
+	mu             sync.Mutex
+	path           path
+	pacer          pacer
+	pulse          pulse
+	ownSent        int64     // this connection's part of uplink.sent
+	signals        [][]byte  // small frames that skip the pacer's queue
+	alarm          time.Time // when the sending loop will next run unbidden
+	turn           portTurn
+	counted        traffic // what the metrics and the uplink have been told of
+	exemptReceived int64   // bytes outside the share, of those not yet counted
+	// unlocked, if receive sets it, runs as soon as mu is released.
+	unlocked func()
 }
 
 func (e *endpoint) init(q *quic.Conn, r role, m *metrics, nominal, share float64) {
@@ -57,7 +64,7 @@ func (e *endpoint) init(q *quic.Conn, r role, m *metrics, nominal, share float64
 	e.quic, e.role, e.metrics, e.wake = q, r, m, make(chan struct{}, 1)
 	e.path = newPath(nominal, q.ConnectionStats().MinRTT)
 	e.pacer = newPacer(now, share)
-	e.pulse.lastHeard = now
+	e.pulse.lastHeard, e.turn.port = now, e.port
 }
 
 // run sends and receives until the connection ends.
@@ -74,8 +81,16 @@ func (e *endpoint) run() {
 			e.mu.Lock()
 			now := time.Now()
 			e.heard(now, len(datagram))
+			e.port.received(now, 1, len(datagram))
 			err = e.role.receive(now, frame)
-			e.mu.Unlock()
+			if e.uplink != nil {
+				e.count(now)
+			}
+			then := e.unlocked
+			e.unlocked = nil
+			if e.mu.Unlock(); then != nil {
+				then()
+			}
 		}
 		if err != nil {
 			e.quic.CloseWithError(codeMalformed, err.Error())
@@ -87,10 +102,9 @@ func (e *endpoint) run() {
 
 func (e *endpoint) sendLoop() {
 	var (
-		out     [][]byte
-		remote  net.Addr
-		counted traffic
-		timer   = time.NewTimer(beatEvery)
+		out    [][]byte
+		remote net.Addr
+		timer  = time.NewTimer(beatEvery)
 	)
 	defer timer.Stop()
 	for {
@@ -107,7 +121,9 @@ func (e *endpoint) sendLoop() {
 			}
 		}
 		clear(out)
-		counted = e.metrics.count(counted, e.traffic())
+		e.mu.Lock()
+		e.count(time.Now())
+		e.mu.Unlock()
 		timer.Reset(time.Until(alarm))
 		select {
 		case <-e.wake:
@@ -124,28 +140,41 @@ func (e *endpoint) step(now time.Time, out [][]byte) ([][]byte, time.Time) {
 	defer e.mu.Unlock()
 	e.alarm = time.Time{} // no need to wake a loop that is running
 
-	if due(e.pulse.probeAt(&e.path), now) {
+	if due(e.probeAt(now), now) {
 		e.pulse.probes, e.pulse.lastProbe = e.pulse.probes+1, now
 		e.pulse.hurried = e.role.probe(now)
 	}
 	alarm := e.role.tick(now)
 	if len(e.pacer.transfers) == 0 && e.pulse.waitingSince.IsZero() {
-		if due(e.path.trainAt, now) {
+		if due(e.path.trainAt, now) && e.pacer.all.spent(now, e.pacer.share) > float64(tierOrdinary) {
+			e.path.trainAt = e.pacer.all.nextSlot()
+		} else if due(e.path.trainAt, now) {
 			e.path.startTrain(now, e.path.rtt)
 			e.signal(make([]byte, e.path.trainPacket()-packetOverhead), trainPackets)
 		}
 		alarm = sooner(alarm, e.path.trainAt)
 	}
-	for _, frame := range e.signals {
-		e.pacer.charge(now, &e.path, len(frame), Urgent)
+	for len(e.signals) > 0 && e.turn.take(now, len(e.signals[0])) {
+		e.pacer.charge(now, &e.path, len(e.signals[0]), Urgent)
+		out, e.signals = append(out, e.signals[0]), e.signals[1:]
 	}
-	out, e.signals = append(out, e.signals...), nil
-	out, turn := e.pacer.release(now, &e.path, out)
+	out, next := e.pacer.release(now, &e.path, &e.turn, out)
 	if len(out) > 0 {
 		e.pulse.sent(now)
 	}
-	e.alarm = sooner(sooner(alarm, turn), e.pulse.probeAt(&e.path))
+	if e.turn.at.After(now) {
+		next = sooner(next, e.turn.at)
+	}
+	e.alarm = sooner(sooner(alarm, next), e.probeAt(now))
 	return out, e.alarm
+}
+
+// probeAt returns when to probe the peer. It is not to blame for a wait at our port.
+func (e *endpoint) probeAt(now time.Time) time.Time {
+	if e.turn.at.After(now) {
+		return time.Time{}
+	}
+	return e.pulse.probeAt(&e.path)
 }
 
 func (e *endpoint) heard(now time.Time, bytes int) {
@@ -180,22 +209,32 @@ func (e *endpoint) start(now time.Time, t transfer) {
 	e.wakeBy(now)
 }
 
-// send queues a message, with as much redundancy as the link calls for and can spare.
-func (e *endpoint) send(now time.Time, call uint64, f flags, body []byte) *outgoing {
-	// Running out of credit costs seconds, far more than a repair, so copies stop well before that.
-	spare := max(1-e.pacer.all.spent(now, e.pacer.share)/float64(tierBulk), 0.1)
-	if len(body) <= smallMessage && e.pacer.hasLong(&e.path) {
-		spare = max(spare, 0.35) // a long transfer spends all that it may, but that leaves the reserve
-	}
-	stake := stakePerRoundTrip * (e.path.rtt + maxAckDelay).Seconds() * math.Pow(spare, 4)
-	if f.class() == Background {
-		stake /= 1000
-	} else if len(body) > maxShard {
-		stake /= 2 // large messages belong to longer questions, of which a repair is a smaller part
-	}
-	m := newOutgoing(call, f, body, chooseCode(len(body), e.path.odds(), e.path.rate, stake))
+// send queues a message.
+func (e *endpoint) send(now time.Time, h header, body []byte) *outgoing {
+	c, _ := e.code(now, h, len(body))
+	m := newOutgoing(h, body, c)
 	e.start(now, m)
 	return m
+}
+
+// code gives a message as much redundancy as the link calls for and can spare,
+// and returns the chance that it needs repair even so.
+func (e *endpoint) code(now time.Time, h header, size int) (code, float64) {
+	// Running out of credit costs seconds, far more than a repair, so copies stop well before that.
+	spent := tier(e.pacer.all.spent(now, e.pacer.share))
+	spare := max(1-float64(spent/tierOrdinary), 0.1)
+	if tierOf(h.flags.class(), size) == tierUrgent && spent < (tierOrdinary+tierUrgent)/2 {
+		spare = max(spare, 0.4) // others may spend all that they can, but that leaves the reserve
+	}
+	// What matters is the part of a repair's delay that outlasts the slack.
+	late := max(1-h.slack.Seconds()/(e.path.rtt+firstSignMargin+e.path.slack()).Seconds(), unhurried)
+	if h.flags.class() == Background {
+		late = unhurried
+	} else if size > maxShard {
+		late /= 2 // large messages belong to longer questions, of which a repair is a smaller part
+	}
+	stake := stakePerRoundTrip * (e.path.rtt + maxAckDelay).Seconds() * late * spare * spare * spare * spare
+	return chooseCode(size, e.path.odds(), e.path.rate, stake)
 }
 
 // repair answers a need. One that may have crossed the message's last pieces on
@@ -235,6 +274,20 @@ func (e *endpoint) retryEvery(calls int) time.Duration {
 // that they ask for.
 func (e *endpoint) afford(bytes int) time.Duration {
 	return airtime(bytes, 0.15*e.pacer.share*e.path.rate)
+}
+
+// count tells the metrics and the uplink of new traffic.
+func (e *endpoint) count(now time.Time) {
+	total := e.traffic()
+	sent, received := total.sent-e.counted.sent, total.received-e.counted.received
+	e.counted = total
+	e.metrics.sent.Add(float64(sent))
+	e.metrics.received.Add(float64(received))
+	if e.uplink != nil {
+		up, down := min(sent, e.pacer.exempt), min(received, e.exemptReceived)
+		e.pacer.exempt, e.exemptReceived = e.pacer.exempt-up, e.exemptReceived-down
+		e.uplink.add(now, e.user, int(sent-up), int(received-down))
+	}
 }
 
 // traffic counts wire bytes.

@@ -19,6 +19,7 @@ const (
 	kindWorking
 	kindBeat
 	kindReport
+	kindCopy
 
 	kindMask = 0x0f
 )
@@ -32,7 +33,7 @@ const (
 	flagFailed flags = 1 << 7 // on a reply, which is then the text of an error
 )
 
-func (f flags) class() Class { return min(Class(f>>classShift&3), Exempt) }
+func (f flags) class() Class { return Class(f >> classShift & 3) }
 
 const (
 	// These keep a need, and a list of working calls, within one datagram.
@@ -42,13 +43,26 @@ const (
 	maxCoordinators = 64
 )
 
-// A piece is a whole message, or one shard of its data or parity.
-type piece struct {
+// Slack travels in these units, in one byte.
+const (
+	slackUnit = 10 * time.Millisecond
+	maxSlack  = 127 * slackUnit
+)
+
+// A header is what all pieces of a message have in common.
+type header struct {
 	call  uint64
 	flags flags
+	slack time.Duration
+}
+
+// A piece is a whole message, or one shard of its data or parity.
+type piece struct {
+	header
 	// size is the message's. A piece with size == len(data) is the whole of it.
 	size int
-	// index counts a block's data shards first, and then its parity.
+	// index counts a block's data shards first, and then its parity. For a
+	// whole message it is 0 the first time, and above that for a copy.
 	block, index int
 	data         []byte
 }
@@ -75,12 +89,16 @@ type beat struct {
 	fleet   odds
 	// believed is the last report received. The branch reports until it is right.
 	believed report
+	// overflowed means that the coordinator's port has lately dropped packets.
+	overflowed bool
 }
 
 // A report is what only the branch can know.
 type report struct {
 	kbps         int // the learned rate up
 	coordinators int
+	// debt is the KB that others had sent down the link on this connection's part of the share when it began.
+	debt int
 }
 
 // A ledger says which calls are over: those below next that are not open.
@@ -119,10 +137,12 @@ func appendNumbers[T int | uint64](b []byte, numbers ...T) []byte {
 func round(x float64) int { return int(math.Round(x)) }
 
 func (p piece) encode() []byte {
-	b := appendNumbers(append(make([]byte, 0, 20+len(p.data)), kindWhole|byte(p.flags)), p.call)
+	b := appendNumbers(append(make([]byte, 0, 20+len(p.data)), kindWhole|byte(p.flags)), p.call, uint64(p.slack/slackUnit))
 	if p.size != len(p.data) {
 		b[0] = kindPiece | byte(p.flags)
 		b = appendNumbers(b, p.size, p.block, p.index)
+	} else if p.index > 0 {
+		b[0] = kindCopy | byte(p.flags)
 	}
 	return append(b, p.data...)
 }
@@ -147,11 +167,17 @@ func (t beat) encode() []byte {
 	for _, call := range slices.Backward(t.ledger.open) {
 		b, above = appendNumbers(b, above-call), call
 	}
+	overflowed := 0
+	if t.overflowed {
+		overflowed = 1
+	}
 	return appendNumbers(b, round(t.nominal/bytesPerKbit), round(t.share*shareParts), int(t.rtt.Milliseconds()),
-		round(t.fleet.loss*lossParts), round(t.fleet.again*againParts), t.believed.kbps, t.believed.coordinators)
+		round(t.fleet.loss*lossParts), round(t.fleet.again*againParts), t.believed.kbps, t.believed.coordinators, t.believed.debt, overflowed)
 }
 
-func (r report) encode() []byte { return appendNumbers([]byte{kindReport}, r.kbps, r.coordinators) }
+func (r report) encode() []byte {
+	return appendNumbers([]byte{kindReport}, r.kbps, r.coordinators, r.debt)
+}
 
 var errMalformed = errors.New("malformed frame")
 
@@ -178,7 +204,7 @@ func (r *reader) int(low, high int) int { return int(r.between(uint64(low), uint
 func (r *reader) limited(low, high int) int { return min(max(r.int(0, math.MaxInt32), low), high) }
 
 func (r *reader) report() report {
-	return report{kbps: r.limited(minRate/bytesPerKbit, maxRate/bytesPerKbit), coordinators: r.limited(1, maxCoordinators)}
+	return report{kbps: r.limited(minRate/bytesPerKbit, maxRate/bytesPerKbit), coordinators: r.limited(1, maxCoordinators), debt: r.int(0, math.MaxInt32)}
 }
 
 // decode returns a piece, need, working, beat or report, or nil for a frame to ignore.
@@ -188,10 +214,12 @@ func decode(datagram []byte) (frame any, err error) {
 	}
 	r := reader{rest: datagram[1:]}
 	switch kind := datagram[0] & kindMask; kind {
-	case kindWhole, kindPiece:
-		p := piece{call: r.call(), flags: flags(datagram[0] &^ kindMask)}
+	case kindWhole, kindCopy, kindPiece:
+		p := piece{header: header{r.call(), flags(datagram[0] &^ kindMask), time.Duration(r.limited(0, int(maxSlack/slackUnit))) * slackUnit}}
 		p.size = len(r.rest)
-		if kind == kindPiece {
+		if kind == kindCopy {
+			p.index = 1
+		} else if kind == kindPiece {
 			p.size, p.block, p.index = r.int(0, MaxMessage), r.int(0, maxShards/blockShards), r.int(0, blockShards+maxParity-1)
 			if len(r.rest) < minShard || len(r.rest) >= p.size {
 				r.err = errMalformed
@@ -225,7 +253,7 @@ func decode(datagram []byte) (frame any, err error) {
 		t.share = float64(r.limited(1, shareParts)) / shareParts
 		t.rtt = time.Duration(r.limited(0, int(idleTimeout.Milliseconds()))) * time.Millisecond
 		t.fleet = odds{float64(r.limited(0, lossParts)) / lossParts, float64(r.limited(0, againParts)) / againParts}
-		t.believed = r.report()
+		t.believed, t.overflowed = r.report(), r.limited(0, 1) == 1
 		frame = t
 	case kindReport:
 		frame = r.report()

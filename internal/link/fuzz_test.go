@@ -13,12 +13,12 @@ import (
 
 func sampleFrames() [][]byte {
 	frames := [][]byte{
-		piece{call: 0, size: 5, data: []byte("hello")}.encode(),
-		piece{call: 1, flags: flagFailed, size: 2, data: []byte("no")}.encode(),
-		beat{ledger{3, []uint64{0, 2}}, 16000, 0.5, time.Second, odds{0.01, 0.5}, report{128, 2}}.encode(),
-		need{0, []span{{0, 1}, {5, 9}}}.encode(), need{call: 2}.encode(), working{0, 1}.encode(), report{2000, 2}.encode(),
+		piece{size: 5, data: []byte("hello")}.encode(),
+		piece{header: header{1, flagFailed, time.Second}, size: 2, index: 1, data: []byte("no")}.encode(),
+		beat{ledger{3, []uint64{0, 2}}, 16000, 0.5, time.Second, odds{0.01, 0.5}, report{128, 2, 7}, true}.encode(),
+		need{0, []span{{0, 1}, {5, 9}}}.encode(), need{call: 2}.encode(), working{0, 1}.encode(), report{2000, 2, 40}.encode(),
 	}
-	for _, p := range pieces(newOutgoing(2, 0, noise(1, 300), code{150, 2}))[1:] {
+	for _, p := range pieces(newOutgoing(header{call: 2}, noise(1, 300), code{150, 2}))[1:] {
 		frames = append(frames, p.encode())
 	}
 	return frames
@@ -58,10 +58,11 @@ func FuzzRoles(f *testing.F) {
 		defer s.handlers.Wait()
 		defer cancel()
 		unconnected(&s.endpoint, s)
-		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}, asks: rate.NewLimiter(1, 1), probes: rate.NewLimiter(1, 1)}, calls: map[uint64]*Call{}, retries: rate.NewLimiter(1, 1), reported: report{128, 1}}
+		s.user = s.uplink.user(time.Now(), "")
+		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}, asks: rate.NewLimiter(1, 1), probes: rate.NewLimiter(1, 1)}, calls: map[uint64]*Call{}, retries: rate.NewLimiter(1, 1), reported: report{128, 1, 0}}
 		c.listener.loss.join()
 		unconnected(&c.endpoint, c)
-		c.upMeter = c.pacer.all
+		c.upMeter, c.port = c.pacer.all, newPort(time.Now(), nil)
 		for i := range 3 {
 			c.Call(ctx, Request{Body: make([]byte, 2000*i), Paged: i == 1})
 		}

@@ -162,7 +162,7 @@ func TestAFleetBehindOneAddressConnects(t *testing.T) {
 		})
 	})
 	t.Run("loopback", func(t *testing.T) {
-		dialAllAtOnce(t, must(pki.Init(t.TempDir())), must(openSharedSocket("127.0.0.1:0", DefaultPacketRate)),
+		dialAllAtOnce(t, must(pki.Init(t.TempDir())), must(openSocket("127.0.0.1:0")),
 			func(int) net.PacketConn { return must(net.ListenPacket("udp", "127.0.0.1:0")) })
 	})
 }

@@ -40,9 +40,12 @@ var ErrTooLong = errors.New("its reply is too long")
 type Class uint8
 
 const (
-	// Urgent is for calls that someone is waiting for.
+	// Urgent is for small calls that someone is waiting for. They go ahead of all
+	// others, and the last tenth of the share is kept for them. A message of over 4 KB counts as Ordinary.
 	Urgent Class = iota
-	// Background yields to Urgent.
+	// Ordinary is for the other calls that someone is waiting for.
+	Ordinary
+	// Background yields to both, and leaves them much of the share.
 	Background
 	// Exempt ignores the share. It is for the yardstick plan.
 	Exempt
@@ -57,6 +60,13 @@ type Request struct {
 	Paged bool
 	// MaxReply bounds the reply, or each page of it, in bytes; 0 means MaxMessage.
 	MaxReply int
+	// Slack is how much later than its own round trip the call may finish at no
+	// cost. If that is time enough to repair a loss, fewer copies are sent.
+	Slack time.Duration
+	// Done, if set, takes the place of Call.Next for a call that is not paged. It
+	// runs exactly once, under no lock, and never on the goroutine that starts or
+	// cancels the call, though perhaps before Conn.Call has returned. It must not block.
+	Done func(reply []byte, err error)
 }
 
 // A Handler serves the calls of one connection.
@@ -76,12 +86,15 @@ type Stats struct {
 	RTT time.Duration
 	// Up and Down are the bytes of message a second that a large message can expect.
 	Up, Down float64
-	// UpCredit and DownCredit are the bytes that may still go at that rate before the share binds.
+	// UpCredit and DownCredit are the bytes of Ordinary calls that may still go at that rate before the share binds.
 	UpCredit, DownCredit float64
 	// Share is the part of those rates that a long transfer gets once its credit is spent.
 	Share float64
 	// Loss is the part of packets that is lost, each way.
 	Loss float64
+	// Miss is the chance that a small urgent call without slack needs a repair,
+	// because it or its reply is lost with all its copies.
+	Miss float64
 	// LastHeard is when the branch last sent anything.
 	LastHeard time.Time
 	// Silent means that heartbeats go unanswered: treat the branch as down.

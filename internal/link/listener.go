@@ -10,6 +10,8 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/apernet/quic-go"
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,8 +22,12 @@ import (
 )
 
 // When many calls go quiet at once the likely cause is an overloaded
-// coordinator, and asking after them all would add to its load.
+// coordinator, and asking after them all would add to its load. A large fleet has higher limits.
 const asksPerSecond, asksAtOnce = 400, 200
+
+// Waking up for each packet costs several times the packet's own work, so a
+// large fleet's packets are left to gather in the socket for a moment.
+const gatherPerLink, maxGather = 2 * time.Microsecond, 4 * time.Millisecond
 
 // ListenConfig sets up a coordinator's end of its links.
 type ListenConfig struct {
@@ -33,8 +39,8 @@ type ListenConfig struct {
 	// Share is the part of each link that all coordinators together may take
 	// over any 20 s, each way; 0 means DefaultShare.
 	Share float64
-	// PacketRate limits the packets sent each second to all branches together; 0 means DefaultPacketRate.
-	PacketRate int
+	// Outdated, if set, is told of a branch that Admit took but that speaks an older protocol.
+	Outdated   func(name string, why error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -47,6 +53,8 @@ type Listener struct {
 	metrics    *metrics
 	handshakes *handshakeLimit
 	loss       fleetLoss
+	port       *port
+	links      atomic.Int64
 	asks       *rate.Limiter
 	probes     *rate.Limiter
 
@@ -58,7 +66,7 @@ type Listener struct {
 
 // Listen opens a UDP address to branches.
 func Listen(addr string, config ListenConfig) (*Listener, error) {
-	socket, err := openSharedSocket(addr, cmp.Or(config.PacketRate, DefaultPacketRate))
+	socket, err := openSocket(addr)
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +101,7 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 		probes:    rate.NewLimiter(fastProbesPerSecond, fastProbesPerSecond),
 		transport: &quic.Transport{Conn: socket, StatelessResetKey: (*quic.StatelessResetKey)(&key), DisableGSO: true},
 	}
+	l.port = newPort(time.Now(), config.Registerer)
 	l.handshakes = newHandshakeLimit(config.Registerer)
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
@@ -119,6 +128,11 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 func (l *Listener) serve(q *quic.Conn) {
 	cert := q.ConnectionState().TLS.PeerCertificates[0]
 	kbps, err := l.config.Admit(cert.Subject.CommonName, cert)
+	if err == nil {
+		if err = checkProtocol(q, "branch"); err != nil && l.config.Outdated != nil {
+			l.config.Outdated(cert.Subject.CommonName, err)
+		}
+	}
 	if err != nil {
 		l.metrics.failures.Inc()
 		l.config.Logger.Debug("refused a branch", "branch", cert.Subject.CommonName, "address", q.RemoteAddr(), "error", err)
@@ -126,8 +140,8 @@ func (l *Listener) serve(q *quic.Conn) {
 		return
 	}
 	l.handshakes.succeed(q)
-	l.metrics.connections.Inc()
-	defer l.metrics.connections.Dec()
+	l.resize(1)
+	defer l.resize(-1)
 	c := newConn(l, q, cert, float64(kbps)*bytesPerKbit)
 	defer context.AfterFunc(l.ctx, func() { c.Close("the coordinator is stopping") })()
 	l.running.Go(func() {
@@ -137,6 +151,24 @@ func (l *Listener) serve(q *quic.Conn) {
 		}
 	})
 	c.serve()
+}
+
+// resize counts a connection in or out, and fits what all of them share to their number.
+func (l *Listener) resize(by int64) {
+	l.metrics.connections.Add(float64(by))
+	links := int(l.links.Add(by))
+	l.asks.SetLimit(rate.Limit(max(asksPerSecond, links/2)))
+	l.asks.SetBurst(max(asksAtOnce, links/4))
+	if s, ok := l.transport.Conn.(interface{ gather(time.Duration) }); ok {
+		s.gather(min(time.Duration(links)*gatherPerLink, maxGather))
+	}
+}
+
+// Port returns how much the coordinator's own port is thought to carry each way,
+// acknowledgements and IP and UDP headers included. The listener sends no more than that.
+// It is for the caller to spread its calls so that their replies fit too.
+func (l *Listener) Port() (packetsPerSecond, bytesPerSecond float64) {
+	return l.port.capacity(time.Now())
 }
 
 // Accept returns the next admitted connection, or net.ErrClosed after Close.

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -94,8 +95,11 @@ func TestLoad(t *testing.T) {
 			var calls sync.WaitGroup
 			start := time.Now()
 			for _, c := range conns {
-				call := c.Call(context.Background(), Request{Body: order(100, 1, 100+rand.N(601))})
-				calls.Go(func() { must(call.Next(context.Background())) })
+				calls.Add(1)
+				c.Call(context.Background(), Request{Body: order(100, 1, 100+rand.N(601)), Done: func(reply []byte, err error) {
+					must(reply, err)
+					calls.Done()
+				}})
 			}
 			waves.Go(func() { calls.Wait(); waits[i] = time.Since(start).Round(time.Millisecond) })
 			time.Sleep(time.Until(start.Add(*waveEvery)))
@@ -105,6 +109,7 @@ func TestLoad(t *testing.T) {
 	slices.Sort(waits)
 	t.Logf("wait: median %v, worst %v; %d goroutines and %d MB live; loss %.4f",
 		waits[len(waits)/2], waits[len(waits)-1], runtime.NumGoroutine(), liveMegabytes(), listener.loss.odds().loss)
+	t.Log("the port, in packets and bytes a second:", fmt.Sprint(listener.Port()))
 }
 
 // playBranches serves until its standard input ends.

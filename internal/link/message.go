@@ -41,9 +41,8 @@ func newCoder(data, parity int) (reedsolomon.Encoder, error) {
 // An outgoing message yields its pieces: each block's data and then its parity,
 // and later whatever the receiver asks for again.
 type outgoing struct {
-	call  uint64
-	flags flags
-	body  []byte
+	header
+	body []byte
 	layout
 	parity int
 
@@ -54,8 +53,8 @@ type outgoing struct {
 	departed, firstSent, lastSent time.Time
 }
 
-func newOutgoing(call uint64, f flags, body []byte, c code) *outgoing {
-	return &outgoing{call: call, flags: f, body: body, layout: layout{len(body), c.shard}, parity: c.parity}
+func newOutgoing(h header, body []byte, c code) *outgoing {
+	return &outgoing{header: h, body: body, layout: layout{len(body), c.shard}, parity: c.parity}
 }
 
 func (m *outgoing) pending() bool { return m.block < m.blocks() || len(m.repairs) > 0 }
@@ -67,6 +66,9 @@ func (m *outgoing) stop() { m.block, m.index, m.coded, m.repairs = m.blocks(), 0
 func (m *outgoing) again(spans []span) {
 	m.stop()
 	m.firstSent = time.Time{}
+	if m.size <= smallMessage && m.flags.class() != Background {
+		m.parity = max(m.parity, 2) // whatever slack there was is spent
+	}
 	if len(spans) == 0 {
 		m.block = 0
 	}
@@ -80,15 +82,9 @@ func (m *outgoing) again(spans []span) {
 	}
 }
 
-func (m *outgoing) claim(rate float64) claim {
-	c := claim{size: m.size, class: m.flags.class(), tier: tierBulk}
+func (m *outgoing) claim() claim {
+	c := claim{size: m.size, class: m.flags.class(), tier: tierOf(m.flags.class(), m.size)}
 	small := m.size <= smallMessage
-	switch {
-	case small && c.class != Background:
-		c.tier = tierSmall
-	case small || c.class != Background && float64(m.size) <= 2*rate:
-		c.tier = tierMedium
-	}
 
 	// The least data left goes first, but parity yields to a first small packet.
 	switch {
@@ -102,17 +98,20 @@ func (m *outgoing) claim(rate float64) claim {
 			c.notBefore = m.lastSent.Add(spacing)
 		}
 	}
-	if c.class == Background && small {
-		c.rank += smallMessage
-	} else if c.class == Background {
+	switch {
+	case c.class == Background && small:
+		c.rank += 2 * smallMessage
+	case c.class == Background:
 		c.rank += rankBackground
+	case c.tier != tierUrgent:
+		c.rank += smallMessage
 	}
 	return c
 }
 
 func (m *outgoing) take(now time.Time) (datagram []byte, size int) {
 	m.departed, m.firstSent, m.lastSent = sooner(m.departed, now), sooner(m.firstSent, now), now
-	p := piece{call: m.call, flags: m.flags, size: m.size}
+	p := piece{header: m.header, size: m.size}
 	if len(m.repairs) > 0 {
 		n := m.repairs[0]
 		m.repairs = m.repairs[1:]

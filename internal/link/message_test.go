@@ -24,10 +24,10 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		body := noise(1, rapid.OneOf(rapid.IntRange(0, 3000), rapid.IntRange(0, 200e3)).Draw(t, "size"))
 		loss := rapid.Float64Range(minLoss, maxLoss).Draw(t, "loss")
-		c := chooseCode(len(body), odds{loss, loss}, rapid.Float64Range(minRate, maxRate).Draw(t, "rate"), 1e4)
+		c, _ := chooseCode(len(body), odds{loss, loss}, rapid.Float64Range(minRate, maxRate).Draw(t, "rate"), 1e4)
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 
-		out, in := newOutgoing(7, 0, body, c), incoming{}
+		out, in := newOutgoing(header{call: 7}, body, c), incoming{}
 		for first := true; ; first = false {
 			sent, lost, mostLost := pieces(out), map[int]int{}, 0
 			random.Shuffle(len(sent), func(i, j int) { sent[i], sent[j] = sent[j], sent[i] })
@@ -58,7 +58,8 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 
 func TestTheLargestMessage(t *testing.T) {
 	body, in := noise(1, MaxMessage), incoming{}
-	for _, p := range pieces(newOutgoing(0, 0, body, chooseCode(len(body), odds{minLoss, minLoss}, maxRate, 0))) {
+	c, _ := chooseCode(len(body), odds{minLoss, minLoss}, maxRate, 0)
+	for _, p := range pieces(newOutgoing(header{}, body, c)) {
 		if got, complete, err := in.add(p); err != nil || complete {
 			if !bytes.Equal(got, body) {
 				t.Errorf("got %d bytes and error %v", len(got), err)
@@ -95,9 +96,12 @@ func TestChooseCodeAgainstEveryPatternOfLoss(t *testing.T) {
 		const rate = 2000 * bytesPerKbit
 		cost := func(c code) float64 {
 			shards := layout{size, c.shard}.shards()
-			return float64(shards+c.parity)*(float64(c.shard+shardOverhead)/rate+packetCost) + stake*repairChance(shards, c.parity, o)
+			return float64(shards+c.parity)*(float64(c.shard+shardOverhead)/rate+packetCost(size)) + stake*repairChance(shards, c.parity, o)
 		}
-		chosen := chooseCode(size, o, rate, stake)
+		chosen, miss := chooseCode(size, o, rate, stake)
+		if want := repairChance(layout{size, chosen.shard}.shards(), chosen.parity, o); math.Abs(miss-want) > 1e-12 {
+			t.Fatalf("%+v is said to miss with a chance of %v, not %v", chosen, miss, want)
+		}
 		for shards := 1; shards <= max(1, min(4, size/minShard)); shards++ {
 			for parity := range 7 {
 				if other := (code{ceilDiv(size, shards), parity}); cost(other) < cost(chosen)-1e-9 {
@@ -111,7 +115,7 @@ func TestChooseCodeAgainstEveryPatternOfLoss(t *testing.T) {
 func TestGoodputMatchesTheCodeChosen(t *testing.T) {
 	for _, o := range []odds{{0.001, 0.001}, {0.01, 0.01}, {0.03, 0.03}, {0.001, 0.67}, {0.01, 0.67}} {
 		const size, rate = 2 * blockShards * maxShard, 1000 * bytesPerKbit
-		c := chooseCode(size, o, rate, stakePerRoundTrip*0.4)
+		c, _ := chooseCode(size, o, rate, stakePerRoundTrip*0.4)
 		wire := 2 * (blockShards + c.parity) * (c.shard + shardOverhead)
 		if ratio := goodput(rate, o) / (rate * size / float64(wire)); math.Abs(ratio-1) > 0.05 {
 			t.Errorf("at %+v, with %+v, goodput is off by a factor of %.2f", o, c, ratio)

@@ -29,10 +29,3 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 	}
 }
-
-// count adds a connection's traffic since it was last counted, and returns it.
-func (m *metrics) count(before, now traffic) traffic {
-	m.sent.Add(float64(now.sent - before.sent))
-	m.received.Add(float64(now.received - before.received))
-	return now
-}

@@ -25,7 +25,7 @@ const (
 // A transfer is something that waits for its turns on the link, a packet each turn.
 type transfer interface {
 	pending() bool
-	claim(rate float64) claim
+	claim() claim
 	// take uses a turn. The datagram is nil if the bytes go by another way.
 	take(now time.Time) (datagram []byte, size int)
 }
@@ -50,6 +50,7 @@ type pacer struct {
 	all, paced meter
 	freeAt     time.Time // when the link will have sent all that it was given
 	transfers  []transfer
+	exempt     int64 // bytes sent outside the share, until the endpoint has counted them
 }
 
 func (p *pacer) add(t transfer) {
@@ -62,20 +63,27 @@ func newPacer(now time.Time, share float64) pacer {
 	return pacer{share: share, all: meter{origin: now}, paced: meter{origin: now}}
 }
 
-// divide gives the connection its part of a share that so many coordinators have together.
-func (p *pacer) divide(share float64, coordinators int) {
+// divide gives the connection its part of a share that so many coordinators have
+// together. If the part shrinks, a newcomer has taken on what was spent beyond it: see uplink.
+func (p *pacer) divide(now time.Time, share float64, coordinators int) {
+	shrinks := coordinators-1 > p.rivals
 	p.share, p.rivals = share/float64(coordinators), coordinators-1
+	if shrinks {
+		p.all.forgive(now, p.share, tierOrdinary)
+		p.paced.forgive(now, p.share, tierOrdinary)
+	}
+}
+
+// owe counts bytes that others have sent on this connection's part of the share.
+func (p *pacer) owe(now time.Time, bytes int, rate float64) {
+	p.all.add(now, bytes, rate)
+	p.paced.add(now, bytes, rate)
 }
 
 // outlasts reports whether a transfer is more than one window's budget, so that
 // the share and not its pace decides when it ends.
 func (p *pacer) outlasts(c claim, path *path) bool {
-	return c.tier == tierBulk && float64(c.size) > float64(tierBulk)*p.share*shareWindow.Seconds()*path.rate
-}
-
-// hasLong reports whether such a transfer is under way.
-func (p *pacer) hasLong(path *path) bool {
-	return slices.ContainsFunc(p.transfers, func(t transfer) bool { return t.pending() && p.outlasts(t.claim(path.rate), path) })
+	return c.size > smallMessage && float64(c.size) > float64(tierOrdinary)*p.share*shareWindow.Seconds()*path.rate
 }
 
 // crowded reports whether such a transfer must wait for an acknowledgement. A
@@ -95,12 +103,15 @@ func (p *pacer) charge(now time.Time, path *path, size int, class Class) {
 	p.freeAt = later(p.freeAt, now).Add(airtime(size+packetOverhead, gain*path.rate))
 	if class != Exempt {
 		p.all.add(now, size+packetOverhead, path.rate)
+	} else {
+		p.exempt += int64(size + packetOverhead)
 	}
 }
 
 // release appends the datagrams that may go now, and returns when to ask again:
-// zero if only a new transfer or an acknowledgement can change anything.
-func (p *pacer) release(now time.Time, path *path, out [][]byte) ([][]byte, time.Time) {
+// zero if only a new transfer or an acknowledgement can change anything, or if
+// it is the port that has no room.
+func (p *pacer) release(now time.Time, path *path, port *portTurn, out [][]byte) ([][]byte, time.Time) {
 	for {
 		p.transfers = slices.DeleteFunc(p.transfers, func(t transfer) bool { return !t.pending() })
 		if len(p.transfers) == 0 || path.full() {
@@ -116,10 +127,15 @@ func (p *pacer) release(now time.Time, path *path, out [][]byte) ([][]byte, time
 			spent  = min(p.all.spent(now, p.share), p.paced.spent(now, p.share)/leastPaced)
 		)
 		for _, t := range p.transfers {
-			switch c := t.claim(path.rate); {
+			c := t.claim()
+			long := p.outlasts(c, path)
+			if long {
+				c.tier = min(c.tier, tierLong)
+			}
+			switch {
 			case c.class != Exempt && spent >= float64(c.tier):
 				retry = sooner(retry, p.all.nextSlot())
-			case c.class != Exempt && p.outlasts(c, path) && p.crowded(path):
+			case c.class != Exempt && long && p.crowded(path):
 			case c.notBefore.After(now):
 				retry = sooner(retry, c.notBefore)
 			case winner == nil || c.rank < best.rank:
@@ -128,6 +144,9 @@ func (p *pacer) release(now time.Time, path *path, out [][]byte) ([][]byte, time
 		}
 		if winner == nil {
 			return out, retry
+		}
+		if !port.take(now, min(best.size, maxShard)) {
+			return out, time.Time{}
 		}
 		datagram, size := winner.take(now)
 		if p.charge(now, path, size, best.class); best.class != Exempt {

@@ -97,6 +97,7 @@ func (call *Call) noteRead(class Class, received, announced int) error {
 	now := time.Now()
 	call.heard, call.received, call.announced = now, call.received+received, call.announced+announced
 	c.heard(now, received)
+	c.port.received(now, ceilDiv(received, pageChunk), received)
 	if class != Exempt {
 		c.upMeter.add(now, received+received*shardOverhead/maxShard, c.upRate())
 	}
@@ -116,8 +117,8 @@ type pageWriter struct {
 
 func (w *pageWriter) pending() bool { return w.waiting > 0 }
 
-func (w *pageWriter) claim(float64) claim {
-	c := claim{rank: rankPaged, size: math.MaxInt, class: w.class, tier: tierBulk}
+func (w *pageWriter) claim() claim {
+	c := claim{rank: rankPaged, size: math.MaxInt, class: w.class, tier: tierOf(w.class, math.MaxInt)}
 	if w.class == Background {
 		c.rank += rankBackground
 	}

@@ -32,6 +32,8 @@ type path struct {
 	fleet         odds
 	lastLost      time.Time // when the newest lost packet was sent
 	burst         int       // losses since the last arrival
+	unblamed      []burst   // not yet in the tallies
+	lastLostSlot  int64     // for the port
 
 	busyUntil time.Time    // a packet sent after this is alone
 	flight    []sentPacket // ascending; all that were sent after the newest one acknowledged
@@ -40,6 +42,12 @@ type path struct {
 	delivered, settled, sent int64
 	crossed                  int64 // bytes that have come the other way
 	beside                   int64 // bytes that other connections have sent this way
+}
+
+// A burst is packets lost in a row, the last of which was sent at some time.
+type burst struct {
+	at     time.Time
+	length int
 }
 
 type sentPacket struct {
@@ -94,7 +102,7 @@ func (p *path) acknowledge(number int64) {
 
 // settle learns from one acknowledgement, given QUIC's latest and least round
 // trips. A packet that another has overtaken counts as lost.
-func (p *path) settle(now time.Time, latest, floor time.Duration) {
+func (p *path) settle(now time.Time, latest, floor time.Duration, port *port) {
 	end := len(p.flight)
 	for end > 0 && !p.flight[end-1].acked {
 		end--
@@ -102,7 +110,7 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 	if end == 0 {
 		return
 	}
-	var news tally
+	var arrivals float64
 	before := p.delivered
 	for _, s := range p.flight[:end] {
 		p.settled += int64(s.size)
@@ -111,19 +119,18 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 		} else if s.alone && p.burst == 0 {
 			p.alone.add(tally{packets: 1, lost: 1}, aloneHorizon)
 		}
+		port.settled(s.at, s.acked, &p.lastLostSlot)
 		if !s.acked {
 			p.burst, p.lastLost = p.burst+1, s.at
 			continue
 		}
 		p.delivered += int64(s.size)
-		if news.packets++; p.burst > 0 && p.burst <= longestBurst && s.number > handshakePackets {
-			n := float64(p.burst)
-			news = tally{news.packets + n, news.lost + n, news.again + n - 1}
+		if arrivals++; p.burst > 0 && p.burst <= longestBurst && s.number > handshakePackets {
+			p.unblamed = append(p.unblamed, burst{p.lastLost, p.burst})
 		}
 		p.burst = 0
 	}
-	p.own.add(news, linkHorizon)
-	p.unpooled.add(news, fleetHorizon)
+	p.count(tally{packets: arrivals})
 
 	oldest, newest := p.flight[0], p.flight[end-1]
 	if p.flight = p.flight[end:]; len(p.flight) == 0 {
@@ -147,6 +154,22 @@ func (p *path) settle(now time.Time, latest, floor time.Duration) {
 		heldUp: p.crossed-newest.crossed > crossBytes && sample > p.rtt+queueSeen,
 	}, p.flight == nil)
 	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
+}
+
+func (p *path) count(news tally) {
+	p.own.add(news, linkHorizon)
+	p.unpooled.add(news, fleetHorizon)
+}
+
+// blame counts the losses up to some time against the link, but for those at
+// the coordinator's port. More copies would only make those worse.
+func (p *path) blame(until time.Time, overflowed func(time.Time) bool) {
+	for len(p.unblamed) > 0 && p.unblamed[0].at.Before(until) {
+		if b := p.unblamed[0]; !overflowed(b.at) {
+			p.count(tally{float64(b.length), float64(b.length), float64(b.length - 1)})
+		}
+		p.unblamed = p.unblamed[1:]
+	}
 }
 
 func (p *path) observeRTT(now time.Time, sample time.Duration) {

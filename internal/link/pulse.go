@@ -5,16 +5,18 @@ import "time"
 const (
 	// beatEvery is the longest that a coordinator goes without sending. QUIC's
 	// acknowledgement is the answer, so one beat tests both ways of the link.
-	beatEvery = 2 * time.Second
+	// A branch that is called every 5 s needs one beat in between.
+	beatEvery = 2600 * time.Millisecond
 	// An acknowledgement is overdue this long after its round trip.
 	overdueAfter = 300 * time.Millisecond
 
 	// An overdue peer is probed slowly at first, in case a host is only busy, and
 	// then fast, so that no burst of loss is long enough to pass for silence.
+	// A dozen probes leave in time for their answers to count, even on the longest link.
 	// Only a coordinator goes on fast, and only for so many branches at once: if
 	// thousands are overdue it is overloaded, and their probes would keep it so.
-	slowProbes, slowProbeEvery = 3, 250 * time.Millisecond
-	allProbes, fastProbeEvery  = 24, 50 * time.Millisecond
+	slowProbes, slowProbeEvery = 2, 200 * time.Millisecond
+	allProbes, fastProbeEvery  = 26, 40 * time.Millisecond
 	silentProbeEvery           = 500 * time.Millisecond
 	fastProbesPerSecond        = 4000
 

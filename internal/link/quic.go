@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -8,10 +9,17 @@ import (
 	"github.com/apernet/quic-go/monotime"
 )
 
-// protocols are the versions of this package's protocol that a node speaks,
-// newest first. TLS picks the first that both ends know. A change that old
-// nodes cannot ignore adds a name, and keeps the old one for a release.
-var protocols = []string{"treetop/1"}
+// protocols are the names of this package's protocol, newest first. A node speaks
+// only the first. It offers the others so that it can tell an older peer so.
+var protocols = []string{"treetop/2", "treetop/1"}
+
+// checkProtocol says to upgrade a peer that is older.
+func checkProtocol(q *quic.Conn, peer string) error {
+	if spoken := q.ConnectionState().TLS.NegotiatedProtocol; spoken != protocols[0] {
+		return fmt.Errorf("the %s speaks %s, which is older than %s: upgrade the %[1]s", peer, spoken, protocols[0])
+	}
+	return nil
+}
 
 const (
 	// idleTimeout ends a connection from which nothing has been heard.
@@ -80,6 +88,7 @@ func (s *sensor) OnPacketSent(at monotime.Time, _ byteCount, number packetNumber
 	} else {
 		e.pacer.all.add(now, int(size)+udpOverhead, e.path.rate)
 	}
+	e.port.sent(now, int(size)+udpOverhead, wantsAck)
 }
 
 func (s *sensor) OnCongestionEventEx(_ byteCount, at monotime.Time, acked []congestion.AckedPacketInfo, _ []congestion.LostPacketInfo) {
@@ -96,7 +105,8 @@ func (s *sensor) OnCongestionEventEx(_ byteCount, at monotime.Time, acked []cong
 	for _, packet := range acked {
 		e.path.acknowledge(int64(packet.PacketNumber))
 	}
-	e.path.settle(now, s.rtt.LatestRTT(), s.rtt.MinRTT())
+	e.path.settle(now, s.rtt.LatestRTT(), s.rtt.MinRTT(), e.port)
+	e.port.received(now, 1, 0)
 	e.pulse.answered(now, &e.path)
 	if held || rate != e.path.rate {
 		e.wakeBy(now)

@@ -16,18 +16,27 @@ const (
 	// shardOverhead adds a piece's usual header.
 	shardOverhead = packetOverhead + 8
 
-	// packetCost stands for the work that a packet makes at both ends, in
-	// seconds of link time. It keeps fast links from sending copies without end.
-	packetCost = 0.005
 	// stakePerRoundTrip is the link time worth spending to avoid one repair, in
 	// round trips: a repair holds up thousands of links, and waits matter about
 	// ten times more than bytes.
 	stakePerRoundTrip = 25000
+	// unhurried is the part of the stake that is left if nobody would wait for the repair.
+	unhurried = 0.001
 	// Parity may take this many seconds of the link, or this part of the
 	// message if that is more. Only bursts of loss would ask for more.
 	parityTime     = 0.15
 	parityFraction = 0.3
 )
+
+// packetCost stands for the work that a packet of such a message makes, in
+// seconds of link time. It keeps fast links from sending copies without end.
+// Messages of one packet are most of a coordinator's work, so theirs is higher.
+func packetCost(size int) float64 {
+	if size <= maxShard {
+		return 0.025
+	}
+	return 0.005
+}
 
 // A code says how to send a message: in shards of a size, with so many more
 // for each block. For a message of one shard, parity is plain copies.
@@ -35,11 +44,12 @@ type code struct{ shard, parity int }
 
 // chooseCode returns the code with the least cost in seconds: the time that it
 // takes on a link of that rate, plus the stake times the chance that a block
-// needs repair. Smaller shards make parity cheaper and headers dearer.
-func chooseCode(size int, o odds, rate, stake float64) code {
+// needs repair. It also returns that chance. Smaller shards make parity cheaper
+// and headers dearer.
+func chooseCode(size int, o odds, rate, stake float64) (best code, miss float64) {
 	fewest := max(1, ceilDiv(size, maxShard))
 	most := max(fewest, min(4*fewest, size/minShard, blockShards))
-	best, least := code{}, math.Inf(1)
+	least := math.Inf(1)
 
 	// lost[j] is the chance of exactly j losses before the k-th arrival.
 	lost := [maxParity + 1]float64{1}
@@ -62,12 +72,12 @@ func chooseCode(size int, o odds, rate, stake float64) code {
 		repair := 1.0
 		for parity := range min(affordable, 6+k/2, maxParity) + 1 {
 			repair -= lost[parity]
-			if cost := float64(k+parity)*(wire/rate+packetCost) + stake*repair; cost < least {
-				best, least = code{shard, parity}, cost
+			if cost := float64(k+parity)*(wire/rate+packetCost(size)) + stake*repair; cost < least {
+				best, miss, least = code{shard, parity}, max(repair, 0), cost
 			}
 		}
 	}
-	return best
+	return best, miss
 }
 
 // goodput returns about how many bytes of a large message cross a link each

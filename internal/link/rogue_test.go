@@ -143,14 +143,14 @@ func TestAReplyBeyondItsLimitFailsOnlyItsCall(t *testing.T) {
 
 // One small piece for each block of a long reply takes far more memory than it has bytes.
 func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
-	c := &Conn{calls: map[uint64]*Call{}, reported: report{128, 1}}
+	c := &Conn{calls: map[uint64]*Call{}, reported: report{128, 1, 0}}
 	unconnected(&c.endpoint, c)
 	shard, failed := make([]byte, minShard), 0
 	for range 20 {
 		call := c.Call(t.Context(), Request{})
 		c.mu.Lock()
 		for block := range maxShards / blockShards {
-			must(0, c.receive(time.Now(), piece{call: call.id, size: MaxMessage, block: block, data: shard}))
+			must(0, c.receive(time.Now(), piece{header: header{call: call.id}, size: MaxMessage, block: block, data: shard}))
 		}
 		if errors.Is(call.err, ErrTooLong) {
 			failed++

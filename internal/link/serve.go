@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -35,12 +34,6 @@ const (
 	assumedRate = 128 * bytesPerKbit
 )
 
-// An uplink is what a branch's connections know of each other.
-type uplink struct {
-	coordinators atomic.Int32 // admitted connections
-	sent         atomic.Int64 // wire bytes, to all of them
-}
-
 // A server is a branch's connection to one coordinator.
 //
 // Serve runs at most once for a call because the call stays in jobs from its
@@ -58,6 +51,7 @@ type server struct {
 	held    int // bytes of requests that are being gathered or served
 
 	terms      *beat // the latest; nil before the first
+	debt       int   // as reported
 	reported   report
 	lastReport time.Time
 }
@@ -65,7 +59,7 @@ type server struct {
 // A job is a call as the branch sees it. It gathers its request, is served, and
 // then keeps its reply in case of need.
 type job struct {
-	flags   flags
+	header  header
 	request incoming
 	cancel  context.CancelFunc // set once the request is whole
 	reply   *outgoing
@@ -76,9 +70,9 @@ type job struct {
 
 func (j *job) gathering() bool { return j.cancel == nil && j.reply == nil }
 
-func newServer(q *quic.Conn, handler Handler, u *uplink, m *metrics) *server {
+func newServer(q *quic.Conn, handler Handler, u *uplink, addr string, m *metrics) *server {
 	s := &server{ctx: q.Context(), handler: handler, admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
-	s.uplink = u
+	s.uplink, s.user = u, u.user(time.Now(), addr)
 	s.init(q, s, m, assumedRate, DefaultShare)
 	return s
 }
@@ -88,7 +82,7 @@ func (s *server) serve() {
 	s.run()
 	<-s.ctx.Done()
 	if s.terms != nil {
-		s.uplink.coordinators.Add(-1)
+		s.uplink.leave(s.user)
 		s.metrics.connections.Dec()
 	}
 	s.handlers.Wait()
@@ -98,6 +92,9 @@ func (s *server) serve() {
 func (s *server) receive(now time.Time, frame any) error {
 	switch f := frame.(type) {
 	case piece:
+		if f.flags.class() == Exempt {
+			s.exemptReceived += int64(len(f.data) + shardOverhead)
+		}
 		return s.gather(now, f)
 	case need:
 		s.answerNeed(now, f)
@@ -119,7 +116,7 @@ func (s *server) gather(now time.Time, p piece) error {
 		if s.ledger.over(p.call) || max(len(s.jobs), s.serving) >= maxRemembered {
 			return nil
 		}
-		j = &job{flags: p.flags &^ flagFailed, workingAt: now.Add(workingAfter)}
+		j = &job{header: header{p.call, p.flags &^ flagFailed, p.slack}, workingAt: now.Add(workingAfter)}
 		s.jobs[p.call] = j
 		s.wakeBy(j.workingAt)
 	}
@@ -131,7 +128,7 @@ func (s *server) gather(now time.Time, p piece) error {
 	switch {
 	case s.held+max(j.request.held, len(request)) > maxHeld:
 		j.request = incoming{}
-		s.fail(now, p.call, j, errors.New("too many large requests are open at once"))
+		s.fail(now, j, errors.New("too many large requests are open at once"))
 	case complete:
 		j.request = incoming{}
 		s.begin(p.call, j, request)
@@ -149,16 +146,16 @@ func (s *server) begin(call uint64, j *job, request []byte) {
 	s.serving, s.held = s.serving+1, s.held+len(request)
 	s.handlers.Go(func() {
 		var err error
-		if j.flags&flagPaged != 0 {
-			s.servePages(ctx, call, j.flags.class(), request)
-		} else if err = s.handler.Serve(ctx, request, func(reply []byte) error { return s.reply(ctx, call, j, reply) }); err == nil {
+		if j.header.flags&flagPaged != 0 {
+			s.servePages(ctx, call, j.header.flags.class(), request)
+		} else if err = s.handler.Serve(ctx, request, func(reply []byte) error { return s.reply(ctx, j, reply) }); err == nil {
 			err = errors.New("the handler sent no reply")
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.serving, s.held = s.serving-1, s.held-len(request)
 		if err != nil && j.reply == nil && ctx.Err() == nil {
-			s.fail(time.Now(), call, j, err)
+			s.fail(time.Now(), j, err)
 		}
 	})
 }
@@ -175,7 +172,7 @@ func failureText(err error) []byte {
 	return text[:min(len(text), maxFailure)]
 }
 
-func (s *server) reply(ctx context.Context, call uint64, j *job, reply []byte) error {
+func (s *server) reply(ctx context.Context, j *job, reply []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := checkReply(ctx, reply); err != nil {
@@ -184,12 +181,12 @@ func (s *server) reply(ctx context.Context, call uint64, j *job, reply []byte) e
 	if j.reply != nil {
 		return errors.New("a call that is not paged has only one reply")
 	}
-	j.reply = s.send(time.Now(), call, j.flags, reply)
+	j.reply = s.send(time.Now(), j.header, reply)
 	return nil
 }
 
-func (s *server) fail(now time.Time, call uint64, j *job, err error) {
-	j.reply = s.send(now, call, j.flags|flagFailed, failureText(err))
+func (s *server) fail(now time.Time, j *job, err error) {
+	j.reply = s.send(now, header{call: j.header.call, flags: j.header.flags | flagFailed}, failureText(err))
 }
 
 func (s *server) servePages(ctx context.Context, call uint64, class Class, request []byte) {
@@ -224,7 +221,10 @@ func (s *server) answerNeed(now time.Time, n need) {
 // obey takes in a beat.
 func (s *server) obey(now time.Time, b beat) {
 	if s.terms == nil {
-		s.uplink.coordinators.Add(1)
+		up, down := s.uplink.join(now, s.user, b.share*shareWindow.Seconds()*b.nominal)
+		s.pacer.divide(now, b.share, s.uplink.coordinators(now))
+		s.pacer.owe(now, up, b.nominal)
+		s.debt = ceilDiv(down, 1000)
 		s.metrics.connections.Inc()
 		close(s.admitted)
 		// This forgets the handshake's last packets, which QUIC never acknowledges.
@@ -234,6 +234,7 @@ func (s *server) obey(now time.Time, b beat) {
 		s.wakeBy(now)
 	}
 	s.terms, s.path.fleet = &b, b.fleet
+	s.path.blame(now.Add(-time.Second), func(time.Time) bool { return b.overflowed })
 	if now.Sub(s.pulse.lastAnswered) > beatEvery {
 		// An idle branch sends nothing that could be timed.
 		s.path.setRTT(b.rtt)
@@ -241,7 +242,7 @@ func (s *server) obey(now time.Time, b beat) {
 	if now.Sub(s.lastReport) > s.retryEvery(0) {
 		s.reported = b.believed
 	}
-	if s.report() != s.reported {
+	if s.report(now) != s.reported {
 		s.wakeBy(now)
 	}
 
@@ -262,8 +263,8 @@ func (s *server) obey(now time.Time, b beat) {
 }
 
 // report returns what the coordinator should believe, leaving a rate that is nearly right alone.
-func (s *server) report() report {
-	r := report{round(s.path.rate / bytesPerKbit), min(max(int(s.uplink.coordinators.Load()), 1), maxCoordinators)}
+func (s *server) report(now time.Time) report {
+	r := report{round(s.path.rate / bytesPerKbit), s.uplink.coordinators(now), s.debt}
 	if s.path.rate != s.path.nominal && math.Abs(float64(r.kbps-s.reported.kbps)) < 0.05*float64(r.kbps) {
 		r.kbps = s.reported.kbps
 	}
@@ -273,7 +274,7 @@ func (s *server) report() report {
 func (s *server) probe(now time.Time) bool {
 	frame := make([]byte, probeSize)
 	if s.terms != nil {
-		s.reported, s.lastReport = s.report(), now
+		s.reported, s.lastReport = s.report(now), now
 		copy(frame, s.reported.encode())
 	}
 	s.signal(frame, 1)
@@ -286,8 +287,8 @@ func (s *server) tick(now time.Time) time.Time {
 		s.probe(now)
 		next = now.Add(lonelyAfter)
 	}
-	if r := s.report(); s.terms != nil {
-		s.pacer.divide(s.terms.share, r.coordinators)
+	if r := s.report(now); s.terms != nil {
+		s.pacer.divide(now, s.terms.share, r.coordinators)
 		if at := s.lastReport.Add(reportEvery); r != s.reported && at.After(now) {
 			next = sooner(next, at)
 		} else if r != s.reported {

@@ -11,18 +11,31 @@ const (
 )
 
 // A tier is the part of a window's budget up to which some traffic may spend.
-// A large transfer thus never leaves small questions without credit, nor they
-// the heartbeats and acknowledgements.
+// Each kind thus leaves credit for the kinds above it, and all of them for
+// heartbeats and acknowledgements.
 type tier float64
 
 const (
-	tierSmall  tier = 0.96
-	tierMedium tier = 0.88
-	tierBulk   tier = 0.80
+	tierUrgent   tier = 0.96
+	tierOrdinary tier = 0.86
+	// tierLong is for transfers that one window's budget cannot finish.
+	tierLong       tier = 0.72
+	tierBackground tier = 0.60
 )
 
+// tierOf returns a message's tier, unless the pacer finds it to be long.
+func tierOf(class Class, size int) tier {
+	switch {
+	case class == Urgent && size <= smallMessage:
+		return tierUrgent
+	case class == Background && size > maxShard:
+		return tierBackground
+	}
+	return tierOrdinary
+}
+
 // sustained is the part of its share that an endless transfer gets.
-const sustained = float64(tierBulk) * float64(slots-1) / float64(slots)
+const sustained = float64(tierLong) * float64(slots-1) / float64(slots)
 
 // A meter counts the link time used in the last window. Unlike a token bucket
 // with the same guarantee, it lets a question spend the whole budget at full
@@ -57,9 +70,19 @@ func (m *meter) spent(now time.Time, share float64) float64 {
 	return m.total.Seconds() / (share * shareWindow.Seconds())
 }
 
-// credit returns the seconds for which a bulk transfer may go on.
+// credit returns the seconds for which an ordinary transfer may go on.
 func (m *meter) credit(now time.Time, share float64) float64 {
-	return max(float64(tierBulk)-m.spent(now, share), 0) * share * shareWindow.Seconds()
+	return max(float64(tierOrdinary)-m.spent(now, share), 0) * share * shareWindow.Seconds()
+}
+
+// forgive scales what is spent down to a tier, if it is above that.
+func (m *meter) forgive(now time.Time, share float64, to tier) {
+	factor := within(m.spent(now, share), float64(to))
+	m.total = 0
+	for i, used := range m.used {
+		m.used[i] = time.Duration(float64(used) * factor)
+		m.total += m.used[i]
+	}
 }
 
 // nextSlot returns when spent may next fall.

@@ -65,7 +65,7 @@ func TestWaves(t *testing.T) {
 	}
 	switch {
 	case *emulateWaves:
-		network, socket := emulator.New(*waveSeed), must(openSharedSocket("127.0.0.1:0", DefaultPacketRate))
+		network, socket := emulator.New(*waveSeed), must(openSocket("127.0.0.1:0"))
 		defer network.Close()
 		for i := range links {
 			line := must(network.Add(links[i].shape, []string{socket.LocalAddr().String()}))

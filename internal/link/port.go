@@ -1,0 +1,350 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// All links meet at the coordinator's own port, and a queue there that overflows
+// looks to each of them like chance. But the cures are opposite: chance calls for
+// more copies, and an overflow for fewer packets. What tells them apart is that an
+// overflow strikes many links in the same milliseconds. So packets are counted in
+// slots of time, each way. A slot in which far more links lost a packet than usual
+// has overflowed: its losses are not held against the links, and what did get
+// through in it measures the port.
+const (
+	portSlot = 20 * time.Millisecond
+	// A slot is remembered until every link has asked after its losses.
+	portSlots = int64(12 * time.Second / portSlot)
+	// A lost packet is found out when a later one is acknowledged, which may take a probe.
+	fateKnownAfter = 1800 * time.Millisecond
+	reviewEvery    = 10 * portSlot
+
+	// An overflow strikes at least so many links, plus twice the usual part of the
+	// packets, plus a margin. The margin is narrow near a capacity that has been measured.
+	overflowLinks            = 6
+	wideMargin, narrowMargin = 0.05, 0.01
+	usualHorizon             = 20_000 // packets
+
+	// The capacity becomes this part of what got through. Unless that was steady it
+	// says little, as when the port has stalled, so the capacity keeps at least gentlestCut.
+	headroom, gentlestCut = 0.85, 0.6
+	// Packets larger than this on average fill a port by their bytes, smaller ones by their number.
+	largePacket = 500
+
+	// After a cut the capacity holds, for longer each time that growth only led to
+	// another. Then it grows in each second that it is used, by ever larger steps.
+	firstHold, longestHold = 15 * time.Second, 2 * time.Minute
+	growthStep, mostGrowth = 0.02, 0.2
+
+	// portBurst is how far the sender may run ahead: 500 packets at first, half of an interface's usual queue.
+	portBurst = 5 * time.Millisecond
+)
+
+// A volume is an amount of traffic, or a rate of it, indexed by its unit.
+type volume [2]float64
+
+const inPackets, inBytes = 0, 1
+
+var (
+	leastCapacity = volume{2_000, 500e3}
+	firstCapacity = volume{100_000, 125e6}
+	mostCapacity  = volume{1_000_000, 1250e6}
+)
+
+// A port paces what a coordinator sends, and learns its capacity, which it takes
+// to be the same each way. It reads no clock. A branch has a nil one, which counts nothing.
+type port struct {
+	origin time.Time
+
+	mu      sync.Mutex
+	limit   volume
+	freeAt  time.Time // when all that has been given a turn will have left
+	out, in portWay
+
+	reviewAt, cutAt, grownAt, overflowAt time.Time
+	hold                                 time.Duration
+	growth                               float64 // the last step; 0 since a cut
+	busy                                 [2]int  // slots since grownAt that were near the limit, by unit
+	overflows                            prometheus.Counter
+}
+
+type portWay struct {
+	slots  [portSlots]slot
+	judged int64 // the first slot that has not been
+	usual  tally // lost counts links
+}
+
+type slot struct {
+	number int64
+	all    volume
+	// Watched packets are those whose loss would show. Going out, acked of them are known to have arrived.
+	watched, acked float64
+	struck         float64 // links that lost one
+	overflowed     bool
+}
+
+func newPort(now time.Time, registerer prometheus.Registerer) *port {
+	// Slot 0 is left unused, so that it can stand for none.
+	p, with := &port{origin: now.Add(-portSlot), limit: firstCapacity, hold: firstHold, grownAt: now}, promauto.With(registerer)
+	p.overflows = with.NewCounter(prometheus.CounterOpts{
+		Name: "treetop_link_port_overflow_seconds_total", Help: "Time for which the coordinator's own port or socket dropped packets.",
+	})
+	for unit, name := range [...]string{inPackets: "packets", inBytes: "bytes"} {
+		with.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "treetop_link_port_" + name + "_per_second", Help: "What the coordinator's own port is thought to carry each way.",
+		}, func() float64 {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return p.limit[unit]
+		})
+	}
+	return p
+}
+
+func (p *port) number(at time.Time) int64 { return max(int64(at.Sub(p.origin)/portSlot), 0) }
+
+// slot returns the counts of a slot, or blank ones if it is forgotten.
+func (w *portWay) slot(number int64) *slot {
+	s := &w.slots[number%portSlots]
+	if s.number > number {
+		return new(slot)
+	} else if s.number < number {
+		*s = slot{number: number}
+	}
+	return s
+}
+
+// strike counts a link that has lost a packet, once in each slot. Last is the link's own.
+func (s *slot) strike(last *int64) {
+	if s.number > *last {
+		s.struck, *last = s.struck+1, s.number
+	}
+}
+
+// A portTurn is a connection's place in the port's queue. It holds at most
+// one, so the connections that have packets waiting take turns.
+type portTurn struct {
+	port *port
+	at   time.Time
+}
+
+// take reports whether a datagram may go now. If not, it may at t.at.
+func (t *portTurn) take(now time.Time, size int) bool {
+	if t.port != nil && t.at.IsZero() {
+		t.port.mu.Lock()
+		t.at = t.port.freeAt.Add(-portBurst)
+		t.port.charge(now, size+packetOverhead)
+		t.port.mu.Unlock()
+	}
+	if t.at.After(now) {
+		return false
+	}
+	t.at = time.Time{}
+	return true
+}
+
+func (p *port) charge(now time.Time, wireSize int) {
+	p.review(now)
+	p.freeAt = later(p.freeAt, now).Add(max(airtime(1, p.limit[inPackets]), airtime(wireSize, p.limit[inBytes])))
+}
+
+// sent counts a packet. A bare acknowledgement has had no turn, and is charged now.
+func (p *port) sent(now time.Time, wireSize int, wantsAck bool) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.out.slot(p.number(now))
+	s.all[inPackets], s.all[inBytes] = s.all[inPackets]+1, s.all[inBytes]+float64(wireSize)
+	if wantsAck {
+		s.watched++
+	} else if p.freeAt.Sub(now) < time.Second { // a flood that draws acknowledgements must not shut out all else for long
+		p.charge(now, wireSize)
+	}
+}
+
+// settled takes the fate of a packet that was sent at some time.
+func (p *port) settled(sentAt time.Time, acked bool, lastStruck *int64) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s := p.out.slot(p.number(sentAt)); acked {
+		s.acked++
+	} else {
+		s.strike(lastStruck)
+	}
+}
+
+// received counts packets that have come in, with so many bytes of datagram.
+func (p *port) received(now time.Time, packets, bytes int) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.in.slot(p.number(now))
+	s.all[inPackets], s.all[inBytes] = s.all[inPackets]+float64(packets), s.all[inBytes]+float64(bytes+packets*packetOverhead)
+}
+
+// arrived takes a piece of a reply, and whether one before it was lost.
+func (p *port) arrived(now time.Time, gap bool, lastStruck *int64) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.in.slot(p.number(now))
+	if s.watched++; gap {
+		s.strike(lastStruck)
+	}
+}
+
+func (p *port) capacity(now time.Time) (packets, bytes float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.review(now)
+	return p.limit[inPackets], p.limit[inBytes]
+}
+
+// judged returns the time before which overflowedAt knows.
+func (p *port) judged(now time.Time) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.review(now)
+	return p.origin.Add(time.Duration(p.out.judged) * portSlot)
+}
+
+// overflowedAt reports whether a packet that was sent then met an overflow, or its edge.
+func (p *port) overflowedAt(sentAt time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := max(p.number(sentAt), 1)
+	return p.out.slot(n-1).overflowed || p.out.slot(n).overflowed || p.out.slot(n+1).overflowed
+}
+
+// overflowedLately reports whether any loss that a branch has yet to blame may be the port's.
+func (p *port) overflowedLately(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return now.Sub(p.overflowAt) < 3*beatEvery
+}
+
+// review judges the slots whose losses are known, and moves the limit.
+func (p *port) review(now time.Time) {
+	if now.Before(p.reviewAt) {
+		return
+	}
+	p.reviewAt = now.Add(reviewEvery)
+
+	var carried []volume
+	overflowed := p.judge(now, &p.out, p.number(now.Add(-fateKnownAfter)))
+	for _, s := range overflowed {
+		carried = append(carried, volume{s.all[inPackets] * s.acked / s.watched, s.all[inBytes] * s.acked / s.watched})
+	}
+	p.cut(now, overflowed, carried)
+
+	// A gap in a reply shows only with its next piece, so the port was full a little earlier.
+	carried, overflowed = nil, p.judge(now, &p.in, p.number(now))
+	for _, s := range overflowed {
+		var peak volume
+		for n := max(s.number-int64(reviewEvery/portSlot), 0); n <= s.number; n++ {
+			if all := p.in.slot(n).all; all[s.all.unit()] > peak[s.all.unit()] {
+				peak = all
+			}
+		}
+		carried = append(carried, peak)
+	}
+	p.cut(now, overflowed, carried)
+	p.grow(now)
+}
+
+func (v volume) unit() int {
+	if v[inBytes] > largePacket*v[inPackets] {
+		return inBytes
+	}
+	return inPackets
+}
+
+// judge returns the slots that have overflowed, of those before an end.
+func (p *port) judge(now time.Time, w *portWay, end int64) (overflowed []*slot) {
+	for w.judged = max(w.judged, end-portSlots); w.judged < end; w.judged++ {
+		s, margin := w.slot(w.judged), wideMargin
+		for unit, limit := range p.limit {
+			if s.all[unit] < limit*portSlot.Seconds()/2 {
+				continue
+			}
+			if p.busy[unit]++; limit < firstCapacity[unit] {
+				margin = narrowMargin
+			}
+		}
+		usual := (w.usual.lost + assumedLoss*assumedPackets) / (w.usual.packets + assumedPackets)
+		if s.overflowed = s.watched > 0 && s.struck >= overflowLinks+(2*usual+margin)*s.watched; s.overflowed {
+			overflowed, p.overflowAt = append(overflowed, s), now
+			p.overflows.Add(portSlot.Seconds())
+		} else {
+			w.usual.add(tally{packets: s.watched, lost: s.struck}, usualHorizon)
+		}
+	}
+	return overflowed
+}
+
+// cut lowers the limit, given what some slots that overflowed have carried.
+func (p *port) cut(now time.Time, overflowed []*slot, carried []volume) {
+	if len(overflowed) == 0 {
+		return
+	}
+	middle := overflowed[len(overflowed)/2]
+	unit, n := middle.all.unit(), len(carried)
+	slices.SortFunc(carried, func(a, b volume) int { return cmp.Compare(a[unit], b[unit]) })
+	limit, measured := p.limit[unit], headroom*carried[n/2][unit]/portSlot.Seconds()
+	steady := n >= 4 && carried[n/4][unit] > carried[n-1-n/4][unit]/2
+	// Calls that left before the last cut are still being answered a second later.
+	switch news := middle.number > p.number(p.cutAt.Add(time.Second)); {
+	case news && steady:
+		limit = min(measured, headroom*limit)
+	case news:
+		limit = min(max(measured, gentlestCut*limit), headroom*limit)
+	case steady && measured < gentlestCut*limit:
+		limit = measured
+	default:
+		return
+	}
+	if p.growth > 0 {
+		p.hold = min(2*p.hold, longestHold)
+	}
+	p.limit[unit], p.cutAt, p.growth = max(limit, leastCapacity[unit]), now, 0
+}
+
+// grow raises a limit that is in use. Beyond the first guess it must be in use
+// for a quarter of the time, since finding the true capacity costs an overflow.
+func (p *port) grow(now time.Time) {
+	elapsed, busy := now.Sub(p.grownAt), p.busy
+	if elapsed < time.Second {
+		return
+	}
+	if p.grownAt, p.busy = now, [2]int{}; now.Sub(p.cutAt) < p.hold {
+		return
+	}
+	step := min(p.growth+growthStep, mostGrowth)
+	for unit, limit := range p.limit {
+		ceiling := firstCapacity[unit]
+		if time.Duration(busy[unit])*portSlot > elapsed/4 {
+			ceiling = mostCapacity[unit]
+		}
+		if busy[unit] > 0 && limit < ceiling {
+			p.limit[unit], p.growth = min(limit*(1+step), ceiling), step
+		}
+	}
+	if p.growth == mostGrowth {
+		p.hold = firstHold
+	}
+}
