@@ -41,8 +41,8 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 	if call.done == nil {
 		call.messages, call.over = make(chan []byte, 1), make(chan struct{})
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	now := c.enter()
+	defer c.leave(now)
 	switch {
 	case ctx.Err() != nil:
 		call.err = ctx.Err()
@@ -63,7 +63,7 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 	if request.Paged {
 		f |= flagPaged
 	}
-	call.id, call.started = c.nextCall, time.Now()
+	call.id, call.started = c.nextCall, now
 	c.calls[call.id] = call
 	c.nextCall++
 	call.request = c.send(call.started, header{call.id, f, min(max(request.Slack, 0), maxSlack)}, request.Body)
@@ -225,6 +225,7 @@ func (call *Call) receive(now time.Time, p piece) error {
 			c.unlocked = func() { call.done(message, nil) }
 		}
 		c.finish(call, io.EOF)
+		c.wakeBy(now) // or the timer would go off for nothing
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -64,7 +63,9 @@ func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, nominal float64)
 	c.init(q, c, l.metrics, nominal, l.config.Share)
 	now := c.pacer.all.origin
 	c.upMeter.origin, c.path.trainAt = now, now
-	c.reported = report{kbps: round(c.path.nominal / bytesPerKbit), coordinators: 1}
+	// Until the branch has said how much of the share is free, there is room only for small calls.
+	c.reported = report{kbps: round(c.path.nominal / bytesPerKbit), coordinators: maxCoordinators}
+	c.pacer.divide(now, l.config.Share, maxCoordinators)
 	c.beat(now, 2)
 	return c
 }
@@ -128,7 +129,7 @@ func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
 
 // Stats returns what is known of the link now.
 func (c *Conn) Stats() Stats {
-	now, traffic := time.Now(), c.traffic()
+	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	o := c.path.odds()
@@ -138,7 +139,7 @@ func (c *Conn) Stats() Stats {
 		UpCredit: up * c.upMeter.credit(now, c.pacer.share), DownCredit: down * c.pacer.all.credit(now, c.pacer.share),
 		Share: sustained * c.pacer.share, Loss: o.loss, Miss: c.miss,
 		LastHeard: c.pulse.lastHeard, Silent: c.pulse.silent(),
-		Sent: traffic.sent, Received: traffic.received,
+		Sent: c.counted.sent, Received: c.counted.received,
 	}
 }
 
@@ -187,11 +188,10 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		if f.coordinators > c.reported.coordinators {
 			c.upMeter.forgive(now, c.pacer.share, tierOrdinary)
 		}
-		if c.reported.debt == 0 {
-			c.pacer.owe(now, 1000*min(f.debt, int(shareWindow.Seconds()*c.path.nominal/1000)), c.path.nominal)
-		}
-		f.debt = cmp.Or(c.reported.debt, f.debt)
+		f.debt = max(f.debt, c.reported.debt)
+		c.pacer.owe(now, 1000*min(f.debt-c.reported.debt, int(shareWindow.Seconds()*c.path.nominal/1000)), c.path.nominal)
 		c.reported = f
+		c.wakeBy(now) // there may be more credit
 	}
 	return nil
 }

@@ -166,8 +166,13 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	if err != nil {
 		return session{}, err
 	}
+	user := d.uplink.user(time.Now(), addr)
+	d.uplink.makeRoom(ctx, user)
 	serial := pki.Serial(d.config.Identity.Certificate())
 	q, err := d.transport.Dial(ctx, remote, d.tls, quicConfig(-1))
+	if err != nil {
+		d.uplink.add(time.Now(), user, handshakeBytes, 0)
+	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return session{}, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", d.tls.NextProtos)
 	} else if err != nil {
@@ -177,7 +182,7 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 		q.CloseWithError(codeRefused, err.Error())
 		return session{}, err
 	}
-	s := newServer(q, d.config.NewHandler(), &d.uplink, addr, d.metrics)
+	s := newServer(q, d.config.NewHandler(), &d.uplink, user, d.metrics)
 	d.running.Go(func() {
 		defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "the branch is stopping") })()
 		s.serve()
@@ -186,6 +191,7 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	case <-s.admitted:
 		return session{s, serial}, nil
 	case <-s.ctx.Done():
+		d.uplink.bill(0, int(s.traffic().received))
 		return session{}, context.Cause(s.ctx)
 	}
 }

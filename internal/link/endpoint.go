@@ -37,7 +37,6 @@ type endpoint struct {
 	quic    *quic.Conn
 	role    role
 	metrics *metrics
-	wake    chan struct{}
 	// A branch has an uplink and a user, and a coordinator a port.
 	uplink *uplink
 	user   *user
@@ -49,19 +48,28 @@ type endpoint struct {
 	path           path
 	pacer          pacer
 	pulse          pulse
-	ownSent        int64     // this connection's part of uplink.sent
-	signals        [][]byte  // small frames that skip the pacer's queue
-	alarm          time.Time // when the sending loop will next run unbidden
+	ownSent        int64    // this connection's part of uplink.sent
+	signals        [][]byte // small frames that skip the pacer's queue
 	turn           portTurn
 	counted        traffic // what the metrics and the uplink have been told of
 	exemptReceived int64   // bytes outside the share, of those not yet counted
 	// unlocked, if receive sets it, runs as soon as mu is released.
 	unlocked func()
+
+	// The next step is due at alarm. The timer, which is nil unless the connection runs, is set for armed.
+	alarm, armed time.Time
+	timer        *time.Timer
+	entered      bool
+	// One goroutine at a time is sending, and it alone uses out and remote.
+	sending bool
+	out     [][]byte
+	remote  net.Addr
+	queued  int // about how many datagrams QUIC has yet to send
 }
 
 func (e *endpoint) init(q *quic.Conn, r role, m *metrics, nominal, share float64) {
 	now := time.Now()
-	e.quic, e.role, e.metrics, e.wake = q, r, m, make(chan struct{}, 1)
+	e.quic, e.role, e.metrics = q, r, m
 	e.path = newPath(nominal, q.ConnectionStats().MinRTT)
 	e.pacer = newPacer(now, share)
 	e.pulse.lastHeard, e.turn.port = now, e.port
@@ -69,76 +77,113 @@ func (e *endpoint) init(q *quic.Conn, r role, m *metrics, nominal, share float64
 
 // run sends and receives until the connection ends.
 func (e *endpoint) run() {
-	var wg sync.WaitGroup
-	wg.Go(e.sendLoop)
+	e.mu.Lock()
+	e.timer = time.AfterFunc(beatEvery, func() {
+		e.mu.Lock()
+		e.flush(time.Now())
+	})
+	e.flush(time.Now())
+	defer func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.timer.Stop()
+		e.timer = nil
+		e.count(time.Now())
+	}()
 	for {
 		datagram, err := e.quic.ReceiveDatagram(context.Background())
 		if err != nil {
-			break
+			return
 		}
-		frame, err := decode(datagram)
-		if err == nil {
-			e.mu.Lock()
-			now := time.Now()
-			e.heard(now, len(datagram))
-			e.port.received(now, 1, len(datagram))
-			err = e.role.receive(now, frame)
-			if e.uplink != nil {
-				e.count(now)
-			}
-			then := e.unlocked
-			e.unlocked = nil
-			if e.mu.Unlock(); then != nil {
-				then()
-			}
-		}
-		if err != nil {
+		if err := e.take(datagram); err != nil {
 			e.quic.CloseWithError(codeMalformed, err.Error())
-			break
-		}
-	}
-	wg.Wait()
-}
-
-func (e *endpoint) sendLoop() {
-	var (
-		out    [][]byte
-		remote net.Addr
-		timer  = time.NewTimer(beatEvery)
-	)
-	defer timer.Stop()
-	for {
-		// When a NAT moves the peer, QUIC goes back to its stock controller.
-		if addr := e.quic.RemoteAddr(); addr != remote {
-			remote = addr
-			e.quic.SetCongestionControl(&sensor{endpoint: e})
-		}
-		var alarm time.Time
-		out, alarm = e.step(time.Now(), out[:0])
-		for _, datagram := range out {
-			if err := e.quic.SendDatagram(datagram); err != nil {
-				e.quic.CloseWithError(codeMalformed, err.Error())
-			}
-		}
-		clear(out)
-		e.mu.Lock()
-		e.count(time.Now())
-		e.mu.Unlock()
-		timer.Reset(time.Until(alarm))
-		select {
-		case <-e.wake:
-		case <-timer.C:
-		case <-e.quic.Context().Done():
 			return
 		}
 	}
 }
 
-// step returns the datagrams to send now, and when to run again.
-func (e *endpoint) step(now time.Time, out [][]byte) ([][]byte, time.Time) {
+func (e *endpoint) take(datagram []byte) error {
+	frame, err := decode(datagram)
+	if err != nil {
+		return err
+	}
+	now := e.enter()
+	e.heard(now, len(datagram))
+	e.port.received(now, 1, len(datagram))
+	err = e.role.receive(now, frame)
+	if e.uplink != nil {
+		e.count(now)
+	}
+	then := e.unlocked
+	e.unlocked = nil
+	if e.leave(now); then != nil {
+		then()
+	}
+	return err
+}
+
+// enter takes the lock, for a caller that will itself send whatever falls due.
+// That is much cheaper than waking another goroutine. It returns the time.
+func (e *endpoint) enter() time.Time {
+	e.mu.Lock()
+	e.entered = true
+	return time.Now()
+}
+
+// leave ends what enter began. It does not block.
+func (e *endpoint) leave(now time.Time) {
+	if e.entered = false; due(e.alarm, now) {
+		e.flush(now)
+		return
+	}
+	e.arm()
+	e.mu.Unlock()
+}
+
+// arm sets the timer for the alarm, unless some goroutine is about to.
+func (e *endpoint) arm() {
+	if e.timer != nil && !e.entered && !e.sending && e.armed != e.alarm {
+		e.armed = e.alarm
+		e.timer.Reset(time.Until(e.alarm))
+	}
+}
+
+// flush sends what is due. It is called with the lock, releases it, and does not block.
+func (e *endpoint) flush(now time.Time) {
+	if e.armed = (time.Time{}); e.timer == nil || e.sending {
+		e.mu.Unlock()
+		return
+	}
+	out, _ := e.step(now, e.out[:0])
+	e.out, e.sending, e.queued = out, true, e.queued+len(out)
+	mayBlock := e.queued > datagramQueue/2
+	if e.mu.Unlock(); mayBlock {
+		go e.hand(now, out)
+	} else {
+		e.hand(now, out)
+	}
+}
+
+// hand gives datagrams to QUIC.
+func (e *endpoint) hand(now time.Time, out [][]byte) {
+	e.keepSensor()
+	for _, datagram := range out {
+		if err := e.quic.SendDatagram(datagram); err != nil {
+			go e.quic.CloseWithError(codeMalformed, err.Error())
+			break
+		}
+	}
+	clear(out)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.alarm = time.Time{} // no need to wake a loop that is running
+	e.sending = false
+	e.count(now)
+	e.arm()
+}
+
+// step returns the datagrams to send now, and when to run again. The caller holds mu.
+func (e *endpoint) step(now time.Time, out [][]byte) ([][]byte, time.Time) {
+	e.alarm = time.Time{} // what happens from here on is part of this step
 
 	if due(e.probeAt(now), now) {
 		e.pulse.probes, e.pulse.lastProbe = e.pulse.probes+1, now
@@ -184,14 +229,11 @@ func (e *endpoint) heard(now time.Time, bytes int) {
 
 func due(at, now time.Time) bool { return !at.IsZero() && !at.After(now) }
 
-// wakeBy makes the sending loop run no later than a deadline, if there is one.
+// wakeBy has the next step come no later than a deadline, if there is one.
 func (e *endpoint) wakeBy(deadline time.Time) {
 	if !deadline.IsZero() && deadline.Before(e.alarm) {
-		e.alarm = time.Time{}
-		select {
-		case e.wake <- struct{}{}:
-		default:
-		}
+		e.alarm = deadline
+		e.arm()
 	}
 }
 
@@ -224,7 +266,7 @@ func (e *endpoint) code(now time.Time, h header, size int) (code, float64) {
 	spent := tier(e.pacer.all.spent(now, e.pacer.share))
 	spare := max(1-float64(spent/tierOrdinary), 0.1)
 	if tierOf(h.flags.class(), size) == tierUrgent && spent < (tierOrdinary+tierUrgent)/2 {
-		spare = max(spare, 0.4) // others may spend all that they can, but that leaves the reserve
+		spare = max(spare, 0.6) // others may spend all that they can, but that leaves the reserve
 	}
 	// What matters is the part of a repair's delay that outlasts the slack.
 	late := max(1-h.slack.Seconds()/(e.path.rtt+firstSignMargin+e.path.slack()).Seconds(), unhurried)

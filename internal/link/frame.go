@@ -97,7 +97,7 @@ type beat struct {
 type report struct {
 	kbps         int // the learned rate up
 	coordinators int
-	// debt is the KB that others had sent down the link on this connection's part of the share when it began.
+	// debt is the KB, so far, that others have sent down the link on this connection's part of the share.
 	debt int
 }
 

@@ -81,8 +81,8 @@ func FuzzRoles(f *testing.F) {
 				if err == nil {
 					_ = e.role.receive(now, frame)
 				}
-				e.mu.Unlock()
-				if _, alarm := e.step(now, nil); !alarm.After(now) {
+				_, alarm := e.step(now, nil)
+				if e.mu.Unlock(); !alarm.After(now) {
 					t.Fatalf("the sending loop would spin: its next step is %v from now", alarm.Sub(now))
 				}
 			}

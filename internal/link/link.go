@@ -41,7 +41,7 @@ type Class uint8
 
 const (
 	// Urgent is for small calls that someone is waiting for. They go ahead of all
-	// others, and the last tenth of the share is kept for them. A message of over 4 KB counts as Ordinary.
+	// others, and the last seventh of the share is kept for them. A message of over 4 KB counts as Ordinary.
 	Urgent Class = iota
 	// Ordinary is for the other calls that someone is waiting for.
 	Ordinary
@@ -99,7 +99,7 @@ type Stats struct {
 	LastHeard time.Time
 	// Silent means that heartbeats go unanswered: treat the branch as down.
 	Silent bool
-	// Sent and Received are wire bytes, IP and UDP headers included.
+	// Sent and Received are wire bytes, IP and UDP headers included, as of the last call or heartbeat.
 	Sent, Received int64
 }
 

@@ -143,6 +143,86 @@ func TestLossCostsNoRoundTrip(t *testing.T) {
 	})
 }
 
+func TestWhatASmallCallCosts(t *testing.T) {
+	near := shape{kbps: 512, delay: 100 * time.Millisecond}
+	simulate(t, near, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		for range 100 { // a fleet is taken to be lossy until it has sent thousands of packets
+			fetch(t, c, Request{Body: order(60e3, 1, 10), Class: Exempt})
+		}
+		time.Sleep(shareWindow)
+		for slack, want := range map[time.Duration]int64{0: 6, 400 * time.Millisecond: 4} {
+			request := familiar()
+			request.Slack = slack
+			before := bed.up.flow().Packets + bed.down.flow().Packets
+			for range 100 {
+				fetch(t, c, request)
+				time.Sleep(300 * time.Millisecond)
+			}
+			if got := (bed.up.flow().Packets + bed.down.flow().Packets - before) / 100; got != want {
+				t.Errorf("with a slack of %v a call takes %d packets, want %d", slack, got, want)
+			}
+		}
+		if miss := c.Stats().Miss; miss < 1e-6 || miss > 4e-6 {
+			t.Errorf("two copies each way at a loss of 0.1%% are said to miss with a chance of %v", miss)
+		}
+		// A loss either way is repaired within the slack.
+		for _, l := range []*line{&bed.down, &bed.up} {
+			lossy, lost := near, false
+			lossy.drop = func(size int) bool { first := size > 120 && !lost; lost = lost || first; return first }
+			l.set(lossy)
+			if took := fetch(t, c, Request{Body: order(80, 1, 500), Slack: 400 * time.Millisecond}); took < 400*time.Millisecond || took > 620*time.Millisecond {
+				t.Errorf("a call that lost a packet took %v", took)
+			}
+		}
+	})
+}
+
+func TestDoneRunsOnceUnderNoLock(t *testing.T) {
+	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
+		c := bed.connect(echo)
+		for _, end := range []string{"reply", "cancel", "paged", "close", "closed"} {
+			var caller sync.Mutex
+			outcomes := make(chan error, 2)
+			caller.Lock()
+			call := c.Call(context.Background(), Request{Body: []byte(end), Paged: end == "paged", Done: func(reply []byte, err error) {
+				caller.Lock()
+				defer caller.Unlock()
+				if c.Stats(); (string(reply) == end) != (err == nil) {
+					t.Errorf("%s: got %q and error %v", end, reply, err)
+				}
+				outcomes <- err
+			}})
+			if end == "cancel" {
+				call.Cancel()
+			}
+			if caller.Unlock(); end == "close" {
+				c.Close("enough")
+			}
+			time.Sleep(5 * time.Second)
+			call.Cancel()
+			time.Sleep(time.Second)
+			if len(outcomes) != 1 || (<-outcomes == nil) != (end == "reply") {
+				t.Errorf("%s: Done did not run just once, with the right outcome", end)
+			}
+		}
+	})
+}
+
+func BenchmarkStatsOfAFleet(b *testing.B) {
+	conns := make([]*Conn, 16_000)
+	for i := range conns {
+		conns[i] = &Conn{reported: report{128, 1, 0}}
+		unconnected(&conns[i].endpoint, conns[i])
+		conns[i].upMeter = conns[i].pacer.all
+	}
+	for b.Loop() {
+		for _, c := range conns {
+			c.Stats()
+		}
+	}
+}
+
 func TestRepair(t *testing.T) {
 	for name, test := range map[string]struct {
 		request, reply int

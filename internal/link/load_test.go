@@ -126,7 +126,7 @@ func playBranches(t *testing.T) {
 		configs = append(configs, DialConfig{Identity: id, Coordinators: must(network.Add(shape, []string{target})).Addrs(), NewHandler: func() Handler { return handler }})
 	}
 	for _, config := range configs {
-		go func() { _ = dial(t.Context(), must(net.ListenPacket("udp", "127.0.0.1:0")), config) }()
+		go func() { _ = dial(t.Context(), must(net.ListenPacket("udp", "127.0.0.2:0")), config) }() // 127.0.0.1 would run out of ports
 	}
 	_, _ = io.Copy(io.Discard, os.Stdin)
 	os.Stderr.WriteString("the emulator " + network.Lateness().String() + "\n")

@@ -11,7 +11,8 @@ const (
 	// smallMessage is the most that a familiar question's request or reply takes.
 	smallMessage = 4 << 10
 	// spacing parts a small message's parity from its data, so that a moment's
-	// trouble does not take both, and so that all of a wave's data leaves first.
+	// trouble does not take both. A link that needs just one spare packet has shown
+	// no such trouble, and gets it at once, which saves waking up again at both ends.
 	spacing = 20 * time.Millisecond
 	// A repair of at most fewShards is sent more than once.
 	fewShards = 8
@@ -94,7 +95,7 @@ func (m *outgoing) claim() claim {
 		c.rank = m.size - (m.block*blockShards+min(m.index, blockShards))*m.shard
 	default:
 		c.rank = maxShard + 1
-		if small && m.index == m.width(m.block) {
+		if small && m.parity > 1 && m.index == m.width(m.block) {
 			c.notBefore = m.lastSent.Add(spacing)
 		}
 	}

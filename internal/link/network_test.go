@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -135,11 +136,12 @@ type packet struct {
 
 // A socket is a net.PacketConn on a testbed.
 type socket struct {
-	bed    *testbed
-	line   func(to int) *line
-	addr   *net.UDPAddr // guarded by bed.mu
-	inbox  chan packet
-	wakeUp chan struct{}
+	bed     *testbed
+	line    func(to int) *line
+	addr    *net.UDPAddr // guarded by bed.mu
+	inbox   chan packet
+	wakeUp  chan struct{}
+	in, out portQueue
 }
 
 func (s *socket) ReadFrom(b []byte) (int, net.Addr, error) {
@@ -158,17 +160,53 @@ func (s *socket) WriteTo(b []byte, to net.Addr) (int, error) {
 		return len(b), nil
 	}
 	p := packet{append([]byte(nil), b...), s.addr}
-	s.line(to.(*net.UDPAddr).Port).carry(len(b)+udpOverhead, func() {
-		s.bed.mu.Lock()
-		defer s.bed.mu.Unlock()
-		if peer := s.bed.sockets[to.(*net.UDPAddr).Port]; peer != nil {
-			select {
-			case peer.inbox <- p:
-			default:
+	s.out.pass(len(b), func() {
+		s.line(to.(*net.UDPAddr).Port).carry(len(b)+udpOverhead, func() {
+			s.bed.mu.Lock()
+			defer s.bed.mu.Unlock()
+			if peer := s.bed.sockets[to.(*net.UDPAddr).Port]; peer != nil {
+				peer.in.pass(len(b), func() {
+					select {
+					case peer.inbox <- p:
+					default:
+					}
+				})
 			}
-		}
+		})
 	})
 	return len(b), nil
+}
+
+// A portQueue is one way of a socket's own port. It is guarded by bed.mu. The zero value has no limit.
+type portQueue struct {
+	*netmodel.PortQueue
+	origin time.Time
+}
+
+func (q portQueue) pass(payload int, then func()) {
+	if q.PortQueue == nil {
+		then()
+	} else if at, ok := q.Enter(time.Since(q.origin), payload); ok {
+		time.AfterFunc(time.Until(q.origin.Add(at)), then)
+	}
+}
+
+// limit gives the socket a new port of some shape.
+func (s *socket) limit(shape netmodel.PortShape) {
+	s.bed.mu.Lock()
+	defer s.bed.mu.Unlock()
+	port := netmodel.NewPort(shape, 1, 0)
+	s.in, s.out = portQueue{&port.In, time.Now()}, portQueue{&port.Out, time.Now()}
+}
+
+// dropped returns the part of its packets that the port has dropped, in the worse direction.
+func (s *socket) dropped() (part float64) {
+	s.bed.mu.Lock()
+	defer s.bed.mu.Unlock()
+	for _, flow := range []netmodel.Flow{s.in.Flow, s.out.Flow} {
+		part = max(part, float64(flow.Overflowed)/float64(max(flow.Packets+flow.Overflowed, 1)))
+	}
+	return part
 }
 
 func (s *socket) LocalAddr() net.Addr {

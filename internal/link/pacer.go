@@ -17,6 +17,10 @@ const (
 	// wretched link the signals that ask for them could otherwise starve them.
 	leastPaced = 0.4
 
+	// leastReserve is the least bytes of a budget that are kept for urgent calls.
+	// The signals and acknowledgements of a window come out of it too.
+	leastReserve = 11_000
+
 	// Ranks beyond any message's size.
 	rankPaged      = 2 * MaxMessage
 	rankBackground = 4 * MaxMessage
@@ -50,6 +54,7 @@ type pacer struct {
 	all, paced meter
 	freeAt     time.Time // when the link will have sent all that it was given
 	transfers  []transfer
+	held       int   // bytes of credit that only urgent transfers may use for now
 	exempt     int64 // bytes sent outside the share, until the endpoint has counted them
 }
 
@@ -80,6 +85,13 @@ func (p *pacer) owe(now time.Time, bytes int, rate float64) {
 	p.paced.add(now, bytes, rate)
 }
 
+// withheld returns how much lower than usual the tiers below the urgent one are.
+func (p *pacer) withheld(path *path) tier {
+	budget := p.share * shareWindow.Seconds() * path.rate
+	short := max(leastReserve-float64(tierUrgent-tierOrdinary)*budget, 0)
+	return min(tier((short+float64(p.held))/budget), tierBackground/2)
+}
+
 // outlasts reports whether a transfer is more than one window's budget, so that
 // the share and not its pace decides when it ends.
 func (p *pacer) outlasts(c claim, path *path) bool {
@@ -88,7 +100,8 @@ func (p *pacer) outlasts(c claim, path *path) bool {
 
 // crowded reports whether such a transfer must wait for an acknowledgement. A
 // sender cannot see its rivals until the link's queue has filled, so it keeps to
-// its part of what the link carries in a round trip.
+// its part of what the link carries in a round trip. So does any large message
+// for a while after the queue has filled.
 func (p *pacer) crowded(path *path) bool {
 	part := path.rate * (path.rtt + maxAckDelay).Seconds() / float64(p.rivals+1)
 	return p.rivals > 0 && float64(path.sent-path.settled) > max(part-maxShard-shardOverhead, maxShard)
@@ -132,10 +145,13 @@ func (p *pacer) release(now time.Time, path *path, port *portTurn, out [][]byte)
 			if long {
 				c.tier = min(c.tier, tierLong)
 			}
+			if c.tier != tierUrgent {
+				c.tier -= p.withheld(path)
+			}
 			switch {
 			case c.class != Exempt && spent >= float64(c.tier):
 				retry = sooner(retry, p.all.nextSlot())
-			case c.class != Exempt && long && p.crowded(path):
+			case c.class != Exempt && (long || c.size > smallMessage && now.Sub(path.queuedAt) < shareWindow) && p.crowded(path):
 			case c.notBefore.After(now):
 				retry = sooner(retry, c.notBefore)
 			case winner == nil || c.rank < best.rank:

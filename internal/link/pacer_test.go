@@ -1,8 +1,12 @@
 package link
 
 import (
+	"context"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -32,6 +36,103 @@ func TestTheShareHoldsOverAnyWindow(t *testing.T) {
 					t.Error("want under half, but not far under")
 				}
 			}
+		})
+	}
+}
+
+// Each coordinator takes all that it can, from the moment that it can.
+func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
+	for _, change := range []string{"joins", "stops", "dies", "restarts"} {
+		for _, after := range []time.Duration{2 * time.Second, 9 * time.Second, 17 * time.Second} {
+			simulate(t, slowest, func(t *testing.T, bed *testbed) {
+				ctx, cancel := context.WithCancel(t.Context())
+				var wg sync.WaitGroup
+				saturate := func(c *Conn) {
+					for range 2 {
+						wg.Go(func() {
+							for ctx.Err() == nil && c.Err() == nil {
+								_, _ = c.Call(ctx, Request{Body: order(30e3, 1, 30e3), Class: Ordinary}).Next(ctx)
+							}
+						})
+					}
+				}
+				var open atomic.Bool
+				open.Store(change != "joins")
+				first := bed.listen(1)
+				bed.admit = func(string, *x509.Certificate) (int, error) {
+					if !open.Load() {
+						return 0, errors.New("not yet")
+					}
+					return 128, nil
+				}
+				second := bed.listen(2)
+				bed.dial(2, func() Handler { return serveFunc(supply) })
+				steady := bed.accept(first)
+				time.Sleep(40 * time.Second)
+				start := time.Now()
+				if saturate(steady); change != "joins" {
+					saturate(bed.accept(second))
+				}
+				time.Sleep(after)
+				switch open.Store(true); change {
+				case "stops":
+					second.Close()
+				case "dies":
+					bed.open(2, &bed.down)
+				case "restarts":
+					second = bed.listen(2)
+				}
+				if change == "joins" || change == "restarts" {
+					saturate(bed.accept(second))
+				}
+				for range 20 {
+					if took := fetch(t, steady, familiar()); took > 3*time.Second {
+						t.Errorf("a second coordinator %s after %v: an urgent call took %v", change, after, took)
+					}
+					time.Sleep(4 * time.Second)
+				}
+				cancel()
+				wg.Wait()
+				for way, l := range map[string]*line{"up": &bed.up, "down": &bed.down} {
+					if used := float64(l.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds()); used > 0.5 || used < 0.2 {
+						t.Errorf("a second coordinator %s after %v: %.1f%% of the way %s was used", change, after, 100*used, way)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestEachClassLeavesCreditForThoseAboveIt(t *testing.T) {
+	for _, test := range []struct {
+		hog, probe Request
+		within     time.Duration
+	}{
+		{Request{Body: order(80, 1, 60e3), Class: Background}, Request{Body: order(80, 1, 20e3), Class: Ordinary}, 2300 * time.Millisecond},
+		{Request{Body: order(80, 100, 16e3), Class: Ordinary, Paged: true}, Request{Body: order(80, 1, 10e3), Class: Ordinary}, 1600 * time.Millisecond},
+		{Request{Body: order(3000, 1, 3000), Class: Ordinary}, familiar(), 1100 * time.Millisecond},
+	} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			ctx, cancel := context.WithCancel(t.Context())
+			var wg sync.WaitGroup
+			for range 8 {
+				wg.Go(func() {
+					for ctx.Err() == nil {
+						for call, err := c.Call(ctx, test.hog), error(nil); err == nil; {
+							_, err = call.Next(ctx)
+						}
+					}
+				})
+			}
+			for range 8 {
+				time.Sleep(23 * time.Second)
+				if took := fetch(t, c, test.probe); took > test.within {
+					t.Errorf("beside class %d, class %d took %v", test.hog.Class, test.probe.Class, took)
+				}
+			}
+			cancel()
+			wg.Wait()
 		})
 	}
 }

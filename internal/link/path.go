@@ -15,6 +15,8 @@ const (
 	handshakePackets = 20
 	// A round trip longer by queueSeen means that the link's queue is filling.
 	queueSeen = 40 * time.Millisecond
+	// A sender that has a link to itself builds no queue as long as this.
+	longQueue = 250 * time.Millisecond
 )
 
 // A path is what a sender knows of its way of a link, all of it from the fate
@@ -26,6 +28,7 @@ type path struct {
 	least          [3]time.Duration // newest period first
 	periodEnd      time.Time
 	queueing       bool
+	queuedAt       time.Time // when a packet last met a long queue
 
 	own, unpooled tally // unpooled has yet to be added to the fleet's
 	alone         tally // of packets that had the link to themselves
@@ -181,5 +184,8 @@ func (p *path) observeRTT(now time.Time, sample time.Duration) {
 	}
 	p.least[0] = min(p.least[0], sample)
 	p.rtt = slices.Min(p.least[:])
+	if sample > p.rtt+longQueue+p.jitter {
+		p.queuedAt = now
+	}
 	p.queueing = sample > p.rtt+queueSeen+p.jitter && p.flight != nil
 }

@@ -26,6 +26,8 @@ const (
 	idleTimeout = 20 * time.Second
 	// udpOverhead is the IPv4 and UDP headers.
 	udpOverhead = 28
+	// datagramQueue is how many datagrams QUIC takes before SendDatagram blocks.
+	datagramQueue = 32
 
 	// A paged call's window starts small, and QUIC widens it only for a fast link
 	// with a fast reader, up to twice what 2 Mb/s holds in 600 ms and a little more.
@@ -46,6 +48,15 @@ func quicConfig(streams int64) *quic.Config {
 		// Room for every stream, so that an unread one cannot hold up another.
 		InitialConnectionReceiveWindow: 2 * maxStreams * maxStreamWindow,
 		MaxConnectionReceiveWindow:     2 * maxStreams * maxStreamWindow,
+	}
+}
+
+// keepSensor installs the sensor, at first and again whenever a NAT has moved
+// the peer, since QUIC then goes back to its stock controller.
+func (e *endpoint) keepSensor() {
+	if addr := e.quic.RemoteAddr(); addr != e.remote {
+		e.remote = addr
+		e.quic.SetCongestionControl(&sensor{endpoint: e})
 	}
 }
 
@@ -85,6 +96,7 @@ func (s *sensor) OnPacketSent(at monotime.Time, _ byteCount, number packetNumber
 	if wantsAck {
 		e.path.send(now, int64(number), int(size)+udpOverhead)
 		e.pulse.sent(now)
+		e.queued = max(e.queued-1, 0)
 	} else {
 		e.pacer.all.add(now, int(size)+udpOverhead, e.path.rate)
 	}
@@ -108,6 +120,9 @@ func (s *sensor) OnCongestionEventEx(_ byteCount, at monotime.Time, acked []cong
 	e.path.settle(now, s.rtt.LatestRTT(), s.rtt.MinRTT(), e.port)
 	e.port.received(now, 1, 0)
 	e.pulse.answered(now, &e.path)
+	if e.path.flight == nil && !e.sending {
+		e.queued = 0 // QUIC may have dropped some
+	}
 	if held || rate != e.path.rate {
 		e.wakeBy(now)
 	} else if e.path.flight == nil {

@@ -70,9 +70,9 @@ type job struct {
 
 func (j *job) gathering() bool { return j.cancel == nil && j.reply == nil }
 
-func newServer(q *quic.Conn, handler Handler, u *uplink, addr string, m *metrics) *server {
+func newServer(q *quic.Conn, handler Handler, l *uplink, u *user, m *metrics) *server {
 	s := &server{ctx: q.Context(), handler: handler, admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
-	s.uplink, s.user = u, u.user(time.Now(), addr)
+	s.uplink, s.user = l, u
 	s.init(q, s, m, assumedRate, DefaultShare)
 	return s
 }
@@ -82,7 +82,9 @@ func (s *server) serve() {
 	s.run()
 	<-s.ctx.Done()
 	if s.terms != nil {
-		s.uplink.leave(s.user)
+		s.mu.Lock()
+		s.uplink.leave(s.user, s.pulse.lastHeard)
+		s.mu.Unlock()
 		s.metrics.connections.Dec()
 	}
 	s.handlers.Wait()
@@ -173,15 +175,15 @@ func failureText(err error) []byte {
 }
 
 func (s *server) reply(ctx context.Context, j *job, reply []byte) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	now := s.enter()
+	defer s.leave(now)
 	if err := checkReply(ctx, reply); err != nil {
 		return err
 	}
 	if j.reply != nil {
 		return errors.New("a call that is not paged has only one reply")
 	}
-	j.reply = s.send(time.Now(), j.header, reply)
+	j.reply = s.send(now, j.header, reply)
 	return nil
 }
 
@@ -221,7 +223,7 @@ func (s *server) answerNeed(now time.Time, n need) {
 // obey takes in a beat.
 func (s *server) obey(now time.Time, b beat) {
 	if s.terms == nil {
-		up, down := s.uplink.join(now, s.user, b.share*shareWindow.Seconds()*b.nominal)
+		up, down := s.uplink.join(now, s.user, b, s.bill)
 		s.pacer.divide(now, b.share, s.uplink.coordinators(now))
 		s.pacer.owe(now, up, b.nominal)
 		s.debt = ceilDiv(down, 1000)
@@ -262,6 +264,15 @@ func (s *server) obey(now time.Time, b beat) {
 	}
 }
 
+// bill charges bytes that others have moved to this connection's part of the share.
+func (s *server) bill(up, down int) {
+	now := s.enter()
+	defer s.leave(now)
+	s.pacer.owe(now, up, s.path.rate)
+	s.debt += ceilDiv(down, 1000)
+	s.wakeBy(now)
+}
+
 // report returns what the coordinator should believe, leaving a rate that is nearly right alone.
 func (s *server) report(now time.Time) report {
 	r := report{round(s.path.rate / bytesPerKbit), s.uplink.coordinators(now), s.debt}
@@ -272,12 +283,16 @@ func (s *server) report(now time.Time) report {
 }
 
 func (s *server) probe(now time.Time) bool {
-	frame := make([]byte, probeSize)
+	frame, copies := make([]byte, probeSize), 1
 	if s.terms != nil {
-		s.reported, s.lastReport = s.report(now), now
-		copy(frame, s.reported.encode())
+		r := s.report(now)
+		if r.coordinators != s.reported.coordinators || r.debt != s.reported.debt {
+			copies = 3 // the share depends on it
+		}
+		s.reported, s.lastReport = r, now
+		copy(frame, r.encode())
 	}
-	s.signal(frame, 1)
+	s.signal(frame, copies)
 	return false
 }
 
@@ -289,6 +304,7 @@ func (s *server) tick(now time.Time) time.Time {
 	}
 	if r := s.report(now); s.terms != nil {
 		s.pacer.divide(now, s.terms.share, r.coordinators)
+		s.pacer.held = int(s.uplink.waiting.Load()) * handshakeBytes / r.coordinators
 		if at := s.lastReport.Add(reportEvery); r != s.reported && at.After(now) {
 			next = sooner(next, at)
 		} else if r != s.reported {

@@ -17,10 +17,10 @@ type tier float64
 
 const (
 	tierUrgent   tier = 0.96
-	tierOrdinary tier = 0.86
+	tierOrdinary tier = 0.82
 	// tierLong is for transfers that one window's budget cannot finish.
-	tierLong       tier = 0.72
-	tierBackground tier = 0.60
+	tierLong       tier = 0.70
+	tierBackground tier = 0.56
 )
 
 // tierOf returns a message's tier, unless the pacer finds it to be long.

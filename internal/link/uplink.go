@@ -1,6 +1,9 @@
 package link
 
 import (
+	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,18 +17,29 @@ import (
 // debt: what its own earlier connections have used in the window, and what the
 // others have used beyond their new, smaller parts. They are forgiven that
 // excess (pacer.divide), so that their urgent calls go on.
+//
+// Handshakes belong to no connection. A dial waits until the share has room for
+// one, and the connections that exist pay for it.
 type uplink struct {
-	sent atomic.Int64 // wire bytes, to all coordinators
+	sent    atomic.Int64 // wire bytes, to all coordinators
+	waiting atomic.Int32 // dials that wait for room
 
 	mu    sync.Mutex
 	users map[string]*user // by the coordinator's address
+	// budget is the bytes of the whole share in a window, each way, or 0 before the first connection.
+	budget float64
 }
+
+// handshakeBytes is about the most that a dial moves each way, answered or not.
+const handshakeBytes = 13_000
 
 // A user is a coordinator's use of the link, over all of its connections.
 type user struct {
-	connections int // admitted ones
-	admitted    bool
-	up, down    meter // in bytes, as time at byteRate
+	connections int       // admitted ones
+	until       time.Time // when the last one that has ended stops counting
+	up, down    meter     // in bytes, as time at byteRate
+	// bill charges bytes to the newest connection, and has it report any change at once.
+	bill func(up, down int)
 }
 
 // byteRate makes a meter count bytes, one to a microsecond.
@@ -38,7 +52,7 @@ func (m *meter) bytes(now time.Time) int {
 
 // counts reports whether the user has a part of the share.
 func (u *user) counts(now time.Time) bool {
-	return u.connections > 0 || u.admitted && u.up.bytes(now)+u.down.bytes(now) > 0
+	return u.connections > 0 || now.Before(u.until)
 }
 
 // user returns the record of an address.
@@ -54,26 +68,72 @@ func (l *uplink) user(now time.Time, addr string) *user {
 	return l.users[addr]
 }
 
-// join admits a connection, and returns its debts in bytes. The budget is the whole share's, in bytes.
-func (l *uplink) join(now time.Time, newcomer *user, budget float64) (up, down int) {
+// join admits a connection on the terms of its first beat, and returns its debts in bytes.
+func (l *uplink) join(now time.Time, newcomer *user, terms beat, bill func(up, down int)) (up, down int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	newcomer.connections, newcomer.admitted = newcomer.connections+1, true
-	part := int(float64(tierOrdinary) * budget / float64(l.countLocked(now)))
+	l.billLocked(0, 0)
+	newcomer.connections, newcomer.bill, l.budget = newcomer.connections+1, bill, terms.share*shareWindow.Seconds()*terms.nominal
+	budget := float64(tierOrdinary) * l.budget
+	part := int(budget) / l.countLocked(now)
+	// The others may go on at the full rate until they hear of the newcomer, which can be through a queue.
+	unaware := int(2 * terms.rtt.Seconds() * terms.nominal)
 	for _, u := range l.users {
-		allowed := part
 		if u == newcomer {
-			allowed = 0
+			up, down = up+u.up.bytes(now), down+u.down.bytes(now)
+			continue
 		}
-		up, down = up+max(u.up.bytes(now)-allowed, 0), down+max(u.down.bytes(now)-allowed, 0)
+		used := u.down.bytes(now)
+		used = max(used, min(used+unaware, int(budget)))
+		up, down = up+max(u.up.bytes(now)-part, 0), down+max(used-part, 0)
 	}
 	return up, down
 }
 
-func (l *uplink) leave(u *user) {
+func (l *uplink) leave(u *user, lastHeard time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	u.connections--
+	u.connections, u.until = u.connections-1, later(u.until, lastHeard.Add(shareWindow+beatEvery))
+}
+
+// makeRoom waits until a dial fits the share, and pays for it. Meanwhile all but urgent
+// calls hold back. If those alone keep the share full, being connected matters more in the end.
+func (l *uplink) makeRoom(ctx context.Context, dialling *user) {
+	l.waiting.Add(1)
+	defer l.waiting.Add(-1)
+	for began := time.Now(); !l.hasRoom(time.Now()) && time.Since(began) < shareWindow && ctx.Err() == nil; {
+		time.Sleep(slotLength)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !dialling.counts(time.Now()) { // or else its own part pays
+		l.billLocked(handshakeBytes, 0)
+	}
+}
+
+// hasRoom leaves room for urgent replies too. A share too small for any handshake must not stop the dialling.
+func (l *uplink) hasRoom(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	up, down := handshakeBytes, handshakeBytes
+	for _, u := range l.users {
+		up, down = up+u.up.bytes(now), down+u.down.bytes(now)
+	}
+	return l.budget < 2*handshakeBytes || float64(up) <= float64(tierOrdinary+tierUrgent)/2*l.budget && float64(down) <= float64(tierUrgent)*l.budget
+}
+
+// bill divides bytes among the coordinators that are connected.
+func (l *uplink) bill(up, down int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.billLocked(up, down)
+}
+
+func (l *uplink) billLocked(up, down int) {
+	connected := slices.DeleteFunc(slices.Collect(maps.Values(l.users)), func(u *user) bool { return u.connections == 0 })
+	for _, u := range connected {
+		go u.bill(up/len(connected), down/len(connected)) // a connection's lock comes before mu
+	}
 }
 
 // add counts wire bytes.

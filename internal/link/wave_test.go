@@ -33,6 +33,8 @@ var (
 	waveStall = flag.Duration("stall", 0, "with -simulate: hosts freeze half of the time, for up to this long")
 	waveEvery = flag.Duration("every", 4500*time.Millisecond, "time between waves, which may overlap")
 	waveWarm  = flag.Duration("warm", 30*time.Second, "idle time before the first wave")
+	wavePort  = flag.String("port", "", "with -simulate: the coordinator's own port, as in the lab")
+	waveSlack = flag.Bool("slack", false, "tell each call how much nearer its link is than the farthest")
 	waveSeed  = flag.Uint64("seed", 1, "seed of the links, their losses and the sizes")
 )
 
@@ -75,21 +77,31 @@ func TestWaves(t *testing.T) {
 		t.Log("the emulator", network.Lateness())
 	case *simulateWaves:
 		simulate(t, lan, func(t *testing.T, bed *testbed) {
-			down := make([]line, len(links))
-			for i, l := range links {
-				s := shape{kbps: l.shape.Kbps, delay: l.shape.RTT / 2, loss: l.shape.Loss, again: 1 - 1/max(l.shape.Burst, 1), stall: *waveStall}
-				up := &line{shape: s, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
-				down[i].shape, down[i].random = s, rand.New(rand.NewPCG(random.Uint64(), 0))
-				links[i].socket, links[i].addr = bed.open(branchPort+i, up), "127.0.0.1:1"
-				links[i].counts = func() emulator.Counts { return emulator.Counts{Up: up.flow(), Down: down[i].flow()} }
+			socket := bed.openFleet(links, random)
+			if *wavePort != "" {
+				socket.limit(must(netmodel.ParsePort(*wavePort)))
+				defer func() { t.Logf("the port dropped %.2f%%", 100*socket.dropped()) }()
 			}
-			socket := bed.open(1, nil)
-			socket.line = func(port int) *line { return &down[port-branchPort] }
 			waves(t, socket, links, random)
 		})
 	default:
 		t.Skip("give -simulate or -emulate to measure waves")
 	}
+}
+
+// openFleet gives each link a socket and its lines, and returns the coordinator's socket.
+func (bed *testbed) openFleet(links []waveLink, random *rand.Rand) *socket {
+	down := make([]line, len(links))
+	for i, l := range links {
+		s := shape{kbps: l.shape.Kbps, delay: l.shape.RTT / 2, loss: l.shape.Loss, again: 1 - 1/max(l.shape.Burst, 1), stall: *waveStall}
+		up := &line{shape: s, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		down[i].shape, down[i].random = s, rand.New(rand.NewPCG(random.Uint64(), 0))
+		links[i].socket, links[i].addr = bed.open(branchPort+i, up), "127.0.0.1:1"
+		links[i].counts = func() emulator.Counts { return emulator.Counts{Up: up.flow(), Down: down[i].flow()} }
+	}
+	socket := bed.open(1, nil)
+	socket.line = func(port int) *line { return &down[port-branchPort] }
+	return socket
 }
 
 func (l *line) flow() netmodel.Flow {
@@ -116,7 +128,11 @@ func waves(t *testing.T, socket net.PacketConn, links []waveLink, random *rand.R
 			if *waveHeavy {
 				requestSize, replySize = 3000, l.shape.Kbps*bytesPerKbit*4/10
 			}
-			call := l.conn.Call(t.Context(), Request{Body: order(requestSize, 1, replySize)})
+			request := Request{Body: order(requestSize, 1, replySize)}
+			if *waveSlack {
+				request.Slack = 680*time.Millisecond - l.shape.RTT
+			}
+			call := l.conn.Call(t.Context(), request)
 			calls.Go(func() {
 				patience, cancel := context.WithTimeout(t.Context(), 2*l.shape.RTT+200*time.Millisecond+2*airtime(requestSize, float64(l.shape.Kbps)*bytesPerKbit))
 				defer cancel()
@@ -150,6 +166,10 @@ func waves(t *testing.T, socket net.PacketConn, links []waveLink, random *rand.R
 	if len(waits) >= 1000 {
 		summary += fmt.Sprintf(", p99 %.3f s", waits[len(waits)*99/100])
 	}
+	for _, limit := range []float64{0.8, 2} {
+		within, _ := slices.BinarySearch(waits, limit)
+		summary += fmt.Sprintf(", %d over %v s", len(waits)-within, limit)
+	}
 	t.Logf("%s, worst %.3f s; %d of %d calls showed no sign in time", summary, waits[len(waits)-1], signless, len(waits)*len(links))
 	t.Logf("each wave, heartbeats included: %.0f B up and %.0f B down on a slowest link, %.1f packets on a mean link",
 		(after.up-before.up)/n, (after.down-before.down)/n, (after.packets-before.packets)/n)
@@ -163,6 +183,8 @@ func waves(t *testing.T, socket net.PacketConn, links []waveLink, random *rand.R
 		}
 	}
 	t.Logf("learned: a loss of %.2f%%; %.0f links underrated and %.0f overrated", 100*loss, under, over)
+	packets, bytes := links[0].conn.listener.Port()
+	t.Logf("learned: a port of %.0f packets a second and %.0f Mb/s", packets, bytes*8/1e6)
 }
 
 // A use is the mean bytes so far on a slowest link, and the mean packets on any.

@@ -1,0 +1,170 @@
+package link
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+// bookedWave calls every link, spreading the calls as the scheduler does so that their replies fit the port.
+func bookedWave(t *testing.T, links []waveLink, requestSize, replySize int) {
+	var calls sync.WaitGroup
+	for _, l := range links {
+		calls.Add(1)
+		l.conn.Call(t.Context(), Request{Body: order(requestSize, 1, replySize), Class: Ordinary, Done: func(reply []byte, err error) {
+			defer calls.Done()
+			if len(reply) != replySize {
+				t.Errorf("got %d bytes and error %v", len(reply), err)
+			}
+		}})
+		packets, bytes := l.conn.listener.Port()
+		time.Sleep(max(airtime(2+3*replySize/2/maxShard, packets), airtime(3*replySize/2, bytes)))
+	}
+	calls.Wait()
+}
+
+// The links lose nothing, so whatever they come to believe of loss is the port's doing.
+func TestAFullPortIsMeasuredAndGetsNoMoreCopies(t *testing.T) {
+	const kbps = 20_000
+	for name, size := range map[string]struct{ request, reply int }{"out": {15_000, 100}, "in": {100, 15_000}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, lan, func(t *testing.T, bed *testbed) {
+				links, random := make([]waveLink, 120), rand.New(rand.NewPCG(1, 1))
+				for i := range links {
+					links[i].shape = netmodel.Shape{Kbps: 512, RTT: time.Duration(200+random.IntN(20)) * time.Millisecond}
+				}
+				socket := bed.openFleet(links, random)
+				defer connectFleet(t, socket, links)()
+				time.Sleep(10 * time.Second)
+				l := links[0].conn.listener
+				// wave returns the bytes that it put on a link, in the way of its large messages.
+				wave := func() float64 {
+					before := fleetUse(links)
+					bookedWave(t, links, size.request, size.reply)
+					time.Sleep(3 * time.Second)
+					after := fleetUse(links)
+					return max(after.up-before.up, after.down-before.down)
+				}
+				cost := wave()
+
+				socket.limit(netmodel.PortShape{Kbps: kbps, Queue: 150})
+				if wave(); socket.dropped() < 0.2 {
+					t.Fatal("the port did not overflow")
+				}
+				wave()
+				if _, bytes := l.Port(); bytes > kbps*bytesPerKbit || bytes < kbps*bytesPerKbit/2 {
+					t.Errorf("after two waves, a port of %d Kb/s is thought to have %.0f", kbps, bytes/bytesPerKbit)
+				}
+				socket.limit(netmodel.PortShape{Kbps: kbps, Queue: 150})
+				if now := wave(); now > 1.05*cost || l.loss.odds().loss > 0.003 || socket.dropped() > 0.01 {
+					t.Errorf("a call went from %.0f to %.0f bytes, and the links are thought to lose %.4f; the port drops %.3f",
+						cost, now, l.loss.odds().loss, socket.dropped())
+				}
+			})
+		})
+	}
+}
+
+// A portModel offers a port waves of small packets, each to a link of its own, at the pace that the port allows.
+type portModel struct {
+	*port
+	now    time.Time
+	queue  *netmodel.PortQueue
+	loss   float64 // on the links
+	random *rand.Rand
+}
+
+func newPortModel(shape netmodel.PortShape) *portModel {
+	m := &portModel{now: time.Unix(1e9, 0), loss: 0.001, random: rand.New(rand.NewPCG(1, 1))}
+	m.port, m.queue = newPort(m.now, nil), &netmodel.NewPort(shape, 1, 0).Out
+	return m
+}
+
+// run sends a wave each second, with some heartbeats after it, and returns the capacity in packets.
+func (m *portModel) run(seconds, wave int) float64 {
+	const size, beats = 100, 200
+	for end := m.now.Add(time.Duration(seconds) * time.Second); m.now.Before(end); {
+		next, turn := m.now.Add(time.Second), portTurn{port: m.port}
+		for i := range wave + beats {
+			if i >= wave {
+				m.now = m.now.Add(2 * time.Millisecond)
+			}
+			for !turn.take(m.now, size) {
+				m.now = turn.at
+			}
+			m.sent(m.now, size+packetOverhead, true)
+			_, passed := m.queue.Enter(m.now.Sub(m.origin), size)
+			m.settled(m.now, passed && m.random.Float64() > m.loss, new(int64))
+		}
+		m.now = later(m.now, next)
+	}
+	packets, _ := m.capacity(m.now)
+	return packets
+}
+
+func TestThePortsCapacityFallsFastAndRecovers(t *testing.T) {
+	m := newPortModel(netmodel.PortShape{PacketsPerSecond: 20_000, Queue: 1000})
+	if got := m.run(4, 10_000); got > 20_000 || got < 12_000 {
+		t.Errorf("after 4 s, 20,000 packets a second are thought to be %.0f", got)
+	}
+	before := m.queue.Flow
+	m.run(180, 10_000)
+	if part := float64(m.queue.Flow.Overflowed-before.Overflowed) / float64(m.queue.Flow.Packets-before.Packets); part > 0.01 {
+		t.Errorf("looking for more capacity lost %.3f of the packets", part)
+	}
+	m.queue = &netmodel.NewPort(netmodel.PortShape{}, 1, 0).Out
+	if got := m.run(150, 10_000); got != firstCapacity[inPackets] {
+		t.Errorf("150 s after the limit was lifted, the capacity is %.0f", got)
+	}
+	if got := m.run(20, 50_000); got < 1.5*firstCapacity[inPackets] {
+		t.Errorf("under a heavy load, the capacity has grown only to %.0f", got)
+	}
+}
+
+func TestLossOnAllLinksIsNotTakenForThePort(t *testing.T) {
+	for _, loss := range []float64{0.001, 0.01, 0.03} {
+		m := newPortModel(netmodel.PortShape{})
+		m.run(10, 5000)
+		m.loss = loss
+		if got := m.run(60, 5000); got < firstCapacity[inPackets] || !m.overflowAt.IsZero() {
+			t.Errorf("at a loss of %v the capacity fell to %.0f", loss, got)
+		}
+	}
+	// A sudden loss that is as heavy as an overflow does pass for one, but not for long.
+	m := newPortModel(netmodel.PortShape{})
+	m.loss = 0.15
+	least := math.Inf(1)
+	for range 24 {
+		least = min(least, m.run(5, 5000))
+	}
+	if got := m.run(1, 5000); got < firstCapacity[inPackets] {
+		t.Errorf("after two minutes of heavy loss the capacity is %.0f, and it was as low as %.0f", got, least)
+	}
+}
+
+func TestAPortThatStallsKeepsMuchOfItsRate(t *testing.T) {
+	m := newPortModel(netmodel.PortShape{PacketsPerSecond: 140_000, Queue: 2000, Stall: 100 * time.Millisecond, Every: 2 * time.Second})
+	for range 30 {
+		if got := m.run(10, 7200); got < 10_000 {
+			t.Fatalf("the capacity fell to %.0f, but its queue would outlast a stall at 20,000", got)
+		}
+	}
+}
+
+func TestOneLinkCannotLowerThePortsCapacity(t *testing.T) {
+	m, last := newPortModel(netmodel.PortShape{}), new([2]int64)
+	for range 100_000 {
+		m.now = m.now.Add(100 * time.Microsecond)
+		m.sent(m.now, 100, true)
+		m.settled(m.now, false, &last[0])
+		m.arrived(m.now, true, &last[1])
+		m.capacity(m.now)
+	}
+	if m.limit != firstCapacity {
+		t.Errorf("the capacity is %v", m.limit)
+	}
+}
