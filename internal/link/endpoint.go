@@ -265,7 +265,7 @@ func (e *endpoint) code(now time.Time, h header, size int) (code, float64) {
 	// Running out of credit costs seconds, far more than a repair, so copies stop well before that.
 	spent := tier(e.pacer.all.spent(now, e.pacer.share))
 	spare := max(1-float64(spent/tierOrdinary), 0.1)
-	if tierOf(h.flags.class(), size) == tierUrgent && spent < (tierOrdinary+tierUrgent)/2 {
+	if tierOf(h.flags.class(), size) == tierUrgent && spent < tierDial {
 		spare = max(spare, 0.6) // others may spend all that they can, but that leaves the reserve
 	}
 	// What matters is the part of a repair's delay that outlasts the slack.

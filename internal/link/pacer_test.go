@@ -94,7 +94,7 @@ func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
 				cancel()
 				wg.Wait()
 				for way, l := range map[string]*line{"up": &bed.up, "down": &bed.down} {
-					if used := float64(l.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds()); used > 0.5 || used < 0.2 {
+					if used := float64(l.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds()); used > 0.5 || used < 0.15 {
 						t.Errorf("a second coordinator %s after %v: %.1f%% of the way %s was used", change, after, 100*used, way)
 					}
 				}

@@ -268,7 +268,9 @@ func (s *server) obey(now time.Time, b beat) {
 func (s *server) bill(up, down int) {
 	now := s.enter()
 	defer s.leave(now)
-	s.pacer.owe(now, up, s.path.rate)
+	// Dials have waited until the link as a whole was below this, so they need not shut urgent calls out.
+	room := (float64(tierDial) - s.pacer.all.spent(now, s.pacer.share)) * s.pacer.share * shareWindow.Seconds() * s.path.rate
+	s.pacer.owe(now, min(up, max(int(room), 0)), s.path.rate)
 	s.debt += ceilDiv(down, 1000)
 	s.wakeBy(now)
 }
@@ -304,6 +306,7 @@ func (s *server) tick(now time.Time) time.Time {
 	}
 	if r := s.report(now); s.terms != nil {
 		s.pacer.divide(now, s.terms.share, r.coordinators)
+		s.uplink.learn(s.terms.share * s.path.rate)
 		s.pacer.held = int(s.uplink.waiting.Load()) * handshakeBytes / r.coordinators
 		if at := s.lastReport.Add(reportEvery); r != s.reported && at.After(now) {
 			next = sooner(next, at)

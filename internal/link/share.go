@@ -16,7 +16,9 @@ const (
 type tier float64
 
 const (
-	tierUrgent   tier = 0.96
+	tierUrgent tier = 0.96
+	// tierDial is for handshakes, and for the copies of urgent calls.
+	tierDial     tier = 0.89
 	tierOrdinary tier = 0.82
 	// tierLong is for transfers that one window's budget cannot finish.
 	tierLong       tier = 0.70

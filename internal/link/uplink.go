@@ -26,8 +26,9 @@ type uplink struct {
 
 	mu    sync.Mutex
 	users map[string]*user // by the coordinator's address
-	// budget is the bytes of the whole share in a window, each way, or 0 before the first connection.
-	budget float64
+	// The bytes of the whole share in a window, or 0 before the first connection.
+	// Only the way up is measured here.
+	upBudget, downBudget float64
 }
 
 // handshakeBytes is about the most that a dial moves each way, answered or not.
@@ -73,8 +74,8 @@ func (l *uplink) join(now time.Time, newcomer *user, terms beat, bill func(up, d
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.billLocked(0, 0)
-	newcomer.connections, newcomer.bill, l.budget = newcomer.connections+1, bill, terms.share*shareWindow.Seconds()*terms.nominal
-	budget := float64(tierOrdinary) * l.budget
+	newcomer.connections, newcomer.bill, l.downBudget = newcomer.connections+1, bill, terms.share*shareWindow.Seconds()*terms.nominal
+	budget := float64(tierOrdinary) * l.downBudget
 	part := int(budget) / l.countLocked(now)
 	// The others may go on at the full rate until they hear of the newcomer, which can be through a queue.
 	unaware := int(2 * terms.rtt.Seconds() * terms.nominal)
@@ -119,7 +120,10 @@ func (l *uplink) hasRoom(now time.Time) bool {
 	for _, u := range l.users {
 		up, down = up+u.up.bytes(now), down+u.down.bytes(now)
 	}
-	return l.budget < 2*handshakeBytes || float64(up) <= float64(tierOrdinary+tierUrgent)/2*l.budget && float64(down) <= float64(tierUrgent)*l.budget
+	fits := func(bytes int, budget float64, t tier) bool {
+		return budget < 2*handshakeBytes || float64(bytes) <= float64(t)*budget
+	}
+	return fits(up, l.upBudget, tierDial) && fits(down, l.downBudget, tierUrgent)
 }
 
 // bill divides bytes among the coordinators that are connected.
@@ -134,6 +138,13 @@ func (l *uplink) billLocked(up, down int) {
 	for _, u := range connected {
 		go u.bill(up/len(connected), down/len(connected)) // a connection's lock comes before mu
 	}
+}
+
+// learn takes the rate of the whole share of the way up.
+func (l *uplink) learn(rate float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.upBudget = rate * shareWindow.Seconds()
 }
 
 // add counts wire bytes.
@@ -155,6 +166,9 @@ func (l *uplink) countLocked(now time.Time) (n int) {
 	for _, u := range l.users {
 		if u.counts(now) {
 			n++
+		} else if !u.until.IsZero() {
+			u.until = time.Time{}
+			l.billLocked(u.up.bytes(now), 0) // the probes and dials that went after it
 		}
 	}
 	return min(max(n, 1), maxCoordinators)
