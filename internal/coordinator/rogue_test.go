@@ -305,7 +305,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 	r := newSerialRig(t, 1, "b1")
 	r.coordinator(0).awaitRoster("b1")
 	config := must(must(pki.Load(r.authority.Path("b1")))(t).ClientTLS())(t)
-	config.NextProtos = []string{"treetop/1"}
+	config.NextProtos = []string{"treetop/2"}
 	before := liveMegabytes()
 
 	var conns []*quic.Conn

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/apernet/quic-go"
 	"golang.org/x/time/rate"
 )
 
@@ -56,7 +55,7 @@ type Conn struct {
 	cancelled                    bool
 }
 
-func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, nominal float64) *Conn {
+func newConn(l *Listener, q *quicConn, cert *x509.Certificate, nominal float64) *Conn {
 	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call), retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce)}
 	l.loss.join()
 	c.port = l.port

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/apernet/quic-go"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/internal/pki"
@@ -56,7 +55,7 @@ func Dial(ctx context.Context, config DialConfig) error {
 type dialer struct {
 	config    DialConfig
 	tls       *tls.Config
-	transport *quic.Transport
+	transport *quicTransport
 	metrics   *metrics
 	uplink    uplink
 	running   sync.WaitGroup
@@ -80,7 +79,7 @@ func dial(ctx context.Context, socket net.PacketConn, config DialConfig) error {
 		return err
 	}
 	tls.NextProtos = protocols
-	d := &dialer{config: config, tls: tls, transport: &quic.Transport{Conn: socket, DisableGSO: true}, metrics: newMetrics(config.Registerer)}
+	d := &dialer{config: config, tls: tls, transport: newTransport(socket, nil), metrics: newMetrics(config.Registerer)}
 	defer d.transport.Close()
 	for _, addr := range config.Coordinators {
 		d.running.Go(func() { d.maintain(ctx, addr) })
@@ -143,7 +142,7 @@ func (d *dialer) lost(why error) (needed chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held--
-	if e, ok := errors.AsType[*quic.ApplicationError](why); ok && e.ErrorCode == codeReplaced && d.held > 0 {
+	if e, ok := errors.AsType[*quicApplicationError](why); ok && e.ErrorCode == codeReplaced && d.held > 0 {
 		needed = make(chan struct{})
 		d.spares = append(d.spares, needed)
 		return needed
@@ -173,7 +172,7 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	if err != nil {
 		d.uplink.add(time.Now(), user, handshakeBytes, 0)
 	}
-	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
+	if e, ok := errors.AsType[*quicTransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return session{}, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", d.tls.NextProtos)
 	} else if err != nil {
 		return session{}, err

@@ -5,13 +5,11 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/apernet/quic-go"
 )
 
 // Why a connection was closed, as QUIC application error codes.
 const (
-	codeClosed quic.ApplicationErrorCode = iota
+	codeClosed quicApplicationErrorCode = iota
 	codeRefused
 	codeMalformed
 	codeReplaced
@@ -34,7 +32,7 @@ type role interface {
 
 // An endpoint is one end of a connection.
 type endpoint struct {
-	quic    *quic.Conn
+	quic    *quicConn
 	role    role
 	metrics *metrics
 	// A branch has an uplink and a user, and a coordinator a port.
@@ -67,7 +65,7 @@ type endpoint struct {
 	queued  int // about how many datagrams QUIC has yet to send
 }
 
-func (e *endpoint) init(q *quic.Conn, r role, m *metrics, nominal, share float64) {
+func (e *endpoint) init(q *quicConn, r role, m *metrics, nominal, share float64) {
 	now := time.Now()
 	e.quic, e.role, e.metrics = q, r, m
 	e.path = newPath(nominal, q.ConnectionStats().MinRTT)

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/apernet/quic-go"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -85,7 +84,7 @@ func (h *handshakeLimit) needsProof(net.Addr) bool {
 type releaseKey struct{}
 
 // begin is QUIC's ConnContext. It runs before the connection is given any memory.
-func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (context.Context, error) {
+func (h *handshakeLimit) begin(ctx context.Context, peer *quicClientInfo) (context.Context, error) {
 	var source netip.Prefix
 	if peer.AddrVerified {
 		source = peeraddr.Source(peer.RemoteAddr)
@@ -111,7 +110,7 @@ func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (cont
 }
 
 // refuses decides on a new handshake. The caller holds mu.
-func (h *handshakeLimit) refuses(source netip.Prefix, peer *quic.ClientInfo) bool {
+func (h *handshakeLimit) refuses(source netip.Prefix, peer *quicClientInfo) bool {
 	addr := peer.RemoteAddr.String()
 	if time.Since(h.refusals[addr]) < refusalStands {
 		return true
@@ -127,4 +126,4 @@ func (h *handshakeLimit) refuses(source netip.Prefix, peer *quic.ClientInfo) boo
 }
 
 // succeed frees the slot of a connection that has been admitted.
-func (*handshakeLimit) succeed(q *quic.Conn) { q.Context().Value(releaseKey{}).(func())() }
+func (*handshakeLimit) succeed(q *quicConn) { q.Context().Value(releaseKey{}).(func())() }

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/apernet/quic-go"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
@@ -48,8 +47,8 @@ type ListenConfig struct {
 // A Listener accepts the connections of branches.
 type Listener struct {
 	config     ListenConfig
-	transport  *quic.Transport
-	quic       *quic.Listener
+	transport  *quicTransport
+	quic       *quicListener
 	metrics    *metrics
 	handshakes *handshakeLimit
 	loss       fleetLoss
@@ -99,7 +98,7 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 	l := &Listener{
 		config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), asks: rate.NewLimiter(asksPerSecond, asksAtOnce),
 		probes:    rate.NewLimiter(fastProbesPerSecond, fastProbesPerSecond),
-		transport: &quic.Transport{Conn: socket, StatelessResetKey: (*quic.StatelessResetKey)(&key), DisableGSO: true},
+		transport: newTransport(socket, &key),
 	}
 	l.port = newPort(time.Now(), config.Registerer)
 	l.handshakes = newHandshakeLimit(config.Registerer)
@@ -125,7 +124,7 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 	return l, nil
 }
 
-func (l *Listener) serve(q *quic.Conn) {
+func (l *Listener) serve(q *quicConn) {
 	cert := q.ConnectionState().TLS.PeerCertificates[0]
 	kbps, err := l.config.Admit(cert.Subject.CommonName, cert)
 	if err == nil {

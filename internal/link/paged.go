@@ -11,8 +11,6 @@ import (
 	"net"
 	"slices"
 	"time"
-
-	"github.com/apernet/quic-go"
 )
 
 // A paged reply has a QUIC stream of its own, for the sake of flow control: the
@@ -23,7 +21,7 @@ import (
 const pageChunk = 1240
 
 // readPages hands a stream's records to its call, no faster than the caller takes them.
-func (c *Conn) readPages(stream *quic.ReceiveStream) {
+func (c *Conn) readPages(stream *quicReceiveStream) {
 	defer stream.CancelRead(0)
 	r := bufio.NewReaderSize(stream, pageChunk)
 	id, err := binary.ReadUvarint(r)
@@ -109,7 +107,7 @@ type pageWriter struct {
 	endpoint *endpoint
 	call     uint64
 	class    Class
-	stream   *quic.SendStream
+	stream   *quicSendStream
 
 	turn    chan struct{}
 	waiting int // the size of the chunk that waits for a turn; guarded by endpoint.mu

@@ -2,12 +2,33 @@ package link
 
 import (
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/congestion"
 	"github.com/apernet/quic-go/monotime"
 )
+
+// This is the only file that imports QUIC, which is a fork: docs/link.md says how to move to a newer one.
+
+// These are the same in upstream quic-go.
+type (
+	quicConn                 = quic.Conn
+	quicTransport            = quic.Transport
+	quicListener             = quic.Listener
+	quicSocket               = quic.OOBCapablePacketConn
+	quicClientInfo           = quic.ClientInfo
+	quicSendStream           = quic.SendStream
+	quicReceiveStream        = quic.ReceiveStream
+	quicTransportError       = quic.TransportError
+	quicApplicationError     = quic.ApplicationError
+	quicApplicationErrorCode = quic.ApplicationErrorCode
+)
+
+func newTransport(socket net.PacketConn, resetKey *[32]byte) *quic.Transport {
+	return &quic.Transport{Conn: socket, StatelessResetKey: (*quic.StatelessResetKey)(resetKey), DisableGSO: true}
+}
 
 // protocols are the names of this package's protocol, newest first. A node speaks
 // only the first. It offers the others so that it can tell an older peer so.

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/apernet/quic-go"
 )
 
 const (
@@ -70,7 +68,7 @@ type job struct {
 
 func (j *job) gathering() bool { return j.cancel == nil && j.reply == nil }
 
-func newServer(q *quic.Conn, handler Handler, l *uplink, u *user, m *metrics) *server {
+func newServer(q *quicConn, handler Handler, l *uplink, u *user, m *metrics) *server {
 	s := &server{ctx: q.Context(), handler: handler, admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
 	s.uplink, s.user = l, u
 	s.init(q, s, m, assumedRate, DefaultShare)

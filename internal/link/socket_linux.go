@@ -14,7 +14,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/apernet/quic-go"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 )
@@ -57,7 +56,7 @@ type portSocket struct {
 	}
 }
 
-var _ quic.OOBCapablePacketConn = (*portSocket)(nil)
+var _ quicSocket = (*portSocket)(nil)
 
 func openSocket(addr string) (net.PacketConn, error) {
 	return openSockets(addr, receiveBuffer, growBuffer)
