@@ -323,7 +323,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 		senders.Go(func() {
 			time.Sleep(200 * time.Millisecond)
 			for shard := range size / 1200 {
-				frame := []byte{2, 0} // a piece of call 0
+				frame := []byte{2, 0, 0} // a piece of call 0, with no slack
 				for _, n := range []int{size, shard / 64, shard % 64} {
 					frame = binary.AppendUvarint(frame, uint64(n))
 				}
