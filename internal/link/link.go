@@ -6,7 +6,8 @@
 // as datagrams with enough copies or parity that they almost never wait for a
 // retransmission (redundancy.go, message.go). Each end learns its way of the
 // link from QUIC's acknowledgements (path.go, rate.go, loss.go), and paces what
-// it sends to that rate and to Treetop's share of it (pacer.go, share.go).
+// it sends to that rate and to Treetop's share of it (pacer.go, share.go, uplink.go).
+// A coordinator also learns and keeps to the capacity of its own port (port.go).
 //
 // The two ends share that machinery (endpoint.go) and differ in their part of a
 // call: conn.go and call.go ask, serve.go answers. docs/link.md has the protocol.
