@@ -15,7 +15,7 @@ import (
 const progressEvery = 50 * time.Millisecond
 
 var classes = [...]link.Class{
-	schedule.Urgent: link.Urgent, schedule.Ordinary: link.Urgent, schedule.Background: link.Background, schedule.Exempt: link.Exempt,
+	schedule.Urgent: link.Urgent, schedule.Ordinary: link.Ordinary, schedule.Background: link.Background, schedule.Exempt: link.Exempt,
 }
 
 // A call carries out one of the scheduler's.

@@ -206,11 +206,11 @@ func (e *Engine) observe(since time.Time) {
 	}
 	e.observed = time.Now()
 	members := e.config.Fleet.Members()
-	f := schedule.Fleet{RosterVersion: members.Version, Labels: members.Labels, Branches: make([]schedule.Branch, len(members.All)), Port: link.DefaultPacketRate}
+	f := schedule.Fleet{RosterVersion: members.Version, Labels: members.Labels, Branches: make([]schedule.Branch, len(members.All)), Port: link.Bookable(e.config.Fleet.Port())}
 	for i, m := range members.All {
 		s := m.Stats
 		f.Branches[i] = schedule.Branch{
-			Name: m.Name, Labels: m.Labels, Absence: m.Absence, Epoch: m.Epoch, LastContact: m.LastContact, Nominal: float64(m.Kbps) * 1000 / 8, Miss: 2 * s.Loss * s.Loss,
+			Name: m.Name, Labels: m.Labels, Absence: m.Absence, Epoch: m.Epoch, LastContact: m.LastContact, Nominal: float64(m.Kbps) * 1000 / 8, Miss: s.Miss,
 			Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 		}
 	}

@@ -6,7 +6,7 @@ package link
 // ChooseCode returns the size of a message's shards, and the parity of each block
 // of them, on a link of that rate. Stake is the seconds of the link that avoiding a repair is worth.
 func ChooseCode(size int, loss, again, rate, stake float64) (shard, parity int) {
-	c := chooseCode(size, odds{loss, again}, rate, stake)
+	c, _ := chooseCode(size, odds{loss, again}, rate, stake)
 	return c.shard, c.parity
 }
 

@@ -35,7 +35,7 @@ const (
 	// says little, as when the port has stalled, so the capacity keeps at least gentlestCut.
 	headroom, gentlestCut = 0.85, 0.6
 	// Packets larger than this on average fill a port by their bytes, smaller ones by their number.
-	largePacket = 500
+	largePacket = 250
 
 	// After a cut the capacity holds, for longer each time that growth only led to
 	// another. Then it grows in each second that it is used, by ever larger steps.
@@ -46,6 +46,15 @@ const (
 	portBurst = 5 * time.Millisecond
 )
 
+// A port is taken to carry this much each second until it has been measured.
+const FirstPacketRate, FirstByteRate = 100_000, 125e6
+
+// Bookable turns a port's capacity into one figure, in packets of messages a second. Those may be
+// of any size, and draw an acknowledgement for every two, which crosses the port too.
+func Bookable(packetsPerSecond, bytesPerSecond float64) float64 {
+	return min(packetsPerSecond*2/3, bytesPerSecond/(maxShard+shardOverhead+packetOverhead/2))
+}
+
 // A volume is an amount of traffic, or a rate of it, indexed by its unit.
 type volume [2]float64
 
@@ -53,7 +62,7 @@ const inPackets, inBytes = 0, 1
 
 var (
 	leastCapacity = volume{2_000, 500e3}
-	firstCapacity = volume{100_000, 125e6}
+	firstCapacity = volume{FirstPacketRate, FirstByteRate}
 	mostCapacity  = volume{1_000_000, 1250e6}
 )
 
@@ -253,15 +262,21 @@ func (p *port) review(now time.Time) {
 	p.cut(now, overflowed, carried)
 
 	// A gap in a reply shows only with its next piece, so the port was full a little earlier.
-	carried, overflowed = nil, p.judge(now, &p.in, p.number(now))
-	for _, s := range overflowed {
-		var peak volume
-		for n := max(s.number-int64(reviewEvery/portSlot), 0); n <= s.number; n++ {
-			if all := p.in.slot(n).all; all[s.all.unit()] > peak[s.all.unit()] {
+	const earlier = int64(reviewEvery / portSlot)
+	carried, overflowed = nil, nil
+	for _, s := range p.judge(now, &p.in, p.number(now)) {
+		var peak, sum volume
+		unit := s.all.unit()
+		for n := max(s.number-earlier+1, 0); n <= s.number; n++ {
+			all := p.in.slot(n).all
+			if sum[unit] += all[unit]; all[unit] > peak[unit] {
 				peak = all
 			}
 		}
-		carried = append(carried, peak)
+		// We cannot hold replies back. If more than the limit got through, the limit was not at fault.
+		if sum[unit] < p.limit[unit]*reviewEvery.Seconds() {
+			carried, overflowed = append(carried, peak), append(overflowed, s)
+		}
 	}
 	p.cut(now, overflowed, carried)
 	p.grow(now)

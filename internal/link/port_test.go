@@ -155,6 +155,20 @@ func TestAPortThatStallsKeepsMuchOfItsRate(t *testing.T) {
 	}
 }
 
+func TestRepliesThatIgnoreTheCapacityDoNotWearItDown(t *testing.T) {
+	const rate, size = 10_000, 1200 // what gets through, while a third more is dropped
+	m := newPortModel(netmodel.PortShape{})
+	for range 60 * rate {
+		m.now = m.now.Add(time.Second / rate)
+		m.received(m.now, 1, size)
+		m.arrived(m.now, m.random.IntN(3) == 0, new(int64))
+		m.capacity(m.now)
+	}
+	if part := m.limit[inBytes] / (rate * size); part < 0.75 || part > 1.15 {
+		t.Errorf("the capacity is %.2f of what gets through", part)
+	}
+}
+
 func TestOneLinkCannotLowerThePortsCapacity(t *testing.T) {
 	m, last := newPortModel(netmodel.PortShape{}), new([2]int64)
 	for range 100_000 {

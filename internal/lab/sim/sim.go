@@ -105,7 +105,7 @@ func New(config Config) (*Fleet, error) {
 	for i := range max(config.Coordinators, 1) {
 		c := &coordinator{
 			fleet: f, port: netmodel.NewPort(config.Port, config.Seed, i), files: map[string]func(io.Writer) error{},
-			socket: &netmodel.NewPort(netmodel.PortShape{PacketsPerSecond: link.DefaultPacketRate}, 0, 0).Out,
+			socket: &netmodel.NewPort(netmodel.PortShape{PacketsPerSecond: link.FirstPacketRate}, 0, 0).Out,
 		}
 		for _, b := range f.branches {
 			p := &peer{branch: b, coordinator: c, lostAt: f.now}
