@@ -168,7 +168,7 @@ func (p *puppet) read(t testing.TB, m *Member) (*Call, func(pages ...*wire.Reply
 }
 
 func (p *puppet) round(t testing.TB, m *Member, first bool) (*Call, func(pages ...*wire.Reply) (Part, error)) {
-	call := m.Call(t.Context(), &wire.Reads{Reads: []*wire.Read{{}}, Take: first}, link.Urgent, true)
+	call := m.Call(t.Context(), &wire.Reads{Reads: []*wire.Read{{}}, Take: first}, link.Request{Paged: true})
 	replies := <-p.reads
 	return call, func(pages ...*wire.Reply) (Part, error) {
 		go func() {

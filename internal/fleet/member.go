@@ -94,8 +94,8 @@ type Part struct {
 
 // Call sends reads on the branch's present connection, and does not block. Pins
 // belong to a connection, so a read that takes none fails on any other than its
-// pin's. Ending ctx cancels the call.
-func (m *Member) Call(ctx context.Context, reads *wire.Reads, class link.Class, paged bool) *Call {
+// pin's. Ending ctx cancels the call. The reads become the request's body.
+func (m *Member) Call(ctx context.Context, reads *wire.Reads, request link.Request) *Call {
 	b, c := m.branch, &Call{reads: reads}
 	// The mark is read before the snapshot is asked for.
 	mark := b.fleet.ledger.Mark(b.name)
@@ -112,12 +112,13 @@ func (m *Member) Call(ctx context.Context, reads *wire.Reads, class link.Class, 
 	if !reads.Take {
 		c.before.seq = 0 // the pinned snapshot may be older than what has been seen since
 	}
-	body, err := proto.Marshal(b.fleet.tellTime(&wire.Request{KnownSeq: c.before.seq, Body: &wire.Request_Reads{Reads: reads}}, c.before.clock))
+	var err error
+	request.Body, err = proto.Marshal(b.fleet.tellTime(&wire.Request{KnownSeq: c.before.seq, Body: &wire.Request_Reads{Reads: reads}}, c.before.clock))
 	if err != nil {
 		c.absence = unreachable(err.Error())
 		return c
 	}
-	c.call = c.session.conn.Call(ctx, link.Request{Body: body, Class: class, Paged: paged})
+	c.call = c.session.conn.Call(ctx, request)
 	return c
 }
 

@@ -4,10 +4,11 @@ package link
 // Loss is the chance that a packet is lost, and again that chance if the one before it was.
 
 // ChooseCode returns the size of a message's shards, and the parity of each block
-// of them, on a link of that rate. Stake is the seconds of the link that avoiding a repair is worth.
-func ChooseCode(size int, loss, again, rate, stake float64) (shard, parity int) {
-	c, _ := chooseCode(size, odds{loss, again}, rate, stake)
-	return c.shard, c.parity
+// of them, on a link of that rate, and the chance that it needs repair even so.
+// Stake is the seconds of the link that avoiding a repair is worth.
+func ChooseCode(size int, loss, again, rate, stake float64) (shard, parity int, miss float64) {
+	c, miss := chooseCode(size, odds{loss, again}, rate, stake)
+	return c.shard, c.parity, miss
 }
 
 // Goodput returns about how many bytes of a large message cross a link of that rate each second.

@@ -71,7 +71,7 @@ var plantedBugs = []struct {
 		{"store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"engine/call.go", "\tdefer c.cancel()\n", "\tdefer c.cancel()\nif !c.Reads.Take && !c.Paged {\nc.member.Call(c.ctx, c.Reads, classes[c.Class], false).Next(c.ctx)\n}\n"},
+		{"engine/call.go", "\tdefer c.cancel()\n", "\tdefer c.cancel()\nif !c.Reads.Take && !c.Paged {\nc.member.Call(c.ctx, c.Reads, link.Request{Class: classes[c.Class]}).Next(c.ctx)\n}\n"},
 	}},
 	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{
 		{"fleet/member.go", "\tif !reads.Take {\n", "\tif reads.Take {\n_, _ = c.session.poll(ctx)\n} else {\n"},

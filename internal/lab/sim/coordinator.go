@@ -255,8 +255,8 @@ func (p *process) observe() {
 		row := &seen.Branches[place]
 		*row, p.members = schedule.Branch{Name: b.Name, Labels: b.labels, Nominal: rate, LastContact: f.time()}, append(p.members, peer)
 		if c := peer.conn; c != nil && !c.silent {
-			loss, _ := c.odds()
-			row.Epoch, row.Link, row.Miss = c.epoch, c.stats(), 2*loss*loss
+			_, _, miss := c.down.code(schedule.Urgent, 100, 0)
+			row.Epoch, row.Link, row.Miss = c.epoch, c.stats(), 2*miss
 		} else {
 			row.Absence, row.LastContact = notConnected, origin.Add(peer.lostAt)
 			row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}

@@ -30,10 +30,11 @@ const (
 	repairMargin = 160 * time.Millisecond
 	workingAfter = 120 * time.Millisecond
 
-	// Of a window's budget, small messages, medium ones and bulk may spend these parts.
-	tierSmall, tierMedium, tierBulk = 0.96, 0.88, 0.80
-	shareWindow, shareSlot          = 20 * time.Second, 500 * time.Millisecond
-	shareSlots                      = int64(shareWindow/shareSlot) + 1
+	// Each kind of traffic may spend these parts of a window's budget.
+	tierUrgent, tierOrdinary, tierLong, tierBackground = 0.96, 0.82, 0.70, 0.56
+
+	shareWindow, shareSlot = 20 * time.Second, 500 * time.Millisecond
+	shareSlots             = int64(shareWindow/shareSlot) + 1
 
 	// Each beatEvery, an idle connection carries a packet of beatBytes each way.
 	beatEvery, beatBytes = 2 * time.Second, 42
@@ -187,10 +188,10 @@ func (c *conn) share() float64 {
 func (c *conn) stats() plan.Link {
 	loss, again := c.odds()
 	up, down, share := link.Goodput(c.up.rate, loss, again), link.Goodput(c.down.rate, loss, again), c.share()
-	credit := func(w *way) float64 { return max(tierBulk-w.spent(), 0) * share * shareWindow.Seconds() }
+	credit := func(w *way) float64 { return max(tierOrdinary-w.spent(), 0) * share * shareWindow.Seconds() }
 	return plan.Link{
 		RTT: c.known.RTT.Seconds() + 2*(pieceBytes+netmodel.HeaderBytes)/c.up.rate, Up: up, Down: down, UpCredit: up * credit(&c.up), DownCredit: down * credit(&c.down),
-		Share: share * tierBulk * float64(shareSlots-1) / float64(shareSlots),
+		Share: share * tierLong * float64(shareSlots-1) / float64(shareSlots),
 	}
 }
 
@@ -255,24 +256,27 @@ func (w *way) spent() float64 {
 // send queues a message, with the parity that package link would choose.
 func (w *way) send(m *message) {
 	if m.way, m.shard = w, pageShard; !m.page {
-		spare := max(1-w.spent()/tierBulk, 0.1)
-		if m.size <= smallMessage && slices.ContainsFunc(w.queue, func(other *message) bool { return other.page }) {
-			spare = max(spare, 0.35)
-		}
-		stake := 25000 * (w.conn.known.RTT.Seconds() + 0.025) * math.Pow(spare, 4)
-		if m.call.Class == schedule.Background {
-			stake /= 1000
-		} else if m.size > pageShard {
-			stake /= 2
-		}
-		loss, again := w.conn.odds()
-		m.shard, m.parity = link.ChooseCode(m.size, loss, again, w.rate, stake)
+		m.shard, m.parity, _ = w.code(m.call.Class, m.size, m.call.Slack)
 	}
 	m.shard = max(1, min(m.shard, m.size))
 	for left := max(1, (m.size+m.shard-1)/m.shard); left > 0; left -= blockShards {
 		m.missing, m.blocksLeft = append(m.missing, min(left, blockShards)), m.blocksLeft+1
 	}
 	m.enqueue(m.parity)
+}
+
+// code returns a message's shard and parity, and the chance that it needs repair even so.
+func (w *way) code(class schedule.Class, size int, slack time.Duration) (shard, parity int, miss float64) {
+	rtt, spare := w.conn.known.RTT, max(1-w.spent()/tierOrdinary, 0.1)
+	if class == schedule.Urgent && size <= smallMessage && w.spent() < (tierUrgent+tierOrdinary)/2 {
+		spare = max(spare, 0.6)
+	}
+	late := max(1-slack.Seconds()/(rtt+repairMargin).Seconds(), 0.001)
+	if size > pageShard {
+		late /= 2
+	}
+	loss, again := w.conn.odds()
+	return link.ChooseCode(size, loss, again, w.rate, 25000*(rtt.Seconds()+0.025)*late*math.Pow(spare, 4))
 }
 
 // enqueue has the missing packets of each block sent, and so many more.
@@ -288,28 +292,28 @@ func (m *message) enqueue(more int) {
 
 // claim returns the message's rank, of which the lowest goes first, and the part of the budget up to which it may spend.
 func (m *message) claim() (rank int, tier float64) {
-	background, small := m.call.Class == schedule.Background, m.size <= smallMessage
-	switch rank, tier = (len(m.unsent)-m.parity)*m.shard, tierBulk; {
+	class, small := m.call.Class, m.size <= smallMessage
+	switch rank, tier = (len(m.unsent)-m.parity)*m.shard, tierOrdinary; {
 	case m.page:
 		rank, small = 2*link.MaxMessage, false
 	case rank <= 0:
 		rank = pageShard + 1
 	}
 	switch {
-	case m.call.Class == schedule.Exempt:
+	case class == schedule.Exempt:
 		tier = math.Inf(1)
-	case small && !background:
-		tier = tierSmall
-	case small || !background && !m.page && float64(m.size) <= 2*m.way.rate:
-		tier = tierMedium
+	case class == schedule.Urgent && small:
+		return rank - smallMessage, tierUrgent
+	case class == schedule.Background && (m.page || m.size > pageShard):
+		tier = tierBackground
+	case m.page || float64(m.size) > m.way.rate*m.way.conn.share()*shareWindow.Seconds():
+		tier = tierLong
 	}
 	switch {
-	case background && small:
+	case class == schedule.Background && small:
 		rank += smallMessage
-	case background:
+	case class == schedule.Background:
 		rank += 4 * link.MaxMessage
-	case m.call.Class == schedule.Ordinary && !small:
-		rank += 2 * smallMessage
 	}
 	return rank, tier
 }
