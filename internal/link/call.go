@@ -94,7 +94,7 @@ func (call *Call) tell() {
 // cancel ends a call that the branch is not done with, and tells it so.
 func (c *Conn) cancel(call *Call, err error) {
 	if c.finish(call, err) {
-		c.cancelled = true
+		c.owesBeat = true
 		c.wakeBy(call.started)
 	}
 }
@@ -257,7 +257,7 @@ func (call *Call) tick(now time.Time) time.Time {
 		if call.heard.Before(request.firstSent) && request.size <= maxShard && c.path.doubts(request.firstSent, now) && !c.pulse.silent() {
 			c.repair(now, request, nil)
 		}
-		c.signal(need{call.id, call.reply.missing()}.encode(), 2)
+		c.signal(need{call.id, call.reply.missing()}.encode(), c.path.odds().outlast())
 	}
 	return call.askAt
 }

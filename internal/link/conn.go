@@ -52,7 +52,7 @@ type Conn struct {
 	lastBeat time.Time
 	// What the branch has not been told of.
 	finishedCalls, finishedBytes int
-	cancelled                    bool
+	owesBeat                     bool
 }
 
 func newConn(l *Listener, q *quicConn, cert *x509.Certificate, nominal float64) *Conn {
@@ -187,6 +187,9 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		if f.coordinators > c.reported.coordinators {
 			c.upMeter.forgive(now, c.pacer.share, tierOrdinary)
 		}
+		if f.kbps < c.reported.kbps && c.port.overflowedLately(now) {
+			f.kbps, c.owesBeat = c.reported.kbps, true // which has the branch take the fall back
+		}
 		f.debt = max(f.debt, c.reported.debt)
 		c.pacer.owe(now, 1000*min(f.debt-c.reported.debt, int(shareWindow.Seconds()*c.path.nominal/1000)), c.path.nominal)
 		c.reported = f
@@ -196,11 +199,14 @@ func (c *Conn) receive(now time.Time, frame any) error {
 }
 
 func (c *Conn) tick(now time.Time) (next time.Time) {
+	if c.path.fellLately(now) && c.port.overflowedLately(now) {
+		c.path.excuse(now)
+	}
 	for _, call := range c.calls {
 		next = sooner(next, call.tick(now))
 	}
 	switch {
-	case c.cancelled:
+	case c.owesBeat:
 		c.beat(now, 2)
 	case c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes || due(c.beatAt(), now):
 		c.beat(now, 1)
@@ -232,7 +238,7 @@ func (c *Conn) beat(now time.Time, copies int) {
 	_, down := c.code(now, header{}, usualRequest)
 	_, up := c.code(now, header{}, usualReply)
 	c.miss = min(down+up, 1)
-	c.lastBeat, c.finishedCalls, c.finishedBytes, c.cancelled = now, 0, 0, false
+	c.lastBeat, c.finishedCalls, c.finishedBytes, c.owesBeat = now, 0, 0, false
 	c.signal(beat{
 		ledger:  ledger{c.nextCall, slices.Sorted(maps.Keys(c.calls))},
 		nominal: c.path.nominal, share: c.listener.config.Share, rtt: c.path.rtt,

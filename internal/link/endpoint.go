@@ -283,7 +283,7 @@ func (e *endpoint) repair(now time.Time, m *outgoing, spans []span) bool {
 	if m.pending() || now.Sub(m.lastSent) < e.path.rtt && !e.path.doubts(m.firstSent, now) {
 		return false
 	}
-	m.again(spans)
+	m.again(spans, e.path.odds().outlast())
 	e.start(now, m)
 	e.metrics.repairs.Inc()
 	return true

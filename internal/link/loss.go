@@ -1,6 +1,9 @@
 package link
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
 
 const (
 	// Redundancy is planned for loss within these limits. A link that has lost
@@ -24,6 +27,9 @@ const (
 // odds are the two-state model of loss: the chance that a packet is lost, and
 // the chance of that when the one before it was. They are equal for independent loss.
 type odds struct{ loss, again float64 }
+
+// outlast returns how many spare packets are likely to outlast a burst of loss that has begun.
+func (o odds) outlast() int { return min(max(int(math.Log(0.02)/math.Log(o.again)), 2), 10) }
 
 // A tally counts packets, lost ones, and lost ones that followed a lost one.
 type tally struct{ packets, lost, again float64 }

@@ -64,11 +64,12 @@ func (m *outgoing) pending() bool { return m.block < m.blocks() || len(m.repairs
 func (m *outgoing) stop() { m.block, m.index, m.coded, m.repairs = m.blocks(), 0, nil, nil }
 
 // again makes the spans pending once more, or the whole message if there are none.
-func (m *outgoing) again(spans []span) {
+// A repair of few shards gets at least so many spare packets.
+func (m *outgoing) again(spans []span, spare int) {
 	m.stop()
 	m.firstSent = time.Time{}
 	if m.size <= smallMessage && m.flags.class() != Background {
-		m.parity = max(m.parity, 2) // whatever slack there was is spent
+		m.parity = max(m.parity, spare) // whatever slack there was is spent
 	}
 	if len(spans) == 0 {
 		m.block = 0
@@ -79,7 +80,7 @@ func (m *outgoing) again(spans []span) {
 		}
 	}
 	if len(m.repairs) <= fewShards {
-		m.repairs = slices.Repeat(m.repairs, 1+min(m.parity, 2))
+		m.repairs = slices.Repeat(m.repairs, 1+min(m.parity, max(2, spare/max(len(m.repairs), 1))))
 	}
 }
 

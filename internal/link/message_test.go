@@ -51,7 +51,7 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 			if first && mostLost <= c.parity {
 				t.Fatalf("%+v did not make up for %d losses", c, mostLost)
 			}
-			out.again(must(decode(need{7, in.missing()}.encode())).(need).spans)
+			out.again(must(decode(need{7, in.missing()}.encode())).(need).spans, 2)
 		}
 	})
 }

@@ -23,7 +23,9 @@ const (
 	portSlots = int64(12 * time.Second / portSlot)
 	// A lost packet is found out when a later one is acknowledged, which may take a probe.
 	fateKnownAfter = 1800 * time.Millisecond
-	reviewEvery    = 10 * portSlot
+	// portNews is how long it can take for news of an overflow to reach every link.
+	portNews    = 3 * beatEvery
+	reviewEvery = 10 * portSlot
 
 	// An overflow strikes at least so many links, plus twice the usual part of the
 	// packets, plus a margin. The margin is narrow near a capacity that has been measured.
@@ -244,7 +246,7 @@ func (p *port) overflowedAt(sentAt time.Time) bool {
 func (p *port) overflowedLately(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return now.Sub(p.overflowAt) < 3*beatEvery
+	return now.Sub(p.overflowAt) < portNews
 }
 
 // review judges the slots whose losses are known, and moves the limit.
@@ -266,15 +268,13 @@ func (p *port) review(now time.Time) {
 	carried, overflowed = nil, nil
 	for _, s := range p.judge(now, &p.in, p.number(now)) {
 		var peak, sum volume
-		unit := s.all.unit()
 		for n := max(s.number-earlier+1, 0); n <= s.number; n++ {
-			all := p.in.slot(n).all
-			if sum[unit] += all[unit]; all[unit] > peak[unit] {
-				peak = all
+			for unit, x := range p.in.slot(n).all {
+				sum[unit], peak[unit] = sum[unit]+x, max(peak[unit], x)
 			}
 		}
 		// We cannot hold replies back. If more than the limit got through, the limit was not at fault.
-		if sum[unit] < p.limit[unit]*reviewEvery.Seconds() {
+		if unit := p.unit(peak); sum[unit] < p.limit[unit]*reviewEvery.Seconds() {
 			carried, overflowed = append(carried, peak), append(overflowed, s)
 		}
 	}
@@ -282,8 +282,9 @@ func (p *port) review(now time.Time) {
 	p.grow(now)
 }
 
-func (v volume) unit() int {
-	if v[inBytes] > largePacket*v[inPackets] {
+// unit guesses in which unit a slot that carried so much was full.
+func (p *port) unit(v volume) int {
+	if v[inBytes] > largePacket*v[inPackets] || v[inBytes] > gentlestCut*p.limit[inBytes]*portSlot.Seconds() {
 		return inBytes
 	}
 	return inPackets
@@ -318,7 +319,7 @@ func (p *port) cut(now time.Time, overflowed []*slot, carried []volume) {
 		return
 	}
 	middle := overflowed[len(overflowed)/2]
-	unit, n := middle.all.unit(), len(carried)
+	unit, n := p.unit(carried[len(carried)/2]), len(carried)
 	slices.SortFunc(carried, func(a, b volume) int { return cmp.Compare(a[unit], b[unit]) })
 	limit, measured := p.limit[unit], headroom*carried[n/2][unit]/portSlot.Seconds()
 	steady := n >= 4 && carried[n/4][unit] > carried[n-1-n/4][unit]/2

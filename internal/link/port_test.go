@@ -59,6 +59,11 @@ func TestAFullPortIsMeasuredAndGetsNoMoreCopies(t *testing.T) {
 				if _, bytes := l.Port(); bytes > kbps*bytesPerKbit || bytes < kbps*bytesPerKbit/2 {
 					t.Errorf("after two waves, a port of %d Kb/s is thought to have %.0f", kbps, bytes/bytesPerKbit)
 				}
+				for _, link := range links {
+					if s := link.conn.Stats(); min(s.Up, s.Down) < 0.7*512*bytesPerKbit {
+						t.Errorf("the port's overflow has left a link with %+v", s)
+					}
+				}
 				socket.limit(netmodel.PortShape{Kbps: kbps, Queue: 150})
 				if now := wave(); now > 1.05*cost || l.loss.odds().loss > 0.003 || socket.dropped() > 0.01 {
 					t.Errorf("a call went from %.0f to %.0f bytes, and the links are thought to lose %.4f; the port drops %.3f",

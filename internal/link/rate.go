@@ -65,6 +65,12 @@ type gauge struct {
 	trainAt, lastTrain time.Time // trainAt is zero when none is planned
 	trains             int       // in this row
 	strayed            time.Time // when the rate last was the nominal one
+
+	// fellFrom is the rate before the latest run of falls, the last of which was at fellAt.
+	fellFrom float64
+	fellAt   time.Time
+	// Until excusedUntil, the coordinator's port and not the link is taken to slow the packets.
+	excusedUntil time.Time
 }
 
 func newGauge(nominal float64) gauge {
@@ -131,6 +137,10 @@ func (g *gauge) atLeast(now time.Time, rate float64) {
 
 func (g *gauge) record(now time.Time, sample float64) {
 	sample = min(max(sample, minRate), maxRate)
+	if sample < agreeBelow*g.rate && now.Before(g.excusedUntil) {
+		g.doubt(now)
+		return
+	}
 	g.timed = true
 	previous := g.samples[g.newest]
 	g.newest = (g.newest + 1) % len(g.samples)
@@ -142,7 +152,10 @@ func (g *gauge) record(now time.Time, sample float64) {
 	if slices.Sort(sorted[:]); sorted[0] > g.rate {
 		g.rate = sorted[0] // too high a rate would break the share
 	} else if sorted[len(sorted)-1] < g.rate {
-		g.rate = sorted[len(sorted)/2]
+		if !g.fellLately(now) {
+			g.fellFrom = g.rate
+		}
+		g.rate, g.fellAt = sorted[len(sorted)/2], now
 	}
 	if agrees(g.rate, g.nominal) {
 		g.rate = g.nominal
@@ -151,6 +164,25 @@ func (g *gauge) record(now time.Time, sample float64) {
 	// sample among the five could hold the rate just below it until the next rare checks.
 	g.confirmed = agrees(sample, g.rate) && agrees(previous, g.rate) && (g.rate == g.nominal || !agrees(sample, g.nominal))
 	g.planTrain(now, 0)
+}
+
+func (g *gauge) fellLately(now time.Time) bool { return now.Sub(g.fellAt) < portNews }
+
+// excuse takes back the latest falls in the rate, and believes no more for a while.
+// A full port slows every link's packets, and would leave them all underrated.
+func (g *gauge) excuse(now time.Time) {
+	if g.excusedUntil = now.Add(beatEvery); g.fellLately(now) && g.rate < g.fellFrom {
+		g.rate, g.fellAt = g.fellFrom, time.Time{}
+		for i := range g.samples {
+			g.samples[i] = g.rate
+		}
+		g.doubt(now)
+	}
+}
+
+// doubt plans a train for when the port will have recovered, in case the link has slowed too.
+func (g *gauge) doubt(now time.Time) {
+	g.confirmed, g.trainAt = false, now.Add(minRetrain+rand.N(2*minRetrain))
 }
 
 // planTrain plans the next train: after a wait if the rate is in doubt.

@@ -234,6 +234,9 @@ func (s *server) obey(now time.Time, b beat) {
 		s.wakeBy(now)
 	}
 	s.terms, s.path.fleet = &b, b.fleet
+	if b.overflowed {
+		s.path.excuse(now)
+	}
 	s.path.blame(now.Add(-time.Second), func(time.Time) bool { return b.overflowed })
 	if now.Sub(s.pulse.lastAnswered) > beatEvery {
 		// An idle branch sends nothing that could be timed.
