@@ -31,6 +31,10 @@ For the core of the design, read 02 to 05 and then 20.
 | [22](22-learning-links.md) | Learning a link's rate, and keeping to a share of it. |
 | [23](23-one-socket.md) | Why a wave took 100 ms to leave the coordinator. |
 | [24](24-bunched-acknowledgements.md) | Why a fall in a link's rate was sometimes learned late, or unlearned. |
+| [25](25-fewer-packets.md) | What a small call costs in packets, and why not less. |
+| [26](26-sixteen-thousand-links.md) | The coordinator's CPU for each link, and 16,000 of them on an untuned host. |
+| [27](27-measuring-the-port.md) | Telling loss at the coordinator's port from loss on a link, and measuring the port. |
+| [28](28-the-share-as-coordinators-come-and-go.md) | Keeping the share while coordinators come and go. |
 
 | | The nodes |
 | --- | --- |

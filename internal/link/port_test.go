@@ -3,6 +3,7 @@ package link
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -41,13 +42,24 @@ func TestAFullPortIsMeasuredAndGetsNoMoreCopies(t *testing.T) {
 				defer connectFleet(t, socket, links)()
 				time.Sleep(10 * time.Second)
 				l := links[0].conn.listener
-				// wave returns the bytes that it put on a link, in the way of its large messages.
+				// wave returns the bytes that it put on the median link, in the way of its large messages. A few carry trains too.
 				wave := func() float64 {
-					before := fleetUse(links)
+					costs := make([]float64, len(links))
+					count := func(sign float64) {
+						for i, l := range links {
+							flow := l.counts().Down
+							if name == "in" {
+								flow = l.counts().Up
+							}
+							costs[i] += sign * float64(flow.Bytes)
+						}
+					}
+					count(-1)
 					bookedWave(t, links, size.request, size.reply)
 					time.Sleep(3 * time.Second)
-					after := fleetUse(links)
-					return max(after.up-before.up, after.down-before.down)
+					count(1)
+					slices.Sort(costs)
+					return costs[len(costs)/2]
 				}
 				cost := wave()
 
@@ -125,7 +137,7 @@ func TestThePortsCapacityFallsFastAndRecovers(t *testing.T) {
 	if got := m.run(150, 10_000); got != firstCapacity[inPackets] {
 		t.Errorf("150 s after the limit was lifted, the capacity is %.0f", got)
 	}
-	if got := m.run(20, 50_000); got < 1.5*firstCapacity[inPackets] {
+	if got := m.run(8, 50_000); got < 1.5*firstCapacity[inPackets] {
 		t.Errorf("under a heavy load, the capacity has grown only to %.0f", got)
 	}
 }
