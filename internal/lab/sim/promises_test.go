@@ -392,7 +392,14 @@ func (tr *trial) calm() {
 			return len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && (oldest.IsZero() || oldest.After(quiet)) &&
 				!slices.ContainsFunc(p.open, func(c *call) bool { return !c.over && !origin.Add(c.started).After(quiet) })
 		})
+		last, raised := client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, false
 		check := func(a *client.Answer) {
+			// On the worst links a proof can need longer still. The wait that the answer names must then be enough.
+			if needed := time.Duration(a.WaitNeededSeconds) * time.Second; needed > last.Wait && !raised {
+				last.Wait, raised = needed, true
+				tr.counts["last questions that needed a longer wait"]++
+				return
+			}
 			if answered = true; a.Status != client.Exact {
 				tr.breachf("with every fault mended, an answer lacks %+v", a.Missing)
 			}
@@ -406,7 +413,7 @@ func (tr *trial) calm() {
 		}
 		tr.within(20*time.Minute, "a last question is answered", func() bool {
 			if !answered && tr.underway == 0 {
-				tr.ask([]*coordinator{c}, "last", client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, time.Hour, check)
+				tr.ask([]*coordinator{c}, "last", last, time.Hour, check)
 			}
 			return answered
 		})
