@@ -33,7 +33,9 @@ no branch is still in the cache when its turn comes again.
 
 ## Speed
 
-HOUR
+`treetop lab sim idle,for=2m load,for=1h` is an hour of 2,400 branches × 100,000 counters. On a shared machine, with 12 workers that got about 5 cores, it
+took 12 s to load, **11 minutes** to run and 83 s to check its 1,443 answers: 64 core-minutes in all. All were exact, and small familiar questions had a p99 of 0.869 s.
+The process grew from 9 GB to 34 GB. We did not find out how much of that is the branches' bases, of which each may keep 16 MB.
 
 ## Agreement with real processes
 
@@ -95,6 +97,7 @@ pins never freed, two answers to a question, `max_age` ignored, and a report tha
 
 ## What is still wrong
 
+- All figures here were measured before the link layer had its class Ordinary and its slack, in the model or in the real fleet.
 - Once, on an uplink of 8 Kb/s shared by two coordinators, background calls kept the share so full that a question's large reply never left. The seed no longer
   shows it and the long run did not meet it again, but nothing was changed to prevent it.
 - One job may still exceed the memory limit, if it is the oldest. Only a survey's first round is sized to fit.

@@ -24,7 +24,7 @@ func newLabSimCommand() *cobra.Command {
 the plans and both halves of the protocol are the real ones. Links, stores and processes are models. The same
 seed gives the same run. See 'treetop lab bench --help' for the phases and for how to read the table.
 
-It needs about 60 bytes of memory for each counter of each branch, and what the coordinators need.`,
+The default fleet needs 9 GB of memory to load, and about 35 GB for an hour of questions.`,
 		Example: `  # Two minutes to learn the catalogue, and then an hour of the operators' mix.
   treetop lab sim idle,for=2m load,for=1h
 
