@@ -101,4 +101,4 @@ pins never freed, two answers to a question, `max_age` ignored, and a report tha
 - Once, on an uplink of 8 Kb/s shared by two coordinators, background calls kept the share so full that a question's large reply never left. The seed no longer
   shows it and the long run did not meet it again, but nothing was changed to prevent it.
 - One job may still exceed the memory limit, if it is the oldest. Only a survey's first round is sized to fit.
-- The model of the link layer repeats that layer's priorities and thresholds by hand. Only the choice of parity is shared code.
+- The model of the link layer is kept in step with that layer by hand.
