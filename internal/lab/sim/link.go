@@ -37,9 +37,9 @@ const (
 	shareSlots             = int64(shareWindow/shareSlot) + 1
 
 	// Each beatEvery, an idle connection carries a packet of beatBytes each way.
-	beatEvery, beatBytes = 2 * time.Second, 42
+	beatEvery, beatBytes = 2600 * time.Millisecond, 42
 	// A peer is silent once probes have gone unanswered for probingTime, and its connection ends after idleTimeout.
-	probingTime, idleTimeout = 2100 * time.Millisecond, 20 * time.Second
+	probingTime, idleTimeout = 1600 * time.Millisecond, 20 * time.Second
 	// A change of rate, round trip or loss is learned within these times.
 	leastLearning, mostLearning = 2 * time.Second, 8 * time.Second
 )
