@@ -240,7 +240,10 @@ func (s *Scheduler) abandon(now time.Time, c *Call, limit time.Time, blame bool)
 		return
 	}
 	c.limit = limit
-	if blame = blame && c.sent && c.Class != Background; c.Paged || !c.sent || c.bytes > lingerBytes {
+	if blame = blame && c.sent && c.Class != Background; blame {
+		c.branch.givenUp = now
+	}
+	if c.Paged || !c.sent || c.bytes > lingerBytes {
 		c.branch.late = c.branch.late || blame && !now.Before(limit)
 		s.cancel(now, c)
 		return

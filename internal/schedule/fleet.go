@@ -54,6 +54,8 @@ type branch struct {
 	abandoned []*Call
 	// late means that the last such call took longer than any question would have waited.
 	late bool
+	// givenUp is when a question last stopped waiting for it.
+	givenUp time.Time
 	// boarding has the call of each class that has not left yet, and that other first reads can join.
 	boarding [classes]*Call
 	up, down account
@@ -104,7 +106,7 @@ func (s *Scheduler) Observe(f Fleet) {
 		b.Branch, b.place = &f.Branches[place], place
 		// A new process is not to blame for the calls that the last one left open.
 		if b.Epoch != 0 && b.Epoch != b.process {
-			b.process, b.abandoned, b.late = b.Epoch, nil, false
+			b.process, b.abandoned, b.late, b.givenUp = b.Epoch, nil, false, time.Time{}
 		}
 		if s.slowness += b.weight(); b.Absence == nil {
 			rtts = append(rtts, b.Link.RTT)

@@ -176,14 +176,15 @@ func (j *job) serve(q *Question) {
 // A Task plans the next round of some jobs.
 type Task struct {
 	jobs   []*job
+	plans  []plan.Job
 	rounds []*plan.Round
 }
 
 // Run does the task's work, which may take a while. It touches nothing that the Scheduler uses meanwhile.
 func (t *Task) Run() {
 	var wg sync.WaitGroup
-	for i, j := range t.jobs {
-		wg.Go(func() { t.rounds[i] = j.plan.Next() })
+	for i, p := range t.plans {
+		wg.Go(func() { t.rounds[i] = p.Next() })
 	}
 	wg.Wait()
 }
@@ -203,7 +204,7 @@ func (s *Scheduler) planRounds() {
 				t = together[j.class]
 			}
 		}
-		if t.jobs, t.rounds = append(t.jobs, j), append(t.rounds, nil); len(t.jobs) == 1 {
+		if t.jobs, t.plans, t.rounds = append(t.jobs, j), append(t.plans, j.plan), append(t.rounds, nil); len(t.jobs) == 1 {
 			s.out.Compute = append(s.out.Compute, t)
 		}
 	}
@@ -246,7 +247,7 @@ func (s *Scheduler) drop(now time.Time, j *job) {
 		s.abandonRound(now, j.round, false)
 	}
 	// Calls that are still open refer to the job, and must not keep its replies alive.
-	j.over, j.planned, j.round, j.make, j.finish = true, nil, nil, nil, nil
+	j.over, j.plan, j.planned, j.round, j.make, j.finish = true, nil, nil, nil, nil, nil
 	s.jobs = without(s.jobs, j)
 	if j.view != nil {
 		j.view.measure()

@@ -21,7 +21,7 @@ import (
 //     come. Then the fault is common to them, and probably at this end.
 //   - An answer that is incomplete anyway gives each branch a short grace, and does not
 //     wait for the few that are due long after the rest. A report from a minute ago
-//     bounds a branch almost as well as a new one.
+//     bounds a branch almost as well as a new one. One that has lately used up its grace gets none.
 //   - A branch that was late last time, or whose link has collapsed,
 //     has earned neither. It counts if it answers while the others do.
 const (
@@ -35,6 +35,8 @@ const (
 	leastWork = 4 * time.Second
 	// leastGrace is the grace of a short read. A longer one gets a third of its time.
 	leastGrace = 250 * time.Millisecond
+	// graceEvery is how long a branch that has used up its grace goes without.
+	graceEvery = time.Minute
 	// One read in outliers may be due long after the rest.
 	outliers = 50
 	// pagedPatience is for lists, which recover from loss by retransmission and yield to every other message.
@@ -160,15 +162,19 @@ func (r *round) working(sign time.Time) time.Time {
 func (r *round) lastWorthwhile(held time.Time, farthest time.Duration) time.Time {
 	graced, exact := r.start.Add(leastGrace), r.job.end
 	for i, c := range r.calls {
-		switch {
-		case c == nil:
-		case r.doubted[i]:
-			graced, exact = later(graced, earlier(c.expected, later(r.mostDue, r.start.Add(farthest)))), earlier(exact, later(later(r.due, held), c.expected))
-		default:
-			due := later(c.expected, held)
-			graced = later(graced, earlier(due.Add(max(leastGrace, due.Sub(r.start)/3)), later(r.cutoff, held.Add(held.Sub(r.start)/3))))
-			exact = earlier(exact, later(later(r.due, due).Add(max(0, held.Sub(r.due))), r.working(c.sign)).Add(r.patience))
+		if c == nil {
+			continue
 		}
+		due := later(c.expected, held)
+		if r.doubted[i] || r.start.Sub(c.branch.givenUp) < graceEvery {
+			graced = later(graced, earlier(due, later(later(r.mostDue, held), r.start.Add(farthest))))
+		} else {
+			graced = later(graced, earlier(due.Add(max(leastGrace, due.Sub(r.start)/3)), later(r.cutoff, held.Add(held.Sub(r.start)/3))))
+		}
+		if due = later(r.due, due); !r.doubted[i] {
+			due = later(due.Add(max(0, held.Sub(r.due))), r.working(c.sign)).Add(r.patience)
+		}
+		exact = earlier(exact, due)
 	}
 	if r.job.missing > 0 || r.job.hasty {
 		return graced
