@@ -28,7 +28,7 @@ const (
 	// repairMargin is how much longer than a round trip a repair takes.
 	repairMargin = 0.15
 	// Patience covers so many repairs that about one round in 1/missOdds loses a healthy branch.
-	missOdds, mostRepairs = 5e-4, 4
+	missOdds, mostRepairs = 5e-4, 6
 	// leastWait is how long a round with patience lasts however near its branches are, since hosts stall too.
 	leastWait = 1350 * time.Millisecond
 	// leastWork is how long a branch that says it is working may go on past the due time.
@@ -104,8 +104,10 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	r.describe().Asked = r.open
 	s.wakeBy(r.due)
 
-	// Each try misses some branch with the chance miss, and a given one with miss/open.
-	repairs := math.Ceil(math.Log(missOdds/max(miss, 1e-9)) / math.Log(min(max(miss/float64(r.open), 1e-9), 0.5)))
+	// The first try misses some branch with the chance miss, and a given one with miss/open.
+	// Its repair fails far more often than that, since losses come in bursts.
+	again := min(math.Pow(max(miss/float64(r.open), 1e-9), 0.4), 0.5)
+	repairs := math.Ceil(math.Log(missOdds/max(miss, 1e-9)) / math.Log(again))
 	r.patience = max(seconds(min(max(repairs, 1), mostRepairs)*(farthest+repairMargin)), leastWait-r.due.Sub(now))
 	if r.paged || j.patient {
 		r.patience = max(r.patience, pagedPatience)
