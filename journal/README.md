@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options and their numbers, what we chose, and what we guessed wrong.
-For the core of the design, read 02 to 05 and then 20.
+For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 06 describe a first design, which 08 and 09 replace.
 
 | | The protocol |
 | --- | --- |
@@ -12,6 +12,8 @@ For the core of the design, read 02 to 05 and then 20.
 | [05](05-familiar.md) | A familiar question takes one round: differences, and a proof made afresh. |
 | [06](06-deadlines.md) | When to give up on a branch. |
 | [07](07-no-skew.md) | Staying exact, in bounded memory, on data without skew. |
+| [08](08-the-catalogue.md) | A catalogue, short names and newcomers: what is learned serves every question. |
+| [09](09-one-scheduler.md) | One scheduler: deadlines, admission and sharing from the size of each read. |
 
 | | The store |
 | --- | --- |
