@@ -59,7 +59,7 @@ func (c *call) run() {
 		more = parts[0].Reply != nil && parts[0].Reply.More
 		e.event(func(now time.Time) {
 			// Shutting down says nothing about the branch.
-			if c.ctx.Err() == nil {
+			if e.pace.halves++; c.ctx.Err() == nil {
 				e.scheduler.Replied(now, c.Call, parts)
 			}
 			if !more {

@@ -19,7 +19,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/schedule"
 )
@@ -71,6 +70,7 @@ type Engine struct {
 	// mu guards the rest. Nothing slow is done under it.
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler
+	pace      pace
 	members   []fleet.Member
 	askers    map[*schedule.Question]chan schedule.Answer
 	calls     map[*schedule.Call]*call
@@ -164,6 +164,7 @@ func (e *Engine) advance(ctx context.Context, workers *sync.WaitGroup) time.Time
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	actions := e.scheduler.Advance(time.Now())
+	e.pace.halves += len(actions.Send)
 	for _, c := range actions.Send {
 		call := e.newCall(ctx, c)
 		workers.Go(call.run)
@@ -206,7 +207,8 @@ func (e *Engine) observe(since time.Time) {
 	}
 	e.observed = time.Now()
 	members := e.config.Fleet.Members()
-	f := schedule.Fleet{RosterVersion: members.Version, Labels: members.Labels, Branches: make([]schedule.Branch, len(members.All)), Port: link.Bookable(e.config.Fleet.Port())}
+	f := schedule.Fleet{RosterVersion: members.Version, Labels: members.Labels, Branches: make([]schedule.Branch, len(members.All))}
+	f.Port.Packets, f.Port.Bytes = e.config.Fleet.Port()
 	for i, m := range members.All {
 		s := m.Stats
 		f.Branches[i] = schedule.Branch{
@@ -217,8 +219,8 @@ func (e *Engine) observe(since time.Time) {
 	if len(members.All) != len(e.members) && e.config.LimitMemory != nil {
 		e.config.LimitMemory(cmp.Or(e.config.Memory, schedule.DefaultMemory(len(members.All))))
 	}
-	e.locked(func(time.Time) {
-		e.members = members.All
+	e.locked(func(now time.Time) {
+		e.members, f.Port.Packets = members.All, min(f.Port.Packets, schedule.CallPackets*e.reviewPace(now))
 		e.scheduler.Observe(f)
 	})
 }

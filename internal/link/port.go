@@ -51,12 +51,6 @@ const (
 // A port is taken to carry this much each second until it has been measured.
 const FirstPacketRate, FirstByteRate = 100_000, 125e6
 
-// Bookable turns a port's capacity into one figure, in packets of messages a second. Those may be
-// of any size, and draw an acknowledgement for every two, which crosses the port too.
-func Bookable(packetsPerSecond, bytesPerSecond float64) float64 {
-	return min(packetsPerSecond*2/3, bytesPerSecond/(maxShard+shardOverhead+packetOverhead/2))
-}
-
 // A volume is an amount of traffic, or a rate of it, indexed by its unit.
 type volume [2]float64
 

@@ -295,24 +295,29 @@ func (d *departures) Pop() any {
 // later, for its reply. Most links are near enough that this costs no time.
 const (
 	slotTime = 5 * time.Millisecond
-	// packetBytes is the size of a full packet's share of a message.
-	packetBytes = 1200
+	// packetBytes is the size of a full packet's share of a message, and headerBytes is the rest of it.
+	packetBytes, headerBytes = 1200, 80
 	// horizonSlots is how far ahead a reply is booked. Little is known about the pace of a longer one.
-	horizonSlots = int64(10 * time.Second / slotTime)
+	horizonSlots = int(10 * time.Second / slotTime)
 )
 
 // portShare is the part of a slot up to which each class may book, so that a
 // small question finds room beside a large one.
 var portShare = [classes]float64{Urgent: 1, Ordinary: 0.75, Background: 0.25, Exempt: 0.75}
 
-// packets estimates a message with its copies or parity, and the acknowledgements of a message the other way.
-func packets(bytes, otherWay float64) float64 {
-	return 2 + math.Floor(1.15*bytes/packetBytes) + otherWay/packetBytes/2
+// CallPackets is how many packets a small call takes each way: the message, a copy and an acknowledgement.
+const CallPackets = 3
+
+// seconds estimates the port's time for a message with its copies or parity, and
+// for the acknowledgements of a message the other way.
+func (p Port) seconds(bytes, otherWay float64) float64 {
+	packets := CallPackets + math.Floor(1.15*bytes/packetBytes) + otherWay/packetBytes/2
+	return max(packets/p.Packets, (1.15*bytes+min(bytes, packetBytes)+packets*headerBytes)/p.Bytes)
 }
 
 // bookPort returns when a read can leave.
 func (s *Scheduler) bookPort(now time.Time, class Class, l plan.Link, read *plan.Read) time.Time {
-	if s.Port == 0 {
+	if s.Port == (Port{}) {
 		return now
 	}
 	if s.origin.IsZero() {
@@ -321,18 +326,22 @@ func (s *Scheduler) bookPort(now time.Time, class Class, l plan.Link, read *plan
 	first := int64(now.Sub(s.origin) / slotTime)
 	s.outbound.advance(first)
 	s.inbound.advance(first)
-	room := portShare[class] * s.Port * slotTime.Seconds()
+	room := portShare[class] * slotTime.Seconds()
 	delay := int64((l.RTT + read.Down/max(l.Down, 1)) / slotTime.Seconds())
 	slot := s.outbound.firstBelow(class, room)
 	for s.outbound.at(slot) >= room || s.inbound.at(slot+delay) >= room {
 		slot++
 	}
-	s.outbound.add(slot, packets(read.Down, 0), max(2, l.Down*slotTime.Seconds()/packetBytes), l.Down, room)
-	s.inbound.add(slot+delay, packets(read.Up, read.Down), max(2, l.Up*slotTime.Seconds()/packetBytes), l.Up, room)
+	s.outbound.add(slot, s.Port.seconds(read.Down, 0), read.Down/max(l.Down, 1))
+	s.inbound.add(slot+delay, s.Port.seconds(read.Up, read.Down), read.Up/max(l.Up, 1))
+	// A request is acknowledged, but a long reply all the while.
+	if read.Up > 2*packetBytes {
+		s.outbound.add(slot+delay, read.Up/packetBytes/2/s.Port.Packets, read.Up/max(l.Up, 1))
+	}
 	return later(now, s.origin.Add(time.Duration(slot)*slotTime))
 }
 
-// A calendar holds the packets that are booked in each slot from the present on.
+// A calendar holds the seconds of the port that are booked in each slot from the present on.
 type calendar struct {
 	first int64
 	slots []float32
@@ -358,13 +367,12 @@ func (c *calendar) firstBelow(class Class, room float64) int64 {
 	return c.full[class]
 }
 
-// add books a message that starts with a burst and goes on at the rate of its link.
-func (c *calendar) add(slot int64, packets, burst, rate, room float64) {
-	each := max(rate*slotTime.Seconds()/packetBytes, 0.05)
-	for n, end := burst, slot+horizonSlots; packets > 0 && slot < end; slot, n = slot+1, each {
-		i := int(slot - c.first)
-		c.slots = append(c.slots, make([]float32, max(0, i+1-len(c.slots)))...)
-		c.slots[i] += float32(min(n, packets))
-		packets -= n
+// add books some of the port's time, spread evenly over the seconds that the message takes on its link.
+func (c *calendar) add(slot int64, port, seconds float64) {
+	first, n := int(slot-c.first), 1+int(min(seconds/slotTime.Seconds(), 1e9))
+	end := first + min(n, horizonSlots)
+	c.slots = append(c.slots, make([]float32, max(0, end-len(c.slots)))...)
+	for i := first; i < end; i++ {
+		c.slots[i] += float32(port / float64(n))
 	}
 }

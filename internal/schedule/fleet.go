@@ -20,9 +20,11 @@ type Fleet struct {
 	// Labels are the roster's, and Branches is sorted by name.
 	Labels   []string
 	Branches []Branch
-	// Port is how many packets a second the coordinator's own port carries, each way. 0 means no limit.
-	Port float64
+	Port     Port
 }
+
+// A Port is what the coordinator can send in a second, and as much receive. The zero Port has no limit.
+type Port struct{ Packets, Bytes float64 }
 
 // A Branch is one row of a Fleet.
 type Branch struct {

@@ -73,7 +73,7 @@ func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 }
 
 func (w *world) observe() {
-	f := Fleet{RosterVersion: int64(len(w.sites)), Labels: []string{"region"}, Port: w.port}
+	f := Fleet{RosterVersion: int64(len(w.sites)), Labels: []string{"region"}, Port: Port{w.port, 1500 * w.port}}
 	for _, s := range w.sites {
 		f.Branches = append(f.Branches, s.Branch)
 	}

@@ -248,7 +248,7 @@ var notConnected = unreachable("it is not connected, or is silent")
 
 func (p *process) observe() {
 	f := p.fleet
-	seen := schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: make([]schedule.Branch, len(f.roster)), Port: link.Bookable(link.FirstPacketRate, link.FirstByteRate)}
+	seen := schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: make([]schedule.Branch, len(f.roster)), Port: schedule.Port{Packets: link.FirstPacketRate, Bytes: link.FirstByteRate}}
 	p.members = p.members[:0]
 	for place, b := range f.roster {
 		peer, rate := p.peers[b.Index], float64(b.NominalKbps)*1000/8
