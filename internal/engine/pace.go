@@ -12,7 +12,7 @@ import (
 // the engine measures what a call costs, and the scheduler books no more than the cores can do.
 const (
 	// coreShare is the part of the cores that calls may take. The kernel and the planning need the rest.
-	coreShare = 0.6
+	coreShare = 0.85
 	// With fewer than busyCalls in a second, the cost of idle connections hides that of a call.
 	busyCalls = 3000
 	// costDrift lets each busy second raise the cost, so that one lucky second is forgotten.

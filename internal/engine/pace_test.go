@@ -17,9 +17,9 @@ func TestThePaceFollowsTheCheapestBusySecond(t *testing.T) {
 	}{
 		{"an idle second says nothing", 100, 1, math.Inf(1)},
 		{"a survey's large replies cannot stop the measuring", 4000, 8, 3 * busyCalls},
-		{"a wave shows the cost", 10_000, 2, 24_000},
-		{"a dearer second counts for little", 10_000, 6, 24_000 / costDrift},
-		{"and an idle one for nothing", 100, 1, 24_000 / costDrift},
+		{"a wave shows the cost", 10_000, 2, 34_000},
+		{"a dearer second counts for little", 10_000, 6, 34_000 / costDrift},
+		{"and an idle one for nothing", 100, 1, 34_000 / costDrift},
 	} {
 		p.halves, now, used = 2*second.calls, now.Add(time.Second), used+time.Duration(second.cores*float64(time.Second))
 		if p.review(now, used); math.Round(p.callsPerSecond(8)) != math.Round(second.want) {
