@@ -46,7 +46,7 @@ func (e *Engine) newCall(ctx context.Context, scheduled *schedule.Call) *call {
 func (c *call) run() {
 	e := c.engine
 	defer c.cancel()
-	sent := c.member.Call(c.ctx, c.Reads, link.Request{Class: classes[c.Class], Paged: c.Paged, Slack: c.Slack})
+	sent := c.member.Call(c.ctx, c.Reads, link.Request{Class: classes[c.Class], Paged: c.Paged, Slack: c.Slack, MaxReply: c.MostBytes})
 	c.sent.Store(sent)
 	for more := true; more; {
 		told, bytes, absence := sent.Next(c.ctx)

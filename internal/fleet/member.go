@@ -118,6 +118,10 @@ func (m *Member) Call(ctx context.Context, reads *wire.Reads, request link.Reque
 		c.absence = unreachable(err.Error())
 		return c
 	}
+	// The caller's limit is for the parts, and a standing comes beside them.
+	if request.MaxReply > 0 {
+		request.MaxReply = min(request.MaxReply+maxSessionReply, link.MaxMessage)
+	}
 	c.call = c.session.conn.Call(ctx, request)
 	return c
 }

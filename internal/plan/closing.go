@@ -17,6 +17,8 @@ const (
 	tiedSubtotals = 100_000
 	// unpagedEntries is the most entries that a branch is expected to list in one message.
 	unpagedEntries = 50_000
+	// A branch's figure is out of line if it is more than outsized times the others'.
+	outsized = 4
 )
 
 // A shortfall is a step that did not fit the budget.
@@ -39,9 +41,38 @@ func (q *Query) fallShort(c cost, then float64) *shortfall {
 	return s
 }
 
+// blameOutlier blames one present branch alone if its part is out of line, and takes over half of what the
+// others leave of a limit. Otherwise it could have every slow link listed as over budget.
+func (q *Query) blameOutlier(s *shortfall, limit float64, part func(b int) float64) {
+	present := q.present()
+	var sum, most float64
+	var outlier int
+	for _, b := range present {
+		p := part(b)
+		if sum += p; p > most {
+			most, outlier = p, b
+		}
+	}
+	if others := sum - most; others < limit && 2*most > limit-others && most*float64(len(present)-1) > outsized*others {
+		s.blamed = []int{outlier}
+	}
+}
+
 // giveUp ends the query over budget.
 func (q *Query) giveUp(c cost) *Round {
 	s := q.fallShort(c, 0)
+	// Either one branch's ceilings make most of the survivors, or its threshold leaves no slack.
+	slack := q.slack(q.tau)
+	q.blameOutlier(s, float64(q.survivors), func(b int) (surviving float64) {
+		cover := q.sum.Cover(b)
+		for _, c := range cover.Ceilings {
+			if c.Level().Ceiling()-cover.Threshold >= slack {
+				surviving++
+			}
+		}
+		return surviving
+	})
+	q.blameOutlier(s, float64(q.tau), func(b int) float64 { return float64(q.sum.Cover(b).Threshold) })
 	if q.shortfall == nil {
 		q.shortfall = s
 	}

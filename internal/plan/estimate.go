@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
 )
 
 // An item that every branch holds a little of leads at few of them, so the sum
@@ -26,7 +27,8 @@ type list struct{ weight, rest float64 }
 // An estimator knows which share of the traffic is at branches whose lists show
 // a value of some size, relative to the branch's traffic.
 type estimator struct {
-	weight float64
+	// weight is that of all lists, and none counts for more than most.
+	weight, most float64
 	// shown and lists are by sizeClass.
 	shown [sizeClasses]float32
 	lists [sizeClasses]int32
@@ -40,11 +42,16 @@ func sizeClass(value, weight float64) int {
 }
 
 func newEstimator(lists []list) *estimator {
-	e := &estimator{}
+	weights := make([]float64, len(lists))
+	for i, l := range lists {
+		weights[i] = l.weight
+	}
+	e := &estimator{most: outsized * report.TotalCap(weights)}
 	for _, l := range lists {
-		e.weight += l.weight
+		e.weight += min(l.weight, e.most)
 	}
 	for _, l := range lists {
+		l.weight = min(l.weight, e.most)
 		class := sizeClass(l.rest, l.weight)
 		e.shown[class] += float32(l.weight / max(e.weight, 1))
 		e.lists[class]++
@@ -69,6 +76,7 @@ type observed struct {
 }
 
 func (e *estimator) observe(o *observed, value uint64, weight float64) {
+	weight = min(weight, e.most)
 	own := float32(weight / max(e.weight, 1))
 	shown := min(1, max(e.shown[sizeClass(float64(value), weight)], own, 1e-6))
 	hidden := float32(value) * (1/shown - 1)

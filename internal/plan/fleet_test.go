@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/internal/item"
@@ -141,6 +142,11 @@ func (r *run) step(t failer) bool {
 		told, err := r.sites[b].answer(r.pins[b], r.prefix, read.Ask)
 		if err != nil || len(told) > 1 && !round.Paged {
 			t.Fatalf("%s: branch %d answers with %d pages: %v", r.story(), b, len(told), err)
+		}
+		for _, page := range told {
+			if size := proto.Size(page); size > read.MostBytes() {
+				t.Fatalf("%s: honest branch %d sends %d bytes, and may send %d", r.story(), b, size, read.MostBytes())
+			}
 		}
 		if b == 0 && r.rogue != nil {
 			told = r.rogue(read.Ask, told)

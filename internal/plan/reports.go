@@ -94,6 +94,8 @@ func (q *Query) askForReports() *Round {
 			closing += q.slowest(q.dearestOpening(c, choice))
 		}
 		q.shortfall = q.fallShort(cost, closing)
+		affordable, _ := splitter{curves: c.curves}.deepest(q.Budget - q.spent)
+		q.blameOutlier(q.shortfall, choice.alpha*choice.tau, func(b int) float64 { return float64(affordable[b].Ceiling()) })
 		// A cheap report still gives true bounds and keys, and may yet raise τ enough.
 		choice.names = choice.names[:min(len(choice.names), q.k+q.k/4+8)]
 		for b, curve := range c.curves {

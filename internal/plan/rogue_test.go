@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -153,4 +154,129 @@ func FuzzPeer(f *testing.F) {
 			return m
 		})
 	})
+}
+
+// crowdedDesk has twelve branches with a long tail, which their links could not list within the budget.
+func crowdedDesk() *desk {
+	sites := tabulate(12, 2000, "/%d", func(i, b int) uint64 { return uint64(1_000_000/(i+1) + (i*7+b*13)%50) })
+	return newDesk(sites, Link{RTT: .3, Up: 1000, Down: 1000, Share: 1})
+}
+
+// Each lie is well formed, and makes the proof too dear. Only the liar may be listed for that.
+func TestOneBranchCannotPutTheOthersOverBudget(t *testing.T) {
+	plateau := func(n int, value uint64) reporttest.Table {
+		counts := map[string]uint64{}
+		for i := range n {
+			counts[fmt.Sprint("/false/", i)] = value
+		}
+		return reporttest.NewTable(counts)
+	}
+	// reportOn has the rogue's second round report a table that its first had hidden.
+	reportOn := func(table reporttest.Table, mostCeilings uint32) func(*site, *wire.Ask, *wire.Tell) {
+		return func(s *site, ask *wire.Ask, page *wire.Tell) {
+			if page.Leaders != nil {
+				page.Leaders.Entries, page.Leaders.Rest, page.Leaders.Histogram = nil, 1<<21, pack(1, 1<<20)
+				if mostCeilings > 0 {
+					page.Leaders.Histogram = pack(uint32(item.LevelOf(1<<21)), uint64(mostCeilings))
+				}
+			}
+			if ask = reporttest.Recode(ask); ask.Report != nil {
+				ask.Report.MostCeilings = mostCeilings
+				_ = s.reporter.Answer(table, ask, func(tell *wire.Tell) error { page.Report = tell.Report; return nil })
+			}
+		}
+	}
+	for name, lie := range map[string]func(*site, *wire.Ask, *wire.Tell){
+		"a histogram of a billion large items": func(s *site, ask *wire.Ask, page *wire.Tell) {
+			reportOn(plateau(10, 1<<21), 0)(s, ask, page)
+			if page.Leaders != nil {
+				page.Leaders.Histogram = pack(uint32(item.LevelOf(1<<21)), 1e9)
+			}
+		},
+		"a threshold far above the one asked for": reportOn(plateau(10, 1<<21), 0),
+		"ceilings that all survive":               reportOn(plateau(20_000, 1<<21), 20_000),
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := crowdedDesk()
+			branches := d.branches(0)
+			branches[0].Link.Up = 1e9
+			q := NewQuery(d.Fleet, 10, branches, d.options(0, 20))
+			r := d.run(q, 0, branches)
+			r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
+				lie(d.sites[0], ask, pages[0])
+				return pages
+			}
+			r.toEnd(t)
+			if result := q.Result(); r.refused != nil || !slices.Equal(result.OverBudget, []int{0}) || result.Rows()[0].Key != "/0" {
+				t.Errorf("%s: %v are over budget, and %v leads (%v)", r.story(), result.OverBudget, result.Rows()[0], r.refused)
+			}
+		})
+	}
+}
+
+func pack(at uint32, n uint64) []byte { return wire.Pack([]wire.Pair{{At: at, N: n}}) }
+
+func TestAFalseTotalBarelyMovesTheEstimates(t *testing.T) {
+	estimate := func(total float64) float64 {
+		lists := slices.Repeat([]list{{1000, 1}}, 100)
+		lists[0] = list{total, total}
+		e, o := newEstimator(lists), observed{}
+		for range 99 {
+			e.observe(&o, 10, 1000)
+		}
+		return o.candidate(item.ID{}).high
+	}
+	if got, want := estimate(math.MaxFloat32), estimate(1000); got > 1.1*want {
+		t.Errorf("an item is estimated at %.0f, and at %.0f without the lie", got, want)
+	}
+}
+
+func TestOneBranchCannotCrowdOutTheNewcomers(t *testing.T) {
+	d, tau := buriedDesk(), uint64(4000)
+	d.Bits = 0
+	all := d.branches(0)
+	var newcomers *Newcomers
+	for n := range 40 {
+		if n == 1 {
+			d.sites[1].add(map[string]uint64{"crowd": 2000})
+		}
+		keys, rising := [][]byte{}, []wire.Pair{}
+		for i := range report.MostRising {
+			keys = append(keys, fmt.Append(nil, "false/", n, "/", i))
+			rising = append(rising, wire.Pair{At: uint32(d.Secret.ID(keys[i]).Fingerprint(item.FingerprintBits)), N: item.Levels - 1})
+		}
+		slices.SortFunc(rising, func(a, b wire.Pair) int { return int(a.At) - int(b.At) })
+		watch := d.watcher.NewWatch(d.Fleet, all, 1, tau)
+		r := d.run(watch, 0, all)
+		r.rogue = func(*wire.Ask, []*wire.Tell) []*wire.Tell {
+			return []*wire.Tell{{Rising: wire.Pack(rising), Keys: keys}}
+		}
+		r.toEnd(t)
+		newcomers = watch.Newcomers()
+	}
+	if offered := newcomers.since(0, "", tau, 64); offered[d.Secret.ID([]byte("crowd"))] == "" || len(d.watcher.rises) > 64 {
+		t.Errorf("%d newcomers are kept, and the true one is offered as %q", len(d.watcher.rises), offered[d.Secret.ID([]byte("crowd"))])
+	}
+}
+
+func TestASurveyTakesNoMoreKeysThanItAskedForAndNoFewer(t *testing.T) {
+	for name, c := range map[string]struct {
+		keys    func([][]byte) [][]byte
+		refused error
+	}{
+		"more": {func(keys [][]byte) [][]byte { return append(keys, []byte("unasked")) }, nil},
+		"none": {func([][]byte) [][]byte { return nil }, errWithheld},
+	} {
+		d := buriedDesk()
+		all := d.branches(0)
+		survey := NewSurvey(d.Fleet, all, 0, []*Catalogue{nil}, nil)
+		r := d.run(survey, 0, all)
+		r.rogue = func(_ *wire.Ask, pages []*wire.Tell) []*wire.Tell {
+			pages[0].Keys = c.keys(pages[0].Keys)
+			return pages
+		}
+		if r.toEnd(t); !errors.Is(r.refused, c.refused) || slices.Contains(survey.Catalogue().keys, "unasked") {
+			t.Errorf("%s: got %v and the keys %q", name, r.refused, survey.Catalogue().keys)
+		}
+	}
 }

@@ -125,6 +125,7 @@ func (s *Survey) askForKeys() *Round {
 			if key := s.knownKey(e.ID); key != "" {
 				s.keys[e.ID] = key
 			} else if len(fps) < room && (rank < s.own || holders[e.ID] > 1 && len(s.keys) < mostKeys-fleetItems) {
+				m.owes = append(m.owes, e.ID)
 				s.keys[e.ID], fps, floor = "", append(fps, e.ID.Fingerprint(s.bits())), e.Value-1
 			}
 		}

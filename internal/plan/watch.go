@@ -21,6 +21,8 @@ const (
 	keyedShare = 4096
 	// keysPerWatch and mostNewcomers bound what noisy counters can cost.
 	keysPerWatch, mostNewcomers = 64, 1 << 13
+	// Of the newcomers that only one branch has seen, its newest ownNewcomers are kept.
+	ownNewcomers = 2 * report.MostRising
 )
 
 // Newcomers are the items that branches have seen rising out of step, by one
@@ -40,6 +42,9 @@ type newcomer struct {
 	// seen counts the times that a branch has volunteered it. Once is what chance does to a rare, large item.
 	seen    int
 	version uint64
+	// first is the number of the first such branch, and shared means that there has been another.
+	first  int
+	shared bool
 }
 
 func (n *Newcomers) latest() uint64 {
@@ -73,6 +78,8 @@ func (n *Newcomers) since(version uint64, prefix string, tau uint64, most int) m
 type Watcher struct {
 	rises     map[item.Fingerprint]*newcomer
 	newcomers *Newcomers
+	// own has the newest that each branch was the first to see, by its number.
+	own [][]item.Fingerprint
 }
 
 // A Watch asks some branches what is rising, and fetches the keys of what is new.
@@ -128,13 +135,15 @@ func (w *Watch) askForKeys() *Round {
 	holders := map[item.Fingerprint]holder{}
 	for _, b := range w.byRate() {
 		for _, risen := range w.heard[b] {
-			fp := risen.Fingerprint()
+			fp, number := risen.Fingerprint(), w.members[b].Number
 			if w.rises[fp] == nil {
-				w.rises[fp] = &newcomer{}
+				w.own = grown(w.own, number)
+				w.rises[fp], w.own[number] = &newcomer{first: number}, append(w.own[number], fp)
 			}
 			// No one branch can push a newcomer past all others.
 			c := w.rises[fp]
 			before := c.rise
+			c.shared = c.shared || c.first != number
 			c.rise, c.seen = min(c.rise+min(risen.Level().Ceiling(), w.tau), item.MaxValue), c.seen+1
 			if c.seen > 1 && c.rise >= w.tau/keyedShare && (item.LevelOf(c.rise) > item.LevelOf(before) || c.key == "") || c.rise >= w.tau/risenShare && c.key == "" {
 				w.changed[fp] = true
@@ -167,6 +176,15 @@ func (w *Watch) publish() {
 			c.version = next.version
 			offered = append(offered, *c)
 		}
+	}
+	for number, own := range w.own {
+		old := max(0, len(own)-ownNewcomers)
+		for _, fp := range own[:old] {
+			if c := w.rises[fp]; c != nil && c.first == number && !c.shared {
+				delete(w.rises, fp)
+			}
+		}
+		w.own[number] = own[old:]
 	}
 	if len(w.rises) > 2*mostNewcomers {
 		// The larger half stays. What it has gathered fades, so that later newcomers can take its place.

@@ -5,6 +5,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -53,6 +54,25 @@ func (r *Report) Bytes() int {
 		size += item.IDBytes * r.Names.Len()
 	}
 	return size
+}
+
+// TotalCap returns the most that one branch's total may count for in an estimate
+// for the fleet. Nothing can check a total, so none counts for more than the second largest.
+func TotalCap(totals []float64) float64 {
+	var first, second float64
+	for _, total := range totals {
+		first, second = max(first, total), max(second, min(first, total))
+	}
+	return cmp.Or(second, first)
+}
+
+// CappedSum adds up some branches' totals, each at most their TotalCap.
+func CappedSum(totals []float64) (sum float64) {
+	most := TotalCap(totals)
+	for _, total := range totals {
+		sum += min(total, most)
+	}
+	return sum
 }
 
 // Complete reports whether the report names every item that the branch has.

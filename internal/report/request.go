@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -49,6 +50,36 @@ func (r *Request) BaseBytes() int {
 	return r.base.Bytes()
 }
 
+// MostBytes bounds an honest reply on the wire, or each page of it.
+func (r *Request) MostBytes() int {
+	// Each is the longest of its kind, with its framing.
+	const entry, key, pair = item.IDBytes + 8, item.MaxKeyBytes + 16, 24
+	ask, each := r.Ask, entry
+	if ask.WholeKeys {
+		each = key
+	}
+	size := 256 + MostRising*pair + 8*r.Values
+	if leaders := max(ask.Leaders, ask.Report.GetFallbackLeaders()); leaders > 0 {
+		size += item.Levels*pair + int(leaders)*each
+	}
+	if ask.Report != nil {
+		size += pair*(r.names.Len()+int(ask.Report.MostCeilings)) + r.BaseBytes()*pair/4
+	}
+	if ask.Paged {
+		// The pager leaves out the framing, which triples the shortest key.
+		return size + 3*PageBytes + each + key
+	}
+	// Ids are hashes, and the fullest branch has two under a fingerprint on average.
+	under := func(packed []byte) int { return (4*wire.Count(packed) + 32) << ask.SpareBits }
+	if ask.List != nil {
+		size += each * under(ask.List.Under)
+	}
+	if ask.Keys != nil {
+		size += key * under(ask.Keys.Under)
+	}
+	return size
+}
+
 // A Reply is one page of what a branch has told, checked.
 type Reply struct {
 	Snapshot Snapshot
@@ -77,6 +108,8 @@ var (
 	errRepinned      = errors.New("it answered from another snapshot than in an earlier round")
 	errContradiction = errors.New("it contradicted what it said in an earlier round")
 	errWithheld      = errors.New("it withheld a key")
+	errEmptyPage     = errors.New("it sent an empty page")
+	errOutside       = errors.New("it sent a key that does not have the question's prefix")
 )
 
 // Read checks one page of the reply. Whatever a branch sends, the result is
@@ -116,6 +149,9 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 	}
 	if err := r.readListed(reply, tell, secret, bits); err != nil {
 		return nil, err
+	}
+	if reply.More && len(reply.Listed)+len(reply.Keys) == 0 {
+		return nil, errEmptyPage
 	}
 	if !reply.agrees(reply) || r.Earlier != nil && !(reply.agrees(r.Earlier) && r.Earlier.agrees(reply)) {
 		return nil, errContradiction
@@ -159,6 +195,20 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 			if reply.Listed[i].Key = reply.Keys[e.ID]; reply.Listed[i].Key == "" {
 				return errWithheld
 			}
+		}
+	}
+	return nil
+}
+
+// CheckPrefix returns an error if some key in the reply does not start with prefix.
+func (reply *Reply) CheckPrefix(prefix string) error {
+	outside := func(e proof.Entry) bool { return e.Key != "" && !strings.HasPrefix(e.Key, prefix) }
+	if slices.ContainsFunc(reply.Listed, outside) || reply.Leaders != nil && slices.ContainsFunc(reply.Leaders.Entries, outside) {
+		return errOutside
+	}
+	for _, key := range reply.Keys {
+		if !strings.HasPrefix(key, prefix) {
+			return errOutside
 		}
 	}
 	return nil

@@ -188,7 +188,7 @@ func (o *Outcome) Top(q *Question, counter string) *client.Answer {
 		a.AllTraffic += float64(b.total)
 	}
 	if a.Status != client.Exact && a.AllTraffic > 0 {
-		a.UncountedEstimate = new(o.uncounted(a.AllTraffic))
+		a.UncountedEstimate = new(o.uncounted())
 	}
 	if q.Explain {
 		a.Explain = new(o.explain)
@@ -243,15 +243,21 @@ func (o *Outcome) snapshots() (map[string]client.Snapshot, []client.Missing) {
 
 // uncounted guesses what share of all traffic the missing branches have had
 // since their snapshots, supposing that each has grown like the others. One
-// without a snapshot or a total is taken to be of the mean size.
-func (o *Outcome) uncounted(counted float64) float64 {
+// without a snapshot or a total is taken to be of the mean size. Nor can a
+// snapshot's time be checked, so none is taken to have had more than the TotalCap.
+func (o *Outcome) uncounted() float64 {
+	totals := make([]float64, len(o.branches))
+	for i, b := range o.branches {
+		totals[i] = float64(b.total)
+	}
+	counted, most := report.CappedSum(totals), report.TotalCap(totals)
 	var unseen, unknown float64
 	for _, b := range o.branches {
 		if b.snapshot.Epoch == 0 {
 			unknown++
 		} else if b.missing {
 			size := cmp.Or(float64(b.total), counted/float64(len(o.branches)))
-			unseen += size * o.growth * max(0, o.start.Sub(time.UnixMilli(b.snapshot.TakenAtMillis)).Seconds())
+			unseen += min(most, size*o.growth*max(0, o.start.Sub(time.UnixMilli(b.snapshot.TakenAtMillis)).Seconds()))
 		}
 	}
 	unseen += counted * unknown / (float64(len(o.branches)) - unknown)

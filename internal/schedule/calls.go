@@ -48,6 +48,8 @@ type Call struct {
 	// Due is when the reply is expected. It may come Slack later without holding up a round.
 	Due   time.Time
 	Slack time.Duration
+	// MostBytes bounds the parts of an honest reply, or of each page.
+	MostBytes int
 
 	secret item.Secret
 	branch *branch
@@ -84,7 +86,13 @@ type Part struct {
 // slow, and may be called on any goroutine.
 func (c *Call) Read(i int, snapshot report.Snapshot, tell *wire.Tell, bytes int) Part {
 	reply, err := c.parts[i].read.Read(c.secret, snapshot, tell)
-	return Part{Reply: reply, Bytes: bytes, invalid: err}
+	if err == nil {
+		err = reply.CheckPrefix(c.parts[i].round.job.selection.Prefix)
+	}
+	if err != nil {
+		return Part{Bytes: bytes, invalid: err}
+	}
+	return Part{Reply: reply, Bytes: bytes}
 }
 
 // Failed returns the parts of a call that has failed as a whole.
@@ -131,7 +139,7 @@ func (s *Scheduler) book(now time.Time, p part) *Call {
 			b.boarding[class] = c
 		}
 	}
-	c.parts, c.bytes = append(c.parts, p), c.bytes+p.read.Up
+	c.parts, c.bytes, c.MostBytes = append(c.parts, p), c.bytes+p.read.Up, c.MostBytes+p.read.MostBytes()
 	c.Due = c.Due.Add(seconds(l.Seconds(p.read.Down, p.read.Up) - l.RTT))
 	c.expected = c.Due
 	if class <= Ordinary {
@@ -211,7 +219,7 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 // working, or some of a reply of the announced size has been received. It
 // matters only once the call is due.
 func (s *Scheduler) Progressed(heard time.Time, c *Call, received, announced int) {
-	c.sign = later(c.sign, heard)
+	c.sign, announced = later(c.sign, heard), min(announced, c.MostBytes)
 	for _, p := range c.parts {
 		r := p.round
 		if r.calls[p.member] != c {

@@ -63,7 +63,8 @@ func (s *Scheduler) hasMemory(j *job) bool {
 }
 
 // evict forgets the views that are out of use. Beyond the limits, with room for
-// so many more bytes, the least valuable lose some reports, then all, and then their guesses.
+// so many more bytes, outsized reports are coarsened. Then the least valuable views
+// lose some reports, then all, and then their guesses.
 func (s *Scheduler) evict(now time.Time, more int) {
 	busy := map[*view]bool{}
 	for _, j := range s.jobs {
@@ -77,6 +78,11 @@ func (s *Scheduler) evict(now time.Time, more int) {
 		room -= c.catalogueBytes
 	}
 	views := s.byWorth(now)
+	if s.cacheBytes()+more+s.jobBytes() > s.memory() {
+		for _, v := range views {
+			v.coarsenLargest()
+		}
+	}
 	guessRoom := s.memory() / 8
 	for i, v := range views {
 		if !busy[v] && !v.standing && (i >= maxViews-maxViews/8 || v.otherBytes > guessRoom || now.Sub(v.asked) > viewLife) {
@@ -101,6 +107,17 @@ func (s *Scheduler) evict(now time.Time, more int) {
 			}
 		}
 		room -= v.reportBytes
+	}
+}
+
+// coarsenLargest cuts down a report that takes more memory than all the rest of its view's.
+func (v *view) coarsenLargest() {
+	for number, r := range v.reports {
+		if r.Report != nil && 8*len(r.Ceilings) > v.reportBytes {
+			v.reports[number].Report = r.Coarsened(max(0, v.reportBytes-r.Bytes()) / 4 / len(v.reports))
+			v.measure()
+			return
+		}
 	}
 }
 

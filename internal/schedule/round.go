@@ -53,7 +53,8 @@ type round struct {
 	open, awaited int
 	doubted       []bool
 	// paused has the paged calls whose next page is not wanted yet.
-	paused []*Call
+	paused   []*Call
+	extended bool
 
 	// All awaited calls are due by due, and all but the outliers by mostDue. An incomplete answer waits no longer than cutoff.
 	start, mostDue, due, cutoff time.Time
@@ -203,6 +204,10 @@ var tooLate = &Absence{Reason: client.Late, Detail: "it did not answer in the ti
 // abandonRound stops waiting for a round's open calls. If they are to blame, it
 // leaves alone those that were only waiting for the others.
 func (s *Scheduler) abandonRound(now time.Time, r *round, blame bool) {
+	// Lists that have all waited for one other get their time again, once.
+	if j := r.job; blame && r.open > 1 && len(r.paused) == r.open-1 && !r.extended && j.waitUntil.IsZero() {
+		j.end, r.extended = later(j.end, now.Add(r.due.Sub(r.start)+pagedPatience)), true
+	}
 	var given []int
 	for i, c := range r.calls {
 		if c != nil && !(blame && slices.Contains(r.paused, c) && now.Before(r.job.end)) {

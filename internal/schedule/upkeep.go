@@ -8,6 +8,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
 )
 
 // Between questions the scheduler keeps its guesses good, so that the next
@@ -70,14 +71,13 @@ type counter struct {
 	// watcher belongs to the watch under way, which changes it while the Scheduler runs.
 	watcher   *plan.Watcher
 	newcomers *plan.Newcomers
-	// totals has each branch's as of its last watch, by its number, and total is their sum.
+	// totals has each branch's as of its last watch, by its number.
 	totals []float64
-	total  float64
 }
 
 func (c *counter) observe(number int, total float64) {
 	c.totals = append(c.totals, make([]float64, max(0, number+1-len(c.totals)))...)
-	c.total, c.totals[number] = c.total+total-c.totals[number], total
+	c.totals[number] = total
 }
 
 // freshness is what upkeep knows of a view.
@@ -95,17 +95,18 @@ type freshness struct {
 
 // measureGrowth follows a job that asked all the branches of its view.
 func (s *Scheduler) measureGrowth(j *job) {
-	v, total := j.view, 0.0
+	v, totals := j.view, make([]float64, 0, len(j.members))
 	for _, b := range j.members {
 		if r := v.report(b.number); r != nil {
-			total += r.Total
+			totals = append(totals, r.Total)
 		}
 	}
+	total := report.CappedSum(totals)
 	if elapsed := j.start.Sub(v.read).Seconds(); elapsed > 1 && total > 0 {
 		v.growth = max(0, 1-v.total/total) / elapsed
 	}
 	if j.start.Sub(v.read) > time.Second {
-		v.read, v.total, v.counted = j.start, total, s.counters[v.key.Counter].total
+		v.read, v.total, v.counted = j.start, total, report.CappedSum(s.counters[v.key.Counter].totals)
 	}
 }
 
@@ -182,7 +183,8 @@ func (s *Scheduler) survey(now time.Time) {
 			}
 		}
 	}
-	if due <= len(s.roster)/10 {
+	// In a fleet of any size, one branch's total is not enough.
+	if due <= max(len(s.roster)/10, min(1, len(s.roster)-1)) {
 		return
 	}
 	j := s.newJob(now, Background, item.Selection{Counter: i}, s.roster, 0, surveyBudget)
@@ -235,9 +237,12 @@ func (s *Scheduler) refreshViews(now time.Time) {
 // refresh starts the job that a view needs, if it needs one and there is time for it.
 func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	afford := s.allowance > 0 && (v.regular() || s.allowance > upkeepBurst/2)
-	counted := s.counters[v.key.Counter].total
 	// A guess is of little use once the counters have doubled.
-	outgrown := v.standing && (counted > 2*v.counted || v.counted > 2*counted) && now.Sub(v.read) > watchEvery*watchTurns
+	outgrown := false
+	if v.standing && now.Sub(v.read) > watchEvery*watchTurns {
+		counted := report.CappedSum(s.counters[v.key.Counter].totals)
+		outgrown = counted > 2*v.counted || v.counted > 2*counted
+	}
 	anew := afford && (!v.guess.Covers(v.k) && (v.regular() || v.hinted) || outgrown)
 	if !anew && v.guess == nil {
 		return false

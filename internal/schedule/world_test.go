@@ -24,6 +24,8 @@ type world struct {
 	events      []event
 	// open has the calls that have been sent and have not ended.
 	open map[*Call]bool
+	// nextPage sends more of a paged call.
+	nextPage map[*Call]func()
 	// sent, cancelled and answered are told of what the scheduler does.
 	sent, cancelled func([]*Call)
 	answered        func(Answer)
@@ -44,6 +46,11 @@ type site struct {
 	delay           time.Duration
 	// extraRTT is part of the round trip that the coordinator has not learned.
 	extraRTT time.Duration
+	// A working site announces a reply of so many bytes. With anyPrefix it ignores the question's.
+	announces int
+	anyPrefix bool
+	// lie, if set, changes each page that it sends, and says how much later the page comes.
+	lie func(*wire.Ask, *wire.Tell) time.Duration
 }
 
 const testPageBytes = 1 << 10
@@ -52,7 +59,7 @@ func newWorld(config Config) *world {
 	origin := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	config.Secret, config.Counters = reporttest.Secret, 1
 	return &world{
-		Scheduler: New(config), origin: origin, now: origin, open: map[*Call]bool{},
+		Scheduler: New(config), origin: origin, now: origin, open: map[*Call]bool{}, nextPage: map[*Call]func(){},
 		sent: func([]*Call) {}, cancelled: func([]*Call) {}, answered: func(Answer) {},
 	}
 }
@@ -113,6 +120,9 @@ func (w *world) step() time.Time {
 	for _, c := range actions.Send {
 		w.send(c)
 	}
+	for _, c := range actions.Resume {
+		w.nextPage[c]()
+	}
 	if len(actions.Cancel) > 0 {
 		w.cancelled(actions.Cancel)
 	}
@@ -129,22 +139,26 @@ func (w *world) step() time.Time {
 	return actions.Wake
 }
 
-// send serves a call that is not paged.
+// send serves a call.
 func (w *world) send(c *Call) {
 	s := w.sites[c.Place]
 	if w.open[c] = true; s.silent {
 		return
 	}
 	var parts []Part
+	var delays []time.Duration
 	bytes := 0
 	for i, read := range c.Reads.Reads {
 		counts := map[string]uint64{}
 		for key, n := range s.counts {
-			if strings.HasPrefix(key, string(read.Selection.Prefix)) {
+			if s.anyPrefix || strings.HasPrefix(key, string(read.Selection.Prefix)) {
 				counts[key] = n
 			}
 		}
 		err := s.reporter.Answer(reporttest.NewTable(counts), read.Ask, func(tell *wire.Tell) error {
+			if delays = append(delays, 0); s.lie != nil {
+				delays[len(delays)-1] = s.lie(read.Ask, tell)
+			}
 			size := proto.Size(tell)
 			parts, bytes = append(parts, c.Read(i, report.Snapshot{Epoch: s.Epoch, Seq: 1}, tell, size)), bytes+size
 			return nil
@@ -157,9 +171,19 @@ func (w *world) send(c *Call) {
 	for sign := 100 * time.Millisecond; s.working && sign < min(s.delay, time.Minute); sign += 300 * time.Millisecond {
 		w.after(trip+sign, func() {
 			if w.open[c] {
-				w.Progressed(w.now, c, 0, 0)
+				w.Progressed(w.now, c, 0, s.announces)
 			}
 		})
+	}
+	if c.Paged {
+		w.nextPage[c] = func() {
+			page, delay := parts[:1], delays[0]
+			parts, delays = parts[1:], delays[1:]
+			w.after(trip+s.delay+delay+seconds(float64(page[0].Bytes)/s.Link.Up), func() { w.Replied(w.now, c, page) })
+			trip = 0
+		}
+		w.nextPage[c]()
+		return
 	}
 	w.after(trip+s.delay+seconds(float64(bytes)/s.Link.Up), func() {
 		if w.open[c] {

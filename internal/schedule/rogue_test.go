@@ -1,0 +1,196 @@
+package schedule
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// rogueWorld has twenty branches. The first is the one that misbehaves.
+func rogueWorld(config Config, keys int) *world {
+	w := newWorld(config)
+	for range 20 {
+		w.add(200*time.Millisecond, 1000, "west", keys)
+	}
+	return w
+}
+
+// await asks a question, and returns the answer and its wait.
+func (w *world) await(t *testing.T, q *Question) (answer *client.Answer, wait time.Duration) {
+	t.Helper()
+	start := w.now
+	w.answered = func(a Answer) {
+		if a.Err != nil {
+			t.Fatal(a.Err)
+		}
+		answer, wait = a.Outcome.Top(q, "requests"), w.now.Sub(start)
+	}
+	for w.Ask(w.now, q); answer == nil; w.run(100 * time.Millisecond) {
+		if w.now.Sub(start) > 2*time.Minute {
+			t.Fatal("no answer")
+		}
+	}
+	return answer, wait
+}
+
+func wantOnlyTheRogueMissing(t *testing.T, a *client.Answer) {
+	t.Helper()
+	if len(a.Missing) != 1 || a.Missing[0].Branch != "b00" {
+		t.Fatalf("%d branches are missing: %+v", len(a.Missing), a.Missing[:min(len(a.Missing), 2)])
+	}
+}
+
+func TestAFalseTotalNeitherHurriesNorStarvesUpkeep(t *testing.T) {
+	// rounds counts those of upkeep in some minutes, during which the counts grow by some part every 20 s.
+	rounds := func(growth float64, total func(n int, told float32) float32) int {
+		w, n, asked := rogueWorld(Config{}, 20), 0, 0
+		w.sites[0].lie = func(_ *wire.Ask, tell *wire.Tell) time.Duration {
+			n++
+			tell.Total = total(n, tell.Total)
+			return 0
+		}
+		w.sent = func(calls []*Call) {
+			for _, c := range calls {
+				if c.Place == 1 && c.parts[0].round.job.view != nil {
+					asked++
+				}
+			}
+		}
+		for range 12 {
+			w.run(20 * time.Second)
+			for _, s := range w.sites {
+				for key, n := range s.counts {
+					s.counts[key] = n + uint64(growth*float64(n))
+				}
+			}
+		}
+		return asked
+	}
+	for _, growth := range []float64{0, 0.1} {
+		honest := rounds(growth, func(_ int, told float32) float32 { return told })
+		for name, total := range map[string]func(int, float32) float32{
+			"huge":     func(int, float32) float32 { return math.MaxFloat32 },
+			"flapping": func(n int, _ float32) float32 { return float32(n/3%2) * math.MaxFloat32 },
+			"soaring":  func(n int, told float32) float32 { return told * float32(math.Pow(1.5, float64(min(n, 150)))) },
+		} {
+			got := rounds(growth, total)
+			t.Logf("growth %v, %s: %d rounds, and %d without a lie", growth, name, got, honest)
+			if got > honest+honest/2+1 || got < honest-honest/3 {
+				t.Errorf("growth %v, a %s total: %d rounds of upkeep, and %d without it", growth, name, got, honest)
+			}
+		}
+	}
+}
+
+func TestOneBranchIsASmallPartOfTheUncountedShare(t *testing.T) {
+	now := time.Unix(2e9, 0)
+	for name, rogue := range map[string]found{
+		"a huge total":           {total: math.MaxFloat32, snapshot: report.Snapshot{Epoch: 1, TakenAtMillis: now.UnixMilli()}},
+		"one that has then gone": {total: math.MaxFloat32, snapshot: report.Snapshot{Epoch: 1, TakenAtMillis: now.UnixMilli() - 1e5}, missing: true},
+		"an ancient snapshot":    {total: 100, snapshot: report.Snapshot{Epoch: 1, TakenAtMillis: 1}, missing: true},
+	} {
+		// One branch in twenty has been away while the others doubled.
+		o := &Outcome{start: now, growth: 0.01, branches: slices.Repeat([]found{{total: 100, snapshot: report.Snapshot{Epoch: 1, TakenAtMillis: now.UnixMilli() - 1e5}}}, 20)}
+		o.branches[0], o.branches[1].missing = rogue, true
+		if got := *o.Top(&Question{K: 1}, "").UncountedEstimate; got < 0.04 || got > 0.1 {
+			t.Errorf("%s: the share is %.3g, want 0.05 to 0.09", name, got)
+		}
+	}
+}
+
+func TestAKeyOutsideThePrefixIsAViolation(t *testing.T) {
+	for _, tput := range []bool{false, true} {
+		w := rogueWorld(Config{NoUpkeep: true}, 100)
+		w.sites[0].counts["/1/planted"] = 1 << 40
+		w.sites[0].anyPrefix = true
+		a, _ := w.await(t, &Question{Selection: item.Selection{Prefix: "/0/"}, K: 3, TPUT: tput, Alpha: 0.5})
+		for _, it := range a.Items {
+			if !strings.HasPrefix(it.Key, "/0/") {
+				t.Errorf("TPUT %v: %s is listed", tput, it.Key)
+			}
+		}
+		if wantOnlyTheRogueMissing(t, a); a.Missing[0].Violation != client.ViolationBody {
+			t.Errorf("TPUT %v: %+v", tput, a.Missing)
+		}
+	}
+}
+
+// Lists are merged in step, so the others wait for one that gets nowhere.
+func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
+	slowly := func(ask *wire.Ask) time.Duration { return map[bool]time.Duration{true: 10 * time.Second}[ask.Paged] }
+	for name, lie := range map[string]func(*wire.Ask, *wire.Tell) time.Duration{
+		"empty pages": func(ask *wire.Ask, tell *wire.Tell) time.Duration {
+			if tell.More {
+				tell.Listed, tell.Keys = nil, nil
+			}
+			return slowly(ask)
+		},
+		"slow pages": func(ask *wire.Ask, _ *wire.Tell) time.Duration { return slowly(ask) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := rogueWorld(Config{NoUpkeep: true}, 0)
+			for _, s := range w.sites {
+				for i := range 2000 {
+					s.counts[fmt.Sprint("/", i)] = 7
+				}
+			}
+			w.sites[0].lie = lie
+			// TPUT pages even short lists. It is given the time of any other question.
+			q := &Question{K: 3, TPUT: true, Alpha: 0.5}
+			w.after(time.Second, func() { q.job.end = q.job.start.Add(defaultBudget * 3 / 2) })
+			a, _ := w.await(t, q)
+			if wantOnlyTheRogueMissing(t, a); (a.Missing[0].Violation != "") != (name == "empty pages") {
+				t.Errorf("%+v", a.Missing)
+			}
+		})
+	}
+}
+
+func TestABranchThatOnlySaysItIsWorkingIsGivenUp(t *testing.T) {
+	for name, announced := range map[string]int{"working": 0, "announcing a long reply": 16 << 20} {
+		w := rogueWorld(Config{NoUpkeep: true}, 100)
+		w.await(t, &Question{K: 3})
+		w.sites[0].working, w.sites[0].delay, w.sites[0].announces = true, time.Hour, announced
+		for _, most := range []time.Duration{6 * time.Second, time.Second} {
+			a, wait := w.await(t, &Question{K: 3})
+			if wantOnlyTheRogueMissing(t, a); wait > most {
+				t.Errorf("%s: the wait is %v, want at most %v", name, wait, most)
+			}
+		}
+	}
+}
+
+func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
+	w := rogueWorld(Config{NoUpkeep: true, Memory: LeastMemory}, 100)
+	huge := &report.Report{Snapshot: report.Snapshot{Epoch: 1}, Bounds: proof.Bounds{Names: proof.NoNames, Bits: item.FingerprintBits}}
+	for fp := range report.MaxCeilings {
+		huge.Ceilings = append(huge.Ceilings, proof.NewCeiling(item.Fingerprint(fp), 9))
+	}
+	var views []*view
+	for i := range 10 {
+		q := &Question{Selection: item.Selection{Prefix: fmt.Sprint("/", i, "/")}, K: 3}
+		w.await(t, q)
+		q.view.reports[0].Report, views = huge, append(views, q.view)
+		q.view.measure()
+	}
+	w.evict(w.now, 0)
+	for _, v := range views {
+		if v.report(1) == nil {
+			t.Errorf("%s has lost an honest report", v.key.Prefix)
+		} else if _, upper := v.report(0).Of(item.ID{}); upper < item.Level(9).Ceiling() {
+			t.Errorf("%s no longer bounds the branch", v.key.Prefix)
+		}
+	}
+	if w.cacheBytes() > w.memory() {
+		t.Errorf("the views hold %d bytes of %d", w.cacheBytes(), w.memory())
+	}
+}
