@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -30,31 +31,43 @@ const edgeError = 60
 
 // TestWholeLives follows branches through opening hours, outages, clock faults,
 // lost disks and changed settings. Every window must be right or refused, none may
-// be refused without a cause, and the folder and the keys must stay bounded.
+// be refused without a cause, and the folder, the keys and the memory must stay bounded.
 func TestWholeLives(t *testing.T) {
 	var mu sync.Mutex
 	counts := map[string]int{}
-	t.Cleanup(func() { t.Logf("%.1f branch-years: %v", float64(int64(*lives)**lifeDays)/365, counts) })
-	for n := range uint64(*lives) {
-		t.Run(fmt.Sprint("life=", *lifeSeed+n), func(t *testing.T) {
+	t.Cleanup(func() { t.Logf("%.1f branch-years: %v", float64(int64(counts["lives"])**lifeDays)/365, counts) })
+	live := func(name string, seed uint64, more ...string) {
+		t.Run(fmt.Sprint(name, "=", seed), func(t *testing.T) {
 			t.Parallel()
-			l := newLife(t, *lifeSeed+n)
+			l := newLife(t, seed)
+			l.faults = slices.Concat(faults, more)
 			defer func() { l.s.Close() }()
 			for end := l.Load() + *lifeDays*day; l.Load() < end; {
 				l.step()
 			}
+			l.closeAndWeigh()
 			mu.Lock()
 			defer mu.Unlock()
+			counts["lives"]++
 			for what, n := range l.counts {
-				if counts[what] += n; what == mostBaselines || what == mostFiles {
+				if counts[what] += n; strings.HasPrefix(what, "most ") {
 					counts[what] = max(counts[what]-n, n)
 				}
 			}
 		})
 	}
+	for seed := *lifeSeed; seed < *lifeSeed+uint64(*lives); seed++ {
+		// Every third is lived again, with changes of the other settings too.
+		if live("life", seed); seed%3 == 0 {
+			live("settings", seed, "hour", "key limit")
+		}
+	}
 }
 
-const mostBaselines, mostFiles = "most baselines", "most files"
+var faults = []string{"outage", "outage", "restart", "reboot", "reboot", "boot with a wrong clock", "clock step", "clock step",
+	"suspend", "pause", "wrong coordinator", "backup", "backup", "restore", "wipe", "retention"}
+
+func (l *life) noteMost(what string, n int) { l.counts["most "+what] = max(l.counts["most "+what], n) }
 
 // A sent batch adds its value to "/hot", and to a key of its own.
 type sent struct {
@@ -72,6 +85,9 @@ type life struct {
 	offAtNight       bool
 	// One step in faultEvery has a fault.
 	faultEvery int
+	faults     []string
+	// mostKeys is the most that the store has held. A slot that is freed is kept for the next key.
+	mostKeys int
 	// The link is down until linkUp, and the wall clock wrong until wallRight.
 	linkUp, wallRight int64
 
@@ -96,6 +112,7 @@ func newLife(t *testing.T, seed uint64) *life {
 	}
 	l.driftPPM = pick[int64](rng, 0, -50, 20, 50)
 	l.opts.limits, l.opts.Retention = defaultLimits, l.someRetention()*pick[time.Duration](rng, 0, 1, 1)
+	l.opts.Hour = time.Hour
 	l.lastContact = l.Load()
 	if rng.IntN(3) == 0 {
 		l.wrongWall()
@@ -110,6 +127,8 @@ func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(c
 func (l *life) someRetention() time.Duration {
 	return pick[time.Duration](l.rng, 3, 46, 47, 7*24, 35*24, 90*24) * time.Hour
 }
+
+func (l *life) hour() int64 { return int64(l.opts.Hour / time.Second) }
 
 // someError is that of a wrong clock. No two are the same.
 func (l *life) someError() int64 {
@@ -129,7 +148,13 @@ func (l *life) pass(seconds int64) {
 	}
 }
 
+func (l *life) restart() {
+	l.closeAndWeigh()
+	l.machine.restart()
+}
+
 func (l *life) reboot(off int64) {
+	l.closeAndWeigh()
 	l.doubtful = l.doubtful || !l.contacted && l.s != nil
 	l.machine.reboot(off)
 	l.doubtful, l.contacted = l.doubtful || l.wallError.Load() != 0, false
@@ -175,13 +200,18 @@ func (l *life) step() {
 
 func (l *life) deliver(b sent) {
 	b.last = l.Load()
-	l.disk = append(l.disk, b)
-	mustSend(l, l.s, "p", uint64(len(l.disk)), one("/hot", b.value), one(b.key, b.value))
+	_, err := send(l.s, "p", uint64(len(l.disk)+1), one("/hot", b.value), one(b.key, b.value))
+	if l.opts.KeyLimit > 0 && errors.Is(err, ErrFull) && l.mostKeys+2 > l.opts.KeyLimit {
+		l.counts["batches refused at the key limit"]++
+		return
+	}
+	wantError(l.T, err, nil)
+	// The batch's two keys are counted on top, since some may have been forgotten just after it.
+	l.disk, l.mostKeys = append(l.disk, b), max(l.mostKeys, l.s.Health().Keys+2)
 }
 
 func (l *life) fault() {
-	kind := pick(l.rng, "outage", "outage", "restart", "reboot", "reboot", "boot with a wrong clock", "clock step", "clock step",
-		"suspend", "pause", "wrong coordinator", "backup", "backup", "restore", "wipe", "retention")
+	kind := pick(l.rng, l.faults...)
 	l.counts["fault: "+kind]++
 	someTime := l.rng.Int64N(pick[int64](l.rng, hour, day, 10*day))
 	switch kind {
@@ -227,14 +257,21 @@ func (l *life) fault() {
 	case "retention":
 		l.opts.Retention, l.doubtful = l.someRetention(), true
 		l.restart()
+	case "hour":
+		l.opts.Hour, l.doubtful = pick[time.Duration](l.rng, 40, 60, 60, 90)*time.Minute, true
+		l.restart()
+	case "key limit": // often below what it holds
+		l.opts.KeyLimit = pick(l.rng, 0, 1+l.rng.IntN(2*l.s.Health().Keys+1))
+		l.restart()
 	}
 	l.pass(0)
 }
 
 // loseDisk goes back to the backup, or to nothing, and then replays the rest or accepts its loss.
 func (l *life) loseDisk(off int64) {
-	l.s.Close()
-	l.opts.FS = vfs.NewMem()
+	l.closeAndWeigh()
+	// A replay needs room for all its keys.
+	l.opts.FS, l.opts.KeyLimit = vfs.NewMem(), 0
 	if l.backup != nil {
 		_, err := Restore(l.opts.FS, l.opts.Dir, bytes.NewReader(l.backup))
 		wantError(l.T, err, nil)
@@ -261,7 +298,7 @@ func (l *life) loseDisk(off int64) {
 func (l *life) askWindows(mustAnswer bool) {
 	p := l.s.Pin()
 	defer p.Close()
-	for _, kept := range []struct{ step, count int64 }{{hour, hourlyBaselines}, {day, dailyBaselines}} {
+	for _, kept := range []struct{ step, count int64 }{{l.hour(), hourlyBaselines}, {hoursPerDay * l.hour(), dailyBaselines}} {
 		// Some are from further back than is kept.
 		back := l.rng.Int64N(pick(l.rng, 4, kept.count, 2*kept.count))
 		sel := item.Selection{Since: (l.Load()/kept.step - back) * kept.step}
@@ -269,7 +306,7 @@ func (l *life) askWindows(mustAnswer bool) {
 			sel.Until = sel.Since + (1+l.rng.Int64N(back+2))*kept.step
 		}
 		owed := mustAnswer && sel.Since > l.calmSince && back < kept.count &&
-			(l.opts.Retention == 0 || sel.Since >= OldestKept(l.trueTime(), time.Hour, l.opts.Retention))
+			(l.opts.Retention == 0 || sel.Since >= OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention))
 		table, err := p.Select(sel)
 		switch {
 		case err == nil:
@@ -335,7 +372,7 @@ func (l *life) askAll() {
 		l.Fatalf("a question without a window: %+v, %v", table, err)
 	}
 	l.counts["questions without a window"]++
-	if start := OldestKept(l.trueTime(), time.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && l.Load()%hour > edgeError && l.Load()%hour < hour-edgeError {
+	if start := OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && l.Load()%l.hour() > edgeError && l.Load()%l.hour() < l.hour()-edgeError {
 		l.checkWindow(item.Selection{Since: start}, table)
 	} else if l.rng.IntN(4) == 0 {
 		l.checkValues(table)
@@ -344,8 +381,9 @@ func (l *life) askAll() {
 
 func (l *life) checkSize() {
 	baselines, files := len(l.s.ledger.Baselines), len(must(l.opts.FS.List(l.opts.Dir)))
-	l.counts[mostBaselines], l.counts[mostFiles] = max(l.counts[mostBaselines], baselines), max(l.counts[mostFiles], files)
-	retention := int64(l.opts.Retention / time.Second)
+	l.noteMost("baselines", baselines)
+	l.noteMost("files", files)
+	retention, day := int64(l.opts.Retention/time.Second), hoursPerDay*l.hour()
 	// After a fault a midnight's baseline may build on others, which then stay as long as it does.
 	most := hourlyBaselines + max(dailyBaselines, int(retention/day)) + 6*longestChain
 	if baselines > most || files > most+l.opts.limits.keyFiles+10 || len(l.s.ledger.Losses) > maxLosses {
