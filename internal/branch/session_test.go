@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -279,7 +280,10 @@ func TestAnAcceptedLossSpoilsTheWindowsThatItOverlaps(t *testing.T) {
 		t.Errorf("after the acceptance: %v", got)
 	}
 	window := &wire.Selection{Since: time.Now().Add(-time.Minute).Truncate(time.Hour).Unix()}
-	if reply := ask(t, s, taking(&wire.Read{Pin: 1, Selection: window})); refusalOf(reply).GetCode() != wire.Refusal_BEHIND {
+	// A branch that is not told the time refuses any window, with the same code.
+	request := taking(&wire.Read{Pin: 1, Selection: window})
+	request.SentAtMillis = time.Now().UnixMilli()
+	if reply := ask(t, s, request); refusalOf(reply).GetCode() != wire.Refusal_BEHIND || !strings.Contains(refusalOf(reply).Detail, store.ErrWindowLost.Error()) {
 		t.Errorf("a window with the loss in it got %v", reply)
 	}
 }

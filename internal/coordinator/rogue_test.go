@@ -367,3 +367,18 @@ func TestAReplyCostsMemoryInProportionToItsSize(t *testing.T) {
 		t.Error("that is too much")
 	}
 }
+
+func TestAReplyMayBeNoLongerThanWhatWasAskedFor(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	var armed atomic.Bool
+	r.rogue("b1", func(request *wire.Request, reply *wire.Reply) {
+		if tell := prefixedTell(request, reply); tell != nil && request.GetReads().Take && armed.Swap(false) {
+			tell.Keys = slices.Repeat([][]byte{[]byte("/r" + strings.Repeat("x", 2000))}, 4000)
+		}
+	})
+	c.await("b1", client.StateUp)
+	c.want("", "exact /rogue=1000")
+	armed.Store(true)
+	c.wantBlamed("prefix=/r", "b1", client.ViolationSize)
+}

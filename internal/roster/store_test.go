@@ -213,6 +213,29 @@ func TestLedgersConvergeAndMendAWipedEtcd(t *testing.T) {
 	eventually(t, "etcd holds everything again", func() bool { return fresh.Load(t.Context()) == nil && complete(fresh) })
 }
 
+func TestAWriteJustAfterTheListingIsFollowed(t *testing.T) {
+	t.Parallel()
+	store := openEtcd(t, etcdtest.Start(t))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	put := func(key string) {
+		check(t, store.Update(ctx, []string{key}, func(string, []byte) ([]byte, error) { return []byte("{}"), nil }))
+	}
+	put("listed")
+	var seen []string
+	_ = store.Follow(ctx, func(key string, _ []byte) {
+		if seen = append(seen, key); key == "listed" {
+			put("next")
+			put("last")
+		} else if key == "last" {
+			cancel()
+		}
+	})
+	if got := strings.Join(seen, " "); got != "listed next last" {
+		t.Errorf("it saw %q", got)
+	}
+}
+
 func TestHintsAreBoundedInAgeAndSize(t *testing.T) {
 	now := time.Now()
 	big := make([]byte, maxHintBytes/2+1)

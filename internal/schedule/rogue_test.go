@@ -91,6 +91,23 @@ func TestAFalseTotalNeitherHurriesNorStarvesUpkeep(t *testing.T) {
 	}
 }
 
+func TestAFalseTotalStartsNoSurveyInASmallFleet(t *testing.T) {
+	w, total := newWorld(Config{}), float32(1)
+	for range 5 {
+		w.add(200*time.Millisecond, 1000, "west", 20)
+	}
+	w.sites[0].lie = func(_ *wire.Ask, tell *wire.Tell) time.Duration {
+		total *= 1.5
+		tell.Total = total
+		return 0
+	}
+	w.run(30 * time.Second)
+	catalogue := w.counters[0].catalogue
+	if w.run(2 * time.Minute); catalogue == nil || w.counters[0].catalogue != catalogue {
+		t.Error("the catalogue was not made just once")
+	}
+}
+
 func TestOneBranchIsASmallPartOfTheUncountedShare(t *testing.T) {
 	now := time.Unix(2e9, 0)
 	for name, rogue := range map[string]found{
