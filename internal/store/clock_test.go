@@ -102,6 +102,17 @@ func startMachine(t *testing.T, wallError int64) *machine {
 
 const year = 365 * day
 
+func TestBootsWithoutBatchesLeaveFewFiles(t *testing.T) {
+	m := startMachine(t, 0)
+	for range 30 {
+		m.reboot(day)
+		m.meet(0)
+	}
+	if files := must(m.opts.FS.List(m.opts.Dir)); len(files) > mostSegments+4 {
+		t.Errorf("the folder has %q", files)
+	}
+}
+
 func TestNoStepOfTheWallClockMovesABatch(t *testing.T) {
 	m := startMachine(t, 0)
 	m.meet(0)

@@ -63,7 +63,7 @@ type committer struct {
 	// doubts is evidence of loss that a failed write kept out of the log.
 	doubts map[string]uint64
 	// Since the last checkpoint began: the log's bytes, and the changes that wait
-	// for the next, which are new baselines and keys to forget.
+	// for the next, which are new baselines, keys to forget and segments to remove.
 	logged  int64
 	changes int
 	// checkpointed is closed when the checkpoint under way ends; nil if none is.

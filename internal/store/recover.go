@@ -183,10 +183,16 @@ func (f folder) lastSegment(first uint64) (uint64, error) {
 	return first, err
 }
 
+// mostSegments makes a checkpoint due. Each start adds a segment, also at a branch that takes no batches.
+const mostSegments = 4
+
 func (s *Store) replay() (*segment, error) {
 	newest, err := s.folder.lastSegment(s.saved.Segment)
 	if err != nil {
 		return nil, err
+	}
+	if newest-s.saved.Segment >= mostSegments {
+		s.committer.changes++
 	}
 	current, err := s.folder.openSegment(s.saved.Segment)
 	if err != nil {
