@@ -372,7 +372,9 @@ func (l *life) askAll() {
 		l.Fatalf("a question without a window: %+v, %v", table, err)
 	}
 	l.counts["questions without a window"]++
-	if start := OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && l.Load()%l.hour() > edgeError && l.Load()%l.hour() < l.hour()-edgeError {
+	// The retention's start moves on at an edge, which the branch may pass a little sooner or later.
+	past := (l.Load() - int64(l.opts.Retention/time.Second)) % l.hour()
+	if start := OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && past > edgeError && past < l.hour()-edgeError {
 		l.checkWindow(item.Selection{Since: start}, table)
 	} else if l.rng.IntN(4) == 0 {
 		l.checkValues(table)
