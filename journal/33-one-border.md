@@ -63,8 +63,37 @@ Each link now has an equal part of the estimate, and a link that has lost far mo
 untouched. Our first version limited only the losses, and passed the test that we had been given: the fleet's loss stayed at 0.05%. But the
 chance of a second loss rose from 0 to 0.17, and a request on a healthy link grew from 5,356 to 7,592 bytes. The test now checks the bytes.
 
+## Lies that are well formed
+
+The checks above leave a branch free to say anything that could be true. We wrote a test for each way in which that might hurt the others
+(`rogue_test.go` in `internal/schedule`, `internal/plan` and `internal/coordinator`), before mending any.
+
+| What one branch did | Before | Now |
+| --- | --- | --- |
+| gave a total that soars, in an idle fleet | 54 rounds of upkeep in four minutes, for 4 | 4 |
+| gave a huge total, in a growing fleet | 4 rounds, for 7 | 7 |
+| gave a huge total or an ancient time | an uncounted share of 10^-37, 0.5 or 1, for 0.05 | 0.04 to 0.1 |
+| gave a huge total beside its leaders | an item of 1,000 was estimated at 10^9 | within 10% |
+| gave a false histogram or threshold | all 11 honest branches were `over_budget` | it alone is |
+| sent 8 MB that nobody asked for | taken in | refused, for `size` |
+| announced 16 MiB and sent nothing | the question took 30 s | under 6 s, and the next under 1 s |
+| left 16 MB in each of ten views | five lost every honest report | none does |
+| volunteered 16 false newcomers at each watch | a true one was not offered | it is |
+| held a key outside the prefix | the question failed | it is missing, for `body` |
+| sent its pages slowly | all 20 branches were `late` | it alone is, and an empty page is a violation |
+| withheld its keys from a survey | nobody was blamed | it is, for `body` |
+
+Two fears were unfounded. A branch that only says it is working was already given up after about five seconds, and a survey already took no key that it had not asked for.
+
+For totals we wanted one rule. A median is 0 where half of the branches lack a prefix, and a median of each branch's growth needs every
+old total of every view. So a total counts for no more than the second largest. That needs no state, and changes little in an honest fleet unless one branch dwarfs the rest.
+
+A limit on each kept report would cost such a branch its base at every question. So a report is cut down only when memory is short.
+
 ## What is not bounded
 
-- A branch's `total`. It enters the estimate of a view's growth, and so how often the view is refreshed (at most every 15 s) and `uncounted_share_estimate`.
-- A well-formed report with millions of ceilings. It could make a proof dear enough to put slow honest links over budget.
+- Two branches that lie together. Each is the other's second largest.
+- The lists that wait for a stalled one, in a question with a `wait`. The wait is kept, and they are `late` with it.
+- A survey waits up to 90 s for a branch that says it is working, and lacks the keys that a branch withholds from it. Both cost only speed.
+- A reply is limited by what was asked, and not by the smaller estimate that the scheduler booked. A branch's histogram can raise what is asked of it to 16 MiB.
 - The work of decrypting packets that a branch sends unasked. Only its link limits that.

@@ -17,6 +17,16 @@ A failure is not always a catch. `TestBoundsOutliveTheCoordinator` fails about o
 and so seemed to catch three. On a second look one had survived, and two were caught by other tests. One defect of the border, in the gap
 between polls, showed that the new test for it was too weak.
 
+## A catch can be lost
+
+After the engine and the wire were replaced, the list had 90 defects. All still applied, and 88 were caught. The two others had been caught before.
+
+- *An accepted loss is not owed first.* Its test asked for a window and expected `BEHIND`. Since [14](14-time.md) a branch that has not been told the time refuses
+  every window with that code, so the test could not fail. It now tells the time, and demands the right reason.
+- *A watch skips a revision.* A test of whole nodes had caught it by the order of its writes. It now has a test of its own.
+
+Both are caught again. The table is the first run's, but for those two.
+
 | Defect | In | Caught before | Caught now by |
 | --- | --- | --- | --- |
 | a producer one batch short is covered | `roster/mark.go` | yes | `roster.TestProgress` |
@@ -44,7 +54,7 @@ between polls, showed that the new test for it was too weak.
 | a damaged record is taken for empty | `roster/record.go` | **no** | `roster.TestSavingAMarkLosesNothing` |
 | a stored mark replaces the one in memory | `roster/record.go` | yes | `roster.TestSavingAMarkLosesNothing` |
 | etcd's writes do not check for conflicts | `roster/etcd.go` | yes | `roster.TestUpdatesAreAtomicAndDurable` |
-| a watch skips a revision | `roster/etcd.go` | yes | `coordinator.TestWhileEtcdIsDown` |
+| a watch skips a revision | `roster/etcd.go` | yes | `roster.TestAWriteJustAfterTheListingIsFollowed` |
 | questions are not held against the mark | `fleet/member.go` | yes | `fleet.TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions` |
 | the mark is read when the reply arrives | `fleet/session.go` | yes | `fleet.TestAnOvertakenReplyIsNoLoss` |
 | polls are not held against the mark | `fleet/session.go` | **no** | `fleet.TestHellosAndPollsAreHeldAgainstTheMark` |
