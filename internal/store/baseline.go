@@ -19,7 +19,7 @@ const (
 	hoursPerDay     = 24
 	// A few midnights, monthDays apart, are kept longer. Without them a long retention
 	// that is set on an old branch would have no horizon, and free nothing for months.
-	monthlyBaselines, monthDays = 4, 32
+	monthlyBaselines, monthDays = 6, 32
 	// longestChain bounds how many files must be added up to read a baseline.
 	longestChain = 6
 )

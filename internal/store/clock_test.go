@@ -103,7 +103,8 @@ func startMachine(t *testing.T, wallError int64) *machine {
 const year = 365 * day
 
 func TestBootsWithoutBatchesLeaveFewFiles(t *testing.T) {
-	m := startMachine(t, 0)
+	m := newMachine(t)
+	m.opts.limits = defaultLimits
 	for range 30 {
 		m.reboot(day)
 		m.meet(0)

@@ -183,7 +183,7 @@ func (f folder) lastSegment(first uint64) (uint64, error) {
 	return first, err
 }
 
-// mostSegments makes a checkpoint due. Each start adds a segment, also at a branch that takes no batches.
+// mostSegments makes a checkpoint due. A start may add a segment, also at a branch that takes no batches.
 const mostSegments = 4
 
 func (s *Store) replay() (*segment, error) {
