@@ -35,4 +35,4 @@ A loss now begins at a batch and not at a time, so it needs no clock, and not [l
 
 A branch without a retention keeps 35 midnights, so a retention of 90 days had nothing to stand on, and freed nothing for 55 days
 ([16](16-whole-lives.md)). Four more baselines, 32 days apart, now serve retentions up to 96 days at once. At full size that is up to 120 MB by the
-size of a whole baseline; we did not measure the 1,693 MB of [13](13-windows.md) again. A longer retention still waits.
+size of a whole baseline; we did not measure the 1,693 MB of [13](13-windows.md) again. A longer retention still waits. (It is now six, for 160 days and up to 180 MB: see [16](16-whole-lives.md#memory-and-the-other-settings).)
