@@ -11,11 +11,11 @@ After every batch, if the link is up, it demands that:
 - a window that is kept, and starts after the last fault that may cost windows, **is** answered. Clock steps, suspends, restarts, wrong coordinators and
   short outages give no such excuse once a boot has met a coordinator;
 - the question without a window is answered;
-- baselines, files and keys are bounded. Memory is a row for each key, so that bounds it too; the heap itself is not measured.
+- baselines, files and keys are bounded, and so is [memory](#memory-and-the-other-settings).
 
-The sums and keys of one answer in four are read as well. `make test` runs six lives of 45 days.
+The sums and keys of one answer in four are read as well. `make test` runs eight lives of 45 days.
 
-## The run
+## The first run
 
 `go test ./internal/store -run WholeLives -v -timeout 0 -days 365 -lives 210 -life N`, for N = 1, 211, 421, 631 and 841, side by side: under four minutes on five cores.
 
@@ -36,9 +36,39 @@ No wrong window, in any run. It found three other defects.
 
 1. **A branch with a wrong wall clock never took a correction** while its timeline was near enough. After a week it had drifted past the tolerance, and
    refused an hour for no reason.
-2. **A retention of 90 days freed nothing for 55,** when set on an old branch. Four older midnights are now kept.
+2. **A retention of 90 days freed nothing for 55,** when set on an old branch. Some older midnights are now kept.
 3. **Each boot pushed a good baseline out.** The one that spans a boot may turn out to stand for any hour or midnight, so it was counted as one of each.
    It is now kept without being counted.
+
+## Memory and the other settings
+
+The first run inferred memory from the number of keys. The process's heap cannot say more, since the lives and their disks share it. So each time that a store stops, and at
+the end of its life, the test adds up its arrays outside the heap and all that can be reached from it by reflection. That may be 128 KiB, and 80 bytes for each of the most keys that it has held.
+It does not see goroutines' stacks, or what is behind an interface. A life has thousands of keys, so this finds memory that grows with age, and not the cost of a full branch.
+
+Every third seed is also lived a second time, with changes of the hour (40, 60 or 90 minutes) and of the key limit, often to less than the store holds.
+The counters, the name and the secret cannot change: the folder is refused.
+
+`go test ./internal/store -run WholeLives -v -timeout 0 -days 365 -lives 75 -life N`, for N = 1, 76 and so on to 676, takes about two minutes of a core for each N.
+
+| | |
+| --- | --- |
+| Branch-years, and those with the other settings | 1,000 and 250 |
+| Faults and backups | 129,336, with 1,826 changes of the hour and 1,859 of the key limit |
+| Batches refused at the key limit | 76,751 |
+| Windows answered, all right | 4,793,775 |
+| Windows that had no excuse, all answered | 3,728,071 |
+| Most memory, and most keys | 515,423 bytes and 11,351 |
+| Most baselines and most files | 177 and 227 |
+
+On the way to that run, four lives failed.
+
+1. **A branch that takes no batches gained a file at each boot** (`settings=138`). Only the log's bytes made a checkpoint due, and a boot writes few. A full branch
+   showed it, but an idle one does the same. Five segments now make one due.
+2. **A retention of 135 of the fleet's days freed nothing** when it was set (`settings=402`), as [15](15-retention.md) had said of any beyond 96. Six older midnights are now kept and not four,
+   which serves up to 160 days and costs two more baselines. A longer one still waits.
+3. **The test was wrong twice** (`settings=108` and `264`). It does not judge the retention's start within 60 s of its moving on, and took that to be on the hour.
+   That holds only if the retention is a whole number of hours, as it is in all the other lives.
 
 ## What it could not find
 
@@ -53,7 +83,7 @@ It allows 60 s at an edge. `treetop lab check` allows nothing at a branch whose 
 With both changes the same seed kept every promise. A seed fixes the faults but not their timing, so that is weaker evidence than it sounds. [Entry 66](66-reviewing-time-and-the-border.md) found a likelier cause of the two.
 
 The simulation also stays within [what is assumed](../docs/time.md#what-is-assumed): no two clocks share an error, and a pause is followed by a contact. It has one producer and
-no coordinator's code, and does not change `--hour`. `internal/coordinator/time_test.go` covers the corrections and the majority on real nodes.
+no coordinator's code. `internal/coordinator/time_test.go` covers the corrections and the majority on real nodes.
 
 ## A coordinator that is only a little wrong
 
