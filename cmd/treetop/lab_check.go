@@ -30,6 +30,7 @@ Give --dir to keep the nodes' logs.`,
   treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000
   treetop lab check --only wipe,roll-back --dir /tmp/fleet --save run.json.gz
   treetop lab check --rogue
+  treetop lab check --crowds --links reference
   treetop lab check --judge run.json.gz --show 50`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -72,6 +73,7 @@ Give --dir to keep the nodes' logs.`,
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from (default: all of ", check.Kinds(), ")"))
 	flags.BoolVar(&config.Forgetful, "forgetful", false, "give the fleet a retention, so that branches forget idle keys")
 	flags.BoolVar(&config.Rogue, "rogue", false, "have one branch taken over: it changes any field of its replies at random")
+	flags.BoolVar(&config.Crowds, "crowds", false, "also ask many questions at once, at times more than a coordinator admits")
 	flags.StringVar(&save, "save", "check.json.gz", "where to write the record")
 	flags.StringVar(&judge, "judge", "", "judge this saved record again, and start no fleet")
 	flags.IntVar(&show, "show", 3, "how many violations of each promise to print")

@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -103,14 +104,14 @@ func (r *run) ask(ctx context.Context, x *Exchange) int {
 	defer cancel()
 	var err error
 	x.Sent = now()
-	if c := r.clients[x.Coordinator]; x.Key != "" {
+	if c := r.clientFor(x); x.Key != "" {
 		x.Item, err = c.Item(limited, x.Key, x.Question)
 	} else {
 		x.Answer, err = c.Top(limited, x.Question)
 	}
 	x.Received = now()
 	if err != nil {
-		x.Answer, x.Item, x.Failure = nil, nil, err.Error()
+		x.Answer, x.Item, x.Failure, x.Refused = nil, nil, err.Error(), errors.Is(err, errRefused)
 		if ctx.Err() != nil {
 			return -1
 		}

@@ -52,7 +52,9 @@ type Config struct {
 	// Forgetful gives the fleet a retention, so that branches forget keys.
 	Forgetful bool
 	// Rogue makes the last branch one that has been taken over, for the whole run.
-	Rogue  bool
+	Rogue bool
+	// Crowds adds questions that come many at once, and at times more than a coordinator admits.
+	Crowds bool
 	Logger *slog.Logger
 }
 
@@ -79,9 +81,9 @@ type run struct {
 	fleet   *launch.Fleet
 	traffic *traffic
 	http    *http.Client
-	// clients has one for each coordinator, and one for anyCoordinator.
-	clients map[int]*client.Client
-	sites   []*site
+	// clients has one for each coordinator, and one for anyCoordinator. Those for crowds do not wait for a busy one.
+	clients, crowdClients map[int]*client.Client
+	sites                 []*site
 	// rogue is one of the sites, or nil.
 	rogue *site
 	// abort ends the run when the lab itself fails, which says nothing of the promises.
@@ -114,7 +116,8 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	defer abort(nil)
 	r := &run{
 		Config: config, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
-		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}, clients: map[int]*client.Client{},
+		http:    &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}},
+		clients: map[int]*client.Client{}, crowdClients: map[int]*client.Client{},
 		record: &Record{Seed: spec.Seed, Forgetful: config.Forgetful, Coordinators: len(fleet.Coordinators)},
 	}
 	r.Logger = cmp.Or(r.Logger, slog.New(slog.DiscardHandler))
@@ -125,6 +128,10 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 			servers.Servers, servers.Transport = servers.Servers[c:c+1], unforgiving{servers.Transport}
 		}
 		if r.clients[c], err = client.New(servers); err != nil {
+			return nil, err
+		}
+		servers.Transport = impatient{servers.Transport}
+		if r.crowdClients[c], err = client.New(servers); err != nil {
 			return nil, err
 		}
 	}
@@ -174,6 +181,9 @@ func (r *run) storm(ctx context.Context) {
 	asking, stopAsking := context.WithCancel(ctx)
 	for i := range max(6, len(r.sites)/2) {
 		askers.Go(func() { r.keepAsking(asking, r.random("asker", i)) })
+	}
+	if r.Crowds {
+		askers.Go(func() { r.keepCrowding(asking, r.random("crowds", 0)) })
 	}
 	for tick := 1; sleep(ctx, time.Second) && r.sound(); tick++ {
 		r.mu.Lock()

@@ -44,8 +44,8 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 		t.Fatalf("Promises were broken. The logs are beside the record: treetop lab check --judge %s", saved)
 	}
 	defer os.RemoveAll(dir)
-	// These need luck to come up in so short a run; TestJudge has them for sure.
-	rare := []Promise{Certain, StaysBounded, Behind}
+	// These need luck, or crowds, to come up in so short a run; TestJudge has them for sure.
+	rare := []Promise{Certain, StaysBounded, Behind, RefusesSoon}
 	for _, promise := range promises {
 		if verdict.Tests[promise] == 0 && !slices.Contains(rare, promise) {
 			t.Errorf("the run never put %q to the test", promise)

@@ -30,10 +30,11 @@ const (
 	Windows       Promise = "windows"        // a window holds the batches that arrived in it
 	ThreeRounds   Promise = "three-rounds"   // a question takes at most three round trips
 	Available     Promise = "available"      // no question fails while a coordinator lives
+	RefusesSoon   Promise = "refuses-soon"   // a busy coordinator says so within a second
 	Recovers      Promise = "recovers"       // answers are exact again once faults end
 )
 
-var promises = []Promise{Durable, Once, OneSnapshot, Exact, Bounds, Certain, StaysBounded, MissingListed, Fresh, Behind, Windows, ThreeRounds, Available, Recovers}
+var promises = []Promise{Durable, Once, OneSnapshot, Exact, Bounds, Certain, StaysBounded, MissingListed, Fresh, Behind, Windows, ThreeRounds, Available, RefusesSoon, Recovers}
 
 // A Violation is evidence that a promise was broken.
 type Violation struct {

@@ -16,7 +16,11 @@ func (j *judge) exchange(i int) []*reading {
 	x := j.Exchanges[i]
 	// A client that fails over always has a sound coordinator to turn to.
 	if x.Coordinator == anyCoordinator || !j.troubled(node{coordinatorPart, x.Coordinator}, x.Sent, x.Received) {
-		j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.refusedByRogue(x), "%s", x.Failure)
+		if took := x.Received.Sub(x.Sent); x.Refused {
+			j.ofExchange(i, RefusesSoon, took <= refusalTime, "it was refused after %v", took)
+		} else {
+			j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.refusedByRogue(x), "%s", x.Failure)
+		}
 	}
 	if x.Failure != "" {
 		return nil

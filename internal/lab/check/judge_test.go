@@ -102,6 +102,9 @@ func TestJudge(t *testing.T) {
 	}
 	none, first := Progress{}, Progress{1, 1}
 	wiped := func() *Exchange { return answered(33, "c", none, Progress{3, 2}, "d", none, none) }
+	refused := func(s story, after time.Duration) {
+		s.Exchanges = append(s.Exchanges, &Exchange{Sent: at(5), Received: at(5).Add(after), InCrowd: true, Refused: true, Failure: errRefused.Error()})
+	}
 	// retained asks without a window, long after b1 has had its batches replayed. It counts b1 from start.
 	retained := func(s story, start Progress) {
 		s.Forgetful, s.Trials, s.Lives[2].Ended, s.Lives[3].Ended = true, nil, at(200), at(200)
@@ -179,6 +182,8 @@ func TestJudge(t *testing.T) {
 		}},
 		{"a replay has left the retention", "", func(s story) { retained(s, first) }},
 		{"a replay never leaves the retention", Windows, func(s story) { retained(s, none) }},
+		{"a prompt refusal", "", func(s story) { refused(s, refusalTime) }},
+		{"a slow refusal", RefusesSoon, func(s story) { refused(s, refusalTime+time.Millisecond) }},
 		{"four rounds owned to", ThreeRounds, func(s story) { s.Exchanges[1].Answer.Rounds = 4 }},
 		{"four rounds seen by a branch", ThreeRounds, func(s story) { s.Lives[0].Reads["more"] = 1 }},
 		{"a round hidden", ThreeRounds, func(s story) { s.Exchanges[0].Answer.Rounds = 1 }},

@@ -90,6 +90,9 @@ type Exchange struct {
 	// Key is set in a question about one item.
 	Key            string `json:",omitempty"`
 	Sent, Received time.Time
+	// A question InCrowd is not asked again if the coordinator is busy. Its Failure is then marked Refused.
+	InCrowd bool `json:",omitempty"`
+	Refused bool `json:",omitempty"`
 
 	Answer  *client.Answer     `json:",omitempty"`
 	Item    *client.ItemAnswer `json:",omitempty"`

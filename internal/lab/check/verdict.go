@@ -22,7 +22,7 @@ type Verdict struct {
 	Seen map[string]map[string]int
 }
 
-var topics = []string{"batches", "faults", "answers", "questions", "rounds", "missing"}
+var topics = []string{"batches", "faults", "answers", "questions", "rounds", "openings", "sharing", "missing"}
 
 func newVerdict(record *Record) *Verdict {
 	v := &Verdict{Tests: map[Promise]int{}, Seen: map[string]map[string]int{}}
@@ -38,7 +38,10 @@ func newVerdict(record *Record) *Verdict {
 		v.Seen["faults"][fmt.Sprint(fault.Part, " ", fault.Kind)]++
 	}
 	for _, x := range record.Exchanges {
-		if x.Failure != "" {
+		if x.Refused {
+			v.Seen["questions"]["refused"]++
+			continue
+		} else if x.Failure != "" {
 			v.Seen["questions"]["failed"]++
 			continue
 		}
@@ -47,6 +50,10 @@ func newVerdict(record *Record) *Verdict {
 		v.Seen["answers"][string(status)]++
 		if x.Answer != nil {
 			v.Seen["rounds"][fmt.Sprint("in ", x.Answer.Rounds)]++
+		}
+		if x.Answer != nil && x.Answer.Explain != nil && len(x.Answer.Explain.Rounds) > 0 {
+			v.Seen["openings"][x.Answer.Explain.Rounds[0].Purpose]++
+			v.Seen["sharing"][x.sharing()]++
 		}
 		for _, m := range missing {
 			kind := string(m.Reason)
@@ -120,6 +127,16 @@ func (x *Exchange) class() string {
 		return "familiar"
 	}
 	return "first-time"
+}
+
+func (x *Exchange) sharing() string {
+	switch {
+	case x.Answer.AgeSeconds > 0:
+		return "from an earlier answer"
+	case x.Answer.Explain.SharedBy > 1:
+		return "in shared rounds"
+	}
+	return "alone"
 }
 
 func (x *Exchange) outcome() string {

@@ -1,0 +1,74 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// The ordinary askers each wait for one answer at a time, so their questions
+// seldom meet. Only a crowd makes questions share rounds and messages, or be refused.
+const (
+	// A small crowd asks a few views at one moment. A flood has more views than a branch has pins.
+	largestCrowd, flood = 40, 400
+	// refusalTime is how soon a coordinator must say that it is too busy.
+	refusalTime = time.Second
+)
+
+// keepCrowding sends crowds, without waiting for their answers.
+func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for n := 1; sleep(ctx, upTo(rng, 2*time.Second)); n++ {
+		size, views := 2+rng.IntN(largestCrowd), 1+rng.IntN(5)
+		if n%20 == 0 {
+			size, views = flood, flood
+		}
+		drawn := make([]*Exchange, views)
+		for i := range drawn {
+			drawn[i] = r.draw(rng)
+		}
+		coordinator := rng.IntN(len(r.fleet.Coordinators))
+		for i := range size {
+			x := *drawn[i%views]
+			x.Coordinator, x.Question.Explain, x.InCrowd = coordinator, true, true
+			x.Question.K = oneOf(rng, x.Question.K, 1+rng.IntN(x.Question.K))
+			delay := oneOf(rng, 0, upTo(rng, 300*time.Millisecond))
+			asking.Go(func() {
+				if sleep(ctx, delay) {
+					r.ask(ctx, &x)
+				}
+			})
+		}
+	}
+}
+
+// errRefused stands for a 429 with a Retry-After.
+var errRefused = errors.New("refused as too busy")
+
+// impatient reports a coordinator's "busy", which the client would hide by asking again.
+type impatient struct{ http.RoundTripper }
+
+func (i impatient) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := i.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusTooManyRequests {
+		return response, err
+	}
+	defer response.Body.Close()
+	if response.Header.Get("Retry-After") == "" {
+		return nil, errors.New("a 429 without Retry-After")
+	}
+	return nil, errRefused
+}
+
+func (r *run) clientFor(x *Exchange) *client.Client {
+	if x.InCrowd {
+		return r.crowdClients[x.Coordinator]
+	}
+	return r.clients[x.Coordinator]
+}
