@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -198,4 +199,30 @@ func TestOneLinkCannotLowerThePortsCapacity(t *testing.T) {
 	if m.limit != firstCapacity {
 		t.Errorf("the capacity is %v", m.limit)
 	}
+}
+
+func TestABurstLeavesAtThePortsPace(t *testing.T) {
+	const packetRate, calls = 1000, 200
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		var mu sync.Mutex
+		var last time.Time
+		c := bed.connect(func(_ context.Context, _ []byte, send func([]byte) error) error {
+			mu.Lock()
+			defer mu.Unlock()
+			last = time.Now()
+			return send(nil)
+		})
+		c.port.mu.Lock()
+		c.port.limit[inPackets] = packetRate
+		c.port.mu.Unlock()
+		began := time.Now()
+		var wg sync.WaitGroup
+		for range calls {
+			wg.Go(func() { must(c.Call(t.Context(), Request{Body: []byte("hello")}).Next(t.Context())) })
+		}
+		wg.Wait()
+		if took, least := last.Sub(began), (calls-1)*time.Second/packetRate-portBurst; took < least {
+			t.Errorf("the requests left in %v, under %v", took, least)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -159,5 +160,26 @@ func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
 	}
 	if failed < 5 || failed > 12 {
 		t.Errorf("%d of 20 calls of about 4 MB failed, within a limit of %d MB", failed, maxUnread>>20)
+	}
+}
+
+func TestASecondReplyToAnUnpagedCallIsIgnored(t *testing.T) {
+	c := &Conn{calls: map[uint64]*Call{}, reported: report{128, 1, 0}}
+	unconnected(&c.endpoint, c)
+	call := c.Call(t.Context(), Request{})
+	for _, reply := range []string{"first", "first", "other"} {
+		// A second message would block, since the caller has not read the first.
+		if len(call.messages) > 0 && call.err == nil {
+			t.Fatal("the call is still open after its reply")
+		}
+		c.mu.Lock()
+		must(0, c.receive(time.Now(), piece{header: header{call: call.id}, size: len(reply), data: []byte(reply)}))
+		c.mu.Unlock()
+	}
+	if got, err := call.Next(t.Context()); string(got) != "first" || err != nil {
+		t.Errorf("the reply is %q, with error %v", got, err)
+	}
+	if got, err := call.Next(t.Context()); err != io.EOF {
+		t.Errorf("after the reply came %q, with error %v", got, err)
 	}
 }

@@ -44,6 +44,8 @@ type site struct {
 	// A silent site loses what is sent to it. Any other works on each read for delay, and says so if working.
 	silent, working bool
 	delay           time.Duration
+	// A site that repeats sends each reply again at once, and a round trip later.
+	repeats bool
 	// extraRTT is part of the round trip that the coordinator has not learned.
 	extraRTT time.Duration
 	// A working site announces a reply of so many bytes. With anyPrefix it ignores the question's.
@@ -189,6 +191,10 @@ func (w *world) send(c *Call) {
 		if w.open[c] {
 			delete(w.open, c)
 			w.Replied(w.now, c, parts)
+		}
+		if s.repeats {
+			w.Replied(w.now, c, parts)
+			w.after(trip, func() { w.Replied(w.now, c, parts) })
 		}
 	})
 }
