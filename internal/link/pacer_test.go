@@ -48,10 +48,11 @@ func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				var wg sync.WaitGroup
 				saturate := func(c *Conn) {
-					for range 2 {
+					// The caller with short replies keeps the way down full while the others wait for the way up.
+					for _, reply := range []int{30e3, 30e3, 10} {
 						wg.Go(func() {
 							for ctx.Err() == nil && c.Err() == nil {
-								_, _ = c.Call(ctx, Request{Body: order(30e3, 1, 30e3), Class: Ordinary}).Next(ctx)
+								_, _ = c.Call(ctx, Request{Body: order(30e3, 1, reply), Class: Ordinary}).Next(ctx)
 							}
 						})
 					}
@@ -94,7 +95,7 @@ func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
 				cancel()
 				wg.Wait()
 				for way, l := range map[string]*line{"up": &bed.up, "down": &bed.down} {
-					if used := float64(l.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds()); used > 0.5 || used < 0.15 {
+					if used := float64(l.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds()); used > 0.5 || used < 0.2 {
 						t.Errorf("a second coordinator %s after %v: %.1f%% of the way %s was used", change, after, 100*used, way)
 					}
 				}
