@@ -205,6 +205,24 @@ func TestAFallingSeqDoesNotMakeThePollsSpin(t *testing.T) {
 	}
 }
 
+// Under the usual plan it is upkeep that reads the branches between questions.
+func TestAFallingSeqDoesNotMakeUpkeepSpin(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	var requests atomic.Int64
+	r.rogue("b1", func(request *wire.Request, reply *wire.Reply) {
+		if requests.Add(1); reply.Snapshot != nil && request.GetHello() == nil {
+			reply.Snapshot.Seq = 0
+		}
+	})
+	start := time.Now()
+	c.await("b1", client.StateUp, "protocol_violation")
+	time.Sleep(10*time.Second - time.Since(start))
+	if seconds := time.Since(start).Seconds(); float64(requests.Load()) > 5*seconds {
+		t.Errorf("%d requests in %.0f s", requests.Load(), seconds)
+	}
+}
+
 // A healthy branch whose mark shares a record with a rogue's must still be caught when it loses its disk.
 func TestOneBranchCannotStopItsNeighboursMarks(t *testing.T) {
 	neighbour := ""
