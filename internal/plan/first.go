@@ -26,12 +26,15 @@ const (
 	leastLeaders = 32
 )
 
-// spareBytes returns what each present branch can send at almost no cost to the wait.
+// spareBytes returns what each present branch can send at almost no cost to the wait, or to the coordinator's memory.
 func (q *Query) spareBytes() []float64 {
 	farthest := q.slowest(func(l Link, _ int) float64 { return l.RTT })
 	spare := make([]float64, len(q.members))
 	for b, m := range q.members {
 		spare[b] = m.Link.Up * min(politeSeconds, max(0, farthest-m.Link.RTT)+spareSeconds)
+		if q.Replies > 0 {
+			spare[b] = min(spare[b], q.Replies/2/float64(len(q.members)))
+		}
 	}
 	return spare
 }
@@ -60,6 +63,15 @@ func (q *Query) leaderDepths(spare []float64) []int {
 	return depths
 }
 
+// leadersBytes estimates the reply of a branch that is asked for n leaders, and may have far fewer items.
+func (q *Query) leadersBytes(b, n int) float64 {
+	expected := float64(n)
+	if q.sizes != nil {
+		expected = min(expected, 1.5*q.sizes[b]+8)
+	}
+	return histogramBytes + expected*report.EntryBytes
+}
+
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {
 	spare, familiar := q.spareBytes(), q.Guess.Covers(q.k)
@@ -74,11 +86,7 @@ func (q *Query) askFirst() *Round {
 	depths := q.leaderDepths(spare)
 	if q.Guess == nil {
 		return q.askAll("leaders", func(b int, _ *member) *Read {
-			expected := float64(depths[b])
-			if q.sizes != nil {
-				expected = min(expected, 1.5*q.sizes[b]+8)
-			}
-			return newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, histogramBytes+expected*report.EntryBytes)
+			return newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, q.leadersBytes(b, depths[b]))
 		})
 	}
 	q.Guess = q.Guess.with(q.Newcomers, q.Prefix)
@@ -95,7 +103,7 @@ func (q *Query) askFirst() *Round {
 			leaders = 1 // for the histogram
 		}
 		if read.Ask.Leaders, read.Ask.Report.FallbackLeaders = uint32(leaders), uint32(depths[b]); leaders > 0 {
-			read.Up += histogramBytes + float64(leaders*report.EntryBytes)
+			read.Up += q.leadersBytes(b, leaders)
 		}
 		return read
 	})

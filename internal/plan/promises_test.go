@@ -251,3 +251,23 @@ func TestArchivedReportsStillBoundTheirBranches(t *testing.T) {
 		}
 	}
 }
+
+// On fast links a branch could send far more than it has, and than the coordinator can hold.
+func TestAFirstRoundOnFastLinksIsSizedByItemsAndMemory(t *testing.T) {
+	const branches, keys = 8, 2000
+	d := newDesk(tabulate(branches, keys, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), Link{RTT: .01, Up: 1e9, Down: 1e9, Share: 1})
+	d.survey(t, 1)
+	expected := func() (bytes float64) {
+		for _, read := range NewQuery(d.Fleet, 10, d.branches(0), d.options(0, 20)).Next().Reads {
+			bytes += read.Up
+		}
+		return bytes
+	}
+	if got, all := expected(), float64(branches*keys*report.EntryBytes); got > 2*all {
+		t.Errorf("%.0f bytes are expected of branches that have %.0f in all", got, all)
+	}
+	d.Replies = 50e3
+	if got := expected(); got > d.Replies {
+		t.Errorf("%.0f bytes are expected, where there is memory for %.0f", got, d.Replies)
+	}
+}
