@@ -143,8 +143,7 @@ func runTrial(t *testing.T, seed uint64, workers int) *trial {
 	if !stormy {
 		tr.checkRoundTrips()
 	}
-	// A limit below the least that a coordinator accepts is drawn only to make small fleets evict and wait for memory.
-	if peak := tr.PeakUsage(); peak.CacheBytes+peak.JobBytes > max(tr.config.Memory, schedule.LeastMemory) {
+	if peak := tr.PeakUsage(); peak.CacheBytes+peak.JobBytes > tr.config.Memory {
 		tr.breachf("a scheduler held %+v, with a limit of %d bytes", peak, tr.config.Memory)
 	}
 	if err := errors.Join(tr.checkAnswers(t), tr.Err()); err != nil {
@@ -373,6 +372,9 @@ func (tr *trial) within(limit time.Duration, what string, so func() bool) {
 	}
 }
 
+// mostTries refusals take about a minute, by when the links have forgotten their use three times over.
+const mostTries = 75
+
 // calm mends everything. The coordinators must then let go of all that they held, and answer exactly.
 func (tr *trial) calm() {
 	tr.RunUntil(tr.upset.Add(time.Millisecond))
@@ -392,10 +394,11 @@ func (tr *trial) calm() {
 			return len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && (oldest.IsZero() || oldest.After(quiet)) &&
 				!slices.ContainsFunc(p.open, func(c *call) bool { return !c.over && !origin.Add(c.started).After(quiet) })
 		})
-		last, raised := client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, false
+		last, raised, tries := client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, false, 0
 		check := func(a *client.Answer) {
 			// On the worst links a proof can need longer still. The wait that the answer names must then be enough.
-			if needed := time.Duration(a.WaitNeededSeconds) * time.Second; needed > last.Wait && !raised {
+			otherwise := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Reason != client.OverBudget })
+			if needed := time.Duration(a.WaitNeededSeconds) * time.Second; needed > last.Wait && !raised && !otherwise {
 				last.Wait, raised = needed, true
 				tr.counts["last questions that needed a longer wait"]++
 				return
@@ -413,6 +416,9 @@ func (tr *trial) calm() {
 		}
 		tr.within(20*time.Minute, "a last question is answered", func() bool {
 			if !answered && tr.underway == 0 {
+				if tries++; tries == mostTries {
+					tr.breachf("with every fault mended, a lone question has been refused %d times", tries)
+				}
 				tr.ask([]*coordinator{c}, "last", last, time.Hour, check)
 			}
 			return answered
