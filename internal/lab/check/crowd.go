@@ -14,7 +14,7 @@ import (
 // The ordinary askers each wait for one answer at a time, so their questions
 // seldom meet. Only a crowd makes questions share rounds and messages, or be refused.
 const (
-	// A small crowd asks a few views at one moment. A flood has more views than a branch has pins.
+	// A small crowd asks a few views at one moment. A flood has more questions than a branch has pins.
 	largestCrowd, flood = 40, 400
 	// refusalTime is how soon a coordinator must say that it is too busy.
 	refusalTime = time.Second
@@ -31,7 +31,9 @@ func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
 		}
 		drawn := make([]*Exchange, views)
 		for i := range drawn {
-			drawn[i] = r.draw(rng)
+			if drawn[i] = r.draw(rng); size == flood || rng.IntN(2) == 0 {
+				drawn[i] = r.seldom(rng)
+			}
 		}
 		coordinator := rng.IntN(len(r.fleet.Coordinators))
 		for i := range size {
@@ -46,6 +48,14 @@ func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
 			})
 		}
 	}
+}
+
+// seldom draws from more views than a coordinator keeps whole. So one that comes up again has lost some of its reports, or all.
+func (r *run) seldom(rng *rand.Rand) *Exchange {
+	view := r.random("seldom", rng.IntN(flood))
+	x := &Exchange{Question: r.view(view)}
+	x.Question.K, x.Question.Wait = oneOf(view, 10, 100, 100, 1000), oneOf(rng, 0, 0, 3*time.Second)
+	return x
 }
 
 // errRefused stands for a 429 with a Retry-After.
