@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -44,22 +43,36 @@ func (s *Scheduler) jobBytes() (size int) {
 }
 
 // hasMemory reports whether a job's planned round may start, and if so makes room
-// for it. Jobs may take half of the memory, and small questions more. Of either
-// kind, the oldest job that has been admitted is never held up, so it can always finish.
+// for it. Jobs may take half of the memory, and small questions more.
 func (s *Scheduler) hasMemory(j *job) bool {
 	need, used := replyBytes(j.planned), s.jobBytes()
 	limit := s.memory() / 2
 	if j.class == Urgent {
 		limit += limit / 2
 	}
-	first := slices.IndexFunc(s.jobs, func(other *job) bool { return !other.atDoor() && (other.class == Urgent) == (j.class == Urgent) })
-	if used+need > limit && used > 0 && (first < 0 || s.jobs[first] != j) {
+	if used+need > limit && used > 0 && !s.goesFirst(j) {
 		return false
 	}
 	if s.cacheBytes()+used+need > s.memory() {
 		s.evict(j.start, need)
 	}
 	return true
+}
+
+// goesFirst reports whether a job may not be held up for memory. Among the admitted
+// jobs, small or not, the oldest may not, so that every job finishes. Nor may the
+// question that must end soonest, since the oldest may have many minutes to go.
+func (s *Scheduler) goesFirst(j *job) bool {
+	var oldest, soonest *job
+	for _, other := range s.jobs {
+		if other.atDoor() || (other.class == Urgent) != (j.class == Urgent) {
+			continue
+		}
+		if oldest = cmp.Or(oldest, other); len(other.questions) > 0 && (soonest == nil || other.end.Before(soonest.end)) {
+			soonest = other
+		}
+	}
+	return j == oldest || j == soonest
 }
 
 // evict forgets the views that are out of use. Beyond the limits, with room for
