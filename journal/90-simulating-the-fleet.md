@@ -87,7 +87,7 @@ The earlier runs found defects in the scheduler. None broke a promise:
 
 The test was wrong too, at first:
 
-- It held memory to limits below the least that a coordinator accepts. It still draws those, to make small fleets evict, but holds them to that least.
+- It held memory to limits below the least that a coordinator accepts. It still draws those, to make small fleets evict, but held them to that least, until [entry 68](68-checking-the-new-design.md).
 - It waited for a moment with no job, and on slow links upkeep never pauses. Now every job and call that is there when all is mended must end.
 - It looked for pins at one coordinator after another had answered. Now that one is asked until it answers.
 - It demanded an exact answer within a wait of 10 minutes, and at 8 Kb/s a proof can need more. Now the wait that the answer names must be enough.
