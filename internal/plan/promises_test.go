@@ -271,3 +271,14 @@ func TestAFirstRoundOnFastLinksIsSizedByItemsAndMemory(t *testing.T) {
 		t.Errorf("%.0f bytes are expected, where there is memory for %.0f", got, d.Replies)
 	}
 }
+
+func TestTPUTIsOverBudgetIfItsLastRoundWouldNotFitInMemory(t *testing.T) {
+	for _, memory := range []float64{0, 10} {
+		d := buriedDesk()
+		d.Replies = memory
+		branches := d.branches(0)
+		if result := d.run(NewTPUT(d.Fleet, 2, branches, .5), 0, branches).finish(t, 2); result.Exact() != (memory == 0) {
+			t.Errorf("with room for %v bytes of replies, %v are over budget", memory, result.OverBudget)
+		}
+	}
+}

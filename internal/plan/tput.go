@@ -118,7 +118,8 @@ func (p *TPUT) sift(subtotals []*proof.Subtotal) (keep int) {
 
 func (p *TPUT) askSurvivors() *Round {
 	survivors := p.list.Subtotals()
-	if p.standing.Survivors = len(survivors); p.list.Dropped().Upper >= p.standing.Tau {
+	tooLarge := p.Replies > 0 && float64(len(survivors)*len(p.members)*valueBytes) > p.Replies
+	if p.standing.Survivors = len(survivors); tooLarge || p.list.Dropped().Upper >= p.standing.Tau {
 		p.result.OverBudget = p.present()
 		return nil
 	}
