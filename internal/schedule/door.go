@@ -18,8 +18,12 @@ import (
 // other, and so push the costly ones out.
 const (
 	doorTime = 800 * time.Millisecond
+	// After lastRefusal a refusal would come too late, so a question whose plan has taken that long is admitted.
+	lastRefusal = 900 * time.Millisecond
 	// doorRetry is how often a question at the door is considered again.
 	doorRetry = 50 * time.Millisecond
+	// mostPlanned is how many new questions are planned at once. Hundreds would take the processors from all else.
+	mostPlanned = 8
 	// followTime is the longest that a question waits for one under way to make its view familiar.
 	followTime = 4 * time.Second
 
@@ -126,6 +130,7 @@ func (s *Scheduler) startQuestions(now time.Time) {
 		queued := q.view != nil && slices.ContainsFunc(s.jobs, func(j *job) bool {
 			return j.view == q.view && len(j.questions) > 0 && len(j.rounds) == 0 && (j.planned != nil || q.admitted && !familiar)
 		})
+		queued = queued || !familiar && s.planningFirstRounds() >= mostPlanned
 		if err == nil && !queued && s.hasPin(q.Asker) && (familiar || q.admitted && !s.hasLeader(q) || s.hasRoom(now, members, nil, q.Asker)) {
 			s.startQuestion(now, q, members)
 			return true
@@ -151,6 +156,16 @@ func (s *Scheduler) hasLeader(q *Question) bool {
 		}
 	}
 	return leaders > 1 || leaders == 1 && q.K > tiers[0]
+}
+
+// planningFirstRounds counts the questions' jobs, but for the small ones, whose first round is being planned.
+func (s *Scheduler) planningFirstRounds() (n int) {
+	for _, j := range s.jobs {
+		if len(j.questions) > 0 && j.class != Urgent && len(j.rounds) == 0 && j.planned == nil {
+			n++
+		}
+	}
+	return n
 }
 
 // hasPin reports whether another job may start. Each holds a pin at each of its
@@ -224,6 +239,9 @@ func (s *Scheduler) startRounds(now time.Time) {
 	for _, j := range slices.Clone(s.jobs) {
 		if j.planned == nil {
 			continue
+		}
+		if j.atDoor() && now.Sub(j.questions[0].arrived) > lastRefusal {
+			j.questions[0].admitted = true
 		}
 		atDoor := j.atDoor()
 		if j.retry.After(now) {

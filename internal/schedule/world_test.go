@@ -15,12 +15,13 @@ import (
 )
 
 // A world is a scheduler and a few branches on a virtual clock. A link is a
-// round trip and a rate, with no loss, and computing takes no time.
+// round trip and a rate, with no loss, and computing takes the time that planning says.
 type world struct {
 	*Scheduler
 	origin, now time.Time
 	sites       []*site
 	port        float64
+	planning    time.Duration
 	events      []event
 	// open has the calls that have been sent and have not ended.
 	open map[*Call]bool
@@ -133,7 +134,7 @@ func (w *world) step() time.Time {
 	}
 	for _, task := range actions.Compute {
 		task.Run()
-		w.after(0, func() { w.Computed(w.now, task) })
+		w.after(w.planning, func() { w.Computed(w.now, task) })
 	}
 	for _, answer := range actions.Answers {
 		w.answered(answer)
