@@ -1,0 +1,77 @@
+# Checking the new design
+
+The planner, the scheduler, the protocol and the link layer were replaced on one day. This is the check by someone who wrote none of them.
+
+## The promises
+
+They are the README's five, and those that [promises.md](../docs/promises.md) adds: each batch counts once; `certain` rows are in the top k; a branch once counted stays
+bounded; snapshots are fresh; a branch with an old or empty disk is left out until it has caught up; windows hold what arrived in them; questions are answered while one
+coordinator lives; answers are exact again after the faults. [scheduling.md](../docs/scheduling.md) adds two that the outside check did not hold: a busy coordinator refuses
+within a second, and it keeps to `--memory`. The interface also names `last`, `widen`, `contains`, `exclude`, `suffix`, `depth`, `also` and `not_fed`, which were not built
+yet. The five of those parameters that we tried got 400.
+
+## The check missed the new parts
+
+Its six askers each wait for one answer. In three runs, 29 of 2,089 explained answers had shared their rounds, and it could not see a 429. So `--crowds` sends up to 400
+questions at once, over more views than are kept whole. In one run with a print in the scheduler, 1,451 calls carried several reads, 704 questions started from a thinned view,
+and 142 from names alone. The catalogue's guess opens 1 to 6% of answers on fast links, and almost none on the reference links.
+
+## Runs
+
+All are `treetop lab check`, with the check and each node held to two or three processors, on a machine with more load than cores.
+
+| Flags | Seed | Faults | Answers | 429s | Broken |
+| --- | --- | --- | --- | --- | --- |
+| `--coordinators 2` | 6982001 | 255 | 1,032 | | none |
+| `--rogue` | 774787586 | 193 | 1,069 | | none |
+| `--forgetful` | 386562078 | 268 | 1,010 | | none |
+| *The first crowds, over few views:* `--coordinators 2` | 476619525 | 237 | 4,585 | 223 | none |
+| `--links reference --branches 24`, no kills of coordinators or lost disks | 110548189 | 247 | 2,313 | 1,196 | none |
+| `--links reference` | 491415293 | 404 | 4,059 | 3,215 | none |
+| `--rogue` | 906766752 | 170 | 4,491 | 0 | none |
+| `--forgetful --coordinator-arg=--memory=256` | 32723730 | 216 | 4,181 | 57 | none |
+| *`--crowds` as it is:* `--links reference` | 183394877 | 480 | 3,212 | 7,253 | none |
+| `--coordinators 2` | 684730764 | 262 | 6,234 | 298 | 84 late refusals, up to 1.4 s |
+| `--rogue --forgetful` | 711161123 | 277 | 6,604 | 582 | 34, up to 1.1 s |
+| *After the last fix:* `--coordinators 2` | 684730764 | 296 | 6,835 | 336 | **58, up to 1.4 s** |
+| `--rogue --forgetful` | 711161123 | 243 | 6,121 | 523 | **49, up to 1.1 s** |
+
+No answer was wrong, and no acknowledged batch was lost.
+@G1@
+
+`go test ./internal/lab/sim -v -run Promises -timeout 0 -seed 500000 -answers 1000000 -faults 100000 -branches 200` was stopped three times for lack of time.
+Before the fixes it had reached 417,541 answers and 256,580 faults, and found the first defect below. With the stricter test it found the third, within 187,519.
+@SIM@
+
+A branch whose reads hang, and more questions than pins, pass their tests in `internal/coordinator`. Sixty views of k=1000 were counted as 51.8 MB, and the heap grew by 48.9 MB.
+
+## What was found
+
+| Seen | Cause | Cure |
+| --- | --- | --- |
+| A question without a `wait` took 4.6 minutes (seed 502444) | Only the oldest job could go on without memory, and that one might have 15 minutes to go. | The question that must end soonest may too. |
+| Jobs were given 66 MB under a limit of 61 (seed 900123, `-branches 100`) | On fast links a first round was sized by what the link could carry: 14 MB for branches of 386 counters. | It is sized by their items, and by the memory. |
+| One job was given 195 MB, of 45 for all (seed 500265) | TPUT's last round had no bound for the whole fleet. | It is over budget if its replies would not fit. |
+| Refusals came after a second | A job could be refused only once it was planned, and hundreds were planned at once. | Eight are planned at once, and one that is not ready after 0.9 s is admitted. **This was not the whole cause.** |
+
+## Tests that had been changed
+
+| Test | Verdict |
+| --- | --- |
+| Simulation: memory held to at least 256 MiB | Too loose: 200 small fleets stayed far below that. Restored, and it found two defects. |
+| Simulation: jobs end; the last question; `over_budget` | Sound, with two gaps, now closed: the second asking also forgave other reasons, and refusals could go on for 20 minutes. |
+| The share as coordinators come and go | The floor had gone from 20% to 15%; the 35% is another test's, unchanged. At 20% it failed once in ten runs, since callers that wait for the way up leave the way down idle. A third caller now fills that way. With the floor at 20%, the least of 50 runs was 22.8%. |
+| A full port | Strict enough. Loss is read as up to 0.18%, against a limit of 0.3%, and as 7.5% when overflows are blamed on the links. |
+| A burst on the shared socket | Had no successor. `TestABurstLeavesAtThePortsPace` is one. |
+| A falling seq | Tested only without upkeep. The usual plan now has a test too. |
+| Replies that cannot count; the seq that requests name; a familiar question; `regions` | As strict. Each demands exact values, and the new ones follow from the design. A familiar question is still held to one round. |
+| Pins | Stricter: any reply but an exact answer or a 429 fails. Without the limit on pins it does fail. |
+| Views counted as 1 to 2 times the heap | The side that matters is exact. It is 1.4 times. |
+| `retained` and `mayStartEarly` | They allow only the documented excess, and the figures are still recounted. Two forgetful records also pass without `mayStartEarly`. |
+| A repeated reply that is not paged | Was untested. The link and the scheduler each ignore it, and each has a test that fails if that is removed. |
+
+## What is still wrong
+
+- A coordinator that is short of processors, under a flood of new questions, still refuses some after more than a second. The door leaves 0.2 s for all else.
+- A later round of a query is not sized by the memory, and the jobs that may not be held up can exceed their part of it.
+- A job's memory is estimated from its replies. TPUT's last round also holds about 40 bytes and a key for each branch and survivor, which is not counted.
