@@ -37,11 +37,11 @@ All are `treetop lab check`, with the check and each node held to two or three p
 | `--rogue --forgetful` | 711161123 | 243 | 6,121 | 523 | **49, up to 1.1 s** |
 
 No answer was wrong, and no acknowledged batch was lost.
-@G1@
+Seed 684730764 with no limit on processors kept every promise, in 256 faults and 6,185 answers. But it put only 9 refusals to the test, so it shows little about them.
 
-`go test ./internal/lab/sim -v -run Promises -timeout 0 -seed 500000 -answers 1000000 -faults 100000 -branches 200` was stopped three times for lack of time.
+`go test ./internal/lab/sim -v -run Promises -timeout 0 -seed 500000 -answers 1000000 -faults 100000 -branches 200` never ran to its end: it was stopped twice for fixes, and then for lack of time.
 Before the fixes it had reached 417,541 answers and 256,580 faults, and found the first defect below. With the stricter test it found the third, within 187,519.
-@SIM@
+After the last fix it reached 2,750 fleets, 422,023 answers and 256,260 faults, with no breach.
 
 A branch whose reads hang, and more questions than pins, pass their tests in `internal/coordinator`. Sixty views of k=1000 were counted as 51.8 MB, and the heap grew by 48.9 MB.
 
