@@ -32,7 +32,11 @@ var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 25
 
 // post sends a batch to a branch. Its status is 0 if no reply came.
 func post(url, body string) (status int) {
-	reply, err := httpClient.Post(url, "text/tab-separated-values", strings.NewReader("key\trequests\tbytes_saved\n"+body))
+	return postWhole(url, "key\trequests\tbytes_saved\n"+body)
+}
+
+func postWhole(url, body string) (status int) {
+	reply, err := httpClient.Post(url, "text/tab-separated-values", strings.NewReader(body))
 	if err != nil {
 		return 0
 	}
@@ -149,22 +153,27 @@ func TestKill(t *testing.T) {
 	}
 }
 
+// tsv returns the rows of a batch.
+func tsv(fill func(adder)) string {
+	var body []byte
+	fill(func(key []byte, values []uint64) error {
+		body = append(body, key...)
+		for _, v := range values {
+			body = strconv.AppendUint(append(body, '\t'), v, 10)
+		}
+		body = append(body, '\n')
+		return nil
+	})
+	return string(body)
+}
+
 // BenchmarkBranch measures a whole branch process, over HTTP and with a
 // coordinator that asks it questions.
 func BenchmarkBranch(b *testing.B) {
 	fleet := launchtest.Start(b, launch.Spec{Branches: 1, Links: launch.NoLinks})
 	branch, t := fleet.Branches[0], traffic{*benchKeys}
 	apply := func(fill func(adder)) error {
-		var body []byte
-		fill(func(key []byte, values []uint64) error {
-			body = append(body, key...)
-			for _, v := range values {
-				body = strconv.AppendUint(append(body, '\t'), v, 10)
-			}
-			body = append(body, '\n')
-			return nil
-		})
-		if status := post(branch.URL+"/v1/updates", string(body)); status != http.StatusOK {
+		if status := post(branch.URL+"/v1/updates", tsv(fill)); status != http.StatusOK {
 			return fmt.Errorf("status %d", status)
 		}
 		return nil

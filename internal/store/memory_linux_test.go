@@ -1,0 +1,131 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+// A gauged branch is a real process, whose peak of resident memory the kernel keeps.
+type gauged struct{ *launch.Branch }
+
+// measure reports the peak since the last call.
+func (g gauged) measure(what string, do func()) {
+	took := timed(do)
+	status := must(must(procfs.NewProc(g.PID())).NewStatus())
+	report(what, "%.0f MB at most, then %.0f; %.1f s", float64(status.VmHWM)/1e6, float64(status.VmRSS)/1e6, took.Seconds())
+	must(0, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", g.PID()), []byte("5"), 0))
+}
+
+// apply sends a batch until the branch has room for it.
+func (g gauged) apply(fill func(adder)) error {
+	body := tsv(fill)
+	status := post(g.URL+"/v1/updates", body)
+	for ; status == http.StatusTooManyRequests; status = post(g.URL+"/v1/updates", body) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if status != http.StatusOK {
+		return fmt.Errorf("status %d", status)
+	}
+	return nil
+}
+
+func (g gauged) restart(b *testing.B) {
+	g.Kill()
+	must(0, errors.Join(g.Start(), g.WaitReady(b.Context())))
+}
+
+// fullBody is how many of a traffic's updates nearly fill the largest body.
+const fullBody = 350_000
+
+// BenchmarkMemory measures the peak memory of a full-size branch's process, whose target is 300 MB.
+func BenchmarkMemory(b *testing.B) {
+	t := traffic{*benchKeys}
+	start := func(b *testing.B, args ...string) (gauged, *launch.Fleet) {
+		fleet := launchtest.Start(b, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args})
+		return gauged{fleet.Branches[0]}, fleet
+	}
+
+	b.Run("service", func(b *testing.B) {
+		const shortHour = 2 * time.Second
+		g, fleet := start(b, "--hour", shortHour.String())
+		coordinator := must(fleet.Client())
+		ask := func(q client.Question) {
+			q.Wait = time.Minute
+			if answer, err := coordinator.Top(b.Context(), q); err != nil || len(answer.Missing) > 0 {
+				b.Errorf("%+v lacks the branch: %v", q, err)
+			}
+		}
+		g.measure("a bulk load, 10,000 keys a batch", func() { t.pass(b, g.apply, 24, 1) })
+		stop := repeating(100*time.Millisecond, func() { must(0, g.apply(t.requests(updatesPerSecond/10))) })
+		g.measure("3,000 updates a second", func() { time.Sleep(4 * time.Second) })
+		views := func() {
+			inParallel(b, 800, func(i int) error {
+				i %= 400
+				ask(client.Question{By: item.DefaultCounters()[i%2], K: 100 + 900*(i%10/9), Prefix: fmt.Sprintf("/assets/site-%d/v%x", i/2%5, i/10)})
+				return nil
+			})
+		}
+		g.measure("and 400 views, twice", views)
+		now := time.Now().Truncate(shortHour)
+		windows := func() {
+			for i := range 24 {
+				q := client.Question{By: item.DefaultCounters()[i%2], Since: now.Add(-time.Duration(1+i/2%4) * shortHour)}
+				if i%3 == 0 {
+					q.Until = now
+				}
+				ask(q)
+			}
+		}
+		g.measure("and 16 windows", windows)
+		g.measure("and the views again", views)
+		stop()
+		g.measure("a producer's replay, at full speed", func() { inParallel(b, 1000, func(int) error { return g.apply(t.requests(5000)) }) })
+		windows()
+		g.measure("windows, then a replay in full bodies", func() { inParallel(b, 6, func(int) error { return g.apply(t.requests(fullBody)) }) })
+		g.measure("a restart", func() { g.restart(b) })
+	})
+
+	b.Run("bodies", func(b *testing.B) {
+		g, _ := start(b)
+		g.measure("a bulk load in full bodies", func() {
+			inParallel(b, blocksFor(t.keys, fullBody), func(n int) error {
+				return g.apply(func(add adder) {
+					for rank := n * fullBody; rank < min((n+1)*fullBody, t.keys); rank++ {
+						key, values := t.update(nil, rank, 1)
+						add(key, values[:])
+					}
+				})
+			})
+		})
+		g.measure("a restart", func() { g.restart(b) })
+	})
+
+	b.Run("tiny", func(b *testing.B) {
+		g, _ := start(b)
+		body := []byte("key\trequests\n")
+		for i := 0; len(body) < 32<<20-7; i++ {
+			body = append(body, byte('0'+i>>18), byte('0'+i>>12&63), byte('0'+i>>6&63), byte('0'+i&63), '\t', '1', '\n')
+		}
+		g.measure("one body of 4.8M new keys", func() {
+			if status := postWhole(g.URL+"/v1/updates", string(body)); status != http.StatusOK {
+				b.Errorf("status %d", status)
+			}
+		})
+		g.measure("a restart, which replays it", func() { g.restart(b) })
+		g.measure("its checkpoint", func() {
+			must(0, g.apply(t.requests(1)))
+			time.Sleep(5 * time.Second)
+		})
+	})
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	reports "github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// An asker plays the coordinator of a large fleet to one full-size branch.
+type asker struct {
+	subject
+	reporter *reports.Reporter
+}
+
+// answer returns the branch's reply to a request, and how long the branch took over it.
+func (a asker) answer(sel item.Selection, request *reports.Request) (reply *reports.Reply, took time.Duration) {
+	var last *wire.Tell
+	took = timed(func() {
+		p := a.Pin()
+		defer p.Close()
+		table := must(p.Select(sel))
+		must(0, a.reporter.Answer(table, request.Ask, func(page *wire.Tell) error { last = page; return table.Err() }))
+	})
+	return must(request.Read(testSecret, reports.Snapshot{}, last)), took
+}
+
+func (a asker) leaders(sel item.Selection, n int) ([]proof.Entry, time.Duration) {
+	reply, took := a.answer(sel, &reports.Request{Ask: &wire.Ask{Leaders: uint32(n)}})
+	return reply.Leaders.Entries, took
+}
+
+// A benchView asks for reports on names that are mostly small at this branch, as
+// the winners of a fleet are. Each report but the first is a difference.
+type benchView struct {
+	sel      item.Selection
+	tag      uint32
+	ceilings int
+	renamer  *reports.Renamer
+	base     *reports.Report
+}
+
+func (a asker) newView(tag int, sel item.Selection, names, ceilings int) *benchView {
+	var ids []item.ID
+	for rank := range names {
+		key, _ := traffic{}.update(nil, 7*rank+tag, 1)
+		ids = append(ids, testSecret.ID(key))
+	}
+	return &benchView{sel: sel, tag: uint32(tag), ceilings: ceilings, renamer: reports.NewRenamer(proof.NewNames(ids))}
+}
+
+func (a asker) ask(v *benchView) time.Duration {
+	request, renaming := &reports.Request{Ask: &wire.Ask{}}, v.renamer.Whole(6)
+	if v.base != nil {
+		renaming = v.renamer.From(v.base)
+	}
+	request.AskForReport(&wire.ReportAsk{View: v.tag, MostCeilings: uint32(v.ceilings)}, v.base, renaming)
+	reply, took := a.answer(v.sel, request)
+	v.base = reply.Report
+	return took
+}
+
+func spread(took []time.Duration) string {
+	slices.Sort(took)
+	return fmt.Sprintf("median %.1f ms, p99 %.1f, worst %.1f", millis(took[len(took)/2]), p99(took), millis(took[len(took)-1]))
+}
+
+// BenchmarkReads times the branch's half of each kind of read, while updates flow.
+func BenchmarkReads(b *testing.B) {
+	t, c := traffic{*benchKeys}, newClock()
+	a := asker{openSubject(b.TempDir(), c), reports.NewReporter(testSecret, reports.PageBytes)}
+	defer a.Close()
+	t.pass(b, a.apply, 24, 1)
+	// The last of these hours has the longest chain of baselines.
+	for range longestChain {
+		c.Add(hour)
+		t.pass(b, a.apply, 0.2, 0)
+		settle(a.Store)
+	}
+	a.warm()
+	defer repeating(100*time.Millisecond, func() { must(0, a.apply(t.requests(updatesPerSecond/10))) })()
+
+	tag := 0
+	view := func(sel item.Selection, names, ceilings int) *benchView {
+		tag++
+		return a.newView(tag, sel, names, ceilings)
+	}
+	again := func(times int, pause time.Duration, do func() time.Duration) (took []time.Duration) {
+		for range times {
+			time.Sleep(pause)
+			took = append(took, do())
+		}
+		return took
+	}
+	all := item.Selection{Counter: 1}
+	for _, s := range []struct {
+		what string
+		item.Selection
+	}{
+		{"all keys", all},
+		{"a fifth of the keys", item.Selection{Counter: 1, Prefix: "/assets/site-1"}},
+		{"an 80th of the keys", item.Selection{Counter: 1, Prefix: "/assets/site-2/v1"}},
+		{"every key, by a prefix", item.Selection{Counter: 1, Prefix: "/assets/"}},
+		{"six hours", item.Selection{Counter: 1, Since: at(1)}},
+		{"six hours, a fifth of the keys", item.Selection{Counter: 1, Since: at(1), Prefix: "/assets/site-3"}},
+		{"an hour, by requests", item.Selection{Since: at(longestChain)}},
+		{"three past hours", item.Selection{Counter: 1, Since: at(2), Until: at(5)}},
+	} {
+		small, large := view(s.Selection, 300, 500), view(s.Selection, 4000, 5000)
+		cpu := cpuTime()
+		first := a.ask(small)
+		report(s.what+": first-time (≤ 100 ms)", "%.1f ms (%.1f of CPU), then %.1f for a large k", millis(first), millis(cpuTime()-cpu), millis(a.ask(large)))
+		report("  familiar, 300 names, 500 ceilings (≤ 5 ms)", "%s", spread(again(9, 50*time.Millisecond, func() time.Duration { return a.ask(small) })))
+		report("  familiar, 4,000 names, 5,000 ceilings", "%s", spread(again(9, 50*time.Millisecond, func() time.Duration { return a.ask(large) })))
+	}
+
+	watch := func() time.Duration {
+		_, took := a.answer(all, &reports.Request{Ask: &wire.Ask{Rising: 1}})
+		return took
+	}
+	report("a watch", "%s", spread(again(9, 200*time.Millisecond, watch)))
+	survey := func(n, keys int) (list, keyed time.Duration) {
+		entries, list := a.leaders(all, n)
+		request := &reports.Request{Ask: &wire.Ask{Paged: true}}
+		var fps []item.Fingerprint
+		for _, e := range entries[:keys] {
+			fps = append(fps, e.ID.Fingerprint(item.FingerprintBits))
+		}
+		request.AskForKeys(fps, 0)
+		_, keyed = a.answer(all, request)
+		return list, keyed
+	}
+	for _, n := range [][2]int{{300, 300}, {50_000, 10_000}} {
+		list, keyed := survey(n[0], n[1])
+		report(fmt.Sprintf("a survey: %d leaders, %d keys", n[0], n[1]), "%.1f ms, %.1f ms", millis(list), millis(keyed))
+	}
+
+	familiar, fresh := view(all, 300, 500), 0
+	a.ask(familiar)
+	for what, other := range map[string]func(){
+		"nothing": func() {},
+		"surveys": func() { survey(50_000, 10_000) },
+		"new prefixes": func() {
+			fresh++
+			a.ask(view(item.Selection{Counter: 1, Prefix: fmt.Sprintf("/assets/site-%d/v%x", fresh%5, fresh/5)}, 300, 500))
+		},
+		"new windows": func() {
+			fresh++
+			a.ask(view(item.Selection{Counter: fresh % 2, Since: at(int64(1 + fresh/2%longestChain))}, 300, 500))
+		},
+		"lists of 100,000": func() { a.leaders(all, 100_000) },
+	} {
+		stop := repeating(20*time.Millisecond, other)
+		took := again(300, 7*time.Millisecond, func() time.Duration { return a.ask(familiar) })
+		stop()
+		report("familiar beside "+what, "%s", spread(took))
+	}
+}
