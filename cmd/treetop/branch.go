@@ -15,6 +15,9 @@ import (
 // It is a guest on its cache's machine, and two let it ingest while it answers.
 const branchProcs = 2
 
+// branchGCPercent keeps garbage to a quarter of the heap, which is mostly numbers and cheap to collect.
+const branchGCPercent = 25
+
 func newBranchCommand() *cobra.Command {
 	var f nodeFlags
 	var coordinators []string
@@ -41,6 +44,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(min(branchProcs, runtime.GOMAXPROCS(0)))
 			}
+			collectSooner(branchGCPercent)
 			node, err := branch.Open(branch.Config{
 				Dir: f.dir, Identity: f.identity, HTTP: f.http, Coordinators: coordinators,
 				Counters: f.counters, Hour: f.hour, Retention: f.retention,

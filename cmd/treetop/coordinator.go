@@ -91,8 +91,13 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 // heap is numbers, which cost nothing to scan, so it also collects sooner than usual.
 func limitMemory(bytes int) {
 	debug.SetMemoryLimit(int64(bytes))
+	collectSooner(50)
+}
+
+// collectSooner lets garbage reach a percentage of the live heap, unless GOGC says otherwise.
+func collectSooner(percent int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
+		debug.SetGCPercent(percent)
 	}
 }
 

@@ -74,6 +74,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	batch := n.store.NewBatch(producer, number)
 	err = decode(body, n.config.Counters, batch.Add)
+	if body.err != nil || err != nil {
+		batch.Discard()
+	}
 	if body.err != nil {
 		return body.err
 	} else if err != nil {

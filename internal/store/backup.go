@@ -95,10 +95,10 @@ func (s *Store) openMembers() (members []member, _ error) {
 		end.length = seg.previous
 	}
 	// The state file on disk may already be that of the next checkpoint.
-	scratch := folder{vfs.NewMem(), ""}
-	err := scratch.writeState(s.saved)
+	inMemory := folder{vfs.NewMem(), ""}
+	err := inMemory.writeState(s.saved)
 	if err == nil {
-		err = add(scratch, stateName)
+		err = add(inMemory, stateName)
 	}
 	return members, err
 }

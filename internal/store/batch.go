@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
@@ -16,9 +17,10 @@ const maxProducerBytes = 256
 const hashedAhead = 1 << 16
 
 // A Batch is a list of updates that applies whole or not at all. The caller
-// fills it from one goroutine. It takes about as much memory as its text.
+// fills it from one goroutine. It takes about as much memory as its text, until
+// it is passed to Apply or discarded.
 type Batch struct {
-	secret   item.Secret
+	store    *Store
 	counters int
 	producer string
 	number   uint64
@@ -29,6 +31,12 @@ type Batch struct {
 	ids    []item.ID // of the first updates
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum uint64
+
+	// A large batch has packed outside the heap, and so many bytes charged to the
+	// store's budget. It waits for room until the deadline.
+	charged  int
+	deadline time.Time
+	spent    bool
 }
 
 type update struct {
@@ -47,7 +55,7 @@ type Receipt struct {
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
 // producer "" is anonymous: its batches have no number, and always apply.
 func (s *Store) NewBatch(producer string, number uint64) *Batch {
-	return &Batch{secret: s.opts.Secret, counters: len(s.opts.Counters), producer: producer, number: number}
+	return &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number}
 }
 
 // Add appends increments for a key, one for each counter. It copies both.
@@ -69,14 +77,46 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 		return nil
 	}
 	b.sum = min(b.sum+largest, item.MaxValue+1)
-	b.packed = appendBytes(roomFor(b.packed, len(key)+2+8*len(values)), key)
+	b.makeRoom(len(key) + 2 + 8*len(values))
+	b.packed = appendBytes(b.packed, key)
 	for _, v := range values {
 		b.packed = binary.AppendUvarint(b.packed, v)
 	}
 	if b.count++; b.count <= hashedAhead {
-		b.ids = append(roomFor(b.ids, 1), b.secret.ID(key))
+		b.ids = append(roomFor(b.ids, 1), b.store.opts.Secret.ID(key))
 	}
 	return nil
+}
+
+func (b *Batch) makeRoom(more int) {
+	need := len(b.packed) + more
+	if need > cap(b.packed) {
+		size := min(2*need, largeBytes)
+		if need > largeBytes {
+			size = max(2*need, 64*largeBytes) // pages cost nothing until they are written, and a move costs twice
+		}
+		old := b.packed
+		b.packed = append(scratch[byte](size)[:0], old...)
+		freeScratch(&old)
+	}
+	if need > b.charged+largeBytes {
+		if b.charged == 0 {
+			b.deadline = time.Now().Add(roomPatience)
+		}
+		b.charged += largeBytes
+		b.store.charge(largeBytes, b.deadline)
+	}
+}
+
+// Discard frees a batch that will not be passed to Apply.
+func (b *Batch) Discard() {
+	freeScratch(&b.packed)
+	if b.charged > 0 {
+		b.store.mu.Lock()
+		b.store.largeBatchBytes -= b.charged
+		b.store.mu.Unlock()
+	}
+	b.charged, b.spent = 0, true
 }
 
 // roomFor grows a slice by doubling. Append grows a long one by quarters, and so
@@ -94,7 +134,13 @@ func (b *Batch) Len() int { return b.count }
 func (b *Batch) bytes() int { return len(b.packed) + item.IDBytes*len(b.ids) }
 
 // runs yields the updates, prefetchUpdates at a time. Each run overwrites the last.
-func (b *Batch) runs(yield func([]update) bool) {
+func (b *Batch) runs(yield func([]update) bool) { b.read(false, yield) }
+
+// lastRuns is runs for the batch's last reader, and consumes it.
+func (b *Batch) lastRuns(yield func([]update) bool) { b.read(true, yield) }
+
+func (b *Batch) read(last bool, yield func([]update) bool) {
+	held := b.packed
 	d, buffer := decoder{rest: b.packed}, make([]update, min(b.count, prefetchUpdates))
 	for first := 0; first < b.count; first += prefetchUpdates {
 		run := buffer[:min(prefetchUpdates, b.count-first)]
@@ -103,7 +149,7 @@ func (b *Batch) runs(yield func([]update) bool) {
 			if u.key = d.bytes(); first+i < len(b.ids) {
 				u.id = b.ids[first+i]
 			} else {
-				u.id = b.secret.ID(u.key)
+				u.id = b.store.opts.Secret.ID(u.key)
 			}
 			for c := range b.counters {
 				u.increments[c] = d.uvarint()
@@ -111,6 +157,9 @@ func (b *Batch) runs(yield func([]update) bool) {
 		}
 		if !yield(run) {
 			return
+		}
+		if last {
+			consume(&held, len(d.rest))
 		}
 	}
 }
@@ -124,6 +173,9 @@ func CheckProducer(name string) error {
 }
 
 func (b *Batch) check() error {
+	if b.spent {
+		return fmt.Errorf("%w: it has been used", ErrInvalid)
+	}
 	if b.producer == "" {
 		return nil
 	}

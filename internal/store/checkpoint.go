@@ -96,7 +96,7 @@ func (f folder) readState() (*state, error) {
 // checkpoint due. That grows with the store, as a checkpoint's cost does.
 func (s *Store) backlog() int64 {
 	l := s.opts.limits
-	return max(s.committer.logged/min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes), int64(len(s.fresh.text)/l.freshBytes))
+	return max(s.committer.logged/min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes), int64(s.fresh.bytes()/l.freshBytes))
 }
 
 func (s *Store) checkpointDue() bool { return s.backlog() > 0 || s.committer.changes > 0 }
@@ -114,7 +114,7 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	h := &s.history
 	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
 	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
-	if !outrun && s.backlog() < 2 && c.changes < hourlyBaselines {
+	if !outrun && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && c.changes < hourlyBaselines {
 		return false, nil
 	}
 	if s.checkpointErr != nil {
@@ -143,7 +143,9 @@ func (s *Store) beginCheckpoint() error {
 	if err := c.log.rotate(); err != nil {
 		return s.logFailed(c.doubts, err)
 	}
+	done := make(chan struct{})
 	s.mu.Lock()
+	s.checkpointEnded = done
 	cp := &checkpoint{Store: s, pin: s.pinLocked(s.opts.Now(), true)}
 	for _, seq := range slices.Sorted(maps.Keys(s.unsaved)) {
 		cp.baselines = append(cp.baselines, s.unsaved[seq])
@@ -151,7 +153,6 @@ func (s *Store) beginCheckpoint() error {
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
 	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Ledger: cp.pin.ledger}
-	done := make(chan struct{})
 	c.logged, c.changes, c.checkpointed = 0, 0, done
 	s.workers.Go(func() {
 		defer close(done)
@@ -269,7 +270,9 @@ func (cp *checkpoint) write() error {
 		}
 		return err
 	}
-	err := add(cp.frozenInfo(), cp.frozen.sorted)
+	order := scratch[uint64](len(cp.frozen.slots))
+	err := add(cp.frozenInfo(), func() keySource { return cp.frozen.sorted(order) })
+	freeScratch(&order)
 	if err == nil {
 		err = add(cp.merged, cp.mergedKeys)
 	}

@@ -107,16 +107,14 @@ func (b *loadedBaseline) load(p *Snapshot) error {
 	var held int
 	err := p.write(func() {
 		if loaded = b.starts != nil; !loaded {
-			room := s.opts.limits
-			room.baselineBytes -= 4 * int(p.slots) // about what this one will take
-			s.tallies.evict(room, p.takenAt)
-			_, held = s.tallies.bytes()
+			s.evict(3*int(p.slots), p.takenAt) // about what this one will take
+			held = s.tallies.bytes()
 		}
 	})
 	if err != nil || loaded {
 		return err
 	}
-	if held > 4*s.opts.limits.baselineBytes { // all of it for questions under way
+	if held > 6*s.opts.limits.spareBytes { // all of it for questions under way
 		return ErrOverloaded
 	}
 
@@ -138,6 +136,6 @@ func (b *loadedBaseline) load(p *Snapshot) error {
 	return p.write(func() {
 		b.starts, b.words = packed.starts, packed.words[:len(packed.words)+2]
 		packed.starts, packed.words = nil, nil
-		s.tallies.evict(s.opts.limits, p.takenAt)
+		s.evict(0, p.takenAt)
 	})
 }

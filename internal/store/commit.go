@@ -17,7 +17,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -33,14 +32,10 @@ const requestBytes = 1024
 // updateRoom is more than an update takes in the log, its key aside.
 const updateRoom = 128
 
-// hugeGroup is a number of new keys whose plan takes tens of megabytes. They go
-// back to the system before the rows grow, so that the two do not add up.
-const hugeGroup = 1 << 20
-
 type request struct {
 	plan    func(*group) (Receipt, error)
 	bytes   int
-	alone   bool // it is not a batch, and shares no group
+	batch   *Batch // nil if it is not one, and then it shares no group
 	receipt Receipt
 	err     error
 	done    chan struct{}
@@ -73,14 +68,15 @@ type committer struct {
 }
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
-// Pin sees it. If ctx ends first the batch may still apply, and must not be
-// changed. It refuses with *GapError, ErrInvalid, *OverflowError, ErrOverloaded,
-// ErrDisk or ErrFull.
+// Pin sees it. If ctx ends first the batch may still apply, and whatever happens it
+// cannot be used again. It refuses with *GapError, ErrInvalid, *OverflowError,
+// ErrOverloaded, ErrDisk or ErrFull.
 func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 	if err := b.check(); err != nil {
+		b.Discard()
 		return Receipt{}, err
 	}
-	return s.submit(ctx, &request{bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addBatch(b) }})
+	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addBatch(b) }})
 }
 
 // Owe tells the store of progress that it once had. If it has less now, it is
@@ -101,7 +97,7 @@ func (s *Store) AcceptLoss() error {
 // alone runs plan on the committer as a group of its own, and waits until what
 // it logged has applied.
 func (s *Store) alone(plan func(*group)) error {
-	_, err := s.submit(context.Background(), &request{alone: true, plan: func(g *group) (Receipt, error) {
+	_, err := s.submit(context.Background(), &request{plan: func(g *group) (Receipt, error) {
 		plan(g)
 		return Receipt{}, nil
 	}})
@@ -112,8 +108,9 @@ func (s *Store) submit(ctx context.Context, r *request) (Receipt, error) {
 	r.done = make(chan struct{})
 	q := &s.queue
 	q.mu.Lock()
-	if !r.alone && q.bytes > 0 && q.bytes+r.bytes > s.opts.limits.queueBytes {
+	if r.batch != nil && q.bytes > 0 && q.bytes+r.bytes > s.opts.limits.queueBytes {
 		q.mu.Unlock()
+		r.batch.Discard()
 		return Receipt{}, ErrOverloaded
 	}
 	q.waiting, q.bytes = append(q.waiting, r), q.bytes+r.bytes
@@ -130,10 +127,11 @@ func (s *Store) submit(ctx context.Context, r *request) (Receipt, error) {
 }
 
 // next takes the requests for one group. Batches stay in the queue if held.
+// A group ends once it is large, so a batch that planning consumes is its last.
 func (q *queue) next(held bool) []*request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if i := slices.IndexFunc(q.waiting, func(r *request) bool { return r.alone }); i >= 0 {
+	if i := slices.IndexFunc(q.waiting, func(r *request) bool { return r.batch == nil }); i >= 0 {
 		r := q.waiting[i]
 		q.waiting = slices.Delete(q.waiting, i, i+1)
 		return []*request{r}
@@ -141,8 +139,12 @@ func (q *queue) next(held bool) []*request {
 	if held {
 		return nil
 	}
-	requests := q.waiting
-	q.waiting = nil
+	n := 0
+	for bytes := 0; n < len(q.waiting) && bytes <= largeBytes; n++ {
+		bytes += q.waiting[n].bytes
+	}
+	requests := slices.Clone(q.waiting[:n])
+	q.waiting = slices.Delete(q.waiting, 0, n)
 	return requests
 }
 
@@ -201,6 +203,9 @@ func (s *Store) commit(requests []*request, refusal error) {
 		if err != nil {
 			r.receipt, r.err = Receipt{}, err
 		}
+		if r.batch != nil {
+			r.batch.Discard()
+		}
 		close(r.done)
 	}
 }
@@ -208,6 +213,9 @@ func (s *Store) commit(requests []*request, refusal error) {
 // write makes a group durable and then visible.
 func (s *Store) write(g *group) error {
 	defer close(g.ended)
+	newKeys := g.bound.keys
+	freeScratch(&g.bound.cells)
+	defer freeScratch(&g.largeEntry)
 	if len(g.entries) == 0 {
 		return nil
 	}
@@ -222,10 +230,6 @@ func (s *Store) write(g *group) error {
 	c.logged += written
 	c.doubts = nil
 
-	newKeys := len(g.bound)
-	if g.bound = nil; newKeys > hugeGroup {
-		debug.FreeOSMemory()
-	}
 	var index []uint32
 	if !s.rows.hasRoom(newKeys) {
 		index = s.rows.largerIndex(newKeys)
@@ -241,12 +245,10 @@ func (s *Store) write(g *group) error {
 		}
 	}
 	s.shedHistory()
+	s.yieldToUpdates()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
 	s.mu.Unlock()
-	if g.entries = nil; newKeys > hugeGroup {
-		debug.FreeOSMemory()
-	}
 
 	if recovered {
 		s.opts.Logger.Info("the disk takes writes again")
@@ -285,10 +287,12 @@ type group struct {
 	refusal error         // if set, no batch is taken
 	entries [][]byte
 	updates int
+	// largeEntry is the one of them that is scratch, if any.
+	largeEntry []byte
 
 	owed     map[string]uint64
-	bound    map[item.ID]uint32 // new keys
-	nextSlot uint32             // ≤ the slot of the next new key
+	bound    boundKeys
+	nextSlot uint32 // ≤ the slot of the next new key
 	batches  []*Batch
 	sum      uint64 // of the batches' sums
 
@@ -409,51 +413,45 @@ func (g *group) find(id item.ID) (uint32, bool) {
 	if slot, ok := g.rows.find(id); ok {
 		return slot, true
 	}
-	slot, ok := g.bound[id]
-	return slot, ok
+	return g.bound.find(id)
 }
 
 // encode finds or assigns a slot for each update. If it fails it assigns none.
 func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
-	room := 64 + len(h.producer) + b.Len()*(4+3*b.counters)
-	if b.Len() > hashedAhead {
+	var entry []byte
+	if isLarge[byte](len(b.packed)) {
 		// Room for every key to be new costs nothing until it is written, and growing would leave copies.
-		room = 64 + len(h.producer) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + updateRoom
+		g.largeEntry = scratch[byte](64 + len(h.producer) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes + updateRoom)
+		entry = g.largeEntry[:0]
+	} else {
+		entry = make([]byte, 0, 64+len(h.producer)+b.Len()*(4+3*b.counters))
 	}
-	entry, firstNew := h.append(make([]byte, 0, room)), g.nextSlot
-	for run := range b.runs {
+	entry = h.append(entry)
+	firstNew, last := g.nextSlot, len(g.bound.entries)
+	g.bound.entries = append(g.bound.entries, entry)
+	for run := range b.lastRuns {
 		g.prefetched += g.rows.prefetch(run)
 		for i := range run {
 			u := &run[i]
 			slot, known := g.find(u.id)
-			var key []byte
-			if !known {
-				if g.rows.keys+len(g.bound) >= g.opts.KeyLimit {
-					g.unbindFrom(firstNew)
-					// Forgetting follows a checkpoint, and a full branch logs too little to bring one on.
-					if c := &g.committer; c.checkpointed == nil && g.forgotten.Load() < g.ledger.Horizon {
-						c.changes = max(c.changes, 1)
-					}
-					return nil, fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
-				}
-				if g.bound == nil {
-					g.bound = make(map[item.ID]uint32, min(b.Len(), hashedAhead)/(i+1)) // as if new keys went on at this rate
-				}
-				slot, key = g.rows.nextFree(g.nextSlot), u.key
-				g.bound[u.id], g.nextSlot = slot, slot+1
-				entry = roomFor(entry, len(key)+updateRoom)
+			if known {
+				entry = appendUpdate(entry, slot, u.id, nil, u.increments[:b.counters])
+				continue
 			}
-			entry = appendUpdate(entry, slot, u.id, key, u.increments[:b.counters])
+			if g.rows.keys+g.bound.keys >= g.opts.KeyLimit {
+				g.bound.dropLast()
+				g.nextSlot = firstNew
+				// Forgetting follows a checkpoint, and a full branch logs too little to bring one on.
+				if c := &g.committer; c.checkpointed == nil && g.forgotten.Load() < g.ledger.Horizon {
+					c.changes = max(c.changes, 1)
+				}
+				return nil, fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
+			}
+			slot, offset := g.rows.nextFree(g.nextSlot), len(entry)
+			entry = appendUpdate(roomFor(entry, len(u.key)+updateRoom), slot, u.id, u.key, u.increments[:b.counters])
+			g.bound.entries[last], g.nextSlot = entry, slot+1
+			g.bound.add(offset)
 		}
 	}
 	return entry, nil
-}
-
-func (g *group) unbindFrom(first uint32) {
-	for id, slot := range g.bound {
-		if slot >= first {
-			delete(g.bound, id)
-		}
-	}
-	g.nextSlot = first
 }

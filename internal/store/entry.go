@@ -91,7 +91,7 @@ func (d *decoder) id() item.ID {
 
 // apply makes one entry of the log take effect on the rows and on s.ledger,
 // which must be unpublished. It is the only way in which either changes, in
-// recovery as in service. The caller holds s.mu.
+// recovery as in service. It consumes the entry. The caller holds s.mu.
 func (s *Store) apply(entry []byte) error {
 	if len(entry) == 0 {
 		return errMalformed
@@ -117,7 +117,7 @@ func (s *Store) apply(entry []byte) error {
 func (s *Store) applyUpdates(d *decoder) error {
 	r := s.rows
 	generation := s.history.beginChanges()
-	for len(d.rest) > 0 {
+	for held := d.rest; len(d.rest) > 0; consume(&held, len(d.rest)) {
 		word := d.uvarint()
 		slot := uint32(min(word>>1, maxSlots))
 		if word&1 == 1 {

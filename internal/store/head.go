@@ -113,7 +113,7 @@ func (t *tally) finish(s *Store, h *head, slots []uint32, err error) ([]uint32, 
 	first := h.slots == nil
 	h.slots, h.room = slots, len(slots)+1024
 	if first {
-		s.tallies.evict(s.opts.limits, t.usedAt)
+		s.evict(0, t.usedAt)
 	}
 	return slots, nil
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -26,6 +25,8 @@ func (f *freshKeys) add(slot uint32, key []byte) {
 	extend(&f.ends, uint32(len(f.text)))
 }
 
+func (f *freshKeys) bytes() int { return len(f.text) + 8*len(f.slots) }
+
 func (f *freshKeys) key(i int) []byte {
 	if i == 0 {
 		return f.text[:f.ends[0]]
@@ -42,46 +43,43 @@ func (f *freshKeys) keyOf(slot uint32) []byte {
 	return f.key(i)
 }
 
-// sorted returns the keys in order.
-func (f *freshKeys) sorted() keySource {
-	order := make([]sortable, len(f.slots))
+// sorted returns the keys in order. Order is scratch, with a word for each key, which it consumes.
+func (f *freshKeys) sorted(order []uint64) keySource {
 	for i := range order {
-		order[i].index = i
+		order[i] = uint64(i)
 	}
 	f.sort(order, 0)
+	held := order
 	return func() ([]byte, uint32, error) {
 		if len(order) == 0 {
 			return nil, 0, nil
 		}
-		i := order[0].index
+		i := uint32(order[0])
 		order = order[1:]
-		return f.key(i), f.slots[i], nil
+		consume(&held, len(order))
+		return f.key(int(i)), f.slots[i], nil
 	}
 }
 
-type sortable struct {
-	word  uint64
-	index int
-}
-
-// sort orders keys that agree in their first depth bytes. It takes them eight
-// bytes at a time, which spares comparing URLs' long common prefixes again and
-// again. No key holds a zero byte, so padding with zeros keeps their order.
-func (f *freshKeys) sort(order []sortable, depth int) {
-	for i := range order {
-		var word [8]byte
-		key := f.key(order[i].index)
-		copy(word[:], key[min(depth, len(key)):])
-		order[i].word = binary.BigEndian.Uint64(word[:])
+// sort orders keys that agree in their first depth bytes. The low half of a word
+// is a key's number, and the high half takes its next four bytes, which spares
+// comparing URLs' long common prefixes again and again. No key holds a zero byte,
+// so padding with zeros keeps their order.
+func (f *freshKeys) sort(order []uint64, depth int) {
+	for i, word := range order {
+		var next [4]byte
+		key := f.key(int(uint32(word)))
+		copy(next[:], key[min(depth, len(key)):])
+		order[i] = uint64(binary.BigEndian.Uint32(next[:]))<<32 | uint64(uint32(word))
 	}
-	slices.SortFunc(order, func(a, b sortable) int { return cmp.Compare(a.word, b.word) })
+	slices.Sort(order)
 	for len(order) > 0 {
 		n := 1
-		for n < len(order) && order[n].word == order[0].word {
+		for n < len(order) && order[n]>>32 == order[0]>>32 {
 			n++
 		}
-		if n > 1 && order[0].word != 0 {
-			f.sort(order[:n], depth+8)
+		if n > 1 && order[0]>>32 != 0 {
+			f.sort(order[:n], depth+4)
 		}
 		order = order[n:]
 	}
@@ -212,6 +210,6 @@ func (f *filter) load(p *Snapshot) error {
 				f.admit(slot, fresh.key(i))
 			}
 		}
-		s.tallies.evict(s.opts.limits, p.takenAt)
+		s.evict(0, p.takenAt)
 	})
 }

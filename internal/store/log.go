@@ -179,12 +179,14 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 func (s *segment) replay(sure, limit int64, apply func([]byte) error) (int64, error) {
 	source := &watchedReader{Reader: io.NewSectionReader(s.file, logHeadBytes, limit)}
 	records := record.NewReader(source, 0)
-	var entry bytes.Buffer
+	var entry offHeapBuffer
+	defer free(&entry.bytes)
+	buffer := make([]byte, 32<<10)
 	for end := int64(0); ; end = records.Offset() {
 		r, err := records.Next()
 		if err == nil {
-			entry.Reset()
-			_, err = entry.ReadFrom(r)
+			entry.bytes = entry.bytes[:0]
+			_, err = io.CopyBuffer(&entry, r, buffer)
 		}
 		switch {
 		case source.err != nil:
@@ -194,13 +196,20 @@ func (s *segment) replay(sure, limit int64, apply func([]byte) error) (int64, er
 		case err != nil:
 			return end, nil
 		}
-		if err := apply(entry.Bytes()); err != nil {
+		if end >= s.synced {
+			s.unwitnessed = append(s.unwitnessed, bytes.Clone(entry.bytes))
+		}
+		if err := apply(entry.bytes); err != nil {
 			return 0, s.folder.damage(s.name, logHeadBytes+end, "%v", err)
 		}
-		if end >= s.synced {
-			s.unwitnessed = append(s.unwitnessed, bytes.Clone(entry.Bytes()))
-		}
 	}
+}
+
+type offHeapBuffer struct{ bytes []byte }
+
+func (b *offHeapBuffer) Write(p []byte) (int, error) {
+	extend(&b.bytes, p...)
+	return len(p), nil
 }
 
 // watchedReader tells a disk that fails to read from a log that has ended.

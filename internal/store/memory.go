@@ -32,6 +32,37 @@ func free[T word](s *[]T) {
 	*s = nil
 }
 
+// largeBytes is the size from which a batch, and all that is made from it, leaves the heap.
+const largeBytes = 1 << 20
+
+func isLarge[T word](n int) bool { return n*int(unsafe.Sizeof(T(0))) > largeBytes }
+
+// scratch returns n zeros, from the heap if they are few. The capacity says which.
+func scratch[T word](n int) []T {
+	if isLarge[T](n) {
+		return allocate[T](n)
+	}
+	return make([]T, n)
+}
+
+// freeScratch gives back what scratch returned.
+func freeScratch[T word](s *[]T) {
+	if isLarge[T](cap(*s)) {
+		free(s)
+	}
+	*s = nil
+}
+
+// consume gives back the pages of an array that is read once from start to end, so
+// that it shrinks as fast as what is made from it grows. Held is the part not yet
+// given back, and its last unread words are kept. The rest may turn to zeros.
+func consume[T word](held *[]T, unread int) {
+	if read := len(*held) - unread; isLarge[T](read) {
+		discard((*held)[:read])
+		*held = (*held)[read:]
+	}
+}
+
 // extend is append for an array outside the heap.
 func extend[T word](s *[]T, more ...T) {
 	if need := len(*s) + len(more); need > cap(*s) {

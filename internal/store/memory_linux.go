@@ -1,10 +1,18 @@
 package store
 
 import (
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// discard takes the pages that lie wholly within s out of memory.
+func discard[T word](s []T) {
+	start, page := unsafe.Pointer(unsafe.SliceData(s)), uintptr(os.Getpagesize())
+	whole := unsafe.Slice((*byte)(start), len(s)*int(unsafe.Sizeof(T(0))))[-uintptr(start)%page:]
+	_ = unix.Madvise(whole[:uintptr(len(whole))/page*page], unix.MADV_DONTNEED) // only advice
+}
 
 // useHugePages spares scattered reads of a large array most of their misses in
 // the TLB. It leaves out the first pages, so that a small store stays small.

@@ -2,4 +2,6 @@
 
 package store
 
+func discard[T word]([]T) {}
+
 func useHugePages[T word]([]T) {}

@@ -48,10 +48,7 @@ func newMetrics(s *Store) *metrics {
 	gauge("seq", "Batches applied.", func() int { return int(s.ledger.Seq) })
 	gauge("baselines", "Hourly and daily copies of the counters that are kept for windows.", func() int { return len(s.ledger.Baselines) })
 	gauge("snapshots", "Snapshots pinned.", func() int { return len(s.history.pins) })
-	gauge("cache_bytes", "Memory kept for recent selections and windows.", func() int {
-		lists, baselines := s.tallies.bytes()
-		return lists + baselines
-	})
+	gauge("cache_bytes", "Memory kept for recent selections and windows.", s.tallies.bytes)
 	flag("behind", "1 while acknowledged batches are missing.", func() bool { return s.doubted || s.ledger.behind() })
 	flag("disk_failing", "1 while the disk refuses writes.", func() bool { return s.logErr != nil || s.checkpointErr != nil })
 	flag("damaged", "1 once damage has been found in the data folder.", func() bool { return s.damage != nil })

@@ -20,20 +20,37 @@ type history struct {
 
 	// An entry of the undo log is a slot, the position of that slot's entry
 	// before it (or 0), and its values. Positions start at 1 and never repeat.
-	undo    []uint64
+	// They are kept in pages, so that the log grows and shrinks without being copied.
+	pages   [][]uint64
 	width   int
-	dropped uint64 // entries no longer in undo
-	newest  map[uint32]uint64
+	made    uint64 // entries ever
+	dropped uint64 // the first so many, which nobody reads any more
+	// newest has the low half of the position of each slot's last entry that is not dropped.
+	newest map[uint32]uint32
 }
 
-const generationMask = 1<<(64-valueBits) - 1
+const (
+	generationMask = 1<<(64-valueBits) - 1
+	pageEntries    = 512
+)
 
-func (h *history) entries() int { return len(h.undo) / h.width }
+func (h *history) nextPosition() uint64 { return h.made + 1 }
 
-func (h *history) nextPosition() uint64 { return h.dropped + uint64(h.entries()) + 1 }
+// bytes is about what the undo log and its map take.
+func (h *history) bytes() int { return int(h.made-h.dropped) * (8*h.width + 16) }
 
 func (h *history) entry(position uint64) []uint64 {
-	return h.undo[int(position-h.dropped-1)*h.width:][:h.width]
+	page := h.pages[(position-1)/pageEntries-h.dropped/pageEntries]
+	return page[int((position-1)%pageEntries)*h.width:][:h.width]
+}
+
+// last returns the position of a slot's last entry, or 0.
+func (h *history) last(slot uint32) uint64 {
+	low, found := h.newest[slot]
+	if !found {
+		return 0
+	}
+	return h.dropped + uint64(low-uint32(h.dropped))
 }
 
 // beginChanges returns the generation with which to stamp changed rows.
@@ -54,29 +71,36 @@ func (h *history) save(slot uint32, values []uint64) {
 	if slot >= pin.slots {
 		return
 	}
-	previous := h.newest[slot]
+	previous := h.last(slot)
 	if previous >= pin.position {
 		return
 	}
 	if h.newest == nil {
-		h.newest = map[uint32]uint64{}
+		h.newest = map[uint32]uint32{}
 	}
-	h.newest[slot] = h.nextPosition()
-	h.undo = append(append(h.undo, uint64(slot), previous), values...)
+	if len(h.pages) == 0 || h.made%pageEntries == 0 {
+		h.pages = append(h.pages, make([]uint64, pageEntries*h.width))
+	}
+	h.made++
+	h.newest[slot] = uint32(h.made)
+	entry := h.entry(h.made)
+	entry[0], entry[1] = uint64(slot), previous
+	copy(entry[2:], values)
 }
 
 // trim drops the entries that no pin needs.
 func (h *history) trim() {
 	if len(h.pins) == 0 || h.pins[0].position == h.nextPosition() {
-		h.dropped, h.undo, h.newest = h.nextPosition()-1, nil, nil
+		h.dropped, h.pages, h.newest = h.made, nil, nil
 		return
 	}
 	for h.dropped+1 < h.pins[0].position {
-		h.dropped++
-		if slot := uint32(h.undo[0]); h.newest[slot] == h.dropped {
+		if slot := uint32(h.entry(h.dropped + 1)[0]); h.last(slot) == h.dropped+1 {
 			delete(h.newest, slot)
 		}
-		h.undo = h.undo[h.width:]
+		if h.dropped++; h.dropped%pageEntries == 0 {
+			h.pages = slices.Delete(h.pages, 0, 1)
+		}
 	}
 }
 
@@ -234,7 +258,7 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 	}
 	h, stamped := &p.store.history, p.store.rows.row(slot)[2+counter]
 	if p.mayHaveChanged(stamped, h.generation-p.generation) {
-		for position := h.newest[slot]; position >= p.position; {
+		for position := h.last(slot); position >= p.position; {
 			entry := h.entry(position)
 			position, stamped = entry[1], entry[2+counter]
 		}

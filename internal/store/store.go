@@ -81,15 +81,14 @@ type limits struct {
 	checkpointUndo int // since a checkpoint began, before batches wait for it
 	headSlots      int // a longer result is streamed from the index
 	tallies        int
-	tallyBytes     int // heads and prefix filters
-	baselineBytes  int
+	spareBytes     int           // see spare.go
 	retry          time.Duration // after a failed checkpoint
 }
 
 var defaultLimits = limits{
-	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 12 << 20, keyFiles: 48,
+	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, tallies: 256, tallyBytes: 24 << 20, baselineBytes: 72 << 20,
+	headSlots: 1 << 18, tallies: 256, spareBytes: 48 << 20,
 	retry: time.Second,
 }
 
@@ -165,6 +164,10 @@ type Store struct {
 	boundary boundary
 	tallies  tallies
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
+	// largeBatchBytes is what large batches hold, from their filling to their end.
+	largeBatchBytes int
+	// checkpointEnded is closed once the newest checkpoint has ended; nil before the first.
+	checkpointEnded <-chan struct{}
 	// doubted is set while evidence of a loss could not be written down.
 	doubted               bool
 	logErr, checkpointErr error

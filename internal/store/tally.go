@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -229,25 +228,25 @@ func (ts *tallies) baseline(seq uint64, counter int) *loadedBaseline {
 	return ts.baselines[i]
 }
 
-// bytes returns the memory in heads and filters, and that in baselines.
-func (ts *tallies) bytes() (lists, baselines int) {
+// bytes returns the memory in heads, filters and baselines.
+func (ts *tallies) bytes() (size int) {
 	for _, t := range ts.all {
 		for _, h := range t.heads {
-			lists += 4 * (cap(h.slots) + cap(h.risen))
+			size += 4 * (cap(h.slots) + cap(h.risen))
 		}
 	}
 	for _, f := range ts.filters {
-		lists += 8 * cap(f.bits)
+		size += 8 * cap(f.bits)
 	}
 	for _, b := range ts.baselines {
-		baselines += b.bytes()
+		size += b.bytes()
 	}
-	return lists, baselines
+	return size
 }
 
 // evict drops idle tallies, and the least recently used while the rest are over
 // a limit. It is called whenever something was built. The caller holds Store.mu.
-func (ts *tallies) evict(l limits, now time.Time) {
+func (ts *tallies) evict(most, room int, now time.Time) {
 	var unheld []*tally
 	for _, t := range ts.all {
 		if t.holders == 0 {
@@ -255,12 +254,11 @@ func (ts *tallies) evict(l limits, now time.Time) {
 		}
 	}
 	slices.SortFunc(unheld, func(a, b *tally) int { return a.usedAt.Compare(b.usedAt) })
-	lists, baselines := ts.bytes()
+	size := ts.bytes()
 	for _, t := range unheld {
-		if len(ts.all) > l.tallies || lists > l.tallyBytes || now.Sub(t.usedAt) > tallyIdle ||
-			baselines > l.baselineBytes && cmp.Or(t.since, t.until) != nil {
+		if len(ts.all) > most || size > room || now.Sub(t.usedAt) > tallyIdle {
 			ts.drop(t)
-			lists, baselines = ts.bytes()
+			size = ts.bytes()
 		}
 	}
 }

@@ -1,0 +1,55 @@
+package store
+
+// Beside its rows a store has one budget of memory, limits.spareBytes. Updates
+// come first: large batches in hand, keys that no file has yet, and the undo log.
+// The caches of tallies and baselines have what those leave, so a bulk load or a
+// replay makes some questions slower, and the process no larger.
+
+import "time"
+
+// roomPatience is how long a large batch waits for a checkpoint, whose disk may be hung.
+const roomPatience = 5 * time.Second
+
+// spare returns how much of the budget updates leave. The caller holds s.mu.
+func (s *Store) spare() int {
+	spare := s.opts.limits.spareBytes - s.largeBatchBytes - s.history.bytes()
+	for _, f := range s.keysInMemory() {
+		spare -= f.bytes()
+	}
+	return spare
+}
+
+// cacheRoom is the caches' share. The least is enough for the tallies of all keys,
+// which are read every few seconds. The caller holds s.mu.
+func (s *Store) cacheRoom() int { return max(s.spare(), s.opts.limits.spareBytes/16) }
+
+// evict fits the caches to their share, less some bytes. The caller holds s.mu.
+func (s *Store) evict(less int, now time.Time) {
+	s.tallies.evict(s.opts.limits.tallies, s.cacheRoom()-less, now)
+}
+
+// yieldToUpdates shrinks the caches if updates have taken their room. The caller holds s.mu.
+func (s *Store) yieldToUpdates() {
+	if s.tallies.bytes() > s.cacheRoom() {
+		now, _ := s.now()
+		s.evict(0, now)
+	}
+}
+
+// charge counts more bytes of a large batch. If they are over the budget, it waits
+// until a deadline for the checkpoint under way, which will free keys and undo entries.
+func (s *Store) charge(bytes int, deadline time.Time) {
+	s.mu.Lock()
+	s.largeBatchBytes += bytes
+	over, ended := s.spare() < 0, s.checkpointEnded
+	if !s.closed {
+		s.yieldToUpdates()
+	}
+	s.mu.Unlock()
+	if over && ended != nil {
+		select {
+		case <-ended:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+}
