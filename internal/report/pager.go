@@ -74,13 +74,11 @@ func (p *pager) listUnder(bits int) error {
 	if err != nil {
 		return err
 	}
-	for _, fp := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, keyed)))) {
-		_, isListed := slices.BinarySearch(listed, fp)
-		_, isKeyed := slices.BinarySearch(keyed, fp)
-		for id, value := range p.table.Under(fp, bits) {
-			if err := p.add(id, value, isListed, isKeyed && value > p.ask.Keys.Above); err != nil {
-				return err
-			}
+	for id, value := range p.table.Under(slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, keyed)))), bits) {
+		_, isListed := slices.BinarySearch(listed, id.Fingerprint(bits))
+		_, isKeyed := slices.BinarySearch(keyed, id.Fingerprint(bits))
+		if err := p.add(id, value, isListed, isKeyed && value > p.ask.Keys.Above); err != nil {
+			return err
 		}
 	}
 	return nil

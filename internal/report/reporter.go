@@ -17,7 +17,8 @@ type Table interface {
 	Total() float64
 	Histogram() *item.Histogram
 	Above(threshold uint64) iter.Seq2[item.ID, uint64]
-	Under(fp item.Fingerprint, bits int) iter.Seq2[item.ID, uint64]
+	// Under takes fingerprints that rise.
+	Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64]
 	Value(item.ID) uint64
 	Key(item.ID) (string, bool)
 }
@@ -116,26 +117,33 @@ func makeReport(t Table, names *ShortNames, least item.Level, most, bits int) (r
 		Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: make([]proof.Ceiling, 0, h.Above(threshold))},
 	}}
 	next := 0
-	for id, value := range t.Above(r.Threshold) {
+	// isNamed takes rising ids, and leaves next at the name.
+	isNamed := func(id item.ID) bool {
 		name := cut(id, names.width)
 		for next < len(ids) && ids[next].Compare(name) < 0 {
 			next++
 		}
-		if next < len(ids) && ids[next] == name {
+		return next < len(ids) && ids[next] == name
+	}
+	for id, value := range t.Above(r.Threshold) {
+		if isNamed(id) {
 			r.Values[next], matched = value, matched+id.Lo
 		} else {
 			r.Ceilings = proof.Raise(r.Ceilings, proof.NewCeiling(id.Fingerprint(bits), item.LevelOf(value)))
 		}
 	}
 	searchBits := min(8*names.width, item.FingerprintBits)
+	var small []item.Fingerprint
 	for i, name := range ids {
 		if r.Values[i] > 0 || r.Threshold == 0 {
 			continue
 		}
-		for id, value := range t.Under(name.Fingerprint(searchBits), searchBits) {
-			if cut(id, names.width) == name {
-				r.Values[i], matched = value, matched+id.Lo
-			}
+		small = append(small, name.Fingerprint(searchBits))
+	}
+	next = 0
+	for id, value := range t.Under(slices.Compact(small), searchBits) {
+		if isNamed(id) && r.Values[next] <= r.Threshold {
+			r.Values[next], matched = value, matched+id.Lo
 		}
 	}
 	if len(r.Ceilings) > most {

@@ -112,13 +112,13 @@ func (b *blockFile) close() { _ = b.file.Close() } // nothing was written
 
 func (b *blockFile) blocks() int { return len(b.offsets) - 1 }
 
-// read returns a block, in *buf.
+// read returns a block, in *buf, with eight bytes of capacity after it.
 func (b *blockFile) read(block int, buf *[]byte) ([]byte, error) {
 	if block < 0 || block >= b.blocks() {
 		return nil, b.malformed(block)
 	}
 	n := int(b.offsets[block+1] - b.offsets[block])
-	*buf = slices.Grow((*buf)[:0], n)[:n]
+	*buf = slices.Grow((*buf)[:0], n+4)[:n]
 	return b.folder.readSealed(b.file, b.name, b.offsets[block], *buf)
 }
 

@@ -24,22 +24,34 @@ func (c *column) append(b []byte) []byte {
 	return b
 }
 
+// shortUvarint decodes the varint at the start of a word, and returns its length.
+// It has no branch to mispredict, and a counter's fifty bits always fit.
+func shortUvarint(word uint64) (uint64, int) {
+	last := ^word & 0x8080808080808080
+	word &= last ^ (last - 1)
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x0fffffff | word>>32<<28, bits.TrailingZeros64(last)/8 + 1
+}
+
 // add adds the column in a block of a file to c.
 func (c *column) add(f *blockFile, block int, buf *[]byte) error {
 	b, err := f.read(block, buf)
 	if err != nil {
 		return err
 	}
-	d := decoder{rest: b}
-	i := uint64(0)
-	for ; i < chunkSlots && len(d.rest) > 0; i++ {
-		if v := d.uvarint(); v != 0 {
-			c[i] += v
-		} else {
-			i += min(d.uvarint(), chunkSlots)
+	padded, at, i := b[:len(b)+8], 0, uint64(0)
+	for ; i < chunkSlots && at < len(b); i++ {
+		word := binary.LittleEndian.Uint64(padded[at:])
+		v, n := shortUvarint(word)
+		c[i] += v
+		if v == 0 { // one byte, and then the length of the run
+			v, n = shortUvarint(word >> 8)
+			i, n = i+min(v, chunkSlots), n+1
 		}
+		at += n
 	}
-	if d.bad || i != chunkSlots || len(d.rest) > 0 {
+	if i != chunkSlots || at != len(b) {
 		return f.malformed(block)
 	}
 	return nil
@@ -78,6 +90,33 @@ func (b *loadedBaseline) at(slot uint32) uint64 {
 	return (pair[0]>>(bit%64) | pair[1]<<(64-bit%64)) & (1<<width - 1)
 }
 
+// subtract takes the baseline from the values of some slots. A scan has whole groups, which unpack faster.
+func (b *loadedBaseline) subtract(slots []uint32, values []uint64) {
+	for i := 0; i < len(slots); {
+		first, group := slots[i], int(slots[i]/64)
+		if first%64 != 0 || i+64 > len(slots) || group+1 >= len(b.starts) || !consecutive(slots[i:i+64]) {
+			values[i] -= b.at(first)
+			i++
+			continue
+		}
+		words, width := b.words[b.starts[group]:], uint(b.starts[group+1]-b.starts[group])
+		run, mask := (*[64]uint64)(values[i:]), uint64(1)<<width-1
+		for j, bit := 0, uint(0); j < 64; j, bit = j+1, bit+width {
+			run[j] -= (words[bit/64]>>(bit%64) | words[bit/64+1]<<1<<(63-bit%64)) & mask
+		}
+		i += 64
+	}
+}
+
+func consecutive(slots []uint32) bool {
+	for i, slot := range slots {
+		if slot != slots[0]+uint32(i) {
+			return false
+		}
+	}
+	return true
+}
+
 func (b *loadedBaseline) pack(c *column) {
 	for first := 0; first < len(c); first += 64 {
 		var all uint64
@@ -85,11 +124,15 @@ func (b *loadedBaseline) pack(c *column) {
 			all |= v
 		}
 		width, start := bits.Len64(all), len(b.words)
-		words := b.words[start : start+width+2]
-		for i, v := range c[first : first+64] {
-			bit := i * width
-			words[bit/64] |= v << (bit % 64)
-			words[bit/64+1] |= v >> (64 - bit%64)
+		words := b.words[start : start+width]
+		var word uint64
+		at, used := 0, uint(0)
+		for _, v := range c[first : first+64] {
+			word |= v << (used % 64)
+			if used += uint(width); used >= 64 {
+				used -= 64
+				words[at], word, at = word, v>>((uint(width)-used)%64), at+1
+			}
 		}
 		b.words, b.starts = b.words[:start+width], append(b.starts, uint32(start+width))
 	}

@@ -183,8 +183,12 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 		if err := compare(fmt.Sprintf("Above(%d)", threshold), table.Above(threshold), func(v valued) bool { return v.value > threshold }); err != nil {
 			return err
 		}
-		fp := some.id.Fingerprint(bits)
-		if err := compare("Under", table.Under(fp, bits), func(v valued) bool { return v.id.Fingerprint(bits) == fp }); err != nil {
+		fps := []item.Fingerprint{some.id.Fingerprint(bits)}
+		for range rng.IntN(2) * min(len(all), 2*prefetchUpdates) {
+			fps = append(fps, all[rng.IntN(len(all))].id.Fingerprint(bits))
+		}
+		fps = slices.Compact(slices.Sorted(slices.Values(fps)))
+		if err := compare("Under", table.Under(fps, bits), func(v valued) bool { return slices.Contains(fps, v.id.Fingerprint(bits)) }); err != nil {
 			return err
 		}
 	}

@@ -173,19 +173,43 @@ func (r *rows) prefetch(updates []update) (ignored uint64) {
 
 const prefetchUpdates = 64
 
-// between appends the slots whose ids have lo ≤ Hi ≤ hi, in no order.
-func (r *rows) between(slots []uint32, lo, hi uint64) []uint32 {
+// within returns, in no order, the slots whose ids have start ≤ Hi ≤ start+span for one of
+// at most prefetchUpdates starts. The ranges must not overlap. It reuses the array of slots.
+// Each loop only loads, so that it waits for many cache lines at once.
+func (r *rows) within(slots []uint32, starts []uint64, span uint64) []uint32 {
 	n := len(r.index)
-	i := firstCell(lo, n)
-	span := firstCell(hi, n) - i
-	for seen := 0; seen < n && (seen <= span || r.index[i] != 0); seen, i = seen+1, nextCell(i, n) {
-		if cell := r.index[i]; cell != 0 {
-			if slot := cell&slotMask - 1; r.id(slot).Hi-lo <= hi-lo {
-				slots = append(slots, slot)
+	var cells [prefetchUpdates]uint32
+	for k, start := range starts {
+		cells[k] = r.index[firstCell(start, n)]
+	}
+	var ends [prefetchUpdates]int
+	for k, start := range starts {
+		i := firstCell(start, n)
+		more := firstCell(start+span, n) - i
+		for seen, cell := 0, cells[k]; seen < n && (seen <= more || cell != 0); seen, cell = seen+1, r.index[i] {
+			if i = nextCell(i, n); cell != 0 {
+				slots = append(slots, cell&slotMask-1)
+			}
+		}
+		ends[k] = len(slots)
+	}
+	kept, k := slots[:0], 0
+	var his [readSlots]uint64
+	for first := 0; first < len(slots); first += readSlots {
+		chunk := slots[first:min(first+readSlots, len(slots))]
+		for i, slot := range chunk {
+			his[i] = r.words[int(slot)*(2+r.counters)]
+		}
+		for i, slot := range chunk {
+			for first+i >= ends[k] {
+				k++
+			}
+			if his[i]-starts[k] <= span {
+				kept = append(kept, slot)
 			}
 		}
 	}
-	return slots
+	return kept
 }
 
 // hasRoom reports whether the index can take more keys.

@@ -167,7 +167,7 @@ func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 			return
 		}
 		if !listed {
-			t.walk(0, math.MaxUint64, threshold, yield)
+			(&walker{Table: t, threshold: threshold}).walk(0, math.MaxUint64, yield)
 			return
 		}
 		var g gathered
@@ -211,46 +211,74 @@ func (t *Table) gather(slots []uint32, g *gathered) {
 	}
 }
 
-// Under yields the items that have a fingerprint of so many bits, in id order.
-func (t *Table) Under(fp item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
+// Under yields the items that have one of some rising fingerprints of so many bits, in id order.
+func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
-		if t.ready() {
-			lo := uint64(fp) << (64 - bits)
-			t.walk(lo, lo|math.MaxUint64>>bits, 0, yield)
+		if !t.ready() {
+			return
+		}
+		w, span := walker{Table: t}, uint64(math.MaxUint64)>>bits
+		if span > t.step()/prefetchUpdates {
+			for i := 0; i < len(fps) && w.walk(uint64(fps[i])<<(64-bits), span, yield); {
+				i++
+			}
+			return
+		}
+		for run := range slices.Chunk(fps, prefetchUpdates) {
+			var starts [prefetchUpdates]uint64
+			for i, fp := range run {
+				starts[i] = uint64(fp) << (64 - bits)
+			}
+			if !w.visit(starts[:len(run)], span, yield) {
+				return
+			}
 		}
 	}
 }
 
-// walk yields the items above threshold with lo ≤ id.Hi ≤ hi from the index, a
-// narrow range of ids at a time.
-func (t *Table) walk(lo, hi, threshold uint64, yield func(item.ID, uint64) bool) {
-	p := t.snapshot
-	step := uint64(math.MaxUint64) >> bits.Len32(p.slots/256)
-	var slots []uint32
-	var items []valued
-	for {
-		last := lo + min(step, hi-lo)
-		err := p.read(func() {
-			slots = p.store.rows.between(slots[:0], lo, last)
-			items = items[:0]
-			for _, slot := range slots {
-				if value := t.value(slot); value > threshold {
-					items = append(items, valued{p.store.rows.id(slot), value})
+// step is a range of id.Hi that has at most about 256 items.
+func (t *Table) step() uint64 { return math.MaxUint64 >> bits.Len32(t.snapshot.slots/256) }
+
+// A walker finds the items above a threshold by ranges of ids, in the index. A
+// range is start ≤ id.Hi ≤ start+span. Its methods report whether to go on.
+type walker struct {
+	*Table
+	threshold uint64
+	slots     []uint32
+	items     []valued
+	g         gathered
+}
+
+// walk yields the items of a range, a step at a time.
+func (w *walker) walk(start, span uint64, yield func(item.ID, uint64) bool) bool {
+	for step := w.step(); span > step; start, span = start+step+1, span-step-1 {
+		if !w.visit([]uint64{start}, step, yield) {
+			return false
+		}
+	}
+	return w.visit([]uint64{start}, span, yield)
+}
+
+// visit yields the items of a few narrow ranges, which it reads under one hold of the lock.
+func (w *walker) visit(starts []uint64, span uint64, yield func(item.ID, uint64) bool) bool {
+	w.items = w.items[:0]
+	err := w.snapshot.read(func() {
+		w.slots = w.snapshot.store.rows.within(w.slots[:0], starts, span)
+		w.slots = slices.DeleteFunc(w.slots, func(slot uint32) bool {
+			return slot >= w.snapshot.slots || w.tally.filter != nil && !w.tally.filter.has(slot)
+		})
+		for chunk := range slices.Chunk(w.slots, readSlots) {
+			w.gather(chunk, &w.g)
+			for i, value := range w.g.values[:len(chunk)] {
+				if value > w.threshold {
+					w.items = append(w.items, valued{w.g.ids[i], value})
 				}
 			}
-		})
-		if !t.ok(err) {
-			return
 		}
-		slices.SortFunc(items, func(a, b valued) int { return a.id.Compare(b.id) })
-		for _, it := range items {
-			if !yield(it.id, it.value) {
-				return
-			}
-		}
-		if last == hi {
-			return
-		}
-		lo = last + 1
+	})
+	if !w.ok(err) {
+		return false
 	}
+	slices.SortFunc(w.items, func(a, b valued) int { return a.id.Compare(b.id) })
+	return !slices.ContainsFunc(w.items, func(it valued) bool { return !yield(it.id, it.value) })
 }

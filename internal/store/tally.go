@@ -146,9 +146,7 @@ func (t *tally) inWindow(slots []uint32, values []uint64) {
 		}
 	}
 	if t.since != nil {
-		for i, slot := range slots {
-			values[i] -= t.since.at(slot)
-		}
+		t.since.subtract(slots, values)
 	}
 }
 

@@ -331,12 +331,14 @@ func (t *table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 	}
 }
 
-func (t *table) Under(fp item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
+func (t *table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
 		ids := t.counts.ids
-		for slot := t.counts.search(item.ID{Hi: uint64(fp) << (64 - bits)}); slot < len(ids) && ids[slot].Fingerprint(bits) == fp; slot++ {
-			if t.selects(slot) && t.values[slot] > 0 && !yield(ids[slot], t.values[slot]) {
-				return
+		for _, fp := range fps {
+			for slot := t.counts.search(item.ID{Hi: uint64(fp) << (64 - bits)}); slot < len(ids) && ids[slot].Fingerprint(bits) == fp; slot++ {
+				if t.selects(slot) && t.values[slot] > 0 && !yield(ids[slot], t.values[slot]) {
+					return
+				}
 			}
 		}
 	}

@@ -41,10 +41,14 @@ func (t Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 }
 
 // Under implements report.Table.
-func (t Table) Under(fp item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
-	from := sort.Search(len(t), func(i int) bool { return t[i].ID.Fingerprint(bits) >= fp })
-	to := sort.Search(len(t), func(i int) bool { return t[i].ID.Fingerprint(bits) > fp })
-	return t[from:to].Above(0)
+func (t Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
+	var under Table
+	for _, fp := range fps {
+		from := sort.Search(len(t), func(i int) bool { return t[i].ID.Fingerprint(bits) >= fp })
+		to := sort.Search(len(t), func(i int) bool { return t[i].ID.Fingerprint(bits) > fp })
+		under = append(under, t[from:to]...)
+	}
+	return under.Above(0)
 }
 
 func (t Table) find(id item.ID) proof.Entry {
