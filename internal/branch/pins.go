@@ -9,8 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -31,9 +29,6 @@ type pin struct {
 	// expires is when the lease ends if there are no readers.
 	expires time.Time
 	timer   *time.Timer
-	// table is kept between rounds, with what it has worked out.
-	table     *store.Table
-	selection item.Selection
 }
 
 // A pinSet holds the pins of one connection. They end with it, so no question
@@ -120,20 +115,6 @@ func (s *pinSet) lease(p *pin, lease time.Duration) {
 			s.drop(p)
 		}
 	})
-}
-
-// table returns an acquired pin's table for a selection.
-func (s *pinSet) table(p *pin, selection item.Selection) (*store.Table, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if p.table == nil || p.selection != selection {
-		table, err := p.Select(selection)
-		if err != nil {
-			return nil, err
-		}
-		p.table, p.selection = table, selection
-	}
-	return p.table, nil
 }
 
 func (s *pinSet) drop(p *pin) {

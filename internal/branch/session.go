@@ -125,10 +125,12 @@ func isPaged(read *wire.Read) bool { return read.Ask.GetPaged() }
 // read calls send with each page of the reply to one read.
 func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) error {
 	selection := read.Selection.Item()
-	table, err := s.pins.table(p, selection)
+	table, err := p.Select(selection)
 	if err != nil {
 		return err
 	}
+	// A pin outlives its question by seconds, and hundreds of them must not each hold a cache.
+	defer table.Close()
 	tell := func(tell *wire.Tell) error {
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := table.Err(); err != nil {
@@ -182,8 +184,9 @@ func (n *Node) lookUp(snap snapshot, selection item.Selection, key []byte) (valu
 		if err != nil {
 			return nil, err
 		}
-		if values = append(values, table.Value(id)); table.Err() != nil {
-			return nil, table.Err()
+		values, err = append(values, table.Value(id)), table.Err()
+		if table.Close(); err != nil {
+			return nil, err
 		}
 	}
 	return values, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -182,12 +184,34 @@ func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
 	pins, reads := &n.newSession().(*session).pins, taking(&wire.Read{Pin: 1}).GetReads()
 	held := pins.acquire(reads)
 	pins.dropAll()
-	table, err := pins.table(held[0], item.Selection{})
+	table, err := held[0].Select(item.Selection{})
 	if err != nil || table.Total() != 1 || table.Err() != nil {
 		t.Errorf("the reader lost its snapshot: %v", errors.Join(err, table.Err()))
 	}
 	if pins.release(held, reads); testutil.ToFloat64(n.pins) != 0 {
 		t.Error("the last reader did not close it")
+	}
+}
+
+func TestASnapshotLostWhileItIsReadIsNotReported(t *testing.T) {
+	n := start(t)
+	batch := n.store.NewBatch("", 0)
+	for i := range 4 * report.PageBytes / report.EntryBytes {
+		check(t, batch.Add([]byte(strconv.Itoa(i)), []uint64{1, 1}))
+	}
+	_, err := n.store.Apply(t.Context(), batch)
+	check(t, err)
+	s := n.newSession().(*session)
+	defer s.Close()
+	body, err := proto.Marshal(taking(&wire.Read{Pin: 1, Ask: &wire.Ask{Paged: true, List: &wire.List{}}}))
+	check(t, err)
+	last := &wire.Reply{}
+	check(t, s.Serve(t.Context(), body, func(page []byte) error {
+		s.pins.pins[1].Close()
+		return proto.Unmarshal(page, last)
+	}))
+	if !lost(last) {
+		t.Errorf("a list that was cut short ended with the refusal %v", refusalOf(last))
 	}
 }
 

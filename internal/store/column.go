@@ -146,18 +146,17 @@ func (b *loadedBaseline) load(p *Snapshot) error {
 	b.loading.Lock()
 	defer b.loading.Unlock()
 	s := p.store
-	var loaded bool
-	var held int
+	var loaded, overloaded bool
 	err := p.write(func() {
 		if loaded = b.starts != nil; !loaded {
-			s.evict(3*int(p.slots), p.takenAt) // about what this one will take
-			held = s.tallies.bytes()
+			s.evict(3*int(p.slots), p.takenAt)            // about what this one will take
+			overloaded = s.tallies.bytes() > 6*s.budget() // all of it for reads under way
 		}
 	})
 	if err != nil || loaded {
 		return err
 	}
-	if held > 6*s.opts.limits.spareBytes { // all of it for questions under way
+	if overloaded {
 		return ErrOverloaded
 	}
 

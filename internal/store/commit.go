@@ -244,8 +244,7 @@ func (s *Store) write(g *group) error {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
 		}
 	}
-	s.shedHistory()
-	s.yieldToUpdates()
+	s.keepToBudget()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
 	s.mu.Unlock()

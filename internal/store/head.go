@@ -26,6 +26,7 @@ const (
 type head struct {
 	floor uint64
 	// slots is in id order. It is replaced, never changed, so a reader may keep it.
+	// It is nil while the head is being made.
 	slots []uint32
 	// risen holds the slots that have passed the floor since, in no order.
 	risen []uint32
@@ -78,7 +79,7 @@ func (t *tally) candidates(p *Snapshot, threshold uint64) (slots []uint32, ok bo
 // makes it the most recently used.
 func (t *tally) useHead(threshold uint64) (best *head) {
 	for _, h := range t.heads {
-		if h.floor <= threshold && (best == nil || h.floor > best.floor) {
+		if h.slots != nil && h.floor <= threshold && (best == nil || h.floor > best.floor) {
 			best = h
 		}
 	}
@@ -89,7 +90,7 @@ func (t *tally) useHead(threshold uint64) (best *head) {
 }
 
 // addHead starts a head that has only its risen slots so far. Until it is given
-// the rest, t.build keeps it from other readers. If there are too many it drops
+// the rest, no other reader uses it. If there are too many it drops
 // the least recently used, but not the deepest, which costs a scan to make.
 func (t *tally) addHead(h *head) {
 	if t.heads = append(t.heads, h); len(t.heads) <= headsPerTally {
@@ -118,7 +119,8 @@ func (t *tally) finish(s *Store, h *head, slots []uint32, err error) ([]uint32, 
 	return slots, nil
 }
 
-// fill makes a new head by reading every row of the selection.
+// fill makes a new head by reading every row of the selection. It lets go of t.build
+// meanwhile, so that readers of the other heads do not wait for the scan.
 func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 	s := p.store
 	var end uint32
@@ -127,6 +129,7 @@ func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 		end = s.rows.slots()
 	})
 	keys := make([]uint64, 0, h.room)
+	t.build.Unlock()
 	for sc, first := new(scan), uint32(0); first < end && err == nil; first += chunkSlots {
 		err = p.read(func() {
 			slots, values := sc.read(t, s.rows, first)
@@ -141,6 +144,7 @@ func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 	if err == nil {
 		slots, err = p.inIDOrder(keys)
 	}
+	t.build.Lock()
 	s.metrics.scans.Inc()
 	return t.finish(s, h, slots, err)
 }

@@ -139,7 +139,7 @@ type filter struct {
 	users   int // tallies
 	loading sync.Mutex
 	ready   bool
-	bits    []uint64
+	bits    []uint64 // outside the heap, with room for every slot
 }
 
 // word returns the members among the 64 slots around one.
@@ -185,10 +185,8 @@ func (f *filter) load(p *Snapshot) error {
 	s := p.store
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
-	var bits []uint64
-	if err := p.read(func() { bits = make([]uint64, s.rows.slots()/64+1) }); err != nil {
-		return err
-	}
+	bits := allocate[uint64](maxSlots/64 + 1)
+	defer free(&bits)
 	for _, file := range s.keyFiles {
 		err := file.slotsWithPrefix(f.prefix, func(slots []uint32) error {
 			return p.read(func() {
@@ -204,7 +202,7 @@ func (f *filter) load(p *Snapshot) error {
 		}
 	}
 	return p.write(func() {
-		f.bits, f.ready = bits, true
+		f.bits, f.ready, bits = bits[:s.rows.slots()/64+1], true, nil
 		for _, fresh := range s.keysInMemory() {
 			for i, slot := range fresh.slots {
 				f.admit(slot, fresh.key(i))

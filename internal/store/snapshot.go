@@ -37,7 +37,9 @@ const (
 func (h *history) nextPosition() uint64 { return h.made + 1 }
 
 // bytes is about what the undo log and its map take.
-func (h *history) bytes() int { return int(h.made-h.dropped) * (8*h.width + 16) }
+func (h *history) bytes() int { return int(h.made-h.dropped) * h.entryBytes() }
+
+func (h *history) entryBytes() int { return 8*h.width + 16 }
 
 func (h *history) entry(position uint64) []uint64 {
 	page := h.pages[(position-1)/pageEntries-h.dropped/pageEntries]
@@ -104,11 +106,15 @@ func (h *history) trim() {
 	}
 }
 
-// shedHistory bounds the undo log: an old snapshot is lost sooner than an
-// update is refused.
+// shedHistory bounds the undo log: an old snapshot is lost sooner than an update
+// is refused. One that holds a quarter of the budget goes as soon as that is spent.
 func (s *Store) shedHistory() {
 	h := &s.history
-	for i := 0; i < len(h.pins) && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.undoEntries); {
+	costly := func(p *Snapshot) bool {
+		entries := int(h.nextPosition() - p.position)
+		return entries > s.opts.limits.undoEntries || entries*h.entryBytes() > s.budget()/4 && s.spare() < 0
+	}
+	for i := 0; i < len(h.pins) && costly(h.pins[i]); {
 		if h.pins[i].internal {
 			i++
 			continue
@@ -134,11 +140,12 @@ type Snapshot struct {
 
 	// Guarded by store.mu.
 	closed bool
-	held   []*tally
+	held   []*tally // once for each open table
 }
 
 // Pin returns the present state, which holds every acknowledged batch. The
-// caller closes it. If a million rows change first, it fails with ErrSnapshotLost.
+// caller closes it. If the rows that change meanwhile outgrow the undo log, it
+// fails with ErrSnapshotLost.
 func (s *Store) Pin() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()

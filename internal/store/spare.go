@@ -1,6 +1,6 @@
 package store
 
-// Beside its rows a store has one budget of memory, limits.spareBytes. Updates
+// Beside its rows a store has one budget of memory. Updates
 // come first: large batches in hand, keys that no file has yet, and the undo log.
 // The caches of tallies and baselines have what those leave, so a bulk load or a
 // replay makes some questions slower, and the process no larger.
@@ -10,9 +10,12 @@ import "time"
 // roomPatience is how long a large batch waits for a checkpoint, whose disk may be hung.
 const roomPatience = 5 * time.Second
 
+// budget grows with a store beyond the usual size, as its baselines do. The caller holds s.mu.
+func (s *Store) budget() int { return max(s.opts.limits.spareBytes, 8*int(s.rows.slots())) }
+
 // spare returns how much of the budget updates leave. The caller holds s.mu.
 func (s *Store) spare() int {
-	spare := s.opts.limits.spareBytes - s.largeBatchBytes - s.history.bytes()
+	spare := s.budget() - s.largeBatchBytes - s.history.bytes()
 	for _, f := range s.keysInMemory() {
 		spare -= f.bytes()
 	}
@@ -21,15 +24,16 @@ func (s *Store) spare() int {
 
 // cacheRoom is the caches' share. The least is enough for the tallies of all keys,
 // which are read every few seconds. The caller holds s.mu.
-func (s *Store) cacheRoom() int { return max(s.spare(), s.opts.limits.spareBytes/16) }
+func (s *Store) cacheRoom() int { return max(s.spare(), s.budget()/16) }
 
 // evict fits the caches to their share, less some bytes. The caller holds s.mu.
 func (s *Store) evict(less int, now time.Time) {
 	s.tallies.evict(s.opts.limits.tallies, s.cacheRoom()-less, now)
 }
 
-// yieldToUpdates shrinks the caches if updates have taken their room. The caller holds s.mu.
-func (s *Store) yieldToUpdates() {
+// keepToBudget drops the snapshots and caches for which there is no room. The caller holds s.mu.
+func (s *Store) keepToBudget() {
+	s.shedHistory()
 	if s.tallies.bytes() > s.cacheRoom() {
 		now, _ := s.now()
 		s.evict(0, now)
@@ -41,10 +45,10 @@ func (s *Store) yieldToUpdates() {
 func (s *Store) charge(bytes int, deadline time.Time) {
 	s.mu.Lock()
 	s.largeBatchBytes += bytes
-	over, ended := s.spare() < 0, s.checkpointEnded
 	if !s.closed {
-		s.yieldToUpdates()
+		s.keepToBudget()
 	}
+	over, ended := s.spare() < 0, s.checkpointEnded
 	s.mu.Unlock()
 	if over && ended != nil {
 		select {

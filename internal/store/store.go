@@ -88,7 +88,7 @@ type limits struct {
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, tallies: 256, spareBytes: 48 << 20,
+	headSlots: 1 << 18, tallies: 256, spareBytes: 40 << 20,
 	retry: time.Second,
 }
 
@@ -239,6 +239,9 @@ func (s *Store) release() error {
 	s.closed = true
 	for _, b := range s.tallies.baselines {
 		b.free()
+	}
+	for _, f := range s.tallies.filters {
+		free(&f.bits)
 	}
 	s.rows.free()
 	s.fresh.free()

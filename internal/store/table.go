@@ -13,7 +13,7 @@ import (
 )
 
 // A Table is one counter of the selected keys at a snapshot. Items whose value
-// is 0 do not exist. It is valid until the snapshot closes, and safe for
+// is 0 do not exist. It is valid until it or the snapshot closes, and safe for
 // concurrent use. A method that fails returns too little, so the caller must
 // check Err before it trusts what it has read.
 type Table struct {
@@ -50,6 +50,20 @@ func (p *Snapshot) Select(sel item.Selection) (*Table, error) {
 		return nil, err
 	}
 	return t, nil
+}
+
+// Close lets the store drop what it remembers about the selection, if it needs the
+// room. No other method may be running. Closing the snapshot does as much.
+func (t *Table) Close() {
+	p := t.snapshot
+	t.ok(ErrSnapshotLost)
+	_ = p.write(func() { // a closed snapshot holds nothing
+		if i := slices.Index(p.held, t.tally); i >= 0 {
+			p.held = slices.Delete(p.held, i, i+1)
+			t.tally.holders--
+		}
+	})
+	t.tally = nil
 }
 
 // SinceSeq is the last batch before those that the table covers.

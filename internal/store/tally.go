@@ -29,7 +29,7 @@ type tally struct {
 	tallyKey
 	filter       *filter         // nil: every key
 	since, until *loadedBaseline // nil: zeros, and the live rows
-	holders      int             // open snapshots
+	holders      int             // open tables
 	usedAt       time.Time
 
 	// build is held to count the tally or to change its heads' slots.
@@ -183,7 +183,7 @@ type tallies struct {
 	baselines []*loadedBaseline
 }
 
-// hold returns the tally for a key, and keeps it until the snapshot closes.
+// hold returns the tally for a key, and keeps it until its table or the snapshot closes.
 // The caller holds Store.mu.
 func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
 	t := ts.all[key]
@@ -195,10 +195,8 @@ func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
 		ts.all[key] = t
 	}
 	t.usedAt = p.takenAt
-	if !slices.Contains(p.held, t) {
-		p.held = append(p.held, t)
-		t.holders++
-	}
+	p.held = append(p.held, t)
+	t.holders++
 	return t
 }
 
@@ -234,7 +232,7 @@ func (ts *tallies) bytes() (size int) {
 		}
 	}
 	for _, f := range ts.filters {
-		size += 8 * cap(f.bits)
+		size += 8 * len(f.bits)
 	}
 	for _, b := range ts.baselines {
 		size += b.bytes()
@@ -267,6 +265,7 @@ func (ts *tallies) drop(t *tally) {
 	if f := t.filter; f != nil {
 		if f.users--; f.users == 0 {
 			ts.filters = without(ts.filters, f)
+			free(&f.bits)
 		}
 	}
 	for _, b := range []*loadedBaseline{t.since, t.until} {

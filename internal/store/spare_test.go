@@ -1,0 +1,108 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// longKey makes a few thousand updates a large batch.
+func longKey(i int) string { return fmt.Sprintf("/%d/%s", i, strings.Repeat("k", 1000)) }
+
+func longLines(keys int) (lines []line) {
+	for i := range 2 * keys {
+		lines = append(lines, one(longKey(i%keys), uint64(1+i%keys)))
+	}
+	return lines
+}
+
+func TestALargeBatchIsConsumedOnlyAfterItIsRead(t *testing.T) {
+	const keys = 3 * largeBytes / 1000
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits, opts.KeyLimit = defaultLimits, keys
+	s := mustOpen(t, opts)
+	_, err := send(s, "p", 1, longLines(keys+1)...)
+	wantError(t, err, ErrFull)
+	mustSend(t, s, "p", 1, longLines(keys)...)
+	if !mustSend(t, s, "p", 1, longLines(keys)...).Duplicate || s.largeBatchBytes != 0 {
+		t.Errorf("a duplicate applied, or batches that are gone hold %d bytes", s.largeBatchBytes)
+	}
+	wantAll := func() {
+		t.Helper()
+		table := must(s.Pin().Select(item.Selection{}))
+		for i := range keys {
+			id := testSecret.ID([]byte(longKey(i)))
+			if key, _ := table.Key(id); key != longKey(i) || table.Value(id) != uint64(2+2*i) {
+				t.Fatalf("item %d is %.10q with %d (%v)", i, key, table.Value(id), table.Err())
+			}
+		}
+	}
+	wantAll()
+	s = reopen(t, s)
+	wantAll()
+}
+
+func TestALargeBatchEndsItsGroup(t *testing.T) {
+	q, b := new(queue), new(Batch)
+	for _, bytes := range []int{requestBytes, largeBytes + requestBytes, requestBytes} {
+		q.waiting = append(q.waiting, &request{batch: b, bytes: bytes})
+	}
+	if first, second := len(q.next(false)), len(q.next(false)); first != 2 || second != 1 {
+		t.Errorf("got groups of %d and %d", first, second)
+	}
+}
+
+func TestCachesYieldToUpdatesUnlessTheyAreBeingRead(t *testing.T) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits = defaultLimits
+	opts.limits.spareBytes = 16 << 10
+	s := mustOpen(t, opts)
+	for i := range 500 {
+		mustSend(t, s, "", 0, one(fmt.Sprintf("/%d", i), 1))
+	}
+	p := s.Pin()
+	count := func(prefix string) (table *Table, items int) {
+		table = must(p.Select(item.Selection{Prefix: prefix}))
+		for range table.Above(0) {
+			items++
+		}
+		return table, items
+	}
+	idle, _ := count("/")
+	idle.Close()
+	read, _ := count("/1")
+	if len(s.tallies.all) != 2 {
+		t.Fatalf("%d tallies are kept while there is room for two", len(s.tallies.all))
+	}
+	mustSend(t, s, "", 0, longLines(20)...)
+	if len(s.tallies.all) != 1 || read.Total() != 111 {
+		t.Errorf("%d tallies are kept, and the open table has a total of %v", len(s.tallies.all), read.Total())
+	}
+	if _, items := count("/"); items != 500 || idle.Err() == nil {
+		t.Errorf("the snapshot has %d items, and its closed table the error %v", items, idle.Err())
+	}
+}
+
+func TestAColumnOfAnyWidthSurvivesItsFileAndItsPacking(t *testing.T) {
+	rng, f := rand.New(rand.NewPCG(1, 2)), folder{vfs.NewMem(), ""}
+	want, got, slots := new(column), new(column), make([]uint32, chunkSlots)
+	for i := range want {
+		want[i], slots[i] = rng.Uint64()&item.MaxValue>>(i/64)*rng.Uint64N(2), uint32(i)
+	}
+	must(0, f.writeBlocks("column", func(w *blockWriter) error { w.add(want.append(nil)); return nil }))
+	if err := got.add(must(f.openBlocks("column")), 0, new([]byte)); err != nil || *got != *want {
+		t.Fatalf("the file has another column (%v)", err)
+	}
+	packed := loadedBaseline{starts: []uint32{0}, words: make([]uint64, 0, chunkSlots+2)}
+	packed.pack(want)
+	packed.words = packed.words[:len(packed.words)+2]
+	packed.subtract(slots[:100], got[:100])
+	if packed.subtract(slots[100:], got[100:]); *got != (column{}) {
+		t.Error("the packed column has other values")
+	}
+}
