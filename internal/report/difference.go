@@ -72,7 +72,7 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 // difference returns the message that turns base into r, and loosens r's ceilings
 // where that makes it shorter. It assumes nothing about how the two are related.
 func difference(base, r *Report) *wire.Difference {
-	var increments, changed, added []wire.Pair
+	var increments, changed []wire.Pair
 	values, carried := carry(base, r.names)
 	for i, old := range values {
 		if r.Values[i] != old {
@@ -80,9 +80,10 @@ func difference(base, r *Report) *wire.Difference {
 		}
 	}
 	shift, threshold, now := bestShift(carried, r.Ceilings), item.LevelOf(r.Threshold), r.Ceilings
+	added := make([]proof.Ceiling, 0, max(len(now)-len(carried), 0))
 	addBelow := func(limit uint64) {
 		for ; len(now) > 0 && uint64(now[0].Fingerprint()) < limit; now = now[1:] {
-			added = append(added, wire.Pair{At: uint32(now[0].Fingerprint()), N: uint64(now[0].Level() - threshold - 1)})
+			added = append(added, now[0])
 		}
 	}
 	at := uint32(0)
@@ -106,7 +107,10 @@ func difference(base, r *Report) *wire.Difference {
 	}
 	addBelow(1 << r.Bits)
 	return &wire.Difference{
-		FromNothing: base == nothing, Shift: shift, Increments: wire.Pack(increments), Changed: wire.Pack(changed), Added: wire.Pack(added),
+		FromNothing: base == nothing, Shift: shift, Increments: wire.Pack(increments), Changed: wire.Pack(changed),
+		Added: wire.PackFunc(len(added), func(i int) wire.Pair {
+			return wire.Pair{At: uint32(added[i].Fingerprint()), N: uint64(added[i].Level() - threshold - 1)}
+		}),
 	}
 }
 

@@ -11,7 +11,7 @@ import "time"
 const roomPatience = 5 * time.Second
 
 // budget grows with a store beyond the usual size, as its baselines do. The caller holds s.mu.
-func (s *Store) budget() int { return max(s.opts.limits.spareBytes, 8*int(s.rows.slots())) }
+func (s *Store) budget() int { return max(s.opts.limits.spareBytes, 7*int(s.rows.slots())) }
 
 // spare returns how much of the budget updates leave. The caller holds s.mu.
 func (s *Store) spare() int {

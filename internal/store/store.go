@@ -88,7 +88,7 @@ type limits struct {
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, tallies: 256, spareBytes: 40 << 20,
+	headSlots: 1 << 18, tallies: 256, spareBytes: 36 << 20,
 	retry: time.Second,
 }
 

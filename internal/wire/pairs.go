@@ -30,23 +30,26 @@ const (
 var ErrPairs = errors.New("malformed pairs")
 
 // Pack encodes pairs whose positions strictly rise. No pairs take no bytes.
-func Pack(pairs []Pair) []byte {
-	if len(pairs) == 0 {
+func Pack(pairs []Pair) []byte { return PackFunc(len(pairs), func(i int) Pair { return pairs[i] }) }
+
+// PackFunc is Pack for n pairs that the caller holds in some smaller form.
+func PackFunc(n int, pair func(i int) Pair) []byte {
+	if n == 0 {
 		return nil
 	}
 	gap := func(i int) uint64 {
 		if i == 0 {
-			return uint64(pairs[0].At)
+			return uint64(pair(0).At)
 		}
-		return uint64(pairs[i].At - pairs[i-1].At - 1)
+		return uint64(pair(i).At - pair(i-1).At - 1)
 	}
-	gapOrder, order := bestOrder(len(pairs), gap), bestOrder(len(pairs), func(i int) uint64 { return pairs[i].N })
-	w := bitWriter{out: binary.AppendUvarint(make([]byte, 0, 8+2*len(pairs)), uint64(len(pairs)))}
+	gapOrder, order := bestOrder(n, gap), bestOrder(n, func(i int) uint64 { return pair(i).N })
+	w := bitWriter{out: binary.AppendUvarint(make([]byte, 0, 8+2*n), uint64(n))}
 	w.write(uint64(gapOrder), 6)
 	w.write(uint64(order), 6)
-	for i, p := range pairs {
+	for i := range n {
 		w.code(gap(i), gapOrder)
-		w.code(p.N, order)
+		w.code(pair(i).N, order)
 	}
 	w.write(0, 7)
 	return w.out
