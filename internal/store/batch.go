@@ -104,7 +104,7 @@ func (b *Batch) makeRoom(more int) {
 			b.deadline = time.Now().Add(roomPatience)
 		}
 		b.charged += largeBytes
-		b.store.charge(largeBytes, b.deadline)
+		b.store.charge(b.deadline)
 	}
 }
 

@@ -5,7 +5,10 @@ package store
 // The caches of tallies and baselines have what those leave, so a bulk load or a
 // replay makes some questions slower, and the process no larger.
 
-import "time"
+import (
+	"runtime/debug"
+	"time"
+)
 
 // roomPatience is how long a large batch waits for a checkpoint, whose disk may be hung.
 const roomPatience = 5 * time.Second
@@ -40,11 +43,12 @@ func (s *Store) keepToBudget() {
 	}
 }
 
-// charge counts more bytes of a large batch. If they are over the budget, it waits
+// charge counts another largeBytes of a batch. If they are over the budget, it waits
 // until a deadline for the checkpoint under way, which will free keys and undo entries.
-func (s *Store) charge(bytes int, deadline time.Time) {
+func (s *Store) charge(deadline time.Time) {
 	s.mu.Lock()
-	s.largeBatchBytes += bytes
+	s.largeBatchBytes += largeBytes
+	grown := s.largeBatchBytes%(8*largeBytes) == 0
 	if !s.closed {
 		s.keepToBudget()
 	}
@@ -55,5 +59,9 @@ func (s *Store) charge(bytes int, deadline time.Time) {
 		case <-ended:
 		case <-time.After(time.Until(deadline)):
 		}
+	}
+	// The heap keeps what was dropped for minutes, and a large batch cannot reuse it there.
+	if grown {
+		debug.FreeOSMemory()
 	}
 }
