@@ -88,6 +88,25 @@ func TestCachesYieldToUpdatesUnlessTheyAreBeingRead(t *testing.T) {
 	}
 }
 
+func TestASnapshotIsLostOnlyOnceTheBudgetIsSpent(t *testing.T) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits = defaultLimits
+	opts.limits.spareBytes = 64 << 10
+	s := mustOpen(t, opts)
+	var lines []line
+	for i := range 1500 {
+		lines = append(lines, one(fmt.Sprintf("/%d", i), 1))
+	}
+	mustSend(t, s, "", 0, lines...)
+	p := s.Pin()
+	mustSend(t, s, "", 0, lines[:500]...)
+	_, err := p.Select(item.Selection{})
+	wantError(t, err, nil)
+	mustSend(t, s, "", 0, lines[500:]...)
+	_, err = p.Select(item.Selection{})
+	wantError(t, err, ErrSnapshotLost)
+}
+
 func TestAColumnOfAnyWidthSurvivesItsFileAndItsPacking(t *testing.T) {
 	rng, f := rand.New(rand.NewPCG(1, 2)), folder{vfs.NewMem(), ""}
 	want, got, slots := new(column), new(column), make([]uint32, chunkSlots)
