@@ -97,6 +97,9 @@ func (q *Query) askFirst() *Round {
 		switch {
 		case read.Ask.Report == nil:
 			return read
+		case q.Guess.Tau == 1 && m.Last != nil && !m.Last.Complete():
+			// The guess knows of fewer than k items, and the branch has more than it has shown.
+			leaders = depths[b]
 		case !familiar:
 			leaders = 1 + depths[b]/16
 		case !m.Last.IsBaseFor(m.Epoch):

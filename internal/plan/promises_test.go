@@ -155,6 +155,23 @@ func TestAQuestionAskedAgainTakesOneRound(t *testing.T) {
 	d.wantOneRound(t, 0, 3)
 }
 
+// The view hears that the branch has grown, but only in a query that fails and leaves no guess.
+func TestAGuessFromAnEmptyFleetDoesNotLast(t *testing.T) {
+	d := newDesk([]*site{newSite("a", map[string]uint64{})}, plainLink)
+	d.ask(t, 0, 10, 1)
+	counts := map[string]uint64{}
+	for i := range uint64(100_000) {
+		counts[fmt.Sprint("/", i)] = 1e9 / (i + 1)
+	}
+	d.sites[0].add(counts)
+	failed := d.run(NewQuery(d.Fleet, 10, d.branches(0), d.options(0, 1)), 0, d.branches(0))
+	failed.step(t)
+	d.views[0].learn(failed, Result{})
+	if result, run := d.ask(t, 0, 10, 1); !result.Exact() {
+		t.Errorf("%s is not exact", run.story())
+	}
+}
+
 func TestAFreshCatalogueMakesAFirstQuestionTakeOneRound(t *testing.T) {
 	d := skewedDesk()
 	d.survey(t, 1)
