@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,7 +146,10 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		}
 		return tell(&wire.Tell{Values: values})
 	}
-	return s.node.reporter.Answer(table, read.Ask, tell)
+	if err := s.node.reporter.Answer(table, read.Ask, tell); err != nil {
+		return cmp.Or(table.Err(), err) // the table knows why a key could not be read
+	}
+	return nil
 }
 
 // serveFresh serves the requests that are answered from a snapshot of their own.

@@ -203,15 +203,17 @@ func TestASnapshotLostWhileItIsReadIsNotReported(t *testing.T) {
 	check(t, err)
 	s := n.newSession().(*session)
 	defer s.Close()
-	body, err := proto.Marshal(taking(&wire.Read{Pin: 1, Ask: &wire.Ask{Paged: true, List: &wire.List{}}}))
-	check(t, err)
-	last := &wire.Reply{}
-	check(t, s.Serve(t.Context(), body, func(page []byte) error {
-		s.pins.pins[1].Close()
-		return proto.Unmarshal(page, last)
-	}))
-	if !lost(last) {
-		t.Errorf("a list that was cut short ended with the refusal %v", refusalOf(last))
+	for _, wholeKeys := range []bool{false, true} {
+		body, err := proto.Marshal(taking(&wire.Read{Pin: 1, Ask: &wire.Ask{Paged: true, WholeKeys: wholeKeys, List: &wire.List{}}}))
+		check(t, err)
+		last := &wire.Reply{}
+		check(t, s.Serve(t.Context(), body, func(page []byte) error {
+			s.pins.pins[1].Close()
+			return proto.Unmarshal(page, last)
+		}))
+		if !lost(last) {
+			t.Errorf("a list that was cut short ended with the refusal %v", refusalOf(last))
+		}
 	}
 }
 

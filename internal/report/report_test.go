@@ -184,9 +184,9 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 
 // Both items are below the threshold, so the name is looked up by its fingerprint.
 func TestAnItemThatSharesOnlyAFingerprintIsNoStranger(t *testing.T) {
-	table := reporttest.Table{{ID: item.ID{Hi: 1 << 32, Lo: 1}, Value: 3}, {ID: item.ID{Hi: 2 << 32, Lo: 2}, Value: 4}}
+	table := reporttest.Table{{ID: item.ID{Lo: 5}, Value: 2}, {ID: item.ID{Hi: 1 << 32, Lo: 1}, Value: 3}, {ID: item.ID{Hi: 2 << 32, Lo: 2}, Value: 4}}
 	r := &Request{Ask: &wire.Ask{}}
-	r.AskForReport(&wire.ReportAsk{Threshold: 8}, nil, Whole(Shorten(proof.NewNames([]item.ID{table[0].ID}), 4)))
+	r.AskForReport(&wire.ReportAsk{Threshold: 8}, nil, Whole(Shorten(proof.NewNames([]item.ID{table[1].ID}), 4)))
 	if reply := exchange(t, NewReporter(secret, PageBytes), table, r)[0]; !reply.Reported || reply.Report.Values[0] != 3 {
 		t.Errorf("got %+v", reply)
 	}
