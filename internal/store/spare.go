@@ -25,19 +25,15 @@ func (s *Store) spare() int {
 	return spare
 }
 
-// cacheRoom is the caches' share. The least is enough for the tallies of all keys,
-// which are read every few seconds. The caller holds s.mu.
-func (s *Store) cacheRoom() int { return max(s.spare(), s.budget()/16) }
-
-// evict fits the caches to their share, less some bytes. The caller holds s.mu.
+// evict fits the caches to what updates leave, less some bytes. The caller holds s.mu.
 func (s *Store) evict(less int, now time.Time) {
-	s.tallies.evict(s.opts.limits.tallies, s.cacheRoom()-less, now)
+	s.tallies.evict(s.opts.limits.tallies, s.spare()-less, now)
 }
 
 // keepToBudget drops the snapshots and caches for which there is no room. The caller holds s.mu.
 func (s *Store) keepToBudget() {
 	s.shedHistory()
-	if s.tallies.bytes() > s.cacheRoom() {
+	if s.tallies.bytes() > s.spare() {
 		now, _ := s.now()
 		s.evict(0, now)
 	}

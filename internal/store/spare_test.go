@@ -57,10 +57,10 @@ func TestALargeBatchEndsItsGroup(t *testing.T) {
 	}
 }
 
-func TestCachesYieldToUpdatesUnlessTheyAreBeingRead(t *testing.T) {
+func TestCachesYieldToUpdatesUnlessTheyAreBeingReadOrAreOfAllKeys(t *testing.T) {
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.limits = defaultLimits
-	opts.limits.spareBytes = 16 << 10
+	opts.limits.spareBytes = 24 << 10
 	s := mustOpen(t, opts)
 	for i := range 500 {
 		mustSend(t, s, "", 0, one(fmt.Sprintf("/%d", i), 1))
@@ -75,12 +75,14 @@ func TestCachesYieldToUpdatesUnlessTheyAreBeingRead(t *testing.T) {
 	}
 	idle, _ := count("/")
 	idle.Close()
+	standing, _ := count("")
+	standing.Close()
 	read, _ := count("/1")
-	if len(s.tallies.all) != 2 {
-		t.Fatalf("%d tallies are kept while there is room for two", len(s.tallies.all))
+	if len(s.tallies.all) != 3 {
+		t.Fatalf("%d tallies are kept while there is room for three", len(s.tallies.all))
 	}
-	mustSend(t, s, "", 0, longLines(20)...)
-	if len(s.tallies.all) != 1 || read.Total() != 111 {
+	mustSend(t, s, "", 0, longLines(30)...)
+	if len(s.tallies.all) != 2 || read.Total() != 111 {
 		t.Errorf("%d tallies are kept, and the open table has a total of %v", len(s.tallies.all), read.Total())
 	}
 	if _, items := count("/"); items != 500 || idle.Err() == nil {

@@ -46,7 +46,12 @@ func (p *Snapshot) Select(sel item.Selection) (*Table, error) {
 	if until == p.Seq() {
 		key.untilSeq = 0
 	}
-	if err := p.write(func() { t.tally = s.tallies.hold(p, key) }); err != nil {
+	err = p.write(func() {
+		if t.tally = s.tallies.hold(p, key); sel.Prefix == "" && !sel.Windowed() {
+			s.tallies.standing[sel.Counter] = key
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	return t, nil

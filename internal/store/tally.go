@@ -179,6 +179,9 @@ func (t *tally) count(p *Snapshot) error {
 type tallies struct {
 	all       map[tallyKey]*tally
 	following [item.MaxCounters][]*tally
+	// standing has each counter's selection with no prefix and no window. It is read every
+	// few seconds, and new prefixes start from it, so it is never dropped to make room.
+	standing  [item.MaxCounters]tallyKey
 	filters   []*filter
 	baselines []*loadedBaseline
 }
@@ -245,7 +248,7 @@ func (ts *tallies) bytes() (size int) {
 func (ts *tallies) evict(most, room int, now time.Time) {
 	var unheld []*tally
 	for _, t := range ts.all {
-		if t.holders == 0 {
+		if t.holders == 0 && t.tallyKey != ts.standing[t.counter] {
 			unheld = append(unheld, t)
 		}
 	}
