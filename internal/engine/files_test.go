@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"iter"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/schedule"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -82,7 +81,7 @@ func answerFromNothing(s *schedule.Scheduler, now time.Time, q *schedule.Questio
 		for _, c := range actions.Send {
 			var parts []schedule.Part
 			for i, read := range c.Reads.Reads {
-				_ = report.NewReporter(item.Secret{}, report.PageBytes).Answer(emptyTable{}, read.Ask, func(tell *wire.Tell) error {
+				_ = report.NewReporter(item.Secret{}, report.PageBytes).Answer(reporttest.Table{}, read.Ask, func(tell *wire.Tell) error {
 					parts = append(parts, c.Read(i, report.Snapshot{Epoch: 1}, tell, 0))
 					return nil
 				})
@@ -94,12 +93,6 @@ func answerFromNothing(s *schedule.Scheduler, now time.Time, q *schedule.Questio
 		}
 	}
 }
-
-type emptyTable struct{ report.Table }
-
-func (emptyTable) Total() float64                          { return 0 }
-func (emptyTable) Histogram() *item.Histogram              { return &item.Histogram{} }
-func (emptyTable) Above(uint64) iter.Seq2[item.ID, uint64] { return maps.All(map[item.ID]uint64{}) }
 
 // A coordinator that is killed saves nothing more, and a view that has merely changed is seldom due.
 func TestAStandingViewIsSavedSoonWhenItGainsABranch(t *testing.T) {
