@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/fernway/treetop/internal/item"
@@ -21,6 +22,7 @@ const counters = len(workload.CounterNames)
 // directories numbers the prefixes that can be asked about, in sorted order from "".
 // So those under one prefix have consecutive numbers.
 type directories struct {
+	names   []string
 	numbers map[string]uint16
 	// parent is the nearest directory above, and end follows the last one below.
 	parent, end []uint16
@@ -31,7 +33,7 @@ func newDirectories(prefixes []string) (*directories, error) {
 	if len(names) > math.MaxUint16 {
 		return nil, errors.New("the traffic has too many directories to simulate")
 	}
-	d := &directories{numbers: map[string]uint16{}, parent: make([]uint16, len(names)), end: make([]uint16, len(names))}
+	d := &directories{names: names, numbers: map[string]uint16{}, parent: make([]uint16, len(names)), end: make([]uint16, len(names))}
 	for i, name := range names {
 		d.numbers[name] = uint16(i)
 		above := uint16(max(i-1, 0))
@@ -54,17 +56,15 @@ func (d *directories) upwards(dir uint16) iter.Seq[uint16] {
 	}
 }
 
-// of returns the deepest directory that holds a key.
+// of returns the longest prefix that a key has. Those of real counts need not end in a slash.
 func (d *directories) of(key []byte) uint16 {
-	for i := len(key) - 1; i >= 0; i-- {
-		if key[i] != '/' {
-			continue
-		}
-		if dir, ok := d.numbers[string(key[:i+1])]; ok {
-			return dir
-		}
+	// The last name that is not after the key is that prefix, or is under it.
+	name := string(key)
+	dir := uint16(sort.Search(len(d.names), func(i int) bool { return d.names[i] > name }) - 1)
+	for !strings.HasPrefix(name, d.names[dir]) {
+		dir = d.parent[dir]
 	}
-	return 0
+	return dir
 }
 
 // An index gives each item on a branch's shelves a slot, in order of id.
