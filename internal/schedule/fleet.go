@@ -65,8 +65,9 @@ type branch struct {
 
 // stuck reports whether the branch has yet to answer a call that is long overdue.
 // It is not asked again until it has, so a failing link builds up no queue.
-func (b *branch) stuck(now time.Time) bool {
-	return slices.ContainsFunc(b.abandoned, func(c *Call) bool { return now.After(c.limit) })
+// But an urgent call may get through where another has not.
+func (b *branch) stuck(now time.Time, class Class) bool {
+	return slices.ContainsFunc(b.abandoned, func(c *Call) bool { return now.After(c.limit) && (c.Class == Urgent || class != Urgent) })
 }
 
 type fleet struct {
@@ -141,8 +142,9 @@ func (f *fleet) branchNamed(name string) *branch {
 func (b *branch) weight() float64 { return 1 / max(b.Nominal*b.Nominal, 1) }
 
 // collapsed reports whether a link has a round trip far beyond the fleet's, or has little left of its rate.
+// A link may be several times slower than the roster says, or slower one way, and still be sound.
 func (f *fleet) collapsed(b *branch) bool {
-	return b.Link.RTT > f.usualRTT || min(b.Link.Up, b.Link.Down) < min(usualRate, b.Nominal/4)
+	return b.Link.RTT > f.usualRTT || min(b.Link.Up, b.Link.Down) < min(usualRate, b.Nominal/10)
 }
 
 // usualLink returns the branch's link, or what it should be if it has collapsed.

@@ -80,7 +80,7 @@ func (s *Scheduler) newJob(now time.Time, class Class, selection item.Selection,
 		j.budget, j.waitUntil, j.end = max(wait, leastRound), now.Add(wait), now.Add(wait)
 	}
 	for i, b := range members {
-		if j.absences[i] = b.Absence; b.Absence == nil && wait == 0 && b.stuck(now) {
+		if j.absences[i] = b.Absence; b.Absence == nil && wait == 0 && b.stuck(now, class) {
 			j.absences[i] = stillLate
 		}
 		if j.absences[i] != nil {
@@ -111,13 +111,15 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 }
 
 func (s *Scheduler) startQuestion(now time.Time, q *Question, members []*branch) {
-	j := s.newJob(now, Ordinary, q.Selection, members, q.Wait, defaultBudget)
-	j.view = q.view
+	guide, class := s.guideFor(q), Ordinary
+	if q.Key != "" || guide != nil && q.K <= tiers[0] {
+		class = Urgent
+	}
+	j := s.newJob(now, class, q.Selection, members, q.Wait, defaultBudget)
+	j.view, j.familiar = q.view, guide != nil
 	j.serve(q)
-	guide := s.guideFor(q)
 	switch {
 	case q.Key != "":
-		j.class = Urgent
 		j.make = func() plan.Job { return plan.NewLookup(s.planFleet(), q.Key, s.config.Counters, s.planBranches(j)) }
 		j.finish = func(now time.Time) { s.answerLookup(now, j, j.plan.(*plan.Lookup).Replies()) }
 	case q.TPUT:
@@ -129,9 +131,6 @@ func (s *Scheduler) startQuestion(now time.Time, q *Question, members []*branch)
 			s.conclude(now, j, j.plan.(*plan.TPUT).Result(), client.Explanation{Plan: "tput"})
 		}
 	default:
-		if j.familiar = guide != nil; j.familiar && q.K <= tiers[0] {
-			j.class = Urgent
-		}
 		s.query(j, guide, q.Alpha)
 	}
 }

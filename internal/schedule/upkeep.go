@@ -176,7 +176,7 @@ func (s *Scheduler) survey(now time.Time) {
 	}
 	due := 0
 	for _, b := range s.roster {
-		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.stuck(now) && stale(b, surveyGrowth) {
+		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.stuck(now, Background) && stale(b, surveyGrowth) {
 			// A catalogue takes long to build, but a branch without a listing is poorly bounded.
 			if due++; !listed && now.Sub(c.nextSurvey) > time.Minute {
 				due = len(s.roster)
@@ -263,7 +263,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 		return false
 	}
 	lacksBase := func(b *branch) bool {
-		return b.Absence == nil && !b.late && !b.stuck(now) && !v.report(b.number).IsBaseFor(b.Epoch)
+		return b.Absence == nil && !b.late && !b.stuck(now, Background) && !v.report(b.number).IsBaseFor(b.Epoch)
 	}
 	if !anew && !due && !v.guess.Unsettled && !slices.ContainsFunc(members, lacksBase) ||
 		!slices.ContainsFunc(members, func(b *branch) bool { return b.Absence == nil }) {
