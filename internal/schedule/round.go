@@ -23,7 +23,8 @@ import (
 //     wait for the few that are due long after the rest. A report from a minute ago
 //     bounds a branch almost as well as a new one. One that has lately used up its grace gets none.
 //   - A branch that was late last time, or whose link has collapsed,
-//     has earned neither. It counts if it answers while the others do, or within the least wait if the answer would then be exact.
+//     has earned neither. It counts if it answers while the others do,
+//     or within the least grace if the answer would then be exact.
 const (
 	// repairMargin is how much longer than a round trip a repair takes.
 	repairMargin = 0.15
@@ -177,7 +178,7 @@ func (r *round) lastWorthwhile(held time.Time, farthest time.Duration) time.Time
 		if due = later(r.due, due); !r.doubted[i] {
 			due = later(due.Add(max(0, held.Sub(r.due))), r.working(c.sign)).Add(r.patience)
 		} else if seconds(c.branch.Link.RTT) < leastWait {
-			due = later(due.Add(leastGrace), r.start.Add(leastWait))
+			due = due.Add(leastGrace)
 		}
 		exact = earlier(exact, due)
 	}
