@@ -56,6 +56,20 @@ reads in one call, took 27,000, with a p99 of 1.01 s over 1,338 questions. The g
   The simulation cannot show this, since it charges nothing for the coordinator's time.
 - **Following a leader, and then being refused.** A question that waited for another to make its view familiar could get its 429 after four seconds. Once it has waited longer than the door allows, it is admitted.
 - **Calls that linger kept their whole job alive.** With failing branches the coordinator grew from 1.6 to 3.7 GB on real hosts, and the scheduler's own count did not show it.
+- **Calling a link collapsed at a quarter of the roster's rate.** An uplink of just that rate is common, and [nearly nine answers in ten](83-old-against-new.md) then lacked healthy branches. The line is now a tenth.
+- **Waiting 1.35 s for a doubted branch whenever the answer could be exact.** A branch that only says it is working then cost every question that long. It gets a quarter of a second.
+
+## The coordinator's cores are part of its port
+
+At 10,000 branches on real hosts, a burst of questions stalled the coordinator: familiar questions took up to 25 s, and 21 of 72 questions were refused. The port had room, but a
+call costs about 250 µs of those hosts' cores, mostly in QUIC and the kernel. So the engine measures that cost, and books no more calls than the cores can carry out.
+With 60% of the cores, familiar questions took 1.56 s at the median and 2.2 s at worst; with 85%, 1.31 and 2.9 s. All were exact and none was refused, but
+neither run had as dense a burst as the first, so the stall is not shown to be gone.
+
+The port had also been one figure, in full packets. When a burst of large replies lowered its bytes, small calls were slowed as much. It is now booked by packets and by bytes.
+
+The simulation charges nothing for the coordinator's time, and that is where it is wrong: 4,000 operators have a p99 of 1.01 s there and 2.52 s on real hosts.
+Planning and proofs are not yet counted in admission, and overload is where that shows.
 
 ## What we left
 
