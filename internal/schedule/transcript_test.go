@@ -17,7 +17,7 @@ import (
 
 // TestTranscripts plays the scenarios in testdata. Run it with -rewrite to see a change of rule as a diff.
 //
-//	start [upkeep] [port=PACKETS] [memory=KiB] [planning=D]
+//	start [upkeep] [port=PACKETS] [port-bytes=N] [memory=KiB] [planning=D]
 //	add n=N rtt=D kbps=N [region=R] [keys=N]
 //	set FIRST [LAST] [silent] [working] [repeats] [delay=D] [extra-rtt=D] [rtt=D] [kbps=N] [miss=P] [down] [restart]
 //	    gives those branches just these faults
@@ -61,7 +61,8 @@ func (s *script) duration() time.Duration {
 
 func (s *script) start() {
 	s.w, s.healthy, s.questions = newWorld(Config{NoUpkeep: !s.HasArg("upkeep"), Memory: arg(s, "memory", 0) << 10}), nil, map[string]*Question{}
-	s.w.port, s.w.planning = arg(s, "port", 0.0), arg(s, "planning", time.Duration(0))
+	packets := arg(s, "port", 0.0)
+	s.w.port, s.w.planning = Port{packets, arg(s, "port-bytes", 1500*packets)}, arg(s, "planning", time.Duration(0))
 }
 
 func (s *script) add() {

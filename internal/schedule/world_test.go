@@ -20,7 +20,7 @@ type world struct {
 	*Scheduler
 	origin, now time.Time
 	sites       []*site
-	port        float64
+	port        Port
 	planning    time.Duration
 	events      []event
 	// open has the calls that have been sent and have not ended.
@@ -83,7 +83,7 @@ func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 }
 
 func (w *world) observe() {
-	f := Fleet{RosterVersion: int64(len(w.sites)), Labels: []string{"region"}, Port: Port{w.port, 1500 * w.port}}
+	f := Fleet{RosterVersion: int64(len(w.sites)), Labels: []string{"region"}, Port: w.port}
 	for _, s := range w.sites {
 		f.Branches = append(f.Branches, s.Branch)
 	}
