@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -19,7 +20,7 @@ import (
 
 var testSecret = item.Secret{1, 2, 3}
 
-// tinyLimits make a few hundred keys go through every checkpoint, merge and eviction.
+// tinyLimits make a few hundred keys go through every checkpoint and merge, and evict tallies by their number.
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4,
 	undoEntries: 1 << 20, checkpointUndo: 200, headSlots: 600, tallies: 6, spareBytes: 2 << 20,
@@ -254,7 +255,7 @@ func TestColumnRoundTrip(t *testing.T) {
 // TestAgainstModel reads old and new snapshots while batches, hours,
 // checkpoints and restarts go by, with and without forgetting.
 func TestAgainstModel(t *testing.T) {
-	for run := range 12 {
+	for run := range 16 {
 		seed := rand.Uint64()
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Logf("seed %d", seed)
@@ -264,9 +265,14 @@ func TestAgainstModel(t *testing.T) {
 			if run%2 == 1 {
 				opts.Retention, hours = 4*time.Hour, 4
 			}
-			if run >= 10 { // several chunks of slots
+			if run == 10 || run == 11 { // several chunks of slots
 				keys, size = 20_000, 300
 				opts.limits.headSlots = 4000
+			}
+			// Only these runs spend the budget, so that caches are evicted by size and old snapshots are lost.
+			tight := run >= 12
+			if tight {
+				opts.limits.spareBytes = 24 << 10
 			}
 			s := mustOpen(t, opts)
 			var pins []*Snapshot
@@ -290,7 +296,8 @@ func TestAgainstModel(t *testing.T) {
 				default:
 					now := s.Pin()
 					p := append(pins, now)[rng.IntN(len(pins)+1)]
-					if err := m.check(rng, p, randomSelection(rng, p, hours)); err != nil {
+					err := m.check(rng, p, randomSelection(rng, p, hours))
+					if mayBeLost := tight && p.Seq() < now.Seq(); err != nil && !(mayBeLost && errors.Is(err, ErrSnapshotLost)) {
 						t.Fatal(err)
 					}
 					now.Close()
