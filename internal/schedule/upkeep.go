@@ -139,9 +139,10 @@ func (s *Scheduler) watch(now time.Time) {
 		return
 	}
 	var members []*branch
+	listing := s.overdueLists(now)
 	for place := s.turn % watchTurns; place < len(s.roster); place += watchTurns {
-		if s.roster[place].Absence == nil {
-			members = append(members, s.roster[place])
+		if b := s.roster[place]; b.Absence == nil && !listing[b] {
+			members = append(members, b)
 		}
 	}
 	s.turn, s.watched = s.turn+1, now
@@ -155,6 +156,23 @@ func (s *Scheduler) watch(now time.Time) {
 		j.make = func() plan.Job { return c.watcher.NewWatch(s.planFleet(), s.planBranches(j), c.tag, tau) }
 		j.finish = func(time.Time) { c.newcomers, s.watching = j.plan.(*plan.Watch).Newcomers(), s.watching-1 }
 	}
+}
+
+// overdueLists returns the branches whose list for some question is overdue. Lists yield to every
+// other message, and watches have no allowance, so on a very slow link they could starve one for good.
+func (s *Scheduler) overdueLists(now time.Time) map[*branch]bool {
+	overdue := map[*branch]bool{}
+	for _, j := range s.jobs {
+		if len(j.questions) == 0 || j.round == nil || !j.round.paged {
+			continue
+		}
+		for _, c := range j.round.calls {
+			if c != nil && now.After(c.Due) {
+				overdue[c.branch] = true
+			}
+		}
+	}
+	return overdue
 }
 
 // survey renews a counter's catalogue for the branches whose listings are out of date, once there are enough of them.

@@ -1,0 +1,41 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+func TestWatchesYieldToAListThatIsOverdue(t *testing.T) {
+	w := newWorld(Config{})
+	for range 2 {
+		w.add(200*time.Millisecond, 1000, "west", 100)
+	}
+	w.run(20 * time.Second)
+	w.sites[0].lie = func(ask *wire.Ask, _ *wire.Tell) time.Duration {
+		return map[bool]time.Duration{true: 10 * time.Second}[ask.Paged]
+	}
+	var list *Call
+	watches := map[string]int{}
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			if c.Paged && c.Place == 0 {
+				list = c
+			} else if c.Reads.Reads[0].Ask.Rising != 0 && list != nil && w.now.After(list.Due) {
+				watches[fmt.Sprint(w.sites[c.Place].Name, map[bool]string{false: " during", true: " after"}[list.ended])]++
+			}
+		}
+	}
+	// TPUT pages even short lists.
+	if a, _ := w.await(t, &Question{K: 3, TPUT: true, Alpha: 0.5}); a.Status != client.Exact {
+		t.Fatalf("the answer lacks %+v", a.Missing)
+	}
+	w.run(5 * time.Second)
+	if watches["b00 during"] > 0 || slices.Contains([]int{watches["b01 during"], watches["b00 after"]}, 0) {
+		t.Errorf("the watches went to %v", watches)
+	}
+}
