@@ -75,3 +75,46 @@ A branch whose reads hang, and more questions than pins, pass their tests in `in
 - A coordinator that is short of processors, under a flood of new questions, still refuses some after more than a second. The door leaves 0.2 s for all else.
 - A later round of a query is not sized by the memory, and the jobs that may not be held up can exceed their part of it.
 - A job's memory is estimated from its replies. TPUT's last round also holds about 40 bytes and a key for each branch and survivor, which is not counted.
+
+## The check again, after the last fixes
+
+Someone else repeated it after the store's budget, the limits on a bad branch, and the new deadlines and port booking. Build A is "Take no link for collapsed ...".
+B adds "Do not let watches starve a question's list on a very slow link". C adds "Give a doubted branch only the least grace ..." to B.
+
+| Build | `treetop lab check --crowds --answers 6000` | Seed | Faults | Answers | 429s (judged) | Broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | `--coordinators 2` | 344314154 | 293 | 6,516 | 303 (130) | none |
+| A | `--rogue --forgetful` | 904232304 | 262 | 6,078 | 115 (1) | none |
+| B | `--coordinators 2` | 881427138 | 246 | 6,268 | 275 (117) | none |
+| B | `--rogue --forgetful` | 566492809 | 266 | 6,124 | 412 (227) | none |
+| C | `--coordinators 2`, with `GOMAXPROCS=3` | 684730764 | 270 | 6,275 | 108 (2) | none |
+| C | `--rogue --forgetful` | 50914262 | 274 | 6,283 | 492 (467) | **53 late refusals, up to 6.4 s** |
+
+No answer was wrong, and no acknowledged batch was lost. The late refusals were one event. The coordinator had been paused for 4.3 s under a crowd. In the next six seconds it
+gave only 32 replies, and then 288 in one, while the branches went on taking batches. The machine's load was about 360 on 32 cores half a minute later. **The cause was not found**: it may be that load,
+or the backlog after a pause. The run was not repeated.
+
+| Build | `go test ./internal/lab/sim -run Promises -seed 900000 -fleets 1000 -branches 200` | Verdict |
+| --- | --- | --- |
+| A | 146,895 answers, 90,762 faults | **Seed 900833: with all mended, an answer with a wait of ten minutes lacked a branch.** |
+| B | 146,782 answers, 90,760 faults | no breach |
+| C | 146,844 answers, 90,756 faults | no breach |
+
+In that fleet the way up carries 8 Kb/s. The watches, which have no allowance, fetched keys every few seconds and took all of the share, and lists yield to every other message.
+A list of 9 KB never came. Now watches leave a branch alone while its list for a question is overdue, and the list takes 153 s. The watches can still fill such a link.
+
+`go test ./internal/proof ./internal/report -run EachMutation -mutate` caught all 163. These runs test every promise at the head of this page but `--memory`, which only the simulation holds, by the scheduler's own count.
+None of them is large enough to spend a store's budget.
+
+Each changed test was judged by breaking the code that it guards.
+
+| Test | Verdict |
+| --- | --- |
+| Transcripts `deadlines`, `regions`, `port` | The new figures each pin a rule. But they missed 13 of 21 breaks: `throttled` no longer showed a collapsed rate, and nothing showed one grace a minute, a doubted branch in an incomplete answer, urgent calls past an overdue one, the most repairs or the port's bytes. With `doubts` and two more cases they miss one: booking a long reply's acknowledgements. |
+| A branch that only says it is working | It failed in build A, rightly. C cures that, with the test unchanged. |
+| The share as coordinators come and go | Stricter. Five runs used 23.7 to 48.8%, within limits of 20 and 50. It fails if the share is not divided, or is divided too far. |
+| The edge in `TestWholeLives` | As strict: it skips the same two minutes of each hour, at the right place. It fails if the start is five minutes off either way. |
+| `tinyLimits` | The model never spent the 2 MiB, so it never evicted by size. Four more runs have 24 KiB. |
+| A pin freed while it is read | As strict. It fails if the pin is closed under its reader. |
+| A table that failed | It now fails before there is a table. `TestASnapshotLostWhileItIsReadIsNotReported` holds the rule instead. No test sees a lookup that ignores its table's error; racing the two never hit the gap. |
+| Prefixes without a closing slash | Right, and its test fails for a wrong search or a wrong climb. |
