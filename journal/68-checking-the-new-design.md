@@ -91,7 +91,7 @@ B adds "Do not let watches starve a question's list on a very slow link". C adds
 | C | `--rogue --forgetful` | 50914262 | 274 | 6,283 | 492 (467) | **53 late refusals, up to 6.4 s** |
 
 No answer was wrong, and no acknowledged batch was lost. The late refusals were one event. The coordinator had been paused for 4.3 s under a crowd. In the next six seconds it
-gave only 32 replies, and then 288 in one, while the branches went on taking batches. The machine's load was about 360 on 32 cores half a minute later. **The cause was not found**: it may be that load,
+gave only 32 replies, and then 288 in one, while the branches went on taking batches. The machine's load was about 360 on 32 cores half a minute later, since three fleets of 2,400 branches had been started beside it by mistake. **The cause was not found**: it may be that load,
 or the backlog after a pause. The run was not repeated.
 
 | Build | `go test ./internal/lab/sim -run Promises -seed 900000 -fleets 1000 -branches 200` | Verdict |
