@@ -152,3 +152,14 @@ The two logs meet every target that has a p99 here. On the running fleet one lar
 The first simulations had thousands of wrong answers, and the running fleets none. The simulated branch filed each key under the longest prefix that ended in a slash,
 as all generated prefixes do. Real counts are also asked about by first letters, so it left those keys out. The oracle caught it. The table is from after the fix, with the same seed;
 we shortened the runs from 5 and 8 hours only to save time.
+
+## A first search of the new design
+
+`treetop lab search --branches 160 --trials 2` with seeds 921 to 924, at `3b5641e`: four of eight cases were bad, and no answer was wrong. The two with infinite waits both crowd the cut.
+
+| Case | What was bad |
+| --- | --- |
+| `--seed=836229082 --shape=mixed,skew=0.55,age=1300m,crowd=2981,sizes=0.8,taste=0.4,uneven=1.1` | 41 of 53 small first-time waits were infinite |
+| `--seed=841154761 --shape=buried,skew=0.70,age=8m,crowd=4914,sizes=2.0,taste=0.7,uneven=0.6` | 8 of 81 small familiar ones were, and others took 11 s |
+| `--seed=451684447 --shape=lopsided,skew=0.73,age=440m,uneven=0.7` | a large first-time question took 10.2 s |
+| `--seed=884626604 --shape=disjoint,skew=0.53,age=99m,churn=12,sizes=0.7,taste=0.2,uneven=0.9` | a small familiar one took 1.76 s |
