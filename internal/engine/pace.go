@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math"
 	"runtime"
 	"syscall"
@@ -36,10 +37,9 @@ func (p *pace) review(now time.Time, used time.Duration) {
 		return
 	}
 	// The cheapest second counts, since the others had large replies or other work too.
-	if cost := (used - p.used).Seconds() / calls; calls >= busyCalls*elapsed && p.cost == 0 {
-		p.cost = cost
-	} else if calls >= busyCalls*elapsed {
-		p.cost = min(cost, costDrift*p.cost)
+	if calls >= busyCalls*elapsed {
+		cost := (used - p.used).Seconds() / calls
+		p.cost = min(cost, cmp.Or(costDrift*p.cost, cost))
 	}
 	p.halves, p.at, p.used = 0, now, used
 }
