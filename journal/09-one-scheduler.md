@@ -74,5 +74,4 @@ Planning and proofs are not yet counted in admission, and overload is where that
 ## What we left
 
 - Large background reads and a question's reply share an uplink. On 8 Kb/s with two coordinators the first once starved the second.
-- The oldest job is let through even if it alone is over the limit on memory.
 - Pins are released by the next call to a branch, so an idle coordinator holds its last ones until the next watch.

@@ -82,6 +82,9 @@ The checks above leave a branch free to say anything that could be true. We wrot
 | held a key outside the prefix | the question failed | it is missing, for `body` |
 | sent its pages slowly | all 20 branches were `late` | it alone is, and an empty page is a violation |
 | withheld its keys from a survey | nobody was blamed | it is, for `body` |
+| stalled its list in a question with a `wait` | all 20 branches were `late` | it alone is, within the wait |
+| told a survey that it was working | no catalogue for 90 s | under 25 s |
+| sent far more than the scheduler had booked, within what was asked | held, and not counted | counted; beyond its share it is `over_budget` |
 
 Two fears were unfounded. A branch that only says it is working was already given up after about five seconds, and a survey already took no key that it had not asked for.
 
@@ -90,10 +93,12 @@ old total of every view. So a total counts for no more than the second largest. 
 
 A limit on each kept report would cost such a branch its base at every question. So a report is cut down only when memory is short.
 
+Lists are merged in step, so when one stalls all the others wait. Giving it up at the end of the `wait` leaves them no time, and giving it up when it is overdue
+would break the quoted wait, since the slowest honest link always holds up the rest. But lists come in order of id, and ids are hashes, so the last id says
+just how far one has got. It is given up when the others have only time enough left, and only if it would need over twice its proper pace to finish.
+
 ## What is not bounded
 
 - Two branches that lie together. Each is the other's second largest.
-- The lists that wait for a stalled one, in a question with a `wait`. The wait is kept, and they are `late` with it.
-- A survey waits up to 90 s for a branch that says it is working, and lacks the keys that a branch withholds from it. Both cost only speed.
-- A reply is limited by what was asked, and not by the smaller estimate that the scheduler booked. A branch's histogram can raise what is asked of it to 16 MiB.
+- A survey lacks the keys that a branch withholds from it. That costs only speed.
 - The work of decrypting packets that a branch sends unasked. Only its link limits that.

@@ -62,6 +62,9 @@ type Call struct {
 	down, up, bytes float64
 	received        int
 	sent, ended     bool
+	// A list comes in order of id, so its last id tells what part has been listed. If paused, its next page is not wanted yet.
+	listed float64
+	paused bool
 	// limit is set once it is abandoned: the time after which no question would have waited for it.
 	limit time.Time
 }

@@ -61,6 +61,8 @@ type branch struct {
 	// boarding has the call of each class that has not left yet, and that other first reads can join.
 	boarding [classes]*Call
 	up, down account
+	// held is the memory that jobs hold for its replies.
+	held int
 }
 
 // stuck reports whether the branch has yet to answer a call that is long overdue.

@@ -63,8 +63,15 @@ type job struct {
 	over    bool
 	// rounds describes those that have started.
 	rounds []client.Round
-	// bytes is the memory that its replies may take.
+	// bytes is the memory that is held for its replies, and held has each member's part of that.
 	bytes int
+	held  []int
+}
+
+// lose leaves a member out of the rest of the job.
+func (j *job) lose(member int, absence *Absence) {
+	j.absences[member], j.missing = absence, j.missing+1
+	j.plan.Lose(member)
 }
 
 // newJob starts a job, whose caller fills in make and finish. It leaves out the
@@ -74,7 +81,7 @@ func (s *Scheduler) newJob(now time.Time, class Class, selection item.Selection,
 	// Plans rest on estimated rates, so one that was within budget gets room to be wrong.
 	j := &job{
 		pin: s.lastPin, rosterVersion: s.RosterVersion, class: class, selection: selection, members: members, absences: make([]*Absence, len(members)),
-		pinned: make([]bool, len(members)), start: now, budget: budget, end: now.Add(budget + budget/2),
+		pinned: make([]bool, len(members)), held: make([]int, len(members)), start: now, budget: budget, end: now.Add(budget + budget/2),
 	}
 	if wait > 0 {
 		j.budget, j.waitUntil, j.end = max(wait, leastRound), now.Add(wait), now.Add(wait)
@@ -248,6 +255,7 @@ func (s *Scheduler) drop(now time.Time, j *job) {
 	// Calls that are still open refer to the job, and must not keep its replies alive.
 	j.over, j.plan, j.planned, j.round, j.make, j.finish = true, nil, nil, nil, nil, nil
 	s.jobs = without(s.jobs, j)
+	s.release(j)
 	if j.view != nil {
 		j.view.measure()
 		s.evict(now, 0)

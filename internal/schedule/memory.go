@@ -3,6 +3,9 @@ package schedule
 import (
 	"cmp"
 	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/plan"
 )
 
 // A coordinator has one limit on its memory. The connections take their part of
@@ -35,18 +38,48 @@ func (s *Scheduler) cacheBytes() (size int) {
 	return size
 }
 
-func (s *Scheduler) jobBytes() (size int) {
-	for _, j := range s.jobs {
-		size += j.bytes
+// unpacked is how many times its size on the wire a reply takes in memory, with what is made of it.
+const unpacked = 4
+
+// readBytes estimates the memory that a read takes, with its reply and what is made of that.
+func readBytes(read *plan.Read, paged bool) int {
+	// A list is read two pages at a time.
+	up := read.Up
+	if paged {
+		up = min(up, 256<<10)
 	}
-	return size
+	return 3<<10 + unpacked*int(up) + read.BaseBytes()
+}
+
+var noMemory = &Absence{Reason: client.OverBudget, Detail: "its reply needs more of the coordinator's memory than there is for it"}
+
+// hold sets aside memory for a member's replies, and reports whether there is any. All jobs together
+// keep within the limit. One branch has an eighth of it, or twice its part of a small fleet's.
+func (s *Scheduler) hold(j *job, member, bytes int) bool {
+	b, limit := j.members[member], s.memory()
+	if s.jobBytes+bytes > limit || b.held+bytes > max(limit/8, 2*limit/max(len(s.roster), 1)) {
+		return false
+	}
+	s.jobBytes, j.bytes, j.held[member], b.held = s.jobBytes+bytes, j.bytes+bytes, j.held[member]+bytes, b.held+bytes
+	return true
+}
+
+func (s *Scheduler) release(j *job) {
+	for member, b := range j.members {
+		b.held -= j.held[member]
+	}
+	s.jobBytes -= j.bytes
 }
 
 // hasMemory reports whether a job's planned round may start, and if so makes room
 // for it. Jobs may take half of the memory, and small questions more.
 func (s *Scheduler) hasMemory(j *job) bool {
-	need, used := replyBytes(j.planned), s.jobBytes()
-	limit := s.memory() / 2
+	need, used, limit := 0, s.jobBytes, s.memory()/2
+	for _, read := range j.planned.Reads {
+		if read != nil {
+			need += readBytes(read, j.planned.Paged)
+		}
+	}
 	if j.class == Urgent {
 		limit += limit / 2
 	}
@@ -86,12 +119,12 @@ func (s *Scheduler) evict(now time.Time, more int) {
 	for _, q := range s.waiting {
 		busy[q.view] = true
 	}
-	room := s.memory() - more - s.jobBytes()
+	room := s.memory() - more - s.jobBytes
 	for _, c := range s.counters {
 		room -= c.catalogueBytes
 	}
 	views := s.byWorth(now)
-	if s.cacheBytes()+more+s.jobBytes() > s.memory() {
+	if s.cacheBytes()+more+s.jobBytes > s.memory() {
 		for _, v := range views {
 			v.coarsenLargest()
 		}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -141,6 +143,16 @@ func TestAKeyOutsideThePrefixIsAViolation(t *testing.T) {
 	}
 }
 
+func flatWorld() *world {
+	w := rogueWorld(Config{NoUpkeep: true}, 0)
+	for _, s := range w.sites {
+		for i := range 2000 {
+			s.counts[fmt.Sprint("/", i)] = 7
+		}
+	}
+	return w
+}
+
 // Lists are merged in step, so the others wait for one that gets nowhere.
 func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
 	slowly := func(ask *wire.Ask) time.Duration { return map[bool]time.Duration{true: 10 * time.Second}[ask.Paged] }
@@ -154,12 +166,7 @@ func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
 		"slow pages": func(ask *wire.Ask, _ *wire.Tell) time.Duration { return slowly(ask) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := rogueWorld(Config{NoUpkeep: true}, 0)
-			for _, s := range w.sites {
-				for i := range 2000 {
-					s.counts[fmt.Sprint("/", i)] = 7
-				}
-			}
+			w := flatWorld()
 			w.sites[0].lie = lie
 			// TPUT pages even short lists. It is given the time of any other question.
 			q := &Question{K: 3, TPUT: true, Alpha: 0.5}
@@ -169,6 +176,75 @@ func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
 				t.Errorf("%+v", a.Missing)
 			}
 		})
+	}
+}
+
+func TestAStalledListCostsNeitherTheOthersNorTheWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		page  int
+		stall time.Duration
+		exact bool
+	}{
+		"from the start": {0, time.Hour, false},
+		"halfway":        {15, time.Hour, false},
+		"for a while":    {1, time.Minute, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, page := flatWorld(), 0
+			w.sites[0].lie = func(ask *wire.Ask, _ *wire.Tell) (delay time.Duration) {
+				if ask.Paged {
+					if page++; page == c.page+1 {
+						delay = c.stall
+					}
+				}
+				return delay
+			}
+			q := &Question{K: 3, TPUT: true, Alpha: 0.5, Wait: 100 * time.Second}
+			a, wait := w.await(t, q)
+			if page <= c.page || wait > q.Wait {
+				t.Errorf("%d pages took %v", page, wait)
+			}
+			if !c.exact {
+				wantOnlyTheRogueMissing(t, a)
+			} else if a.Status != client.Exact {
+				t.Errorf("missing: %+v", a.Missing)
+			}
+		})
+	}
+}
+
+func TestABranchThatOnlySaysItIsWorkingDoesNotHoldUpASurvey(t *testing.T) {
+	w := rogueWorld(Config{}, 100)
+	w.sites[0].working, w.sites[0].delay = true, time.Hour
+	if w.run(25 * time.Second); w.counters[0].catalogue == nil {
+		t.Error("there is no catalogue")
+	}
+}
+
+func TestOneBranchHoldsOnlyItsShareOfTheMemory(t *testing.T) {
+	w := rogueWorld(Config{NoUpkeep: true, Memory: LeastMemory}, 100)
+	w.sites[0].Link.Up = 1e9
+	w.observe()
+	padding := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, w.memory()/32))
+	w.sites[0].lie = func(_ *wire.Ask, tell *wire.Tell) time.Duration {
+		tell.ProtoReflect().SetUnknown(padding)
+		return 0
+	}
+	a, _ := w.await(t, &Question{K: 3})
+	if wantOnlyTheRogueMissing(t, a); a.Missing[0].Reason != client.OverBudget || w.jobBytes != 0 || w.roster[0].held != 0 {
+		t.Errorf("%+v, and %d bytes are still held", a.Missing, w.jobBytes)
+	}
+}
+
+func TestEvenTheOldestJobKeepsWithinTheMemory(t *testing.T) {
+	w := rogueWorld(Config{NoUpkeep: true, Memory: 1 << 20}, 2000)
+	w.sent = func([]*Call) {
+		if w.jobBytes > w.memory() {
+			t.Errorf("jobs hold %d bytes of %d", w.jobBytes, w.memory())
+		}
+	}
+	if a, _ := w.await(t, &Question{K: 1000}); len(a.Missing) == 0 || a.Missing[0].Detail != noMemory.Detail {
+		t.Errorf("missing: %+v", a.Missing)
 	}
 }
 

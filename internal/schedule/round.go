@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/plan"
 )
 
 // A round lasts as long as its slowest branch, so its deadline sets the wait
@@ -53,7 +52,7 @@ type round struct {
 	// open counts those, and awaited the ones among them that are not doubted.
 	open, awaited int
 	doubted       []bool
-	// paused has the paged calls whose next page is not wanted yet.
+	// paused has the paged calls whose next page is not wanted yet. extended means that they have been given more time.
 	paused   []*Call
 	extended bool
 
@@ -75,7 +74,7 @@ func (r *round) isCrowded() bool { return r.awaited > r.describe().Asked/10 }
 func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned := j.planned
 	r := &round{job: j, paged: planned.Paged, calls: make([]*Call, len(j.members)), doubted: make([]bool, len(j.members)), start: now, due: now}
-	j.planned, j.round, j.bytes = nil, r, j.bytes+replyBytes(planned)
+	j.planned, j.round = nil, r
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
 	// The reads that take longest are booked first, since they have no time to spare.
@@ -97,13 +96,25 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		slowTime += max(down, up) * b.weight() / s.slowness
 	}
 	slices.SortFunc(order, func(a, b timed) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), a.member-b.member) })
+	var tooLarge []int
 	for _, o := range order {
-		c := s.book(now, part{r, o.member, planned.Reads[o.member]})
+		read := planned.Reads[o.member]
+		if !s.hold(j, o.member, readBytes(read, r.paged)) {
+			tooLarge = append(tooLarge, o.member)
+			continue
+		}
+		c := s.book(now, part{r, o.member, read})
 		if r.calls[o.member], r.open, r.departed = c, r.open+1, later(r.departed, c.depart); !r.doubted[o.member] {
 			r.awaited, r.booked, r.due = r.awaited+1, append(r.booked, c), later(r.due, c.Due)
 		}
 	}
-	r.describe().Asked = r.open
+	for _, member := range tooLarge {
+		j.lose(member, noMemory)
+	}
+	if r.describe().Asked = r.open; r.open == 0 {
+		j.round, s.unplanned = nil, append(s.unplanned, j)
+		return
+	}
 	s.wakeBy(r.due)
 
 	// The first try misses some branch with the chance miss, and a given one with miss/open.
@@ -143,6 +154,8 @@ func (s *Scheduler) deadline(now time.Time, r *round) time.Time {
 	j, settled := r.job, later(later(r.due, r.crowded), s.resumed)
 	var at time.Time
 	switch {
+	case len(j.questions) == 0 && (r.paged || j.patient):
+		at = later(settled, r.working(r.sign)).Add(r.patience)
 	case r.paged || j.patient:
 		at = later(settled, r.sign).Add(r.patience)
 	case now.Before(r.mostDue):
@@ -153,7 +166,26 @@ func (s *Scheduler) deadline(now time.Time, r *round) time.Time {
 	default:
 		at = r.lastWorthwhile(later(r.crowded, s.resumed), seconds(s.farthest))
 	}
-	return later(j.waitUntil, earlier(at, later(j.end, later(r.start, s.resumed).Add(leastRound))))
+	end := later(j.end, later(r.start, s.resumed).Add(leastRound))
+	if done, need, alone := r.laggard(); alone {
+		// It goes when the others have just time enough left, unless twice the pace that it had to keep would still do.
+		end = later(end.Add(-need), r.start.Add(seconds(end.Sub(r.start).Seconds()*(1+done)/2)))
+	}
+	return earlier(later(at, j.waitUntil), end)
+}
+
+// laggard reports whether all lists are waiting for one alone. If so it returns
+// the part that they have done, and the time that they need for the rest.
+func (r *round) laggard() (done float64, need time.Duration, alone bool) {
+	if r.extended || r.open < 2 || len(r.paused) != r.open-1 {
+		return 0, 0, false
+	}
+	for _, c := range r.calls {
+		if c != nil && !c.paused {
+			done = c.listed
+		}
+	}
+	return done, seconds((1-done)*r.due.Sub(r.start).Seconds()) + pagedPatience, true
 }
 
 // working limits how far signs of life can put off the end.
@@ -207,13 +239,12 @@ var tooLate = &Absence{Reason: client.Late, Detail: "it did not answer in the ti
 // abandonRound stops waiting for a round's open calls. If they are to blame, it
 // leaves alone those that were only waiting for the others.
 func (s *Scheduler) abandonRound(now time.Time, r *round, blame bool) {
-	// Lists that have all waited for one other get their time again, once.
-	if j := r.job; blame && r.open > 1 && len(r.paused) == r.open-1 && !r.extended && j.waitUntil.IsZero() {
-		j.end, r.extended = later(j.end, now.Add(r.due.Sub(r.start)+pagedPatience)), true
+	if _, need, alone := r.laggard(); blame && alone {
+		r.job.end, r.extended = later(r.job.end, now.Add(need)), true
 	}
 	var given []int
 	for i, c := range r.calls {
-		if c != nil && !(blame && slices.Contains(r.paused, c) && now.Before(r.job.end)) {
+		if c != nil && !(blame && c.paused && now.Before(r.job.end)) {
 			given = append(given, i)
 		}
 	}
@@ -227,6 +258,10 @@ func (s *Scheduler) abandonRound(now time.Time, r *round, blame bool) {
 // accept gives a page of a member's reply to the job, unless it is no longer wanted.
 func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	r, j := p.round, p.round.job
+	// A reply may be larger than the plan expected. Pages are merged as they come, and take no more.
+	if r.calls[p.member] == c && !r.paged && !s.hold(j, p.member, max(0, unpacked*(got.Bytes-int(p.read.Up)))) {
+		got = Part{Absence: noMemory, Bytes: got.Bytes}
+	}
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
 		j.view.keep(j.members[p.member].number, got.Reply.Report, j.pin, got.Bytes*min(p.read.BaseBytes(), 1))
 	}
@@ -249,7 +284,10 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		s.settle(now, r, p.member, got.Absence)
 		return
 	}
-	r.sign, r.paused = now, append(r.paused, c)
+	if listed := got.Reply.Listed; len(listed) > 0 {
+		c.listed = float64(listed[len(listed)-1].ID.Hi) / math.MaxUint64
+	}
+	r.sign, r.paused, c.paused = now, append(r.paused, c), true
 	s.resume(now, r)
 }
 
@@ -261,8 +299,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 		r.awaited--
 	}
 	if absence != nil {
-		j.absences[member], j.missing = absence, j.missing+1
-		j.plan.Lose(member)
+		j.lose(member, absence)
 	} else {
 		described.Answered++
 	}
@@ -285,27 +322,8 @@ func (s *Scheduler) resume(now time.Time, r *round) {
 		if isPaused(c) {
 			kept = append(kept, c)
 		} else {
-			r.sign, s.out.Resume = now, append(s.out.Resume, c)
+			r.sign, s.out.Resume, c.paused = now, append(s.out.Resume, c), false
 		}
 	}
 	r.paused = kept
-}
-
-// unpacked is how many times its size on the wire a reply takes in memory, with what is made of it.
-const unpacked = 4
-
-// replyBytes estimates the memory that a round takes, with its replies and what is made of them.
-func replyBytes(planned *plan.Round) (size int) {
-	for _, read := range planned.Reads {
-		if read == nil {
-			continue
-		}
-		// A list is read two pages at a time.
-		up := read.Up
-		if planned.Paged {
-			up = min(up, 256<<10)
-		}
-		size += 3<<10 + unpacked*int(up) + read.BaseBytes()
-	}
-	return size
 }

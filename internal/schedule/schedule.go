@@ -102,6 +102,8 @@ type Scheduler struct {
 	// jobs is in order of starting, and so of pin.
 	jobs    []*job
 	lastPin uint64
+	// jobBytes is the memory that they hold.
+	jobBytes int
 	// unplanned are the jobs whose next round is to be planned.
 	unplanned []*job
 	// resumed is when the process last ran again after standing still.
@@ -180,7 +182,7 @@ type Usage struct {
 
 // Usage returns the present figures.
 func (s *Scheduler) Usage() Usage {
-	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes(), UpkeepRounds: s.upkeepRounds}
+	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes, UpkeepRounds: s.upkeepRounds}
 	if len(s.jobs) > 0 {
 		usage.OldestJob = s.jobs[0].start
 	}
