@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -91,7 +92,7 @@ func New(config Config) (*Engine, error) {
 		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 		scheduler: schedule.New(schedule.Config{
 			Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
-			Memory: config.Memory,
+			Memory: config.Memory, Cores: runtime.GOMAXPROCS(0),
 		}),
 	}
 	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {

@@ -11,19 +11,16 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// A question is admitted when there is a pin for it at every branch, memory for
-// its replies, and time for it on the links. Refusing in a second is better than
-// failing in thirty, so one that cannot be admitted within doorTime is refused.
-// Small familiar questions need no leave of the links: they are charged like any
-// other, and so push the costly ones out.
+// A question needs a pin at every branch, a core to plan it, memory for its
+// replies, and time on the links and the port. Refusing in a second is better than
+// failing in thirty, so one that is waiting for any of those after doorTime is
+// refused. Any other is then admitted, and is answered however long that takes.
+// Small familiar questions need no leave of the cores or the links: they are
+// charged like any other, and so push the costly ones out.
 const (
 	doorTime = 800 * time.Millisecond
-	// After lastRefusal a refusal would come too late, so a question whose plan has taken that long is admitted.
-	lastRefusal = 900 * time.Millisecond
-	// doorRetry is how often a question at the door is considered again.
+	// doorRetry is how often the links and the memory are looked at again for one that is held up.
 	doorRetry = 50 * time.Millisecond
-	// mostPlanned is how many new questions are planned at once. Hundreds would take the processors from all else.
-	mostPlanned = 8
 	// followTime is the longest that a question waits for one under way to make its view familiar.
 	followTime = 4 * time.Second
 
@@ -50,7 +47,10 @@ const (
 var ErrBusy = errors.New("the links or the coordinator are too busy for this question; ask again in a few seconds")
 
 type door struct {
-	waiting []*Question
+	// waiting has the questions that have no job, and undecided those that can still be refused, oldest first.
+	waiting, undecided []*Question
+	// reconsider is when something will next have changed for those that wait.
+	reconsider time.Time
 	// departure is when familiar questions may next leave, and load counts them.
 	departure time.Time
 	load      decaying
@@ -73,8 +73,7 @@ func (d *decaying) add(now time.Time, halfLife time.Duration, x float64) float64
 // Ask takes a question. Its Answer comes in some later Actions, unless it is withdrawn.
 func (s *Scheduler) Ask(now time.Time, q *Question) {
 	q.arrived = now
-	members, err := s.matching(q.Where)
-	if err != nil {
+	if err := s.selectMembers(q); err != nil {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: err})
 		return
 	}
@@ -84,14 +83,22 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 			s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
 			return
 		}
-		s.load.add(now, loadHalfLife, float64(len(members))/float64(len(s.roster)))
+		s.load.add(now, loadHalfLife, float64(len(q.members))/float64(len(s.roster)))
 	}
-	s.waiting = append(s.waiting, q)
+	s.waiting, s.undecided, s.reconsider = append(s.waiting, q), append(s.undecided, q), now
+}
+
+func (s *Scheduler) selectMembers(q *Question) (err error) {
+	if q.members == nil || q.rosterVersion != s.RosterVersion {
+		q.members, err = s.matching(q.Where)
+		q.rosterVersion = s.RosterVersion
+	}
+	return err
 }
 
 // Withdraw drops a question that nobody waits for any more.
 func (s *Scheduler) Withdraw(now time.Time, q *Question) {
-	s.waiting = without(s.waiting, q)
+	s.waiting, q.heldUp = without(s.waiting, q), false
 	if j := q.job; j != nil && slices.Contains(j.questions, q) {
 		if j.questions = without(j.questions, q); len(j.questions) == 0 {
 			s.drop(now, j)
@@ -99,51 +106,77 @@ func (s *Scheduler) Withdraw(now time.Time, q *Question) {
 	}
 }
 
+// decide refuses or admits the questions whose doorTime is up.
+func (s *Scheduler) decide(now time.Time) {
+	for len(s.undecided) > 0 {
+		q := s.undecided[0]
+		if at := q.arrived.Add(doorTime); now.Before(at) {
+			s.wakeBy(at)
+			return
+		}
+		if s.undecided, q.admitted = s.undecided[1:], !q.heldUp; q.heldUp {
+			s.Withdraw(now, q)
+			s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
+			s.wakeBy(s.reconsider)
+		}
+	}
+}
+
 // startQuestions gives a job to each question at the door that may have one.
 func (s *Scheduler) startQuestions(now time.Time) {
-	leaving, started := !now.Before(s.departure), len(s.jobs)
-	s.waiting = slices.DeleteFunc(s.waiting, func(q *Question) bool {
-		familiar := s.guideFor(q) != nil
-		switch {
-		case familiar && !leaving && now.Sub(q.arrived) < doorTime:
-			s.wakeBy(earlier(s.departure, q.arrived.Add(doorTime)))
-			return false
-		case !familiar && s.hasLeader(q) && now.Sub(q.arrived) < followTime:
-			if q.admitted = now.Sub(q.arrived) >= doorTime; !q.admitted {
-				s.wakeBy(q.arrived.Add(doorTime))
+	if !now.Before(s.reconsider) {
+		s.reconsider = now.Add(time.Hour)
+		leaving, started := !now.Before(s.departure), len(s.jobs)
+		s.waiting = slices.DeleteFunc(s.waiting, func(q *Question) bool {
+			again, heldUp := s.consider(now, q, leaving, s.jobs[started:])
+			if q.heldUp = heldUp; !again.IsZero() {
+				s.reconsider = earlier(s.reconsider, again)
 			}
-			s.wakeBy(q.arrived.Add(followTime))
-			return false
-		case familiar:
-			perSecond := s.load.add(now, loadHalfLife, 0) * math.Ln2 / loadHalfLife.Seconds()
-			s.departure = now.Add(min(seconds(perSecond*gatherEach.Seconds()), mostGather))
-		}
-		// A job that has not been planned yet pins its snapshots after this question arrived.
-		for _, j := range s.jobs[started:] {
-			if j.canServe(q, familiar) {
-				j.serve(q)
-				return true
-			}
-		}
-		members, err := s.matching(q.Where)
-		// Behind a job that is held up, questions queue here, where they can still share a job.
-		queued := q.view != nil && slices.ContainsFunc(s.jobs, func(j *job) bool {
-			return j.view == q.view && len(j.questions) > 0 && len(j.rounds) == 0 && (j.planned != nil || q.admitted && !familiar)
+			return again.IsZero()
 		})
-		queued = queued || !familiar && s.planningFirstRounds() >= mostPlanned
-		if err == nil && !queued && s.hasPin(q.Asker) && (familiar || q.admitted && !s.hasLeader(q) || s.hasRoom(now, members, nil, q.Asker)) {
-			s.startQuestion(now, q, members)
-			return true
+	}
+	s.wakeBy(s.reconsider)
+}
+
+// consider starts a job for q or has it share one of the new ones. Otherwise it returns
+// when to look again at the latest, and whether q lacks something or only does better to wait.
+func (s *Scheduler) consider(now time.Time, q *Question, leaving bool, new []*job) (again time.Time, heldUp bool) {
+	familiar := s.guideFor(q) != nil
+	led := !familiar && s.hasLeader(q)
+	switch {
+	case familiar && !leaving:
+		return s.departure, q.heldUp
+	case familiar:
+		perSecond := s.load.add(now, loadHalfLife, 0) * math.Ln2 / loadHalfLife.Seconds()
+		s.departure = now.Add(min(seconds(perSecond*gatherEach.Seconds()), mostGather))
+	case led && now.Sub(q.arrived) < followTime:
+		return q.arrived.Add(followTime), false
+	}
+	// A job that has not been planned yet pins its snapshots after this question arrived.
+	for _, j := range new {
+		if j.canServe(q, familiar) {
+			j.serve(q)
+			return time.Time{}, false
 		}
-		if err == nil && (q.admitted || now.Sub(q.arrived) < doorTime) {
-			s.wakeBy(now.Add(doorRetry))
-			return false
-		} else if err == nil {
-			err = ErrBusy
-		}
+	}
+	if err := s.selectMembers(q); err != nil {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: err})
-		return true
-	})
+		return time.Time{}, false
+	}
+	if now.Before(q.retry) {
+		return q.retry, true
+	}
+	// Behind a job that is held up, questions queue here, where they can still share a job.
+	queued := q.view != nil && slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == q.view && j.isHeldUp() })
+	if queued || !s.hasPin(q.Asker) || !familiar && !s.hasCore(q.Asker) {
+		return now.Add(doorRetry), true
+	}
+	if !familiar && (led || !q.admitted) && !s.hasRoom(now, q.members, nil, q.Asker) {
+		q.retry = now.Add(doorRetry)
+		return q.retry, true
+	}
+	s.startQuestion(now, q)
+	return time.Time{}, false
 }
 
 // hasLeader reports whether q should wait for other questions' jobs to make it
@@ -158,14 +191,19 @@ func (s *Scheduler) hasLeader(q *Question) bool {
 	return leaders > 1 || leaders == 1 && q.K > tiers[0]
 }
 
-// planningFirstRounds counts the questions' jobs, but for the small ones, whose first round is being planned.
-func (s *Scheduler) planningFirstRounds() (n int) {
+// hasCore reports whether another first-time question may be planned. Those that
+// have been admitted go first, and no asker takes all of the cores that they share.
+func (s *Scheduler) hasCore(asker string) bool {
+	all, own := 0, 0
 	for _, j := range s.jobs {
-		if len(j.questions) > 0 && j.class != Urgent && len(j.rounds) == 0 && j.planned == nil {
-			n++
+		if j.lane() == questionLane && j.planned == nil && j.round == nil {
+			if all++; j.questions[0].Asker == asker {
+				own++
+			}
 		}
 	}
-	return n
+	width := s.width(questionLane)
+	return all < width && own < width-1
 }
 
 // hasPin reports whether another job may start. Each holds a pin at each of its
@@ -230,30 +268,30 @@ func (d *door) charge(now time.Time, asker string, linkSeconds float64) {
 
 // atDoor reports whether the job can still be refused.
 func (j *job) atDoor() bool {
-	return len(j.rounds) == 0 && len(j.questions) > 0 && !j.questions[0].admitted
+	return len(j.rounds) == 0 && len(j.questions) > 0 && !slices.ContainsFunc(j.questions, func(q *Question) bool { return q.admitted })
 }
 
+// isHeldUp reports whether the job serves questions, and its first round has found no room.
+func (j *job) isHeldUp() bool { return len(j.rounds) == 0 && len(j.questions) > 0 && j.planned != nil }
+
 // startRounds starts each round that has been planned, if there is room for it.
-// Once a job's first round has started, the job is never refused.
 func (s *Scheduler) startRounds(now time.Time) {
-	for _, j := range slices.Clone(s.jobs) {
+	for _, j := range s.jobs {
 		if j.planned == nil {
 			continue
 		}
-		if j.atDoor() && now.Sub(j.questions[0].arrived) > lastRefusal {
-			j.questions[0].admitted = true
-		}
-		atDoor := j.atDoor()
-		if j.retry.After(now) {
-			s.wakeBy(j.retry)
-		} else if s.hasMemory(j) && (!atDoor || j.class != Ordinary || s.hasRoom(now, j.members, j.planned.Reads, j.questions[0].Asker)) {
-			s.startRound(now, j)
-		} else if atDoor && now.Sub(j.questions[0].arrived) >= doorTime {
-			s.answer(j, nil, ErrBusy)
-			s.drop(now, j)
-		} else {
+		if !j.retry.After(now) {
+			atDoor := j.atDoor()
+			fits := s.hasMemory(j) && (!atDoor || j.class != Ordinary || s.hasRoom(now, j.members, j.planned.Reads, j.questions[0].Asker))
+			for _, q := range j.questions {
+				q.heldUp = atDoor && !fits
+			}
+			if fits {
+				s.startRound(now, j)
+				continue
+			}
 			j.retry = now.Add(doorRetry)
-			s.wakeBy(j.retry)
 		}
+		s.wakeBy(j.retry)
 	}
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -117,12 +118,12 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	return branches
 }
 
-func (s *Scheduler) startQuestion(now time.Time, q *Question, members []*branch) {
+func (s *Scheduler) startQuestion(now time.Time, q *Question) {
 	guide, class := s.guideFor(q), Ordinary
 	if q.Key != "" || guide != nil && q.K <= tiers[0] {
 		class = Urgent
 	}
-	j := s.newJob(now, class, q.Selection, members, q.Wait, defaultBudget)
+	j := s.newJob(now, class, q.Selection, q.members, q.Wait, defaultBudget)
 	j.view, j.familiar = q.view, guide != nil
 	j.serve(q)
 	switch {
@@ -181,6 +182,7 @@ func (j *job) serve(q *Question) {
 
 // A Task plans the next round of some jobs.
 type Task struct {
+	lane   lane
 	jobs   []*job
 	plans  []plan.Job
 	rounds []*plan.Round
@@ -195,15 +197,44 @@ func (t *Task) Run() {
 	wg.Wait()
 }
 
-// planRounds hands out the planning. First rounds that are quick to plan stay
-// together, so that their reads can share calls. Any other would hold them up.
+// Planning can take a core for seconds, and Go has no priorities. So costly
+// plans take turns on some of the cores, and the rest are free for the links
+// and for the plans that are quick.
+type lane uint8
+
+const (
+	quickLane lane = iota
+	questionLane
+	upkeepLane
+	lanes
+)
+
+func (j *job) lane() lane {
+	switch {
+	case j.class == Urgent || j.familiar || j.hasty:
+		return quickLane
+	case len(j.questions) > 0:
+		return questionLane
+	}
+	return upkeepLane
+}
+
+// width returns how many tasks may run in a lane at once.
+func (s *Scheduler) width(l lane) int {
+	cores := cmp.Or(s.config.Cores, 8)
+	return [lanes]int{quickLane: math.MaxInt, questionLane: max(cores/2, 3), upkeepLane: max(cores/4, 2)}[l]
+}
+
+// planRounds hands out the planning, in order. First rounds that are quick to plan
+// stay together, so that their reads can share calls. Any other would hold them up.
 func (s *Scheduler) planRounds() {
 	var together [classes]*Task
-	for _, j := range s.unplanned {
-		if j.over {
-			continue
+	s.unplanned = slices.DeleteFunc(s.unplanned, func(j *job) bool {
+		l := j.lane()
+		if j.over || s.computing[l] >= s.width(l) {
+			return j.over
 		}
-		t := &Task{}
+		t := &Task{lane: l}
 		if j.plan == nil {
 			if j.plan = j.make(); j.class == Urgent || j.hasty {
 				together[j.class] = cmp.Or(together[j.class], t)
@@ -212,13 +243,17 @@ func (s *Scheduler) planRounds() {
 		}
 		if t.jobs, t.plans, t.rounds = append(t.jobs, j), append(t.plans, j.plan), append(t.rounds, nil); len(t.jobs) == 1 {
 			s.out.Compute = append(s.out.Compute, t)
+			s.computing[l]++
 		}
-	}
-	s.unplanned = nil
+		return true
+	})
 }
 
 // Computed takes a task that has been run.
 func (s *Scheduler) Computed(now time.Time, t *Task) {
+	if s.computing[t.lane]--; t.lane == questionLane {
+		s.reconsider = now
+	}
 	for i, j := range t.jobs {
 		if j.over {
 			continue
@@ -254,11 +289,12 @@ func (s *Scheduler) drop(now time.Time, j *job) {
 	}
 	// Calls that are still open refer to the job, and must not keep its replies alive.
 	j.over, j.plan, j.planned, j.round, j.make, j.finish = true, nil, nil, nil, nil, nil
-	s.jobs = without(s.jobs, j)
+	s.jobs, s.reconsider = without(s.jobs, j), now
 	s.release(j)
 	if j.view != nil {
-		j.view.measure()
-		s.evict(now, 0)
+		if j.view.measure(); s.cacheBytes()+s.jobBytes > s.memory() {
+			s.evict(now, 0)
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ type Config struct {
 	Counters int
 	// Memory is the coordinator's limit in bytes; 0 means DefaultMemory.
 	Memory int
+	// Cores is how many the coordinator has; 0 means 8.
+	Cores int
 	// NoUpkeep leaves the links alone between questions.
 	NoUpkeep bool
 	// Seed decides the tags by which branches tell one coordinator's views from another's.
@@ -61,8 +63,13 @@ type Question struct {
 
 	arrived time.Time
 	view    *view
-	// admitted means that it has waited for another's job for longer than doorTime, so it is too late to refuse it.
-	admitted bool
+	// members are the branches that match Where in that version of the roster.
+	members       []*branch
+	rosterVersion int64
+	// heldUp means that it lacks something that it needs, and admitted that it is too late to refuse it.
+	heldUp, admitted bool
+	// retry is when the links may next be looked at for it.
+	retry time.Time
 	// job is nil while the question is at the door.
 	job *job
 }
@@ -106,6 +113,8 @@ type Scheduler struct {
 	jobBytes int
 	// unplanned are the jobs whose next round is to be planned.
 	unplanned []*job
+	// computing counts the tasks under way in each lane.
+	computing [lanes]int
 	// resumed is when the process last ran again after standing still.
 	resumed time.Time
 	// wake is what the last Actions asked for, and out what the next will be.
@@ -139,6 +148,7 @@ func (s *Scheduler) Advance(now time.Time) Actions {
 	s.startQuestions(now)
 	s.startUpkeep(now)
 	s.startRounds(now)
+	s.decide(now)
 	s.sendCalls(now)
 	s.planRounds()
 	out := s.out
