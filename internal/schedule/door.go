@@ -34,7 +34,7 @@ const (
 	useHalfLife = 20 * time.Second
 	// A question is held up if over one link in crowdedLinks has no room for it. A few are always in trouble.
 	crowdedLinks = 40
-	// And it is held up while the port is booked further ahead than portBacklog.
+	// A first-time one is also held up while the port is booked further ahead than portBacklog.
 	portBacklog = 500 * time.Millisecond
 
 	// Familiar questions leave together, and share their messages. They gather
@@ -80,6 +80,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 	if q.Key == "" && !q.TPUT && !q.Cold && q.Alpha == 0 {
 		q.view = s.viewFor(now, q)
 		if recent := q.view.recent; recent != nil && recent.serves(q, s.RosterVersion) {
+			q.view.count(now, 1)
 			s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
 			return
 		}
@@ -171,7 +172,7 @@ func (s *Scheduler) consider(now time.Time, q *Question, leaving bool, new []*jo
 	if queued || !s.hasPin(q.Asker) || !familiar && !s.hasCore(q.Asker) {
 		return now.Add(doorRetry), true
 	}
-	if !familiar && (led || !q.admitted) && !s.hasRoom(now, q.members, nil, q.Asker) {
+	if !familiar && (led || !q.admitted) && !(s.hasPort(now) && s.hasLinks(now, q.members, nil, q.Asker)) {
 		q.retry = now.Add(doorRetry)
 		return q.retry, true
 	}
@@ -221,13 +222,13 @@ func (s *Scheduler) hasPin(asker string) bool {
 	return all < room && own < room*7/8
 }
 
-// hasRoom reports whether the port and the links can take some reads now. With none, it
+// hasPort reports whether the port has time for another first-time question.
+func (s *Scheduler) hasPort(now time.Time) bool { return s.backlog[Ordinary].Sub(now) <= portBacklog }
+
+// hasLinks reports whether the links can take some reads now. With none, it
 // reports whether they could take any. A link that is idle takes whatever comes,
 // and the plan's budget decides whether that is too much.
-func (s *Scheduler) hasRoom(now time.Time, members []*branch, reads []*plan.Read, asker string) bool {
-	if s.backlog[Ordinary].Sub(now) > portBacklog {
-		return false
-	}
+func (s *Scheduler) hasLinks(now time.Time, members []*branch, reads []*plan.Read, asker string) bool {
 	var reserve float64
 	if use := s.use[asker]; use != nil {
 		reserve = reserveSeconds * use.add(now, useHalfLife, 0) / max(s.allUse.add(now, useHalfLife, 0), 1e-9)
@@ -282,7 +283,10 @@ func (s *Scheduler) startRounds(now time.Time) {
 		}
 		if !j.retry.After(now) {
 			atDoor := j.atDoor()
-			fits := s.hasMemory(j) && (!atDoor || j.class != Ordinary || s.hasRoom(now, j.members, j.planned.Reads, j.questions[0].Asker))
+			fits := s.hasMemory(j)
+			if fits && atDoor && j.class == Ordinary {
+				fits = (j.familiar || s.hasPort(now)) && s.hasLinks(now, j.members, j.planned.Reads, j.questions[0].Asker)
+			}
 			for _, q := range j.questions {
 				q.heldUp = atDoor && !fits
 			}

@@ -15,6 +15,8 @@ const (
 	baseBytes, branchBytes = 64 << 20, 160 << 10
 	// liveShare is the part of the limit that may be in use. Garbage fills the rest between collections.
 	liveShare = 0.7
+	// leastJobBytes is there for replies however low the limit.
+	leastJobBytes = 4 << 20
 	// LeastMemory is the lowest limit that a coordinator accepts.
 	LeastMemory = 256 << 20
 )
@@ -56,7 +58,7 @@ var noMemory = &Absence{Reason: client.OverBudget, Detail: "its reply needs more
 // hold sets aside memory for a member's replies, and reports whether there is any. All jobs together
 // keep within the limit. One branch has an eighth of it, or twice its part of a small fleet's.
 func (s *Scheduler) hold(j *job, member, bytes int) bool {
-	b, limit := j.members[member], s.memory()
+	b, limit := j.members[member], max(s.memory(), leastJobBytes)
 	if s.jobBytes+bytes > limit || b.held+bytes > max(limit/8, 2*limit/max(len(s.roster), 1)) {
 		return false
 	}

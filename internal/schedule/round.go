@@ -74,7 +74,9 @@ func (r *round) isCrowded() bool { return r.awaited > r.describe().Asked/10 }
 func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned := j.planned
 	r := &round{job: j, paged: planned.Paged, calls: make([]*Call, len(j.members)), doubted: make([]bool, len(j.members)), start: now, due: now}
-	j.planned, j.round = nil, r
+	if j.planned, j.round = nil, r; len(j.rounds) == 0 && len(j.questions) > 0 && j.view != nil {
+		j.view.count(now, len(j.questions))
+	}
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
 	// The reads that take longest are booked first, since they have no time to spare.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -37,5 +38,22 @@ func TestWatchesYieldToAListThatIsOverdue(t *testing.T) {
 	w.run(5 * time.Second)
 	if watches["b00 during"] > 0 || slices.Contains([]int{watches["b01 during"], watches["b00 after"]}, 0) {
 		t.Errorf("the watches went to %v", watches)
+	}
+}
+
+func TestRefusedQuestionsDisplaceNoView(t *testing.T) {
+	w := rogueWorld(Config{NoUpkeep: true}, 20)
+	w.await(t, &Question{K: 3})
+	w.run(10 * time.Minute)
+	w.planning, w.answered = 10*time.Second, func(Answer) {}
+	for i := range 2 * maxViews {
+		if w.Ask(w.now, &Question{Selection: item.Selection{Prefix: fmt.Sprint("/", i)}, K: 3}); i%500 == 0 {
+			w.run(time.Second)
+		}
+	}
+	w.planning = 0
+	w.run(time.Minute)
+	if a, _ := w.await(t, &Question{K: 3, Explain: true}); !a.Explain.Familiar || len(w.all) > maxViews {
+		t.Errorf("there are %d views, and the first is familiar: %v", len(w.all), a.Explain.Familiar)
 	}
 }

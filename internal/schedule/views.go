@@ -79,7 +79,7 @@ type view struct {
 	// reportBytes and otherBytes are as of the end of its last job.
 	reportBytes, otherBytes int
 
-	// k is the largest that was asked for, asks counts the questions, and asked is the time of the last.
+	// k is the largest that was asked for, asks counts the questions served, and asked is the time of the last.
 	k, asks int
 	asked   time.Time
 	// standing views are in use whether anyone asks or not.
@@ -122,15 +122,19 @@ func (s *Scheduler) view(key viewKey) *view {
 	return s.all[key]
 }
 
-// viewFor notes a question, and returns its view.
+// viewFor returns a question's view.
 func (s *Scheduler) viewFor(now time.Time, q *Question) *view {
-	v := s.view(keyOf(q))
-	v.k, v.asks, v.asked = max(v.k, q.K), v.asks+1, now
-	if len(s.all) > maxViews {
+	if len(s.all) >= maxViews {
 		s.evict(now, 0)
 	}
+	v := s.view(keyOf(q))
+	v.k = max(v.k, q.K)
 	return v
 }
+
+// count notes that so many questions are being served. Those that are refused
+// do not count, so that a flood of them displaces no view.
+func (v *view) count(now time.Time, questions int) { v.asks, v.asked = v.asks+questions, now }
 
 // guideFor returns the view that makes q familiar: its own, or else one that is kept for a larger k. It may be nil.
 func (s *Scheduler) guideFor(q *Question) *view {
