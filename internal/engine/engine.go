@@ -20,7 +20,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -33,7 +32,6 @@ const (
 const (
 	// defaultAlpha is TPUT's pruning parameter, at the value that the baseline was measured with.
 	defaultAlpha = 0.5
-	observeEvery = time.Second
 	hintsEvery   = 5 * time.Second
 )
 
@@ -64,9 +62,7 @@ type Engine struct {
 	// stopped is closed when Run has returned.
 	stopped chan struct{}
 
-	// observing makes askers who come together share one look at the fleet, which began at observed.
-	observing sync.Mutex
-	observed  time.Time
+	observer observer
 
 	// mu guards the rest. Nothing slow is done under it.
 	mu        sync.Mutex
@@ -126,8 +122,8 @@ func (e *Engine) Run(ctx context.Context) {
 	defer close(e.stopped)
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	e.observe(time.Now())
-	workers.Go(func() { every(ctx, observeEvery, e.observe) })
+	e.observeAll(time.Now())
+	workers.Go(func() { every(ctx, observeEvery, e.observeAll) })
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
 	workers.Go(func() { every(ctx, progressEvery, e.reportProgress) })
 	workers.Go(func() {
@@ -199,36 +195,9 @@ func (e *Engine) advance(ctx context.Context, workers *sync.WaitGroup) time.Time
 	return actions.Wake
 }
 
-// observe tells the scheduler how the fleet stands, as of since or later.
-func (e *Engine) observe(since time.Time) {
-	e.observing.Lock()
-	defer e.observing.Unlock()
-	if e.observed.After(since) {
-		return
-	}
-	e.observed = time.Now()
-	members := e.config.Fleet.Members()
-	f := schedule.Fleet{RosterVersion: members.Version, Labels: members.Labels, Branches: make([]schedule.Branch, len(members.All))}
-	f.Port.Packets, f.Port.Bytes = e.config.Fleet.Port()
-	for i, m := range members.All {
-		s := m.Stats
-		f.Branches[i] = schedule.Branch{
-			Name: m.Name, Labels: m.Labels, Absence: m.Absence, Epoch: m.Epoch, LastContact: m.LastContact, Nominal: float64(m.Kbps) * 1000 / 8, Miss: s.Miss,
-			Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
-		}
-	}
-	if len(members.All) != len(e.members) && e.config.LimitMemory != nil {
-		e.config.LimitMemory(cmp.Or(e.config.Memory, schedule.DefaultMemory(len(members.All))))
-	}
-	e.locked(func(now time.Time) {
-		e.members, f.Port.Packets = members.All, min(f.Port.Packets, schedule.CallPackets*e.reviewPace(now))
-		e.scheduler.Observe(f)
-	})
-}
-
 // ask waits for a question's outcome.
 func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*schedule.Outcome, error) {
-	e.observe(time.Now())
+	e.observeChanges()
 	answered := make(chan schedule.Answer, 1)
 	e.event(func(now time.Time) {
 		e.askers[q] = answered

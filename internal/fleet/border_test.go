@@ -75,8 +75,8 @@ func TestAHelloWithoutAnEpochIsAViolation(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.dial(first, &puppet{hello: r.config.Hello, seq: 1, edit: func(_ *wire.Request, reply *wire.Reply) { reply.Snapshot.Epoch = 0 }})
-	eventually(t, "its hello is read", func() bool { return r.member().Absence.Detail != detailNotConnected })
-	if state, m := r.verdict().state, r.member().Absence; state != client.StateDown || m.Violation != client.ViolationHello {
+	eventually(t, "its hello is read", func() bool { return r.member().Status().Absence.Detail != detailNotConnected })
+	if state, m := r.verdict().state, r.member().Status().Absence; state != client.StateDown || m.Violation != client.ViolationHello {
 		t.Errorf("the branch is %s, for %q", state, m.Violation)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +34,8 @@ type branch struct {
 	name  string
 	// connections limits how often the name connects.
 	connections *rate.Limiter
+	// changed is set when absence or epoch changes, and cleared when Member.Status reads them.
+	changed atomic.Bool
 
 	// mu also guards what changes in the branch's sessions. The ledger's lock comes after it.
 	mu sync.Mutex
@@ -56,6 +59,9 @@ type branch struct {
 	violated  time.Time
 	// state is what was last announced.
 	state client.State
+	// absence and epoch are those of the last verdict, as in a Status.
+	absence *Absence
+	epoch   uint64
 }
 
 // A verdict is a branch's state at one moment.
@@ -110,14 +116,25 @@ func (b *branch) judge() verdict {
 	if v.state != b.state {
 		b.announce(v)
 	}
+	switch {
+	case v.usable && (b.absence != nil || b.epoch != v.session.epoch):
+		b.change(nil, v.session.epoch)
+	case !v.usable && (b.absence == nil || b.absence.Detail != v.detail):
+		b.change(v.absence(), 0)
+	}
 	return v
+}
+
+func (b *branch) change(absence *Absence, epoch uint64) {
+	b.absence, b.epoch = absence, epoch
+	b.changed.Store(true)
+	b.fleet.changes.Add(1)
 }
 
 func (b *branch) announce(v verdict) {
 	b.state = v.state
 	if v.state == client.StateUp {
 		b.fleet.log.Info("a branch is up", "branch", b.name)
-		signal(b.fleet.changes)
 	} else {
 		b.fleet.log.Warn("a branch is "+string(v.state), "branch", b.name, "why", v.detail)
 	}
@@ -191,6 +208,7 @@ func (b *branch) endGreeting(s *session, err error) {
 	b.greeting = slices.DeleteFunc(b.greeting, func(other *session) bool { return other == s })
 	if bad, ok := errors.AsType[*Absence](err); ok {
 		b.badHello = bad
+		b.judge()
 	}
 }
 
@@ -198,6 +216,7 @@ func (b *branch) turnAway(why error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.turnedAway = why
+	b.judge()
 }
 
 // answeredSince reports whether the branch is connected, and has answered a request sent since t.

@@ -86,8 +86,9 @@ func (f *Fleet) correct(sample clockSample, ahead time.Duration) *wire.Clocks {
 
 // countClocks finds out whether the coordinator's clock is that of a majority.
 func (f *Fleet) countClocks() {
-	now, branches, votes := f.now(), f.currentLineup().branches, []time.Duration{0}
-	for _, b := range branches {
+	now, members, votes := f.now(), f.Members().All, []time.Duration{0}
+	for _, m := range members {
+		b := m.branch
 		b.mu.Lock()
 		if n := len(b.sessions); n > 0 {
 			// A sample from before a step of our clock says nothing for the new time.
@@ -97,7 +98,7 @@ func (f *Fleet) countClocks() {
 		}
 		b.mu.Unlock()
 	}
-	if slices.Sort(votes); 2*len(votes) > len(branches)+1 {
+	if slices.Sort(votes); 2*len(votes) > len(members)+1 {
 		f.majorityTime.Store(&majority{now, votes[len(votes)/2]})
 	} else {
 		f.majorityTime.Store(nil)

@@ -56,7 +56,7 @@ type Fleet struct {
 	log      *slog.Logger
 	listener *link.Listener
 	closing  sync.Once
-	changes  chan struct{}
+	changes  atomic.Uint64
 	// accepted counts arrivals. On a long link a branch says hello a second after it is counted here.
 	accepted atomic.Int64
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
@@ -66,16 +66,12 @@ type Fleet struct {
 	mu sync.Mutex
 	// branches outlives changes to the roster.
 	branches map[string]*branch
-	lineup   lineup
+	// members are those of roster.
+	roster  *roster.Roster
+	members *Members
 	// settled is replaced after a stall; swept is when watch last ran.
 	settled chan struct{}
 	swept   time.Time
-}
-
-// A lineup is a roster with the branch of each entry.
-type lineup struct {
-	*roster.Roster
-	branches []*branch
 }
 
 // New opens the address to branches. Call Run to serve them.
@@ -90,7 +86,6 @@ func New(config Config) (*Fleet, error) {
 		config:   config,
 		ledger:   config.Ledger,
 		log:      config.Logger,
-		changes:  make(chan struct{}, 1),
 		settled:  make(chan struct{}),
 		branches: map[string]*branch{},
 	}
@@ -146,9 +141,6 @@ func (f *Fleet) Run(ctx context.Context) error {
 	}
 }
 
-// Changes is signalled, for one listener, when some branch has come up.
-func (f *Fleet) Changes() <-chan struct{} { return f.changes }
-
 // ShareViews offers hints about the views in use to other coordinators, and to
 // this one after a restart. It never blocks, and they may be lost.
 func (f *Fleet) ShareViews(hints map[string][]byte) { f.ledger.ShareHints(hints) }
@@ -203,18 +195,6 @@ func (f *Fleet) branchLocked(name string) *branch {
 		f.branches[name] = b
 	}
 	return b
-}
-
-func (f *Fleet) currentLineup() lineup {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if r := f.ledger.Roster(); r != f.lineup.Roster {
-		f.lineup = lineup{r, make([]*branch, len(r.Entries))}
-		for i, entry := range r.Entries {
-			f.lineup.branches[i] = f.branchLocked(entry.Name)
-		}
-	}
-	return f.lineup
 }
 
 func signal(c chan struct{}) {

@@ -218,7 +218,6 @@ func TestAnOvertakenReplyIsNoLoss(t *testing.T) {
 func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.connect("b0000", 1, r.config.Hello)
-	<-r.Changes()
 	_, earlier := p.read(t, r.member())
 	r.ledger.Raise("b0000", roster.Mark{Progress: roster.Progress{"p": 5}})
 	_, later := p.read(t, r.member())
@@ -232,10 +231,7 @@ func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
 		return maps.Equal(p.owed, map[string]uint64{"p": 5})
 	})
 	p.advance(5)
-	<-r.Changes()
-	if m := r.verdict(); m.state != client.StateUp {
-		t.Errorf("after its replay the branch is %s", m.state)
-	}
+	eventually(t, "it is up after its replay", func() bool { return r.verdict().state == client.StateUp })
 }
 
 func TestRepliesThatCannotCount(t *testing.T) {
@@ -294,7 +290,7 @@ func TestVersionsNeedOnlyOverlap(t *testing.T) {
 	}
 	r.connect("b0000", 1, hello(wire.NewestProtocol, wire.NewestProtocol+1))
 	r.connect("b0001", 1, hello(wire.NewestProtocol+1, wire.NewestProtocol+2))
-	branches, absence := r.Branches().Branches, r.Members().All[1].Absence
+	branches, absence := r.Branches().Branches, r.Members().All[1].Status().Absence
 	if branches[0].State != client.StateUp || branches[1].State != client.StateDown || absence == nil || !strings.Contains(absence.Detail, "upgrade the coordinator") {
 		t.Errorf("got %s, and %s because %+v", branches[0].State, branches[1].State, absence)
 	}
@@ -307,6 +303,40 @@ func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
 	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nother,1\n"))), client.RosterEdit{Remove: true}))
 	if _, err := next(t, call); reason(err) != client.Unreachable {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A question looks only at the members that have Changed, and only if the count has risen.
+func TestEveryChangeOfAMemberIsCounted(t *testing.T) {
+	r := newRig(t, 2)
+	m, other := r.member(), &r.Members().All[1]
+	seen, _, count := m.Status(), other.Status(), r.Changes()
+	await := func(what string, holds func() bool) {
+		t.Helper()
+		eventually(t, what, func() bool {
+			if n := r.Changes(); n != count {
+				if count = n; m.Changed() {
+					seen = m.Status()
+				}
+			}
+			return holds()
+		})
+	}
+	p := r.connect(first, 1, r.config.Hello)
+	await("it has come", func() bool { return seen.Absence == nil && seen.Epoch == 7 })
+	count = r.Changes()
+	_, answer := p.read(t, m)
+	if must(answer(at(2))); r.Changes() != count || other.Changed() {
+		t.Error("a reply counted as a change")
+	}
+	p.stop()
+	await("it has gone", func() bool { return seen.Absence != nil })
+	r.dial(first, &puppet{hello: r.config.Hello, seq: 2, edit: func(_ *wire.Request, reply *wire.Reply) { reply.Snapshot.Epoch = 8 }})
+	await("it has restarted", func() bool { return seen.Epoch == 8 })
+	count = r.Changes()
+	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nb0000,1\n"))), client.RosterEdit{Remove: true, Overwrite: true}))
+	if r.Changes() == count || r.member().Kbps != 1 {
+		t.Error("a new roster did not count as a change")
 	}
 }
 
@@ -387,6 +417,8 @@ func BenchmarkMembers(b *testing.B) {
 		r.connect(fmt.Sprintf("b%04d", i), 1, r.config.Hello)
 	}
 	for b.Loop() {
-		r.Members()
+		for _, m := range r.Members().All {
+			m.Status()
+		}
 	}
 }

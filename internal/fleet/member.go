@@ -11,13 +11,14 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
 )
 
 // nominalRTT stands in for the round trip of a branch that is not connected.
 const nominalRTT = 600 * time.Millisecond
 
-// Members are the branches of one version of the roster.
+// Members are the branches of one version of the roster. They are shared, and must not be changed.
 type Members struct {
 	Version int64
 	Labels  []string
@@ -25,12 +26,14 @@ type Members struct {
 	All []Member
 }
 
-// A Member is a branch as it stood when it was listed.
+// A Member is a branch with its entry on the roster.
 type Member struct {
-	Name string
-	// Labels is shared, and must not be changed.
-	Labels map[string]string
-	Kbps   int
+	roster.Entry
+	branch *branch
+}
+
+// A Status is how a member stands at one moment.
+type Status struct {
 	// Absence is nil if the branch can be asked. Epoch is then that of its process.
 	Absence *Absence
 	Epoch   uint64
@@ -38,29 +41,48 @@ type Member struct {
 	LastContact time.Time
 	// Stats has the nominal figures of a branch that is down.
 	Stats link.Stats
-
-	branch *branch
 }
 
-// Members lists the branches as they stand now.
-func (f *Fleet) Members() Members {
-	lineup := f.currentLineup()
-	members := Members{lineup.Version, lineup.Labels, make([]Member, len(lineup.Entries))}
-	for i, entry := range lineup.Entries {
-		b, m := lineup.branches[i], &members.All[i]
-		b.mu.Lock()
-		v := b.judge()
-		b.mu.Unlock()
-		*m = Member{Name: b.name, Labels: entry.Labels, Kbps: entry.Kbps, LastContact: v.lastHeard, branch: b}
-		if v.usable {
-			m.Epoch, m.Stats = v.session.epoch, v.session.conn.Stats()
-			continue
+// Members returns the branches on the roster. The pointer is the same until the roster changes.
+func (f *Fleet) Members() *Members {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r := f.ledger.Roster(); r != f.roster {
+		f.roster, f.members = r, &Members{r.Version, r.Labels, make([]Member, len(r.Entries))}
+		for i, entry := range r.Entries {
+			f.members.All[i] = Member{entry, f.branchLocked(entry.Name)}
 		}
-		rate := float64(m.Kbps) * 1000 / 8
-		m.Absence, m.LastContact = v.absence(), v.lastContact(f.ledger.Mark(b.name))
-		m.Stats = link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: f.config.Share}
+		f.changes.Add(1)
 	}
-	return members
+	return f.members
+}
+
+// Changes counts the changes to the roster, and to the Absence or Epoch of any member. The members
+// concerned are Changed by the time that the count rises. Silence and its end are counted within sweepEvery.
+func (f *Fleet) Changes() uint64 {
+	f.Members()
+	return f.changes.Load()
+}
+
+// Changed reports whether the member's Absence or Epoch has changed since Status was last called.
+func (m *Member) Changed() bool { return m.branch.changed.Load() }
+
+// Status returns how the member stands now.
+func (m *Member) Status() Status {
+	b := m.branch
+	b.mu.Lock()
+	v := b.judge()
+	b.changed.Store(false)
+	absence := b.absence
+	b.mu.Unlock()
+	if v.usable {
+		return Status{Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+	}
+	rate := float64(m.Kbps) * 1000 / 8
+	return Status{
+		Absence: absence, LastContact: v.lastContact(b.fleet.ledger.Mark(b.name)),
+		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
+	}
 }
 
 // absence is that of a branch that is not usable.

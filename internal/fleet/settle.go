@@ -79,8 +79,8 @@ func (f *Fleet) watch(ctx context.Context, started time.Time) {
 		if f.Enforce(); stalled {
 			f.log.Warn("the coordinator was stalled, and holds questions until its branches have answered again", "for", stall)
 			resumed := time.Now()
-			for _, b := range f.currentLineup().branches {
-				for _, s := range b.review() {
+			for _, m := range f.Members().All {
+				for _, s := range m.branch.review() {
 					signal(s.wake)
 				}
 			}
@@ -115,11 +115,11 @@ func (f *Fleet) settle(ctx context.Context, started time.Time) {
 }
 
 func (f *Fleet) callRoll(started time.Time, expectedSince int64) (r roll) {
-	for _, b := range f.currentLineup().branches {
-		if r.branches++; b.answeredSince(started) {
+	for _, m := range f.Members().All {
+		if r.branches++; m.branch.answeredSince(started) {
 			continue
 		}
-		if r.absent++; f.ledger.Mark(b.name).Seen >= expectedSince {
+		if r.absent++; f.ledger.Mark(m.Name).Seen >= expectedSince {
 			r.expected++
 		}
 	}

@@ -36,10 +36,10 @@ var warningCodes = []string{warnBehind, warnDuplicate, warnViolation, warnSettin
 
 // Branches describes every branch on the roster, in order of name.
 func (f *Fleet) Branches() client.Branches {
-	lineup := f.currentLineup()
-	all := client.Branches{RosterVersion: lineup.Version, Branches: make([]client.Branch, len(lineup.branches))}
-	for i, b := range lineup.branches {
-		all.Branches[i] = b.describe(lineup.Entries[i])
+	members := f.Members()
+	all := client.Branches{RosterVersion: members.Version, Branches: make([]client.Branch, len(members.All))}
+	for i, m := range members.All {
+		all.Branches[i] = m.branch.describe(m.Entry)
 	}
 	return all
 }

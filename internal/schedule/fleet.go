@@ -14,7 +14,7 @@ import (
 	"github.com/fernway/treetop/internal/report"
 )
 
-// A Fleet is the roster and the state of its links at one moment. The Scheduler keeps it, and does not change it.
+// A Fleet is the roster and the state of its links at one moment. The Scheduler copies its Branches.
 type Fleet struct {
 	RosterVersion int64
 	// Labels are the roster's, and Branches is sorted by name.
@@ -47,7 +47,7 @@ type Absence = report.Absence
 // A branch is all that is known under one name. It outlives changes to the roster.
 type branch struct {
 	// Branch is as last observed, at place in the Fleet.
-	*Branch
+	Branch
 	number, place int
 
 	// process is the last epoch that was seen.
@@ -93,49 +93,62 @@ const (
 
 var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}
 
-// Observe replaces what is known of the fleet. Call it before each Ask, so that
-// the question sees every branch that was up when it arrived, and about once a second.
+// Observe replaces what is known of the fleet. Call it about once a second, and when the roster has changed.
 func (s *Scheduler) Observe(f Fleet) {
 	if f.RosterVersion != s.RosterVersion || len(f.Branches) != len(s.roster) {
 		for _, b := range s.roster {
-			b.Branch = &Branch{Name: b.Name, Absence: offRoster}
+			b.Branch = Branch{Name: b.Name, Absence: offRoster}
 		}
 		s.roster = make([]*branch, len(f.Branches))
 		for place := range f.Branches {
 			s.roster[place] = s.branchNamed(f.Branches[place].Name)
 		}
 	}
-	s.Fleet, s.slowness = f, 0
-	rtts := make([]float64, 0, len(s.roster))
+	s.Fleet, s.slowness = Fleet{RosterVersion: f.RosterVersion, Labels: f.Labels, Port: f.Port}, 0
+	s.usualRTT, s.farthest = usualRTT(f.Branches), 0
 	for place, b := range s.roster {
-		b.Branch, b.place = &f.Branches[place], place
-		// A new process is not to blame for the calls that the last one left open.
-		if b.Epoch != 0 && b.Epoch != b.process {
-			b.process, b.abandoned, b.late, b.givenUp = b.Epoch, nil, false, time.Time{}
-		}
-		if s.slowness += b.weight(); b.Absence == nil {
-			rtts = append(rtts, b.Link.RTT)
+		s.ObserveBranch(place, &f.Branches[place])
+		s.slowness += b.weight()
+	}
+}
+
+// ObserveBranch replaces one row of the last Fleet. Before each Ask, call it for the branches that
+// have come, gone or restarted, so that the question sees every branch that was up when it arrived.
+func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
+	b := s.roster[place]
+	b.Branch, b.place = *seen, place
+	// A new process is not to blame for the calls that the last one left open.
+	if b.Epoch != 0 && b.Epoch != b.process {
+		b.process, b.abandoned, b.late, b.givenUp = b.Epoch, nil, false, time.Time{}
+	}
+	if b.Absence == nil && b.Link.RTT <= s.usualRTT {
+		s.farthest = max(s.farthest, b.Link.RTT)
+	}
+}
+
+// usualRTT is twice the median round trip of the branches that are up, and at least leastUsualRTT.
+func usualRTT(branches []Branch) float64 {
+	var short int
+	var long []float64
+	for i := range branches {
+		if b := &branches[i]; b.Absence == nil && b.Link.RTT <= leastUsualRTT/2 {
+			short++
+		} else if b.Absence == nil {
+			long = append(long, b.Link.RTT)
 		}
 	}
-	// Long round trips are usual only if most links have them.
-	s.usualRTT = leastUsualRTT
-	if long := slices.DeleteFunc(slices.Clone(rtts), func(rtt float64) bool { return rtt <= leastUsualRTT/2 }); 2*len(long) > len(rtts) {
-		slices.Sort(rtts)
-		s.usualRTT = 2 * rtts[(len(rtts)-1)/2]
+	if len(long) <= short {
+		return leastUsualRTT
 	}
-	s.farthest = 0
-	for _, rtt := range rtts {
-		if rtt <= s.usualRTT {
-			s.farthest = max(s.farthest, rtt)
-		}
-	}
+	slices.Sort(long)
+	return 2 * long[(short+len(long)-1)/2-short]
 }
 
 func (f *fleet) branchNamed(name string) *branch {
 	number, known := f.numbers[name]
 	if !known {
 		number, f.numbers[name] = len(f.branches), len(f.branches)
-		f.branches = append(f.branches, &branch{Branch: &Branch{Name: name, Absence: offRoster}, number: number})
+		f.branches = append(f.branches, &branch{Branch: Branch{Name: name, Absence: offRoster}, number: number})
 	}
 	return f.branches[number]
 }
