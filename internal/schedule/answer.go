@@ -13,7 +13,6 @@ import (
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/wire"
 )
 
 // An Outcome is what a job has found. It never changes, and can be worded on any
@@ -159,15 +158,22 @@ func (o *Outcome) Kind(q *Question) string {
 
 // Top words the outcome for one of its questions, which may have a smaller k.
 func (o *Outcome) Top(q *Question, counter string) *client.Answer {
+	a := o.Ranking(q, counter)
+	a.Snapshots = o.snapshotsByName()
+	return a
+}
+
+// Ranking is Top without the snapshots, which in a large fleet are most of its cost.
+func (o *Outcome) Ranking(q *Question, counter string) *client.Answer {
 	verdict := o.verdict.Top(q.K)
 	rest, bounded := verdict.Rest()
 	a := &client.Answer{
 		Status: client.Incomplete, By: counter, K: q.K, Rounds: len(o.explain.Rounds), Items: []client.Item{},
 		Branches: len(o.branches), RosterVersion: o.rosterVersion, AgeSeconds: max(0, q.arrived.Sub(o.start).Seconds()), WaitNeededSeconds: math.Ceil(o.needed),
 	}
-	a.Snapshots, a.Missing = o.snapshots()
+	a.Missing = o.missingWithAges()
 	// A branch whose clock had not reached the window says nothing about it.
-	bounded = bounded && len(a.Snapshots) == len(o.branches)
+	bounded = bounded && o.namesAll()
 	upper := func(bound uint64) *client.Count {
 		if !bounded {
 			return nil
@@ -199,7 +205,7 @@ func (o *Outcome) Top(q *Question, counter string) *client.Answer {
 // Item words the outcome of a question with a Key.
 func (o *Outcome) Item(q *Question, counters []string) *client.ItemAnswer {
 	a := &client.ItemAnswer{Status: client.Incomplete, Key: q.Key, Lower: map[string]client.Count{}, Holders: []client.Holder{}}
-	a.Snapshots, a.Missing = o.snapshots()
+	a.Snapshots, a.Missing = o.snapshotsByName(), o.missingWithAges()
 	for _, counter := range counters {
 		a.Lower[counter] = 0
 	}
@@ -215,30 +221,6 @@ func (o *Outcome) Item(q *Question, counters []string) *client.ItemAnswer {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
 	return a
-}
-
-// snapshots names the snapshots, and lists the missing branches with the ages of theirs.
-func (o *Outcome) snapshots() (map[string]client.Snapshot, []client.Missing) {
-	snapshots := make(map[string]client.Snapshot, len(o.branches))
-	for _, b := range o.branches {
-		s := b.snapshot
-		// A report from before the window is empty, so no lower bound rests on it.
-		if s.Epoch == 0 || b.missing && s.TakenAtMillis < 1000*o.selection.Since && s.SinceSeq == s.Seq {
-			continue
-		}
-		named := client.Snapshot{Epoch: wire.FormatEpoch(s.Epoch), Seq: s.Seq, TakenAt: time.UnixMilli(s.TakenAtMillis).UTC()}
-		if o.selection.Windowed() || s.SinceSeq > 0 {
-			named.SinceSeq = &s.SinceSeq
-		}
-		snapshots[b.name] = named
-	}
-	missing := slices.Clone(o.missing)
-	for i, m := range missing {
-		if s, named := snapshots[m.Branch]; named {
-			missing[i].SnapshotAgeSeconds = new(max(0, o.end.Sub(s.TakenAt).Seconds()))
-		}
-	}
-	return snapshots, missing
 }
 
 // uncounted guesses what share of all traffic the missing branches have had

@@ -41,7 +41,7 @@ var plantedBugs = []struct {
 	}},
 	{"takes an unknown branch for an empty one", Bounds, []Kind{kill}, []edit{
 		{"proof/verdict.go", "bounded: !slices.Contains(s.branches, nil)", "bounded: true"},
-		{"schedule/answer.go", "bounded = bounded && len(a.Snapshots) == len(o.branches)", ""},
+		{"schedule/answer.go", "bounded = bounded && o.namesAll()", ""},
 	}},
 	{"calls every bounded row certain", Certain, []Kind{kill, pause, cutBoth}, []edit{
 		{"proof/verdict.go", " && row.beats(v.rival)", ""},
