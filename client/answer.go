@@ -137,7 +137,10 @@ type Explanation struct {
 	Seconds  float64 `json:"seconds"`
 	// OwnSeconds is the part of Seconds spent planning and proving, not waiting.
 	OwnSeconds float64 `json:"own_seconds"`
-	Rounds     []Round `json:"rounds"`
+	// CoordinatorSeconds is from the question's arrival until its answer was ready to send. Beyond
+	// Seconds it has the wait for the question's turn. The rest of the asker's wait was spent on the way.
+	CoordinatorSeconds float64 `json:"coordinator_seconds"`
+	Rounds             []Round `json:"rounds"`
 }
 
 // A Round is one wave of requests and replies.

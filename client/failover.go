@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,7 +36,7 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 		body, failures := c.tryEach(ctx, path)
 		if failures == nil {
 			result := new(T)
-			if err := json.Unmarshal(body, result); err != nil {
+			if err := unmarshal(body, result); err != nil {
 				return nil, fmt.Errorf("the reply is not from a Treetop coordinator: %w", err)
 			}
 			return result, nil
@@ -83,7 +82,7 @@ func getBest[T verdict](ctx context.Context, c *Client, path string, query url.V
 		body, err := c.fetch(attempt, c.servers[(first+i)%n], path+"?"+query.Encode(), cancel)
 		cancel()
 		other := new(T)
-		if err != nil || json.Unmarshal(body, other) != nil {
+		if err != nil || unmarshal(body, other) != nil {
 			continue
 		}
 		if unreached, of := (*other).unreached(); unreached < fewest && of > 0 {

@@ -56,7 +56,7 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 		return explain(err)
 	}
 	answer.Since, answer.Until, answer.KeptSince = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until), n.keptSince(q.Selection)
-	return httpapi.WriteJSON(w, answer)
+	return httpapi.AppendJSON(w, answer.AppendJSON)
 }
 
 func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {

@@ -221,7 +221,7 @@ func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*schedule.Outco
 var ErrStopping = errors.New("the coordinator is stopping")
 
 // Top answers a question by the named plan, or if that is "" by the engine's own.
-func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*client.Answer, error) {
+func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*Answer, error) {
 	arrived := time.Now()
 	if q.TPUT = cmp.Or(plan, e.config.Plan) == TPUT; q.TPUT {
 		q.Alpha = cmp.Or(q.Alpha, e.config.Alpha)
@@ -231,9 +231,12 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*c
 		e.metrics.failed(err)
 		return nil, err
 	}
-	a := outcome.Top(q, e.config.Counters[q.Selection.Counter])
-	e.metrics.answered(outcome.Kind(q), a, time.Since(arrived))
-	return a, nil
+	a, wait := outcome.Ranking(q, e.config.Counters[q.Selection.Counter]), time.Since(arrived)
+	if a.Explain != nil {
+		a.Explain.CoordinatorSeconds = wait.Seconds()
+	}
+	e.metrics.answered(outcome.Kind(q), a, wait)
+	return &Answer{a, outcome.Snapshots()}, nil
 }
 
 // Item returns every counter of the question's Key, in one round.

@@ -542,6 +542,7 @@ components:
         shared_by: {type: integer, description: How many questions these rounds served.}
         seconds: {type: number}
         own_seconds: {type: number, description: The part spent planning and proving.}
+        coordinator_seconds: {type: number, description: "From the question's arrival until its answer was ready to send, the wait for its turn included."}
         rounds:
           type: array
           items:

@@ -1,13 +1,20 @@
 package httpapi
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
+	"net/netip"
+	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/fernway/treetop/client"
 )
@@ -39,12 +46,62 @@ func WriteJSON(w http.ResponseWriter, value any) error {
 	return nil
 }
 
+// AppendJSON replies with 200 and whatever encode appends to a buffer, which is then used again.
+func AppendJSON(w http.ResponseWriter, encode func([]byte) ([]byte, error)) error {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	body, err := encode((*buffer)[:0])
+	if err != nil {
+		return err
+	}
+	*buffer = slices.Grow(body, 1)
+	writeBody(w, http.StatusOK, "application/json", *buffer)
+	return nil
+}
+
+// A reply of over longReply bytes is compressed, unless it stays on this machine: it shares
+// the coordinator's port with the branches. Level 2 leaves a quarter, and no level does much better.
+const longReply, gzipLevel = 32 << 10, 2
+
+var (
+	buffers     = sync.Pool{New: func() any { return new([]byte) }}
+	compressors = sync.Pool{New: func() any {
+		compressor, _ := gzip.NewWriterLevel(nil, gzipLevel) // the level is valid
+		return compressor
+	}}
+)
+
+func worthCompressing(r *http.Request, bytes int) bool {
+	peer, err := netip.ParseAddrPort(r.RemoteAddr)
+	if bytes <= longReply || err != nil || peer.Addr().IsLoopback() {
+		return false
+	}
+	for coding := range strings.SplitSeq(r.Header.Get("Accept-Encoding"), ",") {
+		if name, weight, weighted := strings.Cut(strings.ReplaceAll(coding, " ", ""), ";q="); name == "gzip" {
+			return !weighted || strings.Trim(weight, "0.") != ""
+		}
+	}
+	return false
+}
+
+// writeBody ignores failures to write, which mean that nobody is left to tell.
 func writeBody(w http.ResponseWriter, status int, contentType string, body []byte) {
+	body = append(body, '\n')
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
 	w.Header().Set("Cache-Control", "no-store")
+	if reply, ok := w.(*replyWriter); !ok || !worthCompressing(reply.request, len(body)) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.WriteHeader(status)
+		_, _ = w.Write(body)
+		return
+	}
+	w.Header().Set("Content-Encoding", "gzip")
 	w.WriteHeader(status)
-	_, _ = w.Write(append(body, '\n')) // a failure means that nobody is left to tell
+	compressor, chunks := compressors.Get().(*gzip.Writer), bufio.NewWriterSize(w, writeChunk)
+	defer compressors.Put(compressor)
+	compressor.Reset(chunks)
+	_, _ = compressor.Write(body)
+	_, _ = compressor.Close(), chunks.Flush()
 }
 
 func writeProblem(w http.ResponseWriter, problem *client.Problem) {

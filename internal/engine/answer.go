@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"iter"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// An Answer is a client.Answer whose snapshots are never put in a map. They are nearly all of a
+// large fleet's answer, and through a map and reflection they would take ten times as long to write.
+type Answer struct {
+	*client.Answer
+	snapshots iter.Seq2[string, schedule.Snapshot]
+}
+
+// AppendJSON appends what encoding/json would make of the whole client.Answer, but with the snapshots
+// last. There they do not bury the items, and the Go client reads them without reflection too.
+func (a *Answer) AppendJSON(b []byte) ([]byte, error) {
+	rest, err := json.Marshal(struct {
+		*client.Answer
+		Hidden struct{} `json:"snapshots,omitzero"`
+	}{Answer: a.Answer})
+	if err != nil {
+		return nil, err
+	}
+	const usualSnapshot = 100
+	b = slices.Grow(b, len(rest)+usualSnapshot*a.Branches)
+	b = append(append(b, rest[:len(rest)-1]...), `,"snapshots":{`...)
+	comma := ""
+	for name, s := range a.snapshots {
+		// A branch's name has nothing to escape, and the fleet lets in only times that JSON can hold.
+		var epoch [8]byte
+		binary.BigEndian.PutUint64(epoch[:], s.Epoch)
+		b = append(append(append(b, comma...), '"'), name...)
+		b = hex.AppendEncode(append(b, `":{"epoch":"`...), epoch[:])
+		b = strconv.AppendUint(append(b, `","seq":`...), s.Seq, 10)
+		if s.HasSince {
+			b = strconv.AppendUint(append(b, `,"since_seq":`...), s.SinceSeq, 10)
+		}
+		b = time.UnixMilli(s.TakenAtMillis).UTC().AppendFormat(append(b, `,"taken_at":"`...), time.RFC3339Nano)
+		b, comma = append(b, `"}`...), ","
+	}
+	return append(b, "}}"...), nil
+}
