@@ -21,6 +21,8 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -63,10 +65,11 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 type bench struct {
 	Config
 	testbed
-	sites  []launch.Site
-	gauges []gauge
-	oracle oracle.Oracle
-	team   *operators.Team
+	sites     []launch.Site
+	selection selection
+	gauges    []gauge
+	oracle    oracle.Oracle
+	team      *operators.Team
 	// history spans the phases: the coordinators are cold only at the start of the first.
 	history  operators.History
 	midnight time.Time
@@ -120,6 +123,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 
 func (b *bench) runPhases(ctx context.Context) (Report, error) {
 	b.report.Fleet.print(b.Out)
+	b.selection.sites = b.sites
 	seed := b.Fleet.Seed
 	if b.report.Fleet.Warm {
 		// The same seed would pass off an earlier run's questions as first-time.
@@ -253,11 +257,7 @@ func (b *bench) check(ctx context.Context, exchanges []*exchange) (map[*exchange
 	answered := slices.DeleteFunc(slices.Clone(exchanges), func(e *exchange) bool { return e.err != nil })
 	var cases []oracle.Case
 	for _, e := range answered {
-		q := e.question
-		cases = append(cases, oracle.Case{
-			By: q.By, K: q.K, Prefix: q.Prefix, Branches: selected(b.sites, q),
-			Since: q.Since, Until: q.Until, Fresh: e.sent.Add(-q.MaxAge), Answer: e.answer,
-		})
+		cases = append(cases, e.checked)
 	}
 	list, err := b.oracle.Check(ctx, cases)
 	verdicts := map[*exchange]oracle.Verdict{}
@@ -275,6 +275,21 @@ func selected(sites []launch.Site, q client.Question) (branches []int) {
 		}
 	}
 	return branches
+}
+
+// A selection remembers what selected has returned, so that questions share the lists.
+type selection struct {
+	sites []launch.Site
+	lists sync.Map
+}
+
+func (s *selection) of(q client.Question) []int {
+	key := strings.Join(q.Where, " ")
+	list, known := s.lists.Load(key)
+	if !known {
+		list, _ = s.lists.LoadOrStore(key, selected(s.sites, q))
+	}
+	return list.([]int)
 }
 
 func (b *bench) wire(ctx context.Context) (sum Wire, err error) {

@@ -216,7 +216,7 @@ func (t *tally) class() Class {
 		Healthy: t.healthy.share(), HealthyAtOnce: t.healthyAtOnce.share(), Gap: operators.Quantile(t.gaps, .5),
 		Slowest: slices.MaxFunc(t.records, func(a, b Record) int { return cmp.Or(cmp.Compare(a.Wait, b.Wait), cmp.Compare(a.Took, b.Took)) }),
 	}
-	var own []float64
+	var own, outside []float64
 	var message, link, fleet []int64
 	for _, r := range t.records {
 		fleet = append(fleet, r.FleetBytes)
@@ -225,9 +225,13 @@ func (t *tally) class() Class {
 		}
 		if r.Explain != nil {
 			own, message = append(own, r.Explain.OwnSeconds), append(message, r.MessageBytes)
+			if r.Explain.CoordinatorSeconds > 0 {
+				outside = append(outside, r.Took-r.Explain.CoordinatorSeconds)
+			}
 		}
 	}
 	c.Own, c.WorstOwn = operators.Quantile(own, .5), operators.Quantile(own, 1)
+	c.Outside, c.WorstOutside = operators.Quantile(outside, .5), operators.Quantile(outside, 1)
 	c.MessageBytes, c.LinkBytes, c.FleetBytes = operators.Quantile(message, .5), operators.Quantile(link, .5), operators.Quantile(fleet, .5)
 	return c
 }
@@ -257,7 +261,7 @@ func (m *measurement) readMeters(r *Result) {
 		r.UpdateRate += float64(last.Feed.Live-first.Feed.Live) / seconds / float64(len(m.sites))
 
 		lateness, peak = lateness.Add(last.Lateness.Since(first.Lateness)), peak.most(last.Peak)
-		r.Ports = cmp.Or(r.Ports, last.Ports.Since(first.Ports))
+		r.Ports = r.Ports.Add(last.Ports.Since(first.Ports))
 		wire := last.Wire.since(first.Wire)
 		r.Links.Fleet = r.Links.Fleet.plus(wire.All)
 		for _, bytes := range wire.Slowest {

@@ -113,6 +113,10 @@ type Class struct {
 	// Own is the median of the coordinator's own time, and WorstOwn the most.
 	Own      float64 `json:"own_p50"`
 	WorstOwn float64 `json:"own_worst"`
+	// Outside is the median of the time from when a question was due until it reached the
+	// coordinator, and from when its answer was ready until the client had read it.
+	Outside      float64 `json:"outside_p50,omitempty"`
+	WorstOutside float64 `json:"outside_worst,omitempty"`
 	// These are medians of the Records' fields of the same names.
 	MessageBytes int64 `json:"message_bytes"`
 	LinkBytes    int64 `json:"link_bytes,omitempty"`

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/operators"
+	"github.com/fernway/treetop/internal/lab/oracle"
 )
 
 const (
@@ -83,6 +84,8 @@ type exchange struct {
 	due, sent, done time.Time
 	answer          *client.Answer
 	err             error
+	// checked is what the oracle needs of an exchange that has an answer. The answer keeps no snapshots of its own.
+	checked oracle.Case
 	// wire is the fleet's traffic during a question that was asked on its own.
 	wire *Wire
 }
@@ -132,7 +135,13 @@ func (s *session) send(operator int, class string, q client.Question, due time.T
 	e := &exchange{class: class, question: q, due: due, sent: sent}
 	s.bench.send(s.ctx, operator, q, s.limit, func(answer *client.Answer, err error) {
 		e.answer, e.err, e.done = answer, err, s.bench.now()
-		s.record(e)
+		if s.record(e); err == nil {
+			e.checked = s.bench.oracle.Compact(oracle.Case{
+				By: q.By, K: q.K, Prefix: q.Prefix, Branches: s.bench.selection.of(q),
+				Since: q.Since, Until: q.Until, Fresh: sent.Add(-q.MaxAge), Answer: answer,
+			})
+			e.answer = e.checked.Answer
+		}
 	})
 	return e
 }

@@ -136,6 +136,9 @@ func (r Result) printClasses(w io.Writer) {
 		{"certain", inexact, func(c Class) string { return percent(c.Certain) }},
 		{"gap", inexact, func(c Class) string { return percent(float64(c.Gap)) }},
 		{"own ms p50/worst", always, func(c Class) string { return fmt.Sprintf("%.0f/%.0f", 1000*c.Own, 1000*c.WorstOwn) }},
+		{"outside ms", func(c Class) bool { return c.WorstOutside > 0 }, func(c Class) string {
+			return fmt.Sprintf("%.0f/%.0f", 1000*c.Outside, 1000*c.WorstOutside)
+		}},
 		{"messages", always, func(c Class) string { return size(c.MessageBytes) }},
 		{"slow link", alone, func(c Class) string { return size(c.LinkBytes) }},
 		{"all links", alone, func(c Class) string { return size(c.FleetBytes) }},

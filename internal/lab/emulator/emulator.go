@@ -68,8 +68,7 @@ func (e *Emulator) PortCounts() (sum Counts) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, p := range e.ports {
-		c := p.counts()
-		sum = Counts{Up: sum.Up.Add(c.Up), Down: sum.Down.Add(c.Down)}
+		sum = sum.Add(p.counts())
 	}
 	return sum
 }

@@ -16,6 +16,11 @@ func (c Counts) Since(earlier Counts) Counts {
 	return Counts{Up: c.Up.Since(earlier.Up), Down: c.Down.Since(earlier.Down)}
 }
 
+// Add returns the sum of two counts.
+func (c Counts) Add(other Counts) Counts {
+	return Counts{Up: c.Up.Add(other.Up), Down: c.Down.Add(other.Down)}
+}
+
 // The two ways of a link.
 const (
 	up = iota

@@ -263,10 +263,10 @@ func (s Spec) layout() (layout, error) {
 			return l, fmt.Errorf("--run %s: %w", part, err)
 		}
 	}
+	// Hosts share no queue, so each has the part of the port that falls to its branches.
+	l.port = l.port.Part(len(slices.DeleteFunc(slices.Clone(l.branchHere), func(here bool) bool { return !here })), len(sites))
 	switch {
 	case whole:
-	case s.Port != "":
-		return l, errors.New("--coordinator-port needs the whole fleet on one machine: on many, each coordinator has a real port")
 	case s.PKI == "" || len(s.CoordinatorsAt) == 0:
 		return l, errors.New("--run needs --pki and --coordinators-at, the same on every host")
 	case s.EtcdAt == "" && (l.etcdHere || l.etcd && slices.Contains(l.coordinatorHere, true)):

@@ -76,6 +76,19 @@ func TestAnUplinkIsSlowerThanTheRosterSays(t *testing.T) {
 	}
 }
 
+func TestEachHostHasItsPartOfTheCoordinatorsPort(t *testing.T) {
+	for run, want := range map[string]netmodel.PortShape{
+		"":               {Kbps: 100_000, Queue: 2000},
+		"branches:0-149": {Kbps: 6250, Queue: 125},
+		"branches:150":   {Kbps: 41, Queue: 1},
+	} {
+		l, err := Spec{Branches: 2400, Port: "kbps=100000,queue=2000", PKI: "pki", CoordinatorsAt: []string{"a:1"}, Run: strings.Fields(run)}.layout()
+		if err != nil || l.port != want {
+			t.Errorf("%q has %+v, %v", run, l.port, err)
+		}
+	}
+}
+
 func TestBadSpecs(t *testing.T) {
 	hosts := func(run ...string) Spec {
 		return Spec{Branches: 4, PKI: "pki", CoordinatorsAt: []string{"a:1", "b:1"}, Run: run}

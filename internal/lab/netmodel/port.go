@@ -46,6 +46,16 @@ func ParsePort(text string) (s PortShape, err error) {
 	return s, nil
 }
 
+// Part returns the share of a port that falls to some of its links. No limit becomes 0, which would be none.
+func (s PortShape) Part(links, of int) PortShape {
+	for _, limit := range []*int{&s.PacketsPerSecond, &s.Kbps, &s.Queue} {
+		if *limit > 0 {
+			*limit = max(1, *limit*links/of)
+		}
+	}
+	return s
+}
+
 // A Port is where all of a coordinator's packets pass: In from the links, and Out to them.
 type Port struct{ In, Out PortQueue }
 

@@ -49,6 +49,19 @@ type Case struct {
 	// answers must show every batch acknowledged before then.
 	Fresh  time.Time
 	Answer *client.Answer
+
+	// snapshots takes the place of the answer's own in a case that has been made compact.
+	snapshots *snapshots
+}
+
+// Compact returns a case that is checked alike, but keeps only the spans of the answer's snapshots.
+// Thousands of whole answers over a large fleet would take gigabytes, which every collection of garbage would have to read.
+func (o Oracle) Compact(c Case) Case {
+	if c.snapshots == nil {
+		c.snapshots, c.Answer = readSnapshots(o.Workload, c), new(*c.Answer)
+		c.Answer.Snapshots = nil
+	}
+	return c
 }
 
 // A Verdict is what the oracle found in one case.
@@ -79,11 +92,6 @@ type Oracle struct {
 type trial struct {
 	Case
 	*Verdict
-	// spans has an entry for every branch of the workload; it is empty for one
-	// that the answer names no snapshot of.
-	spans []Span
-	// missing holds the names in Answer.Missing.
-	missing map[string]bool
 	// No key whose total is below cut can contradict the answer.
 	cut uint64
 }
@@ -107,8 +115,8 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 	verdicts := make([]Verdict, len(cases))
 	trials := make([]*trial, len(cases))
 	for i, c := range cases {
-		trials[i] = &trial{Case: c, Verdict: &verdicts[i]}
-		trials[i].checkForm(o.Workload)
+		trials[i] = &trial{Case: o.Compact(c), Verdict: &verdicts[i]}
+		trials[i].checkForm()
 	}
 	if err := o.checkSnapshots(ctx, trials); err != nil {
 		return nil, err
@@ -130,7 +138,7 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 	}
 	totals, err := o.sum(ctx, dockets, func(d *docket) (spans [][]Span) {
 		for _, t := range d.trials {
-			spans = append(spans, t.spans)
+			spans = append(spans, t.snapshots.spans)
 		}
 		return spans
 	})
@@ -165,11 +173,11 @@ func (o Oracle) group(trials []*trial) []*docket {
 		q := question{t.By, t.Prefix, string(branches), t.Since.Unix(), t.Until.Unix(), bits.Len64(t.cut)}
 		d := byQuestion[q]
 		if d == nil {
-			d = &docket{counter: slices.Index(workload.CounterNames[:], t.By), prefix: t.Prefix, cut: noCut, envelope: make([]Span, len(t.spans))}
+			d = &docket{counter: slices.Index(workload.CounterNames[:], t.By), prefix: t.Prefix, cut: noCut, envelope: make([]Span, len(t.snapshots.spans))}
 			byQuestion[q], dockets = d, append(dockets, d)
 		}
 		d.trials, d.cut = append(d.trials, t), min(d.cut, t.cut)
-		for b, s := range t.spans {
+		for b, s := range t.snapshots.spans {
 			if e := &d.envelope[b]; e.empty() {
 				*e = s
 			} else if !s.empty() {

@@ -11,9 +11,8 @@ import (
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
-// checkForm holds an answer against the rules that need no counts, and works
-// out its spans and its cut.
-func (t *trial) checkForm(w *workload.Workload) {
+// checkForm holds an answer against the rules that need no counts, and works out its cut.
+func (t *trial) checkForm() {
 	a := t.Answer
 	exact := a.Status == client.Exact
 	if !slices.Contains(workload.CounterNames[:], t.By) {
@@ -31,7 +30,10 @@ func (t *trial) checkForm(w *workload.Workload) {
 	if !isEnd(a.Since, t.Since) || !isEnd(a.Until, t.Until) {
 		t.faultf("its window, %v to %v, is not the one asked for", a.Since, a.Until)
 	}
-	bounded := t.readSnapshots(w)
+	for _, fault := range t.snapshots.Faults {
+		t.faultf("%s", fault)
+	}
+	bounded := t.snapshots.bounded
 	if !bounded && a.UnlistedUpper != nil || exact && a.UnlistedUpper == nil {
 		t.faultf("unlisted_upper must be set in an exact answer, and null if a branch has no snapshot")
 	}
@@ -71,39 +73,50 @@ func isEnd(got *time.Time, want time.Time) bool {
 	return got.Equal(want)
 }
 
-// readSnapshots fills spans and missing. It reports whether every selected branch has a snapshot.
-func (t *trial) readSnapshots(w *workload.Workload) bool {
-	t.missing = map[string]bool{}
-	for _, m := range t.Answer.Missing {
-		t.missing[m.Branch] = true
+// snapshots is what an answer says of its branches, and what is wrong with that.
+type snapshots struct {
+	Verdict
+	// These have an entry for every branch of the workload. The span of one that is not named is empty.
+	spans          []Span
+	named, missing []bool
+	// bounded means that every selected branch is named.
+	bounded bool
+}
+
+func readSnapshots(w *workload.Workload, c Case) *snapshots {
+	missing := map[string]bool{}
+	for _, m := range c.Answer.Missing {
+		missing[m.Branch] = true
 	}
-	t.spans = make([]Span, len(w.Branches))
+	n := len(w.Branches)
+	s := &snapshots{spans: make([]Span, n), named: make([]bool, n), missing: make([]bool, n)}
 	named, absent := 0, 0
-	for _, b := range t.Branches {
+	for _, b := range c.Branches {
 		name := w.Branches[b].Name
-		if t.missing[name] {
+		if s.missing[b] = missing[name]; s.missing[b] {
 			absent++
 		}
-		snapshot, ok := t.Answer.Snapshots[name]
+		snapshot, ok := c.Answer.Snapshots[name]
 		if !ok {
-			if !t.missing[name] {
-				t.faultf("%s is neither named nor missing", name)
+			if !s.missing[b] {
+				s.faultf("%s is neither named nor missing", name)
 			}
 			continue
 		}
 		named++
-		t.spans[b].Seq = snapshot.Seq
+		s.named[b], s.spans[b].Seq = true, snapshot.Seq
 		if snapshot.SinceSeq != nil {
-			t.spans[b].Since = *snapshot.SinceSeq
+			s.spans[b].Since = *snapshot.SinceSeq
 		}
-		if t.Since.IsZero() && t.spans[b].Since != 0 || !t.Since.IsZero() && snapshot.SinceSeq == nil || t.spans[b].Since > snapshot.Seq {
-			t.faultf("the since_seq of %s does not fit the question", name)
+		if c.Since.IsZero() && s.spans[b].Since != 0 || !c.Since.IsZero() && snapshot.SinceSeq == nil || s.spans[b].Since > snapshot.Seq {
+			s.faultf("the since_seq of %s does not fit the question", name)
 		}
 	}
-	if named != len(t.Answer.Snapshots) || absent != len(t.Answer.Missing) {
-		t.faultf("it names a branch that was not asked about, or lists one as missing twice")
+	if named != len(c.Answer.Snapshots) || absent != len(c.Answer.Missing) {
+		s.faultf("it names a branch that was not asked about, or lists one as missing twice")
 	}
-	return named == len(t.Branches)
+	s.bounded = named == len(c.Branches)
+	return s
 }
 
 // windowSlack allows for the distance between a branch's clock and the asker's.
@@ -154,8 +167,8 @@ func (o Oracle) checkSnapshots(ctx context.Context, trials []*trial) error {
 			untilEarly, untilLate = next(), next()
 		}
 		for _, b := range t.Branches {
-			name, span := o.Workload.Branches[b].Name, t.spans[b]
-			if _, named := t.Answer.Snapshots[name]; !named {
+			name, span := o.Workload.Branches[b].Name, t.snapshots.spans[b]
+			if !t.snapshots.named[b] {
 				continue
 			}
 			due := fresh[b]
@@ -165,7 +178,7 @@ func (o Oracle) checkSnapshots(ctx context.Context, trials []*trial) error {
 			switch {
 			case span.Seq > untilLate[b]+1:
 				t.faultf("the snapshot of %s ends at batch %d, but no more than %d had been sent", name, span.Seq, untilLate[b]+1)
-			case span.Seq < due && !t.missing[name]:
+			case span.Seq < due && !t.snapshots.missing[b]:
 				t.faultf("the snapshot of %s is stale: it ends at batch %d, and %d had been acknowledged", name, span.Seq, due)
 			case sinceEarly != nil && (span.Since < sinceEarly[b] || span.Since > sinceLate[b]+1):
 				t.faultf("the window of %s starts after batch %d, but the hour struck between %d and %d", name, span.Since, sinceEarly[b], sinceLate[b]+1)
