@@ -71,8 +71,17 @@ func Unpack(data []byte, limit int, each func(Pair)) error {
 		return ErrPairs
 	}
 	for next := uint64(0); count > 0; count-- {
-		at, n := next+r.code(gapOrder), r.code(order)
-		if r.failed || at >= uint64(limit) || at > math.MaxUint32 || n > MaxN {
+		// Nearly always one word holds both codes.
+		word := r.peek()
+		gap, first := shortCode(word, gapOrder)
+		n, second := shortCode(word>>(first&63), order)
+		if first+second <= maxOrder {
+			r.at += first + second
+		} else {
+			gap, n = r.code(gapOrder), r.code(order)
+		}
+		at := next + gap
+		if r.failed || r.at > 8*len(r.in) || at >= uint64(limit) || at > math.MaxUint32 || n > MaxN {
 			return ErrPairs
 		}
 		each(Pair{uint32(at), n})
@@ -140,14 +149,15 @@ func (w *bitWriter) code(x uint64, order int) {
 }
 
 type bitReader struct {
-	in     []byte
-	at     int // in bits
+	in []byte
+	// at is in bits. It may pass the end, which the caller must check.
+	at     int
 	failed bool
 }
 
 // peek returns at least the next 57 bits, with zeros past the end.
 func (r *bitReader) peek() uint64 {
-	rest := r.in[min(r.at/8, len(r.in)):]
+	rest := r.in[min(r.at>>3, len(r.in)):]
 	if len(rest) < 8 {
 		var padded [8]byte
 		copy(padded[:], rest)
@@ -159,7 +169,6 @@ func (r *bitReader) peek() uint64 {
 func (r *bitReader) read(n int) uint64 {
 	x := r.peek() & (1<<n - 1)
 	r.at += n
-	r.failed = r.failed || r.at > 8*len(r.in)
 	return x
 }
 
@@ -174,4 +183,14 @@ func (r *bitReader) code(order int) uint64 {
 		q = 1<<width + r.read(width) + escape - 1
 	}
 	return q<<order | r.read(order)
+}
+
+// shortCode is code for the start of a word, and has no branch to mispredict. X is wrong if the code is longer than the word.
+func shortCode(word uint64, order int) (x uint64, length int) {
+	zeros := bits.TrailingZeros64(word)
+	width := max(zeros-escape, 0)
+	word >>= (zeros + 1) & 63
+	high := uint64(1)<<(width&63) - 1
+	q := uint64(zeros-width) + high + word&high
+	return q<<(order&63) | word>>(width&63)&(1<<(order&63)-1), zeros + 1 + width + order
 }
