@@ -40,22 +40,43 @@ func (n *Names) Index(id item.ID) (i int, named bool) {
 	return slices.BinarySearchFunc(n.ids, id, item.ID.Compare)
 }
 
-// Equal reports whether two sets have the same items.
-func (n *Names) Equal(other *Names) bool { return n == other || slices.Equal(n.ids, other.ids) }
+// A Match says how one set of names differs from another.
+type Match struct {
+	// Dropped has the places in the first set of the items that the second lacks, and Added the reverse.
+	Dropped, Added []int
+	// kept has the items of both.
+	kept []run
+}
 
-// Join calls each for every item of either set, with its index in both, or -1 where it is absent.
-func Join(a, b *Names, each func(i, j int)) {
-	for i, j := 0, 0; i < len(a.ids) || j < len(b.ids); {
+// A run is n items that follow one another in both sets, starting at from in the first and at to in the second.
+type run struct{ from, to, n int }
+
+// NewMatch compares two sets.
+func NewMatch(from, to *Names) *Match {
+	m, a, b := &Match{}, from.ids, to.ids
+	for i, j := 0, 0; i < len(a) || j < len(b); {
 		switch {
-		case j == len(b.ids) || i < len(a.ids) && a.ids[i].Compare(b.ids[j]) < 0:
-			each(i, -1)
-			i++
-		case i == len(a.ids) || a.ids[i] != b.ids[j]:
-			each(-1, j)
-			j++
+		case j == len(b) || i < len(a) && a[i].Compare(b[j]) < 0:
+			m.Dropped, i = append(m.Dropped, i), i+1
+		case i == len(a) || a[i] != b[j]:
+			m.Added, j = append(m.Added, j), j+1
 		default:
-			each(i, j)
-			i, j = i+1, j+1
+			r := run{from: i, to: j}
+			for i < len(a) && j < len(b) && a[i] == b[j] {
+				i, j, r.n = i+1, j+1, r.n+1
+			}
+			m.kept = append(m.kept, r)
+		}
+	}
+	return m
+}
+
+// AddValues adds the values of the first set's items to those of the same items in the second.
+func (m *Match) AddValues(second, first []uint64) {
+	for _, r := range m.kept {
+		sums := second[r.to:][:r.n]
+		for i, value := range first[r.from:][:r.n] {
+			sums[i] += value
 		}
 	}
 }
@@ -84,16 +105,17 @@ func Raise(ceilings []Ceiling, c Ceiling) []Ceiling {
 	return append(ceilings, c)
 }
 
-// Merge returns the higher ceiling under each fingerprint of two lists in rising order.
+// Merge returns the higher ceiling under each fingerprint of two lists in rising order. It is quickest if b is short.
 func Merge(a, b []Ceiling) []Ceiling {
 	merged := make([]Ceiling, 0, len(a)+len(b))
-	for len(a)+len(b) > 0 {
-		if len(a) == 0 || len(b) > 0 && b[0] < a[0] {
-			a, b = b, a
+	for _, c := range b {
+		n := 0
+		for n < len(a) && a[n].Fingerprint() <= c.Fingerprint() {
+			n++
 		}
-		merged, a = Raise(merged, a[0]), a[1:]
+		merged, a = Raise(append(merged, a[:n]...), c), a[n:]
 	}
-	return merged
+	return append(merged, a...)
 }
 
 // A Cover bounds items by fingerprint: an item is at most its fingerprint's
@@ -131,18 +153,15 @@ func (b *Bounds) Of(id item.ID) (lower, upper uint64) {
 	return 0, b.Threshold + b.Excess(id.Fingerprint(b.Bits))
 }
 
-// Beyond returns a cover for every item that is not among names: the values of
-// the items that only b names become ceilings.
-func (b *Bounds) Beyond(names *Names) Cover {
-	if b.Names.Equal(names) {
-		return b.Cover
-	}
+// Beyond takes a match from b's names to some others, and returns a cover for every
+// item that is not among those: the values of the dropped names become ceilings.
+func (b *Bounds) Beyond(match *Match) Cover {
 	var more []Ceiling
-	Join(b.Names, names, func(i, j int) {
-		if j < 0 && b.Values[i] > b.Threshold {
+	for _, i := range match.Dropped {
+		if b.Values[i] > b.Threshold {
 			more = Raise(more, NewCeiling(b.Names.ids[i].Fingerprint(b.Bits), item.LevelOf(b.Values[i])))
 		}
-	})
+	}
 	if more == nil {
 		return b.Cover
 	}

@@ -93,7 +93,7 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 			}
 		}
 		if i, named := s.names.Index(t.entry.ID); named {
-			row = row.within(s.lower[i], s.upper[i])
+			row = row.within(s.Named(i))
 		}
 		v.rows = append(v.rows, row)
 	}
@@ -101,7 +101,8 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 		if list.open[id] != nil {
 			continue
 		}
-		row := Row{keyed(id, ""), s.lower[i], s.upper[i]}
+		row := Row{Key: keyed(id, "")}
+		row.Lower, row.Upper = s.Named(i)
 		if list.Opened(id.Fingerprint(s.bits)) {
 			most := list.Dropped().Upper
 			for _, b := range others {

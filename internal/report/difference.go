@@ -20,26 +20,13 @@ const exactLevels = 8
 // nothing is the base of a report that has none.
 var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten(proof.NoNames, 1)}
 
-// carry returns the base's values for the new names, and its ceilings for all
-// other items. Both ends must get the same, so it compares names as a branch has
-// them. The caller may change the values, but not the ceilings.
-func carry(base *Report, names *ShortNames) (values []uint64, ceilings []proof.Ceiling) {
-	if base.names.digest == names.digest {
-		return slices.Clone(base.Values), base.Ceilings
-	}
-	values, shared := make([]uint64, names.Len()), proof.NoNames
-	// Names of different widths cannot be compared at a branch.
-	if base.names.width == names.width {
-		shared = names.short
-	}
-	old := base.Bounds
+// carry returns the base's values for n new names, and its ceilings for all
+// other items. The caller may change the values, but not the ceilings.
+func carry(base *Report, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
+	values, old := make([]uint64, n), base.Bounds
 	old.Names = base.names.short
-	proof.Join(old.Names, shared, func(i, j int) {
-		if i >= 0 && j >= 0 {
-			values[j] = base.Values[i]
-		}
-	})
-	return values, old.Beyond(shared).Ceilings
+	match.AddValues(values, base.Values)
+	return values, old.Beyond(match).Ceilings
 }
 
 // shifted returns a carried ceiling's level.
@@ -73,7 +60,7 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 // where that makes it shorter. It assumes nothing about how the two are related.
 func difference(base, r *Report) *wire.Difference {
 	var increments, changed []wire.Pair
-	values, carried := carry(base, r.names)
+	values, carried := carry(base, base.names.match(r.names), r.names.Len())
 	for i, old := range values {
 		if r.Values[i] != old {
 			increments = append(increments, wire.Pair{At: uint32(i), N: (r.Values[i] - old) & item.MaxValue})
@@ -116,61 +103,75 @@ func difference(base, r *Report) *wire.Difference {
 
 var errDigest = errors.New("its report does not match its digest")
 
-// apply returns the report that d makes of base, given what was asked for.
-func apply(base *Report, d *wire.Difference, names *ShortNames, ask *wire.ReportAsk, bits int) (*Report, error) {
+// apply returns the report that d makes of the request's base.
+func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
+	base, match, ask := r.base, r.match, r.Ask.Report
 	if d.FromNothing {
-		base = nothing
+		base, match = nothing, &proof.Match{}
 	}
-	room := wire.Count(d.Added)
-	if base == nil || room > int(ask.MostCeilings) || d.Shift >= item.Levels || d.Raised >= item.Levels-ask.Threshold {
+	if base == nil || wire.Count(d.Added) > int(ask.MostCeilings) || d.Shift >= item.Levels || d.Raised >= item.Levels-ask.Threshold {
 		return nil, errMalformed
 	}
 	threshold := item.Level(ask.Threshold + d.Raised)
-	values, carried := carry(base, names)
-	r := &Report{names: names, Bounds: proof.Bounds{Names: names.Names, Values: values, Cover: proof.Cover{Threshold: threshold.Ceiling()}, Bits: bits}}
-	errValues := wire.Unpack(d.Increments, len(values), func(p wire.Pair) { values[p.At] = (values[p.At] + p.N) & item.MaxValue })
-
-	// The carried ceilings go to the end of the slice, so that merging the added ones in needs no second.
-	merged := make([]proof.Ceiling, room, room+len(carried))
-	for _, c := range carried {
-		if level := shifted(c.Level(), d.Shift); level > threshold {
-			merged = append(merged, proof.NewCeiling(c.Fingerprint(), level))
-		}
-	}
-	old, valid := merged[room:], true
-	errChanged := wire.Unpack(d.Changed, len(old), func(p wire.Pair) {
-		level := int64(old[p.At].Level()) + int64(p.N/2+1)*(1-2*int64(p.N%2))
-		valid = valid && level >= int64(threshold) && level < item.Levels
-		old[p.At] = proof.NewCeiling(old[p.At].Fingerprint(), item.Level(level))
-	})
-	merged = merged[:0]
-	keepBelow := func(limit uint64) {
-		for ; len(old) > 0 && uint64(old[0].Fingerprint()) < limit; old = old[1:] {
-			if old[0].Level() > threshold {
-				merged = append(merged, old[0])
-			}
-		}
-	}
-	errAdded := wire.Unpack(d.Added, 1<<bits, func(p wire.Pair) {
-		keepBelow(uint64(p.At) + 1)
-		level := uint64(threshold) + p.N + 1
-		merged, valid = proof.Raise(merged, proof.NewCeiling(item.Fingerprint(p.At), item.Level(level))), valid && level < item.Levels
-	})
-	keepBelow(1 << bits)
-	if !valid || errValues != nil || errChanged != nil || errAdded != nil || len(merged) > int(ask.MostCeilings) {
+	values, ceilings := carry(base, match, r.names.Len())
+	if wire.Unpack(d.Increments, len(values), func(p wire.Pair) { values[p.At] = (values[p.At] + p.N) & item.MaxValue }) != nil {
 		return nil, errMalformed
 	}
-	if r.Ceilings = merged; cap(merged) > len(merged)+len(merged)/8 {
-		r.Ceilings = slices.Clone(merged)
+	ceilings, ok := move(ceilings, item.LevelOf(base.Threshold), threshold, d, bits)
+	if !ok || len(ceilings) > int(ask.MostCeilings) {
+		return nil, errMalformed
 	}
+	if cap(ceilings) > len(ceilings)+len(ceilings)/8+16 {
+		ceilings = slices.Clone(ceilings)
+	}
+	made := &Report{names: r.names, Bounds: proof.Bounds{Names: r.names.Names, Values: values, Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: ceilings}, Bits: bits}}
 	var matched uint64
-	for i, id := range names.IDs() {
-		if values[i] > 0 {
-			matched += id.Lo
-		}
+	for i, id := range r.names.IDs() {
+		matched += id.Lo * min(values[i], 1)
 	}
-	if r.seal(matched); r.digest != d.Digest {
+	if made.seal(matched); made.digest != d.Digest {
 		return nil, errDigest
 	}
-	return r, nil
+	return made, nil
+}
+
+// move returns the ceilings that d makes of the carried ones, which are above the level was.
+// Most differences touch few of them, and the others are copied in bulk, or shared with the base.
+func move(carried []proof.Ceiling, was, threshold item.Level, d *wire.Difference, bits int) (merged []proof.Ceiling, valid bool) {
+	if d.Shift == 0 && threshold <= was && len(d.Changed)+len(d.Added) == 0 {
+		return carried, true
+	}
+	// The carried ceilings go to the end of the slice, so that merging the added ones in needs no second.
+	room := wire.Count(d.Added)
+	merged = make([]proof.Ceiling, room+len(carried))
+	old := merged[room:]
+	if copy(old, carried); d.Shift > 0 {
+		for i, c := range old {
+			old[i] = proof.NewCeiling(c.Fingerprint(), shifted(c.Level(), d.Shift))
+		}
+	}
+	if threshold > was {
+		old = keepAbove(old, threshold)
+	}
+	valid, lapsed := true, false
+	errChanged := wire.Unpack(d.Changed, len(old), func(p wire.Pair) {
+		level := int64(old[p.At].Level()) + int64(p.N/2+1)*(1-2*int64(p.N%2))
+		valid, lapsed = valid && level >= int64(threshold) && level < item.Levels, lapsed || level == int64(threshold)
+		old[p.At] = proof.NewCeiling(old[p.At].Fingerprint(), item.Level(level))
+	})
+	if lapsed {
+		old = keepAbove(old, threshold)
+	}
+	merged = merged[:0]
+	errAdded := wire.Unpack(d.Added, 1<<bits, func(p wire.Pair) {
+		n, level := 0, uint64(threshold)+p.N+1
+		for n < len(old) && uint32(old[n].Fingerprint()) <= p.At {
+			n++
+		}
+		if n > 0 {
+			merged, old = append(merged, old[:n]...), old[n:]
+		}
+		merged, valid = proof.Raise(merged, proof.NewCeiling(item.Fingerprint(p.At), item.Level(level))), valid && level < item.Levels
+	})
+	return append(merged, old...), valid && errChanged == nil && errAdded == nil
 }

@@ -49,6 +49,14 @@ func Shorten(names *proof.Names, width int) *ShortNames {
 // Bytes is the length of all the names on the wire.
 func (n *ShortNames) Bytes() int { return len(n.packed) }
 
+// match compares names as a branch has them, so that both ends get the same. Those of different widths have nothing in common.
+func (n *ShortNames) match(to *ShortNames) *proof.Match {
+	if n.width != to.width {
+		return proof.NewMatch(n.short, proof.NoNames)
+	}
+	return proof.NewMatch(n.short, to.short)
+}
+
 // cut zeroes all but the first width bytes of id.
 func cut(id item.ID, width int) item.ID {
 	const all = 1<<64 - 1
@@ -64,6 +72,19 @@ type Renaming struct {
 	to        *ShortNames
 	drop, add []byte
 	whole     bool
+	// matches has, for the names of each base that it was asked with, how they differ from the new ones.
+	matches map[*ShortNames]*proof.Match
+}
+
+// from returns how a base's names differ from the new ones. It is not safe for concurrent use.
+func (r *Renaming) from(names *ShortNames) *proof.Match {
+	if r.matches == nil {
+		r.matches = map[*ShortNames]*proof.Match{}
+	}
+	if r.matches[names] == nil {
+		r.matches[names] = names.match(r.to)
+	}
+	return r.matches[names]
 }
 
 // Whole names every item, so that the branch can answer whatever it has forgotten.
@@ -78,15 +99,21 @@ type Renamer struct {
 	known map[*ShortNames]*Renaming
 	// byWidth lets all the new reports of one width share their names.
 	byWidth map[int]*ShortNames
+	whole   map[int]*Renaming
 }
 
 // NewRenamer returns a Renamer towards names.
 func NewRenamer(names *proof.Names) *Renamer {
-	return &Renamer{names, map[*ShortNames]*Renaming{}, map[int]*ShortNames{}}
+	return &Renamer{names, map[*ShortNames]*Renaming{}, map[int]*ShortNames{}, map[int]*Renaming{}}
 }
 
 // Whole is the renaming for a branch without a base.
-func (r *Renamer) Whole(width int) *Renaming { return Whole(r.shorten(width)) }
+func (r *Renamer) Whole(width int) *Renaming {
+	if r.whole[width] == nil {
+		r.whole[width] = Whole(r.shorten(width))
+	}
+	return r.whole[width]
+}
 
 func (r *Renamer) shorten(width int) *ShortNames {
 	if r.byWidth[width] == nil {
@@ -106,13 +133,13 @@ func (r *Renamer) From(base *Report) *Renaming {
 	}
 	renaming := &Renaming{to: r.shorten(from.width)}
 	var dropped []wire.Pair
-	proof.Join(from.Names, r.names, func(i, j int) {
-		if j < 0 {
-			dropped = append(dropped, wire.Pair{At: uint32(i)})
-		} else if i < 0 {
-			renaming.add = append(renaming.add, renaming.to.packed[j*renaming.to.width:][:renaming.to.width]...)
-		}
-	})
+	match := proof.NewMatch(from.Names, r.names)
+	for _, i := range match.Dropped {
+		dropped = append(dropped, wire.Pair{At: uint32(i)})
+	}
+	for _, i := range match.Added {
+		renaming.add = append(renaming.add, renaming.to.packed[i*renaming.to.width:][:renaming.to.width]...)
+	}
 	if renaming.drop = wire.Pack(dropped); renaming.to.width != from.width {
 		renaming = Whole(renaming.to)
 	}

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -99,8 +100,18 @@ func (r *Report) Coarsened(n int) *Report {
 
 // above returns the cover that some ceilings give with a threshold no lower than their own.
 func above(ceilings []proof.Ceiling, threshold item.Level) proof.Cover {
-	kept := slices.DeleteFunc(slices.Clone(ceilings), func(c proof.Ceiling) bool { return c.Level() <= threshold })
-	return proof.Cover{Threshold: threshold.Ceiling(), Ceilings: slices.Clone(kept)}
+	return proof.Cover{Threshold: threshold.Ceiling(), Ceilings: slices.Clone(keepAbove(slices.Clone(ceilings), threshold))}
+}
+
+// keepAbove removes the ceilings that are not above a level, in place.
+func keepAbove(ceilings []proof.Ceiling, level item.Level) []proof.Ceiling {
+	n := 0
+	for _, c := range ceilings {
+		if ceilings[n] = c; c.Level() > level {
+			n++
+		}
+	}
+	return ceilings[:n]
 }
 
 // seal sets the digest. It depends on the content alone, so two ends that hold
@@ -108,23 +119,20 @@ func above(ceilings []proof.Ceiling, threshold item.Level) proof.Cover {
 // them. Matched adds up the low halves of the whole ids that have a value, and so
 // differs if the branch took another item for a name.
 func (r *Report) seal(matched uint64) {
-	var buffer [4096]byte
 	var h xxh3.Hasher
-	for _, part := range [][]uint64{{r.names.digest, matched, r.Threshold, uint64(r.Bits)}, r.Values} {
-		for chunk := range slices.Chunk(part, len(buffer)/8) {
-			for i, v := range chunk {
-				binary.LittleEndian.PutUint64(buffer[8*i:], v)
-			}
-			_, _ = h.Write(buffer[:8*len(chunk)])
-		}
-	}
-	for chunk := range slices.Chunk(r.Ceilings, len(buffer)/4) {
-		for i, c := range chunk {
-			binary.LittleEndian.PutUint32(buffer[4*i:], uint32(c))
-		}
-		_, _ = h.Write(buffer[:4*len(chunk)])
-	}
+	_, _ = h.Write(littleEndian([]uint64{r.names.digest, matched, r.Threshold, uint64(r.Bits)}))
+	_, _ = h.Write(littleEndian(r.Values))
+	_, _ = h.Write(littleEndian(r.Ceilings))
 	r.digest = h.Sum64() | 1
+}
+
+// littleEndian returns the bytes of some numbers, to be read only. Where memory has that order they are not copied.
+func littleEndian[N uint64 | proof.Ceiling](numbers []N) []byte {
+	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
+		encoded, _ := binary.Append(nil, binary.LittleEndian, numbers)
+		return encoded
+	}
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(numbers))), len(numbers)*int(unsafe.Sizeof(N(0))))
 }
 
 // Leaders are a branch's largest items.

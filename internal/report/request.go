@@ -23,6 +23,8 @@ type Request struct {
 
 	base  *Report
 	names *ShortNames
+	// match is from the base's names to those.
+	match *proof.Match
 	keyed []item.Fingerprint
 }
 
@@ -33,7 +35,7 @@ func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Rena
 		ask.NameBytes = uint32(renaming.to.width)
 	}
 	if base != nil {
-		ask.Base = base.digest
+		ask.Base, r.match = base.digest, renaming.from(base.names)
 	}
 }
 
@@ -126,7 +128,7 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 	reply := &Reply{Snapshot: snapshot, Total: float64(tell.Total), More: tell.More, Values: tell.Values}
 	var err error
 	if ask.Report != nil && tell.Report != nil {
-		reply.Report, err = apply(r.base, tell.Report, r.names, ask.Report, bits)
+		reply.Report, err = r.apply(tell.Report, bits)
 		if reply.Reported, reply.Garbled = err == nil, err == errDigest; err != nil && !reply.Garbled {
 			return nil, err
 		}
