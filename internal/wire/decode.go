@@ -25,9 +25,11 @@ var ErrTooMany = errors.New("too many elements")
 // Decode is proto.Unmarshal for a peer's message. It allocates nothing for one
 // that is beyond the limits, and drops the fields that this build does not know.
 func Decode(data []byte, into proto.Message) error {
-	var c census
-	if err := c.count(data, into.ProtoReflect().Descriptor()); err != nil {
-		return err
+	// Every field and number takes a byte at least, so a short message is within the limits.
+	if len(data) > min(MaxFields, MaxNumbers) {
+		if err := new(census).count(data, into.ProtoReflect().Descriptor()); err != nil {
+			return err
+		}
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, into)
 }

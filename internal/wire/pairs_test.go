@@ -61,3 +61,21 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkUnpack(b *testing.B) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var ceilings, increments []Pair
+	for i, at := uint32(0), uint32(0); i < 100_000; i, at = i+1, at+1+uint32(r.ExpFloat64()*2000) {
+		ceilings = append(ceilings, Pair{at, uint64(r.ExpFloat64() * 4.5)})
+		increments = append(increments, Pair{2*i + r.Uint32N(2), uint64(1e5 * math.Exp(1.5*r.NormFloat64()))})
+	}
+	for name, pairs := range map[string][]Pair{"ceilings": ceilings, "increments": increments} {
+		b.Run(name, func(b *testing.B) {
+			data, sum := Pack(pairs), uint64(0)
+			for b.Loop() {
+				_ = Unpack(data, math.MaxInt32, func(p Pair) { sum += p.N })
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(pairs)), "ns/pair")
+		})
+	}
+}
