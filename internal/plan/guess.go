@@ -232,16 +232,19 @@ func (q *Query) dropIdleNames(g *Guess) {
 		}
 	}
 	cut, idle := share(max(1, g.Tau-min(g.Tau, floor)), idleShare), map[item.ID]bool{}
-	peaks, _ := q.sum.Peaks(max(1, cut/2))
-	crowded := map[item.Fingerprint]bool{}
-	for _, peak := range peaks {
-		crowded[peak.Fingerprint] = peak.Excess >= cut/2 && q.count > 0
-	}
 	for n, i := range small {
-		// An item may be named only because others share its fingerprint.
-		if id := q.names.IDs()[i]; bounds[n]-floor < cut && !crowded[id.Fingerprint(q.bits())] {
-			idle[id] = true
+		if bounds[n]-floor < cut {
+			idle[q.names.IDs()[i]] = true
 		}
+	}
+	// An item may be named only because others share its fingerprint.
+	if worthAChange(len(idle)) && q.count > 0 {
+		peaks, _ := q.sum.Peaks(max(1, cut/2))
+		crowded := map[item.Fingerprint]bool{}
+		for _, peak := range peaks {
+			crowded[peak.Fingerprint] = peak.Excess >= cut/2
+		}
+		maps.DeleteFunc(idle, func(id item.ID, _ bool) bool { return crowded[id.Fingerprint(q.bits())] })
 	}
 	if worthAChange(len(idle)) {
 		g.names = proof.NewNames(slices.DeleteFunc(slices.Clone(q.names.IDs()), func(id item.ID) bool { return idle[id] }))

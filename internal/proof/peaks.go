@@ -11,8 +11,8 @@ import (
 
 // A question has millions of ceilings, and nearly all their sums are too small to
 // matter. So they are first summed by bucket, which is a range of fingerprints. No
-// fingerprint's sum is above its bucket's, and only the large buckets are then summed
-// by fingerprint. The result is the same as if all had been.
+// fingerprint's sum is above its bucket's, and only the buckets that reach the cut are
+// then summed by fingerprint.
 
 // A Peak is a fingerprint with the sum of its ceilings' excess over their thresholds.
 type Peak struct {
@@ -39,18 +39,18 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 	shift := max(0, width-tableBits, min(tableBits, width-bits.Len(uint(total))))
 	count := 1 << (width - shift)
 	workers := min(runtime.GOMAXPROCS(0), 16, count, 1+total/workerCeilings)
-	found, highest := make([][]Peak, workers), make([]uint64, workers)
+	found, belows := make([][]Peak, workers), make([]uint64, workers)
 	var wg sync.WaitGroup
 	for w := range workers {
 		wg.Go(func() {
 			b := bucketsPool.Get().(*buckets)
 			defer bucketsPool.Put(b)
 			b.shift, b.first, b.end = shift, w*count/workers, (w+1)*count/workers
-			found[w], highest[w] = b.peaks(covers, cut, MaxPeaks/workers)
+			found[w], belows[w] = b.peaks(covers, cut, MaxPeaks/workers)
 		})
 	}
 	wg.Wait()
-	return slices.Concat(found...), slices.Max(highest)
+	return slices.Concat(found...), slices.Max(belows)
 }
 
 // buckets sums the fingerprints whose bucket, fingerprint >> shift, is from first to end-1.
@@ -58,6 +58,8 @@ type buckets struct {
 	shift, first, end int
 	// coarse has the sum of each bucket.
 	coarse [1 << tableBits]uint64
+	// large marks those that reach the cut. It is quicker to read than coarse.
+	large [1 << tableBits]bool
 	// fine has the sums of the fingerprints of some large buckets, each bucket's from its place. It is all 0 between uses.
 	fine   [1 << tableBits]uint64
 	places [1 << tableBits]uint16
@@ -69,8 +71,8 @@ var bucketsPool = sync.Pool{New: func() any { return new(buckets) }}
 
 // peaks is findPeaks for these buckets, with at most limit peaks.
 func (b *buckets) peaks(all []Cover, cut uint64, limit int) (peaks []Peak, below uint64) {
-	coarse, covers := b.coarse[b.first:b.end], make([]Cover, 0, len(all))
-	clear(coarse)
+	covers := make([]Cover, 0, len(all))
+	clear(b.coarse[b.first:b.end])
 	for _, c := range all {
 		if b.first > 0 {
 			i, _ := slices.BinarySearch(c.Ceilings, NewCeiling(item.Fingerprint(b.first<<b.shift), 0))
@@ -80,47 +82,19 @@ func (b *buckets) peaks(all []Cover, cut uint64, limit int) (peaks []Peak, below
 			covers = append(covers, c)
 		}
 	}
-	// Any bar from 1 to cut would do. This one is likely to be just under below.
-	var highest, sum uint64
-	for _, excess := range coarse {
-		highest, sum = max(highest, excess), saturate(sum, excess)
-	}
-	bar := min(cut, 1+highest-min(highest, sum/uint64(len(coarse))))
-	bar = max(1, bar-bar/4)
-	// A bucket under the bar has no peak. But if below is lower still, it may have a larger sum than that.
-	if peaks, below = b.sumFine(covers, bar, cut, limit); below < bar-1 {
-		return b.sumFine(covers, below+1, cut, limit)
-	}
-	return peaks, below
-}
-
-// addCoarse adds up the ceilings of c that come before the end, and returns how many they are.
-func (b *buckets) addCoarse(c Cover) int {
-	shift, end := b.shift&31, item.Fingerprint(b.end)
-	for n, ceiling := range c.Ceilings {
-		bucket := ceiling.Fingerprint() >> shift
-		if bucket >= end {
-			return n
-		}
-		b.coarse[uint16(bucket)] = saturate(b.coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
-	}
-	return len(c.Ceilings)
-}
-
-// sumFine is like peaks, but looks only in the buckets whose sum is at least bar.
-func (b *buckets) sumFine(covers []Cover, bar, cut uint64, limit int) (peaks []Peak, below uint64) {
-	rest := slices.Clone(covers)
 	for next := b.first; next < b.end; {
 		// Each turn takes as many large buckets as fine has room for.
 		used := 0
 		for ; next < b.end && used < len(b.fine); next++ {
-			if b.coarse[next] >= bar {
+			if b.large[next] = b.coarse[next] >= cut; b.large[next] {
 				b.places[next], used = uint16(used), used+1<<b.shift
+			} else {
+				below = max(below, b.coarse[next])
 			}
 		}
 		b.summed = b.summed[:0]
-		for i := 0; used > 0 && i < len(rest); i++ {
-			rest[i].Ceilings = rest[i].Ceilings[b.addFine(rest[i], bar, next):]
+		for i := 0; used > 0 && i < len(covers); i++ {
+			covers[i].Ceilings = covers[i].Ceilings[b.addFine(covers[i], next):]
 		}
 		for _, fp := range b.summed {
 			sum := b.fineSum(fp)
@@ -135,14 +109,28 @@ func (b *buckets) sumFine(covers []Cover, bar, cut uint64, limit int) (peaks []P
 	return peaks, below
 }
 
+// addCoarse adds up the ceilings of c that come before the end, and returns how many they are.
+func (b *buckets) addCoarse(c Cover) int {
+	shift, end := b.shift&31, item.Fingerprint(b.end)
+	for n, ceiling := range c.Ceilings {
+		bucket := ceiling.Fingerprint() >> shift
+		if bucket >= end {
+			return n
+		}
+		sum := &b.coarse[uint16(bucket)]
+		*sum = saturate(*sum, ceiling.Level().Ceiling()-c.Threshold)
+	}
+	return len(c.Ceilings)
+}
+
 // addFine adds up the ceilings of c that are in large buckets before end, and returns how many it has passed.
-func (b *buckets) addFine(c Cover, bar uint64, end int) int {
+func (b *buckets) addFine(c Cover, end int) int {
 	shift := b.shift & 31
 	for n, ceiling := range c.Ceilings {
 		fp := ceiling.Fingerprint()
 		if int(fp>>shift) >= end {
 			return n
-		} else if b.coarse[uint16(fp>>shift)] >= bar {
+		} else if b.large[uint16(fp>>shift)] {
 			sum := b.fineSum(fp)
 			if *sum == 0 {
 				b.summed = append(b.summed, fp)

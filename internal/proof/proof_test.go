@@ -59,9 +59,68 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 			}
 			others[peak.Fingerprint] = 0
 		}
-		if len(peaks) > proof.MaxPeaks || below != slices.Max(others) || (below < cut) != (cut > 1) {
-			t.Errorf("at %d: %d peaks and %d below, want %d", cut, len(peaks), below, slices.Max(others))
+		if most := slices.Max(others); len(peaks) > proof.MaxPeaks || below < most || below > max(most, cut-1) || (below < cut) != (cut > 1) {
+			t.Errorf("at %d: %d peaks and %d below, want %d", cut, len(peaks), below, most)
 		}
+	}
+}
+
+// The ceilings are few or many for their buckets, and lie close together or far apart.
+func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
+	for seed := range uint64(200) {
+		r, want := rand.New(rand.NewPCG(seed, 1)), map[item.Fingerprint]uint64{}
+		bits, branches := pick(r, 1, 9, 17, 24), make([]*proof.Bounds, 1+r.IntN(4))
+		step, n := 1<<r.IntN(bits), 1<<r.IntN(11)
+		for i := range branches {
+			b := &proof.Bounds{Names: proof.NoNames, Bits: bits, Cover: proof.Cover{Threshold: r.Uint64N(3)}}
+			for fp := r.IntN(step); fp < 1<<bits && len(b.Ceilings) < n; fp += 1 + r.IntN(step) {
+				level := item.Level(3 + r.IntN(20))
+				b.Ceilings = append(b.Ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
+				want[item.Fingerprint(fp)] += level.Ceiling() - b.Threshold
+			}
+			branches[i] = b
+		}
+		cut := 1 + r.Uint64N(1<<r.IntN(10))
+		peaks, below := proof.Add(proof.NoNames, branches, bits).Peaks(cut)
+		for _, peak := range peaks {
+			if peak.Excess != want[peak.Fingerprint] || peak.Excess < cut {
+				t.Fatalf("seed %d, at %d: %v should have %d", seed, cut, peak, want[peak.Fingerprint])
+			}
+			delete(want, peak.Fingerprint)
+		}
+		if most := slices.Max(append(slices.Collect(maps.Values(want)), 0)); below < most || below >= cut {
+			t.Fatalf("seed %d, at %d: %d below, want at least %d", seed, cut, below, most)
+		}
+	}
+}
+
+// Each fingerprint's sum fits 64 bits, and that of their bucket is a multiple of 2^64.
+func TestTheSumOfABucketDoesNotWrapAround(t *testing.T) {
+	b := &proof.Bounds{Names: proof.NoNames, Bits: 24}
+	for fp := range item.Fingerprint(4) {
+		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, item.LevelOf(1<<49)))
+	}
+	if peaks, _ := proof.Add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, 1<<13), 24).Peaks(1 << 62); len(peaks) != 4 {
+		t.Errorf("got %v", peaks)
+	}
+}
+
+// The peaks that were opened must stay ruled out when the verdict looks for more peaks than can be kept.
+func TestManySmallPeaksDoNotSpoilAVerdict(t *testing.T) {
+	id, b := idOf("a"), &proof.Bounds{Names: proof.NoNames, Bits: 19}
+	for fp := range item.Fingerprint(1 << 19) {
+		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, 1))
+	}
+	last := b.Ceilings[len(b.Ceilings)-1].Fingerprint()
+	b.Ceilings[id.Fingerprint(19)], b.Ceilings[last] = proof.NewCeiling(id.Fingerprint(19), 40), proof.NewCeiling(last, 40)
+	sum, l := proof.Add(proof.NoNames, []*proof.Bounds{b}, 19), proof.NewList([]uint64{0}, 19, func(all []*proof.Subtotal) int { return len(all) })
+	sum.Peaks(1000)
+	l.Open([]int{0}, []item.Fingerprint{id.Fingerprint(19), last})
+	if err := l.Page(0, []proof.Entry{{ID: id, Value: 2000, Key: "a"}}, false); err != nil {
+		t.Fatal(err)
+	}
+	if v := sum.Judge(1, proof.Evidence{List: l, Key: func(item.ID) string { return "" }, Secret: secret, Complete: true}); !v.Exact() {
+		t.Errorf("got %v", v)
 	}
 }
 

@@ -1,6 +1,9 @@
 package proof
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A Sum is what the bounds of all branches add up to. It is made afresh for
 // every proof, so no running total can go wrong as branches come and go.
@@ -18,16 +21,15 @@ type Sum struct {
 	covers []Cover
 	floor  uint64
 	// peaks has some fingerprints' excess, and below bounds that of all others.
-	peaks  []Peak
-	below  uint64
-	peaked bool
+	peaks []Peak
+	below uint64
 }
 
 // Add sums the bounds of the branches, whose fingerprints all have so many bits.
 // The names need not be those that the branches were asked for.
 func Add(names *Names, branches []*Bounds, bits int) *Sum {
 	s := &Sum{
-		names: names, bits: bits, branches: slices.Clone(branches), covers: make([]Cover, len(branches)),
+		names: names, bits: bits, branches: slices.Clone(branches), covers: make([]Cover, len(branches)), below: math.MaxUint64,
 		exact: make([]uint64, names.Len()), unknown: make([]uint64, names.Len()),
 	}
 	// Most branches share their names, so those are compared with the question's only once.
@@ -61,11 +63,11 @@ func (s *Sum) Named(i int) (lower, upper uint64) { return s.exact[i], s.exact[i]
 func (s *Sum) Cover(b int) Cover { return s.covers[b] }
 
 // Peaks returns the fingerprints whose excess is at least cut ≥ 1, or about
-// MaxPeaks of them, and the largest excess among all others.
+// MaxPeaks of them, and a bound on the excess of all others. That is under cut
+// unless some peaks were left out, and then it is the highest of those.
 func (s *Sum) Peaks(cut uint64) (peaks []Peak, below uint64) {
-	if !s.peaked || s.below >= cut {
+	if s.below >= cut {
 		s.peaks, s.below = findPeaks(s.covers, s.bits, cut)
-		s.peaked = true
 	}
 	return slices.Clone(s.peaks), s.below
 }

@@ -27,7 +27,7 @@ func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 // Values are few and close, so that bounds are often tight and ties are common.
 type trial struct {
 	*rand.Rand
-	// A tidy trial has no floors, drops no subtotal and finds every peak, so no bound need be loose.
+	// A tidy trial has no floors and drops no subtotal, so no bound need be loose.
 	tidy   bool
 	bits   int
 	keys   []string // in id order
@@ -219,9 +219,6 @@ func (t *trial) judge(k int, complete bool) proof.Verdict {
 	sum := proof.Add(t.names, t.bounds, t.bits)
 	for range t.IntN(3) {
 		sum.Peaks(1 + t.value())
-	}
-	if t.tidy {
-		sum.Peaks(1)
 	}
 	return sum.Judge(k, proof.Evidence{List: t.list, Key: func(id item.ID) string { return t.known[id] }, Secret: secret, Complete: complete})
 }

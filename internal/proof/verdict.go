@@ -2,7 +2,6 @@ package proof
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 
@@ -113,9 +112,11 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 		}
 		v.rows = append(v.rows, row)
 	}
-	v.rival = stronger(s.openRival(list, others), s.closedRival(list))
+	v.rival = s.openRival(list, others)
 	slices.SortFunc(v.rows, ByRank)
-	return v.Top(k)
+	v = v.Top(k)
+	v.rival = stronger(v.rival, s.closedRival(list, v.rival.Upper))
+	return v
 }
 
 // within narrows a row by other bounds on the same total.
@@ -133,7 +134,8 @@ func (s *Sum) openRival(list *List, others []int) Row {
 		floor += covers[i].Threshold
 	}
 	if list.all {
-		_, excess = findPeaks(covers, s.bits, math.MaxUint64)
+		peaks, below := findPeaks(covers, s.bits, 1)
+		excess = highest(peaks, below, nil)
 	}
 	for fp := range list.opened {
 		var sum uint64
@@ -148,20 +150,24 @@ func (s *Sum) openRival(list *List, others []int) Row {
 }
 
 // closedRival bounds the unnamed items under the fingerprints that are not open.
-func (s *Sum) closedRival(list *List) Row {
+// It spends no time on making the bound tighter than some other rival's.
+func (s *Sum) closedRival(list *List, other uint64) Row {
 	if list.all {
 		return Row{}
 	}
-	if !s.peaked {
-		s.Peaks(math.MaxUint64)
-	}
-	excess := s.below
-	for _, peak := range s.peaks {
-		if !list.opened[peak.Fingerprint] {
-			excess = max(excess, peak.Excess)
+	before := highest(s.peaks, s.below, list.opened)
+	peaks, below := s.Peaks(max(1, other-min(other, s.floor)))
+	return Row{Upper: s.floor + min(before, highest(peaks, below, list.opened))}
+}
+
+// highest bounds the excess of every fingerprint that is not open.
+func highest(peaks []Peak, below uint64, opened map[item.Fingerprint]bool) uint64 {
+	for _, peak := range peaks {
+		if !opened[peak.Fingerprint] {
+			below = max(below, peak.Excess)
 		}
 	}
-	return Row{Upper: s.floor + excess}
+	return below
 }
 
 // Top returns the verdict for a k that is no larger.
