@@ -14,6 +14,12 @@ const (
 	basesPerView = 12
 )
 
+// A keeper has a branch's bases.
+type keeper interface {
+	find(tag uint32, digest uint64) *Report
+	keep(tag uint32, r *Report)
+}
+
 // bases are the reports that a branch remembers having sent. They are a cache:
 // losing any of them costs a question some rounds, and nothing else.
 type bases struct {
@@ -27,8 +33,19 @@ type viewBases struct {
 	tag uint32
 	// reports is in order of making. The coordinator's newest choice of base is
 	// first, or second behind one kept for a request that was overtaken.
-	reports []*Report
+	reports []base
 	bytes   int
+}
+
+// A base is a report, with the memory that it takes and that its names take.
+type base struct {
+	*Report
+	namesDigest       uint64
+	bytes, namesBytes int
+}
+
+func newBase(r *Report) base {
+	return base{r, r.names.digest, r.Bytes(), item.IDBytes*r.names.Len() + r.names.Bytes()}
 }
 
 // find returns the report with that digest, or nil. A coordinator never goes
@@ -38,8 +55,8 @@ func (c *bases) find(tag uint32, digest uint64) (found *Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, v := range slices.Backward(c.views) {
-		if i := slices.IndexFunc(v.reports, func(r *Report) bool { return r.digest == digest }); i >= 0 {
-			if found = v.reports[i]; v.tag == tag {
+		if i := slices.IndexFunc(v.reports, func(r base) bool { return r.digest == digest }); i >= 0 {
+			if found = v.reports[i].Report; v.tag == tag {
 				v.reports = slices.Delete(v.reports, 0, max(0, i-1))
 				break
 			}
@@ -48,7 +65,9 @@ func (c *bases) find(tag uint32, digest uint64) (found *Report) {
 	return found
 }
 
-func (c *bases) keep(tag uint32, r *Report) {
+func (c *bases) keep(tag uint32, r *Report) { c.add(tag, newBase(r)) }
+
+func (c *bases) add(tag uint32, r base) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	v := &viewBases{tag: tag}
@@ -66,8 +85,8 @@ func (c *bases) keep(tag uint32, r *Report) {
 	c.total -= v.bytes
 	v.bytes = 0
 	for i, r := range v.reports {
-		if v.bytes += r.Bytes(); i == 0 || r.names != v.reports[i-1].names {
-			v.bytes += item.IDBytes*r.names.Len() + r.names.Bytes()
+		if v.bytes += r.bytes; i == 0 || r.namesDigest != v.reports[i-1].namesDigest {
+			v.bytes += r.namesBytes
 		}
 	}
 	for c.total += v.bytes; c.total > basesBytes && len(c.views) > 1; c.views = slices.Delete(c.views, 0, 1) {

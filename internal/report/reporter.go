@@ -46,7 +46,11 @@ func NewReporter(secret item.Secret, pageBytes int) *Reporter {
 }
 
 // Answer tells what ask wants to know of t. It calls send once for each page.
-func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) (err error) {
+func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) error {
+	return r.answer(t, ask, &r.bases, send)
+}
+
+func (r *Reporter) answer(t Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
 	if ask == nil || max(ask.Leaders, ask.List.GetSkipLeaders(), ask.Report.GetFallbackLeaders()) > MaxLeaders ||
 		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings {
 		return errMalformed
@@ -55,7 +59,7 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) (
 	tell, leaders := &wire.Tell{Total: float32(t.Total())}, ask.Leaders
 	if ask.Report != nil {
 		var asExpected bool
-		if tell.Report, asExpected, err = r.report(t, ask.Report, bits); err != nil {
+		if tell.Report, asExpected, err = tellReport(t, ask.Report, bases, bits); err != nil {
 			return err
 		} else if !asExpected {
 			leaders = max(leaders, ask.Report.FallbackLeaders)
@@ -84,11 +88,11 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) (
 	return send(p.page)
 }
 
-// report makes the report that ask describes, unless that needs a base which is
+// tellReport makes the report that ask describes, unless that needs a base which is
 // gone. Things are not as the coordinator expects if there is none, or if the
 // total has halved or doubled since the base.
-func (r *Reporter) report(t Table, ask *wire.ReportAsk, bits int) (d *wire.Difference, asExpected bool, err error) {
-	base := r.bases.find(ask.View, ask.Base)
+func tellReport(t Table, ask *wire.ReportAsk, bases keeper, bits int) (d *wire.Difference, asExpected bool, err error) {
+	base := bases.find(ask.View, ask.Base)
 	if base == nil && ask.NameBytes == 0 {
 		return nil, false, nil
 	}
@@ -102,7 +106,7 @@ func (r *Reporter) report(t Table, ask *wire.ReportAsk, bits int) (d *wire.Diffe
 	made.seal(matched)
 	d.Digest, d.Raised = made.digest, uint32(item.LevelOf(made.Threshold))-ask.Threshold
 	if ask.View != 0 {
-		r.bases.keep(ask.View, made)
+		bases.keep(ask.View, made)
 	}
 	return d, base == nothing || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
 }

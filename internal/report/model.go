@@ -1,0 +1,38 @@
+package report
+
+import "github.com/fernway/treetop/internal/wire"
+
+// A Borrower lets a simulation run thousands of branches in the process of their
+// coordinator, without holding each report twice. It answers one Request just as its
+// Reporter would, and remembers and forgets the same bases. But it keeps only their
+// digests, and borrows the content from the Request: reports with one digest are the same.
+type Borrower struct {
+	reporter *Reporter
+	lent     *Report
+}
+
+// Borrowing returns the Borrower for a request. A Reporter that has had one must answer in no other way.
+func (r *Reporter) Borrowing(request *Request) Borrower { return Borrower{r, request.base} }
+
+// Answer is that of a Reporter.
+func (b Borrower) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) error {
+	return b.reporter.answer(t, ask, b, send)
+}
+
+func (b Borrower) find(tag uint32, digest uint64) *Report {
+	kept := b.reporter.bases.find(tag, digest)
+	if kept == nil {
+		return nil
+	}
+	// A branch has only the short names, and knows its total better.
+	r, names := *b.lent, *b.lent.names
+	names.Names = names.short
+	r.Total, r.Names, r.names = kept.Total, names.short, &names
+	return &r
+}
+
+func (b Borrower) keep(tag uint32, r *Report) {
+	hollow := newBase(r)
+	hollow.Report = &Report{Total: r.Total, digest: r.digest}
+	b.reporter.bases.add(tag, hollow)
+}
