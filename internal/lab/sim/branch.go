@@ -93,8 +93,14 @@ type pin struct {
 	reads            int
 }
 
+// An answerer is a report.Reporter, with its own bases or with borrowed ones.
+type answerer interface {
+	Answer(t report.Table, ask *wire.Ask, send func(*wire.Tell) error) error
+}
+
 // serve returns the pages of the reply to a request that arrives at the given time, as package branch would send them.
-func (s *session) serve(now time.Time, reporter *report.Reporter, body []byte) (pages [][]byte) {
+// Reporters has one for each of its reads.
+func (s *session) serve(now time.Time, reporters func(read int) answerer, body []byte) (pages [][]byte) {
 	request := &wire.Request{}
 	if err := proto.Unmarshal(body, request); err != nil {
 		s.branch.fleet.failf("a request is malformed: %v", err)
@@ -122,8 +128,8 @@ func (s *session) serve(now time.Time, reporter *report.Reporter, body []byte) (
 			reply.Standing.Progress = map[string]uint64{workload.Producer: seq}
 		}
 	}
-	for _, read := range reads.Reads {
-		err := s.read(reporter, seq, read, func(part *wire.Part) {
+	for i, read := range reads.Reads {
+		err := s.read(now, reporters(i), seq, read, func(part *wire.Part) {
 			if reply.Parts = append(reply.Parts, part); part.Tell.More {
 				send()
 			}
@@ -175,9 +181,9 @@ func (s *session) renew(now time.Time, reads *wire.Reads) {
 }
 
 // read calls send with each page of the reply to one read, of the snapshot that ends at seq.
-func (s *session) read(reporter *report.Reporter, seq uint64, read *wire.Read, send func(*wire.Part)) error {
+func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) error {
 	b, selection := s.branch, read.Selection.Item()
-	dir, ok := b.counts[0].numbers[selection.Prefix]
+	dir, ok := b.fleet.library.numbers[selection.Prefix]
 	if !ok {
 		return fmt.Errorf("the traffic has no directory %q", selection.Prefix)
 	}
@@ -189,11 +195,11 @@ func (s *session) read(reporter *report.Reporter, seq uint64, read *wire.Read, s
 	if key := read.Ask.GetLookup(); key != nil {
 		values := make([]uint64, counters)
 		for counter := range values {
-			values[counter] = c.table(0, counter).Value(b.fleet.secret.ID(key))
+			values[counter] = c.table(now, 0, counter).Value(b.fleet.secret.ID(key))
 		}
 		return tell(&wire.Tell{Values: values})
 	}
-	return reporter.Answer(c.table(dir, selection.Counter), read.Ask, tell)
+	return reporter.Answer(c.table(now, dir, selection.Counter), read.Ask, tell)
 }
 
 // countsOf returns the counts of a selection's window, in the snapshot that ends at seq.
@@ -204,7 +210,7 @@ func (b *branch) countsOf(selection item.Selection, seq uint64) *counts {
 	since := min(seq, b.seqAt(time.Unix(selection.Since, 0)))
 	i := slices.IndexFunc(b.counts, func(c *counts) bool { return c.since == since })
 	if i < 0 {
-		b.counts = append(slices.Delete(b.counts, 1, max(1, len(b.counts)+1-mostWindows)), newCounts(b.counts[0].index, since))
+		b.counts = append(slices.Delete(b.counts, 1, max(1, len(b.counts)+1-mostWindows)), b.fleet.library.newCounts(b.Index, since))
 		i = len(b.counts) - 1
 	}
 	b.counts[i].seek(seq)

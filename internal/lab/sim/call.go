@@ -58,8 +58,14 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 	// The reply is worked out while the request is on its way, which is what lets all branches work at once.
 	serve := func(at time.Duration) {
 		reporter := b.reporter
+		reporters := func(read int) answerer {
+			if f.config.OwnBases {
+				return reporter
+			}
+			return reporter.Borrowing(call.Request(read))
+		}
 		call.serving = f.pool.start(b.Index, func() {
-			for _, body := range c.session.serve(origin.Add(at), reporter, body) {
+			for _, body := range c.session.serve(origin.Add(at), reporters, body) {
 				call.pages = append(call.pages, page{body: body})
 			}
 			call.read(0)

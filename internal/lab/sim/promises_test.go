@@ -46,7 +46,7 @@ func TestPromises(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		running.Go(func() {
 			for seed, more := draw(); more; seed, more = draw() {
-				tr := runTrial(t, seed, 0)
+				tr := runTrial(t, seed, Config{OwnBases: true})
 				mu.Lock()
 				for name, n := range tr.counts {
 					total[name] += n
@@ -70,10 +70,10 @@ func TestPromises(t *testing.T) {
 
 func TestASeedRepeatsItsRun(t *testing.T) {
 	for seed := range uint64(2) {
-		alone, helped := runTrial(t, seed, 0), runTrial(t, seed, 3)
+		alone, helped := runTrial(t, seed, Config{OwnBases: true}), runTrial(t, seed, Config{Workers: 3})
 		for i, line := range alone.transcript {
 			if i >= len(helped.transcript) || helped.transcript[i] != line {
-				t.Fatalf("seed %d: with workers, reply %d is not %q", seed, i, line)
+				t.Fatalf("seed %d: with workers and borrowed bases, reply %d is not %q", seed, i, line)
 			}
 		}
 	}
@@ -120,14 +120,15 @@ func (tr *trial) breachf(format string, args ...any) {
 	tr.breaches = append(tr.breaches, fmt.Sprintf("at %.3f s, ", tr.now.Seconds())+fmt.Sprintf(format, args...))
 }
 
-func runTrial(t *testing.T, seed uint64, workers int) *trial {
+// runTrial takes from how only the settings that change no result.
+func runTrial(t *testing.T, seed uint64, how Config) *trial {
 	tr := &trial{dice: rand.New(rand.NewPCG(seed, 1)), counts: map[string]int{"fleets": 1}, hour: 20 * time.Second}
 	defer func() {
 		if r := recover(); r != nil {
 			panic(fmt.Sprintf("seed %d: %v", seed, r))
 		}
 	}()
-	if err := tr.build(seed, workers); err != nil {
+	if err := tr.build(seed, how); err != nil {
 		t.Error(err)
 		return tr
 	}
@@ -152,7 +153,7 @@ func runTrial(t *testing.T, seed uint64, workers int) *trial {
 	return tr
 }
 
-func (tr *trial) build(seed uint64, workers int) error {
+func (tr *trial) build(seed uint64, how Config) error {
 	dice := tr.dice
 	n := int(spread(dice, 1, float64(*mostBranches+1)))
 	traffic := workload.Spec{
@@ -173,7 +174,7 @@ func (tr *trial) build(seed uint64, workers int) error {
 		sites[i].Region = fmt.Sprintf("r%02d", i%5)
 	}
 	config := Config{
-		Workload: w, Sites: sites, Seed: seed, Workers: workers, Coordinators: pick(dice, 1, 1, 1, 2), Planning: tr.duration(time.Microsecond, 200*time.Microsecond),
+		Workload: w, Sites: sites, Seed: seed, Workers: how.Workers, OwnBases: how.OwnBases, Coordinators: pick(dice, 1, 1, 1, 2), Planning: tr.duration(time.Microsecond, 200*time.Microsecond),
 		Memory: pick(dice, schedule.DefaultMemory(n), schedule.LeastMemory, 8<<20+n<<20),
 		Port:   pick(dice, netmodel.PortShape{}, netmodel.PortShape{PacketsPerSecond: 20_000, Queue: 200, Stall: 50 * time.Millisecond, Every: 5 * time.Second}),
 	}

@@ -52,6 +52,9 @@ type Config struct {
 	// Planning is the virtual time that planning a round takes, for each branch on
 	// the roster. With 0 it takes as long as it really does, and no run can be repeated.
 	Planning time.Duration
+	// OwnBases has each branch keep its own copies of the reports that it has sent, and not
+	// borrow the coordinator's. That changes no result, and takes several times the memory.
+	OwnBases bool
 	// Workers is how many goroutines work for the branches. With 0 the caller's does.
 	Workers int
 }
@@ -62,6 +65,7 @@ type Fleet struct {
 	config       Config
 	random       *rand.Rand
 	secret       item.Secret
+	library      *library
 	pool         *pool
 	branches     []*branch
 	coordinators []*coordinator
@@ -87,19 +91,20 @@ func New(config Config) (*Fleet, error) {
 	for i := range f.secret {
 		f.secret[i] = byte(f.random.Uint32())
 	}
+	f.library = newLibrary(config.Workload, f.secret, dirs)
 	var loading []*work
 	for i, site := range config.Sites {
 		b := &branch{Site: site, fleet: f, labels: map[string]string{"region": site.Region}, state: fault.StateOf(site.Shape), link: netmodel.NewLink(config.Seed, i)}
 		b.start()
 		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() {
-			b.counts = []*counts{newCounts(newIndex(config.Workload, i, f.secret, dirs), 0)}
+			b.counts = []*counts{f.library.newCounts(i, 0)}
 			b.counts[0].seek(b.seqAt(origin.Add(Start)))
-			b.counts[0].table(0, 0)
+			b.counts[0].table(origin, 0, 0)
 		}))
 	}
 	for i, w := range loading {
 		w.wait()
-		f.loaded += int64(f.branches[i].counts[0].table(0, 0).histogram.Above(0))
+		f.loaded += int64(f.branches[i].counts[0].table(origin, 0, 0).histogram.Above(0))
 	}
 	f.roster, f.rosterVersion = f.branches, 1
 	for i := range max(config.Coordinators, 1) {
