@@ -81,15 +81,16 @@ func (c *counts) findPeaks() {
 	}
 }
 
-// appendAbove appends the items of a shelf that reach floor. It needs findPeaks.
-func (c *counts) appendAbove(items []workload.Item, counter, shelf int, floor uint64) []workload.Item {
+// appendAbove appends the items of a shelf that reach the floor of either counter. It needs findPeaks.
+func (c *counts) appendAbove(items []workload.Item, shelf int, floors [2]uint64) []workload.Item {
 	s := &c.shelves[shelf]
+	reach := func(values [2]uint64) bool { return values[0] >= floors[0] || values[1] >= floors[1] }
 	for block := range s.peaks {
-		if s.peaks[block][counter] < floor {
+		if !reach(s.peaks[block]) {
 			continue
 		}
 		for rank := block * blockRanks; rank < min((block+1)*blockRanks, len(s.values)); rank++ {
-			if s.values[rank][counter] >= floor {
+			if reach(s.values[rank]) {
 				items = append(items, workload.NewItem(s.catalogue, rank))
 			}
 		}

@@ -93,7 +93,7 @@ func (r *Replayer) Acknowledged(_ context.Context, times []time.Time) ([][]uint6
 }
 
 // workers leaves half of the cores to the fleet, which is still running.
-func workers() int { return max(1, runtime.NumCPU()/2) }
+func workers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
 
 // eachBranch calls f with the position of each of the ledger's branches. Calls
 // with the same worker do not overlap.
@@ -134,16 +134,14 @@ func (r *Replayer) Search(ctx context.Context, searches []Search) ([][]workload.
 		for since, seq := range ends {
 			c.seek(Span{since, seq})
 			c.findPeaks()
-			for counter := range workload.CounterNames {
-				var open []int
-				for n, s := range searches {
-					if s.Counter == counter && s.Spans[i].Since == since && len(s.Floors[i]) > 0 && !found[n].full() {
-						open = append(open, n)
-					}
+			var open []int
+			for n, s := range searches {
+				if s.Spans[i].Since == since && len(s.Floors[i]) > 0 && !found[n].full() {
+					open = append(open, n)
 				}
-				for n, items := range c.search(counter, searches, open, i) {
-					found[n].add(items)
-				}
+			}
+			for n, items := range c.search(searches, open, i) {
+				found[n].add(items)
 			}
 		}
 	})
@@ -157,12 +155,16 @@ func (r *Replayer) Search(ctx context.Context, searches []Search) ([][]workload.
 // search returns what the open searches find at the ledger's ith branch, by their
 // places in searches. A narrow prefix has a floor that nearly every item reaches,
 // so each item's key is made once and looked up among all the prefixes.
-func (c *counts) search(counter int, searches []Search, open []int, i int) map[int][]workload.Item {
+func (c *counts) search(searches []Search, open []int, i int) map[int][]workload.Item {
 	byPrefix := map[string][]int{}
 	var lengths []int
+	var endsPrefix [256]bool
 	for _, n := range open {
 		prefix := searches[n].Prefix
 		byPrefix[prefix], lengths = append(byPrefix[prefix], n), append(lengths, len(prefix))
+		if prefix != "" {
+			endsPrefix[prefix[len(prefix)-1]] = true
+		}
 	}
 	slices.Sort(lengths)
 	lengths = slices.Compact(lengths)
@@ -170,18 +172,21 @@ func (c *counts) search(counter int, searches []Search, open []int, i int) map[i
 	found := map[int][]workload.Item{}
 	var key []byte
 	for shelf, s := range c.shelves {
-		lowest := uint64(math.MaxUint64)
+		lowest := [2]uint64{math.MaxUint64, math.MaxUint64}
 		for _, n := range open {
-			lowest = min(lowest, searches[n].Floors[i][shelf])
+			counter := searches[n].Counter
+			lowest[counter] = min(lowest[counter], searches[n].Floors[i][shelf])
 		}
-		for _, it := range c.appendAbove(nil, counter, shelf, lowest) {
+		for _, it := range c.appendAbove(nil, shelf, lowest) {
 			key = c.workload.AppendKey(key[:0], it)
 			for _, length := range lengths {
 				if length > len(key) {
 					break
+				} else if length > 0 && !endsPrefix[key[length-1]] {
+					continue
 				}
 				for _, n := range byPrefix[string(key[:length])] {
-					if s.values[it.Rank()][counter] >= searches[n].Floors[i][shelf] {
+					if s.values[it.Rank()][searches[n].Counter] >= searches[n].Floors[i][shelf] {
 						found[n] = append(found[n], it)
 					}
 				}

@@ -11,12 +11,17 @@ type zipf struct {
 	crowd int
 	// level is the popularity of each of the crowd, and start the integral where the crowd ends.
 	level, start float64
+	// power is 1/(1-skew) if that is a small whole number, and otherwise 0.
+	power int
 	// head holds the popularity of the first ranks.
 	head []float32
 }
 
 func newZipf(skew float64, crowd, ranks int) *zipf {
 	z := &zipf{skew: skew, crowd: crowd, head: make([]float32, min(ranks, 1<<17))}
+	if p := math.Round(1 / (1 - skew)); 1 <= p && p <= 10 && math.Abs(p*(1-skew)-1) < 1e-14 {
+		z.power = int(p)
+	}
 	z.start = z.integral(float64(crowd) + .5)
 	z.level = z.integral(float64(crowd)+1.5) - z.start
 	for rank := range z.head {
@@ -48,6 +53,14 @@ func (z *zipf) rankAt(mass float64) int {
 		return int(mass / z.level)
 	}
 	log := beyond + z.start
+	// Most of the time that traffic takes to draw would otherwise go to the logarithm and the exponential.
+	if z.power > 0 {
+		x, root := 1.0, log*(1-z.skew)
+		for range z.power {
+			x *= root
+		}
+		return int(x - .5)
+	}
 	if z.skew != 1 {
 		log = math.Log(log*(1-z.skew)) / (1 - z.skew)
 	}
