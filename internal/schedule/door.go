@@ -99,7 +99,7 @@ func (s *Scheduler) selectMembers(q *Question) (err error) {
 
 // Withdraw drops a question that nobody waits for any more.
 func (s *Scheduler) Withdraw(now time.Time, q *Question) {
-	s.waiting, q.heldUp = without(s.waiting, q), false
+	s.waiting, s.undecided = without(s.waiting, q), without(s.undecided, q)
 	if j := q.job; j != nil && slices.Contains(j.questions, q) {
 		if j.questions = without(j.questions, q); len(j.questions) == 0 {
 			s.drop(now, j)
@@ -115,7 +115,7 @@ func (s *Scheduler) decide(now time.Time) {
 			s.wakeBy(at)
 			return
 		}
-		if s.undecided, q.admitted = s.undecided[1:], !q.heldUp; q.heldUp {
+		if s.undecided, q.admitted = without(s.undecided, q), !q.heldUp; q.heldUp {
 			s.Withdraw(now, q)
 			s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
 			s.wakeBy(s.reconsider)

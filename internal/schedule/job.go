@@ -300,7 +300,7 @@ func (s *Scheduler) drop(now time.Time, j *job) {
 
 func (s *Scheduler) answer(j *job, outcome *Outcome, err error) {
 	for _, q := range j.questions {
-		s.out.Answers = append(s.out.Answers, Answer{q, outcome, err})
+		s.out.Answers, s.undecided = append(s.out.Answers, Answer{q, outcome, err}), without(s.undecided, q)
 	}
 	j.questions = nil
 }
