@@ -65,7 +65,8 @@ func newRecorder(b *testing.B, shape string, branches, keys int) *recorder {
 		r.reporters = append(r.reporters, report.NewReporter(r.Secret, report.PageBytes))
 		r.branches = append(r.branches, plan.Branch{Number: i, Epoch: 1, Link: plan.Link{RTT: site.Shape.RTT.Seconds(), Up: rate, Down: rate, UpCredit: 5 * rate, DownCredit: 5 * rate, Share: 0.4}})
 	}
-	r.eachBranch(func(i int) { r.counts[i] = newCounts(newIndex(w, i, r.Secret, dirs), 0) })
+	library := newLibrary(w, r.Secret, dirs)
+	r.eachBranch(func(i int) { r.counts[i] = library.newCounts(i, 0) })
 	return r
 }
 
@@ -90,7 +91,7 @@ func (r *recorder) answer(b *testing.B, round *plan.Round) [][][]byte {
 		}
 		c := r.counts[i]
 		c.seek(c.workload.Branches[i].LoadBatches + r.elapsed)
-		err := r.reporters[i].Answer(c.table(0, 1), round.Reads[i].Ask, func(tell *wire.Tell) error {
+		err := r.reporters[i].Answer(c.table(time.Time{}, 0, 1), round.Reads[i].Ask, func(tell *wire.Tell) error {
 			page, err := proto.Marshal(tell)
 			pages[i] = append(pages[i], page)
 			return err
