@@ -57,7 +57,7 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 			config.Dir, config.Identity, config.HTTP = f.dir, f.identity, f.http
 			config.Counters, config.Hour, config.Retention = f.counters, f.hour, f.retention
 			config.Build, config.Now, config.Logger, config.Registry = buildVersion(), f.now, f.log, f.registry
-			config.Memory, config.LimitMemory = memoryMiB<<20, limitMemory
+			config.Memory, config.LimitMemory = memoryMiB<<20, func(bytes int) { debug.SetMemoryLimit(int64(bytes)) }
 			hangups := make(chan os.Signal, 1)
 			signal.Notify(hangups, syscall.SIGHUP)
 			defer signal.Stop(hangups)
@@ -68,6 +68,7 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
 			go reloadOn(ctx, hangups, node, f.log)
+			go collectEarly(ctx, coordinatorGCPercent)
 			return node.Run(ctx)
 		},
 	}
@@ -85,20 +86,6 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560, and 0.5 for each branch)")
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return cmd
-}
-
-// limitMemory has the garbage collector keep to a limit. Most of a coordinator's
-// heap is numbers, which cost nothing to scan, so it also collects sooner than usual.
-func limitMemory(bytes int) {
-	debug.SetMemoryLimit(int64(bytes))
-	collectSooner(50)
-}
-
-// collectSooner lets garbage reach a percentage of the live heap, unless GOGC says otherwise.
-func collectSooner(percent int) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
-	}
 }
 
 func etcdSecurity(files transport.TLSInfo) (*tls.Config, error) {

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// Most of a coordinator's heap is numbers, which cost nothing to scan, so it collects sooner than usual.
+const coordinatorGCPercent = 50
+
+// collectSooner lets garbage reach a percentage of the live heap, unless GOGC says otherwise.
+func collectSooner(percent int) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
+}
+
+// collectEarly does the same for a process whose garbage comes in bursts, until ctx ends.
+//
+// The runtime starts a collection as late as the recent rate of allocation allows. A burst then overruns it,
+// and every goroutine that allocates is made to wait until the collection is over. So the runtime
+// is given a distant goal, and each collection is started from here with all that room to spare.
+func collectEarly(ctx context.Context, percent int) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	const distantPercent, leastGarbage = 400, 16 << 20
+	debug.SetGCPercent(distantPercent)
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	ticker := time.NewTicker(100 * time.Millisecond)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(heap)
+		used, live, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		// The limit on memory may have brought the goal near.
+		if used > live+max(leastGarbage, min(live*uint64(percent)/100, (max(goal, live)-live)/2)) {
+			runtime.GC()
+		}
+	}
+}
