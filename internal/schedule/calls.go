@@ -58,10 +58,11 @@ type Call struct {
 	depart time.Time
 	// expected is Due, or later if the reply has turned out larger. sign is its last sign of life.
 	expected, sign time.Time
-	// down and up are the seconds of its link that it owes, and bytes the size of reply that is expected.
-	down, up, bytes float64
-	received        int
-	sent, ended     bool
+	// down and up are what it owes to its link, and bytes the size of reply that is expected.
+	down, up    debt
+	bytes       float64
+	received    int
+	sent, ended bool
 	// A list comes in order of id, so its last id tells what part has been listed. If paused, its next page is not wanted yet.
 	listed float64
 	paused bool
@@ -124,7 +125,8 @@ type calls struct {
 }
 
 // book puts a read on a call. A short first read joins one that has not left yet, if there is one.
-func (s *Scheduler) book(now time.Time, p part) *Call {
+// It also returns the seconds that the read takes of its link's busier way.
+func (s *Scheduler) book(now time.Time, p part) (c *Call, linkSeconds float64) {
 	j := p.round.job
 	b, class := j.members[p.member], j.class
 	if p.round.paged && class != Exempt {
@@ -132,7 +134,7 @@ func (s *Scheduler) book(now time.Time, p part) *Call {
 	}
 	l, take := s.link(j, b), !j.pinned[p.member]
 	shares := take && !p.round.paged && (j.hasty || class <= Ordinary && p.read.Down+p.read.Up <= packetBytes)
-	c := b.boarding[class]
+	c = b.boarding[class]
 	if c == nil || !shares || len(c.parts) == wire.MaxReads {
 		c = &Call{Class: class, Paged: p.round.paged, secret: s.config.Secret, branch: b, take: take, depart: s.bookPort(now, class, l, p.read)}
 		// Beside other large messages it has half of the link at least, since the shortest goes first.
@@ -148,17 +150,16 @@ func (s *Scheduler) book(now time.Time, p part) *Call {
 	c.parts, c.bytes, c.MostBytes = append(c.parts, p), c.bytes+p.read.Up, c.MostBytes+p.read.MostBytes()
 	c.Due = c.Due.Add(seconds(l.Seconds(p.read.Down, p.read.Up) - l.RTT))
 	c.expected = c.Due
-	if class <= Ordinary {
-		down, up := linkTime(l, p.read)
-		if len(c.parts) > 1 {
-			down, up = 1.5*p.read.Down/l.Down, 1.5*p.read.Up/l.Up
-		}
-		c.down, c.up = c.down+down, c.up+up
-		b.down.spend(now, l.Share, down)
-		b.up.spend(now, l.Share, up)
+	down, up := linkTime(l, p.read)
+	if len(c.parts) > 1 {
+		down, up = 1.5*p.read.Down/l.Down, 1.5*p.read.Up/l.Up
+	}
+	if downCredit, upCredit := credits(l); class <= Ordinary {
+		b.down.spend(now, l.Share, downCredit, down, &c.down)
+		b.up.spend(now, l.Share, upCredit, up, &c.up)
 	}
 	p.round.describe().BytesSent += int64(p.read.Down)
-	return c
+	return c, max(down, up)
 }
 
 // sendCalls sends the calls whose time has come, and ends those that have lingered long enough.
@@ -279,7 +280,9 @@ func (s *Scheduler) end(now time.Time, c *Call) {
 		return
 	}
 	b := c.branch
-	c.ended, b.down.owed, b.up.owed = true, max(0, b.down.owed-c.down), max(0, b.up.owed-c.up)
+	c.ended = true
+	b.down.repay(c.down)
+	b.up.repay(c.up)
 	if b.boarding[c.Class] == c {
 		b.boarding[c.Class] = nil
 	}

@@ -2,12 +2,10 @@ package schedule
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -15,8 +13,7 @@ import (
 // replies, and time on the links and the port. Refusing in a second is better than
 // failing in thirty, so one that is waiting for any of those after doorTime is
 // refused. Any other is then admitted, and is answered however long that takes.
-// Small familiar questions need no leave of the cores or the links: they are
-// charged like any other, and so push the costly ones out.
+// Familiar questions need no leave of the cores or the port.
 const (
 	doorTime = 800 * time.Millisecond
 	// doorRetry is how often the links and the memory are looked at again for one that is held up.
@@ -24,17 +21,7 @@ const (
 	// followTime is the longest that a question waits for one under way to make its view familiar.
 	followTime = 4 * time.Second
 
-	// A link takes a burst of burstSeconds of its time, beyond its steady share.
-	burstSeconds = 5
-	// An asker who has had all of the links' time lately must leave reserveSeconds of it to others.
-	reserveSeconds = 0.5
-	// Even a short read is not admitted behind more than mostOwed seconds of others, since its next round may be long.
-	mostOwed = 8
-	// useHalfLife is how fast an asker's use is forgotten.
-	useHalfLife = 20 * time.Second
-	// A question is held up if over one link in crowdedLinks has no room for it. A few are always in trouble.
-	crowdedLinks = 40
-	// A first-time one is also held up while the port is booked further ahead than portBacklog.
+	// A first-time question is held up while the port is booked further ahead than portBacklog.
 	portBacklog = 500 * time.Millisecond
 
 	// Familiar questions leave together, and share their messages. They gather
@@ -54,9 +41,6 @@ type door struct {
 	// departure is when familiar questions may next leave, and load counts them.
 	departure time.Time
 	load      decaying
-	// use has each asker's recent time on the links, and allUse the sum.
-	use    map[string]*decaying
-	allUse decaying
 }
 
 // A decaying sum forgets half of itself in each half-life.
@@ -172,7 +156,7 @@ func (s *Scheduler) consider(now time.Time, q *Question, leaving bool, new []*jo
 	if queued || !s.hasPin(q.Asker) || !familiar && !s.hasCore(q.Asker) {
 		return now.Add(doorRetry), true
 	}
-	if !familiar && (led || !q.admitted) && !(s.hasPort(now) && s.hasLinks(now, q.members, nil, q.Asker)) {
+	if !familiar && (led || !q.admitted) && !(s.hasPort(now) && s.hasLinks(now, q.members, nil, s.reserve(now, q.Asker))) {
 		q.retry = now.Add(doorRetry)
 		return q.retry, true
 	}
@@ -225,46 +209,19 @@ func (s *Scheduler) hasPin(asker string) bool {
 // hasPort reports whether the port has time for another first-time question.
 func (s *Scheduler) hasPort(now time.Time) bool { return s.backlog[Ordinary].Sub(now) <= portBacklog }
 
-// hasLinks reports whether the links can take some reads now. With none, it
-// reports whether they could take any. A link that is idle takes whatever comes,
-// and the plan's budget decides whether that is too much.
-func (s *Scheduler) hasLinks(now time.Time, members []*branch, reads []*plan.Read, asker string) bool {
-	var reserve float64
-	if use := s.use[asker]; use != nil {
-		reserve = reserveSeconds * use.add(now, useHalfLife, 0) / max(s.allUse.add(now, useHalfLife, 0), 1e-9)
+// hasTime reports whether the port and the links can take a job's first round.
+func (s *Scheduler) hasTime(now time.Time, j *job) bool {
+	asker := j.questions[0].Asker
+	reserve := s.reserve(now, asker)
+	switch {
+	case j.class == Exempt || j.class == Urgent && s.isFrugal(now, asker):
+		return true
+	case j.class == Ordinary && j.familiar:
+		reserve -= familiarSeconds
+	case j.class == Ordinary && !s.hasPort(now):
+		return false
 	}
-	crowded := 0
-	for i, b := range members {
-		if b.Absence != nil || reads != nil && reads[i] == nil {
-			continue
-		}
-		l := s.usualLink(b)
-		var down, up float64
-		if reads != nil {
-			down, up = linkTime(l, reads[i])
-		}
-		fits := func(a *account, cost, credit float64) bool {
-			level := a.drain(now, l.Share)
-			if cost > longSeconds {
-				return a.owed < reserveSeconds && level < mostLong || level+cost+reserve <= burstSeconds && a.owed+cost+reserve <= credit
-			}
-			return level+cost+reserve <= burstSeconds && a.owed <= mostOwed
-		}
-		if !fits(&b.down, down, l.DownCredit/max(l.Down, 1)) || !fits(&b.up, up, l.UpCredit/max(l.Up, 1)) {
-			crowded++
-		}
-	}
-	return crowded <= len(members)/crowdedLinks
-}
-
-// charge counts some seconds of the links' time against an asker.
-func (d *door) charge(now time.Time, asker string, linkSeconds float64) {
-	if d.use[asker] == nil {
-		maps.DeleteFunc(d.use, func(_ string, use *decaying) bool { return now.Sub(use.at) > 10*useHalfLife })
-		d.use[asker] = &decaying{}
-	}
-	d.use[asker].add(now, useHalfLife, linkSeconds)
-	d.allUse.add(now, useHalfLife, linkSeconds)
+	return s.hasLinks(now, j.members, j.planned.Reads, reserve)
 }
 
 // atDoor reports whether the job can still be refused.
@@ -283,10 +240,7 @@ func (s *Scheduler) startRounds(now time.Time) {
 		}
 		if !j.retry.After(now) {
 			atDoor := j.atDoor()
-			fits := s.hasMemory(j)
-			if fits && atDoor && j.class == Ordinary {
-				fits = (j.familiar || s.hasPort(now)) && s.hasLinks(now, j.members, j.planned.Reads, j.questions[0].Asker)
-			}
+			fits := (!atDoor || s.hasTime(now, j)) && s.hasMemory(j)
 			for _, q := range j.questions {
 				q.heldUp = atDoor && !fits
 			}

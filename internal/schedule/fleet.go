@@ -83,6 +83,8 @@ type fleet struct {
 	farthest float64
 	// slowness is the sum over the roster of the weights by which upkeep is charged.
 	slowness float64
+	// share is the part of a slow link that this coordinator may use for long.
+	share float64
 }
 
 const (
@@ -105,11 +107,13 @@ func (s *Scheduler) Observe(f Fleet) {
 		}
 	}
 	s.Fleet, s.slowness = Fleet{RosterVersion: f.RosterVersion, Labels: f.Labels, Port: f.Port}, 0
+	var shares float64
 	s.usualRTT, s.farthest = usualRTT(f.Branches), 0
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
-		s.slowness += b.weight()
+		s.slowness, shares = s.slowness+b.weight(), shares+b.weight()*b.Link.Share
 	}
+	s.share = shares / s.slowness
 }
 
 // ObserveBranch replaces one row of the last Fleet. Before each Ask, call it for the branches that
@@ -201,39 +205,4 @@ func (f *fleet) matching(where map[string][]string) ([]*branch, error) {
 			ErrWhere, strings.Join(slices.Sorted(maps.Keys(where)), " and "))
 	}
 	return members, nil
-}
-
-// An account is what questions have lately spent of one way of a link, in seconds of its time.
-type account struct {
-	// level drains at the rate that Treetop may use the link for long, and was last brought up to date at.
-	level float64
-	at    time.Time
-	// owed is for the calls that are still open.
-	owed float64
-}
-
-// A read is long if it takes over longSeconds of a link. Long ones yield to
-// shorter ones, so together they count for at most mostLong seconds, and leave room.
-const longSeconds, mostLong = 1, 3.5
-
-func (a *account) drain(now time.Time, share float64) float64 {
-	a.level, a.at = max(0, a.level-share*now.Sub(a.at).Seconds()), now
-	return a.level
-}
-
-func (a *account) spend(now time.Time, share, seconds float64) {
-	// The link keeps to its share, so what was booked beyond a few bursts has never been sent.
-	level, most := a.drain(now, share), 2.0*burstSeconds
-	if seconds > longSeconds {
-		most = max(level, mostLong)
-	}
-	a.level, a.owed = min(level+seconds, most), a.owed+seconds
-}
-
-// wireBytes estimates a message with its headers, and its copies or parity.
-func wireBytes(message float64) float64 { return message + min(message, 500) + message/8 + 150 }
-
-// linkTime returns the seconds for which a read keeps each way of a link busy.
-func linkTime(l plan.Link, read *plan.Read) (down, up float64) {
-	return wireBytes(read.Down) / max(l.Down, 1), wireBytes(read.Up) / max(l.Up, 1)
 }

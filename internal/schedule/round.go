@@ -65,6 +65,8 @@ type round struct {
 	// sign is the last sign of life from any open call. Crowded is the last time that
 	// part of a reply came while over a tenth of the calls were open.
 	sign, crowded time.Time
+	// review is the deadline as last worked out. Only a reply can bring that forward, and it clears this.
+	review time.Time
 }
 
 func (r *round) describe() *client.Round { return &r.job.rounds[len(r.job.rounds)-1] }
@@ -94,8 +96,6 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		l := s.link(j, b)
 		order, farthest, miss = append(order, timed{i, l.Seconds(read.Down, read.Up)}), max(farthest, l.RTT), miss+b.Miss
 		r.doubted[i] = !j.patient && (b.late || s.collapsed(b))
-		down, up := linkTime(l, read)
-		slowTime += max(down, up) * b.weight() / s.slowness
 	}
 	slices.SortFunc(order, func(a, b timed) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), a.member-b.member) })
 	var tooLarge []int
@@ -105,7 +105,8 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 			tooLarge = append(tooLarge, o.member)
 			continue
 		}
-		c := s.book(now, part{r, o.member, read})
+		c, linkSeconds := s.book(now, part{r, o.member, read})
+		slowTime += linkSeconds * c.branch.weight() / s.slowness
 		if r.calls[o.member], r.open, r.departed = c, r.open+1, later(r.departed, c.depart); !r.doubted[o.member] {
 			r.awaited, r.booked, r.due = r.awaited+1, append(r.booked, c), later(r.due, c.Due)
 		}
@@ -128,7 +129,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		r.patience = max(r.patience, pagedPatience)
 	}
 	if len(j.questions) > 0 {
-		s.charge(now, j.questions[0].Asker, slowTime)
+		s.charge(now, j.questions[0].Asker, j.class, slowTime)
 	} else if !j.free {
 		s.allowance -= slowTime
 		s.upkeepRounds++
@@ -227,8 +228,11 @@ func (s *Scheduler) endRounds(now time.Time) {
 	for _, j := range s.jobs {
 		// Giving up on one list lets the others go on, so the deadline is looked at again.
 		for r := j.round; r != nil; r = j.round {
-			if at := s.deadline(now, r); now.Before(at) {
-				s.wakeBy(at)
+			if !now.Before(r.review) {
+				r.review = s.deadline(now, r)
+			}
+			if now.Before(r.review) {
+				s.wakeBy(r.review)
 				break
 			}
 			s.abandonRound(now, r, true)
@@ -289,14 +293,14 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	if listed := got.Reply.Listed; len(listed) > 0 {
 		c.listed = float64(listed[len(listed)-1].ID.Hi) / math.MaxUint64
 	}
-	r.sign, r.paused, c.paused = now, append(r.paused, c), true
+	r.sign, r.paused, c.paused, r.review = now, append(r.paused, c), true, time.Time{}
 	s.resume(now, r)
 }
 
 // settle ends a member's part in a round: it has answered in full, or it is absent.
 func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence) {
 	j, described := r.job, r.describe()
-	r.paused, r.calls[member] = without(r.paused, r.calls[member]), nil
+	r.paused, r.calls[member], r.review = without(r.paused, r.calls[member]), nil, time.Time{}
 	if r.open--; !r.doubted[member] {
 		r.awaited--
 	}

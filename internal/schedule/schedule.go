@@ -102,6 +102,7 @@ type Scheduler struct {
 	random *rand.Rand
 	fleet
 	door
+	askers
 	calls
 	views
 	upkeep
@@ -128,7 +129,7 @@ const stallAfter = 150 * time.Millisecond
 // New returns a Scheduler that knows of no branch yet.
 func New(config Config) *Scheduler {
 	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
-	s.numbers, s.all, s.use = map[string]int{}, map[viewKey]*view{}, map[string]*decaying{}
+	s.numbers, s.all, s.uses = map[string]int{}, map[viewKey]*view{}, map[string]*use{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {
 		s.counters[i].tag, s.counters[i].watcher = s.newTag(), &plan.Watcher{}
