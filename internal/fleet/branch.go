@@ -140,12 +140,27 @@ func (b *branch) announce(v verdict) {
 	}
 }
 
-// review announces any change of state, and returns the open sessions.
-func (b *branch) review() []*session {
+// review announces any change of state. It returns the sessions that have not been held
+// against these rules, which the caller must do, and those whose certificates have expired.
+func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.judge()
-	return slices.Clone(b.sessions)
+	for _, s := range b.sessions {
+		if s.rules != rules || now.After(s.certificate.NotAfter) {
+			s.rules, doubtful = rules, append(doubtful, s)
+		}
+	}
+	return doubtful
+}
+
+// wake has each of the branch's sessions poll now.
+func (b *branch) wake() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range b.sessions {
+		signal(s.wake)
+	}
 }
 
 // arrive makes room for a new connection. It reports whether this is the name's

@@ -86,7 +86,8 @@ func (f *Fleet) correct(sample clockSample, ahead time.Duration) *wire.Clocks {
 
 // countClocks finds out whether the coordinator's clock is that of a majority.
 func (f *Fleet) countClocks() {
-	now, members, votes := f.now(), f.Members().All, []time.Duration{0}
+	now, members := f.now(), f.Members().All
+	votes := make([]time.Duration, 1, 1+len(members)) // the first is our own
 	for _, m := range members {
 		b := m.branch
 		b.mu.Lock()

@@ -56,7 +56,9 @@ type Fleet struct {
 	log      *slog.Logger
 	listener *link.Listener
 	closing  sync.Once
-	changes  atomic.Uint64
+	// enforcing keeps Enforce from passing over a session that another call of it has yet to end. It comes before every other lock.
+	enforcing sync.Mutex
+	changes   atomic.Uint64
 	// accepted counts arrivals. On a long link a branch says hello a second after it is counted here.
 	accepted atomic.Int64
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
@@ -66,12 +68,14 @@ type Fleet struct {
 	mu sync.Mutex
 	// branches outlives changes to the roster.
 	branches map[string]*branch
+	// all has the same branches, and is only appended to.
+	all []*branch
 	// members are those of roster.
 	roster  *roster.Roster
 	members *Members
-	// settled is replaced after a stall; swept is when watch last ran.
+	// settled is replaced after a stall; ticked is when watch last ran.
 	settled chan struct{}
-	swept   time.Time
+	ticked  time.Time
 }
 
 // New opens the address to branches. Call Run to serve them.
@@ -121,6 +125,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 	defer cancel()
 	started := time.Now()
 	running.Go(func() { f.watch(ctx, started) })
+	running.Go(func() { f.sweep(ctx) })
 	for {
 		conn, err := f.listener.Accept(ctx)
 		if ctx.Err() != nil {
@@ -164,17 +169,17 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 	return 0, err
 }
 
-// Enforce cuts off every branch that the ledger would no longer admit. Run does
-// so twice a second; call it to have a change in force before it is confirmed.
+// Enforce cuts off every branch that the ledger would no longer admit, and announces those that have gone
+// silent or been heard again. Run does so every second; call it to have a change in force before it is confirmed.
 func (f *Fleet) Enforce() {
+	f.enforcing.Lock()
+	defer f.enforcing.Unlock()
 	f.mu.Lock()
-	branches := make([]*branch, 0, len(f.branches))
-	for _, b := range f.branches {
-		branches = append(branches, b)
-	}
+	branches := f.all
 	f.mu.Unlock()
+	rules, now := f.ledger.Rules(), time.Now()
 	for _, b := range branches {
-		for _, s := range b.review() {
+		for _, s := range b.review(rules, now) {
 			if _, err := f.admit(b.name, s.conn.Certificate()); err != nil {
 				s.end(err.Error())
 			}
@@ -192,7 +197,7 @@ func (f *Fleet) branchLocked(name string) *branch {
 	b := f.branches[name]
 	if b == nil {
 		b = &branch{fleet: f, name: name, state: client.StateDown, connections: rate.NewLimiter(connectionsPerSecond, connectionsAtOnce)}
-		f.branches[name] = b
+		f.branches[name], f.all = b, append(f.all, b)
 	}
 	return b
 }

@@ -379,7 +379,7 @@ func TestAStalledCoordinatorSettlesAgain(t *testing.T) {
 	<-r.Settled()
 	p.mu.Lock()
 	r.mu.Lock()
-	r.swept = r.swept.Add(-time.Minute)
+	r.ticked = r.ticked.Add(-time.Minute)
 	settled := r.settledLocked()
 	early := isClosed(settled)
 	r.mu.Unlock()

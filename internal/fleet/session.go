@@ -18,6 +18,8 @@ import (
 const (
 	// pollEvery is how stale a mark may grow when no question refreshes it.
 	pollEvery = 5 * time.Second
+	// pollSpacing is the mean time between the polls of branches that last answered at the same moment, if pollEvery leaves room.
+	pollSpacing = 200 * time.Microsecond
 	// pollBehindEvery is how soon a branch that has caught up is seen to be up.
 	pollBehindEvery = 500 * time.Millisecond
 	// Being behind can last for days, so the quick polls stop while nothing arrives.
@@ -60,6 +62,8 @@ type session struct {
 	debt     *wire.Debt
 	told     roster.Mark
 	stopping bool
+	// rules are those that it was last held against.
+	rules roster.Rules
 }
 
 // A basis is what was known before a request was sent, and so what its reply is held against.
@@ -94,8 +98,7 @@ func (s *session) run(ctx context.Context) {
 		}
 		return
 	}
-	// The first pause is random, or a fleet that connected together would be polled together.
-	pause := pollEvery/2 + rand.N(pollEvery/2)
+	pause := b.fleet.pollPause()
 	for idle := false; ; {
 		due := s.nextPoll(pause, idle)
 		select {
@@ -111,7 +114,7 @@ func (s *session) run(ctx context.Context) {
 		}
 		moved, err := s.poll(ctx)
 		gap := pollGap
-		if pause, idle = pollEvery, !moved; err != nil {
+		if pause, idle = b.fleet.pollPause(), !moved; err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
 			gap = pollRetry
 		}
@@ -121,6 +124,11 @@ func (s *session) run(ctx context.Context) {
 		case <-time.After(gap):
 		}
 	}
+}
+
+// pollPause is random, or branches that have answered one question together would all be polled together.
+func (f *Fleet) pollPause() time.Duration {
+	return pollEvery - rand.N(1+min(time.Duration(len(f.ledger.Roster().Entries))*pollSpacing, pollEvery/2))
 }
 
 func (s *session) nextPoll(pause time.Duration, idle bool) time.Time {

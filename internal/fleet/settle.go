@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	sweepEvery = 500 * time.Millisecond
-	rollEvery  = 50 * time.Millisecond
+	sweepEvery = time.Second
+	tickEvery  = 500 * time.Millisecond
+	// The roll is called less often in a large fleet, whose handshakes need the processors.
+	rollEvery, rollPerBranch = 50 * time.Millisecond, 15 * time.Microsecond
 	// stallLimit is about when branches begin to doubt a coordinator that has stopped running.
 	stallLimit = 4 * time.Second
 	// settleQuiet without an arrival means that the rush is over.
@@ -33,7 +35,7 @@ func (f *Fleet) Settled() <-chan struct{} {
 }
 
 func (f *Fleet) settledLocked() chan struct{} {
-	if isClosed(f.settled) && time.Since(f.swept) > stallLimit {
+	if isClosed(f.settled) && time.Since(f.ticked) > stallLimit {
 		f.settled = make(chan struct{})
 	}
 	return f.settled
@@ -67,22 +69,27 @@ func (r roll) settled(age, quiet time.Duration) bool {
 	return float64(r.expected) <= usualOutage*float64(r.branches) && quiet >= 2*settleQuiet
 }
 
-// watch notices what no message announces: silence, expiry, other coordinators'
-// changes, and stalls of this process.
-func (f *Fleet) watch(ctx context.Context, started time.Time) {
-	for f.settle(ctx, started); sleep(ctx, sweepEvery); {
-		f.mu.Lock()
-		stalled, stall := !isClosed(f.settledLocked()), time.Since(f.swept)
-		f.swept = time.Now()
-		f.mu.Unlock()
+// sweep notices what no message announces: silence, expiry, and other coordinators' changes.
+func (f *Fleet) sweep(ctx context.Context) {
+	for sleep(ctx, sweepEvery) {
+		f.Enforce()
 		f.countClocks()
-		if f.Enforce(); stalled {
+	}
+}
+
+// watch settles at the start, and after each stall of this process. Otherwise it
+// touches no branch, so that a large and busy fleet cannot make it late and pass for a stall.
+func (f *Fleet) watch(ctx context.Context, started time.Time) {
+	for f.settle(ctx, started); sleep(ctx, tickEvery); {
+		f.mu.Lock()
+		stalled, stall := !isClosed(f.settledLocked()), time.Since(f.ticked)
+		f.ticked = time.Now()
+		f.mu.Unlock()
+		if stalled {
 			f.log.Warn("the coordinator was stalled, and holds questions until its branches have answered again", "for", stall)
 			resumed := time.Now()
 			for _, m := range f.Members().All {
-				for _, s := range m.branch.review() {
-					signal(s.wake)
-				}
+				m.branch.wake()
 			}
 			f.settle(ctx, resumed)
 		}
@@ -97,7 +104,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time) {
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
 	fewest, accepted := math.MaxInt, int64(0)
-	for arrived := started; sleep(ctx, rollEvery); {
+	for arrived := started; sleep(ctx, rollEvery+time.Duration(len(f.Members().All))*rollPerBranch); {
 		now := f.callRoll(started, expectedSince)
 		// A branch that comes and goes has arrived only once.
 		if n := f.accepted.Load(); now.absent < fewest || n != accepted {
@@ -108,7 +115,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			close(f.settled)
-			f.swept = time.Now()
+			f.ticked = time.Now()
 			return
 		}
 	}

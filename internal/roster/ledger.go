@@ -207,7 +207,6 @@ func (l *Ledger) flush(ctx context.Context) (rest time.Duration) {
 // takeDirty copies the dirty records out of memory.
 func (l *Ledger) takeDirty() map[string]*record {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	records := make(map[string]*record, len(l.dirty))
 	for key := range l.dirty {
 		switch key {
@@ -222,7 +221,10 @@ func (l *Ledger) takeDirty() map[string]*record {
 		}
 	}
 	clear(l.dirty)
-	for branch, mark := range l.all.Marks {
+	// Every call and every reply needs the lock, so the marks are sorted into records without it.
+	marks := maps.Clone(l.all.Marks)
+	l.mu.Unlock()
+	for branch, mark := range marks {
 		if r := records[markKey(branch, mark)]; r != nil {
 			r.Marks[branch] = mark
 		}
@@ -320,6 +322,20 @@ func (l *Ledger) Revoked(serial string) bool {
 	defer l.mu.RUnlock()
 	_, ok := l.all.Revocations[serial]
 	return ok
+}
+
+// Rules stand for a roster and some revocations. While a ledger's are equal, it admits the same certificates.
+type Rules struct {
+	roster *Roster
+	// No revocation is ever dropped.
+	revocations int
+}
+
+// Rules returns the present ones.
+func (l *Ledger) Rules() Rules {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return Rules{l.roster, len(l.all.Revocations)}
 }
 
 // Revocations lists the barred certificates by serial number.
