@@ -109,12 +109,13 @@ func (s *session) run(ctx context.Context) {
 		case <-s.wake:
 		case <-time.After(time.Until(due)):
 			if s.nextPoll(pause, idle).After(due) {
+				pause = b.fleet.pollPause()
 				continue
 			}
 		}
 		moved, err := s.poll(ctx)
 		gap := pollGap
-		if pause, idle = b.fleet.pollPause(), !moved; err != nil {
+		if pause, idle = pollEvery, !moved; err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
 			gap = pollRetry
 		}
@@ -126,7 +127,7 @@ func (s *session) run(ctx context.Context) {
 	}
 }
 
-// pollPause is random, or branches that have answered one question together would all be polled together.
+// pollPause is the pause after a hello or a question. It is random, or branches that have answered together would be polled together.
 func (f *Fleet) pollPause() time.Duration {
 	return pollEvery - rand.N(1+min(time.Duration(len(f.ledger.Roster().Entries))*pollSpacing, pollEvery/2))
 }
