@@ -14,6 +14,8 @@ import (
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 func TestHandlerServesOnlyItsFiles(t *testing.T) {
@@ -143,6 +145,31 @@ func TestFleetView(t *testing.T) {
 	if n := len(p.questions()); n != 0 {
 		t.Errorf("the fleet view asked %d questions", n)
 	}
+}
+
+// With an element for each branch, the map would fill five screens and take half a second to draw.
+func TestTheLargestFleetWithThousandsMissing(t *testing.T) {
+	p, b := startPretendOf(t, "", item.MaxBranches, func(i int) bool { return i%48 < 12 || i%211 == 7 }), openTab(t)
+	const painted = `await new Promise((done) => requestAnimationFrame(() => setTimeout(() => done(Math.round(performance.now() - began)))))`
+	small := func(view string) {
+		t.Helper()
+		t.Logf("%s: shown after %s ms, with %s elements", view, b.eval(`await (async (began) => `+painted+`)(0)`), b.eval(`document.querySelectorAll("*").length`))
+		b.photograph("largest-" + view)
+		b.await(`document.querySelectorAll("*").length < 5000`, "true")
+	}
+	b.open(p.url + "?view=fleet")
+	b.see("#tallies", "Branches 16,384 Up 12,220 Down 4,163")
+	small("fleet")
+	b.await(`document.querySelectorAll("#map button").length + " groups, with " + document.querySelectorAll("#map .cell.behind").length + " behind"`, "48 groups, with 1 behind")
+	b.await(`[...document.querySelectorAll("#map .cell")].flatMap((cell) => cell.title.split("; ")).length`, "16384")
+	t.Logf("a key in the filter takes %s ms", b.eval(`await (async (began) => (document.getElementById("fleet-filter").oninput(), `+painted+`))(performance.now())`))
+
+	b.open(p.url + "?prefix=bounded")
+	b.see("#verdict", "4,163 of 16,384 branches are missing")
+	small("incomplete")
+	b.click("#missing footer button")
+	b.see("#missing footer", "Show 200 more of 3,763")
+	b.photograph("largest-missing")
 }
 
 func TestToken(t *testing.T) {

@@ -22,7 +22,7 @@ var hostileKeys = []string{
 	"/downloads/firmware/tills/2027/01/release-candidate-with-a-name-that-goes-on-and-on/and-on/till-4.2.1-arm64.img?a=1&b=#2",
 }
 
-// A pretend coordinator serves the console with 2,400 branches in every state
+// A pretend coordinator serves the console with thousands of branches in every state
 // at once, which no fleet small enough for a test could show. The prefix of a
 // question picks its answer.
 type pretend struct {
@@ -37,14 +37,18 @@ type pretend struct {
 }
 
 func startPretend(t *testing.T, token string) *pretend {
+	return startPretendOf(t, token, 2400, func(i int) bool { return i%48 == 13 || i%211 == 7 })
+}
+
+func startPretendOf(t *testing.T, token string, branches int, down func(i int) bool) *pretend {
 	p := &pretend{token: token, release: make(chan struct{})}
 	random := rand.New(rand.NewPCG(1, 2))
-	for i := range 2400 {
+	for i := range branches {
 		kbps := 128 * math.Pow(2000/128, random.Float64())
 		b := client.Branch{Name: fmt.Sprintf("b%04d", i), State: client.StateUp, Labels: map[string]string{"region": fmt.Sprintf("r%02d", i%48)},
 			Kbps: int(kbps), MeasuredKbps: 0.9 * kbps, RTTMillis: 200 + 400*random.Float64(), LastContact: new(time.Now()), Version: "v1.0.0"}
 		switch {
-		case i%48 == 13 || i%211 == 7:
+		case down(i):
 			b.State, b.LastContact = client.StateDown, new(time.Now().Add(-5*time.Minute))
 		case i == 1000:
 			b.State = client.StateBehind
@@ -103,7 +107,7 @@ func (p *pretend) top(r *http.Request) any {
 	p.mu.Unlock()
 	q := r.URL.Query()
 	k, _ := strconv.Atoi(q.Get("k"))
-	a := client.Answer{Status: client.Exact, By: q.Get("by"), K: k, Rounds: 2, Branches: 2400, AllTraffic: 6e13, Missing: []client.Missing{},
+	a := client.Answer{Status: client.Exact, By: q.Get("by"), K: k, Rounds: 2, Branches: len(p.branches), AllTraffic: 6e13, Missing: []client.Missing{},
 		Explain: &client.Explanation{Plan: "adaptive", Seconds: 1.62, Rounds: []client.Round{
 			{Purpose: "leaders", Tau: 3e10, Candidates: 5210, Asked: 2400, Answered: 2400, BytesSent: 96e3, BytesReceived: 41e5, Seconds: 0.71, WaitedFor: "b0020"},
 			{Purpose: "ceilings", Tau: 4e10, Alpha: 0.62, Candidates: 130, Asked: 2400, Answered: 2400, BytesSent: 5e6, BytesReceived: 93e5, StartSeconds: 0.76, Seconds: 0.83, WaitedFor: "b1340"}}}}

@@ -1,12 +1,15 @@
-// The fleet: every branch as one cell, grouped by a label, above a list that puts trouble first.
+// The fleet: every branch in a cell, grouped by a label, above a list that puts trouble first.
 import { get } from "./api.js";
 import { arrowKeys, byId, el, fill, option, paged, set, styled, tally } from "./dom.js";
 import { ageOf, counted, grouped, rate, safe } from "./format.js";
 
 const refreshMillis = 10_000;
 const rowsPerPage = 50;
-// A group larger than this takes the whole width of the map.
+// A group of more cells than this takes the whole width of the map.
 const largeGroup = 150;
+// The map is to be taken in at a glance. In a larger fleet a cell stands for several branches.
+const mostCells = 2500;
+const mostGroups = 250;
 
 const conditions = ["down", "behind", "warned", "up"];
 const condition = (b) => (b.state === "up" && b.warnings?.length ? "warned" : b.state);
@@ -59,28 +62,43 @@ function drawTallies() {
 
 const shaded = (scale, value) => styled(el("span.cell.shaded"), { "--shade": Math.max(0, Math.min(1, scale.shade(value))) });
 
+// cellsOf divides a group into lists of at most size. A list never mixes conditions, so one branch in trouble still shows.
+function cellsOf(members, size, scale) {
+  if (size === 1) return members.map((b) => [b]);
+  const alike = Map.groupBy(scale ? members.toSorted((a, b) => scale.shade(scale.of(b)) - scale.shade(scale.of(a))) : members, condition);
+  return conditions.map((c) => alike.get(c) ?? [])
+    .flatMap((list) => Array.from({ length: Math.ceil(list.length / size) }, (_, i) => list.slice(i * size, (i + 1) * size)));
+}
+
+const countOut = (members) => members.filter((b) => b.state !== "up").length;
+
 function drawMap() {
   const scale = scales[colour.value];
+  const size = Math.ceil(branches.length / mostCells);
+  const byName = new Intl.Collator("en", { numeric: true }).compare;
+  const all = [...Map.groupBy(branches, (b) => b.labels?.[group.value] ?? "")].map(([value, members]) => ({ value, members, out: countOut(members) }));
+  const groups = all.sort((a, b) => b.out - a.out).slice(0, mostGroups).sort((a, b) => byName(a.value, b.value));
   const entry = (cell, text) => el("span", cell, text);
   fill(byId("legend"),
     scale ? scale.stops.map((v) => entry(shaded(scale, v), scale.text(v))) : [entry(el("span.cell"), "up"), entry(el("span.cell.warned"), "warning")],
-    entry(el("span.cell.behind"), "behind"), entry(el("span.cell.down"), "down"));
+    entry(el("span.cell.behind"), "behind"), entry(el("span.cell.down"), "down"),
+    size > 1 && el("span", `A cell is up to ${size} branches that are alike.`),
+    all.length > groups.length && el("span", `Of ${grouped(all.length)} groups, these ${groups.length} have the most branches out.`));
 
-  const cell = (b) => set(scale && b.state === "up" ? shaded(scale, scale.of(b)) : el(`span.cell.${condition(b)}`), {
-    title: safe(`${b.name}: ${b.state}, ${rate(kbps(b))}, ${b.rtt_ms.toFixed(0)} ms`),
+  const cell = ([b, ...others]) => set(scale && b.state === "up" ? shaded(scale, scale.of(b)) : el(`span.cell.${condition(b)}`), {
+    title: safe([b, ...others].map((m) => `${m.name}: ${m.state}, ${rate(kbps(m))}, ${m.rtt_ms.toFixed(0)} ms`).join("; ")),
   });
-  const groups = [...Map.groupBy(branches, (b) => b.labels?.[group.value] ?? "")].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
   const map = byId("map");
   const focused = [...map.children].indexOf(document.activeElement);
-  fill(map, groups.map(([value, members], i) => {
-    const out = members.filter((b) => b.state !== "up").length;
+  fill(map, groups.map(({ value, members, out }, i) => {
     const term = group.value && `${group.value}=${value}`;
     const name = value || (group.value ? "(none)" : "All");
     const caption = el("span.caption", el("span", name), out > 0 && el("span.trouble", `${grouped(out)} of ${grouped(members.length)} out`));
-    return set(el(members.length > largeGroup ? "button.large" : "button", caption, el("span.cells", members.map(cell))), {
+    const cells = cellsOf(members, size, scale);
+    return set(el(cells.length > largeGroup ? "button.large" : "button", caption, el("span.cells", cells.map(cell))), {
+      value: term,
       tabIndex: i === 0 ? 0 : -1,
       ariaLabel: safe(`${name}: ${members.length - out} of ${members.length} up`),
-      ariaPressed: String(term !== "" && filter.value === term),
       onclick() {
         filter.value = filter.value === term ? "" : term;
         filter.oninput();
@@ -88,7 +106,12 @@ function drawMap() {
       },
     });
   }));
+  markChosenGroup();
   map.children[focused]?.focus({ preventScroll: true });
+}
+
+function markChosenGroup() {
+  for (const button of byId("map").children) button.ariaPressed = String(button.value !== "" && button.value === filter.value);
 }
 
 function matches(b, text) {
@@ -122,7 +145,7 @@ function drawList(shown = 0) {
 
 group.onchange = colour.onchange = drawMap;
 filter.oninput = () => {
-  drawMap();
+  markChosenGroup();
   drawList();
 };
 arrowKeys(byId("map"), "button");
