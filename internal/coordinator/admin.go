@@ -52,6 +52,8 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Problemf(http.StatusPreconditionFailed, "%v; nothing was stored: take a new copy with 'treetop roster', and make the edit again", err)
 	case errors.Is(err, roster.ErrRemoves):
 		return httpapi.Problemf(http.StatusConflict, "%v; nothing was stored: to remove them, add --remove (over HTTP, remove=true)", err)
+	case errors.Is(err, roster.ErrTooLarge):
+		return httpapi.Problemf(http.StatusRequestEntityTooLarge, "%v; nothing was stored: drop or shorten the labels that differ at every branch", err)
 	case errors.Is(err, roster.ErrOverwrites):
 		return httpapi.Problemf(http.StatusPreconditionRequired,
 			"%v; nothing was stored: edit the copy that 'treetop roster' prints, or add --overwrite (over HTTP, If-Match or overwrite=true)", err)

@@ -16,6 +16,7 @@ var (
 	ErrStale      = errors.New("the roster has changed since this copy was taken")
 	ErrRemoves    = errors.New("this roster leaves out branches")
 	ErrOverwrites = errors.New("this roster changes branches, and does not say which version it was made from")
+	ErrTooLarge   = errors.New("this roster is too large to store")
 )
 
 // versionLine matches what WithVersion adds, also after a spreadsheet has padded it with commas.

@@ -243,7 +243,7 @@ func (l *Ledger) update(ctx context.Context, keys []string, change func(key stri
 		if err != nil {
 			return nil, err
 		}
-		return json.Marshal(stored)
+		return stored.encode()
 	})
 }
 
@@ -302,6 +302,9 @@ func (l *Ledger) SetRoster(ctx context.Context, roster *Roster, edit client.Rost
 		}
 		change.Version++
 		stored.Roster = packRoster(roster, change.Version)
+		if n := len(stored.Roster.CSV); n > maxPackedRoster {
+			return fmt.Errorf("%w: compressed, it takes %d KiB, and may take %d", ErrTooLarge, n>>10, maxPackedRoster>>10)
+		}
 		return permit(edit, old.Version, change)
 	})
 	return change, err

@@ -124,13 +124,18 @@ func TestSavingAMarkLosesNothing(t *testing.T) {
 
 // docs/promises.md gives a mark five seconds to be saved, and the write itself needs one of them.
 func TestTheLargestFleetsMarksAreSavedInTime(t *testing.T) {
-	l := newMemoryStore().ledger()
+	store := newMemoryStore()
+	l := store.ledger()
 	for i := range 16384 {
 		l.Raise(fmt.Sprintf("b%05d", i), Mark{Progress: Progress{"nginx": 1, "nginx.k3v9x2ab": 1e8}, Seen: 1.8e9})
 	}
 	if rest := l.flush(t.Context()); rest > 4*time.Second {
 		t.Errorf("the ledger rests for %v", rest)
 	}
+	if n := len(store.records[shardKeys[0]]); n > plainMarksBytes {
+		t.Errorf("a record takes %d bytes", n)
+	}
+	store.wantStored(t, "compressed", "b16383", l.Mark("b16383"))
 }
 
 // longest returns progress that takes about so many bytes of JSON, of which the names are a sixth.
@@ -170,8 +175,9 @@ func TestNoBranchCanMakeARecordTooLargeForEtcd(t *testing.T) {
 		t.Errorf("the large marks earn a rest of only %v", rest)
 	}
 	for key, value := range store.records {
-		if len(value) > etcdLimit/2 {
-			t.Errorf("%s takes %d bytes", key, len(value))
+		// These marks compress well, and others might not.
+		if text, _ := decompress(value, maxRecordBytes); max(len(text), len(value)) > etcdLimit/2 {
+			t.Errorf("%s takes %d bytes", key, max(len(text), len(value)))
 		}
 	}
 	t.Logf("%d marks in %d bytes", len(neighbours), len(store.records[shardKeys[0]]))

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -31,6 +32,16 @@ const (
 const (
 	markShards     = 64
 	largeMarkBytes = 2 << 10
+)
+
+const (
+	// A record of marks that is longer than plainMarksBytes is stored in gzip. A large fleet rewrites
+	// them all every few seconds, and etcd keeps its last 100,000 writes in memory.
+	plainMarksBytes = 4 << 10
+	// maxRecordBytes is far above the longest record, unless all of a fleet's names share a shard.
+	maxRecordBytes = 64 << 20
+	// maxPackedRoster, in base64, is just within what etcd takes in one write.
+	maxPackedRoster = 1 << 20
 )
 
 // Hints are dropped after hintLife, and the oldest go first past maxHintBytes.
@@ -75,13 +86,52 @@ type storedRoster struct {
 	CSV     []byte `json:"csv_gzip"`
 }
 
+func (r record) encode() ([]byte, error) {
+	value, err := json.Marshal(r)
+	if len(r.Marks) > 0 && len(value) > plainMarksBytes {
+		value = compress(value)
+	}
+	return value, err
+}
+
 func decodeRecord(key string, value []byte) (r record, err error) {
-	if value != nil {
-		if err = json.Unmarshal(value, &r); err != nil {
-			err = fmt.Errorf("the stored record %q is damaged: %w", key, err)
-		}
+	if value == nil {
+		return r, nil
+	}
+	if bytes.HasPrefix(value, gzipMagic) {
+		value, err = decompress(value, maxRecordBytes)
+	}
+	if err == nil {
+		err = json.Unmarshal(value, &r)
+	}
+	if err != nil {
+		err = fmt.Errorf("the stored record %q is damaged: %w", key, err)
 	}
 	return r, err
+}
+
+var gzipMagic = []byte{0x1f, 0x8b}
+
+// A compressor takes longer to make than to use on one record.
+var compressors = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+
+func compress(text []byte) []byte {
+	var packed bytes.Buffer
+	w := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(w)
+	w.Reset(&packed)
+	_, _ = w.Write(text) // a Buffer cannot fail
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+// decompress returns at most one byte more than limit.
+func decompress(packed []byte, limit int64) ([]byte, error) {
+	reader, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(reader, limit+1))
 }
 
 // merge changes r's maps, and shares none with other.
@@ -142,19 +192,11 @@ func (s *storedRoster) after(other *storedRoster) bool {
 }
 
 func packRoster(r *Roster, version int64) *storedRoster {
-	var packed bytes.Buffer
-	w := gzip.NewWriter(&packed)
-	_, _ = w.Write(r.CSV()) // a Buffer cannot fail
-	_ = w.Close()
-	return &storedRoster{Version: version, CSV: packed.Bytes()}
+	return &storedRoster{Version: version, CSV: compress(r.CSV())}
 }
 
 func (s *storedRoster) unpack() (*Roster, error) {
-	reader, err := gzip.NewReader(bytes.NewReader(s.CSV))
-	if err != nil {
-		return nil, err
-	}
-	text, err := io.ReadAll(io.LimitReader(reader, MaxBytes+1))
+	text, err := decompress(s.CSV, MaxBytes)
 	if err != nil {
 		return nil, err
 	}

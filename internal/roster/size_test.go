@@ -2,8 +2,10 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -53,6 +55,33 @@ func largestRoster(t *testing.T, kbps int) *Roster {
 	r, err := Parse(text)
 	check(t, err)
 	return r
+}
+
+// Either store takes the rosters that etcd can hold, and refuses the others for a reason that says what to change.
+func TestTheLargestRoster(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	noisy := func(branches int) *Roster {
+		r := &Roster{Labels: []string{"note"}}
+		for i := range branches {
+			note := make([]byte, 2000)
+			for j := range note {
+				note[j] = '0' + byte(random.IntN(64))
+			}
+			r.Entries = append(r.Entries, Entry{Name: fmt.Sprintf("b%04d", i), Kbps: 1, Labels: map[string]string{"note": string(note)}})
+		}
+		return r
+	}
+	fits, over := noisy(680), noisy(720)
+	forEachStore(t, func(t *testing.T, open func() Store) {
+		l := NewLedger(open(), slog.New(slog.DiscardHandler))
+		if _, err := l.SetRoster(t.Context(), over, client.RosterEdit{}); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("got %v", err)
+		}
+		_, err := l.SetRoster(t.Context(), fits, client.RosterEdit{})
+		if check(t, err); len(l.all.Roster.CSV) < maxPackedRoster*95/100 {
+			t.Errorf("%d bytes do not test the limit", len(l.all.Roster.CSV))
+		}
+	})
 }
 
 func TestTheLargestFleetsMarks(t *testing.T) {
