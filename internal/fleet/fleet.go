@@ -56,6 +56,8 @@ type Fleet struct {
 	log      *slog.Logger
 	listener *link.Listener
 	closing  sync.Once
+	// Run closes running, and Close closes closed.
+	running, closed chan struct{}
 	// enforcing keeps Enforce from passing over a session that another call of it has yet to end. It comes before every other lock.
 	enforcing sync.Mutex
 	changes   atomic.Uint64
@@ -90,12 +92,14 @@ func New(config Config) (*Fleet, error) {
 		config:   config,
 		ledger:   config.Ledger,
 		log:      config.Logger,
+		running:  make(chan struct{}),
+		closed:   make(chan struct{}),
 		settled:  make(chan struct{}),
 		branches: map[string]*branch{},
 	}
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
-		Identity: config.Identity, Admit: f.admit, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
+		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
 		Outdated: func(name string, why error) { f.branch(name).turnAway(why) },
 	})
 	if err != nil {
@@ -114,7 +118,12 @@ func (f *Fleet) Addr() string { return f.listener.Addr().String() }
 func (f *Fleet) Port() (packetsPerSecond, bytesPerSecond float64) { return f.listener.Port() }
 
 // Close frees the address of a fleet that may not have been run.
-func (f *Fleet) Close() { f.closing.Do(func() { _ = f.listener.Close() }) }
+func (f *Fleet) Close() {
+	f.closing.Do(func() {
+		close(f.closed)
+		_ = f.listener.Close()
+	})
+}
 
 // Run serves branches until ctx ends, and then closes every connection.
 func (f *Fleet) Run(ctx context.Context) error {
@@ -124,6 +133,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	started := time.Now()
+	close(f.running)
 	running.Go(func() { f.watch(ctx, started) })
 	running.Go(func() { f.sweep(ctx) })
 	for {
@@ -152,6 +162,20 @@ func (f *Fleet) ShareViews(hints map[string][]byte) { f.ledger.ShareHints(hints)
 
 // SharedViews returns what any coordinator has shared in the last hour.
 func (f *Fleet) SharedViews() map[string][]byte { return f.ledger.Hints() }
+
+// loadPatience is how long a branch is kept waiting while the coordinator reads its files and its store.
+const loadPatience = 10 * time.Second
+
+// admitOnceRunning waits for the ledger. A branch that was refused instead would dial again only after its back-off.
+func (f *Fleet) admitOnceRunning(name string, cert *x509.Certificate) (kbps int, err error) {
+	select {
+	case <-f.running:
+		return f.admit(name, cert)
+	case <-f.closed:
+	case <-time.After(loadPatience):
+	}
+	return 0, errors.New("the coordinator has not read its roster yet")
+}
 
 func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error) {
 	entry, listed := f.ledger.Roster().Find(name)

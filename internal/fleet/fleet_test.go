@@ -49,19 +49,29 @@ type rig struct {
 
 // newRig runs a fleet whose roster is b0000 and so on.
 func newRig(t testing.TB, branches int) *rig {
+	r := openRig(t)
+	r.run(branches)
+	return r
+}
+
+// openRig has no roster yet, and does not run.
+func openRig(t testing.TB) *rig {
 	authority, log := must(pki.Init(t.TempDir())), slog.New(slog.DiscardHandler)
 	identity, store := must(pki.Load(authority.Path(pki.Coordinator))), must(roster.OpenBolt(filepath.Join(t.TempDir(), "db")))
-	ledger, text := roster.NewLedger(store, log), "name,kbps,region\n"
+	t.Cleanup(func() { must(0, store.Close()) })
+	hello := wire.NewHello("", identity.Secret(), item.DefaultCounters(), time.Hour, 0)
+	return &rig{must(New(Config{Addr: "127.0.0.1:0", Identity: identity, Ledger: roster.NewLedger(store, log), Hello: hello, Logger: log})), t, authority}
+}
+
+func (r *rig) run(branches int) {
+	text := "name,kbps,region\n"
 	for i := range branches {
 		text += fmt.Sprintf("b%04d,100000,r%02d\n", i, i%48)
 	}
-	must(ledger.SetRoster(t.Context(), must(roster.Parse([]byte(text))), client.RosterEdit{}))
-	hello := wire.NewHello("", identity.Secret(), item.DefaultCounters(), time.Hour, 0)
-	f := must(New(Config{Addr: "127.0.0.1:0", Identity: identity, Ledger: ledger, Hello: hello, Logger: log}))
+	must(r.ledger.SetRoster(r.t.Context(), must(roster.Parse([]byte(text))), client.RosterEdit{}))
 	done := make(chan error)
-	go func() { done <- f.Run(t.Context()) }()
-	t.Cleanup(func() { must(0, errors.Join(<-done, store.Close())) })
-	return &rig{f, t, authority}
+	go func() { done <- r.Run(r.t.Context()) }()
+	r.t.Cleanup(func() { must(0, <-done) })
 }
 
 func (r *rig) member() *Member { return &r.Members().All[0] }
@@ -337,6 +347,20 @@ func TestEveryChangeOfAMemberIsCounted(t *testing.T) {
 	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nb0000,1\n"))), client.RosterEdit{Remove: true, Overwrite: true}))
 	if r.Changes() == count || r.member().Kbps != 1 {
 		t.Error("a new roster did not count as a change")
+	}
+}
+
+func TestABranchThatDialsBeforeTheRosterIsReadIsNotRefused(t *testing.T) {
+	r := openRig(t)
+	identity, admitted := must(pki.Load(must(r.authority.Issue(first, pki.DefaultLifetime)))), make(chan error, 1)
+	go func() {
+		_, err := r.admitOnceRunning(first, identity.Certificate())
+		admitted <- err
+	}()
+	time.Sleep(20 * time.Millisecond)
+	r.run(1)
+	if err := <-admitted; err != nil {
+		t.Error(err)
 	}
 }
 
