@@ -154,12 +154,13 @@ func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session)
 	return doubtful
 }
 
-// wake has each of the branch's sessions poll now.
-func (b *branch) wake() {
+func (b *branch) pollUnlessPolledSince(t time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, s := range b.sessions {
-		signal(s.wake)
+		if s.polled.Before(t) {
+			signal(s.wake)
+		}
 	}
 }
 

@@ -75,9 +75,9 @@ type Fleet struct {
 	// members are those of roster.
 	roster  *roster.Roster
 	members *Members
-	// settled is replaced after a stall; ticked is when watch last ran.
-	settled chan struct{}
-	ticked  time.Time
+	// settled is replaced after a stall. resumed is when that was noticed, and ticked when watch last ran.
+	settled         chan struct{}
+	resumed, ticked time.Time
 }
 
 // New opens the address to branches. Call Run to serve them.

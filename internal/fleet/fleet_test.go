@@ -414,6 +414,21 @@ func TestAStalledCoordinatorSettlesAgain(t *testing.T) {
 	}
 }
 
+// In a large and busy fleet a sweep can take seconds. If that passed for a stall, every branch would be polled on top of the load.
+func TestASlowSweepIsNoStall(t *testing.T) {
+	r := newRig(t, 1)
+	r.connect(first, 1, r.config.Hello)
+	<-r.Settled()
+	b, blocked := r.branch(first), time.Now()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	eventually(t, "the watch has gone on without the sweep", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.ticked.Sub(blocked) > 2*sweepEvery
+	})
+}
+
 // A coordinator whose clock is slow by less than the tolerance must not pass its error on.
 func TestACorrectionGivesTheMajoritysTime(t *testing.T) {
 	const slow = 20 * time.Second

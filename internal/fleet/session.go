@@ -58,6 +58,8 @@ type session struct {
 	greeted time.Time
 	// answered is the time of the newest basis that the process has replied to.
 	answered time.Time
+	// polled is when the last poll began.
+	polled time.Time
 	// debt is what the branch is yet to be told, or nil; told is what it has confirmed.
 	debt     *wire.Debt
 	told     roster.Mark
@@ -113,6 +115,8 @@ func (s *session) run(ctx context.Context) {
 				continue
 			}
 		}
+		// After a stall every poll is due. If the stall is noticed first, this poll counts towards settling, and no second is needed.
+		b.fleet.Settled()
 		moved, err := s.poll(ctx)
 		gap := pollGap
 		if pause, idle = pollEvery, !moved; err != nil {
@@ -172,6 +176,11 @@ func (s *session) greet(ctx context.Context) error {
 func (s *session) poll(ctx context.Context) (moved bool, err error) {
 	s.branch.mu.Lock()
 	debt := s.debt
+	s.polled = time.Now()
+	select {
+	case <-s.wake: // whoever asked for a poll has one now
+	default:
+	}
 	s.branch.mu.Unlock()
 	request, class := &wire.Request{}, link.Background
 	if debt != nil {

@@ -36,7 +36,7 @@ func (f *Fleet) Settled() <-chan struct{} {
 
 func (f *Fleet) settledLocked() chan struct{} {
 	if isClosed(f.settled) && time.Since(f.ticked) > stallLimit {
-		f.settled = make(chan struct{})
+		f.settled, f.resumed = make(chan struct{}), time.Now()
 	}
 	return f.settled
 }
@@ -83,13 +83,13 @@ func (f *Fleet) watch(ctx context.Context, started time.Time) {
 	for f.settle(ctx, started); sleep(ctx, tickEvery); {
 		f.mu.Lock()
 		stalled, stall := !isClosed(f.settledLocked()), time.Since(f.ticked)
+		resumed := f.resumed
 		f.ticked = time.Now()
 		f.mu.Unlock()
 		if stalled {
 			f.log.Warn("the coordinator was stalled, and holds questions until its branches have answered again", "for", stall)
-			resumed := time.Now()
 			for _, m := range f.Members().All {
-				m.branch.wake()
+				m.branch.pollUnlessPolledSince(resumed)
 			}
 			f.settle(ctx, resumed)
 		}
