@@ -53,7 +53,8 @@ type run struct{ from, to, n int }
 
 // NewMatch compares two sets.
 func NewMatch(from, to *Names) *Match {
-	m, a, b := &Match{}, from.ids, to.ids
+	a, b := from.ids, to.ids
+	m := &Match{Dropped: make([]int, 0, max(0, len(a)-len(b))), Added: make([]int, 0, max(0, len(b)-len(a)))}
 	for i, j := 0, 0; i < len(a) || j < len(b); {
 		switch {
 		case j == len(b) || i < len(a) && a[i].Compare(b[j]) < 0:
@@ -156,13 +157,13 @@ func (b *Bounds) Of(id item.ID) (lower, upper uint64) {
 // Beyond takes a match from b's names to some others, and returns a cover for every
 // item that is not among those: the values of the dropped names become ceilings.
 func (b *Bounds) Beyond(match *Match) Cover {
-	var more []Ceiling
+	more := make([]Ceiling, 0, len(match.Dropped))
 	for _, i := range match.Dropped {
 		if b.Values[i] > b.Threshold {
 			more = Raise(more, NewCeiling(b.Names.ids[i].Fingerprint(b.Bits), item.LevelOf(b.Values[i])))
 		}
 	}
-	if more == nil {
+	if len(more) == 0 {
 		return b.Cover
 	}
 	return Cover{b.Threshold, Merge(b.Ceilings, more)}

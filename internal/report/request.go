@@ -221,20 +221,52 @@ func (reply *Reply) agrees(other *Reply) bool {
 	if other.Report == nil {
 		return true
 	}
-	within := func(id item.ID, value uint64) bool {
-		lower, upper := other.Report.Of(id)
-		return lower <= value && value <= upper
-	}
-	outside := func(e proof.Entry) bool { return !within(e.ID, e.Value) }
-	if reply.Leaders != nil && other.Reported && slices.ContainsFunc(reply.Leaders.Entries, outside) {
+	if reply.Leaders != nil && other.Reported && !other.Report.allows(reply.Leaders.Entries) {
 		return false
 	}
 	if reply.Reported && reply != other {
+		c := cursor{Bounds: &other.Report.Bounds}
 		for i, id := range reply.Report.Names.IDs() {
-			if !within(id, reply.Report.Values[i]) {
+			if !c.allows(id, reply.Report.Values[i]) {
 				return false
 			}
 		}
 	}
-	return !slices.ContainsFunc(reply.Listed, outside)
+	return other.Report.allows(reply.Listed)
+}
+
+// allows reports whether some entries, in id order, are within the report's bounds.
+func (r *Report) allows(entries []proof.Entry) bool {
+	if len(entries) == 0 {
+		return true
+	}
+	// A page of a long list starts far into the report.
+	c := cursor{Bounds: &r.Bounds}
+	c.name, _ = r.Names.Index(entries[0].ID)
+	c.ceiling, _ = slices.BinarySearch(r.Ceilings, proof.NewCeiling(entries[0].ID.Fingerprint(r.Bits), 0))
+	return !slices.ContainsFunc(entries, func(e proof.Entry) bool { return !c.allows(e.ID, e.Value) })
+}
+
+// A cursor does the work of Bounds.Of for rising ids, without searching for each.
+type cursor struct {
+	*proof.Bounds
+	name, ceiling int
+}
+
+func (c *cursor) allows(id item.ID, value uint64) bool {
+	ids, name := c.Names.IDs(), c.name
+	for name < len(ids) && (ids[name].Hi < id.Hi || ids[name].Hi == id.Hi && ids[name].Lo < id.Lo) {
+		name++
+	}
+	if c.name = name; name < len(ids) && ids[name] == id {
+		return value == c.Values[name]
+	} else if value <= c.Threshold {
+		return true
+	}
+	fp, ceilings, at := id.Fingerprint(c.Bits), c.Ceilings, c.ceiling
+	for at < len(ceilings) && ceilings[at].Fingerprint() < fp {
+		at++
+	}
+	c.ceiling = at
+	return at < len(ceilings) && ceilings[at].Fingerprint() == fp && value <= ceilings[at].Level().Ceiling()
 }
