@@ -133,7 +133,7 @@ func ReadCatalogue(r io.Reader, secret item.Secret, numbers []int) (*Catalogue, 
 		c.listings = grown(c.listings, numbers[number])
 		c.listings[numbers[number]] = l
 	}
-	c.countShared()
+	c.sumUp()
 	return c, nil
 }
 

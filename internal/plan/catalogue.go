@@ -22,6 +22,8 @@ type Catalogue struct {
 	byID []int32
 	// shared counts the items that several branches have listed.
 	shared int
+	// whole is what all the listings say of each key. It serves every question on the whole fleet.
+	whole estimates
 	// listings is by the branch's number, nil for a branch that no survey has reached.
 	listings []*listing
 	// newcomers is the version of the Newcomers when the survey began.
@@ -64,7 +66,7 @@ func (c *Catalogue) Bytes() (size int) {
 		return 0
 	}
 	for _, key := range c.keys {
-		size += 48 + len(key)
+		size += 72 + len(key)
 	}
 	for _, l := range c.listings {
 		if l != nil {
@@ -141,34 +143,56 @@ func (c *Catalogue) search(prefix string, members []member, n int) search {
 	first, end := c.under(prefix)
 	part := float64(end-first) / float64(max(1, len(c.keys)))
 	s := search{parts: make([]float64, len(members)), shared: part * float64(c.shared), complete: true}
-	var lists []list
+	var listings []*listing
 	for _, m := range members {
 		l := c.listing(m.Number)
 		if s.complete = s.complete && l != nil && l.Cover.Threshold == 0 && len(l.Cover.Ceilings) == 0; l != nil {
-			lists = append(lists, list{l.Total, float64(l.Rest)})
+			listings = append(listings, l)
 		}
 	}
-	if len(lists) <= len(members)*9/10 {
+	if len(listings) <= len(members)*9/10 {
 		return s
 	}
-	s.estimator = newEstimator(lists)
-	seen := make([]observed, end-first)
 	for b, m := range members {
 		if l := c.listing(m.Number); l != nil {
-			items, values := l.within(first, end)
-			for i, at := range items {
-				s.observe(&seen[at-first], values[i], l.Total)
-			}
+			items, _ := l.within(first, end)
 			s.parts[b] = (float64(len(items)) + priorItems*part) / float64(len(l.Items)+priorItems)
 		}
 	}
-	for i, o := range seen {
+	e := c.whole
+	if e.seen = e.seen[first:end]; len(listings) < e.listings {
+		e = estimate(listings, first, end)
+	}
+	best := shortlist{n: n}
+	for i, o := range e.seen {
 		if o.holders > 0 {
-			s.candidates = append(s.candidates, o.candidate(c.ids[int(first)+i]))
+			best.add(o.candidate(c.ids[int(first)+i]))
 		}
 	}
-	s.candidates = bestCandidates(s.candidates, n)
+	s.estimator, s.candidates = e.estimator, bestCandidates(best.kept, n)
 	return s
+}
+
+// estimates are what so many listings say of each key in a range of the catalogue.
+type estimates struct {
+	*estimator
+	listings int
+	seen     []observed
+}
+
+func estimate(listings []*listing, first, end int32) estimates {
+	lists := make([]list, len(listings))
+	for i, l := range listings {
+		lists[i] = list{l.Total, float64(l.Rest)}
+	}
+	e := estimates{newEstimator(lists), len(listings), make([]observed, end-first)}
+	for _, l := range listings {
+		items, values := l.within(first, end)
+		for i, at := range items {
+			e.observe(&e.seen[at-first], values[i], l.Total)
+		}
+	}
+	return e
 }
 
 // An entry is a listed item on its way into a catalogue.
@@ -188,16 +212,11 @@ func newCatalogue(entries []entry) *Catalogue {
 	return c
 }
 
-// countShared completes a catalogue whose listings are in.
-func (c *Catalogue) countShared() {
-	holders := make([]uint16, len(c.keys))
-	for _, l := range c.listings {
-		for i := 0; l != nil && i < len(l.Items); i++ {
-			holders[l.Items[i]]++
-		}
-	}
-	for _, n := range holders {
-		if n > 1 {
+// sumUp completes a catalogue whose listings are in.
+func (c *Catalogue) sumUp() {
+	c.whole = estimate(slices.DeleteFunc(slices.Clone(c.listings), func(l *listing) bool { return l == nil }), 0, int32(len(c.keys)))
+	for _, o := range c.whole.seen {
+		if o.holders > 1 {
 			c.shared++
 		}
 	}

@@ -3,7 +3,9 @@ package plan
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/fernway/treetop/internal/item"
@@ -122,50 +124,71 @@ func (r *rounds) leadingCandidates(known *proof.Names, n int) []candidate {
 	var wg sync.WaitGroup
 	for shard := range shards {
 		wg.Go(func() {
-			var ids []item.ID
-			var seen []observed
-			index := map[item.ID]int32{}
+			parts, seen := make([][]proof.Entry, len(listers)), []observed(nil)
 			for i, m := range listers {
 				entries := m.leaders().Entries
-				first, _ := slices.BinarySearchFunc(entries, shard, func(e proof.Entry, shard int) int { return int(e.ID.Fingerprint(shardBits)) - shard })
-				for _, entry := range entries[first:] {
-					if int(entry.ID.Fingerprint(shardBits)) != shard {
-						break
+				first := sort.Search(len(entries), func(i int) bool { return int(entries[i].ID.Fingerprint(shardBits)) >= shard })
+				end := sort.Search(len(entries), func(i int) bool { return int(entries[i].ID.Fingerprint(shardBits)) > shard })
+				parts[i] = entries[first:end]
+			}
+			best := shortlist{n: n}
+			for g := range groups(parts) {
+				seen = append(seen[:0], make([]observed, len(g.ids))...)
+				for _, l := range g.listed {
+					e.observe(&seen[l.item], l.value, lists[l.list].weight)
+				}
+				for i, id := range g.ids {
+					if c := seen[i].candidate(id); c.high >= best.cut {
+						if _, named := known.Index(id); !named {
+							best.add(c)
+						}
 					}
-					at, found := index[entry.ID]
-					if !found {
-						at, ids, seen = int32(len(ids)), append(ids, entry.ID), append(seen, observed{})
-						index[entry.ID] = at
-					}
-					e.observe(&seen[at], entry.Value, lists[i].weight)
 				}
 			}
-			var all []candidate
-			for i, id := range ids {
-				if _, named := known.Index(id); !named {
-					all = append(all, seen[i].candidate(id))
-				}
-			}
-			shards[shard] = bestCandidates(all, n)
+			best.trim()
+			shards[shard] = best.kept
 		})
 	}
 	wg.Wait()
 	return bestCandidates(slices.Concat(shards[:]...), n)
 }
 
+// A shortlist keeps at least the n candidates that might be the largest, of any number that it is given.
+type shortlist struct {
+	n    int
+	kept []candidate
+	// cut is the least high that can still be among those, and left how many were kept when it was found.
+	cut  float64
+	left int
+}
+
+func (s *shortlist) add(c candidate) {
+	if c.high >= s.cut {
+		if s.kept = append(s.kept, c); len(s.kept) > 2*max(s.n, s.left) {
+			s.trim()
+		}
+	}
+}
+
+func (s *shortlist) trim() {
+	if len(s.kept) > s.n {
+		s.cut = kthOf(s.kept, s.n, func(c candidate) float64 { return c.high })
+		s.kept = slices.DeleteFunc(s.kept, func(c candidate) bool { return c.high < s.cut })
+	}
+	s.left = len(s.kept)
+}
+
 // bestCandidates returns the n that might be the largest, in that order.
 func bestCandidates(all []candidate, n int) []candidate {
-	// Most candidates are far from the best, and dropping them first is cheaper than sorting them.
-	if stride := len(all) / (4 * n); stride > 1 {
-		var sample []float64
-		for i := 0; i < len(all); i += stride {
-			sample = append(sample, all[i].high)
+	s := shortlist{n: n, kept: all}
+	s.trim()
+	slices.SortFunc(s.kept, func(a, b candidate) int {
+		if a.high != b.high {
+			return cmp.Compare(b.high, a.high)
 		}
-		cut := kth(sample, n)
-		all = slices.DeleteFunc(all, func(c candidate) bool { return c.high < cut })
-	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(cmp.Compare(b.high, a.high), a.id.Compare(b.id)) })
-	return all[:min(len(all), n)]
+		return a.id.Compare(b.id)
+	})
+	return s.kept[:min(len(s.kept), n)]
 }
 
 // kth returns the k-th largest of values, and at least 1. It reorders them.
@@ -173,8 +196,30 @@ func kth[T uint64 | float64](values []T, k int) T {
 	if len(values) < k {
 		return 1
 	}
-	slices.Sort(values)
-	return max(1, values[len(values)-k])
+	// This is quickselect. The pivot is random so that no input can make it slow, and the result does not depend on it.
+	for {
+		pivot := values[rand.IntN(len(values))]
+		above := partition(values, func(v T) bool { return v > pivot })
+		if k <= above {
+			values = values[:above]
+			continue
+		}
+		reached := above + partition(values[above:], func(v T) bool { return !(v < pivot) })
+		if k <= reached {
+			return max(1, pivot)
+		}
+		values, k = values[reached:], k-reached
+	}
+}
+
+// partition moves the values that are first to the front, and returns how many they are.
+func partition[T any](values []T, first func(T) bool) (n int) {
+	for i, v := range values {
+		if values[i], values[n] = values[n], v; first(v) {
+			n++
+		}
+	}
+	return n
 }
 
 // kthOf returns the k-th largest of some figure of the candidates, and at least 1.

@@ -41,8 +41,23 @@ func (q *Query) spareBytes() []float64 {
 
 // byRate returns the present branches, the fastest first.
 func (r *rounds) byRate() []int {
-	branches := r.present()
-	slices.SortStableFunc(branches, func(a, b int) int { return cmp.Compare(r.members[b].Link.Up, r.members[a].Link.Up) })
+	return sortedBy(r.present(), func(b int) float64 { return -r.members[b].Link.Up })
+}
+
+// sortedBy puts branches in rising order of some figure, and then of their places.
+func sortedBy(branches []int, figure func(b int) float64) []int {
+	type figured struct {
+		x float64
+		b int
+	}
+	all := make([]figured, len(branches))
+	for i, b := range branches {
+		all[i] = figured{figure(b), b}
+	}
+	slices.SortFunc(all, func(p, q figured) int { return cmp.Or(cmp.Compare(p.x, q.x), p.b-q.b) })
+	for i, f := range all {
+		branches[i] = f.b
+	}
 	return branches
 }
 

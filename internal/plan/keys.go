@@ -38,12 +38,7 @@ func (q *Query) newKeyOrders() *keyOrders {
 // fastest returns the present branches, by how soon they could send some keys.
 func (o *keyOrders) fastest() []int {
 	if o.order == nil {
-		seconds := make([]float64, len(o.members))
-		for b, m := range o.members {
-			seconds[b] = m.Link.Seconds(0, fairKeys*keyBytes)
-		}
-		o.order = o.present()
-		slices.SortStableFunc(o.order, func(a, b int) int { return cmp.Compare(seconds[a], seconds[b]) })
+		o.order = sortedBy(o.present(), func(b int) float64 { return o.members[b].Link.Seconds(0, fairKeys*keyBytes) })
 	}
 	return o.order
 }

@@ -83,35 +83,83 @@ func (s splitter) seconds(c *curve, level item.Level) float64 {
 	return c.link.Seconds(s.down, s.up+float64(c.bytes[level]))
 }
 
-// deepest returns the lowest threshold that each branch can report within limit seconds, and their sum.
-func (s splitter) deepest(limit float64) (levels []item.Level, sum uint64) {
-	levels = make([]item.Level, len(s.curves))
+// A rule gives a branch's threshold for some x, knowing that it is from one level to another. It never rises with x.
+type rule func(c *curve, x float64, from, to item.Level) item.Level
+
+// A bracket is the lowest and the highest level that a branch may still be given.
+type bracket struct{ from, to item.Level }
+
+// brackets returns each branch's levels from its floor up. Floors may be nil.
+func (s splitter) brackets(floors []item.Level) []bracket {
+	all := make([]bracket, len(s.curves))
 	for b, c := range s.curves {
-		if c != nil {
-			fits := func(i int) bool { return s.seconds(c, c.lowest+item.Level(i)) <= limit }
-			levels[b] = c.lowest + item.Level(sort.Search(int(c.highest-c.lowest), fits))
-			sum += levels[b].Ceiling()
+		if c != nil && floors != nil {
+			all[b] = bracket{floors[b], c.highest}
+		} else if c != nil {
+			all[b] = bracket{c.lowest, c.highest}
 		}
+	}
+	return all
+}
+
+// follow returns the thresholds that a rule gives for x, and their sum.
+func (s splitter) follow(r rule, x float64, brackets []bracket) (levels []item.Level, sum uint64) {
+	levels = make([]item.Level, len(s.curves))
+	for b, within := range brackets {
+		if levels[b] = within.from; within.from < within.to {
+			levels[b] = r(s.curves[b], x, within.from, within.to)
+		}
+		sum += levels[b].Ceiling()
 	}
 	return levels, sum
 }
 
-// soonest returns the least time in which all links can report thresholds within the allowance.
-func (s splitter) soonest(allowance uint64) float64 {
-	if _, sum := s.deepest(math.Inf(1)); sum > allowance {
-		return math.Inf(1)
-	}
-	base := 0.0
-	for _, c := range s.curves {
-		if c != nil {
-			base = max(base, s.seconds(c, c.highest))
+// bisect returns about the least x from low to high, on a log scale, for which a rule's
+// thresholds are within the allowance. Each step narrows the brackets, so the later ones are cheap.
+func (s splitter) bisect(r rule, low, high float64, steps int, brackets []bracket, allowance uint64) float64 {
+	for range steps {
+		middle := math.Sqrt(low * high)
+		levels, sum := s.follow(r, middle, brackets)
+		if sum <= allowance {
+			high = middle
+			for b, level := range levels {
+				brackets[b].from = level
+			}
+		} else {
+			low = middle
+			for b, level := range levels {
+				brackets[b].to = level
+			}
 		}
 	}
-	extra := bisect(1e-3, 1e9, 10, func(extra float64) bool {
-		_, sum := s.deepest(base + extra)
-		return sum <= allowance
-	})
-	return base + extra
+	return high
+}
+
+// inTime is the rule of the lowest threshold that a branch can report within limit seconds.
+func (s splitter) inTime(c *curve, limit float64, from, to item.Level) item.Level {
+	return from + item.Level(sort.Search(int(to-from), func(i int) bool { return s.seconds(c, from+item.Level(i)) <= limit }))
+}
+
+// deepest returns the lowest threshold that each branch can report within limit seconds, and their sum.
+func (s splitter) deepest(limit float64) (levels []item.Level, sum uint64) {
+	return s.follow(s.inTime, limit, s.brackets(nil))
+}
+
+// soonest returns the least time in which all links can report thresholds within the allowance.
+func (s splitter) soonest(allowance uint64) float64 {
+	base, least := 0.0, uint64(0)
+	for _, c := range s.curves {
+		if c != nil {
+			base, least = max(base, s.seconds(c, c.highest)), least+c.lowest.Ceiling()
+		}
+	}
+	if least > allowance {
+		return math.Inf(1)
+	}
+	after := func(c *curve, extra float64, from, to item.Level) item.Level {
+		return s.inTime(c, base+extra, from, to)
+	}
+	return base + s.bisect(after, 1e-3, 1e9, 10, s.brackets(nil), allowance)
 }
 
 // split returns thresholds within the allowance with which all links finish
@@ -126,30 +174,24 @@ func (s splitter) split(allowance uint64) split {
 			rates, links = rates+c.link.Up, links+1
 		}
 	}
-	result := split{levels: make([]item.Level, len(s.curves)), seconds: math.Inf(1)}
-	choose := func(price float64) bool {
-		var sum uint64
-		for b, c := range s.curves {
-			if c == nil {
-				continue
+	cheapest := func(c *curve, price float64, from, to item.Level) (best item.Level) {
+		least, weight := math.Inf(1), 1+rates/links/max(c.link.Up, 1)
+		for level := from; level <= to; level++ {
+			rent := price * float64(level.Ceiling())
+			if rent > least {
+				break
+			} else if cost := rent + weight*float64(c.bytes[level]); cost < least {
+				least, best = cost, level
 			}
-			least, weight := math.Inf(1), 1+rates/links/max(c.link.Up, 1)
-			for level := floors[b]; level <= c.highest; level++ {
-				rent := price * float64(level.Ceiling())
-				if rent > least {
-					break
-				} else if cost := rent + weight*float64(c.bytes[level]); cost < least {
-					least, result.levels[b] = cost, level
-				}
-			}
-			sum += result.levels[b].Ceiling()
 		}
-		return sum <= allowance
+		return best
 	}
-	if !choose(bisect(1e-18, 1e18, 13, choose)) {
-		return result
+	brackets := s.brackets(floors)
+	levels, sum := s.follow(cheapest, s.bisect(cheapest, 1e-18, 1e18, 13, brackets, allowance), brackets)
+	if sum > allowance {
+		return split{levels: levels, seconds: math.Inf(1)}
 	}
-	result.seconds = 0
+	result := split{levels: levels}
 	for b, c := range s.curves {
 		if c != nil {
 			level := result.levels[b]
@@ -158,16 +200,4 @@ func (s splitter) split(allowance uint64) split {
 		}
 	}
 	return result
-}
-
-// bisect returns about the least x from low to high for which holds is true, on a log scale.
-func bisect(low, high float64, steps int, holds func(float64) bool) float64 {
-	for range steps {
-		if middle := math.Sqrt(low * high); holds(middle) {
-			high = middle
-		} else {
-			low = middle
-		}
-	}
-	return high
 }

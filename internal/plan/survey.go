@@ -198,7 +198,7 @@ func (s *Survey) build() {
 	if c.newcomers = s.newcomers; s.old != nil && len(s.present()) <= len(s.members)/2 {
 		c.newcomers = s.old.newcomers
 	}
-	c.countShared()
+	c.sumUp()
 	s.made = c
 }
 
