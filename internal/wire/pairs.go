@@ -70,22 +70,25 @@ func Unpack(data []byte, limit int, each func(Pair)) error {
 	if gapOrder > maxOrder || order > maxOrder {
 		return ErrPairs
 	}
-	for next := uint64(0); count > 0; count-- {
-		// Nearly always one word holds both codes.
-		word := r.peek()
-		gap, first := shortCode(word, gapOrder)
-		n, second := shortCode(word>>(first&63), order)
-		if first+second <= maxOrder {
-			r.at += first + second
-		} else {
-			gap, n = r.code(gapOrder), r.code(order)
+	var batch [64]codes
+	for next := uint64(0); count > 0; {
+		read := batch[:min(count, uint64(len(batch)))]
+		n := r.shortCodes(read, uint(gapOrder), uint(order))
+		if n < len(read) {
+			read[n], n = codes{r.code(gapOrder), r.code(order)}, n+1
 		}
-		at := next + gap
-		if r.failed || r.at > 8*len(r.in) || at >= uint64(limit) || at > math.MaxUint32 || n > MaxN {
+		if r.failed || r.at > 8*len(r.in) {
 			return ErrPairs
 		}
-		each(Pair{uint32(at), n})
-		next = at + 1
+		for _, c := range read[:n] {
+			at := next + c.gap
+			if at >= uint64(limit) || at > math.MaxUint32 || c.n > MaxN {
+				return ErrPairs
+			}
+			each(Pair{uint32(at), c.n})
+			next = at + 1
+		}
+		count -= uint64(n)
 	}
 	return nil
 }
@@ -185,12 +188,41 @@ func (r *bitReader) code(order int) uint64 {
 	return q<<order | r.read(order)
 }
 
-// shortCode is code for the start of a word, and has no branch to mispredict. X is wrong if the code is longer than the word.
-func shortCode(word uint64, order int) (x uint64, length int) {
-	zeros := bits.TrailingZeros64(word)
-	width := max(zeros-escape, 0)
-	word >>= (zeros + 1) & 63
-	high := uint64(1)<<(width&63) - 1
-	q := uint64(zeros-width) + high + word&high
-	return q<<(order&63) | word>>(width&63)&(1<<(order&63)-1), zeros + 1 + width + order
+// codes are the two numbers of a pair as they are written.
+type codes struct{ gap, n uint64 }
+
+// tableBits is the length of the longest quotient in the table.
+const tableBits = 12
+
+// quotients has the quotient that each string of bits starts with, and its length. One that is too long has the length 64.
+var quotients = func() (table [1 << tableBits]struct{ q, length uint8 }) {
+	for i := range table {
+		r := bitReader{in: []byte{byte(i), byte(i >> 8)}}
+		if table[i].q, table[i].length = uint8(r.code(0)), uint8(r.at); r.at > tableBits {
+			table[i].length = 64
+		}
+	}
+	return table
+}()
+
+// shortCodes does the work of code several times faster, for as many pairs as it can, and returns how many
+// that is. It stops near the end of the input, and at a pair that one word does not hold with the next quotient.
+func (r *bitReader) shortCodes(into []codes, gapOrder, order uint) (n int) {
+	in, at, next := r.in, uint(r.at), r.peek()
+	gapUnit, unit := uint64(1)<<gapOrder, uint64(1)<<order
+	for ; n < len(into) && at/8+8 <= uint(len(in)); n++ {
+		// The first quotient comes from the last word, so that it need not wait for this one to be loaded.
+		word, gap := binary.LittleEndian.Uint64(in[at/8:])>>(at%8), quotients[next%(1<<tableBits)]
+		first := uint(gap.length) + gapOrder
+		rest := word >> (first % 64)
+		number := quotients[rest%(1<<tableBits)]
+		second := uint(number.length) + order
+		if first+second > 57-tableBits {
+			break
+		}
+		next, at = rest>>(second%64), at+first+second
+		into[n] = codes{uint64(gap.q)*gapUnit + word>>(gap.length%64)&(gapUnit-1), uint64(number.q)*unit + rest>>(number.length%64)&(unit-1)}
+	}
+	r.at = int(at)
+	return n
 }

@@ -38,6 +38,21 @@ func TestPairsSurvivePacking(t *testing.T) {
 	})
 }
 
+// Long lists of numbers of every size take the quick way and the slow one by turns.
+func TestLongListsSurvivePacking(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		gapBits, valueBits, spread := r.IntN(12), r.IntN(maxOrder+1), 1+r.IntN(12)
+		var pairs []Pair
+		for at := uint32(0); len(pairs) < 200; at += 1 + r.Uint32N(1<<(gapBits+r.IntN(spread))) {
+			pairs = append(pairs, Pair{at, r.Uint64N(1 << min(maxOrder, valueBits+r.IntN(spread)))})
+		}
+		if got, err := unpacked(Pack(pairs), math.MaxInt32); err != nil || !slices.Equal(got, pairs) {
+			t.Fatalf("seed %d: got %v, %v", seed, got, err)
+		}
+	}
+}
+
 func TestACeilingTakesAboutTwoBytes(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	var pairs []Pair
