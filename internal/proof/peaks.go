@@ -11,7 +11,7 @@ import (
 
 // A question has millions of ceilings, and nearly all their sums are too small to
 // matter. So they are first summed by bucket, which is a range of fingerprints. No
-// fingerprint's sum is above its bucket's, and only the buckets that reach the cut are
+// fingerprint's sum is above its bucket's, so only the buckets that reach the cut are
 // then summed by fingerprint.
 
 // A Peak is a fingerprint with the sum of its ceilings' excess over their thresholds.
@@ -20,13 +20,17 @@ type Peak struct {
 	Excess      uint64
 }
 
+// MaxPeaks is the most fingerprints that are ever worth opening.
+const MaxPeaks = 1 << 18
+
+// These set only the speed.
 const (
-	// MaxPeaks is the most fingerprints that are ever worth opening.
-	MaxPeaks = 1 << 18
 	// tableBits sizes the tables of sums, to stay in a core's cache.
 	tableBits = 16
+	// With sparseness buckets for each ceiling of a mean branch, chance alone brings few to the cut.
+	sparseness = 64
 	// workerCeilings is the least work that is worth another goroutine.
-	workerCeilings = 500_000
+	workerCeilings = 600_000
 )
 
 // findPeaks is Sum.Peaks for some covers. Each worker takes a range of the buckets.
@@ -35,105 +39,120 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 	for _, c := range covers {
 		total += len(c.Ceilings)
 	}
-	// There are about as many buckets as ceilings, if the tables allow.
-	shift := max(0, width-tableBits, min(tableBits, width-bits.Len(uint(total))))
-	count := 1 << (width - shift)
-	workers := min(runtime.GOMAXPROCS(0), 16, count, 1+total/workerCeilings)
+	wanted := min(total, max(1<<tableBits-1, sparseness*total/max(1, len(covers))))
+	shift := min(max(width-bits.Len(uint(wanted)), 0), tableBits)
+	buckets := 1 << (width - shift)
+	workers := min(runtime.GOMAXPROCS(0), 16, buckets, 1+total/workerCeilings)
 	found, belows := make([][]Peak, workers), make([]uint64, workers)
 	var wg sync.WaitGroup
 	for w := range workers {
 		wg.Go(func() {
-			b := bucketsPool.Get().(*buckets)
-			defer bucketsPool.Put(b)
-			b.shift, b.first, b.end = shift, w*count/workers, (w+1)*count/workers
-			found[w], belows[w] = b.peaks(covers, cut, MaxPeaks/workers)
+			f := finder{tables: tablesPool.Get().(*tables), shift: uint(shift), cut: cut, limit: MaxPeaks / workers}
+			f.search(covers, w*buckets/workers, (w+1)*buckets/workers)
+			found[w], belows[w] = f.peaks, f.below
+			tablesPool.Put(f.tables)
 		})
 	}
 	wg.Wait()
 	return slices.Concat(found...), slices.Max(belows)
 }
 
-// buckets sums the fingerprints whose bucket, fingerprint >> shift, is from first to end-1.
-type buckets struct {
-	shift, first, end int
-	// coarse has the sum of each bucket.
+// A finder gathers at most limit peaks. A fingerprint's bucket is fingerprint >> shift.
+type finder struct {
+	*tables
+	shift uint
+	cut   uint64
+	limit int
+
+	peaks []Peak
+	below uint64
+}
+
+// tables are for up to 2^tableBits consecutive buckets, by the low bits of their numbers. All sums are 0 between uses.
+type tables struct {
+	// coarse has each bucket's sum, and large says whether that reaches the cut.
 	coarse [1 << tableBits]uint64
-	// large marks those that reach the cut. It is quicker to read than coarse.
-	large [1 << tableBits]bool
-	// fine has the sums of the fingerprints of some large buckets, each bucket's from its place. It is all 0 between uses.
+	large  [1 << tableBits]bool
+	// fine has the sums of some large buckets' fingerprints, each bucket's from its place. summed lists those fingerprints.
 	fine   [1 << tableBits]uint64
 	places [1 << tableBits]uint16
-	// summed has the fingerprints that are in fine.
 	summed []item.Fingerprint
 }
 
-var bucketsPool = sync.Pool{New: func() any { return new(buckets) }}
+var tablesPool = sync.Pool{New: func() any { return new(tables) }}
 
-// peaks is findPeaks for these buckets, with at most limit peaks.
-func (b *buckets) peaks(all []Cover, cut uint64, limit int) (peaks []Peak, below uint64) {
-	covers := make([]Cover, 0, len(all))
-	clear(b.coarse[b.first:b.end])
-	for _, c := range all {
-		if b.first > 0 {
-			i, _ := slices.BinarySearch(c.Ceilings, NewCeiling(item.Fingerprint(b.first<<b.shift), 0))
-			c.Ceilings = c.Ceilings[i:]
+// search looks in the buckets from first to end-1, one table of them at a time.
+func (f *finder) search(covers []Cover, first, end int) {
+	rest, part := slices.Clone(covers), make([]Cover, len(covers))
+	for i := 0; first > 0 && i < len(rest); i++ {
+		n, _ := slices.BinarySearch(rest[i].Ceilings, NewCeiling(item.Fingerprint(first<<f.shift), 0))
+		rest[i].Ceilings = rest[i].Ceilings[n:]
+	}
+	for first < end {
+		next := min(end, first+len(f.coarse))
+		for i, c := range rest {
+			n := f.addCoarse(c, next)
+			part[i], rest[i].Ceilings = Cover{c.Threshold, c.Ceilings[:n]}, c.Ceilings[n:]
 		}
-		if c.Ceilings = c.Ceilings[:b.addCoarse(c)]; len(c.Ceilings) > 0 {
-			covers = append(covers, c)
+		for first < next {
+			first = f.refine(part, first, next)
 		}
 	}
-	for next := b.first; next < b.end; {
-		// Each turn takes as many large buckets as fine has room for.
-		used := 0
-		for ; next < b.end && used < len(b.fine); next++ {
-			if b.large[next] = b.coarse[next] >= cut; b.large[next] {
-				b.places[next], used = uint16(used), used+1<<b.shift
-			} else {
-				below = max(below, b.coarse[next])
-			}
-		}
-		b.summed = b.summed[:0]
-		for i := 0; used > 0 && i < len(covers); i++ {
-			covers[i].Ceilings = covers[i].Ceilings[b.addFine(covers[i], next):]
-		}
-		for _, fp := range b.summed {
-			sum := b.fineSum(fp)
-			if *sum >= cut && len(peaks) < limit {
-				peaks = append(peaks, Peak{fp, *sum})
-			} else {
-				below = max(below, *sum)
-			}
-			*sum = 0
-		}
-	}
-	return peaks, below
 }
 
-// addCoarse adds up the ceilings of c that come before the end, and returns how many they are.
-func (b *buckets) addCoarse(c Cover) int {
-	shift, end := b.shift&31, item.Fingerprint(b.end)
+// addCoarse adds up the ceilings of c in the buckets before end, and returns how many they are.
+func (f *finder) addCoarse(c Cover, end int) int {
+	coarse, shift := &f.coarse, f.shift%32
 	for n, ceiling := range c.Ceilings {
 		bucket := ceiling.Fingerprint() >> shift
-		if bucket >= end {
+		if int(bucket) >= end {
 			return n
 		}
-		sum := &b.coarse[uint16(bucket)]
-		*sum = saturate(*sum, ceiling.Level().Ceiling()-c.Threshold)
+		coarse[uint16(bucket)] = saturate(coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
 	}
 	return len(c.Ceilings)
 }
 
-// addFine adds up the ceilings of c that are in large buckets before end, and returns how many it has passed.
-func (b *buckets) addFine(c Cover, end int) int {
-	shift := b.shift & 31
+// refine deals with the buckets from next on, until fine is full or they reach the
+// end. It takes their ceilings from the covers, and returns the first bucket that is left.
+func (f *finder) refine(covers []Cover, next, end int) int {
+	used := 0
+	for ; next < end && used < len(f.fine); next++ {
+		at := uint16(next)
+		if f.large[at] = f.coarse[at] >= f.cut; f.large[at] {
+			f.places[at], used = uint16(used), used+1<<f.shift
+		} else {
+			f.below = max(f.below, f.coarse[at])
+		}
+		f.coarse[at] = 0
+	}
+	for i := 0; used > 0 && i < len(covers); i++ {
+		covers[i].Ceilings = covers[i].Ceilings[f.addFine(covers[i], next):]
+	}
+	for _, fp := range f.summed {
+		sum := f.fineSum(fp)
+		if *sum >= f.cut && len(f.peaks) < f.limit {
+			f.peaks = append(f.peaks, Peak{fp, *sum})
+		} else {
+			f.below = max(f.below, *sum)
+		}
+		*sum = 0
+	}
+	f.summed = f.summed[:0]
+	return next
+}
+
+// addFine adds up the ceilings of c in the large buckets before end, and returns how many it has passed.
+func (f *finder) addFine(c Cover, end int) int {
+	large, shift := &f.large, f.shift%32
 	for n, ceiling := range c.Ceilings {
 		fp := ceiling.Fingerprint()
 		if int(fp>>shift) >= end {
 			return n
-		} else if b.large[uint16(fp>>shift)] {
-			sum := b.fineSum(fp)
+		} else if large[uint16(fp>>shift)] {
+			sum := f.fineSum(fp)
 			if *sum == 0 {
-				b.summed = append(b.summed, fp)
+				f.summed = append(f.summed, fp)
 			}
 			*sum += ceiling.Level().Ceiling() - c.Threshold
 		}
@@ -141,7 +160,6 @@ func (b *buckets) addFine(c Cover, end int) int {
 	return len(c.Ceilings)
 }
 
-func (b *buckets) fineSum(fp item.Fingerprint) *uint64 {
-	shift := b.shift & 31
-	return &b.fine[b.places[uint16(fp>>shift)]+uint16(fp&(1<<shift-1))]
+func (f *finder) fineSum(fp item.Fingerprint) *uint64 {
+	return &f.fine[f.places[uint16(fp>>f.shift)]+uint16(fp&(1<<f.shift-1))]
 }
