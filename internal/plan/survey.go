@@ -106,27 +106,21 @@ func (s *Survey) askForLists() *Round {
 }
 
 func (s *Survey) askForKeys() *Round {
-	holders := map[item.ID]uint8{}
-	for b := range s.members {
-		for i := 0; s.members[b].leaders() != nil && i < len(s.members[b].leaders().Entries); i++ {
-			id := s.members[b].leaders().Entries[i].ID
-			holders[id] = min(holders[id]+1, 2)
-		}
-	}
+	items, states, lists := s.groupLeaders()
 	round := &Round{Purpose: "keys", Reads: make([]*Read, len(s.members))}
 	for _, b := range s.byRate() {
 		m := &s.members[b]
 		var fps []item.Fingerprint
 		room, floor := int(min(keySeconds*s.allowed[b], deepSeconds)*m.Link.Up/keyBytes), uint64(0)
-		for rank, e := range slices.SortedFunc(slices.Values(m.leaders().Entries), func(a, b proof.Entry) int { return cmp.Compare(b.Value, a.Value) }) {
-			if _, taken := s.keys[e.ID]; taken {
-				continue
-			}
-			if key := s.knownKey(e.ID); key != "" {
-				s.keys[e.ID] = key
-			} else if len(fps) < room && (rank < s.own || holders[e.ID] > 1 && len(s.keys) < mostKeys-fleetItems) {
-				m.owes = append(m.owes, e.ID)
-				s.keys[e.ID], fps, floor = "", append(fps, e.ID.Fingerprint(s.bits())), e.Value-1
+		slices.SortFunc(lists[b], func(a, b listed) int { return cmp.Compare(b.value, a.value) })
+		for rank, l := range lists[b] {
+			switch state, e := &states[l.item], &items[l.item]; {
+			case state.taken:
+			case state.known:
+				s.keys[e.id], state.taken = e.key, true
+			case len(fps) < room && (rank < s.own || state.holders > 1 && len(s.keys) < mostKeys-fleetItems):
+				m.owes, state.taken = append(m.owes, e.id), true
+				s.keys[e.id], fps, floor = "", append(fps, e.id.Fingerprint(s.bits())), l.value-1
 			}
 		}
 		if len(fps) > 0 {
@@ -134,6 +128,37 @@ func (s *Survey) askForKeys() *Round {
 		}
 	}
 	return round
+}
+
+// An itemState is kept apart from its entry, so that those of millions of items fit a cache.
+type itemState struct {
+	// holders counts up to 2. Known means that a catalogue has its key, and taken that it is among the survey's keys.
+	holders      uint8
+	known, taken bool
+}
+
+// groupLeaders returns each item on the lists once, with its key if a catalogue has it, and each member's list of those.
+func (s *Survey) groupLeaders() (items []entry, states []itemState, lists [][]listed) {
+	entries, total := make([][]proof.Entry, len(s.members)), 0
+	lists = make([][]listed, len(s.members))
+	for b := range s.members {
+		if leaders := s.members[b].leaders(); leaders != nil {
+			entries[b], lists[b], total = leaders.Entries, make([]listed, 0, len(leaders.Entries)), total+len(leaders.Entries)
+		}
+	}
+	items, states = make([]entry, 0, total), make([]itemState, 0, total)
+	for g := range groups(entries) {
+		first := int32(len(items))
+		for _, id := range g.ids {
+			key := s.knownKey(id)
+			items, states = append(items, entry{key, id}), append(states, itemState{known: key != ""})
+		}
+		for _, l := range g.listed {
+			l.item += first
+			lists[l.list], states[l.item].holders = append(lists[l.list], l), min(states[l.item].holders+1, 2)
+		}
+	}
+	return items, states, lists
 }
 
 func (s *Survey) knownKey(id item.ID) (key string) {
