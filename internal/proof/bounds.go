@@ -54,7 +54,7 @@ type run struct{ from, to, n int }
 // NewMatch compares two sets.
 func NewMatch(from, to *Names) *Match {
 	a, b := from.ids, to.ids
-	m := &Match{Dropped: make([]int, 0, max(0, len(a)-len(b))), Added: make([]int, 0, max(0, len(b)-len(a)))}
+	m := Match{Dropped: make([]int, 0, max(0, len(a)-len(b))), Added: make([]int, 0, max(0, len(b)-len(a)))}
 	for i, j := 0, 0; i < len(a) || j < len(b); {
 		switch {
 		case j == len(b) || i < len(a) && a[i].Compare(b[j]) < 0:
@@ -69,11 +69,18 @@ func NewMatch(from, to *Names) *Match {
 			m.kept = append(m.kept, r)
 		}
 	}
-	return m
+	return new(m)
 }
 
-// AddValues adds the values of the first set's items to those of the same items in the second.
-func (m *Match) AddValues(second, first []uint64) {
+// CopyValues gives the second set's items the values that they have in the first.
+func (m *Match) CopyValues(second, first []uint64) {
+	for _, r := range m.kept {
+		copy(second[r.to:], first[r.from:][:r.n])
+	}
+}
+
+// addValues is like CopyValues, but adds to what is there.
+func (m *Match) addValues(second, first []uint64) {
 	for _, r := range m.kept {
 		sums := second[r.to:][:r.n]
 		for i, value := range first[r.from:][:r.n] {

@@ -71,6 +71,9 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 		r, want := rand.New(rand.NewPCG(seed, 1)), map[item.Fingerprint]uint64{}
 		bits, branches := pick(r, 1, 9, 17, 24), make([]*proof.Bounds, 1+r.IntN(4))
 		step, n := 1<<r.IntN(bits), 1<<r.IntN(11)
+		if seed == 0 { // more buckets than a table holds
+			bits, branches, step, n = 24, make([]*proof.Bounds, 2), 900, 40_000
+		}
 		for i := range branches {
 			b := &proof.Bounds{Names: proof.NoNames, Bits: bits, Cover: proof.Cover{Threshold: r.Uint64N(3)}}
 			for fp := r.IntN(step); fp < 1<<bits && len(b.Ceilings) < n; fp += 1 + r.IntN(step) {
@@ -90,6 +93,20 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 		}
 		if most := slices.Max(append(slices.Collect(maps.Values(want)), 0)); below < most || below >= cut {
 			t.Fatalf("seed %d, at %d: %d below, want at least %d", seed, cut, below, most)
+		}
+	}
+}
+
+// Every fingerprint has a ceiling, so some are on either side of each border between tables and between workers.
+func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
+	b := &proof.Bounds{Names: proof.NoNames, Bits: 17}
+	for fp := range item.Fingerprint(1 << 17) {
+		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, 1))
+	}
+	for _, n := range []int{1, 5} {
+		peaks, below := proof.Add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, n), 17).Peaks(uint64(n))
+		if len(peaks) != 1<<17 || below > 0 || slices.ContainsFunc(peaks, func(p proof.Peak) bool { return p.Excess != uint64(n) }) {
+			t.Errorf("%d branches: %d peaks, and %d below", n, len(peaks), below)
 		}
 	}
 }

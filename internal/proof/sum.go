@@ -43,7 +43,7 @@ func Add(names *Names, branches []*Bounds, bits int) *Sum {
 			match = NewMatch(bounds.Names, names)
 			matches[bounds.Names] = match
 		}
-		match.AddValues(s.exact, bounds.Values)
+		match.addValues(s.exact, bounds.Values)
 		for _, i := range match.Added {
 			s.unknown[i] += bounds.Threshold + bounds.Excess(names.ids[i].Fingerprint(bits))
 		}

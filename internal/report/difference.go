@@ -23,10 +23,9 @@ var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten
 // carry returns the base's values for n new names, and its ceilings for all
 // other items. The caller may change the values, but not the ceilings.
 func carry(base *Report, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
-	values, old := make([]uint64, n), base.Bounds
-	old.Names = base.names.short
-	match.AddValues(values, base.Values)
-	return values, old.Beyond(match).Ceilings
+	values = make([]uint64, n)
+	match.CopyValues(values, base.Values)
+	return values, base.Beyond(match).Ceilings
 }
 
 // shifted returns a carried ceiling's level.

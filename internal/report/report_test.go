@@ -2,10 +2,13 @@ package report
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/mutation"
@@ -180,6 +183,42 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 		}
 	})
+}
+
+// One round's bases have different names, of different widths, and some lose a name that is above the threshold.
+func TestBranchesWithDifferentBasesShareARenaming(t *testing.T) {
+	counts := harmonic(20, 100_000)
+	table, renamer := reporttest.NewTable(counts), NewRenamer(proof.NewNames([]item.ID{idOf("/1"), idOf("/2")}))
+	for i, width := range []int{8, 8, 8, 4} {
+		branch, first, second := NewReporter(secret, PageBytes), &Request{Ask: &wire.Ask{}}, &Request{Ask: &wire.Ask{}}
+		old := proof.NewNames([]item.ID{idOf(fmt.Sprint("/", i)), idOf("/9")})
+		first.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, nil, Whole(Shorten(old, width)))
+		second.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, exchange(t, branch, table, first)[0].Report, renamer.Whole(8))
+		reply := exchange(t, branch, table, second)[0]
+		if !reply.Reported {
+			t.Fatalf("branch %d: no report came", i)
+		}
+		wantTrue(t, "the report", reply.Report.Bounds, counts)
+	}
+}
+
+// The digest is made as docs/wire.md says, whatever the order of bytes in memory.
+func TestTheDigestIsAsDocumented(t *testing.T) {
+	r := exchange(t, NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(2000, 100_000)), reportOn(nil))[0].Report
+	var matched uint64
+	for _, id := range r.Names.IDs() {
+		matched += id.Lo
+	}
+	var text []byte
+	for _, n := range append([]uint64{xxh3.HashSeed(r.names.packed, uint64(r.names.width)), matched, r.Threshold, 24}, r.Values...) {
+		text = binary.LittleEndian.AppendUint64(text, n)
+	}
+	for _, c := range r.Ceilings {
+		text = binary.LittleEndian.AppendUint32(text, uint32(c.Fingerprint())<<8|uint32(c.Level()))
+	}
+	if want := xxh3.Hash(text) | 1; r.digest != want || len(r.Ceilings) == 0 {
+		t.Errorf("got %x for %d ceilings, want %x", r.digest, len(r.Ceilings), want)
+	}
 }
 
 // Both items are below the threshold, so the name is looked up by its fingerprint.

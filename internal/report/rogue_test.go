@@ -101,6 +101,22 @@ func TestALaterRoundMustAgreeWithAnEarlierOne(t *testing.T) {
 	}
 }
 
+func TestAReportAllowsJustWhatItsBoundsDo(t *testing.T) {
+	branch, table := NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(200, 10_000))
+	r := exchange(t, branch, table, reportOn(nil))[0].Report
+	for first := range table {
+		for last := first; last < min(first+5, len(table)); last++ {
+			lower, upper := r.Of(table[last].ID)
+			for _, value := range []uint64{lower - 1, lower, upper, upper + 1} {
+				entries := slices.Clone(table[first : last+1])
+				if entries[last-first].Value = value; r.allows(entries) != (lower <= value && value <= upper) {
+					t.Fatalf("%s is from %d to %d, and %d is judged wrongly", table[last].Key, lower, upper, value)
+				}
+			}
+		}
+	}
+}
+
 func TestADifferenceAppliedToTheWrongBaseIsGarbled(t *testing.T) {
 	branch, table := NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(20, 100_000))
 	other := exchange(t, branch, reporttest.NewTable(harmonic(20, 100_001)), reportOn(nil))[0].Report
