@@ -113,14 +113,24 @@ func Raise(ceilings []Ceiling, c Ceiling) []Ceiling {
 	return append(ceilings, c)
 }
 
+// Before returns how many of some ceilings in rising order come before a fingerprint.
+// It is for walks in many steps: if the answer is small, it is quicker than a binary search.
+func Before(ceilings []Ceiling, fp item.Fingerprint) (n int) {
+	const stride = 16 // a line of the processor's cache
+	for n+stride < len(ceilings) && ceilings[n+stride].Fingerprint() < fp {
+		n += stride
+	}
+	for n < len(ceilings) && ceilings[n].Fingerprint() < fp {
+		n++
+	}
+	return n
+}
+
 // Merge returns the higher ceiling under each fingerprint of two lists in rising order. It is quickest if b is short.
 func Merge(a, b []Ceiling) []Ceiling {
 	merged := make([]Ceiling, 0, len(a)+len(b))
 	for _, c := range b {
-		n := 0
-		for n < len(a) && a[n].Fingerprint() <= c.Fingerprint() {
-			n++
-		}
+		n := Before(a, c.Fingerprint()+1)
 		merged, a = Raise(append(merged, a[:n]...), c), a[n:]
 	}
 	return append(merged, a...)

@@ -70,9 +70,9 @@ type finder struct {
 
 // tables are for up to 2^tableBits consecutive buckets, by the low bits of their numbers. All sums are 0 between uses.
 type tables struct {
-	// coarse has each bucket's sum, and large says whether that reaches the cut.
+	// coarse has each bucket's sum. The bucket is large if that reaches the cut, and ahead says how far it is to the next that is.
 	coarse [1 << tableBits]uint64
-	large  [1 << tableBits]bool
+	ahead  [1 << tableBits]uint16
 	// fine has the sums of some large buckets' fingerprints, each bucket's from its place. summed lists those fingerprints.
 	fine   [1 << tableBits]uint64
 	places [1 << tableBits]uint16
@@ -113,21 +113,25 @@ func (f *finder) addCoarse(c Cover, end int) int {
 	return len(c.Ceilings)
 }
 
-// refine deals with the buckets from next on, until fine is full or they reach the
+// refine deals with the buckets from first on, until fine is full or they reach the
 // end. It takes their ceilings from the covers, and returns the first bucket that is left.
-func (f *finder) refine(covers []Cover, next, end int) int {
+func (f *finder) refine(covers []Cover, first, end int) (next int) {
 	used := 0
-	for ; next < end && used < len(f.fine); next++ {
-		at := uint16(next)
-		if f.large[at] = f.coarse[at] >= f.cut; f.large[at] {
-			f.places[at], used = uint16(used), used+1<<f.shift
+	for next = first; next < end && used < len(f.fine); next++ {
+		if sum := f.coarse[uint16(next)]; sum >= f.cut {
+			f.places[uint16(next)], used = uint16(used), used+1<<f.shift
 		} else {
-			f.below = max(f.below, f.coarse[at])
+			f.below = max(f.below, sum)
 		}
-		f.coarse[at] = 0
+	}
+	for bucket, large := next-1, next; bucket >= first; bucket-- {
+		if f.coarse[uint16(bucket)] >= f.cut {
+			large = bucket
+		}
+		f.ahead[uint16(bucket)], f.coarse[uint16(bucket)] = uint16(large-bucket), 0
 	}
 	for i := 0; used > 0 && i < len(covers); i++ {
-		covers[i].Ceilings = covers[i].Ceilings[f.addFine(covers[i], next):]
+		covers[i].Ceilings = f.addFine(covers[i], next)
 	}
 	for _, fp := range f.summed {
 		sum := f.fineSum(fp)
@@ -142,22 +146,24 @@ func (f *finder) refine(covers []Cover, next, end int) int {
 	return next
 }
 
-// addFine adds up the ceilings of c in the large buckets before end, and returns how many it has passed.
-func (f *finder) addFine(c Cover, end int) int {
-	large, shift := &f.large, f.shift%32
-	for n, ceiling := range c.Ceilings {
-		fp := ceiling.Fingerprint()
-		if int(fp>>shift) >= end {
-			return n
-		} else if large[uint16(fp>>shift)] {
-			sum := f.fineSum(fp)
-			if *sum == 0 {
-				f.summed = append(f.summed, fp)
-			}
-			*sum += ceiling.Level().Ceiling() - c.Threshold
+// addFine adds up the ceilings of c in the large buckets before end, and returns those from end on.
+func (f *finder) addFine(c Cover, end int) (rest []Ceiling) {
+	for rest = c.Ceilings; len(rest) > 0; {
+		fp := rest[0].Fingerprint()
+		bucket := int(fp >> f.shift)
+		if bucket >= end {
+			break
+		} else if ahead := int(f.ahead[uint16(bucket)]); ahead > 0 {
+			rest = rest[Before(rest, item.Fingerprint((bucket+ahead)<<f.shift)):]
+			continue
 		}
+		sum := f.fineSum(fp)
+		if *sum == 0 {
+			f.summed = append(f.summed, fp)
+		}
+		*sum, rest = *sum+rest[0].Level().Ceiling()-c.Threshold, rest[1:]
 	}
-	return len(c.Ceilings)
+	return rest
 }
 
 func (f *finder) fineSum(fp item.Fingerprint) *uint64 {

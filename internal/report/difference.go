@@ -163,13 +163,10 @@ func move(carried []proof.Ceiling, was, threshold item.Level, d *wire.Difference
 	}
 	merged = merged[:0]
 	errAdded := wire.Unpack(d.Added, 1<<bits, func(p wire.Pair) {
-		n, level := 0, uint64(threshold)+p.N+1
-		for n < len(old) && uint32(old[n].Fingerprint()) <= p.At {
-			n++
-		}
-		if n > 0 {
+		if n := proof.Before(old, item.Fingerprint(p.At+1)); n > 0 {
 			merged, old = append(merged, old[:n]...), old[n:]
 		}
+		level := uint64(threshold) + p.N + 1
 		merged, valid = proof.Raise(merged, proof.NewCeiling(item.Fingerprint(p.At), item.Level(level))), valid && level < item.Levels
 	})
 	return append(merged, old...), valid && errChanged == nil && errAdded == nil

@@ -263,10 +263,8 @@ func (c *cursor) allows(id item.ID, value uint64) bool {
 	} else if value <= c.Threshold {
 		return true
 	}
-	fp, ceilings, at := id.Fingerprint(c.Bits), c.Ceilings, c.ceiling
-	for at < len(ceilings) && ceilings[at].Fingerprint() < fp {
-		at++
-	}
-	c.ceiling = at
-	return at < len(ceilings) && ceilings[at].Fingerprint() == fp && value <= ceilings[at].Level().Ceiling()
+	fp := id.Fingerprint(c.Bits)
+	c.ceiling += proof.Before(c.Ceilings[c.ceiling:], fp)
+	rest := c.Ceilings[c.ceiling:]
+	return len(rest) > 0 && rest[0].Fingerprint() == fp && value <= rest[0].Level().Ceiling()
 }
