@@ -213,8 +213,8 @@ func (q *Query) dropIdleNames(g *Guess) {
 	if !worthAChange(len(small)) {
 		return
 	}
-	// bounds has what each small item's bound would be if it were not named.
-	bounds, floor := make([]uint64, len(small)), uint64(0)
+	// excess has by how much each small item's bound would be above the thresholds if it were not named.
+	excess, floor := make([]uint64, len(small)), uint64(0)
 	for b, r := range q.reports {
 		if r == nil {
 			continue
@@ -228,12 +228,14 @@ func (q *Query) dropIdleNames(g *Guess) {
 			} else {
 				value, _ = r.Of(q.names.IDs()[i])
 			}
-			bounds[n] += max(threshold, item.LevelOf(value).Ceiling())
+			if value > threshold {
+				excess[n] += item.LevelOf(value).Ceiling() - threshold
+			}
 		}
 	}
 	cut, idle := share(max(1, g.Tau-min(g.Tau, floor)), idleShare), map[item.ID]bool{}
 	for n, i := range small {
-		if bounds[n]-floor < cut {
+		if excess[n] < cut {
 			idle[q.names.IDs()[i]] = true
 		}
 	}

@@ -80,7 +80,8 @@ func (m *member) held(id item.ID) (value uint64) {
 			return r.Values[i]
 		}
 	}
-	if l := m.leaders(); l != nil {
+	// Unless it has sent a report, the leaders are that.
+	if l := m.leaders(); l != nil && m.said.Reported {
 		if i, found := slices.BinarySearchFunc(l.Entries, id, func(e proof.Entry, id item.ID) int { return e.ID.Compare(id) }); found {
 			return l.Entries[i].Value
 		}
