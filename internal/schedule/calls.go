@@ -99,9 +99,6 @@ func (c *Call) Read(i int, snapshot report.Snapshot, tell *wire.Tell, bytes int)
 	return Part{Reply: reply, Bytes: bytes}
 }
 
-// Request returns the i-th read as the coordinator holds it.
-func (c *Call) Request(i int) *report.Request { return &c.parts[i].read.Request }
-
 // Failed returns the parts of a call that has failed as a whole.
 func (c *Call) Failed(absence *Absence) []Part {
 	return slices.Repeat([]Part{{Absence: absence}}, len(c.parts))
