@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/lab/operators"
+	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -158,7 +159,7 @@ func TestASimulatedFleet(t *testing.T) {
 		Fleet:   launch.Spec{Branches: 6, Coordinators: 2, Seed: 1, Links: "256kbps/400ms"},
 		Traffic: workload.Spec{Shape: "drifting", Counters: 1500, Age: time.Hour, Today: time.Minute, Rate: 20, Interval: time.Second},
 		Hour:    10 * time.Second,
-	}}, Simulation{Planning: time.Microsecond, Workers: 2})
+	}}, Simulation{Cores: 8, Costs: sim.DefaultCosts, Workers: 2})
 	if err != nil {
 		t.Fatal(err)
 	}

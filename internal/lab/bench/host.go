@@ -204,10 +204,12 @@ type Reading struct {
 	Now   time.Time `json:"now"`
 	Wire  Wire      `json:"wire"`
 	// Peak is the most that one of the slowest links carried in peakWindow, in the period asked about.
-	Peak     Bytes               `json:"peak"`
-	Lateness emulator.Lateness   `json:"lateness"`
-	Ports    emulator.Counts     `json:"ports"`
-	Feed     workload.FeedCounts `json:"feed"`
+	Peak Bytes `json:"peak"`
+	// PeakShare is the most of any link's rate that was used in such a window.
+	PeakShare float64             `json:"peak_share"`
+	Lateness  emulator.Lateness   `json:"lateness"`
+	Ports     emulator.Counts     `json:"ports"`
+	Feed      workload.FeedCounts `json:"feed"`
 
 	Branches     launch.Usage   `json:"branches"`
 	Coordinators []launch.Usage `json:"coordinators"`
@@ -234,6 +236,7 @@ func (h *Host) read(_ context.Context, period time.Duration) (Reading, error) {
 	r := Reading{
 		Ready: h.info.Ready, Wire: h.meter.wire(), Peak: h.meter.peak(time.Now().Add(-period)), Lateness: h.fleet.Emulator.Lateness(),
 		Ports: h.fleet.Emulator.PortCounts(), Feed: h.feed.Counts(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
+		PeakShare: h.meter.peakShare(time.Now().Add(-period)),
 	}
 	for _, c := range h.fleet.Coordinators {
 		r.Coordinators = append(r.Coordinators, c.Usage())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -88,8 +89,21 @@ func (m *measurement) result(p *Phase) Result {
 			}
 		}
 	}
+	if p.ReviveCoordinator > 0 {
+		r.FirstExact = new(m.firstExact(m.start.Add(p.KillCoordinator + p.ReviveCoordinator)))
+	}
 	m.readMeters(&r)
 	return r
+}
+
+func (m *measurement) firstExact(since time.Time) operators.Figure {
+	first := operators.Infinite
+	for _, e := range m.exchanges {
+		if e.err == nil && e.answer.Status == client.Exact && len(e.question.Where) == 0 && e.done.After(since) {
+			first = min(first, operators.Figure(e.done.Sub(since).Seconds()))
+		}
+	}
+	return first
 }
 
 // A period is a phase, or the part of one that is before, during or after its overload.
@@ -262,6 +276,7 @@ func (m *measurement) readMeters(r *Result) {
 
 		lateness, peak = lateness.Add(last.Lateness.Since(first.Lateness)), peak.most(last.Peak)
 		r.Ports = r.Ports.Add(last.Ports.Since(first.Ports))
+		r.Links.PeakAny = max(r.Links.PeakAny, last.PeakShare)
 		wire := last.Wire.since(first.Wire)
 		r.Links.Fleet = r.Links.Fleet.plus(wire.All)
 		for _, bytes := range wire.Slowest {
@@ -270,7 +285,11 @@ func (m *measurement) readMeters(r *Result) {
 		if last.Conditions != (Conditions{}) && !slices.Contains(r.Conditions, last.Conditions) {
 			r.Conditions = append(r.Conditions, last.Conditions)
 		}
-		r.Simulated = last.Simulated
+		if r.Simulated = last.Simulated; r.Simulated != nil {
+			for _, name := range slices.Sorted(maps.Keys(r.Simulated.Cores)) {
+				r.Coordinators.Cores += r.Simulated.Cores[name]
+			}
+		}
 		if last.Trouble != "" {
 			r.Problems = append(r.Problems, last.Trouble)
 		}

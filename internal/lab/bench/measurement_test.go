@@ -14,6 +14,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
 )
@@ -123,6 +124,36 @@ func TestAnOverloadIsReportedApart(t *testing.T) {
 	}
 }
 
+func TestTheFirstExactAnswerAfterARestart(t *testing.T) {
+	m, phase := newMeasurement(t), mustParse(t, "load,kill-coordinator=10s,revive-coordinator=5s")[0]
+	m.add(operators.FamiliarSmall, 5, 1)
+	m.add(operators.FamiliarSmall, 16, 1).answer.Status = client.Incomplete
+	m.add(operators.FamiliarSmall, 17, 1).question.Where = []string{"region=r00"}
+	if r := m.result(phase); *r.FirstExact != operators.Infinite {
+		t.Errorf("with no exact answer about all branches, the first came after %v s", *r.FirstExact)
+	}
+	m.add(operators.FamiliarSmall, 18, 9)
+	m.add(operators.FamiliarSmall, 20, 2)
+	if r := m.result(phase); !near(float64(*r.FirstExact), 7) {
+		t.Errorf("the first came after %v s, not 7", *r.FirstExact)
+	}
+}
+
+func TestTheBusiestLinkNeedNotBeTheSlowest(t *testing.T) {
+	sites := []launch.Site{{Shape: netmodel.Shape{Kbps: 8}}, {Shape: netmodel.Shape{Kbps: 80}}}
+	carried, start := make([]Bytes, 2), time.Now()
+	m := newMeter(sites, []int{0, 1}, func(branch int) Bytes { return carried[branch] })
+	for second := range 100 {
+		if carried[0].Down += 100; 30 <= second && second < 40 {
+			carried[1].Up += 6000
+		}
+		m.sample(start.Add(time.Duration(second) * time.Second))
+	}
+	if all, late := m.peakShare(start), m.peakShare(start.Add(70*time.Second)); !near(all, 0.3) || !near(late, 0.1) {
+		t.Errorf("the peaks are %v, and %v at the end", all, late)
+	}
+}
+
 func TestARefusalIsNotWaitedOut(t *testing.T) {
 	var requests atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -151,7 +182,7 @@ func TestPeakIsOverTwentySeconds(t *testing.T) {
 		if 30 <= second && second < 35 {
 			sum.Up += 1000
 		}
-		m.samples = append(m.samples, sample{now.Add(time.Duration(second-100) * time.Second), []Bytes{{}, sum}})
+		m.samples = append(m.samples, sample{at: now.Add(time.Duration(second-100) * time.Second), links: []Bytes{{}, sum}})
 	}
 	if all, late := m.peak(time.Now().Add(-time.Hour)), m.peak(time.Now().Add(-50*time.Second)); all != (Bytes{5000, 200}) || late != (Bytes{0, 200}) {
 		t.Errorf("the peaks are %v, and %v in the second half", all, late)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// peakWindow is the period over which Treetop promises to take only its share of a link.
 	peakWindow = 20 * time.Second
+	// Samples come a little over a second apart, so sampleSlack finds the one that opens a window. Scaling takes the slack out.
+	sampleSlack = time.Second / 2
 	// longestPeriod is how far back a meter remembers.
 	longestPeriod = 3 * time.Hour
 )
@@ -60,23 +63,27 @@ func slowestKbps(sites []launch.Site) int {
 	return kbps
 }
 
-// A meter reads a host's slowest links every second.
+// A meter reads a host's links every second.
 type meter struct {
 	// all and slowest are places in the fleet, and carried tells what the link at one has carried.
 	all, slowest []int
 	carried      func(branch int) Bytes
+	sites        []launch.Site
 
-	mu      sync.Mutex
-	samples []sample
+	mu sync.Mutex
+	// samples are of the slowest links. Recent are of all, and go back only peakWindow.
+	samples, recent []sample
 }
 
 type sample struct {
 	at    time.Time
 	links []Bytes
+	// share is the most that any link carried in the peakWindow up to it, as a share of what it can.
+	share float64
 }
 
 func newMeter(sites []launch.Site, here []int, carried func(branch int) Bytes) *meter {
-	m, kbps := &meter{all: here, carried: carried}, slowestKbps(sites)
+	m, kbps := &meter{all: here, carried: carried, sites: sites}, slowestKbps(sites)
 	for _, b := range here {
 		if sites[b].Shape.Kbps == kbps {
 			m.slowest = append(m.slowest, b)
@@ -107,14 +114,37 @@ func (m *meter) sample(now time.Time) {
 	for _, b := range m.slowest {
 		s.links = append(s.links, m.carried(b))
 	}
+	all := sample{at: now, links: make([]Bytes, len(m.all))}
+	for i, b := range m.all {
+		all.links[i] = m.carried(b)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.recent = slices.DeleteFunc(append(m.recent, all), func(old sample) bool { return now.Sub(old.at) > peakWindow+sampleSlack })
+	seconds := max(peakWindow, now.Sub(m.recent[0].at)).Seconds()
+	for i, b := range m.all {
+		if shape, d := m.sites[b].Shape, all.links[i].minus(m.recent[0].links[i]); shape.Kbps > 0 {
+			s.share = max(s.share, max(float64(d.Up)/float64(shape.UpRate()), float64(d.Down)/float64(shape.Kbps))*8/1000/seconds)
+		}
+	}
 	if m.samples = append(m.samples, s); s.at.Sub(m.samples[0].at) > longestPeriod {
 		m.samples = m.samples[1:]
 	}
 }
 
-// peak returns the most that any link carried, each way, in peakWindow since a time.
+// peakShare returns the most of any link's rate that was used, either way, in a peakWindow that ended since a time.
+func (m *meter) peakShare(since time.Time) (share float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range m.samples {
+		if !s.at.Before(since) {
+			share = max(share, s.share)
+		}
+	}
+	return share
+}
+
+// peak returns the most that any of the slowest links carried, each way, in peakWindow since a time.
 func (m *meter) peak(since time.Time) (peak Bytes) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -124,9 +154,7 @@ func (m *meter) peak(since time.Time) (peak Bytes) {
 			from++
 			continue
 		}
-		// Samples come a little over a second apart, so half a second of slack
-		// finds the one that opens the window, and scaling takes the slack out.
-		for s.at.Sub(m.samples[from].at) > peakWindow+time.Second/2 {
+		for s.at.Sub(m.samples[from].at) > peakWindow+sampleSlack {
 			from++
 		}
 		scale := min(1, float64(peakWindow)/float64(s.at.Sub(m.samples[from].at)))

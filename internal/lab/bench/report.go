@@ -52,6 +52,9 @@ type Result struct {
 	// Recovery, if a coordinator was killed or an overload ended, is how many seconds
 	// later the last small familiar question that waited over slowFamiliar had its reply.
 	Recovery *float64 `json:"recovery_seconds,omitempty"`
+	// FirstExact, if a coordinator was started again, is how many seconds later the first exact
+	// answer about all branches came. It is infinite if none did.
+	FirstExact *operators.Figure `json:"first_exact_seconds,omitempty"`
 	// All counts the questions of all classes. Its waits mean little, and are not printed.
 	All     operators.Summary `json:"all"`
 	Classes []Class           `json:"classes"`
@@ -66,7 +69,7 @@ type Result struct {
 	Emulator   string  `json:"emulator"`
 	KeptTime   bool    `json:"emulator_kept_time"`
 
-	// Simulated is set for a simulated fleet. It has no Consumption and no emulator.
+	// Simulated is set for a simulated fleet. It has no emulator, and of its Consumption only the coordinators' cores, added up.
 	Simulated *Simulated `json:"simulated,omitempty"`
 
 	Checked      int     `json:"checked"`
@@ -90,9 +93,11 @@ type LinkUse struct {
 	Kbps     int     `json:"kbps"`
 	MeanUp   float64 `json:"mean_up"`
 	MeanDown float64 `json:"mean_down"`
-	// The peaks are those of any one link over any 20 s.
+	// The peaks are those of any one such link over any 20 s.
 	PeakUp   float64 `json:"peak_up"`
 	PeakDown float64 `json:"peak_down"`
+	// PeakAny is the same over the links of every rate, either way. A link's rate is the one that it has without faults.
+	PeakAny float64 `json:"peak_any"`
 	// PerQuestion is one such link's bytes, both ways, over the number of questions.
 	PerQuestion int64 `json:"bytes_per_question"`
 	Fleet       Bytes `json:"fleet_bytes"`

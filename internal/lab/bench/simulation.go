@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -25,14 +26,17 @@ import (
 
 // A Simulation has the settings that only a simulated fleet takes. They are those of sim.Config.
 type Simulation struct {
-	Planning time.Duration
+	Cores    int
+	Costs    sim.Costs
 	MemoryMB int
 	Workers  int
 }
 
 // RegisterFlags lets a command line fill the settings.
 func (s *Simulation) RegisterFlags(flags *pflag.FlagSet) {
-	flags.DurationVar(&s.Planning, "planning", 5*time.Microsecond, "how long planning a round takes, for each branch; 0s charges the time that it really takes, which no seed repeats")
+	s.Costs = sim.DefaultCosts
+	flags.IntVar(&s.Cores, "cores", 8, "how many cores each coordinator has")
+	flags.Var(&s.Costs, "costs", "changes to the time of a core that a coordinator's work takes, such as packet=20us,call=30us or all=0s")
 	flags.IntVar(&s.MemoryMB, "memory-mb", 0, "each coordinator's limit on memory, in MB (default: a coordinator's own)")
 	flags.IntVar(&s.Workers, "workers", runtime.GOMAXPROCS(0), "how many goroutines work out the branches' replies")
 }
@@ -45,6 +49,8 @@ type Simulated struct {
 	Views    int `json:"views"`
 	Bytes    int `json:"bytes"`
 	JobBytes int `json:"job_bytes"`
+	// Cores is the coordinators' mean use of their cores, by what it was for.
+	Cores map[string]float64 `json:"cores"`
 	// PeakIn and PeakOut are the most packets that the ports passed in a second.
 	PeakIn  int64 `json:"peak_packets_in"`
 	PeakOut int64 `json:"peak_packets_out"`
@@ -52,6 +58,12 @@ type Simulated struct {
 
 func (s *Simulated) print(w io.Writer, r Result) {
 	fmt.Fprintf(w, "Simulated in %.1f s. The scheduler held at most %d views and %s, %s of it for jobs.\n", s.RealSeconds, s.Views, size(int64(s.Bytes)), size(int64(s.JobBytes)))
+	var uses []string
+	for u := range sim.DefaultCosts {
+		name := sim.Unit(u).String()
+		uses = append(uses, fmt.Sprintf("%s %.2f", name, s.Cores[name]))
+	}
+	fmt.Fprintf(w, "Coordinator: %.2f cores, of which %s.\n", r.Coordinators.Cores, strings.Join(uses, ", "))
 	fmt.Fprintf(w, "Packets a second at the ports: in %.0f, out %.0f; in the busiest second %d and %d.\n",
 		float64(r.Ports.Up.Packets)/r.Seconds, float64(r.Ports.Down.Packets)/r.Seconds, s.PeakIn, s.PeakOut)
 }
@@ -67,10 +79,13 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	if err := cmp.Or(badSites, badPort); err != nil {
 		return Report{}, err
 	}
+	if settings.Cores < 1 {
+		return Report{}, errors.New("a coordinator needs at least one core")
+	}
 	began := time.Now()
 	fleet, err := sim.New(sim.Config{
 		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed,
-		Memory: settings.MemoryMB << 20, Planning: settings.Planning, Workers: settings.Workers,
+		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, Workers: settings.Workers,
 	})
 	if err != nil {
 		return Report{}, err
@@ -79,7 +94,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	fmt.Fprintf(config.Out, "Loaded %d counters in %.0f s.\n", fleet.Loaded(), time.Since(began).Seconds())
 
 	all := selected(sites, client.Question{})
-	s := &simulatedFleet{fleet: fleet, traffic: w.Spec, sites: sites, failing: map[int]int{}, lastRead: time.Now()}
+	s := &simulatedFleet{fleet: fleet, costs: settings.Costs, traffic: w.Spec, sites: sites, failing: map[int]int{}, lastRead: time.Now()}
 	s.meter = newMeter(sites, all, func(branch int) Bytes {
 		up, down := fleet.Carried(branch)
 		return Bytes{up.Bytes, down.Bytes}
@@ -97,6 +112,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 // A simulatedFleet is a testbed, and the gauge of its only host.
 type simulatedFleet struct {
 	fleet    *sim.Fleet
+	costs    sim.Costs
 	traffic  workload.Spec
 	sites    []launch.Site
 	meter    *meter
@@ -107,7 +123,8 @@ type simulatedFleet struct {
 	outages    []Outage
 	failing    map[int]int // for each failing branch, its entry in outages
 
-	// ports is as of the last sample, and measured since the last reading.
+	// ports is as of the last sample, done as of the last reading, and measured since then.
+	done     sim.Work
 	ports    emulator.Counts
 	measured Simulated
 	lastRead time.Time
@@ -163,6 +180,9 @@ func (s *simulatedFleet) inflict(c Conditions) {
 	if s.fleet.Revive(0); c.KillCoordinator > 0 {
 		after(c.KillCoordinator, func() { s.fleet.Kill(0, false) })
 	}
+	if c.ReviveCoordinator > 0 {
+		after(c.KillCoordinator+c.ReviveCoordinator, func() { s.fleet.Revive(0) })
+	}
 	faults := c.schedule(s.traffic.Seed, changes, s.sites)
 	var follow func()
 	follow = func() {
@@ -201,9 +221,15 @@ func (s *simulatedFleet) wire(context.Context) (Wire, error) { return s.meter.wi
 func (s *simulatedFleet) read(_ context.Context, period time.Duration) (Reading, error) {
 	m, usage := s.measured, s.fleet.PeakUsage()
 	m.RealSeconds, m.Views, m.Bytes, m.JobBytes = time.Since(s.lastRead).Seconds(), usage.Views, usage.CacheBytes+usage.JobBytes, usage.JobBytes
-	s.measured, s.lastRead = Simulated{}, time.Now()
+	done := s.fleet.Done()
+	m.Cores = map[string]float64{}
+	for u, cost := range s.costs {
+		m.Cores[sim.Unit(u).String()] = float64(done[u]-s.done[u]) * cost.Seconds() / max(period.Seconds(), 1e-9)
+	}
+	s.measured, s.done, s.lastRead = Simulated{}, done, time.Now()
 	r := Reading{
-		Now: s.now(), Wire: s.meter.wire(), Peak: s.meter.peak(s.now().Add(-period)), Simulated: &m, Conditions: s.conditions, Outages: slices.Clone(s.outages),
+		Now: s.now(), Wire: s.meter.wire(), Peak: s.meter.peak(s.now().Add(-period)), PeakShare: s.meter.peakShare(s.now().Add(-period)),
+		Simulated: &m, Conditions: s.conditions, Outages: slices.Clone(s.outages),
 		Feed: workload.FeedCounts{Live: int64(s.traffic.Rate * float64(len(s.sites)) * s.now().Sub(sim.Midnight()).Seconds())},
 	}
 	r.Ports.Up, r.Ports.Down = s.fleet.Ports()

@@ -70,10 +70,13 @@ func (r Result) print(w io.Writer) {
 	if r.Recovery != nil {
 		fmt.Fprintf(w, "No small familiar question waited over %g s from %.1f s after the coordinator was killed or the overload ended.\n", slowFamiliar, *r.Recovery)
 	}
+	if r.FirstExact != nil {
+		fmt.Fprintf(w, "The first exact answer about all branches came %s s after the coordinator was started again.\n", seconds(*r.FirstExact))
+	}
 	if l := r.Links; l.Kbps > 0 {
 		fmt.Fprintf(w, "%d Kb/s links: up %s, down %s", l.Kbps, percent(l.MeanUp), percent(l.MeanDown))
 		if r.Seconds >= peakWindow.Seconds() {
-			fmt.Fprintf(w, "; the busiest 20 s: up %s, down %s", percent(l.PeakUp), percent(l.PeakDown))
+			fmt.Fprintf(w, "; the busiest 20 s: up %s, down %s, and of any link %s", percent(l.PeakUp), percent(l.PeakDown), percent(l.PeakAny))
 		}
 		if l.PerQuestion > 0 {
 			fmt.Fprintf(w, "; %s a question, all traffic included", size(l.PerQuestion))

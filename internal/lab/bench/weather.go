@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,8 +24,9 @@ type Conditions struct {
 	Loss  float64 `json:"loss,omitempty"`
 	Burst float64 `json:"burst,omitempty"`
 	// KillCoordinator, if above 0, is how soon the host's first coordinator is
-	// killed. It stays down until the conditions change.
-	KillCoordinator time.Duration `json:"kill_coordinator_ns,omitempty"`
+	// killed. It stays down for ReviveCoordinator, or if that is 0 until the conditions change.
+	KillCoordinator   time.Duration `json:"kill_coordinator_ns,omitempty"`
+	ReviveCoordinator time.Duration `json:"revive_coordinator_ns,omitempty"`
 }
 
 func (c *Conditions) register(flags *pflag.FlagSet) {
@@ -40,9 +42,13 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Loss, "loss", 0, "the share of packets lost each way, in place of --loss")
 	flags.Float64Var(&c.Burst, "burst", 0, "the mean number of packets lost in a row, in place of --burst")
 	flags.DurationVar(&c.KillCoordinator, "kill-coordinator", 0, "kill the first coordinator after this long")
+	flags.DurationVar(&c.ReviveCoordinator, "revive-coordinator", 0, "start it again so long after that (default: when the faults change)")
 }
 
 func (c Conditions) validate() error {
+	if c.ReviveCoordinator > 0 && c.KillCoordinator == 0 {
+		return errors.New("revive-coordinator needs kill-coordinator")
+	}
 	return cmp.Or(c.Scenario.Validate(), netmodel.Shape{Loss: c.Loss, Burst: c.Burst}.Validate())
 }
 
@@ -134,7 +140,11 @@ func (w *weather) set(c Conditions) bool {
 		w.faults.Go(func() {
 			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, time.Now().Add(c.KillCoordinator)) {
 				victim.Kill()
-				<-ctx.Done()
+				if c.ReviveCoordinator > 0 {
+					sleepUntil(ctx, time.Now().Add(c.ReviveCoordinator))
+				} else {
+					<-ctx.Done()
+				}
 				w.revive(victim.Process)
 			}
 		})

@@ -76,7 +76,11 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 		f.after(serveTime, call.reply)
 	}}
 	c.calls = append(c.calls, call)
-	c.down.send(call.request)
+	f.at(c.process.cores.spend(Call), func() {
+		if !call.over {
+			c.down.send(call.request)
+		}
+	})
 	return call
 }
 
@@ -102,8 +106,13 @@ func (c *call) reply() {
 			})
 		}
 		c.conn.up.send(&message{call: c, size: len(p.body), page: c.Paged, whole: func() {
-			p.whole = true
-			c.conn.process.do(c.deliver)
+			if p.reading != nil {
+				p.reading.wait()
+			}
+			c.conn.process.cores.run(reading(p.parts), func() {
+				p.whole = true
+				c.conn.process.do(c.deliver)
+			})
 		}})
 	}
 }
@@ -111,6 +120,9 @@ func (c *call) reply() {
 // read does to a page what packages fleet and engine do.
 func (c *call) read(n int) {
 	p, reply := &c.pages[n], &wire.Reply{}
+	if timed, began := c.conn.branch.fleet.config.Timed, time.Now(); timed != nil {
+		defer func() { timed(reading(p.parts), time.Since(began)) }()
+	}
 	if err := proto.Unmarshal(p.body, reply); err != nil {
 		c.conn.branch.fleet.failf("a reply is malformed: %v", err)
 	}
@@ -137,13 +149,19 @@ func (c *call) deliver() {
 		return
 	}
 	p, process := &c.pages[c.given], c.conn.process
-	if p.reading != nil {
-		p.reading.wait()
-	} else if c.snapshot != nil {
+	if c.given == 0 && c.snapshot != nil {
 		c.conn.knownSeq = max(c.conn.knownSeq, c.snapshot.Seq)
 	}
 	parts := p.parts
 	p.body, p.parts, c.given, c.wanted = nil, nil, c.given+1, false
+	for i, part := range parts {
+		if pin := c.Reads.Reads[i].Pin; part.Reply != nil {
+			if process.backlogs[pin] == nil {
+				process.backlogs[pin] = &backlog{}
+			}
+			process.backlogs[pin].add(process.fleet.now, part.Reply)
+		}
+	}
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()
 	} else {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
@@ -35,8 +36,6 @@ type coordinator struct {
 	// peers is by branch.
 	peers []*peer
 	port  *netmodel.Port
-	// socket holds what is sent to the packet rate.
-	socket *netmodel.PortQueue
 	// files are written only if a process comes to read them.
 	files map[string]func(io.Writer) error
 	// process is nil while it is down.
@@ -47,12 +46,17 @@ type coordinator struct {
 type process struct {
 	*coordinator
 	scheduler *schedule.Scheduler
+	cores     cores
+	pacer     portPacer
+	// backlogs is by a job's pin.
+	backlogs map[uint64]*backlog
 	// members has the branches as last observed, by place.
 	members []*peer
 	calls   map[*schedule.Call]*call
 	// open has the calls in order of starting, and some that are over.
-	open   []*call
-	askers []*asker
+	open []*call
+	// askers wait for the scheduler, and answering for a core to send their answers.
+	askers, answering []*asker
 	// advanceAt is when the scheduler is next advanced, and stalledUntil when the process runs again.
 	advanceAt, stalledUntil time.Duration
 	// stalled has what is to be done then.
@@ -78,8 +82,9 @@ func (a *asker) finish(outcome *schedule.Outcome, err error) {
 func (c *coordinator) start() {
 	f := c.fleet
 	p := &process{coordinator: c, calls: map[*schedule.Call]*call{}, scheduler: schedule.New(schedule.Config{
-		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Seed: f.random.Uint64(),
+		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(),
 	})}
+	p.cores, p.pacer, p.backlogs = cores{f, make([]time.Duration, f.config.Cores)}, newPortPacer(), map[uint64]*backlog{}
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
 		var file bytes.Buffer
 		if err := errors.Join(c.files[name](&file), p.scheduler.Load(f.time(), name, file.Bytes())); err != nil {
@@ -96,6 +101,9 @@ func (c *coordinator) start() {
 	p.every(progressEvery, p.reportProgress)
 	p.every(saveEvery, p.save)
 	p.every(hintsEvery, p.exchangeHints)
+	p.every(time.Minute, func() {
+		maps.DeleteFunc(p.backlogs, func(_ uint64, b *backlog) bool { return f.now-b.heard > backlogLife })
+	})
 	// A few connections at a time, since real ones do not beat together.
 	turn := 0
 	p.every(beatEvery/200, func() {
@@ -117,7 +125,7 @@ func (c *coordinator) kill() {
 		}
 		peer.review()
 	}
-	for _, a := range p.askers {
+	for _, a := range slices.Concat(p.askers, p.answering) {
 		a.finish(nil, ErrDown)
 	}
 }
@@ -200,7 +208,15 @@ func (p *process) advance() {
 		}
 		a := p.askers[i]
 		p.askers = slices.Delete(p.askers, i, i+1)
-		a.finish(answer.Outcome, answer.Err)
+		if answer.Err != nil {
+			a.finish(nil, answer.Err)
+			continue
+		}
+		p.answering = append(p.answering, a)
+		p.cores.run(Work{AnswerBranch: len(p.members)}, func() {
+			p.answering = slices.DeleteFunc(p.answering, func(other *asker) bool { return other == a })
+			a.finish(answer.Outcome, nil)
+		})
 	}
 	p.askers = slices.DeleteFunc(p.askers, func(a *asker) bool { return a.withdrawn })
 	p.advanceBy(max(actions.Wake.Sub(origin), f.now+1))
@@ -221,34 +237,41 @@ func (p *process) send(c *schedule.Call) {
 	p.calls[c], p.open = call, append(p.open, call)
 }
 
-// compute runs a task, and tells the scheduler once the time that it is charged has passed.
+// compute runs a task, and tells the scheduler once the cores have spent the time that it is charged.
 func (p *process) compute(task *schedule.Task) {
-	charge, done := p.fleet.config.Planning*time.Duration(len(p.members)), make(chan struct{})
-	began := time.Now()
-	run := func() {
-		task.Run()
-		close(done)
-	}
-	if charge > 0 {
-		go run()
-	} else {
-		run()
-		charge = time.Since(began)
-	}
-	p.fleet.after(charge, func() {
-		<-done
-		p.do(func() {
-			p.scheduler.Computed(p.fleet.time(), task)
-			p.nudge()
+	f, jobs := p.fleet, task.Jobs()
+	var all Work
+	var running sync.WaitGroup
+	left := len(jobs)
+	for _, j := range jobs {
+		work := p.planning(j)
+		all.add(work)
+		p.cores.run(work, func() {
+			if left--; left > 0 {
+				return
+			}
+			running.Wait()
+			p.do(func() {
+				p.scheduler.Computed(f.time(), task)
+				p.nudge()
+			})
 		})
-	})
+	}
+	if f.config.Timed == nil {
+		running.Go(task.Run)
+		return
+	}
+	began := time.Now()
+	task.Run()
+	f.config.Timed(all, time.Since(began))
 }
 
 var notConnected = unreachable("it is not connected, or is silent")
 
 func (p *process) observe() {
 	f := p.fleet
-	seen := schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: make([]schedule.Branch, len(f.roster)), Port: schedule.Port{Packets: link.FirstPacketRate, Bytes: link.FirstByteRate}}
+	seen := schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: make([]schedule.Branch, len(f.roster)), Port: p.pacer.capacity}
+	seen.Port.Packets = min(seen.Port.Packets, schedule.CallPackets*p.cores.callsPerSecond())
 	p.members = p.members[:0]
 	for place, b := range f.roster {
 		peer, rate := p.peers[b.Index], float64(b.NominalKbps)*1000/8

@@ -97,9 +97,14 @@ func (p *peer) dial() {
 	f, changes := p.branch.fleet, p.changes
 	pause := f.between(0, min(max((f.now-p.lostAt)/4, 200*time.Millisecond), 10*time.Second))
 	f.after(pause+3*p.branch.state.Shape.RTT, func() {
-		if p.changes == changes {
-			p.connect()
+		if p.changes != changes {
+			return
 		}
+		f.at(p.coordinator.process.cores.spend(Connection), func() {
+			if p.changes == changes {
+				p.connect()
+			}
+		})
 	})
 }
 
@@ -403,8 +408,7 @@ func (w *way) transmit(payload int, exempt bool, arrive func(ok bool)) bool {
 	}
 	at, ok := f.now, true
 	if !w.isUp {
-		at, _ = c.coordinator.socket.Enter(at, payload)
-		at, ok = c.coordinator.port.Out.Enter(at, payload)
+		at, ok = c.process.sendPacket(payload)
 	}
 	if ok {
 		at, ok = w.line.Enter(b.state.Shape, at, payload)
@@ -413,19 +417,9 @@ func (w *way) transmit(payload int, exempt bool, arrive func(ok bool)) bool {
 		return false
 	}
 	w.lastDue = at
-	switch in := &c.coordinator.port.In; {
-	case w.isUp && f.config.Port != netmodel.PortShape{}:
-		f.at(at, func() {
-			due, ok := in.Enter(f.now, payload)
-			if arrive != nil {
-				f.at(due, func() { arrive(ok && w.line.Leave()) })
-			}
-		})
-		return true
-	case w.isUp:
-		in.Enter(f.now, payload) // which only counts it
-	}
-	if arrive != nil {
+	if w.isUp {
+		f.at(at, func() { c.process.receivePacket(w.line, payload, arrive) })
+	} else if arrive != nil {
 		f.at(at, func() { arrive(w.line.Leave()) })
 	}
 	return true

@@ -174,9 +174,15 @@ func (tr *trial) build(seed uint64, how Config) error {
 		sites[i].Region = fmt.Sprintf("r%02d", i%5)
 	}
 	config := Config{
-		Workload: w, Sites: sites, Seed: seed, Workers: how.Workers, OwnBases: how.OwnBases, Coordinators: pick(dice, 1, 1, 1, 2), Planning: tr.duration(time.Microsecond, 200*time.Microsecond),
+		Workload: w, Sites: sites, Seed: seed, Workers: how.Workers, OwnBases: how.OwnBases, Coordinators: pick(dice, 1, 1, 1, 2),
+		Cores: pick(dice, 1, 2, 8), Costs: DefaultCosts,
 		Memory: pick(dice, schedule.DefaultMemory(n), schedule.LeastMemory, 8<<20+n<<20),
 		Port:   pick(dice, netmodel.PortShape{}, netmodel.PortShape{PacketsPerSecond: 20_000, Queue: 200, Stall: 50 * time.Millisecond, Every: 5 * time.Second}),
+	}
+	// Small fleets are to be short of processor time as often as large ones are.
+	slower := spread(dice, 0.3, 30)
+	for u := range config.Costs {
+		config.Costs[u] = time.Duration(slower * float64(config.Costs[u]))
 	}
 	tr.about = fmt.Sprintf("%d branches × %d counters of %s, %s links, loss %g, %d coordinators", n, traffic.Counters, traffic.Shape, spec.Links, spec.Loss, config.Coordinators)
 	var err error

@@ -3,8 +3,8 @@
 // What decides and what proves is real: each coordinator is a schedule.Scheduler,
 // each branch has a report.Reporter, and their messages are encoded and decoded.
 // What only carries and keeps is modelled: the link layer (link.go), a branch's
-// store (table.go) and its session (branch.go), and the engine round the scheduler
-// (coordinator.go). Packets cross the lines and ports of package netmodel.
+// store (table.go) and its session (branch.go), the engine round the scheduler
+// (coordinator.go) and its processors (cores.go). Packets cross the lines and ports of package netmodel.
 //
 // One goroutine runs all events, and the caller lends it by calling a Run method.
 // Branches work out their replies on other goroutines while the requests are on
@@ -28,7 +28,6 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -49,9 +48,11 @@ type Config struct {
 	Port         netmodel.PortShape
 	Memory       int
 	Seed         uint64
-	// Planning is the virtual time that planning a round takes, for each branch on
-	// the roster. With 0 it takes as long as it really does, and no run can be repeated.
-	Planning time.Duration
+	// Each coordinator has so many Cores, at least one, on which its work has these Costs.
+	Cores int
+	Costs Costs
+	// Timed, if not nil, is told how long each task and each page really took. It needs Workers to be 0.
+	Timed func(Work, time.Duration)
 	// OwnBases has each branch keep its own copies of the reports that it has sent, and not
 	// borrow the coordinator's. That changes no result, and takes several times the memory.
 	OwnBases bool
@@ -75,6 +76,8 @@ type Fleet struct {
 	hints         map[string]schedule.Hint
 	peak          schedule.Usage
 	loaded        int64
+	// done is the work of all coordinators so far.
+	done Work
 
 	mu      sync.Mutex
 	failure error
@@ -108,10 +111,7 @@ func New(config Config) (*Fleet, error) {
 	}
 	f.roster, f.rosterVersion = f.branches, 1
 	for i := range max(config.Coordinators, 1) {
-		c := &coordinator{
-			fleet: f, port: netmodel.NewPort(config.Port, config.Seed, i), files: map[string]func(io.Writer) error{},
-			socket: &netmodel.NewPort(netmodel.PortShape{PacketsPerSecond: link.FirstPacketRate}, 0, 0).Out,
-		}
+		c := &coordinator{fleet: f, port: netmodel.NewPort(config.Port, config.Seed, i), files: map[string]func(io.Writer) error{}}
 		for _, b := range f.branches {
 			p := &peer{branch: b, coordinator: c, lostAt: f.now}
 			c.peers, b.peers = append(c.peers, p), append(b.peers, p)
@@ -308,6 +308,9 @@ func (f *Fleet) Ports() (in, out netmodel.Flow) {
 	}
 	return in, out
 }
+
+// Done returns the work that the coordinators have done.
+func (f *Fleet) Done() Work { return f.done }
 
 // PeakUsage returns the most that a scheduler has held since the last call.
 func (f *Fleet) PeakUsage() (peak schedule.Usage) {
