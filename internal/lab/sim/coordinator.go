@@ -50,13 +50,15 @@ type process struct {
 	pacer     portPacer
 	// backlogs is by a job's pin.
 	backlogs map[uint64]*backlog
-	// members has the branches as last observed, by place.
-	members []*peer
-	calls   map[*schedule.Call]*call
+	// members and rows have the branches of that version of the roster as last observed, by place.
+	members       []*peer
+	rows          []schedule.Branch
+	rosterVersion int64
+	calls         map[*schedule.Call]*call
 	// open has the calls in order of starting, and some that are over.
 	open []*call
-	// askers wait for the scheduler, and answering for a core to send their answers.
-	askers, answering []*asker
+	// askers wait for the scheduler, and answered for a core to send their answers.
+	askers, answered []*asker
 	// advanceAt is when the scheduler is next advanced, and stalledUntil when the process runs again.
 	advanceAt, stalledUntil time.Duration
 	// stalled has what is to be done then.
@@ -125,7 +127,7 @@ func (c *coordinator) kill() {
 		}
 		peer.review()
 	}
-	for _, a := range slices.Concat(p.askers, p.answering) {
+	for _, a := range slices.Concat(p.askers, p.answered) {
 		a.finish(nil, ErrDown)
 	}
 }
@@ -212,9 +214,9 @@ func (p *process) advance() {
 			a.finish(nil, answer.Err)
 			continue
 		}
-		p.answering = append(p.answering, a)
+		p.answered = append(p.answered, a)
 		p.cores.run(Work{AnswerBranch: len(p.members)}, func() {
-			p.answering = slices.DeleteFunc(p.answering, func(other *asker) bool { return other == a })
+			p.answered = slices.DeleteFunc(p.answered, func(other *asker) bool { return other == a })
 			a.finish(answer.Outcome, nil)
 		})
 	}
@@ -268,25 +270,53 @@ func (p *process) compute(task *schedule.Task) {
 
 var notConnected = unreachable("it is not connected, or is silent")
 
+// observe tells the scheduler of the roster, and of every branch and link.
 func (p *process) observe() {
 	f := p.fleet
-	seen := schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: make([]schedule.Branch, len(f.roster)), Port: p.pacer.capacity}
-	seen.Port.Packets = min(seen.Port.Packets, schedule.CallPackets*p.cores.callsPerSecond())
-	p.members = p.members[:0]
-	for place, b := range f.roster {
-		peer, rate := p.peers[b.Index], float64(b.NominalKbps)*1000/8
-		row := &seen.Branches[place]
-		*row, p.members = schedule.Branch{Name: b.Name, Labels: b.labels, Nominal: rate, LastContact: f.time()}, append(p.members, peer)
-		if c := peer.conn; c != nil && !c.silent {
-			_, _, miss := c.down.code(schedule.Urgent, 100, 0)
-			row.Epoch, row.Link, row.Miss = c.epoch, c.stats(), 2*miss
-		} else {
-			row.Absence, row.LastContact = notConnected, origin.Add(peer.lostAt)
-			row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}
+	p.members, p.rows, p.rosterVersion = p.members[:0], p.rows[:0], f.rosterVersion
+	for _, b := range f.roster {
+		p.members, p.rows = append(p.members, p.peers[b.Index]), append(p.rows, p.peers[b.Index].row())
+	}
+	port := p.pacer.capacity
+	port.Packets = min(port.Packets, schedule.CallPackets*p.cores.callsPerSecond())
+	p.scheduler.Observe(schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: p.rows, Port: port})
+	p.noteUsage()
+}
+
+// observeChanges tells the scheduler of the branches that have come, gone or restarted.
+func (p *process) observeChanges() {
+	if p.rosterVersion != p.fleet.rosterVersion {
+		p.observe()
+		return
+	}
+	for place, peer := range p.members {
+		if row := &p.rows[place]; row.Epoch != peer.answering() {
+			*row = peer.row()
+			p.scheduler.ObserveBranch(place, row)
 		}
 	}
-	p.scheduler.Observe(seen)
-	p.noteUsage()
+}
+
+// answering returns the epoch of the process that can be asked, or 0 if there is none.
+func (p *peer) answering() uint64 {
+	if p.conn == nil || p.conn.silent {
+		return 0
+	}
+	return p.conn.epoch
+}
+
+func (p *peer) row() schedule.Branch {
+	b := p.branch
+	rate := float64(b.NominalKbps) * 1000 / 8
+	row := schedule.Branch{Name: b.Name, Labels: b.labels, Nominal: rate, Epoch: p.answering(), LastContact: b.fleet.time()}
+	if row.Epoch == 0 {
+		row.Absence, row.LastContact = notConnected, origin.Add(p.lostAt)
+		row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}
+		return row
+	}
+	_, _, miss := p.conn.down.code(schedule.Urgent, 100, 0)
+	row.Link, row.Miss = p.conn.stats(), 2*miss
+	return row
 }
 
 func (p *process) noteUsage() {
@@ -334,7 +364,7 @@ func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*s
 	a := &asker{question: q, done: done}
 	p.askers = append(p.askers, a)
 	p.do(func() {
-		p.observe()
+		p.observeChanges()
 		p.scheduler.Ask(p.fleet.time(), q)
 		p.nudge()
 	})

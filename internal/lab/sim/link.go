@@ -23,7 +23,7 @@ const (
 	// pageShard is what a packet carries of a page, and pageWindow how far a branch may send ahead of the reader.
 	pageShard, pageWindow = 1220, 128 << 10
 	smallMessage          = 4 << 10
-	// copySpacing keeps a small message and its first copy out of one burst of loss.
+	// copySpacing keeps a small message and its first copy out of one burst of loss, where it needs several.
 	copySpacing = 20 * time.Millisecond
 	burstTime   = 15 * time.Millisecond
 	// A loss is made good a round trip and this much after the message's last packet.
@@ -53,8 +53,8 @@ type peer struct {
 	// open means that packets pass both ways between two running processes. Changes counts how often that has changed.
 	open    bool
 	changes int
-	// lostAt is when the branch was last heard before it fell silent.
-	lostAt time.Duration
+	// lostAt is when the branch was last heard before it fell silent, and endedAt when its last connection ended, or 0.
+	lostAt, endedAt time.Duration
 }
 
 // A conn is one connection between two processes.
@@ -121,7 +121,7 @@ func (p *peer) connect() {
 
 func (c *conn) end() {
 	if c.ended = true; c.conn == c {
-		c.conn = nil
+		c.conn, c.endedAt = nil, c.branch.fleet.now
 	}
 	c.down.queue, c.up.queue = nil, nil
 	for _, call := range slices.Clone(c.calls) {
@@ -179,11 +179,12 @@ func (c *conn) odds() (loss, again float64) {
 	return loss, min(max(loss, 1-1/max(c.known.Burst, 1)), 0.9)
 }
 
-// share is the part of the link that this connection may take.
+// share is the part of the link that this connection may take. A coordinator that has
+// gone keeps its part until the branch has given it up and its bytes have left the window.
 func (c *conn) share() float64 {
 	connected := 0
 	for _, p := range c.branch.peers {
-		if p.conn != nil {
+		if p.conn != nil || p.endedAt > 0 && c.branch.fleet.now < max(p.endedAt, p.lostAt+idleTimeout)+shareWindow {
 			connected++
 		}
 	}
@@ -356,7 +357,7 @@ func (w *way) choose() (winner *message, retry time.Duration) {
 	for _, m := range w.queue {
 		switch rank, tier := m.claim(); {
 		case spent >= tier:
-		case m.size <= smallMessage && m.sent > 0 && len(m.unsent) == m.parity && now < m.lastSent+copySpacing:
+		case m.size <= smallMessage && m.parity > 1 && m.sent > 0 && len(m.unsent) == m.parity && now < m.lastSent+copySpacing:
 			retry = min(retry, m.lastSent+copySpacing)
 		case rank < best:
 			winner, best = m, rank
