@@ -1,6 +1,9 @@
 package schedule
 
-import "github.com/fernway/treetop/internal/report"
+import (
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
+)
 
 // These let a simulation of the fleet see how much work a call or a task is.
 
@@ -12,14 +15,16 @@ type TaskJob struct {
 	// Pin is that of the job's reads.
 	Pin      uint64
 	Branches int
-	// FirstTime means that this is its first round, and that it has no guess to start from.
-	FirstTime bool
+	// Guesses means that this is its first round, and that it must make or renew its view's guess.
+	Guesses bool
+	Survey  bool
 }
 
 // Jobs describes the task. It must be called before the next event.
 func (t *Task) Jobs() (jobs []TaskJob) {
 	for _, j := range t.jobs {
-		jobs = append(jobs, TaskJob{j.pin, len(j.members), len(j.rounds) == 0 && j.view != nil && !j.familiar && !j.hasty})
+		_, survey := j.plan.(*plan.Survey)
+		jobs = append(jobs, TaskJob{j.pin, len(j.members), len(j.rounds) == 0 && j.view != nil && !j.familiar, survey})
 	}
 	return jobs
 }

@@ -26,19 +26,22 @@ const (
 	ReadPart
 	ReadByte
 	ReadNumber
-	// Planning a round takes time for each branch, and more for the first round of a first-time question. It also takes time
+	// Planning a round takes time for each branch, and more if it must make a guess. It also takes time
 	// for each value or ceiling of the job's reports, and for each item that the last round's replies gave one by one.
 	PlanBranch
-	PlanFirst
+	PlanGuess
 	PlanNumber
 	PlanEntry
+	// A survey does far more with each value or ceiling.
+	SurveyNumber
 	// Taking a question and sending its answer take time for each branch.
 	AnswerBranch
 	units
 )
 
 var unitNames = [units]string{
-	"packet", "call", "connection", "read-part", "read-byte", "read-number", "plan-branch", "plan-first", "plan-number", "plan-entry", "answer-branch",
+	"packet", "call", "connection", "read-part", "read-byte", "read-number", "plan-branch", "plan-guess", "plan-number", "plan-entry", "survey-number",
+	"answer-branch",
 }
 
 func (u Unit) String() string { return unitNames[u] }
@@ -59,7 +62,7 @@ type Costs [units]time.Duration
 var DefaultCosts = Costs{
 	Packet: 36 * time.Microsecond, Call: 50 * time.Microsecond, Connection: 2 * time.Millisecond,
 	ReadPart: 6 * time.Microsecond, ReadByte: 20, ReadNumber: 8,
-	PlanBranch: 3 * time.Microsecond, PlanFirst: 20 * time.Microsecond, PlanNumber: 15, PlanEntry: 200,
+	PlanBranch: 3 * time.Microsecond, PlanGuess: 20 * time.Microsecond, PlanNumber: 15, PlanEntry: 200, SurveyNumber: 250,
 	AnswerBranch: 8 * time.Microsecond,
 }
 
@@ -184,11 +187,14 @@ func (b *backlog) add(now time.Duration, reply *report.Reply) {
 // planning returns the work of a job's part in a task.
 func (p *process) planning(j schedule.TaskJob) Work {
 	w := Work{PlanBranch: j.Branches}
-	if j.FirstTime {
-		w[PlanFirst] = j.Branches
+	if j.Guesses {
+		w[PlanGuess] = j.Branches
 	}
 	if b := p.backlogs[j.Pin]; b != nil {
 		w[PlanNumber], w[PlanEntry], b.entries = b.numbers, b.entries, 0
+	}
+	if j.Survey {
+		w[PlanNumber], w[SurveyNumber] = 0, w[PlanNumber]
 	}
 	return w
 }
