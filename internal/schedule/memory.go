@@ -56,10 +56,10 @@ func readBytes(read *plan.Read, paged bool) int {
 var noMemory = &Absence{Reason: client.OverBudget, Detail: "its reply needs more of the coordinator's memory than there is for it"}
 
 // hold sets aside memory for a member's replies, and reports whether there is any. All jobs together
-// keep within the limit. One branch has an eighth of it, or twice its part of a small fleet's.
+// keep within the limit. One branch has an eighth of it, or twice its part of a small fleet's, and always room for a list.
 func (s *Scheduler) hold(j *job, member, bytes int) bool {
 	b, limit := j.members[member], max(s.memory(), leastJobBytes)
-	if s.jobBytes+bytes > limit || b.held+bytes > max(limit/8, 2*limit/max(len(s.roster), 1)) {
+	if s.jobBytes+bytes > limit || b.held+bytes > max(limit/8, 2*limit/max(len(s.roster), 1), leastJobBytes/2) {
 		return false
 	}
 	s.jobBytes, j.bytes, j.held[member], b.held = s.jobBytes+bytes, j.bytes+bytes, j.held[member]+bytes, b.held+bytes
