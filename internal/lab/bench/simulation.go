@@ -38,7 +38,7 @@ func (s *Simulation) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&s.Cores, "cores", 8, "how many cores each coordinator has")
 	flags.Var(&s.Costs, "costs", "changes to the time of a core that a coordinator's work takes, such as packet=20us,call=30us or all=0s")
 	flags.IntVar(&s.MemoryMB, "memory-mb", 0, "each coordinator's limit on memory, in MB (default: a coordinator's own)")
-	flags.IntVar(&s.Workers, "workers", runtime.GOMAXPROCS(0), "how many goroutines work out the branches' replies")
+	flags.IntVar(&s.Workers, "workers", runtime.GOMAXPROCS(0), "how many goroutines work out the branches' replies, and check the answers")
 }
 
 // Simulated is what only a simulation measures, over one phase.
@@ -100,9 +100,11 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 		return Bytes{up.Bytes, down.Bytes}
 	})
 	s.sample()
+	ledger := oracle.NewReplayer(w, all, fleet.Acknowledged)
+	ledger.Workers = max(settings.Workers, 1)
 	b := &bench{
 		Config: config, testbed: s, sites: sites, gauges: []gauge{s}, midnight: sim.Midnight(),
-		oracle: oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{oracle.NewReplayer(w, all, fleet.Acknowledged)}},
+		oracle: oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{ledger}},
 	}
 	b.report.Fleet = b.describe(w)
 	b.report.Fleet.MeanCounters = fleet.Loaded() / int64(len(sites))

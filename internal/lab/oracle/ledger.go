@@ -59,6 +59,10 @@ const maxGathered = 1 << 19
 
 // A Replayer is a Ledger that replays the workload on this host.
 type Replayer struct {
+	// Workers is how many branches are replayed at once, and at least 1. At first
+	// it leaves half of the cores to the fleet, which is still running.
+	Workers int
+
 	workload *workload.Workload
 	branches []int
 	acked    func(time.Time) []uint64
@@ -73,7 +77,7 @@ const maxKept = 16
 // NewReplayer returns the ledger of some branches. acked is the Acknowledged
 // method of the feed that has those branches as its targets.
 func NewReplayer(w *workload.Workload, branches []int, acked func(time.Time) []uint64) *Replayer {
-	r := &Replayer{workload: w, branches: branches, acked: acked}
+	r := &Replayer{Workers: max(1, runtime.GOMAXPROCS(0)/2), workload: w, branches: branches, acked: acked}
 	if len(branches) <= maxKept {
 		r.kept = make([]counts, len(branches))
 	}
@@ -92,15 +96,12 @@ func (r *Replayer) Acknowledged(_ context.Context, times []time.Time) ([][]uint6
 	return rows, nil
 }
 
-// workers leaves half of the cores to the fleet, which is still running.
-func workers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
-
 // eachBranch calls f with the position of each of the ledger's branches. Calls
 // with the same worker do not overlap.
 func (r *Replayer) eachBranch(ctx context.Context, f func(worker, i int, c *counts)) error {
 	var next atomic.Int64
 	var wg sync.WaitGroup
-	for worker := range workers() {
+	for worker := range r.Workers {
 		wg.Go(func() {
 			c := new(counts)
 			for i := int(next.Add(1) - 1); i < len(r.branches) && ctx.Err() == nil; i = int(next.Add(1) - 1) {
@@ -204,7 +205,7 @@ func (r *Replayer) Tally(ctx context.Context, tallies []Tally) ([]Totals, error)
 		tally, row int
 		sign       uint64
 	}
-	parts := make([][]Totals, workers())
+	parts := make([][]Totals, r.Workers)
 	for worker := range parts {
 		for _, t := range tallies {
 			totals := make(Totals, len(t.Spans))

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -34,6 +35,11 @@ var (
 // TestPromises holds promises 2 to 5, and the scheduler's own invariants, over
 // random fleets under random faults. docs/lab.md has the flags for a long run.
 func TestPromises(t *testing.T) {
+	// The fleets are small and make much garbage, so a long run would collect it all the time.
+	if *leastAnswers > 0 {
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+4) << 28))
+	}
 	var mu sync.Mutex
 	total, next, failed := map[string]int{}, *firstSeed, 0
 	draw := func() (seed uint64, more bool) {
@@ -455,6 +461,7 @@ func (tr *trial) checkRoundTrips() {
 func (tr *trial) checkAnswers(t *testing.T) error {
 	w := tr.config.Workload
 	ledger := oracle.NewReplayer(w, tr.everyone(), tr.Acknowledged)
+	ledger.Workers = 1 // every core has a fleet of its own
 	verdicts, err := oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{ledger}}.Check(t.Context(), tr.cases)
 	if err != nil {
 		return err
