@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -286,9 +285,7 @@ func (m *measurement) readMeters(r *Result) {
 			r.Conditions = append(r.Conditions, last.Conditions)
 		}
 		if r.Simulated = last.Simulated; r.Simulated != nil {
-			for _, name := range slices.Sorted(maps.Keys(r.Simulated.Cores)) {
-				r.Coordinators.Cores += r.Simulated.Cores[name]
-			}
+			r.Coordinators.Cores = r.Simulated.processCores()
 		}
 		if last.Trouble != "" {
 			r.Problems = append(r.Problems, last.Trouble)

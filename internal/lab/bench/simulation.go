@@ -56,14 +56,25 @@ type Simulated struct {
 	PeakOut int64 `json:"peak_packets_out"`
 }
 
+// processCores leaves out what a real coordinator's own count would not show.
+func (s *Simulated) processCores() (cores float64) {
+	for u := range sim.DefaultCosts {
+		if sim.Unit(u) != sim.Host {
+			cores += s.Cores[sim.Unit(u).String()]
+		}
+	}
+	return cores
+}
+
 func (s *Simulated) print(w io.Writer, r Result) {
 	fmt.Fprintf(w, "Simulated in %.1f s. The scheduler held at most %d views and %s, %s of it for jobs.\n", s.RealSeconds, s.Views, size(int64(s.Bytes)), size(int64(s.JobBytes)))
 	var uses []string
 	for u := range sim.DefaultCosts {
-		name := sim.Unit(u).String()
-		uses = append(uses, fmt.Sprintf("%s %.2f", name, s.Cores[name]))
+		if name := sim.Unit(u).String(); sim.Unit(u) != sim.Host && s.Cores[name] >= 0.005 {
+			uses = append(uses, fmt.Sprintf("%s %.2f", name, s.Cores[name]))
+		}
 	}
-	fmt.Fprintf(w, "Coordinator: %.2f cores, of which %s.\n", r.Coordinators.Cores, strings.Join(uses, ", "))
+	fmt.Fprintf(w, "Coordinator: %.2f cores (%s). Its host: %.2f more.\n", r.Coordinators.Cores, strings.Join(uses, ", "), s.Cores[sim.Host.String()])
 	fmt.Fprintf(w, "Packets a second at the ports: in %.0f, out %.0f; in the busiest second %d and %d.\n",
 		float64(r.Ports.Up.Packets)/r.Seconds, float64(r.Ports.Down.Packets)/r.Seconds, s.PeakIn, s.PeakOut)
 }

@@ -18,8 +18,11 @@ import (
 type Unit int
 
 const (
-	// A Packet is sent or received. A Call is started and ended, and a Connection made.
+	// A Packet is sent or received.
 	Packet Unit = iota
+	// Each packet also takes time on the Host, outside the process: in a tunnel, or in the kernel's network stack.
+	Host
+	// A Call is started and ended, and a Connection made.
 	Call
 	Connection
 	// Reading a reply takes time for each part, for each of its bytes, and for each value or ceiling of the report that it gives.
@@ -40,7 +43,7 @@ const (
 )
 
 var unitNames = [units]string{
-	"packet", "call", "connection", "read-part", "read-byte", "read-number", "plan-branch", "plan-guess", "plan-number", "plan-entry", "survey-number",
+	"packet", "host", "call", "connection", "read-part", "read-byte", "read-number", "plan-branch", "plan-guess", "plan-number", "plan-entry", "survey-number",
 	"answer-branch",
 }
 
@@ -60,7 +63,7 @@ type Costs [units]time.Duration
 
 // DefaultCosts are those of the hosts of docs/results.md. docs/lab.md says how to measure them again.
 var DefaultCosts = Costs{
-	Packet: 36 * time.Microsecond, Call: 50 * time.Microsecond, Connection: 2 * time.Millisecond,
+	Packet: 45 * time.Microsecond, Host: 30 * time.Microsecond, Call: 60 * time.Microsecond, Connection: 2 * time.Millisecond,
 	ReadPart: 6 * time.Microsecond, ReadByte: 20, ReadNumber: 8,
 	PlanBranch: 3 * time.Microsecond, PlanGuess: 20 * time.Microsecond, PlanNumber: 15, PlanEntry: 200, SurveyNumber: 250,
 	AnswerBranch: 8 * time.Microsecond,
@@ -125,10 +128,13 @@ func (c *cores) take(d time.Duration) time.Duration {
 	return c.freeAt[first]
 }
 
-// spend returns when one unit, which is short, will have been done.
-func (c *cores) spend(u Unit) time.Duration {
-	c.fleet.done[u]++
-	return c.take(c.fleet.config.Costs[u])
+// spend returns when one of each of some units, which are short, will have been done.
+func (c *cores) spend(some ...Unit) time.Duration {
+	var d time.Duration
+	for _, u := range some {
+		c.fleet.done[u], d = c.fleet.done[u]+1, d+c.fleet.config.Costs[u]
+	}
+	return c.take(d)
 }
 
 // run does some work on one goroutine, a slice at a time, and then calls done.

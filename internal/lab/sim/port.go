@@ -36,7 +36,7 @@ func (p *process) sendPacket(payload int) (at time.Duration, ok bool) {
 	seconds := max(1/pacer.capacity.Packets, float64(payload+netmodel.HeaderBytes)/pacer.capacity.Bytes)
 	turn := pacer.freeAt - portBurst
 	pacer.freeAt = max(pacer.freeAt, p.fleet.now) + time.Duration(seconds*float64(time.Second))
-	if at, ok = p.port.Out.Enter(max(turn, p.cores.spend(Packet)), payload); !ok {
+	if at, ok = p.port.Out.Enter(max(turn, p.cores.spend(Packet, Host)), payload); !ok {
 		p.noteOverflow(learningOut)
 	}
 	return at, ok
@@ -52,7 +52,7 @@ func (p *process) receivePacket(line *netmodel.Line, payload int, arrive func(ok
 		}
 	}
 	if ok {
-		due = max(due, p.cores.spend(Packet))
+		due = max(due, p.cores.spend(Packet, Host))
 	}
 	if arrive != nil {
 		f.at(due, func() { arrive(ok) })
