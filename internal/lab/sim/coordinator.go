@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/plan"
@@ -47,6 +48,7 @@ type process struct {
 	*coordinator
 	scheduler *schedule.Scheduler
 	cores     cores
+	pace      engine.Pace
 	pacer     portPacer
 	// backlogs is by a job's pin.
 	backlogs map[uint64]*backlog
@@ -86,7 +88,7 @@ func (c *coordinator) start() {
 	p := &process{coordinator: c, calls: map[*schedule.Call]*call{}, scheduler: schedule.New(schedule.Config{
 		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(),
 	})}
-	p.cores, p.pacer, p.backlogs = cores{f, make([]time.Duration, f.config.Cores)}, newPortPacer(), map[uint64]*backlog{}
+	p.cores, p.pacer, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, newPortPacer(), map[uint64]*backlog{}
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
 		var file bytes.Buffer
 		if err := errors.Join(c.files[name](&file), p.scheduler.Load(f.time(), name, file.Bytes())); err != nil {
@@ -182,6 +184,7 @@ func (p *process) advance() {
 	f := p.fleet
 	p.advanceAt = 0
 	actions := p.scheduler.Advance(f.time())
+	p.pace.Count(len(actions.Send))
 	for _, c := range actions.Send {
 		p.send(c)
 	}
@@ -278,7 +281,7 @@ func (p *process) observe() {
 		p.members, p.rows = append(p.members, p.peers[b.Index]), append(p.rows, p.peers[b.Index].row())
 	}
 	port := p.pacer.capacity
-	port.Packets = min(port.Packets, schedule.CallPackets*p.cores.callsPerSecond())
+	port.Packets = min(port.Packets, schedule.CallPackets*p.pace.CallsPerSecond(f.time(), p.cores.used, f.config.Cores))
 	p.scheduler.Observe(schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: p.rows, Port: port})
 	p.noteUsage()
 }

@@ -114,10 +114,13 @@ type cores struct {
 	fleet *Fleet
 	// freeAt has when each will have done all that it has been given.
 	freeAt []time.Duration
+	// used is the time that the process has had of them.
+	used time.Duration
 }
 
 // take gives some time to the core that is free soonest, and returns when it will have passed.
 func (c *cores) take(d time.Duration) time.Duration {
+	c.used += d
 	first := 0
 	for i, at := range c.freeAt {
 		if at < c.freeAt[first] {
@@ -133,6 +136,9 @@ func (c *cores) spend(some ...Unit) time.Duration {
 	var d time.Duration
 	for _, u := range some {
 		c.fleet.done[u], d = c.fleet.done[u]+1, d+c.fleet.config.Costs[u]
+		if u == Host {
+			c.used -= c.fleet.config.Costs[u]
+		}
 	}
 	return c.take(d)
 }
@@ -149,13 +155,6 @@ func (c *cores) runFor(d time.Duration, done func()) {
 		return
 	}
 	c.fleet.at(c.take(timeSlice), func() { c.runFor(d-timeSlice, done) })
-}
-
-// callsPerSecond is what package engine would find that the cores can carry out.
-func (c *cores) callsPerSecond() float64 {
-	const share = 0.85
-	cost := c.fleet.config.Costs.Of(Work{Packet: 2 * schedule.CallPackets, Call: 1, ReadPart: 1, PlanBranch: 2})
-	return share * float64(len(c.freeAt)) / max(cost.Seconds(), 1e-9)
 }
 
 func numbersIn(reply *report.Reply) int {
