@@ -29,6 +29,8 @@ type branch struct {
 	// epoch is new for each process, and so is reporter, which holds the bases.
 	epoch    uint64
 	reporter *report.Reporter
+	// selected has the prefixes that the process has read from its disk. It belongs to the branch's work in the pool.
+	selected map[string]bool
 	// peers has one for each coordinator.
 	peers []*peer
 	// held has the replies that wait for a paused process or a hung disk.
@@ -39,13 +41,11 @@ type branch struct {
 }
 
 func (b *branch) start() {
-	b.epoch, b.held = b.fleet.random.Uint64()|1, nil
+	b.epoch, b.held, b.selected = b.fleet.random.Uint64()|1, nil, map[string]bool{"": true}
 	b.forgetBases()
 }
 
 func (b *branch) forgetBases() { b.reporter = report.NewReporter(b.fleet.secret, report.PageBytes) }
-
-func (b *branch) stuck() bool { return b.state.Paused || b.state.DiskHung }
 
 func (b *branch) setState(state fault.State) {
 	was := b.state
@@ -56,11 +56,10 @@ func (b *branch) setState(state fault.State) {
 	for _, p := range b.peers {
 		p.review()
 	}
-	if !b.stuck() {
-		for _, release := range b.held {
-			release()
-		}
-		b.held = nil
+	held := b.held
+	b.held = nil
+	for _, retry := range held {
+		retry()
 	}
 }
 
@@ -79,12 +78,26 @@ func (b *branch) seqAt(t time.Time) uint64 {
 	return traffic.LoadBatches + uint64((max(live, 0)+interval-1)/interval)
 }
 
+// needsDisk reports whether a real store would have read its disk for a reply: for a window, for a new prefix or for keys.
+func needsDisk(selected map[string]bool, reads *wire.Reads, keys int, hung bool) bool {
+	needs := keys > 0
+	for _, read := range reads.Reads {
+		selection := read.Selection.Item()
+		if needs = needs || selection.Windowed() || !selected[selection.Prefix]; !hung {
+			selected[selection.Prefix] = true
+		}
+	}
+	return needs
+}
+
 // A session is the branch's side of one connection. It belongs to the branch's work in the pool.
 type session struct {
 	branch *branch
 	pins   map[uint64]pin
 	// mostReads is the most round trips that any one pin has served.
 	mostReads int
+	// keysRead counts the keys that the last request has read.
+	keysRead int
 }
 
 // A pin is a snapshot, which is kept until its lease expires.
@@ -106,6 +119,7 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 		s.branch.fleet.failf("a request is malformed: %v", err)
 	}
 	reads, reply := request.GetReads(), &wire.Reply{}
+	s.keysRead = 0
 	send := func() {
 		page, err := proto.Marshal(reply)
 		if err != nil {
@@ -199,7 +213,11 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 		}
 		return tell(&wire.Tell{Values: values})
 	}
-	return reporter.Answer(c.table(now, dir, selection.Counter), read.Ask, tell)
+	t := c.table(now, dir, selection.Counter)
+	t.keysRead = 0
+	err := reporter.Answer(t, read.Ask, tell)
+	s.keysRead += t.keysRead
+	return err
 }
 
 // countsOf returns the counts of a selection's window, in the snapshot that ends at seq.

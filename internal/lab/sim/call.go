@@ -26,9 +26,10 @@ type call struct {
 	over                    bool
 	overAt                  time.Duration
 
-	// serving fills pages. The branch has queued so many of them, and the scheduler has been given so many.
+	// serving fills pages and needsDisk. The branch has queued so many pages, and the scheduler has been given so many.
 	serving       *work
 	pages         []page
+	needsDisk     bool
 	queued, given int
 	// wanted means that the scheduler is ready for the next page.
 	wanted bool
@@ -57,7 +58,7 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 	}
 	// The reply is worked out while the request is on its way, which is what lets all branches work at once.
 	serve := func(at time.Duration) {
-		reporter := b.reporter
+		reporter, selected, hung := b.reporter, b.selected, b.state.DiskHung
 		reporters := func(read int) answerer {
 			if f.config.OwnBases {
 				return reporter
@@ -68,6 +69,7 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 			for _, body := range c.session.serve(origin.Add(at), reporters, body) {
 				call.pages = append(call.pages, page{body: body})
 			}
+			call.needsDisk = f.config.Uncached || needsDisk(selected, call.Reads, c.session.keysRead, hung)
 			call.read(0)
 		})
 	}
@@ -90,11 +92,10 @@ func (c *call) reply() {
 	if c.over || c.conn.epoch != b.epoch {
 		return
 	}
-	if b.stuck() {
+	if c.serving.wait(); b.state.Paused || b.state.DiskHung && c.needsDisk {
 		b.held = append(b.held, c.reply)
 		return
 	}
-	c.serving.wait()
 	for c.queued < len(c.pages) && (c.queued-c.given)*report.PageBytes < pageWindow {
 		n := c.queued
 		p := &c.pages[n]

@@ -53,6 +53,8 @@ type Config struct {
 	Costs Costs
 	// Timed, if not nil, is told how long each task and each page really took. It needs Workers to be 0.
 	Timed func(Work, time.Duration)
+	// Uncached has branches read their disks for every reply, so that a hung disk holds up all of them.
+	Uncached bool
 	// OwnBases has each branch keep its own copies of the reports that it has sent, and not
 	// borrow the coordinator's. That changes no result, and takes several times the memory.
 	OwnBases bool

@@ -151,6 +151,8 @@ type table struct {
 	counts       *counts
 	read         time.Time
 	total        uint64
+	// keysRead counts the calls of Key.
+	keysRead int
 	// heads is in order of use, the most recent last.
 	heads     []*head
 	histogram item.Histogram
@@ -317,6 +319,7 @@ func (t *table) Value(id item.ID) uint64 {
 }
 
 func (t *table) Key(id item.ID) (string, bool) {
+	t.keysRead++
 	s, ok := t.find(id)
 	if !ok {
 		return "", false
