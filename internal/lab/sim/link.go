@@ -40,8 +40,6 @@ const (
 	beatEvery, beatBytes = 2600 * time.Millisecond, 42
 	// A peer is silent once probes have gone unanswered for probingTime, and its connection ends after idleTimeout.
 	probingTime, idleTimeout = 1600 * time.Millisecond, 20 * time.Second
-	// A change of rate, round trip or loss is learned within these times.
-	leastLearning, mostLearning = 2 * time.Second, 8 * time.Second
 )
 
 // A peer is one branch as one coordinator knows it.
@@ -63,11 +61,11 @@ type conn struct {
 	process *process
 	epoch   uint64
 	session *session
-	// known is the link as the two ends have learned it.
-	known    netmodel.Shape
-	down, up way
-	calls    []*call
-	knownSeq uint64
+	// known is the link as the two ends have learned it, and learning as they will have.
+	known, learning netmodel.Shape
+	down, up        way
+	calls           []*call
+	knownSeq        uint64
 	// broken counts the times that packets have stopped or started passing. It is odd while they do not.
 	broken                int
 	silent, ended, putOff bool
@@ -131,12 +129,8 @@ func (c *conn) end() {
 
 func (c *conn) review(passing bool) {
 	f, shape := c.branch.fleet, c.branch.state.Shape
-	if shape != c.known {
-		f.after(f.between(leastLearning, mostLearning), func() {
-			if c.branch.state.Shape == shape {
-				c.learn()
-			}
-		})
+	if shape != c.learning {
+		c.startLearning(shape)
 	}
 	if passing == c.passing() {
 		return
@@ -160,18 +154,6 @@ func (c *conn) review(passing bool) {
 }
 
 func (c *conn) passing() bool { return c.broken%2 == 0 }
-
-// learn makes the link's present shape known. A rate that is near the roster's is taken to be the roster's.
-func (c *conn) learn() {
-	c.known = c.branch.state.Shape
-	rate := func(kbps int) float64 {
-		if ratio := float64(c.branch.NominalKbps) / float64(kbps); kbps == 0 || 0.75 <= ratio && ratio <= 1.15 {
-			kbps = c.branch.NominalKbps
-		}
-		return float64(kbps) * 1000 / 8
-	}
-	c.down.rate, c.up.rate = rate(c.known.Kbps), rate(c.known.UpRate())
-}
 
 // odds returns the chance that a packet is lost, and that chance if the one before it was.
 func (c *conn) odds() (loss, again float64) {
