@@ -24,7 +24,8 @@ func newLabSimCommand() *cobra.Command {
 the plans and both halves of the protocol are the real ones. Links, stores and processes are models. The same
 seed gives the same run. See 'treetop lab bench --help' for the phases and for how to read the table.
 
-The default fleet needs 9 GB of memory to load, and about 35 GB for an hour of questions.`,
+A coordinator's work is counted, priced by --costs, and queued for its --cores. The default fleet needs
+5 GB of memory to load, and about 10 GB however long it runs.`,
 		Example: `  # Two minutes to learn the catalogue, and then an hour of the operators' mix.
   treetop lab sim idle,for=2m load,for=1h
 
@@ -52,7 +53,7 @@ The default fleet needs 9 GB of memory to load, and about 35 GB for an hour of q
 			}
 			// Most of the heap is the branches' counts, which never become garbage.
 			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(40)
+				debug.SetGCPercent(25)
 			}
 			_, err := bench.Simulate(cmd.Context(), config, settings)
 			return err

@@ -63,10 +63,19 @@ type Costs [units]time.Duration
 
 // DefaultCosts are those of the hosts of docs/results.md. docs/lab.md says how to measure them again.
 var DefaultCosts = Costs{
-	Packet: 45 * time.Microsecond, Host: 30 * time.Microsecond, Call: 60 * time.Microsecond, Connection: 2 * time.Millisecond,
-	ReadPart: 6 * time.Microsecond, ReadByte: 20, ReadNumber: 8,
-	PlanBranch: 3 * time.Microsecond, PlanGuess: 20 * time.Microsecond, PlanNumber: 15, PlanEntry: 200, SurveyNumber: 250,
-	AnswerBranch: 8 * time.Microsecond,
+	Packet:       44 * time.Microsecond,
+	Host:         22 * time.Microsecond,
+	Call:         60 * time.Microsecond,
+	Connection:   2 * time.Millisecond,
+	ReadPart:     3 * time.Microsecond,
+	ReadByte:     7 * time.Nanosecond,
+	ReadNumber:   5 * time.Nanosecond,
+	PlanBranch:   2 * time.Microsecond,
+	PlanGuess:    8 * time.Microsecond,
+	PlanNumber:   3 * time.Nanosecond,
+	PlanEntry:    570 * time.Nanosecond,
+	SurveyNumber: 250 * time.Nanosecond,
+	AnswerBranch: 2 * time.Microsecond,
 }
 
 // Of returns the time that some work takes.
