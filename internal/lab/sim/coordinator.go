@@ -41,12 +41,27 @@ type coordinator struct {
 	files map[string]func(io.Writer) error
 	// process is nil while it is down.
 	process *process
+	// moves is by how many places the client that was given this coordinator has moved on.
+	moves int
+}
+
+// settleLimit is the longest that a new process holds questions while its branches connect.
+const settleLimit = 30 * time.Second
+
+func (c *coordinator) ready() bool {
+	p := c.process
+	if p != nil && !p.wasReady {
+		p.wasReady = c.fleet.now-p.started >= settleLimit || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.open && p.conn == nil })
+	}
+	return p != nil && p.wasReady
 }
 
 // A process drives one scheduler, as package engine does.
 type process struct {
 	*coordinator
 	scheduler *schedule.Scheduler
+	started   time.Duration
+	wasReady  bool
 	cores     cores
 	pace      engine.Pace
 	pacer     portPacer
@@ -85,7 +100,7 @@ func (a *asker) finish(outcome *schedule.Outcome, err error) {
 
 func (c *coordinator) start() {
 	f := c.fleet
-	p := &process{coordinator: c, calls: map[*schedule.Call]*call{}, scheduler: schedule.New(schedule.Config{
+	p := &process{coordinator: c, started: f.now, calls: map[*schedule.Call]*call{}, scheduler: schedule.New(schedule.Config{
 		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(),
 	})}
 	p.cores, p.pacer, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, newPortPacer(), map[uint64]*backlog{}

@@ -49,6 +49,20 @@ func TestWorkWaitsForACore(t *testing.T) {
 	}
 }
 
+func TestQuestionsDoNotGoToACoordinatorThatIsNotReady(t *testing.T) {
+	for coordinators := 1; coordinators <= 2; coordinators++ {
+		f := newFleet(t, 20, 100, Config{Coordinators: coordinators, Cores: 1})
+		f.Kill(0, false)
+		f.Revive(0)
+		var answer *client.Answer
+		waiting := true
+		f.Ask(0, "", client.Question{By: "requests", K: 1}, time.Minute, func(a *client.Answer, _ error) { answer, waiting = a, false })
+		if f.RunWhile(func() bool { return waiting }); answer == nil || answer.Status != client.Exact {
+			t.Errorf("with %d coordinators, of which the first has just restarted, the answer is %+v", coordinators, answer)
+		}
+	}
+}
+
 var fit = flag.Int("fit", 0, "measure the costs of reading and planning in a fleet of so many branches")
 
 // TestFitCosts times the real tasks and replies of the operators' mix on one core, and prints the costs that explain the times best.

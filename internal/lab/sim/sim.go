@@ -168,15 +168,33 @@ func (f *Fleet) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(f.random.Int64N(int64(most-least)))
 }
 
+// doubtAfter is how long a client lets a coordinator that is not ready hold a question, if another is ready.
+const doubtAfter = 1100 * time.Millisecond
+
 // ErrWithdrawn is the error of a question that was not answered within its limit.
 var ErrWithdrawn = errors.New("the asker gave up")
 
 // Ask puts a question to a coordinator, or to the next that is running, and to
 // the next again if that dies or refuses. It has done called once, within limit.
-// A refusal is schedule.ErrBusy.
-func (f *Fleet) Ask(coordinator int, asker string, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
-	first := coordinator % len(f.coordinators)
-	f.askEach(slices.Concat(f.coordinators[first:], f.coordinators[:first]), asker, q, limit, done)
+// A refusal is schedule.ErrBusy. Like package client, it stays with the coordinator that it has moved on to.
+func (f *Fleet) Ask(at int, asker string, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
+	n := len(f.coordinators)
+	moves, sent := &f.coordinators[at%n].moves, f.now
+	var try func()
+	try = func() {
+		first := (at + *moves) % n
+		order := slices.Concat(f.coordinators[first:], f.coordinators[:first])
+		switch other, waited := slices.IndexFunc(order, func(c *coordinator) bool { return c.ready() }), f.now-sent; {
+		case other > 0 && (order[0].process == nil || waited >= doubtAfter):
+			*moves += other
+			try()
+		case other != 0 && order[0].process != nil && waited < limit:
+			f.after(10*time.Millisecond, try)
+		default:
+			f.askEach(order, asker, q, limit-waited, done)
+		}
+	}
+	try()
 }
 
 func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
