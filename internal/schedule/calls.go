@@ -149,7 +149,7 @@ func (s *Scheduler) book(now time.Time, p part) (c *Call, linkSeconds float64) {
 	c.expected = c.Due
 	down, up := linkTime(l, p.read)
 	if len(c.parts) > 1 {
-		down, up = 1.5*p.read.Down/l.Down, 1.5*p.read.Up/l.Up
+		down, up = 1.5*p.read.Down/max(l.Down, 1), 1.5*p.read.Up/max(l.Up, 1)
 	}
 	if downCredit, upCredit := credits(l); class <= Ordinary {
 		b.down.spend(now, l.Share, downCredit, down, &c.down)
