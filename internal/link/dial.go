@@ -28,6 +28,8 @@ const (
 
 	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
 	alertNoProtocol = 0x100 + 120
+	// connectionRefused is QUIC's CONNECTION_REFUSED.
+	connectionRefused = 2
 )
 
 // DialConfig sets up a branch's end of its link.
@@ -120,13 +122,22 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			complaint = text
 			log.Warn("not connected; will keep dialling", "error", err)
 		}
-		backoff := min(max(time.Since(outage)/4, minBackoff), maxBackoff)
 		select {
-		case <-time.After(backoff/2 + rand.N(backoff)):
+		case <-time.After(backoff(time.Since(outage), err)):
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// backoff returns how long to wait after a connection or a dial has ended with err. A coordinator that has no room
+// for a handshake refuses the same branch again for a while, and a few such dials would use up a slow link's share.
+func backoff(outage time.Duration, err error) time.Duration {
+	mean := min(max(outage/4, minBackoff), maxBackoff)
+	if e, ok := errors.AsType[*quicTransportError](err); ok && e.ErrorCode == connectionRefused {
+		mean = max(mean, 2*refusalStands)
+	}
+	return mean/2 + rand.N(mean)
 }
 
 func (d *dialer) gained() {

@@ -194,3 +194,14 @@ func dialAllAtOnce(t *testing.T, authority *pki.Authority, port net.PacketConn, 
 		t.Logf("%d%% after %v", percent, time.Since(start).Round(100*time.Millisecond))
 	}
 }
+
+func TestARefusedBranchDoesNotDialWhileTheRefusalStands(t *testing.T) {
+	for range 100 {
+		if wait := backoff(0, &quicTransportError{ErrorCode: connectionRefused, Remote: true}); wait < refusalStands {
+			t.Fatalf("it dials again after %v", wait)
+		}
+		if wait := backoff(0, ErrClosed); wait > 2*minBackoff {
+			t.Fatalf("a branch that has lost its connection waits for %v", wait)
+		}
+	}
+}
