@@ -8,7 +8,8 @@ info:
     A node on a loopback address needs no token. Any other needs TLS and a bearer token with the right that the
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
-    An unknown parameter is an error. Replies may gain fields. Keys are chosen by outsiders: escape them before showing them.
+    An unknown parameter is an error. Replies may gain fields, and a long one is in gzip if the caller accepts that and is on another machine.
+    Keys are chosen by outsiders: escape them before showing them.
 tags:
   - name: coordinator
   - name: branch
