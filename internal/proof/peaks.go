@@ -29,8 +29,8 @@ const (
 	tableBits = 16
 	// With sparseness buckets for each ceiling of a mean branch, chance alone brings few to the cut.
 	sparseness = 64
-	// workerCeilings is the least work that is worth another goroutine.
-	workerCeilings = 600_000
+	// workerCeilings is the least work that is worth another goroutine, which must visit every branch again.
+	workerCeilings = 2_000_000
 )
 
 // findPeaks is Sum.Peaks for some covers. Each worker takes a range of the buckets.

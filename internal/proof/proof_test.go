@@ -44,13 +44,13 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 			}
 			if level > threshold {
 				b.Ceilings = append(b.Ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
-				want[fp] += level.Ceiling() - b.Threshold
+				want[fp] += 4 * (level.Ceiling() - b.Threshold)
 			}
 		}
-		branches = append(branches, b)
+		branches = append(branches, b, b, b, b)
 	}
 	sum := proof.Add(proof.NoNames, branches, 19)
-	for _, cut := range []uint64{math.MaxUint64, 20_000, 1} {
+	for _, cut := range []uint64{math.MaxUint64, 80_000, 1} {
 		peaks, below := sum.Peaks(cut)
 		others := slices.Clone(want)
 		for _, peak := range peaks {
@@ -103,7 +103,7 @@ func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
 	for fp := range item.Fingerprint(1 << 17) {
 		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, 1))
 	}
-	for _, n := range []int{1, 5} {
+	for _, n := range []int{1, 16} {
 		peaks, below := proof.Add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, n), 17).Peaks(uint64(n))
 		if len(peaks) != 1<<17 || below > 0 || slices.ContainsFunc(peaks, func(p proof.Peak) bool { return p.Excess != uint64(n) }) {
 			t.Errorf("%d branches: %d peaks, and %d below", n, len(peaks), below)
