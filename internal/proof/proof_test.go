@@ -91,8 +91,12 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 			}
 			delete(want, peak.Fingerprint)
 		}
-		if most := slices.Max(append(slices.Collect(maps.Values(want)), 0)); below < most || below >= cut {
-			t.Fatalf("seed %d, at %d: %d below, want at least %d", seed, cut, below, most)
+		var most, all uint64
+		for _, excess := range want {
+			most, all = max(most, excess), all+excess
+		}
+		if below < most || below > min(all, cut-1) {
+			t.Fatalf("seed %d, at %d: %d below, want from %d to %d", seed, cut, below, most, all)
 		}
 	}
 }
