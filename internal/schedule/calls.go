@@ -223,7 +223,11 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 // working, or some of a reply of the announced size has been received. It
 // matters only once the call is due.
 func (s *Scheduler) Progressed(heard time.Time, c *Call, received, announced int) {
-	c.sign, announced = later(c.sign, heard), min(announced, c.MostBytes)
+	// An urgent call waits for a branch that is working, but not for a link that has slowed. Signs come in good time only from the first.
+	alive := c.Class != Urgent || received == 0 && (!c.sign.IsZero() || heard.Before(c.Due.Add(leastGrace)))
+	if announced = min(announced, c.MostBytes); alive {
+		c.sign = later(c.sign, heard)
+	}
 	for _, p := range c.parts {
 		r := p.round
 		if r.calls[p.member] != c {

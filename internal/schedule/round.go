@@ -28,6 +28,7 @@ const (
 	// repairMargin is how much longer than a round trip a repair takes.
 	repairMargin = 0.15
 	// Patience covers so many repairs that about one round in 1/missOdds loses a healthy branch.
+	// A job that is not urgent has cost far more, and its large replies may overflow the port, so it allows one more.
 	missOdds, mostRepairs = 5e-4, 6
 	// leastWait is how long a round with patience lasts however near its branches are, since hosts stall too.
 	leastWait = 1350 * time.Millisecond
@@ -58,7 +59,9 @@ type round struct {
 
 	// All awaited calls are due by due, and all but the outliers by mostDue. An incomplete answer waits no longer than cutoff.
 	start, mostDue, due, cutoff time.Time
-	patience                    time.Duration
+	// patience is the time for so many repairs on the farthest link.
+	patience time.Duration
+	repairs  float64
 	// Until the last call has departed, other reads may join the booked ones and make them longer.
 	departed time.Time
 	booked   []*Call
@@ -123,8 +126,11 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	// The first try misses some branch with the chance miss, and a given one with miss/open.
 	// Its repair fails far more often than that, since losses come in bursts.
 	again := min(math.Pow(max(miss/float64(r.open), 1e-9), 0.4), 0.5)
-	repairs := math.Ceil(math.Log(missOdds/max(miss, 1e-9)) / math.Log(again))
-	r.patience = max(seconds(min(max(repairs, 1), mostRepairs)*(farthest+repairMargin)), leastWait-r.due.Sub(now))
+	r.repairs = min(max(math.Ceil(math.Log(missOdds/max(miss, 1e-9))/math.Log(again)), 1), mostRepairs)
+	if j.class != Urgent {
+		r.repairs++
+	}
+	r.patience = max(seconds(r.repairs*(farthest+repairMargin)), leastWait-r.due.Sub(now))
 	if r.paged || j.patient {
 		r.patience = max(r.patience, pagedPatience)
 	}
@@ -210,12 +216,16 @@ func (r *round) lastWorthwhile(held time.Time, farthest time.Duration) time.Time
 		} else {
 			graced = later(graced, earlier(due.Add(max(leastGrace, due.Sub(r.start)/3)), later(r.cutoff, held.Add(held.Sub(r.start)/3))))
 		}
-		if due = later(r.due, due); !r.doubted[i] {
-			due = later(due.Add(max(0, held.Sub(r.due))), r.working(c.sign)).Add(r.patience)
-		} else if seconds(c.branch.Link.RTT) < leastWait {
-			due = due.Add(leastGrace)
+		lost := later(r.due, due)
+		if seconds(c.branch.Link.RTT) < leastWait {
+			lost = lost.Add(leastGrace)
 		}
-		exact = earlier(exact, due)
+		if !r.doubted[i] {
+			repaired := c.expected.Add(seconds(r.repairs * (c.branch.Link.RTT + repairMargin)))
+			alive := later(held.Add(max(0, held.Sub(r.due))), r.working(c.sign))
+			lost = later(later(lost, r.start.Add(leastWait)), later(repaired, alive.Add(r.patience)))
+		}
+		exact = earlier(exact, lost)
 	}
 	if r.job.missing > 0 || r.job.hasty {
 		return graced

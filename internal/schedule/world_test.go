@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -49,6 +50,8 @@ type site struct {
 	repeats bool
 	// extraRTT is part of the round trip that the coordinator has not learned.
 	extraRTT time.Duration
+	// Its first sign comes signsAfter a round trip, or by default a tenth of a second.
+	signsAfter time.Duration
 	// A working site announces a reply of so many bytes. With anyPrefix it ignores the question's.
 	announces int
 	anyPrefix bool
@@ -171,7 +174,7 @@ func (w *world) send(c *Call) {
 		}
 	}
 	trip := seconds(s.Link.RTT+float64(proto.Size(c.Reads))/s.Link.Down) + s.extraRTT
-	for sign := 100 * time.Millisecond; s.working && sign < min(s.delay, time.Minute); sign += 300 * time.Millisecond {
+	for sign := cmp.Or(s.signsAfter, 100*time.Millisecond); s.working && sign < min(s.delay, time.Minute); sign += 300 * time.Millisecond {
 		w.after(trip+sign, func() {
 			if w.open[c] {
 				w.Progressed(w.now, c, 0, s.announces)
