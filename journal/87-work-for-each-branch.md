@@ -18,7 +18,7 @@ The look at all links stays, once a second, into a buffer that is kept.
 
 | At 10,000 branches | Before | Now |
 | --- | --- | --- |
-| for each question | one whole look, about 17 ms | nothing, unless a branch has changed |
+| for each question | one whole look: 17 ms, and its garbage | nothing, unless a branch has changed |
 | the whole look, each second | the same | 17 ms, of which 0.5 ms under the scheduler's lock |
 | `Enforce` | 0.074 cores | 0.008 to 0.010 |
 | counting clocks | 0.012 cores | 0.004 to 0.008 |
