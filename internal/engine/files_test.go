@@ -68,7 +68,7 @@ func TestASavedViewIsDroppedIfDamagedOrFromAnotherFleet(t *testing.T) {
 func answerFromNothing(s *schedule.Scheduler, now time.Time, q *schedule.Question, names ...string) {
 	var fleet schedule.Fleet
 	for _, name := range names {
-		fleet.Branches = append(fleet.Branches, schedule.Branch{Name: name, Epoch: 1, Link: plan.Link{RTT: 0.1, Up: 1e6, Down: 1e6, Share: 1}})
+		fleet.Branches = append(fleet.Branches, schedule.Branch{Name: name, Epoch: 1, Link: plan.Link{RTT: 0.1, Up: 1e6, Down: 1e6, UpCredit: 1e7, DownCredit: 1e7, Share: 1}})
 	}
 	s.Observe(fleet)
 	s.Ask(now, q)
