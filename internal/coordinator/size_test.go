@@ -37,7 +37,7 @@ import (
 // stand-ins on the reference links: the real link and reports, over a few counts and no store.
 
 var (
-	fleetSize  = flag.Int("fleet", 0, "measure a coordinator with so many `branches`, such as 16384")
+	fleetSize  = flag.Int("fleet", 0, "measure a coordinator with so many `branches`, such as 10000; each takes two ephemeral ports")
 	profileDir = flag.String("profiles", "", "save the logs and the coordinator's profiles from -fleet in this `folder`")
 )
 
