@@ -29,52 +29,43 @@ const (
 	tableBits = 16
 	// With sparseness buckets for each ceiling of a mean branch, chance alone brings few to the cut.
 	sparseness = 64
-	// workerCeilings is the least work that is worth another goroutine.
-	workerCeilings = 400_000
+	// workerCeilings is the least work that is worth another goroutine, which must visit every branch again.
+	workerCeilings = 2_000_000
 )
 
-// findPeaks is Sum.Peaks for some covers.
+// findPeaks is Sum.Peaks for some covers. Each worker takes a range of the buckets.
 func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint64) {
 	total := 0
 	for _, c := range covers {
 		total += len(c.Ceilings)
 	}
 	wanted := min(total, max(1<<tableBits-1, sparseness*total/max(1, len(covers))))
-	f := finder{shift: min(max(width-bits.Len(uint(wanted)), 0), tableBits), cut: cut}
-	n := min(runtime.GOMAXPROCS(0), 16, 1+total/workerCeilings)
-	for i := range n {
-		w := worker{tablesPool.Get().(*tables), slices.Clone(covers[i*len(covers)/n : (i+1)*len(covers)/n]), nil}
-		defer tablesPool.Put(w.tables)
-		f.workers = append(f.workers, &w)
+	shift := min(max(width-bits.Len(uint(wanted)), 0), tableBits)
+	buckets := 1 << (width - shift)
+	workers := min(runtime.GOMAXPROCS(0), 16, buckets, 1+total/workerCeilings)
+	found, belows := make([][]Peak, workers), make([]uint64, workers)
+	var wg sync.WaitGroup
+	for w := range workers {
+		wg.Go(func() {
+			f := finder{tables: tablesPool.Get().(*tables), shift: uint(shift), cut: cut, limit: MaxPeaks / workers}
+			f.search(covers, w*buckets/workers, (w+1)*buckets/workers)
+			found[w], belows[w] = f.peaks, f.below
+			tablesPool.Put(f.tables)
+		})
 	}
-	f.tables = f.workers[0].tables
-	for first, buckets := 0, 1<<(width-f.shift); first < buckets; {
-		end := min(buckets, first+len(f.coarse))
-		f.sumBuckets(first, end)
-		for first < end {
-			first = f.refine(first, end)
-		}
-	}
-	return f.peaks, f.below
+	wg.Wait()
+	return slices.Concat(found...), slices.Max(belows)
 }
 
-// A finder goes through the buckets one table at a time. A fingerprint's bucket is fingerprint >> shift.
+// A finder gathers at most limit peaks. A fingerprint's bucket is fingerprint >> shift.
 type finder struct {
-	shift   int
-	cut     uint64
-	workers []*worker
-	// Its tables are those of the first worker, to which the sums of the others are added.
 	*tables
+	shift uint
+	cut   uint64
+	limit int
 
 	peaks []Peak
 	below uint64
-}
-
-// A worker sums the covers of some branches.
-type worker struct {
-	*tables
-	// rest has their ceilings that no table has taken yet, and taken those of this table that are yet to be refined.
-	rest, taken []Cover
 }
 
 // tables are for up to 2^tableBits consecutive buckets, by the low bits of their numbers. All sums are 0 between uses.
@@ -90,46 +81,41 @@ type tables struct {
 
 var tablesPool = sync.Pool{New: func() any { return new(tables) }}
 
-// inParallel does something with each worker.
-func (f *finder) inParallel(do func(*worker)) {
-	var wg sync.WaitGroup
-	for _, w := range f.workers[1:] {
-		wg.Go(func() { do(w) })
+// search looks in the buckets from first to end-1, one table of them at a time.
+func (f *finder) search(covers []Cover, first, end int) {
+	rest, part := slices.Clone(covers), make([]Cover, len(covers))
+	for i := 0; first > 0 && i < len(rest); i++ {
+		n, _ := slices.BinarySearch(rest[i].Ceilings, NewCeiling(item.Fingerprint(first<<f.shift), 0))
+		rest[i].Ceilings = rest[i].Ceilings[n:]
 	}
-	do(f.workers[0])
-	wg.Wait()
-}
-
-// sumBuckets fills coarse for the buckets from first to end-1.
-func (f *finder) sumBuckets(first, end int) {
-	f.inParallel(func(w *worker) {
-		w.taken = slices.Grow(w.taken[:0], len(w.rest))
-		for i, c := range w.rest {
-			n := w.addCoarse(c, f.shift, end)
-			w.taken, w.rest[i].Ceilings = append(w.taken, Cover{c.Threshold, c.Ceilings[:n]}), c.Ceilings[n:]
+	for first < end {
+		next := min(end, first+len(f.coarse))
+		for i, c := range rest {
+			n := f.addCoarse(c, next)
+			part[i], rest[i].Ceilings = Cover{c.Threshold, c.Ceilings[:n]}, c.Ceilings[n:]
 		}
-	})
-	for _, w := range f.workers[1:] {
-		for at := range end - first {
-			f.coarse[at], w.coarse[at] = saturate(f.coarse[at], w.coarse[at]), 0
+		for first < next {
+			first = f.refine(part, first, next)
 		}
 	}
 }
 
 // addCoarse adds up the ceilings of c in the buckets before end, and returns how many they are.
-func (t *tables) addCoarse(c Cover, shift, end int) int {
+func (f *finder) addCoarse(c Cover, end int) int {
+	coarse, shift := &f.coarse, f.shift%32
 	for n, ceiling := range c.Ceilings {
-		bucket := ceiling.Fingerprint() >> (shift & 31)
+		bucket := ceiling.Fingerprint() >> shift
 		if int(bucket) >= end {
 			return n
 		}
-		t.coarse[uint16(bucket)] = saturate(t.coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
+		coarse[uint16(bucket)] = saturate(coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
 	}
 	return len(c.Ceilings)
 }
 
-// refine deals with the buckets from first on, until fine is full or they reach the end. It returns the first that is left.
-func (f *finder) refine(first, end int) (next int) {
+// refine deals with the buckets from first on, until fine is full or they reach the
+// end. It takes their ceilings from the covers, and returns the first bucket that is left.
+func (f *finder) refine(covers []Cover, first, end int) (next int) {
 	used := 0
 	for next = first; next < end && used < len(f.fine); next++ {
 		if sum := f.coarse[uint16(next)]; sum >= f.cut {
@@ -144,59 +130,42 @@ func (f *finder) refine(first, end int) (next int) {
 		}
 		f.ahead[uint16(bucket)], f.coarse[uint16(bucket)] = uint16(large-bucket), 0
 	}
-	if used > 0 {
-		f.sumFingerprints(next)
+	for i := 0; used > 0 && i < len(covers); i++ {
+		covers[i].Ceilings = f.addFine(covers[i], next)
 	}
 	for _, fp := range f.summed {
-		if sum := f.takeFine(f.tables, fp); sum >= f.cut && len(f.peaks) < MaxPeaks {
-			f.peaks = append(f.peaks, Peak{fp, sum})
+		sum := f.fineSum(fp)
+		if *sum >= f.cut && len(f.peaks) < f.limit {
+			f.peaks = append(f.peaks, Peak{fp, *sum})
 		} else {
-			f.below = max(f.below, sum)
+			f.below = max(f.below, *sum)
 		}
+		*sum = 0
 	}
 	f.summed = f.summed[:0]
 	return next
 }
 
-// sumFingerprints fills fine for the large buckets before end.
-func (f *finder) sumFingerprints(end int) {
-	f.inParallel(func(w *worker) {
-		for i, c := range w.taken {
-			rest := c.Ceilings
-			for len(rest) > 0 && int(rest[0].Fingerprint()>>f.shift) < end {
-				fp := rest[0].Fingerprint()
-				if ahead := item.Fingerprint(f.ahead[uint16(fp>>f.shift)]); ahead > 0 {
-					rest = rest[Before(rest, (fp>>f.shift+ahead)<<f.shift):]
-				} else {
-					f.addFine(w.tables, fp, rest[0].Level().Ceiling()-c.Threshold)
-					rest = rest[1:]
-				}
-			}
-			w.taken[i].Ceilings = rest
+// addFine adds up the ceilings of c in the large buckets before end, and returns those from end on.
+func (f *finder) addFine(c Cover, end int) (rest []Ceiling) {
+	for rest = c.Ceilings; len(rest) > 0; {
+		fp := rest[0].Fingerprint()
+		bucket := int(fp >> f.shift)
+		if bucket >= end {
+			break
+		} else if ahead := int(f.ahead[uint16(bucket)]); ahead > 0 {
+			rest = rest[Before(rest, item.Fingerprint((bucket+ahead)<<f.shift)):]
+			continue
 		}
-	})
-	for _, w := range f.workers[1:] {
-		for _, fp := range w.summed {
-			f.addFine(f.tables, fp, f.takeFine(w.tables, fp))
+		sum := f.fineSum(fp)
+		if *sum == 0 {
+			f.summed = append(f.summed, fp)
 		}
-		w.summed = w.summed[:0]
+		*sum, rest = *sum+rest[0].Level().Ceiling()-c.Threshold, rest[1:]
 	}
+	return rest
 }
 
-func (f *finder) addFine(t *tables, fp item.Fingerprint, excess uint64) {
-	sum := &t.fine[f.place(fp)]
-	if *sum == 0 {
-		t.summed = append(t.summed, fp)
-	}
-	*sum += excess
-}
-
-func (f *finder) takeFine(t *tables, fp item.Fingerprint) (sum uint64) {
-	sum, t.fine[f.place(fp)] = t.fine[f.place(fp)], 0
-	return sum
-}
-
-// place returns where a fingerprint of a large bucket is in fine.
-func (f *finder) place(fp item.Fingerprint) uint16 {
-	return f.places[uint16(fp>>f.shift)] + uint16(fp&(1<<f.shift-1))
+func (f *finder) fineSum(fp item.Fingerprint) *uint64 {
+	return &f.fine[f.places[uint16(fp>>f.shift)]+uint16(fp&(1<<f.shift-1))]
 }

@@ -44,13 +44,13 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 			}
 			if level > threshold {
 				b.Ceilings = append(b.Ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
-				want[fp] += level.Ceiling() - b.Threshold
+				want[fp] += 4 * (level.Ceiling() - b.Threshold)
 			}
 		}
-		branches = append(branches, b)
+		branches = append(branches, b, b, b, b)
 	}
 	sum := proof.Add(proof.NoNames, branches, 19)
-	for _, cut := range []uint64{math.MaxUint64, 20_000, 1} {
+	for _, cut := range []uint64{math.MaxUint64, 80_000, 1} {
 		peaks, below := sum.Peaks(cut)
 		others := slices.Clone(want)
 		for _, peak := range peaks {
@@ -101,13 +101,13 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 	}
 }
 
-// Every fingerprint has a ceiling, so some are on either side of each border between tables. Five branches take two workers.
+// Every fingerprint has a ceiling, so some are on either side of each border between tables and between workers.
 func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
 	b := &proof.Bounds{Names: proof.NoNames, Bits: 17}
 	for fp := range item.Fingerprint(1 << 17) {
 		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, 1))
 	}
-	for _, n := range []int{1, 5} {
+	for _, n := range []int{1, 16} {
 		peaks, below := proof.Add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, n), 17).Peaks(uint64(n))
 		if len(peaks) != 1<<17 || below > 0 || slices.ContainsFunc(peaks, func(p proof.Peak) bool { return p.Excess != uint64(n) }) {
 			t.Errorf("%d branches: %d peaks, and %d below", n, len(peaks), below)
@@ -115,16 +115,14 @@ func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
 	}
 }
 
-// Each fingerprint's sum fits 64 bits, and that of their bucket is 2^64. With 64 fingerprints, two workers each have half of that.
+// Each fingerprint's sum fits 64 bits, and that of their bucket is a multiple of 2^64.
 func TestTheSumOfABucketDoesNotWrapAround(t *testing.T) {
-	for _, n := range []uint64{4, 64} {
-		b := &proof.Bounds{Names: proof.NoNames, Bits: 24}
-		for fp := range item.Fingerprint(n) {
-			b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, item.LevelOf(1<<51/n)))
-		}
-		if peaks, _ := proof.Add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, 1<<13), 24).Peaks(1 << 58); len(peaks) != int(n) {
-			t.Errorf("got %v", peaks)
-		}
+	b := &proof.Bounds{Names: proof.NoNames, Bits: 24}
+	for fp := range item.Fingerprint(4) {
+		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, item.LevelOf(1<<49)))
+	}
+	if peaks, _ := proof.Add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, 1<<13), 24).Peaks(1 << 62); len(peaks) != 4 {
+		t.Errorf("got %v", peaks)
 	}
 }
 
