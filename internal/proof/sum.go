@@ -25,6 +25,9 @@ type Sum struct {
 	below uint64
 }
 
+// mostMatches bounds the memory of Add when many branches have names of their own.
+const mostMatches = 64
+
 // Add sums the bounds of the branches, whose fingerprints all have so many bits.
 // The names need not be those that the branches were asked for.
 func Add(names *Names, branches []*Bounds, bits int) *Sum {
@@ -40,6 +43,9 @@ func Add(names *Names, branches []*Bounds, bits int) *Sum {
 		}
 		match := matches[bounds.Names]
 		if match == nil {
+			if len(matches) == mostMatches {
+				clear(matches)
+			}
 			match = NewMatch(bounds.Names, names)
 			matches[bounds.Names] = match
 		}
