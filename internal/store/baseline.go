@@ -20,8 +20,9 @@ const (
 	// A few midnights, monthDays apart, are kept longer. Without them a long retention
 	// that is set on an old branch would have no horizon, and free nothing for months.
 	monthlyBaselines, monthDays = 6, 32
-	// longestChain bounds how many files must be added up to read a baseline.
-	longestChain = 6
+	// One baseline in wholeEvery has the counters themselves, and the others the increase
+	// since that one. So reading any of them takes two files at most.
+	wholeEvery = 6
 )
 
 type baseline struct {
@@ -89,8 +90,11 @@ func (g *group) cut(slots uint32) {
 	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Slots: slots, Counters: len(g.opts.Counters)}
 	// One for a midnight outlives its neighbours, so it builds on none.
 	if n := len(l.Baselines); n > 0 && !b.covers(hoursPerDay*g.hourSeconds()) && !l.spansBoot(b) {
-		if previous := l.Baselines[n-1].Seq; len(slices.Collect(l.chain(previous))) < longestChain {
-			b.Base = previous
+		recent := l.Baselines[max(0, n-wholeEvery+1):]
+		for _, whole := range recent {
+			if whole.Base == 0 {
+				b.Base = whole.Seq
+			}
 		}
 	}
 	g.addEvent(event{Baseline: &b})
@@ -131,8 +135,15 @@ func (g *group) retire(horizon uint64) {
 	tiers := []struct{ step, left int64 }{{hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines}}
 
 	r, bases := retirement{Horizon: horizon}, map[uint64]bool{}
+	horizons, nextDay := days+1, l.LastBatch.unix/(hoursPerDay*hour)
 	for _, b := range slices.Backward(l.Baselines) {
 		wanted := b.Seq == l.Seq || l.spansBoot(b)
+		// The last of a day can be the horizon, even if a faulty clock has it stand for no time.
+		day := b.After.unix / (hoursPerDay * hour)
+		if g.opts.Retention > 0 && day < nextDay && horizons > 0 {
+			wanted, horizons = true, horizons-1
+		}
+		nextDay = day
 		for i := range tiers {
 			if tier := &tiers[i]; b.covers(tier.step) && tier.left > 0 && !l.spansBoot(b) {
 				wanted, tier.left = true, tier.left-1
@@ -221,6 +232,29 @@ func (r *baselineReader) column(chunk, counter int, values *column) error {
 	return nil
 }
 
+// cancelShared spares columnLess the files on which both baselines build.
+func (r *baselineReader) cancelShared(earlier *baselineReader) {
+	for len(r.files) > 0 && len(earlier.files) > 0 {
+		mine, theirs := len(r.files)-1, len(earlier.files)-1
+		if r.files[mine].name != earlier.files[theirs].name {
+			return
+		}
+		r.files[mine].close()
+		earlier.files[theirs].close()
+		r.files, earlier.files = r.files[:mine], earlier.files[:theirs]
+	}
+}
+
+// columnLess is column, less that of an earlier baseline. Base is scratch.
+func (r *baselineReader) columnLess(earlier *baselineReader, chunk, counter int, values, base *column) error {
+	err := r.column(chunk, counter, values)
+	if err == nil && chunk < earlier.chunks {
+		err = earlier.column(chunk, counter, base)
+		values.subtract(base)
+	}
+	return err
+}
+
 // saveBaseline writes the file of the baseline at which p is pinned.
 func (p *Snapshot) saveBaseline() error {
 	b, _ := p.ledger.baselineAt(p.Seq())
@@ -234,15 +268,13 @@ func (p *Snapshot) saveBaseline() error {
 
 // writeColumns writes each counter of each chunk, less its value at a baseline.
 func (p *Snapshot) writeColumns(w *blockWriter, less *baselineReader) error {
-	values, base := new(column), new(column)
+	pinned, values, base := &baselineReader{pin: p}, new(column), new(column)
 	var block []byte
 	for chunk := range blocksFor(int(p.slots), chunkSlots) {
+		p.store.pace.background()
 		for counter := range p.store.opts.Counters {
-			if err := cmp.Or(p.column(chunk, counter, values), less.column(chunk, counter, base), w.err); err != nil {
+			if err := cmp.Or(pinned.columnLess(less, chunk, counter, values, base), w.err); err != nil {
 				return err
-			}
-			for i := range values {
-				values[i] -= base[i]
 			}
 			block = w.add(values.append(block))
 		}

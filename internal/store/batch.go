@@ -101,7 +101,7 @@ func (b *Batch) makeRoom(more int) {
 	}
 	if need > b.charged+largeBytes {
 		if b.charged == 0 {
-			b.deadline = time.Now().Add(roomPatience)
+			b.deadline = time.Now().Add(b.store.opts.limits.roomPatience)
 		}
 		b.charged += largeBytes
 		b.store.charge(b.deadline)

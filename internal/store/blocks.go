@@ -69,15 +69,16 @@ type blockFile struct {
 	name    string
 	file    vfs.File
 	size    int64
+	format  uint32
 	offsets []int64 // of each block, and then of the index
 }
 
 func (f folder) openBlocks(name string) (*blockFile, error) {
-	file, size, err := f.open(name)
+	file, size, format, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}
-	b := &blockFile{folder: f, name: name, file: file, size: size}
+	b := &blockFile{folder: f, name: name, file: file, size: size, format: format}
 	if err := b.readIndex(size - trailerBytes); err != nil {
 		b.close()
 		return nil, err
@@ -112,13 +113,13 @@ func (b *blockFile) close() { _ = b.file.Close() } // nothing was written
 
 func (b *blockFile) blocks() int { return len(b.offsets) - 1 }
 
-// read returns a block, in *buf, with eight bytes of capacity after it.
+// read returns a block, in *buf, with packRoom of capacity after it.
 func (b *blockFile) read(block int, buf *[]byte) ([]byte, error) {
 	if block < 0 || block >= b.blocks() {
 		return nil, b.malformed(block)
 	}
 	n := int(b.offsets[block+1] - b.offsets[block])
-	*buf = slices.Grow((*buf)[:0], n+4)[:n]
+	*buf = slices.Grow((*buf)[:0], n+packRoom)[:n]
 	return b.folder.readSealed(b.file, b.name, b.offsets[block], *buf)
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/uptime"
 )
 
@@ -290,12 +292,8 @@ func TestWhenEveryClockIsWrongForAWhile(t *testing.T) {
 // testdata/format1 was written by the last release of format 1. Batch n came in
 // hour 19+n and added 2^(n-1); the third was a replay; the tenth is still in the log.
 func TestAFolderOfFormat1Opens(t *testing.T) {
-	files := image{}
-	for _, entry := range must(os.ReadDir("testdata/format1")) {
-		files[entry.Name()] = must(os.ReadFile("testdata/format1/" + entry.Name()))
-	}
 	m := newMachine(t)
-	m.opts.FS = newDisk(files)
+	m.opts.FS = newDisk(readImage("testdata/format1"))
 	if report, err := Verify(m.opts.FS, testDir); err != nil || report.Seq != 10 {
 		t.Fatalf("got %+v, %v", report, err)
 	}
@@ -446,4 +444,43 @@ func TestACorrectionDoesNotDisplaceARightWallClock(t *testing.T) {
 	mustSend(t, m.s, "", 0, one("/a", 1))
 	m.meet(0)
 	m.want(1, 0, 1)
+}
+
+func readImage(dir string) image {
+	files := image{}
+	for _, entry := range must(os.ReadDir(dir)) {
+		files[entry.Name()] = must(os.ReadFile(dir + "/" + entry.Name()))
+	}
+	return files
+}
+
+// testdata/format2 was written by the last release of format 2, and has a chain of six baselines.
+// It goes on for some hours, so that files of the present format build on its own.
+func TestAFolderOfFormat2Opens(t *testing.T) {
+	rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
+	for h := range 8 {
+		m.add(at(int64(h))+10, format2Lines(h))
+	}
+	c.Store(at(8))
+	s := mustOpen(t, testOptions(newDisk(readImage("testdata/format2")), c))
+	for h := range int64(3) {
+		c.Store(at(8+h) + 10)
+		m.add(c.Load(), format2Lines(int(h)))
+		mustSend(t, s, "", 0, format2Lines(int(h))...)
+		settle(s)
+		s = reopen(t, s)
+		for since := range 8 + h {
+			for until := since + 1; until <= 9+h; until++ {
+				wantError(t, m.check(rng, s.Pin(), item.Selection{Counter: int(until % 2), Since: at(since), Until: at(until)}), nil)
+			}
+		}
+	}
+}
+
+// format2Lines is what the branch that wrote testdata/format2 took in an hour, for the hours 0 to 7.
+func format2Lines(h int) (lines []line) {
+	for i := h; i < 60; i += 1 + h {
+		lines = append(lines, line{fmt.Sprintf("/%c/%d", 'a'+i%3, i), [2]uint64{uint64(h), 1 << (i % 46)}})
+	}
+	return lines
 }

@@ -3,35 +3,97 @@ package store
 import (
 	"encoding/binary"
 	"math/bits"
-	"sync"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // A column is one counter of one chunk of slots.
 type column [chunkSlots]uint64
 
-// append encodes the column as varints, with each run of zeros as a 0 and its length.
-func (c *column) append(b []byte) []byte {
-	for i := 0; i < len(c); {
-		b = binary.AppendUvarint(b, c[i])
-		if i++; c[i-1] == 0 {
-			first := i
-			for i < len(c) && c[i] == 0 {
-				i++
-			}
-			b = binary.AppendUvarint(b, uint64(i-first))
-		}
-	}
-	return b
+// In files and in memory alike, a column is packed: each run of packSlots values
+// takes as many bits each as the largest of them needs. Unlike varints, that is
+// read without a branch that depends on the values, and from any slot.
+const (
+	packSlots = 16
+	// packRoom is how far beyond its start the packing or unpacking of a run may reach.
+	packRoom = 128 + 8
+	// Two values of up to pairBits fit one word, at whatever bit of a byte they start.
+	pairBits = 28
+)
+
+type run = [packSlots]uint64
+
+func packedBytes(width uint) int { return int(width) * packSlots / 8 }
+
+func widthOf(v *run) uint {
+	all := v[0] | v[1] | v[2] | v[3] | v[4] | v[5] | v[6] | v[7] | v[8] | v[9] | v[10] | v[11] | v[12] | v[13] | v[14] | v[15]
+	return uint(bits.Len64(all & item.MaxValue))
 }
 
-// shortUvarint decodes the varint at the start of a word, and returns its length.
-// It has no branch to mispredict, and a counter's fifty bits always fit.
-func shortUvarint(word uint64) (uint64, int) {
-	last := ^word & 0x8080808080808080
-	word &= last ^ (last - 1)
-	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-	return word&0x0fffffff | word>>32<<28, bits.TrailingZeros64(last)/8 + 1
+// pack writes a run at the start of b, and may overwrite the rest of packRoom.
+func pack(b []byte, values *run, width uint) {
+	out := (*[packRoom]byte)(b)
+	var word uint64
+	var at, used uint
+	put := func(v uint64, width uint) {
+		word |= v << (used & 63)
+		binary.LittleEndian.PutUint64(out[at&127:], word)
+		used += width
+		at, word, used = at+used/8, word>>(used&56), used%8
+	}
+	if width > pairBits {
+		for _, v := range values {
+			put(v, width)
+		}
+		return
+	}
+	for i := 0; i < packSlots; i += 2 {
+		put(values[i]|values[i+1]<<width, 2*width)
+	}
+}
+
+// unpack adds the run at the start of b to values.
+func unpack(b []byte, values *run, width uint) {
+	in, mask := (*[packRoom]byte)(b), uint64(1)<<(width&63)-1
+	get := func(bit uint) uint64 { return binary.LittleEndian.Uint64(in[bit/8&127:]) >> (bit % 8) }
+	if width > pairBits {
+		for i := range values {
+			values[i] += get(uint(i)*width) & mask
+		}
+		return
+	}
+	pair := func(v *[2]uint64, word uint64) { v[0], v[1] = v[0]+word&mask, v[1]+word>>width&mask }
+	pair((*[2]uint64)(values[0:]), get(0))
+	pair((*[2]uint64)(values[2:]), get(2*width))
+	pair((*[2]uint64)(values[4:]), get(4*width))
+	pair((*[2]uint64)(values[6:]), get(6*width))
+	pair((*[2]uint64)(values[8:]), get(8*width))
+	pair((*[2]uint64)(values[10:]), get(10*width))
+	pair((*[2]uint64)(values[12:]), get(12*width))
+	pair((*[2]uint64)(values[14:]), get(14*width))
+}
+
+func (c *column) run(i int) *run { return (*run)(c[i*packSlots:]) }
+
+func (c *column) subtract(other *column) {
+	for i := range c {
+		c[i] -= other[i]
+	}
+}
+
+// append encodes the column as a block of a file: each run after a byte with its
+// width, up to the last that is not all zeros.
+func (c *column) append(b []byte) []byte {
+	end := len(b)
+	for i := range chunkSlots / packSlots {
+		width := widthOf(c.run(i))
+		b = append(roomFor(b, 1+packRoom), byte(width))
+		pack(b[len(b):cap(b)], c.run(i), width)
+		if b = b[:len(b)+packedBytes(width)]; width > 0 {
+			end = len(b)
+		}
+	}
+	return b[:end]
 }
 
 // add adds the column in a block of a file to c.
@@ -40,144 +102,121 @@ func (c *column) add(f *blockFile, block int, buf *[]byte) error {
 	if err != nil {
 		return err
 	}
-	padded, at, i := b[:len(b)+8], 0, uint64(0)
-	for ; i < chunkSlots && at < len(b); i++ {
-		word := binary.LittleEndian.Uint64(padded[at:])
-		v, n := shortUvarint(word)
-		c[i] += v
-		if v == 0 { // one byte, and then the length of the run
-			v, n = shortUvarint(word >> 8)
-			i, n = i+min(v, chunkSlots), n+1
-		}
-		at += n
+	decode := c.addPacked
+	if f.format < packedFormat {
+		decode = c.addVarints
 	}
-	if i != chunkSlots || at != len(b) {
+	if !decode(b) {
 		return f.malformed(block)
 	}
 	return nil
 }
 
-// A loadedBaseline is one counter of every slot at a baseline, in memory. Each 64 slots
-// are packed to the width of their largest value. Its fields are guarded by
-// Store.mu.
-type loadedBaseline struct {
-	seq     uint64
-	counter int
-	users   int // tallies
-	loading sync.Mutex
-	// Group g is words[starts[g]:starts[g+1]], and so many words hold 64 values
-	// of as many bits. Both are nil until it is loaded.
-	starts []uint32
-	words  []uint64
-}
-
-func (b *loadedBaseline) bytes() int { return 4*len(b.starts) + 8*len(b.words) }
-
-func (b *loadedBaseline) free() {
-	free(&b.starts)
-	free(&b.words)
-}
-
-func (b *loadedBaseline) at(slot uint32) uint64 {
-	group := int(slot / 64)
-	if group+1 >= len(b.starts) {
-		return 0
-	}
-	start := b.starts[group]
-	width := b.starts[group+1] - start
-	bit := slot % 64 * width
-	pair := b.words[start+bit/64:][:2] // spare words at the end keep this in range
-	return (pair[0]>>(bit%64) | pair[1]<<(64-bit%64)) & (1<<width - 1)
-}
-
-// subtract takes the baseline from the values of some slots. A scan has whole groups, which unpack faster.
-func (b *loadedBaseline) subtract(slots []uint32, values []uint64) {
-	for i := 0; i < len(slots); {
-		first, group := slots[i], int(slots[i]/64)
-		if first%64 != 0 || i+64 > len(slots) || group+1 >= len(b.starts) || !consecutive(slots[i:i+64]) {
-			values[i] -= b.at(first)
-			i++
-			continue
-		}
-		words, width := b.words[b.starts[group]:], uint(b.starts[group+1]-b.starts[group])
-		run, mask := (*[64]uint64)(values[i:]), uint64(1)<<width-1
-		for j, bit := 0, uint(0); j < 64; j, bit = j+1, bit+width {
-			run[j] -= (words[bit/64]>>(bit%64) | words[bit/64+1]<<1<<(63-bit%64)) & mask
-		}
-		i += 64
-	}
-}
-
-func consecutive(slots []uint32) bool {
-	for i, slot := range slots {
-		if slot != slots[0]+uint32(i) {
+// addPacked needs packRoom of capacity after b.
+func (c *column) addPacked(b []byte) (ok bool) {
+	at := 0
+	for i := 0; i < chunkSlots/packSlots && at < len(b); i++ {
+		width := uint(b[at])
+		if width > valueBits {
 			return false
 		}
+		unpack(b[at+1:cap(b)], c.run(i), width)
+		at += 1 + packedBytes(width)
 	}
-	return true
+	return at == len(b)
 }
 
-func (b *loadedBaseline) pack(c *column) {
-	for first := 0; first < len(c); first += 64 {
-		var all uint64
-		for _, v := range c[first : first+64] {
-			all |= v
+// addVarints reads a column of formats 1 and 2, in which a 0 is followed by the number of further zeros.
+func (c *column) addVarints(b []byte) (ok bool) {
+	d, i := decoder{rest: b}, uint64(0)
+	for ; i < chunkSlots && len(d.rest) > 0; i++ {
+		v := d.uvarint()
+		if c[i] += v; v == 0 {
+			i += min(d.uvarint(), chunkSlots)
 		}
-		width, start := bits.Len64(all), len(b.words)
-		words := b.words[start : start+width]
-		var word uint64
-		at, used := 0, uint(0)
-		for _, v := range c[first : first+64] {
-			word |= v << (used % 64)
-			if used += uint(width); used >= 64 {
-				used -= 64
-				words[at], word, at = word, v>>((uint(width)-used)%64), at+1
-			}
+	}
+	return i == chunkSlots && len(d.rest) == 0 && !d.bad
+}
+
+// A packedColumn is one counter of many chunks, outside the heap. Slots beyond them are 0.
+type packedColumn struct {
+	// directory has a word for each four runs: where the first starts in data, above a byte for each width.
+	directory []uint64
+	data      []byte
+}
+
+const directorySlots = 4 * packSlots
+
+func newPackedColumn(chunks int) packedColumn {
+	slots := chunks * chunkSlots
+	c := packedColumn{allocate[uint64](slots / directorySlots)[:0], allocate[byte](slots*valueBits/8 + packRoom)[:0]}
+	useHugePages(c.data)
+	return c
+}
+
+func (c *packedColumn) bytes() int { return 8*len(c.directory) + len(c.data) }
+
+func (c *packedColumn) free() {
+	free(&c.directory)
+	free(&c.data)
+}
+
+func (c *packedColumn) appendChunk(values *column) {
+	data, at := c.data[:cap(c.data)], len(c.data)
+	for i := 0; i < chunkSlots/packSlots; i += 4 {
+		word := uint64(at) << 32
+		for j := range 4 {
+			width := widthOf(values.run(i + j))
+			pack(data[at:], values.run(i+j), width)
+			word, at = word|uint64(width)<<(8*j), at+packedBytes(width)
 		}
-		b.words, b.starts = b.words[:start+width], append(b.starts, uint32(start+width))
+		c.directory = append(c.directory, word)
+	}
+	c.data = data[:at]
+}
+
+// chunk fills values with the chunk that starts at a slot.
+func (c *packedColumn) chunk(first uint32, values *column) {
+	clear(values[:])
+	if int(first/directorySlots) >= len(c.directory) {
+		return
+	}
+	data := c.data[:cap(c.data)]
+	for i, word := range c.directory[first/directorySlots:][:chunkSlots/directorySlots] {
+		at := int(word >> 32)
+		for j := range 4 {
+			width := uint(uint8(word >> (8 * j)))
+			unpack(data[at:], values.run(4*i+j), width)
+			at += packedBytes(width)
+		}
 	}
 }
 
-// load reads the counter from the baseline, unless that is done.
-func (b *loadedBaseline) load(p *Snapshot) error {
-	if b == nil {
-		return nil
+// locate returns the bit of data at which a slot's value starts, and its width.
+func (c *packedColumn) locate(slot uint32) (bit, width uint32) {
+	if int(slot/directorySlots) >= len(c.directory) {
+		return 0, 0
 	}
-	b.loading.Lock()
-	defer b.loading.Unlock()
-	s := p.store
-	var loaded, overloaded bool
-	err := p.write(func() {
-		if loaded = b.starts != nil; !loaded {
-			s.evict(3*int(p.slots), p.takenAt)            // about what this one will take
-			overloaded = s.tallies.bytes() > 6*s.budget() // all of it for reads under way
-		}
-	})
-	if err != nil || loaded {
-		return err
-	}
-	if overloaded {
-		return ErrOverloaded
-	}
+	word, shift := c.directory[slot/directorySlots], slot/packSlots%4*8
+	// Multiplying puts in each byte the sum of the widths before it, which is at most 3 × valueBits.
+	before := uint32(word) * 0x01010100 >> shift & 0xff
+	width = uint32(word) >> shift & 0xff
+	return uint32(word>>32)*8 + before*packSlots + slot%packSlots*width, width
+}
 
-	m, err := p.openBaseline(b.seq)
-	if err != nil {
-		return err
+func (c *packedColumn) read(bit, width uint32) uint64 {
+	return binary.LittleEndian.Uint64(c.data[bit/8:bit/8+8]) >> (bit % 8) & (1<<(width&63) - 1)
+}
+
+func (c *packedColumn) at(slot uint32) uint64 { return c.read(c.locate(slot)) }
+
+// gather is at for up to readSlots scattered slots, in two loops that each wait for many cache lines at once.
+func (c *packedColumn) gather(slots []uint32, values []uint64) {
+	var bits, widths [readSlots]uint32
+	for i, slot := range slots {
+		bits[i], widths[i] = c.locate(slot)
 	}
-	defer m.close()
-	groups := m.chunks * chunkSlots / 64
-	packed := loadedBaseline{starts: allocate[uint32](groups + 1)[:1], words: allocate[uint64](groups*64 + 2)[:0]}
-	defer packed.free()
-	values := new(column)
-	for chunk := range m.chunks {
-		if err := m.column(chunk, b.counter, values); err != nil {
-			return err
-		}
-		packed.pack(values)
+	for i := range slots {
+		values[i] = c.read(bits[i], widths[i])
 	}
-	return p.write(func() {
-		b.starts, b.words = packed.starts, packed.words[:len(packed.words)+2]
-		packed.starts, packed.words = nil, nil
-		s.evict(0, p.takenAt)
-	})
 }

@@ -16,7 +16,8 @@ import (
 // The header of every file has the format in which it was written.
 const (
 	oldestFormat  = 1
-	formatVersion = 2
+	packedFormat  = 3 // the first whose columns are packed
+	formatVersion = 3
 )
 
 // The files of a data folder. All but the first two are numbered.
@@ -133,34 +134,35 @@ func (f folder) publish(name string, write func(vfs.File) error) error {
 	return err
 }
 
-// open opens a file that must exist, checks its header, and returns its size.
-func (f folder) open(name string) (vfs.File, int64, error) {
+// open opens a file that must exist, checks its header, and returns its size and format.
+func (f folder) open(name string) (_ vfs.File, size int64, format uint32, _ error) {
 	file, err := f.fs.Open(f.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, f.damage(name, 0, "the file is missing")
+		return nil, 0, 0, f.damage(name, 0, "the file is missing")
 	} else if err != nil {
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
 	info, err := file.Stat()
 	if err == nil {
-		err = f.checkHeader(file, name)
+		format, err = f.readFormat(file, name)
 	}
 	if err != nil {
 		file.Close()
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
-	return file, info.Size(), nil
+	return file, info.Size(), format, nil
 }
 
-func (f folder) checkHeader(file vfs.File, name string) error {
+func (f folder) readFormat(file vfs.File, name string) (uint32, error) {
 	header, err := f.readSealed(file, name, 0, make([]byte, headerBytes))
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if version := binary.LittleEndian.Uint32(header[len(magic):]); version < oldestFormat || version > formatVersion {
-		return fmt.Errorf("%s has format %d and this program reads formats %d to %d; run the release that wrote it", f.path(name), version, oldestFormat, formatVersion)
+	version := binary.LittleEndian.Uint32(header[len(magic):])
+	if version < oldestFormat || version > formatVersion {
+		return 0, fmt.Errorf("%s has format %d and this program reads formats %d to %d; run the release that wrote it", f.path(name), version, oldestFormat, formatVersion)
 	}
-	return nil
+	return version, nil
 }
 
 // readSealed fills buf from an offset, and returns it without its checksum.

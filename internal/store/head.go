@@ -60,11 +60,9 @@ func (t *tally) candidates(p *Snapshot, threshold uint64) (slots []uint32, ok bo
 	}
 
 	if h == nil {
-		depth := min(max(levels.Above(0)/deepShare, 2*needed, 256), p.store.opts.limits.headSlots)
+		depth := min(max(levels.Above(0)/deepShare, 2*needed, leastDepth), p.store.opts.limits.headSlots)
 		h = &head{floor: deepest(depth), room: depth}
-		if slots, err = t.inherit(p, h, threshold); slots == nil && err == nil {
-			slots, err = t.fill(p, h)
-		}
+		slots, err = t.fill(p, h)
 	} else {
 		slots, err = t.refresh(p, h)
 	}
@@ -103,18 +101,18 @@ func (t *tally) addHead(h *head) {
 	t.heads = without(t.heads, victim)
 }
 
-// finish gives a head its slots, or drops it if listing them failed.
+// finish gives a head its slots, or drops it if there are none or listing them failed.
 func (t *tally) finish(s *Store, h *head, slots []uint32, err error) ([]uint32, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err != nil {
+	if err != nil || slots == nil {
 		t.heads = without(t.heads, h)
 		return nil, err
 	}
 	first := h.slots == nil
 	h.slots, h.room = slots, len(slots)+1024
 	if first {
-		s.evict(0, t.usedAt)
+		s.evict(t.usedAt)
 	}
 	return slots, nil
 }
@@ -128,68 +126,19 @@ func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 		t.addHead(h)
 		end = s.rows.slots()
 	})
-	keys := make([]uint64, 0, h.room)
+	sc := &scan{tally: t, rows: s.rows, floor: h.floor, summary: new(summary), keys: make([]uint64, 0, h.room)}
 	t.build.Unlock()
-	for sc, first := new(scan), uint32(0); first < end && err == nil; first += chunkSlots {
-		err = p.read(func() {
-			slots, values := sc.read(t, s.rows, first)
-			for i, v := range values {
-				if v > h.floor {
-					keys = append(keys, s.rows.sortKey(slots[i]))
-				}
-			}
-		})
+	for first := uint32(0); first < end && err == nil; first += chunkSlots {
+		s.pace.read()
+		err = p.read(func() { sc.read(first) })
 	}
 	var slots []uint32
 	if err == nil {
-		slots, err = p.inIDOrder(keys)
+		slots, err = p.inIDOrder(sc.keys)
 	}
 	t.build.Lock()
 	s.metrics.scans.Inc()
 	return t.finish(s, h, slots, err)
-}
-
-// inherit makes a new head for a prefix out of one for all keys, which spares a
-// scan. It may raise h's floor, but not above threshold. It returns nil if there
-// is no such head.
-func (t *tally) inherit(p *Snapshot, h *head, threshold uint64) ([]uint32, error) {
-	s, key := p.store, t.tallyKey
-	key.prefix = ""
-	var all *tally
-	if err := p.read(func() { all = s.tallies.all[key] }); err != nil || all == nil || all == t {
-		return nil, err
-	}
-	all.build.Lock()
-	defer all.build.Unlock()
-	var wide []uint32
-	err := p.write(func() {
-		if s.tallies.all[key] != all { // it has stopped following updates
-			return
-		}
-		if from := all.useHead(min(threshold, max(h.floor, all.deepestFloor()))); from != nil {
-			h.floor, wide = max(h.floor, from.floor), from.slots
-			h.risen = t.keepAbove(s.rows, nil, from.risen, h.floor)
-			t.addHead(h)
-		}
-	})
-	if err != nil || wide == nil {
-		return nil, err
-	}
-	slots := []uint32{}
-	err = p.inChunks(wide, func(chunk []uint32) { slots = t.keepAbove(s.rows, slots, chunk, h.floor) })
-	if _, err = t.finish(s, h, slots, err); err != nil {
-		return nil, err
-	}
-	return t.refresh(p, h)
-}
-
-// deepestFloor returns the lowest floor of the tally's heads. The caller holds Store.mu.
-func (t *tally) deepestFloor() uint64 {
-	floor := uint64(math.MaxUint64)
-	for _, h := range t.heads {
-		floor = min(floor, h.floor)
-	}
-	return floor
 }
 
 // keepAbove appends those of slots that are selected and have a live value above
@@ -290,6 +239,9 @@ const readSlots = 256
 // inChunks passes on some slots a few at a time, with the rows locked for reading.
 func (p *Snapshot) inChunks(slots []uint32, f func([]uint32)) error {
 	for chunk := range slices.Chunk(slots, readSlots) {
+		if len(slots) > longRead {
+			p.store.pace.read()
+		}
 		if err := p.read(func() { f(chunk) }); err != nil {
 			return err
 		}
@@ -311,30 +263,44 @@ func (p *Snapshot) inIDOrder(keys []uint64) ([]uint32, error) {
 	for i := 1; i < len(starts); i++ {
 		starts[i] += starts[i-1]
 	}
+	pace := func() {
+		if len(keys) > chunkSlots {
+			p.store.pace.read()
+		}
+	}
 	sorted := make([]uint64, len(keys))
-	for _, k := range keys {
-		sorted[starts[k>>shift]] = k
-		starts[k>>shift]++
+	for chunk := range slices.Chunk(keys, chunkSlots) {
+		pace()
+		for _, k := range chunk {
+			sorted[starts[k>>shift]] = k
+			starts[k>>shift]++
+		}
+	}
+	r := p.store.rows
+	before := func(a, b uint64) bool {
+		if (a^b)>>slotBits != 0 {
+			return a < b
+		}
+		return r.id(uint32(a&slotMask)).Compare(r.id(uint32(b&slotMask))) < 0
+	}
+	for first := 0; first < len(sorted); first += chunkSlots {
+		pace()
+		err := p.read(func() {
+			for i := first; i < min(first+chunkSlots, len(sorted)); i++ {
+				for j := i; j > 0 && before(sorted[j], sorted[j-1]); j-- {
+					sorted[j], sorted[j-1] = sorted[j-1], sorted[j]
+				}
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	slots := make([]uint32, len(keys))
-	err := p.read(func() {
-		r := p.store.rows
-		before := func(a, b uint64) bool {
-			if (a^b)>>slotBits != 0 {
-				return a < b
-			}
-			return r.id(uint32(a&slotMask)).Compare(r.id(uint32(b&slotMask))) < 0
-		}
-		for i := range sorted {
-			for j := i; j > 0 && before(sorted[j], sorted[j-1]); j-- {
-				sorted[j], sorted[j-1] = sorted[j-1], sorted[j]
-			}
-		}
-	})
 	for i, k := range sorted {
 		slots[i] = uint32(k & slotMask)
 	}
-	return slots, err
+	return slots, nil
 }
 
 // warm asks about each counter of all keys, so that no real question is the first.

@@ -224,17 +224,21 @@ func (c *keyCursor) search(past func(key []byte) bool) (rank int, err error) {
 	return rank, err
 }
 
-// slotsWithPrefix passes on the slots of the keys that have a prefix.
-func (k *keyFile) slotsWithPrefix(prefix string, f func([]uint32) error) error {
+// ranksWithPrefix returns the range of the keys that have a prefix.
+func (k *keyFile) ranksWithPrefix(prefix string) (first, end int, err error) {
 	c := keyCursor{file: k}
-	rank, err := c.search(func(key []byte) bool { return string(key) >= prefix })
-	if err != nil {
-		return err
+	if first, err = c.search(func(key []byte) bool { return string(key) >= prefix }); err == nil {
+		end, err = c.search(func(key []byte) bool { return string(key) >= prefix && !hasPrefix(key, prefix) })
 	}
-	end, err := c.search(func(key []byte) bool { return string(key) >= prefix && !hasPrefix(key, prefix) })
+	return first, end, err
+}
+
+// slotsOfRanks passes on the slots of a range of ranks, a block at a time.
+func (k *keyFile) slotsOfRanks(rank, end int, f func([]uint32) error) (err error) {
 	var slots []uint32
+	var buf []byte
 	for err == nil && rank < end {
-		if slots, err = k.slotsAround(rank, slots, &c.buf); err == nil {
+		if slots, err = k.slotsAround(rank, slots, &buf); err == nil {
 			first := rank - rank%slotsPerBlock
 			err = f(slots[rank-first : min(end-first, len(slots))])
 			rank = first + slotsPerBlock

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -130,84 +129,4 @@ func (p *Snapshot) key(id item.ID) (key string, err error) {
 		}
 	}
 	return "", fmt.Errorf("no file holds the key of slot %d", slot)
-}
-
-// A filter is the set of slots whose keys have a prefix. Its fields are guarded
-// by Store.mu.
-type filter struct {
-	prefix  string
-	users   int // tallies
-	loading sync.Mutex
-	ready   bool
-	bits    []uint64 // outside the heap, with room for every slot
-}
-
-// word returns the members among the 64 slots around one.
-func (f *filter) word(slot uint32) uint64 {
-	if int(slot/64) < len(f.bits) {
-		return f.bits[slot/64]
-	}
-	return 0
-}
-
-func (f *filter) has(slot uint32) bool { return f.word(slot)>>(slot%64)&1 == 1 }
-
-// admit notes that a slot has been bound to a key.
-func (f *filter) admit(slot uint32, key []byte) {
-	if !hasPrefix(key, f.prefix) {
-		if f.has(slot) {
-			f.bits[slot/64] &^= 1 << (slot % 64)
-		}
-		return
-	}
-	for int(slot/64) >= len(f.bits) {
-		f.bits = append(f.bits, 0)
-	}
-	f.bits[slot/64] |= 1 << (slot % 64)
-}
-
-func hasPrefix(key []byte, prefix string) bool {
-	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
-}
-
-// load finds the filter's members, unless that is done. In a key file they are
-// one range. Keys bound meanwhile are still in memory at the end, since holding
-// filesMu keeps a checkpoint from finishing.
-func (f *filter) load(p *Snapshot) error {
-	if f == nil {
-		return nil
-	}
-	f.loading.Lock()
-	defer f.loading.Unlock()
-	if f.ready {
-		return nil
-	}
-	s := p.store
-	s.filesMu.RLock()
-	defer s.filesMu.RUnlock()
-	bits := allocate[uint64](maxSlots/64 + 1)
-	defer free(&bits)
-	for _, file := range s.keyFiles {
-		err := file.slotsWithPrefix(f.prefix, func(slots []uint32) error {
-			return p.read(func() {
-				for _, slot := range slots {
-					if slot < s.rows.slots() && s.rows.home[slot] == file.Home {
-						bits[slot/64] |= 1 << (slot % 64)
-					}
-				}
-			})
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return p.write(func() {
-		f.bits, f.ready, bits = bits[:s.rows.slots()/64+1], true, nil
-		for _, fresh := range s.keysInMemory() {
-			for i, slot := range fresh.slots {
-				f.admit(slot, fresh.key(i))
-			}
-		}
-		s.evict(0, p.takenAt)
-	})
 }

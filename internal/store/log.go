@@ -150,7 +150,7 @@ type segment struct {
 
 func (f folder) openSegment(number uint64) (*segment, error) {
 	name := fileName(logKind, number)
-	file, size, err := f.open(name)
+	file, size, _, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ var testSecret = item.Secret{1, 2, 3}
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4,
 	undoEntries: 1 << 20, checkpointUndo: 200, headSlots: 600, tallies: 6, spareBytes: 2 << 20,
-	retry: time.Millisecond,
+	roomPatience: time.Millisecond, retry: time.Millisecond,
 }
 
 const (
@@ -232,24 +232,6 @@ func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 		}
 	}
 	return sel
-}
-
-func TestColumnRoundTrip(t *testing.T) {
-	var want, got column
-	for i := range want {
-		want[i] = rand.Uint64N(item.MaxValue+1) >> (i / 64 % 51) * rand.Uint64N(2)
-	}
-	f := folder{vfs.NewMem(), ""}
-	wantError(t, f.writeBlocks("c", func(w *blockWriter) error { w.add(want.append(nil)); return nil }), nil)
-	wantError(t, got.add(must(f.openBlocks("c")), 0, new([]byte)), nil)
-	b := loadedBaseline{starts: []uint32{0}, words: make([]uint64, 0, chunkSlots+2)}
-	b.pack(&got)
-	b.words = b.words[:len(b.words)+2]
-	for slot, v := range want {
-		if b.at(uint32(slot)) != v {
-			t.Fatalf("slot %d is %d, want %d", slot, b.at(uint32(slot)), v)
-		}
-	}
 }
 
 // TestAgainstModel reads old and new snapshots while batches, hours,

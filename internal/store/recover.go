@@ -95,7 +95,7 @@ func (s *Store) recover() (*segment, error) {
 		return nil, err
 	}
 	for _, name := range baselineFiles(nil, s.ledger) {
-		file, _, err := s.folder.open(name)
+		file, _, _, err := s.folder.open(name)
 		if err != nil {
 			return nil, err
 		}

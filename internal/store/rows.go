@@ -136,18 +136,22 @@ func nextCell(i, cells int) int {
 	return i + 1
 }
 
-func cellTag(id item.ID) uint32 { return uint32(id.Lo) << slotBits }
+// tagShift picks the last bits of an id's fingerprint for its tag. Those tell it from
+// its neighbours in the index, also for a reader who has only the fingerprint.
+const tagShift = 64 - item.FingerprintBits
+
+func cellTag(hi uint64) uint32 { return uint32(hi>>tagShift) << slotBits }
 
 func insert(index []uint32, id item.ID, slot uint32) {
 	i := firstCell(id.Hi, len(index))
 	for index[i] != 0 {
 		i = nextCell(i, len(index))
 	}
-	index[i] = cellTag(id) | (slot + 1)
+	index[i] = cellTag(id.Hi) | (slot + 1)
 }
 
 func (r *rows) find(id item.ID) (slot uint32, ok bool) {
-	n, tag := len(r.index), cellTag(id)
+	n, tag := len(r.index), cellTag(id.Hi)
 	for i := firstCell(id.Hi, n); r.index[i] != 0; i = nextCell(i, n) {
 		if cell := r.index[i]; cell&^slotMask == tag && r.id(cell&slotMask-1) == id {
 			return cell&slotMask - 1, true
@@ -164,7 +168,7 @@ func (r *rows) prefetch(updates []update) (ignored uint64) {
 		cells[i] = r.index[firstCell(updates[i].id.Hi, len(r.index))]
 	}
 	for i := range updates {
-		if cells[i] != 0 && cells[i]&^slotMask == cellTag(updates[i].id) {
+		if cells[i] != 0 && cells[i]&^slotMask == cellTag(updates[i].id.Hi) {
 			ignored += r.words[int(cells[i]&slotMask-1)*(2+r.counters)]
 		}
 	}
@@ -186,8 +190,10 @@ func (r *rows) within(slots []uint32, starts []uint64, span uint64) []uint32 {
 	for k, start := range starts {
 		i := firstCell(start, n)
 		more := firstCell(start+span, n) - i
+		// The range's tags are those from firstTag to tags beyond it, and they wrap around.
+		firstTag, tags := cellTag(start), (start+span)>>tagShift-start>>tagShift
 		for seen, cell := 0, cells[k]; seen < n && (seen <= more || cell != 0); seen, cell = seen+1, r.index[i] {
-			if i = nextCell(i, n); cell != 0 {
+			if i = nextCell(i, n); cell != 0 && uint64((cell-firstTag)>>slotBits) <= tags {
 				slots = append(slots, cell&slotMask-1)
 			}
 		}

@@ -10,32 +10,63 @@ import (
 	"time"
 )
 
-// roomPatience is how long a large batch waits for a checkpoint, whose disk may be hung.
-const roomPatience = 5 * time.Second
-
 // budget grows with a store beyond the usual size, as its baselines do. The caller holds s.mu.
 func (s *Store) budget() int { return max(s.opts.limits.spareBytes, 7*int(s.rows.slots())) }
 
 // spare returns how much of the budget updates leave. The caller holds s.mu.
 func (s *Store) spare() int {
-	spare := s.budget() - s.largeBatchBytes - s.history.bytes()
+	spare := s.budget() - s.largeBatchBytes - s.writingBytes - s.history.bytes()
 	for _, f := range s.keysInMemory() {
 		spare -= f.bytes()
 	}
 	return spare
 }
 
-// evict fits the caches to what updates leave, less some bytes. The caller holds s.mu.
-func (s *Store) evict(less int, now time.Time) {
-	s.tallies.evict(s.opts.limits.tallies, s.spare()-less, now)
-}
+// cacheRoom is how much the finished caches may take. The caller holds s.mu.
+func (s *Store) cacheRoom() int { return s.spare() - s.loadingBytes }
+
+// evict fits the caches to their room. The caller holds s.mu.
+func (s *Store) evict(now time.Time) { s.tallies.evict(s.opts.limits.tallies, s.cacheRoom(), now) }
 
 // keepToBudget drops the snapshots and caches for which there is no room. The caller holds s.mu.
 func (s *Store) keepToBudget() {
 	s.shedHistory()
-	if s.tallies.bytes() > s.spare() {
+	if s.tallies.bytes() > s.cacheRoom() {
 		now, _ := s.now()
-		s.evict(0, now)
+		s.evict(now)
+	}
+}
+
+// reserve sets one of the store's accounts of memory, and makes room for it.
+func (s *Store) reserve(account *int, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if *account = bytes; !s.closed {
+		s.keepToBudget()
+	}
+}
+
+// awaitRoom makes room for so many bytes of the increase that is being loaded. If
+// reads under way hold that room in other increases, it waits for them until a deadline.
+func (p *Snapshot) awaitRoom(bytes int, deadline time.Time) error {
+	s := p.store
+	for {
+		s.reserve(&s.loadingBytes, bytes)
+		var crowded, overloaded bool
+		err := p.read(func() {
+			size := s.tallies.bytes()
+			crowded, overloaded = size > s.cacheRoom() && s.tallies.readingIncrease(), size > 6*s.budget()
+		})
+		switch {
+		case err != nil:
+			return err
+		case crowded && time.Now().Before(deadline):
+			time.Sleep(time.Millisecond)
+		case overloaded:
+			return ErrOverloaded
+		default:
+			return nil
+		}
 	}
 }
 

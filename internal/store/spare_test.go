@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -107,23 +106,4 @@ func TestASnapshotIsLostOnlyOnceTheBudgetIsSpent(t *testing.T) {
 	mustSend(t, s, "", 0, lines[500:]...)
 	_, err = p.Select(item.Selection{})
 	wantError(t, err, ErrSnapshotLost)
-}
-
-func TestAColumnOfAnyWidthSurvivesItsFileAndItsPacking(t *testing.T) {
-	rng, f := rand.New(rand.NewPCG(1, 2)), folder{vfs.NewMem(), ""}
-	want, got, slots := new(column), new(column), make([]uint32, chunkSlots)
-	for i := range want {
-		want[i], slots[i] = rng.Uint64()&item.MaxValue>>(i/64)*rng.Uint64N(2), uint32(i)
-	}
-	must(0, f.writeBlocks("column", func(w *blockWriter) error { w.add(want.append(nil)); return nil }))
-	if err := got.add(must(f.openBlocks("column")), 0, new([]byte)); err != nil || *got != *want {
-		t.Fatalf("the file has another column (%v)", err)
-	}
-	packed := loadedBaseline{starts: []uint32{0}, words: make([]uint64, 0, chunkSlots+2)}
-	packed.pack(want)
-	packed.words = packed.words[:len(packed.words)+2]
-	packed.subtract(slots[:100], got[:100])
-	if packed.subtract(slots[100:], got[100:]); *got != (column{}) {
-		t.Error("the packed column has other values")
-	}
 }

@@ -82,6 +82,7 @@ type limits struct {
 	headSlots      int // a longer result is streamed from the index
 	tallies        int
 	spareBytes     int           // see spare.go
+	roomPatience   time.Duration // of a large batch or a new window, which then overdraws the budget
 	retry          time.Duration // after a failed checkpoint
 }
 
@@ -89,7 +90,7 @@ var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
 	headSlots: 1 << 18, tallies: 256, spareBytes: 36 << 20,
-	retry: time.Second,
+	roomPatience: 5 * time.Second, retry: time.Second,
 }
 
 func (o *Options) complete() error {
@@ -136,9 +137,13 @@ type Store struct {
 	workers   sync.WaitGroup
 	stop      chan struct{}
 	closeOnce sync.Once
+	pace      pacer
 
-	// Locks are taken in this order: a tally's build lock, a filter's or a
-	// baseline's, filesMu, mu.
+	// Locks are taken in this order: a tally's build lock, a filter's or
+	// loadTurn, filesMu, mu.
+
+	// loadTurn is held to load an increase.
+	loadTurn chan struct{}
 
 	// filesMu is held to read files, and held for writing to retire them.
 	// Updates never wait for it.
@@ -166,6 +171,8 @@ type Store struct {
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
 	// largeBatchBytes is what large batches hold, from their filling to their end.
 	largeBatchBytes int
+	// What the increase that is being loaded, and the key file that is being written, hold so far.
+	loadingBytes, writingBytes int
 	// checkpointEnded is closed once the newest checkpoint has ended; nil before the first.
 	checkpointEnded <-chan struct{}
 	// doubted is set while evidence of a loss could not be written down.
@@ -205,11 +212,13 @@ func newStore(opts Options) *Store {
 	var epoch [8]byte
 	rand.Read(epoch[:])
 	s := &Store{
-		opts:    opts,
-		folder:  folder{opts.FS, opts.Dir},
-		epoch:   binary.BigEndian.Uint64(epoch[:]) | 1, // 0 means "no epoch" to callers
-		stop:    make(chan struct{}),
-		unsaved: map[uint64]*Snapshot{},
+		opts:     opts,
+		folder:   folder{opts.FS, opts.Dir},
+		epoch:    binary.BigEndian.Uint64(epoch[:]) | 1, // 0 means "no epoch" to callers
+		stop:     make(chan struct{}),
+		unsaved:  map[uint64]*Snapshot{},
+		pace:     pacer{began: time.Now()},
+		loadTurn: make(chan struct{}, 1),
 	}
 	s.queue.wake = make(chan struct{}, 1)
 	s.committer.heard = map[string]bool{}
@@ -237,8 +246,8 @@ func (s *Store) release() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	for _, b := range s.tallies.baselines {
-		b.free()
+	for _, inc := range s.tallies.increases {
+		inc.free()
 	}
 	for _, f := range s.tallies.filters {
 		free(&f.bits)

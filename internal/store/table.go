@@ -25,6 +25,20 @@ type Table struct {
 	summaryOnce sync.Once
 	summary     summary
 	err         atomic.Pointer[error]
+	rowsRead    atomic.Int64
+}
+
+const (
+	// A table that has read longRead rows is not a familiar question's, and lets those pass.
+	longRead = 1 << 15
+	// keyCost is how many rows can be read in the time that a key takes.
+	keyCost = 256
+)
+
+func (t *Table) pace(rows int) {
+	if t.rowsRead.Add(int64(rows)) > longRead {
+		t.snapshot.store.pace.read()
+	}
 }
 
 // Select returns a table of the snapshot. It reads nothing until the table is
@@ -96,7 +110,7 @@ func (t *Table) ok(err error) bool {
 	return false
 }
 
-// ready loads the tally's filter and baselines, and reports whether there is
+// ready loads the tally's increase and filter, and reports whether there is
 // anything to read.
 func (t *Table) ready() bool {
 	if t.tally == nil {
@@ -104,7 +118,7 @@ func (t *Table) ready() bool {
 	}
 	t.loadOnce.Do(func() {
 		p := t.snapshot
-		_ = t.ok(t.tally.filter.load(p)) && t.ok(t.tally.since.load(p)) && t.ok(t.tally.until.load(p))
+		_ = t.ok(t.tally.increase().load(p)) && t.ok(t.tally.filter.load(p))
 	})
 	return t.err.Load() == nil
 }
@@ -165,6 +179,7 @@ func (t *Table) Key(id item.ID) (string, bool) {
 	if t.Value(id) == 0 {
 		return "", false
 	}
+	t.pace(keyCost)
 	key, err := t.snapshot.key(id)
 	return key, t.ok(err)
 }
@@ -191,6 +206,7 @@ func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 		}
 		var g gathered
 		for chunk := range slices.Chunk(slots, readSlots) {
+			t.pace(len(chunk))
 			if !t.ok(t.snapshot.read(func() { t.gather(chunk, &g) })) {
 				return
 			}
@@ -280,6 +296,7 @@ func (w *walker) walk(start, span uint64, yield func(item.ID, uint64) bool) bool
 
 // visit yields the items of a few narrow ranges, which it reads under one hold of the lock.
 func (w *walker) visit(starts []uint64, span uint64, yield func(item.ID, uint64) bool) bool {
+	w.pace(max(len(starts), len(w.slots)))
 	w.items = w.items[:0]
 	err := w.snapshot.read(func() {
 		w.slots = w.snapshot.store.rows.within(w.slots[:0], starts, span)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -27,10 +28,11 @@ type tallyKey struct {
 // Tallies are a cache. Their fields are guarded by Store.mu.
 type tally struct {
 	tallyKey
-	filter       *filter         // nil: every key
-	since, until *loadedBaseline // nil: zeros, and the live rows
-	holders      int             // open tables
-	usedAt       time.Time
+	filter *filter // nil: every key
+	// A window that has ended has its values in ended. One that is open has what came before it in before.
+	ended, before *increase
+	holders       int // open tables
+	usedAt        time.Time
 
 	// build is held to count the tally or to change its heads' slots.
 	build sync.Mutex
@@ -52,19 +54,15 @@ type summary struct {
 func (s *summary) move(from, to uint64) {
 	s.levels[item.LevelOf(from)]--
 	s.levels[item.LevelOf(to)]++
-	var carry, borrow uint64
-	s.sumLo, carry = bits.Add64(s.sumLo, to, 0)
+	s.addToSum(to)
+	var borrow uint64
 	s.sumLo, borrow = bits.Sub64(s.sumLo, from, 0)
-	s.sumHi += carry - borrow
+	s.sumHi -= borrow
 }
 
-func (s *summary) addChunk(values []uint64) {
-	var sum, carry uint64 // chunkSlots × MaxValue < 2^64
-	for _, v := range values {
-		s.levels[item.LevelOf(v)]++
-		sum += v
-	}
-	s.sumLo, carry = bits.Add64(s.sumLo, sum, 0)
+func (s *summary) addToSum(v uint64) {
+	var carry uint64
+	s.sumLo, carry = bits.Add64(s.sumLo, v, 0)
 	s.sumHi += carry
 }
 
@@ -73,11 +71,11 @@ func (t *tally) selected(slot uint32, counter uint64) uint64 {
 	if t.filter != nil && !t.filter.has(slot) {
 		return 0
 	}
-	if t.until != nil {
-		counter = t.until.at(slot)
+	if t.ended != nil {
+		return t.ended.at(slot)
 	}
-	if t.since != nil {
-		counter -= t.since.at(slot)
+	if t.before != nil {
+		return counter - t.before.at(slot)
 	}
 	return counter
 }
@@ -87,8 +85,8 @@ func (t *tally) follow(slot uint32, from, to uint64) {
 	if slot >= t.counted || t.filter != nil && !t.filter.has(slot) {
 		return
 	}
-	if t.since != nil {
-		base := t.since.at(slot)
+	if t.before != nil {
+		base := t.before.at(slot)
 		from, to = from-base, to-base
 	}
 	t.summary.move(from, to)
@@ -101,79 +99,31 @@ func (t *tally) follow(slot uint32, from, to uint64) {
 	}
 }
 
-// A scan holds the selected slots of one chunk, and their live values.
-type scan struct {
-	slots  [chunkSlots]uint32
-	values column
-}
-
-// read fills the scan with a chunk of a tally. The caller holds Store.mu.
-func (sc *scan) read(t *tally, r *rows, first uint32) ([]uint32, []uint64) {
-	slots, end := sc.slots[:0], min(first+chunkSlots, r.slots())
-	if t.filter == nil {
-		for slot := first; slot < end; slot++ {
-			slots = append(slots, slot)
-		}
-	} else {
-		for ; first < end; first += 64 {
-			for members := t.filter.word(first); members != 0; members &= members - 1 {
-				slots = append(slots, first+uint32(bits.TrailingZeros64(members)))
-			}
-		}
-	}
-	values := sc.values[:len(slots)]
-	t.live(r, slots, values)
-	return slots, values
-}
-
-// live reads the live values of slots that pass the filter. The caller holds Store.mu.
+// live reads the live values of up to readSlots slots that pass the filter. The caller holds Store.mu.
 func (t *tally) live(r *rows, slots []uint32, values []uint64) {
-	if t.until == nil {
+	if t.ended == nil {
 		r.load(slots, t.counter, values)
 	}
 	t.inWindow(slots, values)
 }
 
-// inWindow turns the counters of some slots into their values in the window.
+// inWindow turns the counters of up to readSlots slots into their values in the window.
 func (t *tally) inWindow(slots []uint32, values []uint64) {
-	values = values[:len(slots)]
-	for i := range values {
-		values[i] &= item.MaxValue
+	if t.ended != nil {
+		t.ended.gather(slots, values)
+		return
 	}
-	if t.until != nil {
-		for i, slot := range slots {
-			values[i] = t.until.at(slot)
-		}
+	var base [readSlots]uint64
+	if t.before != nil {
+		t.before.gather(slots, base[:])
 	}
-	if t.since != nil {
-		t.since.subtract(slots, values)
+	for i := range slots {
+		values[i] = values[i]&item.MaxValue - base[i]
 	}
 }
 
-// count makes the summary cover every slot. Updates go on meanwhile: follow
-// takes those behind the scan, and the scan meets the others. The caller holds
-// t.build, which with the read lock makes it the only one to touch the summary.
-func (t *tally) count(p *Snapshot) error {
-	s := p.store
-	if t.counted == allSlots {
-		return nil
-	}
-	err := p.write(func() {
-		if following := &s.tallies.following[t.counter]; t.until == nil && !slices.Contains(*following, t) {
-			*following = append(*following, t)
-		}
-	})
-	for sc := new(scan); err == nil && t.counted != allSlots; {
-		err = p.read(func() {
-			_, values := sc.read(t, s.rows, t.counted)
-			t.summary.addChunk(values)
-			if t.counted += chunkSlots; t.counted >= s.rows.slots() {
-				t.counted = allSlots
-			}
-		})
-	}
-	return err
-}
+// increase returns what the window needs in memory, or nil.
+func (t *tally) increase() *increase { return cmp.Or(t.ended, t.before) }
 
 // tallies holds the store's tallies, and the parts that they share.
 type tallies struct {
@@ -183,7 +133,7 @@ type tallies struct {
 	// few seconds, and new prefixes start from it, so it is never dropped to make room.
 	standing  [item.MaxCounters]tallyKey
 	filters   []*filter
-	baselines []*loadedBaseline
+	increases []*increase
 }
 
 // hold returns the tally for a key, and keeps it until its table or the snapshot closes.
@@ -191,7 +141,12 @@ type tallies struct {
 func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
 	t := ts.all[key]
 	if t == nil {
-		t = &tally{tallyKey: key, filter: ts.filter(key.prefix), since: ts.baseline(key.sinceSeq, key.counter), until: ts.baseline(key.untilSeq, key.counter)}
+		t = &tally{tallyKey: key, filter: ts.filter(key.prefix)}
+		if key.untilSeq != 0 {
+			t.ended = ts.increase(increaseKey{key.counter, key.sinceSeq, key.untilSeq})
+		} else if key.sinceSeq != 0 {
+			t.before = ts.increase(increaseKey{key.counter, 0, key.sinceSeq})
+		}
 		if ts.all == nil {
 			ts.all = map[tallyKey]*tally{}
 		}
@@ -215,19 +170,16 @@ func (ts *tallies) filter(prefix string) *filter {
 	return ts.filters[i]
 }
 
-func (ts *tallies) baseline(seq uint64, counter int) *loadedBaseline {
-	if seq == 0 {
-		return nil
-	}
-	i := slices.IndexFunc(ts.baselines, func(b *loadedBaseline) bool { return b.seq == seq && b.counter == counter })
+func (ts *tallies) increase(key increaseKey) *increase {
+	i := slices.IndexFunc(ts.increases, func(inc *increase) bool { return inc.increaseKey == key })
 	if i < 0 {
-		i, ts.baselines = len(ts.baselines), append(ts.baselines, &loadedBaseline{seq: seq, counter: counter})
+		i, ts.increases = len(ts.increases), append(ts.increases, &increase{increaseKey: key})
 	}
-	ts.baselines[i].users++
-	return ts.baselines[i]
+	ts.increases[i].users++
+	return ts.increases[i]
 }
 
-// bytes returns the memory in heads, filters and baselines.
+// bytes returns the memory in heads, filters and increases.
 func (ts *tallies) bytes() (size int) {
 	for _, t := range ts.all {
 		for _, h := range t.heads {
@@ -237,10 +189,20 @@ func (ts *tallies) bytes() (size int) {
 	for _, f := range ts.filters {
 		size += 8 * len(f.bits)
 	}
-	for _, b := range ts.baselines {
-		size += b.bytes()
+	for _, inc := range ts.increases {
+		size += inc.bytes()
 	}
 	return size
+}
+
+// readingIncrease reports whether an open table holds an increase that could go once it closes.
+func (ts *tallies) readingIncrease() bool {
+	for _, t := range ts.all {
+		if inc := t.increase(); inc != nil && inc.loaded && t.holders > 0 && t.tallyKey != ts.standing[t.counter] {
+			return true
+		}
+	}
+	return false
 }
 
 // evict drops idle tallies, and the least recently used while the rest are over
@@ -271,12 +233,10 @@ func (ts *tallies) drop(t *tally) {
 			free(&f.bits)
 		}
 	}
-	for _, b := range []*loadedBaseline{t.since, t.until} {
-		if b != nil {
-			if b.users--; b.users == 0 {
-				ts.baselines = without(ts.baselines, b)
-				b.free()
-			}
+	if inc := t.increase(); inc != nil {
+		if inc.users--; inc.users == 0 {
+			ts.increases = without(ts.increases, inc)
+			inc.free()
 		}
 	}
 }

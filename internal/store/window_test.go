@@ -41,7 +41,7 @@ func TestBaselinesKept(t *testing.T) {
 		}
 	}
 	for _, b := range s.ledger.Baselines {
-		if chain := slices.Collect(s.ledger.chain(b.Seq)); len(chain) > longestChain {
+		if chain := slices.Collect(s.ledger.chain(b.Seq)); len(chain) > 2 {
 			t.Errorf("the baseline at %d is the sum of %d files", b.Seq, len(chain))
 		}
 	}
@@ -54,7 +54,7 @@ func TestBaselinesKept(t *testing.T) {
 			baselines++
 		}
 	}
-	if baselines > hourlyBaselines+longestChain+dailyBaselines {
+	if baselines > hourlyBaselines+wholeEvery+dailyBaselines {
 		t.Errorf("%d files of baselines", baselines)
 	}
 }

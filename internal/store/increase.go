@@ -1,0 +1,73 @@
+package store
+
+import "time"
+
+// An increase is what one counter of every slot gained between two baselines, in
+// memory. It is all of a window that has ended. An open window is the live rows,
+// less the increase from seq 0 to its start. Its fields are guarded by Store.mu.
+type increase struct {
+	increaseKey
+	users  int // tallies
+	loaded bool
+	packedColumn
+}
+
+type increaseKey struct {
+	counter        int
+	fromSeq, toSeq uint64
+}
+
+// load reads the increase from the baselines' files, unless that is done. Loads
+// take turns, so that each can wait for room.
+func (inc *increase) load(p *Snapshot) error {
+	if inc == nil {
+		return nil
+	}
+	s, loaded := p.store, false
+	check := func() { loaded = inc.loaded }
+	if err := p.read(check); err != nil || loaded {
+		return err
+	}
+	deadline := time.Now().Add(s.opts.limits.roomPatience)
+	s.loadTurn <- struct{}{}
+	defer func() { <-s.loadTurn }()
+	if err := p.read(check); err != nil || loaded {
+		return err
+	}
+
+	from, err := p.openBaseline(inc.fromSeq)
+	if err != nil {
+		return err
+	}
+	defer from.close()
+	to, err := p.openBaseline(inc.toSeq)
+	if err != nil {
+		return err
+	}
+	defer to.close()
+	to.cancelShared(from)
+	packed := newPackedColumn(to.chunks)
+	defer packed.free()
+	defer s.reserve(&s.loadingBytes, 0)
+	values, base := new(column), new(column)
+	for chunk := range to.chunks {
+		s.pace.read()
+		if err := to.columnLess(from, chunk, inc.counter, values, base); err != nil {
+			return err
+		}
+		if packed.appendChunk(values); chunk%roomChunks == 0 {
+			// Room is made as it fills, since a short window takes a fraction of a long one.
+			if err := p.awaitRoom(packed.bytes(), deadline); err != nil {
+				return err
+			}
+		}
+	}
+	return p.write(func() {
+		inc.packedColumn, inc.loaded, packed = packed, true, packedColumn{}
+		s.loadingBytes = 0
+		s.evict(p.takenAt)
+	})
+}
+
+// roomChunks of an increase take about a megabyte.
+const roomChunks = 64

@@ -1,0 +1,72 @@
+package store
+
+// A branch may have only one core, and a familiar question needs a few milliseconds
+// of it. While a goroutine computes, Go looks at the network only every 10 ms, and
+// runtime.Gosched does not look either. So all long work comes in short steps, and
+// between them it waits for the network poller, behind whatever else has arrived.
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// timeSlice is how long the work may go on without a look at the network, which costs about 10 µs.
+	timeSlice = 250 * time.Microsecond
+	// backgroundRest leaves nearly all of the core to a long read, and starves no checkpoint.
+	backgroundRest = 2 * time.Millisecond
+)
+
+// A pacer is called between the steps of long work, without Store.mu.
+type pacer struct {
+	began time.Time
+	// When the poller was last waited for, and when a long read last took a step, since began.
+	polled, lastRead atomic.Int64
+}
+
+func (p *pacer) now() int64 { return int64(time.Since(p.began)) }
+
+// read paces a read that is too long to be a familiar one.
+func (p *pacer) read() {
+	p.lastRead.Store(p.now())
+	p.step()
+}
+
+// background paces work for which nobody is waiting. It gives way to long reads too.
+func (p *pacer) background() {
+	if last := p.lastRead.Load(); p.due() && last > 0 && p.now()-last < int64(backgroundRest) {
+		time.Sleep(backgroundRest)
+		p.polled.Store(p.now())
+	}
+	p.step()
+}
+
+func (p *pacer) due() bool { return p.now()-p.polled.Load() >= int64(timeSlice) }
+
+// step paces any other work.
+func (p *pacer) step() {
+	if p.due() {
+		awaitPoller()
+		p.polled.Store(p.now())
+	}
+}
+
+// pollerPipe is nil if the process has no descriptors to spare.
+var pollerPipe = sync.OnceValues(func() (r, w *os.File) {
+	r, w, _ = os.Pipe()
+	return r, w
+})
+
+// awaitPoller returns once the poller has run, and then all the goroutines that it woke.
+// A sleep would do as much, but takes a millisecond on an idle core.
+func awaitPoller() {
+	if r, w := pollerPipe(); r != nil {
+		// The writer runs only after the read has found the pipe empty. Neither can fail.
+		go func() { _, _ = w.Write([]byte{0}) }()
+		_, _ = r.Read(make([]byte, 1))
+	}
+	runtime.Gosched()
+}
