@@ -20,9 +20,6 @@ const (
 	// A few midnights, monthDays apart, are kept longer. Without them a long retention
 	// that is set on an old branch would have no horizon, and free nothing for months.
 	monthlyBaselines, monthDays = 6, 32
-	// One baseline in wholeEvery has the counters themselves, and the others the increase
-	// since that one. So reading any of them takes two files at most.
-	wholeEvery = 6
 )
 
 type baseline struct {
@@ -34,8 +31,8 @@ type baseline struct {
 	// The file has so many slots and counters.
 	Slots    uint32 `json:"slots"`
 	Counters int    `json:"counters"`
-	// The file holds each counter's increase since the baseline at Base, which is
-	// far smaller than the counter. If Base is 0 it holds the counters themselves.
+	// If Base is 0 the file holds the counters. Formats 1 and 2 also had files with the
+	// increase since the baseline at Base, which are smaller but take longer to read.
 	Base uint64 `json:"base,omitempty"`
 }
 
@@ -88,15 +85,6 @@ func (g *group) cut(slots uint32) {
 		return
 	}
 	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Slots: slots, Counters: len(g.opts.Counters)}
-	// One for a midnight outlives its neighbours, so it builds on none.
-	if n := len(l.Baselines); n > 0 && !b.covers(hoursPerDay*g.hourSeconds()) && !l.spansBoot(b) {
-		recent := l.Baselines[max(0, n-wholeEvery+1):]
-		for _, whole := range recent {
-			if whole.Base == 0 {
-				b.Base = whole.Seq
-			}
-		}
-	}
 	g.addEvent(event{Baseline: &b})
 }
 
@@ -232,17 +220,12 @@ func (r *baselineReader) column(chunk, counter int, values *column) error {
 	return nil
 }
 
-// cancelShared spares columnLess the files on which both baselines build.
-func (r *baselineReader) cancelShared(earlier *baselineReader) {
-	for len(r.files) > 0 && len(earlier.files) > 0 {
-		mine, theirs := len(r.files)-1, len(earlier.files)-1
-		if r.files[mine].name != earlier.files[theirs].name {
-			return
-		}
-		r.files[mine].close()
-		earlier.files[theirs].close()
-		r.files, earlier.files = r.files[:mine], earlier.files[:theirs]
+// packedFile returns the baseline's file if that has all of a counter as memory holds it, or else nil.
+func (r *baselineReader) packedFile(counter int) *baselineFile {
+	if len(r.files) != 1 || r.files[0].format < packedFormat || counter >= r.files[0].counters {
+		return nil
 	}
+	return &r.files[0]
 }
 
 // columnLess is column, less that of an earlier baseline. Base is scratch.

@@ -112,16 +112,23 @@ func (c *column) add(f *blockFile, block int, buf *[]byte) error {
 	return nil
 }
 
-// addPacked needs packRoom of capacity after b.
 func (c *column) addPacked(b []byte) (ok bool) {
+	return eachRun(b, func(i int, run []byte, width uint) { unpack(run, c.run(i), width) })
+}
+
+// eachRun passes on the runs of a block, which must have packRoom of capacity after it.
+func eachRun(b []byte, f func(i int, run []byte, width uint)) (ok bool) {
 	at := 0
-	for i := 0; i < chunkSlots/packSlots && at < len(b); i++ {
-		width := uint(b[at])
-		if width > valueBits {
+	for i := range chunkSlots / packSlots {
+		var width uint
+		if at < len(b) {
+			width, at = uint(b[at]), at+1
+		}
+		if width > valueBits || at+packedBytes(width) > len(b) {
 			return false
 		}
-		unpack(b[at+1:cap(b)], c.run(i), width)
-		at += 1 + packedBytes(width)
+		f(i, b[at:cap(b)], width)
+		at += packedBytes(width)
 	}
 	return at == len(b)
 }
@@ -161,18 +168,33 @@ func (c *packedColumn) free() {
 	free(&c.data)
 }
 
-func (c *packedColumn) appendChunk(values *column) {
-	data, at := c.data[:cap(c.data)], len(c.data)
-	for i := 0; i < chunkSlots/packSlots; i += 4 {
-		word := uint64(at) << 32
-		for j := range 4 {
-			width := widthOf(values.run(i + j))
-			pack(data[at:], values.run(i+j), width)
-			word, at = word|uint64(width)<<(8*j), at+packedBytes(width)
-		}
-		c.directory = append(c.directory, word)
+// addRun notes that run i of a chunk has been written at the end of data.
+func (c *packedColumn) addRun(i int, width uint) {
+	if i%4 == 0 {
+		c.directory = append(c.directory, uint64(len(c.data))<<32)
 	}
-	c.data = data[:at]
+	c.directory[len(c.directory)-1] |= uint64(width) << (uint(i) % 4 * 8)
+	c.data = c.data[:len(c.data)+packedBytes(width)]
+}
+
+func (c *packedColumn) appendChunk(values *column) {
+	for i := range chunkSlots / packSlots {
+		width := widthOf(values.run(i))
+		pack(c.data[len(c.data):cap(c.data)], values.run(i), width)
+		c.addRun(i, width)
+	}
+}
+
+// appendBlock is appendChunk for the column in a block of a file, which it need not unpack.
+func (c *packedColumn) appendBlock(f *blockFile, block int, buf *[]byte) error {
+	b, err := f.read(block, buf)
+	if err == nil && !eachRun(b, func(i int, run []byte, width uint) {
+		copy(c.data[len(c.data):cap(c.data)], run[:packedBytes(width)])
+		c.addRun(i, width)
+	}) {
+		err = f.malformed(block)
+	}
+	return err
 }
 
 // chunk fills values with the chunk that starts at a slot.

@@ -12,9 +12,14 @@ import (
 
 // readBack adds a block, as a file has it, to a column of zeros.
 func readBack(block []byte) (*column, error) {
-	f, c := folder{vfs.NewMem(), ""}, new(column)
+	c := new(column)
+	return c, c.add(fileOf(block), 0, new([]byte))
+}
+
+func fileOf(block []byte) *blockFile {
+	f := folder{vfs.NewMem(), ""}
 	must(0, f.writeBlocks("column", func(w *blockWriter) error { w.add(block); return nil }))
-	return c, c.add(must(f.openBlocks("column")), 0, new([]byte))
+	return must(f.openBlocks("column"))
 }
 
 func TestAColumnOfAnyWidthSurvivesItsFileAndItsPacking(t *testing.T) {
@@ -27,9 +32,9 @@ func TestAColumnOfAnyWidthSurvivesItsFileAndItsPacking(t *testing.T) {
 	}
 	packed := newPackedColumn(3) // the last is beyond it
 	defer packed.free()
-	for i := range chunks[:3] {
-		packed.appendChunk(&chunks[i])
-	}
+	packed.appendChunk(&chunks[0])
+	wantError(t, packed.appendBlock(fileOf(chunks[1].append(nil)), 0, new([]byte)), nil)
+	packed.appendChunk(&chunks[2])
 	for i := range chunks {
 		want, first := &chunks[i], uint32(i*chunkSlots)
 		got, err := readBack(want.append(nil))
@@ -53,7 +58,9 @@ func TestAMalformedColumnIsDamage(t *testing.T) {
 		"a run that is too wide":  append([]byte{valueBits + 1}, make([]byte, packedBytes(valueBits+1))...),
 		"a run too many":          slices.Repeat([]byte{0}, chunkSlots/packSlots+1),
 	} {
-		if _, err := readBack(block); err == nil {
+		packed := newPackedColumn(1)
+		defer packed.free()
+		if _, err := readBack(block); err == nil || packed.appendBlock(fileOf(block), 0, new([]byte)) == nil {
 			t.Errorf("%s was read", what)
 		}
 	}

@@ -45,17 +45,21 @@ func (inc *increase) load(p *Snapshot) error {
 		return err
 	}
 	defer to.close()
-	to.cancelShared(from)
 	packed := newPackedColumn(to.chunks)
 	defer packed.free()
 	defer s.reserve(&s.loadingBytes, 0)
 	values, base := new(column), new(column)
 	for chunk := range to.chunks {
 		s.pace.read()
-		if err := to.columnLess(from, chunk, inc.counter, values, base); err != nil {
+		if file := to.packedFile(inc.counter); file != nil && inc.fromSeq == 0 {
+			err = packed.appendBlock(file.blockFile, chunk*file.counters+inc.counter, &to.buf)
+		} else if err = to.columnLess(from, chunk, inc.counter, values, base); err == nil {
+			packed.appendChunk(values)
+		}
+		if err != nil {
 			return err
 		}
-		if packed.appendChunk(values); chunk%roomChunks == 0 {
+		if chunk%roomChunks == 0 {
 			// Room is made as it fills, since a short window takes a fraction of a long one.
 			if err := p.awaitRoom(packed.bytes(), deadline); err != nil {
 				return err

@@ -386,8 +386,8 @@ func (l *life) checkSize() {
 	l.noteMost("baselines", baselines)
 	l.noteMost("files", files)
 	retention, day := int64(l.opts.Retention/time.Second), hoursPerDay*l.hour()
-	// After a fault a midnight's baseline may build on others, which then stay as long as it does.
-	most := hourlyBaselines + max(dailyBaselines, int(retention/day)) + 6*wholeEvery
+	// Beside those there are the monthly ones, and after a fault some that stand for no time.
+	most := hourlyBaselines + max(dailyBaselines, int(retention/day)) + 36
 	if baselines > most || files > most+l.opts.limits.keyFiles+10 || len(l.s.ledger.Losses) > maxLosses {
 		l.Fatalf("%d baselines and %d files\n%+v", baselines, files, l.s.ledger)
 	}

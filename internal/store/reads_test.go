@@ -76,7 +76,7 @@ func BenchmarkReads(b *testing.B) {
 	a := asker{openSubject(b.TempDir(), c), reports.NewReporter(testSecret, reports.PageBytes)}
 	defer a.Close()
 	t.pass(b, a.apply, 24, 1)
-	for range wholeEvery {
+	for range 6 {
 		c.Add(hour)
 		t.pass(b, a.apply, 0.2, 0)
 		settle(a.Store)
@@ -107,7 +107,7 @@ func BenchmarkReads(b *testing.B) {
 		{"every key, by a prefix", item.Selection{Counter: 1, Prefix: "/assets/"}},
 		{"six hours", item.Selection{Counter: 1, Since: at(1)}},
 		{"six hours, a fifth of the keys", item.Selection{Counter: 1, Since: at(1), Prefix: "/assets/site-3"}},
-		{"an hour, by requests", item.Selection{Since: at(wholeEvery)}},
+		{"an hour, by requests", item.Selection{Since: at(6)}},
 		{"three past hours", item.Selection{Counter: 1, Since: at(2), Until: at(5)}},
 		{"four hours, every key by a prefix", item.Selection{Counter: 1, Since: at(3), Prefix: "/assets"}},
 		{"past hours, every key by a prefix", item.Selection{Counter: 1, Since: at(3), Until: at(6), Prefix: "/assets/s"}},
@@ -153,7 +153,7 @@ func BenchmarkReads(b *testing.B) {
 		},
 		"new windows": func() {
 			fresh++
-			a.ask(view(item.Selection{Counter: fresh % 2, Since: at(int64(1 + fresh/2%wholeEvery))}, 300, 500))
+			a.ask(view(item.Selection{Counter: fresh % 2, Since: at(int64(1 + fresh/2%6))}, 300, 500))
 		},
 		"lists of 100,000": func() { a.leaders(all, 100_000) },
 	} {

@@ -41,7 +41,7 @@ func TestBaselinesKept(t *testing.T) {
 		}
 	}
 	for _, b := range s.ledger.Baselines {
-		if chain := slices.Collect(s.ledger.chain(b.Seq)); len(chain) > 2 {
+		if chain := slices.Collect(s.ledger.chain(b.Seq)); len(chain) > 1 {
 			t.Errorf("the baseline at %d is the sum of %d files", b.Seq, len(chain))
 		}
 	}
@@ -54,7 +54,7 @@ func TestBaselinesKept(t *testing.T) {
 			baselines++
 		}
 	}
-	if baselines > hourlyBaselines+wholeEvery+dailyBaselines {
+	if baselines > hourlyBaselines+1+dailyBaselines {
 		t.Errorf("%d files of baselines", baselines)
 	}
 }
