@@ -184,20 +184,41 @@ func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64)
 	for count := 0; level > 0 && count <= n; level-- {
 		count += int(h[level])
 	}
+	// trim keeps the order, and so has to sort only the values of the level in which it cuts.
 	trim := func() {
-		slices.SortFunc(top, func(a, b proof.Entry) int { return cmp.Or(cmp.Compare(b.Value, a.Value), byID(a, b)) })
-		if len(top) > n {
-			top, rest = top[:n], max(rest, top[n].Value)
+		if len(top) <= n {
+			return
 		}
+		var levels item.Histogram
+		for _, e := range top {
+			levels[item.LevelOf(e.Value)]++
+		}
+		cutLevel := levels.Leaving(n, 0)
+		values := make([]uint64, 0, levels[cutLevel])
+		for _, e := range top {
+			if item.LevelOf(e.Value) == cutLevel {
+				values = append(values, e.Value)
+			}
+		}
+		slices.Sort(values)
+		leftOut := len(values) - 1 - (n - levels.Above(cutLevel))
+		rest = values[leftOut]
+		larger, _ := slices.BinarySearch(values, rest+1)
+		ties := larger - 1 - leftOut
+		top = slices.DeleteFunc(top, func(e proof.Entry) bool {
+			if e.Value == rest {
+				ties--
+			}
+			return e.Value < rest || e.Value == rest && ties < 0
+		})
 	}
 	for id, value := range t.Above(level.Ceiling()) {
 		if value > rest {
-			if top = append(top, proof.Entry{ID: id, Value: value}); len(top) > 4*n {
+			if top = append(top, proof.Entry{ID: id, Value: value}); len(top) > 2*n {
 				trim()
 			}
 		}
 	}
 	trim()
-	slices.SortFunc(top, byID)
 	return top, rest
 }
