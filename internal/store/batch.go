@@ -16,6 +16,9 @@ const maxProducerBytes = 256
 // the committer. The ids of millions of tiny updates would outweigh them fourfold.
 const hashedAhead = 1 << 16
 
+// A batch of over pacedUpdates is long work.
+const pacedUpdates = 512
+
 // A Batch is a list of updates that applies whole or not at all. The caller
 // fills it from one goroutine. It takes about as much memory as its text, until
 // it is passed to Apply or discarded.
@@ -82,7 +85,10 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 	for _, v := range values {
 		b.packed = binary.AppendUvarint(b.packed, v)
 	}
-	if b.count++; b.count <= hashedAhead {
+	if b.count++; b.count%pacedUpdates == 0 {
+		b.store.pace.step()
+	}
+	if b.count <= hashedAhead {
 		b.ids = append(roomFor(b.ids, 1), b.store.opts.Secret.ID(key))
 	}
 	return nil

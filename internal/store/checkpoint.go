@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -211,6 +210,7 @@ func (cp *checkpoint) run() {
 func (cp *checkpoint) plan() {
 	var live [256]int
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
+		cp.pace.background()
 		cp.mu.RLock()
 		for _, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
 			live[home]++
@@ -242,7 +242,7 @@ func (cp *checkpoint) plan() {
 }
 
 func (cp *checkpoint) frozenInfo() keyFileInfo {
-	return keyFileInfo{Number: 2 * cp.state.Number, Home: cp.frozen.home, Keys: len(cp.frozen.slots)}
+	return keyFileInfo{Number: 2 * cp.state.Number, Home: cp.frozen.home, Keys: cp.frozen.len()}
 }
 
 func (cp *checkpoint) write() error {
@@ -264,14 +264,16 @@ func (cp *checkpoint) write() error {
 		if info.Keys == 0 {
 			return nil
 		}
+		cp.reserve(&cp.writingBytes, writingBytesPerKey*info.Keys)
+		defer cp.reserve(&cp.writingBytes, 0)
 		k, err := cp.pin.writeKeyFile(info, source())
 		if err == nil {
 			added = append(added, k)
 		}
 		return err
 	}
-	order := scratch[uint64](len(cp.frozen.slots))
-	err := add(cp.frozenInfo(), func() keySource { return cp.frozen.sorted(order) })
+	order := scratch[uint16](cp.frozen.len())
+	err := add(cp.frozenInfo(), func() keySource { return cp.frozen.sorted(order, cp.opts.limits.sortKeys, cp.pace.background) })
 	freeScratch(&order)
 	if err == nil {
 		err = add(cp.merged, cp.mergedKeys)
@@ -296,6 +298,7 @@ func (cp *checkpoint) writeValues(w *blockWriter) error {
 	}
 	var block []byte
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
+		cp.pace.background()
 		cp.mu.RLock()
 		for _, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
 			block = append(block, cp.homes[home])
@@ -308,41 +311,24 @@ func (cp *checkpoint) writeValues(w *blockWriter) error {
 
 // mergedKeys returns the keys of the merging files that are not forgotten.
 func (cp *checkpoint) mergedKeys() keySource {
-	type input struct {
-		next keySource
-		home uint8
-		key  []byte
-		slot uint32
-	}
-	advance := func(in *input) (err error) {
-		for live := false; !live; {
-			if in.key, in.slot, err = in.next(); in.key == nil || err != nil {
-				return err
-			}
-			cp.mu.RLock()
-			live = in.slot < cp.rows.slots() && cp.rows.home[in.slot] == in.home
-			cp.mu.RUnlock()
-		}
-		return nil
-	}
-	var inputs []*input
+	var sources []keySource
 	for _, k := range cp.merging {
-		inputs = append(inputs, &input{next: k.source(), home: k.Home})
-	}
-	spent := slices.Clone(inputs)
-	return func() ([]byte, uint32, error) {
-		for _, in := range spent {
-			if err := advance(in); err != nil {
-				return nil, 0, err
+		next := k.source()
+		sources = append(sources, func() (key []byte, slot uint32, err error) {
+			for live := false; !live; {
+				if key, slot, err = next(); key == nil || err != nil {
+					return nil, 0, err
+				}
+				cp.mu.RLock()
+				live = slot < cp.rows.slots() && cp.rows.home[slot] == k.Home
+				if cp.mu.RUnlock(); !live {
+					cp.pace.background()
+				}
 			}
-		}
-		if inputs = slices.DeleteFunc(inputs, func(in *input) bool { return in.key == nil }); len(inputs) == 0 {
-			return nil, 0, nil
-		}
-		first := slices.MinFunc(inputs, func(a, b *input) int { return bytes.Compare(a.key, b.key) })
-		spent = append(spent[:0], first)
-		return first.key, first.slot, nil
+			return key, slot, nil
+		})
 	}
+	return mergeKeys(sources)
 }
 
 // adopt turns readers to the checkpoint's files.
@@ -358,6 +344,7 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 	cp.keyFiles = append(cp.keyFiles, added...)
 	// Whoever needs to know which file is a slot's home holds filesMu.
 	for first := uint32(0); cp.merged.Keys > 0 && first < cp.state.Slots; first += chunkSlots {
+		cp.pace.step()
 		cp.mu.Lock()
 		homes := cp.rows.home[first:min(first+chunkSlots, cp.state.Slots)]
 		for i, home := range homes {

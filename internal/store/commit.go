@@ -230,14 +230,10 @@ func (s *Store) write(g *group) error {
 	c.logged += written
 	c.doubts = nil
 
-	var index []uint32
 	if !s.rows.hasRoom(newKeys) {
-		index = s.rows.largerIndex(newKeys)
+		s.growIndex(newKeys)
 	}
 	s.mu.Lock()
-	if index != nil {
-		s.setIndex(index)
-	}
 	s.ledger = s.ledger.clone()
 	for _, entry := range g.entries {
 		if err := s.apply(entry); err != nil {
@@ -262,6 +258,25 @@ func (s *Store) write(g *group) error {
 		s.workers.Go(s.warm)
 	}
 	return nil
+}
+
+// growIndex makes room for more keys. Readers go on with the old index meanwhile,
+// unless the budget has no room for two, as in a bulk load.
+func (s *Store) growIndex(more int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size := 4 * s.rows.indexCells(more)
+	if size > s.spare() {
+		s.rows.rebuildIndex(more)
+		return
+	}
+	s.indexingBytes = size
+	s.keepToBudget()
+	s.mu.Unlock()
+	index := s.rows.largerIndex(more, s.pace.step)
+	s.mu.Lock()
+	free(&s.rows.index)
+	s.rows.index, s.indexingBytes = index, 0
 }
 
 func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
@@ -429,6 +444,9 @@ func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
 	firstNew, last := g.nextSlot, len(g.bound.entries)
 	g.bound.entries = append(g.bound.entries, entry)
 	for run := range b.lastRuns {
+		if b.Len() > pacedUpdates {
+			g.pace.step()
+		}
 		g.prefetched += g.rows.prefetch(run)
 		for i := range run {
 			u := &run[i]

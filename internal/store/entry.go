@@ -151,7 +151,7 @@ func (s *Store) applyUpdates(d *decoder) error {
 
 func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 	if !s.rows.hasRoom(1) { // only in recovery: the committer makes room before it takes the lock
-		s.setIndex(s.rows.largerIndex(1))
+		s.rows.rebuildIndex(1)
 	}
 	s.rows.bind(slot, id, s.fresh.home)
 	s.fresh.add(slot, key)
@@ -160,11 +160,6 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 			f.admit(slot, key)
 		}
 	}
-}
-
-func (s *Store) setIndex(index []uint32) {
-	free(&s.rows.index)
-	s.rows.index = index
 }
 
 func (s *Store) applyEvent(e *event) error {

@@ -74,8 +74,8 @@ func (f *filter) load(p *Snapshot) error {
 	return p.write(func() {
 		f.bits, f.ready, members = members[:s.rows.slots()/64+1], true, nil
 		for _, fresh := range s.keysInMemory() {
-			for i, slot := range fresh.slots {
-				f.admit(slot, fresh.key(i))
+			for slot, key := range fresh.all {
+				f.admit(slot, key)
 			}
 		}
 		s.evict(p.takenAt)

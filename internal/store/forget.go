@@ -33,6 +33,7 @@ func (s *Store) forget() error {
 	var found []idle
 	sums, values := new(column), new(column)
 	for chunk := range m.chunks {
+		s.pace.background()
 		clear(sums[:])
 		for counter := range s.opts.Counters {
 			if err := m.column(chunk, counter, values); err != nil {

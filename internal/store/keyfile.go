@@ -1,6 +1,9 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
+	"container/heap"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -37,14 +40,57 @@ func (k keyFileInfo) firstBindingBlock() int {
 // until the next call.
 type keySource func() (key []byte, slot uint32, err error)
 
+// mergeKeys returns the keys of several sources in order.
+func mergeKeys(sources []keySource) keySource {
+	var inputs mergeHeap
+	return func() (_ []byte, _ uint32, err error) {
+		if len(inputs) > 0 { // the first has given its key
+			in := inputs[0]
+			if in.key, in.slot, err = in.next(); in.key == nil {
+				heap.Pop(&inputs)
+			} else {
+				heap.Fix(&inputs, 0)
+			}
+		}
+		for ; err == nil && len(sources) > 0; sources = sources[1:] {
+			in := &mergeInput{next: sources[0]}
+			if in.key, in.slot, err = in.next(); in.key != nil {
+				heap.Push(&inputs, in)
+			}
+		}
+		if err != nil || len(inputs) == 0 {
+			return nil, 0, err
+		}
+		return inputs[0].key, inputs[0].slot, nil
+	}
+}
+
+type mergeInput struct {
+	next keySource
+	key  []byte
+	slot uint32
+}
+
+type mergeHeap []*mergeInput
+
+func (h mergeHeap) Len() int           { return len(h) }
+func (h mergeHeap) Less(i, j int) bool { return bytes.Compare(h[i].key, h[j].key) < 0 }
+func (h mergeHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *mergeHeap) Push(in any)       { *h = append(*h, in.(*mergeInput)) }
+func (h *mergeHeap) Pop() any          { *h = (*h)[:len(*h)-1]; return nil }
+
+// writingBytesPerKey is what sorting and writing keys takes, beside their text.
+const writingBytesPerKey = 2 + 4
+
 // writeKeyFile writes the info.Keys keys of a source, and opens the result.
 // p is only a way to the slots' ids.
 func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, error) {
-	order := allocate[uint64](info.Keys) // slot<<32 | rank
-	defer free(&order)
+	slots := scratch[uint32](info.Keys) // by rank
+	defer freeScratch(&slots)
+	pace := p.store.pace.background
 	err := p.store.folder.writeBlocks(fileName(keysKind, info.Number), func(w *blockWriter) error {
 		var block, previous []byte
-		for rank := range order {
+		for rank := range slots {
 			key, slot, err := next()
 			if err != nil {
 				return err
@@ -54,41 +100,72 @@ func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, err
 			}
 			shared := sharedPrefix(previous, key)
 			block = appendBytes(binary.AppendUvarint(block, uint64(shared)), key[shared:])
-			previous = append(previous[:shared], key[shared:]...)
-			order[rank] = uint64(slot)<<32 | uint64(rank)
-			if (rank+1)%keysPerBlock == 0 || rank+1 == len(order) {
+			previous, slots[rank] = append(previous[:shared], key[shared:]...), slot
+			if (rank+1)%keysPerBlock == 0 || rank+1 == len(slots) {
 				block, previous = w.add(block), previous[:0]
+				pace()
 			}
 		}
-		for chunk := range slices.Chunk(order, slotsPerBlock) {
-			for _, o := range chunk {
-				block = binary.LittleEndian.AppendUint32(block, uint32(o>>32))
-			}
-			block = w.add(block)
-		}
-		slices.Sort(order)
-		var firstSlots []byte
-		for chunk := range slices.Chunk(order, bindingsPerBlock) {
-			last := chunk[0] >> 32
-			firstSlots = binary.LittleEndian.AppendUint32(firstSlots, uint32(last))
-			err := p.read(func() {
-				for _, o := range chunk {
-					block = binary.AppendUvarint(binary.AppendUvarint(block, o>>32-last), uint64(uint32(o)))
-					block, last = p.store.rows.id(uint32(o>>32)).Append(block), o>>32
-				}
-			})
-			if err != nil {
-				return err
+		for chunk := range slices.Chunk(slots, slotsPerBlock) {
+			for _, slot := range chunk {
+				block = binary.LittleEndian.AppendUint32(block, slot)
 			}
 			block = w.add(block)
+			pace()
 		}
-		w.add(firstSlots)
-		return nil
+		return p.writeBindings(w, slots)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return p.store.folder.openKeyFile(info)
+}
+
+// writeBindings writes the last two runs of a key file's blocks. It has the slot of each rank,
+// and inverts that for one range of slots at a time, which takes far less memory than sorting.
+func (p *Snapshot) writeBindings(w *blockWriter, slots []uint32) (err error) {
+	s := p.store
+	var block, firstSlots []byte
+	var pending [][2]uint32 // slot and rank
+	flush := func() {
+		last := pending[0][0]
+		firstSlots = binary.LittleEndian.AppendUint32(firstSlots, last)
+		err = cmp.Or(err, p.read(func() {
+			for _, b := range pending {
+				block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(b[0]-last)), uint64(b[1]))
+				block, last = s.rows.id(b[0]).Append(block), b[0]
+			}
+		}))
+		block, pending = w.add(block), pending[:0]
+		s.pace.background()
+	}
+	first, end := slices.Min(slots), slices.Max(slots)+1
+	ranks := scratch[uint32](min(int(end-first), s.opts.limits.invertSlots)) // rank+1, or 0
+	defer freeScratch(&ranks)
+	for ; first < end && err == nil; first += uint32(len(ranks)) {
+		clear(ranks)
+		for rank, slot := range slots {
+			if slot-first < uint32(len(ranks)) {
+				ranks[slot-first] = uint32(rank) + 1
+			}
+			if rank%(8*chunkSlots) == 0 {
+				s.pace.background()
+			}
+		}
+		for i, rank := range ranks {
+			if rank == 0 {
+				continue
+			}
+			if pending = append(pending, [2]uint32{first + uint32(i), rank - 1}); len(pending) == bindingsPerBlock {
+				flush()
+			}
+		}
+	}
+	if len(pending) > 0 {
+		flush()
+	}
+	w.add(firstSlots)
+	return err
 }
 
 func sharedPrefix(a, b []byte) (n int) {

@@ -4,27 +4,36 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 )
 
 // freshKeys holds keys that are in the log but not yet in a key file.
 type freshKeys struct {
-	home      uint8 // which their file will keep
-	text      []byte
-	slots     []uint32
-	ends      []uint32 // of each key in text
-	unordered bool     // slots does not rise throughout
+	home uint8 // which their file will keep
+	text []byte
+	ends []uint32 // of each key in text
+	// New keys mostly take consecutive slots. Each stretch of those has a word in
+	// stretches: the number of its first key, above that key's slot.
+	stretches []uint64
+	unordered bool // the slots do not rise throughout
+	nextSlot  uint32
 }
 
 func (f *freshKeys) add(slot uint32, key []byte) {
-	f.unordered = f.unordered || len(f.slots) > 0 && slot < f.slots[len(f.slots)-1]
+	if f.len() == 0 || slot != f.nextSlot {
+		f.unordered = f.unordered || slot < f.nextSlot
+		extend(&f.stretches, uint64(f.len())<<32|uint64(slot))
+	}
+	f.nextSlot = slot + 1
 	extend(&f.text, key...)
-	extend(&f.slots, slot)
 	extend(&f.ends, uint32(len(f.text)))
 }
 
-func (f *freshKeys) bytes() int { return len(f.text) + 8*len(f.slots) }
+func (f *freshKeys) len() int { return len(f.ends) }
+
+func (f *freshKeys) bytes() int { return len(f.text) + 4*len(f.ends) + 8*len(f.stretches) }
 
 func (f *freshKeys) key(i int) []byte {
 	if i == 0 {
@@ -33,31 +42,68 @@ func (f *freshKeys) key(i int) []byte {
 	return f.text[f.ends[i-1]:f.ends[i]]
 }
 
-// keyOf returns the key of a slot whose home is f.
-func (f *freshKeys) keyOf(slot uint32) []byte {
-	if f.unordered {
-		return f.key(slices.Index(f.slots, slot))
+// stretch returns the numbers of a stretch's keys, and its first slot.
+func (f *freshKeys) stretch(n int) (first, end int, slot uint32) {
+	if end = f.len(); n+1 < len(f.stretches) {
+		end = int(f.stretches[n+1] >> 32)
 	}
-	i, _ := slices.BinarySearch(f.slots, slot)
-	return f.key(i)
+	return int(f.stretches[n] >> 32), end, uint32(f.stretches[n])
 }
 
-// sorted returns the keys in order. Order is scratch, with a word for each key, which it consumes.
-func (f *freshKeys) sorted(order []uint64) keySource {
-	for i := range order {
-		order[i] = uint64(i)
-	}
-	f.sort(order, 0)
-	held := order
-	return func() ([]byte, uint32, error) {
-		if len(order) == 0 {
-			return nil, 0, nil
+func (f *freshKeys) slot(i int) uint32 {
+	first, _, slot := f.stretch(sort.Search(len(f.stretches), func(n int) bool { return int(f.stretches[n]>>32) > i }) - 1)
+	return slot + uint32(i-first)
+}
+
+// all yields each slot and its key.
+func (f *freshKeys) all(yield func(uint32, []byte) bool) {
+	for n := range f.stretches {
+		for i, end, slot := f.stretch(n); i < end; i, slot = i+1, slot+1 {
+			if !yield(slot, f.key(i)) {
+				return
+			}
 		}
-		i := uint32(order[0])
-		order = order[1:]
-		consume(&held, len(order))
-		return f.key(int(i)), f.slots[i], nil
 	}
+}
+
+// keyOf returns the key of a slot whose home is f.
+func (f *freshKeys) keyOf(slot uint32) []byte {
+	n := 0
+	if !f.unordered {
+		n = sort.Search(len(f.stretches), func(n int) bool { return uint32(f.stretches[n]) > slot }) - 1
+	}
+	for ; ; n++ {
+		if first, end, firstSlot := f.stretch(n); slot-firstSlot < uint32(end-first) {
+			return f.key(first + int(slot-firstSlot))
+		}
+	}
+}
+
+// sorted returns the keys in order. It sorts a few at a time and merges those, so that it can
+// be paced, and needs only the two bytes a key of order, which is scratch.
+func (f *freshKeys) sorted(order []uint16, atOnce int, pace func()) keySource {
+	var sources []keySource
+	words := make([]uint64, min(atOnce, f.len()))
+	for first := 0; first < f.len(); first += atOnce {
+		pace()
+		part := order[first:min(first+atOnce, f.len())]
+		for i := range part {
+			words[i] = uint64(first + i)
+		}
+		f.sort(words[:len(part)], 0)
+		for i := range part {
+			part[i] = uint16(int(uint32(words[i])) - first)
+		}
+		sources = append(sources, func() ([]byte, uint32, error) {
+			if len(part) == 0 {
+				return nil, 0, nil
+			}
+			i := first + int(part[0])
+			part = part[1:]
+			return f.key(i), f.slot(i), nil
+		})
+	}
+	return mergeKeys(sources)
 }
 
 // sort orders keys that agree in their first depth bytes. The low half of a word
@@ -87,7 +133,7 @@ func (f *freshKeys) sort(order []uint64, depth int) {
 func (f *freshKeys) free() {
 	if f != nil {
 		free(&f.text)
-		free(&f.slots)
+		free(&f.stretches)
 		free(&f.ends)
 	}
 }

@@ -15,7 +15,7 @@ func (l *life) closeAndWeigh() {
 	}
 	settle(s)
 	s.mu.RLock()
-	size := int(s.rows.slots())*(1+8*(2+s.rows.counters)) + 4*len(s.rows.index) + len(s.fresh.text) + 8*len(s.fresh.slots)
+	size := int(s.rows.slots())*(1+8*(2+s.rows.counters)) + 4*len(s.rows.index) + s.fresh.bytes()
 	for _, inc := range s.tallies.increases {
 		size += inc.bytes()
 	}

@@ -11,7 +11,9 @@ import (
 // garbage pile up as they are large, and would not go back to the system when
 // freed. The price is that each has an owner that frees it, under Store.mu.
 
-type word interface{ uint8 | uint32 | uint64 }
+type word interface {
+	uint8 | uint16 | uint32 | uint64
+}
 
 // allocate returns n zeros. A page costs nothing until it is first written, so
 // an array that grows is allocated at its largest and never moves.

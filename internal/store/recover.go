@@ -168,7 +168,7 @@ func (s *Store) loadIDs() error {
 	if want := len(r.home) - bytes.Count(r.home, []byte{0}); r.keys != want {
 		return s.folder.damage(stateName, headerBytes, "its key files hold %d of %d keys", r.keys, want)
 	}
-	r.index = r.largerIndex(0)
+	r.rebuildIndex(0)
 	return nil
 }
 

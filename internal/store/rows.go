@@ -221,15 +221,29 @@ func (r *rows) within(slots []uint32, starts []uint64, span uint64) []uint32 {
 // hasRoom reports whether the index can take more keys.
 func (r *rows) hasRoom(more int) bool { return 5*(r.keys+more) < 4*len(r.index) }
 
-// largerIndex builds an index with room for more keys, and changes nothing.
-func (r *rows) largerIndex(more int) []uint32 {
+// indexCells is the size of a new index with room for more keys.
+func (r *rows) indexCells(more int) int {
 	keys := r.keys + more
-	index := allocate[uint32](keys + max(keys*3/5, min(keys, 1<<21)) + 16)
+	return keys + max(keys*2/5, min(keys, 1<<21)) + 16
+}
+
+// largerIndex builds an index with room for more keys, and changes nothing. It calls pace between chunks.
+func (r *rows) largerIndex(more int, pace func()) []uint32 {
+	index := allocate[uint32](r.indexCells(more))
 	useHugePages(index)
 	for slot, home := range r.home {
 		if home != 0 {
 			insert(index, r.id(uint32(slot)), uint32(slot))
 		}
+		if slot%chunkSlots == 0 {
+			pace()
+		}
 	}
 	return index
+}
+
+// rebuildIndex replaces the index by a larger one, and never holds both.
+func (r *rows) rebuildIndex(more int) {
+	free(&r.index)
+	r.index = r.largerIndex(more, func() {})
 }

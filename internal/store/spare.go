@@ -15,7 +15,7 @@ func (s *Store) budget() int { return max(s.opts.limits.spareBytes, 7*int(s.rows
 
 // spare returns how much of the budget updates leave. The caller holds s.mu.
 func (s *Store) spare() int {
-	spare := s.budget() - s.largeBatchBytes - s.writingBytes - s.history.bytes()
+	spare := s.budget() - s.largeBatchBytes - s.writingBytes - s.indexingBytes - s.history.bytes()
 	for _, f := range s.keysInMemory() {
 		spare -= f.bytes()
 	}

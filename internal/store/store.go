@@ -77,6 +77,8 @@ type limits struct {
 	maxLogBytes    int64 // nor later
 	freshBytes     int   // new keys held in memory until a checkpoint
 	keyFiles       int
+	sortKeys       int // new keys that are sorted in one step; at most 1<<16
+	invertSlots    int // whose ranks in a new key file are found in one pass
 	undoEntries    int // since a snapshot, before it is lost
 	checkpointUndo int // since a checkpoint began, before batches wait for it
 	headSlots      int // a longer result is streamed from the index
@@ -88,6 +90,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
+	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
 	headSlots: 1 << 18, tallies: 256, spareBytes: 36 << 20,
 	roomPatience: 5 * time.Second, retry: time.Second,
@@ -171,8 +174,8 @@ type Store struct {
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
 	// largeBatchBytes is what large batches hold, from their filling to their end.
 	largeBatchBytes int
-	// What the increase that is being loaded, and the key file that is being written, hold so far.
-	loadingBytes, writingBytes int
+	// What is taken by the increase being loaded, the key file being written and the index being built.
+	loadingBytes, writingBytes, indexingBytes int
 	// checkpointEnded is closed once the newest checkpoint has ended; nil before the first.
 	checkpointEnded <-chan struct{}
 	// doubted is set while evidence of a loss could not be written down.
