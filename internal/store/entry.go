@@ -155,11 +155,7 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 	}
 	s.rows.bind(slot, id, s.fresh.home)
 	s.fresh.add(slot, key)
-	for _, f := range s.tallies.filters {
-		if f.ready {
-			f.admit(slot, key)
-		}
-	}
+	s.tallies.prefixes.admit(slot, key)
 }
 
 func (s *Store) applyEvent(e *event) error {

@@ -1,50 +1,102 @@
 package store
 
+// Prefixes. Two of them either nest or have no key in common. So one byte for each
+// slot, its class, is enough for all the prefixes that are being asked about: it names
+// the longest of them that the slot's key has. A bitmap for each would take as much
+// memory for eight prefixes as this does for 255.
+
 import (
+	"bytes"
+	"cmp"
 	"math/bits"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 )
 
-// A filter is the set of slots whose keys have a prefix. Its fields are guarded
-// by Store.mu.
-type filter struct {
-	prefix  string
-	users   int // tallies
+// prefixes has the classes of the slots. Its fields but loading are guarded by Store.mu.
+type prefixes struct {
+	// loading is held to give a filter a class, or to take one away.
 	loading sync.Mutex
-	ready   bool
-	bits    []uint64 // outside the heap, with room for every slot
+	// classes is outside the heap. It is nil until there is a filter, and then has every slot.
+	classes []uint8
+	// classified has the filters that have a class, the longest prefix first. One stays until its class is needed.
+	classified []*filter
+	// waiting has the other filters that some tally uses.
+	waiting []*filter
 }
 
-// word returns the members among the 64 slots around one.
-func (f *filter) word(slot uint32) uint64 {
-	if int(slot/64) < len(f.bits) {
-		return f.bits[slot/64]
-	}
-	return 0
+// A filter is the set of slots whose keys have a prefix. Its fields are guarded by Store.mu.
+type filter struct {
+	*prefixes
+	prefix string
+	users  int // tallies
+	usedAt time.Time
+	class  uint8 // 0 while it has none
+	ready  bool  // all its slots have a class that it covers
+	// covers is 1 for its own class and for those of the longer prefixes that start with it.
+	covers [256]uint8
 }
 
-func (f *filter) has(slot uint32) bool { return f.word(slot)>>(slot%64)&1 == 1 }
+func (f *filter) has(slot uint32) bool { return f.covers[f.classes[slot]] == 1 }
 
-// count returns how many members there are among the words that cover some slots.
-func (f *filter) count(first, end uint32) (n int) {
-	for ; first < end; first += 64 {
-		n += bits.OnesCount64(f.word(first))
+// members fills a bitmap with those of the slots from first to end, and returns how many they are.
+func (f *filter) members(first, end uint32, bitmap []uint64) (n int) {
+	for i := range blocksFor(int(end-first), 64) {
+		bitmap[i] = choose(f.classes[first+uint32(64*i):end], &f.covers)
+		n += bits.OnesCount64(bitmap[i])
 	}
 	return n
 }
 
-// admit notes that a slot has been bound to a key.
-func (f *filter) admit(slot uint32, key []byte) {
-	if !hasPrefix(key, f.prefix) {
-		if f.has(slot) {
-			f.bits[slot/64] &^= 1 << (slot % 64)
+// choose returns a bit for each of the first 64 bytes, from a table of zeros and ones.
+func choose(b []uint8, table *[256]uint8) (word uint64) {
+	if len(b) < 64 {
+		var padded [64]uint8
+		return choose(append(padded[:0], b...)[:64], table) & (1<<len(b) - 1)
+	}
+	for i := 56; i >= 0; i -= 8 {
+		e := (*[8]uint8)(b[i:])
+		word = word<<8 | uint64(table[e[0]]|table[e[1]]<<1|table[e[2]]<<2|table[e[3]]<<3|table[e[4]]<<4|table[e[5]]<<5|table[e[6]]<<6|table[e[7]]<<7)
+	}
+	return word
+}
+
+// use returns the filter for a prefix, and keeps it until release.
+func (ps *prefixes) use(prefix string) *filter {
+	all := slices.Concat(ps.classified, ps.waiting)
+	i := slices.IndexFunc(all, func(f *filter) bool { return f.prefix == prefix })
+	if i < 0 {
+		i, all = len(all), append(all, &filter{prefixes: ps, prefix: prefix})
+		ps.waiting = append(ps.waiting, all[i])
+	}
+	all[i].users++
+	return all[i]
+}
+
+func (f *filter) release() {
+	if f.users--; f.users == 0 {
+		f.waiting = without(f.waiting, f)
+	}
+}
+
+// classOf returns the class that a key should have.
+func (ps *prefixes) classOf(key []byte) uint8 {
+	for _, f := range ps.classified {
+		if hasPrefix(key, f.prefix) {
+			return f.class
 		}
-		return
 	}
-	for int(slot/64) >= len(f.bits) {
-		f.bits = append(f.bits, 0)
+	return 0
+}
+
+// admit notes that a slot has been bound to a key.
+func (ps *prefixes) admit(slot uint32, key []byte) {
+	if ps.classes != nil {
+		ps.classes = ps.classes[:max(len(ps.classes), int(slot)+1)]
+		ps.classes[slot] = ps.classOf(key)
 	}
-	f.bits[slot/64] |= 1 << (slot % 64)
 }
 
 func hasPrefix(key []byte, prefix string) bool {
@@ -58,12 +110,19 @@ func (f *filter) load(p *Snapshot) error {
 	if f == nil {
 		return nil
 	}
+	s, ready := p.store, false
+	check := func() { ready = f.ready }
+	if err := p.read(check); err != nil || ready {
+		return err
+	}
 	f.loading.Lock()
 	defer f.loading.Unlock()
-	if f.ready {
-		return nil
+	if err := p.read(check); err != nil || ready {
+		return err
 	}
-	s := p.store
+	if err := f.takeClass(p); err != nil {
+		return err
+	}
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
 	members := allocate[uint64](maxSlots/64 + 1)
@@ -71,14 +130,103 @@ func (f *filter) load(p *Snapshot) error {
 	if err := p.findInFiles(f.prefix, members); err != nil {
 		return err
 	}
-	return p.write(func() {
-		f.bits, f.ready, members = members[:s.rows.slots()/64+1], true, nil
+	err := s.eachChunkLocked(p.write, func(first, end int) {
+		var inMemory [256]uint8 // a slot that has since passed to a new key has one of these homes
 		for _, fresh := range s.keysInMemory() {
-			for slot, key := range fresh.all {
-				f.admit(slot, key)
+			inMemory[fresh.home] = 1
+		}
+		for i := first / 64; 64*i < end; i++ {
+			if members[i] == 0 {
+				continue
+			}
+			for word := members[i] &^ choose(s.rows.home[64*i:], &inMemory); word != 0; word &= word - 1 {
+				if class := &f.classes[64*i+bits.TrailingZeros64(word)]; f.covers[*class] == 0 {
+					*class = f.class
+				}
 			}
 		}
-		s.evict(p.takenAt)
+	})
+	if err != nil {
+		return err
+	}
+	return p.write(func() {
+		for _, fresh := range s.keysInMemory() {
+			for slot, key := range fresh.all {
+				if f.covers[f.classes[slot]] == 0 && hasPrefix(key, f.prefix) {
+					f.classes[slot] = f.class
+				}
+			}
+		}
+		f.ready = true
+	})
+}
+
+// eachChunkLocked calls f under a lock for each chunk of the slots, also of those that are added meanwhile.
+func (s *Store) eachChunkLocked(lock func(func()) error, f func(first, end int)) (err error) {
+	for first, end := 0, 0; err == nil && end == first; first += chunkSlots {
+		s.pace.read()
+		err = lock(func() {
+			end = min(first+chunkSlots, int(s.rows.slots()))
+			f(first, end)
+		})
+	}
+	return err
+}
+
+// takeClass gives the filter a class if it has none. The caller holds f.loading.
+func (f *filter) takeClass(p *Snapshot) error {
+	if f.class != 0 {
+		return nil
+	}
+	s := p.store
+	// Classes are given in order, and one is only ever taken away to be given again.
+	class := len(f.classified) + 1
+	if class > s.opts.limits.classes {
+		freed, err := s.freeClass()
+		if err != nil {
+			return err
+		}
+		class = int(freed)
+	}
+	return s.whileOpen(func() {
+		if f.classes == nil {
+			f.classes = allocate[uint8](maxSlots)[:s.rows.slots()]
+		}
+		f.class, f.waiting, f.classified = uint8(class), without(f.waiting, f), append(f.classified, f)
+		slices.SortFunc(f.classified, func(a, b *filter) int { return len(b.prefix) - len(a.prefix) })
+		for _, other := range f.classified {
+			other.covers[class], f.covers[other.class] = startsWith(f, other), startsWith(other, f)
+		}
+	})
+}
+
+func startsWith(f, other *filter) uint8 {
+	if strings.HasPrefix(f.prefix, other.prefix) {
+		return 1
+	}
+	return 0
+}
+
+// freeClass drops the filter that has been unused for longest, and gives its slots the class of the next
+// shorter prefix. No other filter's members change. It does not depend on a snapshot, which could be lost halfway.
+func (s *Store) freeClass() (class uint8, err error) {
+	ps, heir := &s.tallies.prefixes, uint8(0)
+	err = s.whileOpen(func() {
+		if oldest := s.tallies.dropOldestFilter(); oldest != nil {
+			ps.classified = without(ps.classified, oldest)
+			class, heir = oldest.class, ps.classOf([]byte(oldest.prefix))
+		}
+	})
+	if err != nil || class == 0 {
+		return 0, cmp.Or(err, ErrOverloaded)
+	}
+	return class, s.eachChunkLocked(s.whileOpen, func(first, end int) {
+		rest := ps.classes[first:end]
+		for i := bytes.IndexByte(rest, class); i >= 0; i = bytes.IndexByte(rest, class) {
+			for rest = rest[i:]; len(rest) > 0 && rest[0] == class; rest = rest[1:] {
+				rest[0] = heir
+			}
+		}
 	})
 }
 
@@ -86,7 +234,7 @@ func (f *filter) load(p *Snapshot) error {
 // file's keys have it, it sets all of that file's and reads only the others. The caller holds filesMu.
 func (p *Snapshot) findInFiles(prefix string, members []uint64) error {
 	s := p.store
-	var mostly [256]uint64 // 1 for the home of such a file
+	var mostly [256]uint8 // 1 for the home of such a file
 	for _, file := range s.keyFiles {
 		first, end, err := file.ranksWithPrefix(prefix)
 		if err != nil {
@@ -107,19 +255,15 @@ func (p *Snapshot) findInFiles(prefix string, members []uint64) error {
 			}
 		}
 	}
-	// A slot that is forgotten meanwhile may end up either way. It is 0 until admit hears of its next key.
-	for first, done := 0, mostly == [256]uint64{}; !done; first += chunkSlots {
-		s.pace.read()
-		err := p.read(func() {
-			homes := s.rows.home[first:min(first+chunkSlots, len(s.rows.home))]
-			invertHomes(members[first/64:], homes, &mostly)
-			done = len(homes) < chunkSlots
-		})
-		if err != nil {
-			return err
-		}
+	if mostly == [256]uint8{} {
+		return nil
 	}
-	return nil
+	// A slot that is forgotten meanwhile may end up either way. It is 0 until admit hears of its next key.
+	return s.eachChunkLocked(p.read, func(first, end int) {
+		for i := first / 64; 64*i < end; i++ {
+			members[i] ^= choose(s.rows.home[64*i:], &mostly)
+		}
+	})
 }
 
 // markAtHome sets the bits of those slots that have a home.
@@ -128,16 +272,5 @@ func markAtHome(members []uint64, slots []uint32, homes []uint8, home uint8) {
 		if int(slot) < len(homes) && homes[slot] == home {
 			members[slot/64] |= 1 << (slot % 64)
 		}
-	}
-}
-
-// invertHomes inverts the bit of each slot whose home is chosen.
-func invertHomes(members []uint64, homes []uint8, chosen *[256]uint64) {
-	for i := 0; i < len(homes); i += 64 {
-		var word uint64
-		for j := min(i+64, len(homes)) - 1; j >= i; j-- {
-			word = word<<1 | chosen[homes[j]]
-		}
-		members[i/64] ^= word
 	}
 }

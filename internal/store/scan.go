@@ -21,6 +21,7 @@ type scan struct {
 	// Of the chunk in hand. chunkSlots × MaxValue < 2^64.
 	buckets      [256]uint32
 	sum          uint64
+	members      [chunkSlots / 64]uint64
 	slots        [chunkSlots]uint32
 	values, less column
 }
@@ -31,7 +32,7 @@ func (sc *scan) read(first uint32) {
 	end := max(min(first+chunkSlots, r.slots()), first)
 	defer sc.flush()
 	// Picking a slot out of an increase costs about as much as unpacking eight.
-	if sc.filter != nil && sc.filter.count(first, end) < chunkSlots/8 {
+	if sc.filter != nil && sc.filter.members(first, end, sc.members[:]) < chunkSlots/8 {
 		sc.pick(first, end)
 		return
 	}
@@ -45,7 +46,7 @@ func (sc *scan) read(first uint32) {
 	for i := uint32(0); i < end-first; i += 64 {
 		members := uint64(math.MaxUint64) >> (64 - min(64, end-first-i))
 		if sc.filter != nil {
-			members &= sc.filter.word(first + i)
+			members = sc.members[i/64]
 		}
 		above := sc.add(words[int(i)*width:], width, (*[64]uint64)(sc.less[i:]), members)
 		for ; above != 0; above &= above - 1 {
@@ -96,9 +97,9 @@ func (sc *scan) flush() {
 // pick reads only the slots that pass the filter.
 func (sc *scan) pick(first, end uint32) {
 	slots := sc.slots[:0]
-	for ; first < end; first += 64 {
-		for members := sc.filter.word(first); members != 0; members &= members - 1 {
-			slots = append(slots, first+uint32(bits.TrailingZeros64(members)))
+	for i := uint32(0); i < end-first; i += 64 {
+		for members := sc.members[i/64]; members != 0; members &= members - 1 {
+			slots = append(slots, first+i+uint32(bits.TrailingZeros64(members)))
 		}
 	}
 	for chunk := range slices.Chunk(slots, readSlots) {

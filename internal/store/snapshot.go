@@ -253,6 +253,17 @@ func (p *Snapshot) write(f func()) error {
 	return err
 }
 
+// whileOpen is write for what needs no snapshot.
+func (s *Store) whileOpen(f func()) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return ErrClosed
+	}
+	f()
+	return nil
+}
+
 // mayHaveChanged reports whether a counter's stamp is that of a later
 // generation. Stamps wrap around, so it errs towards yes.
 func (p *Snapshot) mayHaveChanged(stamped, generations uint64) bool {

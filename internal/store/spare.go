@@ -39,11 +39,10 @@ func (s *Store) keepToBudget() {
 
 // reserve sets one of the store's accounts of memory, and makes room for it.
 func (s *Store) reserve(account *int, bytes int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if *account = bytes; !s.closed {
+	_ = s.whileOpen(func() { // a closed store has no budget
+		*account = bytes
 		s.keepToBudget()
-	}
+	})
 }
 
 // awaitRoom makes room for so many bytes of the increase that is being loaded. If

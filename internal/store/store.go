@@ -83,6 +83,7 @@ type limits struct {
 	checkpointUndo int // since a checkpoint began, before batches wait for it
 	headSlots      int // a longer result is streamed from the index
 	tallies        int
+	classes        int           // prefixes at once; at most 255
 	spareBytes     int           // see spare.go
 	roomPatience   time.Duration // of a large batch or a new window, which then overdraws the budget
 	retry          time.Duration // after a failed checkpoint
@@ -92,7 +93,7 @@ var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, tallies: 256, spareBytes: 36 << 20,
+	headSlots: 1 << 18, tallies: 512, classes: 255, spareBytes: 36 << 20,
 	roomPatience: 5 * time.Second, retry: time.Second,
 }
 
@@ -142,7 +143,7 @@ type Store struct {
 	closeOnce sync.Once
 	pace      pacer
 
-	// Locks are taken in this order: a tally's build lock, a filter's or
+	// Locks are taken in this order: a tally's build lock, the prefixes' or
 	// loadTurn, filesMu, mu.
 
 	// loadTurn is held to load an increase.
@@ -252,9 +253,7 @@ func (s *Store) release() error {
 	for _, inc := range s.tallies.increases {
 		inc.free()
 	}
-	for _, f := range s.tallies.filters {
-		free(&f.bits)
-	}
+	free(&s.tallies.prefixes.classes)
 	s.rows.free()
 	s.fresh.free()
 	s.frozen.free()

@@ -132,7 +132,7 @@ type tallies struct {
 	// standing has each counter's selection with no prefix and no window. It is read every
 	// few seconds, and new prefixes start from it, so it is never dropped to make room.
 	standing  [item.MaxCounters]tallyKey
-	filters   []*filter
+	prefixes  prefixes
 	increases []*increase
 }
 
@@ -141,7 +141,10 @@ type tallies struct {
 func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
 	t := ts.all[key]
 	if t == nil {
-		t = &tally{tallyKey: key, filter: ts.filter(key.prefix)}
+		t = &tally{tallyKey: key}
+		if key.prefix != "" {
+			t.filter = ts.prefixes.use(key.prefix)
+		}
 		if key.untilSeq != 0 {
 			t.ended = ts.increase(increaseKey{key.counter, key.sinceSeq, key.untilSeq})
 		} else if key.sinceSeq != 0 {
@@ -152,22 +155,12 @@ func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
 		}
 		ts.all[key] = t
 	}
-	t.usedAt = p.takenAt
+	if t.usedAt = p.takenAt; t.filter != nil {
+		t.filter.usedAt = p.takenAt
+	}
 	p.held = append(p.held, t)
 	t.holders++
 	return t
-}
-
-func (ts *tallies) filter(prefix string) *filter {
-	if prefix == "" {
-		return nil
-	}
-	i := slices.IndexFunc(ts.filters, func(f *filter) bool { return f.prefix == prefix })
-	if i < 0 {
-		i, ts.filters = len(ts.filters), append(ts.filters, &filter{prefix: prefix})
-	}
-	ts.filters[i].users++
-	return ts.filters[i]
 }
 
 func (ts *tallies) increase(key increaseKey) *increase {
@@ -179,16 +172,14 @@ func (ts *tallies) increase(key increaseKey) *increase {
 	return ts.increases[i]
 }
 
-// bytes returns the memory in heads, filters and increases.
+// bytes returns the memory in heads, classes and increases.
 func (ts *tallies) bytes() (size int) {
 	for _, t := range ts.all {
 		for _, h := range t.heads {
 			size += 4 * (cap(h.slots) + cap(h.risen))
 		}
 	}
-	for _, f := range ts.filters {
-		size += 8 * len(f.bits)
-	}
+	size += len(ts.prefixes.classes)
 	for _, inc := range ts.increases {
 		size += inc.bytes()
 	}
@@ -224,14 +215,33 @@ func (ts *tallies) evict(most, room int, now time.Time) {
 	}
 }
 
+// dropOldestFilter drops the tallies of the filter with a class that has been unused for
+// longest, and returns it. It returns nil if open tables hold them all.
+func (ts *tallies) dropOldestFilter() (oldest *filter) {
+	var held [256]bool
+	for _, t := range ts.all {
+		if t.filter != nil && t.holders > 0 {
+			held[t.filter.class] = true
+		}
+	}
+	for _, f := range ts.prefixes.classified {
+		if !held[f.class] && (oldest == nil || f.usedAt.Before(oldest.usedAt)) {
+			oldest = f
+		}
+	}
+	for _, t := range ts.all {
+		if oldest != nil && t.filter == oldest {
+			ts.drop(t)
+		}
+	}
+	return oldest
+}
+
 func (ts *tallies) drop(t *tally) {
 	delete(ts.all, t.tallyKey)
 	ts.following[t.counter] = without(ts.following[t.counter], t)
-	if f := t.filter; f != nil {
-		if f.users--; f.users == 0 {
-			ts.filters = without(ts.filters, f)
-			free(&f.bits)
-		}
+	if t.filter != nil {
+		t.filter.release()
 	}
 	if inc := t.increase(); inc != nil {
 		if inc.users--; inc.users == 0 {

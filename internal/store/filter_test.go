@@ -1,0 +1,65 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// nestedKey has five directories with a choice of two names each, of which one is far more common.
+func nestedKey(rng *rand.Rand, n int) string {
+	var key strings.Builder
+	for range 5 {
+		key.WriteString([]string{"/a", "/a", "/a", "/b"}[rng.IntN(4)])
+	}
+	return fmt.Sprint(key.String(), "/", n)
+}
+
+// There are far more prefixes than classes, and they come and go in any order while
+// keys move from memory to files, are forgotten, and pass their slots on.
+func TestNestedPrefixesShareTheirClasses(t *testing.T) {
+	for seed := range uint64(4) {
+		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
+		opts := testOptions(vfs.NewMem(), c)
+		opts.Retention, opts.limits.tallies = time.Duration(seed%2)*3*time.Hour, 20
+		s := mustOpen(t, opts)
+		var asked []string
+		for step := range 150 {
+			var lines []line
+			for range 8 {
+				lines = append(lines, one(nestedKey(rng, step/10), 1+rng.Uint64N(100)))
+			}
+			c.Add(rng.Int64N(hour / 4))
+			mustSend(t, s, "", 0, lines...)
+			m.add(c.Load(), lines)
+			asked = append(asked, nestedKey(rng, 0)[:2+2*rng.IntN(5)])
+			p := s.Pin()
+			for _, prefix := range asked[max(0, len(asked)-opts.limits.classes+1):] {
+				wantError(t, m.check(rng, p, item.Selection{Prefix: prefix}), nil)
+			}
+			p.Close()
+		}
+	}
+}
+
+func TestAPrefixIsRefusedOnlyWhileOpenTablesHoldEveryClass(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	var tables []*Table
+	for i := range tinyLimits.classes + 1 {
+		mustSend(t, s, "", 0, one(fmt.Sprint("/", i), uint64(1+i)))
+		tables = append(tables, must(s.Pin().Select(item.Selection{Prefix: fmt.Sprint("/", i)})))
+		tables[i].Total()
+	}
+	wantError(t, tables[tinyLimits.classes].Err(), ErrOverloaded)
+	tables[1].Close()
+	again := must(s.Pin().Select(item.Selection{Prefix: fmt.Sprint("/", tinyLimits.classes)}))
+	if again.Total() != float64(1+tinyLimits.classes) || tables[0].Value(testSecret.ID([]byte("/0"))) != 1 {
+		t.Errorf("the new prefix has a total of %v (%v), or the oldest has lost its key", again.Total(), again.Err())
+	}
+}
