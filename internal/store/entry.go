@@ -139,7 +139,7 @@ func (s *Store) applyUpdates(d *decoder) error {
 			values[c] = generation<<valueBits | (old + increment)
 			r.largest = max(r.largest, old+increment)
 			for _, t := range s.tallies.following[c] {
-				t.follow(slot, old, old+increment)
+				t.follow(r, slot, old, old+increment)
 			}
 		}
 	}

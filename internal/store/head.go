@@ -25,13 +25,29 @@ const (
 // and an update concerns it only when it lifts a value over the floor.
 type head struct {
 	floor uint64
-	// slots is in id order. It is replaced, never changed, so a reader may keep it.
+	// slots is in id order, and may have some that are not above the floor. It is
+	// replaced, never changed, so a reader may keep it.
 	// It is nil while the head is being made.
 	slots []uint32
 	// risen holds the slots that have passed the floor since, in no order.
 	risen []uint32
-	// room ≥ len(risen). A head that nobody reads is dropped when it runs out.
-	room int
+	// room ≥ len(risen), and room ≥ depth: how many items a head from a scan was meant for.
+	room, depth int
+	// merging is set while some risen slots are in neither list.
+	merging bool
+}
+
+// raise replaces head i, which has run out of room, by one with a higher floor. Values in a young
+// window soon outgrow any floor, and its next question should need no scan. A reader may still be
+// using the old head, so that does not change. The caller holds Store.mu for writing.
+func (t *tally) raise(r *rows, i int) {
+	old := t.heads[i]
+	if old.slots == nil || old.merging {
+		t.heads = slices.Delete(t.heads, i, i+1)
+		return
+	}
+	floor := max(old.floor, t.summary.levels.Leaving(old.room/2, 0).Ceiling())
+	t.heads[i] = &head{floor: floor, slots: old.slots, risen: t.keepAbove(r, nil, old.risen, floor), room: old.room, depth: old.depth}
 }
 
 // candidates returns in id order the slots whose values may be above threshold
@@ -61,7 +77,7 @@ func (t *tally) candidates(p *Snapshot, threshold uint64) (slots []uint32, ok bo
 
 	if h == nil {
 		depth := min(max(levels.Above(0)/deepShare, 2*needed, leastDepth), p.store.opts.limits.headSlots)
-		h = &head{floor: deepest(depth), room: depth}
+		h = &head{floor: deepest(depth), room: depth, depth: depth}
 		slots, err = t.fill(p, h)
 	} else {
 		slots, err = t.refresh(p, h)
@@ -110,7 +126,7 @@ func (t *tally) finish(s *Store, h *head, slots []uint32, err error) ([]uint32, 
 		return nil, err
 	}
 	first := h.slots == nil
-	h.slots, h.room = slots, len(slots)+1024
+	h.slots, h.merging, h.room = slots, false, max(len(slots), h.depth)+s.opts.limits.headRoom
 	if first {
 		s.evict(t.usedAt)
 	}
@@ -167,7 +183,7 @@ func (t *tally) keepAbove(r *rows, kept, slots []uint32, floor uint64) []uint32 
 func (t *tally) refresh(p *Snapshot, h *head) ([]uint32, error) {
 	r := p.store.rows
 	var old, risen []uint32
-	if err := p.write(func() { old, risen, h.risen = h.slots, h.risen, nil }); err != nil || len(risen) == 0 {
+	if err := p.write(func() { old, risen, h.risen, h.merging = h.slots, h.risen, nil, len(h.risen) > 0 }); err != nil || len(risen) == 0 {
 		return old, err
 	}
 	keys := make([]uint64, 0, len(risen))

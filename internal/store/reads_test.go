@@ -1,8 +1,11 @@
 package store
 
 import (
+	"bufio"
 	"fmt"
+	"os/exec"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -142,24 +145,66 @@ func BenchmarkReads(b *testing.B) {
 		report(fmt.Sprintf("a survey: %d leaders, %d keys", n[0], n[1]), "%.1f ms, %.1f ms", millis(list), millis(keyed))
 	}
 
+	together := make([]*benchView, wire.MaxReads)
+	for i := range together {
+		together[i] = view(item.Selection{Counter: i % 2, Prefix: fmt.Sprintf("/assets/site-%d/v%x", i%5, i/2)}, 300, 500)
+	}
+	call := func() (took time.Duration) {
+		for _, v := range together {
+			took += a.ask(v)
+		}
+		return took
+	}
+	call()
+	report(fmt.Sprintf("%d familiar reads in one call", wire.MaxReads), "%s", spread(again(9, 50*time.Millisecond, call)))
+
+	many := make([]*benchView, 400)
+	for i := range many {
+		many[i] = view(item.Selection{Counter: i % 2, Prefix: fmt.Sprintf("/assets/site-%d/v%x", i/2%5, i/10)}, 300, 500)
+		a.ask(many[i])
+	}
+	next := 0
+	report("400 familiar views in turn", "%s", spread(again(800, time.Millisecond, func() time.Duration { next++; return a.ask(many[next%len(many)]) })))
+
 	familiar, fresh := view(all, 300, 500), 0
 	a.ask(familiar)
-	for what, other := range map[string]func(){
-		"nothing": func() {},
-		"surveys": func() { survey(50_000, 10_000) },
-		"new prefixes": func() {
+	for _, other := range []struct {
+		what string
+		do   func()
+	}{
+		{"nothing", func() {}},
+		{"surveys", func() { survey(50_000, 10_000) }},
+		{"lists of 100,000", func() { a.leaders(all, 100_000) }},
+		{"new prefixes", func() {
 			fresh++
 			a.ask(view(item.Selection{Counter: 1, Prefix: fmt.Sprintf("/assets/site-%d/v%x", fresh%5, fresh/5)}, 300, 500))
-		},
-		"new windows": func() {
+		}},
+		{"new windows", func() {
 			fresh++
 			a.ask(view(item.Selection{Counter: fresh % 2, Since: at(int64(1 + fresh/2%6))}, 300, 500))
-		},
-		"lists of 100,000": func() { a.leaders(all, 100_000) },
+		}},
+		{"turns of the hour", func() {
+			c.Add(hour)
+			must(0, a.apply(traffic{2 * t.keys}.requests(300))) // with some new keys
+			settle(a.Store)
+		}},
 	} {
-		stop := repeating(20*time.Millisecond, other)
-		took := again(300, 7*time.Millisecond, func() time.Duration { return a.ask(familiar) })
+		stop := repeating(20*time.Millisecond, other.do)
+		took := fromOutside(b, 500, func() { a.ask(familiar) })
 		stop()
-		report("familiar beside "+what, "%s", spread(took))
+		report("familiar beside "+other.what, "%s", spread(took))
 	}
+}
+
+// fromOutside returns the waits of some requests that another process makes through a pipe, from when
+// it writes each to when do has served it. A timer here would not see the wait for the network poller.
+func fromOutside(b *testing.B, requests int, do func()) (took []time.Duration) {
+	sender := exec.CommandContext(b.Context(), "bash", "-c", fmt.Sprintf("for _ in {1..%d}; do sleep 0.007; echo ${EPOCHREALTIME//[.,]}; done", requests))
+	lines := bufio.NewScanner(must(sender.StdoutPipe()))
+	must(0, sender.Start())
+	for lines.Scan() {
+		do()
+		took = append(took, time.Since(time.UnixMicro(must(strconv.ParseInt(lines.Text(), 10, 64)))))
+	}
+	return must(took, sender.Wait())
 }

@@ -183,5 +183,5 @@ func (t *tally) planHead(p *Snapshot) (*head, error) {
 	})
 	selected := int(step) * (int(levels[0]) + levels.Above(0))
 	depth := min(max(selected/deepShare, leastDepth), p.store.opts.limits.headSlots/2)
-	return &head{floor: levels.Leaving(depth/int(step), 0).Ceiling(), room: depth + 1024}, err
+	return &head{floor: levels.Leaving(depth/int(step), 0).Ceiling(), room: 2 * depth, depth: depth}, err
 }

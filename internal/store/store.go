@@ -82,6 +82,7 @@ type limits struct {
 	undoEntries    int // since a snapshot, before it is lost
 	checkpointUndo int // since a checkpoint began, before batches wait for it
 	headSlots      int // a longer result is streamed from the index
+	headRoom       int // how many more slots than it has may rise into a head between reads
 	tallies        int
 	classes        int           // prefixes at once; at most 255
 	spareBytes     int           // see spare.go
@@ -93,7 +94,7 @@ var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, tallies: 512, classes: 255, spareBytes: 36 << 20,
+	headSlots: 1 << 18, headRoom: 1024, tallies: 512, classes: 255, spareBytes: 36 << 20,
 	roomPatience: 5 * time.Second, retry: time.Second,
 }
 

@@ -81,7 +81,7 @@ func (t *tally) selected(slot uint32, counter uint64) uint64 {
 }
 
 // follow notes that a slot's counter has risen.
-func (t *tally) follow(slot uint32, from, to uint64) {
+func (t *tally) follow(r *rows, slot uint32, from, to uint64) {
 	if slot >= t.counted || t.filter != nil && !t.filter.has(slot) {
 		return
 	}
@@ -93,7 +93,7 @@ func (t *tally) follow(slot uint32, from, to uint64) {
 	for i := len(t.heads) - 1; i >= 0; i-- {
 		if h := t.heads[i]; from <= h.floor && h.floor < to {
 			if h.risen = append(h.risen, slot); len(h.risen) > h.room {
-				t.heads = slices.Delete(t.heads, i, i+1)
+				t.raise(r, i)
 			}
 		}
 	}
