@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
@@ -35,11 +34,9 @@ type Batch struct {
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum uint64
 
-	// A large batch has packed outside the heap, and so many bytes charged to the
-	// store's budget. It waits for room until the deadline.
-	charged  int
-	deadline time.Time
-	spent    bool
+	// A large batch has packed outside the heap, and a claim on the store's budget.
+	claim claim
+	spent bool
 }
 
 type update struct {
@@ -58,7 +55,7 @@ type Receipt struct {
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
 // producer "" is anonymous: its batches have no number, and always apply.
 func (s *Store) NewBatch(producer string, number uint64) *Batch {
-	return &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number}
+	return &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number, claim: claim{account: &s.largeBatchBytes}}
 }
 
 // Add appends increments for a key, one for each counter. It copies both.
@@ -105,24 +102,19 @@ func (b *Batch) makeRoom(more int) {
 		b.packed = append(scratch[byte](size)[:0], old...)
 		freeScratch(&old)
 	}
-	if need > b.charged+largeBytes {
-		if b.charged == 0 {
-			b.deadline = time.Now().Add(b.store.opts.limits.roomPatience)
-		}
-		b.charged += largeBytes
-		b.store.charge(b.deadline)
+	if need > b.claim.bytes+largeBytes {
+		b.store.grow(&b.claim, b.claim.bytes+largeBytes)
 	}
 }
 
 // Discard frees a batch that will not be passed to Apply.
 func (b *Batch) Discard() {
 	freeScratch(&b.packed)
-	if b.charged > 0 {
+	if b.spent = true; b.claim.bytes > 0 {
 		b.store.mu.Lock()
-		b.store.largeBatchBytes -= b.charged
+		b.store.endClaim(&b.claim)
 		b.store.mu.Unlock()
 	}
-	b.charged, b.spent = 0, true
 }
 
 // roomFor grows a slice by doubling. Append grows a long one by quarters, and so

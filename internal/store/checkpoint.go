@@ -144,7 +144,6 @@ func (s *Store) beginCheckpoint() error {
 	}
 	done := make(chan struct{})
 	s.mu.Lock()
-	s.checkpointEnded = done
 	cp := &checkpoint{Store: s, pin: s.pinLocked(s.opts.Now(), true)}
 	for _, seq := range slices.Sorted(maps.Keys(s.unsaved)) {
 		cp.baselines = append(cp.baselines, s.unsaved[seq])
@@ -264,8 +263,8 @@ func (cp *checkpoint) write() error {
 		if info.Keys == 0 {
 			return nil
 		}
-		cp.reserve(&cp.writingBytes, writingBytesPerKey*info.Keys)
-		defer cp.reserve(&cp.writingBytes, 0)
+		cp.reserveForWriting(writingBytesPerKey * info.Keys)
+		defer cp.reserveForWriting(0)
 		k, err := cp.pin.writeKeyFile(info, source())
 		if err == nil {
 			added = append(added, k)

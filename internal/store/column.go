@@ -168,6 +168,9 @@ func (c *packedColumn) free() {
 	free(&c.data)
 }
 
+// trim gives back the rest of the last huge page.
+func (c *packedColumn) trim() { discard(c.data[len(c.data):cap(c.data)]) }
+
 // addRun notes that run i of a chunk has been written at the end of data.
 func (c *packedColumn) addRun(i int, width uint) {
 	if i%4 == 0 {

@@ -76,6 +76,11 @@ func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 		b.Discard()
 		return Receipt{}, err
 	}
+	if b.claim.bytes > 0 {
+		s.mu.Lock()
+		b.claim.complete = true
+		s.mu.Unlock()
+	}
 	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addBatch(b) }})
 }
 

@@ -130,6 +130,13 @@ func (f *filter) load(p *Snapshot) error {
 	if err := p.findInFiles(f.prefix, members); err != nil {
 		return err
 	}
+	return f.classify(p, members)
+}
+
+// classify gives the filter's class to the members found in files, and to those in memory,
+// but for those that have a longer prefix. The caller holds filesMu.
+func (f *filter) classify(p *Snapshot, members []uint64) error {
+	s := p.store
 	err := s.eachChunkLocked(p.write, func(first, end int) {
 		var inMemory [256]uint8 // a slot that has since passed to a new key has one of these homes
 		for _, fresh := range s.keysInMemory() {
@@ -175,7 +182,7 @@ func (s *Store) eachChunkLocked(lock func(func()) error, f func(first, end int))
 
 // takeClass gives the filter a class if it has none. The caller holds f.loading.
 func (f *filter) takeClass(p *Snapshot) error {
-	if f.class != 0 {
+	if f.class != 0 { // an earlier load failed
 		return nil
 	}
 	s := p.store

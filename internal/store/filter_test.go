@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -61,5 +62,25 @@ func TestAPrefixIsRefusedOnlyWhileOpenTablesHoldEveryClass(t *testing.T) {
 	again := must(s.Pin().Select(item.Selection{Prefix: fmt.Sprint("/", tinyLimits.classes)}))
 	if again.Total() != float64(1+tinyLimits.classes) || tables[0].Value(testSecret.ID([]byte("/0"))) != 1 {
 		t.Errorf("the new prefix has a total of %v (%v), or the oldest has lost its key", again.Total(), again.Err())
+	}
+}
+
+func TestASlotThatPassesToANewKeyWhileAPrefixLoadsIsNotInIt(t *testing.T) {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Retention = time.Hour
+	s := mustOpen(t, opts)
+	mustSend(t, s, "", 0, one("/old", 1))
+	c.Add(hour)
+	mustSend(t, s, "", 0)
+	settle(s)
+
+	p, members := s.Pin(), make([]uint64, 1)
+	f := must(p.Select(item.Selection{Prefix: "/old"})).tally.filter
+	wantError(t, errors.Join(f.takeClass(p), p.findInFiles(f.prefix, members)), nil)
+	wantError(t, s.alone(func(g *group) { g.addEvent(event{Forget: []uint32{0}}) }), nil)
+	mustSend(t, s, "", 0, one("/new", 1))
+	if wantError(t, f.classify(p, members), nil); members[0] != 1 || f.has(0) {
+		t.Errorf("the files had the members %b, and the prefix has the new key: %v", members, f.has(0))
 	}
 }

@@ -142,8 +142,9 @@ func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 		t.addHead(h)
 		end = s.rows.slots()
 	})
-	sc := &scan{tally: t, rows: s.rows, floor: h.floor, summary: new(summary), keys: make([]uint64, 0, h.room)}
 	t.build.Unlock()
+	s.scanTurn.Lock()
+	sc := &scan{tally: t, rows: s.rows, floor: h.floor, summary: new(summary), keys: make([]uint64, 0, h.depth)}
 	for first := uint32(0); first < end && err == nil; first += chunkSlots {
 		s.pace.read()
 		err = p.read(func() { sc.read(first) })
@@ -152,6 +153,7 @@ func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 	if err == nil {
 		slots, err = p.inIDOrder(sc.keys)
 	}
+	s.scanTurn.Unlock()
 	t.build.Lock()
 	s.metrics.scans.Inc()
 	return t.finish(s, h, slots, err)

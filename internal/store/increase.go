@@ -1,7 +1,5 @@
 package store
 
-import "time"
-
 // An increase is what one counter of every slot gained between two baselines, in
 // memory. It is all of a window that has ended. An open window is the live rows,
 // less the increase from seq 0 to its start. Its fields are guarded by Store.mu.
@@ -28,11 +26,13 @@ func (inc *increase) load(p *Snapshot) error {
 	if err := p.read(check); err != nil || loaded {
 		return err
 	}
-	deadline := time.Now().Add(s.opts.limits.roomPatience)
 	s.loadTurn <- struct{}{}
 	defer func() { <-s.loadTurn }()
-	if err := p.read(check); err != nil || loaded {
+	var overloaded bool // by reads that would not end, and whose room others have given up waiting for
+	if err := p.read(func() { check(); overloaded = s.tallies.bytes() > 6*s.budget() }); err != nil || loaded {
 		return err
+	} else if overloaded {
+		return ErrOverloaded
 	}
 
 	from, err := p.openBaseline(inc.fromSeq)
@@ -47,7 +47,8 @@ func (inc *increase) load(p *Snapshot) error {
 	defer to.close()
 	packed := newPackedColumn(to.chunks)
 	defer packed.free()
-	defer s.reserve(&s.loadingBytes, 0)
+	room := &claim{account: &s.loadingBytes}
+	defer func() { _ = s.whileOpen(func() { s.endClaim(room) }) }()
 	values, base := new(column), new(column)
 	for chunk := range to.chunks {
 		s.pace.read()
@@ -61,14 +62,13 @@ func (inc *increase) load(p *Snapshot) error {
 		}
 		if chunk%roomChunks == 0 {
 			// Room is made as it fills, since a short window takes a fraction of a long one.
-			if err := p.awaitRoom(packed.bytes(), deadline); err != nil {
-				return err
-			}
+			s.grow(room, packed.bytes())
 		}
 	}
+	packed.trim()
 	return p.write(func() {
 		inc.packedColumn, inc.loaded, packed = packed, true, packedColumn{}
-		s.loadingBytes = 0
+		s.endClaim(room)
 		s.evict(p.takenAt)
 	})
 }

@@ -10,7 +10,8 @@ import (
 // discard takes the pages that lie wholly within s out of memory.
 func discard[T word](s []T) {
 	start, page := unsafe.Pointer(unsafe.SliceData(s)), uintptr(os.Getpagesize())
-	whole := unsafe.Slice((*byte)(start), len(s)*int(unsafe.Sizeof(T(0))))[-uintptr(start)%page:]
+	whole := unsafe.Slice((*byte)(start), len(s)*int(unsafe.Sizeof(T(0))))
+	whole = whole[min(int(-uintptr(start)%page), len(whole)):]
 	_ = unix.Madvise(whole[:uintptr(len(whole))/page*page], unix.MADV_DONTNEED) // only advice
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,49 +53,61 @@ const fullBody = 350_000
 func BenchmarkMemory(b *testing.B) {
 	t := traffic{*benchKeys}
 	start := func(b *testing.B, args ...string) (gauged, *launch.Fleet) {
-		fleet := launchtest.Start(b, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args})
+		fleet := launchtest.Start(b, launch.Spec{Branches: 1, Coordinators: 2, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args})
 		return gauged{fleet.Branches[0]}, fleet
 	}
 
-	b.Run("service", func(b *testing.B) {
-		const shortHour = 2 * time.Second
-		g, fleet := start(b, "--hour", shortHour.String())
-		coordinator := must(fleet.Client())
-		ask := func(q client.Question) {
+	service := func(b *testing.B, args ...string) {
+		const shortHour = 5 * time.Second
+		g, fleet := start(b, append(args, "--hour", shortHour.String())...)
+		coordinators := []*client.Client{must(fleet.Client(fleet.CoordinatorURLs[0])), must(fleet.Client(fleet.CoordinatorURLs[1]))}
+		var missing atomic.Int64
+		ask := func(coordinator int, q client.Question) {
 			q.Wait = time.Minute
-			if answer, err := coordinator.Top(b.Context(), q); err != nil || len(answer.Missing) > 0 {
-				b.Errorf("%+v lacks the branch: %v", q, err)
+			answer, err := coordinators[coordinator%2].Top(b.Context(), q)
+			if err != nil {
+				b.Error(err)
+			} else if len(answer.Missing) > 0 && missing.Add(1) == 1 {
+				report("  the branch was missing", "%s", answer.Missing[0].Detail)
 			}
 		}
 		g.measure("a bulk load, 10,000 keys a batch", func() { t.pass(b, g.apply, 24, 1) })
-		stop := repeating(100*time.Millisecond, func() { must(0, g.apply(t.requests(updatesPerSecond/10))) })
+		stopUpdates := repeating(100*time.Millisecond, func() { must(0, g.apply(t.requests(updatesPerSecond/10))) })
 		g.measure("3,000 updates a second", func() { time.Sleep(4 * time.Second) })
 		views := func() {
-			inParallel(b, 800, func(i int) error {
-				i %= 400
-				ask(client.Question{By: item.DefaultCounters()[i%2], K: 100 + 900*(i%10/9), Prefix: fmt.Sprintf("/assets/site-%d/v%x", i/2%5, i/10)})
+			inParallel(b, 1600, func(n int) error {
+				i := n % 400
+				ask(n/400, client.Question{By: item.DefaultCounters()[i%2], K: 100 + 900*(i%10/9), Prefix: fmt.Sprintf("/assets/site-%d/v%x", i/2%5, i/10)})
 				return nil
 			})
 		}
-		g.measure("and 400 views, twice", views)
+		g.measure("and 400 views, twice at each of 2 coordinators", views)
 		now := time.Now().Truncate(shortHour)
-		windows := func() {
-			for i := range 24 {
+		windows := func(n int) {
+			inParallel(b, n, func(i int) error {
 				q := client.Question{By: item.DefaultCounters()[i%2], Since: now.Add(-time.Duration(1+i/2%4) * shortHour)}
 				if i%3 == 0 {
 					q.Until = now
 				}
-				ask(q)
-			}
+				ask(i/8, q)
+				return nil
+			})
 		}
-		g.measure("and 16 windows", windows)
-		g.measure("and the views again", views)
-		stop()
+		g.measure("and 16 windows, four at a time", func() { windows(48) })
+		if missing.Load() > 0 { // only a replay may outrun the undo log
+			b.Errorf("%d answers lack the branch", missing.Load())
+		}
 		g.measure("a producer's replay, at full speed", func() { inParallel(b, 1000, func(int) error { return g.apply(t.requests(5000)) }) })
-		windows()
-		g.measure("windows, then a replay in full bodies", func() { inParallel(b, 6, func(int) error { return g.apply(t.requests(fullBody)) }) })
-		g.measure("a restart", func() { g.restart(b) })
-	})
+		stop := repeating(100*time.Millisecond, func() { windows(4) })
+		g.measure("a replay in large bodies, beside windows", func() {
+			inParallel(b, 12, func(i int) error { return g.apply(t.requests(fullBody / (1 + i%2))) })
+		})
+		stop()
+		report("  answers that lost their snapshot to it", "%d", missing.Load())
+		g.measure("a restart", func() { stopUpdates(); g.restart(b) })
+	}
+	b.Run("service", func(b *testing.B) { service(b) })
+	b.Run("retention", func(b *testing.B) { service(b, "--retention", "2m") })
 
 	b.Run("bodies", func(b *testing.B) {
 		g, _ := start(b)

@@ -122,6 +122,8 @@ func (t *tally) count(p *Snapshot) error {
 	if t.counted == allSlots {
 		return nil
 	}
+	s.scanTurn.Lock()
+	defer s.scanTurn.Unlock()
 	h, err := t.planHead(p)
 	if err != nil {
 		return err
@@ -133,7 +135,7 @@ func (t *tally) count(p *Snapshot) error {
 			*following = append(*following, t)
 		}
 	})
-	sc := &scan{tally: t, rows: s.rows, floor: h.floor, summary: &t.summary, keys: make([]uint64, 0, h.room)}
+	sc := &scan{tally: t, rows: s.rows, floor: h.floor, summary: &t.summary, keys: make([]uint64, 0, h.depth*5/4)}
 	for err == nil && t.counted != allSlots {
 		s.pace.read()
 		err = p.read(func() {

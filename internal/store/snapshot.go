@@ -40,7 +40,7 @@ func (h *history) nextPosition() uint64 { return h.made + 1 }
 func (h *history) bytes() int { return int(h.made-h.dropped) * h.entryBytes() }
 
 // entryBytes allows for the map, and for the garbage that a larger heap lets pile up.
-func (h *history) entryBytes() int { return (8*h.width + 16) * 5 / 4 }
+func (h *history) entryBytes() int { return (8*h.width + 20) * 5 / 4 }
 
 func (h *history) entry(position uint64) []uint64 {
 	page := h.pages[(position-1)/pageEntries-h.dropped/pageEntries]

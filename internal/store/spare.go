@@ -7,6 +7,7 @@ package store
 
 import (
 	"runtime/debug"
+	"slices"
 	"time"
 )
 
@@ -15,7 +16,7 @@ func (s *Store) budget() int { return max(s.opts.limits.spareBytes, 7*int(s.rows
 
 // spare returns how much of the budget updates leave. The caller holds s.mu.
 func (s *Store) spare() int {
-	spare := s.budget() - s.largeBatchBytes - s.writingBytes - s.indexingBytes - s.history.bytes()
+	spare := s.budget() - s.largeBatchBytes - s.indexingBytes - s.history.bytes() - len(s.tallies.prefixes.classes)
 	for _, f := range s.keysInMemory() {
 		spare -= f.bytes()
 	}
@@ -23,13 +24,29 @@ func (s *Store) spare() int {
 }
 
 // cacheRoom is how much the finished caches may take. The caller holds s.mu.
-func (s *Store) cacheRoom() int { return s.spare() - s.loadingBytes }
+func (s *Store) cacheRoom() int { return s.spare() - s.loadingBytes - s.writingBytes }
 
 // evict fits the caches to their room. The caller holds s.mu.
-func (s *Store) evict(now time.Time) { s.tallies.evict(s.opts.limits.tallies, s.cacheRoom(), now) }
+func (s *Store) evict(now time.Time) {
+	s.tallies.evict(s.opts.limits.tallies, s.cacheRoom(), now)
+	s.shrinkHeap()
+}
+
+// shrinkHeap gives back the memory of heads and undo entries that are gone. The heap would
+// keep it for minutes, and what takes their room is outside the heap. The caller holds s.mu.
+func (s *Store) shrinkHeap() {
+	inHeap := s.history.bytes() + s.tallies.headBytes()
+	if s.heapMark = max(s.heapMark, inHeap); s.heapMark-inHeap > heapSlack {
+		s.heapMark = inHeap
+		go debug.FreeOSMemory()
+	}
+}
+
+const heapSlack = 2 << 20
 
 // keepToBudget drops the snapshots and caches for which there is no room. The caller holds s.mu.
 func (s *Store) keepToBudget() {
+	s.shrinkHeap()
 	s.shedHistory()
 	if s.tallies.bytes() > s.cacheRoom() {
 		now, _ := s.now()
@@ -37,57 +54,56 @@ func (s *Store) keepToBudget() {
 	}
 }
 
-// reserve sets one of the store's accounts of memory, and makes room for it.
-func (s *Store) reserve(account *int, bytes int) {
+// reserveForWriting makes room for the writing of a key file.
+func (s *Store) reserveForWriting(bytes int) {
 	_ = s.whileOpen(func() { // a closed store has no budget
-		*account = bytes
+		s.writingBytes = bytes
 		s.keepToBudget()
 	})
 }
 
-// awaitRoom makes room for so many bytes of the increase that is being loaded. If
-// reads under way hold that room in other increases, it waits for them until a deadline.
-func (p *Snapshot) awaitRoom(bytes int, deadline time.Time) error {
-	s := p.store
-	for {
-		s.reserve(&s.loadingBytes, bytes)
-		var crowded, overloaded bool
-		err := p.read(func() {
-			size := s.tallies.bytes()
-			crowded, overloaded = size > s.cacheRoom() && s.tallies.readingIncrease(), size > 6*s.budget()
-		})
-		switch {
-		case err != nil:
-			return err
-		case crowded && time.Now().Before(deadline):
-			time.Sleep(time.Millisecond)
-		case overloaded:
-			return ErrOverloaded
-		default:
-			return nil
+// A claim is memory that a large batch, or an increase that is being loaded, takes a megabyte
+// at a time. Its fields are guarded by Store.mu.
+type claim struct {
+	account  *int // Store.largeBatchBytes or Store.loadingBytes
+	bytes    int
+	complete bool // it will not grow, and will end whatever the others do
+	waited   time.Duration
+}
+
+// claimPoll is how often a claim that waits looks for room.
+const claimPoll = 2 * time.Millisecond
+
+// grow sets the size of a claim. While the budget is overdrawn it waits for whatever will
+// give memory back, but not for ever, since a disk or a reader may be hung.
+func (s *Store) grow(c *claim, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Contains(s.claims, c) {
+		s.claims = append(s.claims, c)
+	}
+	*c.account, c.bytes = *c.account+bytes-c.bytes, bytes
+	for ; !s.closed; c.waited += claimPoll {
+		s.keepToBudget()
+		if s.tallies.bytes() <= s.cacheRoom() || c.waited >= s.opts.limits.roomPatience || !s.willFree(c) {
+			return
 		}
+		s.mu.Unlock()
+		time.Sleep(claimPoll)
+		s.mu.Lock()
 	}
 }
 
-// charge counts another largeBytes of a batch. If they are over the budget, it waits
-// until a deadline for the checkpoint under way, which will free keys and undo entries.
-func (s *Store) charge(deadline time.Time) {
-	s.mu.Lock()
-	s.largeBatchBytes += largeBytes
-	grown := s.largeBatchBytes%(8*largeBytes) == 0
-	if !s.closed {
-		s.keepToBudget()
-	}
-	over, ended := s.spare() < 0, s.checkpointEnded
-	s.mu.Unlock()
-	if over && ended != nil {
-		select {
-		case <-ended:
-		case <-time.After(time.Until(deadline)):
-		}
-	}
-	// The heap keeps what was dropped for minutes, and a large batch cannot reuse it there.
-	if grown {
-		debug.FreeOSMemory()
-	}
+// willFree reports whether something will give memory back without waiting for a claim.
+// Claims wait only for older ones, so no two wait for each other. The caller holds s.mu.
+func (s *Store) willFree(c *claim) bool {
+	checkpointing := s.frozen != nil
+	return checkpointing || s.claims[0] != c || s.tallies.readingIncrease() ||
+		slices.ContainsFunc(s.claims, func(other *claim) bool { return other.complete })
+}
+
+// endClaim gives up a claim, which may be empty. The caller holds s.mu.
+func (s *Store) endClaim(c *claim) {
+	*c.account, c.bytes = *c.account-c.bytes, 0
+	s.claims = without(s.claims, c)
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -106,4 +108,97 @@ func TestASnapshotIsLostOnlyOnceTheBudgetIsSpent(t *testing.T) {
 	mustSend(t, s, "", 0, lines[500:]...)
 	_, err = p.Select(item.Selection{})
 	wantError(t, err, ErrSnapshotLost)
+}
+
+// twoWindows returns a store with room for one of the two counters of its window, in a bubble's time.
+func twoWindows(t *testing.T, retention time.Duration) *Store {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Retention, opts.limits.spareBytes, opts.limits.roomPatience = retention, 12<<10, time.Minute
+	s := mustOpen(t, opts)
+	var lines []line
+	for i := range 1500 {
+		lines = append(lines, one(fmt.Sprint("/", i), 1<<32))
+	}
+	for range 3 {
+		mustSend(t, s, "", 0, lines...)
+		settle(s)
+		c.Add(hour)
+	}
+	return s
+}
+
+func TestANewWindowWaitsForTheRoomThatAReadHolds(t *testing.T) {
+	for _, held := range []time.Duration{time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			s := twoWindows(t, 0)
+			first := must(s.Pin().Select(item.Selection{Since: at(1)}))
+			first.Total()
+			defer time.AfterFunc(held, first.Close).Stop()
+			second := must(s.Pin().Select(item.Selection{Since: at(1), Counter: 1}))
+			waited := timed(func() { second.Total() })
+			if want := min(held, time.Minute); waited.Round(time.Second) != want || second.Total() != 3000<<32 {
+				t.Errorf("it waited %v for a total of %v (%v), want %v", waited, second.Total(), second.Err(), want)
+			}
+			if s.loadingBytes != 0 || len(s.claims) != 0 {
+				t.Errorf("%d claims on %d bytes are left", len(s.claims), s.loadingBytes)
+			}
+		})
+	}
+}
+
+func TestWithARetentionAllKeysAreAWindowLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := twoWindows(t, 2*time.Hour)
+		for counter := range 2 {
+			table := must(s.Pin().Select(item.Selection{Counter: counter}))
+			table.Total()
+			table.Close()
+		}
+		if len(s.tallies.increases) != 1 {
+			t.Errorf("%d increases are kept, with room for one", len(s.tallies.increases))
+		}
+	})
+}
+
+func TestAClaimBeyondTheBudgetWaitsOnlyForWhatWillEnd(t *testing.T) {
+	for what, c := range map[string]struct {
+		prepare func(s *Store, mine, other *claim)
+		waits   bool
+	}{
+		"nothing":          {func(*Store, *claim, *claim) {}, false},
+		"an older claim":   {func(s *Store, _, other *claim) { s.grow(other, 1) }, true},
+		"a younger claim":  {func(s *Store, mine, other *claim) { s.grow(mine, 1); s.grow(other, 1) }, false},
+		"a complete claim": {func(s *Store, mine, other *claim) { s.grow(mine, 1); s.grow(other, 1); other.complete = true }, true},
+		"a checkpoint":     {func(s *Store, _, _ *claim) { _ = s.whileOpen(func() { s.frozen = new(freshKeys) }) }, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+			mine, other := &claim{account: &s.largeBatchBytes}, &claim{account: &s.largeBatchBytes}
+			c.prepare(s, mine, other)
+			if timed(func() { s.grow(mine, tinyLimits.spareBytes/2) }) > 0 {
+				t.Errorf("beside %s, it waited while there was room", what)
+			}
+			if waited := timed(func() { s.grow(mine, 2*tinyLimits.spareBytes) }); waited > 0 != c.waits {
+				t.Errorf("beside %s, it waited %v", what, waited)
+			}
+		})
+	}
+}
+
+func TestCachesMakeRoomForAKeyFileAndASecondIndex(t *testing.T) {
+	for what, take := range map[string]func(*Store){
+		"a key file": func(s *Store) { s.reserveForWriting(s.spare()) },
+		"an index":   func(s *Store) { s.growIndex(s.spare()/8 - 30) },
+	} {
+		s := newScanned(t)
+		s.rise(20)
+		settle(s.Store)
+		table := must(s.Pin().Select(item.Selection{Prefix: "/"}))
+		table.Total()
+		table.Close()
+		if take(s.Store); len(s.tallies.all) != 0 {
+			t.Errorf("a tally is kept beside %s that takes all the room", what)
+		}
+	}
 }

@@ -86,7 +86,7 @@ type limits struct {
 	tallies        int
 	classes        int           // prefixes at once; at most 255
 	spareBytes     int           // see spare.go
-	roomPatience   time.Duration // of a large batch or a new window, which then overdraws the budget
+	roomPatience   time.Duration // of a claim, which then overdraws the budget
 	retry          time.Duration // after a failed checkpoint
 }
 
@@ -94,7 +94,7 @@ var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, headRoom: 1024, tallies: 512, classes: 255, spareBytes: 36 << 20,
+	headSlots: 1 << 18, headRoom: 1024, tallies: 512, classes: 255, spareBytes: 34 << 20,
 	roomPatience: 5 * time.Second, retry: time.Second,
 }
 
@@ -144,9 +144,11 @@ type Store struct {
 	closeOnce sync.Once
 	pace      pacer
 
-	// Locks are taken in this order: a tally's build lock, the prefixes' or
-	// loadTurn, filesMu, mu.
+	// Locks are taken in this order: a tally's build lock; scanTurn, loadTurn
+	// or that of the prefixes; filesMu; mu.
 
+	// scanTurn is held to scan. Scans at once would all end late, and each would need its own memory.
+	scanTurn sync.Mutex
 	// loadTurn is held to load an increase.
 	loadTurn chan struct{}
 
@@ -178,8 +180,8 @@ type Store struct {
 	largeBatchBytes int
 	// What is taken by the increase being loaded, the key file being written and the index being built.
 	loadingBytes, writingBytes, indexingBytes int
-	// checkpointEnded is closed once the newest checkpoint has ended; nil before the first.
-	checkpointEnded <-chan struct{}
+	heapMark                                  int      // the most of the budget that has been in the heap since that last shrank
+	claims                                    []*claim // oldest first
 	// doubted is set while evidence of a loss could not be written down.
 	doubted               bool
 	logErr, checkpointErr error

@@ -129,8 +129,8 @@ func (t *tally) increase() *increase { return cmp.Or(t.ended, t.before) }
 type tallies struct {
 	all       map[tallyKey]*tally
 	following [item.MaxCounters][]*tally
-	// standing has each counter's selection with no prefix and no window. It is read every
-	// few seconds, and new prefixes start from it, so it is never dropped to make room.
+	// standing has each counter's selection with no prefix and no window. It is read every few
+	// seconds, so it is not dropped to make room, unless a retention gives it an increase to hold.
 	standing  [item.MaxCounters]tallyKey
 	prefixes  prefixes
 	increases []*increase
@@ -172,16 +172,21 @@ func (ts *tallies) increase(key increaseKey) *increase {
 	return ts.increases[i]
 }
 
-// bytes returns the memory in heads, classes and increases.
-func (ts *tallies) bytes() (size int) {
-	for _, t := range ts.all {
-		for _, h := range t.heads {
-			size += 4 * (cap(h.slots) + cap(h.risen))
-		}
-	}
-	size += len(ts.prefixes.classes)
+// bytes returns the memory that dropping tallies can free.
+func (ts *tallies) bytes() int {
+	size := ts.headBytes()
 	for _, inc := range ts.increases {
 		size += inc.bytes()
+	}
+	return size
+}
+
+// headBytes allows for the garbage that a larger heap lets pile up.
+func (ts *tallies) headBytes() (size int) {
+	for _, t := range ts.all {
+		for _, h := range t.heads {
+			size += 5 * (cap(h.slots) + cap(h.risen))
+		}
 	}
 	return size
 }
@@ -189,7 +194,7 @@ func (ts *tallies) bytes() (size int) {
 // readingIncrease reports whether an open table holds an increase that could go once it closes.
 func (ts *tallies) readingIncrease() bool {
 	for _, t := range ts.all {
-		if inc := t.increase(); inc != nil && inc.loaded && t.holders > 0 && t.tallyKey != ts.standing[t.counter] {
+		if inc := t.increase(); inc != nil && inc.loaded && t.holders > 0 {
 			return true
 		}
 	}
@@ -201,7 +206,7 @@ func (ts *tallies) readingIncrease() bool {
 func (ts *tallies) evict(most, room int, now time.Time) {
 	var unheld []*tally
 	for _, t := range ts.all {
-		if t.holders == 0 && t.tallyKey != ts.standing[t.counter] {
+		if t.holders == 0 && (t.tallyKey != ts.standing[t.counter] || t.increase() != nil) {
 			unheld = append(unheld, t)
 		}
 	}

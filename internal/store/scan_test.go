@@ -1,0 +1,143 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+func TestABucketIsALevel(t *testing.T) {
+	for level := range item.Level(item.Levels) {
+		for _, v := range []uint64{level.Ceiling(), min(level.Ceiling()+1, item.MaxValue)} {
+			if got := bucketLevels[bucketOf(v)]; got != item.LevelOf(v) {
+				t.Errorf("%d is counted at level %d, not %d", v, got, item.LevelOf(v))
+			}
+		}
+	}
+}
+
+// A scanned is a store with its model, in which key i rises in proportion to 1/(i+1).
+type scanned struct {
+	*testing.T
+	*Store
+	model
+}
+
+func newScanned(t *testing.T) *scanned {
+	return &scanned{T: t, Store: mustOpen(t, testOptions(vfs.NewMem(), newClock()))}
+}
+
+func (s *scanned) rise(keys int) {
+	var lines []line
+	for i := range keys {
+		lines = append(lines, one(fmt.Sprint("/", i), uint64(1<<30/(1+i))))
+	}
+	mustSend(s.T, s.Store, "", 0, lines...)
+	s.add(midnight, lines)
+}
+
+// wantTop reads the n largest items, and no more.
+func (s *scanned) wantTop(n int) {
+	s.Helper()
+	p, got := s.Pin(), 0
+	defer p.Close()
+	for range must(p.Select(item.Selection{})).Above(s.sums(item.Selection{}, 0, p.Seq())[fmt.Sprint("/", n)]) {
+		got++
+	}
+	if got != n {
+		s.Errorf("read %d of the %d largest items", got, n)
+	}
+}
+
+func (s *scanned) checkAll() {
+	s.Helper()
+	wantError(s.T, s.check(rand.New(rand.NewPCG(1, 2)), s.Pin(), item.Selection{}), nil)
+}
+
+func TestOneScanServesAQuestionAndItsRepeatsWhileValuesOutgrowTheirHead(t *testing.T) {
+	s := newScanned(t)
+	for range 6 {
+		s.rise(3000)
+		s.wantTop(10)
+	}
+	for range 20 {
+		s.rise(3000)
+	}
+	s.wantTop(10)
+	s.wantTop(100)
+	if scans := testutil.ToFloat64(s.metrics.scans); scans != 1 {
+		t.Errorf("%v scans", scans)
+	}
+	s.wantTop(400)
+	s.checkAll()
+}
+
+// The sample is of the snapshot's slots, and the scan is of all that there are.
+func TestASampleThatMisleadsLeavesNoHead(t *testing.T) {
+	s := newScanned(t)
+	s.rise(1)
+	table := must(s.Pin().Select(item.Selection{}))
+	s.rise(2 * tinyLimits.headSlots)
+	table.Total()
+	s.wantTop(10)
+}
+
+func TestACountThatFailedHalfwayStartsAgain(t *testing.T) {
+	s := newScanned(t)
+	s.rise(chunkSlots + 100)
+	tally := must(s.Pin().Select(item.Selection{})).tally
+	sc := &scan{tally: tally, rows: s.rows, summary: &tally.summary}
+	sc.read(0)
+	tally.counted = chunkSlots
+	s.wantTop(200)
+	s.checkAll()
+}
+
+func TestAHeadThatOverflowsWhileItIsMergedIsNotRaised(t *testing.T) {
+	s := newScanned(t)
+	s.rise(3000)
+	tally := must(s.Pin().Select(item.Selection{})).tally
+	s.wantTop(200)
+	for _, h := range tally.heads {
+		h.merging = true
+	}
+	for range 3 {
+		s.rise(3000)
+	}
+	if len(tally.heads) > 0 {
+		t.Errorf("%d heads lack the slots that a reader is merging", len(tally.heads))
+	}
+}
+
+func TestLongWorkLetsTheNetworkThroughOnOneCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	r, w, err := os.Pipe()
+	wantError(t, err, nil)
+	defer w.Close()
+	var served atomic.Int64
+	go func() {
+		defer r.Close()
+		for n := 1; n > 0; served.Add(1) {
+			n, _ = r.Read(make([]byte, 1))
+		}
+	}()
+	// Without the poller each request would take thousands of turns, on a busy machine as on an idle one.
+	const requests = 50
+	turns := 0
+	for sent := int64(1); sent <= requests; sent++ {
+		for must(w.Write([]byte{0})); served.Load() < sent; turns++ {
+			awaitPoller()
+		}
+	}
+	if turns > 100*requests {
+		t.Errorf("%d requests were served in %d turns", requests, turns)
+	}
+}
