@@ -61,8 +61,9 @@ type Node struct {
 	certificateChecked atomic.Int64
 	certificateDoubted atomic.Bool
 
-	reads *prometheus.CounterVec
-	pins  prometheus.Gauge
+	reads       *prometheus.CounterVec
+	pins        prometheus.Gauge
+	callSeconds prometheus.Histogram
 }
 
 // Open recovers the data folder and binds the address. Run must follow.
@@ -110,6 +111,10 @@ func (n *Node) registerMetrics() {
 	n.reads = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "treetop_branch_reads_total", Help: "Reads of pinned snapshots, by their order under the pin.",
 	}, []string{"round"})
+	n.callSeconds = metrics.NewHistogram(prometheus.HistogramOpts{
+		Name: "treetop_branch_call_seconds", Help: "The time to answer the reads of one call, unless it is paged and so waits for its link.",
+		Buckets: []float64{0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 1},
+	})
 	for _, round := range roundLabels {
 		n.reads.WithLabelValues(round)
 	}

@@ -91,6 +91,7 @@ func (s *session) serveReads(r *replier, reads *wire.Reads) error {
 	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && (!reads.Take || slices.ContainsFunc(reads.Reads, isPaged)) {
 		return fmt.Errorf("it cannot serve these %d reads together", n)
 	}
+	began := time.Now()
 	pins := s.pins.acquire(reads)
 	if pins == nil {
 		return errPinLost
@@ -117,6 +118,9 @@ func (s *session) serveReads(r *replier, reads *wire.Reads) error {
 		} else if err != nil {
 			reply.Parts = append(reply.Parts, &wire.Part{Refusal: s.node.refusal(err)})
 		}
+	}
+	if !isPaged(reads.Reads[0]) {
+		s.node.callSeconds.Observe(time.Since(began).Seconds())
 	}
 	return r.send(reply)
 }
