@@ -310,6 +310,10 @@ func TestAFolderOfFormat1Opens(t *testing.T) {
 	m.Store(at(30))
 	m.reboot(0)
 	check()
+	// The last baseline was in the log, so its file is of the present format, and builds on older ones.
+	settle(m.s)
+	m.restart()
+	m.want(29, 0, 1<<9)
 	m.add(31, 1<<11)
 	m.meet(0)
 	var archive bytes.Buffer

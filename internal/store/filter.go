@@ -81,6 +81,15 @@ func (f *filter) release() {
 	}
 }
 
+// freeIfUnused gives back the classes' memory, unless a tally or a load needs them.
+func (ps *prefixes) freeIfUnused() {
+	if !slices.ContainsFunc(ps.classified, func(f *filter) bool { return f.users > 0 }) && ps.loading.TryLock() {
+		free(&ps.classes)
+		ps.classified = nil
+		ps.loading.Unlock()
+	}
+}
+
 // classOf returns the class that a key should have.
 func (ps *prefixes) classOf(key []byte) uint8 {
 	for _, f := range ps.classified {

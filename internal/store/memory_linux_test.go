@@ -53,7 +53,10 @@ const fullBody = 350_000
 func BenchmarkMemory(b *testing.B) {
 	t := traffic{*benchKeys}
 	start := func(b *testing.B, args ...string) (gauged, *launch.Fleet) {
-		fleet := launchtest.Start(b, launch.Spec{Branches: 1, Coordinators: 2, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args})
+		fleet := launchtest.Start(b, launch.Spec{
+			Branches: 1, Coordinators: 2, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args,
+			Env: []string{"GOMAXPROCS=2"}, // as a branch chooses for itself, where the launcher would give it every core
+		})
 		return gauged{fleet.Branches[0]}, fleet
 	}
 

@@ -35,9 +35,9 @@ func (p *pacer) read() {
 	p.step()
 }
 
-// background paces work for which nobody is waiting. It gives way to long reads too.
+// background paces work for which nobody is waiting. On one core it gives way to long reads too.
 func (p *pacer) background() {
-	if last := p.lastRead.Load(); p.due() && last > 0 && p.now()-last < int64(backgroundRest) {
+	if last := p.lastRead.Load(); p.due() && last > 0 && p.now()-last < int64(backgroundRest) && runtime.GOMAXPROCS(0) == 1 {
 		time.Sleep(backgroundRest)
 		p.polled.Store(p.now())
 	}

@@ -108,12 +108,12 @@ func (h *history) trim() {
 }
 
 // shedHistory bounds the undo log: an old snapshot is lost sooner than an update
-// is refused. One that holds a quarter of the budget goes as soon as that is spent.
+// is refused. One that holds an eighth of the budget goes as soon as that is spent.
 func (s *Store) shedHistory() {
 	h := &s.history
 	costly := func(p *Snapshot) bool {
 		entries := int(h.nextPosition() - p.position)
-		return entries > s.opts.limits.undoEntries || entries*h.entryBytes() > s.budget()/4 && s.spare() < 0
+		return entries > s.opts.limits.undoEntries || entries*h.entryBytes() > s.budget()/8 && s.spare() < 0
 	}
 	for i := 0; i < len(h.pins) && costly(h.pins[i]); {
 		if h.pins[i].internal {

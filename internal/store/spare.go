@@ -2,7 +2,7 @@ package store
 
 // Beside its rows a store has one budget of memory. Updates
 // come first: large batches in hand, keys that no file has yet, and the undo log.
-// The caches of tallies and baselines have what those leave, so a bulk load or a
+// The caches of tallies and increases have what those leave, so a bulk load or a
 // replay makes some questions slower, and the process no larger.
 
 import (
@@ -11,10 +11,10 @@ import (
 	"time"
 )
 
-// budget grows with a store beyond the usual size, as its baselines do. The caller holds s.mu.
+// budget grows with a store beyond the usual size, as its increases do. The caller holds s.mu.
 func (s *Store) budget() int { return max(s.opts.limits.spareBytes, 7*int(s.rows.slots())) }
 
-// spare returns how much of the budget updates leave. The caller holds s.mu.
+// spare returns how much of the budget updates and the classes of prefixes leave. The caller holds s.mu.
 func (s *Store) spare() int {
 	spare := s.budget() - s.largeBatchBytes - s.indexingBytes - s.history.bytes() - len(s.tallies.prefixes.classes)
 	for _, f := range s.keysInMemory() {
@@ -28,7 +28,9 @@ func (s *Store) cacheRoom() int { return s.spare() - s.loadingBytes - s.writingB
 
 // evict fits the caches to their room. The caller holds s.mu.
 func (s *Store) evict(now time.Time) {
-	s.tallies.evict(s.opts.limits.tallies, s.cacheRoom(), now)
+	if s.tallies.evict(s.opts.limits.tallies, s.cacheRoom(), now); s.cacheRoom() < 0 {
+		s.tallies.prefixes.freeIfUnused()
+	}
 	s.shrinkHeap()
 }
 
@@ -42,6 +44,7 @@ func (s *Store) shrinkHeap() {
 	}
 }
 
+// heapSlack is how much of the heap may be idle before that is worth a collection.
 const heapSlack = 2 << 20
 
 // keepToBudget drops the snapshots and caches for which there is no room. The caller holds s.mu.

@@ -86,6 +86,12 @@ func TestCachesYieldToUpdatesUnlessTheyAreBeingReadOrAreOfAllKeys(t *testing.T) 
 	if len(s.tallies.all) != 2 || read.Total() != 111 {
 		t.Errorf("%d tallies are kept, and the open table has a total of %v", len(s.tallies.all), read.Total())
 	}
+	if read.Close(); s.tallies.prefixes.classes == nil {
+		t.Error("the classes went while a table was open")
+	}
+	if mustSend(t, s, "", 0, longLines(60)...); s.tallies.prefixes.classes != nil {
+		t.Error("the classes stay though the budget is overdrawn")
+	}
 	if _, items := count("/"); items != 500 || idle.Err() == nil {
 		t.Errorf("the snapshot has %d items, and its closed table the error %v", items, idle.Err())
 	}
