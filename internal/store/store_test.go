@@ -408,6 +408,20 @@ func TestABatchRefusedAsFullLeavesItsSlotsToTheRestOfItsGroup(t *testing.T) {
 	wantValue(t, s, "b", 0, 0, 1)
 }
 
+func TestANewKeyHasOneSlotHoweverManyOthersItsGroupBinds(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	wantError(t, s.alone(func(g *group) {
+		for _, keys := range []int{1, 500} {
+			b := s.NewBatch("", 0)
+			for i := keys - 1; i >= 0; i-- {
+				must(0, b.Add(fmt.Append(nil, "/", i), []uint64{1, 1}))
+			}
+			must(g.addBatch(b))
+		}
+	}), nil)
+	wantValue(t, s, "/0", 0, 0, 2)
+}
+
 func TestACounterFromACheckpointCannotOverflow(t *testing.T) {
 	c := newClock()
 	s := mustOpen(t, testOptions(vfs.NewMem(), c))
