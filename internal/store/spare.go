@@ -40,7 +40,11 @@ func (s *Store) shrinkHeap() {
 	inHeap := s.history.bytes() + s.tallies.headBytes()
 	if s.heapMark = max(s.heapMark, inHeap); s.heapMark-inHeap > heapSlack {
 		s.heapMark = inHeap
-		go debug.FreeOSMemory()
+		s.shrinking.Add(1)
+		go func() {
+			defer s.shrinking.Add(-1)
+			debug.FreeOSMemory()
+		}()
 	}
 }
 
@@ -88,7 +92,8 @@ func (s *Store) grow(c *claim, bytes int) {
 	*c.account, c.bytes = *c.account+bytes-c.bytes, bytes
 	for ; !s.closed; c.waited += claimPoll {
 		s.keepToBudget()
-		if s.tallies.bytes() <= s.cacheRoom() || c.waited >= s.opts.limits.roomPatience || !s.willFree(c) {
+		crowded := s.tallies.bytes() > s.cacheRoom() && s.willFree(c)
+		if !crowded && s.shrinking.Load() == 0 || c.waited >= s.opts.limits.roomPatience {
 			return
 		}
 		s.mu.Unlock()

@@ -160,6 +160,8 @@ type Store struct {
 
 	// forgotten is the last horizon that forget has dealt with.
 	forgotten atomic.Uint64
+	// shrinking counts the collections under way that give the heap's idle memory back.
+	shrinking atomic.Int32
 
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
 	// every few thousand rows. Only the committer changes the ledger, the rows'
