@@ -184,6 +184,7 @@ func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64)
 	for count := 0; level > 0 && count <= n; level-- {
 		count += int(h[level])
 	}
+	top = make([]proof.Entry, 0, min(h.Above(level), 2*n+1))
 	// trim keeps the order, and so has to sort only the values of the level in which it cuts.
 	trim := func() {
 		if len(top) <= n {

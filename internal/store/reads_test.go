@@ -22,15 +22,20 @@ type asker struct {
 }
 
 // answer returns the branch's reply to a request, and how long the branch took over it.
-func (a asker) answer(sel item.Selection, request *reports.Request) (reply *reports.Reply, took time.Duration) {
-	var last *wire.Tell
+func (a asker) answer(sel item.Selection, request *reports.Request) (*reports.Reply, time.Duration) {
+	last, took := a.tell(sel, request)
+	return must(request.Read(testSecret, reports.Snapshot{}, last)), took
+}
+
+// tell is the branch's half of answer.
+func (a asker) tell(sel item.Selection, request *reports.Request) (last *wire.Tell, took time.Duration) {
 	took = timed(func() {
 		p := a.Pin()
 		defer p.Close()
 		table := must(p.Select(sel))
 		must(0, a.reporter.Answer(table, request.Ask, func(page *wire.Tell) error { last = page; return table.Err() }))
 	})
-	return must(request.Read(testSecret, reports.Snapshot{}, last)), took
+	return last, took
 }
 
 func (a asker) leaders(sel item.Selection, n int) ([]proof.Entry, time.Duration) {
@@ -124,24 +129,29 @@ func BenchmarkReads(b *testing.B) {
 		report("  familiar, 4,000 names, 5,000 ceilings", "%s", spread(again(9, 50*time.Millisecond, func() time.Duration { return a.ask(large) })))
 	}
 
+	for i, sel := range []item.Selection{{Counter: 1, Since: at(7)}, {Counter: 1, Since: at(7), Until: at(8)}} {
+		c.Store(at(int64(7+i)) + 10)
+		must(0, a.apply(t.requests(1)))
+		report([]string{"a new hour", "the hour that has just ended"}[i]+", beside its checkpoint", "%.1f ms", millis(a.ask(view(sel, 300, 500))))
+		t.pass(b, a.apply, 0.2, 0)
+		settle(a.Store)
+	}
+
 	watch := func() time.Duration {
 		_, took := a.answer(all, &reports.Request{Ask: &wire.Ask{Rising: 1}})
 		return took
 	}
 	report("a watch", "%s", spread(again(9, 200*time.Millisecond, watch)))
-	survey := func(n, keys int) (list, keyed time.Duration) {
-		entries, list := a.leaders(all, n)
-		request := &reports.Request{Ask: &wire.Ask{Paged: true}}
+	var survey []*reports.Request
+	for _, n := range [][2]int{{300, 300}, {50_000, 10_000}} {
+		entries, list := a.leaders(all, n[0])
 		var fps []item.Fingerprint
-		for _, e := range entries[:keys] {
+		for _, e := range entries[:n[1]] {
 			fps = append(fps, e.ID.Fingerprint(item.FingerprintBits))
 		}
-		request.AskForKeys(fps, 0)
-		_, keyed = a.answer(all, request)
-		return list, keyed
-	}
-	for _, n := range [][2]int{{300, 300}, {50_000, 10_000}} {
-		list, keyed := survey(n[0], n[1])
+		survey = []*reports.Request{{Ask: &wire.Ask{Leaders: uint32(n[0])}}, {Ask: &wire.Ask{Paged: true}}}
+		survey[1].AskForKeys(fps, 0)
+		_, keyed := a.answer(all, survey[1])
 		report(fmt.Sprintf("a survey: %d leaders, %d keys", n[0], n[1]), "%.1f ms, %.1f ms", millis(list), millis(keyed))
 	}
 
@@ -173,8 +183,8 @@ func BenchmarkReads(b *testing.B) {
 		do   func()
 	}{
 		{"nothing", func() {}},
-		{"surveys", func() { survey(50_000, 10_000) }},
-		{"lists of 100,000", func() { a.leaders(all, 100_000) }},
+		{"surveys", func() { a.tell(all, survey[0]); a.tell(all, survey[1]) }},
+		{"lists of 100,000", func() { a.tell(all, &reports.Request{Ask: &wire.Ask{Leaders: 100_000}}) }},
 		{"new prefixes", func() {
 			fresh++
 			a.ask(view(item.Selection{Counter: 1, Prefix: fmt.Sprintf("/assets/site-%d/v%x", fresh%5, fresh/5)}, 300, 500))
