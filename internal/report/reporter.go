@@ -23,7 +23,17 @@ type Table interface {
 	Key(item.ID) (string, bool)
 }
 
+// pace is called between the steps of work on so many items. A table that shares its core
+// with other questions lets them pass.
+func pace(t Table, items int) {
+	if shared, ok := t.(interface{ Pace(items int) }); ok {
+		shared.Pace(items)
+	}
+}
+
 const (
+	// pacedItems take about 100 µs.
+	pacedItems = 1 << 11
 	// PageBytes is the size at which a page is sent. The coordinator holds about two pages of every branch.
 	PageBytes = 16 << 10
 	// unpagedBytes bounds a reply that may not be paged.
@@ -160,7 +170,10 @@ func tellLeaders(t Table, n int, wholeKeys bool) (*wire.Leaders, error) {
 	h := t.Histogram()
 	top, rest := leaders(t, h, n)
 	told := &wire.Leaders{Entries: &wire.Entries{}, Rest: rest}
-	for _, e := range top {
+	for i, e := range top {
+		if (i+1)%pacedItems == 0 {
+			pace(t, pacedItems)
+		}
 		if _, err := appendEntry(told.Entries, t, e.ID, e.Value, wholeKeys); err != nil {
 			return nil, err
 		}
@@ -194,6 +207,7 @@ func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64)
 		for _, e := range top {
 			levels[item.LevelOf(e.Value)]++
 		}
+		pace(t, len(top))
 		cutLevel := levels.Leaving(n, 0)
 		values := make([]uint64, 0, levels[cutLevel])
 		for _, e := range top {
@@ -201,7 +215,9 @@ func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64)
 				values = append(values, e.Value)
 			}
 		}
+		pace(t, len(top))
 		slices.Sort(values)
+		pace(t, len(top))
 		leftOut := len(values) - 1 - (n - levels.Above(cutLevel))
 		rest = values[leftOut]
 		larger, _ := slices.BinarySearch(values, rest+1)

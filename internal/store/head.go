@@ -42,7 +42,8 @@ type head struct {
 // using the old head, so that does not change. The caller holds Store.mu for writing.
 func (t *tally) raise(r *rows, i int) {
 	old := t.heads[i]
-	if old.slots == nil || old.merging {
+	// One that has outgrown its depth, or was made from another, is not worth its memory.
+	if old.slots == nil || old.merging || len(old.slots) > 2*old.depth {
 		t.heads = slices.Delete(t.heads, i, i+1)
 		return
 	}

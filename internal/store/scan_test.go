@@ -101,6 +101,24 @@ func TestACountThatFailedHalfwayStartsAgain(t *testing.T) {
 	s.checkAll()
 }
 
+func TestHeadsThatHaveGrownLargeAreNotKept(t *testing.T) {
+	s := newScanned(t)
+	s.rise(3000)
+	tally := must(s.Pin().Select(item.Selection{})).tally
+	for range 12 {
+		s.rise(3000)
+		s.wantTop(200)
+	}
+	for range 40 {
+		s.rise(3000)
+	}
+	for _, h := range tally.heads {
+		if len(h.slots) > 2*leastDepth {
+			t.Errorf("a head that nobody has read while it overflowed has %d slots", len(h.slots))
+		}
+	}
+}
+
 func TestAHeadThatOverflowsWhileItIsMergedIsNotRaised(t *testing.T) {
 	s := newScanned(t)
 	s.rise(3000)

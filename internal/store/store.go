@@ -15,6 +15,9 @@
 //   - A slot that has not moved since the oldest baseline is 0 in every window, so
 //     it can pass to a new key without being reset (forget.go).
 //
+// Beside the rows, all memory comes out of one budget (spare.go), and long work
+// lets short reads pass (pace.go).
+//
 // Times come from the machine's uptime, and count only once two clocks have agreed
 // on what it stands for (timeline.go, clock.go).
 //

@@ -35,7 +35,8 @@ const (
 	keyCost = 256
 )
 
-func (t *Table) pace(rows int) {
+// Pace counts work on so many rows, and lets other work pass once the read is long.
+func (t *Table) Pace(rows int) {
 	if t.rowsRead.Add(int64(rows)) > longRead {
 		t.snapshot.store.pace.read()
 	}
@@ -179,7 +180,7 @@ func (t *Table) Key(id item.ID) (string, bool) {
 	if t.Value(id) == 0 {
 		return "", false
 	}
-	t.pace(keyCost)
+	t.Pace(keyCost)
 	key, err := t.snapshot.key(id)
 	return key, t.ok(err)
 }
@@ -206,7 +207,7 @@ func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 		}
 		var g gathered
 		for chunk := range slices.Chunk(slots, readSlots) {
-			t.pace(len(chunk))
+			t.Pace(len(chunk))
 			if !t.ok(t.snapshot.read(func() { t.gather(chunk, &g) })) {
 				return
 			}
@@ -296,7 +297,7 @@ func (w *walker) walk(start, span uint64, yield func(item.ID, uint64) bool) bool
 
 // visit yields the items of a few narrow ranges, which it reads under one hold of the lock.
 func (w *walker) visit(starts []uint64, span uint64, yield func(item.ID, uint64) bool) bool {
-	w.pace(max(len(starts), len(w.slots)))
+	w.Pace(max(len(starts), len(w.slots)))
 	w.items = w.items[:0]
 	err := w.snapshot.read(func() {
 		w.slots = w.snapshot.store.rows.within(w.slots[:0], starts, span)
