@@ -481,6 +481,28 @@ func TestAFolderOfFormat2Opens(t *testing.T) {
 	}
 }
 
+func TestOldBaselinesStayWhileOthersBuildOnThemButStartNoWindowBeforeTheHorizon(t *testing.T) {
+	for _, retention := range []time.Duration{0, 3 * time.Hour} {
+		c := newClock()
+		c.Store(at(8))
+		opts := testOptions(newDisk(readImage("testdata/format2")), c)
+		opts.Retention = retention
+		s, last := mustOpen(t, opts), int64(5+hourlyBaselines)
+		if retention > 0 {
+			last = 8
+		}
+		for h := int64(8); h <= last; h++ {
+			c.Store(at(h) + 10)
+			mustSend(t, s, "", 0)
+		}
+		settle(s)
+		s = reopen(t, s)
+		if wantValue(t, s, "/c/5", at(5), 0, 5); retention > 0 {
+			wantRefusal(t, s, at(2), 0, ErrWindowNotKept)
+		}
+	}
+}
+
 // format2Lines is what the branch that wrote testdata/format2 took in an hour, for the hours 0 to 7.
 func format2Lines(h int) (lines []line) {
 	for i := h; i < 60; i += 1 + h {
