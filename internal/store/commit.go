@@ -245,6 +245,10 @@ func (s *Store) write(g *group) error {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
 		}
 	}
+	if g.updates > 0 {
+		s.shrinkHeap() // it must see the undo log at its largest
+		s.shedHistory()
+	}
 	s.keepToBudget()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false

@@ -114,8 +114,9 @@ func (h *history) trim() {
 	}
 }
 
-// shedHistory bounds the undo log: an old snapshot is lost sooner than an update
-// is refused. One that holds an eighth of the budget goes as soon as that is spent.
+// shedHistory bounds the undo log: an old snapshot is lost sooner than an update is refused.
+// One that holds an eighth of the budget goes as soon as that is spent. Only updates call
+// for this: a read or a checkpoint never costs a question its snapshot.
 func (s *Store) shedHistory() {
 	h := &s.history
 	costly := func(p *Snapshot) bool {

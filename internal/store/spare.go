@@ -51,10 +51,9 @@ func (s *Store) shrinkHeap() {
 // heapSlack is how much of the heap may be idle before that is worth a collection.
 const heapSlack = 2 << 20
 
-// keepToBudget drops the snapshots and caches for which there is no room. The caller holds s.mu.
+// keepToBudget drops the caches for which there is no room. The caller holds s.mu.
 func (s *Store) keepToBudget() {
 	s.shrinkHeap()
-	s.shedHistory()
 	if s.tallies.bytes() > s.cacheRoom() {
 		now, _ := s.now()
 		s.evict(now)
@@ -91,6 +90,9 @@ func (s *Store) grow(c *claim, bytes int) {
 	}
 	*c.account, c.bytes = *c.account+bytes-c.bytes, bytes
 	for ; !s.closed; c.waited += claimPoll {
+		if c.account == &s.largeBatchBytes {
+			s.shedHistory()
+		}
 		s.keepToBudget()
 		crowded := s.tallies.bytes() > s.cacheRoom() && s.willFree(c)
 		if !crowded && s.shrinking.Load() == 0 || c.waited >= s.opts.limits.roomPatience {
