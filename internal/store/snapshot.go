@@ -43,7 +43,7 @@ func (h *history) nextPosition() uint64 { return h.made + 1 }
 func (h *history) bytes() int { return int(h.made-h.dropped) * h.entryBytes() }
 
 // entryBytes allows for the map, and for the garbage that a larger heap lets pile up.
-func (h *history) entryBytes() int { return (8*h.width + 20) * 5 / 4 }
+func (h *history) entryBytes() int { return (8*h.width + 28) * 5 / 4 }
 
 func (h *history) entry(position uint64) []uint64 {
 	page := h.pages[(position-1)/pageEntries-h.dropped/pageEntries]
@@ -115,13 +115,15 @@ func (h *history) trim() {
 }
 
 // shedHistory bounds the undo log: an old snapshot is lost sooner than an update is refused.
-// One that holds an eighth of the budget goes as soon as that is spent. Only updates call
-// for this: a read or a checkpoint never costs a question its snapshot.
+// One that holds an eighth of the budget goes as soon as that is spent, and one that holds
+// half when a window needs the other half. It is called only as updates arrive.
 func (s *Store) shedHistory() {
 	h := &s.history
 	costly := func(p *Snapshot) bool {
 		entries := int(h.nextPosition() - p.position)
-		return entries > s.opts.limits.undoEntries || entries*h.entryBytes() > s.budget()/8 && s.spare() < 0
+		bytes := entries * h.entryBytes()
+		return entries > s.opts.limits.undoEntries || bytes > s.budget()/8 && s.spare() < 0 ||
+			bytes > s.budget()/2 && (s.loadingBytes > 0 || s.tallies.readingIncrease())
 	}
 	for i := 0; i < len(h.pins) && costly(h.pins[i]); {
 		if h.pins[i].internal {

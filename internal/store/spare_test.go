@@ -116,7 +116,7 @@ func TestASnapshotIsLostOnlyOnceTheBudgetIsSpent(t *testing.T) {
 	wantError(t, err, ErrSnapshotLost)
 }
 
-// twoWindows returns a store with room for one of the two counters of its window, in a bubble's time.
+// twoWindows returns a store with room for one of the two counters of a window.
 func twoWindows(t *testing.T, retention time.Duration) *Store {
 	c := newClock()
 	opts := testOptions(vfs.NewMem(), c)
@@ -151,6 +151,23 @@ func TestANewWindowWaitsForTheRoomThatAReadHolds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASnapshotWithHalfOfTheBudgetYieldsToAWindow(t *testing.T) {
+	s := twoWindows(t, 0)
+	var lines []line
+	for i := range s.budget()/2/s.history.entryBytes() + 1 {
+		lines = append(lines, one(fmt.Sprint("/", i), 1))
+	}
+	old := s.Pin()
+	mustSend(t, s, "", 0, lines...)
+	settle(s)
+	must(s.Pin().Select(item.Selection{Since: at(1)})).Total()
+	_, err := old.Select(item.Selection{})
+	wantError(t, err, nil)
+	mustSend(t, s, "", 0, lines[0])
+	_, err = old.Select(item.Selection{})
+	wantError(t, err, ErrSnapshotLost)
 }
 
 func TestWithARetentionAllKeysAreAWindowLikeAnyOther(t *testing.T) {
