@@ -41,7 +41,7 @@ The first question about a counter took 91 ms: one scan to count, and one to mak
 about each counter when it opens and every ten seconds under load, so the first real question takes 5 ms.
 
 A new prefix cannot be foreseen. Keys are on disk in sorted files, with their slots in a separate run of blocks, so a prefix
-is two binary searches in each file and a read of 4 bytes a key. It becomes a bitmap of slots, which new keys keep current.
+is two binary searches in each file and a read of 4 bytes a key. It became a bitmap of slots, and is now [a class](19-first-reads-and-one-core.md#prefixes-one-byte-a-slot-for-all-of-them), which new keys keep current.
 
 ## Snapshots
 

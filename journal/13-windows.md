@@ -1,6 +1,6 @@
 # Windows: marks, clocks and forgetting
 
-*A mark is now called a baseline. [14](14-time.md) and [15](15-retention.md) replace the rules for clocks, losses and ageing below.*
+*A mark is now called a baseline. [14](14-time.md) and [15](15-retention.md) replace the rules for clocks, losses and ageing below, and [19](19-first-reads-and-one-core.md) the form of the files.*
 
 A window is a subtraction: the counters at its end, less the counters at its start. So a branch needs the counters as they
 were on each of 48 hours and 35 midnights, in 2 GB of disk and 100 MB of memory.

@@ -1,13 +1,13 @@
 # Breaking the store on purpose
 
-A test that passes says little until it has been seen to fail. `internal/store/testdata/mutations.tsv` lists 85 small breaks, each a change of a few
+A test that passes says little until it has been seen to fail. `internal/store/testdata/mutations.tsv` lists 158 small breaks, each a change of a few
 characters that a careless edit could make. `go test ./internal/store -run EachMutation -mutate -v -timeout 0` builds the package with each in turn, through
-the compiler's overlay so that no file changes, and requires that its tests fail. It took two minutes on four cores.
+the compiler's overlay so that no file changes, and requires that its tests fail. The first 85 took two minutes on four cores.
 
 We wrote the list by hand. A tool that flips every operator would try more, but many of its changes alter only a cost, and each needs a person to say so.
 The price is that the list has the blind spots of whoever wrote the code.
 
-**22 were missed at first, and two more were caught in one run and not in another.** All are caught now. None of the new tests found a defect in the store.
+**Of those 85, 22 were missed at first, and two more were caught in one run and not in another.** All are caught now. None of the new tests found a defect in the store.
 
 - The crash tests catch whatever loses a batch, but not what only weakens a second defence: the spare witness, or a read error taken for the end of the log.
 - Limits that no test reached were missed: 64 losses, a count of 2^40, a counter near 2^50 that comes from a checkpoint.
@@ -101,3 +101,25 @@ The price is that the list has the blind spots of whoever wrote the code.
 | forgetting | a full branch does not try again |  | `TestAFullBranchRecoversByItsRetention` |
 | forgetting | lifetime totals are offered after forgetting |  | `TestRetentionKeepsTheSize` |
 | forgetting | a contradiction stops ageing altogether | added later | `TestAMachineThatIsPausedEveryNightStillForgets` |
+
+## After the changes of [18](18-a-branch-at-full-size.md) and [19](19-first-reads-and-one-core.md)
+
+The list had grown to 94 with 18, and all were caught. With 19 one went with its code, and 65 came: on columns, scans, prefixes, key files and the budget.
+Most of the new tests were written with the list in hand. Five breaks were missed even so, and are caught now.
+
+| The break | Why it was missed | Its test |
+| --- | --- | --- |
+| a file is copied without those that it builds on | only a baseline from an old log has a base and the new format | `TestAFolderOfFormat1Opens` |
+| a baseline's base is dropped | caught before; now only old folders have bases | `TestOldBaselinesStayWhileOthersBuildOnThem…` |
+| a window may start before the horizon | the same: only a base outlives the horizon | the same |
+| a merge takes an error for the end | the count of keys is a second defence | `TestAMergeStopsAtTheErrorOfAnySource` |
+| the table of new keys loses some as it grows | no group repeated a new key after so many others | `TestANewKeyHasOneSlotHoweverManyOthersItsGroupBinds` |
+
+**A catch that made no sense found a defect.** `TestAgainstModel` caught a break that changes only a cost. It had failed by itself: loading a window, or
+writing a key file, could spend the budget and so drop an old snapshot in the middle of a read, with no update in sight. Only updates drop snapshots now.
+Every break that this test had been the first to catch was run again.
+
+**An old test found a weakness that chains had hidden.** On a machine that is paused every night no baseline stands for any time. Each was kept only because the
+next built on it, and so could become the horizon. Without chains the branch never forgot a key. With a retention, each day's last baseline is now kept for that purpose.
+
+`go test ./internal/store -run WholeLives -v -timeout 0 -lives 100 -days 365` then passed: 133 branch-years, 755,378 windows right and none wrong.
