@@ -2,6 +2,8 @@ package coordinator_test
 
 import (
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/apernet/quic-go"
+	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
@@ -321,22 +323,23 @@ func liveBytes() int {
 func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 	const connections = 60
 	r := newSerialRig(t, 1, "b1")
-	r.coordinator(0).awaitRoster("b1")
+	c := r.coordinator(0)
+	c.awaitRoster("b1")
+	addr := must(net.ResolveUDPAddr("udp", r.addrs[0]))(t)
 	config := must(must(pki.Load(r.authority.Path("b1")))(t).ClientTLS())(t)
 	config.NextProtos = []string{"treetop/2"}
 	before := liveMegabytes()
 
-	var conns []*quic.Conn
 	var senders sync.WaitGroup
 	for i := range connections {
 		socket := must(net.ListenPacket("udp", "127.0.0.1:0"))(t)
 		defer socket.Close()
-		conn, err := quic.Dial(t.Context(), socket, must(net.ResolveUDPAddr("udp", r.addrs[0]))(t), config, &quic.Config{EnableDatagrams: true})
+		conn, err := quic.Dial(t.Context(), socket, addr, config, nil)
 		if err != nil {
 			continue
 		}
 		defer conn.CloseWithError(0, "")
-		conns = append(conns, conn)
+		seal := sealer(t, conn)
 		size := []int{16 << 20, 200 << 10}[i%2]
 		senders.Go(func() {
 			time.Sleep(200 * time.Millisecond)
@@ -345,7 +348,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 				for _, n := range []int{size, shard / 64, shard % 64} {
 					frame = binary.AppendUvarint(frame, uint64(n))
 				}
-				if conn.SendDatagram(append(frame, make([]byte, 1100)...)) != nil {
+				if _, err := socket.WriteTo(seal(append(frame, make([]byte, 1100)...)), addr); err != nil || conn.Context().Err() != nil {
 					return
 				}
 				if shard%10 == 0 {
@@ -355,10 +358,24 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 		})
 	}
 	senders.Wait()
-	open := len(slices.DeleteFunc(conns, func(c *quic.Conn) bool { return c.Context().Err() != nil }))
+	open := c.gauge("treetop_link_connections")
 	grown := liveMegabytes() - before
-	if t.Logf("one certificate holds %d connections, and the heap has grown by %d MB", open, grown); open > 16 || grown > 50 {
+	if t.Logf("one certificate holds %v connections, and the heap has grown by %d MB", open, grown); open > 16 || grown > 50 {
 		t.Error("that is too much")
+	}
+	c.wantBlamed("", "b1", client.ViolationSize)
+}
+
+// sealer returns a function that makes a branch's packet of a frame, as docs/link.md lays it out.
+func sealer(t *testing.T, conn *quic.Conn) func(frame []byte) []byte {
+	state := conn.ConnectionState().TLS
+	secret := must(state.ExportKeyingMaterial("EXPERIMENTAL treetop link", nil, 72))(t)
+	aead, number := must(cipher.NewGCM(must(aes.NewCipher(secret[40:]))(t)))(t), uint32(0)
+	return func(frame []byte) []byte {
+		number++
+		header := binary.BigEndian.AppendUint32(append([]byte{5}, secret[1:8]...), number)
+		body := append(binary.AppendUvarint([]byte{0, 0, 0}, uint64(len(frame))), frame...)
+		return append(header, aead.Seal(nil, header, body, nil)...)
 	}
 }
 

@@ -3,7 +3,6 @@ package link
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -18,45 +17,53 @@ type Call struct {
 	conn     *Conn
 	id       uint64
 	maxReply int
-	done     func([]byte, error) // if set, there are no messages and over
-	messages chan []byte         // holds one
-	over     chan struct{}       // closed when the call leaves conn.calls
-	err      error               // set before that; io.EOF after a whole reply
+	paged    bool
+	deliver  func([]byte, error)
+
+	// Without a Deliver of the caller's, deliveries wait in inbox. Next keeps the error that ends them in last.
+	inbox chan delivery
+	last  error
 
 	// The rest is guarded by conn.mu.
+	err                 error // why the call has left conn.calls; io.EOF after a whole reply
+	awaitsResume        bool  // a page has been delivered, and nothing more is until Resume
 	unwatch             func() bool
 	request             *outgoing
 	reply               incoming
+	pages               *pageReader // set once a paged reply has begun
 	started, heard      time.Time
 	received, announced int
 	nextPiece           int       // the position of the piece that should come next
 	unread              int       // this call's part of conn.unread
 	askAt               time.Time // when to send a need; zero until the request has gone
-	cancelStream        func()    // set once a paged reply's stream has arrived
+}
+
+type delivery struct {
+	message []byte
+	err     error
 }
 
 // Call starts a call and does not block. Ending ctx cancels the call at both ends.
 func (c *Conn) Call(ctx context.Context, request Request) *Call {
-	call := &Call{conn: c, maxReply: cmp.Or(request.MaxReply, MaxMessage), done: request.Done}
-	if call.done == nil {
-		call.messages, call.over = make(chan []byte, 1), make(chan struct{})
+	call := &Call{conn: c, maxReply: cmp.Or(request.MaxReply, MaxMessage), paged: request.Paged, deliver: request.Deliver}
+	if call.deliver == nil {
+		call.inbox = make(chan delivery, 1)
+		call.deliver = func(message []byte, err error) { call.inbox <- delivery{message, err} }
 	}
 	now := c.enter()
 	defer c.leave(now)
 	switch {
 	case ctx.Err() != nil:
 		call.err = ctx.Err()
-	case c.ended != nil:
-		call.err = c.ended
-	case request.Paged && call.done != nil:
-		call.err = errors.New("a paged call is read with Next, not Done")
+	case c.ctx.Err() != nil:
+		call.err = c.closedError()
 	case len(request.Body) > MaxMessage:
 		call.err = fmt.Errorf("a request may have at most %d bytes, not %d", MaxMessage, len(request.Body))
 	case len(c.calls) >= MaxCalls:
 		call.err = fmt.Errorf("%d calls to this branch are open already: ask fewer questions at once", MaxCalls)
 	}
 	if call.err != nil {
-		call.tell()
+		call.deliver(nil, call.err)
 		return call
 	}
 	f := flags(min(request.Class, Exempt)) << classShift
@@ -77,18 +84,9 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 func (call *Call) Cancel() { call.abort(context.Canceled) }
 
 func (call *Call) abort(err error) {
-	call.conn.mu.Lock()
-	defer call.conn.mu.Unlock()
+	now := call.conn.enter()
+	defer call.conn.leave(now)
 	call.conn.cancel(call, err)
-}
-
-// tell passes a call's end on to its caller.
-func (call *Call) tell() {
-	if call.done == nil {
-		close(call.over)
-	} else if call.err != io.EOF {
-		go call.done(nil, call.err)
-	}
 }
 
 // cancel ends a call that the branch is not done with, and tells it so.
@@ -110,11 +108,10 @@ func (c *Conn) finish(call *Call, err error) bool {
 		call.unwatch()
 	}
 	call.request.stop()
-	if call.cancelStream != nil {
-		go call.cancelStream()
+	call.err, call.request, call.reply, call.pages = err, nil, incoming{}, nil
+	if !call.awaitsResume && (call.paged || err != io.EOF) {
+		call.deliver(nil, err)
 	}
-	call.err, call.request, call.reply = err, nil, incoming{}
-	call.tell()
 	c.finishedCalls, c.finishedBytes = c.finishedCalls+1, c.finishedBytes+call.received
 	if c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes {
 		c.wakeBy(call.started)
@@ -124,9 +121,6 @@ func (c *Conn) finish(call *Call, err error) bool {
 
 // hold counts the memory that an open call's reply has taken, or if negative given back.
 func (call *Call) hold(bytes int) error {
-	if call.err != nil {
-		return nil
-	}
 	call.unread, call.conn.unread = call.unread+bytes, call.conn.unread+bytes
 	if bytes > 0 && call.conn.unread > maxUnread {
 		return fmt.Errorf("%w: the branch's unread replies hold over %d MiB", ErrTooLong, maxUnread>>20)
@@ -141,35 +135,27 @@ func (call *Call) checkSize(size int) error {
 	return nil
 }
 
-// release hands a message to the caller.
-func (call *Call) release(message []byte) ([]byte, error) {
-	call.conn.mu.Lock()
-	defer call.conn.mu.Unlock()
-	return message, call.hold(-len(message))
-}
-
-// Next returns the next message of the reply, and io.EOF after the last.
-// If ctx ends first the call goes on, and Next may be called again.
+// Next returns the next message of the reply, and io.EOF after the last. It is for one
+// goroutine, and a request without a Deliver. If ctx ends first the call goes on, and Next may be called again.
 func (call *Call) Next(ctx context.Context) ([]byte, error) {
+	if call.last != nil {
+		return nil, call.last
+	}
+	var d delivery
 	select {
-	case message := <-call.messages:
-		return call.release(message)
-	case <-call.over:
+	case d = <-call.inbox:
 	case <-ctx.Done():
+		if len(call.inbox) == 0 {
+			return nil, ctx.Err()
+		}
+		d = <-call.inbox
 	}
-	// A call's last message is queued before it is over, so look in this order.
-	err := ctx.Err()
-	select {
-	case <-call.over:
-		err = call.err
-	default:
+	if d.err == nil && call.paged {
+		call.Resume()
+	} else {
+		call.last = cmp.Or(d.err, io.EOF)
 	}
-	select {
-	case message := <-call.messages:
-		return call.release(message)
-	default:
-		return nil, err
-	}
+	return d.message, d.err
 }
 
 // Progress returns how far the call has got.
@@ -188,11 +174,9 @@ func (call *Call) Progress() Progress {
 	return p
 }
 
-func (call *Call) paged() bool { return call.request.flags&flagPaged != 0 }
-
 // expect says when the next sign of the call will be late.
 func (call *Call) expect(at time.Time) {
-	if call.cancelStream == nil {
+	if call.pages == nil {
 		call.askAt = at
 		call.conn.wakeBy(at)
 	}
@@ -201,7 +185,7 @@ func (call *Call) expect(at time.Time) {
 // receive takes a piece of the reply. A paged call gets one only if it failed at the start.
 func (call *Call) receive(now time.Time, p piece) error {
 	c := call.conn
-	if call.paged() && (p.flags&flagFailed == 0 || call.cancelStream != nil) {
+	if call.paged && (p.flags&flagFailed == 0 || call.pages != nil) {
 		return errMalformed
 	}
 	call.request.stop()
@@ -214,16 +198,12 @@ func (call *Call) receive(now time.Time, p piece) error {
 	call.heard, call.received, call.announced = now, min(call.reply.held, p.size), p.size
 	switch {
 	case !complete:
-		call.expect(now.Add(c.gap(p, c.upRate())))
+		call.expect(now.Add(c.gap(p, c.peerRate())))
 	case p.flags&flagFailed != 0:
 		c.finish(call, failure(message))
 	default:
 		call.received = p.size
-		if call.done == nil {
-			call.messages <- message
-		} else {
-			c.unlocked = func() { call.done(message, nil) }
-		}
+		call.deliver(message, nil)
 		c.finish(call, io.EOF)
 		c.wakeBy(now) // or the timer would go off for nothing
 	}
@@ -242,7 +222,7 @@ func failure(text []byte) error { return fmt.Errorf("the branch failed: %.*q", m
 // tick asks after a call that has gone quiet, and returns when it next might.
 func (call *Call) tick(now time.Time) time.Time {
 	c, request := call.conn, call.request
-	if call.cancelStream != nil {
+	if call.pages != nil {
 		return time.Time{}
 	}
 	if request.pending() {

@@ -2,12 +2,12 @@ package link
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/x509"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,6 +24,10 @@ const (
 	beatGrid = 100 * time.Millisecond
 	// Stats.Miss is for a request and a reply of these sizes.
 	usualRequest, usualReply = 100, 500
+	// A beat takes at most beatBytes, and callBytes for each open call.
+	beatBytes, callBytes = 64, 5
+	// challengeEvery limits how often a connection challenges a new address.
+	challengeEvery = 100 * time.Millisecond
 )
 
 // A connection asks after quiet calls, and repeats requests, only so often. The branch
@@ -35,10 +39,10 @@ type Conn struct {
 	endpoint
 	listener *Listener
 	cert     *x509.Certificate
+	expiry   *time.Timer
 
 	calls    map[uint64]*Call // the open ones
 	nextCall uint64
-	ended    error
 	unread   int // bytes that the open calls' replies hold
 	retries  *rate.Limiter
 	pooled   tally // this link's part of the fleet's loss
@@ -46,8 +50,14 @@ type Conn struct {
 	lastGap int64   // for the port
 	miss    float64 // as of the last beat
 
-	reported report
-	upMeter  meter // mirrors the branch's own
+	// The branch may have moved to candidate, which was first challenged at movedAt.
+	candidate              route
+	challenge              challenge
+	movedAt, lastChallenge time.Time
+
+	reported    report
+	hasReported bool
+	upMeter     meter // mirrors the branch's own
 
 	lastBeat time.Time
 	// What the branch has not been told of.
@@ -55,43 +65,34 @@ type Conn struct {
 	owesBeat                     bool
 }
 
-func newConn(l *Listener, q *quicConn, cert *x509.Certificate, nominal float64) *Conn {
+func newConn(l *Listener, q *quicConn, cert *x509.Certificate, nominal float64) (*Conn, error) {
 	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call), retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce)}
-	l.loss.join()
-	c.port = l.port
-	c.init(q, c, l.metrics, nominal, l.config.Share)
+	c.port, c.metrics, c.traffic = l.port, l.metrics, handshakeTraffic(q)
+	c.mu.Lock()
+	if err := c.open(l.mux, q, c, nominal, l.config.Share); err != nil {
+		c.mu.Unlock()
+		return nil, err
+	}
 	now := c.pacer.all.origin
+	defer c.leave(now)
+	l.loss.join()
+	l.resize(1)
+	c.expiry = time.AfterFunc(time.Until(cert.NotAfter), func() { c.Close("the branch's certificate has expired: renew it") })
 	c.upMeter.origin, c.path.trainAt = now, now
 	// Until the branch has said how much of the share is free, there is room only for small calls.
 	c.reported = report{kbps: round(c.path.nominal / bytesPerKbit), coordinators: maxCoordinators}
 	c.pacer.divide(now, l.config.Share, maxCoordinators)
-	c.beat(now, 2)
-	return c
+	c.signal(c.beat(now), 2)
+	return c, nil
 }
 
-// serve runs the connection until it ends, and then fails its calls.
-func (c *Conn) serve() {
-	expiry := time.AfterFunc(time.Until(c.cert.NotAfter), func() { c.Close("the branch's certificate has expired: renew it") })
-	defer expiry.Stop()
-	var wg sync.WaitGroup
-	wg.Go(func() {
-		for {
-			stream, err := c.quic.AcceptUniStream(context.Background())
-			if err != nil {
-				return
-			}
-			wg.Go(func() { c.readPages(stream) })
-		}
-	})
-	c.run()
-	c.mu.Lock()
-	c.ended = c.closedError()
+func (c *Conn) end() {
+	c.expiry.Stop()
 	c.listener.loss.leave(c.pooled)
+	c.listener.resize(-1)
 	for _, call := range c.calls {
-		c.finish(call, c.ended)
+		c.finish(call, c.closedError())
 	}
-	c.mu.Unlock()
-	wg.Wait()
 }
 
 func (c *Conn) closedError() error { return fmt.Errorf("%w: %v", ErrClosed, c.Err()) }
@@ -103,21 +104,23 @@ func (c *Conn) Name() string { return c.cert.Subject.CommonName }
 func (c *Conn) Certificate() *x509.Certificate { return c.cert }
 
 // RemoteAddr returns where the branch's packets come from.
-func (c *Conn) RemoteAddr() net.Addr { return c.quic.RemoteAddr() }
+func (c *Conn) RemoteAddr() net.Addr {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.route
+}
 
 // Done is closed when the connection has ended.
-func (c *Conn) Done() <-chan struct{} { return c.quic.Context().Done() }
+func (c *Conn) Done() <-chan struct{} { return c.ctx.Done() }
 
 // Err says why the connection ended, or returns nil.
-func (c *Conn) Err() error { return context.Cause(c.quic.Context()) }
+func (c *Conn) Err() error { return context.Cause(c.ctx) }
 
-// Close ends the connection, and tells the branch why.
-func (c *Conn) Close(reason string) { c.quic.CloseWithError(codeClosed, reason) }
+// Close ends the connection, and tells the branch why. It does not block.
+func (c *Conn) Close(reason string) { c.close(codeClosed, reason) }
 
 // Retire ends a connection whose process has made a newer one.
-func (c *Conn) Retire() {
-	c.quic.CloseWithError(codeReplaced, "a newer connection has taken its place")
-}
+func (c *Conn) Retire() { c.close(codeReplaced, "a newer connection has taken its place") }
 
 // Pulse returns the LastHeard and Silent of Stats, without the cost of the rest.
 func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
@@ -132,13 +135,13 @@ func (c *Conn) Stats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	o := c.path.odds()
-	up, down := goodput(c.upRate(), o), goodput(c.path.rate, o)
+	up, down := goodput(c.peerRate(), o), goodput(c.path.rate, o)
 	return Stats{
 		RTT: c.path.rtt, Up: up, Down: down,
 		UpCredit: up * c.upMeter.credit(now, c.pacer.share), DownCredit: down * c.pacer.all.credit(now, c.pacer.share),
 		Share: sustained * c.pacer.share, Loss: o.loss, Miss: c.miss,
 		LastHeard: c.pulse.lastHeard, Silent: c.pulse.silent(),
-		Sent: c.counted.sent, Received: c.counted.received,
+		Sent: c.traffic.sent, Received: c.traffic.received,
 	}
 }
 
@@ -154,19 +157,26 @@ func (c *Conn) Measured() (kbps, loss float64) {
 	return kbps, c.path.own.lost / max(c.path.own.packets, 1)
 }
 
-func (c *Conn) upRate() float64 { return float64(c.reported.kbps) * bytesPerKbit }
+func (c *Conn) peerRate() float64 { return float64(c.reported.kbps) * bytesPerKbit }
 
 func (c *Conn) receive(now time.Time, frame any) error {
 	switch f := frame.(type) {
 	case piece:
-		if f.flags.class() != Exempt {
-			c.upMeter.add(now, len(f.data)+shardOverhead, c.upRate())
-		}
-		if f.size > longMessage {
+		if c.meterUp(now, f.flags, f.data); f.size > longMessage {
 			c.pulse.flowing(now)
 		}
 		if call := c.calls[f.call]; call != nil {
 			return call.receive(now, f)
+		}
+	case chunk:
+		c.meterUp(now, f.flags, f.data)
+		if call := c.calls[f.call]; call != nil {
+			return call.receiveChunk(now, f)
+		}
+	case response:
+		if !c.movedAt.IsZero() && challenge(f) == c.challenge {
+			c.route, c.movedAt, c.owesBeat = c.candidate, time.Time{}, true
+			c.wakeBy(now)
 		}
 	case need:
 		if call := c.calls[f.call]; call != nil {
@@ -180,6 +190,7 @@ func (c *Conn) receive(now time.Time, frame any) error {
 			if call := c.calls[id]; call != nil {
 				call.heard = now
 				call.expect(now.Add(5 * c.workingEvery(len(c.calls)) / 2))
+				call.repeatGrant()
 			}
 		}
 	case report:
@@ -192,10 +203,34 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		}
 		f.debt = max(f.debt, c.reported.debt)
 		c.pacer.owe(now, 1000*min(f.debt-c.reported.debt, int(shareWindow.Seconds()*c.path.nominal/1000)), c.path.nominal)
-		c.reported = f
+		c.reported, c.hasReported = f, true
 		c.wakeBy(now) // there may be more credit
 	}
 	return nil
+}
+
+func (c *Conn) meterUp(now time.Time, f flags, data []byte) {
+	if f.class() != Exempt {
+		c.upMeter.add(now, len(data)+shardOverhead, c.peerRate())
+	}
+}
+
+// moved challenges a new address, and nothing else goes there until the branch has
+// responded (RFC 9000, section 9). Anyone who sees a packet can send a copy from a
+// victim's address, and a branch can forge its own.
+func (c *Conn) moved(now time.Time, from route) {
+	if now.Sub(c.lastChallenge) < challengeEvery {
+		return
+	}
+	if c.movedAt.IsZero() || from != c.candidate {
+		if now.Sub(c.movedAt) < c.path.rtt+overdueAfter {
+			return // the candidate's response may be on its way
+		}
+		c.candidate, c.movedAt = from, now
+		rand.Read(c.challenge[:])
+	}
+	c.lastChallenge = now
+	c.transmitUntracked(now, from, c.challenge.encode())
 }
 
 func (c *Conn) tick(now time.Time) (next time.Time) {
@@ -207,9 +242,9 @@ func (c *Conn) tick(now time.Time) (next time.Time) {
 	}
 	switch {
 	case c.owesBeat:
-		c.beat(now, 2)
+		c.signal(c.beat(now), 2)
 	case c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes || due(c.beatAt(), now):
-		c.beat(now, 1)
+		c.signal(c.beat(now), 1)
 	}
 	return sooner(next, c.beatAt())
 }
@@ -224,14 +259,23 @@ func (c *Conn) beatAt() time.Time {
 
 func (c *Conn) probe(now time.Time) bool {
 	if c.pulse.probes <= slowProbes {
-		c.beat(now, 1)
+		c.signal(c.beat(now), 1)
 	} else {
 		c.signal([]byte{kindPadding}, 1)
 	}
 	return c.pulse.probes > slowProbes && !c.pulse.silent() && c.listener.probes.AllowN(now, 1)
 }
 
-func (c *Conn) beat(now time.Time, copies int) {
+// piggyback sends a beat with a request, which spares a busy link the packets of one.
+func (c *Conn) piggyback(now time.Time, room int) []byte {
+	if now.Sub(c.lastBeat) < beatEvery || room < beatBytes+callBytes*len(c.calls) {
+		return nil
+	}
+	return c.beat(now)
+}
+
+// beat returns a beat, which the caller must send.
+func (c *Conn) beat(now time.Time) []byte {
 	c.path.blame(c.port.judged(now), c.port.overflowedAt)
 	c.pooled, c.path.unpooled = c.listener.loss.pool(c.pooled, c.path.unpooled), tally{}
 	c.path.fleet = c.listener.loss.odds()
@@ -239,9 +283,13 @@ func (c *Conn) beat(now time.Time, copies int) {
 	_, up := c.code(now, header{}, usualReply)
 	c.miss = min(down+up, 1)
 	c.lastBeat, c.finishedCalls, c.finishedBytes, c.owesBeat = now, 0, 0, false
-	c.signal(beat{
+	b := beat{
 		ledger:  ledger{c.nextCall, slices.Sorted(maps.Keys(c.calls))},
 		nominal: c.path.nominal, share: c.listener.config.Share, rtt: c.path.rtt,
 		fleet: c.path.fleet, believed: c.reported, overflowed: c.port.overflowedLately(now),
-	}.encode(), copies)
+	}
+	if !c.hasReported {
+		b.resetToken = c.mux.resetToken(c.codec.id)
+	}
+	return b.encode()
 }

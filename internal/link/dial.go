@@ -50,13 +50,13 @@ func Dial(ctx context.Context, config DialConfig) error {
 	if err != nil {
 		return err
 	}
-	defer socket.Close()
 	return dial(ctx, socket, config)
 }
 
 type dialer struct {
 	config    DialConfig
 	tls       *tls.Config
+	mux       *mux
 	transport *quicTransport
 	metrics   *metrics
 	uplink    uplink
@@ -69,7 +69,12 @@ type dialer struct {
 	spares []chan struct{}
 }
 
+// dial closes the socket when it returns.
 func dial(ctx context.Context, socket net.PacketConn, config DialConfig) error {
+	d := &dialer{mux: newMux(plainSocket{socket}, nil)}
+	d.transport = newTransport(d.mux)
+	defer d.transport.Close()
+	defer d.mux.close("the branch is stopping")
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	for _, addr := range config.Coordinators {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
@@ -81,8 +86,7 @@ func dial(ctx context.Context, socket net.PacketConn, config DialConfig) error {
 		return err
 	}
 	tls.NextProtos = protocols
-	d := &dialer{config: config, tls: tls, transport: newTransport(socket, nil), metrics: newMetrics(config.Registerer)}
-	defer d.transport.Close()
+	d.config, d.tls, d.metrics = config, tls, newMetrics(config.Registerer)
 	for _, addr := range config.Coordinators {
 		d.running.Go(func() { d.maintain(ctx, addr) })
 	}
@@ -153,7 +157,7 @@ func (d *dialer) lost(why error) (needed chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held--
-	if e, ok := errors.AsType[*quicApplicationError](why); ok && e.ErrorCode == codeReplaced && d.held > 0 {
+	if e, ok := errors.AsType[farewell](why); ok && e.code == codeReplaced && d.held > 0 {
 		needed = make(chan struct{})
 		d.spares = append(d.spares, needed)
 		return needed
@@ -179,7 +183,7 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	user := d.uplink.user(time.Now(), addr)
 	d.uplink.makeRoom(ctx, user)
 	serial := pki.Serial(d.config.Identity.Certificate())
-	q, err := d.transport.Dial(ctx, remote, d.tls, quicConfig(-1))
+	q, err := d.transport.Dial(ctx, routeTo(remote), d.tls, quicConfig())
 	if err != nil {
 		d.uplink.add(time.Now(), user, handshakeBytes, 0)
 	}
@@ -192,22 +196,31 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 		q.CloseWithError(codeRefused, err.Error())
 		return session{}, err
 	}
-	s := newServer(q, d.config.NewHandler(), &d.uplink, user, d.metrics)
+	defer q.CloseWithError(codeClosed, "")
+	s, err := newServer(d, q, user)
+	if err != nil {
+		return session{}, err
+	}
 	d.running.Go(func() {
-		defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "the branch is stopping") })()
-		s.serve()
+		defer context.AfterFunc(ctx, func() { s.close(codeClosed, "the branch is stopping") })()
+		s.wait()
 	})
 	select {
 	case <-s.admitted:
 		return session{s, serial}, nil
 	case <-s.ctx.Done():
-		d.uplink.bill(0, int(s.traffic().received))
-		return session{}, context.Cause(s.ctx)
+	case <-q.Context().Done():
+		now := s.enter()
+		if s.ctx.Err() == nil {
+			s.stop(context.Cause(q.Context()))
+		}
+		s.leave(now)
 	}
+	return session{}, context.Cause(s.ctx)
 }
 
-// hold returns why the connection ended. When the certificate is renewed it
-// makes a new connection before it lets go of the old.
+// hold returns why the connection ended. When the certificate is renewed, or the
+// keys are half used up, it makes a new connection before it lets go of the old.
 func (d *dialer) hold(ctx context.Context, addr string, s session, log *slog.Logger) error {
 	for {
 		select {
@@ -215,16 +228,19 @@ func (d *dialer) hold(ctx context.Context, addr string, s session, log *slog.Log
 			return context.Cause(s.ctx)
 		case <-time.After(renewalEvery):
 		}
-		if pki.Serial(d.config.Identity.Certificate()) == s.serial {
+		s.mu.Lock()
+		worn := s.codec.used() > maxPackets/2
+		s.mu.Unlock()
+		if !worn && pki.Serial(d.config.Identity.Certificate()) == s.serial {
 			continue
 		}
 		renewed, err := d.connect(ctx, addr)
 		if err != nil {
-			log.Warn("the renewed certificate did not connect; keeping the old connection", "error", err)
+			log.Warn("could not renew the connection; keeping the old one", "error", err)
 			continue
 		}
-		log.Info("connected with the renewed certificate", "serial", renewed.serial)
-		s.quic.CloseWithError(codeClosed, "the branch has renewed its certificate")
+		log.Info("renewed the connection", "serial", renewed.serial)
+		s.close(codeClosed, "the branch has renewed its connection")
 		s = renewed
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/apernet/quic-go"
+	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -197,12 +197,14 @@ func TestVersions(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)
 		identity := must(pki.Load(must(bed.authority.Issue("b0", time.Hour))))
-		transport := &quic.Transport{Conn: bed.open(branchPort, &bed.up)}
+		mux := newMux(plainSocket{bed.open(branchPort, &bed.up)}, nil)
+		transport := newTransport(mux)
 		defer transport.Close()
+		defer mux.close("")
 		connectTo := func(addr string, versions ...string) (session, error) {
 			d := &dialer{
 				config: DialConfig{Identity: identity, NewHandler: func() Handler { return serveFunc(supply) }},
-				tls:    must(identity.ClientTLS()), transport: transport, metrics: newMetrics(nil),
+				tls:    must(identity.ClientTLS()), mux: mux, transport: transport, metrics: newMetrics(nil),
 			}
 			d.tls.NextProtos = versions
 			return d.connect(t.Context(), addr)
@@ -213,7 +215,7 @@ func TestVersions(t *testing.T) {
 		// An older branch knows nothing of this, so it must be told.
 		old := must(identity.ClientTLS())
 		old.NextProtos = protocols[1:]
-		q, err := transport.Dial(t.Context(), l.Addr(), old, quicConfig(-1))
+		q, err := transport.Dial(t.Context(), routeTo(l.Addr()), old, quicConfig())
 		if err == nil {
 			<-q.Context().Done()
 			err = context.Cause(q.Context())
@@ -224,16 +226,14 @@ func TestVersions(t *testing.T) {
 		oldServer, oldTransport := must(l.config.Identity.ServerTLS()), &quic.Transport{Conn: bed.open(2, &bed.down)}
 		defer oldTransport.Close()
 		oldServer.NextProtos = protocols[1:]
-		must(oldTransport.Listen(oldServer, quicConfig(maxStreams)))
+		must(oldTransport.Listen(oldServer, quicConfig()))
 		if _, err := connectTo("127.0.0.1:2", protocols...); err == nil || !strings.Contains(err.Error(), "upgrade the coordinator") {
 			t.Errorf("with an older coordinator: %v", err)
 		}
 		s := must(connectTo("127.0.0.1:1", "treetop/99", protocols[0]))
 		c := bed.accept(l)
 		for _, frame := range [][]byte{{kindMask, 1, 2, 3}, append(report{128, 1, 0}.encode(), 4, 5, 6)} {
-			if err := s.quic.SendDatagram(frame); err != nil {
-				t.Fatal(err)
-			}
+			s.inject(frame)
 		}
 		fetch(t, c, familiar())
 	})
@@ -268,4 +268,11 @@ func TestOverRealSockets(t *testing.T) {
 	if _, err := l.Accept(t.Context()); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Accept after Close: %v", err)
 	}
+}
+
+// inject sends any frame at once.
+func (e *endpoint) inject(frame []byte) {
+	now := e.enter()
+	defer e.leave(now)
+	e.transmit(now, nil, parcel{frame: frame, awaited: true})
 }

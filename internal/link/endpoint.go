@@ -2,21 +2,32 @@ package link
 
 import (
 	"context"
-	"net"
+	"crypto/subtle"
+	"errors"
 	"sync"
 	"time"
 )
 
-// Why a connection was closed, as QUIC application error codes.
+// Why a connection was closed, in a farewell. A refusal is the code of a QUIC application error.
 const (
-	codeClosed quicApplicationErrorCode = iota
+	codeClosed = iota
 	codeRefused
 	codeMalformed
 	codeReplaced
 )
 
-// maxSignals bounds what a flood of frames can make an endpoint queue in answer.
-const maxSignals = 2 * MaxCalls
+const (
+	// maxSignals bounds what a flood of frames can make an endpoint queue in answer.
+	maxSignals = 2 * MaxCalls
+	// idleTimeout ends a connection from which nothing has been heard.
+	idleTimeout = 20 * time.Second
+	closeCopies = 2
+)
+
+var (
+	errIdle  = errors.New("nothing has been heard from the other end for " + idleTimeout.String())
+	errReset = errors.New("the coordinator no longer knows the connection")
+)
 
 // A role is a coordinator's or a branch's part in calls. Its methods run under
 // the endpoint's lock.
@@ -28,188 +39,298 @@ type role interface {
 	// probe sends a frame whose acknowledgement will show that the peer is there.
 	// It reports whether the next may follow fast.
 	probe(now time.Time) (hurried bool)
+	// piggyback may return a frame to go in the room that another leaves in its packet.
+	piggyback(now time.Time, room int) []byte
+	// moved is told of a genuine packet that came by another route than the usual one.
+	moved(now time.Time, from route)
+	// peerRate is the rate of the link from the peer.
+	peerRate() float64
+	// end runs once, when the connection has ended.
+	end()
 }
 
-// An endpoint is one end of a connection.
+// An endpoint is one end of a connection. Whoever gives it work, be that the
+// mux, a caller or its timer, also sends whatever falls due.
 type endpoint struct {
-	quic    *quicConn
+	mux     *mux
 	role    role
 	metrics *metrics
 	// A branch has an uplink and a user, and a coordinator a port.
 	uplink *uplink
 	user   *user
 	port   *port
+	// ctx ends with the connection, under mu.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
-	// mu also guards the role. QUIC's own goroutine takes it in the sensor, so
-	// nothing that waits for QUIC may be called under it.
-	mu             sync.Mutex
-	path           path
-	pacer          pacer
-	pulse          pulse
-	ownSent        int64    // this connection's part of uplink.sent
-	signals        [][]byte // small frames that skip the pacer's queue
-	turn           portTurn
+	// mu also guards the role.
+	mu         sync.Mutex
+	route      route
+	codec      codec
+	resetToken []byte // at a branch, once it has been told
+	path       path
+	pacer      pacer
+	pulse      pulse
+	signals    []parcel // small frames that skip the pacer's queue
+	turn       portTurn
+	// owed awaited packets have not been acknowledged yet, and must be by ackAt.
+	owed  int
+	ackAt time.Time
+
+	traffic        traffic
 	counted        traffic // what the metrics and the uplink have been told of
+	ownSent        int64   // this connection's part of uplink.sent
 	exemptReceived int64   // bytes outside the share, of those not yet counted
-	// unlocked, if receive sets it, runs as soon as mu is released.
-	unlocked func()
 
-	// The next step is due at alarm. The timer, which is nil unless the connection runs, is set for armed.
+	// The next step is due at alarm. The timer is set for armed.
 	alarm, armed time.Time
 	timer        *time.Timer
-	entered      bool
-	// One goroutine at a time is sending, and it alone uses out and remote.
-	sending bool
-	out     [][]byte
-	remote  net.Addr
-	queued  int // about how many datagrams QUIC has yet to send
 }
 
-func (e *endpoint) init(q *quicConn, r role, m *metrics, nominal, share float64) {
-	now := time.Now()
-	e.quic, e.role, e.metrics = q, r, m
-	e.path = newPath(nominal, q.ConnectionStats().MinRTT)
-	e.pacer = newPacer(now, share)
-	e.pulse.lastHeard, e.turn.port = now, e.port
+// A parcel is a frame that is ready to go.
+type parcel struct {
+	frame []byte
+	// awaited asks the peer to acknowledge it soon. That may cost a packet.
+	awaited bool
+	// lost, if set, runs if the frame is lost.
+	lost func()
 }
 
-// run sends and receives until the connection ends.
-func (e *endpoint) run() {
-	e.mu.Lock()
-	e.timer = time.AfterFunc(beatEvery, func() {
-		e.mu.Lock()
-		e.flush(time.Now())
-	})
-	e.flush(time.Now())
-	defer func() {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.timer.Stop()
-		e.timer = nil
-		e.count(time.Now())
-	}()
-	for {
-		datagram, err := e.quic.ReceiveDatagram(context.Background())
-		if err != nil {
-			return
-		}
-		if err := e.take(datagram); err != nil {
-			e.quic.CloseWithError(codeMalformed, err.Error())
-			return
-		}
-	}
-}
-
-func (e *endpoint) take(datagram []byte) error {
-	frame, err := decode(datagram)
-	if err != nil {
+// open puts an endpoint to work on the keys of a handshake. The caller has entered it.
+func (e *endpoint) open(m *mux, q *quicConn, r role, nominal, share float64) (err error) {
+	if e.codec, err = newCodec(q.ConnectionState().TLS, e.port != nil); err != nil {
 		return err
 	}
-	now := e.enter()
-	e.heard(now, len(datagram))
-	e.port.received(now, 1, len(datagram))
-	err = e.role.receive(now, frame)
-	if e.uplink != nil {
-		e.count(now)
-	}
-	then := e.unlocked
-	e.unlocked = nil
-	if e.leave(now); then != nil {
-		then()
+	e.init(m, q.RemoteAddr().(route), r, newPath(nominal, q.ConnectionStats().MinRTT), share)
+	if err = m.add(e); err != nil {
+		e.cancel(err)
 	}
 	return err
 }
 
-// enter takes the lock, for a caller that will itself send whatever falls due.
-// That is much cheaper than waking another goroutine. It returns the time.
+func (e *endpoint) init(m *mux, to route, r role, p path, share float64) {
+	now := time.Now()
+	e.mux, e.route, e.role, e.path, e.pacer = m, to, r, p, newPacer(now, share)
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.pulse.lastHeard, e.codec.receivedAt, e.turn.port, e.alarm = now, now, e.port, now
+	e.timer = time.AfterFunc(idleTimeout, func() {
+		now := e.enter()
+		e.armed = time.Time{}
+		e.leave(now)
+	})
+}
+
+// enter takes the lock and returns the time.
 func (e *endpoint) enter() time.Time {
 	e.mu.Lock()
-	e.entered = true
 	return time.Now()
 }
 
-// leave ends what enter began. It does not block.
+// leave sends what is due, and releases the lock. It does not block.
 func (e *endpoint) leave(now time.Time) {
-	if e.entered = false; due(e.alarm, now) {
-		e.flush(now)
-		return
+	defer e.mu.Unlock()
+	if e.ctx.Err() == nil && due(e.alarm, now) {
+		e.step(now)
 	}
-	e.arm()
-	e.mu.Unlock()
-}
-
-// arm sets the timer for the alarm, unless some goroutine is about to.
-func (e *endpoint) arm() {
-	if e.timer != nil && !e.entered && !e.sending && e.armed != e.alarm {
+	if e.count(now); e.ctx.Err() == nil && e.armed != e.alarm {
 		e.armed = e.alarm
 		e.timer.Reset(time.Until(e.alarm))
 	}
 }
 
-// flush sends what is due. It is called with the lock, releases it, and does not block.
-func (e *endpoint) flush(now time.Time) {
-	if e.armed = (time.Time{}); e.timer == nil || e.sending {
-		e.mu.Unlock()
+// close ends the connection, and tells the peer why.
+func (e *endpoint) close(code int, reason string) {
+	now := e.enter()
+	defer e.leave(now)
+	e.bid(now, farewell{code: code, reason: reason})
+}
+
+func (e *endpoint) bid(now time.Time, f farewell) {
+	if e.ctx.Err() != nil {
 		return
 	}
-	out, _ := e.step(now, e.out[:0])
-	e.out, e.sending, e.queued = out, true, e.queued+len(out)
-	mayBlock := e.queued > datagramQueue/2
-	if e.mu.Unlock(); mayBlock {
-		go e.hand(now, out)
-	} else {
-		e.hand(now, out)
+	for range closeCopies {
+		e.transmitUntracked(now, e.route, f.encode())
+	}
+	e.stop(f)
+}
+
+// stop ends the connection without a word.
+func (e *endpoint) stop(why error) {
+	e.cancel(why)
+	e.timer.Stop()
+	e.mux.remove(e)
+	e.role.end()
+}
+
+// take handles a packet that bears the connection's id.
+func (e *endpoint) take(packet []byte, from route) {
+	now := e.enter()
+	defer e.leave(now)
+	if e.ctx.Err() != nil {
+		return
+	}
+	if packet[0] == typeReset {
+		if subtle.ConstantTimeCompare(packet[idBytes:], e.resetToken) == 1 {
+			e.stop(errReset)
+		}
+		return
+	}
+	body, ok := e.codec.open(now, packet)
+	if !ok {
+		return
+	}
+	e.traffic.received += int64(len(packet) + udpOverhead)
+	e.port.received(now, len(packet)+udpOverhead)
+	if err := e.read(now, body, packet[0] == typeAwaited); err != nil {
+		e.bid(now, farewell{code: codeMalformed, reason: err.Error()})
+	} else if from != e.route && e.ctx.Err() == nil {
+		e.role.moved(now, from)
 	}
 }
 
-// hand gives datagrams to QUIC.
-func (e *endpoint) hand(now time.Time, out [][]byte) {
-	e.keepSensor()
-	for _, datagram := range out {
-		if err := e.quic.SendDatagram(datagram); err != nil {
-			go e.quic.CloseWithError(codeMalformed, err.Error())
+// read handles the body of a genuine packet.
+func (e *endpoint) read(now time.Time, body []byte, awaited bool) error {
+	a, frames, err := split(body)
+	if err != nil || a.newest > e.codec.tracked {
+		return errMalformed
+	}
+	size, hold := len(frames[0])+len(frames[1]), maxAckDelay
+	e.acknowledged(now, a, airtime(size, e.role.peerRate()))
+	e.pulse.lastHeard, e.path.crossed = now, e.path.crossed+int64(size)
+	for _, encoded := range frames {
+		if encoded == nil {
 			break
 		}
+		frame, err := decode(encoded)
+		switch f := frame.(type) {
+		case farewell:
+			e.stop(f)
+			return nil
+		case piece:
+			if f.size <= maxShard {
+				hold = workingAfter // by when the reply, or a sign of life, will have carried the acknowledgement
+			}
+		}
+		if err == nil {
+			err = e.role.receive(now, frame)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	clear(out)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.sending = false
-	e.count(now)
-	e.arm()
+	if awaited {
+		if e.owed++; e.owed >= 2 {
+			hold = 0
+		}
+		e.ackAt = now.Add(hold)
+		e.wakeBy(e.ackAt)
+	}
+	return nil
 }
 
-// step returns the datagrams to send now, and when to run again. The caller holds mu.
-func (e *endpoint) step(now time.Time, out [][]byte) ([][]byte, time.Time) {
-	e.alarm = time.Time{} // what happens from here on is part of this step
+// acknowledged takes in an acknowledgement that was held up for some time by the frames beside it.
+func (e *endpoint) acknowledged(now time.Time, a ack, heldUp time.Duration) {
+	if len(e.path.flight) == 0 || a.newest < e.path.flight[0].number {
+		return
+	}
+	if e.path.inFlight() > longMessage {
+		e.pulse.lastFlow = now
+	}
+	e.path.settle(now, a, heldUp, e.port)
+	e.pulse.answered(now, &e.path)
+	e.wakeBy(now) // there may be room for more, and there is no need to probe
+}
 
+// step sends what is due, and sets the alarm.
+func (e *endpoint) step(now time.Time) {
+	idleAt := e.pulse.lastHeard.Add(idleTimeout)
+	if due(idleAt, now) {
+		e.stop(errIdle)
+		return
+	} else if e.codec.tracked+e.codec.untracked >= maxPackets {
+		e.bid(now, farewell{code: codeClosed, reason: "the connection's keys are used up"})
+		return
+	}
 	if due(e.probeAt(now), now) {
 		e.pulse.probes, e.pulse.lastProbe = e.pulse.probes+1, now
 		e.pulse.hurried = e.role.probe(now)
 	}
-	alarm := e.role.tick(now)
-	if len(e.pacer.transfers) == 0 && e.pulse.waitingSince.IsZero() {
-		if due(e.path.trainAt, now) && e.pacer.all.spent(now, e.pacer.share) > float64(tierOrdinary) {
-			e.path.trainAt = e.pacer.all.nextSlot()
-		} else if due(e.path.trainAt, now) {
-			e.path.startTrain(now, e.path.rtt)
-			e.signal(make([]byte, e.path.trainPacket()-packetOverhead), trainPackets)
+	alarm := sooner(idleAt, e.role.tick(now))
+	alarm = sooner(alarm, e.tickTrain(now))
+	for len(e.signals) > 0 && e.turn.take(now, len(e.signals[0].frame)) {
+		e.pacer.charge(now, &e.path, e.transmit(now, nil, e.signals[0]), Urgent)
+		e.signals = e.signals[1:]
+	}
+	for {
+		t, class, retry := e.pacer.next(now, &e.path, &e.turn)
+		if t == nil {
+			alarm = sooner(alarm, retry)
+			break
 		}
-		alarm = sooner(alarm, e.path.trainAt)
+		p := t.take(now)
+		e.pacer.chargeTransfer(now, &e.path, e.transmit(now, e.role.piggyback(now, maxFrames-len(p.frame)-4), p), class)
 	}
-	for len(e.signals) > 0 && e.turn.take(now, len(e.signals[0])) {
-		e.pacer.charge(now, &e.path, len(e.signals[0]), Urgent)
-		out, e.signals = append(out, e.signals[0]), e.signals[1:]
-	}
-	out, next := e.pacer.release(now, &e.path, &e.turn, out)
-	if len(out) > 0 {
-		e.pulse.sent(now)
+	if due(e.ackAt, now) {
+		e.transmitUntracked(now, e.route, nil)
 	}
 	if e.turn.at.After(now) {
-		next = sooner(next, e.turn.at)
+		alarm = sooner(alarm, e.turn.at)
 	}
-	e.alarm = sooner(sooner(alarm, next), e.probeAt(now))
-	return out, e.alarm
+	e.alarm = sooner(sooner(alarm, e.ackAt), e.probeAt(now))
+}
+
+// tickTrain sends a train if one is due and has the link to itself, and returns when the next may be.
+func (e *endpoint) tickTrain(now time.Time) time.Time {
+	switch {
+	case len(e.pacer.transfers) > 0 || !e.pulse.waitingSince.IsZero():
+		return time.Time{}
+	case !due(e.path.trainAt, now):
+	case e.pacer.all.spent(now, e.pacer.share) > float64(tierOrdinary):
+		e.path.trainAt = e.pacer.all.nextSlot()
+	default:
+		e.path.startTrain(now, e.path.rtt)
+		e.signal(make([]byte, e.path.trainPacket()-packetOverhead), trainPackets)
+	}
+	return e.path.trainAt
+}
+
+// transmit sends a parcel, after a leading frame if there is one, and returns the bytes on the wire.
+func (e *endpoint) transmit(now time.Time, leading []byte, p parcel) int {
+	packetType := byte(typeTracked)
+	if p.awaited = p.awaited || e.path.needsAck(); p.awaited {
+		packetType = typeAwaited
+		e.pulse.sent(now)
+	}
+	size := e.write(now, e.route, packetType, leading, p.frame)
+	e.path.send(now, sentPacket{number: e.codec.tracked, size: size, awaited: p.awaited, lost: p.lost})
+	e.port.sent(now, size, p.awaited)
+	return size
+}
+
+// transmitUntracked sends an acknowledgement and perhaps a frame, without waiting for a turn.
+func (e *endpoint) transmitUntracked(now time.Time, to route, frame []byte) {
+	size := e.write(now, to, typeUntracked, nil, frame)
+	e.pacer.all.add(now, size, e.path.rate)
+	e.port.sentOutOfTurn(now, size)
+}
+
+var packetBuffers = sync.Pool{New: func() any { return new([maxPacket]byte) }}
+
+func (e *endpoint) write(now time.Time, to route, packetType byte, first, second []byte) (wireSize int) {
+	buffer := packetBuffers.Get().(*[maxPacket]byte)
+	defer packetBuffers.Put(buffer)
+	packet := e.codec.seal(buffer[:0], now, packetType, first, second)
+	if e.mux.socket.write(packet, to); to == e.route {
+		e.owed, e.ackAt = 0, time.Time{}
+	}
+	wireSize = len(packet) + udpOverhead
+	e.traffic.sent += int64(wireSize)
+	if e.uplink != nil {
+		e.ownSent += int64(wireSize)
+		e.path.beside = e.uplink.sent.Add(int64(wireSize)) - e.ownSent
+	}
+	return wireSize
 }
 
 // probeAt returns when to probe the peer. It is not to blame for a wait at our port.
@@ -220,25 +341,17 @@ func (e *endpoint) probeAt(now time.Time) time.Time {
 	return e.pulse.probeAt(&e.path)
 }
 
-func (e *endpoint) heard(now time.Time, bytes int) {
-	e.pulse.lastHeard = now
-	e.path.crossed += int64(bytes)
-}
-
 func due(at, now time.Time) bool { return !at.IsZero() && !at.After(now) }
 
-// wakeBy has the next step come no later than a deadline, if there is one.
-func (e *endpoint) wakeBy(deadline time.Time) {
-	if !deadline.IsZero() && deadline.Before(e.alarm) {
-		e.alarm = deadline
-		e.arm()
-	}
-}
+// wakeBy has the next step come no later than a deadline, if there is one. The caller has entered the endpoint.
+func (e *endpoint) wakeBy(deadline time.Time) { e.alarm = sooner(e.alarm, deadline) }
 
 // signal sends copies of a small frame ahead of all transfers.
 func (e *endpoint) signal(frame []byte, copies int) {
+	// Signs of life are many, and the next makes up for the loss of one.
+	p := parcel{frame: frame, awaited: frame[0] != kindWorking}
 	for range min(copies, maxSignals-len(e.signals)) {
-		e.signals = append(e.signals, frame)
+		e.signals = append(e.signals, p)
 	}
 	e.wakeBy(e.pacer.all.origin)
 }
@@ -253,6 +366,7 @@ func (e *endpoint) start(now time.Time, t transfer) {
 func (e *endpoint) send(now time.Time, h header, body []byte) *outgoing {
 	c, _ := e.code(now, h, len(body))
 	m := newOutgoing(h, body, c)
+	m.request = e.port != nil
 	e.start(now, m)
 	return m
 }
@@ -278,7 +392,7 @@ func (e *endpoint) code(now time.Time, h header, size int) (code, float64) {
 }
 
 // repair answers a need. One that may have crossed the message's last pieces on
-// their way is believed only if QUIC's acknowledgements bear it out.
+// their way is believed only if the acknowledgements bear it out.
 func (e *endpoint) repair(now time.Time, m *outgoing, spans []span) bool {
 	if m.pending() || now.Sub(m.lastSent) < e.path.rtt && !e.path.doubts(m.firstSent, now) {
 		return false
@@ -318,9 +432,11 @@ func (e *endpoint) afford(bytes int) time.Duration {
 
 // count tells the metrics and the uplink of new traffic.
 func (e *endpoint) count(now time.Time) {
-	total := e.traffic()
-	sent, received := total.sent-e.counted.sent, total.received-e.counted.received
-	e.counted = total
+	if e.counted == e.traffic {
+		return
+	}
+	sent, received := e.traffic.sent-e.counted.sent, e.traffic.received-e.counted.received
+	e.counted = e.traffic
 	e.metrics.sent.Add(float64(sent))
 	e.metrics.received.Add(float64(received))
 	if e.uplink != nil {
@@ -333,7 +449,4 @@ func (e *endpoint) count(now time.Time) {
 // traffic counts wire bytes.
 type traffic struct{ sent, received int64 }
 
-func (e *endpoint) traffic() traffic {
-	s := e.quic.ConnectionStats()
-	return traffic{int64(s.BytesSent + udpOverhead*s.PacketsSent), int64(s.BytesReceived + udpOverhead*s.PacketsReceived)}
-}
+func (t *traffic) add(more traffic) { t.sent, t.received = t.sent+more.sent, t.received+more.received }

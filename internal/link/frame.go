@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Each datagram holds one frame, whose kind is the low four bits of its first
+// A frame's kind is the low four bits of its first
 // byte. A receiver ignores kinds that it does not know, and whatever follows
 // the fields that it does, so that either can be added without a new version.
 const (
@@ -20,23 +20,29 @@ const (
 	kindBeat
 	kindReport
 	kindCopy
+	kindChunk
+	kindGrant
+	kindFarewell
+	kindChallenge
+	kindResponse
 
 	kindMask = 0x0f
 )
 
-// flags are the high bits of the first byte of a whole message or a piece.
+// flags are the high bits of the first byte of a whole message, a piece or a chunk.
 type flags byte
 
 const (
 	classShift       = 4
 	flagPaged  flags = 1 << 6 // on a request
-	flagFailed flags = 1 << 7 // on a reply, which is then the text of an error
+	flagLast   flags = 1 << 6 // on a chunk, which then ends the reply
+	flagFailed flags = 1 << 7 // on a reply or a last chunk, which is then the text of an error
 )
 
 func (f flags) class() Class { return Class(f >> classShift & 3) }
 
 const (
-	// These keep a need, and a list of working calls, within one datagram.
+	// These keep a need, and a list of working calls, within one packet.
 	maxSpans   = 128
 	maxWorking = 128
 
@@ -91,7 +97,45 @@ type beat struct {
 	believed report
 	// overflowed means that the coordinator's port has lately dropped packets.
 	overflowed bool
+	// resetToken is left out once the branch has reported, which it does only after a beat.
+	resetToken []byte
 }
+
+// A chunk is the next bytes of a paged reply.
+type chunk struct {
+	call  uint64
+	flags flags
+	// index counts the reply's chunks, and left the bytes of this page that come after this one.
+	index, left int
+	data        []byte
+}
+
+// A grant lets a branch send the chunks of a paged reply that are below a limit.
+type grant struct {
+	call  uint64
+	limit int
+}
+
+// A farewell ends a connection, and is the error of one that has ended so.
+type farewell struct {
+	code   int
+	reason string
+	// received means that the other end sent it.
+	received bool
+}
+
+func (f farewell) Error() string {
+	if f.received {
+		return "closed by the other end: " + f.reason
+	}
+	return f.reason
+}
+
+// A challenge goes to a branch's new address, and the branch answers with a response of the same bytes.
+type (
+	challenge [8]byte
+	response  challenge
+)
 
 // A report is what only the branch can know.
 type report struct {
@@ -171,9 +215,25 @@ func (t beat) encode() []byte {
 	if t.overflowed {
 		overflowed = 1
 	}
-	return appendNumbers(b, round(t.nominal/bytesPerKbit), round(t.share*shareParts), int(t.rtt.Milliseconds()),
+	b = appendNumbers(b, round(t.nominal/bytesPerKbit), round(t.share*shareParts), int(t.rtt.Milliseconds()),
 		round(t.fleet.loss*lossParts), round(t.fleet.again*againParts), t.believed.kbps, t.believed.coordinators, t.believed.debt, overflowed)
+	return append(appendNumbers(b, len(t.resetToken)), t.resetToken...)
 }
+
+func (k chunk) encode() []byte {
+	b := append(make([]byte, 0, 20+len(k.data)), kindChunk|byte(k.flags))
+	return append(appendNumbers(b, k.call, uint64(k.index), uint64(k.left)), k.data...)
+}
+
+func (g grant) encode() []byte { return appendNumbers([]byte{kindGrant}, g.call, uint64(g.limit)) }
+
+func (f farewell) encode() []byte {
+	reason := f.reason[:min(len(f.reason), maxFailure)]
+	return append(appendNumbers([]byte{kindFarewell}, f.code, len(reason)), reason...)
+}
+
+func (c challenge) encode() []byte { return append([]byte{kindChallenge}, c[:]...) }
+func (r response) encode() []byte  { return append([]byte{kindResponse}, r[:]...) }
 
 func (r report) encode() []byte {
 	return appendNumbers([]byte{kindReport}, r.kbps, r.coordinators, r.debt)
@@ -197,6 +257,21 @@ func (r *reader) between(low, high uint64) uint64 {
 	return n
 }
 
+// bytes returns so many, or nil if there are none or too few.
+func (r *reader) bytes(n int) (b []byte) {
+	if n > len(r.rest) {
+		r.err = errMalformed
+	} else if n > 0 && r.err == nil {
+		b, r.rest = r.rest[:n], r.rest[n:]
+	}
+	return b
+}
+
+func (r *reader) challenge() (c challenge) {
+	copy(c[:], r.bytes(len(c)))
+	return c
+}
+
 func (r *reader) call() uint64          { return r.between(0, math.MaxInt64) }
 func (r *reader) int(low, high int) int { return int(r.between(uint64(low), uint64(high))) }
 
@@ -207,15 +282,15 @@ func (r *reader) report() report {
 	return report{kbps: r.limited(minRate/bytesPerKbit, maxRate/bytesPerKbit), coordinators: r.limited(1, maxCoordinators), debt: r.int(0, math.MaxInt32)}
 }
 
-// decode returns a piece, need, working, beat or report, or nil for a frame to ignore.
-func decode(datagram []byte) (frame any, err error) {
-	if len(datagram) == 0 {
+// decode returns one of the types above, or nil for a frame to ignore. Its bytes are not copied.
+func decode(encoded []byte) (frame any, err error) {
+	if len(encoded) == 0 {
 		return nil, nil
 	}
-	r := reader{rest: datagram[1:]}
-	switch kind := datagram[0] & kindMask; kind {
+	r := reader{rest: encoded[1:]}
+	switch kind := encoded[0] & kindMask; kind {
 	case kindWhole, kindCopy, kindPiece:
-		p := piece{header: header{r.call(), flags(datagram[0] &^ kindMask), time.Duration(r.limited(0, int(maxSlack/slackUnit))) * slackUnit}}
+		p := piece{header: header{r.call(), flags(encoded[0] &^ kindMask), time.Duration(r.limited(0, int(maxSlack/slackUnit))) * slackUnit}}
 		p.size = len(r.rest)
 		if kind == kindCopy {
 			p.index = 1
@@ -254,9 +329,22 @@ func decode(datagram []byte) (frame any, err error) {
 		t.rtt = time.Duration(r.limited(0, int(idleTimeout.Milliseconds()))) * time.Millisecond
 		t.fleet = odds{float64(r.limited(0, lossParts)) / lossParts, float64(r.limited(0, againParts)) / againParts}
 		t.believed, t.overflowed = r.report(), r.limited(0, 1) == 1
+		t.resetToken = r.bytes(r.int(0, tokenBytes))
 		frame = t
 	case kindReport:
 		frame = r.report()
+	case kindChunk:
+		k := chunk{call: r.call(), flags: flags(encoded[0] &^ kindMask), index: r.int(0, maxPackets), left: r.int(0, MaxMessage)}
+		k.data = r.rest
+		frame = k
+	case kindGrant:
+		frame = grant{r.call(), r.int(0, math.MaxInt32)}
+	case kindFarewell:
+		frame = farewell{r.int(0, math.MaxInt32), string(r.bytes(r.int(0, maxFailure))), true}
+	case kindChallenge:
+		frame = r.challenge()
+	case kindResponse:
+		frame = response(r.challenge())
 	}
 	if r.err != nil {
 		return nil, r.err

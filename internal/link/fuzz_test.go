@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"reflect"
@@ -15,8 +14,10 @@ func sampleFrames() [][]byte {
 	frames := [][]byte{
 		piece{size: 5, data: []byte("hello")}.encode(),
 		piece{header: header{1, flagFailed, time.Second}, size: 2, index: 1, data: []byte("no")}.encode(),
-		beat{ledger{3, []uint64{0, 2}}, 16000, 0.5, time.Second, odds{0.01, 0.5}, report{128, 2, 7}, true}.encode(),
+		beat{ledger{3, []uint64{0, 2}}, 16000, 0.5, time.Second, odds{0.01, 0.5}, report{128, 2, 7}, true, noise(1, tokenBytes)}.encode(),
 		need{0, []span{{0, 1}, {5, 9}}}.encode(), need{call: 2}.encode(), working{0, 1}.encode(), report{2000, 2, 40}.encode(),
+		chunk{1, 0, 1, 0, []byte("ge")}.encode(), chunk{1, 0, 0, 2, []byte("pa")}.encode(), chunk{1, flagLast, 2, 0, nil}.encode(),
+		grant{1, 100}.encode(), challenge{1, 2}.encode(), response{1, 2}.encode(), farewell{code: codeReplaced, reason: "bye"}.encode(),
 	}
 	for _, p := range pieces(newOutgoing(header{call: 2}, noise(1, 300), code{150, 2}))[1:] {
 		frames = append(frames, p.encode())
@@ -40,69 +41,95 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func unconnected(e *endpoint, r role) {
-	e.role, e.metrics, e.path = r, newMetrics(nil), newPath(assumedRate, time.Second)
-	e.pacer = newPacer(time.Now(), DefaultShare)
+// A deadSocket sends nothing.
+type deadSocket struct{ plainSocket }
+
+func (deadSocket) write([]byte, route) {}
+
+// unopened returns a listener without a network.
+func unopened() *Listener {
+	return &Listener{
+		config: ListenConfig{Share: DefaultShare}, mux: &mux{socket: deadSocket{}, resetKey: newBlock(make([]byte, 32))}, metrics: newMetrics(nil),
+		port: newPort(time.Now(), nil), asks: rate.NewLimiter(1, 1), probes: rate.NewLimiter(1, 1),
+	}
 }
 
-// FuzzRoles plays any run of frames, each after a byte of length, to both ends of a connection.
+func (e *endpoint) initUnconnected(t testing.TB, l *Listener, r role) {
+	e.metrics, e.codec.ours = l.metrics, newAEAD(make([]byte, 32))
+	e.init(l.mux, route{}, r, newPath(assumedRate, time.Second), DefaultShare)
+	t.Cleanup(func() { e.close(codeClosed, "") })
+}
+
+func unconnected(t testing.TB, l *Listener) *Conn {
+	c := &Conn{listener: l, calls: map[uint64]*Call{}, retries: rate.NewLimiter(1, 1), reported: report{128, 1, 0}, expiry: time.NewTimer(time.Hour)}
+	l.loss.join()
+	c.port = l.port
+	c.initUnconnected(t, l, c)
+	c.upMeter = c.pacer.all
+	return c
+}
+
+// FuzzRoles plays any run of packet bodies, each after a byte of length, to both ends of a connection.
 func FuzzRoles(f *testing.F) {
 	var script []byte
-	for _, frame := range sampleFrames() {
-		script = append(append(script, byte(len(frame))), frame...)
+	for i, frame := range sampleFrames() {
+		body := append(appendNumbers(nil, min(i, 3), i%2, 100, len(frame)), frame...)
+		script = append(append(script, byte(len(body))), body...)
 	}
 	f.Add(script)
 	f.Fuzz(func(t *testing.T, script []byte) {
-		ctx, cancel := context.WithCancel(t.Context())
-		s := &server{ctx: ctx, handler: serveFunc(echo), endpoint: endpoint{uplink: new(uplink)}, admitted: make(chan struct{}), jobs: map[uint64]*job{}}
-		defer s.handlers.Wait()
-		defer cancel()
-		unconnected(&s.endpoint, s)
+		l := unopened()
+		s := &server{handler: serveFunc(echo), admitted: make(chan struct{}), jobs: map[uint64]*job{}, handshake: func() traffic { return traffic{} }}
+		t.Cleanup(s.wait)
+		s.uplink = new(uplink)
 		s.user = s.uplink.user(time.Now(), "")
-		c := &Conn{listener: &Listener{config: ListenConfig{Share: DefaultShare}, asks: rate.NewLimiter(1, 1), probes: rate.NewLimiter(1, 1)}, calls: map[uint64]*Call{}, retries: rate.NewLimiter(1, 1), reported: report{128, 1, 0}}
-		c.listener.loss.join()
-		unconnected(&c.endpoint, c)
-		c.upMeter, c.port = c.pacer.all, newPort(time.Now(), nil)
+		s.initUnconnected(t, l, s)
+		c := unconnected(t, l)
 		for i := range 3 {
-			c.Call(ctx, Request{Body: make([]byte, 2000*i), Paged: i == 1})
+			c.Call(context.Background(), Request{Body: make([]byte, 2000*i), Paged: i == 1})
 		}
 
 		for now := time.Now(); len(script) > 0; now = now.Add(400 * time.Millisecond) {
 			end := min(1+int(script[0]), len(script))
-			datagram := script[1:end]
+			body := script[1:end]
 			script = script[end:]
 			for _, e := range []*endpoint{&s.endpoint, &c.endpoint} {
-				frame, err := decode(datagram)
-				if p, ok := frame.(piece); ok && e == &s.endpoint {
-					p.flags &^= flagPaged // there is no QUIC here to open a stream
-					frame = p
-				}
 				e.mu.Lock()
-				if err == nil {
-					_ = e.role.receive(now, frame)
+				if e.ctx.Err() == nil {
+					_ = e.read(now, body, true)
 				}
-				_, alarm := e.step(now, nil)
-				if e.mu.Unlock(); !alarm.After(now) {
-					t.Fatalf("the sending loop would spin: its next step is %v from now", alarm.Sub(now))
+				if e.ctx.Err() == nil {
+					e.step(now)
+				}
+				spins := e.ctx.Err() == nil && !e.alarm.After(now)
+				if e.mu.Unlock(); spins {
+					t.Fatal("the next step is due at once")
 				}
 			}
 		}
 	})
 }
 
-func FuzzReadPage(f *testing.F) {
-	f.Add([]byte("\x06abc\x00\x05no"))
-	f.Add(appendNumbers(nil, 2*MaxMessage))
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		call, r := &Call{conn: &Conn{}, maxReply: MaxMessage}, bufio.NewReader(bytes.NewReader(stream))
-		for {
-			page, err := call.readPage(r, Exempt)
-			if err != nil {
-				return
+// FuzzPages plays any chunks, of three bytes each, to a paged call.
+func FuzzPages(f *testing.F) {
+	f.Add([]byte{1, 0, 2, 0, 2, 2, 2, 0, byte(flagLast)})
+	f.Fuzz(func(t *testing.T, script []byte) {
+		c, delivered, ended := unconnected(t, unopened()), 0, false
+		call := c.Call(context.Background(), Request{Paged: true, MaxReply: 100, Deliver: func(page []byte, err error) {
+			if ended || len(page) > 100 || bytes.Count(page, []byte{'x'}) != len(page) {
+				t.Errorf("got %q and error %v; the call had ended: %v", page, err, ended)
 			}
-			if !bytes.Contains(stream, page) {
-				t.Fatalf("the page %q is not in the stream", page)
+			delivered, ended = delivered+len(page), err != nil
+		}})
+		for sent := 0; len(script) >= 3; script = script[3:] {
+			k := chunk{call.id, flags(script[2] &^ kindMask), int(script[0]), int(script[1]), bytes.Repeat([]byte{'x'}, int(script[2]&kindMask))}
+			now := c.enter()
+			_ = c.receive(now, k)
+			if sent += len(k.data); delivered > sent || c.unread < 0 || c.unread > sent {
+				t.Errorf("of %d bytes, %d are delivered and %d unread", sent, delivered, c.unread)
 			}
+			c.leave(now)
+			call.Resume()
 		}
 	})
 }

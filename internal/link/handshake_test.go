@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/apernet/quic-go"
+	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -158,7 +158,7 @@ func TestAFleetBehindOneAddressConnects(t *testing.T) {
 	}
 	t.Run("simulated", func(t *testing.T) {
 		simulate(t, shape{delay: 300 * time.Millisecond, jitter: 50 * time.Millisecond}, func(t *testing.T, bed *testbed) {
-			dialAllAtOnce(t, bed.authority, bed.open(1, &bed.down), func(i int) net.PacketConn { return bed.open(branchPort+i, &bed.up) })
+			dialAllAtOnce(t, bed.authority, plainSocket{bed.open(1, &bed.down)}, func(i int) net.PacketConn { return bed.open(branchPort+i, &bed.up) })
 		})
 	})
 	t.Run("loopback", func(t *testing.T) {
@@ -167,7 +167,7 @@ func TestAFleetBehindOneAddressConnects(t *testing.T) {
 	})
 }
 
-func dialAllAtOnce(t *testing.T, authority *pki.Authority, port net.PacketConn, open func(branch int) net.PacketConn) {
+func dialAllAtOnce(t *testing.T, authority *pki.Authority, port udpSocket, open func(branch int) net.PacketConn) {
 	l := must(listen(port, ListenConfig{
 		Identity: must(pki.Load(authority.Path(pki.Coordinator))), Admit: func(string, *x509.Certificate) (int, error) { return 128, nil },
 	}))
@@ -181,10 +181,7 @@ func dialAllAtOnce(t *testing.T, authority *pki.Authority, port net.PacketConn, 
 	start := time.Now()
 	for i := range *reconnectSize {
 		socket := open(i)
-		branches.Go(func() {
-			defer socket.Close()
-			_ = dial(t.Context(), socket, config)
-		})
+		branches.Go(func() { _ = dial(t.Context(), socket, config) })
 	}
 	connected := map[string]bool{}
 	for _, percent := range []int{50, 99, 100} {

@@ -1,15 +1,16 @@
-// Package link carries calls from coordinators to branches, over QUIC with
-// mutual TLS. Branches dial out; coordinators call.
+// Package link carries calls from coordinators to branches, over UDP. Branches
+// dial out; coordinators call. A QUIC handshake with mutual TLS opens a connection
+// (quic.go), and its keys seal the packets that follow (packet.go).
 //
 // A round is one call to each of thousands of branches and waits for the
 // slowest, so even rare loss strikes nearly every round. Messages therefore go
-// as datagrams with enough copies or parity that they almost never wait for a
+// with enough copies or parity that they almost never wait for a
 // retransmission (redundancy.go, message.go). Each end learns its way of the
-// link from QUIC's acknowledgements (path.go, rate.go, loss.go), and paces what
+// link from the other's acknowledgements (path.go, rate.go, loss.go), and paces what
 // it sends to that rate and to Treetop's share of it (pacer.go, share.go, uplink.go).
 // A coordinator also learns and keeps to the capacity of its own port (port.go).
 //
-// The two ends share that machinery (endpoint.go) and differ in their part of a
+// The two ends share that machinery (mux.go, endpoint.go) and differ in their part of a
 // call: conn.go and call.go ask, serve.go answers. docs/link.md has the protocol.
 package link
 
@@ -64,10 +65,11 @@ type Request struct {
 	// Slack is how much later than its own round trip the call may finish at no
 	// cost. If that is time enough to repair a loss, fewer copies are sent.
 	Slack time.Duration
-	// Done, if set, takes the place of Call.Next for a call that is not paged. It
-	// runs exactly once, under no lock, and never on the goroutine that starts or
-	// cancels the call, though perhaps before Conn.Call has returned. It must not block.
-	Done func(reply []byte, err error)
+	// Deliver, if set, takes the place of Call.Next. It gets the reply or an error, once.
+	// For a paged call it gets each page and then an error, io.EOF if all is well, and after
+	// each page it gets nothing until Call.Resume. It may run before Conn.Call has returned.
+	// It holds up the connection and perhaps all others, so it must only pass its arguments on.
+	Deliver func(message []byte, err error)
 }
 
 // A Handler serves the calls of one connection.
@@ -100,7 +102,7 @@ type Stats struct {
 	LastHeard time.Time
 	// Silent means that heartbeats go unanswered: treat the branch as down.
 	Silent bool
-	// Sent and Received are wire bytes, IP and UDP headers included, as of the last call or heartbeat.
+	// Sent and Received are wire bytes, IP and UDP headers included.
 	Sent, Received int64
 }
 

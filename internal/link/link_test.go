@@ -129,7 +129,7 @@ func TestLossCostsNoRoundTrip(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 	})
-	// QUIC's own window would by now have shrunk to a few packets.
+	// A loss-based congestion window would by now have shrunk to a few packets.
 	simulate(t, fastest.losing(0.01), func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		for range 20 {
@@ -151,7 +151,7 @@ func TestWhatASmallCallCosts(t *testing.T) {
 			fetch(t, c, Request{Body: order(60e3, 1, 10), Class: Exempt})
 		}
 		time.Sleep(shareWindow)
-		for slack, want := range map[time.Duration]int64{0: 6, 400 * time.Millisecond: 4} {
+		for slack, want := range map[time.Duration]int64{0: 4, 400 * time.Millisecond: 2} {
 			request := familiar()
 			request.Slack = slack
 			before := bed.up.flow().Packets + bed.down.flow().Packets
@@ -169,7 +169,7 @@ func TestWhatASmallCallCosts(t *testing.T) {
 		// A loss either way is repaired within the slack.
 		for _, l := range []*line{&bed.down, &bed.up} {
 			lossy, lost := near, false
-			lossy.drop = func(size int) bool { first := size > 120 && !lost; lost = lost || first; return first }
+			lossy.drop = func(size int) bool { first := size > 130 && !lost; lost = lost || first; return first }
 			l.set(lossy)
 			if took := fetch(t, c, Request{Body: order(80, 1, 500), Slack: 400 * time.Millisecond}); took < 400*time.Millisecond || took > 620*time.Millisecond {
 				t.Errorf("a call that lost a packet took %v", took)
@@ -178,43 +178,91 @@ func TestWhatASmallCallCosts(t *testing.T) {
 	})
 }
 
-func TestDoneRunsOnceUnderNoLock(t *testing.T) {
+func TestDeliverGetsTheOutcomeOnce(t *testing.T) {
 	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
 		c := bed.connect(echo)
-		for _, end := range []string{"reply", "cancel", "paged", "close", "closed"} {
-			var caller sync.Mutex
+		for _, end := range []string{"reply", "cancel", "close", "closed"} {
 			outcomes := make(chan error, 2)
-			caller.Lock()
-			call := c.Call(context.Background(), Request{Body: []byte(end), Paged: end == "paged", Done: func(reply []byte, err error) {
-				caller.Lock()
-				defer caller.Unlock()
-				if c.Stats(); (string(reply) == end) != (err == nil) {
+			call := c.Call(context.Background(), Request{Body: []byte(end), Deliver: func(reply []byte, err error) {
+				if (string(reply) == end) != (err == nil) {
 					t.Errorf("%s: got %q and error %v", end, reply, err)
 				}
 				outcomes <- err
 			}})
-			if end == "cancel" {
+			switch end {
+			case "cancel":
 				call.Cancel()
-			}
-			if caller.Unlock(); end == "close" {
+			case "close":
 				c.Close("enough")
 			}
 			time.Sleep(5 * time.Second)
 			call.Cancel()
+			call.Resume()
 			time.Sleep(time.Second)
 			if len(outcomes) != 1 || (<-outcomes == nil) != (end == "reply") {
-				t.Errorf("%s: Done did not run just once, with the right outcome", end)
+				t.Errorf("%s: Deliver did not run just once, with the right outcome", end)
 			}
 		}
 	})
 }
 
+func TestNothingFollowsAPageUntilResume(t *testing.T) {
+	simulate(t, fastest.losing(0.05), func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		for _, want := range []error{io.EOF, context.Canceled} {
+			inbox := make(chan delivery, 10)
+			call := c.Call(context.Background(), Request{Body: order(8, 5, 50e3), Paged: true, Deliver: func(page []byte, err error) { inbox <- delivery{page, err} }})
+			for page := uint64(0); ; page++ {
+				if time.Sleep(10 * time.Second); len(inbox) != 1 {
+					t.Fatalf("after %d pages there are %d deliveries", page, len(inbox))
+				}
+				d := <-inbox
+				if last := page == 5 || page == 2 && want != io.EOF; last && d.err == want {
+					break
+				} else if last || !bytes.Equal(d.message, noise(page, 50e3)) {
+					t.Fatalf("page %d has %d bytes and error %v", page, len(d.message), d.err)
+				}
+				if page == 1 && want != io.EOF {
+					call.Cancel()
+				}
+				if len(inbox) > 0 {
+					t.Fatal("an error came before Resume")
+				}
+				call.Resume()
+			}
+			if call.Resume(); len(inbox) > 0 {
+				t.Error("something came after the end")
+			}
+		}
+	})
+}
+
+func TestALostGrantIsSentAgain(t *testing.T) {
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		call := c.Call(t.Context(), Request{Body: order(8, 100, 10e3), Paged: true})
+		time.Sleep(10 * time.Second)
+		bed.down.set(fastest.losing(1))
+		for {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := call.Next(ctx)
+			if cancel(); err != nil {
+				break
+			}
+		}
+		bed.down.set(fastest)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := call.Next(ctx); err != nil {
+			t.Errorf("the reply did not go on: %v", err)
+		}
+	})
+}
+
 func BenchmarkStatsOfAFleet(b *testing.B) {
-	conns := make([]*Conn, 16_000)
+	conns, l := make([]*Conn, 16_000), unopened()
 	for i := range conns {
-		conns[i] = &Conn{reported: report{128, 1, 0}}
-		unconnected(&conns[i].endpoint, conns[i])
-		conns[i].upMeter = conns[i].pacer.all
+		conns[i] = unconnected(b, l)
 	}
 	for b.Loop() {
 		for _, c := range conns {
@@ -398,11 +446,11 @@ func TestAnUnreadPagedCallHoldsUpOnlyItself(t *testing.T) {
 		})
 		c.Call(t.Context(), Request{Body: order(8, 1000, 16<<10), Paged: true})
 		time.Sleep(time.Minute)
-		if n := sent.Load(); n > maxStreamWindow {
+		if n := sent.Load(); n > maxWindow*maxShard {
 			t.Errorf("%d bytes were sent to a caller that reads nothing", n)
 		}
 		var wg sync.WaitGroup
-		for range 3 * maxStreams {
+		for range 100 {
 			wg.Go(func() { fetch(t, c, Request{Body: order(8, 3, 2000), Paged: true}) })
 		}
 		wg.Wait()

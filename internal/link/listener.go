@@ -47,6 +47,7 @@ type ListenConfig struct {
 // A Listener accepts the connections of branches.
 type Listener struct {
 	config     ListenConfig
+	mux        *mux
 	transport  *quicTransport
 	quic       *quicListener
 	metrics    *metrics
@@ -76,7 +77,7 @@ func Listen(addr string, config ListenConfig) (*Listener, error) {
 	return l, err
 }
 
-func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
+func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Share = cmp.Or(config.Share, DefaultShare); !(config.Share >= 0.01 && config.Share <= 1) {
 		return nil, fmt.Errorf("the share of a link must be from 0.01 to 1, not %v", config.Share)
@@ -97,16 +98,17 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 	}
 	l := &Listener{
 		config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), asks: rate.NewLimiter(asksPerSecond, asksAtOnce),
-		probes:    rate.NewLimiter(fastProbesPerSecond, fastProbesPerSecond),
-		transport: newTransport(socket, &key),
+		probes: rate.NewLimiter(fastProbesPerSecond, fastProbesPerSecond),
+		mux:    newMux(socket, newBlock(key[:])),
 	}
+	l.transport = newTransport(l.mux)
 	l.port = newPort(time.Now(), config.Registerer)
 	l.handshakes = newHandshakeLimit(config.Registerer)
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treetop_link_loss_ratio", Help: "The estimated part of packets to branches that is lost.",
 	}, func() float64 { return l.loss.odds().loss })
-	if l.quic, err = l.transport.Listen(tls, quicConfig(maxStreams)); err != nil {
+	if l.quic, err = l.transport.Listen(tls, quicConfig()); err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -118,19 +120,23 @@ func listen(socket net.PacketConn, config ListenConfig) (*Listener, error) {
 			if err != nil {
 				return
 			}
-			l.running.Go(func() { l.serve(q) })
+			l.running.Go(func() { l.admit(q) })
 		}
 	})
 	return l, nil
 }
 
-func (l *Listener) serve(q *quicConn) {
+func (l *Listener) admit(q *quicConn) {
 	cert := q.ConnectionState().TLS.PeerCertificates[0]
 	kbps, err := l.config.Admit(cert.Subject.CommonName, cert)
 	if err == nil {
 		if err = checkProtocol(q, "branch"); err != nil && l.config.Outdated != nil {
 			l.config.Outdated(cert.Subject.CommonName, err)
 		}
+	}
+	var c *Conn
+	if err == nil {
+		c, err = newConn(l, q, cert, float64(kbps)*bytesPerKbit)
 	}
 	if err != nil {
 		l.metrics.failures.Inc()
@@ -139,17 +145,20 @@ func (l *Listener) serve(q *quicConn) {
 		return
 	}
 	l.handshakes.succeed(q)
-	l.resize(1)
-	defer l.resize(-1)
-	c := newConn(l, q, cert, float64(kbps)*bytesPerKbit)
-	defer context.AfterFunc(l.ctx, func() { c.Close("the coordinator is stopping") })()
-	l.running.Go(func() {
-		select {
-		case l.admitted <- c:
-		case <-c.Done():
-		}
-	})
-	c.serve()
+	// The branch closes the QUIC connection once it has had a beat.
+	ctx, cancel := context.WithTimeout(l.ctx, idleTimeout)
+	defer cancel()
+	defer func() { q.CloseWithError(codeClosed, fmt.Sprint(cmp.Or(c.Err(), ctx.Err()))) }()
+	select {
+	case l.admitted <- c:
+	case <-c.Done():
+	case <-l.ctx.Done():
+	}
+	select {
+	case <-q.Context().Done():
+	case <-c.Done():
+	case <-ctx.Done():
+	}
 }
 
 // resize counts a connection in or out, and fits what all of them share to their number.
@@ -158,9 +167,7 @@ func (l *Listener) resize(by int64) {
 	links := int(l.links.Add(by))
 	l.asks.SetLimit(rate.Limit(max(asksPerSecond, links/2)))
 	l.asks.SetBurst(max(asksAtOnce, links/4))
-	if s, ok := l.transport.Conn.(interface{ gather(time.Duration) }); ok {
-		s.gather(min(time.Duration(links)*gatherPerLink, maxGather))
-	}
+	l.mux.socket.gather(min(time.Duration(links)*gatherPerLink, maxGather))
 }
 
 // Port returns how much the coordinator's own port is thought to carry each way,
@@ -189,5 +196,5 @@ func (l *Listener) Addr() net.Addr { return l.quic.Addr() }
 func (l *Listener) Close() error {
 	l.cancel()
 	l.running.Wait()
-	return errors.Join(l.transport.Close(), l.transport.Conn.Close())
+	return errors.Join(l.mux.close("the coordinator is stopping"), l.transport.Close())
 }

@@ -69,8 +69,9 @@ func TestLoad(t *testing.T) {
 	phase := func(name string, run func()) {
 		packets := func() (n uint64) {
 			for _, c := range conns {
-				stats := c.quic.ConnectionStats()
-				n += stats.PacketsSent + stats.PacketsReceived
+				c.mu.Lock()
+				n += uint64(c.codec.tracked + c.codec.untracked + c.codec.received.newest + c.codec.untrackedReceived)
+				c.mu.Unlock()
 			}
 			return n
 		}
@@ -96,7 +97,7 @@ func TestLoad(t *testing.T) {
 			start := time.Now()
 			for _, c := range conns {
 				calls.Add(1)
-				c.Call(context.Background(), Request{Body: order(100, 1, 100+rand.N(601)), Done: func(reply []byte, err error) {
+				c.Call(context.Background(), Request{Body: order(100, 1, 100+rand.N(601)), Deliver: func(reply []byte, err error) {
 					must(reply, err)
 					calls.Done()
 				}})

@@ -46,6 +46,8 @@ type outgoing struct {
 	body []byte
 	layout
 	parity int
+	// request means that the message is one, and not a reply.
+	request bool
 
 	block, index int      // the next piece; block == blocks() when all have gone
 	coded        [][]byte // that block's shards, once its parity is due
@@ -111,7 +113,10 @@ func (m *outgoing) claim() claim {
 	return c
 }
 
-func (m *outgoing) take(now time.Time) (datagram []byte, size int) {
+func (m *outgoing) take(now time.Time) parcel {
+	// A request's first packet shows whether the branch is there. The rest of a short
+	// message can wait for the reply, or the next request, to acknowledge it.
+	awaited := m.size > maxShard || m.request && m.firstSent.IsZero()
 	m.departed, m.firstSent, m.lastSent = sooner(m.departed, now), sooner(m.firstSent, now), now
 	p := piece{header: m.header, size: m.size}
 	if len(m.repairs) > 0 {
@@ -124,8 +129,7 @@ func (m *outgoing) take(now time.Time) (datagram []byte, size int) {
 			m.block, m.index, m.coded = m.block+1, 0, nil
 		}
 	}
-	datagram = p.encode()
-	return datagram, len(datagram)
+	return parcel{frame: p.encode(), awaited: awaited}
 }
 
 func (m *outgoing) current() []byte {
@@ -179,12 +183,12 @@ type gathering struct {
 	count  int
 }
 
-// add takes a piece and returns the message if that completes it. It must not
+// add copies a piece, and returns the message if that completes it. It must not
 // be called again after that.
 func (m *incoming) add(p piece) (message []byte, complete bool, err error) {
 	l := layout{p.size, len(p.data)}
 	if l.shards() == 1 {
-		return p.data, true, nil
+		return slices.Clone(p.data), true, nil
 	}
 	if m.gathered == nil {
 		m.layout, m.gathered = l, make(map[int]*gathering)
@@ -203,7 +207,7 @@ func (m *incoming) add(p piece) (message []byte, complete bool, err error) {
 	for len(g.shards) <= p.index {
 		g.shards = append(g.shards, nil)
 	}
-	g.shards[p.index] = p.data
+	g.shards[p.index] = slices.Clone(p.data)
 	m.held += m.shard
 	if g.count++; g.count < width {
 		return nil, false, nil

@@ -14,8 +14,7 @@ import (
 // pieces returns what a message has pending, as a receiver would see it.
 func pieces(m *outgoing) (all []piece) {
 	for m.pending() {
-		datagram, _ := m.take(time.Now())
-		all = append(all, must(decode(datagram)).(piece))
+		all = append(all, must(decode(m.take(time.Now()).frame)).(piece))
 	}
 	return all
 }
@@ -32,7 +31,7 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 			sent, lost, mostLost := pieces(out), map[int]int{}, 0
 			random.Shuffle(len(sent), func(i, j int) { sent[i], sent[j] = sent[j], sent[i] })
 			for _, p := range sent {
-				if len(p.encode()) > pageChunk {
+				if len(p.encode()) > maxFrames-2 {
 					t.Fatalf("a piece of %d bytes does not fit a packet", len(p.encode()))
 				}
 				if random.Float64() < loss {

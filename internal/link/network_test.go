@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/x509"
@@ -17,7 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 )
 
-// The tests run real QUIC over an in-memory link on synctest's clock, so the
+// The tests run the real code over an in-memory link on synctest's clock, so the
 // times that they assert do not depend on the machine.
 
 // A shape is one way of a link.
@@ -136,11 +137,13 @@ type packet struct {
 
 // A socket is a net.PacketConn on a testbed.
 type socket struct {
-	bed     *testbed
-	line    func(to int) *line
-	addr    *net.UDPAddr // guarded by bed.mu
-	inbox   chan packet
-	wakeUp  chan struct{}
+	bed    *testbed
+	line   func(to int) *line
+	addr   *net.UDPAddr // guarded by bed.mu
+	inbox  chan packet
+	wakeUp chan struct{}
+	// tap, if set, sees each packet that is written. It runs under bed.mu.
+	tap     func(packet []byte)
 	in, out portQueue
 }
 
@@ -160,6 +163,9 @@ func (s *socket) WriteTo(b []byte, to net.Addr) (int, error) {
 		return len(b), nil
 	}
 	p := packet{append([]byte(nil), b...), s.addr}
+	if s.tap != nil {
+		s.tap(bytes.Clone(b))
+	}
 	s.out.pass(len(b), func() {
 		s.line(to.(*net.UDPAddr).Port).carry(len(b)+udpOverhead, func() {
 			s.bed.mu.Lock()
@@ -226,7 +232,7 @@ func (s *socket) SetReadDeadline(t time.Time) error {
 	return nil
 }
 
-func (s *socket) Close() error                     { return nil }
+func (s *socket) Close() error                     { return s.SetReadDeadline(time.Now()) }
 func (s *socket) SetDeadline(time.Time) error      { return nil }
 func (s *socket) SetWriteDeadline(time.Time) error { return nil }
 func (s *socket) SetReadBuffer(int) error          { return nil }
@@ -290,7 +296,7 @@ func (bed *testbed) move(s *socket, port int) {
 }
 
 func (bed *testbed) listen(port int) *Listener {
-	l := must(listen(bed.open(port, &bed.down), ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
+	l := must(listen(plainSocket{bed.open(port, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
 	bed.t.Cleanup(func() { l.Close() })
 	return l
 }

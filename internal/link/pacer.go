@@ -30,8 +30,8 @@ const (
 type transfer interface {
 	pending() bool
 	claim() claim
-	// take uses a turn. The datagram is nil if the bytes go by another way.
-	take(now time.Time) (datagram []byte, size int)
+	// take uses a turn.
+	take(now time.Time) parcel
 }
 
 // A claim is a transfer's standing for its next turn. The lowest rank goes
@@ -104,74 +104,66 @@ func (p *pacer) outlasts(c claim, path *path) bool {
 // for a while after the queue has filled.
 func (p *pacer) crowded(path *path) bool {
 	part := path.rate * (path.rtt + maxAckDelay).Seconds() / float64(p.rivals+1)
-	return p.rivals > 0 && float64(path.sent-path.settled) > max(part-maxShard-shardOverhead, maxShard)
+	return p.rivals > 0 && float64(path.inFlight()) > max(part-maxShard-shardOverhead, maxShard)
 }
 
-// charge accounts for a packet that is going out.
-func (p *pacer) charge(now time.Time, path *path, size int, class Class) {
+// charge accounts for a packet that has gone out.
+func (p *pacer) charge(now time.Time, path *path, wireSize int, class Class) {
 	gain := probeGain
 	if path.queueing {
 		gain = drainGain
 	}
-	p.freeAt = later(p.freeAt, now).Add(airtime(size+packetOverhead, gain*path.rate))
+	p.freeAt = later(p.freeAt, now).Add(airtime(wireSize, gain*path.rate))
 	if class != Exempt {
-		p.all.add(now, size+packetOverhead, path.rate)
+		p.all.add(now, wireSize, path.rate)
 	} else {
-		p.exempt += int64(size + packetOverhead)
+		p.exempt += int64(wireSize)
 	}
 }
 
-// release appends the datagrams that may go now, and returns when to ask again:
-// zero if only a new transfer or an acknowledgement can change anything, or if
-// it is the port that has no room.
-func (p *pacer) release(now time.Time, path *path, port *portTurn, out [][]byte) ([][]byte, time.Time) {
-	for {
-		p.transfers = slices.DeleteFunc(p.transfers, func(t transfer) bool { return !t.pending() })
-		if len(p.transfers) == 0 || path.full() {
-			return out, time.Time{}
+// chargeTransfer is charge for a packet that next has given a turn.
+func (p *pacer) chargeTransfer(now time.Time, path *path, wireSize int, class Class) {
+	if p.charge(now, path, wireSize, class); class != Exempt {
+		p.paced.add(now, wireSize, path.rate)
+	}
+}
+
+// next returns the transfer that may send a packet now. If there is none it
+// returns when to ask again: zero if only a new transfer or an acknowledgement
+// can change anything, or if it is the port that has no room.
+func (p *pacer) next(now time.Time, path *path, port *portTurn) (winner transfer, _ Class, retry time.Time) {
+	p.transfers = slices.DeleteFunc(p.transfers, func(t transfer) bool { return !t.pending() })
+	if len(p.transfers) == 0 || path.full() {
+		return nil, 0, time.Time{}
+	}
+	if at := p.freeAt.Add(-min(burstTime, airtime(burstBytes, path.rate))); at.After(now) {
+		return nil, 0, at
+	}
+	var best claim
+	spent := min(p.all.spent(now, p.share), p.paced.spent(now, p.share)/leastPaced)
+	for _, t := range p.transfers {
+		c := t.claim()
+		long := p.outlasts(c, path)
+		if long {
+			c.tier = min(c.tier, tierLong)
 		}
-		if at := p.freeAt.Add(-min(burstTime, airtime(burstBytes, path.rate))); at.After(now) {
-			return out, at
+		if c.tier != tierUrgent {
+			c.tier -= p.withheld(path)
 		}
-		var (
-			winner transfer
-			best   claim
-			retry  time.Time
-			spent  = min(p.all.spent(now, p.share), p.paced.spent(now, p.share)/leastPaced)
-		)
-		for _, t := range p.transfers {
-			c := t.claim()
-			long := p.outlasts(c, path)
-			if long {
-				c.tier = min(c.tier, tierLong)
-			}
-			if c.tier != tierUrgent {
-				c.tier -= p.withheld(path)
-			}
-			switch {
-			case c.class != Exempt && spent >= float64(c.tier):
-				retry = sooner(retry, p.all.nextSlot())
-			case c.class != Exempt && (long || c.size > smallMessage && now.Sub(path.queuedAt) < shareWindow) && p.crowded(path):
-			case c.notBefore.After(now):
-				retry = sooner(retry, c.notBefore)
-			case winner == nil || c.rank < best.rank:
-				winner, best = t, c
-			}
-		}
-		if winner == nil {
-			return out, retry
-		}
-		if !port.take(now, min(best.size, maxShard)) {
-			return out, time.Time{}
-		}
-		datagram, size := winner.take(now)
-		if p.charge(now, path, size, best.class); best.class != Exempt {
-			p.paced.add(now, size+packetOverhead, path.rate)
-		}
-		if datagram != nil {
-			out = append(out, datagram)
+		switch {
+		case c.class != Exempt && spent >= float64(c.tier):
+			retry = sooner(retry, p.all.nextSlot())
+		case c.class != Exempt && (long || c.size > smallMessage && now.Sub(path.queuedAt) < shareWindow) && p.crowded(path):
+		case c.notBefore.After(now):
+			retry = sooner(retry, c.notBefore)
+		case winner == nil || c.rank < best.rank:
+			winner, best = t, c
 		}
 	}
+	if winner != nil && !port.take(now, min(best.size, maxShard)) {
+		return nil, 0, time.Time{}
+	}
+	return winner, best.class, retry
 }
 
 // sooner returns the earlier of two deadlines, where zero means never.

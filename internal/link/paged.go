@@ -1,119 +1,182 @@
 package link
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/binary"
-	"errors"
 	"io"
 	"math"
-	"net"
 	"slices"
 	"time"
 )
 
-// A paged reply has a QUIC stream of its own, for the sake of flow control: the
-// call's number, and then records. A record is a number, twice the length plus
-// one for a failure, and that many bytes.
+// A paged reply is a run of numbered chunks, each of one packet. They have no
+// parity: one that is lost is sent again when an acknowledgement shows so. The
+// coordinator grants a window of chunks beyond those that it has made pages of,
+// so a caller that does not read holds up only its own call.
 
-// pageChunk is what a stream writes in one turn: about a full packet.
-const pageChunk = 1240
+// The window starts at about 64 KB, and grows as the reply is read, up to twice
+// what 2 Mb/s holds in 600 ms and a little more.
+const firstWindow, maxWindow = 54, 320
 
-// readPages hands a stream's records to its call, no faster than the caller takes them.
-func (c *Conn) readPages(stream *quicReceiveStream) {
-	defer stream.CancelRead(0)
-	r := bufio.NewReaderSize(stream, pageChunk)
-	id, err := binary.ReadUvarint(r)
-	c.mu.Lock()
-	call := c.calls[id]
-	if err != nil || call == nil || !call.paged() || call.cancelStream != nil {
-		c.mu.Unlock()
+// A pageReader makes pages of a reply's chunks.
+type pageReader struct {
+	// next ≤ seen ≤ granted are the first chunks that are not in a page, that
+	// are beyond all that have arrived, and that the branch may not send.
+	next, seen, granted int
+	chunks              map[int]chunk // those from next on
+	// quiet means that no chunk has come since the branch last said that it was working.
+	quiet bool
+
+	page []byte
+	left int // bytes that page lacks
+	// whole means that page waits for the caller, who still has one of delivered bytes.
+	whole     bool
+	delivered int
+}
+
+func (call *Call) receiveChunk(now time.Time, k chunk) error {
+	c := call.conn
+	if call.paged && call.pages == nil {
+		call.pages = &pageReader{granted: firstWindow, chunks: map[int]chunk{}}
+		call.request.stop()
+	}
+	r := call.pages
+	if r == nil || k.index >= r.granted {
+		return errMalformed
+	}
+	c.port.arrived(now, k.index > r.seen, &c.lastGap)
+	call.heard, r.seen, r.quiet = now, max(r.seen, k.index+1), false
+	if _, repeated := r.chunks[k.index]; repeated || k.index < r.next {
+		return nil
+	}
+	k.data = slices.Clone(k.data)
+	r.chunks[k.index] = k
+	if err := call.hold(len(k.data)); err != nil {
+		c.cancel(call, err)
+	} else {
+		call.assemble()
+	}
+	return nil
+}
+
+// Resume lets a paged call deliver what follows the page that it last delivered.
+func (call *Call) Resume() {
+	now := call.conn.enter()
+	defer call.conn.leave(now)
+	if !call.awaitsResume {
 		return
 	}
-	call.cancelStream = func() { stream.CancelRead(0) }
-	call.request.stop()
-	class := call.request.flags.class()
-	c.mu.Unlock()
-
-	for err == nil {
-		var page []byte
-		if page, err = call.readPage(r, class); err == nil {
-			select {
-			case call.messages <- page:
-			case <-call.over:
-				return
-			}
-		}
+	if call.awaitsResume = false; call.err != nil {
+		call.deliver(nil, call.err)
+		return
 	}
-	if errors.Is(err, net.ErrClosed) {
-		return // serve fails the call, with the connection's reason
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.finish(call, err)
+	_ = call.hold(-call.pages.delivered) // giving back cannot fail
+	call.assemble()
 }
 
-func (call *Call) readPage(r *bufio.Reader, class Class) ([]byte, error) {
-	header, err := binary.ReadUvarint(r)
-	if err != nil {
-		return nil, err
-	}
-	if header/2 > MaxMessage {
-		return nil, errMalformed
-	}
-	size := int(header / 2)
-	if err := cmp.Or(call.checkSize(size), call.noteRead(class, 0, size)); err != nil {
-		return nil, err
-	}
-	var page []byte
-	for len(page) < size {
-		// Memory follows what has arrived, not what was announced.
-		if len(page) == cap(page) {
-			page = slices.Grow(page, min(size-len(page), max(len(page), firstStreamWindow)))
+// assemble delivers a page if it may, reads at most one ahead, and grants the room that this makes.
+func (call *Call) assemble() {
+	c, r := call.conn, call.pages
+	for {
+		if r.whole && !call.awaitsResume {
+			call.deliver(r.page, nil)
+			r.page, r.whole, r.delivered, call.awaitsResume = nil, false, len(r.page), true
 		}
-		n, err := r.Read(page[len(page):min(size, cap(page))])
-		page = page[:len(page)+n]
-		if tooLong := call.noteRead(class, n, 0); tooLong != nil {
-			return nil, tooLong
-		} else if err == io.EOF && len(page) < size {
-			return nil, io.ErrUnexpectedEOF
-		} else if err != nil && err != io.EOF {
-			return nil, err
+		k, ok := r.chunks[r.next]
+		if !ok || r.whole {
+			break
+		}
+		if err := call.append(k); err != nil && k.flags&flagLast != 0 {
+			c.finish(call, err)
+			return
+		} else if err != nil {
+			c.cancel(call, err)
+			return
 		}
 	}
-	if header%2 == 1 {
-		return nil, failure(page)
+	needed := int(2.5 * c.peerRate() * c.path.rtt.Seconds() / maxShard)
+	if window := max(min(firstWindow+r.next, needed, maxWindow), firstWindow); r.next+window >= r.granted+window/4 {
+		r.granted = r.next + window
+		c.signal(grant{call.id, r.granted}.encode(), 1)
 	}
-	return page, nil
 }
 
-func (call *Call) noteRead(class Class, received, announced int) error {
-	c := call.conn
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := time.Now()
-	call.heard, call.received, call.announced = now, call.received+received, call.announced+announced
-	c.heard(now, received)
-	c.port.received(now, ceilDiv(received, pageChunk), received)
-	if class != Exempt {
-		c.upMeter.add(now, received+received*shardOverhead/maxShard, c.upRate())
+// append adds the next chunk to the page, or returns why the reply has ended.
+func (call *Call) append(k chunk) error {
+	r, size := call.pages, len(k.data)+k.left
+	switch {
+	case r.left > 0 && (size != r.left || k.flags&flagLast != 0):
+		return errMalformed
+	case r.left > 0:
+	case k.flags&flagFailed != 0:
+		return failure(k.data)
+	case k.flags&flagLast != 0:
+		return io.EOF
+	case call.checkSize(size) != nil:
+		return call.checkSize(size)
+	default:
+		call.announced += size
 	}
-	return call.hold(received)
+	delete(r.chunks, r.next)
+	// Memory follows what has arrived, not what was announced.
+	if len(r.page)+len(k.data) > cap(r.page) {
+		r.page = slices.Grow(r.page, min(size, max(len(r.page), firstWindow*maxShard)))
+	}
+	r.next, r.page, r.left, r.whole = r.next+1, append(r.page, k.data...), k.left, k.left == 0
+	call.received += len(k.data)
+	return nil
+}
+
+// repeatGrant takes a sign that the branch is working. If it has room but sends nothing, the grant may be lost.
+func (call *Call) repeatGrant() {
+	r := call.pages
+	if r == nil {
+		return
+	}
+	if r.quiet && r.seen >= firstWindow && r.seen < r.granted {
+		call.conn.signal(grant{call.id, r.granted}.encode(), 1)
+	}
+	r.quiet = true
 }
 
 // A pageWriter sends a paged reply, a chunk in each turn that the pacer gives it.
 type pageWriter struct {
 	endpoint *endpoint
+	ctx      context.Context // ends with the call
 	call     uint64
 	class    Class
-	stream   *quicSendStream
+	// written says that all of a page has been sent once.
+	written chan struct{}
 
-	turn    chan struct{}
-	waiting int // the size of the chunk that waits for a turn; guarded by endpoint.mu
+	// The rest is guarded by endpoint.mu.
+	next, limit int
+	writing     bool
+	page        []byte // what is left of it
+	flags       flags
+	ended       bool     // the last chunk has been sent once
+	lost        [][]byte // frames to send again
 }
 
-func (w *pageWriter) pending() bool { return w.waiting > 0 }
+func newPageWriter(ctx context.Context, e *endpoint, h header) *pageWriter {
+	return &pageWriter{endpoint: e, ctx: ctx, call: h.call, class: h.flags.class(), written: make(chan struct{}, 1), limit: firstWindow}
+}
+
+// write returns when a page has been sent, or the call has ended.
+func (w *pageWriter) write(page []byte, f flags) error {
+	now := w.endpoint.enter()
+	w.writing, w.page, w.flags = true, page, f|flags(w.class)<<classShift
+	w.endpoint.start(now, w)
+	w.endpoint.leave(now)
+	select {
+	case <-w.written:
+		return nil
+	case <-w.ctx.Done():
+		return w.ctx.Err()
+	}
+}
+
+func (w *pageWriter) pending() bool {
+	return (len(w.lost) > 0 || w.writing && w.next < w.limit) && w.ctx.Err() == nil
+}
 
 func (w *pageWriter) claim() claim {
 	c := claim{rank: rankPaged, size: math.MaxInt, class: w.class, tier: tierOf(w.class, math.MaxInt)}
@@ -123,78 +186,23 @@ func (w *pageWriter) claim() claim {
 	return c
 }
 
-func (w *pageWriter) take(time.Time) (_ []byte, size int) {
-	size, w.waiting = w.waiting, 0
-	select {
-	case w.turn <- struct{}{}:
-	default:
-	}
-	return nil, size + shardOverhead - packetOverhead
-}
-
-// write sends a record. The first opens the stream, which is reset when ctx ends.
-func (w *pageWriter) write(ctx context.Context, page []byte, failed bool) error {
-	header := 2 * len(page)
-	if failed {
-		header++
-	}
-	prefix, err := w.open(ctx)
-	if err != nil {
-		return err
-	}
-	prefix = appendNumbers(prefix, header)
-	first := min(len(page), pageChunk-len(prefix))
-	if err := w.writeChunk(ctx, append(prefix, page[:first]...)); err != nil {
-		return err
-	}
-	for chunk := range slices.Chunk(page[first:], pageChunk) {
-		if err := w.writeChunk(ctx, chunk); err != nil {
-			return err
+func (w *pageWriter) take(time.Time) parcel {
+	var frame []byte
+	if len(w.lost) > 0 {
+		frame, w.lost = w.lost[0], w.lost[1:]
+	} else {
+		size := min(len(w.page), maxShard)
+		frame = chunk{w.call, w.flags, w.next, len(w.page) - size, w.page[:size]}.encode()
+		if w.next, w.page = w.next+1, w.page[size:]; len(w.page) == 0 {
+			w.writing, w.page, w.ended = false, nil, w.flags&flagLast != 0
+			select {
+			case w.written <- struct{}{}:
+			default: // only a handler that sends two pages at once gets here
+			}
 		}
 	}
-	return nil
-}
-
-// close ends the reply.
-func (w *pageWriter) close(ctx context.Context) error {
-	prefix, err := w.open(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := w.stream.Write(prefix); err != nil {
-		return err
-	}
-	return w.stream.Close()
-}
-
-// open returns the bytes that the stream must start with, unless it has started.
-func (w *pageWriter) open(ctx context.Context) ([]byte, error) {
-	if w.stream != nil {
-		return nil, nil
-	}
-	stream, err := w.endpoint.quic.OpenUniStreamSync(ctx)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, func() { stream.CancelWrite(0) })
-	w.stream, w.turn = stream, make(chan struct{}, 1)
-	return appendNumbers(nil, w.call), nil
-}
-
-func (w *pageWriter) writeChunk(ctx context.Context, chunk []byte) error {
-	e := w.endpoint
-	e.mu.Lock()
-	w.waiting = len(chunk)
-	e.start(time.Now(), w)
-	e.mu.Unlock()
-	select {
-	case <-w.turn:
-		_, err := w.stream.Write(chunk)
-		return err
-	case <-ctx.Done():
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		w.waiting = 0
-		return ctx.Err()
-	}
+	return parcel{frame: frame, awaited: true, lost: func() {
+		w.lost = append(w.lost, frame)
+		w.endpoint.pacer.add(w)
+	}}
 }

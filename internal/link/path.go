@@ -9,10 +9,10 @@ const (
 	// The round trip is the least seen in the last three periods, so it follows a
 	// fall at once and a lasting rise within seconds.
 	rttPeriod = 1500 * time.Millisecond
-	// maxAckDelay is how long a QUIC peer may sit on an acknowledgement.
+	// maxAckDelay is how long the peer may sit on the acknowledgement of an awaited packet, unless that starts a small call.
 	maxAckDelay = 25 * time.Millisecond
-	// Among a connection's first packets, the handshake's troubles would pass for bursts of loss.
-	handshakePackets = 20
+	// A packet is awaited in any case after so many packets, or bytes, that were not.
+	mostUnawaited, mostUnawaitedBytes = windowPackets / 2, 8 << 10
 	// A round trip longer by queueSeen means that the link's queue is filling.
 	queueSeen = 40 * time.Millisecond
 	// A sender that has a link to itself builds no queue as long as this.
@@ -20,11 +20,12 @@ const (
 )
 
 // A path is what a sender knows of its way of a link, all of it from the fate
-// of its own QUIC packets. It does no I/O and reads no clock.
+// of its own packets. It does no I/O and reads no clock.
 type path struct {
 	gauge
 
 	rtt, latestRTT time.Duration
+	floor          time.Duration    // the least round trip ever, with nothing taken off for the packets' lengths
 	least          [3]time.Duration // newest period first
 	periodEnd      time.Time
 	queueing       bool
@@ -39,10 +40,12 @@ type path struct {
 	lastLostSlot  int64     // for the port
 
 	busyUntil time.Time    // a packet sent after this is alone
-	flight    []sentPacket // ascending; all that were sent after the newest one acknowledged
+	flight    []sentPacket // numbered in a row; all that were sent after the newest one acknowledged
 	// delivered ≤ settled ≤ sent count the wire bytes that arrived, that have
 	// left the flight, and that entered it.
 	delivered, settled, sent int64
+	awaited                  int64 // sent, as of the last awaited packet
+	unawaited                int   // packets since that one
 	crossed                  int64 // bytes that have come the other way
 	beside                   int64 // bytes that other connections have sent this way
 }
@@ -54,17 +57,18 @@ type burst struct {
 }
 
 type sentPacket struct {
-	number  int64
+	number  uint32
+	awaited bool
+	lost    func()
 	size    int
 	at      time.Time
 	crossed int64
 	beside  int64
 	alone   bool
-	acked   bool
 }
 
 func newPath(nominal float64, rtt time.Duration) path {
-	p := path{gauge: newGauge(nominal), fleet: odds{assumedLoss, assumedLoss}}
+	p := path{gauge: newGauge(nominal), floor: idleTimeout, fleet: odds{assumedLoss, assumedLoss}}
 	p.setRTT(rtt)
 	return p
 }
@@ -78,9 +82,22 @@ func (p *path) odds() odds { return p.own.odds(p.fleet) }
 // slack is how much longer to wait for a peer that has lately been slow to answer.
 func (p *path) slack() time.Duration { return min(p.jitter, 500*time.Millisecond) }
 
+// inFlight returns the bytes that are on their way, if an acknowledgement of them is due.
+func (p *path) inFlight() int64 {
+	if p.awaited <= p.settled {
+		return 0
+	}
+	return p.sent - p.settled
+}
+
+// needsAck reports whether so much has gone unacknowledged that the next packet must ask.
+func (p *path) needsAck() bool {
+	return min(p.unawaited, len(p.flight)) >= mostUnawaited || p.sent-max(p.awaited, p.settled) > mostUnawaitedBytes
+}
+
 // full reports whether the flight is so large that the link must have slowed or stopped.
 func (p *path) full() bool {
-	return float64(p.sent-p.settled) > 1.5*p.rate*(p.rtt+2*maxAckDelay).Seconds()+4*maxShard
+	return float64(p.inFlight()) > 1.5*p.rate*(p.rtt+2*maxAckDelay).Seconds()+4*maxShard
 }
 
 // doubts reports whether any packet sent since a time is lost or should have been acknowledged by now.
@@ -89,73 +106,74 @@ func (p *path) doubts(since, now time.Time) bool {
 	return !p.lastLost.Before(since) || i < len(p.flight) && now.Sub(p.flight[i].at) > p.rtt+maxAckDelay+airtime(p.flight[i].size, p.rate)
 }
 
-func (p *path) send(now time.Time, number int64, size int) {
-	alone := now.After(p.busyUntil) && p.sent-p.settled < 2*maxShard
-	p.flight = append(p.flight, sentPacket{number: number, size: size, at: now, alone: alone, crossed: p.crossed, beside: p.beside})
-	p.busyUntil = later(p.busyUntil, now.Add(queueSeen+2*airtime(size, p.rate)))
-	p.sent += int64(size)
-}
-
-// acknowledge marks a packet as arrived. A call of settle must follow.
-func (p *path) acknowledge(number int64) {
-	if i, found := slices.BinarySearchFunc(p.flight, number, func(s sentPacket, n int64) int { return int(s.number - n) }); found {
-		p.flight[i].acked = true
+func (p *path) send(now time.Time, s sentPacket) {
+	s.at, s.crossed, s.beside = now, p.crossed, p.beside
+	s.alone = now.After(p.busyUntil) && p.inFlight() < 2*maxShard
+	p.flight = append(p.flight, s)
+	p.busyUntil = later(p.busyUntil, now.Add(queueSeen+2*airtime(s.size, p.rate)))
+	if p.sent, p.unawaited = p.sent+int64(s.size), p.unawaited+1; s.awaited {
+		p.awaited, p.unawaited = p.sent, 0
 	}
 }
 
-// settle learns from one acknowledgement, given QUIC's latest and least round
-// trips. A packet that another has overtaken counts as lost.
-func (p *path) settle(now time.Time, latest, floor time.Duration, port *port) {
-	end := len(p.flight)
-	for end > 0 && !p.flight[end-1].acked {
-		end--
-	}
-	if end == 0 {
-		return
-	}
+// settle learns from an acknowledgement whose newest packet is in flight, and which the
+// frames beside it have held up for some time. A packet that another has overtaken counts as lost.
+func (p *path) settle(now time.Time, a ack, heldUp time.Duration, port *port) {
+	end := int(a.newest-p.flight[0].number) + 1
 	var arrivals float64
 	before := p.delivered
 	for _, s := range p.flight[:end] {
+		acked := a.has(s.number)
 		p.settled += int64(s.size)
-		if s.alone && s.acked {
+		if s.alone && acked {
 			p.alone.add(tally{packets: 1}, aloneHorizon)
 		} else if s.alone && p.burst == 0 {
 			p.alone.add(tally{packets: 1, lost: 1}, aloneHorizon)
 		}
-		port.settled(s.at, s.acked, &p.lastLostSlot)
-		if !s.acked {
-			p.burst, p.lastLost = p.burst+1, s.at
+		port.settled(s.at, s.awaited, acked, &p.lastLostSlot)
+		if !acked {
+			if p.burst, p.lastLost = p.burst+1, s.at; s.lost != nil {
+				s.lost()
+			}
 			continue
 		}
 		p.delivered += int64(s.size)
-		if arrivals++; p.burst > 0 && p.burst <= longestBurst && s.number > handshakePackets {
+		if arrivals++; p.burst > 0 && p.burst <= longestBurst {
 			p.unblamed = append(p.unblamed, burst{p.lastLost, p.burst})
 		}
 		p.burst = 0
 	}
 	p.count(tally{packets: arrivals})
 
+	// The newest packet tells of the link when idle if it was alone, or just behind one that was.
 	oldest, newest := p.flight[0], p.flight[end-1]
-	if p.flight = p.flight[end:]; len(p.flight) == 0 {
+	first, firstBytes := newest, newest.size
+	if !newest.alone && end > 1 {
+		first = p.flight[end-2]
+		firstBytes += first.size
+	}
+	if clear(p.flight[:end]); end == len(p.flight) && cap(p.flight) <= mostUnawaited/4 {
+		p.flight = p.flight[:0]
+	} else if p.flight = p.flight[end:]; len(p.flight) == 0 {
 		p.flight = nil
 	}
-	// QUIC's sample leaves out the peer's delay, but may be of a later packet.
-	elapsed := now.Sub(newest.at)
-	p.latestRTT = min(max(latest, elapsed-maxAckDelay), elapsed)
-	sample := max(p.latestRTT-airtime(newest.size, p.rate), floor)
+
+	elapsed := max(now.Sub(newest.at)-a.delay, 0)
+	p.floor = min(p.floor, elapsed)
+	p.latestRTT = max(elapsed-heldUp, p.floor)
+	sample := max(p.latestRTT-airtime(newest.size, p.rate), p.floor)
 	p.observeRTT(now, sample)
-	if oldest.alone && oldest.acked && p.crossed-oldest.crossed <= crossBytes {
-		// The acknowledgement may have waited for a second packet. If the link has just
-		// slowed, the packet's longer time on it must not pass for jitter, which would
-		// cast doubt on good samples for a long while.
-		delay := now.Sub(oldest.at) - airtime(oldest.size, p.lowRate()) - p.rtt - 2*maxAckDelay
+	if first.alone && p.crossed-first.crossed <= crossBytes {
+		// If the link has just slowed, the packets' longer time on it must not pass
+		// for jitter, which would cast doubt on good samples for a long while.
+		delay := p.latestRTT - airtime(firstBytes, p.lowRate()) - p.rtt - maxAckDelay
 		p.jitter = max(delay, p.jitter-p.jitter/8)
 	}
 	p.chance = min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss)
 	p.observe(point{
 		sentAt: newest.at, arrivedAt: newest.at.Add(p.latestRTT), sent: p.settled, delivered: p.delivered, crossed: p.crossed, beside: newest.beside,
 		heldUp: p.crossed-newest.crossed > crossBytes && sample > p.rtt+queueSeen,
-	}, p.flight == nil)
+	}, p.inFlight() == 0)
 	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
 }
 
@@ -187,5 +205,5 @@ func (p *path) observeRTT(now time.Time, sample time.Duration) {
 	if sample > p.rtt+longQueue+p.jitter {
 		p.queuedAt = now
 	}
-	p.queueing = sample > p.rtt+queueSeen+p.jitter && p.flight != nil
+	p.queueing = sample > p.rtt+queueSeen+p.jitter && p.inFlight() > 0
 }

@@ -139,7 +139,7 @@ type portTurn struct {
 	at   time.Time
 }
 
-// take reports whether a datagram may go now. If not, it may at t.at.
+// take reports whether a frame may go now. If not, it may at t.at.
 func (t *portTurn) take(now time.Time, size int) bool {
 	if t.port != nil && t.at.IsZero() {
 		t.port.mu.Lock()
@@ -159,45 +159,63 @@ func (p *port) charge(now time.Time, wireSize int) {
 	p.freeAt = later(p.freeAt, now).Add(max(airtime(1, p.limit[inPackets]), airtime(wireSize, p.limit[inBytes])))
 }
 
-// sent counts a packet. A bare acknowledgement has had no turn, and is charged now.
-func (p *port) sent(now time.Time, wireSize int, wantsAck bool) {
+func (s *slot) count(wireSize int) {
+	s.all[inPackets], s.all[inBytes] = s.all[inPackets]+1, s.all[inBytes]+float64(wireSize)
+}
+
+// sent counts a packet that has had its turn.
+func (p *port) sent(now time.Time, wireSize int, awaited bool) {
 	if p == nil {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.out.slot(p.number(now))
-	s.all[inPackets], s.all[inBytes] = s.all[inPackets]+1, s.all[inBytes]+float64(wireSize)
-	if wantsAck {
+	if s.count(wireSize); awaited {
 		s.watched++
-	} else if p.freeAt.Sub(now) < time.Second { // a flood that draws acknowledgements must not shut out all else for long
-		p.charge(now, wireSize)
 	}
 }
 
-// settled takes the fate of a packet that was sent at some time.
-func (p *port) settled(sentAt time.Time, acked bool, lastStruck *int64) {
+// sentOutOfTurn counts an untracked packet, and charges for it.
+func (p *port) sentOutOfTurn(now time.Time, wireSize int) {
 	if p == nil {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s := p.out.slot(p.number(sentAt)); acked {
+	p.out.slot(p.number(now)).count(wireSize)
+	if p.freeAt.Sub(now) < time.Second { // a flood that draws acknowledgements must not shut out all else for long
+		p.charge(now, wireSize)
+	}
+}
+
+// settled takes the fate of a packet that was sent at some time. That of one
+// which was not awaited may come too late, so it is watched only if it does not.
+func (p *port) settled(sentAt time.Time, awaited, acked bool, lastStruck *int64) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.out.slot(p.number(sentAt))
+	if !awaited {
+		s.watched++
+	}
+	if acked {
 		s.acked++
 	} else {
 		s.strike(lastStruck)
 	}
 }
 
-// received counts packets that have come in, with so many bytes of datagram.
-func (p *port) received(now time.Time, packets, bytes int) {
+// received counts a packet that has come in.
+func (p *port) received(now time.Time, wireSize int) {
 	if p == nil {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.in.slot(p.number(now))
-	s.all[inPackets], s.all[inBytes] = s.all[inPackets]+float64(packets), s.all[inBytes]+float64(bytes+packets*packetOverhead)
+	p.in.slot(p.number(now)).count(wireSize)
 }
 
 // arrived takes a piece of a reply, and whether one before it was lost.

@@ -17,7 +17,7 @@ func bookedWave(t *testing.T, links []waveLink, requestSize, replySize int) {
 	var calls sync.WaitGroup
 	for _, l := range links {
 		calls.Add(1)
-		l.conn.Call(t.Context(), Request{Body: order(requestSize, 1, replySize), Class: Ordinary, Done: func(reply []byte, err error) {
+		l.conn.Call(t.Context(), Request{Body: order(requestSize, 1, replySize), Class: Ordinary, Deliver: func(reply []byte, err error) {
 			defer calls.Done()
 			if len(reply) != replySize {
 				t.Errorf("got %d bytes and error %v", len(reply), err)
@@ -40,7 +40,7 @@ func TestAFullPortIsMeasuredAndGetsNoMoreCopies(t *testing.T) {
 					links[i].shape = netmodel.Shape{Kbps: 512, RTT: time.Duration(200+random.IntN(20)) * time.Millisecond}
 				}
 				socket := bed.openFleet(links, random)
-				defer connectFleet(t, socket, links)()
+				defer connectFleet(t, plainSocket{socket}, links)()
 				time.Sleep(10 * time.Second)
 				l := links[0].conn.listener
 				// wave returns the bytes that it put on the median link, in the way of its large messages. A few carry trains too.
@@ -116,7 +116,7 @@ func (m *portModel) run(seconds, wave int) float64 {
 			}
 			m.sent(m.now, size+packetOverhead, true)
 			_, passed := m.queue.Enter(m.now.Sub(m.origin), size)
-			m.settled(m.now, passed && m.random.Float64() > m.loss, new(int64))
+			m.settled(m.now, true, passed && m.random.Float64() > m.loss, new(int64))
 		}
 		m.now = later(m.now, next)
 	}
@@ -178,7 +178,7 @@ func TestRepliesThatIgnoreTheCapacityDoNotWearItDown(t *testing.T) {
 	m := newPortModel(netmodel.PortShape{})
 	for range 60 * rate {
 		m.now = m.now.Add(time.Second / rate)
-		m.received(m.now, 1, size)
+		m.received(m.now, size+packetOverhead)
 		m.arrived(m.now, m.random.IntN(3) == 0, new(int64))
 		m.capacity(m.now)
 	}
@@ -192,7 +192,7 @@ func TestOneLinkCannotLowerThePortsCapacity(t *testing.T) {
 	for range 100_000 {
 		m.now = m.now.Add(100 * time.Microsecond)
 		m.sent(m.now, 100, true)
-		m.settled(m.now, false, &last[0])
+		m.settled(m.now, true, false, &last[0])
 		m.arrived(m.now, true, &last[1])
 		m.capacity(m.now)
 	}

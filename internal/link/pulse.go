@@ -3,7 +3,7 @@ package link
 import "time"
 
 const (
-	// beatEvery is the longest that a coordinator goes without sending. QUIC's
+	// beatEvery is the longest that a coordinator goes without sending. The
 	// acknowledgement is the answer, so one beat tests both ways of the link.
 	// A branch that is called every 5 s needs one beat in between.
 	beatEvery = 2600 * time.Millisecond
@@ -27,11 +27,11 @@ const (
 // A pulse decides whether the peer is still there. It counts probes and not
 // seconds, so a node that has itself been paused blames no one on waking.
 type pulse struct {
-	lastSent, lastAnswered, lastHeard time.Time
+	lastSent, lastAnswered, lastHeard time.Time // lastSent is of an awaited packet
 	// lastFlow is when a long message was last seen to be getting through, either way.
 	lastFlow time.Time
 
-	waitingSince time.Time // when the oldest unanswered packet left, or zero
+	waitingSince time.Time // when the oldest awaited packet in flight left, or zero
 	probes       int       // since the last answer
 	lastProbe    time.Time
 	hurried      bool // the next probe may follow the last one fast
@@ -45,8 +45,11 @@ func (p *pulse) sent(now time.Time) {
 
 func (p *pulse) answered(now time.Time, path *path) {
 	p.lastAnswered, p.lastHeard, p.waitingSince, p.probes = now, now, time.Time{}, 0
-	if len(path.flight) > 0 {
-		p.waitingSince = path.flight[0].at
+	for _, s := range path.flight {
+		if s.awaited {
+			p.waitingSince = s.at
+			break
+		}
 	}
 }
 

@@ -11,9 +11,7 @@ const (
 	blockShards = 64
 	maxParity   = 24
 
-	// packetOverhead is what IPv4, UDP and QUIC add to a datagram.
-	packetOverhead = 54
-	// shardOverhead adds a piece's usual header.
+	// shardOverhead is what is usually added to a shard on the wire.
 	shardOverhead = packetOverhead + 8
 
 	// stakePerRoundTrip is the link time worth spending to avoid one repair, in

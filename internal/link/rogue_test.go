@@ -7,17 +7,30 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/apernet/quic-go"
 
 	"github.com/fernway/treetop/internal/pki"
 )
 
 // These tests have a branch that takes more than its share.
+
+// dialRogue returns a branch's end of a connection to port 1, which serves no call to its end.
+func (bed *testbed) dialRogue(socket *socket, identity *pki.Identity) session {
+	mute := serveFunc(func(ctx context.Context, _ []byte, _ func([]byte) error) error { <-ctx.Done(); return nil })
+	d := &dialer{
+		config: DialConfig{Identity: identity, NewHandler: func() Handler { return mute }},
+		tls:    must(identity.ClientTLS()), mux: newMux(plainSocket{socket}, nil), metrics: newMetrics(nil),
+	}
+	d.tls.NextProtos, d.transport = protocols, newTransport(d.mux)
+	bed.t.Cleanup(func() {
+		d.mux.close("")
+		d.transport.Close()
+		d.running.Wait()
+	})
+	return must(d.connect(bed.t.Context(), "127.0.0.1:1"))
+}
 
 // One branch on a 2 Mb/s link asks for a request again and again, and
 // acknowledges one packet in eight. Every other link loses nothing.
@@ -39,7 +52,7 @@ func TestOneLinkCannotSetTheFleetsLoss(t *testing.T) {
 		}
 		socket := bed.open(1, nil)
 		socket.line = func(port int) *line { return down[port-branchPort] }
-		l := must(listen(socket, ListenConfig{
+		l := must(listen(plainSocket{socket}, ListenConfig{
 			Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: func(string, *x509.Certificate) (int, error) { return good.kbps, nil },
 		}))
 		defer l.Close()
@@ -65,21 +78,14 @@ func TestOneLinkCannotSetTheFleetsLoss(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		oddsBefore, costBefore := l.loss.odds(), cost()
 
-		config := must(identity("rogue").ClientTLS())
-		config.NextProtos = protocols
-		transport := &quic.Transport{Conn: bed.open(branchPort+healthy, newLine(good))}
-		defer transport.Close()
-		rogue := must(transport.Dial(t.Context(), &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, config, quicConfig(-1)))
+		rogue := bed.dialRogue(bed.open(branchPort+healthy, newLine(good)), identity("rogue"))
 		conn := bed.accept(l)
 		for call := range uint64(2) { // two polls, each given up after 30 s
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			conn.Call(ctx, Request{Body: make([]byte, 4)})
 			for ctx.Err() == nil {
-				_ = rogue.SendDatagram(need{call: call}.encode())
-				if stream, err := rogue.OpenUniStream(); err == nil {
-					_, _ = stream.Write([]byte{99})
-					stream.CancelWrite(0)
-				}
+				rogue.inject(need{call: call}.encode())
+				rogue.inject(chunk{call: 99}.encode())
 				time.Sleep(time.Millisecond)
 			}
 			cancel()
@@ -144,8 +150,7 @@ func TestAReplyBeyondItsLimitFailsOnlyItsCall(t *testing.T) {
 
 // One small piece for each block of a long reply takes far more memory than it has bytes.
 func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
-	c := &Conn{calls: map[uint64]*Call{}, reported: report{128, 1, 0}}
-	unconnected(&c.endpoint, c)
+	c := unconnected(t, unopened())
 	shard, failed := make([]byte, minShard), 0
 	for range 20 {
 		call := c.Call(t.Context(), Request{})
@@ -164,12 +169,11 @@ func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
 }
 
 func TestASecondReplyToAnUnpagedCallIsIgnored(t *testing.T) {
-	c := &Conn{calls: map[uint64]*Call{}, reported: report{128, 1, 0}}
-	unconnected(&c.endpoint, c)
+	c := unconnected(t, unopened())
 	call := c.Call(t.Context(), Request{})
 	for _, reply := range []string{"first", "first", "other"} {
 		// A second message would block, since the caller has not read the first.
-		if len(call.messages) > 0 && call.err == nil {
+		if len(call.inbox) > 0 && call.err == nil {
 			t.Fatal("the call is still open after its reply")
 		}
 		c.mu.Lock()

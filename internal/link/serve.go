@@ -15,10 +15,8 @@ const (
 	// workingAfter is how long a call may go before its first sign of life.
 	workingAfter = 120 * time.Millisecond
 	// lonelyAfter is how long a branch waits for a beat before it probes. A
-	// coordinator that has restarted answers the probe with a stateless reset,
-	// but only if the packet is longer than the reset, hence probeSize.
+	// coordinator that has restarted answers the probe with a reset.
 	lonelyAfter = beatEvery + 500*time.Millisecond
-	probeSize   = 24
 	// reportEvery limits how often a changing rate is reported.
 	reportEvery = 200 * time.Millisecond
 
@@ -38,10 +36,11 @@ const (
 // first piece until the ledger says that it is over, and the ledger never forgets.
 type server struct {
 	endpoint
-	ctx      context.Context // ends with the connection
 	handler  Handler
 	admitted chan struct{} // closed by the first beat
 	handlers sync.WaitGroup
+	// handshake returns what that has cost.
+	handshake func() traffic
 
 	jobs    map[uint64]*job
 	ledger  ledger
@@ -61,6 +60,7 @@ type job struct {
 	request incoming
 	cancel  context.CancelFunc // set once the request is whole
 	reply   *outgoing
+	pages   *pageWriter // in place of a reply
 
 	workingAt time.Time // when to show a sign of life
 	askAt     time.Time // when to ask for the rest of the request
@@ -68,26 +68,42 @@ type job struct {
 
 func (j *job) gathering() bool { return j.cancel == nil && j.reply == nil }
 
-func newServer(q *quicConn, handler Handler, l *uplink, u *user, m *metrics) *server {
-	s := &server{ctx: q.Context(), handler: handler, admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
-	s.uplink, s.user = l, u
-	s.init(q, s, m, assumedRate, DefaultShare)
-	return s
+func newServer(d *dialer, q *quicConn, u *user) (*server, error) {
+	s := &server{handler: d.config.NewHandler(), admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
+	s.uplink, s.user, s.metrics = &d.uplink, u, d.metrics
+	s.handshake = func() traffic { return handshakeTraffic(q) }
+	s.mu.Lock()
+	if err := s.open(d.mux, q, s, assumedRate, DefaultShare); err != nil {
+		s.mu.Unlock()
+		s.handler.Close()
+		return nil, err
+	}
+	s.leave(time.Now())
+	return s, nil
 }
 
-// serve runs the connection until it ends and its handler is closed.
-func (s *server) serve() {
-	s.run()
-	<-s.ctx.Done()
+func (s *server) end() {
 	if s.terms != nil {
-		s.mu.Lock()
 		s.uplink.leave(s.user, s.pulse.lastHeard)
-		s.mu.Unlock()
 		s.metrics.connections.Dec()
+	} else {
+		s.traffic.add(s.handshake())
+		s.uplink.bill(0, int(s.traffic.received))
 	}
+}
+
+// wait closes the handler once the connection has ended and every call has returned.
+func (s *server) wait() {
+	<-s.ctx.Done()
 	s.handlers.Wait()
 	s.handler.Close()
 }
+
+// A branch sends only to the address that it dialled, and has nothing to add to its replies.
+func (*server) moved(time.Time, route)          {}
+func (*server) piggyback(time.Time, int) []byte { return nil }
+
+func (s *server) peerRate() float64 { return s.path.nominal }
 
 func (s *server) receive(now time.Time, frame any) error {
 	switch f := frame.(type) {
@@ -100,6 +116,13 @@ func (s *server) receive(now time.Time, frame any) error {
 		s.answerNeed(now, f)
 	case beat:
 		s.obey(now, f)
+	case grant:
+		if j := s.jobs[f.call]; j != nil && j.pages != nil {
+			j.pages.limit = max(j.pages.limit, f.limit)
+			s.start(now, j.pages)
+		}
+	case challenge:
+		s.signal(response(f).encode(), 2)
 	case nil:
 		// Trains that cross spoil each other, so the coordinator's go first.
 		if !s.path.trainAt.IsZero() {
@@ -131,7 +154,7 @@ func (s *server) gather(now time.Time, p piece) error {
 		s.fail(now, j, errors.New("too many large requests are open at once"))
 	case complete:
 		j.request = incoming{}
-		s.begin(p.call, j, request)
+		s.begin(j, request)
 	default:
 		s.held += j.request.held
 		j.askAt = now.Add(s.gap(p, s.path.rate))
@@ -140,22 +163,25 @@ func (s *server) gather(now time.Time, p piece) error {
 	return err
 }
 
-func (s *server) begin(call uint64, j *job, request []byte) {
+func (s *server) begin(j *job, request []byte) {
 	var ctx context.Context
 	ctx, j.cancel = context.WithCancel(s.ctx)
 	s.serving, s.held = s.serving+1, s.held+len(request)
+	if j.header.flags&flagPaged != 0 {
+		j.pages = newPageWriter(ctx, &s.endpoint, j.header)
+	}
 	s.handlers.Go(func() {
 		var err error
-		if j.header.flags&flagPaged != 0 {
-			s.servePages(ctx, call, j.header.flags.class(), request)
+		if j.pages != nil {
+			s.servePages(ctx, j.pages, request)
 		} else if err = s.handler.Serve(ctx, request, func(reply []byte) error { return s.reply(ctx, j, reply) }); err == nil {
 			err = errors.New("the handler sent no reply")
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		now := s.enter()
+		defer s.leave(now)
 		s.serving, s.held = s.serving-1, s.held-len(request)
 		if err != nil && j.reply == nil && ctx.Err() == nil {
-			s.fail(time.Now(), j, err)
+			s.fail(now, j, err)
 		}
 	})
 }
@@ -189,21 +215,22 @@ func (s *server) fail(now time.Time, j *job, err error) {
 	j.reply = s.send(now, header{call: j.header.call, flags: j.header.flags | flagFailed}, failureText(err))
 }
 
-func (s *server) servePages(ctx context.Context, call uint64, class Class, request []byte) {
-	w := &pageWriter{endpoint: &s.endpoint, call: call, class: class}
+func (s *server) servePages(ctx context.Context, w *pageWriter, request []byte) {
 	var broken error // a page was not sent, so the reply must not end as if whole
 	err := s.handler.Serve(ctx, request, func(page []byte) error {
 		if broken == nil {
 			broken = checkReply(ctx, page)
 		}
 		if broken == nil {
-			broken = w.write(ctx, page, false)
+			broken = w.write(page, 0)
 		}
 		return broken
 	})
 	// Writes fail only once the caller has gone, and then there is no one to tell.
-	if err = cmp.Or(err, broken); err == nil || w.write(ctx, failureText(err), true) == nil {
-		_ = w.close(ctx)
+	if err = cmp.Or(err, broken); err == nil {
+		_ = w.write(nil, flagLast)
+	} else {
+		_ = w.write(failureText(err), flagLast|flagFailed)
 	}
 }
 
@@ -221,15 +248,15 @@ func (s *server) answerNeed(now time.Time, n need) {
 // obey takes in a beat.
 func (s *server) obey(now time.Time, b beat) {
 	if s.terms == nil {
+		s.traffic.add(s.handshake())
+		s.count(now)
 		up, down := s.uplink.join(now, s.user, b, s.bill)
 		s.pacer.divide(now, b.share, s.uplink.coordinators(now))
 		s.pacer.owe(now, up, b.nominal)
 		s.debt = ceilDiv(down, 1000)
 		s.metrics.connections.Inc()
 		close(s.admitted)
-		// This forgets the handshake's last packets, which QUIC never acknowledges.
-		s.path, s.reported = newPath(b.nominal, b.rtt), b.believed
-		s.pulse.answered(now, &s.path)
+		s.path.gauge, s.reported, s.resetToken = newGauge(b.nominal), b.believed, slices.Clone(b.resetToken)
 		s.path.planTrain(now, 3*sampleTime) // after the coordinator's own
 		s.wakeBy(now)
 	}
@@ -286,34 +313,37 @@ func (s *server) report(now time.Time) report {
 }
 
 func (s *server) probe(now time.Time) bool {
-	frame, copies := make([]byte, probeSize), 1
+	frame, copies := []byte{kindPadding}, 1
 	if s.terms != nil {
 		r := s.report(now)
 		if r.coordinators != s.reported.coordinators || r.debt != s.reported.debt {
 			copies = 3 // the share depends on it
 		}
 		s.reported, s.lastReport = r, now
-		copy(frame, r.encode())
+		frame = r.encode()
 	}
 	s.signal(frame, copies)
 	return false
 }
 
 func (s *server) tick(now time.Time) time.Time {
+	if s.terms == nil {
+		// A probe might draw a reset, and so give away the token of a connection that is yet to be admitted.
+		return s.tickJobs(now)
+	}
 	next := later(s.pulse.lastHeard, s.pulse.lastSent).Add(lonelyAfter)
 	if due(next, now) {
 		s.probe(now)
 		next = now.Add(lonelyAfter)
 	}
-	if r := s.report(now); s.terms != nil {
-		s.pacer.divide(now, s.terms.share, r.coordinators)
-		s.uplink.learn(s.terms.share * s.path.rate)
-		s.pacer.held = int(s.uplink.waiting.Load()) * handshakeBytes / r.coordinators
-		if at := s.lastReport.Add(reportEvery); r != s.reported && at.After(now) {
-			next = sooner(next, at)
-		} else if r != s.reported {
-			s.probe(now)
-		}
+	r := s.report(now)
+	s.pacer.divide(now, s.terms.share, r.coordinators)
+	s.uplink.learn(s.terms.share * s.path.rate)
+	s.pacer.held = int(s.uplink.waiting.Load()) * handshakeBytes / r.coordinators
+	if at := s.lastReport.Add(reportEvery); r != s.reported && at.After(now) {
+		next = sooner(next, at)
+	} else if r != s.reported {
+		s.probe(now)
 	}
 	return sooner(next, s.tickJobs(now))
 }
@@ -334,6 +364,9 @@ func (s *server) tickJobs(now time.Time) (next time.Time) {
 				s.signal(need{call, j.request.missing()}.encode(), 2)
 			}
 			next = sooner(next, j.askAt)
+		}
+		if j.pages != nil && j.pages.ended {
+			continue
 		}
 		if j.reply != nil {
 			if !j.reply.pending() {

@@ -2,19 +2,14 @@ package link
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"net"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,42 +18,49 @@ const (
 	// system allows one socket less, up to maxSockets share the port and make it up.
 	receiveBuffer = 32 << 20
 	maxSockets    = 32
-	// sendBuffer holds fewer packets than an interface's queue, so a sender waits
-	// for room instead of overflowing that. After sendPatience it drops its packet.
+	// sendBuffer holds fewer packets than an interface's queue, so the writer waits
+	// for room instead of overflowing that. After sendPatience it drops a packet.
 	sendBuffer              = 200 << 10
 	sendPatience, sendRetry = 20 * time.Millisecond, 2 * time.Millisecond
-	// An idle reader looks this often whether it has been interrupted.
+	// maxOutbox packets may wait for the writer. More are dropped, and the port's measurement finds out.
+	maxOutbox = 8192
+	// An idle reader looks this often whether the socket has been closed.
 	pollTimeout = 50 * time.Millisecond
-	maxBatch    = 8
 )
 
-// A portSocket is a coordinator's UDP port, as QUIC reads and writes it.
+// A portSocket is a coordinator's UDP port. It has one reader and one writer,
+// each of which moves a batch of packets in a system call.
 //
-// It stays outside Go's poller, which would wake a thread for every packet and
-// make the writers take turns. All of its sockets feed one reader, so it does
-// not matter which of them the kernel gives a packet to, or if a NAT changes that.
+// It stays outside Go's poller, which would wake a thread for every packet. All
+// of its sockets feed the one reader, so it does not matter which of them the
+// kernel gives a packet to, or if a NAT changes that.
 type portSocket struct {
-	addr        *net.UDPAddr
-	interrupted atomic.Bool
-	pause       atomic.Int64 // nanoseconds; see gather
+	addr  *net.UDPAddr
+	pause atomic.Int64 // nanoseconds; see gather
 
 	// mu is held for reading while a descriptor is in use, so that Close cannot free its number.
 	mu  sync.RWMutex
 	fds []unix.PollFd // nil once closed; the reader owns Revents
 
-	batch struct { // the reader's
-		headers [maxBatch]struct {
-			unix.Msghdr
-			length uint32
-		}
-		data  [maxBatch]unix.Iovec
-		names [maxBatch][unix.SizeofSockaddrInet6]byte
-	}
+	outMu   sync.Mutex
+	outbox  outbox
+	closing bool
+	filled  *sync.Cond
+	writer  sync.WaitGroup
 }
 
-var _ quicSocket = (*portSocket)(nil)
+// An outbox holds packets end to end.
+type outbox struct {
+	data    []byte
+	packets []outboxPacket
+}
 
-func openSocket(addr string) (net.PacketConn, error) {
+type outboxPacket struct {
+	size int
+	to   route
+}
+
+func openSocket(addr string) (udpSocket, error) {
 	return openSockets(addr, receiveBuffer, growBuffer)
 }
 
@@ -71,6 +73,7 @@ func growBuffer(fd, size int) {
 
 func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket, error) {
 	s := new(portSocket)
+	s.filled = sync.NewCond(&s.outMu)
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
 	for config := new(net.ListenConfig); len(s.fds) < maxSockets && buffer > 0; {
 		fd, bound, err := bind(config, addr)
@@ -82,7 +85,7 @@ func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket,
 			if buffer -= granted; buffer > 0 {
 				err = errors.Join(err, sharePort(fd))
 			}
-			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer))
+			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer), askForLocalAddress(fd, bound))
 		}
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -93,6 +96,7 @@ func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket,
 			return errors.Join(failure, err)
 		}
 	}
+	s.writer.Go(s.drain)
 	return s, nil
 }
 
@@ -113,147 +117,123 @@ func bind(config *net.ListenConfig, addr string) (fd int, bound *net.UDPAddr, er
 	return fd, conn.LocalAddr().(*net.UDPAddr), errors.Join(failure, err)
 }
 
-// gather sets how long the reader lets packets gather once it has read all that there were.
 func (s *portSocket) gather(pause time.Duration) { s.pause.Store(int64(pause)) }
 
-// ReadBatch waits for at least one packet. It is for one goroutine.
-func (s *portSocket) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
-	for idle, timeout := time.Duration(0), 0; ; {
-		if n, err := s.read(messages, timeout); n > 0 || err != nil {
-			return n, err
+func (s *portSocket) read(take func([]byte, route)) error {
+	b := newBatch(s.addr)
+	b.prepareToReceive()
+	for idle := time.Duration(0); ; {
+		pause, timeout := time.Duration(s.pause.Load()), 0
+		if pause < time.Millisecond || idle >= pollTimeout {
+			pause, timeout = 0, int(pollTimeout.Milliseconds())
 		}
-		if pause := time.Duration(s.pause.Load()); pause >= time.Millisecond && idle < pollTimeout {
+		n, more, err := s.receive(b, timeout)
+		if err != nil {
+			return err
+		}
+		for i := range n {
+			take(b.received(i))
+		}
+		if n > 0 {
+			idle = 0
+		}
+		if !more {
 			idle += pause
 			time.Sleep(pause)
-		} else {
-			timeout = int(pollTimeout.Milliseconds())
 		}
 	}
 }
 
-// read takes a batch from the next socket that is ready, waiting so many milliseconds for one.
-func (s *portSocket) read(messages []ipv4.Message, timeout int) (int, error) {
+// receive fills a batch from the next socket that is ready, waiting so many milliseconds
+// for one. It reports whether more packets are likely to be waiting.
+func (s *portSocket) receive(b *batch, timeout int) (n int, more bool, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fds == nil {
-		return 0, net.ErrClosed
-	} else if s.interrupted.Load() {
-		return 0, os.ErrDeadlineExceeded
+		return 0, false, net.ErrClosed
 	}
 	ready := func(fd unix.PollFd) bool { return fd.Revents != 0 }
 	if !slices.ContainsFunc(s.fds, ready) {
 		if _, err := unix.Poll(s.fds, timeout); err != nil && err != unix.EINTR {
-			return 0, err
+			return 0, false, err
 		}
 	}
 	i := slices.IndexFunc(s.fds, ready)
 	if i < 0 {
-		return 0, nil
+		return 0, false, nil
 	}
 	s.fds[i].Revents = 0
-	return s.receive(int(s.fds[i].Fd), messages[:min(len(messages), maxBatch)])
+	if n, err = b.call(unix.SYS_RECVMMSG, s.fds[i].Fd, 0, maxBatch); err == unix.EAGAIN || err == unix.EINTR {
+		err = nil
+	}
+	b.full = b.full || n == maxBatch
+	if more = slices.ContainsFunc(s.fds, ready); !more {
+		more, b.full = b.full, false
+	}
+	return n, more, err
 }
 
-// receive is recvmmsg(2), for which x/sys has no wrapper and x/net needs Go's poller.
-func (s *portSocket) receive(fd int, messages []ipv4.Message) (int, error) {
-	b := &s.batch
-	for i, m := range messages {
-		b.data[i].Base = &m.Buffers[0][0]
-		b.data[i].SetLen(len(m.Buffers[0]))
-		b.headers[i].Msghdr = unix.Msghdr{Name: &b.names[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.data[i], Iovlen: 1, Control: unsafe.SliceData(m.OOB)}
-		b.headers[i].SetControllen(len(m.OOB))
+func (s *portSocket) write(packet []byte, to route) {
+	s.outMu.Lock()
+	defer s.outMu.Unlock()
+	if o := &s.outbox; len(o.packets) < maxOutbox && !s.closing {
+		o.data, o.packets = append(o.data, packet...), append(o.packets, outboxPacket{len(packet), to})
+		s.filled.Signal()
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&b.headers)), uintptr(len(messages)), 0, 0, 0)
-	if errno == unix.EAGAIN || errno == unix.EINTR {
-		return 0, nil
-	} else if errno != 0 {
-		return 0, errno
-	}
-	for i := range int(n) {
-		m, name := &messages[i], b.names[i][:]
-		from := &net.UDPAddr{Port: int(binary.BigEndian.Uint16(name[2:]))}
-		if s.addr.IP.To4() != nil {
-			from.IP = slices.Clone(name[4:8])
-		} else if from.IP = slices.Clone(name[8:24]); from.IP.IsLinkLocalUnicast() {
-			from.Zone = strconv.Itoa(int(binary.NativeEndian.Uint32(name[24:])))
+}
+
+// drain is the writer. It returns when the socket is closing and the outbox is empty.
+func (s *portSocket) drain() {
+	var taken outbox
+	for b := newBatch(s.addr); ; {
+		s.outMu.Lock()
+		for len(s.outbox.packets) == 0 && !s.closing {
+			s.filled.Wait()
 		}
-		m.N, m.NN, m.Addr = int(b.headers[i].length), int(b.headers[i].Controllen), from
-	}
-	return int(n), nil
-}
-
-// WriteMsgUDP drops a packet for which the host has no room, as a queue further on would.
-func (s *portSocket) WriteMsgUDP(b, oob []byte, addr *net.UDPAddr) (n, oobn int, err error) {
-	var to unix.Sockaddr
-	if ip := addr.AddrPort().Addr().Unmap(); s.addr.IP.To4() != nil && ip.Is4() {
-		to = &unix.SockaddrInet4{Port: addr.Port, Addr: ip.As4()}
-	} else {
-		zone, _ := strconv.Atoi(addr.Zone)
-		to = &unix.SockaddrInet6{Port: addr.Port, Addr: ip.As16(), ZoneId: uint32(zone)}
-	}
-	for waited := time.Duration(0); waited < sendPatience; waited += sendRetry {
-		if err = s.send(b, oob, to); err != unix.EAGAIN && err != unix.ENOBUFS {
-			return len(b), len(oob), err
+		taken, s.outbox = s.outbox, outbox{taken.data[:0], taken.packets[:0]}
+		s.outMu.Unlock()
+		if len(taken.packets) == 0 {
+			return
 		}
-		time.Sleep(sendRetry)
+		data := taken.data
+		for packets := range slices.Chunk(taken.packets, maxBatch) {
+			for i, p := range packets {
+				b.prepareToSend(i, data[:p.size], p.to)
+				data = data[p.size:]
+			}
+			s.send(b, len(packets))
+		}
 	}
-	return len(b), len(oob), nil
 }
 
-func (s *portSocket) send(b, oob []byte, to unix.Sockaddr) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.fds == nil {
-		return net.ErrClosed
+// send drops packets that cannot be sent, or for which the host has no room, as a queue further on would.
+func (s *portSocket) send(b *batch, count int) {
+	for sent, waited := 0, time.Duration(0); sent < count && waited < sendPatience; {
+		// Close waits for the writer, so the descriptor is still ours.
+		switch n, err := b.call(unix.SYS_SENDMMSG, s.fds[0].Fd, sent, count); err {
+		case unix.EAGAIN, unix.ENOBUFS, unix.EINTR:
+			waited += sendRetry
+			time.Sleep(sendRetry)
+		default:
+			sent, waited = sent+max(n, 1), 0
+		}
 	}
-	return unix.Sendmsg(int(s.fds[0].Fd), b, oob, to, 0)
 }
 
-func (s *portSocket) WriteTo(b []byte, addr net.Addr) (int, error) {
-	n, _, err := s.WriteMsgUDP(b, nil, addr.(*net.UDPAddr))
-	return n, err
-}
-
+// Close first sends what is in the outbox.
 func (s *portSocket) Close() (err error) {
+	s.outMu.Lock()
+	s.closing = true
+	s.filled.Signal()
+	s.outMu.Unlock()
+	s.writer.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, fd := range s.fds {
-		err = errors.Join(err, unix.Close(int(fd.Fd)))
+	for i := range s.fds {
+		err = errors.Join(err, unix.Close(int(s.fds[i].Fd)))
 	}
 	s.fds = nil
 	return err
 }
 
 func (s *portSocket) LocalAddr() net.Addr { return s.addr }
-
-// SetReadDeadline does what QUIC uses it for: it interrupts the reader.
-func (s *portSocket) SetReadDeadline(t time.Time) error {
-	s.interrupted.Store(!t.IsZero())
-	return nil
-}
-
-// SyscallConn lets QUIC set its options, on all of the sockets.
-func (s *portSocket) SyscallConn() (syscall.RawConn, error) { return allSockets{s}, nil }
-
-type allSockets struct{ *portSocket }
-
-func (s allSockets) Control(f func(fd uintptr)) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for i := range s.fds {
-		f(uintptr(s.fds[i].Fd))
-	}
-	return nil
-}
-
-// QUIC's interfaces name these methods too, but it needs none of them.
-
-func (allSockets) Read(func(uintptr) bool) error           { return errors.ErrUnsupported }
-func (allSockets) Write(func(uintptr) bool) error          { return errors.ErrUnsupported }
-func (*portSocket) SetDeadline(time.Time) error            { return errors.ErrUnsupported }
-func (*portSocket) SetWriteDeadline(time.Time) error       { return errors.ErrUnsupported }
-func (*portSocket) SetReadBuffer(int) error                { return errors.ErrUnsupported }
-func (*portSocket) ReadFrom([]byte) (int, net.Addr, error) { return 0, nil, errors.ErrUnsupported }
-func (*portSocket) ReadMsgUDP(_, _ []byte) (_, _, _ int, _ *net.UDPAddr, err error) {
-	return 0, 0, 0, nil, errors.ErrUnsupported
-}

@@ -3,8 +3,8 @@ package link
 import (
 	"net"
 	"testing"
+	"time"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 )
 
@@ -13,14 +13,11 @@ func untuned(fd, size int) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, min(size, 212992))
 }
 
-func readOne(s *portSocket) (string, net.Addr) {
-	messages := []ipv4.Message{{Buffers: [][]byte{make([]byte, 100)}}}
-	must(s.ReadBatch(messages, 0))
-	return string(messages[0].Buffers[0][:messages[0].N]), messages[0].Addr
-}
-
+// The socket answers from the address that was asked, though the host has others.
 func TestTheSocketReachesEitherFamily(t *testing.T) {
-	for _, test := range []struct{ listen, peer string }{{"127.0.0.1:0", "127.0.0.1:0"}, {":0", "127.0.0.1:0"}, {":0", "[::1]:0"}} {
+	for _, test := range []struct{ listen, peer, asks string }{
+		{"127.0.0.1:0", "127.0.0.1:0", "127.0.0.1"}, {":0", "127.0.0.1:0", "127.0.0.1"}, {":0", "127.0.0.1:0", "127.0.0.2"}, {":0", "[::1]:0", "::1"},
+	} {
 		peer, err := net.ListenPacket("udp", test.peer)
 		if err != nil {
 			t.Logf("this host has no %s", test.peer)
@@ -29,15 +26,13 @@ func TestTheSocketReachesEitherFamily(t *testing.T) {
 		defer peer.Close()
 		socket := must(openSockets(test.listen, receiveBuffer, untuned))
 		defer socket.Close()
-		must(peer.WriteTo([]byte("ping"), &net.UDPAddr{IP: peer.LocalAddr().(*net.UDPAddr).IP, Port: socket.addr.Port}))
-		text, from := readOne(socket)
-		if text != "ping" || from.String() != peer.LocalAddr().String() {
-			t.Fatalf("%+v: read %q from %v", test, text, from)
-		}
-		must(socket.WriteTo([]byte("hello"), from))
-		got := make([]byte, 10)
-		if n, _, err := peer.ReadFrom(got); err != nil || string(got[:n]) != "hello" {
-			t.Errorf("%+v: read %q with error %v", test, got[:n], err)
+		go socket.read(func(packet []byte, from route) { socket.write(append(packet, from.String()...), from) })
+		asked := &net.UDPAddr{IP: net.ParseIP(test.asks), Port: socket.addr.Port}
+		must(peer.WriteTo([]byte("ping"), asked))
+		must(0, peer.SetReadDeadline(time.Now().Add(time.Minute)))
+		got := make([]byte, 100)
+		if n, from, err := peer.ReadFrom(got); err != nil || string(got[:n]) != "ping"+peer.LocalAddr().String() || from.String() != asked.String() {
+			t.Errorf("%+v: read %q from %v with error %v", test, got[:n], from, err)
 		}
 	}
 }
@@ -54,10 +49,12 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 		}
 		peer.Close()
 	}
-	messages := []ipv4.Message{{Buffers: [][]byte{make([]byte, 100)}}}
-	for n := range peers * each {
-		if must(socket.read(messages, 5000)) == 0 {
-			t.Fatalf("only %d packets were kept", n)
+	b := newBatch(socket.addr)
+	b.prepareToReceive()
+	for kept := 0; kept < peers*each; {
+		n, _, err := socket.receive(b, 5000)
+		if kept += n; n == 0 {
+			t.Fatalf("only %d packets were kept, and then: %v", kept, err)
 		}
 	}
 }

@@ -4,4 +4,7 @@ package link
 
 import "net"
 
-func openSocket(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) }
+func openSocket(addr string) (udpSocket, error) {
+	socket, err := net.ListenPacket("udp", addr)
+	return plainSocket{socket}, err
+}

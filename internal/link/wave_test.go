@@ -82,7 +82,7 @@ func TestWaves(t *testing.T) {
 				socket.limit(must(netmodel.ParsePort(*wavePort)))
 				defer func() { t.Logf("the port dropped %.2f%%", 100*socket.dropped()) }()
 			}
-			waves(t, socket, links, random)
+			waves(t, plainSocket{socket}, links, random)
 		})
 	default:
 		t.Skip("give -simulate or -emulate to measure waves")
@@ -110,7 +110,7 @@ func (l *line) flow() netmodel.Flow {
 	return netmodel.Flow{Packets: int64(l.packets), Bytes: int64(l.bytes)}
 }
 
-func waves(t *testing.T, socket net.PacketConn, links []waveLink, random *rand.Rand) {
+func waves(t *testing.T, socket udpSocket, links []waveLink, random *rand.Rand) {
 	defer connectFleet(t, socket, links)()
 	time.Sleep(*waveWarm)
 	var (
@@ -200,7 +200,7 @@ func fleetUse(links []waveLink) (u use) {
 	return u
 }
 
-func connectFleet(t *testing.T, socket net.PacketConn, links []waveLink) (stop func()) {
+func connectFleet(t *testing.T, socket udpSocket, links []waveLink) (stop func()) {
 	authority, zeros := must(pki.Init(t.TempDir())), make([]byte, 1<<20)
 	listener := must(listen(socket, ListenConfig{
 		Identity: must(pki.Load(authority.Path(pki.Coordinator))),
@@ -219,7 +219,6 @@ func connectFleet(t *testing.T, socket net.PacketConn, links []waveLink) (stop f
 			Coordinators: []string{l.addr}, NewHandler: func() Handler { return handler },
 		}
 		branches.Go(func() {
-			defer l.socket.Close()
 			time.Sleep(time.Duration(i) * time.Millisecond)
 			if err := dial(ctx, l.socket, config); err != nil {
 				t.Error(err)
