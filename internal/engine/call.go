@@ -3,7 +3,7 @@ package engine
 import (
 	"context"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/fernway/treetop/internal/fleet"
@@ -11,68 +11,124 @@ import (
 	"github.com/fernway/treetop/internal/schedule"
 )
 
-// progressEvery is how often the calls that are overdue are looked at.
-const progressEvery = 50 * time.Millisecond
+const (
+	// progressEvery is how often the calls that are overdue are looked at.
+	progressEvery = 50 * time.Millisecond
+	// Calls are started, and replies of up to smallReply bytes read, so many at a time.
+	// Larger replies have a queue of their own, so that small ones do not wait for them.
+	callBatch, smallReply = 64, 4 << 10
+)
 
 var classes = [...]link.Class{
 	schedule.Urgent: link.Urgent, schedule.Ordinary: link.Ordinary, schedule.Background: link.Background, schedule.Exempt: link.Exempt,
 }
 
-// A call carries out one of the scheduler's.
+// A call carries out one of the scheduler's. It has no goroutine: it passes through
+// the queue of starts, and each page of its reply through a queue of replies.
 type call struct {
 	*schedule.Call
-	engine *Engine
 	member *fleet.Member
-	ctx    context.Context
-	cancel context.CancelFunc
-	// resumed says that the next page is wanted.
-	resumed chan struct{}
-	sent    atomic.Pointer[fleet.Call]
 	// progress is what reportProgress last saw.
 	progress link.Progress
+
+	mu        sync.Mutex // comes after the engine's
+	sent      *fleet.Call
+	cancelled bool
 }
 
-// newCall is called under the engine's lock.
-func (e *Engine) newCall(ctx context.Context, scheduled *schedule.Call) *call {
-	c := &call{Call: scheduled, engine: e, member: &e.members[scheduled.Place]}
-	if c.ctx, c.cancel = context.WithCancel(ctx); c.Paged {
-		c.resumed = make(chan struct{}, 1)
+type reply struct {
+	call *call
+	fleet.Reply
+}
+
+type callQueues struct {
+	starts                     *queue[*call]
+	smallReplies, largeReplies *queue[reply]
+}
+
+func newCallQueues() callQueues {
+	return callQueues{newQueue[*call](callBatch), newQueue[reply](callBatch), newQueue[reply](1)}
+}
+
+// serveCalls carries out calls until ctx ends.
+func (e *Engine) serveCalls(ctx context.Context, workers *sync.WaitGroup) {
+	e.starts.serve(ctx, workers, e.start)
+	for _, q := range []*queue[reply]{e.smallReplies, e.largeReplies} {
+		q.serve(ctx, workers, func(replies []reply) { e.read(ctx, replies) })
 	}
+}
+
+// send is called under the engine's lock.
+func (e *Engine) send(scheduled *schedule.Call) {
+	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}
 	e.calls[scheduled] = c
-	return c
+	e.starts.push(c)
 }
 
-// run sends the call, and tells the scheduler of each page of its reply.
-func (c *call) run() {
-	e := c.engine
-	defer c.cancel()
-	sent := c.member.Call(c.ctx, c.Reads, link.Request{Class: classes[c.Class], Paged: c.Paged, Slack: c.Slack, MaxReply: c.MostBytes})
-	c.sent.Store(sent)
-	for more := true; more; {
-		told, bytes, absence := sent.Next(c.ctx)
-		parts := c.Failed(absence)
-		for i, p := range told {
-			if parts[i].Absence = p.Absence; p.Absence == nil {
-				parts[i] = c.Read(i, p.Snapshot, p.Tell, bytes/len(told))
-			}
+func (e *Engine) start(calls []*call) {
+	for _, c := range calls {
+		c.mu.Lock()
+		if !c.cancelled {
+			request := link.Request{Class: classes[c.Class], Paged: c.Paged, Slack: c.Slack, MaxReply: c.MostBytes}
+			c.sent = c.member.Call(c.Reads, request, func(r fleet.Reply) {
+				if r.Len() <= smallReply {
+					e.smallReplies.push(reply{c, r})
+				} else {
+					e.largeReplies.push(reply{c, r})
+				}
+			})
 		}
-		more = parts[0].Reply != nil && parts[0].Reply.More
-		e.event(func(now time.Time) {
-			// Shutting down says nothing about the branch.
-			if e.pace.halves++; c.ctx.Err() == nil {
-				e.scheduler.Replied(now, c.Call, parts)
-			}
-			if !more {
-				delete(e.calls, c.Call)
-			}
-		})
-		if more {
-			select {
-			case <-c.resumed:
-			case <-c.ctx.Done():
+		c.mu.Unlock()
+	}
+}
+
+func (c *call) ifSent(f func(*fleet.Call)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sent != nil {
+		f(c.sent)
+	}
+}
+
+// cancel is called under the engine's lock.
+func (e *Engine) cancel(c *call) {
+	delete(e.calls, c.Call)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cancelled = true; c.sent != nil {
+		c.sent.Cancel()
+	}
+}
+
+// read decodes replies, and then tells the scheduler of them all at once.
+func (e *Engine) read(ctx context.Context, replies []reply) {
+	decoded := make([][]schedule.Part, len(replies))
+	for i, r := range replies {
+		told, absence := r.Parts()
+		decoded[i] = r.call.Failed(absence)
+		for j, p := range told {
+			if decoded[i][j].Absence = p.Absence; p.Absence == nil {
+				decoded[i][j] = r.call.Read(j, p.Snapshot, p.Tell, r.Len()/len(told))
 			}
 		}
 	}
+	e.event(func(now time.Time) {
+		e.pace.halves += len(replies)
+		for i, r := range replies {
+			// Shutting down says nothing about the branch.
+			if e.calls[r.call.Call] == nil || ctx.Err() != nil {
+				continue
+			}
+			first := decoded[i][0].Reply
+			more := first != nil && first.More
+			e.scheduler.Replied(now, r.call.Call, decoded[i])
+			if !r.call.Paged && !more {
+				delete(e.calls, r.call.Call)
+			} else if !more {
+				e.cancel(r.call) // in case the branch has more to send even so
+			}
+		}
+	})
 }
 
 // reportProgress tells the scheduler of new signs from the calls that are overdue.
@@ -81,14 +137,14 @@ func (e *Engine) reportProgress(began time.Time) {
 	var overdue []*call
 	e.locked(func(now time.Time) {
 		for _, c := range e.calls {
-			if now.After(c.Due) && c.sent.Load() != nil {
+			if now.After(c.Due) {
 				overdue = append(overdue, c)
 			}
 		}
 	})
 	overdue = slices.DeleteFunc(overdue, func(c *call) bool {
 		before := c.progress
-		c.progress = c.sent.Load().Progress()
+		c.ifSent(func(sent *fleet.Call) { c.progress = sent.Progress() })
 		return c.progress == before
 	})
 	e.locked(func(time.Time) {

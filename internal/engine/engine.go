@@ -63,6 +63,7 @@ type Engine struct {
 	stopped chan struct{}
 
 	observer observer
+	callQueues
 
 	// mu guards the rest. Nothing slow is done under it.
 	mu        sync.Mutex
@@ -84,7 +85,7 @@ func New(config Config) (*Engine, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
-		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}),
+		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), callQueues: newCallQueues(),
 		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 		scheduler: schedule.New(schedule.Config{
 			Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
@@ -123,6 +124,7 @@ func (e *Engine) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	e.observeAll(time.Now())
+	e.serveCalls(ctx, &workers)
 	workers.Go(func() { every(ctx, observeEvery, e.observeAll) })
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
 	workers.Go(func() { every(ctx, progressEvery, e.reportProgress) })
@@ -135,11 +137,16 @@ func (e *Engine) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
+			e.locked(func(time.Time) {
+				for _, c := range e.calls {
+					e.cancel(c)
+				}
+			})
 			return
 		case <-e.nudged:
 		case <-timer.C:
 		}
-		timer.Reset(time.Until(e.advance(ctx, &workers)))
+		timer.Reset(time.Until(e.advance(&workers)))
 	}
 }
 
@@ -157,23 +164,22 @@ func every(ctx context.Context, period time.Duration, f func(now time.Time)) {
 }
 
 // advance carries out the scheduler's actions, and returns when it next wants to run.
-func (e *Engine) advance(ctx context.Context, workers *sync.WaitGroup) time.Time {
+func (e *Engine) advance(workers *sync.WaitGroup) time.Time {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	actions := e.scheduler.Advance(time.Now())
 	e.pace.halves += len(actions.Send)
 	for _, c := range actions.Send {
-		call := e.newCall(ctx, c)
-		workers.Go(call.run)
+		e.send(c)
 	}
 	for _, c := range actions.Resume {
 		if call := e.calls[c]; call != nil {
-			call.resumed <- struct{}{}
+			call.ifSent((*fleet.Call).Resume)
 		}
 	}
 	for _, c := range actions.Cancel {
 		if call := e.calls[c]; call != nil {
-			call.cancel()
+			e.cancel(call)
 		}
 	}
 	for _, r := range actions.Reject {

@@ -170,7 +170,7 @@ func (b *branch) arrive(s *session) (first bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.greeting) == maxSessions {
-		go b.greeting[0].conn.Close(reasonTooMany)
+		b.greeting[0].conn.Close(reasonTooMany)
 		b.greeting = slices.Delete(b.greeting, 0, 1)
 	}
 	b.greeting = append(b.greeting, s)
@@ -189,9 +189,9 @@ func (b *branch) add(s *session) {
 	for i, old := range b.sessions {
 		switch {
 		case old.epoch == s.epoch:
-			go old.conn.Retire()
+			old.conn.Retire()
 		case i <= len(b.sessions)-maxSessions:
-			go old.conn.Close(reasonTooMany)
+			old.conn.Close(reasonTooMany)
 		default:
 			kept = append(kept, old)
 			signal(old.wake)

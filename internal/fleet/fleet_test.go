@@ -172,13 +172,21 @@ func at(seq uint64) *wire.Reply {
 	}
 }
 
+// A pagedCall is a call, and the pages that it has delivered.
+type pagedCall struct {
+	*Call
+	pages chan Reply
+}
+
 // read starts a first round, and returns the function that has the puppet answer it.
-func (p *puppet) read(t testing.TB, m *Member) (*Call, func(pages ...*wire.Reply) (Part, error)) {
+func (p *puppet) read(t testing.TB, m *Member) (pagedCall, func(pages ...*wire.Reply) (Part, error)) {
 	return p.round(t, m, true)
 }
 
-func (p *puppet) round(t testing.TB, m *Member, first bool) (*Call, func(pages ...*wire.Reply) (Part, error)) {
-	call := m.Call(t.Context(), &wire.Reads{Reads: []*wire.Read{{}}, Take: first}, link.Request{Paged: true})
+func (p *puppet) round(t testing.TB, m *Member, first bool) (pagedCall, func(pages ...*wire.Reply) (Part, error)) {
+	call := pagedCall{pages: make(chan Reply, 1)}
+	call.Call = m.Call(&wire.Reads{Reads: []*wire.Read{{}}, Take: first}, link.Request{Paged: true}, func(r Reply) { call.pages <- r })
+	t.Cleanup(call.Cancel)
 	replies := <-p.reads
 	return call, func(pages ...*wire.Reply) (Part, error) {
 		go func() {
@@ -187,13 +195,14 @@ func (p *puppet) round(t testing.TB, m *Member, first bool) (*Call, func(pages .
 				replies <- page
 			}
 		}()
-		return next(t, call)
+		return next(call)
 	}
 }
 
 // next returns the next page of the reply to a single read.
-func next(t testing.TB, call *Call) (Part, error) {
-	parts, _, absence := call.Next(t.Context())
+func next(call pagedCall) (Part, error) {
+	parts, absence := (<-call.pages).Parts()
+	call.Resume()
 	if absence == nil {
 		absence = parts[0].Absence
 	}
@@ -270,23 +279,23 @@ func TestRepliesThatCannotCount(t *testing.T) {
 
 	call, answer := p.read(t, r.member())
 	must(answer(at(5), at(6), refusal(wire.Refusal_FAILED)))
-	if page := must(next(t, call)); page.Snapshot.Seq != 5 {
+	if page := must(next(call)); page.Snapshot.Seq != 5 {
 		t.Errorf("a later page names seq %d", page.Snapshot.Seq)
 	}
 	for range 2 {
-		if _, err := next(t, call); reason(err) != client.Unreachable {
+		if _, err := next(call); reason(err) != client.Unreachable {
 			t.Errorf("a reply that failed halfway ended with %v", err)
 		}
 	}
 	call, answer = p.read(t, r.member())
 	must(answer(at(5)))
-	if _, err := next(t, call); reason(err) != client.Unreachable {
+	if _, err := next(call); reason(err) != client.Unreachable {
 		t.Errorf("a page that never came gave %v", err)
 	}
 
 	call, _ = p.read(t, r.member())
 	p.stop()
-	if _, err := next(t, call); reason(err) != client.Unreachable {
+	if _, err := next(call); reason(err) != client.Unreachable {
 		t.Errorf("a lost connection gave %v", err)
 	}
 }
@@ -311,7 +320,7 @@ func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
 	p := r.connect("b0000", 1, r.config.Hello)
 	call, _ := p.read(t, r.member())
 	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nother,1\n"))), client.RosterEdit{Remove: true}))
-	if _, err := next(t, call); reason(err) != client.Unreachable {
+	if _, err := next(call); reason(err) != client.Unreachable {
 		t.Errorf("got %v", err)
 	}
 }

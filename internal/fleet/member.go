@@ -95,13 +95,13 @@ type Absence = report.Absence
 
 func unreachable(detail string) *Absence { return &Absence{Reason: client.Unreachable, Detail: detail} }
 
-// A Call is some reads of a member, and their reply. Next is for one goroutine at a time.
+// A Call is some reads of a member.
 type Call struct {
 	session *session
 	call    *link.Call
 	reads   *wire.Reads
 	before  basis
-	// snapshot is the first page's; absence, once set, is all that Next returns.
+	// snapshot is the first page's; absence, once set, is all that a Reply gives.
 	snapshot *wire.Snapshot
 	absence  *Absence
 }
@@ -116,9 +116,10 @@ type Part struct {
 
 // Call sends reads on the branch's present connection, and does not block. Pins
 // belong to a connection, so a read that takes none fails on any other than its
-// pin's. Ending ctx cancels the call. The reads become the request's body.
-func (m *Member) Call(ctx context.Context, reads *wire.Reads, request link.Request) *Call {
+// pin's. The reads become the request's body, and deliver its Deliver, under the same rules.
+func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Reply)) *Call {
 	b, c := m.branch, &Call{reads: reads}
+	request.Deliver = func(body []byte, err error) { deliver(Reply{c, body, err}) }
 	// The mark is read before the snapshot is asked for.
 	mark := b.fleet.ledger.Mark(b.name)
 	b.mu.Lock()
@@ -129,6 +130,7 @@ func (m *Member) Call(ctx context.Context, reads *wire.Reads, request link.Reque
 	}
 	b.mu.Unlock()
 	if c.absence != nil {
+		deliver(Reply{call: c})
 		return c
 	}
 	if !reads.Take {
@@ -138,29 +140,52 @@ func (m *Member) Call(ctx context.Context, reads *wire.Reads, request link.Reque
 	request.Body, err = proto.Marshal(b.fleet.tellTime(&wire.Request{KnownSeq: c.before.seq, Body: &wire.Request_Reads{Reads: reads}}, c.before.clock))
 	if err != nil {
 		c.absence = unreachable(err.Error())
+		deliver(Reply{call: c})
 		return c
 	}
 	// The caller's limit is for the parts, and a standing comes beside them.
 	if request.MaxReply > 0 {
 		request.MaxReply = min(request.MaxReply+maxSessionReply, link.MaxMessage)
 	}
-	c.call = c.session.conn.Call(ctx, request)
+	c.call = c.session.conn.Call(context.Background(), request)
 	return c
 }
 
-// Next returns the reply or its next page, with one part for each read, and its
-// length. If the whole call has failed, it returns why instead.
-func (c *Call) Next(ctx context.Context) (parts []Part, bytes int, _ *Absence) {
-	if c.absence != nil {
-		return nil, 0, c.absence
+// Resume asks for the next page, once the Parts of the last have been taken.
+func (c *Call) Resume() {
+	if c.call != nil {
+		c.call.Resume()
 	}
-	body, err := c.call.Next(ctx)
-	if err != nil {
-		c.absence = c.lost(err)
-	} else {
-		parts, c.absence = c.accept(body)
+}
+
+// Cancel ends the call at both ends.
+func (c *Call) Cancel() {
+	if c.call != nil {
+		c.call.Cancel()
 	}
-	return parts, len(body), c.absence
+}
+
+// A Reply is a call's reply, a page of it, or its failure, not yet decoded.
+type Reply struct {
+	call *Call
+	body []byte
+	err  error
+}
+
+// Len returns the reply's length in bytes.
+func (r Reply) Len() int { return len(r.body) }
+
+// Parts checks the reply and learns from it, so it is called once. It returns one
+// part for each read or, if the whole call has failed, why.
+func (r Reply) Parts() (parts []Part, _ *Absence) {
+	switch c := r.call; {
+	case c.absence != nil:
+	case r.err != nil:
+		c.absence = c.lost(r.err)
+	default:
+		parts, c.absence = c.accept(r.body)
+	}
+	return parts, r.call.absence
 }
 
 func (c *Call) accept(body []byte) ([]Part, *Absence) {

@@ -151,7 +151,7 @@ func (s *session) nextPoll(pause time.Duration, idle bool) time.Time {
 // end drops the session now, without waiting for its goroutine to notice.
 func (s *session) end(reason string) {
 	s.branch.remove(s)
-	go s.conn.Close(reason)
+	s.conn.Close(reason)
 }
 
 func (s *session) greet(ctx context.Context) error {

@@ -71,10 +71,10 @@ var plantedBugs = []struct {
 		{"store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"engine/call.go", "\tdefer c.cancel()\n", "\tdefer c.cancel()\nif !c.Reads.Take && !c.Paged {\nc.member.Call(c.ctx, c.Reads, link.Request{Class: classes[c.Class]}).Next(c.ctx)\n}\n"},
+		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Class: classes[c.Class]}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
 	}},
 	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"fleet/member.go", "\tif !reads.Take {\n", "\tif reads.Take {\n_, _ = c.session.poll(ctx)\n} else {\n"},
+		{"fleet/member.go", "\tif !reads.Take {\n", "\tif reads.Take {\n_, _ = c.session.poll(context.Background())\n} else {\n"},
 	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
 		{"schedule/answer.go", "\to.explain.OwnSeconds = o.explain.Seconds\n", "\to.explain.OwnSeconds = o.explain.Seconds\nif slices.ContainsFunc(j.rounds, func(r client.Round) bool { return r.Answered < r.Asked }) {\nreturn nil, errUnproven\n}\n"},

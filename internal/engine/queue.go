@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"context"
+	"runtime"
+	"sync"
+)
+
+// A queue passes work to a few goroutines in batches. Waking a goroutine costs more
+// than a small call's work, so another is woken only when those at work are behind.
+type queue[T any] struct {
+	batch int
+	wake  chan struct{} // has room for every worker
+
+	mu      sync.Mutex
+	items   []T
+	working int
+}
+
+func newQueue[T any](batch int) *queue[T] {
+	return &queue[T]{batch: batch, wake: make(chan struct{}, runtime.GOMAXPROCS(0))}
+}
+
+// push does not block.
+func (q *queue[T]) push(item T) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.items = append(q.items, item); q.working < cap(q.wake) && (q.working == 0 || len(q.items) >= q.batch) {
+		q.working++
+		q.wake <- struct{}{}
+	}
+}
+
+// take appends the next batch. If there is none, the worker must go back to sleep.
+func (q *queue[T]) take(batch []T) []T {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := min(len(q.items), q.batch)
+	batch = append(batch, q.items[:n]...)
+	if clear(q.items[:n]); n == 0 {
+		q.working--
+	}
+	q.items = q.items[n:]
+	return batch
+}
+
+// serve starts the workers, which call handle until ctx ends.
+func (q *queue[T]) serve(ctx context.Context, workers *sync.WaitGroup, handle func([]T)) {
+	for range cap(q.wake) {
+		workers.Go(func() {
+			var batch []T
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-q.wake:
+				}
+				for batch = q.take(batch[:0]); len(batch) > 0 && ctx.Err() == nil; batch = q.take(batch[:0]) {
+					handle(batch)
+					clear(batch)
+				}
+			}
+		})
+	}
+}
