@@ -17,7 +17,8 @@ import (
 // These tests have a branch that takes more than its share.
 
 // dialRogue returns a branch's end of a connection to port 1, which serves no call to its end.
-func (bed *testbed) dialRogue(socket *socket, identity *pki.Identity) session {
+func (bed *testbed) dialRogue(socket *socket) session {
+	identity := must(pki.Load(must(bed.authority.Issue("rogue", pki.DefaultLifetime))))
 	mute := serveFunc(func(ctx context.Context, _ []byte, _ func([]byte) error) error { <-ctx.Done(); return nil })
 	d := &dialer{
 		config: DialConfig{Identity: identity, NewHandler: func() Handler { return mute }},
@@ -78,7 +79,7 @@ func TestOneLinkCannotSetTheFleetsLoss(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		oddsBefore, costBefore := l.loss.odds(), cost()
 
-		rogue := bed.dialRogue(bed.open(branchPort+healthy, newLine(good)), identity("rogue"))
+		rogue := bed.dialRogue(bed.open(branchPort+healthy, newLine(good)))
 		conn := bed.accept(l)
 		for call := range uint64(2) { // two polls, each given up after 30 s
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
