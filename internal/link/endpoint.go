@@ -50,7 +50,7 @@ type role interface {
 }
 
 // An endpoint is one end of a connection. Whoever gives it work, be that the
-// mux, a caller or its timer, also sends whatever falls due.
+// mux, a caller or its alarm, also sends whatever falls due.
 type endpoint struct {
 	mux     *mux
 	role    role
@@ -82,9 +82,9 @@ type endpoint struct {
 	ownSent        int64   // this connection's part of uplink.sent
 	exemptReceived int64   // bytes outside the share, of those not yet counted
 
-	// The next step is due at alarm. The timer is set for armed.
+	// The next step is due at alarm. The mux has been asked to wake the endpoint at armed.
 	alarm, armed time.Time
-	timer        *time.Timer
+	group        *alarmGroup // guarded by mux.alarms.mu
 }
 
 // A parcel is a frame that is ready to go.
@@ -113,11 +113,6 @@ func (e *endpoint) init(m *mux, to route, r role, p path, share float64) {
 	e.mux, e.route, e.role, e.path, e.pacer = m, to, r, p, newPacer(now, share)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.pulse.lastHeard, e.codec.receivedAt, e.turn.port, e.alarm = now, now, e.port, now
-	e.timer = time.AfterFunc(idleTimeout, func() {
-		now := e.enter()
-		e.armed = time.Time{}
-		e.leave(now)
-	})
 }
 
 // enter takes the lock and returns the time.
@@ -134,7 +129,7 @@ func (e *endpoint) leave(now time.Time) {
 	}
 	if e.count(now); e.ctx.Err() == nil && e.armed != e.alarm {
 		e.armed = e.alarm
-		e.timer.Reset(time.Until(e.alarm))
+		e.mux.alarms.set(e, now, e.alarm)
 	}
 }
 
@@ -158,7 +153,6 @@ func (e *endpoint) bid(now time.Time, f farewell) {
 // stop ends the connection without a word.
 func (e *endpoint) stop(why error) {
 	e.cancel(why)
-	e.timer.Stop()
 	e.mux.remove(e)
 	e.role.end()
 }

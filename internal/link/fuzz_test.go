@@ -44,12 +44,13 @@ func FuzzDecode(f *testing.F) {
 // A deadSocket sends nothing.
 type deadSocket struct{ plainSocket }
 
-func (deadSocket) write([]byte, route) {}
+func (deadSocket) write([]byte, route)            {}
+func (deadSocket) read(func([]byte, route)) error { return nil }
 
 // unopened returns a listener without a network.
 func unopened() *Listener {
 	return &Listener{
-		config: ListenConfig{Share: DefaultShare}, mux: &mux{socket: deadSocket{}, resetKey: newBlock(make([]byte, 32))}, metrics: newMetrics(nil),
+		config: ListenConfig{Share: DefaultShare}, mux: newMux(deadSocket{}, newBlock(make([]byte, 32))), metrics: newMetrics(nil),
 		port: newPort(time.Now(), nil), asks: rate.NewLimiter(1, 1), probes: rate.NewLimiter(1, 1),
 	}
 }

@@ -23,6 +23,7 @@ const (
 // connection handles its packets on the mux's goroutine, and has none of its own.
 type mux struct {
 	socket udpSocket
+	alarms alarms
 	// A coordinator has a resetKey, which makes a token of a connection's id.
 	resetKey cipher.Block
 	resets   *rate.Limiter
@@ -43,6 +44,7 @@ type handshakePacket struct {
 func newMux(socket udpSocket, resetKey cipher.Block) *mux {
 	m := &mux{
 		socket: socket, resetKey: resetKey, resets: rate.NewLimiter(resetsPerSecond, resetsAtOnce),
+		alarms:  alarms{origin: time.Now(), groups: map[time.Duration]*alarmGroup{}},
 		stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
 	}
 	if m.handshakes = make(chan handshakePacket, handshakeQueue); resetKey == nil {
@@ -97,6 +99,7 @@ func (m *mux) add(e *endpoint) error {
 }
 
 func (m *mux) remove(e *endpoint) {
+	m.alarms.set(e, time.Time{}, time.Time{})
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.endpoints, e.codec.id)
