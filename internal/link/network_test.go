@@ -63,8 +63,10 @@ type line struct {
 	// The receiver's next or present freeze.
 	frozen, thawed time.Time
 	bytes, packets int
-	log            []passage
-	queue          time.Duration // the longest so far
+	// log has the packets, or for a fleet only the last shareWindow of them, which have recent bytes.
+	log                []passage
+	recent, mostRecent int
+	queue              time.Duration // the longest so far
 }
 
 func (l *line) set(s shape) {
@@ -83,8 +85,12 @@ func (l *line) carry(size int, deliver func()) {
 	if l.freeAt = later(l.freeAt, now); s.kbps > 0 {
 		l.freeAt = l.freeAt.Add(airtime(size, float64(s.kbps)*bytesPerKbit))
 	}
-	if l.bytes, l.packets = l.bytes+size, l.packets+1; !*simulateWaves {
-		l.log = append(l.log, passage{l.freeAt, size})
+	l.bytes, l.packets, l.log = l.bytes+size, l.packets+1, append(l.log, passage{l.freeAt, size})
+	if *simulateWaves {
+		for l.recent += size; l.freeAt.Sub(l.log[0].at) > shareWindow; l.log = l.log[1:] {
+			l.recent -= l.log[0].size
+		}
+		l.mostRecent = max(l.mostRecent, l.recent)
 	}
 	if s.again > 0 && l.losing {
 		s.loss = s.again

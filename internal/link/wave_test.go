@@ -25,17 +25,18 @@ var (
 	emulateWaves  = flag.Bool("emulate", false, "measure waves in real time, through the lab's emulator")
 	simulateWaves = flag.Bool("simulate", false, "measure waves on a simulated clock, as if work took no time")
 
-	waveCount = flag.Int("waves", 100, "how many waves")
-	waveHeavy = flag.Bool("heavy", false, "send 3 KB and get 0.4 s of each link back, not 80 B and 100 to 900 B")
-	waveLinks = flag.Int("links", 2400, "how many links; every 20th is 128 Kb/s and 600 ms")
-	waveLoss  = flag.Float64("loss", 0.001, "loss each way")
-	waveBurst = flag.Float64("burst", 0, "mean losses in a row; 0 for independent loss")
-	waveStall = flag.Duration("stall", 0, "with -simulate: hosts freeze half of the time, for up to this long")
-	waveEvery = flag.Duration("every", 4500*time.Millisecond, "time between waves, which may overlap")
-	waveWarm  = flag.Duration("warm", 30*time.Second, "idle time before the first wave")
-	wavePort  = flag.String("port", "", "with -simulate: the coordinator's own port, as in the lab")
-	waveSlack = flag.Bool("slack", false, "tell each call how much nearer its link is than the farthest")
-	waveSeed  = flag.Uint64("seed", 1, "seed of the links, their losses and the sizes")
+	waveCount  = flag.Int("waves", 100, "how many waves")
+	waveHeavy  = flag.Bool("heavy", false, "send 3 KB and get 0.4 s of each link back, not 80 B and 100 to 900 B")
+	waveLinks  = flag.Int("links", 2400, "how many links; every 20th is 128 Kb/s and 600 ms")
+	waveLoss   = flag.Float64("loss", 0.001, "loss each way")
+	waveBurst  = flag.Float64("burst", 0, "mean losses in a row; 0 for independent loss")
+	waveUplink = flag.Float64("uplink", 1, "each link's rate from the branch, as a part of the nominal one")
+	waveStall  = flag.Duration("stall", 0, "with -simulate: hosts freeze half of the time, for up to this long")
+	waveEvery  = flag.Duration("every", 4500*time.Millisecond, "time between waves, which may overlap")
+	waveWarm   = flag.Duration("warm", 30*time.Second, "idle time before the first wave")
+	wavePort   = flag.String("port", "", "with -simulate: the coordinator's own port, as in the lab")
+	waveSlack  = flag.Bool("slack", false, "tell each call how much nearer its link is than the farthest")
+	waveSeed   = flag.Uint64("seed", 1, "seed of the links, their losses and the sizes")
 )
 
 // A waveLink is one branch of the fleet, on either kind of network.
@@ -45,6 +46,8 @@ type waveLink struct {
 	addr   string // the coordinator's, as the branch sees it
 	counts func() emulator.Counts
 	conn   *Conn
+	// up and down are set on a simulated network.
+	up, down *line
 }
 
 func referenceLink(i int, random *rand.Rand) netmodel.Shape {
@@ -53,6 +56,7 @@ func referenceLink(i int, random *rand.Rand) netmodel.Shape {
 		shape.Kbps = int(128 * math.Pow(2000.0/128, random.Float64()))
 		shape.RTT = time.Duration(200+random.IntN(401)) * time.Millisecond
 	}
+	shape.UpKbps = int(*waveUplink * float64(shape.Kbps))
 	return shape
 }
 
@@ -83,6 +87,11 @@ func TestWaves(t *testing.T) {
 				defer func() { t.Logf("the port dropped %.2f%%", 100*socket.dropped()) }()
 			}
 			waves(t, plainSocket{socket}, links, random)
+			var up, down float64
+			for _, l := range links {
+				up, down = max(up, l.up.fullest()), max(down, l.down.fullest())
+			}
+			t.Logf("the most of any link in %v: %.1f%% up and %.1f%% down", shareWindow, 100*up, 100*down)
 		})
 	default:
 		t.Skip("give -simulate or -emulate to measure waves")
@@ -95,6 +104,7 @@ func (bed *testbed) openFleet(links []waveLink, random *rand.Rand) *socket {
 	for i, l := range links {
 		s := shape{kbps: l.shape.Kbps, delay: l.shape.RTT / 2, loss: l.shape.Loss, again: 1 - 1/max(l.shape.Burst, 1), stall: *waveStall}
 		up := &line{shape: s, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		up.shape.kbps, links[i].up, links[i].down = l.shape.UpRate(), up, &down[i]
 		down[i].shape, down[i].random = s, rand.New(rand.NewPCG(random.Uint64(), 0))
 		links[i].socket, links[i].addr = bed.open(branchPort+i, up), "127.0.0.1:1"
 		links[i].counts = func() emulator.Counts { return emulator.Counts{Up: up.flow(), Down: down[i].flow()} }
@@ -110,9 +120,32 @@ func (l *line) flow() netmodel.Flow {
 	return netmodel.Flow{Packets: int64(l.packets), Bytes: int64(l.bytes)}
 }
 
+// fullest returns the greatest part of the line that was used in any shareWindow.
+func (l *line) fullest() float64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return float64(l.mostRecent) / (float64(l.shape.kbps) * bytesPerKbit * shareWindow.Seconds())
+}
+
+// warm waits, and reports how long after each link had connected its way up was last misjudged.
+func warm(t *testing.T, links []waveLink) {
+	learned := make([]time.Duration, len(links))
+	for end := time.Now().Add(*waveWarm); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		for i, l := range links {
+			l.conn.mu.Lock()
+			if ratio := l.conn.peerRate() / bytesPerKbit / float64(l.shape.UpRate()); ratio < 0.75 || ratio > 1.2 {
+				learned[i] = time.Since(l.conn.upMeter.origin).Round(100 * time.Millisecond)
+			}
+			l.conn.mu.Unlock()
+		}
+	}
+	slices.Sort(learned)
+	t.Logf("the way up was known after: median %v, p99 %v, worst %v", learned[len(links)/2], learned[len(links)*99/100], learned[len(links)-1])
+}
+
 func waves(t *testing.T, socket udpSocket, links []waveLink, random *rand.Rand) {
 	defer connectFleet(t, socket, links)()
-	time.Sleep(*waveWarm)
+	warm(t, links)
 	var (
 		before   = fleetUse(links)
 		wg       sync.WaitGroup
@@ -126,7 +159,7 @@ func waves(t *testing.T, socket udpSocket, links []waveLink, random *rand.Rand) 
 		for _, l := range links {
 			requestSize, replySize := 80, 100+random.IntN(801)
 			if *waveHeavy {
-				requestSize, replySize = 3000, l.shape.Kbps*bytesPerKbit*4/10
+				requestSize, replySize = 3000, l.shape.UpRate()*bytesPerKbit*4/10
 			}
 			request := Request{Body: order(requestSize, 1, replySize)}
 			if *waveSlack {
@@ -175,10 +208,11 @@ func waves(t *testing.T, socket udpSocket, links []waveLink, random *rand.Rand) 
 		(after.up-before.up)/n, (after.down-before.down)/n, (after.packets-before.packets)/n)
 	var under, over, loss float64
 	for _, l := range links {
-		stats, rate := l.conn.Stats(), float64(l.shape.Kbps)*bytesPerKbit
-		if loss += stats.Loss / float64(len(links)); min(stats.Up, stats.Down) < 0.55*rate {
+		stats := l.conn.Stats()
+		up, down := stats.Up/bytesPerKbit/float64(l.shape.UpRate()), stats.Down/bytesPerKbit/float64(l.shape.Kbps)
+		if loss += stats.Loss / float64(len(links)); min(up, down) < 0.55 {
 			under++
-		} else if max(stats.Up, stats.Down) > 1.1*rate {
+		} else if max(up, down) > 1.1 {
 			over++
 		}
 	}
