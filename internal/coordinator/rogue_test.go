@@ -374,7 +374,7 @@ func sealer(t *testing.T, conn *quic.Conn) func(frame []byte) []byte {
 	return func(frame []byte) []byte {
 		number++
 		header := binary.BigEndian.AppendUint32(append([]byte{5}, secret[1:8]...), number)
-		body := append(binary.AppendUvarint([]byte{0, 0, 0}, uint64(len(frame))), frame...)
+		body := append(binary.AppendUvarint(make([]byte, 5), uint64(len(frame))), frame...)
 		return append(header, aead.Seal(nil, header, body, nil)...)
 	}
 }

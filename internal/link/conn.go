@@ -78,7 +78,7 @@ func newConn(l *Listener, q *quicConn, cert *x509.Certificate, nominal float64) 
 	l.loss.join()
 	l.resize(1)
 	c.expiry = time.AfterFunc(time.Until(cert.NotAfter), func() { c.Close("the branch's certificate has expired: renew it") })
-	c.upMeter.origin, c.path.trainAt = now, now
+	c.upMeter.origin = now
 	// Until the branch has said how much of the share is free, there is room only for small calls.
 	c.reported = report{kbps: round(c.path.nominal / bytesPerKbit), coordinators: maxCoordinators}
 	c.pacer.divide(now, l.config.Share, maxCoordinators)
@@ -159,6 +159,13 @@ func (c *Conn) Measured() (kbps, loss float64) {
 
 func (c *Conn) peerRate() float64 { return float64(c.reported.kbps) * bytesPerKbit }
 
+// timedPeer believes a slow way up at once. The branch's report of it takes another round trip.
+func (c *Conn) timedPeer(now time.Time, rate float64) {
+	if rate < agreeBelow*c.peerRate() && !c.port.overflowedLately(now) {
+		c.reported.kbps = round(max(rate, minRate) / bytesPerKbit)
+	}
+}
+
 func (c *Conn) receive(now time.Time, frame any) error {
 	switch f := frame.(type) {
 	case piece:
@@ -203,7 +210,9 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		}
 		f.debt = max(f.debt, c.reported.debt)
 		c.pacer.owe(now, 1000*min(f.debt-c.reported.debt, int(shareWindow.Seconds()*c.path.nominal/1000)), c.path.nominal)
-		c.reported, c.hasReported = f, true
+		if c.reported = f; !c.hasReported {
+			c.hasReported, c.path.trainAt = true, now
+		}
 		c.wakeBy(now) // there may be more credit
 	}
 	return nil

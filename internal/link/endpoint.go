@@ -45,6 +45,8 @@ type role interface {
 	moved(now time.Time, from route)
 	// peerRate is the rate of the link from the peer.
 	peerRate() float64
+	// timedPeer is told that rate as a steady train has shown it.
+	timedPeer(now time.Time, rate float64)
 	// end runs once, when the connection has ended.
 	end()
 }
@@ -71,6 +73,7 @@ type endpoint struct {
 	path       path
 	pacer      pacer
 	pulse      pulse
+	stopwatch  stopwatch
 	signals    []parcel // small frames that skip the pacer's queue
 	turn       portTurn
 	// owed awaited packets have not been acknowledged yet, and must be by ackAt.
@@ -112,7 +115,8 @@ func (e *endpoint) init(m *mux, to route, r role, p path, share float64) {
 	now := time.Now()
 	e.mux, e.route, e.role, e.path, e.pacer = m, to, r, p, newPacer(now, share)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	e.pulse.lastHeard, e.codec.receivedAt, e.turn.port, e.alarm = now, now, e.port, now
+	e.pulse.lastHeard, e.turn.port, e.alarm = now, e.port, now
+	e.codec.origin, e.codec.receivedAt = now, now
 }
 
 // enter takes the lock and returns the time.
@@ -201,10 +205,13 @@ func (e *endpoint) read(now time.Time, body []byte, awaited bool) error {
 		case farewell:
 			e.stop(f)
 			return nil
-		case piece:
-			if f.size <= maxShard {
-				hold = workingAfter // by when the reply, or a sign of life, will have carried the acknowledgement
-			}
+		case trainPart:
+			e.timePart(now, f, len(encoded)+packetOverhead)
+		case timing:
+			e.path.timeTrain(now, f)
+			e.wakeBy(now)
+		case piece, chunk:
+			hold = workingAfter // by when the next one may have come, or the reply have gone
 		}
 		if err == nil {
 			err = e.role.receive(now, frame)
@@ -246,16 +253,17 @@ func (e *endpoint) step(now time.Time) {
 		e.bid(now, farewell{code: codeClosed, reason: "the connection's keys are used up"})
 		return
 	}
+	e.pacer.follow(now, &e.path)
 	if due(e.probeAt(now), now) {
 		e.pulse.probes, e.pulse.lastProbe = e.pulse.probes+1, now
 		e.pulse.hurried = e.role.probe(now)
 	}
 	alarm := sooner(idleAt, e.role.tick(now))
-	alarm = sooner(alarm, e.tickTrain(now))
 	for len(e.signals) > 0 && e.turn.take(now, len(e.signals[0].frame)) {
 		e.pacer.charge(now, &e.path, e.transmit(now, nil, e.signals[0]), Urgent)
 		e.signals = e.signals[1:]
 	}
+	alarm = sooner(alarm, e.tickTrain(now))
 	for {
 		t, class, retry := e.pacer.next(now, &e.path, &e.turn)
 		if t == nil {
@@ -272,21 +280,6 @@ func (e *endpoint) step(now time.Time) {
 		alarm = sooner(alarm, e.turn.at)
 	}
 	e.alarm = sooner(sooner(alarm, e.ackAt), e.probeAt(now))
-}
-
-// tickTrain sends a train if one is due and has the link to itself, and returns when the next may be.
-func (e *endpoint) tickTrain(now time.Time) time.Time {
-	switch {
-	case len(e.pacer.transfers) > 0 || !e.pulse.waitingSince.IsZero():
-		return time.Time{}
-	case !due(e.path.trainAt, now):
-	case e.pacer.all.spent(now, e.pacer.share) > float64(tierOrdinary):
-		e.path.trainAt = e.pacer.all.nextSlot()
-	default:
-		e.path.startTrain(now, e.path.rtt)
-		e.signal(make([]byte, e.path.trainPacket()-packetOverhead), trainPackets)
-	}
-	return e.path.trainAt
 }
 
 // transmit sends a parcel, after a leading frame if there is one, and returns the bytes on the wire.

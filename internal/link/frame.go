@@ -25,6 +25,8 @@ const (
 	kindFarewell
 	kindChallenge
 	kindResponse
+	kindTrain
+	kindTiming
 
 	kindMask = 0x0f
 )
@@ -131,6 +133,16 @@ func (f farewell) Error() string {
 	return f.reason
 }
 
+// A trainPart is one of a train's packets. Trains are numbered from 1.
+type trainPart struct{ train, index int }
+
+// A timing says how far apart a train's packets arrived on average and at most, and whether evenly so.
+type timing struct {
+	train        int
+	gap, longest time.Duration
+	steady       bool
+}
+
 // A challenge goes to a branch's new address, and the branch answers with a response of the same bytes.
 type (
 	challenge [8]byte
@@ -178,6 +190,13 @@ func appendNumbers[T int | uint64](b []byte, numbers ...T) []byte {
 	return b
 }
 
+func bit(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
+
 func round(x float64) int { return int(math.Round(x)) }
 
 func (p piece) encode() []byte {
@@ -211,12 +230,8 @@ func (t beat) encode() []byte {
 	for _, call := range slices.Backward(t.ledger.open) {
 		b, above = appendNumbers(b, above-call), call
 	}
-	overflowed := 0
-	if t.overflowed {
-		overflowed = 1
-	}
 	b = appendNumbers(b, round(t.nominal/bytesPerKbit), round(t.share*shareParts), int(t.rtt.Milliseconds()),
-		round(t.fleet.loss*lossParts), round(t.fleet.again*againParts), t.believed.kbps, t.believed.coordinators, t.believed.debt, overflowed)
+		round(t.fleet.loss*lossParts), round(t.fleet.again*againParts), t.believed.kbps, t.believed.coordinators, t.believed.debt, bit(t.overflowed))
 	return append(appendNumbers(b, len(t.resetToken)), t.resetToken...)
 }
 
@@ -230,6 +245,12 @@ func (g grant) encode() []byte { return appendNumbers([]byte{kindGrant}, g.call,
 func (f farewell) encode() []byte {
 	reason := f.reason[:min(len(f.reason), maxFailure)]
 	return append(appendNumbers([]byte{kindFarewell}, f.code, len(reason)), reason...)
+}
+
+func (p trainPart) encode() []byte { return appendNumbers([]byte{kindTrain}, p.train, p.index) }
+
+func (t timing) encode() []byte {
+	return appendNumbers([]byte{kindTiming}, t.train, int(t.gap.Microseconds()), int(t.longest.Microseconds()), bit(t.steady))
 }
 
 func (c challenge) encode() []byte { return append([]byte{kindChallenge}, c[:]...) }
@@ -277,6 +298,10 @@ func (r *reader) int(low, high int) int { return int(r.between(uint64(low), uint
 
 // limited reads a measurement, which a later version may let range further.
 func (r *reader) limited(low, high int) int { return min(max(r.int(0, math.MaxInt32), low), high) }
+
+func (r *reader) microseconds() time.Duration {
+	return time.Duration(r.limited(0, int(idleTimeout.Microseconds()))) * time.Microsecond
+}
 
 func (r *reader) report() report {
 	return report{kbps: r.limited(minRate/bytesPerKbit, maxRate/bytesPerKbit), coordinators: r.limited(1, maxCoordinators), debt: r.int(0, math.MaxInt32)}
@@ -341,6 +366,10 @@ func decode(encoded []byte) (frame any, err error) {
 		frame = grant{r.call(), r.int(0, math.MaxInt32)}
 	case kindFarewell:
 		frame = farewell{r.int(0, math.MaxInt32), string(r.bytes(r.int(0, maxFailure))), true}
+	case kindTrain:
+		frame = trainPart{r.int(1, math.MaxInt32), r.int(0, trainPackets-1)}
+	case kindTiming:
+		frame = timing{r.int(1, math.MaxInt32), r.microseconds(), r.microseconds(), r.limited(0, 1) == 1}
 	case kindChallenge:
 		frame = r.challenge()
 	case kindResponse:

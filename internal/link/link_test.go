@@ -348,11 +348,9 @@ func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
 	bloated := slowest
 	bloated.queue = 10 * time.Second
 	for _, long := range [][]byte{order(80, 1, 100e3), order(100e3, 1, 80)} {
-		simulate(t, bloated, func(t *testing.T, bed *testbed) {
-			bed.setNominal(2000)
-			l := bed.listen(1)
-			bed.dial(1, func() Handler { return serveFunc(supply) })
-			c := bed.accept(l)
+		simulate(t, fastest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			bed.set(bloated)
 			c.Call(t.Context(), Request{Body: long, Class: Background})
 			time.Sleep(time.Second)
 			call := c.Call(t.Context(), familiar())

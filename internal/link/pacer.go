@@ -52,6 +52,7 @@ type pacer struct {
 	rivals int
 	// all counts transfers, signals and acknowledgements; paced only transfers.
 	all, paced meter
+	rate       float64   // at which they have counted
 	freeAt     time.Time // when the link will have sent all that it was given
 	transfers  []transfer
 	held       int   // bytes of credit that only urgent transfers may use for now
@@ -83,6 +84,19 @@ func (p *pacer) divide(now time.Time, share float64, coordinators int) {
 func (p *pacer) owe(now time.Time, bytes int, rate float64) {
 	p.all.add(now, bytes, rate)
 	p.paced.add(now, bytes, rate)
+}
+
+// follow charges again for what was sent before a fall in the rate was found out.
+// That may use up all credit but the reserve for urgent calls.
+func (p *pacer) follow(now time.Time, path *path) {
+	if path.rate < p.rate {
+		for _, m := range []*meter{&p.all, &p.paced} {
+			limit := max(tierOrdinary, tier(m.spent(now, p.share)))
+			m.stretch(path.slowSince, p.rate/path.rate)
+			m.forgive(now, p.share, limit)
+		}
+	}
+	p.rate = path.rate
 }
 
 // withheld returns how much lower than usual the tiers below the urgent one are.

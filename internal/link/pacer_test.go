@@ -208,6 +208,52 @@ func TestWrongNominalRatesAreLearnedWithoutACall(t *testing.T) {
 	})
 }
 
+// A coordinator takes questions 2 s after the last branch has connected.
+func TestASlowUplinkIsKnownAtOnceAndKeepsItsShare(t *testing.T) {
+	for _, kbps := range []int{128, 512, 2000} {
+		for _, wait := range []time.Duration{0, 2 * time.Second} {
+			simulate(t, shape{kbps: kbps, delay: 300 * time.Millisecond}, func(t *testing.T, bed *testbed) {
+				bed.up.set(shape{kbps: kbps / 4, delay: 300 * time.Millisecond})
+				start, l := time.Now(), bed.listen(1)
+				bed.dial(1, func() Handler { return serveFunc(supply) })
+				c := bed.accept(l)
+				if time.Sleep(wait); wait > 0 {
+					checkRates(t, c, kbps/4, kbps)
+				}
+				for range 40 {
+					c.Call(t.Context(), Request{Body: order(3000, 1, 25*kbps), Class: Ordinary})
+					time.Sleep(500 * time.Millisecond)
+				}
+				time.Sleep(time.Minute)
+				if used := float64(bed.up.busiest(start, shareWindow)) / (float64(kbps/4) * bytesPerKbit * shareWindow.Seconds()); used > 0.5 {
+					t.Errorf("%d Kb/s, asked after %v: %.1f%% of the way up was used", kbps, wait, 100*used)
+				}
+			})
+		}
+	}
+}
+
+func TestTheShareHoldsWhenALinkSlows(t *testing.T) {
+	for _, kbps := range []int{128, 500} {
+		for _, after := range []time.Duration{0, 3 * time.Second, 15 * time.Second} {
+			simulate(t, fastest, func(t *testing.T, bed *testbed) {
+				c := bed.connect(supply)
+				c.Call(t.Context(), Request{Body: order(80, 1000, 16e3), Class: Ordinary, Paged: true, Deliver: func([]byte, error) {}})
+				for range 4 {
+					c.Call(t.Context(), Request{Body: order(80, 1, 1e6), Class: Ordinary})
+				}
+				time.Sleep(after)
+				bed.set(shape{kbps: kbps, delay: fastest.delay})
+				slowed := time.Now().Add(burstTime + 200*time.Millisecond) // by when the link's queue holds nothing from before
+				time.Sleep(time.Minute)
+				if used := float64(bed.up.busiest(slowed, shareWindow)) / (float64(kbps) * bytesPerKbit * shareWindow.Seconds()); used > 0.5 {
+					t.Errorf("down to %d Kb/s after %v: %.1f%% of the way up was used", kbps, after, 100*used)
+				}
+			})
+		}
+	}
+}
+
 // The link misses this limit in 1 to 4 runs of a thousand: see journal/22.
 func TestAChangeOfRateIsFollowed(t *testing.T) {
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
@@ -222,18 +268,20 @@ func TestAChangeOfRateIsFollowed(t *testing.T) {
 	})
 }
 
+// The way down freezes, and then lets its acknowledgements through all at once.
 func TestBunchedAcknowledgementsDoNotRaiseTheRate(t *testing.T) {
-	for _, heldUp := range []bool{false, true} {
-		g, start := newGauge(128*bytesPerKbit), time.Now()
-		for i := range int64(10) {
-			g.observe(point{
-				sentAt: start, arrivedAt: start.Add(time.Duration(i) * 8 * time.Millisecond), sent: i * 2500, delivered: i * 2500, heldUp: heldUp,
-			}, false)
-		}
-		if stayed := g.rate == g.nominal; stayed != heldUp {
-			t.Errorf("held up: %v; the rate went from %v to %v", heldUp, g.nominal, g.rate)
-		}
-	}
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c, bunching := bed.connect(supply), slowest
+		bunching.stall = time.Second
+		bed.down.set(bunching)
+		call := c.Call(t.Context(), Request{Body: order(80, 1, 500e3), Class: Exempt})
+		until(t, func() bool {
+			if kbps, _ := c.Measured(); kbps > 128 {
+				t.Fatalf("the way up is thought to have %v Kb/s", kbps)
+			}
+			return call.Progress().Received == 500e3
+		})
+	})
 }
 
 func TestABusyHostDoesNotSpoilTheRate(t *testing.T) {

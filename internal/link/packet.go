@@ -33,19 +33,20 @@ const (
 	idBytes, headerBytes, tagBytes, tokenBytes = 8, 12, 16, 16 // the id's bytes include the type
 	// maxPacket is the longest UDP payload, and maxFrames the room in it for frames and their lengths.
 	maxPacket = 1280
-	maxFrames = maxPacket - headerBytes - tagBytes - 16
+	maxFrames = maxPacket - headerBytes - tagBytes - 17
 	// udpOverhead is the IPv4 and UDP headers.
 	udpOverhead = 28
 	// packetOverhead is what is usually added to a frame on the wire.
-	packetOverhead = udpOverhead + headerBytes + tagBytes + 6
+	packetOverhead = udpOverhead + headerBytes + tagBytes + 8
 
 	// maxPackets may be sealed with one key (RFC 9001, appendix B.1.1).
 	maxPackets = 1 << 28
 
 	// windowPackets is how far behind the newest packet one is still taken, and reported.
-	windowPackets = 63
-	delayUnit     = 16 * time.Microsecond
-	maxDelay      = (1<<21 - 1) * delayUnit
+	windowPackets = 56
+	// Times travel in these units.
+	timeUnit = 64 * time.Microsecond
+	maxDelay = (1<<21 - 1) * timeUnit
 )
 
 // A connectionID is 56 bits that both ends derive with their keys.
@@ -64,8 +65,9 @@ type ack struct {
 	newest uint32
 	// Bit i of missing is set if packet newest-1-i has not arrived.
 	missing uint64
-	// delay is the time since the newest arrived.
-	delay time.Duration
+	// The newest arrived at a time on the receiver's clock, which wraps round, and a delay before this was sent.
+	arrived uint16
+	delay   time.Duration
 }
 
 func (a ack) has(number uint32) bool {
@@ -94,7 +96,7 @@ type codec struct {
 
 	tracked, untracked uint32 // the numbers last sent
 	received           ack
-	receivedAt         time.Time // of received.newest
+	origin, receivedAt time.Time // of the clock, and of received.newest
 	untrackedReceived  uint32    // the newest; older ones are of no use
 }
 
@@ -141,7 +143,8 @@ func (c *codec) seal(b []byte, now time.Time, packetType byte, frames ...[]byte)
 	}
 	*number++
 	b = binary.BigEndian.AppendUint32(appendID(b, packetType, c.id), *number)
-	b = appendNumbers(b, uint64(c.received.newest), c.received.missing, uint64(min(now.Sub(c.receivedAt), maxDelay)/delayUnit))
+	b = appendNumbers(b, uint64(c.received.newest), c.received.missing, uint64(min(now.Sub(c.receivedAt), maxDelay)/timeUnit))
+	b = binary.BigEndian.AppendUint16(b, uint16(c.receivedAt.Sub(c.origin)/timeUnit))
 	for _, frame := range frames {
 		if frame != nil {
 			b = append(appendNumbers(b, len(frame)), frame...)
@@ -174,7 +177,10 @@ func (c *codec) open(now time.Time, packet []byte) (body []byte, ok bool) {
 // split takes a packet's body apart. A frame that is not there is nil.
 func split(body []byte) (a ack, frames [2][]byte, err error) {
 	r := reader{rest: body}
-	a = ack{uint32(r.between(0, math.MaxUint32)), r.between(0, math.MaxInt64), time.Duration(r.int(0, int(maxDelay/delayUnit))) * delayUnit}
+	a = ack{newest: uint32(r.between(0, math.MaxUint32)), missing: r.between(0, math.MaxInt64), delay: time.Duration(r.int(0, int(maxDelay/timeUnit))) * timeUnit}
+	if arrived := r.bytes(2); arrived != nil {
+		a.arrived = binary.BigEndian.Uint16(arrived)
+	}
 	for i := 0; i < len(frames) && len(r.rest) > 0; i++ {
 		frames[i] = r.bytes(r.int(1, maxPacket))
 	}

@@ -75,7 +75,7 @@ func TestTheLongestPacketsFit(t *testing.T) {
 		need{call, spans}, working(open[:maxWorking]), longest, farewell{reason: strings.Repeat("x", 5000)},
 	} {
 		sender, _ := codecs()
-		sender.received = ack{newest: maxPackets - 1, missing: math.MaxInt64}
+		sender.received = ack{newest: maxPackets - 1, missing: 1<<windowPackets - 1}
 		if size := len(sender.seal(nil, time.Now(), typeAwaited, frame.encode())); size > maxPacket {
 			t.Errorf("a packet of a %T takes %d bytes", frame, size)
 		}
@@ -171,7 +171,7 @@ func TestOnlyTheRightTokenResetsAConnection(t *testing.T) {
 			return (<-stranger.inbox).data
 		}
 		forged := func(id connectionID) []byte {
-			return append(appendID(nil, typeAwaited, id), make([]byte, 4+tagBytes+3)...)
+			return append(appendID(nil, typeAwaited, id), make([]byte, 4+tagBytes+5)...)
 		}
 		if ask(l.Addr(), forged(c.codec.id)) != nil {
 			t.Error("a packet with the id of a live connection drew an answer")

@@ -9,8 +9,10 @@ const (
 	// The round trip is the least seen in the last three periods, so it follows a
 	// fall at once and a lasting rise within seconds.
 	rttPeriod = 1500 * time.Millisecond
-	// maxAckDelay is how long the peer may sit on the acknowledgement of an awaited packet, unless that starts a small call.
+	// maxAckDelay is how long the peer may sit on the acknowledgement of an awaited packet, unless that has part of a message.
 	maxAckDelay = 25 * time.Millisecond
+	// More bytes than this coming the other way may have held up an acknowledgement.
+	crossBytes = 200
 	// A packet is awaited in any case after so many packets, or bytes, that were not.
 	mostUnawaited, mostUnawaitedBytes = windowPackets / 2, 8 << 10
 	// A round trip longer by queueSeen means that the link's queue is filling.
@@ -121,7 +123,7 @@ func (p *path) send(now time.Time, s sentPacket) {
 func (p *path) settle(now time.Time, a ack, heldUp time.Duration, port *port) {
 	end := int(a.newest-p.flight[0].number) + 1
 	var arrivals float64
-	before := p.delivered
+	before, full := p.delivered, p.full()
 	for _, s := range p.flight[:end] {
 		acked := a.has(s.number)
 		p.settled += int64(s.size)
@@ -170,10 +172,7 @@ func (p *path) settle(now time.Time, a ack, heldUp time.Duration, port *port) {
 		p.jitter = max(delay, p.jitter-p.jitter/8)
 	}
 	p.chance = min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss)
-	p.observe(point{
-		sentAt: newest.at, arrivedAt: newest.at.Add(p.latestRTT), sent: p.settled, delivered: p.delivered, crossed: p.crossed, beside: newest.beside,
-		heldUp: p.crossed-newest.crossed > crossBytes && sample > p.rtt+queueSeen,
-	}, p.inFlight() == 0)
+	p.observe(now, point{sentAt: newest.at, arrived: a.arrived, sent: p.settled, delivered: p.delivered, beside: newest.beside, full: full})
 	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
 }
 

@@ -16,13 +16,9 @@ const (
 	// On a steady host a sample is this much of the link, or this many bytes if that is less.
 	sampleTime  = 100 * time.Millisecond
 	sampleBytes = 32 << 10
-	// More bytes than this coming the other way may have held up the acknowledgements,
-	// and more going to another coordinator the packets themselves.
-	crossBytes = 200
+	// More bytes than this going to another coordinator may have held up the packets.
+	besideBytes = 200
 
-	// A train is padding sent back to back, to be timed. It lasts about trainTime.
-	trainPackets = 8
-	trainTime    = 0.16
 	// A rate in doubt gets at most maxTrains in a row.
 	maxTrains = 12
 	// While the nominal rate seems wrong it is checked again, ever more rarely.
@@ -31,29 +27,29 @@ const (
 
 // A point is an acknowledged packet.
 type point struct {
-	sentAt, arrivedAt time.Time // the latter as its acknowledgement's arrival
+	sentAt  time.Time
+	arrived uint16 // as in an ack
 	// sent and delivered count the connection's wire bytes up to this packet's
-	// end, and crossed the bytes that had come the other way by then.
-	// beside counts those that other connections had sent the same way.
-	sent, delivered, crossed, beside int64
-	// heldUp means that its round trip was long while traffic came the other way,
-	// so its acknowledgement may have queued behind that.
-	heldUp bool
+	// end, and beside those that other connections had sent the same way.
+	sent, delivered, beside int64
+	// full means that the sender was waiting for this acknowledgement before it sent more.
+	full bool
 }
 
 // A gauge learns the rate of one way of a link. If packets arrive further apart
-// than they were sent, the link set their pace; if not, it is at least as fast
+// than they were sent, by the receiver's clock, the link set their pace; if not, it is at least as fast
 // as they went.
 //
 // On a busy host any one sample can be far out. So a sample counts against the
 // rate only if jitter cannot explain it; the rate moves only when the last few
 // samples all lie to one side of it; and the nominal rate stands for as long as
-// it agrees with the result.
+// it agrees with the result. A steady train (train.go) is itself a run of samples.
 type gauge struct {
 	nominal, rate float64
 	samples       [5]float64
 	newest        int
-	from          point // where the sample in the making starts
+	from, last    point // where the sample in the making starts, and the newest
+	slowRun       run   // of the time that a byte took between points, while that shows a steep fall
 
 	// jitter and chance are the delay and the loss that packets meet even when
 	// they have the link to themselves.
@@ -64,11 +60,15 @@ type gauge struct {
 	confirmed          bool      // the last two samples agreed with the rate
 	trainAt, lastTrain time.Time // trainAt is zero when none is planned
 	trains             int       // in this row
-	strayed            time.Time // when the rate last was the nominal one
+	// The last train had this number, and packets of trainSize, which is 0 once it has been timed.
+	train, trainSize int
+	agreedAt         time.Time // when a sample last showed the link to be as fast as the rate
+	strayed          time.Time // when the rate last was the nominal one
 
 	// fellFrom is the rate before the latest run of falls, the last of which was at fellAt.
-	fellFrom float64
-	fellAt   time.Time
+	// The link may have been that slow since slowSince.
+	fellFrom          float64
+	fellAt, slowSince time.Time
 	// Until excusedUntil, the coordinator's port and not the link is taken to slow the packets.
 	excusedUntil time.Time
 }
@@ -87,42 +87,96 @@ func agrees(sample, rate float64) bool { return sample >= agreeBelow*rate && sam
 // lowRate is the rate, or the newest sample if that is lower.
 func (g *gauge) lowRate() float64 { return min(g.rate, g.samples[g.newest]) }
 
-// observe takes the newest acknowledged packet, which is the last if no other is in flight.
-func (g *gauge) observe(p point, last bool) {
+// observe takes the newest acknowledged packet.
+func (g *gauge) observe(now time.Time, p point) {
+	g.watchForCollapse(now, p)
 	sent := float64(p.sent - g.from.sent)
-	sending, arriving := p.sentAt.Sub(g.from.sentAt), p.arrivedAt.Sub(g.from.arrivedAt)
-	if idle := sent < 0.7*g.rate*sending.Seconds(); idle || max(p.crossed-g.from.crossed, p.beside-g.from.beside) > crossBytes {
+	sending, arriving := p.sentAt.Sub(g.from.sentAt), time.Duration(p.arrived-g.from.arrived)*timeUnit
+	// A sender that waits for acknowledgements goes at the link's pace, however slow that is.
+	clocked := g.from.full && p.full
+	if idle := !clocked && sent < 0.7*g.rate*sending.Seconds(); idle || p.beside-g.from.beside > besideBytes {
 		g.from = p
 		return
 	}
 	// A sample ends by its size. Ending by its time would pick out the delayed packets.
-	// If the link seems to have slowed, samples are sized for that, so one train yields several.
+	// If the link seems to have slowed, samples are sized for that.
 	rate := g.lowRate()
 	wanted := max(min(sampleTime.Seconds()*rate, sampleBytes), 4*g.jitter.Seconds()*rate, maxShard+shardOverhead)
 	enough := sent > wanted || sent > maxShard+shardOverhead && arriving > 5*(sampleTime+g.jitter)
-	if !enough && !(last && sent >= trainPackets/2*float64(g.trainPacket())) {
+	if !enough {
 		return
 	}
 	// What was lost by chance took its turn on the link; the rest found no room.
 	carried := float64(p.delivered-g.from.delivered) / (1 - g.chance)
-	heldUp := g.from.heldUp
 	g.from = p
-	speed := func(bytes float64, d time.Duration) float64 { return bytes / max(d, time.Microsecond).Seconds() }
 	sample, offered := speed(carried, arriving), speed(sent, sending)
-	if sample >= 0.95*offered {
+	if !clocked && sample >= 0.95*offered {
 		sample = max(min(sample, offered), g.rate)
 	}
-	// Acknowledgements that have queued arrive in a bunch, however slowly their packets
-	// did ("ACK compression"). A sample that starts at one can only be too high.
-	bunched := heldUp && sample > agreeAbove*g.rate
-	if bunched {
-		g.confirmed = false // only another train can tell
-		g.planTrain(p.arrivedAt, 0)
+	g.weigh(now, sample, carried, arriving)
+}
+
+// watchForCollapse takes a steady run of points at under half of the rate as it would a
+// train. Samples are sized for the old rate, and the link is full while they gather.
+func (g *gauge) watchForCollapse(now time.Time, p point) {
+	last := g.last
+	g.last = p
+	carried := float64(p.delivered-last.delivered) / (1 - g.chance)
+	if carried < maxShard/2 {
+		return // too little to time
 	}
-	if !bunched && (agrees(sample, g.rate) || speed(carried, arriving+2*g.jitter) > g.rate || speed(carried, arriving-2*g.jitter) < g.rate) {
-		g.record(p.arrivedAt, sample)
-	} else if (sample > g.rate) != (g.samples[g.newest] > g.rate) {
-		// It proves nothing, but it does break a run of samples on the other side.
+	pace, offered := speed(carried, time.Duration(p.arrived-last.arrived)*timeUnit), speed(float64(p.sent-last.sent), p.sentAt.Sub(last.sentAt))
+	if pace > g.rate/2 || pace > offered/2 && !(last.full && p.full) || p.beside-last.beside > besideBytes {
+		g.slowRun = run{}
+		return
+	}
+	took := airtime(maxShard, pace)
+	if g.slowRun.add(took); g.slowRun.steady() {
+		g.decide(now, speed(maxShard, g.slowRun.mean()))
+		g.slowRun, g.jitter, g.from = run{}, 0, p // the longer time on the link has passed for jitter
+	} else if g.slowRun.count >= steadyGaps {
+		g.slowRun = run{}
+	}
+}
+
+// decide takes a sample that no jitter could have made.
+func (g *gauge) decide(now time.Time, sample float64) {
+	for range g.samples {
+		g.record(now, sample)
+	}
+}
+
+func speed(bytes float64, d time.Duration) float64 { return bytes / max(d, time.Microsecond).Seconds() }
+
+// timeTrain takes the peer's timing of a train.
+func (g *gauge) timeTrain(now time.Time, t timing) {
+	size := float64(g.trainSize)
+	if t.train != g.train || size == 0 {
+		return
+	}
+	// Packets that have waited for a stalled host look steady too, and very fast.
+	sample := speed(size, t.gap)
+	if g.trainSize = 0; t.steady && sample <= agreeAbove*g.nominal {
+		g.decide(now, sample)
+	} else if sample > agreeAbove*g.rate && speed(size, t.longest) <= agreeAbove*g.rate {
+		g.discard(0) // only some of them were fast
+	} else {
+		g.weigh(now, sample, (trainPackets-1)*size, (trainPackets-1)*t.gap)
+	}
+}
+
+// weigh records a sample of so many bytes in some time, unless jitter could explain it.
+func (g *gauge) weigh(now time.Time, sample, bytes float64, took time.Duration) {
+	if agrees(sample, g.rate) || speed(bytes, took+2*g.jitter) > g.rate || speed(bytes, took-2*g.jitter) < g.rate {
+		g.record(now, sample)
+	} else {
+		g.discard(sample)
+	}
+}
+
+// discard takes a sample that proves nothing. It does break a run of samples on the other side.
+func (g *gauge) discard(sample float64) {
+	if (sample > g.rate) != (g.samples[g.newest] > g.rate) {
 		g.samples[g.newest] = g.rate
 	}
 }
@@ -141,7 +195,9 @@ func (g *gauge) record(now time.Time, sample float64) {
 		g.doubt(now)
 		return
 	}
-	g.timed = true
+	if g.timed = true; sample >= agreeBelow*g.rate {
+		g.agreedAt = now
+	}
 	previous := g.samples[g.newest]
 	g.newest = (g.newest + 1) % len(g.samples)
 	g.samples[g.newest] = sample
@@ -155,7 +211,7 @@ func (g *gauge) record(now time.Time, sample float64) {
 		if !g.fellLately(now) {
 			g.fellFrom = g.rate
 		}
-		g.rate, g.fellAt = sorted[len(sorted)/2], now
+		g.rate, g.fellAt, g.slowSince = sorted[len(sorted)/2], now, g.agreedAt
 	}
 	if agrees(g.rate, g.nominal) {
 		g.rate = g.nominal
@@ -163,7 +219,11 @@ func (g *gauge) record(now time.Time, sample float64) {
 	// A sample that fits the nominal rate too does not confirm another. Otherwise one low
 	// sample among the five could hold the rate just below it until the next rare checks.
 	g.confirmed = agrees(sample, g.rate) && agrees(previous, g.rate) && (g.rate == g.nominal || !agrees(sample, g.nominal))
-	g.planTrain(now, 0)
+	if g.trainSize != 0 && now.Sub(g.lastTrain) < 2*time.Second {
+		g.planTrain(now, time.Second) // the last one's timing may yet come
+	} else {
+		g.planTrain(now, 0)
+	}
 }
 
 func (g *gauge) fellLately(now time.Time) bool { return now.Sub(g.fellAt) < portNews }
@@ -203,8 +263,8 @@ func (g *gauge) startTrain(now time.Time, rtt time.Duration) {
 	if g.confirmed || g.trains >= maxTrains && now.Sub(g.lastTrain) >= maxRetrain {
 		g.trains = 0
 	}
-	g.trains, g.lastTrain = g.trains+1, now
-	g.planTrain(now, rtt+time.Duration(g.trains)*time.Second/2)
+	g.train, g.trains, g.lastTrain = g.train+1, g.trains+1, now
+	g.planTrain(now, rtt+time.Duration(g.trains+1)*time.Second/2)
 }
 
 // trainPacket returns the wire size of each packet in a train.

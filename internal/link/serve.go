@@ -103,7 +103,9 @@ func (s *server) wait() {
 func (*server) moved(time.Time, route)          {}
 func (*server) piggyback(time.Time, int) []byte { return nil }
 
-func (s *server) peerRate() float64 { return s.path.nominal }
+// The way down matters little to a branch.
+func (s *server) peerRate() float64          { return s.path.nominal }
+func (*server) timedPeer(time.Time, float64) {}
 
 func (s *server) receive(now time.Time, frame any) error {
 	switch f := frame.(type) {
@@ -123,11 +125,6 @@ func (s *server) receive(now time.Time, frame any) error {
 		}
 	case challenge:
 		s.signal(response(f).encode(), 2)
-	case nil:
-		// Trains that cross spoil each other, so the coordinator's go first.
-		if !s.path.trainAt.IsZero() {
-			s.path.trainAt = later(s.path.trainAt, now.Add(s.path.rtt+3*sampleTime))
-		}
 	}
 	return nil
 }
@@ -257,7 +254,7 @@ func (s *server) obey(now time.Time, b beat) {
 		s.metrics.connections.Inc()
 		close(s.admitted)
 		s.path.gauge, s.reported, s.resetToken = newGauge(b.nominal), b.believed, slices.Clone(b.resetToken)
-		s.path.planTrain(now, 3*sampleTime) // after the coordinator's own
+		s.pacer.rate, s.path.trainAt = b.nominal, now
 		s.wakeBy(now)
 	}
 	s.terms, s.path.fleet = &b, b.fleet

@@ -87,5 +87,13 @@ func (m *meter) forgive(now time.Time, share float64, to tier) {
 	}
 }
 
+// stretch multiplies what has been used since some time.
+func (m *meter) stretch(since time.Time, factor float64) {
+	for slot := max(int64(later(since, m.origin).Sub(m.origin)/slotLength), m.newest-slots+1); slot <= m.newest; slot++ {
+		more := time.Duration(float64(m.used[slot%slots]) * (factor - 1))
+		m.used[slot%slots], m.total = m.used[slot%slots]+more, m.total+more
+	}
+}
+
 // nextSlot returns when spent may next fall.
 func (m *meter) nextSlot() time.Time { return m.origin.Add(time.Duration(m.newest+1) * slotLength) }

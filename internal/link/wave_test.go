@@ -127,20 +127,23 @@ func (l *line) fullest() float64 {
 	return float64(l.mostRecent) / (float64(l.shape.kbps) * bytesPerKbit * shareWindow.Seconds())
 }
 
-// warm waits, and reports how long after each link had connected its way up was last misjudged.
+// warm waits, and reports on how many links the way up is misjudged after so long.
 func warm(t *testing.T, links []waveLink) {
-	learned := make([]time.Duration, len(links))
-	for end := time.Now().Add(*waveWarm); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		for i, l := range links {
+	start, misjudged := time.Now(), ""
+	for after := time.Second; after < *waveWarm; after *= 2 {
+		time.Sleep(time.Until(start.Add(after)))
+		wrong := 0
+		for _, l := range links {
 			l.conn.mu.Lock()
 			if ratio := l.conn.peerRate() / bytesPerKbit / float64(l.shape.UpRate()); ratio < 0.75 || ratio > 1.2 {
-				learned[i] = time.Since(l.conn.upMeter.origin).Round(100 * time.Millisecond)
+				wrong++
 			}
 			l.conn.mu.Unlock()
 		}
+		misjudged += fmt.Sprintf(" %d after %v;", wrong, after)
 	}
-	slices.Sort(learned)
-	t.Logf("the way up was known after: median %v, p99 %v, worst %v", learned[len(links)/2], learned[len(links)*99/100], learned[len(links)-1])
+	time.Sleep(time.Until(start.Add(*waveWarm)))
+	t.Log("uplinks misjudged since the last link connected:" + misjudged)
 }
 
 func waves(t *testing.T, socket udpSocket, links []waveLink, random *rand.Rand) {
