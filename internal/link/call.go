@@ -237,7 +237,7 @@ func (call *Call) tick(now time.Time) time.Time {
 		if call.heard.Before(request.firstSent) && request.size <= maxShard && c.path.doubts(request.firstSent, now) && !c.pulse.silent() {
 			c.repair(now, request, nil)
 		}
-		c.signal(need{call.id, call.reply.missing()}.encode(), c.path.odds().outlast())
+		c.ask(now, need{call.id, call.reply.missing()}.encode(), c.path.odds().outlast())
 	}
 	return call.askAt
 }

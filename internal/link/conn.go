@@ -202,6 +202,7 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		}
 	case report:
 		c.pacer.divide(now, c.listener.config.Share, f.coordinators)
+		c.path.rivals = c.pacer.rivals
 		if f.coordinators > c.reported.coordinators {
 			c.upMeter.forgive(now, c.pacer.share, tierOrdinary)
 		}

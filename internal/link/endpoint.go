@@ -22,6 +22,8 @@ const (
 	// idleTimeout ends a connection from which nothing has been heard.
 	idleTimeout = 20 * time.Second
 	closeCopies = 2
+	// askBurst is how many bytes of needs and answers may go at once: the copies of two needs.
+	askBurst = 1500
 )
 
 var (
@@ -74,7 +76,8 @@ type endpoint struct {
 	pacer      pacer
 	pulse      pulse
 	stopwatch  stopwatch
-	signals    []parcel // small frames that skip the pacer's queue
+	signals    []parcel  // small frames that skip the pacer's queue
+	askedUntil time.Time // when the link will have afforded all needs and answers so far
 	turn       portTurn
 	// owed awaited packets have not been acknowledged yet, and must be by ackAt.
 	owed  int
@@ -221,13 +224,23 @@ func (e *endpoint) read(now time.Time, body []byte, awaited bool) error {
 		}
 	}
 	if awaited {
-		if e.owed++; e.owed >= 2 {
-			hold = 0
-		}
-		e.ackAt = now.Add(hold)
-		e.wakeBy(e.ackAt)
+		e.owe(now, hold)
 	}
 	return nil
+}
+
+// owe has a packet acknowledged within some time, or at once if it is the second.
+// While the share is spent, it waits as long as it can without drawing a probe.
+func (e *endpoint) owe(now time.Time, hold time.Duration) {
+	enough := 2
+	if e.pacer.exhausted {
+		enough, hold = mostUnawaited, overdueAfter-2*maxAckDelay
+	}
+	if e.owed++; e.owed >= enough {
+		hold = 0
+	}
+	e.ackAt = sooner(e.ackAt, now.Add(hold))
+	e.wakeBy(e.ackAt)
 }
 
 // acknowledged takes in an acknowledgement that was held up for some time by the frames beside it.
@@ -335,12 +348,20 @@ func (e *endpoint) wakeBy(deadline time.Time) { e.alarm = sooner(e.alarm, deadli
 
 // signal sends copies of a small frame ahead of all transfers.
 func (e *endpoint) signal(frame []byte, copies int) {
-	// Signs of life are many, and the next makes up for the loss of one.
-	p := parcel{frame: frame, awaited: frame[0] != kindWorking}
+	// These are many, and are repeated until they have had their effect.
+	p := parcel{frame: frame, awaited: frame[0] != kindWorking && frame[0] != kindNeed}
 	for range min(copies, maxSignals-len(e.signals)) {
 		e.signals = append(e.signals, p)
 	}
 	e.wakeBy(e.pacer.all.origin)
+}
+
+// ask is signal for a need or the answer to one. It leaves out the copies that the link cannot afford.
+func (e *endpoint) ask(now time.Time, frame []byte, copies int) {
+	for ; copies > 0 && e.askedUntil.Sub(now) < e.afford(askBurst); copies-- {
+		e.askedUntil = later(e.askedUntil, now).Add(e.afford(len(frame) + packetOverhead))
+		e.signal(frame, 1)
+	}
 }
 
 // start queues a transfer.
@@ -410,11 +431,15 @@ func (e *endpoint) retryEvery(calls int) time.Duration {
 	return max(wait, e.afford(2*calls*shardOverhead))
 }
 
-// afford returns how often so many bytes of signals may be sent. Signals skip
-// the queue, so unless they slow down with the link they starve the messages
-// that they ask for.
+// afford returns how often so many bytes may be sent of signs of life, and as many
+// again of needs and their answers. Signals skip the queue, so unless they slow down
+// with the link they starve the messages that they ask for, and overrun the share.
 func (e *endpoint) afford(bytes int) time.Duration {
-	return airtime(bytes, 0.15*e.pacer.share*e.path.rate)
+	rate := e.pacer.share * min(e.path.rate, e.role.peerRate())
+	if e.pacer.exhausted {
+		return airtime(bytes, max(float64(1-tierUrgent)*rate, signalReserve/shareWindow.Seconds())/3)
+	}
+	return airtime(bytes, 0.15*rate)
 }
 
 // count tells the metrics and the uplink of new traffic.

@@ -20,6 +20,8 @@ const (
 	// leastReserve is the least bytes of a budget that are kept for urgent calls.
 	// The signals and acknowledgements of a window come out of it too.
 	leastReserve = 11_000
+	// signalReserve is the least that urgent calls leave for those, which go on when calls must wait.
+	signalReserve = 5_000
 
 	// Ranks beyond any message's size.
 	rankPaged      = 2 * MaxMessage
@@ -53,6 +55,7 @@ type pacer struct {
 	// all counts transfers, signals and acknowledgements; paced only transfers.
 	all, paced meter
 	rate       float64   // at which they have counted
+	exhausted  bool      // not even urgent calls may go
 	freeAt     time.Time // when the link will have sent all that it was given
 	transfers  []transfer
 	held       int   // bytes of credit that only urgent transfers may use for now
@@ -96,12 +99,15 @@ func (p *pacer) follow(now time.Time, path *path) {
 			m.forgive(now, p.share, limit)
 		}
 	}
-	p.rate = path.rate
+	p.rate, p.exhausted = path.rate, p.all.spent(now, p.share) >= float64(tierUrgent-p.withheld(tierUrgent, path))
 }
 
-// withheld returns how much lower than usual the tiers below the urgent one are.
-func (p *pacer) withheld(path *path) tier {
+// withheld returns how much lower than usual a tier is.
+func (p *pacer) withheld(t tier, path *path) tier {
 	budget := p.share * shareWindow.Seconds() * path.rate
+	if t == tierUrgent {
+		return min(max(tier(signalReserve/budget)-(1-tierUrgent), 0), tierBackground/2)
+	}
 	short := max(leastReserve-float64(tierUrgent-tierOrdinary)*budget, 0)
 	return min(tier((short+float64(p.held))/budget), tierBackground/2)
 }
@@ -161,9 +167,7 @@ func (p *pacer) next(now time.Time, path *path, port *portTurn) (winner transfer
 		if long {
 			c.tier = min(c.tier, tierLong)
 		}
-		if c.tier != tierUrgent {
-			c.tier -= p.withheld(path)
-		}
+		c.tier -= p.withheld(c.tier, path)
 		switch {
 		case c.class != Exempt && spent >= float64(c.tier):
 			retry = sooner(retry, p.all.nextSlot())

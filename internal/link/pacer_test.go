@@ -221,7 +221,7 @@ func TestASlowUplinkIsKnownAtOnceAndKeepsItsShare(t *testing.T) {
 					checkRates(t, c, kbps/4, kbps)
 				}
 				for range 40 {
-					c.Call(t.Context(), Request{Body: order(3000, 1, 25*kbps), Class: Ordinary})
+					c.Call(t.Context(), Request{Body: order(3000, 1, 12*kbps)})
 					time.Sleep(500 * time.Millisecond)
 				}
 				time.Sleep(time.Minute)
@@ -230,6 +230,31 @@ func TestASlowUplinkIsKnownAtOnceAndKeepsItsShare(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Far more is asked than the share allows, so that signs of life, needs and their answers abound.
+func TestSignalsNeitherStarveCallsNorOverrunTheShare(t *testing.T) {
+	for _, upKbps := range []int{32, 128} {
+		simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
+			bed.up.set(shape{kbps: upKbps, delay: 100 * time.Millisecond, loss: 0.01})
+			c, start := bed.connect(supply), time.Now()
+			var wg sync.WaitGroup
+			for range 200 {
+				wg.Go(func() {
+					if took := fetch(t, c, familiar()); took > 4*time.Minute {
+						t.Errorf("%d Kb/s up: a call took %v", upKbps, took)
+					}
+				})
+				time.Sleep(50 * time.Millisecond)
+			}
+			wg.Wait()
+			for l, kbps := range map[*line]int{&bed.up: upKbps, &bed.down: slowest.kbps} {
+				if used := float64(l.busiest(start, shareWindow)) / (float64(kbps) * bytesPerKbit * shareWindow.Seconds()); used > 0.5 {
+					t.Errorf("%d Kb/s up: %.1f%% of a way of %d Kb/s was used", upKbps, 100*used, kbps)
+				}
+			}
+		})
 	}
 }
 

@@ -56,6 +56,9 @@ type gauge struct {
 	jitter time.Duration
 	chance float64
 
+	// rivals is how many other coordinators may be sending the same way, unseen.
+	rivals int
+
 	timed              bool      // there has been a sample
 	confirmed          bool      // the last two samples agreed with the rate
 	trainAt, lastTrain time.Time // trainAt is zero when none is planned
@@ -113,6 +116,11 @@ func (g *gauge) observe(now time.Time, p point) {
 	if !clocked && sample >= 0.95*offered {
 		sample = max(min(sample, offered), g.rate)
 	}
+	if sample < agreeBelow*g.rate && sample >= agreeBelow*g.rate/float64(g.rivals+1) {
+		// Rivals could explain it, but they hardly come between the packets of a train.
+		g.trainAt = sooner(g.trainAt, later(now, g.lastTrain.Add(minRetrain)))
+		return
+	}
 	g.weigh(now, sample, carried, arriving)
 }
 
@@ -126,7 +134,7 @@ func (g *gauge) watchForCollapse(now time.Time, p point) {
 		return // too little to time
 	}
 	pace, offered := speed(carried, time.Duration(p.arrived-last.arrived)*timeUnit), speed(float64(p.sent-last.sent), p.sentAt.Sub(last.sentAt))
-	if pace > g.rate/2 || pace > offered/2 && !(last.full && p.full) || p.beside-last.beside > besideBytes {
+	if pace > agreeBelow*g.rate/float64(max(2, g.rivals+1)) || pace > offered/2 && !(last.full && p.full) || p.beside-last.beside > besideBytes {
 		g.slowRun = run{}
 		return
 	}

@@ -51,6 +51,7 @@ type server struct {
 	debt       int   // as reported
 	reported   report
 	lastReport time.Time
+	lastSign   time.Time
 }
 
 // A job is a call as the branch sees it. It gathers its request, is served, and
@@ -235,10 +236,10 @@ func (s *server) answerNeed(now time.Time, n need) {
 	switch j := s.jobs[n.call]; {
 	case j == nil:
 		if !s.ledger.over(n.call) && max(len(s.jobs), s.serving) < maxRemembered {
-			s.signal(need{call: n.call}.encode(), 1)
+			s.ask(now, need{call: n.call}.encode(), 1)
 		}
 	case j.reply == nil || !s.repair(now, j.reply, n.spans):
-		s.signal(working{n.call}.encode(), 1)
+		s.ask(now, working{n.call}.encode(), 1)
 	}
 }
 
@@ -358,7 +359,7 @@ func (s *server) tickJobs(now time.Time) (next time.Time) {
 		if j.gathering() {
 			if due(j.askAt, now) {
 				j.askAt = now.Add(s.retryEvery(len(s.jobs)))
-				s.signal(need{call, j.request.missing()}.encode(), 2)
+				s.ask(now, need{call, j.request.missing()}.encode(), 2)
 			}
 			next = sooner(next, j.askAt)
 		}
@@ -373,8 +374,11 @@ func (s *server) tickJobs(now time.Time) (next time.Time) {
 		}
 		alive, signAt = append(alive, call), sooner(signAt, j.workingAt)
 	}
+	if len(alive) > 0 {
+		signAt = later(signAt, s.lastSign.Add(s.afford(shardOverhead+2*len(alive)))) // however many calls are new
+	}
 	if due(signAt, now) {
-		signAt = now.Add(every)
+		signAt, s.lastSign = now.Add(every), now
 		for _, call := range alive {
 			s.jobs[call].workingAt = signAt
 		}

@@ -68,7 +68,7 @@ func (e *endpoint) timePart(now time.Time, p trainPart, wireSize int) {
 // tickTrain sends a train if one is due and has the link to itself, and returns when the next may be.
 func (e *endpoint) tickTrain(now time.Time) time.Time {
 	switch size := e.path.trainPacket() - packetOverhead; {
-	case len(e.pacer.transfers) > 0 || e.path.inFlight() > longMessage || e.pulse.probes > 0:
+	case len(e.pacer.transfers) > 0 && e.pacer.freeAt.After(now.Add(-sampleTime)) || e.path.inFlight() > longMessage || e.pulse.probes > 0:
 		return time.Time{}
 	case !due(e.path.trainAt, now):
 	case e.pacer.all.spent(now, e.pacer.share) > float64(tierOrdinary):
