@@ -323,8 +323,8 @@ const (
 // small question finds room beside a large one.
 var portShare = [classes]float64{Urgent: 1, Ordinary: 0.75, Background: 0.25, Exempt: 0.75}
 
-// CallPackets is how many packets a small call takes each way: the message, a copy and an acknowledgement.
-const CallPackets = 3
+// CallPackets is how many packets a small call takes each way: the message and a copy.
+const CallPackets = 2
 
 // seconds estimates the port's time for a message with its copies or parity, and
 // for the acknowledgements of a message the other way.
