@@ -13,14 +13,14 @@ import (
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
-// newFleet returns a fleet of mixed traffic on the reference links. It takes the rest from config.
+// newFleet returns a fleet of mixed traffic. It takes the rest from config, where no Sites means the reference links.
 func newFleet(t *testing.T, branches, counters int, config Config) *Fleet {
 	var err error
 	if config.Workload, err = workload.New(workload.Spec{Shape: "mixed", Seed: 1, Branches: branches, Counters: counters, Rate: 20, Interval: time.Second}); err != nil {
 		t.Fatal(err)
 	}
-	if config.Sites, err = (launch.Spec{Branches: branches, Seed: 1, Links: launch.ReferenceLinks}).Sites(); err != nil {
-		t.Fatal(err)
+	if config.Sites == nil {
+		config.Sites = newSites(t, branches, launch.ReferenceLinks)
 	}
 	f, err := New(config)
 	if err != nil {
@@ -30,10 +30,19 @@ func newFleet(t *testing.T, branches, counters int, config Config) *Fleet {
 	return f
 }
 
+func newSites(t *testing.T, branches int, links string) []launch.Site {
+	sites, err := launch.Spec{Branches: branches, Seed: 1, Links: links}.Sites()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sites
+}
+
 func TestWorkWaitsForACore(t *testing.T) {
 	const branches, cost = 20, 50 * time.Millisecond
 	wait := func(cores int, costs Costs) (took time.Duration) {
-		f := newFleet(t, branches, 100, Config{Cores: cores, Costs: costs})
+		// On a slow link, a background reply that came between the rounds would add to the wait.
+		f := newFleet(t, branches, 100, Config{Cores: cores, Costs: costs, Sites: newSites(t, branches, "10000kbps/600ms")})
 		sent := f.Now()
 		f.Ask(0, "", client.Question{By: "requests", K: 1, Cold: true, Wait: time.Minute}, time.Hour, func(_ *client.Answer, err error) {
 			if took = f.Now().Sub(sent); err != nil {

@@ -17,9 +17,7 @@ import (
 // knows, and acts on after the time that finding out takes. docs/link.md has the rules.
 
 const (
-	// A packet's UDP payload has pieceBytes beside its shard, and an acknowledgement has ackBytes.
-	pieceBytes, ackBytes = 34, 32
-	blockShards          = 64
+	blockShards = 64
 	// pageShard is what a packet carries of a page, and pageWindow how far a branch may send ahead of the reader.
 	pageShard, pageWindow = 1220, 128 << 10
 	smallMessage          = 4 << 10
@@ -37,7 +35,7 @@ const (
 	shareSlots             = int64(shareWindow/shareSlot) + 1
 
 	// Each beatEvery, an idle connection carries a packet of beatBytes each way.
-	beatEvery, beatBytes = 2600 * time.Millisecond, 42
+	beatEvery, beatBytes = 2600 * time.Millisecond, 45
 	// A peer is silent once probes have gone unanswered for probingTime, and its connection ends after idleTimeout.
 	probingTime, idleTimeout = 1600 * time.Millisecond, 20 * time.Second
 )
@@ -67,8 +65,10 @@ type conn struct {
 	calls           []*call
 	knownSeq        uint64
 	// broken counts the times that packets have stopped or started passing. It is odd while they do not.
-	broken                int
-	silent, ended, putOff bool
+	broken        int
+	silent, ended bool
+	// lastRequest is when a packet of a request last left.
+	lastRequest time.Duration
 	// lastFlow is when a long message was last seen to be getting through.
 	lastFlow time.Duration
 }
@@ -178,14 +178,14 @@ func (c *conn) stats() plan.Link {
 	up, down, share := link.Goodput(c.up.rate, loss, again), link.Goodput(c.down.rate, loss, again), c.share()
 	credit := func(w *way) float64 { return max(tierOrdinary-w.spent(), 0) * share * shareWindow.Seconds() }
 	return plan.Link{
-		RTT: c.known.RTT.Seconds() + 2*(pieceBytes+netmodel.HeaderBytes)/c.up.rate, Up: up, Down: down, UpCredit: up * credit(&c.up), DownCredit: down * credit(&c.down),
+		RTT: c.known.RTT.Seconds() + 2*(link.PieceBytes+netmodel.HeaderBytes)/c.up.rate, Up: up, Down: down, UpCredit: up * credit(&c.up), DownCredit: down * credit(&c.down),
 		Share: share * tierLong * float64(shareSlots-1) / float64(shareSlots),
 	}
 }
 
-// beat sends what keeps a connection alive. Other packets put it off, but only once.
+// beat sends what keeps a connection alive. Other packets put it off, or carry it.
 func (c *conn) beat() {
-	if c.putOff = !c.putOff && c.branch.fleet.now-c.down.freeAt < beatEvery; c.putOff {
+	if c.branch.fleet.now-c.lastRequest < beatEvery {
 		return
 	}
 	c.down.transmit(beatBytes, false, nil)
@@ -351,8 +351,11 @@ func (w *way) choose() (winner *message, retry time.Duration) {
 func (m *message) sendPacket() {
 	w, block := m.way, m.unsent[0]
 	m.unsent, m.sent, m.lastSent = m.unsent[1:], m.sent+1, w.conn.branch.fleet.now
-	exempt, ack := m.call.Class == schedule.Exempt, m.sent%2 == 1
-	passed := w.transmit(m.shard+pieceBytes, exempt, func(ok bool) {
+	if !w.isUp {
+		w.conn.lastRequest = m.lastSent
+	}
+	exempt, ack := m.call.Class == schedule.Exempt, link.DrawsAck(m.size, m.sent)
+	passed := w.transmit(m.shard+link.PieceBytes, exempt, func(ok bool) {
 		if !ok {
 			m.repairLater()
 			return
@@ -361,7 +364,7 @@ func (m *message) sendPacket() {
 			if w.isUp {
 				back = &w.conn.down
 			}
-			back.transmit(ackBytes, exempt, nil)
+			back.transmit(link.AckBytes, exempt, nil)
 		}
 		m.receive(block)
 	})
