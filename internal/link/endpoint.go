@@ -19,7 +19,7 @@ const (
 const (
 	// maxSignals bounds what a flood of frames can make an endpoint queue in answer.
 	maxSignals = 2 * MaxCalls
-	// idleTimeout ends a connection from which nothing has been heard.
+	// idleTimeout ends a connection whose other end has stopped answering.
 	idleTimeout = 20 * time.Second
 	closeCopies = 2
 	// askBurst is how many bytes of needs and answers may go at once: the copies of two needs.
@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	errIdle  = errors.New("nothing has been heard from the other end for " + idleTimeout.String())
+	errIdle  = errors.New("the other end has not answered for " + idleTimeout.String())
 	errReset = errors.New("the coordinator no longer knows the connection")
 )
 
@@ -258,7 +258,8 @@ func (e *endpoint) acknowledged(now time.Time, a ack, heldUp time.Duration) {
 
 // step sends what is due, and sets the alarm.
 func (e *endpoint) step(now time.Time) {
-	idleAt := e.pulse.lastHeard.Add(idleTimeout)
+	// A peer that talks but acknowledges nothing would make the flight grow without end.
+	idleAt := sooner(e.pulse.lastHeard, e.pulse.waitingSince).Add(idleTimeout)
 	if due(idleAt, now) {
 		e.stop(errIdle)
 		return

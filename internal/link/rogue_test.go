@@ -99,6 +99,21 @@ func TestOneLinkCannotSetTheFleetsLoss(t *testing.T) {
 	})
 }
 
+func TestABranchThatAcknowledgesNothingIsDropped(t *testing.T) {
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		l := bed.listen(1)
+		rogue, c := bed.dialRogue(bed.open(branchPort, &bed.up)), bed.accept(l)
+		bed.down.set(lan.losing(1))
+		for start := time.Now(); c.Err() == nil; time.Sleep(time.Second) {
+			now := rogue.enter()
+			rogue.transmitUntracked(now, rogue.route, nil)
+			if rogue.leave(now); time.Since(start) > idleTimeout+2*beatEvery {
+				t.Fatal("the connection is still open")
+			}
+		}
+	})
+}
+
 func TestTheFleetsLossFollowsTheLinks(t *testing.T) {
 	for _, links := range []int{12, 2400, 16384} {
 		var fleet fleetLoss
