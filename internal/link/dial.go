@@ -157,7 +157,7 @@ func (d *dialer) lost(why error) (needed chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held--
-	if e, ok := errors.AsType[farewell](why); ok && e.code == codeReplaced && d.held > 0 {
+	if e, ok := errors.AsType[closeFrame](why); ok && e.code == codeReplaced && d.held > 0 {
 		needed = make(chan struct{})
 		d.spares = append(d.spares, needed)
 		return needed

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Why a connection was closed, in a farewell. A refusal is the code of a QUIC application error.
+// Why a connection was closed, in a close frame. A refusal is the code of a QUIC application error.
 const (
 	codeClosed = iota
 	codeRefused
@@ -102,7 +102,7 @@ type parcel struct {
 	lost func()
 }
 
-// open puts an endpoint to work on the keys of a handshake. The caller has entered it.
+// open puts an endpoint to work on the keys of a handshake. The caller holds mu.
 func (e *endpoint) open(m *mux, q *quicConn, r role, nominal, share float64) (err error) {
 	if e.codec, err = newCodec(q.ConnectionState().TLS, e.port != nil); err != nil {
 		return err
@@ -144,10 +144,10 @@ func (e *endpoint) leave(now time.Time) {
 func (e *endpoint) close(code int, reason string) {
 	now := e.enter()
 	defer e.leave(now)
-	e.bid(now, farewell{code: code, reason: reason})
+	e.closeLocked(now, closeFrame{code: code, reason: reason})
 }
 
-func (e *endpoint) bid(now time.Time, f farewell) {
+func (e *endpoint) closeLocked(now time.Time, f closeFrame) {
 	if e.ctx.Err() != nil {
 		return
 	}
@@ -184,7 +184,7 @@ func (e *endpoint) take(packet []byte, from route) {
 	e.traffic.received += int64(len(packet) + udpOverhead)
 	e.port.received(now, len(packet)+udpOverhead)
 	if err := e.read(now, body, packet[0] == typeAwaited); err != nil {
-		e.bid(now, farewell{code: codeMalformed, reason: err.Error()})
+		e.closeLocked(now, closeFrame{code: codeMalformed, reason: err.Error()})
 	} else if from != e.route && e.ctx.Err() == nil {
 		e.role.moved(now, from)
 	}
@@ -205,7 +205,7 @@ func (e *endpoint) read(now time.Time, body []byte, awaited bool) error {
 		}
 		frame, err := decode(encoded)
 		switch f := frame.(type) {
-		case farewell:
+		case closeFrame:
 			e.stop(f)
 			return nil
 		case trainPart:
@@ -224,14 +224,14 @@ func (e *endpoint) read(now time.Time, body []byte, awaited bool) error {
 		}
 	}
 	if awaited {
-		e.owe(now, hold)
+		e.acknowledgeWithin(now, hold)
 	}
 	return nil
 }
 
-// owe has a packet acknowledged within some time, or at once if it is the second.
+// acknowledgeWithin plans a packet's acknowledgement, which goes at once if it is the second.
 // While the share is spent, it waits as long as it can without drawing a probe.
-func (e *endpoint) owe(now time.Time, hold time.Duration) {
+func (e *endpoint) acknowledgeWithin(now time.Time, hold time.Duration) {
 	enough := 2
 	if e.pacer.exhausted {
 		enough, hold = mostUnawaited, overdueAfter-2*maxAckDelay
@@ -264,7 +264,7 @@ func (e *endpoint) step(now time.Time) {
 		e.stop(errIdle)
 		return
 	} else if e.codec.tracked+e.codec.untracked >= maxPackets {
-		e.bid(now, farewell{code: codeClosed, reason: "the connection's keys are used up"})
+		e.closeLocked(now, closeFrame{code: codeClosed, reason: "the connection's keys are used up"})
 		return
 	}
 	e.pacer.follow(now, &e.path)
@@ -344,7 +344,7 @@ func (e *endpoint) probeAt(now time.Time) time.Time {
 
 func due(at, now time.Time) bool { return !at.IsZero() && !at.After(now) }
 
-// wakeBy has the next step come no later than a deadline, if there is one. The caller has entered the endpoint.
+// wakeBy has the next step come no later than a deadline, if there is one. It is for use between enter and leave.
 func (e *endpoint) wakeBy(deadline time.Time) { e.alarm = sooner(e.alarm, deadline) }
 
 // signal sends copies of a small frame ahead of all transfers.

@@ -22,7 +22,7 @@ const (
 	kindCopy
 	kindChunk
 	kindGrant
-	kindFarewell
+	kindClose
 	kindChallenge
 	kindResponse
 	kindTrain
@@ -118,15 +118,15 @@ type grant struct {
 	limit int
 }
 
-// A farewell ends a connection, and is the error of one that has ended so.
-type farewell struct {
+// A closeFrame ends a connection, and is the error of one that has ended so.
+type closeFrame struct {
 	code   int
 	reason string
 	// received means that the other end sent it.
 	received bool
 }
 
-func (f farewell) Error() string {
+func (f closeFrame) Error() string {
 	if f.received {
 		return "closed by the other end: " + f.reason
 	}
@@ -242,9 +242,9 @@ func (k chunk) encode() []byte {
 
 func (g grant) encode() []byte { return appendNumbers([]byte{kindGrant}, g.call, uint64(g.limit)) }
 
-func (f farewell) encode() []byte {
+func (f closeFrame) encode() []byte {
 	reason := f.reason[:min(len(f.reason), maxFailure)]
-	return append(appendNumbers([]byte{kindFarewell}, f.code, len(reason)), reason...)
+	return append(appendNumbers([]byte{kindClose}, f.code, len(reason)), reason...)
 }
 
 func (p trainPart) encode() []byte { return appendNumbers([]byte{kindTrain}, p.train, p.index) }
@@ -364,8 +364,8 @@ func decode(encoded []byte) (frame any, err error) {
 		frame = k
 	case kindGrant:
 		frame = grant{r.call(), r.int(0, math.MaxInt32)}
-	case kindFarewell:
-		frame = farewell{r.int(0, math.MaxInt32), string(r.bytes(r.int(0, maxFailure))), true}
+	case kindClose:
+		frame = closeFrame{r.int(0, math.MaxInt32), string(r.bytes(r.int(0, maxFailure))), true}
 	case kindTrain:
 		frame = trainPart{r.int(1, math.MaxInt32), r.int(0, trainPackets-1)}
 	case kindTiming:

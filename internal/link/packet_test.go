@@ -72,7 +72,7 @@ func TestTheLongestPacketsFit(t *testing.T) {
 	for _, frame := range []interface{ encode() []byte }{
 		piece{header{call, 0, maxSlack}, MaxMessage, maxShards / blockShards, blockShards + maxParity - 1, make([]byte, maxShard)},
 		chunk{call, 0, maxPackets - 1, MaxMessage, make([]byte, maxShard)},
-		need{call, spans}, working(open[:maxWorking]), longest, farewell{reason: strings.Repeat("x", 5000)},
+		need{call, spans}, working(open[:maxWorking]), longest, closeFrame{reason: strings.Repeat("x", 5000)},
 	} {
 		sender, _ := codecs()
 		sender.received = ack{newest: maxPackets - 1, missing: 1<<windowPackets - 1}

@@ -37,8 +37,8 @@ type point struct {
 }
 
 // A gauge learns the rate of one way of a link. If packets arrive further apart
-// than they were sent, by the receiver's clock, the link set their pace; if not, it is at least as fast
-// as they went.
+// than they were sent, by the receiver's clock, the link set their pace; if not,
+// it is at least as fast as they went.
 //
 // On a busy host any one sample can be far out. So a sample counts against the
 // rate only if jitter cannot explain it; the rate moves only when the last few
@@ -49,7 +49,7 @@ type gauge struct {
 	samples       [5]float64
 	newest        int
 	from, last    point // where the sample in the making starts, and the newest
-	slowRun       run   // of the time that a byte took between points, while that shows a steep fall
+	slowRun       run   // of the time for a full shard between points, while that shows a steep fall
 
 	// jitter and chance are the delay and the loss that packets meet even when
 	// they have the link to themselves.
