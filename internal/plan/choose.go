@@ -14,8 +14,12 @@ import (
 var alphas = []float64{0.3, 0.45, 0.6}
 
 const (
-	// overshoot is how far above its item a fresh ceiling can be.
-	overshoot = 1.25
+	// overshoot is about how far above its item a ceiling is.
+	overshoot = 1.15
+	// The odds that an item survives fall as this power of its estimated total.
+	steepness = 8
+	// A candidate is not worth a thought at a risk below negligible.
+	negligible = 1e-4
 	// A stranger matches a short name at some branch once in 2^guessBits first
 	// rounds, which costs a second, and once in 2^safeBits second rounds, which
 	// costs the answer that branch.
@@ -57,11 +61,14 @@ type chooser struct {
 	items float64
 	// proven, if not 0, is the k-th largest lower bound among the candidates.
 	// Those k are then named and the thresholds sum to less, whatever the estimates say.
-	proven uint64
+	proven    uint64
+	likeliest float64
 }
 
 func (c chooser) choose() choice {
 	likely := max(float64(c.proven), kthOf(c.candidates, c.depth, func(c candidate) float64 { return c.low }))
+	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
+	c.likeliest = max(likely, math.Sqrt(likely*kthOf(c.candidates, c.depth, func(c candidate) float64 { return c.high })))
 	tries, safety := alphas, guessBits
 	if c.Alpha != 0 {
 		tries = []float64{c.Alpha}
@@ -78,7 +85,7 @@ func (c chooser) choose() choice {
 				allowance = min(allowance, c.proven-1)
 			}
 			ch := choice{tau: likely, alpha: float64(allowance) / likely}
-			closing := c.name(&ch)
+			closing := c.name(&ch, c.nameBytes(2*c.depth, c.items, safety))
 			ch.nameBytes = c.nameBytes(len(ch.names), c.items, safety)
 			ch.split = splitter{c.curves, float64(len(ch.names) * ch.nameBytes), float64(len(ch.names) * valueBytes)}.split(allowance)
 			if ch.wait = ch.seconds + closing; c.Port > 0 {
@@ -93,30 +100,65 @@ func (c chooser) choose() choice {
 	return best
 }
 
-// name fills in a choice's names: the best candidates, and all that might
-// otherwise survive. It returns the seconds of a round to open those for which there is no room.
-func (c chooser) name(ch *choice) (closing float64) {
-	var survivors, held float64
-	tied := 0
+// risk estimates the chance that a candidate survives unless it is named.
+func (c candidate) risk(tau, alpha float64) float64 {
+	// Each branch at which an item is small adds its threshold to the item's bound. Slow
+	// links have high thresholds, so about half of the sum counts even for an item that all hold.
+	surviving := tau * (1 - alpha*(1-c.spread/2)) / overshoot
+	return 1 / (1 + math.Pow(surviving/max(c.high, 1), steepness))
+}
+
+// name fills in a choice's names: the best candidates, and then the riskiest, for as long as that
+// shortens the expected wait. It returns the seconds that the others are expected to add to it.
+//
+// While a few survivors are expected anyway, a name saves only the bytes of one. Once none is,
+// it can save a round trip. So a small question names all that has a slight chance, and a large one does not.
+func (c chooser) name(ch *choice, nameBytes int) (closing float64) {
+	type option struct {
+		at           int
+		risk, spread float64
+	}
+	var options []option
+	var survivors, entries float64
+	named, count, tied := make([]bool, len(c.candidates)), 0, 0
 	for i, candidate := range c.candidates {
-		// Each branch at which an item is small adds its threshold to the item's bound.
-		risky := overshoot*candidate.high >= ch.tau*(1-ch.alpha*(1-candidate.spread))
-		needed := i < c.depth+c.depth/8+8 || c.proven != 0 && (candidate.lower > c.proven || candidate.lower == c.proven && tied < c.depth)
+		named[i] = i < c.depth+c.depth/8+8 || c.proven != 0 && (candidate.lower > c.proven || candidate.lower == c.proven && tied < c.depth)
 		if candidate.lower == c.proven {
 			tied++
 		}
-		if needed || risky && len(ch.names) < maxNames(c.depth) {
-			ch.names = append(ch.names, candidate)
-		} else if risky {
-			survivors, held = survivors+1, held+candidate.spread
+		if named[i] {
+			count++
+		} else if risk := candidate.risk(c.likeliest, ch.alpha*ch.tau/c.likeliest); risk > negligible {
+			options = append(options, option{i, risk, candidate.spread})
+			survivors, entries = survivors+risk, entries+risk*candidate.spread
 		}
 	}
-	if survivors == 0 {
-		return 0
+	slices.SortStableFunc(options, func(a, b option) int { return cmp.Compare(b.risk, a.risk) })
+
+	roundTrip := c.slowest(func(l Link, _ int) float64 { return l.RTT })
+	down := c.slowest(func(l Link, _ int) float64 { return 1 / max(l.Down, 1) })
+	up := c.slowest(func(l Link, _ int) float64 { return 1 / max(l.Up, 1) })
+	opening := func() float64 {
+		return -roundTrip*math.Expm1(-survivors) + survivors*ceilingBytes(1, c.bits()-8)*down + entries*report.EntryBytes*up
 	}
-	return c.slowest(func(l Link, _ int) float64 {
-		return l.Seconds(ceilingBytes(survivors, c.bits()), report.EntryBytes*held)
-	})
+	closing = opening()
+	taken, least, naming := 0, closing, 0.0
+	for n, o := range options[:min(len(options), max(0, maxNames(c.depth)-count))] {
+		survivors, entries = survivors-o.risk, entries-o.risk*o.spread
+		naming += float64(nameBytes)*down + o.spread*valueBytes*up
+		if left := opening(); naming+left < least {
+			taken, least, closing = n+1, naming+left, left
+		}
+	}
+	for _, o := range options[:taken] {
+		named[o.at] = true
+	}
+	for i, candidate := range c.candidates {
+		if named[i] {
+			ch.names = append(ch.names, candidate)
+		}
+	}
+	return closing
 }
 
 func (ch choice) ids() []item.ID {

@@ -94,10 +94,10 @@ func (q *Query) askToClose() *Round {
 		survivors, all = q.peaksAbove(slack)
 		hopeless = hopeless || !all
 	}
-	// Short of the last round, the best few will raise τ and leave fewer to open. And
+	// Short of the last round, the best few may raise τ and leave far fewer to open. And
 	// if lost branches took τ down with them, the answer is incomplete anyway.
 	best := min(len(survivors), 4*q.k+64)
-	partial := !last && (hopeless || len(survivors) > 2*best) || hopeless && q.shortfall == nil && len(q.absent) > 0
+	partial := !last && (hopeless || len(survivors) > 2*best && q.worthTwoSteps(len(survivors), best)) || hopeless && q.shortfall == nil && len(q.absent) > 0
 	if partial || hopeless {
 		survivors = survivors[:best]
 	}
@@ -116,6 +116,13 @@ func (q *Query) askToClose() *Round {
 	keys.fromHolders(q.keylessNames(q.tau), math.MaxInt)
 	keys.fromListers()
 	return q.askToOpen(survivors, keys)
+}
+
+// worthTwoSteps reports whether to open only the best of the survivors now, and what is then left in the last round.
+func (q *Query) worthTwoSteps(survivors, best int) bool {
+	left, _ := q.peaksAbove(q.slack(q.likelyTau()))
+	atOnce := q.slowest(q.openingCost(survivors, nil))
+	return q.spent+atOnce > q.Budget/2 || q.slowest(q.openingCost(best, nil))+q.slowest(q.openingCost(max(0, len(left)-best), nil)) < atOnce
 }
 
 // keylessNames returns the named items that reach cut and lack a key.

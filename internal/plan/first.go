@@ -136,18 +136,27 @@ type reportReads struct {
 	*Query
 	renamer *report.Renamer
 	spare   []float64
-	// leeway is how far the threshold of a branch without a base may rise, so that it need not send all its ceilings at once.
+	// leeway is how far the threshold of a branch that is behind may rise, so that it need not send all its ceilings at once.
 	leeway float64
 }
 
 func (q *Query) newReportReads(spare []float64) reportReads {
-	lacking := 0
-	for _, m := range q.members {
-		if !m.Absent && !m.Last.IsBaseFor(m.Epoch) {
-			lacking++
+	r, behind, present := reportReads{Query: q, renamer: report.NewRenamer(q.names), spare: spare}, 0, q.present()
+	for _, b := range present {
+		if r.isBehind(&q.members[b]) {
+			behind++
 		}
 	}
-	return reportReads{q, report.NewRenamer(q.names), spare, float64(q.Guess.Tau) / 8 / float64(lacking+8)}
+	// Only a few can have leeway: where counts are flat, fewer ceilings take a far higher threshold.
+	if behind <= len(present)/10 {
+		r.leeway = float64(q.Guess.Tau) / 8 / float64(behind+8)
+	}
+	return r
+}
+
+// isBehind reports whether the member has no base, or one with a far higher threshold than the guess gives it.
+func (r reportReads) isBehind(m *member) bool {
+	return !m.Last.IsBaseFor(m.Epoch) || r.Guess.forBranch(m.Number).level+1 < item.LevelOf(m.Last.Threshold)
 }
 
 // fewItems returns how many items the member had if it then listed them all, and otherwise more than any names.
@@ -159,26 +168,33 @@ func (m *member) fewItems() int {
 }
 
 func (r reportReads) read(b int, m *member) *Read {
-	planned, spare := r.Guess.forBranch(m.Number), r.spare[b]/ceilingBytes(1, r.bits()-10)
-	base, renaming := m.Last, (*report.Renaming)(nil)
-	var most, expected float64
-	if base.IsBaseFor(m.Epoch) {
-		// If its counters have outgrown the threshold, the branch raises it.
-		held := float64(len(base.Ceilings))
-		most, expected = min(1.125*held, 4*float64(planned.ceilings))+spare+16, held/16
-		renaming = r.renamer.From(base)
+	if m.Last.IsBaseFor(m.Epoch) {
+		return r.readFrom(b, m.Last, r.renamer.From(m.Last), m.Drift)
 	} else if size := m.fewItems(); size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.Guess.nameBytes {
 		return newRead(&wire.Ask{Leaders: uint32(2*size + leastLeaders)}, 0, histogramBytes+float64(size*report.EntryBytes))
-	} else {
-		threshold := float64(planned.level.Ceiling() + 1)
-		expected = float64(planned.ceilings) * threshold / (threshold + r.leeway)
-		base, renaming, most = nil, r.renamer.Whole(r.Guess.nameBytes), max(spare, 2*expected)+16
 	}
-	up := float64(r.names.Len()*valueBytes) + ceilingBytes(expected, r.bits())
-	if base != nil && m.Drift > 0 {
-		up = min(up, m.Drift+float64(renaming.Bytes()))
+	return r.readFrom(b, nil, r.renamer.Whole(r.Guess.nameBytes), 0)
+}
+
+// readFrom asks for a report as a difference from base, which may be nil. Drift, if not 0, estimates how much that has changed.
+func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming, drift float64) *Read {
+	m := &r.members[b]
+	planned := r.Guess.forBranch(m.Number)
+	threshold, held, wanted := float64(planned.level.Ceiling()+1), 0.0, 0.0
+	if base != nil {
+		held = float64(len(base.Ceilings))
 	}
-	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up)
+	if r.isBehind(m) {
+		wanted = float64(planned.ceilings) * threshold / (threshold + r.leeway)
+	}
+	// The branch raises its threshold only if its counters have outgrown it by a whole step, and the lowest steps are the largest.
+	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
+	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.spare[b]/ceilingBytes(1, r.bits()-10) + 16
+	up := float64(r.names.Len()*valueBytes) + ceilingBytes(held/16, r.bits())
+	if drift > 0 {
+		up = min(up, drift+float64(renaming.Bytes()))
+	}
+	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
 	read.AskForReport(&wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
 	return read
 }

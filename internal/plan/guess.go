@@ -21,10 +21,10 @@ const (
 	keyShare = 0.6
 	// A view rests at the α that its plan chose, within these limits. Its
 	// thresholds are split anew when α has strayed from that by alphaDrift.
-	lowAlpha, highAlpha, alphaDrift = 0.3, 0.6, 0.1
+	lowAlpha, highAlpha, alphaDrift = 0.3, 0.45, 0.1
 )
 
-// spareNames bounds the names that a view takes on as a precaution.
+// spareNames bounds the opened items that a view names although they are no longer near the cut.
 func spareNames(k int) int { return min(8*k+200, 2*k+1500) }
 
 // A Guess is what a first round asks for: the names, and a threshold for each
@@ -156,10 +156,14 @@ func (q *Query) nextGuess() *Guess {
 	g.K, g.Tau = q.depth, q.deepTau
 	q.retune(g)
 	// The largest item under each fingerprint that was opened is named, or it would survive every time.
-	learned, seen := map[item.ID]string{}, map[item.Fingerprint]bool{}
+	learned, seen, near := map[item.ID]string{}, map[item.Fingerprint]bool{}, q.near()
+	high := map[item.Fingerprint]bool{}
+	for i := 0; len(q.subtotals) > 0 && i < len(q.allPeaks()) && q.peaks[i].Excess >= near; i++ {
+		high[q.peaks[i].Fingerprint] = true
+	}
 	for rank, t := range slices.SortedFunc(slices.Values(q.subtotals), bySubtotal) {
 		e := t.Entry()
-		if fp := e.ID.Fingerprint(q.bits()); !seen[fp] && rank < spareNames(q.depth) || e.Value >= share(q.slack(q.deepTau), nearShare) {
+		if fp := e.ID.Fingerprint(q.bits()); !seen[fp] && (rank < spareNames(q.depth) || high[fp]) || e.Value >= near {
 			learned[e.ID], seen[fp] = cmp.Or(e.Key, q.key(e.ID)), true
 		}
 	}
@@ -173,7 +177,7 @@ func (q *Query) nextGuess() *Guess {
 	g.Renamed = g.names.Len() > q.names.Len()+manyNames
 	if len(q.lacking) == 0 {
 		near, _ := q.peaksAbove(q.near())
-		g.Unsettled = len(near) > 0 && g.names.Len() < spareNames(g.K) || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
+		g.Unsettled = len(near) > 0 && g.names.Len() < maxNames(g.K) || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
 	}
 	return g
 }
@@ -193,7 +197,7 @@ func (q *Query) retune(g *Guess) {
 	}
 	// A rise is limited, so that nothing that was short of near can survive it.
 	if g.alpha = alpha; q.count > 0 {
-		alpha = min(alpha, float64(q.floor)/float64(g.Tau)+2*alphaDrift)
+		alpha = min(alpha, 1-(1+nearShare)/2*float64(q.slack(g.Tau))/float64(g.Tau))
 	}
 	curves := q.curves(known)
 	if s := (splitter{curves: curves}).split(share(g.Tau, alpha) - 1); !math.IsInf(s.seconds, 1) {

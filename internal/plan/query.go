@@ -161,6 +161,8 @@ type assessment struct {
 	subtotals []*proof.Subtotal
 	// tau is the k-th largest lower bound, and deepTau the depth-th. Both are at least 1.
 	tau, deepTau uint64
+	// totals has the lower bounds of the names and the subtotals, in no order.
+	totals []uint64
 	// floor is the sum of the present branches' thresholds.
 	floor uint64
 	// lacking are the present branches that have not given the value of every name.
@@ -211,12 +213,22 @@ func (q *Query) assess() (present int) {
 			totals = append(totals, t.Entry().Value)
 		}
 	}
-	a.tau, a.deepTau = kth(totals, q.k), kth(totals, q.depth)
+	a.totals, a.tau, a.deepTau = totals, kth(totals, q.k), kth(totals, q.depth)
 	if q.assessment = a; len(a.lacking) == 0 && !q.listedAll && q.slack(q.tau) > 0 {
 		survivors, _ := q.peaksAbove(q.slack(q.tau))
 		q.survivors = len(survivors)
 	}
 	return present
+}
+
+// likelyTau estimates what τ will be once the highest peaks have been opened.
+func (q *Query) likelyTau() uint64 {
+	totals := slices.Clone(q.totals)
+	peaks, _ := q.peaksAbove(q.tau)
+	for _, peak := range peaks[:min(len(peaks), q.k)] {
+		totals = append(totals, uint64(float64(peak.Excess)/overshoot))
+	}
+	return kth(totals, q.k)
 }
 
 // slack returns the excess at which a fingerprint's upper bound reaches tau.
@@ -232,10 +244,7 @@ func (q *Query) near() uint64 {
 // is at least cut, the highest first, and whether those are all. No round can learn
 // more from an absent branch, so its ceilings widen bounds but make nothing survive.
 func (q *Query) peaksAbove(cut uint64) (found []proof.Peak, all bool) {
-	if q.peaks == nil {
-		q.findPeaks()
-	}
-	for _, peak := range q.peaks {
+	for _, peak := range q.allPeaks() {
 		if peak.Excess < max(1, cut) {
 			break
 		} else if q.list == nil || !q.list.Opened(peak.Fingerprint) {
@@ -245,7 +254,11 @@ func (q *Query) peaksAbove(cut uint64) (found []proof.Peak, all bool) {
 	return found, q.below < cut
 }
 
-func (q *Query) findPeaks() {
+// allPeaks returns the peaks near the cut, opened or not.
+func (q *Query) allPeaks() []proof.Peak {
+	if q.peaks != nil {
+		return q.peaks
+	}
 	peaks, below := q.sum.Peaks(q.near())
 	slices.SortFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
 	for _, b := range q.absent {
@@ -264,6 +277,7 @@ func (q *Query) findPeaks() {
 	}
 	slices.SortStableFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(b.Excess, a.Excess) })
 	q.peaks, q.below = append([]proof.Peak{}, peaks...), below
+	return q.peaks
 }
 
 // A Standing is how far a proof has come.

@@ -93,7 +93,7 @@ func (r *Refresh) identify() *Round {
 	near, _ := q.peaksAbove(q.near())
 	near = slices.DeleteFunc(near, func(p proof.Peak) bool { return named[p.Fingerprint] })
 	keys := q.newKeyOrders()
-	for _, peak := range near[:min(len(near), max(0, spareNames(q.depth)-r.guess.names.Len()))] {
+	for _, peak := range near[:min(len(near), max(0, maxNames(q.depth)-r.guess.names.Len()))] {
 		r.orderLargest(keys, peak)
 	}
 	keyless := q.keylessNames(share(q.deepTau, keyShare))

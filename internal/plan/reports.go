@@ -27,7 +27,7 @@ func (q *Query) needsReports() bool {
 	if q.Guess == nil || len(q.lacking) > 0 || q.slack(q.tau) == 0 {
 		return true
 	}
-	if q.survivors == 0 || !q.mostHaveLeaders() {
+	if q.survivors == 0 {
 		return false
 	}
 	// If the leaders are all that there is, only keys are lacking, and near links can send those.
@@ -35,14 +35,20 @@ func (q *Query) needsReports() bool {
 		return true
 	}
 	// Reports without names, on a guess from an empty fleet, would leave no lower bound for a branch that then goes away.
-	if q.names.Len() == 0 {
+	if q.names.Len() == 0 && q.mostHaveLeaders() {
 		return true
 	}
-	// Opening the survivors ends the query, and new reports may not. So it is worth half a round trip more than they would take.
+	// If it is names that were wrong, opening the survivors mends that for less than new reports, which
+	// carry all the names again. Only thresholds that are far too high are better lowered.
+	tau := q.likelyTau()
+	if float64(q.floor) <= slices.Max(alphas)*float64(tau) {
+		return false
+	}
+	survivors, all := q.peaksAbove(q.slack(tau))
 	reports := q.slowest(func(l Link, _ int) float64 {
-		return l.RTT/2 + l.Seconds(float64(2*q.depth*(q.Guess.nameBytes+2)), float64(2*q.depth*valueBytes))
+		return l.RTT/2 + l.Seconds(float64(q.names.Len()*(q.Guess.nameBytes+2)), float64(q.names.Len()*valueBytes))
 	})
-	return q.slowest(q.openingCost(q.survivors, nil)) > reports
+	return !all || q.slowest(q.openingCost(len(survivors), nil)) > reports
 }
 
 // listedAll reports whether the member's leaders are all its items.
