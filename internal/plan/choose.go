@@ -87,7 +87,12 @@ func (c chooser) choose() choice {
 			ch := choice{tau: likely, alpha: float64(allowance) / likely}
 			closing := c.name(&ch, c.nameBytes(2*c.depth, c.items, safety))
 			ch.nameBytes = c.nameBytes(len(ch.names), c.items, safety)
-			ch.split = splitter{c.curves, float64(len(ch.names) * ch.nameBytes), float64(len(ch.names) * valueBytes)}.split(allowance)
+			s := splitter{curves: c.curves}
+			for _, name := range ch.names {
+				down, up := name.bytes(ch.nameBytes)
+				s.down, s.up = s.down+down, s.up+up
+			}
+			ch.split = s.split(allowance)
 			if ch.wait = ch.seconds + closing; c.Port > 0 {
 				ch.wait += ch.bytes / c.Port
 			}
@@ -98,6 +103,14 @@ func (c chooser) choose() choice {
 	best := slices.MinFunc(choices, func(a, b choice) int { return cmp.Compare(a.wait, b.wait) })
 	best.fewest = choices[len(choices)-1].ceilings
 	return best
+}
+
+// bytes estimates what it costs to name a candidate, each way.
+func (c candidate) bytes(nameBytes int) (down, up float64) {
+	if c.lent {
+		return 0, incrementBytes
+	}
+	return float64(nameBytes), valueBytes * max(c.spread, 0.1)
 }
 
 // risk estimates the chance that a candidate survives unless it is named.
@@ -114,9 +127,11 @@ func (c candidate) risk(tau, alpha float64) float64 {
 // While a few survivors are expected anyway, a name saves only the bytes of one. Once none is,
 // it can save a round trip. So a small question names all that has a slight chance, and a large one does not.
 func (c chooser) name(ch *choice, nameBytes int) (closing float64) {
+	down := c.slowest(func(l Link, _ int) float64 { return 1 / max(l.Down, 1) })
+	up := c.slowest(func(l Link, _ int) float64 { return 1 / max(l.Up, 1) })
 	type option struct {
-		at           int
-		risk, spread float64
+		at                    int
+		risk, spread, seconds float64
 	}
 	var options []option
 	var survivors, entries float64
@@ -129,15 +144,14 @@ func (c chooser) name(ch *choice, nameBytes int) (closing float64) {
 		if named[i] {
 			count++
 		} else if risk := candidate.risk(c.likeliest, ch.alpha*ch.tau/c.likeliest); risk > negligible {
-			options = append(options, option{i, risk, candidate.spread})
+			sent, received := candidate.bytes(nameBytes)
+			options = append(options, option{i, risk, candidate.spread, sent*down + received*up})
 			survivors, entries = survivors+risk, entries+risk*candidate.spread
 		}
 	}
-	slices.SortStableFunc(options, func(a, b option) int { return cmp.Compare(b.risk, a.risk) })
+	slices.SortStableFunc(options, func(a, b option) int { return cmp.Compare(b.risk*a.seconds, a.risk*b.seconds) })
 
 	roundTrip := c.slowest(func(l Link, _ int) float64 { return l.RTT })
-	down := c.slowest(func(l Link, _ int) float64 { return 1 / max(l.Down, 1) })
-	up := c.slowest(func(l Link, _ int) float64 { return 1 / max(l.Up, 1) })
 	opening := func() float64 {
 		return -roundTrip*math.Expm1(-survivors) + survivors*ceilingBytes(1, c.bits()-8)*down + entries*report.EntryBytes*up
 	}
@@ -145,7 +159,7 @@ func (c chooser) name(ch *choice, nameBytes int) (closing float64) {
 	taken, least, naming := 0, closing, 0.0
 	for n, o := range options[:min(len(options), max(0, maxNames(c.depth)-count))] {
 		survivors, entries = survivors-o.risk, entries-o.risk*o.spread
-		naming += float64(nameBytes)*down + o.spread*valueBytes*up
+		naming += o.seconds
 		if left := opening(); naming+left < least {
 			taken, least, closing = n+1, naming+left, left
 		}

@@ -94,6 +94,8 @@ type candidate struct {
 	low, high float64
 	// spread is the share of the branches at which it is large.
 	spread float64
+	// lent means that the branches have its name and value in the lender's reports.
+	lent bool
 }
 
 // candidate leaves out what the largest value stands for, so that an item which

@@ -22,6 +22,8 @@ const (
 	enoughWitnesses = 4
 	// A branch with few items lists them all each time, if sending it the names once would cost as much as so many lists.
 	listsPerRenaming = 3
+	// worthBorrowing is how many bytes another view's base must save.
+	worthBorrowing = 500
 	// leastLeaders is how many leaders even the slowest branch sends when there is no guess.
 	leastLeaders = 32
 )
@@ -169,20 +171,34 @@ func (m *member) fewItems() int {
 
 func (r reportReads) read(b int, m *member) *Read {
 	if m.Last.IsBaseFor(m.Epoch) {
-		return r.readFrom(b, m.Last, r.renamer.From(m.Last), m.Drift)
+		return r.readFrom(b, source{m.Last, false, r.renamer.From(m.Last), m.Drift})
 	} else if size := m.fewItems(); size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.Guess.nameBytes {
 		return newRead(&wire.Ask{Leaders: uint32(2*size + leastLeaders)}, 0, histogramBytes+float64(size*report.EntryBytes))
 	}
-	return r.readFrom(b, nil, r.renamer.Whole(r.Guess.nameBytes), 0)
+	// The branch may have forgotten another view's base, and then the question takes another round. So it must save much.
+	whole := r.readFrom(b, source{renaming: r.renamer.Whole(r.Guess.nameBytes)})
+	if read := r.readBorrowing(b); read != nil && read.Down+read.Up+worthBorrowing < whole.Down+whole.Up {
+		return read
+	}
+	return whole
 }
 
-// readFrom asks for a report as a difference from base, which may be nil. Drift, if not 0, estimates how much that has changed.
-func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming, drift float64) *Read {
+// A source is what a report is asked for as a difference from.
+type source struct {
+	// base may be nil. If it is wider, it is on more keys and its ceilings are not carried.
+	base     *report.Report
+	wider    bool
+	renaming *report.Renaming
+	// drift, if not 0, estimates the bytes by which the base has changed.
+	drift float64
+}
+
+func (r reportReads) readFrom(b int, from source) *Read {
 	m := &r.members[b]
 	planned := r.Guess.forBranch(m.Number)
 	threshold, held, wanted := float64(planned.level.Ceiling()+1), 0.0, 0.0
-	if base != nil {
-		held = float64(len(base.Ceilings))
+	if from.base != nil && !from.wider {
+		held = float64(len(from.base.Ceilings))
 	}
 	if r.isBehind(m) {
 		wanted = float64(planned.ceilings) * threshold / (threshold + r.leeway)
@@ -191,11 +207,12 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
 	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.spare[b]/ceilingBytes(1, r.bits()-10) + 16
 	up := float64(r.names.Len()*valueBytes) + ceilingBytes(held/16, r.bits())
-	if drift > 0 {
-		up = min(up, drift+float64(renaming.Bytes()))
+	if from.drift > 0 {
+		up = min(up, from.drift+float64(from.renaming.Bytes()))
 	}
-	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
-	read.AskForReport(&wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
+	read := newRead(&wire.Ask{}, float64(from.renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
+	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: from.wider}
+	read.AskForReport(ask, from.base, from.renaming)
 	return read
 }
 
@@ -209,19 +226,30 @@ func (q *Query) guessFromCatalogue() *Guess {
 	if found.estimator == nil {
 		return nil
 	}
-	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: found.candidates}
+	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: q.withLentTotals(found.candidates, 2*maxNames(q.depth))}
 	q.sizes = make([]float64, len(q.members))
 	for b, m := range q.members {
 		if l := q.Catalogue.listing(m.Number); l != nil && !m.Absent {
-			c.curves[b], q.sizes[b] = newCurve(m.Link, l.Histogram, found.parts[b], nil, q.bits()), found.parts[b]*float64(l.Histogram.Above(0))
+			held := q.borrowed(b)
+			if q.Lender.Wider {
+				held = nil
+			}
+			c.curves[b], q.sizes[b] = newCurve(m.Link, l.Histogram, found.parts[b], held, q.bits()), found.parts[b]*float64(l.Histogram.Above(0))
 			c.items += q.sizes[b]
 		}
 	}
-	if len(found.candidates) == 0 {
+	if len(c.candidates) == 0 {
 		return nil
 	}
 	choice := c.choose()
-	trusted := found.complete || len(found.candidates) >= q.depth && (found.witnesses(choice.tau) >= enoughWitnesses || found.shared < 1)
+	lentTau := kthOf(c.candidates, q.depth, func(c candidate) float64 {
+		if c.lent {
+			return c.low
+		}
+		return 0
+	})
+	witnessed := found.witnesses(choice.tau) >= min(enoughWitnesses, len(q.members)/2+1) || lentTau > max(1, choice.tau/2)
+	trusted := found.complete || len(c.candidates) >= q.depth && (witnessed || found.shared < 1)
 	// A longer wait was quoted for a proof without this guess, so the guess gets none of it.
 	if !trusted || choice.wait > min(q.Budget, trialSeconds)/2 || choice.ceilings > fleetCeilings {
 		return nil
@@ -229,7 +257,7 @@ func (q *Query) guessFromCatalogue() *Guess {
 	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), nameBytes: choice.nameBytes, alpha: choice.alpha}
 	g.keys = make(map[item.ID]string, len(choice.names))
 	for _, c := range choice.names {
-		g.keys[c.id] = q.Catalogue.key(c.id)
+		g.keys[c.id] = q.key(c.id)
 	}
 	g.setThresholds(q.members, c.curves, choice.split)
 	g.newcomers = q.Catalogue.newcomers

@@ -24,6 +24,8 @@ type Options struct {
 	Guess     *Guess
 	Catalogue *Catalogue
 	Newcomers *Newcomers
+	// Lender, if it has Reports, stands in for what the view itself lacks.
+	Lender Lender
 	// Prefix is the question's. It picks the keys of the Catalogue and the Newcomers.
 	Prefix string
 	// Depth is the k for which the view is to be kept ready, if that is more than the question's.
@@ -139,7 +141,7 @@ func (q *Query) bound(m *member) *report.Report {
 
 // key returns the key of an item that the question is about, or "".
 func (q *Query) key(id item.ID) string {
-	key := cmp.Or(q.keys[id], q.Guess.key(id))
+	key := cmp.Or(q.keys[id], q.Guess.key(id), q.Lender.Guess.key(id))
 	if key == "" {
 		key = q.Catalogue.key(id)
 	}

@@ -21,10 +21,13 @@ const exactLevels = 8
 var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten(proof.NoNames, 1)}
 
 // carry returns the base's values for n new names, and its ceilings for all
-// other items. The caller may change the values, but not the ceilings.
-func carry(base *Report, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
+// other items. The caller may change the values, but not the ceilings. Most ceilings
+// of a wider base are for other keys, and would cost more to remove than the rest to send.
+func carry(base *Report, wider bool, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
 	values = make([]uint64, n)
-	match.CopyValues(values, base.Values)
+	if match.CopyValues(values, base.Values); wider {
+		return values, nil
+	}
 	return values, base.Beyond(match).Ceilings
 }
 
@@ -57,9 +60,9 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 
 // difference returns the message that turns base into r, and loosens r's ceilings
 // where that makes it shorter. It assumes nothing about how the two are related.
-func difference(base, r *Report) *wire.Difference {
+func difference(base *Report, wider bool, r *Report) *wire.Difference {
 	var increments, changed []wire.Pair
-	values, carried := carry(base, base.names.match(r.names), r.names.Len())
+	values, carried := carry(base, wider, base.names.match(r.names), r.names.Len())
 	for i, old := range values {
 		if r.Values[i] != old {
 			increments = append(increments, wire.Pair{At: uint32(i), N: (r.Values[i] - old) & item.MaxValue})
@@ -112,7 +115,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		return nil, errMalformed
 	}
 	threshold := item.Level(ask.Threshold + d.Raised)
-	values, ceilings := carry(base, match, r.names.Len())
+	values, ceilings := carry(base, ask.WiderBase, match, r.names.Len())
 	if wire.Unpack(d.Increments, len(values), func(p wire.Pair) { values[p.At] = (values[p.At] + p.N) & item.MaxValue }) != nil {
 		return nil, errMalformed
 	}

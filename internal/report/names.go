@@ -93,6 +93,9 @@ func Whole(names *ShortNames) *Renaming { return &Renaming{to: names, add: names
 // Bytes is the renaming's length on the wire.
 func (r *Renaming) Bytes() int { return len(r.drop) + len(r.add) }
 
+// Width is the bytes of each new name.
+func (r *Renaming) Width() int { return r.to.width }
+
 // A Renamer finds the shortest way to some names from those of each base.
 type Renamer struct {
 	names *proof.Names

@@ -112,13 +112,13 @@ func tellReport(t Table, ask *wire.ReportAsk, bases keeper, bits int) (d *wire.D
 	}
 	base = cmp.Or(base, nothing)
 	made, matched := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
-	d = difference(base, made)
+	d = difference(base, ask.WiderBase, made)
 	made.seal(matched)
 	d.Digest, d.Raised = made.digest, uint32(item.LevelOf(made.Threshold))-ask.Threshold
 	if ask.View != 0 {
 		bases.keep(ask.View, made)
 	}
-	return d, base == nothing || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
+	return d, base == nothing || ask.WiderBase || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
 }
 
 // makeReport returns a report with the lowest threshold, from least up, that

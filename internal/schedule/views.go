@@ -183,6 +183,29 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 			}
 		}
 	}
+	if wider != nil || !guide.guess.Covers(j.k) {
+		options.Lender = s.lenderFor(j)
+	}
+}
+
+// lenderFor returns the view that has named the most of a job's keys, among its own and those of the whole roster.
+func (s *Scheduler) lenderFor(j *job) (lender plan.Lender) {
+	var best *view
+	most := 0
+	for _, w := range s.widerThan(j.view) {
+		if w.reports != nil && !w.thin && (w.key.Where == "" || w == j.view) {
+			if n := w.guess.KeysUnder(j.selection.Prefix); n > most {
+				best, most = w, n
+			}
+		}
+	}
+	if best != nil {
+		lender = plan.Lender{Guess: best.guess, Wider: best.key.Prefix != j.selection.Prefix}
+		for _, b := range j.members {
+			lender.Reports = append(lender.Reports, best.report(b.number))
+		}
+	}
+	return lender
 }
 
 // widerThan returns a few of the views whose reports bound those of v, the tightest first. It ends with v.
