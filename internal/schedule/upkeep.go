@@ -122,8 +122,9 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 			v.standing, v.k = true, max(v.k, standingK)
 		}
 		s.watch(now)
-		s.refreshViews(now)
+		// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
 		s.survey(now)
+		s.refreshViews(now)
 	}
 	s.wakeBy(s.next)
 }
