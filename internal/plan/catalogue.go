@@ -85,6 +85,15 @@ func (c *Catalogue) key(id item.ID) string {
 	return ""
 }
 
+// keySize estimates a key on the wire.
+func (c *Catalogue) keySize() float64 {
+	sum, count := keyBytes, 1
+	for i := 0; c != nil && i < len(c.keys); i += 1 + len(c.keys)/256 {
+		sum, count = sum+len(c.keys[i])+report.KeyOverhead, count+1
+	}
+	return float64(sum) / float64(count)
+}
+
 // under returns the places of the keys that start with prefix.
 func (c *Catalogue) under(prefix string) (first, end int32) {
 	from, _ := slices.BinarySearch(c.keys, prefix)

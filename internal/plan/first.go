@@ -24,6 +24,12 @@ const (
 	listsPerRenaming = 3
 	// worthBorrowing is how many bytes another view's base must save.
 	worthBorrowing = 500
+	// All items are listed if the slowest link needs at most listAllSeconds for that, and at a third of it even if there is a guess.
+	listAllSeconds = 0.3
+	// fleetKeyBytes is how much the branches may together spend on keys that nobody has asked for.
+	fleetKeyBytes = 2 << 20
+	// fewKeys is how many keys any branch may send unasked. One with up to listedItems lists them all when it has a new one.
+	fewKeys, listedItems = 6, 200
 	// leastLeaders is how many leaders even the slowest branch sends when there is no guess.
 	leastLeaders = 32
 )
@@ -67,9 +73,17 @@ func sortedBy(branches []int, figure func(b int) float64) []int {
 func (q *Query) leaderDepths(spare []float64) []int {
 	depths, fastest := make([]int, len(q.members)), q.byRate()
 	depth := 4 * float64(q.depth) * math.Sqrt(float64(len(fastest)))
+	var items float64
+	for _, size := range q.sizes {
+		items += size
+	}
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		needed := max(min(q.depth+1, leastLeaders), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
+		if items > 0 {
+			// Under a prefix, a few branches may have nearly all the items.
+			needed = max(needed, int(float64(q.depth)*min(1.25, 4*q.sizes[b]/items)))
+		}
 		wanted, room := max(listDepth(depth, i), q.depth/2), int(spare[b]/report.EntryBytes)
 		// A branch that can list all that it has need not be asked again.
 		if q.sizes != nil && q.sizes[b] <= float64(room) {
@@ -89,6 +103,33 @@ func (q *Query) leadersBytes(b, n int) float64 {
 	return histogramBytes + expected*report.EntryBytes
 }
 
+// listingSeconds estimates how long the slowest link would take to list all its items. It is infinite if that is not known.
+func (q *Query) listingSeconds() float64 {
+	if q.sizes == nil {
+		return math.Inf(1)
+	}
+	return q.slowest(func(l Link, b int) float64 { return q.sizes[b] * report.EntryBytes / max(l.Up, 1) })
+}
+
+// askForLeaders is a first round without a guess. If the branches have few items
+// they list them all, with the keys of the largest, and that is the last round too.
+func (q *Query) askForLeaders(depths []int, spare []float64) *Round {
+	keys, keySize := make([]int, len(q.members)), q.Catalogue.keySize()
+	if q.listingSeconds() <= listAllSeconds {
+		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
+		fastest := q.byRate()
+		for i, b := range fastest {
+			depths[b] = min(max(depths[b], int(3*q.sizes[b])+leastLeaders), report.MaxLeaders)
+			shared := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), int(fleetKeyBytes/keySize)/len(fastest))
+			keys[b] = min(q.k+q.k/8, max(fewKeys, min(shared, int(2*spare[b]/keySize))))
+		}
+	}
+	return q.askAll("leaders", func(b int, _ *member) *Read {
+		up := q.leadersBytes(b, depths[b])
+		return newRead(&wire.Ask{Leaders: uint32(depths[b]), LeaderKeys: uint32(keys[b])}, 0, up+min(float64(keys[b]), (up-histogramBytes)/report.EntryBytes)*keySize)
+	})
+}
+
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {
 	spare, familiar := q.spareBytes(), q.Guess.Covers(q.k)
@@ -102,15 +143,17 @@ func (q *Query) askFirst() *Round {
 	}
 	depths := q.leaderDepths(spare)
 	if q.Guess == nil {
-		return q.askAll("leaders", func(b int, _ *member) *Read {
-			return newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, q.leadersBytes(b, depths[b]))
-		})
+		return q.askForLeaders(depths, spare)
 	}
 	q.Guess = q.Guess.with(q.Newcomers, q.Prefix)
 	q.names = q.Guess.names
-	reports := q.newReportReads(spare)
+	reports, exact := q.newReportReads(spare), !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reports.read(b, m), 0
+		// A branch that has had only named items may have a new one, and if so that is all that the proof lacks.
+		if m.Last != nil && m.Last.Complete() && (read.Ask.Report != nil && exact || q.Guess.Tau == 1) {
+			read.Ask.LeaderKeys, depths[b] = fewKeys, max(depths[b], min(2*m.Last.Held(), listedItems))
+		}
 		switch {
 		case read.Ask.Report == nil:
 			return read
@@ -238,7 +281,7 @@ func (q *Query) guessFromCatalogue() *Guess {
 			c.items += q.sizes[b]
 		}
 	}
-	if len(c.candidates) == 0 {
+	if len(c.candidates) == 0 || q.listingSeconds() <= listAllSeconds/3 && !found.complete {
 		return nil
 	}
 	choice := c.choose()

@@ -186,13 +186,15 @@ func (q *Query) nextGuess() *Guess {
 func (q *Query) retune(g *Guess) {
 	var known []int
 	var planned float64
+	most := 0
 	for b, m := range q.members {
 		if r := cmp.Or(m.fresh(), m.Last); r != nil {
 			known, planned = append(known, b), planned+float64(g.forBranch(m.Number).level.Ceiling())
+			most = max(most, len(r.Ceilings))
 		}
 	}
 	alpha, now := min(max(g.alpha, lowAlpha), highAlpha), planned/float64(g.Tau)
-	if math.Abs(now-alpha) < alphaDrift && float64(q.floor)/float64(g.Tau) < alpha+2*alphaDrift || g.Tau == 1 && planned == 0 {
+	if math.Abs(now-alpha) < alphaDrift && float64(q.floor)/float64(g.Tau) < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || q.floor == 0 && most <= fewCeilings) {
 		return
 	}
 	// A rise is limited, so that nothing that was short of near can survive it.

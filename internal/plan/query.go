@@ -80,7 +80,7 @@ func (q *Query) Next() *Round {
 	case q.count == 0:
 		round = q.askFirst()
 	case q.assess() == 0:
-	case q.count == 1 && q.needsReports():
+	case q.count == 1 && !q.nameTheListed() && q.needsReports():
 		round = q.askForReports()
 	case q.count < 3:
 		round = q.askToClose()
@@ -101,6 +101,11 @@ var errGarbled = errors.New("its report does not match its digest")
 func (q *Query) Accept(b int, reply *report.Reply) error {
 	if q.count > 1 && q.members[b].said.Report == nil && !reply.Reported || q.count > 1 && reply.Garbled {
 		return errGarbled
+	}
+	for i := 0; reply.Leaders != nil && i < len(reply.Leaders.Entries); i++ {
+		if e := reply.Leaders.Entries[i]; e.Key != "" {
+			q.keys[e.ID] = e.Key
+		}
 	}
 	if err := q.rounds.Accept(b, reply); err != nil || !q.listing {
 		return err
@@ -194,7 +199,7 @@ func (q *Query) assess() (present int) {
 		if present++; m.fresh() != nil {
 			a.floor += m.fresh().Threshold
 		}
-		if r := m.fresh(); r == nil || !r.Complete() && (!m.said.Reported || r.Names != q.names) {
+		if r := m.fresh(); r == nil || !r.Complete() && !(m.said.Reported && gives(r, q.names)) {
 			a.lacking = append(a.lacking, b)
 		}
 	}
@@ -221,6 +226,12 @@ func (q *Query) assess() (present int) {
 		q.survivors = len(survivors)
 	}
 	return present
+}
+
+// gives reports whether a report has the exact value of each name.
+func gives(r *report.Report, names *proof.Names) bool {
+	loose := func(id item.ID) bool { lower, upper := r.Of(id); return lower < upper }
+	return r.Names == names || r.Threshold == 0 && !slices.ContainsFunc(names.IDs(), loose)
 }
 
 // likelyTau estimates what τ will be once the highest peaks have been opened.

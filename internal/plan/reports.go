@@ -51,6 +51,45 @@ func (q *Query) needsReports() bool {
 	return !all || q.slowest(q.openingCost(len(survivors), nil)) > reports
 }
 
+// nameTheListed saves a round where all thresholds are 0, and what survives is new items that their
+// holders have listed. No other branch has those, so they can be named at once. It reports whether they were.
+func (q *Query) nameTheListed() bool {
+	if q.Guess == nil || q.floor > 0 || len(q.lacking) > 0 || q.survivors == 0 || q.survivors > spareNames(q.depth) {
+		return false
+	}
+	peaks, _ := q.peaksAbove(q.slack(q.tau))
+	listed, keys := map[item.Fingerprint]bool{}, map[item.ID]string{}
+	for _, peak := range peaks {
+		listed[peak.Fingerprint] = false
+	}
+	for _, b := range q.present() {
+		if m := &q.members[b]; m.listedAll() {
+			m.keepLeaders(q.bits())
+			for _, e := range m.leaders().Entries {
+				if _, survives := listed[e.ID.Fingerprint(q.bits())]; survives {
+					listed[e.ID.Fingerprint(q.bits())], keys[e.ID] = true, q.key(e.ID)
+				}
+			}
+		}
+	}
+	guess, names := q.Guess, q.names
+	if !slices.ContainsFunc(peaks, func(p proof.Peak) bool { return !listed[p.Fingerprint] }) {
+		q.Guess = guess.naming(keys)
+		q.names = q.Guess.names
+		if q.assess(); len(q.lacking) == 0 && q.survivors == 0 {
+			return true
+		}
+	}
+	q.Guess, q.names = guess, names
+	q.assess()
+	return false
+}
+
+// keepLeaders makes the member's leaders its report.
+func (m *member) keepLeaders(bits int) {
+	m.said = &report.Reply{Snapshot: m.said.Snapshot, Total: m.said.Total, Leaders: m.leaders(), Report: m.said.LeadersReport(bits)}
+}
+
 // listedAll reports whether the member's leaders are all its items.
 func (m *member) listedAll() bool { return m.leaders() != nil && m.leaders().Rest == 0 }
 
@@ -202,7 +241,7 @@ func (q *Query) askToReport(curves []*curve, s split, nameBytes int) *Round {
 		}
 		// The view would keep a report without names in place of the leaders, so that one is replaced.
 		if m.listedAll() && !(m.said.Reported && m.fresh().Names.Len() == 0) {
-			m.said = &report.Reply{Snapshot: m.said.Snapshot, Total: m.said.Total, Leaders: m.leaders(), Report: m.said.LeadersReport(q.bits())}
+			m.keepLeaders(q.bits())
 			return nil
 		}
 		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(nameBytes)

@@ -2,11 +2,15 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
 )
+
+// fewCeilings fit a packet with room to spare.
+const fewCeilings = 200
 
 // A curve is what each possible threshold would cost one branch.
 type curve struct {
@@ -167,6 +171,10 @@ func (s splitter) soonest(allowance uint64) float64 {
 // price on each unit of threshold. A byte costs its time on its own link, which
 // other questions need too, and as much again as it would on a mean link.
 func (s splitter) split(allowance uint64) split {
+	// With no thresholds at all, a branch's silence about an item means that it has none.
+	if !slices.ContainsFunc(s.curves, func(c *curve) bool { return c != nil && (c.lowest > 0 || c.count[0] > fewCeilings) }) {
+		return s.describe(make([]item.Level, len(s.curves)))
+	}
 	floors, _ := s.deepest(s.soonest(allowance)*1.02 + 0.03)
 	var rates, links float64
 	for _, c := range s.curves {
@@ -191,6 +199,10 @@ func (s splitter) split(allowance uint64) split {
 	if sum > allowance {
 		return split{levels: levels, seconds: math.Inf(1)}
 	}
+	return s.describe(levels)
+}
+
+func (s splitter) describe(levels []item.Level) split {
 	result := split{levels: levels}
 	for b, c := range s.curves {
 		if c != nil {

@@ -79,6 +79,14 @@ func CappedSum(totals []float64) (sum float64) {
 // Complete reports whether the report names every item that the branch has.
 func (r *Report) Complete() bool { return r.Threshold == 0 && len(r.Ceilings) == 0 }
 
+// Held returns how many of the names are above 0.
+func (r *Report) Held() (n int) {
+	for _, value := range r.Values {
+		n += int(min(value, 1))
+	}
+	return n
+}
+
 // Levels counts the report's ceilings by level.
 func (r *Report) Levels() *item.Histogram {
 	var counts item.Histogram
@@ -137,7 +145,7 @@ func littleEndian[N uint64 | proof.Ceiling](numbers []N) []byte {
 
 // Leaders are a branch's largest items.
 type Leaders struct {
-	// Entries are in id order.
+	// Entries are in id order. Some may have keys.
 	Entries []proof.Entry
 	// Rest is the largest value that is not among them.
 	Rest uint64

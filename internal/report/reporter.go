@@ -61,22 +61,25 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) e
 }
 
 func (r *Reporter) answer(t Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
-	if ask == nil || max(ask.Leaders, ask.List.GetSkipLeaders(), ask.Report.GetFallbackLeaders()) > MaxLeaders ||
+	if ask == nil || max(ask.Leaders, ask.LeaderKeys, ask.List.GetSkipLeaders(), ask.Report.GetFallbackLeaders()) > MaxLeaders ||
 		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings {
 		return errMalformed
 	}
 	bits := item.FingerprintBits - int(ask.SpareBits)
 	tell, leaders := &wire.Tell{Total: float32(t.Total())}, ask.Leaders
+	made := nothing
 	if ask.Report != nil {
 		var asExpected bool
-		if tell.Report, asExpected, err = tellReport(t, ask.Report, bases, bits); err != nil {
+		if made, tell.Report, asExpected, err = tellReport(t, ask.Report, bases, bits); err != nil {
 			return err
-		} else if !asExpected {
-			leaders = max(leaders, ask.Report.FallbackLeaders)
+		}
+		fallback := ask.Report.FallbackLeaders
+		if !asExpected || ask.LeaderKeys > 0 && len(made.Ceilings) > 0 && t.Histogram().Above(0) <= int(fallback) {
+			leaders = max(leaders, fallback)
 		}
 	}
 	if leaders > 0 {
-		if tell.Leaders, err = tellLeaders(t, int(leaders), ask.WholeKeys); err != nil {
+		if tell.Leaders, err = tellLeaders(t, int(leaders), ask, made.names); err != nil {
 			return err
 		}
 	}
@@ -101,14 +104,14 @@ func (r *Reporter) answer(t Table, ask *wire.Ask, bases keeper, send func(*wire.
 // tellReport makes the report that ask describes, unless that needs a base which is
 // gone. Things are not as the coordinator expects if there is none, or if the
 // total has halved or doubled since the base.
-func tellReport(t Table, ask *wire.ReportAsk, bases keeper, bits int) (d *wire.Difference, asExpected bool, err error) {
+func tellReport(t Table, ask *wire.ReportAsk, bases keeper, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
 	base := bases.find(ask.View, ask.Base)
 	if base == nil && ask.NameBytes == 0 {
-		return nil, false, nil
+		return nothing, nil, false, nil
 	}
 	names, err := rename(base, ask)
 	if err != nil || 8*names.width < bits {
-		return nil, false, errMalformed
+		return nil, nil, false, errMalformed
 	}
 	base = cmp.Or(base, nothing)
 	made, matched := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
@@ -118,7 +121,7 @@ func tellReport(t Table, ask *wire.ReportAsk, bases keeper, bits int) (d *wire.D
 	if ask.View != 0 {
 		bases.keep(ask.View, made)
 	}
-	return d, base == nothing || ask.WiderBase || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
+	return made, d, base == nothing || ask.WiderBase || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
 }
 
 // makeReport returns a report with the lowest threshold, from least up, that
@@ -166,8 +169,8 @@ func makeReport(t Table, names *ShortNames, least item.Level, most, bits int) (r
 	return r, matched
 }
 
-func tellLeaders(t Table, n int, wholeKeys bool) (*wire.Leaders, error) {
-	h := t.Histogram()
+func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leaders, error) {
+	h, wholeKeys := t.Histogram(), ask.WholeKeys
 	top, rest := leaders(t, h, n)
 	told := &wire.Leaders{Entries: &wire.Entries{}, Rest: rest}
 	for i, e := range top {
@@ -187,8 +190,22 @@ func tellLeaders(t Table, n int, wholeKeys bool) (*wire.Leaders, error) {
 		}
 		told.Histogram = wire.Pack(counts)
 	}
+	if ask.LeaderKeys == 0 || rest > 0 {
+		return told, nil
+	}
+	top = slices.DeleteFunc(top, func(e proof.Entry) bool { _, named := names.Index(cut(e.ID, names.width)); return named })
+	slices.SortFunc(top, byValue)
+	for _, e := range top[:min(len(top), int(ask.LeaderKeys))] {
+		key, ok := t.Key(e.ID)
+		if !ok {
+			return nil, errNoKey
+		}
+		told.Keys = append(told.Keys, []byte(key))
+	}
 	return told, nil
 }
+
+func byValue(a, b proof.Entry) int { return cmp.Or(cmp.Compare(b.Value, a.Value), byID(a, b)) }
 
 // leaders returns the n largest items in id order, and the largest value left
 // out. Ties go to the lower id, so the same table always has the same leaders.

@@ -62,7 +62,7 @@ func (r *Request) MostBytes() int {
 	}
 	size := 256 + MostRising*pair + 8*r.Values
 	if leaders := max(ask.Leaders, ask.Report.GetFallbackLeaders()); leaders > 0 {
-		size += item.Levels*pair + int(leaders)*each
+		size += item.Levels*pair + int(leaders)*each + int(min(leaders, ask.LeaderKeys))*key
 	}
 	if ask.Report != nil {
 		size += pair*(r.names.Len()+int(ask.Report.MostCeilings)) + r.BaseBytes()*pair/4
@@ -134,7 +134,7 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 		}
 	}
 	if ask.Leaders > 0 || ask.Report != nil && (tell.Report == nil || tell.Leaders != nil) {
-		if reply.Leaders, err = readLeaders(tell.Leaders, max(ask.Leaders, ask.Report.GetFallbackLeaders()), secret, ask.WholeKeys); err != nil {
+		if reply.Leaders, err = readLeaders(tell.Leaders, ask, secret); err != nil {
 			return nil, err
 		}
 		if !reply.Reported {
@@ -161,13 +161,21 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 	return reply, nil
 }
 
-func readLeaders(told *wire.Leaders, most uint32, secret item.Secret, wholeKeys bool) (*Leaders, error) {
-	if told == nil || told.Rest > item.MaxValue || len(told.Entries.GetValues()) > int(most) {
+func readLeaders(told *wire.Leaders, ask *wire.Ask, secret item.Secret) (*Leaders, error) {
+	most := max(ask.Leaders, ask.Report.GetFallbackLeaders())
+	if told == nil || told.Rest > item.MaxValue || len(told.Entries.GetValues()) > int(most) || len(told.Keys) > int(ask.LeaderKeys) {
 		return nil, errMalformed
 	}
-	entries, err := readEntries(told.Entries, secret, wholeKeys)
+	entries, err := readEntries(told.Entries, secret, ask.WholeKeys)
 	if err != nil {
 		return nil, err
+	}
+	for _, key := range told.Keys {
+		i, listed := slices.BinarySearchFunc(entries, proof.Entry{ID: secret.ID(key)}, byID)
+		if !listed || item.CheckKey(key) != nil {
+			return nil, errMalformed
+		}
+		entries[i].Key = string(key)
 	}
 	h := new(item.Histogram)
 	if wire.Unpack(told.Histogram, item.Levels, func(c wire.Pair) { h[c.At] = uint32(min(c.N, math.MaxUint32)) }) != nil {

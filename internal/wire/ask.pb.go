@@ -42,7 +42,10 @@ type Ask struct {
 	// Send every counter of this key as values, and nothing else.
 	Lookup []byte `protobuf:"bytes,9,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	// If not 0, send the items that have risen out of step since the last ask with this number.
-	Rising        uint32 `protobuf:"varint,10,opt,name=rising,proto3" json:"rising,omitempty"`
+	Rising uint32 `protobuf:"varint,10,opt,name=rising,proto3" json:"rising,omitempty"`
+	// If the leaders are all the items, add the keys of so many of the largest that the report does not name.
+	// With this, a report that has a ceiling also gets its fallback_leaders, if those are all the items.
+	LeaderKeys    uint32 `protobuf:"varint,12,opt,name=leader_keys,json=leaderKeys,proto3" json:"leader_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +146,13 @@ func (x *Ask) GetLookup() []byte {
 func (x *Ask) GetRising() uint32 {
 	if x != nil {
 		return x.Rising
+	}
+	return 0
+}
+
+func (x *Ask) GetLeaderKeys() uint32 {
+	if x != nil {
+		return x.LeaderKeys
 	}
 	return 0
 }
@@ -494,7 +504,9 @@ type Leaders struct {
 	// The largest value that is not among the entries.
 	Rest uint64 `protobuf:"varint,2,opt,name=rest,proto3" json:"rest,omitempty"`
 	// Pairs (level, count), over all selected items. Left out with whole_keys.
-	Histogram     []byte `protobuf:"bytes,3,opt,name=histogram,proto3" json:"histogram,omitempty"`
+	Histogram []byte `protobuf:"bytes,3,opt,name=histogram,proto3" json:"histogram,omitempty"`
+	// Those of some of the entries: see leader_keys.
+	Keys          [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +558,13 @@ func (x *Leaders) GetRest() uint64 {
 func (x *Leaders) GetHistogram() []byte {
 	if x != nil {
 		return x.Histogram
+	}
+	return nil
+}
+
+func (x *Leaders) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -717,7 +736,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\"\xc4\x02\n" +
+	"\task.proto\x12\ftreetop.wire\"\xe5\x02\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -731,7 +750,9 @@ const file_ask_proto_rawDesc = "" +
 	"\x05paged\x18\b \x01(\bR\x05paged\x12\x16\n" +
 	"\x06lookup\x18\t \x01(\fR\x06lookup\x12\x16\n" +
 	"\x06rising\x18\n" +
-	" \x01(\rR\x06rising\"U\n" +
+	" \x01(\rR\x06rising\x12\x1f\n" +
+	"\vleader_keys\x18\f \x01(\rR\n" +
+	"leaderKeys\"U\n" +
 	"\x04List\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\x12!\n" +
 	"\fskip_leaders\x18\x02 \x01(\rR\vskipLeaders\x12\x14\n" +
@@ -759,11 +780,12 @@ const file_ask_proto_rawDesc = "" +
 	"\x06values\x18\x05 \x03(\x04R\x06values\x120\n" +
 	"\x06report\x18\x06 \x01(\v2\x18.treetop.wire.DifferenceR\x06report\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x16\n" +
-	"\x06rising\x18\b \x01(\fR\x06rising\"l\n" +
+	"\x06rising\x18\b \x01(\fR\x06rising\"\x80\x01\n" +
 	"\aLeaders\x12/\n" +
 	"\aentries\x18\x01 \x01(\v2\x15.treetop.wire.EntriesR\aentries\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04rest\x12\x1c\n" +
-	"\thistogram\x18\x03 \x01(\fR\thistogram\"G\n" +
+	"\thistogram\x18\x03 \x01(\fR\thistogram\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\"G\n" +
 	"\aEntries\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
