@@ -204,7 +204,7 @@ func estimate(listings []*listing, first, end int32) estimates {
 	return e
 }
 
-// An entry is a listed item on its way into a catalogue.
+// An entry is an item with its key.
 type entry struct {
 	key string
 	id  item.ID

@@ -145,7 +145,7 @@ func (q *Query) askFirst() *Round {
 	if q.Guess == nil {
 		return q.askForLeaders(depths, spare)
 	}
-	q.Guess = q.Guess.with(q.Newcomers, q.Prefix)
+	q.Guess = q.Guess.with(q.Newcomers, q.Prefix).withWaiting(manyNames)
 	q.names = q.Guess.names
 	reports, exact := q.newReportReads(spare), !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
 	round := q.askAll("differences", func(b int, m *member) *Read {

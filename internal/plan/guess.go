@@ -15,6 +15,8 @@ import (
 const (
 	// A name is idle when its item is below this share of τ, and if unnamed would be below this share of the slack.
 	idleShare = 0.5
+	// An item that has this share of the slack is named without waiting.
+	pressingShare = 0.9
 	// manyNames take a slow link a twentieth of a second.
 	manyNames = 128
 	// keyShare of τ is where a named item's key is fetched ahead of need.
@@ -45,6 +47,9 @@ type Guess struct {
 	alpha     float64
 	// branches is by the branch's number.
 	branches []threshold
+	// waiting has the items that are to be named as a precaution, the nearest to the cut first. A Refresh of all
+	// branches names them all. A query names only a few, or it could spend seconds to save a round trip.
+	waiting []entry
 	// newcomers is the version of the Newcomers whose items have been named.
 	newcomers uint64
 }
@@ -64,6 +69,9 @@ func (g *Guess) Bytes() int {
 	size := 4*item.IDBytes*g.names.Len() + 8*len(g.branches)
 	for _, key := range g.keys {
 		size += 64 + len(key)
+	}
+	for _, e := range g.waiting {
+		size += 32 + len(e.key)
 	}
 	return size
 }
@@ -123,6 +131,27 @@ func (g *Guess) naming(keys map[item.ID]string) *Guess {
 	return &next
 }
 
+// withWaiting returns g with the first n of the items that wait for a name.
+func (g *Guess) withWaiting(n int) *Guess {
+	keys := map[item.ID]string{}
+	for _, e := range g.waiting[:min(n, len(g.waiting))] {
+		keys[e.id] = e.key
+	}
+	next := g.naming(keys)
+	next.waiting = g.waiting[min(n, len(g.waiting)):]
+	return next
+}
+
+// unknown returns those of some peaks that no waiting item explains, and that g has room to name.
+func (g *Guess) unknown(peaks []proof.Peak, bits int) []proof.Peak {
+	waiting := map[item.Fingerprint]bool{}
+	for _, e := range g.waiting {
+		waiting[e.id.Fingerprint(bits)] = true
+	}
+	peaks = slices.DeleteFunc(peaks, func(p proof.Peak) bool { return waiting[p.Fingerprint] })
+	return peaks[:min(len(peaks), max(0, maxNames(g.K)-g.names.Len()-len(g.waiting)))]
+}
+
 // with returns g with the newcomers that might matter to it, and that it has not been offered before.
 func (g *Guess) with(n *Newcomers, prefix string) *Guess {
 	if n == nil || n.version == g.newcomers {
@@ -174,10 +203,10 @@ func (q *Query) nextGuess() *Guess {
 		}
 	}
 	g = g.naming(learned)
-	g.Renamed = g.names.Len() > q.names.Len()+manyNames
+	g.Renamed = g.names.Len()+len(g.waiting) > q.names.Len()+manyNames
 	if len(q.lacking) == 0 {
 		near, _ := q.peaksAbove(q.near())
-		g.Unsettled = len(near) > 0 && g.names.Len() < maxNames(g.K) || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
+		g.Unsettled = len(g.unknown(near, q.bits())) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
 	}
 	return g
 }

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -18,8 +20,8 @@ const refreshSeconds = 0.5
 type Refresh struct {
 	q     *Query
 	stale []bool
-	// near is the fingerprints whose keys have been asked for.
-	near  map[item.Fingerprint]bool
+	// near has the excess under each fingerprint whose keys have been asked for. For a name's it is the most that there can be.
+	near  map[item.Fingerprint]uint64
 	found map[item.ID]string
 	guess *Guess
 }
@@ -27,7 +29,7 @@ type Refresh struct {
 // NewRefresh returns a job that asks the stale branches for reports. The options must have a Guess.
 func NewRefresh(fleet Fleet, branches []Branch, stale []bool, options Options) *Refresh {
 	q := NewQuery(fleet, options.Guess.K, branches, options)
-	return &Refresh{q: q, stale: stale, near: map[item.Fingerprint]bool{}, found: map[item.ID]string{}}
+	return &Refresh{q: q, stale: stale, near: map[item.Fingerprint]uint64{}, found: map[item.ID]string{}}
 }
 
 // Next implements Job.
@@ -35,7 +37,9 @@ func (r *Refresh) Next() *Round {
 	q := r.q
 	switch q.count {
 	case 0:
-		q.Guess = q.Guess.with(q.Newcomers, q.Prefix)
+		if q.Guess = q.Guess.with(q.Newcomers, q.Prefix); !slices.Contains(r.stale, false) {
+			q.Guess = q.Guess.withWaiting(math.MaxInt)
+		}
 		q.names = q.Guess.names
 		spare := make([]float64, len(q.members))
 		for b, m := range q.members {
@@ -61,9 +65,25 @@ func (r *Refresh) Next() *Round {
 			return round
 		}
 	}
-	r.guess = r.guess.naming(r.found)
-	r.guess.Renamed = r.guess.names.Len() > r.q.names.Len()+manyNames || r.q.Guess.Renamed && !slices.Contains(r.stale, true)
+	r.learn()
 	return nil
+}
+
+// learn adds the items that have been found to the guess.
+func (r *Refresh) learn() {
+	q := r.q
+	excess := func(id item.ID) uint64 { return r.near[id.Fingerprint(q.bits())] }
+	waiting := slices.Clip(r.guess.waiting)
+	for _, id := range slices.SortedFunc(maps.Keys(r.found), func(a, b item.ID) int { return cmp.Or(cmp.Compare(excess(b), excess(a)), a.Compare(b)) }) {
+		if excess(id) < share(q.slack(q.deepTau), pressingShare) {
+			waiting = append(waiting, entry{r.found[id], id})
+			delete(r.found, id)
+		}
+	}
+	g := r.guess.naming(r.found)
+	g.waiting = waiting
+	g.Renamed = g.names.Len()+len(waiting) > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
+	r.guess = g
 }
 
 // identify revises the guess by the reports in hand, old and new, and orders the keys that it should have.
@@ -93,13 +113,13 @@ func (r *Refresh) identify() *Round {
 	near, _ := q.peaksAbove(q.near())
 	near = slices.DeleteFunc(near, func(p proof.Peak) bool { return named[p.Fingerprint] })
 	keys := q.newKeyOrders()
-	for _, peak := range near[:min(len(near), max(0, maxNames(q.depth)-r.guess.names.Len()))] {
+	for _, peak := range r.guess.unknown(near, q.bits()) {
 		r.orderLargest(keys, peak)
 	}
 	keyless := q.keylessNames(share(q.deepTau, keyShare))
 	keys.fromHolders(keyless, math.MaxInt)
 	for _, id := range keyless {
-		r.near[id.Fingerprint(q.bits())] = true
+		r.near[id.Fingerprint(q.bits())] = math.MaxUint64
 	}
 	round := &Round{Purpose: "keys", Reads: make([]*Read, len(q.members)), Paged: keys.most() > unpagedKeys}
 	keys.attach(round)
@@ -115,13 +135,13 @@ func (r *Refresh) orderLargest(keys *keyOrders, peak proof.Peak) {
 	fair := min(slices.Max(excess), 2*peak.Excess/uint64(len(excess))+slices.Max(excess)/4+1)
 	b := keys.fastest()[slices.IndexFunc(excess, func(e uint64) bool { return e >= fair })]
 	keys.add(b, peak.Fingerprint, r.q.sum.Cover(b).Threshold)
-	r.near[peak.Fingerprint] = true
+	r.near[peak.Fingerprint] = peak.Excess
 }
 
 // Accept implements Job.
 func (r *Refresh) Accept(b int, reply *report.Reply) error {
 	for id, key := range reply.Keys {
-		if r.near[id.Fingerprint(r.q.bits())] && len(r.found) < 4*len(r.near) {
+		if r.near[id.Fingerprint(r.q.bits())] > 0 && len(r.found) < 4*len(r.near) {
 			r.found[id] = key
 		}
 	}
