@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -99,11 +100,10 @@ func (r reportReads) readBorrowing(b int) *Read {
 	if base == nil {
 		return nil
 	}
-	// Names that are long enough for the lender may be too short for more of them.
+	// Only a new name can match a stranger, so the lender's may be shorter than the guess's if few are added.
 	renaming := r.renamer.From(base)
-	if renaming.Width() < r.Guess.nameBytes {
+	if float64(renaming.Added())*math.Pow(256, float64(r.Guess.nameBytes-renaming.Width())) > float64(r.names.Len()) {
 		return nil
 	}
-	added := min(renaming.Bytes()/renaming.Width(), r.names.Len())
-	return r.readFrom(b, source{base, r.Lender.Wider, renaming, float64(r.names.Len()-added) * incrementBytes})
+	return r.readFrom(b, source{base, r.Lender.Wider, renaming, float64(r.names.Len()-renaming.Added()) * incrementBytes})
 }

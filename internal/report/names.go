@@ -96,6 +96,9 @@ func (r *Renaming) Bytes() int { return len(r.drop) + len(r.add) }
 // Width is the bytes of each new name.
 func (r *Renaming) Width() int { return r.to.width }
 
+// Added is how many names it carries.
+func (r *Renaming) Added() int { return len(r.add) / r.to.width }
+
 // A Renamer finds the shortest way to some names from those of each base.
 type Renamer struct {
 	names *proof.Names
