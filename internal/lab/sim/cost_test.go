@@ -119,10 +119,16 @@ func (r *recorder) run(b *testing.B, job plan.Job, replies *recording, heard fun
 				_, _ = proto.Marshal(read.Ask)
 			}
 		}
-		for i, pages := range (*replies)[n] {
-			for _, page := range pages {
+		// The branches take turns, since no list may run far ahead of the others.
+		for next, more := make([]int, len(r.branches)), true; more; {
+			more = false
+			for i, pages := range (*replies)[n] {
+				if more = more || next[i] < len(pages); next[i] == len(pages) || job.Paused(i) {
+					continue
+				}
 				tell := &wire.Tell{}
-				undecoded := wire.Decode(page, tell)
+				undecoded := wire.Decode(pages[next[i]], tell)
+				next[i]++
 				reply, unread := round.Reads[i].Read(r.Secret, report.Snapshot{Epoch: 1}, tell)
 				if err := cmp.Or(undecoded, unread); err != nil {
 					b.Fatal(err)
