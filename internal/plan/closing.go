@@ -58,8 +58,8 @@ func (q *Query) blameOutlier(s *shortfall, limit float64, part func(b int) float
 	}
 }
 
-// giveUp ends the query over budget.
-func (q *Query) giveUp(c cost) *Round {
+// cannotClose describes a last step of the given cost, which does not fit the budget.
+func (q *Query) cannotClose(c cost) *shortfall {
 	s := q.fallShort(c, 0)
 	// Either one branch's ceilings make most of the survivors, or its threshold leaves no slack.
 	slack := q.slack(q.tau)
@@ -73,6 +73,11 @@ func (q *Query) giveUp(c cost) *Round {
 		return surviving
 	})
 	q.blameOutlier(s, float64(q.tau), func(b int) float64 { return float64(q.sum.Cover(b).Threshold) })
+	return s
+}
+
+// giveUp ends the query over budget.
+func (q *Query) giveUp(s *shortfall) *Round {
 	if q.shortfall == nil {
 		q.shortfall = s
 	}
@@ -107,14 +112,28 @@ func (q *Query) askToClose() *Round {
 	case partial:
 	case hopeless || len(survivors) > unpagedEntries && q.slowest(listing) < q.slowest(opening):
 		if q.spent+q.slowest(listing) > q.Budget {
-			return q.giveUp(listing)
+			return q.venture(q.cannotClose(listing))
 		}
 		return q.askToListAll(true)
 	case len(survivors) > best && q.spent+q.slowest(opening) > q.Budget:
-		return q.giveUp(opening)
+		return q.venture(q.cannotClose(opening))
 	}
-	keys.fromHolders(q.keylessNames(q.tau), math.MaxInt)
-	keys.fromListers()
+	return q.askToOpen(survivors, keys)
+}
+
+// venture is for a query that cannot afford to make sure. The τ that it has proven is often far too low, since
+// it named the wrong members of a crowd. So it opens what would survive the τ that the ceilings suggest, if it can afford that.
+func (q *Query) venture(s *shortfall) *Round {
+	slack := q.slack(q.likelyTau())
+	survivors, all := q.peaksAbove(slack)
+	if !all || len(survivors) == 0 || len(survivors) > unpagedEntries || q.spent+q.slowest(q.openingCost(len(survivors), nil)) > q.Budget {
+		return q.giveUp(s)
+	}
+	keys := q.survivorKeys(survivors, slack)
+	if q.spent+q.slowest(q.openingCost(len(survivors), keys)) > q.Budget {
+		return q.giveUp(s)
+	}
+	q.ventured = s
 	return q.askToOpen(survivors, keys)
 }
 
@@ -136,6 +155,8 @@ func (q *Query) keylessNames(cut uint64) (ids []item.ID) {
 }
 
 func (q *Query) askToOpen(peaks []proof.Peak, keys *keyOrders) *Round {
+	keys.fromHolders(q.keylessNames(q.tau), math.MaxInt)
+	keys.fromListers()
 	if len(peaks) == 0 && keys.most() == 0 {
 		return nil
 	}

@@ -147,7 +147,7 @@ func (q *Query) askFirst() *Round {
 	}
 	q.Guess = q.Guess.with(q.Newcomers, q.Prefix).withWaiting(manyNames)
 	q.names = q.Guess.names
-	reports, exact := q.newReportReads(spare), !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
+	reports, exact := q.newReportReads(spare, min(q.Budget, trialSeconds)/2), !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reports.read(b, m), 0
 		// A branch that has had only named items may have a new one, and if so that is all that the proof lacks.
@@ -183,10 +183,12 @@ type reportReads struct {
 	spare   []float64
 	// leeway is how far the threshold of a branch that is behind may rise, so that it need not send all its ceilings at once.
 	leeway float64
+	// seconds is the most that it may spend on them.
+	seconds float64
 }
 
-func (q *Query) newReportReads(spare []float64) reportReads {
-	r, behind, present := reportReads{Query: q, renamer: report.NewRenamer(q.names), spare: spare}, 0, q.present()
+func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
+	r, behind, present := reportReads{Query: q, renamer: report.NewRenamer(q.names), spare: spare, seconds: seconds}, 0, q.present()
 	for _, b := range present {
 		if r.isBehind(&q.members[b]) {
 			behind++
@@ -244,7 +246,7 @@ func (r reportReads) readFrom(b int, from source) *Read {
 		held = float64(len(from.base.Ceilings))
 	}
 	if r.isBehind(m) {
-		wanted = float64(planned.ceilings) * threshold / (threshold + r.leeway)
+		wanted = min(float64(planned.ceilings)*threshold/(threshold+r.leeway), held+r.seconds*m.Link.Up/ceilingBytes(1, r.bits()-10))
 	}
 	// The branch raises its threshold only if its counters have outgrown it by a whole step, and the lowest steps are the largest.
 	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))

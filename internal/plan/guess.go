@@ -173,17 +173,18 @@ func (q *Query) narrowed() *Guess {
 		old.members = append(old.members, member{Branch: m.Branch})
 	}
 	old.assess()
-	return old.nextGuess()
+	g, _ := old.nextGuess()
+	return g
 }
 
-// nextGuess returns the guess for the view's next query.
-func (q *Query) nextGuess() *Guess {
-	g := &Guess{names: proof.NoNames, keys: map[item.ID]string{}, nameBytes: item.IDBytes}
+// nextGuess returns the guess for the view's next query, and the seconds that any new ceilings will take.
+func (q *Query) nextGuess() (g *Guess, seconds float64) {
+	g = &Guess{names: proof.NoNames, keys: map[item.ID]string{}, nameBytes: item.IDBytes}
 	if q.Guess != nil {
 		*g = *q.Guess
 	}
 	g.K, g.Tau = q.depth, q.deepTau
-	q.retune(g)
+	seconds = q.retune(g)
 	// The largest item under each fingerprint that was opened is named, or it would survive every time.
 	learned, seen, near := map[item.ID]string{}, map[item.Fingerprint]bool{}, q.near()
 	high := map[item.Fingerprint]bool{}
@@ -208,11 +209,11 @@ func (q *Query) nextGuess() *Guess {
 		near, _ := q.peaksAbove(q.near())
 		g.Unsettled = len(g.unknown(near, q.bits())) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
 	}
-	return g
+	return g, seconds
 }
 
-// retune splits the thresholds anew if they have strayed from the view's α.
-func (q *Query) retune(g *Guess) {
+// retune splits the thresholds anew if they have strayed from the view's α, and returns how long they would take.
+func (q *Query) retune(g *Guess) (seconds float64) {
 	var known []int
 	var planned float64
 	most := 0
@@ -224,16 +225,19 @@ func (q *Query) retune(g *Guess) {
 	}
 	alpha, now := min(max(g.alpha, lowAlpha), highAlpha), planned/float64(g.Tau)
 	if math.Abs(now-alpha) < alphaDrift && float64(q.floor)/float64(g.Tau) < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || q.floor == 0 && most <= fewCeilings) {
-		return
+		return 0
 	}
 	// A rise is limited, so that nothing that was short of near can survive it.
 	if g.alpha = alpha; q.count > 0 {
 		alpha = min(alpha, 1-(1+nearShare)/2*float64(q.slack(g.Tau))/float64(g.Tau))
 	}
 	curves := q.curves(known)
-	if s := (splitter{curves: curves}).split(share(g.Tau, alpha) - 1); !math.IsInf(s.seconds, 1) {
-		g.setThresholds(q.members, curves, s)
+	s := splitter{curves: curves}.split(share(g.Tau, alpha) - 1)
+	if s.ceilings > fleetCeilings || math.IsInf(s.seconds, 1) {
+		return math.Inf(1)
 	}
+	g.setThresholds(q.members, curves, s)
+	return s.seconds
 }
 
 // dropIdleNames takes from g the names that are far from the cut, once they are worth a change.

@@ -57,6 +57,8 @@ type Query struct {
 	spent float64
 	// shortfall is set when a step was cut down to fit the budget.
 	shortfall *shortfall
+	// ventured is set when the last round has opened only the likeliest survivors, since all would not fit.
+	ventured *shortfall
 	// overBudget lists the branches whose share of the proof was too large to ask for.
 	overBudget []int
 
@@ -235,11 +237,20 @@ func gives(r *report.Report, names *proof.Names) bool {
 }
 
 // likelyTau estimates what τ will be once the highest peaks have been opened.
+// It takes each for one item, which is nearly always so, but proves nothing.
 func (q *Query) likelyTau() uint64 {
-	totals := slices.Clone(q.totals)
-	peaks, _ := q.peaksAbove(q.tau)
-	for _, peak := range peaks[:min(len(peaks), q.k)] {
-		totals = append(totals, uint64(float64(peak.Excess)/overshoot))
+	totals, present := slices.Clone(q.totals), q.present()
+	peaks, _ := q.peaksAbove(q.slack(q.tau))
+	for _, peak := range peaks[:min(len(peaks), 2*q.k)] {
+		// The ceilings add up to the excess and the thresholds of their branches, which a sample shows.
+		var under, sampled float64
+		for i := 0; i < len(present); i += 1 + len(present)/64 {
+			cover := q.sum.Cover(present[i])
+			if sampled += float64(cover.Threshold); cover.Excess(peak.Fingerprint) > 0 {
+				under += float64(cover.Threshold)
+			}
+		}
+		totals = append(totals, uint64((float64(peak.Excess)+float64(q.floor)*under/max(sampled, 1))/overshoot))
 	}
 	return kth(totals, q.k)
 }
@@ -322,13 +333,22 @@ type Result struct {
 func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
-	complete := len(q.absent) == 0 && len(q.overBudget) == 0
-	verdict := q.sum.Judge(q.k, proof.Evidence{List: q.list, Key: q.key, Secret: q.Secret, Complete: complete})
+	judge := func() proof.Verdict {
+		return q.sum.Judge(q.k, proof.Evidence{List: q.list, Key: q.key, Secret: q.Secret, Complete: len(q.absent) == 0 && len(q.overBudget) == 0})
+	}
+	verdict := judge()
+	if q.ventured != nil && !verdict.Exact() && len(q.absent) == 0 {
+		q.giveUp(q.ventured)
+		verdict = judge()
+	}
 	q.result = Result{Verdict: verdict, Reports: q.reports, OverBudget: q.overBudget}
 	if len(q.overBudget) > 0 {
 		q.result.Needed = min(q.shortfall.seconds, math.MaxFloat32)
 	}
-	if !q.listedAll && len(q.overBudget) < max(1, len(q.members)/10) && len(q.absent) < len(q.members) {
-		q.result.Guess = q.nextGuess()
+	// A query that is over budget has still found a better τ and names, and the next goes on from there.
+	if !q.listedAll && len(q.absent) < len(q.members) {
+		if g, seconds := q.nextGuess(); len(q.overBudget) == 0 || seconds <= min(q.Budget, trialSeconds)/2 {
+			q.result.Guess = g
+		}
 	}
 }

@@ -45,7 +45,7 @@ func (r *Refresh) Next() *Round {
 		for b, m := range q.members {
 			spare[b] = m.Link.Up * refreshSeconds
 		}
-		reports := q.newReportReads(spare)
+		reports := q.newReportReads(spare, 10*refreshSeconds)
 		round := q.askAll("differences", func(b int, m *member) *Read {
 			if !r.stale[b] {
 				return nil
@@ -108,7 +108,7 @@ func (r *Refresh) identify() *Round {
 			named[id.Fingerprint(q.bits())] = true
 		}
 	}
-	r.guess = q.nextGuess()
+	r.guess, _ = q.nextGuess()
 	r.guess.Unsettled = false
 	near, _ := q.peaksAbove(q.near())
 	near = slices.DeleteFunc(near, func(p proof.Peak) bool { return named[p.Fingerprint] })
