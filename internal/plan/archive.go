@@ -21,9 +21,9 @@ const archivedCeilings = 512
 var errArchive = errors.New("its parts do not fit together")
 
 type archivedView struct {
-	K, NameBytes int
+	K            int
 	Tau          uint64
-	Alpha        float64
+	Alpha, Items float64
 	Names        []item.ID
 	Keys         map[item.ID]string
 	Thresholds   map[int]archivedThreshold
@@ -49,7 +49,7 @@ type archivedReport struct {
 func WriteView(w io.Writer, g *Guess, reports []*report.Report) error {
 	a, places := archivedView{Thresholds: map[int]archivedThreshold{}, Reports: map[int]archivedReport{}}, map[*proof.Names]int{}
 	if g != nil {
-		a.K, a.NameBytes, a.Tau, a.Alpha, a.Names, a.Keys = g.K, g.nameBytes, g.Tau, g.alpha, g.names.IDs(), g.keys
+		a.K, a.Items, a.Tau, a.Alpha, a.Names, a.Keys = g.K, g.items, g.Tau, g.alpha, g.names.IDs(), g.keys
 		for number, t := range g.branches {
 			if t.set {
 				a.Thresholds[number] = archivedThreshold{t.level, t.ceilings}
@@ -75,7 +75,7 @@ func ReadView(r io.Reader, numbers []int) (g *Guess, reports map[int]*report.Rep
 		return nil, nil, err
 	}
 	if a.K > 0 {
-		g = &Guess{K: a.K, Tau: a.Tau, names: proof.NewNames(a.Names), keys: a.Keys, nameBytes: a.NameBytes, alpha: a.Alpha}
+		g = &Guess{K: a.K, Tau: a.Tau, names: proof.NewNames(a.Names), keys: a.Keys, items: a.Items, alpha: a.Alpha}
 	}
 	for number, t := range a.Thresholds {
 		if g == nil || number >= len(numbers) {

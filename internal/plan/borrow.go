@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -102,7 +101,7 @@ func (r reportReads) readBorrowing(b int) *Read {
 	}
 	// Only a new name can match a stranger, so the lender's may be shorter than the guess's if few are added.
 	renaming := r.renamer.From(base)
-	if float64(renaming.Added())*math.Pow(256, float64(r.Guess.nameBytes-renaming.Width())) > float64(r.names.Len()) {
+	if renaming.Width() < r.nameBytes(renaming.Added(), r.Guess.items, guessBits) {
 		return nil
 	}
 	return r.readFrom(b, source{base, r.Lender.Wider, renaming, float64(r.names.Len()-renaming.Added()) * incrementBytes})

@@ -259,8 +259,8 @@ func (q *Query) dearestOpening(c chooser, choice choice) cost {
 	}
 }
 
-// openedEntries supposes that a branch holds as large a part of the survivors as
-// of the named items, and as many strangers under them as chance gives.
+// openedEntries supposes that a branch holds as large a part of the survivors as of the named
+// items, or as others have ceilings for, and as many strangers under them as chance gives.
 func (q *Query) openedEntries(b, survivors int) float64 {
 	values, held := q.reports[b].Values, 0
 	sample := values[:min(len(values), 64)]
@@ -269,8 +269,24 @@ func (q *Query) openedEntries(b, survivors int) float64 {
 			held++
 		}
 	}
-	size := q.size(b)
-	return min(size, float64(survivors)*(float64(held)/float64(max(1, len(sample)))+size/float64(int(1)<<q.bits())))
+	size, part := q.size(b), max(float64(held)/float64(max(1, len(sample))), q.peaksHeld)
+	return min(size, float64(survivors)*(part+size/float64(int(1)<<q.bits())))
+}
+
+// sampleHolders returns the largest part of some peaks that one of a few branches has ceilings for.
+func (q *Query) sampleHolders(peaks []proof.Peak) (most float64) {
+	const sample = 32
+	present := q.present()
+	for i := 0; i < len(present); i += 1 + len(present)/sample {
+		var held, tried float64
+		for n := 0; n < len(peaks); n += 1 + len(peaks)/sample {
+			if tried++; q.sum.Cover(present[i]).Excess(peaks[n].Fingerprint) > 0 {
+				held++
+			}
+		}
+		most = max(most, held/max(tried, sample/4))
+	}
+	return most
 }
 
 // openingCost is that of opening so many survivors, with any keys.

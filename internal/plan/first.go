@@ -180,7 +180,9 @@ func (q *Query) askFirst() *Round {
 type reportReads struct {
 	*Query
 	renamer *report.Renamer
-	spare   []float64
+	// width is that of the names for a branch without a base.
+	width int
+	spare []float64
 	// leeway is how far the threshold of a branch that is behind may rise, so that it need not send all its ceilings at once.
 	leeway float64
 	// seconds is the most that it may spend on them.
@@ -189,6 +191,7 @@ type reportReads struct {
 
 func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 	r, behind, present := reportReads{Query: q, renamer: report.NewRenamer(q.names), spare: spare, seconds: seconds}, 0, q.present()
+	r.width = q.nameBytes(q.names.Len(), q.Guess.items, guessBits)
 	for _, b := range present {
 		if r.isBehind(&q.members[b]) {
 			behind++
@@ -217,11 +220,11 @@ func (m *member) fewItems() int {
 func (r reportReads) read(b int, m *member) *Read {
 	if m.Last.IsBaseFor(m.Epoch) {
 		return r.readFrom(b, source{m.Last, false, r.renamer.From(m.Last), m.Drift})
-	} else if size := m.fewItems(); size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.Guess.nameBytes {
+	} else if size := m.fewItems(); size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.width {
 		return newRead(&wire.Ask{Leaders: uint32(2*size + leastLeaders)}, 0, histogramBytes+float64(size*report.EntryBytes))
 	}
 	// The branch may have forgotten another view's base, and then the question takes another round. So it must save much.
-	whole := r.readFrom(b, source{renaming: r.renamer.Whole(r.Guess.nameBytes)})
+	whole := r.readFrom(b, source{renaming: r.renamer.Whole(r.width)})
 	if read := r.readBorrowing(b); read != nil && read.Down+read.Up+worthBorrowing < whole.Down+whole.Up {
 		return read
 	}
@@ -299,7 +302,7 @@ func (q *Query) guessFromCatalogue() *Guess {
 	if !trusted || choice.wait > min(q.Budget, trialSeconds)/2 || choice.ceilings > fleetCeilings {
 		return nil
 	}
-	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), nameBytes: choice.nameBytes, alpha: choice.alpha}
+	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), items: c.items, alpha: choice.alpha}
 	g.keys = make(map[item.ID]string, len(choice.names))
 	for _, c := range choice.names {
 		g.keys[c.id] = q.key(c.id)

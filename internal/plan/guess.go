@@ -41,10 +41,11 @@ type Guess struct {
 	// Renamed means that it has so many new names that the branches should hear of them before the next question.
 	Renamed bool
 
-	names     *proof.Names
-	keys      map[item.ID]string
-	nameBytes int
-	alpha     float64
+	names *proof.Names
+	keys  map[item.ID]string
+	// items is about how many the branches have together. The more there are, the longer a name must be.
+	items float64
+	alpha float64
 	// branches is by the branch's number.
 	branches []threshold
 	// waiting has the items that are to be named as a precaution, the nearest to the cut first. A Refresh of all
@@ -179,11 +180,14 @@ func (q *Query) narrowed() *Guess {
 
 // nextGuess returns the guess for the view's next query, and the seconds that any new ceilings will take.
 func (q *Query) nextGuess() (g *Guess, seconds float64) {
-	g = &Guess{names: proof.NoNames, keys: map[item.ID]string{}, nameBytes: item.IDBytes}
+	g = &Guess{names: proof.NoNames, keys: map[item.ID]string{}}
 	if q.Guess != nil {
 		*g = *q.Guess
 	}
 	g.K, g.Tau = q.depth, q.deepTau
+	if q.mostHaveLeaders() || g.items == 0 {
+		g.items = q.items()
+	}
 	seconds = q.retune(g)
 	// The largest item under each fingerprint that was opened is named, or it would survive every time.
 	learned, seen, near := map[item.ID]string{}, map[item.Fingerprint]bool{}, q.near()

@@ -183,6 +183,8 @@ type assessment struct {
 	below uint64
 	// survivors is how many fingerprints stood between the reports and the proof.
 	survivors int
+	// peaksHeld is about the part of those under which a branch may have an item.
+	peaksHeld float64
 }
 
 // assess brings the assessment up to date, and returns how many branches are present.
@@ -225,7 +227,7 @@ func (q *Query) assess() (present int) {
 	a.totals, a.tau, a.deepTau = totals, kth(totals, q.k), kth(totals, q.depth)
 	if q.assessment = a; len(a.lacking) == 0 && !q.listedAll && q.slack(q.tau) > 0 {
 		survivors, _ := q.peaksAbove(q.slack(q.tau))
-		q.survivors = len(survivors)
+		q.survivors, q.peaksHeld = len(survivors), q.sampleHolders(survivors)
 	}
 	return present
 }

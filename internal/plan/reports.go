@@ -46,7 +46,7 @@ func (q *Query) needsReports() bool {
 	}
 	survivors, all := q.peaksAbove(q.slack(tau))
 	reports := q.slowest(func(l Link, _ int) float64 {
-		return l.RTT/2 + l.Seconds(float64(q.names.Len()*(q.Guess.nameBytes+2)), float64(q.names.Len()*valueBytes))
+		return l.RTT/2 + l.Seconds(float64(q.names.Len()*q.nameBytes(q.names.Len(), q.Guess.items, safeBits)), float64(q.names.Len()*valueBytes))
 	})
 	return !all || q.slowest(q.openingCost(len(survivors), nil)) > reports
 }
@@ -108,10 +108,7 @@ func (q *Query) askForReports() *Round {
 	if round := q.askTheLacking(); round != nil {
 		return round
 	}
-	c := chooser{Query: q, curves: q.curves(q.present()), candidates: q.candidates()}
-	for _, b := range q.present() {
-		c.items += q.size(b)
-	}
+	c := chooser{Query: q, curves: q.curves(q.present()), candidates: q.candidates(), items: q.items()}
 	choose := func() choice {
 		c.proven = kthOf(c.candidates, q.depth, func(c candidate) uint64 { return c.lower })
 		return c.choose()
@@ -157,7 +154,7 @@ func (q *Query) askForReports() *Round {
 	}
 	keys.fromHolders(ids[:likely], unpagedKeys)
 	q.names = proof.NewNames(ids)
-	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, nameBytes: q.nameBytes(len(ids), c.items, guessBits), alpha: choice.alpha}
+	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, items: c.items, alpha: choice.alpha}
 	if g.newcomers = q.Newcomers.latest(); q.Guess != nil {
 		g.keys = q.Guess.keys
 	}
@@ -275,6 +272,15 @@ func (q *Query) curves(branches []int) []*curve {
 		curves[b] = newCurve(m.Link, h, 1, held, q.bits())
 	}
 	return curves
+}
+
+// items returns about how many items all the branches have together.
+func (q *Query) items() (sum float64) {
+	present := q.present()
+	for _, b := range present {
+		sum += q.size(b)
+	}
+	return sum * float64(len(q.members)) / float64(max(1, len(present)))
 }
 
 // size returns about how many items branch b has.
