@@ -114,7 +114,7 @@ func (q *Query) listingSeconds() float64 {
 // askForLeaders is a first round without a guess. If the branches have few items
 // they list them all, with the keys of the largest, and that is the last round too.
 func (q *Query) askForLeaders(depths []int, spare []float64) *Round {
-	keys, keySize := make([]int, len(q.members)), q.Catalogue.keySize()
+	keys, keySize := make([]int, len(q.members)), cmp.Or(q.Catalogue, q.AllTime).keySize()
 	if q.listingSeconds() <= listAllSeconds {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
 		fastest := q.byRate()
@@ -254,6 +254,11 @@ func (r reportReads) readFrom(b int, from source) *Read {
 	// The branch raises its threshold only if its counters have outgrown it by a whole step, and the lowest steps are the largest.
 	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
 	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.spare[b]/ceilingBytes(1, r.bits()-10) + 16
+	if r.unscaled {
+		// Younger counts are noisier, and need lower thresholds.
+		planned.level, wanted = 0, 1.5*float64(planned.ceilings)+fewCeilings
+		most = wanted
+	}
 	up := float64(r.names.Len()*valueBytes) + ceilingBytes(held/16, r.bits())
 	if from.drift > 0 {
 		up = min(up, from.drift+float64(from.renaming.Bytes()))
@@ -267,19 +272,23 @@ func (r reportReads) readFrom(b int, from source) *Read {
 // guessFromCatalogue plans a round of reports from the lists that the catalogue
 // holds. It returns nil unless those are deep enough to show every item at the cut.
 func (q *Query) guessFromCatalogue() *Guess {
-	if q.Catalogue == nil {
+	catalogue := cmp.Or(q.Catalogue, q.AllTime)
+	if catalogue == nil {
 		return nil
 	}
-	found := q.Catalogue.search(q.Prefix, q.members, 2*maxNames(q.depth))
+	found := catalogue.search(q.Prefix, q.members, 2*maxNames(q.depth))
 	if found.estimator == nil {
 		return nil
 	}
-	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: q.withLentTotals(found.candidates, 2*maxNames(q.depth))}
+	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: found.candidates}
+	if q.Catalogue != nil {
+		c.candidates = q.withLentTotals(c.candidates, 2*maxNames(q.depth))
+	}
 	q.sizes = make([]float64, len(q.members))
 	for b, m := range q.members {
-		if l := q.Catalogue.listing(m.Number); l != nil && !m.Absent {
+		if l := catalogue.listing(m.Number); l != nil && !m.Absent {
 			held := q.borrowed(b)
-			if q.Lender.Wider {
+			if q.Lender.Wider || q.Catalogue == nil {
 				held = nil
 			}
 			c.curves[b], q.sizes[b] = newCurve(m.Link, l.Histogram, found.parts[b], held, q.bits()), found.parts[b]*float64(l.Histogram.Above(0))
@@ -308,6 +317,6 @@ func (q *Query) guessFromCatalogue() *Guess {
 		g.keys[c.id] = q.key(c.id)
 	}
 	g.setThresholds(q.members, c.curves, choice.split)
-	g.newcomers = q.Catalogue.newcomers
+	g.newcomers, q.unscaled = catalogue.newcomers, q.Catalogue == nil
 	return g
 }

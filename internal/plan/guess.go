@@ -228,7 +228,7 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 		}
 	}
 	alpha, now := min(max(g.alpha, lowAlpha), highAlpha), planned/float64(g.Tau)
-	if math.Abs(now-alpha) < alphaDrift && float64(q.floor)/float64(g.Tau) < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || q.floor == 0 && most <= fewCeilings) {
+	if !q.unscaled && math.Abs(now-alpha) < alphaDrift && float64(q.floor)/float64(g.Tau) < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || q.floor == 0 && most <= fewCeilings) {
 		return 0
 	}
 	// A rise is limited, so that nothing that was short of near can survive it.

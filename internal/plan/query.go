@@ -24,6 +24,8 @@ type Options struct {
 	Guess     *Guess
 	Catalogue *Catalogue
 	Newcomers *Newcomers
+	// AllTime stands in for the Catalogue if the question is on a window. It suggests names, and bounds nothing.
+	AllTime *Catalogue
 	// Lender, if it has Reports, stands in for what the view itself lacks.
 	Lender Lender
 	// Prefix is the question's. It picks the keys of the Catalogue and the Newcomers.
@@ -53,6 +55,9 @@ type Query struct {
 	names *proof.Names
 	// sizes has about how many items each branch has, by the catalogue. It may be nil.
 	sizes []float64
+	// unscaled means that the guess is from the counts of all time, so its thresholds are far too high for the window.
+	// Each branch is asked instead for as many ceilings as they would give, whatever threshold that takes.
+	unscaled bool
 	// spent estimates the seconds that the rounds so far have taken.
 	spent float64
 	// shortfall is set when a step was cut down to fit the budget.
@@ -150,7 +155,7 @@ func (q *Query) bound(m *member) *report.Report {
 func (q *Query) key(id item.ID) string {
 	key := cmp.Or(q.keys[id], q.Guess.key(id), q.Lender.Guess.key(id))
 	if key == "" {
-		key = q.Catalogue.key(id)
+		key = cmp.Or(q.Catalogue, q.AllTime).key(id)
 	}
 	if !strings.HasPrefix(key, q.Prefix) {
 		return ""

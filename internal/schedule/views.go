@@ -161,7 +161,9 @@ func (v *view) report(number int) *report.Report {
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
 	options.View, options.Guess, options.Newcomers = j.view.tag, guide.guess, c.newcomers
-	if !j.selection.Windowed() {
+	if j.selection.Windowed() {
+		options.AllTime = c.catalogue
+	} else {
 		options.Catalogue = c.catalogue
 	}
 	var wider []*view
