@@ -156,6 +156,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 			r, ask := &Request{Ask: w.ask()}, &wire.ReportAsk{
 				View: 1, Threshold: pick[uint32](w.Rand, 0, 1, 8, 12, 40, item.Levels-1), MostCeilings: pick[uint32](w.Rand, 0, 3, 30, 1000), FallbackLeaders: 2,
+				WiderBase: w.IntN(4) == 0,
 			}
 			r.AskForReport(ask, base, renaming)
 			reply := exchange(t, branch, w.table, r)[0]
@@ -252,6 +253,41 @@ func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
 		beside.Cover = reply.CoverBeside(func(id item.ID) bool { _, found := beside.Names.Index(id); return found })
 		wantTrue(t, "the cover beside some leaders", beside, w.counts)
 	})
+}
+
+func TestLeadersThatAreAllTheItemsBringSomeKeys(t *testing.T) {
+	table := reporttest.NewTable(harmonic(5, 100_000))
+	for name, c := range map[string]struct {
+		leaders, fallback uint32
+		names             []string
+		want              []string
+	}{
+		"all are listed":           {leaders: 5, want: []string{"/0", "/1"}},
+		"some are not":             {leaders: 4},
+		"a report has ceilings":    {fallback: 5, names: []string{"/0", "/2"}, want: []string{"/1", "/3"}},
+		"it names every item":      {fallback: 5, names: []string{"/0", "/1", "/2", "/3", "/4"}},
+		"its leaders would be few": {fallback: 4, names: []string{"/0"}},
+	} {
+		r := &Request{Ask: &wire.Ask{Leaders: c.leaders, LeaderKeys: 2}}
+		var ids []item.ID
+		for _, key := range c.names {
+			ids = append(ids, idOf(key))
+		}
+		if ids != nil {
+			r.AskForReport(&wire.ReportAsk{MostCeilings: 5, FallbackLeaders: c.fallback}, nil, Whole(Shorten(proof.NewNames(ids), 4)))
+		}
+		var got []string
+		if leaders := exchange(t, NewReporter(secret, PageBytes), table, r)[0].Leaders; leaders != nil {
+			for _, e := range leaders.Entries {
+				if e.Key != "" && idOf(e.Key) == e.ID {
+					got = append(got, e.Key)
+				}
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
 }
 
 func sameValues(a, b []proof.Entry) bool {

@@ -27,6 +27,8 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		"a value too large":        {func(p *wire.Tell) { p.Values[0] = item.MaxValue + 1 }, errMalformed},
 		"no leaders":               {func(p *wire.Tell) { p.Leaders = nil }, errMalformed},
 		"too many leaders":         {func(p *wire.Tell) { p.Leaders.Entries = p.Listed }, errMalformed},
+		"a key of no leader":       {func(p *wire.Tell) { p.Leaders.Keys = [][]byte{[]byte("/9")} }, errMalformed},
+		"too many leaders' keys":   {func(p *wire.Tell) { p.Leaders.Keys = [][]byte{[]byte("/0"), []byte("/1")} }, errMalformed},
 		"a rest too large":         {func(p *wire.Tell) { p.Leaders.Rest = item.MaxValue + 1 }, errMalformed},
 		"a level off the scale":    {func(p *wire.Tell) { p.Leaders.Histogram = pack(item.Levels, 1) }, errMalformed},
 		"an entry of 0":            {func(p *wire.Tell) { p.Listed.Values[0] = 0 }, errMalformed},
@@ -60,7 +62,7 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		}
 		r.AskForKeys(all, 0)
 		r.Ask.Leaders, r.Ask.List, r.Ask.Report.MostCeilings = 3, &wire.List{Under: PackFingerprints(all)}, 18
-		r.Ask.ValuesOf, r.Values = [][]byte{[]byte("/1")}, 1
+		r.Ask.ValuesOf, r.Values, r.Ask.LeaderKeys = [][]byte{[]byte("/1")}, 1, 1
 		page := tell(t, branch, table, r.Ask)[0]
 		c.spoil(page)
 		reply, err := r.Read(secret, Snapshot{}, page)
