@@ -132,6 +132,8 @@ func (q *Query) askForLeaders(depths []int, spare []float64) *Round {
 
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {
+	q.from = q.Guess.forBudget(q.Budget)
+	q.Guess = q.from
 	spare, familiar := q.spareBytes(), q.Guess.Covers(q.k)
 	if familiar && q.Guess.K >= 2*q.depth {
 		q.Guess = q.narrowed()

@@ -48,11 +48,32 @@ type Guess struct {
 	alpha float64
 	// branches is by the branch's number.
 	branches []threshold
+	// failure is set if the query that left it was over budget.
+	failure *failure
 	// waiting has the items that are to be named as a precaution, the nearest to the cut first. A Refresh of all
 	// branches names them all. A query names only a few, or it could spend seconds to save a round trip.
 	waiting []entry
 	// newcomers is the version of the Newcomers whose items have been named.
 	newcomers uint64
+}
+
+// A failure is a query that was over its budget, and the guess, or nil, that it started from. The
+// wait that it quoted is for that start, so a query that is given that wait starts from there again.
+type failure struct {
+	quoted float64
+	from   *Guess
+}
+
+// forBudget returns the guess to start from. Either may be nil.
+func (g *Guess) forBudget(budget float64) *Guess {
+	if g == nil || g.failure == nil {
+		return g
+	} else if budget >= g.failure.quoted {
+		return g.failure.from
+	}
+	plain := *g
+	plain.failure = nil
+	return &plain
 }
 
 // A threshold is a branch's level, and about how many ceilings that gives it.
@@ -73,6 +94,9 @@ func (g *Guess) Bytes() int {
 	}
 	for _, e := range g.waiting {
 		size += 32 + len(e.key)
+	}
+	if g.failure != nil && g.failure.from != nil {
+		size += g.failure.from.Bytes()
 	}
 	return size
 }

@@ -51,6 +51,8 @@ type Query struct {
 	rounds
 	Options
 	k, depth int
+	// from is the guess that it started from, or nil.
+	from *Guess
 	// names are the items that the newest reports were asked for.
 	names *proof.Names
 	// sizes has about how many items each branch has, by the catalogue. It may be nil.
@@ -354,8 +356,10 @@ func (q *Query) conclude() {
 	}
 	// A query that is over budget has still found a better τ and names, and the next goes on from there.
 	if !q.listedAll && len(q.absent) < len(q.members) {
-		if g, seconds := q.nextGuess(); len(q.overBudget) == 0 || seconds <= min(q.Budget, trialSeconds)/2 {
+		if g, seconds := q.nextGuess(); len(q.overBudget) == 0 {
 			q.result.Guess = g
+		} else if seconds <= min(q.Budget, trialSeconds)/2 {
+			q.result.Guess, g.failure = g, &failure{q.result.Needed, q.from}
 		}
 	}
 }

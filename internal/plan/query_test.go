@@ -76,6 +76,11 @@ func (d *desk) options(v int, budget float64) Options {
 	return Options{View: uint32(v + 1), Guess: d.views[v].guess, Catalogue: d.catalogue, Newcomers: d.newcomers, Prefix: prefixes[v], Budget: budget}
 }
 
+// lender returns view w as a lender to view v, which is no wider.
+func (d *desk) lender(w, v int) Lender {
+	return Lender{Guess: d.views[w].guess, Reports: slices.Clone(d.views[w].reports), Wider: w < v}
+}
+
 func (d *desk) run(job Job, v int, branches []Branch) *run {
 	r := newRun(job, d.sites, branches, d.rand.Uint64())
 	r.prefix, r.lossRate = prefixes[v], d.lossRate
@@ -89,7 +94,12 @@ func (d *desk) ask(t failer, v, k int, budget float64, absent ...int) (Result, *
 	for _, b := range absent {
 		branches[b].Absent = true
 	}
-	r := d.run(NewQuery(d.Fleet, k, branches, d.options(v, budget)), v, branches)
+	return d.askWith(t, v, k, branches, d.options(v, budget))
+}
+
+func (d *desk) askWith(t failer, v, k int, branches []Branch, options Options) (Result, *run) {
+	t.Helper()
+	r := d.run(NewQuery(d.Fleet, k, branches, options), v, branches)
 	result := r.finish(t, k)
 	d.views[v].learn(r, result)
 	return result, r
@@ -263,6 +273,12 @@ func TestQueriesAgreeWithBruteForce(t *testing.T) {
 			case step < 7:
 				k, options := pick(r, 1, 2, 5, 5, 5, 20, 400), d.options(v, pick(r, math.Inf(1), math.Inf(1), 2000, 20, 2))
 				options.Alpha, options.Depth = pick(r, 0, 0, 0, 1e-6, .99, 1, 5), pick(r, 0, 0, 10, 100)
+				if r.IntN(2) == 0 {
+					options.Lender = d.lender(r.IntN(v+1), v)
+				}
+				if r.IntN(4) == 0 {
+					options.Catalogue, options.AllTime = nil, options.Catalogue
+				}
 				branches := d.branches(v)
 				p := pending{run: d.run(NewQuery(d.Fleet, k, branches, options), v, branches)}
 				p.finish = func() {

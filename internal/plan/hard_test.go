@@ -1,0 +1,189 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+var slowLink = Link{RTT: .6, Up: 16e3, Down: 16e3, Share: 1}
+
+// tiedDesk has so many keys that are equally popular, and a tail. Taste is how branches differ. Half of all keys are under /0/.
+func tiedDesk(branches, crowd int, taste float64, link Link) *desk {
+	r := rand.New(rand.NewPCG(1, 2))
+	sites := make([]*site, branches)
+	for b := range sites {
+		counts := map[string]uint64{}
+		for i := range crowd + crowd/2 {
+			popularity := math.Pow(min(1, float64(crowd)/float64(i+1)), 8)
+			counts[fmt.Sprintf("/%d/%050d", i%2, i)] = 1 + uint64(1e6*popularity*math.Exp(taste*r.NormFloat64()))
+		}
+		sites[b] = newSite(fmt.Sprint("b", b), counts)
+	}
+	return newDesk(sites, link)
+}
+
+func mostDown(round *Round) (most float64) {
+	for _, read := range round.Reads {
+		if read != nil {
+			most = max(most, read.Down)
+		}
+	}
+	return most
+}
+
+// settle refreshes a view until its branches have all its names.
+func (d *desk) settle(t *testing.T, v int) {
+	for range 3 {
+		d.refresh(t, v, 1)
+	}
+}
+
+func TestAViewNamesAWholeCrowdAndLendsIt(t *testing.T) {
+	const crowd = 1500
+	d := tiedDesk(12, crowd, .05, slowLink)
+	d.survey(t, 1)
+	d.ask(t, 0, 10, 20)
+	d.settle(t, 0)
+	d.wantOneRound(t, 0, 10)
+
+	options := d.options(1, 20)
+	options.Lender = d.lender(0, 1)
+	result, run := d.askWith(t, 1, 100, d.branches(1), options)
+	if names := result.Guess.names.Len(); len(run.rounds) != 1 || names < crowd/2 || mostDown(run.rounds[0]) > float64(2*names) {
+		t.Errorf("%s sent %.0f bytes for %d names", run.story(), mostDown(run.rounds[0]), names)
+	}
+
+	// A branch that has forgotten the lender's base costs a round, and nothing else.
+	d.sites[3].forget()
+	clear(d.views[1].reports)
+	if result, run := d.askWith(t, 1, 100, d.branches(1), options); !result.Exact() {
+		t.Errorf("%s is not exact", run.story())
+	}
+}
+
+// Each branch's leaders are its own, so the τ that they prove lets the whole crowd survive. Only its first 20 can win.
+func TestAQueryThatCannotOpenACrowdOpensItsLikeliestMembers(t *testing.T) {
+	const level = 1 << 20
+	for name, c := range map[string]struct {
+		others func(b int) uint64
+		exact  bool
+	}{
+		"the others are far below": {func(int) uint64 { return level * 3 / 4 }, true},
+		// The winners' ceilings are a quarter too high, and suggest a τ that they do not reach.
+		"they are only just below": {func(b int) uint64 { return level + uint64(1-min(b, 1)) }, false},
+	} {
+		sites := tabulate(12, 4000, "/%d", func(i, b int) uint64 {
+			if i < 20 {
+				return level + 1
+			}
+			return c.others(b)
+		})
+		for b, s := range sites {
+			own := map[string]uint64{}
+			for i := range 200 {
+				own[fmt.Sprint("/", b, "/", i)] = 2*level + uint64(i)
+			}
+			s.add(own)
+		}
+		result, run := newDesk(sites, slowLink).ask(t, 0, 10, 4)
+		if run.job.(*Query).ventured == nil || result.Exact() != c.exact {
+			t.Errorf("%s: %s, and exact is %v", name, run.story(), result.Exact())
+		}
+		if c.exact {
+			continue
+		}
+		if again, _ := newDesk(sites, slowLink).ask(t, 0, 10, result.Needed); !again.Exact() {
+			t.Errorf("%s: %v s were not enough", name, result.Needed)
+		}
+	}
+}
+
+func TestAQueryThatIsOverBudgetLeavesItsWorkToTheNext(t *testing.T) {
+	d := tiedDesk(40, 1500, .5, Link{RTT: .6, Up: 4e3, Down: 4e3, Share: 1})
+	const budget = 4
+	if result, run := d.ask(t, 0, 300, budget); result.Exact() || result.Guess == nil {
+		t.Fatalf("%s: exact is %v, and the guess %v", run.story(), result.Exact(), result.Guess)
+	}
+	d.settle(t, 0)
+	if result, run := d.ask(t, 0, 300, budget); !result.Exact() {
+		t.Errorf("%s is over budget again", run.story())
+	}
+}
+
+// Thresholds sum to less than τ, so here nearly all are 0, and a step up to 1 at each branch would leave no slack.
+func TestAViewWhoseTauIsBelowItsBranchesStaysWithinBudgetAsItGrows(t *testing.T) {
+	const branches, keys = 40, 1000
+	w := rand.New(rand.NewPCG(1, 2))
+	hits := func(b, n int) map[string]uint64 {
+		counts := map[string]uint64{}
+		for range n {
+			counts[fmt.Sprint("/", b, "/", int(math.Pow(w.Float64(), 2)*keys))]++
+		}
+		return counts
+	}
+	var sites []*site
+	for b := range branches {
+		sites = append(sites, newSite(fmt.Sprint("b", b), hits(b, 400)))
+	}
+	d := newDesk(sites, Link{RTT: .6, Up: 2e3, Down: 2e3, Share: 1})
+	for range 3 {
+		result, run := d.ask(t, 0, 5, 5)
+		if !result.Exact() || result.Rows()[4].Lower >= branches || len(run.rounds) > 2 && run.rounds[0].Purpose != "leaders" {
+			t.Fatalf("%s: exact is %v, with %v", run.story(), result.Exact(), result.Rows())
+		}
+		for b, s := range sites {
+			s.add(hits(b, 200))
+		}
+	}
+}
+
+func TestNewKeysUnderANarrowPrefixTakeOneRound(t *testing.T) {
+	d := skewedDesk()
+	d.link = func() Link { return slowLink }
+	d.survey(t, 1)
+	// The first question has the branches list their items, and by the third they send differences.
+	for i := range 4 {
+		d.sites[i].add(map[string]uint64{fmt.Sprint("/0/1/new", i): 1})
+		if result, _ := d.wantOneRound(t, 2, 10); len(result.Rows()) != 3+i {
+			t.Fatalf("got %v", result.Rows())
+		}
+	}
+}
+
+func TestAFirstQuestionOnAWindowTakesOneRound(t *testing.T) {
+	d := skewedDesk()
+	d.survey(t, 1)
+	for _, s := range d.sites {
+		window := map[string]uint64{}
+		for key, n := range s.history[s.seq()] {
+			window[key] = n / 50
+		}
+		s.history = append(s.history, window)
+	}
+	options := d.options(1, 20)
+	options.Catalogue, options.AllTime = nil, d.catalogue
+	if _, run := d.askWith(t, 1, 10, d.branches(1), options); len(run.rounds) != 1 {
+		t.Errorf("took %s", run.story())
+	}
+	d.wantOneRound(t, 1, 10)
+}
+
+func TestAQueryTakesOnlyAFewOfTheNamesThatWait(t *testing.T) {
+	d := skewedDesk()
+	first, _ := d.ask(t, 0, 10, 20)
+	g := *first.Guess
+	for i := range 10 * manyNames {
+		g.waiting = append(g.waiting, entry{"", item.ID{Hi: uint64(i) << 50}})
+	}
+	d.views[0].guess = &g
+	if _, round := d.wantOneRound(t, 0, 10); mostDown(round) > 2*manyNames*8 {
+		t.Errorf("a query sent %.0f bytes", mostDown(round))
+	}
+	if d.refresh(t, 0, 1); len(d.views[0].guess.waiting) > manyNames || d.views[0].reports[0].Names.Len() < 9*manyNames {
+		t.Errorf("after a refresh, %d wait and %d are named", len(d.views[0].guess.waiting), d.views[0].reports[0].Names.Len())
+	}
+}
