@@ -136,8 +136,9 @@ func (c *Catalogue) report(number int, prefix string) *report.Report {
 type search struct {
 	*estimator
 	candidates []candidate
-	// parts has the share of each member's items that is under the prefix.
+	// parts has the share of each member's items that is under the prefix, and part that of the catalogue's.
 	parts []float64
+	part  float64
 	// shared is about how many items under the prefix several branches list.
 	shared float64
 	// complete means that every branch listed all that it had.
@@ -151,7 +152,7 @@ const priorItems = 32
 func (c *Catalogue) search(prefix string, members []member, n int) search {
 	first, end := c.under(prefix)
 	part := float64(end-first) / float64(max(1, len(c.keys)))
-	s := search{parts: make([]float64, len(members)), shared: part * float64(c.shared), complete: true}
+	s := search{parts: make([]float64, len(members)), part: part, shared: part * float64(c.shared), complete: true}
 	var listings []*listing
 	for _, m := range members {
 		l := c.listing(m.Number)

@@ -103,23 +103,20 @@ func (q *Query) leadersBytes(b, n int) float64 {
 	return histogramBytes + expected*report.EntryBytes
 }
 
-// listingSeconds estimates how long the slowest link would take to list all its items. It is infinite if that is not known.
-func (q *Query) listingSeconds() float64 {
-	if q.sizes == nil {
-		return math.Inf(1)
-	}
-	return q.slowest(func(l Link, b int) float64 { return q.sizes[b] * report.EntryBytes / max(l.Up, 1) })
+// listingSeconds estimates how long the slowest link would take to list so many items.
+func (q *Query) listingSeconds(sizes []float64) float64 {
+	return q.slowest(func(l Link, b int) float64 { return sizes[b] * report.EntryBytes / max(l.Up, 1) })
 }
 
 // askForLeaders is a first round without a guess. If the branches have few items
 // they list them all, with the keys of the largest, and that is the last round too.
 func (q *Query) askForLeaders(depths []int, spare []float64) *Round {
 	keys, keySize := make([]int, len(q.members)), cmp.Or(q.Catalogue, q.AllTime).keySize()
-	if q.listingSeconds() <= listAllSeconds {
+	if q.narrow {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
 		fastest := q.byRate()
 		for i, b := range fastest {
-			depths[b] = min(max(depths[b], int(3*q.sizes[b])+leastLeaders), report.MaxLeaders)
+			depths[b] = max(depths[b], int(min(listAllSeconds*q.members[b].Link.Up/report.EntryBytes, 4*q.sizes[b]+listedItems, report.MaxLeaders)))
 			shared := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), int(fleetKeyBytes/keySize)/len(fastest))
 			keys[b] = min(q.k+q.k/8, max(fewKeys, min(shared, int(2*spare[b]/keySize))))
 		}
@@ -286,7 +283,9 @@ func (q *Query) guessFromCatalogue() *Guess {
 	if q.Catalogue != nil {
 		c.candidates = q.withLentTotals(c.candidates, 2*maxNames(q.depth))
 	}
-	q.sizes = make([]float64, len(q.members))
+	// One popular key on a short list inflates a branch's size, and it costs little to hope that it has no more than its share.
+	var shares []float64
+	q.sizes, shares = make([]float64, len(q.members)), make([]float64, len(q.members))
 	for b, m := range q.members {
 		if l := catalogue.listing(m.Number); l != nil && !m.Absent {
 			held := q.borrowed(b)
@@ -294,10 +293,11 @@ func (q *Query) guessFromCatalogue() *Guess {
 				held = nil
 			}
 			c.curves[b], q.sizes[b] = newCurve(m.Link, l.Histogram, found.parts[b], held, q.bits()), found.parts[b]*float64(l.Histogram.Above(0))
-			c.items += q.sizes[b]
+			c.items, shares[b] = c.items+q.sizes[b], min(found.part, found.parts[b])*float64(l.Histogram.Above(0))
 		}
 	}
-	if len(c.candidates) == 0 || q.listingSeconds() <= listAllSeconds/3 && !found.complete {
+	q.narrow = q.listingSeconds(shares) <= listAllSeconds
+	if len(c.candidates) == 0 || q.listingSeconds(q.sizes) <= listAllSeconds/3 && !found.complete {
 		return nil
 	}
 	choice := c.choose()

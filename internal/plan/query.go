@@ -57,6 +57,8 @@ type Query struct {
 	names *proof.Names
 	// sizes has about how many items each branch has, by the catalogue. It may be nil.
 	sizes []float64
+	// narrow means that every branch can probably list them all at once.
+	narrow bool
 	// unscaled means that the guess is from the counts of all time, so its thresholds are far too high for the window.
 	// Each branch is asked instead for as many ceilings as they would give, whatever threshold that takes.
 	unscaled bool
