@@ -17,6 +17,8 @@ const (
 	idleShare = 0.5
 	// An item that has this share of the slack is named without waiting.
 	pressingShare = 0.9
+	// smallK is the largest k for which a larger guess is kept ready to be narrowed.
+	smallK = 100
 	// manyNames take a slow link a twentieth of a second.
 	manyNames = 128
 	// keyShare of τ is where a named item's key is fetched ahead of need.
@@ -48,6 +50,8 @@ type Guess struct {
 	alpha float64
 	// branches is by the branch's number.
 	branches []threshold
+	// best has the largest items in order, if a far smaller question may start from the guess.
+	best []item.ID
 	// failure is set if the query that left it was over budget.
 	failure *failure
 	// waiting has the items that are to be named as a precaution, the nearest to the cut first. A Refresh of all
@@ -88,7 +92,7 @@ func (g *Guess) Covers(k int) bool { return g != nil && g.K >= k }
 
 // Bytes is roughly the memory that g holds, with the forms of its names that reports share.
 func (g *Guess) Bytes() int {
-	size := 4*item.IDBytes*g.names.Len() + 8*len(g.branches)
+	size := item.IDBytes*(4*g.names.Len()+len(g.best)) + 8*len(g.branches)
 	for _, key := range g.keys {
 		size += 64 + len(key)
 	}
@@ -191,7 +195,16 @@ func (g *Guess) with(n *Newcomers, prefix string) *Guess {
 // made for a far larger k. The branches' last reports show what can go.
 func (q *Query) narrowed() *Guess {
 	if slices.ContainsFunc(q.members, func(m member) bool { return !m.Absent && m.Last == nil }) {
-		return cmp.Or(q.guessFromCatalogue(), q.Guess)
+		g := q.guessFromCatalogue()
+		if g == nil {
+			return q.Guess
+		}
+		// Without the reports, the old guess still knows better than the catalogue which items lead.
+		keys := map[item.ID]string{}
+		for _, id := range q.Guess.best[:min(len(q.Guess.best), 3*q.depth)] {
+			keys[id] = q.Guess.key(id)
+		}
+		return g.naming(keys)
 	}
 	old := &Query{rounds: newRounds(q.Fleet, nil), Options: q.Options, k: q.depth, depth: q.depth, names: q.Guess.names}
 	for _, m := range q.members {
@@ -213,7 +226,7 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 		g.items = q.items()
 	}
 	seconds = q.retune(g)
-	// The largest item under each fingerprint that was opened is named, or it would survive every time.
+	// The largest item under each opened fingerprint that is still near the cut is named, or it would survive every time.
 	learned, seen, near := map[item.ID]string{}, map[item.Fingerprint]bool{}, q.near()
 	high := map[item.Fingerprint]bool{}
 	for i := 0; len(q.subtotals) > 0 && i < len(q.allPeaks()) && q.peaks[i].Excess >= near; i++ {
@@ -221,7 +234,7 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 	}
 	for rank, t := range slices.SortedFunc(slices.Values(q.subtotals), bySubtotal) {
 		e := t.Entry()
-		if fp := e.ID.Fingerprint(q.bits()); !seen[fp] && (rank < spareNames(q.depth) || high[fp]) || e.Value >= near {
+		if fp := e.ID.Fingerprint(q.bits()); !seen[fp] && (high[fp] || rank < spareNames(q.depth) && e.Value >= share(g.Tau, idleShare)) || e.Value >= near {
 			learned[e.ID], seen[fp] = cmp.Or(e.Key, q.key(e.ID)), true
 		}
 	}
@@ -231,13 +244,28 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 			learned[id] = q.key(id)
 		}
 	}
-	g = g.naming(learned)
+	if g = g.naming(learned); g.K > smallK && len(q.lacking) == 0 {
+		g.best = q.bestItems(3 * smallK)
+	}
 	g.Renamed = g.names.Len()+len(g.waiting) > q.names.Len()+manyNames
 	if len(q.lacking) == 0 {
 		near, _ := q.peaksAbove(q.near())
 		g.Unsettled = len(g.unknown(near, q.bits())) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0
 	}
 	return g, seconds
+}
+
+// bestItems returns the n largest of the names and the subtotals, in order.
+func (q *Query) bestItems(n int) []item.ID {
+	var all []candidate
+	for i, id := range q.names.IDs() {
+		lower, _ := q.sum.Named(i)
+		all = append(all, candidate{id: id, high: float64(lower)})
+	}
+	for _, t := range q.subtotals {
+		all = append(all, candidate{id: t.Entry().ID, high: float64(t.Entry().Value)})
+	}
+	return choice{names: bestCandidates(all, n)}.ids()
 }
 
 // retune splits the thresholds anew if they have strayed from the view's α, and returns how long they would take.

@@ -211,6 +211,18 @@ func TestALargeGuessIsNarrowedForASmallQuestion(t *testing.T) {
 	}
 }
 
+// The view has lost its reports, and the catalogue is from before the winner rose.
+func TestALargeGuessIsNarrowedWithoutItsReports(t *testing.T) {
+	d := skewedDesk()
+	d.survey(t, 1)
+	for _, s := range d.sites {
+		s.add(map[string]uint64{"/0/climber": 3e6})
+	}
+	d.ask(t, 0, 500, 20)
+	clear(d.views[0].reports)
+	d.wantOneRound(t, 0, 5)
+}
+
 // A view names its survivors even when it has all the names that it should, or it would open them in every query.
 func TestAFullGuessStillTakesASurvivor(t *testing.T) {
 	ids := make([]item.ID, maxNames(5))
