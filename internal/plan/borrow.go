@@ -80,6 +80,16 @@ func (q *Query) withLentTotals(candidates []candidate, n int) []candidate {
 	return bestCandidates(candidates, n)
 }
 
+// lentTau returns the k-th largest of the totals that a lender has given, and at least 1.
+func lentTau(candidates []candidate, k int) float64 {
+	return kthOf(candidates, k, func(c candidate) float64 {
+		if c.lent {
+			return c.low
+		}
+		return 0
+	})
+}
+
 // commonNames returns the names that most of the reports have, and those reports.
 func commonNames(all []*report.Report) (names *proof.Names, reports []*report.Report) {
 	names, counts := proof.NoNames, map[*proof.Names]int{}

@@ -61,7 +61,8 @@ type chooser struct {
 	items float64
 	// proven, if not 0, is the k-th largest lower bound among the candidates.
 	// Those k are then named and the thresholds sum to less, whatever the estimates say.
-	proven    uint64
+	proven uint64
+	// likeliest is the best estimate of τ.
 	likeliest float64
 }
 

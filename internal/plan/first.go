@@ -20,11 +20,7 @@ const (
 	spareSeconds, politeSeconds = 0.05, 0.15
 	// enoughWitnesses is on how many of the catalogue's lists an item at the cut must be for a guess to be made.
 	enoughWitnesses = 4
-	// A branch with few items lists them all each time, if sending it the names once would cost as much as so many lists.
-	listsPerRenaming = 3
-	// worthBorrowing is how many bytes another view's base must save.
-	worthBorrowing = 500
-	// All items are listed if the slowest link needs at most listAllSeconds for that, and at a third of it even if there is a guess.
+	// Without a guess, all items are listed if that takes the slowest link at most listAllSeconds. If it takes a third of that, no guess is made.
 	listAllSeconds = 0.3
 	// fleetKeyBytes is how much the branches may together spend on keys that nobody has asked for.
 	fleetKeyBytes = 2 << 20
@@ -33,6 +29,10 @@ const (
 	// leastLeaders is how many leaders even the slowest branch sends when there is no guess.
 	leastLeaders = 32
 )
+
+// guessSeconds is the most that a guess may be expected to take. A longer
+// wait was quoted for a proof without the guess, so the guess gets none of it.
+func (q *Query) guessSeconds() float64 { return min(q.Budget, trialSeconds) / 2 }
 
 // spareBytes returns what each present branch can send at almost no cost to the wait, or to the coordinator's memory.
 func (q *Query) spareBytes() []float64 {
@@ -146,11 +146,12 @@ func (q *Query) askFirst() *Round {
 	}
 	q.Guess = q.Guess.with(q.Newcomers, q.Prefix).withWaiting(manyNames)
 	q.names = q.Guess.names
-	reports, exact := q.newReportReads(spare, min(q.Budget, trialSeconds)/2), !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
+	reports := q.newReportReads(spare, q.guessSeconds())
+	noThresholds := !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reports.read(b, m), 0
 		// A branch that has had only named items may have a new one, and if so that is all that the proof lacks.
-		if m.Last != nil && m.Last.Complete() && (read.Ask.Report != nil && exact || q.Guess.Tau == 1) {
+		if m.Last != nil && m.Last.Complete() && (read.Ask.Report != nil && noThresholds || q.Guess.Tau == 1) {
 			read.Ask.LeaderKeys, depths[b] = fewKeys, max(depths[b], min(2*m.Last.Held(), listedItems))
 		}
 		switch {
@@ -175,99 +176,6 @@ func (q *Query) askFirst() *Round {
 	return round
 }
 
-// reportReads makes the reads of a round that asks for reports as the guess says.
-type reportReads struct {
-	*Query
-	renamer *report.Renamer
-	// width is that of the names for a branch without a base.
-	width int
-	spare []float64
-	// leeway is how far the threshold of a branch that is behind may rise, so that it need not send all its ceilings at once.
-	leeway float64
-	// seconds is the most that it may spend on them.
-	seconds float64
-}
-
-func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
-	r, behind, present := reportReads{Query: q, renamer: report.NewRenamer(q.names), spare: spare, seconds: seconds}, 0, q.present()
-	r.width = q.nameBytes(q.names.Len(), q.Guess.items, guessBits)
-	for _, b := range present {
-		if r.isBehind(&q.members[b]) {
-			behind++
-		}
-	}
-	// Only a few can have leeway: where counts are flat, fewer ceilings take a far higher threshold.
-	if behind <= len(present)/10 {
-		r.leeway = float64(q.Guess.Tau) / 8 / float64(behind+8)
-	}
-	return r
-}
-
-// isBehind reports whether the member has no base, or one with a far higher threshold than the guess gives it.
-func (r reportReads) isBehind(m *member) bool {
-	return !m.Last.IsBaseFor(m.Epoch) || r.Guess.forBranch(m.Number).level+1 < item.LevelOf(m.Last.Threshold)
-}
-
-// fewItems returns how many items the member had if it then listed them all, and otherwise more than any names.
-func (m *member) fewItems() int {
-	if m.Last == nil || !m.Last.Complete() {
-		return report.MaxNames
-	}
-	return m.Last.Names.Len()
-}
-
-func (r reportReads) read(b int, m *member) *Read {
-	if m.Last.IsBaseFor(m.Epoch) {
-		return r.readFrom(b, source{m.Last, false, r.renamer.From(m.Last), m.Drift})
-	} else if size := m.fewItems(); size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.width {
-		return newRead(&wire.Ask{Leaders: uint32(2*size + leastLeaders)}, 0, histogramBytes+float64(size*report.EntryBytes))
-	}
-	// The branch may have forgotten another view's base, and then the question takes another round. So it must save much.
-	whole := r.readFrom(b, source{renaming: r.renamer.Whole(r.width)})
-	if read := r.readBorrowing(b); read != nil && read.Down+read.Up+worthBorrowing < whole.Down+whole.Up {
-		return read
-	}
-	return whole
-}
-
-// A source is what a report is asked for as a difference from.
-type source struct {
-	// base may be nil. If it is wider, it is on more keys and its ceilings are not carried.
-	base     *report.Report
-	wider    bool
-	renaming *report.Renaming
-	// drift, if not 0, estimates the bytes by which the base has changed.
-	drift float64
-}
-
-func (r reportReads) readFrom(b int, from source) *Read {
-	m := &r.members[b]
-	planned := r.Guess.forBranch(m.Number)
-	threshold, held, wanted := float64(planned.level.Ceiling()+1), 0.0, 0.0
-	if from.base != nil && !from.wider {
-		held = float64(len(from.base.Ceilings))
-	}
-	if r.isBehind(m) {
-		wanted = min(float64(planned.ceilings)*threshold/(threshold+r.leeway), held+r.seconds*m.Link.Up/ceilingBytes(1, r.bits()-10))
-	}
-	// The branch raises its threshold only if its counters have outgrown it by a whole step, and the lowest steps are the largest.
-	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
-	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.spare[b]/ceilingBytes(1, r.bits()-10) + 16
-	if r.unscaled {
-		// Younger counts are noisier, and need lower thresholds.
-		planned.level, wanted = 0, 1.5*float64(planned.ceilings)+fewCeilings
-		most = wanted
-	}
-	up := float64(r.names.Len()*valueBytes) + ceilingBytes(held/16, r.bits())
-	if from.drift > 0 {
-		up = min(up, from.drift+float64(from.renaming.Bytes()))
-	}
-	read := newRead(&wire.Ask{}, float64(from.renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
-	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: from.wider}
-	read.AskForReport(ask, from.base, from.renaming)
-	return read
-}
-
 // guessFromCatalogue plans a round of reports from the lists that the catalogue
 // holds. It returns nil unless those are deep enough to show every item at the cut.
 func (q *Query) guessFromCatalogue() *Guess {
@@ -284,8 +192,8 @@ func (q *Query) guessFromCatalogue() *Guess {
 		c.candidates = q.withLentTotals(c.candidates, 2*maxNames(q.depth))
 	}
 	// One popular key on a short list inflates a branch's size, and it costs little to hope that it has no more than its share.
-	var shares []float64
-	q.sizes, shares = make([]float64, len(q.members)), make([]float64, len(q.members))
+	shares := make([]float64, len(q.members))
+	q.sizes = make([]float64, len(q.members))
 	for b, m := range q.members {
 		if l := catalogue.listing(m.Number); l != nil && !m.Absent {
 			held := q.borrowed(b)
@@ -301,16 +209,9 @@ func (q *Query) guessFromCatalogue() *Guess {
 		return nil
 	}
 	choice := c.choose()
-	lentTau := kthOf(c.candidates, q.depth, func(c candidate) float64 {
-		if c.lent {
-			return c.low
-		}
-		return 0
-	})
-	witnessed := found.witnesses(choice.tau) >= min(enoughWitnesses, len(q.members)/2+1) || lentTau > max(1, choice.tau/2)
+	witnessed := found.witnesses(choice.tau) >= min(enoughWitnesses, len(q.members)/2+1) || lentTau(c.candidates, q.depth) > max(1, choice.tau/2)
 	trusted := found.complete || len(c.candidates) >= q.depth && (witnessed || found.shared < 1)
-	// A longer wait was quoted for a proof without this guess, so the guess gets none of it.
-	if !trusted || choice.wait > min(q.Budget, trialSeconds)/2 || choice.ceilings > fleetCeilings {
+	if !trusted || choice.wait > q.guessSeconds() || choice.ceilings > fleetCeilings {
 		return nil
 	}
 	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), items: c.items, alpha: choice.alpha}

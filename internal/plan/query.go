@@ -360,7 +360,7 @@ func (q *Query) conclude() {
 	if !q.listedAll && len(q.absent) < len(q.members) {
 		if g, seconds := q.nextGuess(); len(q.overBudget) == 0 {
 			q.result.Guess = g
-		} else if seconds <= min(q.Budget, trialSeconds)/2 {
+		} else if seconds <= q.guessSeconds() {
 			q.result.Guess, g.failure = g, &failure{q.result.Needed, q.from}
 		}
 	}

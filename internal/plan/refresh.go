@@ -11,8 +11,8 @@ import (
 	"github.com/fernway/treetop/internal/report"
 )
 
-// refreshSeconds is how long a branch may take over new ceilings when nobody is waiting.
-const refreshSeconds = 0.5
+// refreshSeconds is how long a branch may take over new ceilings when nobody is waiting, and behindSeconds how long if it has few or none.
+const refreshSeconds, behindSeconds = 0.5, 5
 
 // A Refresh brings a view's guess up to date, and proves nothing. It fetches new
 // reports from some branches, or none. Then it asks one holder of each fingerprint
@@ -45,7 +45,7 @@ func (r *Refresh) Next() *Round {
 		for b, m := range q.members {
 			spare[b] = m.Link.Up * refreshSeconds
 		}
-		reports := q.newReportReads(spare, 10*refreshSeconds)
+		reports := q.newReportReads(spare, behindSeconds)
 		round := q.askAll("differences", func(b int, m *member) *Read {
 			if !r.stale[b] {
 				return nil
