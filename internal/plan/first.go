@@ -162,8 +162,8 @@ func (q *Query) askFirst() *Round {
 			leaders = depths[b]
 		case !familiar:
 			leaders = 1 + depths[b]/16
-		case !m.Last.IsBaseFor(m.Epoch):
-			leaders = 1 // for the histogram
+		case reports.isBehind(m):
+			leaders = 1 // for the histogram, without which nothing tells what a lower threshold would cost
 		}
 		if read.Ask.Leaders, read.Ask.Report.FallbackLeaders = uint32(leaders), uint32(depths[b]); leaders > 0 {
 			read.Up += q.leadersBytes(b, leaders)

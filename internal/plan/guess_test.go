@@ -187,3 +187,20 @@ func TestAQueryTakesOnlyAFewOfTheNamesThatWait(t *testing.T) {
 		t.Errorf("after a refresh, %d wait and %d are named", len(d.views[0].guess.waiting), d.views[0].reports[0].Names.Len())
 	}
 }
+
+// The guess was made without most branches, so they keep to a few ceilings each, under thresholds that sum to far more than τ.
+func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
+	var sites []*site
+	for b := range 24 {
+		sites = append(sites, tabulate(1, 2000, fmt.Sprint("/", b, "/%d"), func(i, _ int) uint64 { return uint64(1e6 + 1e7/(i+1) + b) })...)
+	}
+	d := newDesk(sites, slowLink)
+	d.ask(t, 0, 10, 20, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23)
+	for number := 2; number < len(sites); number++ {
+		d.views[0].guess.setThreshold(number, threshold{ceilings: 8, set: true})
+	}
+	d.refresh(t, 0, 1)
+	if result, run := d.ask(t, 0, 10, 5); !result.Exact() {
+		t.Errorf("%s is over budget", run.story())
+	}
+}

@@ -52,7 +52,9 @@ func (r *Refresh) Next() *Round {
 			}
 			read := reports.read(b, m)
 			if read.Ask.Report != nil {
-				read.Ask.Report.FallbackLeaders = 1
+				if read.Ask.Report.FallbackLeaders = 1; reports.isBehind(m) {
+					read.Ask.Leaders, read.Up = 1, read.Up+histogramBytes
+				}
 			}
 			return read
 		})
