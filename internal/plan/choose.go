@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/fernway/treetop/internal/item"
@@ -14,6 +15,8 @@ import (
 var alphas = []float64{0.3, 0.45, 0.6}
 
 const (
+	// lowestAlpha is tried as well if over manyHidden items that are not candidates would survive the others.
+	lowestAlpha, manyHidden = 0.1, 1000
 	// overshoot is about how far above its item a ceiling is.
 	overshoot = 1.15
 	// The odds that an item survives fall as this power of its estimated total.
@@ -46,8 +49,10 @@ type choice struct {
 	nameBytes int
 	// tau is what the k-th largest total is likely to be, and alpha the thresholds' allowance as a share of it.
 	tau, alpha float64
-	// wait estimates the seconds to the answer.
-	wait float64
+	// aim is the α that was tried. Alpha is lower if no more could be proven.
+	aim float64
+	// wait estimates the seconds to the answer, and opening those that survivors which are not candidates add.
+	wait, opening float64
 	// fewest is how many ceilings the highest α would take.
 	fewest float64
 }
@@ -73,6 +78,8 @@ func (c chooser) choose() choice {
 	tries, safety := alphas, guessBits
 	if c.Alpha != 0 {
 		tries = []float64{c.Alpha}
+	} else if hidden, _ := c.hidden(likely * (1 - alphas[0])); hidden > manyHidden {
+		tries = append([]float64{lowestAlpha}, tries...)
 	}
 	if c.proven != 0 {
 		safety = safeBits
@@ -85,7 +92,8 @@ func (c chooser) choose() choice {
 			if c.proven != 0 {
 				allowance = min(allowance, c.proven-1)
 			}
-			ch := choice{tau: likely, alpha: float64(allowance) / likely}
+			ch := choice{tau: likely, alpha: float64(allowance) / likely, aim: alpha}
+			_, ch.opening = c.hidden(likely - float64(allowance))
 			closing := c.name(&ch, c.nameBytes(2*c.depth, c.items, safety))
 			ch.nameBytes = c.nameBytes(len(ch.names), c.items, safety)
 			s := splitter{curves: c.curves}
@@ -101,9 +109,32 @@ func (c chooser) choose() choice {
 		})
 	}
 	wg.Wait()
-	best := slices.MinFunc(choices, func(a, b choice) int { return cmp.Compare(a.wait, b.wait) })
+	best := slices.MinFunc(choices, func(a, b choice) int { return cmp.Compare(a.wait+a.opening, b.wait+b.opening) })
 	best.fewest = choices[len(choices)-1].ceilings
 	return best
+}
+
+// hidden returns how many items survive some slack by their value at one branch and are
+// not among the candidates, and the seconds to open them. The curves count them.
+func (c chooser) hidden(slack float64) (n, seconds float64) {
+	level := item.LevelOf(uint64(min(max(slack, 0)/overshoot, item.MaxValue)))
+	count := func(b int) float64 {
+		if c.curves[b] == nil {
+			return 0
+		}
+		return float64(c.curves[b].count[level])
+	}
+	var all float64
+	for b := range c.curves {
+		all += count(b)
+	}
+	known := sort.Search(len(c.candidates), func(i int) bool { return c.candidates[i].high <= float64(level.Ceiling()) })
+	if n = all - float64(known); n <= 0 {
+		return 0, 0
+	}
+	return n, c.slowest(func(l Link, b int) float64 {
+		return l.Seconds(ceilingBytes(n, c.bits()), report.EntryBytes*count(b)*n/all) - l.RTT
+	})
 }
 
 // bytes estimates what it costs to name a candidate, each way.
@@ -152,9 +183,9 @@ func (c chooser) name(ch *choice, nameBytes int) (closing float64) {
 	}
 	slices.SortStableFunc(options, func(a, b option) int { return cmp.Compare(b.risk*a.seconds, a.risk*b.seconds) })
 
-	roundTrip := c.slowest(func(l Link, _ int) float64 { return l.RTT })
+	farthest := c.slowest(roundTrip)
 	opening := func() float64 {
-		return -roundTrip*math.Expm1(-survivors) + survivors*ceilingBytes(1, c.bits()-8)*down + entries*report.EntryBytes*up
+		return -farthest*math.Expm1(-survivors) + survivors*ceilingBytes(1, c.bits()-8)*down + entries*report.EntryBytes*up
 	}
 	closing = opening()
 	taken, least, naming := 0, closing, 0.0

@@ -3,6 +3,7 @@ package plan
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -102,11 +103,17 @@ func (q *Query) askToClose() *Round {
 	// Short of the last round, the best few may raise τ and leave far fewer to open. And
 	// if lost branches took τ down with them, the answer is incomplete anyway.
 	best := min(len(survivors), 4*q.k+64)
-	partial := !last && (hopeless || len(survivors) > 2*best && q.worthTwoSteps(len(survivors), best)) || hopeless && q.shortfall == nil && len(q.absent) > 0
+	partial := !last && (hopeless || len(survivors) > 2*best && q.worthTwoSteps(survivors, best)) || hopeless && q.shortfall == nil && len(q.absent) > 0
 	if partial || hopeless {
 		survivors = survivors[:best]
 	}
 	keys := q.survivorKeys(survivors, slack)
+	// Keys are long, and most survivors lose. If there is a round to spare, it can bring the winners' alone.
+	if !last && !hopeless && len(survivors) > 2*q.k && len(survivors) <= unpagedEntries &&
+		q.slowest(q.openingCost(len(survivors), keys)) > q.slowest(q.openingCost(len(survivors), nil))+2*q.slowest(roundTrip) {
+		keys = q.newKeyOrders()
+		q.newList(maxNames(q.depth) + len(survivors))
+	}
 	opening, listing := q.openingCost(len(survivors), keys), q.listingCost(true)
 	switch {
 	case partial:
@@ -138,10 +145,14 @@ func (q *Query) venture(s *shortfall) *Round {
 }
 
 // worthTwoSteps reports whether to open only the best of the survivors now, and what is then left in the last round.
-func (q *Query) worthTwoSteps(survivors, best int) bool {
-	left, _ := q.peaksAbove(q.slack(q.likelyTau()))
-	atOnce := q.slowest(q.openingCost(survivors, nil))
-	return q.spent+atOnce > q.Budget/2 || q.slowest(q.openingCost(best, nil))+q.slowest(q.openingCost(max(0, len(left)-best), nil)) < atOnce
+func (q *Query) worthTwoSteps(survivors []proof.Peak, best int) bool {
+	atOnce, slack := q.slowest(q.openingCost(len(survivors), nil)), q.slack(q.likelyTau())
+	if q.spent+atOnce > q.Budget/2 {
+		return true
+	}
+	// The last round must bring the keys of all that it opens, which costs at least a round trip.
+	left := survivors[best:max(best, sort.Search(len(survivors), func(i int) bool { return survivors[i].Excess < slack }))]
+	return q.slowest(q.openingCost(best, nil))+q.slowest(q.openingCost(len(left), q.survivorKeys(left, slack))) < atOnce
 }
 
 // keylessNames returns the named items that reach cut and lack a key.

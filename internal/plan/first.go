@@ -36,7 +36,7 @@ func (q *Query) guessSeconds() float64 { return min(q.Budget, trialSeconds) / 2 
 
 // spareBytes returns what each present branch can send at almost no cost to the wait, or to the coordinator's memory.
 func (q *Query) spareBytes() []float64 {
-	farthest := q.slowest(func(l Link, _ int) float64 { return l.RTT })
+	farthest := q.slowest(roundTrip)
 	spare := make([]float64, len(q.members))
 	for b, m := range q.members {
 		spare[b] = m.Link.Up * min(politeSeconds, max(0, farthest-m.Link.RTT)+spareSeconds)
@@ -214,7 +214,7 @@ func (q *Query) guessFromCatalogue() *Guess {
 	if !trusted || choice.wait > q.guessSeconds() || choice.ceilings > fleetCeilings {
 		return nil
 	}
-	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), items: c.items, alpha: choice.alpha}
+	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: proof.NewNames(choice.ids()), items: c.items, alpha: choice.aim}
 	g.keys = make(map[item.ID]string, len(choice.names))
 	for _, c := range choice.names {
 		g.keys[c.id] = q.key(c.id)

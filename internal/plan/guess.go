@@ -23,9 +23,9 @@ const (
 	manyNames = 128
 	// keyShare of τ is where a named item's key is fetched ahead of need.
 	keyShare = 0.6
-	// A view rests at the α that its plan chose, within these limits. Its
+	// A view rests at the α that its plan aimed at, or at highAlpha if that is lower. Its
 	// thresholds are split anew when α has strayed from that by alphaDrift.
-	lowAlpha, highAlpha, alphaDrift = 0.3, 0.45, 0.1
+	highAlpha, alphaDrift = 0.45, 0.1
 )
 
 // spareNames bounds the opened items that a view names although they are no longer near the cut.
@@ -279,7 +279,7 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 			most = max(most, len(r.Ceilings))
 		}
 	}
-	alpha, now := min(max(g.alpha, lowAlpha), highAlpha), planned/float64(g.Tau)
+	alpha, now := min(max(cmp.Or(g.alpha, alphas[0]), lowestAlpha), highAlpha), planned/float64(g.Tau)
 	if !q.unscaled && math.Abs(now-alpha) < alphaDrift && float64(q.floor)/float64(g.Tau) < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || q.floor == 0 && most <= fewCeilings) {
 		return 0
 	}

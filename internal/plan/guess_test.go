@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 var slowLink = Link{RTT: .6, Up: 16e3, Down: 16e3, Share: 1}
@@ -188,19 +192,44 @@ func TestAQueryTakesOnlyAFewOfTheNamesThatWait(t *testing.T) {
 	}
 }
 
-// The guess was made without most branches, so they keep to a few ceilings each, under thresholds that sum to far more than τ.
+// Each branch keeps to a few ceilings, so the thresholds sum to far more than τ. Only a histogram shows that lower ones are cheap.
 func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
 	var sites []*site
-	for b := range 24 {
-		sites = append(sites, tabulate(1, 2000, fmt.Sprint("/", b, "/%d"), func(i, _ int) uint64 { return uint64(1e6 + 1e7/(i+1) + b) })...)
+	for b := range 400 {
+		sites = append(sites, tabulate(1, 40, fmt.Sprint("/", b, "/%d"), func(i, _ int) uint64 { return uint64(1e6 + 1e7/(i+1) + b) })...)
 	}
 	d := newDesk(sites, slowLink)
-	d.ask(t, 0, 10, 20, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23)
-	for number := 2; number < len(sites); number++ {
-		d.views[0].guess.setThreshold(number, threshold{ceilings: 8, set: true})
+	d.ask(t, 0, 10, 20)
+	g := *d.views[0].guess
+	g.branches = slices.Repeat([]threshold{{set: true}}, len(sites))
+	for b, s := range sites {
+		read := newRead(&wire.Ask{}, 0, 0)
+		read.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 8}, nil, report.NewRenamer(g.names).Whole(8))
+		pages, _ := s.answer(0, "", read.Ask)
+		reply, err := read.Read(d.Secret, report.Snapshot{Epoch: s.epoch}, pages[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.views[0].reports[b] = reply.Report
 	}
-	d.refresh(t, 0, 1)
-	if result, run := d.ask(t, 0, 10, 5); !result.Exact() {
-		t.Errorf("%s is over budget", run.story())
+	d.views[0].guess, d.Replies = &g, 1
+	if result, run := d.ask(t, 0, 10, 3); !result.Exact() || result.Guess == nil {
+		t.Errorf("%s is over budget, or has listed everything", run.story())
+	}
+}
+
+// Each branch has its own crowd, so a survivor's key must come from its one holder, however slow.
+func TestOnlyTheWinnersKeysAreFetchedIfThereIsARoundToSpare(t *testing.T) {
+	var sites []*site
+	for b := range 4 {
+		sites = append(sites, tabulate(1, 1000, fmt.Sprint("/", b, "/%0100d"), func(i, _ int) uint64 { return uint64(1e6 + i) })...)
+	}
+	d := newDesk(sites, slowLink)
+	first, _ := d.ask(t, 0, 10, 60)
+	g := *first.Guess
+	g.names, g.keys = proof.NewNames(slices.Clone(g.names.IDs()[:20])), nil
+	d.views[0].guess = &g
+	if _, run := d.ask(t, 0, 10, 60); run.story() != `*plan.Query ["differences" "survivors" "keys"]` {
+		t.Errorf("took %s", run.story())
 	}
 }

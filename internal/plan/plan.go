@@ -238,6 +238,8 @@ func (r *rounds) present() (branches []int) {
 // A cost estimates the seconds that a round would take one branch.
 type cost func(l Link, b int) float64
 
+func roundTrip(l Link, _ int) float64 { return l.RTT }
+
 // slowest returns the largest cost over the present branches.
 func (r *rounds) slowest(c cost) (most float64) {
 	for b := range r.members {

@@ -154,7 +154,7 @@ func (q *Query) askForReports() *Round {
 	}
 	keys.fromHolders(ids[:likely], unpagedKeys)
 	q.names = proof.NewNames(ids)
-	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, items: c.items, alpha: choice.alpha}
+	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, items: c.items, alpha: choice.aim}
 	if g.newcomers = q.Newcomers.latest(); q.Guess != nil {
 		g.keys = q.Guess.keys
 	}
