@@ -20,8 +20,6 @@ const (
 	// trialSeconds is how long ceilings may take on data that looks flat. They cost
 	// a tenth of a full list, and often prove a small k after all.
 	trialSeconds = 20
-	// promptSeconds is how long ceilings may take if the proof might not fit after them.
-	promptSeconds = 4
 )
 
 // needsReports decides, after the first round, between step 2 and step 3.
@@ -131,8 +129,7 @@ func (q *Query) askForReports() *Round {
 	if flat && !worthTrying && !silent && q.spent+q.slowest(listing)+closing <= q.Budget {
 		return q.askToListAll(false)
 	}
-	doubtful := q.Budget <= trialSeconds && q.spent+choice.seconds > promptSeconds && q.spent+choice.seconds+q.slowest(q.dearestOpening(c, choice)) > q.Budget
-	if choice.ceilings > fleetCeilings || q.spent+choice.seconds > q.Budget || doubtful {
+	if choice.ceilings > fleetCeilings || q.spent+choice.seconds > q.Budget {
 		cost := listing
 		if s := (splitter{curves: c.curves, down: float64(len(choice.names) * choice.nameBytes)}); !flat && !math.IsInf(choice.seconds, 1) {
 			cost = func(_ Link, b int) float64 { return s.seconds(s.curves[b], choice.levels[b]) }
