@@ -15,8 +15,8 @@ import (
 // It is a guest on its cache's machine, and two let it ingest while it answers.
 const branchProcs = 2
 
-// branchGCPercent keeps garbage to a quarter of the heap, which is mostly numbers and cheap to collect.
-const branchGCPercent = 25
+// branchGCPercent keeps garbage to a tenth of the heap, which is mostly numbers and cheap to collect.
+const branchGCPercent = 10
 
 func newBranchCommand() *cobra.Command {
 	var f nodeFlags

@@ -60,9 +60,9 @@ func BenchmarkMemory(b *testing.B) {
 		return gauged{fleet.Branches[0]}, fleet
 	}
 
-	service := func(b *testing.B, args ...string) {
+	service := func(b *testing.B, retention time.Duration) {
 		const shortHour = 5 * time.Second
-		g, fleet := start(b, append(args, "--hour", shortHour.String())...)
+		g, fleet := start(b, "--hour", shortHour.String(), "--retention", retention.String())
 		coordinators := []*client.Client{must(fleet.Client(fleet.CoordinatorURLs[0])), must(fleet.Client(fleet.CoordinatorURLs[1]))}
 		var missing atomic.Int64
 		ask := func(coordinator int, q client.Question) {
@@ -76,7 +76,7 @@ func BenchmarkMemory(b *testing.B) {
 		}
 		g.measure("a bulk load, 10,000 keys a batch", func() { t.pass(b, g.apply, 24, 1) })
 		stopUpdates := repeating(100*time.Millisecond, func() { must(0, g.apply(t.requests(updatesPerSecond/10))) })
-		g.measure("3,000 updates a second", func() { time.Sleep(4 * time.Second) })
+		g.measure("3,000 updates a second", func() { time.Sleep(max(4*time.Second, retention)) })
 		views := func() {
 			inParallel(b, 1600, func(n int) error {
 				i := n % 400
@@ -109,8 +109,8 @@ func BenchmarkMemory(b *testing.B) {
 		report("  answers that lost their snapshot to it", "%d", missing.Load())
 		g.measure("a restart", func() { stopUpdates(); g.restart(b) })
 	}
-	b.Run("service", func(b *testing.B) { service(b) })
-	b.Run("retention", func(b *testing.B) { service(b, "--retention", "2m") })
+	b.Run("service", func(b *testing.B) { service(b, 0) })
+	b.Run("retention", func(b *testing.B) { service(b, 90*time.Second) })
 
 	b.Run("bodies", func(b *testing.B) {
 		g, _ := start(b)
