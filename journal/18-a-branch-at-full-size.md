@@ -8,6 +8,8 @@ GOMAXPROCS=2 go test ./internal/store -run '^$' -bench Reads -benchtime 1x   # t
 go test ./internal/store -run '^$' -bench Memory -benchtime 1x               # a real process, and the kernel's record of its peak
 ```
 
+*[19](19-first-reads-and-one-core.md) has the present times, and [the last section](#memory-again) the present memory.*
+
 Each figure is from one run on 32 shared cores, at a load of 20 to 70. The load was higher for the first runs, so first-time reads are given in CPU time.
 
 ## Memory
@@ -103,3 +105,31 @@ A first-time top 100 took at most 41 ms, a top 1,000 at most 134, and a new wind
 
 One run never got an exact answer. Its view had a guess from when the branch was empty. The branch volunteers leaders when its total has doubled, but only once, and
 if the query that hears them fails, as we infer that it did, every later one has fewer than k names, and no way to learn more. A guess that knows of fewer than k items now asks for leaders.
+
+## Memory again
+
+We made the benchmark harder: two coordinators that each ask about 400 views, four windows at a time, large bodies beside windows, and a retention.
+It also gives the branch the two threads that it chooses for itself. The launcher had given it 32, which cost about 6 MB. The load was 70 to 130.
+
+| Peak resident MB | The first harder run | Now | With a retention |
+| --- | --- | --- | --- |
+| a bulk load, 10,000 keys a batch | 274 | 282 | 282 |
+| 400 views for two coordinators | 281 | 271 | 282 |
+| 16 windows, four at a time | **305** | 289 | 285 |
+| a producer's replay at full speed | **312** | 287 | 295 |
+| a replay in 16 and 32 MiB bodies, beside windows | **311** | 297 | 293 |
+| a bulk load in 32 MiB bodies | 294 (before 19) | 292 | |
+| one body of 4.8M new keys, and its checkpoint | 291, **316** (before 19) | 270, 284 | |
+
+Of each, 27 MB are the program's own file. A figure varies by 5 to 15 MB from run to run, so the slack in the worst case is thin.
+
+- **Sorting new keys** took 20 bytes a key beside their text, and now takes 10. Consecutive slots are kept as stretches, keys are sorted 4,096 at a time and merged, and
+  ranks are found by passes over ranges of slots. Merging key files had not been counted in the budget at all, nor had the second index while it grows. Both now are.
+- **Every read of a new window took its memory at once,** however many were under way, and a large batch waited only for a checkpoint. Both now take a megabyte at a time, and
+  wait up to 5 s for whatever is older and will end. A reader or a sender that is stalled for longer can still take the branch over.
+- **The heap kept what the budget had given up,** while windows took that room outside it. It is now given back at once, and so is the undo log's map, which never shrank.
+- With a retention, the questions about all keys held their baselines for good. They now yield like any window.
+- That left 302. The last 5 MB are tuning: the budget is 34 MiB, the index 1.4 cells a key, and garbage a tenth of the heap. The times in 19 were measured at a quarter.
+
+A snapshot is now lost after about 400,000 changed rows, or 240,000 if a window is being read. In the replay of large bodies some 25 questions lost theirs, and were answered as incomplete.
+Not covered: a single body of millions of new keys into the freed slots of a full-size branch, whose entry of the log alone is 100 MB.
