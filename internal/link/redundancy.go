@@ -68,7 +68,7 @@ func chooseCode(size int, o odds, rate, stake float64) (best code, miss float64)
 		wire := float64(shard + shardOverhead)
 		affordable := int(max(parityTime*rate/wire, parityFraction*float64(k), 1))
 		repair := 1.0
-		for parity := range min(affordable, 6+k/2, maxParity) + 1 {
+		for parity := range min(affordable, max(12, 6+k/2), maxParity) + 1 {
 			repair -= lost[parity]
 			if cost := float64(k+parity)*(wire/rate+packetCost(size)) + stake*repair; cost < least {
 				best, miss, least = code{shard, parity}, max(repair, 0), cost
