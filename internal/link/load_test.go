@@ -123,7 +123,7 @@ func playBranches(t *testing.T) {
 	var configs []DialConfig
 	for i, id := 0, must(pki.Load(identity)); i < *waveLinks; i++ {
 		shape := referenceLink(i, random)
-		shape.Kbps = 512
+		shape.Kbps, shape.UpKbps = 512, 0
 		configs = append(configs, DialConfig{Identity: id, Coordinators: must(network.Add(shape, []string{target})).Addrs(), NewHandler: func() Handler { return handler }})
 	}
 	for _, config := range configs {
