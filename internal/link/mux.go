@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// handshakeQueue is how many of QUIC's packets may wait for it.
-	handshakeQueue = 2048
+	// handshakeQueue is how many of QUIC's packets may wait for it, while handshakes keep all cores busy.
+	handshakeQueue = 4 * maxHandshakes
 	// A large fleet is reset within a few seconds, and a flood draws no more than that.
 	resetsPerSecond, resetsAtOnce = 10_000, 2_000
 )
