@@ -172,6 +172,21 @@ func TestAGuessFromAnEmptyFleetDoesNotLast(t *testing.T) {
 	}
 }
 
+// The view keeps the reports, not the leaders, so those must name the new items.
+func TestAViewThatWasEmptyBoundsAMissingBranchFromBelow(t *testing.T) {
+	d := newDesk([]*site{newSite("a", map[string]uint64{}), newSite("b", map[string]uint64{})}, plainLink)
+	d.ask(t, 0, 1, 20)
+	d.ask(t, 0, 1, 20)
+	for _, s := range d.sites {
+		s.add(map[string]uint64{"/first": 100, "/second": 10})
+	}
+	_, run := d.ask(t, 0, 1, 20)
+	last := run.rounds[len(run.rounds)-1]
+	if last.Purpose != "reports" || last.Reads[0].Ask.Report == nil || last.Reads[1].Ask.Report == nil {
+		t.Errorf("took %s", run.story())
+	}
+}
+
 func TestAFreshCatalogueMakesAFirstQuestionTakeOneRound(t *testing.T) {
 	d := skewedDesk()
 	d.survey(t, 1)

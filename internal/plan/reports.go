@@ -54,7 +54,8 @@ func (q *Query) needsReports() bool {
 // nameTheListed saves a round where all thresholds are 0, and what survives is new items that their
 // holders have listed. No other branch has those, so they can be named at once. It reports whether they were.
 func (q *Query) nameTheListed() bool {
-	if q.Guess == nil || q.floor > 0 || len(q.lacking) > 0 || q.survivors == 0 || q.survivors > spareNames(q.depth) {
+	// With no names yet, new reports are better: see needsReports.
+	if q.names.Len() == 0 || q.floor > 0 || len(q.lacking) > 0 || q.survivors == 0 || q.survivors > spareNames(q.depth) {
 		return false
 	}
 	peaks, _ := q.peaksAbove(q.slack(q.tau))
