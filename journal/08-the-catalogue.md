@@ -54,7 +54,9 @@ in case it failed. Those guesses failed nearly every time, and made the leaders 
 - We booked every difference as if each name had changed. With 5,400 names that is 16 KB for a reply of 150 bytes, and on `compound` it refused 9% of the
   familiar questions for want of memory and link time that they would never have used. A difference is now estimated from the branch's last one.
 
-## What is still slow
+## What was still slow
+
+Entries [85](85-crowds-and-first-rounds.md) and [86](86-questions-that-do-not-fit.md) take these up.
 
 - **Thousands of keys nearly tied at the cut** (`crowded`), above all for a few regions. The cut then lies in the flat part of every branch's counts, and the
   thresholds must be so low that a slow link sends 70 to 90 KB of ceilings. Those questions take 5 to 10 s, and a burst of them is refused.
