@@ -82,6 +82,7 @@ The checks above leave a branch free to say anything that could be true. We wrot
 | held a key outside the prefix | the question failed | it is missing, for `body` |
 | sent its pages slowly | all 20 branches were `late` | it alone is, and an empty page is a violation |
 | withheld its keys from a survey | nobody was blamed | it is, for `body` |
+| claimed an id one bit from an item that the others hold | its short name matched that item, so every honest branch was rejected | nobody is; names after the first round are whole ids |
 | stalled its list in a question with a `wait` | all 20 branches were `late` | it alone is, within the wait |
 | told a survey that it was working | no catalogue for 90 s | under 25 s |
 | sent far more than the scheduler had booked, within what was asked | held, and not counted | counted; beyond its share it is `over_budget` |

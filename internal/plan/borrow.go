@@ -111,7 +111,7 @@ func (r reportReads) readBorrowing(b int) *Read {
 	}
 	// Only a new name can match a stranger, so the lender's may be shorter than the guess's if few are added.
 	renaming := r.renamer.From(base)
-	if renaming.Width() < r.nameBytes(renaming.Added(), r.Guess.items, guessBits) {
+	if renaming.Width() < r.nameBytes(renaming.Added(), r.Guess.items) {
 		return nil
 	}
 	return r.readFrom(b, source{base, r.Lender.Wider, renaming, float64(r.names.Len()-renaming.Added()) * incrementBytes})

@@ -23,21 +23,22 @@ const (
 	steepness = 8
 	// A candidate is not worth a thought at a risk below negligible.
 	negligible = 1e-4
-	// A stranger matches a short name at some branch once in 2^guessBits first
-	// rounds, which costs a second, and once in 2^safeBits second rounds, which
-	// costs the answer that branch.
-	guessBits, safeBits = 9, 24
+	// A stranger matches a short name at some branch once in 2^guessBits first rounds, which costs a second.
+	guessBits = 9
 )
 
 // maxNames bounds the items that are named for the top k.
 func maxNames(k int) int { return min(4*k+6000, report.MaxNames/2) }
 
-// nameBytes returns how long so many names must be among the fleet's items.
-func (r *rounds) nameBytes(names int, items float64, safety int) int {
-	bits := math.Log2(float64(names+1)*(items+1)) + float64(safety)
-	if safety == guessBits && r.NameBytes != 0 {
+// nameBytes returns how long so many names must be among the fleet's items. After the first round they are whole
+// ids. A match with a stranger could then not be mended, and a rogue can cause one by claiming an id that is almost another's.
+func (r *rounds) nameBytes(names int, items float64) int {
+	if r.count > 0 {
+		return item.IDBytes
+	} else if r.NameBytes != 0 {
 		return r.NameBytes
 	}
+	bits := math.Log2(float64(names+1)*(items+1)) + guessBits
 	return min(item.IDBytes, max(4, int(math.Ceil(bits/8))))
 }
 
@@ -75,14 +76,11 @@ func (c chooser) choose() choice {
 	likely := max(float64(c.proven), kthOf(c.candidates, c.depth, func(c candidate) float64 { return c.low }))
 	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
 	c.likeliest = max(likely, math.Sqrt(likely*kthOf(c.candidates, c.depth, func(c candidate) float64 { return c.high })))
-	tries, safety := alphas, guessBits
+	tries := alphas
 	if c.Alpha != 0 {
 		tries = []float64{c.Alpha}
 	} else if hidden, _ := c.hidden(likely * (1 - alphas[0])); hidden > manyHidden {
 		tries = append([]float64{lowestAlpha}, tries...)
-	}
-	if c.proven != 0 {
-		safety = safeBits
 	}
 	choices := make([]choice, len(tries))
 	var wg sync.WaitGroup
@@ -94,8 +92,8 @@ func (c chooser) choose() choice {
 			}
 			ch := choice{tau: likely, alpha: float64(allowance) / likely, aim: alpha}
 			_, ch.opening = c.hidden(likely - float64(allowance))
-			closing := c.name(&ch, c.nameBytes(2*c.depth, c.items, safety))
-			ch.nameBytes = c.nameBytes(len(ch.names), c.items, safety)
+			closing := c.name(&ch, c.nameBytes(2*c.depth, c.items))
+			ch.nameBytes = c.nameBytes(len(ch.names), c.items)
 			s := splitter{curves: c.curves}
 			for _, name := range ch.names {
 				down, up := name.bytes(ch.nameBytes)

@@ -19,8 +19,8 @@ const (
 	pressingShare = 0.9
 	// smallK is the largest k for which a larger guess is kept ready to be narrowed.
 	smallK = 100
-	// manyNames take a slow link a twentieth of a second.
-	manyNames = 128
+	// manyNames take a slow link about a twentieth of a second.
+	manyNames = 64
 	// keyShare of τ is where a named item's key is fetched ahead of need.
 	keyShare = 0.6
 	// A view rests at the α that its plan aimed at, or at highAlpha if that is lower. Its

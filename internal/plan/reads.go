@@ -30,7 +30,7 @@ type reportReads struct {
 
 func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 	r, behind, present := reportReads{Query: q, renamer: report.NewRenamer(q.names), spare: spare, seconds: seconds}, 0, q.present()
-	r.width = q.nameBytes(q.names.Len(), q.Guess.items, guessBits)
+	r.width = q.nameBytes(q.names.Len(), q.Guess.items)
 	for _, b := range present {
 		if r.isBehind(&q.members[b]) {
 			behind++

@@ -46,7 +46,7 @@ func (q *Query) needsReports() bool {
 	}
 	survivors, all := q.peaksAbove(q.slack(tau))
 	reports := q.slowest(func(l Link, _ int) float64 {
-		return l.RTT/2 + l.Seconds(float64(q.names.Len()*q.nameBytes(q.names.Len(), q.Guess.items, safeBits)), float64(q.names.Len()*valueBytes))
+		return l.RTT/2 + l.Seconds(float64(q.names.Len()*item.IDBytes), float64(q.names.Len()*valueBytes))
 	})
 	return !all || q.slowest(q.openingCost(len(survivors), nil)) > reports
 }
@@ -161,7 +161,7 @@ func (q *Query) askForReports() *Round {
 	}
 	g.setThresholds(q.members, c.curves, choice.split)
 	q.Guess = g
-	round := q.askToReport(c.curves, choice.split, choice.nameBytes)
+	round := q.askToReport(c.curves, choice.split)
 	keys.attach(round)
 	round.Alpha = choice.alpha
 	return round
@@ -220,18 +220,17 @@ func (q *Query) askTheLacking() *Round {
 	if kept >= share(tau, 0.8) {
 		return nil
 	}
-	// Whole ids, since a short name that matched a stranger may be why it is lacking.
 	s := splitter{curves: q.curves(q.lacking), down: float64(q.names.Len() * item.IDBytes)}
 	split := s.split(share(tau-kept, min(0.2, max(0.02, 4*float64(len(q.lacking))/float64(present)))) - 1)
 	if split.seconds > min(q.Budget-q.spent, s.soonest(math.MaxUint64)+2) {
 		return nil
 	}
-	return q.askToReport(s.curves, split, item.IDBytes)
+	return q.askToReport(s.curves, split)
 }
 
 // askToReport asks the branches that have a curve. Each request carries all the
 // names, so that a branch can answer it whatever it has forgotten.
-func (q *Query) askToReport(curves []*curve, s split, nameBytes int) *Round {
+func (q *Query) askToReport(curves []*curve, s split) *Round {
 	renamer := report.NewRenamer(q.names)
 	return q.askAll("reports", func(b int, m *member) *Read {
 		if curves[b] == nil {
@@ -242,12 +241,9 @@ func (q *Query) askToReport(curves []*curve, s split, nameBytes int) *Round {
 			m.keepLeaders(q.bits())
 			return nil
 		}
-		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(nameBytes)
+		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(item.IDBytes)
 		if m.leaders() != nil {
 			most = min(most, m.leaders().Histogram.Above(level))
-		}
-		if m.said.Garbled {
-			renaming = renamer.Whole(item.IDBytes)
 		}
 		var base *report.Report
 		if m.fresh().IsBaseFor(m.Epoch) {

@@ -280,3 +280,22 @@ func TestASurveyTakesNoMoreKeysThanItAskedForAndNoFewer(t *testing.T) {
 		}
 	}
 }
+
+// A rogue's largest leader has the id of an item that the others hold a little of, but for its last bit.
+func TestAForgedIDCostsNoOtherBranch(t *testing.T) {
+	sites := tabulate(3, 3000, "/k/%d", func(i, _ int) uint64 { return uint64(1 + 100_000/(i+1)) })
+	sites[0].add(map[string]uint64{"/k/2999": 1e6})
+	d := newDesk(sites, plainLink)
+	branches := d.branches(0)
+	r := d.run(NewQuery(d.Fleet, 10, branches, d.options(0, math.Inf(1))), 0, branches)
+	r.rogue = func(_ *wire.Ask, pages []*wire.Tell) []*wire.Tell {
+		entries := pages[0].GetLeaders().GetEntries()
+		for i, value := range entries.GetValues() {
+			if value > 1e6 {
+				entries.Ids[(i+1)*item.IDBytes-1] ^= 1
+			}
+		}
+		return pages
+	}
+	r.toEnd(t)
+}
