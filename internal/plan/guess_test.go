@@ -184,7 +184,7 @@ func TestAQueryTakesOnlyAFewOfTheNamesThatWait(t *testing.T) {
 		g.waiting = append(g.waiting, entry{"", item.ID{Hi: uint64(i) << 50}})
 	}
 	d.views[0].guess = &g
-	if _, round := d.wantOneRound(t, 0, 10); mostDown(round) > 2*manyNames*8 {
+	if _, round := d.wantOneRound(t, 0, 10); mostDown(round) > 2*manyNames*item.IDBytes {
 		t.Errorf("a query sent %.0f bytes", mostDown(round))
 	}
 	if d.refresh(t, 0, 1); len(d.views[0].guess.waiting) > manyNames || d.views[0].reports[0].Names.Len() < 9*manyNames {
