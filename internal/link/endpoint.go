@@ -197,7 +197,10 @@ func (e *endpoint) read(now time.Time, body []byte, awaited bool) error {
 		return errMalformed
 	}
 	size, hold := len(frames[0])+len(frames[1]), maxAckDelay
-	e.acknowledged(now, a, airtime(size, e.role.peerRate()))
+	heldUp, delivered, inFlight := airtime(size, e.role.peerRate()), e.path.delivered, len(e.path.flight)
+	e.acknowledged(now, a, heldUp)
+	confirmed := volume{float64(inFlight - len(e.path.flight)), float64(e.path.delivered - delivered)}
+	e.port.timed(now, e.path.metQueue(now, a, heldUp), confirmed, &e.path.lastDelayedSlot)
 	e.pulse.lastHeard, e.path.crossed = now, e.path.crossed+int64(size)
 	for _, encoded := range frames {
 		if encoded == nil {

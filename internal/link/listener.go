@@ -165,6 +165,7 @@ func (l *Listener) admit(q *quicConn) {
 func (l *Listener) resize(by int64) {
 	l.metrics.connections.Add(float64(by))
 	links := int(l.links.Add(by))
+	l.port.resize(links)
 	l.asks.SetLimit(rate.Limit(max(asksPerSecond, links/2)))
 	l.asks.SetBurst(max(asksAtOnce, links/4))
 	l.mux.socket.gather(min(time.Duration(links)*gatherPerLink, maxGather))

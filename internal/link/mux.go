@@ -20,7 +20,7 @@ const (
 )
 
 // A mux reads a socket, and gives each packet to its connection or to QUIC. A
-// connection handles its packets on the mux's goroutine, and has none of its own.
+// connection handles its packets on the socket's readers, and has none of its own.
 type mux struct {
 	socket udpSocket
 	alarms alarms

@@ -39,7 +39,10 @@ type path struct {
 	lastLost      time.Time // when the newest lost packet was sent
 	burst         int       // losses since the last arrival
 	unblamed      []burst   // not yet in the tallies
-	lastLostSlot  int64     // for the port
+	// These are for the port.
+	lastLostSlot, lastDelayedSlot int64
+	// newestAcked is the last packet that was the newest in an acknowledgement.
+	newestAcked sentPacket
 
 	busyUntil time.Time    // a packet sent after this is alone
 	flight    []sentPacket // numbered in a row; all that were sent after the newest one acknowledged
@@ -149,6 +152,7 @@ func (p *path) settle(now time.Time, a ack, heldUp time.Duration, port *port) {
 
 	// The newest packet tells of the link when idle if it was alone, or just behind one that was.
 	oldest, newest := p.flight[0], p.flight[end-1]
+	p.newestAcked = sentPacket{number: newest.number, size: newest.size, at: newest.at}
 	first, firstBytes := newest, newest.size
 	if !newest.alone && end > 1 {
 		first = p.flight[end-2]
@@ -174,6 +178,13 @@ func (p *path) settle(now time.Time, a ack, heldUp time.Duration, port *port) {
 	p.chance = min(max(p.alone.lost-1, 0)/(p.alone.packets+10), maxLoss)
 	p.observe(now, point{sentAt: newest.at, arrived: a.arrived, sent: p.settled, delivered: p.delivered, beside: newest.beside, full: full})
 	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
+}
+
+// metQueue reports whether a packet with this acknowledgement, or the one that it acknowledges, has
+// been in a long queue. Every packet tells, since it says how long after that one it left.
+func (p *path) metQueue(now time.Time, a ack, heldUp time.Duration) bool {
+	s := p.newestAcked
+	return a.newest == s.number && a.delay < maxDelay && now.Sub(s.at)-a.delay-heldUp-airtime(s.size, p.rate) > p.rtt+longQueue
 }
 
 func (p *path) count(news tally) {

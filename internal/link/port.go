@@ -17,6 +17,10 @@ import (
 // slots of time, each way. A slot in which far more links lost a packet than usual
 // has overflowed: its losses are not held against the links, and what did get
 // through in it measures the port.
+//
+// A port with a long queue, or a coordinator that reads too slowly, delays packets instead
+// of losing them. To each link that looks like a fall in its rate. So a delay that strikes
+// many links within a second counts as an overflow too.
 const (
 	portSlot = 20 * time.Millisecond
 	// A slot is remembered until every link has asked after its losses.
@@ -32,6 +36,10 @@ const (
 	overflowLinks            = 6
 	wideMargin, narrowMargin = 0.05, 0.01
 	usualHorizon             = 20_000 // packets
+
+	// A delay must strike one link in delayedPart. It measures the port only if it has lasted for half of delaySlots.
+	delayedPart = 5
+	delaySlots  = int64(time.Second / portSlot)
 
 	// The capacity becomes this part of what got through. Unless that was steady it
 	// says little, as when the port has stalled, so the capacity keeps at least gentlestCut.
@@ -71,6 +79,7 @@ type port struct {
 	limit   volume
 	freeAt  time.Time // when all that has been given a turn will have left
 	out, in portWay
+	links   int
 
 	reviewAt, cutAt, grownAt, overflowAt time.Time
 	hold                                 time.Duration
@@ -92,13 +101,17 @@ type slot struct {
 	watched, acked float64
 	struck         float64 // links that lost one
 	overflowed     bool
+	// Coming in, so many packets had met a long queue, and so many links met their first within delaySlots.
+	delayed, delayedLinks float64
+	// confirmed is what they acknowledged.
+	confirmed volume
 }
 
 func newPort(now time.Time, registerer prometheus.Registerer) *port {
 	// Slot 0 is left unused, so that it can stand for none.
 	p, with := &port{origin: now.Add(-portSlot), limit: firstCapacity, hold: firstHold, grownAt: now}, promauto.With(registerer)
 	p.overflows = with.NewCounter(prometheus.CounterOpts{
-		Name: "treetop_link_port_overflow_seconds_total", Help: "Time for which the coordinator's own port or socket dropped packets.",
+		Name: "treetop_link_port_overflow_seconds_total", Help: "Time for which the coordinator's own port or socket dropped packets, or held them up for long.",
 	})
 	for unit, name := range [...]string{inPackets: "packets", inBytes: "bytes"} {
 		with.NewGaugeFunc(prometheus.GaugeOpts{
@@ -218,6 +231,27 @@ func (p *port) received(now time.Time, wireSize int) {
 	p.in.slot(p.number(now)).count(wireSize)
 }
 
+// timed takes a packet that has come in, whether it or the one that it acknowledges met a long
+// queue, and what it shows to have been delivered. LastDelayed is the link's own.
+func (p *port) timed(now time.Time, delayed bool, confirmed volume, lastDelayed *int64) {
+	if p == nil || !delayed {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.in.slot(p.number(now))
+	s.delayed, s.confirmed = s.delayed+1, volume{s.confirmed[inPackets] + confirmed[inPackets], s.confirmed[inBytes] + confirmed[inBytes]}
+	if *lastDelayed == 0 || s.number >= *lastDelayed+delaySlots {
+		s.delayedLinks, *lastDelayed = s.delayedLinks+1, s.number
+	}
+}
+
+func (p *port) resize(links int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.links = links
+}
+
 // arrived takes a piece of a reply, and whether one before it was lost.
 func (p *port) arrived(now time.Time, gap bool, lastStruck *int64) {
 	if p == nil {
@@ -291,7 +325,34 @@ func (p *port) review(now time.Time) {
 		}
 	}
 	p.cut(now, overflowed, carried)
+	p.judgeDelays(now)
 	p.grow(now)
+}
+
+// judgeDelays looks for a long queue in the last second.
+func (p *port) judgeDelays(now time.Time) {
+	var queued []*slot
+	var carried []volume
+	var links float64
+	var sum volume
+	for n := max(p.number(now)-delaySlots, 0); n < p.number(now); n++ {
+		s := p.in.slot(n)
+		if links += s.delayedLinks; s.delayed > s.all[inPackets]/2 {
+			// The queue is on the way that carries more.
+			v := volume{max(s.all[inPackets], s.confirmed[inPackets]), max(s.all[inBytes], s.confirmed[inBytes])}
+			queued, carried, sum = append(queued, s), append(carried, v), volume{sum[inPackets] + v[inPackets], sum[inBytes] + v[inBytes]}
+		}
+	}
+	if links < float64(max(overflowLinks, p.links/delayedPart)) {
+		return
+	}
+	p.overflowAt = now
+	p.overflows.Add(reviewEvery.Seconds())
+	if n := float64(len(queued)); n >= float64(delaySlots/2) {
+		if unit := p.unit(volume{sum[inPackets] / n, sum[inBytes] / n}); sum[unit]/n < p.limit[unit]*portSlot.Seconds() {
+			p.cut(now, queued, carried)
+		}
+	}
 }
 
 // unit guesses in which unit a slot that carried so much was full.

@@ -87,6 +87,37 @@ func TestAFullPortIsMeasuredAndGetsNoMoreCopies(t *testing.T) {
 	}
 }
 
+// This port loses nothing. Its queue grows to seconds, and spaces out every link's packets.
+func TestAPortWithALongQueueIsMeasuredAndSlowsNoLink(t *testing.T) {
+	const kbps = 8_000
+	for name, size := range map[string]struct{ request, reply int }{"out": {20_000, 100}, "in": {100, 20_000}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, lan, func(t *testing.T, bed *testbed) {
+				links, random := make([]waveLink, 120), rand.New(rand.NewPCG(1, 1))
+				for i := range links {
+					links[i].shape = netmodel.Shape{Kbps: 512, RTT: time.Duration(200+random.IntN(400)) * time.Millisecond}
+				}
+				socket := bed.openFleet(links, random)
+				defer connectFleet(t, plainSocket{socket}, links)()
+				time.Sleep(10 * time.Second)
+				socket.limit(netmodel.PortShape{Kbps: kbps, Queue: 1_000_000})
+				for range 2 {
+					bookedWave(t, links, size.request, size.reply)
+					time.Sleep(3 * time.Second)
+					for _, link := range links {
+						if s := link.conn.Stats(); min(s.Up, s.Down) < 0.7*512*bytesPerKbit {
+							t.Fatalf("the port's queue has left a link with %+v", s)
+						}
+					}
+				}
+				if _, bytes := links[0].conn.listener.Port(); bytes > kbps*bytesPerKbit || bytes < kbps*bytesPerKbit/2 {
+					t.Errorf("after two waves, a port of %d Kb/s is thought to have %.0f", kbps, bytes/bytesPerKbit)
+				}
+			})
+		})
+	}
+}
+
 // A portModel offers a port waves of small packets, each to a link of its own, at the pace that the port allows.
 type portModel struct {
 	*port

@@ -25,6 +25,7 @@ func (r route) AddrPort() netip.AddrPort { return r.remote }
 // A udpSocket is a node's one UDP port.
 type udpSocket interface {
 	// read passes each packet to take, which may change it but not keep it, until the socket is closed.
+	// Packets from different senders may be passed at the same time.
 	read(take func(packet []byte, from route)) error
 	// write does not keep the packet. It drops one that cannot be sent, as the network might.
 	write(packet []byte, to route)

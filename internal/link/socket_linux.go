@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -18,6 +20,8 @@ const (
 	// system allows one socket less, up to maxSockets share the port and make it up.
 	receiveBuffer = 32 << 20
 	maxSockets    = 32
+	// A reader takes about 60,000 packets a second, and has a socket of its own at least.
+	maxReaders = 4
 	// sendBuffer holds fewer packets than an interface's queue, so the writer waits
 	// for room instead of overflowing that. After sendPatience it drops a packet.
 	sendBuffer              = 200 << 10
@@ -28,19 +32,18 @@ const (
 	pollTimeout = 50 * time.Millisecond
 )
 
-// A portSocket is a coordinator's UDP port. It has one reader and one writer,
+// A portSocket is a coordinator's UDP port. It has a few readers and one writer,
 // each of which moves a batch of packets in a system call.
 //
-// It stays outside Go's poller, which would wake a thread for every packet. All
-// of its sockets feed the one reader, so it does not matter which of them the
-// kernel gives a packet to, or if a NAT changes that.
+// It stays outside Go's poller, which would wake a thread for every packet. The kernel gives one
+// sender's packets to one socket, which keeps them in order. It does not matter which, or if a NAT changes that.
 type portSocket struct {
 	addr  *net.UDPAddr
 	pause atomic.Int64 // nanoseconds; see gather
 
 	// mu is held for reading while a descriptor is in use, so that Close cannot free its number.
 	mu  sync.RWMutex
-	fds []unix.PollFd // nil once closed; the reader owns Revents
+	fds []unix.PollFd // nil once closed; each Revents belongs to one reader
 
 	outMu   sync.Mutex
 	outbox  outbox
@@ -74,15 +77,16 @@ func growBuffer(fd, size int) {
 func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket, error) {
 	s := new(portSocket)
 	s.filled = sync.NewCond(&s.outMu)
+	each := buffer / readers()
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
-	for config := new(net.ListenConfig); len(s.fds) < maxSockets && buffer > 0; {
+	for config := new(net.ListenConfig); len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()); {
 		fd, bound, err := bind(config, addr)
 		if err == nil {
 			s.fds, s.addr = append(s.fds, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}), bound
-			grow(fd, buffer)
+			grow(fd, each)
 			var granted int
 			granted, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
-			if buffer -= granted; buffer > 0 {
+			if buffer -= granted; buffer > 0 || len(s.fds) < readers() {
 				err = errors.Join(err, sharePort(fd))
 			}
 			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer), askForLocalAddress(fd, bound))
@@ -119,7 +123,22 @@ func bind(config *net.ListenConfig, addr string) (fd int, bound *net.UDPAddr, er
 
 func (s *portSocket) gather(pause time.Duration) { s.pause.Store(int64(pause)) }
 
+// readers is how many goroutines may read at once. The rest of the cores are for what they have read.
+func readers() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxReaders) }
+
 func (s *portSocket) read(take func([]byte, route)) error {
+	s.mu.RLock()
+	sockets := len(s.fds)
+	s.mu.RUnlock()
+	var all errgroup.Group
+	for i, n := 0, max(min(readers(), sockets), 1); i < n; i++ {
+		all.Go(func() error { return s.readSome(i*sockets/n, (i+1)*sockets/n, take) })
+	}
+	return all.Wait()
+}
+
+// readSome reads the sockets from first up to end.
+func (s *portSocket) readSome(first, end int, take func([]byte, route)) error {
 	b := newBatch(s.addr)
 	b.prepareToReceive()
 	for idle := time.Duration(0); ; {
@@ -127,7 +146,7 @@ func (s *portSocket) read(take func([]byte, route)) error {
 		if pause < time.Millisecond || idle >= pollTimeout {
 			pause, timeout = 0, int(pollTimeout.Milliseconds())
 		}
-		n, more, err := s.receive(b, timeout)
+		n, more, err := s.receive(b, first, end, timeout)
 		if err != nil {
 			return err
 		}
@@ -144,30 +163,30 @@ func (s *portSocket) read(take func([]byte, route)) error {
 	}
 }
 
-// receive fills a batch from the next socket that is ready, waiting so many milliseconds
+// receive fills a batch from the next of some sockets that is ready, waiting so many milliseconds
 // for one. It reports whether more packets are likely to be waiting.
-func (s *portSocket) receive(b *batch, timeout int) (n int, more bool, err error) {
+func (s *portSocket) receive(b *batch, first, end, timeout int) (n int, more bool, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fds == nil {
 		return 0, false, net.ErrClosed
 	}
-	ready := func(fd unix.PollFd) bool { return fd.Revents != 0 }
-	if !slices.ContainsFunc(s.fds, ready) {
-		if _, err := unix.Poll(s.fds, timeout); err != nil && err != unix.EINTR {
+	fds, ready := s.fds[first:end], func(fd unix.PollFd) bool { return fd.Revents != 0 }
+	if !slices.ContainsFunc(fds, ready) {
+		if _, err := unix.Poll(fds, timeout); err != nil && err != unix.EINTR {
 			return 0, false, err
 		}
 	}
-	i := slices.IndexFunc(s.fds, ready)
+	i := slices.IndexFunc(fds, ready)
 	if i < 0 {
 		return 0, false, nil
 	}
-	s.fds[i].Revents = 0
-	if n, err = b.call(unix.SYS_RECVMMSG, s.fds[i].Fd, 0, maxBatch); err == unix.EAGAIN || err == unix.EINTR {
+	fds[i].Revents = 0
+	if n, err = b.call(unix.SYS_RECVMMSG, fds[i].Fd, 0, maxBatch); err == unix.EAGAIN || err == unix.EINTR {
 		err = nil
 	}
 	b.full = b.full || n == maxBatch
-	if more = slices.ContainsFunc(s.fds, ready); !more {
+	if more = slices.ContainsFunc(fds, ready); !more {
 		more, b.full = b.full, false
 	}
 	return n, more, err

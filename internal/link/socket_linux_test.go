@@ -52,7 +52,7 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 	b := newBatch(socket.addr)
 	b.prepareToReceive()
 	for kept := 0; kept < peers*each; {
-		n, _, err := socket.receive(b, 5000)
+		n, _, err := socket.receive(b, 0, len(socket.fds), 5000)
 		if kept += n; n == 0 {
 			t.Fatalf("only %d packets were kept, and then: %v", kept, err)
 		}
