@@ -183,6 +183,10 @@ func (c *Conn) receive(now time.Time, frame any) error {
 	case response:
 		if !c.movedAt.IsZero() && challenge(f) == c.challenge {
 			c.route, c.movedAt, c.owesBeat = c.candidate, time.Time{}, true
+			c.pulse.probes = 0 // a response is an answer
+			for _, call := range c.calls {
+				call.expect(now) // whatever went to the old address is lost
+			}
 			c.wakeBy(now)
 		}
 	case need:

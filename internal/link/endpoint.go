@@ -22,6 +22,8 @@ const (
 	// idleTimeout ends a connection whose other end has stopped answering.
 	idleTimeout = 20 * time.Second
 	closeCopies = 2
+	// An acknowledgement goes at least every so many packets, so that the next makes up for the loss of two.
+	ackEvery = windowPackets / 3
 	// askBurst is how many bytes of needs and answers may go at once: the copies of two needs.
 	askBurst = 1500
 )
@@ -79,7 +81,8 @@ type endpoint struct {
 	signals    []parcel  // small frames that skip the pacer's queue
 	askedUntil time.Time // when the link will have afforded all needs and answers so far
 	turn       portTurn
-	// owed awaited packets have not been acknowledged yet, and must be by ackAt.
+	// Since packet acked, owed awaited ones have come. They must be acknowledged by ackAt.
+	acked uint32
 	owed  int
 	ackAt time.Time
 
@@ -226,20 +229,21 @@ func (e *endpoint) read(now time.Time, body []byte, awaited bool) error {
 			return err
 		}
 	}
-	if awaited {
-		e.acknowledgeWithin(now, hold)
-	}
+	e.planAck(now, awaited, hold)
 	return nil
 }
 
-// acknowledgeWithin plans a packet's acknowledgement, which goes at once if it is the second.
+// planAck has an awaited packet acknowledged within some time, or at once if it is the second.
 // While the share is spent, it waits as long as it can without drawing a probe.
-func (e *endpoint) acknowledgeWithin(now time.Time, hold time.Duration) {
-	enough := 2
-	if e.pacer.exhausted {
-		enough, hold = mostUnawaited, overdueAfter-2*maxAckDelay
-	}
-	if e.owed++; e.owed >= enough {
+func (e *endpoint) planAck(now time.Time, awaited bool, hold time.Duration) {
+	switch e.owed += bit(awaited); {
+	case e.codec.received.newest-e.acked >= ackEvery:
+		hold = 0
+	case !awaited:
+		return
+	case e.pacer.exhausted:
+		hold = overdueAfter - 2*maxAckDelay
+	case e.owed >= 2:
 		hold = 0
 	}
 	e.ackAt = sooner(e.ackAt, now.Add(hold))
@@ -326,7 +330,7 @@ func (e *endpoint) write(now time.Time, to route, packetType byte, first, second
 	defer packetBuffers.Put(buffer)
 	packet := e.codec.seal(buffer[:0], now, packetType, first, second)
 	if e.mux.socket.write(packet, to); to == e.route {
-		e.owed, e.ackAt = 0, time.Time{}
+		e.acked, e.owed, e.ackAt = e.codec.received.newest, 0, time.Time{}
 	}
 	wireSize = len(packet) + udpOverhead
 	e.traffic.sent += int64(wireSize)
@@ -432,7 +436,7 @@ func (e *endpoint) retryEvery(calls int) time.Duration {
 	if e.pulse.silent() {
 		wait = max(wait, beatEvery)
 	}
-	return max(wait, e.afford(2*calls*shardOverhead))
+	return max(wait, min(e.afford(2*calls*shardOverhead), 2*beatEvery))
 }
 
 // afford returns how often so many bytes may be sent of signs of life, and as many

@@ -13,8 +13,10 @@ const (
 	maxAckDelay = 25 * time.Millisecond
 	// More bytes than this coming the other way may have held up an acknowledgement.
 	crossBytes = 200
-	// A packet is awaited in any case after so many packets, or bytes, that were not.
-	mostUnawaited, mostUnawaitedBytes = windowPackets / 2, 8 << 10
+	// A packet is awaited in any case after so many bytes that were not.
+	mostUnawaited = 8 << 10
+	// An empty flight keeps its memory if that is for at most so many packets.
+	keptFlight = 8
 	// A round trip longer by queueSeen means that the link's queue is filling.
 	queueSeen = 40 * time.Millisecond
 	// A sender that has a link to itself builds no queue as long as this.
@@ -50,7 +52,6 @@ type path struct {
 	// left the flight, and that entered it.
 	delivered, settled, sent int64
 	awaited                  int64 // sent, as of the last awaited packet
-	unawaited                int   // packets since that one
 	crossed                  int64 // bytes that have come the other way
 	beside                   int64 // bytes that other connections have sent this way
 }
@@ -97,7 +98,7 @@ func (p *path) inFlight() int64 {
 
 // needsAck reports whether so much has gone unacknowledged that the next packet must ask.
 func (p *path) needsAck() bool {
-	return min(p.unawaited, len(p.flight)) >= mostUnawaited || p.sent-max(p.awaited, p.settled) > mostUnawaitedBytes
+	return p.sent-max(p.awaited, p.settled) > mostUnawaited
 }
 
 // full reports whether the flight is so large that the link must have slowed or stopped.
@@ -116,8 +117,8 @@ func (p *path) send(now time.Time, s sentPacket) {
 	s.alone = now.After(p.busyUntil) && p.inFlight() < 2*maxShard
 	p.flight = append(p.flight, s)
 	p.busyUntil = later(p.busyUntil, now.Add(queueSeen+2*airtime(s.size, p.rate)))
-	if p.sent, p.unawaited = p.sent+int64(s.size), p.unawaited+1; s.awaited {
-		p.awaited, p.unawaited = p.sent, 0
+	if p.sent += int64(s.size); s.awaited {
+		p.awaited = p.sent
 	}
 }
 
@@ -158,7 +159,7 @@ func (p *path) settle(now time.Time, a ack, heldUp time.Duration, port *port) {
 		first = p.flight[end-2]
 		firstBytes += first.size
 	}
-	if clear(p.flight[:end]); end == len(p.flight) && cap(p.flight) <= mostUnawaited/4 {
+	if clear(p.flight[:end]); end == len(p.flight) && cap(p.flight) <= keptFlight {
 		p.flight = p.flight[:0]
 	} else if p.flight = p.flight[end:]; len(p.flight) == 0 {
 		p.flight = nil

@@ -97,7 +97,9 @@ func (g *gauge) observe(now time.Time, p point) {
 	sending, arriving := p.sentAt.Sub(g.from.sentAt), time.Duration(p.arrived-g.from.arrived)*timeUnit
 	// A sender that waits for acknowledgements goes at the link's pace, however slow that is.
 	clocked := g.from.full && p.full
-	if idle := !clocked && sent < 0.7*g.rate*sending.Seconds(); idle || p.beside-g.from.beside > besideBytes {
+	idle := !clocked && sent < 0.7*g.rate*sending.Seconds()
+	train := !g.from.sentAt.After(g.lastTrain) && !p.sentAt.Before(g.lastTrain) // which the receiver times
+	if idle || train || p.beside-g.from.beside > besideBytes {
 		g.from = p
 		return
 	}
