@@ -37,3 +37,5 @@ The hook also shows each packet's fate, which gave us rates, loss and heartbeats
 
 But a 10% loss first read as 26%. When QUIC's probe timeout fires it writes off all that is in flight, even if only the acknowledgement was lost.
 We now tell QUIC that the peer may delay acknowledgements by 2 s, so that our own probes come first.
+
+The fork has since gone: see [29](29-packets-of-our-own.md).

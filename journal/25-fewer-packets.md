@@ -52,3 +52,5 @@ At 1% loss in bursts of three, 10 waves of 500 took over 2 s. Those needed a sec
 emulator counts a burst in packets, so its repair met the rest of it. Repairs are rare, so they can be generous: a small one, and the request for it, now get enough
 packets to outlast 98% of bursts. Then 5 waves of 1,020 took over 2 s, and the worst 2.2 s
 (`-simulate -waves 170 -every 3s -loss 0.01 -burst 3`, seeds 1 to 6). The median is 1.3 s, where [20](20-loss.md) had 1.1.
+
+The last option has since been built: see [29](29-packets-of-our-own.md).

@@ -35,8 +35,8 @@ A beat that is due travels with a request. Packets for each link and wave, both 
 
 | A wave every | First design | QUIC datagrams | Now | Target |
 | --- | --- | --- | --- | --- |
-| 4.5 s | 13.4 | 8.2 | **@P45** | 6.7 |
-| 0.5 s | 8.7 | 6.4 | **@P05** | 4.3 |
+| 4.5 s | 13.4 | 8.2 | **6.1** | 6.7 |
+| 0.5 s | 8.7 | 6.4 | **4.0** | 4.3 |
 
 ## The coordinator's work
 
@@ -45,11 +45,22 @@ Connections whose alarms are close together share a timer; side by side, that al
 
 `TestLoad`, with a wave of small calls every 0.5 s. The two columns at 2,400 ran side by side. The machine was shared and very busy, so we quote no waits.
 
-@LOAD
+| | 2,400, before | 2,400, now | 16,000, before | 16,000, now |
+| --- | --- | --- | --- | --- |
+| Cores when idle | 0.17 | 0.065 | 0.90 | 0.20 to 0.24 |
+| Cores with the waves | 0.89 | 0.25 | 4.5, in [26](26-sixteen-thousand-links.md) | 1.41 |
+| For each call | 186 µs | **51 µs** | 140 µs | **44 µs** |
+| Live memory | 158 MB | 30 MB | 1,033 MB, in 26 | 149 MB |
+| Goroutines | 9,607 | 9 | | 9 |
+| From the first connection to the last | 3.3 s | 5.1 s | 24 s | 13 s |
+
+The figures move with the machine's other work: at other moments a call at 2,400 took 134 µs before, and 39 now. Nothing here was measured on real hosts.
+Connecting 16,000 took 28 s, and 2,400 the time above, while only 2,048 packets could wait for QUIC. Now 16,384 can.
 
 In the engine, a call had a goroutine and a context. Now the link's callback puts the undecoded reply on a queue, and a few workers decode a batch
 and take the engine's lock once for it. Replies of over 4 KB have their own queue, so that small ones do not wait for them. Paged calls go the same way.
-@BENCH
+On a running fleet of 160 branches (`lab bench --branches 160 --counters 3000 load,for=90s,speed=4`, both at once), the whole coordinator went from 0.25 to 0.14 cores, and the
+links from 137,659 packets to 88,691. The median familiar wait was 0.63 s for both.
 
 ## Bursts of loss
 
@@ -61,7 +72,7 @@ one burst in eleven. With the packets that we had saved, it may have twelve. `-s
 | --- | --- | --- | --- | --- | --- |
 | QUIC datagrams | 100 | 1.27 s | 1 | 630 | 28.8 |
 | ours, six spare | 340 | 1.43 s | 1 | 1,150 | 18.2 |
-@BURST
+| **ours, twelve spare** | 1,020 | **0.77 s** | **0**; the worst took 1.76 s | 93 | 28.6 |
 
 The scheduler books two packets for a small call whatever the loss, so a large fleet with such loss can overrun the port.
 
@@ -69,4 +80,5 @@ The scheduler books two packets for a small call whatever the loss, so a large f
 
 - We meant to wait for the acknowledgement of both copies of a request. A quick handler replies before the second has arrived, which would have cost a bare acknowledgement. So only the first is awaited.
 - The connection's id was to have 32 bits. But anyone can ask for the reset token of an id that is not in use, and could collect a fifth of them in a day. It has 56.
-- We expected idle links to become free. They cost a third of what they did, and about half of the rest is the reader waking 250 times a second, whatever the fleet's size.
+- We expected idle links to become free. They cost about a third of what they did. At 2,400 links, about half of that is the reader waking 250 times a second.
+- With acknowledgements so rare, a fast link could send more packets between two than one of them reports, and the rest passed for lost. A receiver now acknowledges every 18 in any case.

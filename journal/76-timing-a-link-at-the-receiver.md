@@ -22,14 +22,15 @@ With [our own packets](29-packets-of-our-own.md) the receiver can say when a pac
 3. **Five steady acknowledgements at under half of the rate** settle it too. Samples are sized for the old rate: after a fall from 2 Mb/s to 128 Kb/s, a link was once full for 10 s without yielding five.
 4. **After a fall, the share is charged again** for what was sent since the old rate was last borne out. That stops short of the reserve for urgent calls; counting it all is what made them wait 14 s in [22](22-learning-links.md).
 
-@UP
+Of 2,400 uplinks at a quarter of the roster's rate, 14 are now misjudged 1 s after the last has connected, and **none after 2 s**. The command above gives **47.6%**.
+Its median wave takes 16 s where it took 3.6, since it asks the slowest links for more than their share.
 
 Heavy waves on stalling hosts, which is what made the old rules so cautious (`-heavy -links 200 -waves 20 -stall D`, one run each). Median wait, and links underrated and overrated at the end:
 
 | | Stalls up to 300 ms | Stalls up to 1 s |
 | --- | --- | --- |
 | before | 1.69 s, 4 and 5 | 2.55 s, 0 and 0 |
-@STALL
+| now | 1.58 s, 0 and 0 | 2.47 s, 0 and 0 |
 
 ## What failed
 
@@ -38,5 +39,6 @@ Heavy waves on stalling hosts, which is what made the old rules so cautious (`-h
 - The branch's first report left behind its train, and overwrote what the coordinator had just measured. Signals now go before a train.
 - Once crossing traffic no longer discarded samples, two busy coordinators each measured half of the way down, and urgent calls waited up to 9 s on the smaller budget.
   A sample that rivals could explain now only asks for a train.
+- Acknowledgements of a train's own packets gave samples that broke its run, and a link 16 times faster than the roster stayed underrated in 6 runs of 15. They no longer count.
 
-**Left:** a link that slows while it carries only small calls is not found out until a larger message.
+**Left:** a link that slows while it carries only small calls is not found out until a larger message. On hosts that stall half of the time, 1 to 3% of idle uplinks are misjudged for some seconds after connecting.

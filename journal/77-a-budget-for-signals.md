@@ -21,10 +21,18 @@ The fullest 20 s of the way up, of 100 links (`-simulate -links 100` and the fla
 
 | Load | Before | Now |
 | --- | --- | --- |
-@SIG
+| 20 small calls a second: `-waves 400 -every 50ms -warm 0s` | 55.4% | 49.8% |
+| 10 a second, with bursts of loss: `-waves 200 -every 100ms -loss 0.01 -burst 3` | 56.0% | 49.3% |
+| 5 heavy calls a second, slow uplinks: `-waves 80 -heavy -every 200ms -loss 0.01 -uplink 0.25` | never finished | 48.5% |
+| 10 small calls a second, slow uplinks: `-waves 200 -every 100ms -warm 0s -uplink 0.25` | never finished | **50.3%** |
+
+The two runs that never finished were stopped after ten minutes, and had the larger reserve but nothing else. **The last row is a miss**, on links of 32 Kb/s that are asked from their first moment for
+several times their share.
+The price is that a call whose link has spent even the urgent part of its share shows signs of life rarely: in the first row, 1% of calls showed none within two round trips and 200 ms.
 
 `TestSignalsNeitherStarveCallsNorOverrunTheShare` keeps the case.
 
-## Wrong guess
+## Wrong guesses
 
-We first only kept more of the budget from urgent calls. At 6 KB that starved them beside two coordinators, and did nothing for the collapse, in which signals took all of the link.
+We first only kept more of the budget from urgent calls. That did nothing for the collapse, in which signals took all of the link.
+And while the share was spent, the old formula put a call's next need off by two minutes, so one lost reply took 87 s. With the bucket it can be capped at 5 s.

@@ -39,6 +39,9 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [26](26-sixteen-thousand-links.md) | The coordinator's CPU for each link, and 16,000 of them on an untuned host. |
 | [27](27-measuring-the-port.md) | Telling loss at the coordinator's port from loss on a link, and measuring the port. |
 | [28](28-the-share-as-coordinators-come-and-go.md) | Keeping the share while coordinators come and go. |
+| [29](29-packets-of-our-own.md) | Packets of our own, with QUIC only for the handshake: a quarter of the work for each call. |
+| [76](76-timing-a-link-at-the-receiver.md) | Timing a link at the receiver, so that a slow uplink is known before the first question. |
+| [77](77-a-budget-for-signals.md) | A budget for signals, which could starve calls and overrun the share. |
 
 | | The nodes |
 | --- | --- |
