@@ -191,7 +191,7 @@ func (s *simulatedFleet) inflict(c Conditions) {
 		s.setFaults(b, nil)
 	}
 	if s.fleet.Revive(0); c.KillCoordinator > 0 {
-		after(c.KillCoordinator, func() { s.fleet.Kill(0, false) })
+		after(c.KillCoordinator, func() { s.fleet.Kill(0, c.WipeCoordinator) })
 	}
 	if c.ReviveCoordinator > 0 {
 		after(c.KillCoordinator+c.ReviveCoordinator, func() { s.fleet.Revive(0) })

@@ -27,6 +27,8 @@ type Conditions struct {
 	// killed. It stays down for ReviveCoordinator, or if that is 0 until the conditions change.
 	KillCoordinator   time.Duration `json:"kill_coordinator_ns,omitempty"`
 	ReviveCoordinator time.Duration `json:"revive_coordinator_ns,omitempty"`
+	// WipeCoordinator means that it loses its disk too.
+	WipeCoordinator bool `json:"wipe_coordinator,omitempty"`
 }
 
 func (c *Conditions) register(flags *pflag.FlagSet) {
@@ -43,6 +45,7 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Burst, "burst", 0, "the mean number of packets lost in a row, in place of --burst")
 	flags.DurationVar(&c.KillCoordinator, "kill-coordinator", 0, "kill the first coordinator after this long")
 	flags.DurationVar(&c.ReviveCoordinator, "revive-coordinator", 0, "start it again so long after that (default: when the faults change)")
+	flags.BoolVar(&c.WipeCoordinator, "wipe-coordinator", false, "true if it is to lose its disk too")
 }
 
 func (c Conditions) validate() error {
@@ -139,7 +142,9 @@ func (w *weather) set(c Conditions) bool {
 	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 {
 		w.faults.Go(func() {
 			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, time.Now().Add(c.KillCoordinator)) {
-				victim.Kill()
+				if victim.Kill(); c.WipeCoordinator {
+					w.note(victim.Wipe())
+				}
 				if c.ReviveCoordinator > 0 {
 					sleepUntil(ctx, time.Now().Add(c.ReviveCoordinator))
 				} else {
@@ -204,6 +209,12 @@ func (w *weather) inflict(b *launch.Branch, c Conditions, faults []fault.Kind) {
 		w.outages[entry].To = time.Now()
 		delete(w.failing, b.Index)
 	}
+}
+
+func (w *weather) note(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failure = cmp.Or(w.failure, err)
 }
 
 func (w *weather) revive(p *launch.Process) {
