@@ -160,7 +160,11 @@ type Bounds struct {
 	Values []uint64
 	// Cover holds for all other items, with fingerprints of so many Bits.
 	Cover
-	Bits int
+	// Singles rise. Under a ceiling that is among them, only one such item is above the threshold.
+	Singles []Ceiling
+	// Small, unless it is 0, bounds the sum of all such items that are not above the threshold.
+	Small uint64
+	Bits  int
 }
 
 // Of returns the least and the most that an item can have.
@@ -174,14 +178,20 @@ func (b *Bounds) Of(id item.ID) (lower, upper uint64) {
 // Beyond takes a match from b's names to some others, and returns a cover for every
 // item that is not among those: the values of the dropped names become ceilings.
 func (b *Bounds) Beyond(match *Match) Cover {
-	more := make([]Ceiling, 0, len(match.Dropped))
-	for _, i := range match.Dropped {
-		if b.Values[i] > b.Threshold {
-			more = Raise(more, NewCeiling(b.Names.ids[i].Fingerprint(b.Bits), item.LevelOf(b.Values[i])))
-		}
-	}
+	more := b.dropped(match)
 	if len(more) == 0 {
 		return b.Cover
 	}
 	return Cover{b.Threshold, Merge(b.Ceilings, more)}
+}
+
+// dropped returns a ceiling for each of the dropped names that is above the threshold, in order of fingerprint.
+func (b *Bounds) dropped(match *Match) []Ceiling {
+	ceilings := make([]Ceiling, 0, len(match.Dropped))
+	for _, i := range match.Dropped {
+		if b.Values[i] > b.Threshold {
+			ceilings = append(ceilings, NewCeiling(b.Names.ids[i].Fingerprint(b.Bits), item.LevelOf(b.Values[i])))
+		}
+	}
+	return ceilings
 }

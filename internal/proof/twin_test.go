@@ -99,11 +99,23 @@ func (t *trial) drawBounds(counts map[string]uint64) *proof.Bounds {
 		return nil
 	}
 	b := &proof.Bounds{Names: pick(t.Rand, t.names, t.someNames()), Bits: t.bits, Cover: proof.Cover{Threshold: pick(t.Rand, 0, t.value())}}
+	above := map[item.Fingerprint]int{}
 	for _, key := range t.keys {
 		if slices.Contains(b.Names.IDs(), idOf(key)) {
 			b.Values = append(b.Values, counts[key])
 		} else if most := max(counts[key], pick(t.Rand, 0, 0, 0, 0, t.value())); most > b.Threshold {
 			b.Ceilings = proof.Raise(b.Ceilings, proof.NewCeiling(t.fp(key), item.LevelOf(most)))
+			above[t.fp(key)]++
+		}
+		if counts[key] <= b.Threshold && !slices.Contains(b.Names.IDs(), idOf(key)) {
+			b.Small += counts[key]
+		}
+	}
+	b.Small *= pick[uint64](t.Rand, 0, 1, 1, 1)
+	share := pick(t.Rand, 0, .5, 1, 1)
+	for _, c := range b.Ceilings {
+		if above[c.Fingerprint()] == 1 && t.Float64() < share {
+			b.Singles = append(b.Singles, c)
 		}
 	}
 	return b
@@ -220,19 +232,24 @@ func (t *trial) judge(k int, complete bool) proof.Verdict {
 	for range t.IntN(3) {
 		sum.Peaks(1 + t.value())
 	}
-	return sum.Judge(k, proof.Evidence{List: t.list, Key: func(id item.ID) string { return t.known[id] }, Secret: secret, Complete: complete})
+	return sum.Judge(k, proof.Evidence{List: t.list, Key: func(id item.ID) string { return t.known[id] }, Secret: secret, Complete: complete, Thorough: t.IntN(4) > 0})
+}
+
+func (t *trial) totals() map[string]uint64 {
+	totals := map[string]uint64{}
+	for _, counts := range t.counts {
+		for key, value := range counts {
+			totals[key] += value
+		}
+	}
+	return totals
 }
 
 func TestNoChoiceMakesAVerdictWrong(t *testing.T) {
 	exact := uint64(0)
 	for seed := range *trials {
 		tr := newTrial(seed, false)
-		totals := map[string]uint64{}
-		for _, counts := range tr.counts {
-			for key, value := range counts {
-				totals[key] += value
-			}
-		}
+		totals := tr.totals()
 		k, complete := pick(tr.Rand, 1, 1, 2, 3, 30), tr.IntN(8) > 0
 		v := tr.judge(k, complete)
 		if _, bounded := v.Rest(); bounded == slices.Contains(tr.bounds, nil) || v.Exact() && !(complete && bounded) {
@@ -334,5 +351,29 @@ func TestAVerdictIsAsTightAsItsTwin(t *testing.T) {
 		if got, _ := v.Rest(); !slices.Equal(v.Rows(), rows[:n]) || got != rest || v.Exact() != exact {
 			t.Fatalf("seed %d: got %v, the rest at most %d, exact %v; want %v, %d, %v", seed, v.Rows(), got, v.Exact(), rows[:n], rest, exact)
 		}
+	}
+}
+
+// Only an incomplete verdict counts its rivals.
+func TestCountingRivalsMakesNoWrongRowCertain(t *testing.T) {
+	counted := uint64(0)
+	for seed := range *trials {
+		tr := newTrial(seed, seed%2 == 0)
+		for _, key := range tr.keys {
+			tr.known[idOf(key)] = pick(tr.Rand, key, key, key, "")
+		}
+		deepest := tr.judge(len(tr.keys), false)
+		for k := 1; k <= len(tr.keys); k++ {
+			v := tr.judge(k, false)
+			if err := cmp.Or(prooftest.Check(v, k, tr.totals()), prooftest.Check(deepest.Top(k), k, tr.totals())); err != nil {
+				t.Fatalf("seed %d, k = %d: %v", seed, k, err)
+			}
+			if rest, _ := v.Rest(); slices.ContainsFunc(v.Rows(), func(row proof.Row) bool { return v.Certain(row) && row.Lower < rest }) {
+				counted++
+			}
+		}
+	}
+	if counted < *trials/20 {
+		t.Errorf("only %d verdicts had a certain row below an unlisted item's bound, so little was tested", counted)
 	}
 }

@@ -45,6 +45,13 @@ type Verdict struct {
 	rows []Row
 	// rival could rank higher than any other item that is not in rows.
 	rival Row
+	// strongest bounds the k+1 items that could rank highest, listed or not, in that order. Only an incomplete verdict has it.
+	strongest []Row
+	// large is like strongest, but without the small values of some branches. Those add up to at most small.
+	large []Row
+	small uint64
+	// safe, unless it is 0, is a lower bound that they could not lift enough rivals to.
+	safe uint64
 	// bounded means that something is known of every branch, and complete that none is missing.
 	bounded, complete bool
 }
@@ -58,6 +65,8 @@ type Evidence struct {
 	Secret item.Secret
 	// Complete means that no branch is missing from the answer.
 	Complete bool
+	// Thorough doubles the work on an incomplete verdict, so that Bounds.Small can make more rows certain.
+	Thorough bool
 }
 
 // Judge lists the k best items, and bounds all others. Every item is of one of
@@ -112,7 +121,17 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 		}
 		v.rows = append(v.rows, row)
 	}
-	v.rival = s.openRival(list, others)
+	var r rivals
+	if !e.Complete {
+		r.shares = s.shares(list)
+	}
+	s.openRivals(&r, list, others)
+	if v.rival = r.all; !e.Complete {
+		v.strongest = s.strongest(&r, v.rows, list, k+1)
+	}
+	if e.Thorough {
+		v.large, v.small = s.withoutSmall(k, e)
+	}
 	slices.SortFunc(v.rows, ByRank)
 	v = v.Top(k)
 	v.rival = stronger(v.rival, s.closedRival(list, v.rival.Upper))
@@ -125,28 +144,27 @@ func (row Row) within(lower, upper uint64) Row {
 	return Row{row.Key, lower, max(lower, min(row.Upper, upper))}
 }
 
-// openRival bounds the items under open fingerprints that have neither a name nor a subtotal.
-func (s *Sum) openRival(list *List, others []int) Row {
-	var floor, excess uint64
-	covers := make([]Cover, len(others))
+// openRivals bounds the items under open fingerprints that have neither a name nor a subtotal.
+func (s *Sum) openRivals(r *rivals, list *List, others []int) {
+	base, covers := list.Dropped(), make([]Cover, len(others))
 	for i, b := range others {
 		covers[i] = s.covers[b]
-		floor += covers[i].Threshold
+		base.Upper = saturate(base.Upper, covers[i].Threshold)
 	}
+	var peaks []Peak
+	var below uint64
 	if list.all {
-		peaks, below := findPeaks(covers, s.bits, 1)
-		excess = highest(peaks, below, nil)
-	}
-	for fp := range list.opened {
-		var sum uint64
-		for _, c := range covers {
-			sum += c.Excess(fp)
+		peaks, below = findPeaks(covers, s.bits, 1)
+	} else {
+		for fp := range list.opened {
+			peak := Peak{Fingerprint: fp}
+			for _, c := range covers {
+				peak.Excess += c.Excess(fp)
+			}
+			peaks = append(peaks, peak)
 		}
-		excess = max(excess, sum)
 	}
-	rival := list.Dropped()
-	rival.Upper = saturate(rival.Upper, floor+excess)
-	return rival
+	r.add(base, peaks, below)
 }
 
 // closedRival bounds the unnamed items under the fingerprints that are not open.
@@ -182,6 +200,7 @@ func (v Verdict) Top(k int) Verdict {
 		}
 	}
 	v.rows = listed
+	v.safe = v.leastSafe()
 	return v
 }
 
@@ -192,9 +211,11 @@ func (v Verdict) Rows() []Row { return slices.Clone(v.rows) }
 // nothing is known of some branch, and neither this nor any row's Upper holds.
 func (v Verdict) Rest() (upper uint64, bounded bool) { return v.rival.Upper, v.bounded }
 
-// Certain reports whether a row is proven to be in the top k: it beats every
-// unlisted item, so only the other k-1 rows could rank above it.
-func (v Verdict) Certain(row Row) bool { return v.bounded && row.beats(v.rival) }
+// Certain reports whether a row is proven to be in the top k. It is if it beats every
+// unlisted item; or all but k items of any kind, of which it is one itself; or if it is safe.
+func (v Verdict) Certain(row Row) bool {
+	return v.bounded && (row.beats(v.rival) || v.k < len(v.strongest) && row.beats(v.strongest[v.k]) || 0 < v.safe && v.safe <= row.Lower)
+}
 
 // Exact reports whether the Rows are the true top k, with Lower = Upper = the total.
 func (v Verdict) Exact() bool {

@@ -1,0 +1,195 @@
+package proof_test
+
+import (
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// Keys and directories have few letters, so that they are often prefixes of one another.
+func TestAnOutlineBoundsEveryPrefixAsItsTwinDoes(t *testing.T) {
+	for seed := range *trials / 4 {
+		r := rand.New(rand.NewPCG(seed, 1))
+		word := func(longest int) (w string) {
+			for range r.IntN(longest + 1) {
+				w += pick(r, "a", "b", "/")
+			}
+			return w
+		}
+		counts, o := map[string]uint64{}, &proof.Outline{Directories: item.Directories{""}, Bits: pick(r, 1, 3, 24)}
+		for range r.IntN(30) {
+			counts[word(5)] = 1 + r.Uint64N(12)
+		}
+		for range r.IntN(8) {
+			o.Directories = append(o.Directories, word(3))
+		}
+		o.Directories = slices.Compact(slices.Sorted(slices.Values(o.Directories)))
+		// Of the prefixes of one key, the longest sorts last.
+		home := func(key string) (dir int) {
+			for i, name := range o.Directories {
+				if strings.HasPrefix(key, name) {
+					dir = i
+				}
+			}
+			return dir
+		}
+		ceiling := func(key string) proof.Ceiling {
+			return proof.NewCeiling(idOf(key).Fingerprint(o.Bits), item.LevelOf(counts[key]))
+		}
+		keys := slices.Sorted(maps.Keys(counts))
+		for dir := range o.Directories {
+			threshold, first := item.Level(r.IntN(2)*r.IntN(10)), len(o.Ceilings)
+			var small uint64
+			for _, key := range keys {
+				if home(key) == dir && counts[key] > threshold.Ceiling() {
+					o.Ceilings = append(o.Ceilings, ceiling(key))
+				} else if home(key) == dir {
+					small += counts[key]
+				}
+			}
+			slices.Sort(o.Ceilings[first:])
+			if o.Small = append(o.Small, item.LevelOf(small)); r.IntN(10) == 0 {
+				o.Small[dir] = proof.Unbounded
+			}
+			o.Thresholds, o.Ends = append(o.Thresholds, threshold), append(o.Ends, uint16(len(o.Ceilings)))
+		}
+		var named []proof.Entry
+		keys = slices.DeleteFunc(keys, func(key string) bool {
+			if r.IntN(3) > 0 {
+				return false
+			}
+			named = append(named, proof.Entry{ID: idOf(key), Value: counts[key], Key: key})
+			return true
+		})
+
+		prefix := word(3)
+		want := proof.Bounds{Names: proof.NoNames, Bits: o.Bits, Cover: proof.Cover{Ceilings: []proof.Ceiling{}}}
+		reached := func(dir int) bool { return dir == home(prefix) || strings.HasPrefix(o.Directories[dir], prefix) }
+		for dir, threshold := range o.Thresholds {
+			if reached(dir) {
+				want.Threshold, want.Small = max(want.Threshold, threshold.Ceiling()), want.Small+o.Small[dir].Ceiling()
+			}
+		}
+		under := map[item.Fingerprint][]proof.Ceiling{}
+		for _, key := range keys {
+			if c := ceiling(key); reached(home(key)) && counts[key] > want.Threshold {
+				under[c.Fingerprint()] = append(under[c.Fingerprint()], c)
+			} else if reached(home(key)) && c.Level() > o.Thresholds[home(key)] {
+				want.Small += c.Level().Ceiling()
+			}
+		}
+		if want.Small >= item.MaxValue {
+			want.Small = 0
+		}
+		for _, fp := range slices.Sorted(maps.Keys(under)) {
+			if want.Ceilings = append(want.Ceilings, slices.Max(under[fp])); len(under[fp]) == 1 {
+				want.Singles = append(want.Singles, under[fp][0])
+			}
+		}
+		got := o.Without(named).Under(prefix)
+		if !reflect.DeepEqual(got, want) {
+			t.Fatalf("seed %d: under %q, got %+v, want %+v", seed, prefix, got, want)
+		}
+		for _, key := range keys {
+			if _, upper := got.Of(idOf(key)); strings.HasPrefix(key, prefix) && counts[key] > upper {
+				t.Fatalf("seed %d: %q is %d, but under %q it is bounded by %d", seed, key, counts[key], prefix, upper)
+			}
+		}
+	}
+}
+
+// fiveItems returns the bounds of a branch that has a to e, at 50 down to 10, and their keys.
+func fiveItems() (*proof.Bounds, proof.Evidence) {
+	keys := map[item.ID]string{}
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		keys[idOf(key)] = key
+	}
+	b := &proof.Bounds{Names: proof.NewNames(slices.Collect(maps.Keys(keys))), Bits: 24}
+	for _, id := range b.Names.IDs() {
+		b.Values = append(b.Values, 50-10*uint64(keys[id][0]-'a'))
+	}
+	return b, proof.Evidence{Key: func(id item.ID) string { return keys[id] }, Secret: secret}
+}
+
+func certainKeys(v proof.Verdict) (keys string) {
+	for _, row := range v.Rows() {
+		if v.Certain(row) {
+			keys += row.Key
+		}
+	}
+	return keys
+}
+
+// The missing branches know of large items that nobody has named.
+func TestAnItemThatCanBeCountedCostsOneRow(t *testing.T) {
+	ceilings := func(single bool, value uint64, fps ...item.Fingerprint) *proof.Bounds {
+		b := &proof.Bounds{Names: proof.NoNames, Bits: 24}
+		for _, fp := range fps {
+			b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, item.LevelOf(value)))
+		}
+		if single {
+			b.Singles = b.Ceilings
+		}
+		return b
+	}
+	leader := &proof.Bounds{Names: proof.NewNames([]item.ID{idOf("z")}), Values: []uint64{64}, Bits: 24}
+	// The others under its single ceiling's fingerprint may each have 12.
+	raised := ceilings(true, 64, 1)
+	raised.Threshold = 12
+	for name, c := range map[string]struct {
+		missing []*proof.Bounds
+		certain string
+	}{
+		"a ceiling may stand for any number": {[]*proof.Bounds{ceilings(false, 64, 1)}, ""},
+		"a single ceiling":                   {[]*proof.Bounds{ceilings(true, 64, 1)}, "abc"},
+		"two of them":                        {[]*proof.Bounds{ceilings(true, 64, 1, 2)}, "ab"},
+		"one of each kind":                   {[]*proof.Bounds{ceilings(true, 64, 1), ceilings(false, 32, 1)}, "ab"},
+		"two that may be two large items":    {[]*proof.Bounds{ceilings(true, 64, 1), ceilings(true, 64, 1)}, "ab"},
+		"two that may be one large item":     {[]*proof.Bounds{ceilings(true, 28, 1), ceilings(true, 28, 1)}, "abc"},
+		"a single ceiling above a threshold": {[]*proof.Bounds{raised, ceilings(false, 28, 1)}, "a"},
+		"a name of its own":                  {[]*proof.Bounds{leader}, "abc"},
+	} {
+		for _, open := range [][]item.Fingerprint{nil, {1, idOf("z").Fingerprint(24)}} {
+			present, e := fiveItems()
+			if open != nil {
+				e.List = proof.NewList(make([]uint64, 1+len(c.missing)), 24, func(all []*proof.Subtotal) int { return len(all) })
+				e.List.Open([]int{0}, open)
+				if err := e.List.Page(0, nil, false); err != nil {
+					t.Fatal(err)
+				}
+			}
+			certain := certainKeys(proof.Add(present.Names, append([]*proof.Bounds{present}, c.missing...), 24).Judge(4, e))
+			if certain != c.certain {
+				t.Errorf("%s, with %v open: %q are certain, want %q", name, open, certain, c.certain)
+			}
+		}
+	}
+}
+
+// A missing branch's threshold of 100 could lift any item above all of a to e, which have 50 down to 10.
+func TestSmallValuesCanLiftOnlySoManyRivals(t *testing.T) {
+	present, e := fiveItems()
+	e.Thorough = true
+	// To push c out of the top 4, d needs 10 and e needs 20. For b it takes 10 + 20 + 30.
+	for small, want := range map[uint64]string{0: "", 9: "abcd", 10: "abc", 29: "abc", 30: "ab", 59: "ab", 60: "a", 100: ""} {
+		missing := &proof.Bounds{Names: proof.NoNames, Cover: proof.Cover{Threshold: 100}, Small: small, Bits: 24}
+		sum := proof.Add(present.Names, []*proof.Bounds{present, missing}, 24)
+		if got, deep := certainKeys(sum.Judge(4, e)), certainKeys(sum.Judge(5, e).Top(4)); got != want || deep != want {
+			t.Errorf("with %d in all, %q are certain, or %q of a deeper verdict; want %q", small, got, deep, want)
+		}
+	}
+	missing := func(threshold, small uint64) *proof.Bounds {
+		return &proof.Bounds{Names: proof.NoNames, Cover: proof.Cover{Threshold: threshold}, Small: small, Bits: 24}
+	}
+	for want, second := range map[string]*proof.Bounds{"ab": missing(100, 21), "abc": missing(10, 0), "": missing(100, 0)} {
+		if got := certainKeys(proof.Add(present.Names, []*proof.Bounds{present, missing(100, 9), second}, 24).Judge(4, e)); got != want {
+			t.Errorf("beside %+v, %q are certain, want %q", second, got, want)
+		}
+	}
+}
