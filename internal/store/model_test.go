@@ -193,6 +193,23 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 			return err
 		}
 	}
+	dirs, homes := item.Directories{""}, map[item.ID]string{}
+	for _, key := range slices.Sorted(maps.Keys(sums)) {
+		if homes[testSecret.ID([]byte(key))] = key; rng.IntN(1+len(sums)/6) == 0 {
+			dirs = append(dirs, key[:rng.IntN(len(key)+1)])
+		}
+	}
+	dirs = slices.Compact(slices.Sorted(slices.Values(dirs)))
+	var placed []valued
+	table.ByDirectory(dirs, func(dir int, id item.ID, value uint64) {
+		if dir != dirs.Of(homes[id]) {
+			value = 0
+		}
+		placed = append(placed, valued{id, value})
+	})
+	if slices.SortFunc(placed, func(a, b valued) int { return a.id.Compare(b.id) }); !slices.Equal(placed, all) {
+		return fmt.Errorf("ByDirectory(%q) has %d items, want %d, or some are misplaced (%v)", dirs, len(placed), len(all), table.Err())
+	}
 	if *table.Histogram() != levels || table.Total() != total {
 		return fmt.Errorf("histogram %v and total %v, want %v and %v (%v)", table.Histogram(), table.Total(), levels, total, table.Err())
 	}
