@@ -99,26 +99,48 @@ func ReadView(r io.Reader, numbers []int) (g *Guess, reports map[int]*report.Rep
 	return g, reports, nil
 }
 
+// A catalogue is its keys and directories, and then each listing on its own, since gob holds a whole value in memory.
 type archivedCatalogue struct {
-	Keys     []string
-	Listings map[int]*listing
+	Keys        []string
+	Directories []item.Directories
+	Listings    int
+}
+
+// An archivedListing has, in place of its outline's directories, their place among the catalogue's.
+type archivedListing struct {
+	Number, Directories int
+	Listing             listing
 }
 
 // WriteCatalogue writes a catalogue that is not nil.
 func WriteCatalogue(w io.Writer, c *Catalogue) error {
-	a := archivedCatalogue{c.keys, map[int]*listing{}}
+	a, places := archivedCatalogue{Keys: c.keys}, map[*string]int{}
+	var listings []archivedListing
 	for number, l := range c.listings {
-		if l != nil {
-			a.Listings[number] = l
+		if l == nil {
+			continue
 		}
+		outline, dirs := *l.Outline, l.Outline.Directories
+		if _, known := places[&dirs[0]]; !known {
+			places[&dirs[0]], a.Directories = len(a.Directories), append(a.Directories, dirs)
+		}
+		listings = append(listings, archivedListing{number, places[&dirs[0]], *l})
+		outline.Directories, listings[a.Listings].Listing.Outline = nil, &outline
+		a.Listings++
 	}
-	return gob.NewEncoder(w).Encode(a)
+	encoder := gob.NewEncoder(w)
+	err := encoder.Encode(a)
+	for i := 0; err == nil && i < len(listings); i++ {
+		err = encoder.Encode(listings[i])
+	}
+	return err
 }
 
 // ReadCatalogue reads what WriteCatalogue wrote.
 func ReadCatalogue(r io.Reader, secret item.Secret, numbers []int) (*Catalogue, error) {
 	var a archivedCatalogue
-	if err := gob.NewDecoder(r).Decode(&a); err != nil {
+	decoder := gob.NewDecoder(r)
+	if err := decoder.Decode(&a); err != nil {
 		return nil, err
 	}
 	entries := make([]entry, len(a.Keys))
@@ -126,12 +148,18 @@ func ReadCatalogue(r io.Reader, secret item.Secret, numbers []int) (*Catalogue, 
 		entries[i] = entry{key, secret.ID([]byte(key))}
 	}
 	c := newCatalogue(entries)
-	for number, l := range a.Listings {
-		if n := len(l.Items); number >= len(numbers) || n != len(l.Values) || n > 0 && int(l.Items[n-1]) >= len(c.keys) || l.Histogram == nil {
+	for range a.Listings {
+		var saved archivedListing
+		if err := decoder.Decode(&saved); err != nil {
+			return nil, err
+		}
+		l := &saved.Listing
+		if n := len(l.Items); saved.Number >= len(numbers) || n != len(l.Values) || n > 0 && int(l.Items[n-1]) >= len(c.keys) || l.Histogram == nil ||
+			l.Outline == nil || saved.Directories >= len(a.Directories) || len(l.Outline.Ends) != len(a.Directories[saved.Directories]) {
 			return nil, errArchive
 		}
-		c.listings = grown(c.listings, numbers[number])
-		c.listings[numbers[number]] = l
+		l.Outline.Directories, c.listings = a.Directories[saved.Directories], grown(c.listings, numbers[saved.Number])
+		c.listings[numbers[saved.Number]] = l
 	}
 	c.sumUp()
 	return c, nil

@@ -37,9 +37,8 @@ type listing struct {
 	// Items are rising places in the catalogue, and Values their exact values.
 	Items  []int32
 	Values []uint64
-	// Cover bounds every other item, with fingerprints of so many Bits.
-	Cover proof.Cover
-	Bits  int
+	// Outline bounds every other item.
+	Outline *proof.Outline
 	// Rest is the largest value that was not among the branch's leaders.
 	Rest      uint64
 	Histogram *item.Histogram
@@ -70,7 +69,7 @@ func (c *Catalogue) Bytes() (size int) {
 	}
 	for _, l := range c.listings {
 		if l != nil {
-			size += 1024 + 12*len(l.Items) + 4*len(l.Cover.Ceilings)
+			size += 1024 + 12*len(l.Items) + report.OutlinedBytes*len(l.Outline.Ceilings) + report.DirectoryBytes*len(l.Outline.Ends)
 		}
 	}
 	return size
@@ -121,7 +120,8 @@ func (c *Catalogue) report(number int, prefix string) *report.Report {
 	for i, at := range items {
 		ids[i] = c.ids[at]
 	}
-	r := &report.Report{Snapshot: l.Snapshot, Bounds: proof.Bounds{Names: proof.NewNames(ids), Values: make([]uint64, len(ids)), Cover: l.Cover, Bits: l.Bits}}
+	r := &report.Report{Snapshot: l.Snapshot, Bounds: l.Outline.Under(prefix)}
+	r.Names, r.Values = proof.NewNames(ids), make([]uint64, len(ids))
 	for i, at := range items {
 		place, _ := r.Names.Index(c.ids[at])
 		r.Values[place] = values[i]
@@ -156,7 +156,7 @@ func (c *Catalogue) search(prefix string, members []member, n int) search {
 	var listings []*listing
 	for _, m := range members {
 		l := c.listing(m.Number)
-		if s.complete = s.complete && l != nil && l.Cover.Threshold == 0 && len(l.Cover.Ceilings) == 0; l != nil {
+		if s.complete = s.complete && l != nil && l.Rest == 0 && len(l.Items) == l.Histogram.Above(0); l != nil {
 			listings = append(listings, l)
 		}
 	}

@@ -85,6 +85,8 @@ type Branch struct {
 	// branch that has none: it is on the same keys or, if Wider, on more of them.
 	Last, Other *report.Report
 	Wider       bool
+	// Total is the sum of all its values when it was last heard from, or 0.
+	Total float64
 	// Drift, if not 0, estimates the bytes of a difference from Last.
 	Drift float64
 }
@@ -198,7 +200,7 @@ func (r *rounds) Accept(b int, reply *report.Reply) error {
 	if reply.Report != nil {
 		said.Report, said.Reported = reply.Report, reply.Reported
 	}
-	said.Leaders, said.Garbled = cmp.Or(reply.Leaders, said.Leaders), reply.Garbled
+	said.Leaders, said.Outline, said.Garbled = cmp.Or(reply.Leaders, said.Leaders), cmp.Or(reply.Outline, said.Outline), reply.Garbled
 	m.said = &said
 	return nil
 }

@@ -268,6 +268,50 @@ func TestTheCatalogueBoundsAMissingBranchUnderAnyPrefix(t *testing.T) {
 	}
 }
 
+// The keys under /0/1/ are far smaller than any that the slow branch 3 has room to list among all keys.
+func TestAnOutlineBoundsAMissingBranchUnderANarrowPrefix(t *testing.T) {
+	sites := tabulate(4, 3000, "/0/0/%d", func(i, _ int) uint64 { return uint64(1e9 / (i + 1)) })
+	for b, s := range sites {
+		for i := range 12 {
+			s.add(map[string]uint64{fmt.Sprint("/0/1/", b, "-", i): uint64(10_000>>i - b)})
+		}
+	}
+	d := newDesk(sites, plainLink)
+	links := 0
+	d.link = func() Link {
+		links++
+		return map[bool]Link{false: {RTT: .3, Up: 1e6, Down: 1e6, Share: 1}, true: {RTT: .3, Up: 16e3, Down: 16e3, Share: 1}}[links%4 == 0]
+	}
+	sites[0].add(map[string]uint64{"/0/1/large": 1e9})
+	// The first survey finds the directories. The missing branch's own keys could then push out only three rows.
+	for _, want := range []int{1, 7} {
+		d.survey(t, 1)
+		d.reload(t)
+		if result, _ := d.ask(t, 2, 10, 20, 3); certainRows(result.Verdict) != want {
+			t.Errorf("%d of %v are certain, want %d", certainRows(result.Verdict), result.Rows(), want)
+		}
+	}
+}
+
+// The report on all keys is newer than the listing, but was made for the top 2, and bounds little else.
+func TestAListingReplacesABorrowedReportThatLeavesRowsInDoubt(t *testing.T) {
+	for growth, wantListing := range map[float64]bool{1.2: true, 2: false, 0: false} {
+		d := newDesk(tabulate(4, 200, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
+		d.survey(t, 1)
+		d.sites[3].add(map[string]uint64{"/0": 1})
+		d.ask(t, 0, 2, 20)
+		branches, options := d.branches(0), d.options(0, 20)
+		for b := range branches {
+			branches[b].Last, branches[b].Other = nil, branches[b].Last
+		}
+		branches[3].Absent, branches[3].Total, options.Guess = true, growth*branches[3].Total, nil
+		result := d.run(NewQuery(d.Fleet, 100, branches, options), 0, branches).finish(t, 100)
+		if listing := result.Reports[3] != branches[3].Other; listing != wantListing || listing && certainRows(result.Verdict) < 100 {
+			t.Errorf("after a growth of %v, the listing was taken: %v, and %d rows are certain", growth, listing, certainRows(result.Verdict))
+		}
+	}
+}
+
 func TestAWiderViewBoundsAMissingBranch(t *testing.T) {
 	d := skewedDesk()
 	d.ask(t, 0, 10, 20)

@@ -199,13 +199,9 @@ type assessment struct {
 // assess brings the assessment up to date, and returns how many branches are present.
 func (q *Query) assess() (present int) {
 	a := assessment{reports: make([]*report.Report, len(q.members)), sum: q.sum}
-	bounds := make([]*proof.Bounds, len(q.members))
 	for b := range q.members {
 		m := &q.members[b]
-		if r := q.bound(m); r != nil {
-			a.reports[b], bounds[b] = r, &r.Bounds
-		}
-		if m.Absent {
+		if a.reports[b] = q.bound(m); m.Absent {
 			a.absent = append(a.absent, b)
 			continue
 		}
@@ -217,7 +213,7 @@ func (q *Query) assess() (present int) {
 		}
 	}
 	if a.sum == nil || a.sum.Names() != q.names || !slices.Equal(a.reports, q.reports) {
-		a.sum = proof.Add(q.names, bounds, q.bits())
+		a.sum = proof.Add(q.names, boundsOf(a.reports), q.bits())
 	}
 	totals := make([]uint64, q.names.Len())
 	for i := range totals {
@@ -344,8 +340,10 @@ type Result struct {
 func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
+	evidence := proof.Evidence{List: q.list, Key: q.key, Secret: q.Secret}
 	judge := func() proof.Verdict {
-		return q.sum.Judge(q.k, proof.Evidence{List: q.list, Key: q.key, Secret: q.Secret, Complete: len(q.absent) == 0 && len(q.overBudget) == 0})
+		evidence.Complete = len(q.absent) == 0 && len(q.overBudget) == 0
+		return q.sum.Judge(q.k, evidence)
 	}
 	verdict := judge()
 	if q.ventured != nil && !verdict.Exact() && len(q.absent) == 0 {
@@ -353,6 +351,9 @@ func (q *Query) conclude() {
 		verdict = judge()
 	}
 	q.result = Result{Verdict: verdict, Reports: q.reports, OverBudget: q.overBudget}
+	if !evidence.Complete {
+		q.judgeAgain(evidence)
+	}
 	if len(q.overBudget) > 0 {
 		q.result.Needed = min(q.shortfall.seconds, math.MaxFloat32)
 	}

@@ -40,10 +40,12 @@ type desk struct {
 	newcomers *Newcomers
 	rand      *rand.Rand
 	lossRate  float64
+	// totals has what the watches would know of some branches.
+	totals map[int]float64
 }
 
 func newDesk(sites []*site, link Link) *desk {
-	d := &desk{Fleet: plainFleet, sites: sites, link: func() Link { return link }, rand: rand.New(rand.NewPCG(1, 0))}
+	d := &desk{Fleet: plainFleet, sites: sites, link: func() Link { return link }, rand: rand.New(rand.NewPCG(1, 0)), totals: map[int]float64{}}
 	for range prefixes {
 		d.views = append(d.views, &view{reports: make([]*report.Report, len(sites))})
 	}
@@ -63,6 +65,7 @@ func (d *desk) branches(v int) []Branch {
 	branches := make([]Branch, len(d.sites))
 	for b, s := range d.sites {
 		branches[b] = Branch{Number: b, Epoch: s.epoch, Last: d.views[v].reports[b], Link: d.link(), Absent: d.rand.Float64() < d.lossRate}
+		branches[b].Total = d.totals[b]
 		for _, wider := range d.views[:v] {
 			if r := wider.reports[b]; r != nil && branches[b].Last == nil {
 				branches[b].Other, branches[b].Wider = r, true
@@ -112,8 +115,14 @@ func (d *desk) survey(t failer, share float64) {
 		branches[b].Absent = d.rand.Float64() >= share
 	}
 	s := NewSurvey(d.Fleet, branches, 0, []*Catalogue{d.catalogue}, d.newcomers)
+	for range branches {
+		s.Full = append(s.Full, share == 1 || d.rand.IntN(2) == 0)
+	}
 	d.run(s, 0, branches).toEnd(t)
 	d.catalogue = s.Catalogue()
+	for b := range branches {
+		_, d.totals[b], _ = d.catalogue.Surveyed(b)
+	}
 }
 
 func (d *desk) watch(t failer, tau uint64) {

@@ -22,15 +22,15 @@ const (
 	ownItems, fleetItems = 300, 600_000
 	// mostKeys bounds a catalogue.
 	mostKeys = 1_000_000
-	// surveyCeilings is how many more of a branch's items are bounded by fingerprint, if its link allows.
-	surveyCeilings = 2000
 )
 
-// A Survey makes a new catalogue. Its first round fetches leaders and ceilings,
+// A Survey makes a new catalogue. Its first round fetches leaders and outlines,
 // and its second the keys that the old catalogue lacks. A branch that takes no
 // part keeps its old listing.
 type Survey struct {
 	rounds
+	// Full, if not nil, says which members are to send a full outline.
+	Full    []bool
 	counter int
 	// catalogues has one for each counter. Keys are taken from any of them.
 	catalogues []*Catalogue
@@ -93,16 +93,11 @@ func (s *Survey) askForLists() *Round {
 	for b := 0; s.Replies > 0 && listed > s.Replies/2 && b < len(depths); b++ {
 		depths[b] = 1 + int(float64(depths[b])*s.Replies/2/listed)
 	}
-	none := report.Whole(report.Shorten(proof.NoNames, item.IDBytes))
-	return s.askAll("leaders", func(b int, m *member) *Read {
-		ceilings := min(surveyCeilings, listSeconds*m.Link.Up/ceilingBytes(1, s.bits()-10))
-		read := newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, histogramBytes+float64(depths[b]*report.EntryBytes))
-		if float64(depths[b]) < ceilings {
-			read.AskForReport(&wire.ReportAsk{MostCeilings: uint32(ceilings)}, nil, none)
-			read.Up += ceilingBytes(ceilings, s.bits())
-		}
-		return read
+	round := s.askAll("leaders", func(b int, _ *member) *Read {
+		return newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, histogramBytes+float64(depths[b]*report.EntryBytes))
 	})
+	s.askForOutlines(round)
+	return round
 }
 
 func (s *Survey) askForKeys() *Round {
@@ -196,13 +191,18 @@ func (s *Survey) build() {
 		var l listing
 		items = items[:0]
 		if leaders := m.leaders(); leaders != nil {
-			l = listing{Snapshot: m.said.Snapshot, Total: m.fresh().Total, Bits: s.bits(), Rest: leaders.Rest, Histogram: leaders.Histogram}
-			l.Cover = m.said.CoverBeside(func(id item.ID) bool { _, kept := places[id]; return kept })
+			var kept []proof.Entry
 			for _, e := range leaders.Entries {
-				if at, kept := places[e.ID]; kept {
-					items = append(items, placed{at, e.Value})
+				if at, keyed := places[e.ID]; keyed {
+					e.Key = c.keys[at]
+					items, kept = append(items, placed{at, e.Value}), append(kept, e)
 				}
 			}
+			outline := m.said.Outline
+			if outline == nil || leaders.Rest == 0 && len(kept) == len(leaders.Entries) {
+				outline = leaders.Outline(s.bits())
+			}
+			l = listing{Snapshot: m.said.Snapshot, Total: m.fresh().Total, Outline: outline.Without(kept), Rest: leaders.Rest, Histogram: leaders.Histogram}
 		} else if old := s.old.listing(m.Number); old != nil {
 			l = *old
 			for i, at := range old.Items {

@@ -101,6 +101,7 @@ func (r *Report) Levels() *item.Histogram {
 func (r *Report) Coarsened(n int) *Report {
 	coarse := &Report{Snapshot: r.Snapshot, Total: r.Total, Bounds: r.Bounds}
 	if len(r.Ceilings) > n {
+		coarse.Small = 0
 		coarse.Cover = above(r.Ceilings, r.Levels().Leaving(n, item.LevelOf(r.Threshold)))
 	}
 	return coarse
@@ -161,25 +162,4 @@ func (reply *Reply) LeadersReport(bits int) *Report {
 		ids[i], values[i] = e.ID, e.Value
 	}
 	return &Report{Snapshot: reply.Snapshot, Total: reply.Total, Bounds: proof.Bounds{Names: proof.NewNames(ids), Values: values, Cover: proof.Cover{Threshold: l.Rest}, Bits: bits}}
-}
-
-// CoverBeside returns a cover for every item but some of the leaders, which the
-// caller keeps with their exact values. The reply has leaders, and a report with no names.
-func (reply *Reply) CoverBeside(kept func(item.ID) bool) proof.Cover {
-	r, rest := reply.Report, reply.Leaders.Rest
-	cover := proof.Cover{Threshold: rest}
-	if r.Names.Len() == 0 && r.Threshold < rest {
-		cover.Threshold = r.Threshold
-		for _, c := range r.Ceilings {
-			cover.Ceilings = append(cover.Ceilings, proof.NewCeiling(c.Fingerprint(), min(c.Level(), item.LevelOf(rest))))
-		}
-	}
-	var others []proof.Ceiling
-	for _, e := range reply.Leaders.Entries {
-		if e.Value > cover.Threshold && !kept(e.ID) {
-			others = proof.Raise(others, proof.NewCeiling(e.ID.Fingerprint(r.Bits), item.LevelOf(e.Value)))
-		}
-	}
-	cover.Ceilings = slices.Clone(proof.Merge(cover.Ceilings, others))
-	return cover
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -247,11 +248,44 @@ func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
 			t.Fatalf("got %+v, want %v and then %d", reply.Leaders, want, ranked[n].Value)
 		}
 		wantTrue(t, "the report", reply.Report.Bounds, w.counts)
+		outlined := reply.Leaders.Outline(w.bits).Under("")
+		if wantTrue(t, "the leaders' outline", outlined, w.counts); outlined.Small != 0 {
+			t.Fatalf("the leaders bound the sum of the rest by %d", outlined.Small)
+		}
+	})
+}
 
-		kept := slices.DeleteFunc(want, func(proof.Entry) bool { return w.IntN(2) == 0 })
-		beside := (&Reply{Leaders: &Leaders{Entries: kept}}).LeadersReport(w.bits).Bounds
-		beside.Cover = reply.CoverBeside(func(id item.ID) bool { _, found := beside.Names.Index(id); return found })
-		wantTrue(t, "the cover beside some leaders", beside, w.counts)
+func TestAnOutlineHasTheLargestItemsOfEachDirectory(t *testing.T) {
+	inWorlds(t, func(t *testing.T, w *world) {
+		dirs, depths := item.Directories{""}, []int{}
+		for range w.IntN(6) {
+			key := pick(w.Rand, w.keys...)
+			dirs = append(dirs, key[:len(key)-w.IntN(3)])
+		}
+		dirs = slices.Compact(slices.Sorted(slices.Values(dirs)))
+		want := &proof.Outline{Directories: dirs, Ceilings: []proof.Ceiling{}, Bits: w.bits}
+		for dir := range dirs {
+			depths = append(depths, pick(w.Rand, 0, 1, 5, 400))
+			own := slices.DeleteFunc(slices.Clone(w.table), func(e proof.Entry) bool { return dirs.Of(e.Key) != dir })
+			threshold, first := own.Histogram().Leaving(depths[dir], 0), len(want.Ceilings)
+			for id, value := range own.Above(threshold.Ceiling()) {
+				want.Ceilings = append(want.Ceilings, proof.NewCeiling(id.Fingerprint(w.bits), item.LevelOf(value)))
+			}
+			var small uint64
+			for _, e := range own {
+				if e.Value <= threshold.Ceiling() {
+					small += e.Value
+				}
+			}
+			want.Small = append(want.Small, item.LevelOf(min(small, item.MaxValue)))
+			slices.Sort(want.Ceilings[first:])
+			want.Thresholds, want.Ends = append(want.Thresholds, threshold), append(want.Ends, uint16(len(want.Ceilings)))
+		}
+		r := &Request{Ask: w.ask()}
+		r.AskForOutline(NewOutlineAsk(dirs, depths))
+		if got := exchange(t, NewReporter(secret, PageBytes), w.table, r)[0].Outline; !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
 	})
 }
 

@@ -19,6 +19,8 @@ type Table interface {
 	Above(threshold uint64) iter.Seq2[item.ID, uint64]
 	// Under takes fingerprints that rise.
 	Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64]
+	// ByDirectory gives every item once, in any order, with the place of its key's directory.
+	ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64))
 	Value(item.ID) uint64
 	Key(item.ID) (string, bool)
 }
@@ -80,6 +82,11 @@ func (r *Reporter) answer(t Table, ask *wire.Ask, bases keeper, send func(*wire.
 	}
 	if leaders > 0 {
 		if tell.Leaders, err = tellLeaders(t, int(leaders), ask, made.names); err != nil {
+			return err
+		}
+	}
+	if ask.Outline != nil {
+		if tell.Outline, err = tellOutline(t, ask.Outline, bits); err != nil {
 			return err
 		}
 	}

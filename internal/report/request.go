@@ -24,8 +24,9 @@ type Request struct {
 	base  *Report
 	names *ShortNames
 	// match is from the base's names to those.
-	match *proof.Match
-	keyed []item.Fingerprint
+	match   *proof.Match
+	keyed   []item.Fingerprint
+	outline *OutlineAsk
 }
 
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
@@ -67,6 +68,9 @@ func (r *Request) MostBytes() int {
 	if ask.Report != nil {
 		size += pair*(r.names.Len()+int(ask.Report.MostCeilings)) + r.BaseBytes()*pair/4
 	}
+	if r.outline != nil {
+		size += r.outline.Up + pair*len(r.outline.directories)
+	}
 	if ask.Paged {
 		// The pager leaves out the framing, which triples the shortest key.
 		return size + 3*PageBytes + each + key
@@ -97,6 +101,8 @@ type Reply struct {
 	// Usually a short name has matched a stranger.
 	Garbled bool
 	Leaders *Leaders
+	// Outline is nil if none was asked for, or if the branch is too old to know of outlines.
+	Outline *proof.Outline
 	// Listed has the entries of a list, with any keys that came beside them.
 	Listed []proof.Entry
 	Keys   map[item.ID]string
@@ -143,6 +149,11 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 	}
 	if reply.Report != nil {
 		reply.Report.Snapshot, reply.Report.Total = snapshot, reply.Total
+	}
+	if r.outline != nil && tell.Outline != nil {
+		if reply.Outline, err = r.outline.read(tell.Outline, bits); err != nil {
+			return nil, err
+		}
 	}
 	if ask.Rising != 0 {
 		if reply.Rising, err = readRising(tell.Rising, bits); err != nil {

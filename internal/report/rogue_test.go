@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -8,11 +9,17 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/wire"
 )
 
 func pack(at uint32, n uint64) []byte { return wire.Pack([]wire.Pair{{At: at, N: n}}) }
+
+func outline(directories []byte, ceilings ...uint32) *wire.Outline {
+	packed, _ := binary.Append(nil, binary.LittleEndian, ceilings)
+	return &wire.Outline{Directories: directories, Ceilings: packed}
+}
 
 // Each case spoils an honest reply to a request that asks for some of everything.
 func TestASpoiltReplyIsNotBelieved(t *testing.T) {
@@ -20,39 +27,49 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		spoil func(p *wire.Tell)
 		want  error
 	}{
-		"nothing":                  {func(*wire.Tell) {}, nil},
-		"a total that is not one":  {func(p *wire.Tell) { p.Total = float32(math.NaN()) }, errMalformed},
-		"a page not asked for":     {func(p *wire.Tell) { p.More = true }, errMalformed},
-		"too few values":           {func(p *wire.Tell) { p.Values = nil }, errMalformed},
-		"a value too large":        {func(p *wire.Tell) { p.Values[0] = item.MaxValue + 1 }, errMalformed},
-		"no leaders":               {func(p *wire.Tell) { p.Leaders = nil }, errMalformed},
-		"too many leaders":         {func(p *wire.Tell) { p.Leaders.Entries = p.Listed }, errMalformed},
-		"a key of no leader":       {func(p *wire.Tell) { p.Leaders.Keys = [][]byte{[]byte("/9")} }, errMalformed},
-		"too many leaders' keys":   {func(p *wire.Tell) { p.Leaders.Keys = [][]byte{[]byte("/0"), []byte("/1")} }, errMalformed},
-		"a rest too large":         {func(p *wire.Tell) { p.Leaders.Rest = item.MaxValue + 1 }, errMalformed},
-		"a level off the scale":    {func(p *wire.Tell) { p.Leaders.Histogram = pack(item.Levels, 1) }, errMalformed},
-		"an entry of 0":            {func(p *wire.Tell) { p.Listed.Values[0] = 0 }, errMalformed},
-		"an entry too large":       {func(p *wire.Tell) { p.Listed.Values[0] = item.MaxValue + 1 }, errMalformed},
-		"an entry twice":           {func(p *wire.Tell) { copy(p.Listed.Ids[item.IDBytes:], p.Listed.Ids[:item.IDBytes]) }, errMalformed},
-		"an id cut short":          {func(p *wire.Tell) { p.Listed.Ids = p.Listed.Ids[1:] }, errMalformed},
-		"a key that is none":       {func(p *wire.Tell) { p.Keys = append(p.Keys, []byte("\n")) }, errMalformed},
-		"a key withheld":           {func(p *wire.Tell) { p.Keys = p.Keys[1:] }, errWithheld},
-		"a leader over its report": {func(p *wire.Tell) { p.Leaders.Entries.Values[0] *= 2 }, errContradiction},
-		"an entry over its report": {func(p *wire.Tell) { p.Listed.Values[0] *= 2 }, errContradiction},
-		"a shift off the scale":    {func(p *wire.Tell) { p.Report.Shift = item.Levels }, errMalformed},
-		"a threshold off it":       {func(p *wire.Tell) { p.Report.Raised = item.Levels - 20 }, errMalformed},
-		"a new ceiling off it":     {func(p *wire.Tell) { p.Report.FromNothing, p.Report.Added = true, pack(0, item.Levels-21) }, errMalformed},
-		"a ceiling raised off it":  {func(p *wire.Tell) { p.Report.Changed = pack(0, 2*item.Levels) }, errMalformed},
-		"a ceiling below it":       {func(p *wire.Tell) { p.Report.Changed = pack(0, 2*item.Levels-1) }, errMalformed},
-		"a change to no ceiling":   {func(p *wire.Tell) { p.Report.Changed = pack(18, 0) }, errMalformed},
-		"a value for no name":      {func(p *wire.Tell) { p.Report.Increments = pack(2, 1) }, errMalformed},
-		"a fingerprint too wide":   {func(p *wire.Tell) { p.Report.Added = pack(1<<24, 0) }, errMalformed},
-		"too many ceilings":        {func(p *wire.Tell) { p.Report.Added = pack(0, 0) }, errMalformed},
-		"another digest":           {func(p *wire.Tell) { p.Report.Digest += 2 }, errDigest},
-		"another value":            {func(p *wire.Tell) { p.Report.Increments = pack(0, 1) }, errDigest},
-		"another ceiling":          {func(p *wire.Tell) { p.Report.Changed = pack(0, 0) }, errDigest},
-		"another threshold":        {func(p *wire.Tell) { p.Report.Raised = 1 }, errDigest},
-		"another base":             {func(p *wire.Tell) { p.Report.FromNothing = true }, errDigest},
+		"nothing":                   {func(*wire.Tell) {}, nil},
+		"a total that is not one":   {func(p *wire.Tell) { p.Total = float32(math.NaN()) }, errMalformed},
+		"a page not asked for":      {func(p *wire.Tell) { p.More = true }, errMalformed},
+		"too few values":            {func(p *wire.Tell) { p.Values = nil }, errMalformed},
+		"a value too large":         {func(p *wire.Tell) { p.Values[0] = item.MaxValue + 1 }, errMalformed},
+		"no leaders":                {func(p *wire.Tell) { p.Leaders = nil }, errMalformed},
+		"too many leaders":          {func(p *wire.Tell) { p.Leaders.Entries = p.Listed }, errMalformed},
+		"a key of no leader":        {func(p *wire.Tell) { p.Leaders.Keys = [][]byte{[]byte("/9")} }, errMalformed},
+		"too many leaders' keys":    {func(p *wire.Tell) { p.Leaders.Keys = [][]byte{[]byte("/0"), []byte("/1")} }, errMalformed},
+		"a rest too large":          {func(p *wire.Tell) { p.Leaders.Rest = item.MaxValue + 1 }, errMalformed},
+		"a level off the scale":     {func(p *wire.Tell) { p.Leaders.Histogram = pack(item.Levels, 1) }, errMalformed},
+		"an entry of 0":             {func(p *wire.Tell) { p.Listed.Values[0] = 0 }, errMalformed},
+		"an entry too large":        {func(p *wire.Tell) { p.Listed.Values[0] = item.MaxValue + 1 }, errMalformed},
+		"an entry twice":            {func(p *wire.Tell) { copy(p.Listed.Ids[item.IDBytes:], p.Listed.Ids[:item.IDBytes]) }, errMalformed},
+		"an id cut short":           {func(p *wire.Tell) { p.Listed.Ids = p.Listed.Ids[1:] }, errMalformed},
+		"a key that is none":        {func(p *wire.Tell) { p.Keys = append(p.Keys, []byte("\n")) }, errMalformed},
+		"a key withheld":            {func(p *wire.Tell) { p.Keys = p.Keys[1:] }, errWithheld},
+		"a leader over its report":  {func(p *wire.Tell) { p.Leaders.Entries.Values[0] *= 2 }, errContradiction},
+		"an entry over its report":  {func(p *wire.Tell) { p.Listed.Values[0] *= 2 }, errContradiction},
+		"a shift off the scale":     {func(p *wire.Tell) { p.Report.Shift = item.Levels }, errMalformed},
+		"a threshold off it":        {func(p *wire.Tell) { p.Report.Raised = item.Levels - 20 }, errMalformed},
+		"a new ceiling off it":      {func(p *wire.Tell) { p.Report.FromNothing, p.Report.Added = true, pack(0, item.Levels-21) }, errMalformed},
+		"a ceiling raised off it":   {func(p *wire.Tell) { p.Report.Changed = pack(0, 2*item.Levels) }, errMalformed},
+		"a ceiling below it":        {func(p *wire.Tell) { p.Report.Changed = pack(0, 2*item.Levels-1) }, errMalformed},
+		"a change to no ceiling":    {func(p *wire.Tell) { p.Report.Changed = pack(18, 0) }, errMalformed},
+		"a value for no name":       {func(p *wire.Tell) { p.Report.Increments = pack(2, 1) }, errMalformed},
+		"a fingerprint too wide":    {func(p *wire.Tell) { p.Report.Added = pack(1<<24, 0) }, errMalformed},
+		"too many ceilings":         {func(p *wire.Tell) { p.Report.Added = pack(0, 0) }, errMalformed},
+		"an outline cut short":      {func(p *wire.Tell) { p.Outline.Ceilings = p.Outline.Ceilings[1:] }, errMalformed},
+		"an outline too long":       {func(p *wire.Tell) { p.Outline.Ceilings = append(p.Outline.Ceilings, 0) }, errMalformed},
+		"an outline too deep":       {func(p *wire.Tell) { p.Outline = outline(pack(0, 3<<16), 1, 2, 3) }, errMalformed},
+		"an outline out of order":   {func(p *wire.Tell) { p.Outline = outline(pack(0, 2<<16), 2, 1) }, errMalformed},
+		"an outline at a threshold": {func(p *wire.Tell) { p.Outline = outline(pack(0, 1<<16|1), 1) }, errMalformed},
+		"an outline off the scale":  {func(p *wire.Tell) { p.Outline = outline(pack(0, 1<<16), item.Levels) }, errMalformed},
+		"a directory off it":        {func(p *wire.Tell) { p.Outline = outline(pack(0, item.Levels)) }, errMalformed},
+		"its sum off it":            {func(p *wire.Tell) { p.Outline = outline(pack(0, item.Levels<<8)) }, errMalformed},
+		"a directory not asked for": {func(p *wire.Tell) { p.Outline = outline(pack(1, 1)) }, errMalformed},
+		"no outline":                {func(p *wire.Tell) { p.Outline = nil }, nil},
+		"another digest":            {func(p *wire.Tell) { p.Report.Digest += 2 }, errDigest},
+		"another value":             {func(p *wire.Tell) { p.Report.Increments = pack(0, 1) }, errDigest},
+		"another ceiling":           {func(p *wire.Tell) { p.Report.Changed = pack(0, 0) }, errDigest},
+		"another threshold":         {func(p *wire.Tell) { p.Report.Raised = 1 }, errDigest},
+		"another base":              {func(p *wire.Tell) { p.Report.FromNothing = true }, errDigest},
 	} {
 		branch, table := NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(20, 100_000))
 		r := reportOn(exchange(t, branch, table, reportOn(nil))[0].Report)
@@ -61,6 +78,7 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 			all = append(all, e.ID.Fingerprint(24))
 		}
 		r.AskForKeys(all, 0)
+		r.AskForOutline(NewOutlineAsk(item.Directories{""}, []int{2}))
 		r.Ask.Leaders, r.Ask.List, r.Ask.Report.MostCeilings = 3, &wire.List{Under: PackFingerprints(all)}, 18
 		r.Ask.ValuesOf, r.Values, r.Ask.LeaderKeys = [][]byte{[]byte("/1")}, 1, 1
 		page := tell(t, branch, table, r.Ask)[0]
@@ -130,16 +148,22 @@ func TestADifferenceAppliedToTheWrongBaseIsGarbled(t *testing.T) {
 
 func TestABranchRefusesAnAskBeyondItsLimits(t *testing.T) {
 	for name, ask := range map[string]*wire.Ask{
-		"no ask":                          nil,
-		"too many leaders":                {Leaders: MaxLeaders + 1},
-		"no bits":                         {SpareBits: 24},
-		"a threshold off the scale":       {Report: &wire.ReportAsk{NameBytes: 4, Threshold: item.Levels}},
-		"too many ceilings":               {Report: &wire.ReportAsk{NameBytes: 4, MostCeilings: MaxCeilings + 1}},
-		"names shorter than fingerprints": {Report: &wire.ReportAsk{NameBytes: 2}},
-		"names longer than ids":           {Report: &wire.ReportAsk{NameBytes: 17}},
-		"half a name":                     {Report: &wire.ReportAsk{NameBytes: 4, Add: []byte{1, 2}}},
-		"too many names":                  {Report: &wire.ReportAsk{NameBytes: 4, Add: slices.Repeat([]byte{1, 2, 3, 4}, MaxNames+1)}},
-		"a fingerprint too wide":          {List: &wire.List{Under: pack(1<<24, 0)}},
+		"no ask":                           nil,
+		"too many leaders":                 {Leaders: MaxLeaders + 1},
+		"no bits":                          {SpareBits: 24},
+		"a threshold off the scale":        {Report: &wire.ReportAsk{NameBytes: 4, Threshold: item.Levels}},
+		"too many ceilings":                {Report: &wire.ReportAsk{NameBytes: 4, MostCeilings: MaxCeilings + 1}},
+		"names shorter than fingerprints":  {Report: &wire.ReportAsk{NameBytes: 2}},
+		"names longer than ids":            {Report: &wire.ReportAsk{NameBytes: 17}},
+		"half a name":                      {Report: &wire.ReportAsk{NameBytes: 4, Add: []byte{1, 2}}},
+		"too many names":                   {Report: &wire.ReportAsk{NameBytes: 4, Add: slices.Repeat([]byte{1, 2, 3, 4}, MaxNames+1)}},
+		"no directories":                   {Outline: &wire.OutlineAsk{}},
+		"no empty directory":               {Outline: NewOutlineAsk(item.Directories{"a"}, []int{1}).message},
+		"directories out of order":         {Outline: NewOutlineAsk(item.Directories{"", "b", "a"}, []int{1, 1, 1}).message},
+		"a directory cut short":            {Outline: &wire.OutlineAsk{Directories: []byte{1, 0, 0, 1, 0, 2, 'a'}}},
+		"a directory that shares too much": {Outline: &wire.OutlineAsk{Directories: []byte{1, 0, 0, 1, 1, 1, 'a'}}},
+		"too deep an outline":              {Outline: NewOutlineAsk(item.Directories{"", "a"}, []int{proof.MaxOutlined, 1}).message},
+		"a fingerprint too wide":           {List: &wire.List{Under: pack(1<<24, 0)}},
 	} {
 		if err := NewReporter(secret, PageBytes).Answer(reporttest.Table{}, ask, func(*wire.Tell) error { return nil }); err == nil {
 			t.Errorf("%s: it was answered", name)

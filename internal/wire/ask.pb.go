@@ -42,7 +42,8 @@ type Ask struct {
 	// Send every counter of this key as values, and nothing else.
 	Lookup []byte `protobuf:"bytes,9,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	// If not 0, send the items that have risen out of step since the last ask with this number.
-	Rising uint32 `protobuf:"varint,10,opt,name=rising,proto3" json:"rising,omitempty"`
+	Rising  uint32      `protobuf:"varint,10,opt,name=rising,proto3" json:"rising,omitempty"`
+	Outline *OutlineAsk `protobuf:"bytes,11,opt,name=outline,proto3" json:"outline,omitempty"`
 	// If the leaders are all the items, add the keys of so many of the largest that the report does not name.
 	// With this, a report that has a ceiling also gets its fallback_leaders, if those are all the items.
 	LeaderKeys    uint32 `protobuf:"varint,12,opt,name=leader_keys,json=leaderKeys,proto3" json:"leader_keys,omitempty"`
@@ -150,11 +151,66 @@ func (x *Ask) GetRising() uint32 {
 	return 0
 }
 
+func (x *Ask) GetOutline() *OutlineAsk {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
+}
+
 func (x *Ask) GetLeaderKeys() uint32 {
 	if x != nil {
 		return x.LeaderKeys
 	}
 	return 0
+}
+
+// OutlineAsk asks for the ceilings of the largest items in each of some directories.
+// A key is in the longest directory that it starts with.
+type OutlineAsk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each directory, rising from the empty one, three varints: the most ceilings that it may
+	// have, how many bytes it shares with the one before, and how many more. Then those bytes.
+	Directories   []byte `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutlineAsk) Reset() {
+	*x = OutlineAsk{}
+	mi := &file_ask_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutlineAsk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutlineAsk) ProtoMessage() {}
+
+func (x *OutlineAsk) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutlineAsk.ProtoReflect.Descriptor instead.
+func (*OutlineAsk) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OutlineAsk) GetDirectories() []byte {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
 }
 
 // List asks for exact values, in id order.
@@ -172,7 +228,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_ask_proto_msgTypes[1]
+	mi := &file_ask_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +240,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[1]
+	mi := &file_ask_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +253,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{1}
+	return file_ask_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *List) GetAbove() uint64 {
@@ -233,7 +289,7 @@ type KeysAsk struct {
 
 func (x *KeysAsk) Reset() {
 	*x = KeysAsk{}
-	mi := &file_ask_proto_msgTypes[2]
+	mi := &file_ask_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +301,7 @@ func (x *KeysAsk) String() string {
 func (*KeysAsk) ProtoMessage() {}
 
 func (x *KeysAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[2]
+	mi := &file_ask_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +314,7 @@ func (x *KeysAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysAsk.ProtoReflect.Descriptor instead.
 func (*KeysAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{2}
+	return file_ask_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeysAsk) GetUnder() []byte {
@@ -302,7 +358,7 @@ type ReportAsk struct {
 
 func (x *ReportAsk) Reset() {
 	*x = ReportAsk{}
-	mi := &file_ask_proto_msgTypes[3]
+	mi := &file_ask_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +370,7 @@ func (x *ReportAsk) String() string {
 func (*ReportAsk) ProtoMessage() {}
 
 func (x *ReportAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[3]
+	mi := &file_ask_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +383,7 @@ func (x *ReportAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAsk.ProtoReflect.Descriptor instead.
 func (*ReportAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{3}
+	return file_ask_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReportAsk) GetView() uint32 {
@@ -407,14 +463,15 @@ type Tell struct {
 	// A key is on the same page as its entry, if it has one.
 	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Pairs (fingerprint, level of the rise).
-	Rising        []byte `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
+	Rising        []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
+	Outline       *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_ask_proto_msgTypes[4]
+	mi := &file_ask_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +483,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[4]
+	mi := &file_ask_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +496,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{4}
+	return file_ask_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tell) GetMore() bool {
@@ -498,6 +555,69 @@ func (x *Tell) GetRising() []byte {
 	return nil
 }
 
+func (x *Tell) GetOutline() *Outline {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
+}
+
+// An Outline has one ceiling for each item that is above its directory's threshold.
+type Outline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Pairs (directory, its number of ceilings << 16 | the level of the sum of its other items << 8 |
+	// its threshold's level). A sum beyond the scale has the last level.
+	Directories []byte `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
+	// Those of each directory in turn, rising. Each is fingerprint << 8 | level, in 4 bytes, little-endian.
+	Ceilings      []byte `protobuf:"bytes,2,opt,name=ceilings,proto3" json:"ceilings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outline) Reset() {
+	*x = Outline{}
+	mi := &file_ask_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outline) ProtoMessage() {}
+
+func (x *Outline) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outline.ProtoReflect.Descriptor instead.
+func (*Outline) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Outline) GetDirectories() []byte {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+func (x *Outline) GetCeilings() []byte {
+	if x != nil {
+		return x.Ceilings
+	}
+	return nil
+}
+
 type Leaders struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries *Entries               `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
@@ -513,7 +633,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ask_proto_msgTypes[5]
+	mi := &file_ask_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +645,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[5]
+	mi := &file_ask_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +658,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{5}
+	return file_ask_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leaders) GetEntries() *Entries {
@@ -582,7 +702,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ask_proto_msgTypes[6]
+	mi := &file_ask_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +714,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[6]
+	mi := &file_ask_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +727,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{6}
+	return file_ask_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entries) GetIds() []byte {
@@ -655,7 +775,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_ask_proto_msgTypes[7]
+	mi := &file_ask_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +787,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[7]
+	mi := &file_ask_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +800,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{7}
+	return file_ask_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Difference) GetDigest() uint64 {
@@ -736,7 +856,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\"\xe5\x02\n" +
+	"\task.proto\x12\ftreetop.wire\"\x99\x03\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -750,9 +870,13 @@ const file_ask_proto_rawDesc = "" +
 	"\x05paged\x18\b \x01(\bR\x05paged\x12\x16\n" +
 	"\x06lookup\x18\t \x01(\fR\x06lookup\x12\x16\n" +
 	"\x06rising\x18\n" +
-	" \x01(\rR\x06rising\x12\x1f\n" +
+	" \x01(\rR\x06rising\x122\n" +
+	"\aoutline\x18\v \x01(\v2\x18.treetop.wire.OutlineAskR\aoutline\x12\x1f\n" +
 	"\vleader_keys\x18\f \x01(\rR\n" +
-	"leaderKeys\"U\n" +
+	"leaderKeys\".\n" +
+	"\n" +
+	"OutlineAsk\x12 \n" +
+	"\vdirectories\x18\x01 \x01(\fR\vdirectories\"U\n" +
 	"\x04List\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\x12!\n" +
 	"\fskip_leaders\x18\x02 \x01(\rR\vskipLeaders\x12\x14\n" +
@@ -771,7 +895,7 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\"\x86\x02\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\"\xb7\x02\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -780,7 +904,11 @@ const file_ask_proto_rawDesc = "" +
 	"\x06values\x18\x05 \x03(\x04R\x06values\x120\n" +
 	"\x06report\x18\x06 \x01(\v2\x18.treetop.wire.DifferenceR\x06report\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x16\n" +
-	"\x06rising\x18\b \x01(\fR\x06rising\"\x80\x01\n" +
+	"\x06rising\x18\b \x01(\fR\x06rising\x12/\n" +
+	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\"G\n" +
+	"\aOutline\x12 \n" +
+	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
+	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x80\x01\n" +
 	"\aLeaders\x12/\n" +
 	"\aentries\x18\x01 \x01(\v2\x15.treetop.wire.EntriesR\aentries\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04rest\x12\x1c\n" +
@@ -814,30 +942,34 @@ func file_ask_proto_rawDescGZIP() []byte {
 	return file_ask_proto_rawDescData
 }
 
-var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ask_proto_goTypes = []any{
 	(*Ask)(nil),        // 0: treetop.wire.Ask
-	(*List)(nil),       // 1: treetop.wire.List
-	(*KeysAsk)(nil),    // 2: treetop.wire.KeysAsk
-	(*ReportAsk)(nil),  // 3: treetop.wire.ReportAsk
-	(*Tell)(nil),       // 4: treetop.wire.Tell
-	(*Leaders)(nil),    // 5: treetop.wire.Leaders
-	(*Entries)(nil),    // 6: treetop.wire.Entries
-	(*Difference)(nil), // 7: treetop.wire.Difference
+	(*OutlineAsk)(nil), // 1: treetop.wire.OutlineAsk
+	(*List)(nil),       // 2: treetop.wire.List
+	(*KeysAsk)(nil),    // 3: treetop.wire.KeysAsk
+	(*ReportAsk)(nil),  // 4: treetop.wire.ReportAsk
+	(*Tell)(nil),       // 5: treetop.wire.Tell
+	(*Outline)(nil),    // 6: treetop.wire.Outline
+	(*Leaders)(nil),    // 7: treetop.wire.Leaders
+	(*Entries)(nil),    // 8: treetop.wire.Entries
+	(*Difference)(nil), // 9: treetop.wire.Difference
 }
 var file_ask_proto_depIdxs = []int32{
-	1, // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
-	3, // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
-	2, // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
-	5, // 3: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
-	6, // 4: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
-	7, // 5: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
-	6, // 6: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
+	4, // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
+	3, // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
+	1, // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
+	7, // 4: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
+	8, // 5: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
+	9, // 6: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
+	6, // 7: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
+	8, // 8: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ask_proto_init() }
@@ -851,7 +983,7 @@ func file_ask_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ask_proto_rawDesc), len(file_ask_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

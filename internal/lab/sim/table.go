@@ -68,6 +68,10 @@ func (l *library) newCounts(branch int, since uint64) *counts {
 
 func (c *counts) id(s slot) item.ID { return c.shelves[s.shelf()].ids[s.rank()] }
 
+func (c *counts) key(s slot) string {
+	return string(c.workload.AppendKey(nil, workload.NewItem(c.shelves[s.shelf()].catalogue, s.rank())))
+}
+
 func (c *counts) value(s slot, counter int) uint64 {
 	return c.widen(s, counter, c.shelves[s.shelf()].values[s.rank()][counter])
 }
@@ -324,5 +328,26 @@ func (t *table) Key(id item.ID) (string, bool) {
 	if !ok {
 		return "", false
 	}
-	return string(t.counts.workload.AppendKey(nil, workload.NewItem(t.counts.shelves[s.shelf()].catalogue, s.rank()))), true
+	return t.counts.key(s), true
+}
+
+// ByDirectory makes an item's key only if one of dirs lies within the item's own directory.
+func (t *table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
+	c := t.counts
+	places := make([]int, len(c.names))
+	for i, name := range c.names {
+		places[i] = dirs.Of(name)
+	}
+	for _, name := range dirs {
+		if _, known := c.numbers[name]; !known {
+			places[c.of([]byte(name))] = -1
+		}
+	}
+	t.scan(0, func(s slot, value uint64) {
+		dir := places[c.shelves[s.shelf()].dirs[s.rank()]]
+		if dir < 0 {
+			dir = dirs.Of(c.key(s))
+		}
+		each(dir, c.id(s), value)
+	})
 }

@@ -51,6 +51,13 @@ func (t Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64
 	return under.Above(0)
 }
 
+// ByDirectory implements report.Table.
+func (t Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
+	for _, e := range t {
+		each(dirs.Of(e.Key), e.ID, e.Value)
+	}
+}
+
 func (t Table) find(id item.ID) proof.Entry {
 	if i, ok := slices.BinarySearchFunc(t, id, func(e proof.Entry, id item.ID) int { return e.ID.Compare(id) }); ok {
 		return t[i]
