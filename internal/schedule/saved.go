@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -41,6 +42,8 @@ type header struct {
 	Counter int
 	K, Asks int
 	Asked   time.Time
+	// Surveyed and Outlined are those of a catalogue's counter.
+	Surveyed, Outlined []time.Time
 	// Branches has the name of each number.
 	Branches []string
 }
@@ -91,7 +94,7 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		if c := &s.counters[i]; c.unsaved && !stopping {
 			catalogue := c.catalogue
 			c.unsaved = false
-			add(header{Counter: i}, func(w io.Writer) error { return plan.WriteCatalogue(w, catalogue) })
+			add(header{Counter: i, Surveyed: slices.Clone(c.surveyed), Outlined: slices.Clone(c.outlined)}, func(w io.Writer) error { return plan.WriteCatalogue(w, catalogue) })
 		}
 	}
 	return files
@@ -115,6 +118,10 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
 		if c := &s.counters[h.Counter]; err == nil {
 			c.catalogue, c.catalogueBytes = catalogue, catalogue.Bytes()
+			c.surveyed, c.outlined = make([]time.Time, len(s.branches)), make([]time.Time, len(s.branches))
+			for i := range min(len(numbers), len(h.Surveyed), len(h.Outlined)) {
+				c.surveyed[numbers[i]], c.outlined[numbers[i]] = earlier(h.Surveyed[i], now), earlier(h.Outlined[i], now)
+			}
 		}
 		return err
 	}

@@ -32,6 +32,8 @@ const (
 	surveyBudget             = time.Minute
 	// A counter's next survey comes at least surveyPause times as long after the last as that took.
 	surveyPause = 2
+	// A branch is asked for a full outline at most every outlineEvery, which takes 0.3% of the slowest link.
+	outlineEvery = 20 * time.Minute
 
 	// A regular view is refreshed whenever its total has grown by refreshGrowth, within these bounds.
 	refreshGrowth             = 0.1
@@ -66,6 +68,8 @@ type counter struct {
 	surveyed   []time.Time
 	nextSurvey time.Time
 	unsaved    bool
+	// outlined has when each was last asked for a full outline. Its listing has one if it was surveyed then.
+	outlined []time.Time
 
 	tag uint32
 	// watcher belongs to the watch under way, which changes it while the Scheduler runs.
@@ -78,6 +82,23 @@ type counter struct {
 func (c *counter) observe(number int, total float64) {
 	c.totals = append(c.totals, make([]float64, max(0, number+1-len(c.totals)))...)
 	c.totals[number] = total
+}
+
+// change returns by what factor a branch's total has risen or fallen since it was surveyed, or 0 if that is not known.
+func (c *counter) change(number int) float64 {
+	_, total, listed := c.catalogue.Surveyed(number)
+	if !listed || number >= len(c.totals) || c.totals[number] == 0 {
+		return 0
+	}
+	return max(c.totals[number]/total, total/c.totals[number])
+}
+
+// worthOutlining reports whether a branch's link can spare a full outline, and whether
+// that would last: its listing has lasted long, or its total has hardly changed since.
+func (c *counter) worthOutlining(now time.Time, number int) bool {
+	_, total, _ := c.catalogue.Surveyed(number)
+	lasting := c.change(number) < math.Sqrt(surveyGrowth) || now.Sub(c.surveyed[number]) > outlineEvery
+	return total > 0 && lasting && now.Sub(c.outlined[number]) > outlineEvery
 }
 
 // freshness is what upkeep knows of a view.
@@ -188,10 +209,11 @@ func (s *Scheduler) survey(now time.Time) {
 		return
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
+	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
 	stale := func(b *branch, growth float64) bool {
-		_, total, listed := c.catalogue.Surveyed(b.number)
-		watched := b.number < len(c.totals) && c.totals[b.number] > 0
-		return !listed || now.Sub(c.surveyed[b.number]) > surveyLife || watched && max(c.totals[b.number]/total, total/c.totals[b.number]) > growth
+		_, _, listed := c.catalogue.Surveyed(b.number)
+		return !listed || now.Sub(c.surveyed[b.number]) > surveyLife || c.change(b.number) > growth ||
+			!c.outlined[b.number].Equal(c.surveyed[b.number]) && c.worthOutlining(now, b.number)
 	}
 	due := 0
 	for _, b := range s.roster {
@@ -207,19 +229,26 @@ func (s *Scheduler) survey(now time.Time) {
 		return
 	}
 	j := s.newJob(now, Background, item.Selection{Counter: i}, s.roster, 0, surveyBudget)
+	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Those that will soon be due go along.
 		if j.absences[place] == nil && (!stale(b, math.Sqrt(surveyGrowth)) || b.Link.RTT > 4*s.usualRTT) {
 			j.absences[place] = notAsked
 		}
+		if full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number); full[place] {
+			c.outlined[b.number] = j.start
+		}
 	}
-	j.patient, s.surveying = true, true
+	// Full outlines are too large for the allowance, and keep to outlineEvery instead.
+	j.patient, j.free, s.surveying = true, slices.Contains(full, true), true
 	j.make = func() plan.Job {
 		var catalogues []*plan.Catalogue
 		for _, c := range s.counters {
 			catalogues = append(catalogues, c.catalogue)
 		}
-		return plan.NewSurvey(s.planFleet(), s.planBranches(j), i, catalogues, c.newcomers)
+		survey := plan.NewSurvey(s.planFleet(), s.planBranches(j), i, catalogues, c.newcomers)
+		survey.Full = full
+		return survey
 	}
 	j.finish = func(now time.Time) {
 		c.catalogue, c.unsaved = j.plan.(*plan.Survey).Catalogue(), true

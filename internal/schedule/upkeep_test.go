@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -56,4 +58,50 @@ func TestRefusedQuestionsDisplaceNoView(t *testing.T) {
 	if a, _ := w.await(t, &Question{K: 3, Explain: true}); !a.Explain.Familiar || len(w.all) > maxViews {
 		t.Errorf("there are %d views, and the first is familiar: %v", len(w.all), a.Explain.Familiar)
 	}
+}
+
+// surveys has the world note the size of each outline that its first branch is asked for.
+func (w *world) surveys() *[]string {
+	var sizes []string
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			if p := c.parts[0]; c.Place == 0 && p.round.job.patient && p.read.Ask.Leaders > 0 {
+				sizes = append(sizes, map[bool]string{false: "short", true: "full"}[p.read.Down > 100 && p.read.Up > 32<<10])
+			}
+		}
+	}
+	return &sizes
+}
+
+func TestFullOutlinesAreFetchedOnlyWhenTheyWillLast(t *testing.T) {
+	w := newWorld(Config{})
+	for range 2 {
+		w.add(200*time.Millisecond, 128, "west", 100)
+	}
+	got := w.surveys()
+	want := func(when string, d time.Duration, surveys ...string) {
+		t.Helper()
+		if w.run(d); !slices.Equal(*got, surveys) {
+			t.Errorf("%s the surveys were %v, want %v", when, *got, surveys)
+		}
+		*got = nil
+	}
+	want("at the start", time.Minute, "short", "full")
+	for _, s := range w.sites {
+		s.counts["/0/0"] *= 10
+	}
+	want("when the totals had doubled", outlineEvery-2*time.Minute, "short")
+	want("when the links could spare another", 2*time.Minute, "full")
+
+	files, old := w.Unsaved(w.now, false), w
+	w = newWorld(Config{})
+	w.now, w.sites, got = old.now, old.sites, w.surveys()
+	for _, file := range files {
+		var data bytes.Buffer
+		if err := errors.Join(file.Write(&data), w.Load(w.now, file.Name, data.Bytes())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.observe()
+	want("after a restart", time.Minute)
 }

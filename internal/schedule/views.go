@@ -169,6 +169,9 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 	var wider []*view
 	for i := range branches {
 		b := &branches[i]
+		if b.Number < len(c.totals) {
+			b.Total = c.totals[b.Number]
+		}
 		if b.Last = guide.report(b.Number); b.Last != nil {
 			b.Drift = guide.reports[b.Number].drift(j.start)
 			continue
