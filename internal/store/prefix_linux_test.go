@@ -51,6 +51,35 @@ func BenchmarkNewPrefix(b *testing.B) {
 	}
 }
 
+// BenchmarkByDirectory times a full-size branch's part in an outline of the most directories.
+func BenchmarkByDirectory(b *testing.B) {
+	dir, t := b.TempDir(), traffic{*benchKeys}
+	s := openSubject(dir, newClock())
+	defer s.Close()
+	t.pass(b, s.apply, 24, 1)
+	time.Sleep(3 * time.Second) // for the last checkpoint
+	p := s.Pin()
+	defer p.Close()
+	table, dirs := must(p.Select(item.Selection{})), item.Directories{""}
+	for id := range table.Above(0) {
+		if key, _ := table.Key(id); len(dirs) < item.MaxDirectories {
+			dirs = append(dirs, key[:len(key)/2])
+		} else {
+			break
+		}
+	}
+	dirs = slices.Compact(slices.Sorted(slices.Values(dirs)))
+	for _, from := range []string{"cached", "from disk"} {
+		items := 0
+		took := timed(func() { table.ByDirectory(dirs, func(int, item.ID, uint64) { items++ }) })
+		if items != table.Histogram().Above(0) {
+			b.Fatalf("it gave %d items: %v", items, table.Err())
+		}
+		report(from, "%d items in %d directories, %.0f ms", items, len(dirs), millis(took))
+		uncache(dir)
+	}
+}
+
 func uncache(dir string) {
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "keys-*"))) {
 		file := must(os.Open(path))
