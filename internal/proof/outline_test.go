@@ -193,3 +193,19 @@ func TestSmallValuesCanLiftOnlySoManyRivals(t *testing.T) {
 		}
 	}
 }
+
+// What a branch has listed replaces its ceiling, so that cannot account for a part of another's.
+func TestTheSingleCeilingOfAFinishedBranchIsNotCounted(t *testing.T) {
+	present, e := fiveItems()
+	present.Ceilings = []proof.Ceiling{proof.NewCeiling(1, item.LevelOf(64))}
+	present.Singles = present.Ceilings
+	e.List = proof.NewList([]uint64{0, 0}, 24, func(all []*proof.Subtotal) int { return len(all) })
+	e.List.Open([]int{0}, []item.Fingerprint{1})
+	if err := e.List.Page(0, nil, false); err != nil {
+		t.Fatal(err)
+	}
+	missing := &proof.Bounds{Names: proof.NoNames, Cover: present.Cover, Bits: 24}
+	if got := certainKeys(proof.Add(present.Names, []*proof.Bounds{present, missing}, 24).Judge(4, e)); got != "" {
+		t.Errorf("%q are certain", got)
+	}
+}

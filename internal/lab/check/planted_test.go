@@ -44,7 +44,7 @@ var plantedBugs = []struct {
 		{"schedule/answer.go", "bounded = bounded && o.namesAll()", ""},
 	}},
 	{"calls every bounded row certain", Certain, []Kind{kill, pause, cutBoth}, []edit{
-		{"proof/verdict.go", " && row.beats(v.rival)", ""},
+		{"proof/verdict.go", "(row.beats(v.rival) ||", "(true ||"},
 	}},
 	{"forgets its views when it restarts", StaysBounded, []Kind{kill, cutBoth}, []edit{
 		{"engine/files.go", "return e.scheduler.Load(time.Now(), filepath.Base(path), body)", "return nil"},
