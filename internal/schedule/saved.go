@@ -22,7 +22,7 @@ import (
 // coordinators which views to keep warm, for the day that askers fail over to them.
 
 const (
-	// A view is saved at once when it is new, or bounds a branch that it did not.
+	// A view is saved at once when it is new, has a guess for a larger k, or bounds a branch that it did not.
 	// Otherwise it is saved at most every saveEvery plus savePerBranch for each of its branches.
 	saveEvery     = time.Second
 	savePerBranch = 50 * time.Millisecond
@@ -78,7 +78,9 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		if !v.standing {
 			pause *= 4
 		}
-		if !v.unsaved || now.Sub(v.saved) < pause && !(v.standing && (stopping || v.gained && now.Sub(v.saved) > pause/16)) {
+		// The first reports come before the guess, which is what makes the view familiar.
+		deeper := v.guess.Covers(v.savedK + 1)
+		if !v.unsaved || now.Sub(v.saved) < pause && !deeper && !(v.standing && (stopping || v.gained && now.Sub(v.saved) > pause/16)) {
 			continue
 		}
 		// The standing views and the catalogues bound every view that has no window.
@@ -87,7 +89,9 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 			reports = append(reports, v.reports[i].Report)
 		}
 		guess := v.guess
-		v.unsaved, v.gained, v.saved = false, false, now
+		if v.unsaved, v.gained, v.saved = false, false, now; guess != nil {
+			v.savedK = guess.K
+		}
 		add(header{View: new(v.key), K: v.k, Asks: v.asks, Asked: v.asked}, func(w io.Writer) error { return plan.WriteView(w, guess, reports) })
 	}
 	for i := range s.counters {
@@ -135,6 +139,9 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	}
 	// However long the coordinator was down, the branches that are away need their bounds.
 	v.guess, v.k, v.asks, v.asked, v.saved, v.unsaved, v.gained = guess, h.K, h.Asks, later(h.Asked, now.Add(-viewLife/2)), now, false, false
+	if guess != nil {
+		v.savedK = guess.K
+	}
 	v.measure()
 	return nil
 }

@@ -93,15 +93,38 @@ func TestFullOutlinesAreFetchedOnlyWhenTheyWillLast(t *testing.T) {
 	want("when the totals had doubled", outlineEvery-2*time.Minute, "short")
 	want("when the links could spare another", 2*time.Minute, "full")
 
-	files, old := w.Unsaved(w.now, false), w
-	w = newWorld(Config{})
-	w.now, w.sites, got = old.now, old.sites, w.surveys()
+	w = w.restart(t, w.Unsaved(w.now, false))
+	got = w.surveys()
+	want("after a restart", time.Minute)
+}
+
+// restart returns a world with the same branches, whose scheduler has loaded some files.
+func (w *world) restart(t *testing.T, files []File) *world {
+	next := newWorld(w.config)
+	next.now, next.sites = w.now, w.sites
 	for _, file := range files {
 		var data bytes.Buffer
-		if err := errors.Join(file.Write(&data), w.Load(w.now, file.Name, data.Bytes())); err != nil {
+		if err := errors.Join(file.Write(&data), next.Load(w.now, file.Name, data.Bytes())); err != nil {
 			t.Fatal(err)
 		}
 	}
-	w.observe()
-	want("after a restart", time.Minute)
+	next.observe()
+	return next
+}
+
+// Files fall due while a view's first question is still under way, and it has no guess yet.
+func TestAViewIsFamiliarAfterACrashSoonAfterItsFirstAnswer(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	for range 2 {
+		w.add(200*time.Millisecond, 1000, "west", 1000)
+	}
+	var files []File
+	w.sent = func([]*Call) { files = append(files, w.Unsaved(w.now, false)...) }
+	for _, k := range []int{10, 50} {
+		w.await(t, &Question{K: k})
+		files = append(files, w.Unsaved(w.now, false)...)
+		if a, _ := w.restart(t, files).await(t, &Question{K: k, Explain: true}); !a.Explain.Familiar {
+			t.Errorf("the top %d is not familiar", k)
+		}
+	}
 }

@@ -91,6 +91,8 @@ type view struct {
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
 	unsaved, gained bool
 	saved           time.Time
+	// savedK is that of the guess in its file.
+	savedK int
 	// shared is the view as last told to other coordinators.
 	shared Hint
 }
