@@ -101,6 +101,11 @@ func (c *counter) worthOutlining(now time.Time, number int) bool {
 	return total > 0 && lasting && now.Sub(c.outlined[number]) > outlineEvery
 }
 
+// lacksOutline reports whether a branch's listing has no full outline, and one is worth fetching.
+func (c *counter) lacksOutline(now time.Time, number int) bool {
+	return !c.outlined[number].Equal(c.surveyed[number]) && c.worthOutlining(now, number)
+}
+
 // freshness is what upkeep knows of a view.
 type freshness struct {
 	// read is when all its branches were last asked. Its total then was total, and the counter's was counted.
@@ -212,14 +217,13 @@ func (s *Scheduler) survey(now time.Time) {
 	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
 	stale := func(b *branch, growth float64) bool {
 		_, _, listed := c.catalogue.Surveyed(b.number)
-		return !listed || now.Sub(c.surveyed[b.number]) > surveyLife || c.change(b.number) > growth ||
-			!c.outlined[b.number].Equal(c.surveyed[b.number]) && c.worthOutlining(now, b.number)
+		return !listed || now.Sub(c.surveyed[b.number]) > surveyLife || c.change(b.number) > growth || c.lacksOutline(now, b.number)
 	}
 	due := 0
 	for _, b := range s.roster {
 		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.stuck(now, Background) && stale(b, surveyGrowth) {
-			// A catalogue takes long to build, but a branch without a listing is poorly bounded.
-			if due++; !listed && now.Sub(c.nextSurvey) > time.Minute {
+			// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
+			if due++; (!listed || c.lacksOutline(now, b.number)) && now.Sub(c.nextSurvey) > time.Minute {
 				due = len(s.roster)
 			}
 		}

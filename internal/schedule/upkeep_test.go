@@ -98,6 +98,25 @@ func TestFullOutlinesAreFetchedOnlyWhenTheyWillLast(t *testing.T) {
 	want("after a restart", time.Minute)
 }
 
+func TestOneBranchThatMissedItsOutlineIsAskedOnItsOwn(t *testing.T) {
+	w := newWorld(Config{})
+	for range 20 {
+		w.add(200*time.Millisecond, 128, "west", 20)
+	}
+	got := w.surveys()
+	for w.counters[0].catalogue == nil {
+		w.run(100 * time.Millisecond)
+	}
+	w.sites[0].Absence = &Absence{Reason: client.Unreachable}
+	w.observe()
+	w.run(time.Minute)
+	w.sites[0].Absence = nil
+	w.observe()
+	if w.run(2 * time.Minute); !slices.Equal(*got, []string{"short", "full"}) {
+		t.Errorf("its surveys were %v", *got)
+	}
+}
+
 // restart returns a world with the same branches, whose scheduler has loaded some files.
 func (w *world) restart(t *testing.T, files []File) *world {
 	next := newWorld(w.config)
