@@ -63,7 +63,9 @@ On the whole fleet, with `idle,for=120s load,operators=400,for=4m,faults=0.01`:
 | seed 1, without weighing | 95% | 57% | 1.06, 3.1 s | 1.9, 4.2 s |
 | seed 1 (98 and 11 questions) | 95% | 85% | 1.06, 3.1 s | 1.7, 4.2 s |
 | seed 2 (105 and 18), with the coordinator's cores modelled | 94% | 87% | 1.34, 4.2 s | 2.6, 5.3 s |
-ALLROWS
+
+Over all first-time rows both seeds give 89%, so the target is missed by a point there. On 128 real branches, with one out, it was 99.6% and 98%, where the first design had 77% of the small questions' rows.
+
 Other traffic, with `idle,for=100s load,operators=200,first=0.5,large=0.15,for=150s,faults=0.01`. The presets have 300 × 30,000 counters. Cells are small and large first-time questions.
 
 | Traffic | Before | After |

@@ -95,6 +95,8 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [73](73-the-full-fleet.md) | The full fleet: 12 billion counters: all up, with 1% failing, and three disasters |
 | [74](74-a-new-prefix-and-a-slow-check.md) | A new prefix, and a slow check: two costs that showed only at full size |
 | [75](75-comparing.md) | Comparing fairly with ClickHouse and the one-round method. |
+| [78](78-bounding-a-missing-branch.md) | Bounding a missing branch under any prefix: outlines, and counting and weighing rivals. |
+| [79](79-a-new-coordinator.md) | A coordinator that has just started, and the loss of one of two. |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. |
 | [81](81-searching-for-bad-cases.md) | Searching for bad cases, and running on real logs. |
 | [82](82-the-baseline.md) | The first design on every kind of traffic and fault, and the five worst cases. |
