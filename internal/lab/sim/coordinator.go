@@ -114,9 +114,13 @@ func (c *coordinator) start() {
 	for _, peer := range c.peers {
 		peer.review()
 	}
-	p.observe()
-	p.nudge()
-	p.every(observeEvery, p.observe)
+	// Upkeep starts with the first look at the fleet, and must not be planned for the first few branches.
+	p.every(observeEvery, func() {
+		if c.ready() {
+			p.observe()
+			p.nudge()
+		}
+	})
 	p.every(progressEvery, p.reportProgress)
 	p.every(saveEvery, p.save)
 	p.every(hintsEvery, p.exchangeHints)
