@@ -63,8 +63,9 @@ On the whole fleet, with `idle,for=120s load,operators=400,for=4m,faults=0.01`:
 | seed 1, without weighing | 95% | 57% | 1.06, 3.1 s | 1.9, 4.2 s |
 | seed 1 (98 and 11 questions) | 95% | 85% | 1.06, 3.1 s | 1.7, 4.2 s |
 | seed 2 (105 and 18), with the coordinator's cores modelled | 94% | 87% | 1.34, 4.2 s | 2.6, 5.3 s |
+| 40 operators after `idle,for=150s` (25 and 3), likewise | 94% | 88% | 0.94, 2.8 s | 2.6, 2.9 s |
 
-Over all first-time rows both seeds give 89%, so the target is missed by a point there. On 128 real branches, with one out, it was 99.6% and 98%, where the first design had 77% of the small questions' rows.
+Over all first-time rows both seeds with 400 operators give 89%, so the target is missed by a point there. On 128 real branches, with one out, it was 99.6% and 98%, where the first design had 77% of the small questions' rows.
 
 Other traffic, with `idle,for=100s load,operators=200,first=0.5,large=0.15,for=150s,faults=0.01`. The presets have 300 × 30,000 counters. Cells are small and large first-time questions.
 
@@ -85,7 +86,9 @@ Other traffic, with `idle,for=100s load,operators=200,first=0.5,large=0.15,for=1
 
 - **Links.** A full outline is about 45 KB up and 22 KB down for each counter. Once an hour that is 0.2% of a 128 Kb/s link, and it is never more often than every 20 minutes.
   Under the loads above, link use moved by half a point at most. A coordinator without a disk takes 7 s of such a link within its first two minutes.
-- **Memory.** About 220 MB for two counters at 2,400 branches. The survey books 730 MB while it runs, which is some 10 s.
+- **Memory.** About 220 MB for two counters at 2,400 branches. The survey books 570 to 730 MB while it runs. With 40 operators the scheduler held 1 GB at most, and a slow link was 2% used.
+- **Waits, for a while.** A survey with full outlines takes 27 s of the port's background share at 2,400 branches, once an hour for each counter. Two first-time questions that came during one
+  took 4.1 and 3.8 s, against 2.8 and 2.9 s without. Surveying a part of the fleet at a time would spread that. It is not built.
 - **The branch.** 1.5 s for 5M keys on a busy machine (`BenchmarkByDirectory`). It reads few keys, since a directory is a range of a key file.
 
 ## What is still missed
@@ -94,7 +97,7 @@ Other traffic, with `idle,for=100s load,operators=200,first=0.5,large=0.15,for=1
   By the table, 90% for the large questions of the whole fleet takes about twice the bytes, and so 200 MB more.
 - **Young counters** outgrow a listing every 90 s, and get only short outlines. Full ones would take 8% of a slow link.
 - **Words and names** have twice the share of branches out, and each language has its own first letters, while the ceilings are divided by the fleet's.
-- **A p99 of 3 s.** Outlines change no wait. A first-time top 1,000 without a guess takes a round of leaders (0.9 s), and then 14 KB of names and the reports on a 128 Kb/s link (2 s),
+- **A p99 of 3 s.** Outlines shorten no wait. A first-time top 1,000 without a guess takes a round of leaders (0.9 s), and then 14 KB of names and the reports on a 128 Kb/s link (2 s),
   and often a third round (0.6 s), with all branches up or not.
 - **Windows** do not use the catalogue, and gain only from counting.
 

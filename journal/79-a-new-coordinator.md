@@ -46,7 +46,7 @@ The first ten seconds are the same wait in both: the branches take about five to
 | | familiar, large (*1.5*) | 0.72, 0.74 | 0.65, 0.65 |
 | | first-time, small (*1.2, p99 2.2*) | 0.88, 1.4 | 0.75, 1.3 |
 
-Without a disk, both catalogues are there after 20 to 50 s, and both sets of outlines after 65 to 95 s. The longest part is fetching the keys. A branch that
+Without a disk, both catalogues are there after 20 to 50 s, and both sets of outlines after 65 to 125 s, the longer times with 100,000 counters. The longest part is fetching the keys. A branch that
 goes away before its outline has come is bounded as poorly as before. A view that was forgotten costs its next asker a first-time wait, however much later.
 
 ## One of two is killed
@@ -58,8 +58,9 @@ goes away before its outline has come is bounded as poorly as before. A view tha
 | 600 × 30,000 | 40 | 20 min | 1.27 | 0.68 |
 | 600 × 30,000 | 400 | 6 min | 0.86 | 1.49 |
 | 2,400 × 20,000 | 400 | 2 min | **1.95**; 3 of 149 over 1.5 | 1.21 |
+| the same, after other changes to the plans and the scheduler | 400 | 2 min | **1.58**; 1 of 149 | 1.50 |
 
-Those three came together, 16 s after the kill. One was a top 100 that borrowed the guess of a larger k, and sent its 4,511 names down every link. The other two took one round
-of a few bytes, and waited behind it. So the hints had made the views familiar, and the miss is in how a large guess is narrowed for a small question.
+All of those came 16 s after the kill. One was a top 100 that sent 4,511 names down every link, and later 1,351, as a guess for a far larger k would have. The other two took one round
+of a few bytes, and waited behind it. So the hints had made the views familiar. The miss is in the size of that guess, and is not mended.
 
 With both coordinators up, a view that was first asked at one a few seconds ago is still first-time at the other: 1.3 to 2.1 s. Hints could carry the names to avoid that. We did not build it.
