@@ -163,7 +163,7 @@ func (b *branch) weight() float64 { return 1 / max(b.Nominal*b.Nominal, 1) }
 // collapsed reports whether a link has a round trip far beyond the fleet's, or has little left of its rate.
 // A link may be several times slower than the roster says, or slower one way, and still be sound.
 func (f *fleet) collapsed(b *branch) bool {
-	return b.Link.RTT > f.usualRTT || min(b.Link.Up, b.Link.Down) < min(usualRate, b.Nominal/10)
+	return b.Link.RTT > f.usualRTT || min(b.Link.Up, b.Link.Down) < min(usualRate, b.Nominal/6)
 }
 
 // usualLink returns the branch's link, or what it should be if it has collapsed.
