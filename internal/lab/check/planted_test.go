@@ -74,7 +74,8 @@ var plantedBugs = []struct {
 		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Class: classes[c.Class]}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
 	}},
 	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"fleet/member.go", "\tif !reads.Take {\n", "\tif reads.Take {\n_, _ = c.session.poll(context.Background())\n} else {\n"},
+		{"fleet/member.go", "// Resume asks", "func (m *Member) Greet() {\nm.branch.mu.Lock()\nv := m.branch.judge()\nm.branch.mu.Unlock()\nif v.usable {\n_, _ = v.session.poll(context.Background())\n}\n}\n\n// Resume asks"},
+		{"engine/call.go", "\te.starts.push(c)\n", "go func() {\nif c.Reads.Take {\nc.member.Greet()\n}\ne.starts.push(c)\n}()\n"},
 	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
 		{"schedule/answer.go", "\to.explain.OwnSeconds = o.explain.Seconds\n", "\to.explain.OwnSeconds = o.explain.Seconds\nif slices.ContainsFunc(j.rounds, func(r client.Round) bool { return r.Answered < r.Asked }) {\nreturn nil, errUnproven\n}\n"},
