@@ -52,10 +52,10 @@ Connections whose alarms are close together share a timer; side by side, that al
 | For each call | 186 µs | **51 µs** | 140 µs | **44 µs** |
 | Live memory | 158 MB | 30 MB | 1,033 MB, in 26 | 149 MB |
 | Goroutines | 9,607 | 9 | | 9 |
-| From the first connection to the last | 3.3 s | 5.1 s | 24 s | 13 s |
+| From the first connection to the last | 3.3 s | 3.3 s | 24 s | 13 s |
 
-The figures move with the machine's other work: at other moments a call at 2,400 took 134 µs before, and 39 now. Nothing here was measured on real hosts.
-Connecting 16,000 took 28 s, and 2,400 the time above, while only 2,048 packets could wait for QUIC. Now 16,384 can.
+The figures are for one reader. They move with the machine's other work: a call at 2,400 has taken 134 to 193 µs before, and 39 to 59 now. With several readers it took 69 beside 59, and idling 0.096 cores beside 0.066. Nothing here was measured on real hosts.
+Connecting took 5 s and 28 s while only 2,048 packets could wait for QUIC. Now 16,384 can.
 
 In the engine, a call had a goroutine and a context. Now the link's callback puts the undecoded reply on a queue, and a few workers decode a batch
 and take the engine's lock once for it. Replies of over 4 KB have their own queue, so that small ones do not wait for them. Paged calls go the same way.
@@ -72,7 +72,7 @@ one burst in eleven. With the packets that we had saved, it may have twelve. `-s
 | --- | --- | --- | --- | --- | --- |
 | QUIC datagrams | 100 | 1.27 s | 1 | 630 | 28.8 |
 | ours, six spare | 340 | 1.43 s | 1 | 1,150 | 18.2 |
-| **ours, twelve spare** | 1,020 | **0.77 s** | **0**; the worst took 1.76 s | 93 | 28.6 |
+| **ours, twelve spare** | 1,020 | **0.77 s** | **0**; the worst took 1.76 s | 101 | 28.6 |
 
 The scheduler books two packets for a small call whatever the loss, so a large fleet with such loss can overrun the port.
 
