@@ -13,7 +13,7 @@ import (
 // replies, and time on the links and the port. Refusing in a second is better than
 // failing in thirty, so one that is waiting for any of those after doorTime is
 // refused. Any other is then admitted, and is answered however long that takes.
-// Familiar questions need no leave of the cores or the port.
+// Familiar questions need no leave of the cores, nor light ones of the port.
 const (
 	doorTime = 800 * time.Millisecond
 	// doorRetry is how often the links and the memory are looked at again for one that is held up.
@@ -21,8 +21,10 @@ const (
 	// followTime is the longest that a question waits for one under way to make its view familiar.
 	followTime = 4 * time.Second
 
-	// A first-time question is held up while the port is booked further ahead than portBacklog.
+	// A question is held up while the port is behind by portBacklog, or if it is familiar by twice that.
 	portBacklog = 500 * time.Millisecond
+	// No fewer than portLinks can overload a port.
+	portLinks = 64
 
 	// Familiar questions leave together, and share their messages. They gather
 	// for gatherEach for each one that comes in a second, but at most for mostGather.
@@ -156,7 +158,7 @@ func (s *Scheduler) consider(now time.Time, q *Question, leaving bool, new []*jo
 	if queued || !s.hasPin(q.Asker) || !familiar && !s.hasCore(q.Asker) {
 		return now.Add(doorRetry), true
 	}
-	if !familiar && (led || !q.admitted) && !(s.hasPort(now) && s.hasLinks(now, q.members, nil, s.reserve(now, q.Asker))) {
+	if !familiar && (led || !q.admitted) && !(s.hasPort(now, portBacklog) && s.hasLinks(now, q.members, nil, s.reserve(now, q.Asker))) {
 		q.retry = now.Add(doorRetry)
 		return q.retry, true
 	}
@@ -206,20 +208,31 @@ func (s *Scheduler) hasPin(asker string) bool {
 	return all < room && own < room*7/8
 }
 
-// hasPort reports whether the port has time for another first-time question.
-func (s *Scheduler) hasPort(now time.Time) bool { return s.backlog[Ordinary].Sub(now) <= portBacklog }
+// hasPort reports whether the port is booked no further ahead than backlog, and is keeping up.
+// The booking rests on estimates, so a round of which much is overdue has the last word.
+func (s *Scheduler) hasPort(now time.Time, backlog time.Duration) bool {
+	return later(s.backlog[Urgent], s.backlog[Ordinary]).Sub(now) <= backlog && !slices.ContainsFunc(s.jobs, func(j *job) bool {
+		r := j.round
+		return r != nil && j.class <= Ordinary && j.waitUntil.IsZero() && !r.paged && r.awaited > max(len(s.roster)/4, portLinks) && now.Sub(r.due) > backlog
+	})
+}
 
 // hasTime reports whether the port and the links can take a job's first round.
 func (s *Scheduler) hasTime(now time.Time, j *job) bool {
 	asker := j.questions[0].Asker
-	reserve := s.reserve(now, asker)
+	reserve, backlog := s.reserve(now, asker), portBacklog
+	if j.familiar {
+		backlog *= 2
+	}
 	switch {
-	case j.class == Exempt || j.class == Urgent && s.isFrugal(now, asker):
+	case j.class == Exempt:
+		return true
+	case !(j.class == Urgent && j.light) && !s.hasPort(now, backlog):
+		return false
+	case j.class == Urgent && s.isFrugal(now, asker):
 		return true
 	case j.class == Ordinary && j.familiar:
 		reserve -= familiarSeconds
-	case j.class == Ordinary && !s.hasPort(now):
-		return false
 	}
 	return s.hasLinks(now, j.members, j.planned.Reads, reserve)
 }

@@ -54,6 +54,8 @@ type job struct {
 	patient, hasty bool
 	// familiar means that it starts from a guess that has served before.
 	familiar bool
+	// light means that the reads of its first round fit a packet each, on average.
+	light bool
 	// free means that it is not charged to the allowance of upkeep.
 	free bool
 
@@ -265,8 +267,10 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		if j.planned = t.rounds[i]; j.planned == nil {
 			j.finish(now)
 			s.drop(now, j)
-		} else if j.familiar && len(j.rounds) == 0 && isLight(j.planned) {
-			j.class = Urgent
+		} else if len(j.rounds) == 0 {
+			if j.light = isLight(j.planned); j.familiar && j.light {
+				j.class = Urgent
+			}
 		}
 	}
 }
