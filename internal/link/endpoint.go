@@ -217,7 +217,7 @@ func (e *endpoint) read(now time.Time, body []byte, awaited bool) error {
 		case trainPart:
 			e.timePart(now, f, len(encoded)+packetOverhead)
 		case timing:
-			e.path.timeTrain(now, f)
+			e.path.timeTrain(now, f, e.port != nil)
 			e.wakeBy(now)
 		case piece, chunk:
 			hold = workingAfter // by when the next one may have come, or the reply have gone

@@ -71,6 +71,8 @@ type sentPacket struct {
 	crossed int64
 	beside  int64
 	alone   bool
+	// fits means that our own packets cannot have queued on the link ahead of it, as far as that has been measured.
+	fits bool
 }
 
 func newPath(nominal float64, rtt time.Duration) path {
@@ -115,6 +117,7 @@ func (p *path) doubts(since, now time.Time) bool {
 func (p *path) send(now time.Time, s sentPacket) {
 	s.at, s.crossed, s.beside = now, p.crossed, p.beside
 	s.alone = now.After(p.busyUntil) && p.inFlight() < 2*maxShard
+	s.fits = p.confirmed || s.alone && p.timed
 	p.flight = append(p.flight, s)
 	p.busyUntil = later(p.busyUntil, now.Add(queueSeen+2*airtime(s.size, p.rate)))
 	if p.sent += int64(s.size); s.awaited {
@@ -153,7 +156,7 @@ func (p *path) settle(now time.Time, a ack, heldUp time.Duration, port *port) {
 
 	// The newest packet tells of the link when idle if it was alone, or just behind one that was.
 	oldest, newest := p.flight[0], p.flight[end-1]
-	p.newestAcked = sentPacket{number: newest.number, size: newest.size, at: newest.at}
+	p.newestAcked = sentPacket{number: newest.number, size: newest.size, at: newest.at, crossed: newest.crossed, fits: newest.fits}
 	first, firstBytes := newest, newest.size
 	if !newest.alone && end > 1 {
 		first = p.flight[end-2]
@@ -181,11 +184,26 @@ func (p *path) settle(now time.Time, a ack, heldUp time.Duration, port *port) {
 	p.atLeast(now, float64(p.delivered-before)/max(now.Sub(oldest.at), time.Microsecond).Seconds())
 }
 
-// metQueue reports whether a packet with this acknowledgement, or the one that it acknowledges, has
+// A queueSign is what a round trip shows of a long queue.
+type queueSign int
+
+const (
+	notQueued queueSign = iota
+	// queuedAnywhere may be behind the connection's own packets, on a link that is slower than it is thought to be.
+	queuedAnywhere
+	queuedElsewhere
+)
+
+// metQueue says whether a packet with this acknowledgement, or the one that it acknowledges, has
 // been in a long queue. Every packet tells, since it says how long after that one it left.
-func (p *path) metQueue(now time.Time, a ack, heldUp time.Duration) bool {
-	s := p.newestAcked
-	return a.newest == s.number && a.delay < maxDelay && now.Sub(s.at)-a.delay-heldUp-airtime(s.size, p.rate) > p.rtt+longQueue
+func (p *path) metQueue(now time.Time, a ack, heldUp time.Duration) queueSign {
+	switch s := p.newestAcked; {
+	case a.newest != s.number || a.delay >= maxDelay || now.Sub(s.at)-a.delay-heldUp-airtime(s.size, p.rate) <= p.rtt+longQueue:
+		return notQueued
+	case s.fits && p.crossed-s.crossed <= crossBytes:
+		return queuedElsewhere
+	}
+	return queuedAnywhere
 }
 
 func (p *path) count(news tally) {

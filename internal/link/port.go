@@ -20,7 +20,8 @@ import (
 //
 // A port with a long queue, or a coordinator that reads too slowly, delays packets instead
 // of losing them. To each link that looks like a fall in its rate. So a delay that strikes
-// many links within a second counts as an overflow too.
+// many links within a second counts as an overflow too, if their own packets cannot explain
+// it: a roster can be wrong about every link, and then they all queue in the same wave.
 const (
 	portSlot = 20 * time.Millisecond
 	// A slot is remembered until every link has asked after its losses.
@@ -101,7 +102,7 @@ type slot struct {
 	watched, acked float64
 	struck         float64 // links that lost one
 	overflowed     bool
-	// Coming in, so many packets had met a long queue, and so many links met their first within delaySlots.
+	// Coming in, so many packets had met a long queue, and so many links met their first within delaySlots that was not of their own making.
 	delayed, delayedLinks float64
 	// confirmed is what they acknowledged.
 	confirmed volume
@@ -233,15 +234,15 @@ func (p *port) received(now time.Time, wireSize int) {
 
 // timed takes a packet that has come in, whether it or the one that it acknowledges met a long
 // queue, and what it shows to have been delivered. LastDelayed is the link's own.
-func (p *port) timed(now time.Time, delayed bool, confirmed volume, lastDelayed *int64) {
-	if p == nil || !delayed {
+func (p *port) timed(now time.Time, sign queueSign, confirmed volume, lastDelayed *int64) {
+	if p == nil || sign == notQueued {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.in.slot(p.number(now))
 	s.delayed, s.confirmed = s.delayed+1, volume{s.confirmed[inPackets] + confirmed[inPackets], s.confirmed[inBytes] + confirmed[inBytes]}
-	if *lastDelayed == 0 || s.number >= *lastDelayed+delaySlots {
+	if sign == queuedElsewhere && (*lastDelayed == 0 || s.number >= *lastDelayed+delaySlots) {
 		s.delayedLinks, *lastDelayed = s.delayedLinks+1, s.number
 	}
 }
@@ -349,7 +350,9 @@ func (p *port) judgeDelays(now time.Time) {
 	p.overflowAt = now
 	p.overflows.Add(reviewEvery.Seconds())
 	if n := float64(len(queued)); n >= float64(delaySlots/2) {
-		if unit := p.unit(volume{sum[inPackets] / n, sum[inBytes] / n}); sum[unit]/n < p.limit[unit]*portSlot.Seconds() {
+		// Less than any port carries has not filled this one.
+		unit := p.unit(volume{sum[inPackets] / n, sum[inBytes] / n})
+		if rate := sum[unit] / n / portSlot.Seconds(); rate > leastCapacity[unit] && rate < p.limit[unit] {
 			p.cut(now, queued, carried)
 		}
 	}

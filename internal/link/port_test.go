@@ -118,6 +118,74 @@ func TestAPortWithALongQueueIsMeasuredAndSlowsNoLink(t *testing.T) {
 	}
 }
 
+// Every link queues, and at the same moment, though the port is all but idle.
+func TestManySlowLinksAreNotTakenForAFullPort(t *testing.T) {
+	const nominal, slow = 512, 128
+	for _, way := range []string{"up", "down"} {
+		for _, when := range []string{"from the start", "later"} {
+			t.Run(way+" "+when, func(t *testing.T) {
+				simulate(t, lan, func(t *testing.T, bed *testbed) {
+					links, random := make([]waveLink, 16), rand.New(rand.NewPCG(1, 1))
+					for i := range links {
+						links[i].shape = netmodel.Shape{Kbps: nominal, RTT: time.Duration(200+random.IntN(400)) * time.Millisecond}
+					}
+					socket := bed.openFleet(links, random)
+					slowed := func(l waveLink) *line { return map[string]*line{"up": l.up, "down": l.down}[way] }
+					slowDown := func() {
+						for _, l := range links {
+							slowed(l).set(shape{kbps: slow, delay: l.shape.RTT / 2})
+						}
+					}
+					if when != "later" {
+						slowDown()
+					}
+					defer connectFleet(t, plainSocket{socket}, links)()
+					if time.Sleep(2 * time.Second); when == "later" {
+						time.Sleep(shareWindow)
+						slowDown()
+					}
+					start, request, reply := time.Now(), 20_000, 100
+					if way == "up" {
+						request, reply = reply, request
+					}
+					for time.Since(start) < time.Minute {
+						bookedWave(t, links, request, reply)
+					}
+					// These packets fill the links' queues and are lost together, which does pass for an overflow, until each link's next train.
+					doubtful := way == "down" && when == "later"
+					if doubtful {
+						start = start.Add(2 * shareWindow)
+					}
+					for _, l := range links {
+						s, used := l.conn.Stats(), float64(slowed(l).busiest(start, shareWindow))/(slow*bytesPerKbit*shareWindow.Seconds())
+						if min(s.Up, s.Down) > slow*bytesPerKbit || used > 0.5 {
+							t.Fatalf("%.1f%% of a link was used, and its stats are %+v", 100*used, s)
+						}
+					}
+					if packets, bytes := links[0].conn.listener.Port(); !doubtful && (packets < FirstPacketRate || bytes < FirstByteRate) {
+						t.Errorf("the port is thought to carry %.0f packets and %.0f bytes a second", packets, bytes)
+					}
+				})
+			})
+		}
+	}
+}
+
+// A longer route delays even the heartbeats of idle links, but they are too few to have filled any port.
+func TestALongerRouteDoesNotLowerThePortsCapacity(t *testing.T) {
+	p := newPort(time.Now(), nil)
+	const links = 2400
+	p.resize(links)
+	for i := range links {
+		now := p.origin.Add(portSlot + beatEvery*time.Duration(i)/links)
+		p.received(now, packetOverhead)
+		p.timed(now, queuedElsewhere, volume{1, 100}, new(int64))
+		if packets, _ := p.capacity(now); packets < FirstPacketRate {
+			t.Fatalf("the port is thought to carry %.0f packets a second", packets)
+		}
+	}
+}
+
 // A portModel offers a port waves of small packets, each to a link of its own, at the pace that the port allows.
 type portModel struct {
 	*port

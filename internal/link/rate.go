@@ -158,8 +158,9 @@ func (g *gauge) decide(now time.Time, sample float64) {
 
 func speed(bytes float64, d time.Duration) float64 { return bytes / max(d, time.Microsecond).Seconds() }
 
-// timeTrain takes the peer's timing of a train.
-func (g *gauge) timeTrain(now time.Time, t timing) {
+// timeTrain takes the peer's timing of a train. One from the coordinator passes its port
+// in one piece, before the link spaces it out, so no overflow there excuses what it shows.
+func (g *gauge) timeTrain(now time.Time, t timing, fromCoordinator bool) {
 	size := float64(g.trainSize)
 	if t.train != g.train || size == 0 {
 		return
@@ -167,7 +168,13 @@ func (g *gauge) timeTrain(now time.Time, t timing) {
 	// Packets that have waited for a stalled host look steady too, and very fast.
 	sample := speed(size, t.gap)
 	if g.trainSize = 0; t.steady && sample <= agreeAbove*g.nominal {
+		if !fromCoordinator {
+			g.decide(now, sample)
+			return
+		}
+		g.excusedUntil = time.Time{}
 		g.decide(now, sample)
+		g.fellAt = time.Time{}
 	} else if sample > agreeAbove*g.rate && speed(size, t.longest) <= agreeAbove*g.rate {
 		g.discard(0) // only some of them were fast
 	} else {
