@@ -57,7 +57,8 @@ type Conn struct {
 
 	reported    report
 	hasReported bool
-	upMeter     meter // mirrors the branch's own
+	slowedAt    time.Time // when a train last showed the way up to be slower than reported
+	upMeter     meter     // mirrors the branch's own
 
 	lastBeat time.Time
 	// What the branch has not been told of.
@@ -69,7 +70,7 @@ func newConn(l *Listener, q *quicConn, cert *x509.Certificate, nominal float64) 
 	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call), retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce)}
 	c.port, c.metrics, c.traffic = l.port, l.metrics, handshakeTraffic(q)
 	c.mu.Lock()
-	if err := c.open(l.mux, q, c, nominal, l.config.Share); err != nil {
+	if err := c.open(l.mux, q, c, slotOf(q).taken, nominal, l.config.Share); err != nil {
 		c.mu.Unlock()
 		return nil, err
 	}
@@ -162,7 +163,7 @@ func (c *Conn) peerRate() float64 { return float64(c.reported.kbps) * bytesPerKb
 // timedPeer believes a slow way up at once. The branch's report of it takes another round trip.
 func (c *Conn) timedPeer(now time.Time, rate float64) {
 	if rate < agreeBelow*c.peerRate() && !c.port.overflowedLately(now) {
-		c.reported.kbps = round(max(rate, minRate) / bytesPerKbit)
+		c.reported.kbps, c.slowedAt = round(max(rate, minRate)/bytesPerKbit), now
 	}
 }
 
@@ -212,6 +213,9 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		}
 		if f.kbps < c.reported.kbps && c.port.overflowedLately(now) {
 			f.kbps, c.owesBeat = c.reported.kbps, true // which has the branch take the fall back
+		}
+		if c.path.newestAcked.at.Before(c.slowedAt) {
+			f.kbps = min(f.kbps, c.reported.kbps) // the report left before the branch had the train's timing
 		}
 		f.debt = max(f.debt, c.reported.debt)
 		c.pacer.owe(now, 1000*min(f.debt-c.reported.debt, int(shareWindow.Seconds()*c.path.nominal/1000)), c.path.nominal)

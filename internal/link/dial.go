@@ -182,7 +182,7 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	}
 	user := d.uplink.user(time.Now(), addr)
 	d.uplink.makeRoom(ctx, user)
-	serial := pki.Serial(d.config.Identity.Certificate())
+	serial, began := pki.Serial(d.config.Identity.Certificate()), time.Now()
 	q, err := d.transport.Dial(ctx, routeTo(remote), d.tls, quicConfig())
 	if err != nil {
 		d.uplink.add(time.Now(), user, handshakeBytes, 0)
@@ -197,7 +197,7 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 		return session{}, err
 	}
 	defer q.CloseWithError(codeClosed, "")
-	s, err := newServer(d, q, user)
+	s, err := newServer(d, q, began, user)
 	if err != nil {
 		return session{}, err
 	}

@@ -105,12 +105,12 @@ type parcel struct {
 	lost func()
 }
 
-// open puts an endpoint to work on the keys of a handshake. The caller holds mu.
-func (e *endpoint) open(m *mux, q *quicConn, r role, nominal, share float64) (err error) {
+// open puts an endpoint to work on the keys of a handshake that began at some time. The caller holds mu.
+func (e *endpoint) open(m *mux, q *quicConn, r role, began time.Time, nominal, share float64) (err error) {
 	if e.codec, err = newCodec(q.ConnectionState().TLS, e.port != nil); err != nil {
 		return err
 	}
-	e.init(m, q.RemoteAddr().(route), r, newPath(nominal, q.ConnectionStats().MinRTT), share)
+	e.init(m, q.RemoteAddr().(route), r, newPath(nominal, firstRTT(q.ConnectionStats(), time.Since(began))), share)
 	if err = m.add(e); err != nil {
 		e.cancel(err)
 	}

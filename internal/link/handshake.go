@@ -80,8 +80,16 @@ func (h *handshakeLimit) needsProof(net.Addr) bool {
 	return true
 }
 
-// releaseKey is the key, in a connection's context, of the function that frees its slot.
-type releaseKey struct{}
+// A handshakeSlot is kept in a QUIC connection's context.
+type handshakeSlot struct {
+	taken time.Time
+	// free is for a connection that has been admitted.
+	free func()
+}
+
+type slotKey struct{}
+
+func slotOf(q *quicConn) handshakeSlot { return q.Context().Value(slotKey{}).(handshakeSlot) }
 
 // begin is QUIC's ConnContext. It runs before the connection is given any memory.
 func (h *handshakeLimit) begin(ctx context.Context, peer *quicClientInfo) (context.Context, error) {
@@ -106,7 +114,7 @@ func (h *handshakeLimit) begin(ctx context.Context, peer *quicClientInfo) (conte
 		}
 	})
 	spare := context.AfterFunc(ctx, func() { time.AfterFunc(failurePenalty, release) })
-	return context.WithValue(ctx, releaseKey{}, func() { spare(); release() }), nil
+	return context.WithValue(ctx, slotKey{}, handshakeSlot{time.Now(), func() { spare(); release() }}), nil
 }
 
 // refuses decides on a new handshake. The caller holds mu.
@@ -124,6 +132,3 @@ func (h *handshakeLimit) refuses(source netip.Prefix, peer *quicClientInfo) bool
 	}
 	return full
 }
-
-// succeed frees the slot of a connection that has been admitted.
-func (*handshakeLimit) succeed(q *quicConn) { q.Context().Value(releaseKey{}).(func())() }

@@ -144,7 +144,7 @@ func (l *Listener) admit(q *quicConn) {
 		q.CloseWithError(codeRefused, err.Error())
 		return
 	}
-	l.handshakes.succeed(q)
+	slotOf(q).free()
 	// The branch closes the QUIC connection once it has had a beat.
 	ctx, cancel := context.WithTimeout(l.ctx, idleTimeout)
 	defer cancel()

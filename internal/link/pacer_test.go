@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/quic-go/quic-go"
 )
 
 func TestTheShareHoldsOverAnyWindow(t *testing.T) {
@@ -230,6 +232,32 @@ func TestASlowUplinkIsKnownAtOnceAndKeepsItsShare(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// On a slow way up, reports wait behind the train that shows them to be wrong.
+func TestAReportFromBeforeATrainDoesNotUndoIt(t *testing.T) {
+	c, now := unconnected(t, unopened()), time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.timedPeer(now, 32*bytesPerKbit)
+	for _, test := range []struct {
+		heardOf time.Duration
+		want    int
+	}{{-time.Second, 32}, {0, 128}} {
+		c.path.newestAcked.at = now.Add(test.heardOf)
+		if must(0, c.receive(now.Add(time.Second), report{128, 1, 0})); c.reported.kbps != test.want {
+			t.Errorf("a branch that had heard of all up to %v is believed to have %d Kb/s", test.heardOf, c.reported.kbps)
+		}
+	}
+}
+
+// QUIC has timed a packet by the end of most handshakes, but not of all.
+func TestTheFirstRoundTripIsNeverQUICsGuess(t *testing.T) {
+	guessed := quic.ConnectionStats{MinRTT: 100 * time.Millisecond}
+	timed := quic.ConnectionStats{MinRTT: 600 * time.Millisecond, MeanDeviation: 300 * time.Millisecond}
+	if a, b := firstRTT(guessed, time.Second), firstRTT(timed, time.Second); a != time.Second || b != timed.MinRTT {
+		t.Errorf("after a handshake of 1 s the round trip is %v if it was not timed, and %v if it was", a, b)
 	}
 }
 

@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/quic-go/quic-go"
 )
@@ -34,6 +35,15 @@ func checkProtocol(q *quic.Conn, peer string) error {
 		return fmt.Errorf("the %s speaks %s, which is older than %s: upgrade the %[1]s", peer, spoken, protocols[0])
 	}
 	return nil
+}
+
+// firstRTT returns the round trip as far as a handshake that took so long has shown it. At a server, QUIC
+// may have timed no packet yet and gives a guess of 100 ms. Too short a round trip brings needless probes and trains.
+func firstRTT(s quic.ConnectionStats, took time.Duration) time.Duration {
+	if s.MeanDeviation == 0 {
+		return max(s.MinRTT, took)
+	}
+	return s.MinRTT
 }
 
 // handshakeTraffic returns what a handshake has cost so far.

@@ -69,12 +69,12 @@ type job struct {
 
 func (j *job) gathering() bool { return j.cancel == nil && j.reply == nil }
 
-func newServer(d *dialer, q *quicConn, u *user) (*server, error) {
+func newServer(d *dialer, q *quicConn, began time.Time, u *user) (*server, error) {
 	s := &server{handler: d.config.NewHandler(), admitted: make(chan struct{}), jobs: make(map[uint64]*job)}
 	s.uplink, s.user, s.metrics = &d.uplink, u, d.metrics
 	s.handshake = func() traffic { return handshakeTraffic(q) }
 	s.mu.Lock()
-	if err := s.open(d.mux, q, s, assumedRate, DefaultShare); err != nil {
+	if err := s.open(d.mux, q, s, began, assumedRate, DefaultShare); err != nil {
 		s.mu.Unlock()
 		s.handler.Close()
 		return nil, err
