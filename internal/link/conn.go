@@ -30,8 +30,8 @@ const (
 	challengeEvery = 100 * time.Millisecond
 )
 
-// A connection asks after quiet calls, and repeats requests, only so often. The branch
-// decides how often either is called for, and both draw on limits that all links share.
+// A connection asks after quiet calls, repeats itself and answers a branch's signals only so often.
+// The branch decides how often these are called for, and they draw on limits that all links share.
 const retriesPerSecond, retriesAtOnce = 50, 100
 
 // A Conn is a coordinator's connection to one branch. It is safe for concurrent use.
@@ -158,6 +158,8 @@ func (c *Conn) Measured() (kbps, loss float64) {
 	return kbps, c.path.own.lost / max(c.path.own.packets, 1)
 }
 
+func (c *Conn) mayAnswer(now time.Time) bool { return c.retries.AllowN(now, 1) }
+
 func (c *Conn) peerRate() float64 { return float64(c.reported.kbps) * bytesPerKbit }
 
 // timedPeer believes a slow way up at once. The branch's report of it takes another round trip.
@@ -202,7 +204,7 @@ func (c *Conn) receive(now time.Time, frame any) error {
 			if call := c.calls[id]; call != nil {
 				call.heard = now
 				call.expect(now.Add(5 * c.workingEvery(len(c.calls)) / 2))
-				call.repeatGrant()
+				call.repeatGrant(now)
 			}
 		}
 	case report:
@@ -212,7 +214,7 @@ func (c *Conn) receive(now time.Time, frame any) error {
 			c.upMeter.forgive(now, c.pacer.share, tierOrdinary)
 		}
 		if f.kbps < c.reported.kbps && c.port.overflowedLately(now) {
-			f.kbps, c.owesBeat = c.reported.kbps, true // which has the branch take the fall back
+			f.kbps, c.owesBeat = c.reported.kbps, c.owesBeat || c.mayAnswer(now) // which has the branch take the fall back
 		}
 		if c.path.newestAcked.at.Before(c.slowedAt) {
 			f.kbps = min(f.kbps, c.reported.kbps) // the report left before the branch had the train's timing

@@ -47,6 +47,8 @@ type role interface {
 	piggyback(now time.Time, room int) []byte
 	// moved is told of a genuine packet that came by another route than the usual one.
 	moved(now time.Time, from route)
+	// mayAnswer reports whether a signal of the peer's may draw one more of ours.
+	mayAnswer(now time.Time) bool
 	// peerRate is the rate of the link from the peer.
 	peerRate() float64
 	// timedPeer is told that rate as a steady train has shown it.
@@ -320,7 +322,7 @@ func (e *endpoint) transmit(now time.Time, leading []byte, p parcel) int {
 func (e *endpoint) transmitUntracked(now time.Time, to route, frame []byte) {
 	size := e.write(now, to, typeUntracked, nil, frame)
 	e.pacer.all.add(now, size, e.path.rate)
-	e.port.sentOutOfTurn(now, size)
+	e.turn.skip(now, size, e.path.nominal)
 }
 
 var packetBuffers = sync.Pool{New: func() any { return new([maxPacket]byte) }}

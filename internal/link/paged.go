@@ -127,12 +127,12 @@ func (call *Call) append(k chunk) error {
 }
 
 // repeatGrant takes a sign that the branch is working. If it has room but sends nothing, the grant may be lost.
-func (call *Call) repeatGrant() {
+func (call *Call) repeatGrant(now time.Time) {
 	r := call.pages
 	if r == nil {
 		return
 	}
-	if r.quiet && r.seen >= firstWindow && r.seen < r.granted {
+	if r.quiet && r.seen >= firstWindow && r.seen < r.granted && call.conn.mayAnswer(now) {
 		call.conn.signal(grant{call.id, r.granted}.encode(), 1)
 	}
 	r.quiet = true

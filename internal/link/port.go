@@ -55,6 +55,8 @@ const (
 
 	// portBurst is how far the sender may run ahead: 500 packets at first, half of an interface's usual queue.
 	portBurst = 5 * time.Millisecond
+	// A link's acknowledgements may bunch up by skipBurst, and still be charged for.
+	skipBurst = 100 * time.Millisecond
 )
 
 // A port is taken to carry this much each second until it has been measured.
@@ -151,6 +153,8 @@ func (s *slot) strike(last *int64) {
 type portTurn struct {
 	port *port
 	at   time.Time
+	// skippedUntil is when the link will have called for all that has gone out of turn.
+	skippedUntil time.Time
 }
 
 // take reports whether a frame may go now. If not, it may at t.at.
@@ -190,15 +194,18 @@ func (p *port) sent(now time.Time, wireSize int, awaited bool) {
 	}
 }
 
-// sentOutOfTurn counts an untracked packet, and charges for it.
-func (p *port) sentOutOfTurn(now time.Time, wireSize int) {
+// skip counts an untracked packet, which has not waited for a turn. The others wait longer for it, but only
+// for as many as a link of that nominal rate calls for: a branch can draw any number of acknowledgements.
+func (t *portTurn) skip(now time.Time, wireSize int, nominal float64) {
+	p := t.port
 	if p == nil {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.out.slot(p.number(now)).count(wireSize)
-	if p.freeAt.Sub(now) < time.Second { // a flood that draws acknowledgements must not shut out all else for long
+	if t.skippedUntil.Sub(now) < skipBurst && p.freeAt.Sub(now) < time.Second {
+		t.skippedUntil = later(t.skippedUntil, now).Add(airtime(maxPacket/2, nominal))
 		p.charge(now, wireSize)
 	}
 }

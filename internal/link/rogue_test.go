@@ -99,6 +99,47 @@ func TestOneLinkCannotSetTheFleetsLoss(t *testing.T) {
 	})
 }
 
+// What the coordinator sends takes its port and its processor, and memory until it is acknowledged.
+func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
+	for name, frame := range map[string]func(i int) []byte{
+		"grants":  func(int) []byte { return make(working, maxWorking).encode() },
+		"timings": func(i int) []byte { return trainPart{1 + i/3, trainPackets - 3 + i%3}.encode() },
+		"beats":   func(int) []byte { return report{16, 1, 0}.encode() },
+	} {
+		c, start := unconnected(t, unopened()), time.Now()
+		c.Call(t.Context(), Request{Paged: true, Deliver: func([]byte, error) {}})
+		c.mu.Lock()
+		c.port.overflowAt = start
+		for i := range firstWindow {
+			must(0, c.receive(start, chunk{index: i, left: 100 - i, data: []byte{0}}))
+		}
+		before := c.codec.tracked
+		for i := range 1000 {
+			now, f := start.Add(time.Duration(i)*time.Millisecond), frame(i)
+			must(0, c.read(now, append(appendNumbers(nil, 0, 0, 0, 0, 0, len(f)), f...), false))
+			c.step(now)
+		}
+		drawn := c.codec.tracked - before
+		if c.mu.Unlock(); drawn > 2*(retriesAtOnce+retriesPerSecond)+allProbes {
+			t.Errorf("1,000 packets in a second drew %d %s", drawn, name)
+		}
+	}
+}
+
+// An acknowledgement does not wait for its turn at the port, and a branch can ask for any number of them.
+func TestABranchCannotCrowdOthersOutOfThePort(t *testing.T) {
+	c, start := unconnected(t, unopened()), time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.port.limit = leastCapacity
+	for i := range 10_000 {
+		now, other := start.Add(time.Duration(i)*time.Second/5000), portTurn{port: c.port}
+		if c.transmitUntracked(now, c.route, nil); i%100 == 0 && !other.take(now, 100) && other.at.Sub(now) > portSlot {
+			t.Fatalf("after %v another link waits for %v", now.Sub(start), other.at.Sub(now))
+		}
+	}
+}
+
 func TestABranchThatAcknowledgesNothingIsDropped(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)

@@ -104,6 +104,9 @@ func (s *server) wait() {
 func (*server) moved(time.Time, route)          {}
 func (*server) piggyback(time.Time, int) []byte { return nil }
 
+// A branch trusts its coordinator.
+func (*server) mayAnswer(time.Time) bool { return true }
+
 // The way down matters little to a branch.
 func (s *server) peerRate() float64          { return s.path.nominal }
 func (*server) timedPeer(time.Time, float64) {}

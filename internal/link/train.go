@@ -58,7 +58,7 @@ func (w *stopwatch) pass(now time.Time, p trainPart) (_ timing, ok bool) {
 
 // timePart takes a packet of the peer's train.
 func (e *endpoint) timePart(now time.Time, p trainPart, wireSize int) {
-	if t, ok := e.stopwatch.pass(now, p); ok {
+	if t, ok := e.stopwatch.pass(now, p); ok && e.role.mayAnswer(now) {
 		if e.signal(t.encode(), 2); t.steady {
 			e.role.timedPeer(now, speed(float64(wireSize), t.gap))
 		}
