@@ -37,7 +37,7 @@ func liveMegabytes() int {
 
 // A recorder is a socket that keeps what is written to it, and sends nothing.
 type recorder struct {
-	net.PacketConn
+	*socket
 	mu      sync.Mutex
 	packets [][]byte
 }
@@ -52,7 +52,7 @@ func (r *recorder) WriteTo(b []byte, _ net.Addr) (int, error) {
 // The flood reads no reply, so its address could be forged.
 func TestAFloodOfHandshakes(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
-		l, recorded := bed.listen(1), &recorder{PacketConn: bed.open(2000, &bed.up)}
+		l, recorded := bed.listen(1), &recorder{socket: bed.open(2000, &bed.up)}
 		transport := &quic.Transport{Conn: recorded}
 		for range *floodSize {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
