@@ -133,6 +133,7 @@ func TestFailOver(t *testing.T) {
 				if took := time.Since(s.start); took < test.from || took > test.to {
 					t.Errorf("took %v, want %v to %v", took, test.from, test.to)
 				}
+				synctest.Wait() // for the attempts that have lost
 				if asked := strings.Join(s.asked, " "); test.asked != "" && asked != test.asked {
 					t.Errorf("asked %q, want %q", asked, test.asked)
 				}
