@@ -347,24 +347,36 @@ func TestAWaitForCreditIsNotSilence(t *testing.T) {
 func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
 	bloated := slowest
 	bloated.queue = 10 * time.Second
-	for _, long := range [][]byte{order(80, 1, 100e3), order(100e3, 1, 80)} {
-		simulate(t, fastest, func(t *testing.T, bed *testbed) {
-			c := bed.connect(supply)
+	for name, connect := range map[string]func(*testbed) *Conn{
+		"a wrong roster": func(bed *testbed) *Conn {
 			bed.set(bloated)
-			c.Call(t.Context(), Request{Body: long, Class: Background})
-			time.Sleep(time.Second)
-			call := c.Call(t.Context(), familiar())
-			took := until(t, func() bool {
-				p := call.Progress()
-				if quiet := time.Since(later(call.started, p.Heard)); quiet > time.Second || c.Stats().Silent {
-					t.Fatalf("no sign for %v, with stats %+v", quiet, c.Stats())
+			l := bed.listen(1)
+			bed.dial(1, func() Handler { return serveFunc(supply) })
+			return bed.accept(l)
+		},
+		"a link that slows": func(bed *testbed) *Conn {
+			defer bed.set(bloated)
+			return bed.connect(supply)
+		},
+	} {
+		for _, long := range [][]byte{order(80, 1, 100e3), order(100e3, 1, 80)} {
+			simulate(t, fastest, func(t *testing.T, bed *testbed) {
+				c := connect(bed)
+				c.Call(t.Context(), Request{Body: long, Class: Background})
+				time.Sleep(time.Second)
+				call := c.Call(t.Context(), familiar())
+				took := until(t, func() bool {
+					p := call.Progress()
+					if quiet := time.Since(later(call.started, p.Heard)); quiet > time.Second || c.Stats().Silent {
+						t.Fatalf("%s, %d bytes: no sign for %v, with stats %+v", name, len(long), quiet, c.Stats())
+					}
+					return p.Received > 0
+				})
+				if took < 2*time.Second {
+					t.Errorf("%s, %d bytes: the call took %v, so it met no queue", name, len(long), took)
 				}
-				return p.Received > 0
 			})
-			if took < 2*time.Second {
-				t.Errorf("the call took %v, so it met no queue", took)
-			}
-		})
+		}
 	}
 }
 
