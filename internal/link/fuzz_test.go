@@ -116,14 +116,20 @@ func FuzzPages(f *testing.F) {
 	f.Add([]byte{1, 0, 2, 0, 2, 2, 2, 0, byte(flagLast)})
 	f.Fuzz(func(t *testing.T, script []byte) {
 		c, delivered, ended := unconnected(t, unopened()), 0, false
+		var firstSent [256][]byte // by index
 		call := c.Call(context.Background(), Request{Paged: true, MaxReply: 100, Deliver: func(page []byte, err error) {
-			if ended || len(page) > 100 || bytes.Count(page, []byte{'x'}) != len(page) {
+			if ended || len(page) > 100 || !bytes.HasPrefix(bytes.Join(firstSent[:], nil)[delivered:], page) {
 				t.Errorf("got %q and error %v; the call had ended: %v", page, err, ended)
 			}
 			delivered, ended = delivered+len(page), err != nil
 		}})
 		for sent := 0; len(script) >= 3; script = script[3:] {
-			k := chunk{call.id, flags(script[2] &^ kindMask), int(script[0]), int(script[1]), bytes.Repeat([]byte{'x'}, int(script[2]&kindMask))}
+			k := chunk{call.id, flags(script[2] &^ kindMask), int(script[0]), int(script[1]), noise(uint64(len(script)), int(script[2]&kindMask))}
+			if firstSent[k.index] == nil && k.index < firstWindow {
+				firstSent[k.index] = append([]byte{}, k.data...)
+			} else if k.index >= firstWindow {
+				k.data = nil // whether it is within the window depends on the grants
+			}
 			now := c.enter()
 			_ = c.receive(now, k)
 			if sent += len(k.data); delivered > sent || c.unread < 0 || c.unread > sent {
