@@ -146,9 +146,11 @@ func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.judge()
-	for _, s := range b.sessions {
-		if s.rules != rules || now.After(s.certificate.NotAfter) {
-			s.rules, doubtful = rules, append(doubtful, s)
+	for _, sessions := range [...][]*session{b.sessions, b.greeting} {
+		for _, s := range sessions {
+			if s.rules != rules || now.After(s.certificate.NotAfter) {
+				s.rules, doubtful = rules, append(doubtful, s)
+			}
 		}
 	}
 	return doubtful

@@ -325,6 +325,20 @@ func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
 	}
 }
 
+func TestARevocationReachesABranchThatHasYetToSayHello(t *testing.T) {
+	r, asked := newRig(t, 1), make(chan struct{}, 1)
+	r.dial(first, &puppet{hello: r.config.Hello, edit: func(*wire.Request, *wire.Reply) { signal(asked); <-t.Context().Done() }})
+	<-asked
+	b := r.branch(first)
+	b.mu.Lock()
+	conn := b.greeting[0].conn
+	b.mu.Unlock()
+	must(r.ledger.Revoke(t.Context(), client.Revocation{Serial: pki.Serial(conn.Certificate())}))
+	if r.Enforce(); conn.Err() == nil {
+		t.Error("its hello would still put it to use")
+	}
+}
+
 // A question looks only at the members that have Changed, and only if the count has risen.
 func TestEveryChangeOfAMemberIsCounted(t *testing.T) {
 	r := newRig(t, 2)
