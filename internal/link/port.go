@@ -37,6 +37,8 @@ const (
 	overflowLinks            = 6
 	wideMargin, narrowMargin = 0.05, 0.01
 	usualHorizon             = 20_000 // packets
+	// The queue stays nearly full for about so long after an overflow, and still drops a few packets.
+	ebbSlots = int64(200 * time.Millisecond / portSlot)
 
 	// A delay must strike one link in delayedPart. It measures the port only if it has lasted for half of delaySlots.
 	delayedPart = 5
@@ -288,12 +290,16 @@ func (p *port) judged(now time.Time) time.Time {
 	return p.origin.Add(time.Duration(p.out.judged) * portSlot)
 }
 
-// overflowedAt reports whether a packet that was sent then met an overflow, or its edge.
+// overflowedAt reports whether a packet that was sent then met an overflow, its start or its ebb.
 func (p *port) overflowedAt(sentAt time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n := max(p.number(sentAt), 1)
-	return p.out.slot(n-1).overflowed || p.out.slot(n).overflowed || p.out.slot(n+1).overflowed
+	for n := max(p.number(sentAt)-ebbSlots, 0); n <= p.number(sentAt)+1; n++ {
+		if p.out.slot(n).overflowed {
+			return true
+		}
+	}
+	return false
 }
 
 // overflowedLately reports whether any loss that a branch has yet to blame may be the port's.

@@ -286,6 +286,22 @@ func TestRepliesThatIgnoreTheCapacityDoNotWearItDown(t *testing.T) {
 	}
 }
 
+// As an overflow ebbs it strikes too few links in a slot to show, and a burst is dated by its last packet.
+func TestTheLastLossesOfAnOverflowAreNotHeldAgainstTheLinks(t *testing.T) {
+	p := newPort(time.Now(), nil)
+	start := p.origin.Add(time.Second)
+	for range 4 * overflowLinks {
+		p.sent(start, 100, true)
+		p.settled(start, true, false, new(int64))
+	}
+	p.judged(start.Add(2 * fateKnownAfter))
+	for after, want := range map[time.Duration]bool{-3 * portSlot: false, 0: true, 7 * portSlot: true, time.Second: false} {
+		if p.overflowedAt(start.Add(after)) != want {
+			t.Errorf("a loss %v after an overflow is put down to it: %v", after, !want)
+		}
+	}
+}
+
 func TestOneLinkCannotLowerThePortsCapacity(t *testing.T) {
 	m, last := newPortModel(netmodel.PortShape{}), new([2]int64)
 	for range 100_000 {
