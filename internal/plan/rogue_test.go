@@ -299,3 +299,43 @@ func TestAForgedIDCostsNoOtherBranch(t *testing.T) {
 	}
 	r.toEnd(t)
 }
+
+// wantOnlyTheRogueListed asks with a rogue as branch 0. Either the answer is exact, or the rogue alone is to blame.
+func (d *desk) wantOnlyTheRogueListed(t *testing.T, k int, lie func(ask *wire.Ask, page *wire.Tell)) {
+	t.Helper()
+	branches := d.branches(0)
+	q := NewQuery(d.Fleet, k, branches, d.options(0, 20))
+	r := d.run(q, 0, branches)
+	r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
+		lie(ask, pages[0])
+		return pages
+	}
+	r.toEnd(t)
+	result := q.Result()
+	if over := result.OverBudget; slices.Max(append(over, 0)) > 0 || !result.Exact() && len(over) == 0 && r.refused == nil {
+		t.Errorf("%s: exact is %v, with %v over budget (%v)", r.story(), result.Exact(), over, r.refused)
+	}
+	d.views[0].learn(r, result)
+}
+
+// ownCounts returns n items that no other branch has.
+func ownCounts(n int, value uint64) map[string]uint64 {
+	counts := map[string]uint64{}
+	for i := range n {
+		counts[fmt.Sprint("/own/", i)] = value
+	}
+	return counts
+}
+
+// A branch that is sent all the names has no excuse for sending leaders in place of its report.
+func TestASecondRoundCannotBeAnsweredWithLeaders(t *testing.T) {
+	for _, rest := range []uint64{0, 1} {
+		d := crowdedDesk()
+		d.sites[0].add(ownCounts(20, 1e9))
+		d.wantOnlyTheRogueListed(t, 10, func(ask *wire.Ask, page *wire.Tell) {
+			if ask.Report != nil {
+				page.Report, page.Leaders = nil, &wire.Leaders{Rest: rest}
+			}
+		})
+	}
+}

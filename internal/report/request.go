@@ -133,6 +133,10 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 	}
 	reply := &Reply{Snapshot: snapshot, Total: float64(tell.Total), More: tell.More, Values: tell.Values}
 	var err error
+	// A branch that is sent all the names needs no base, so it has no reason to send no report.
+	if ask.Report.GetNameBytes() > 0 && tell.Report == nil {
+		return nil, errMalformed
+	}
 	if ask.Report != nil && tell.Report != nil {
 		reply.Report, err = r.apply(tell.Report, bits)
 		if reply.Reported, reply.Garbled = err == nil, err == errDigest; err != nil && !reply.Garbled {

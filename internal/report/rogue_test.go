@@ -170,3 +170,10 @@ func TestABranchRefusesAnAskBeyondItsLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestABranchThatIsSentAllTheNamesMustReport(t *testing.T) {
+	r := reportOn(nil)
+	if _, err := r.Read(secret, Snapshot{}, &wire.Tell{Leaders: &wire.Leaders{Rest: 1}}); !errors.Is(err, errMalformed) {
+		t.Errorf("got %v", err)
+	}
+}
