@@ -339,3 +339,14 @@ func TestASecondRoundCannotBeAnsweredWithLeaders(t *testing.T) {
 		})
 	}
 }
+
+// The report raises τ, and the leaders, which would take its place, say that the branch has nothing.
+func TestLeadersCannotTakeBackTheReportBesideThem(t *testing.T) {
+	d := crowdedDesk()
+	d.sites[0].add(ownCounts(20, 1e9))
+	d.ask(t, 0, 10, 20)
+	for _, s := range d.sites[1:4] {
+		s.forget()
+	}
+	d.wantOnlyTheRogueListed(t, 10, func(_ *wire.Ask, page *wire.Tell) { page.Leaders = &wire.Leaders{} })
+}

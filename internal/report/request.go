@@ -149,6 +149,9 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 		}
 		if !reply.Reported {
 			reply.Report = reply.LeadersReport(bits)
+		} else if !reply.LeadersReport(bits).allowsNamed(reply.Report) {
+			// A plan may take the leaders for the report, so they must not take back its values.
+			return nil, errContradiction
 		}
 	}
 	if reply.Report != nil {
@@ -247,15 +250,21 @@ func (reply *Reply) agrees(other *Reply) bool {
 	if reply.Leaders != nil && other.Reported && !other.Report.allows(reply.Leaders.Entries) {
 		return false
 	}
-	if reply.Reported && reply != other {
-		c := cursor{Bounds: &other.Report.Bounds}
-		for i, id := range reply.Report.Names.IDs() {
-			if !c.allows(id, reply.Report.Values[i]) {
-				return false
-			}
-		}
+	if reply.Reported && reply != other && !other.Report.allowsNamed(reply.Report) {
+		return false
 	}
 	return other.Report.allows(reply.Listed)
+}
+
+// allowsNamed reports whether the values of another report's names are within r's bounds.
+func (r *Report) allowsNamed(other *Report) bool {
+	c := cursor{Bounds: &r.Bounds}
+	for i, id := range other.Names.IDs() {
+		if !c.allows(id, other.Values[i]) {
+			return false
+		}
+	}
+	return true
 }
 
 // allows reports whether some entries, in id order, are within the report's bounds.

@@ -45,6 +45,7 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		"a key that is none":        {func(p *wire.Tell) { p.Keys = append(p.Keys, []byte("\n")) }, errMalformed},
 		"a key withheld":            {func(p *wire.Tell) { p.Keys = p.Keys[1:] }, errWithheld},
 		"a leader over its report":  {func(p *wire.Tell) { p.Leaders.Entries.Values[0] *= 2 }, errContradiction},
+		"leaders that omit a name":  {func(p *wire.Tell) { p.Leaders = &wire.Leaders{} }, errContradiction},
 		"an entry over its report":  {func(p *wire.Tell) { p.Listed.Values[0] *= 2 }, errContradiction},
 		"a shift off the scale":     {func(p *wire.Tell) { p.Report.Shift = item.Levels }, errMalformed},
 		"a threshold off it":        {func(p *wire.Tell) { p.Report.Raised = item.Levels - 20 }, errMalformed},
