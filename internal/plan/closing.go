@@ -82,11 +82,30 @@ func (q *Query) giveUp(s *shortfall) *Round {
 	if q.shortfall == nil {
 		q.shortfall = s
 	}
+	// The guess may have named only what one branch had claimed, and has now taken back.
+	if q.from.Covers(q.k) && q.tau < q.from.Tau/outsized {
+		fall := q.from.Tau - q.tau
+		q.blameOutlier(q.shortfall, float64(fall), func(b int) float64 { return float64(q.members[b].takenBack(fall / uint64(len(q.members)))) })
+	}
 	q.overBudget = slices.DeleteFunc(q.shortfall.blamed, func(b int) bool { return q.members[b].Absent })
 	if len(q.overBudget) == 0 {
 		q.overBudget = s.blamed
 	}
 	return nil
+}
+
+// takenBack returns the most by which a value in the member's last report has fallen since. It skips those up to least.
+func (m *member) takenBack(least uint64) (most uint64) {
+	if m.Last == nil || m.fresh() == nil {
+		return 0
+	}
+	for i, was := range m.Last.Values {
+		if was > max(most, least) {
+			_, upper := m.fresh().Of(m.Last.Names.IDs()[i])
+			most = max(most, was-min(was, upper))
+		}
+	}
+	return most
 }
 
 // askToClose fetches whatever still stands between the reports and the proof.

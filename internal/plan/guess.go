@@ -54,6 +54,8 @@ type Guess struct {
 	best []item.ID
 	// failure is set if the query that left it was over budget.
 	failure *failure
+	// highestTau is the largest Tau that it has had since it last led to a proof.
+	highestTau uint64
 	// waiting has the items that are to be named as a precaution, the nearest to the cut first. A Refresh of all
 	// branches names them all. A query names only a few, or it could spend seconds to save a round trip.
 	waiting []entry
@@ -70,15 +72,22 @@ type failure struct {
 
 // forBudget returns the guess to start from. Either may be nil.
 func (g *Guess) forBudget(budget float64) *Guess {
-	if g == nil || g.failure == nil {
-		return g
-	} else if budget >= g.failure.quoted {
+	switch {
+	case g != nil && g.failure != nil && budget >= g.failure.quoted:
 		return g.failure.from
+	case g == nil || g.collapsed():
+		return nil
+	case g.failure == nil:
+		return g
 	}
 	plain := *g
 	plain.failure = nil
 	return &plain
 }
+
+// collapsed reports whether the items that g names have lost most of their totals, as when a
+// branch takes back what it had claimed. The next largest have no names, and only leaders show them.
+func (g *Guess) collapsed() bool { return g.Tau < g.highestTau/outsized }
 
 // A threshold is a branch's level, and about how many ceilings that gives it.
 type threshold struct {
@@ -221,7 +230,10 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 	if q.Guess != nil {
 		*g = *q.Guess
 	}
-	g.K, g.Tau = q.depth, q.deepTau
+	g.K, g.Tau, g.highestTau = q.depth, q.deepTau, 0
+	if q.from.Covers(q.depth) {
+		g.highestTau = max(q.from.highestTau, q.from.Tau)
+	}
 	if q.mostHaveLeaders() || g.items == 0 {
 		g.items = q.items()
 	}

@@ -360,8 +360,8 @@ func (q *Query) conclude() {
 	// A query that is over budget has still found a better τ and names, and the next goes on from there.
 	if !q.listedAll && len(q.absent) < len(q.members) {
 		if g, seconds := q.nextGuess(); len(q.overBudget) == 0 {
-			q.result.Guess = g
-		} else if seconds <= q.guessSeconds() {
+			q.result.Guess, g.highestTau = g, 0
+		} else if seconds <= q.guessSeconds() || g.collapsed() {
 			q.result.Guess, g.failure = g, &failure{q.result.Needed, q.from}
 		}
 	}

@@ -350,3 +350,36 @@ func TestLeadersCannotTakeBackTheReportBesideThem(t *testing.T) {
 	}
 	d.wantOnlyTheRogueListed(t, 10, func(_ *wire.Ask, page *wire.Tell) { page.Leaders = &wire.Leaders{} })
 }
+
+// The view names only the rogue's items, and has thresholds to match. Then they are gone.
+func TestABranchThatTakesBackTheWinnersCostsNoOtherBranch(t *testing.T) {
+	const k = 100
+	honest := func(*wire.Ask, *wire.Tell) {}
+	for _, surveyed := range []bool{false, true} {
+		for _, noticedBy := range []string{"a query", "a refresh"} {
+			for _, left := range []uint64{0, 2} {
+				t.Run(fmt.Sprintf("surveyed %v, noticed by %s, %d left", surveyed, noticedBy, left), func(t *testing.T) {
+					d := crowdedDesk()
+					d.ask(t, 0, k, 20)
+					rogue := d.sites[0]
+					rogue.add(ownCounts(2*k, 1e12))
+					for range 3 {
+						d.wantOnlyTheRogueListed(t, k, honest)
+						d.settle(t, 0)
+					}
+					if surveyed {
+						d.survey(t, 1)
+					}
+					rogue.history = append(rogue.history, rogue.history[0])
+					if rogue.add(ownCounts(2*k, left)); noticedBy == "a query" {
+						d.wantOnlyTheRogueListed(t, k, honest)
+					}
+					d.settle(t, 0)
+					if result, run := d.ask(t, 0, k, 20); !result.Exact() {
+						t.Errorf("%s has %v over budget", run.story(), result.OverBudget)
+					}
+				})
+			}
+		}
+	}
+}
