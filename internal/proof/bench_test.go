@@ -28,3 +28,43 @@ func BenchmarkPeaks(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkJudgeWithLateBranches has 500 of 2,400 branches miss a list under 6,000 fingerprints, each with a name or a subtotal.
+func BenchmarkJudgeWithLateBranches(b *testing.B) {
+	const bits, late = item.FingerprintBits, 500
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func(n int) *Names {
+		ids := make([]item.ID, n)
+		for i := range ids {
+			ids[i] = item.ID{Hi: random.Uint64(), Lo: random.Uint64()}
+		}
+		return NewNames(ids)
+	}
+	names, older, listed := draw(3000), draw(3000), draw(3000)
+	branches, all := make([]*Bounds, 2400), make([]int, 2400)
+	for i := range branches {
+		all[i], branches[i] = i, &Bounds{Names: names, Values: make([]uint64, names.Len()), Bits: bits}
+		if i < late/2 {
+			branches[i].Names = older
+		}
+		for _, id := range draw(5000).ids {
+			branches[i].Ceilings = Raise(branches[i].Ceilings, NewCeiling(id.Fingerprint(bits), 1))
+		}
+	}
+	var fps []item.Fingerprint
+	var page []Entry
+	for i, id := range listed.ids {
+		fps, page = append(fps, id.Fingerprint(bits), names.ids[i].Fingerprint(bits)), append(page, Entry{ID: id, Value: 1})
+	}
+	list := NewList(make([]uint64, len(all)), bits, func(all []*Subtotal) int { return len(all) })
+	list.Open(all, fps)
+	for i := late; i < len(all); i++ {
+		if err := list.Page(i, page, false); err != nil {
+			b.Fatal(err)
+		}
+	}
+	sum := Add(names, branches, bits)
+	for b.Loop() {
+		sum.Judge(1000, Evidence{List: list, Key: func(item.ID) string { return "" }})
+	}
+}

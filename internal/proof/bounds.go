@@ -152,6 +152,14 @@ func (c Cover) Excess(fp item.Fingerprint) uint64 {
 	return 0
 }
 
+// walk is Excess for fingerprints that never fall from one call to the next. It drops the ceilings before fp.
+func (c *Cover) walk(fp item.Fingerprint) uint64 {
+	if c.Ceilings = c.Ceilings[Before(c.Ceilings, fp):]; len(c.Ceilings) > 0 && c.Ceilings[0].Fingerprint() == fp {
+		return c.Ceilings[0].Level().Ceiling() - c.Threshold
+	}
+	return 0
+}
+
 // Bounds bound every item at one snapshot of one branch. They never change.
 // No value is above item.MaxValue, so a sum over a roster fits 64 bits.
 type Bounds struct {

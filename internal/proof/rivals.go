@@ -39,7 +39,7 @@ func (s *Sum) shares(list *List) map[item.Fingerprint]share {
 		if bounds == nil || list.readers[b].finished >= max(1, list.passes) || len(bounds.Singles) == 0 && bounds.Names == s.names {
 			continue
 		}
-		for _, c := range bounds.singlesBeyond(NewMatch(bounds.Names, s.names)) {
+		for _, c := range bounds.singlesBeyond(s.match(bounds.Names)) {
 			sum := shares[c.Fingerprint()]
 			shares[c.Fingerprint()] = share{sum.excess + c.Level().Ceiling() - bounds.Threshold, sum.ceilings + 1}
 		}

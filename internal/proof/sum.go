@@ -8,13 +8,10 @@ import (
 // A Sum is what the bounds of all branches add up to. It is made afresh for
 // every proof, so no running total can go wrong as branches come and go.
 type Sum struct {
-	names *Names
-	bits  int
+	named
+	bits int
 	// branches has nil for a branch of which nothing is known.
 	branches []*Bounds
-	// The total of the i-th name is from exact[i], the sum over the branches that
-	// have named it, to that plus unknown[i], the sum of the others' upper bounds.
-	exact, unknown []uint64
 
 	// The total of an item that is not named is at most floor, the sum of the
 	// thresholds, plus the sum of its fingerprint's excess in covers.
@@ -25,45 +22,64 @@ type Sum struct {
 	below uint64
 }
 
-// mostMatches bounds the memory of Add when many branches have names of their own.
+// named adds up some branches' bounds on each of some names.
+type named struct {
+	names *Names
+	// The total of the i-th name is from exact[i], the sum over the branches that
+	// have named it, to that plus unknown[i], the sum of the others' upper bounds.
+	exact, unknown []uint64
+	// Most branches share their names, so those are compared with these only once.
+	matches map[*Names]*Match
+}
+
+// mostMatches bounds the memory of the matches when many branches have names of their own.
 const mostMatches = 64
+
+func newNamed(names *Names) named {
+	return named{names, make([]uint64, names.Len()), make([]uint64, names.Len()), map[*Names]*Match{}}
+}
+
+// match compares a branch's names with n's.
+func (n named) match(from *Names) *Match {
+	match := n.matches[from]
+	if match == nil {
+		if len(n.matches) == mostMatches {
+			clear(n.matches)
+		}
+		match = NewMatch(from, n.names)
+		n.matches[from] = match
+	}
+	return match
+}
+
+func (n named) add(bounds *Bounds) {
+	match, cover := n.match(bounds.Names), bounds.Cover
+	match.addValues(n.exact, bounds.Values)
+	for _, i := range match.Added {
+		n.unknown[i] += cover.Threshold + cover.walk(n.names.ids[i].Fingerprint(bounds.Bits))
+	}
+}
+
+// Named bounds the total of the i-th name.
+func (n named) Named(i int) (lower, upper uint64) { return n.exact[i], n.exact[i] + n.unknown[i] }
 
 // Add sums the bounds of the branches, whose fingerprints all have so many bits.
 // The names need not be those that the branches were asked for.
 func Add(names *Names, branches []*Bounds, bits int) *Sum {
-	s := &Sum{
-		names: names, bits: bits, branches: slices.Clone(branches), covers: make([]Cover, len(branches)), below: math.MaxUint64,
-		exact: make([]uint64, names.Len()), unknown: make([]uint64, names.Len()),
-	}
-	// Most branches share their names, so those are compared with the question's only once.
-	matches := map[*Names]*Match{}
+	s := &Sum{named: newNamed(names), bits: bits, branches: slices.Clone(branches), covers: make([]Cover, len(branches)), below: math.MaxUint64}
 	for b, bounds := range branches {
-		if bounds == nil {
-			continue
+		if bounds != nil {
+			s.add(bounds)
+			s.covers[b] = bounds.Beyond(s.match(bounds.Names))
+			s.floor += bounds.Threshold
 		}
-		match := matches[bounds.Names]
-		if match == nil {
-			if len(matches) == mostMatches {
-				clear(matches)
-			}
-			match = NewMatch(bounds.Names, names)
-			matches[bounds.Names] = match
-		}
-		match.addValues(s.exact, bounds.Values)
-		for _, i := range match.Added {
-			s.unknown[i] += bounds.Threshold + bounds.Excess(names.ids[i].Fingerprint(bits))
-		}
-		s.covers[b] = bounds.Beyond(match)
-		s.floor += bounds.Threshold
 	}
+	clear(s.matches)
 	return s
 }
 
 // Names returns the items that are summed one by one.
 func (s *Sum) Names() *Names { return s.names }
-
-// Named bounds the total of the i-th name.
-func (s *Sum) Named(i int) (lower, upper uint64) { return s.exact[i], s.exact[i] + s.unknown[i] }
 
 // Cover returns a branch's cover for the items that are not named. The caller must not change it.
 func (s *Sum) Cover(b int) Cover { return s.covers[b] }

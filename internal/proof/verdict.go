@@ -2,6 +2,7 @@ package proof
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -78,12 +79,8 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 		list = NewList(make([]uint64, len(s.branches)), s.bits, func([]*Subtotal) int { return 0 })
 	}
 	// The list speaks for the branches that have finished it. The others have only their bounds.
-	var others []int
-	for b, bounds := range s.branches {
-		if bounds != nil && list.readers[b].finished < list.passes {
-			others = append(others, b)
-		}
-	}
+	subtotals := list.Subtotals()
+	others := s.unfinished(list, subtotals)
 	v := Verdict{k: k, bounded: !slices.Contains(s.branches, nil), complete: e.Complete}
 	keyed := func(id item.ID, key string) string {
 		if key = cmp.Or(key, e.Key(id)); key == "" || e.Secret.ID([]byte(key)) != id {
@@ -92,14 +89,9 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 		return key
 	}
 
-	for _, t := range list.Subtotals() {
-		row := Row{keyed(t.entry.ID, t.entry.Key), t.entry.Value, list.Upper(t)}
-		for _, b := range others {
-			if !slices.Contains(t.holders, uint16(b)) {
-				lower, upper := s.branches[b].Of(t.entry.ID)
-				row.Lower, row.Upper = row.Lower+lower, row.Upper-list.readers[b].floor+upper
-			}
-		}
+	for _, t := range subtotals {
+		lower, upper, floors := others.of(t.entry.ID, t.holders)
+		row := Row{keyed(t.entry.ID, t.entry.Key), t.entry.Value + lower, list.Upper(t) - floors + upper}
 		if i, named := s.names.Index(t.entry.ID); named {
 			row = row.within(s.Named(i))
 		}
@@ -112,12 +104,8 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 		row := Row{Key: keyed(id, "")}
 		row.Lower, row.Upper = s.Named(i)
 		if list.Opened(id.Fingerprint(s.bits)) {
-			most := list.Dropped().Upper
-			for _, b := range others {
-				_, upper := s.branches[b].Of(id)
-				most = saturate(most, upper)
-			}
-			row = row.within(0, most)
+			_, upper, _ := others.of(id, nil)
+			row = row.within(0, saturate(list.Dropped().Upper, upper))
 		}
 		v.rows = append(v.rows, row)
 	}
@@ -125,7 +113,7 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 	if !e.Complete {
 		r.shares = s.shares(list)
 	}
-	s.openRivals(&r, list, others)
+	s.openRivals(&r, list, others.places)
 	if v.rival = r.all; !e.Complete {
 		v.strongest = s.strongest(&r, v.rows, list, k+1)
 	}
@@ -136,6 +124,55 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 	v = v.Top(k)
 	v.rival = stronger(v.rival, s.closedRival(list, v.rival.Upper))
 	return v
+}
+
+// unfinished adds up the bounds of the branches that have not finished a list, for its
+// subtotals and the names under its fingerprints. In an overload there are thousands of both.
+type unfinished struct {
+	named
+	list *List
+	// branches has nil for every other branch.
+	branches []*Bounds
+	places   []int
+	floors   uint64
+}
+
+func (s *Sum) unfinished(list *List, subtotals []*Subtotal) *unfinished {
+	u := &unfinished{list: list, branches: make([]*Bounds, len(s.branches))}
+	for b, bounds := range s.branches {
+		if bounds != nil && list.readers[b].finished < list.passes {
+			u.branches[b], u.places, u.floors = bounds, append(u.places, b), u.floors+list.readers[b].floor
+		}
+	}
+	if len(u.places) == 0 {
+		return u
+	}
+	ids := slices.DeleteFunc(slices.Clone(s.names.ids), func(id item.ID) bool { return !list.Opened(id.Fingerprint(s.bits)) })
+	for _, t := range subtotals {
+		ids = append(ids, t.entry.ID)
+	}
+	u.named = newNamed(NewNames(ids))
+	for _, b := range u.places {
+		u.add(u.branches[b])
+	}
+	return u
+}
+
+// of bounds an item's total over those of the branches that are not among its holders, and adds up their floors.
+func (u *unfinished) of(id item.ID, holders []uint16) (lower, upper, floors uint64) {
+	if len(u.places) == 0 {
+		return 0, 0, 0
+	}
+	i, _ := u.names.Index(id)
+	lower, upper = u.Named(i)
+	floors = u.floors
+	for _, b := range holders {
+		if bounds := u.branches[b]; bounds != nil {
+			least, most := bounds.Of(id)
+			lower, upper, floors = lower-least, upper-most, floors-u.list.readers[b].floor
+		}
+	}
+	return lower, upper, floors
 }
 
 // within narrows a row by other bounds on the same total.
@@ -156,12 +193,13 @@ func (s *Sum) openRivals(r *rivals, list *List, others []int) {
 	if list.all {
 		peaks, below = findPeaks(covers, s.bits, 1)
 	} else {
-		for fp := range list.opened {
-			peak := Peak{Fingerprint: fp}
-			for _, c := range covers {
-				peak.Excess += c.Excess(fp)
+		for _, fp := range slices.Sorted(maps.Keys(list.opened)) {
+			peaks = append(peaks, Peak{Fingerprint: fp})
+		}
+		for _, c := range covers {
+			for i := range peaks {
+				peaks[i].Excess += c.walk(peaks[i].Fingerprint)
 			}
-			peaks = append(peaks, peak)
 		}
 	}
 	r.add(base, peaks, below)
