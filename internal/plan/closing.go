@@ -44,7 +44,7 @@ func (q *Query) fallShort(c cost, then float64) *shortfall {
 
 // blameOutlier blames one present branch alone if its part is out of line, and takes over half of what the
 // others leave of a limit. Otherwise it could have every slow link listed as over budget.
-func (q *Query) blameOutlier(s *shortfall, limit float64, part func(b int) float64) {
+func (q *Query) blameOutlier(s *shortfall, limit float64, part func(b int) float64) (found bool) {
 	present := q.present()
 	var sum, most float64
 	var outlier int
@@ -55,8 +55,9 @@ func (q *Query) blameOutlier(s *shortfall, limit float64, part func(b int) float
 		}
 	}
 	if others := sum - most; others < limit && 2*most > limit-others && most*float64(len(present)-1) > outsized*others {
-		s.blamed = []int{outlier}
+		s.blamed, found = []int{outlier}, true
 	}
+	return found
 }
 
 // cannotClose describes a last step of the given cost, which does not fit the budget.
@@ -83,9 +84,9 @@ func (q *Query) giveUp(s *shortfall) *Round {
 		q.shortfall = s
 	}
 	// The guess may have named only what one branch had claimed, and has now taken back.
-	if q.from.Covers(q.k) && q.tau < q.from.Tau/outsized {
-		fall := q.from.Tau - q.tau
-		q.blameOutlier(q.shortfall, float64(fall), func(b int) float64 { return float64(q.members[b].takenBack(fall / uint64(len(q.members)))) })
+	if q.tau < q.expected/outsized {
+		fall := q.expected - q.tau
+		q.misled = q.blameOutlier(q.shortfall, float64(fall), func(b int) float64 { return float64(q.takenBack(b, fall/uint64(len(q.members)))) })
 	}
 	q.overBudget = slices.DeleteFunc(q.shortfall.blamed, func(b int) bool { return q.members[b].Absent })
 	if len(q.overBudget) == 0 {
@@ -94,15 +95,30 @@ func (q *Query) giveUp(s *shortfall) *Round {
 	return nil
 }
 
-// takenBack returns the most by which a value in the member's last report has fallen since. It skips those up to least.
-func (m *member) takenBack(least uint64) (most uint64) {
-	if m.Last == nil || m.fresh() == nil {
-		return 0
-	}
-	for i, was := range m.Last.Values {
-		if was > max(most, least) {
-			_, upper := m.fresh().Of(m.Last.Names.IDs()[i])
+// takenBack returns the most by which a value has fallen since branch b gave it
+// to the view, the lender or the catalogue. It skips the values up to least.
+func (q *Query) takenBack(b int, least uint64) (most uint64) {
+	m := &q.members[b]
+	compare := func(id item.ID, was uint64) {
+		if was > max(most, least) && m.fresh() != nil {
+			_, upper := m.fresh().Of(id)
 			most = max(most, was-min(was, upper))
+		}
+	}
+	for i := 0; m.Last != nil && i < len(m.Last.Values); i++ {
+		compare(m.Last.Names.IDs()[i], m.Last.Values[i])
+	}
+	if lent := q.Lender.Reports; lent != nil && lent[b] != nil {
+		for i, id := range lent[b].Names.IDs() {
+			if was := lent[b].Values[i]; was > least && q.key(id) != "" {
+				compare(id, was)
+			}
+		}
+	}
+	if l := q.Catalogue.listing(m.Number); l != nil {
+		items, values := l.within(q.Catalogue.under(q.Prefix))
+		for i, at := range items {
+			compare(q.Catalogue.ids[at], values[i])
 		}
 	}
 	return most

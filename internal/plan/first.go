@@ -130,11 +130,15 @@ func (q *Query) askForLeaders(depths []int, spare []float64) *Round {
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {
 	q.from = q.Guess.forBudget(q.Budget)
-	q.Guess = q.from
+	// What has misled the view may be in the catalogue too.
+	afresh := q.from.collapsed()
+	if q.Guess = q.from; afresh {
+		q.Guess = nil
+	}
 	spare, familiar := q.spareBytes(), q.Guess.Covers(q.k)
 	if familiar && q.Guess.K >= 2*q.depth {
 		q.Guess = q.narrowed()
-	} else if !familiar {
+	} else if !familiar && !afresh {
 		q.Guess = q.guessFromCatalogue()
 	}
 	if familiar {
@@ -145,7 +149,7 @@ func (q *Query) askFirst() *Round {
 		return q.askForLeaders(depths, spare)
 	}
 	q.Guess = q.Guess.with(q.Newcomers, q.Prefix).withWaiting(manyNames)
-	q.names = q.Guess.names
+	q.names, q.expected = q.Guess.names, q.Guess.Tau
 	reports := q.newReportReads(spare, q.guessSeconds())
 	noThresholds := !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
 	round := q.askAll("differences", func(b int, m *member) *Read {

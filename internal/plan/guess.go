@@ -72,13 +72,10 @@ type failure struct {
 
 // forBudget returns the guess to start from. Either may be nil.
 func (g *Guess) forBudget(budget float64) *Guess {
-	switch {
-	case g != nil && g.failure != nil && budget >= g.failure.quoted:
-		return g.failure.from
-	case g == nil || g.collapsed():
-		return nil
-	case g.failure == nil:
+	if g == nil || g.failure == nil {
 		return g
+	} else if budget >= g.failure.quoted {
+		return g.failure.from
 	}
 	plain := *g
 	plain.failure = nil
@@ -87,7 +84,7 @@ func (g *Guess) forBudget(budget float64) *Guess {
 
 // collapsed reports whether the items that g names have lost most of their totals, as when a
 // branch takes back what it had claimed. The next largest have no names, and only leaders show them.
-func (g *Guess) collapsed() bool { return g.Tau < g.highestTau/outsized }
+func (g *Guess) collapsed() bool { return g != nil && g.Tau < g.highestTau/outsized }
 
 // A threshold is a branch's level, and about how many ceilings that gives it.
 type threshold struct {
@@ -231,7 +228,7 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 		*g = *q.Guess
 	}
 	g.K, g.Tau, g.highestTau = q.depth, q.deepTau, 0
-	if q.from.Covers(q.depth) {
+	if q.from.Covers(q.depth) && q.expected > 0 {
 		g.highestTau = max(q.from.highestTau, q.from.Tau)
 	}
 	if q.mostHaveLeaders() || g.items == 0 {

@@ -53,6 +53,9 @@ type Query struct {
 	k, depth int
 	// from is the guess that it started from, or nil.
 	from *Guess
+	// expected is the τ of the first round's guess, or 0. Misled means that one branch's earlier claims had made it far too high.
+	expected uint64
+	misled   bool
 	// names are the items that the newest reports were asked for.
 	names *proof.Names
 	// sizes has about how many items each branch has, by the catalogue. It may be nil.
@@ -359,7 +362,11 @@ func (q *Query) conclude() {
 	}
 	// A query that is over budget has still found a better τ and names, and the next goes on from there.
 	if !q.listedAll && len(q.absent) < len(q.members) {
-		if g, seconds := q.nextGuess(); len(q.overBudget) == 0 {
+		g, seconds := q.nextGuess()
+		if q.misled {
+			g.highestTau = q.expected
+		}
+		if len(q.overBudget) == 0 {
 			q.result.Guess, g.highestTau = g, 0
 		} else if seconds <= q.guessSeconds() || g.collapsed() {
 			q.result.Guess, g.failure = g, &failure{q.result.Needed, q.from}

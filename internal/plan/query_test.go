@@ -38,6 +38,7 @@ type desk struct {
 	catalogue *Catalogue
 	watcher   Watcher
 	newcomers *Newcomers
+	lent      Lender
 	rand      *rand.Rand
 	lossRate  float64
 	// totals has what the watches would know of some branches.
@@ -76,7 +77,7 @@ func (d *desk) branches(v int) []Branch {
 }
 
 func (d *desk) options(v int, budget float64) Options {
-	return Options{View: uint32(v + 1), Guess: d.views[v].guess, Catalogue: d.catalogue, Newcomers: d.newcomers, Prefix: prefixes[v], Budget: budget}
+	return Options{View: uint32(v + 1), Guess: d.views[v].guess, Catalogue: d.catalogue, Newcomers: d.newcomers, Lender: d.lent, Prefix: prefixes[v], Budget: budget}
 }
 
 // lender returns view w as a lender to view v, which is no wider.

@@ -29,7 +29,7 @@ type Refresh struct {
 // NewRefresh returns a job that asks the stale branches for reports. The options must have a Guess.
 func NewRefresh(fleet Fleet, branches []Branch, stale []bool, options Options) *Refresh {
 	q := NewQuery(fleet, options.Guess.K, branches, options)
-	q.from = options.Guess
+	q.from, q.expected = options.Guess, options.Guess.Tau
 	return &Refresh{q: q, stale: stale, near: map[item.Fingerprint]uint64{}, found: map[item.ID]string{}}
 }
 

@@ -383,3 +383,28 @@ func TestABranchThatTakesBackTheWinnersCostsNoOtherBranch(t *testing.T) {
 		}
 	}
 }
+
+// The rogue's items lead in a survey, or in a wider view, and are gone when a question comes.
+func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
+	for _, lent := range []bool{false, true} {
+		d := newDesk(tabulate(12, 12_000, "/%d", func(i, b int) uint64 { return uint64(10_000_000/(i+1) + (i*7+b*13)%50) }), plainLink)
+		rogue := d.sites[0]
+		if lent {
+			d.survey(t, 1)
+		}
+		if rogue.add(ownCounts(300, 1e12)); lent {
+			d.ask(t, 0, 200, 20)
+			d.settle(t, 0)
+			d.ask(t, 0, 200, 20)
+			d.lent, d.views[0] = d.lender(0, 0), &view{reports: make([]*report.Report, len(d.sites))}
+		} else {
+			d.survey(t, 1)
+		}
+		rogue.history = append(rogue.history, rogue.history[0])
+		d.link = func() Link { return Link{RTT: .3, Up: 1000, Down: 1000, Share: 1} }
+		d.wantOnlyTheRogueListed(t, 100, func(*wire.Ask, *wire.Tell) {})
+		if result, run := d.ask(t, 0, 100, 20); !result.Exact() {
+			t.Errorf("lent %v: %s has %v over budget", lent, run.story(), result.OverBudget)
+		}
+	}
+}
