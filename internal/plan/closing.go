@@ -146,8 +146,9 @@ func (q *Query) askToClose() *Round {
 	// Keys are long, and most survivors lose. If there is a round to spare, it can bring the winners' alone.
 	if !last && !hopeless && len(survivors) > 2*q.k && len(survivors) <= unpagedEntries &&
 		q.slowest(q.openingCost(len(survivors), keys)) > q.slowest(q.openingCost(len(survivors), nil))+2*q.slowest(roundTrip) {
+		// Without keys no tie can be decided, so there is room for as many as one branch can list.
 		keys = q.newKeyOrders()
-		q.newList(maxNames(q.depth) + len(survivors))
+		q.newList(maxNames(q.depth)+len(survivors), 5*unpagedEntries)
 	}
 	opening, listing := q.openingCost(len(survivors), keys), q.listingCost(true)
 	switch {
@@ -213,7 +214,7 @@ func (q *Query) askToOpen(peaks []proof.Peak, keys *keyOrders) *Round {
 			fps[i] = peak.Fingerprint
 		}
 		if q.list == nil {
-			q.newList(maxNames(q.depth))
+			q.newList(maxNames(q.depth), 0)
 		}
 		q.list.Open(q.present(), fps)
 		list := &wire.List{Under: report.PackFingerprints(fps)}
@@ -226,17 +227,18 @@ func (q *Query) askToOpen(peaks []proof.Peak, keys *keyOrders) *Round {
 	return round
 }
 
-// newList starts a list that keeps the best subtotals. It keeps those of named
-// items too: they come without keys, so if dropped they could win any tie.
-func (q *Query) newList(keep int) {
+// newList starts a list that keeps the best subtotals, and up to so many more that tie with the
+// k-th. It keeps those of named items too: they come without keys, so if dropped they could win any tie.
+func (q *Query) newList(keep, ties int) {
 	q.list = proof.NewList(make([]uint64, len(q.members)), q.bits(), func(subtotals []*proof.Subtotal) int {
 		if len(subtotals) <= keep {
 			return len(subtotals)
 		}
 		slices.SortFunc(subtotals, bySubtotal)
-		kept := keep
+		kept, kth := keep, subtotals[q.k-1].Entry().Value
 		for i := keep; i < len(subtotals); i++ {
-			if _, named := q.names.Index(subtotals[i].Entry().ID); named {
+			e := subtotals[i].Entry()
+			if _, named := q.names.Index(e.ID); named || e.Value == kth && i < keep+ties {
 				subtotals[i], subtotals[kept] = subtotals[kept], subtotals[i]
 				kept++
 			}
@@ -253,8 +255,8 @@ func bySubtotal(a, b *proof.Subtotal) int {
 func (q *Query) askToListAll(wholeKeys bool) *Round {
 	q.listing, q.listedAll, q.names = true, true, proof.NoNames
 	each := q.keySize()
-	if q.newList(q.k); !wholeKeys {
-		q.newList(q.k + tiedSubtotals)
+	if q.newList(q.k, 0); !wholeKeys {
+		q.newList(q.k+tiedSubtotals, 0)
 		each = report.EntryBytes
 	}
 	q.list.OpenAll(q.present())

@@ -408,3 +408,28 @@ func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
 		}
 	}
 }
+
+// The rogue has thousands of survivors, whose keys are left for the last round. It lists four tied items under each.
+func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
+	sites := tabulate(4, 5000, "/%01000d", func(i, _ int) uint64 { return uint64(1_000_000 / (i + 1)) })
+	d := newDesk(sites, Link{RTT: .3, Up: 2e5, Down: 1e6, Share: 1})
+	d.survey(t, 1)
+	d.ask(t, 0, 10, 20)
+	d.sites[0].add(ownCounts(3000, 1<<30))
+	flooded := false
+	d.wantOnlyTheRogueListed(t, 10, func(ask *wire.Ask, page *wire.Tell) {
+		if len(ask.List.GetUnder()) == 0 || ask.Keys != nil {
+			return
+		}
+		ties := &wire.Entries{}
+		_ = wire.Unpack(ask.List.Under, 1<<item.FingerprintBits, func(p wire.Pair) {
+			for i := range uint64(4) {
+				ties.Ids, ties.Values = item.ID{Hi: uint64(p.At) << (64 - item.FingerprintBits), Lo: i}.Append(ties.Ids), append(ties.Values, 1<<30)
+			}
+		})
+		page.Listed, flooded = ties, len(ties.Values) > 10_000
+	})
+	if !flooded {
+		t.Error("the rogue had no chance to lie")
+	}
+}
