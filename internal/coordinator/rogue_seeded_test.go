@@ -237,7 +237,9 @@ func checkItem(t *testing.T, a *client.ItemAnswer, honest []*shop) {
 	var sum client.Count
 	for _, s := range honest {
 		sum += s.counts[a.Key]
-		if !slices.ContainsFunc(a.Holders, func(h client.Holder) bool { return h.Branch == s.name && h.Values["bytes_saved"] == s.counts[a.Key] }) {
+		// With some seeds a branch has none of the item, and then it must not be a holder.
+		i := slices.IndexFunc(a.Holders, func(h client.Holder) bool { return h.Branch == s.name })
+		if (i >= 0) != (s.counts[a.Key] > 0) || i >= 0 && a.Holders[i].Values["bytes_saved"] != s.counts[a.Key] {
 			t.Errorf("%s has %d of %s, and the holders are %v", s.name, s.counts[a.Key], a.Key, a.Holders)
 		}
 	}
