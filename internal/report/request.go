@@ -139,7 +139,8 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 	}
 	if ask.Report != nil && tell.Report != nil {
 		reply.Report, err = r.apply(tell.Report, bits)
-		if reply.Reported, reply.Garbled = err == nil, err == errDigest; err != nil && !reply.Garbled {
+		// A branch that is too old to know of wider bases has carried ceilings that this end has not.
+		if reply.Reported, reply.Garbled = err == nil, err == errDigest || err != nil && ask.Report.WiderBase; err != nil && !reply.Garbled {
 			return nil, err
 		}
 	}

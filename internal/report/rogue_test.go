@@ -178,3 +178,14 @@ func TestABranchThatIsSentAllTheNamesMustReport(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestABranchThatIgnoresAWiderBaseIsNotRefused(t *testing.T) {
+	branch, counts := NewReporter(secret, PageBytes), harmonic(20, 100_000)
+	r := reportOn(exchange(t, branch, reporttest.NewTable(counts), reportOn(nil))[0].Report)
+	delete(counts, "/5")
+	page := tell(t, branch, reporttest.NewTable(counts), r.Ask)[0]
+	r.Ask.Report.WiderBase = true
+	if reply, err := r.Read(secret, Snapshot{}, page); err != nil || !reply.Garbled || reply.Report != nil {
+		t.Errorf("got %+v, %v", reply, err)
+	}
+}
