@@ -32,6 +32,7 @@ func TestUnknownKeysRankLast(t *testing.T) {
 }
 
 // There are enough ceilings for several goroutines, and more peaks than are kept.
+// With so many, each bucket is one fingerprint, and so the bound on the others is exact.
 func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 	r, want := rand.New(rand.NewPCG(1, 1)), make([]uint64, 1<<19)
 	var branches []*proof.Bounds
@@ -59,7 +60,7 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 			}
 			others[peak.Fingerprint] = 0
 		}
-		if most := slices.Max(others); len(peaks) > proof.MaxPeaks || below < most || below > max(most, cut-1) || (below < cut) != (cut > 1) {
+		if most := slices.Max(others); len(peaks) > proof.MaxPeaks || below != most || (below < cut) != (cut > 1) {
 			t.Errorf("at %d: %d peaks and %d below, want %d", cut, len(peaks), below, most)
 		}
 	}

@@ -233,6 +233,18 @@ func TestAnItemThatSharesOnlyAFingerprintIsNoStranger(t *testing.T) {
 	}
 }
 
+// Both are above the threshold, so if the stranger were passed over, nothing would bound it.
+func TestALargeStrangerBesideItsNameGarblesTheReport(t *testing.T) {
+	table := reporttest.Table{{ID: item.ID{Hi: 1 << 32, Lo: 1}, Value: 30}, {ID: item.ID{Hi: 1<<32 + 1, Lo: 2}, Value: 40}}
+	for _, named := range table {
+		r := &Request{Ask: &wire.Ask{}}
+		r.AskForReport(&wire.ReportAsk{Threshold: 8, MostCeilings: 2}, nil, Whole(Shorten(proof.NewNames([]item.ID{named.ID}), 4)))
+		if reply := exchange(t, NewReporter(secret, PageBytes), table, r)[0]; !reply.Garbled {
+			t.Errorf("with %v named, got %+v", named.ID, reply.Report)
+		}
+	}
+}
+
 func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
 	inWorlds(t, func(t *testing.T, w *world) {
 		n, r := pick(w.Rand, 1, 2, 7, 400), &Request{Ask: w.ask()}
