@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // A view is what a coordinator remembers of one prefix.
@@ -41,6 +42,8 @@ type desk struct {
 	lent      Lender
 	rand      *rand.Rand
 	lossRate  float64
+	// rogue, if set, may change the pages of branch 0 in every job.
+	rogue func(prefix string, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell
 	// totals has what the watches would know of some branches.
 	totals map[int]float64
 }
@@ -88,6 +91,9 @@ func (d *desk) lender(w, v int) Lender {
 func (d *desk) run(job Job, v int, branches []Branch) *run {
 	r := newRun(job, d.sites, branches, d.rand.Uint64())
 	r.prefix, r.lossRate = prefixes[v], d.lossRate
+	if d.rogue != nil {
+		r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell { return d.rogue(r.prefix, ask, pages) }
+	}
 	return r
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -400,7 +401,7 @@ func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
 		} else {
 			d.survey(t, 1)
 		}
-		rogue.history = append(rogue.history, rogue.history[0])
+		rogue.history = append(rogue.history, map[string]uint64{})
 		d.link = func() Link { return Link{RTT: .3, Up: 1000, Down: 1000, Share: 1} }
 		d.wantOnlyTheRogueListed(t, 100, func(*wire.Ask, *wire.Tell) {})
 		if result, run := d.ask(t, 0, 100, 20); !result.Exact() {
@@ -432,4 +433,64 @@ func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
 	if !flooded {
 		t.Error("the rogue had no chance to lie")
 	}
+}
+
+// The rogue keeps several sets of books, and takes each part of each reply from any of them. So most of its lies are well formed.
+// Whatever it has left in the caches, a query ends exact unless some branch is listed, and no other branch is refused.
+func TestARogueWithSeveralSetsOfBooksIsListedOrBelieved(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := drawWorld(t)
+		r := w.rand
+		d := newDesk(w.sites(rapid.SampledFrom([]int{2, 3, 12}).Draw(t, "branches")), plainLink)
+		d.rand, d.Bits = r, pick(r, 6, 10, 24, 24)
+		books := newSite("books", map[string]uint64{})
+		for range 3 {
+			other := world{r, w.keys, w.private, pick(r, valueLaws...)}
+			books.history = append(books.history, other.counts("b0"))
+		}
+		books.reporter = report.NewReporter(reporttest.Secret, 1<<20)
+		d.sites[0].reporter = books.reporter
+		rate := pick(r, .02, .1, .4)
+		d.rogue = func(prefix string, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
+			other := func() *wire.Tell {
+				ask := reporttest.Recode(ask)
+				if r.IntN(2) == 0 {
+					ask.Leaders = max(ask.Leaders, ask.Report.GetFallbackLeaders(), 1)
+				}
+				told, _ := books.answer(r.IntN(len(books.history)), prefix, ask)
+				return append(told, &wire.Tell{})[0]
+			}
+			for _, swap := range []func(page, other *wire.Tell){
+				func(page, other *wire.Tell) { page.Report = other.Report },
+				func(page, other *wire.Tell) { page.Leaders = other.Leaders },
+				func(page, other *wire.Tell) { page.Report, page.Leaders = nil, other.Leaders },
+				func(page, other *wire.Tell) { page.Listed, page.Keys = other.Listed, other.Keys },
+				func(page, other *wire.Tell) { page.Outline, page.Total = other.Outline, other.Total },
+				func(page, other *wire.Tell) { proto.Reset(page); proto.Merge(page, other) },
+			} {
+				if r.Float64() < rate {
+					swap(pages[0], other())
+				}
+			}
+			return pages
+		}
+		for range rapid.IntRange(1, 20).Draw(t, "steps") {
+			v := r.IntN(3)
+			if r.IntN(2) == 0 {
+				d.disturb(t, w, v, false)
+				d.sites[0].reporter = books.reporter
+				continue
+			}
+			options, branches := d.options(v, pick(r, math.Inf(1), 20, 1)), d.branches(v)
+			if options.Lender = d.lender(r.IntN(v+1), v); r.IntN(4) == 0 {
+				options.Catalogue, options.AllTime = nil, options.Catalogue
+			}
+			q := NewQuery(d.Fleet, pick(r, 1, 5, 20, 400), branches, options)
+			run := d.run(q, v, branches).toEnd(t)
+			if result := q.Result(); result.Exact() != (len(run.lost) == 0 && len(result.OverBudget) == 0) {
+				t.Fatalf("%s: exact is %v with %v lost and %v over budget", run.story(), result.Exact(), run.lost, result.OverBudget)
+			}
+			d.views[v].learn(run, q.Result())
+		}
+	})
 }
