@@ -494,3 +494,22 @@ func TestARogueWithSeveralSetsOfBooksIsListedOrBelieved(t *testing.T) {
 		}
 	})
 }
+
+// The rogue has the fastest link, so every survey asks it first for the keys that all branches have.
+func TestABranchThatWithholdsKeysCannotKeepThemOutOfTheCatalogue(t *testing.T) {
+	d := buriedDesk()
+	for _, s := range d.sites {
+		s.add(map[string]uint64{"all": 1e6})
+	}
+	all := d.branches(0)
+	all[0].Link.Up *= 10
+	survey := NewSurvey(d.Fleet, all, 0, []*Catalogue{nil}, nil)
+	r := d.run(survey, 0, all)
+	r.rogue = func(_ *wire.Ask, pages []*wire.Tell) []*wire.Tell {
+		pages[0].Keys = nil
+		return pages
+	}
+	if r.toEnd(t); !slices.Contains(survey.Catalogue().keys, "all") {
+		t.Errorf("%s has the keys %q", r.story(), survey.Catalogue().keys)
+	}
+}

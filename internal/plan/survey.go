@@ -25,8 +25,8 @@ const (
 )
 
 // A Survey makes a new catalogue. Its first round fetches leaders and outlines,
-// and its second the keys that the old catalogue lacks. A branch that takes no
-// part keeps its old listing.
+// and its second the keys that the old catalogue lacks. If some do not come, a third
+// asks other holders. A branch that takes no part keeps its old listing.
 type Survey struct {
 	rounds
 	// Full, if not nil, says which members are to send a full outline.
@@ -60,6 +60,11 @@ func (s *Survey) Next() *Round {
 		fallthrough
 	case 1:
 		if round := s.begin(s.askForKeys()); round != nil {
+			return round
+		}
+		fallthrough
+	case 2:
+		if round := s.begin(s.askForLostKeys()); round != nil {
 			return round
 		}
 	}
@@ -106,7 +111,7 @@ func (s *Survey) askForKeys() *Round {
 	for _, b := range s.byRate() {
 		m := &s.members[b]
 		var fps []item.Fingerprint
-		room, floor := int(min(keySeconds*s.allowed[b], deepSeconds)*m.Link.Up/keyBytes), uint64(0)
+		room, floor := s.keyRoom(b), uint64(0)
 		slices.SortFunc(lists[b], func(a, b listed) int { return cmp.Compare(b.value, a.value) })
 		for rank, l := range lists[b] {
 			switch state, e := &states[l.item], &items[l.item]; {
@@ -116,6 +121,39 @@ func (s *Survey) askForKeys() *Round {
 			case len(fps) < room && (rank < s.own || state.holders > 1 && len(s.keys) < mostKeys-fleetItems):
 				m.owes, state.taken = append(m.owes, e.id), true
 				s.keys[e.id], fps, floor = "", append(fps, e.id.Fingerprint(s.bits())), l.value-1
+			}
+		}
+		if len(fps) > 0 {
+			round.Reads[b], round.Paged = withKeys(nil, fps, floor), round.Paged || len(fps) > unpagedKeys
+		}
+	}
+	return round
+}
+
+// keyRoom returns how many keys a branch may be asked for in one round.
+func (s *Survey) keyRoom(b int) int {
+	return int(min(keySeconds*s.allowed[b], deepSeconds) * s.members[b].Link.Up / keyBytes)
+}
+
+// askForLostKeys orders again the keys that lost branches owed. Every survey asks the fastest
+// holder first, so one that always fails would keep the most popular keys out for good.
+func (s *Survey) askForLostKeys() *Round {
+	lost := map[item.ID]bool{}
+	for _, m := range s.members {
+		for _, id := range m.owes {
+			if s.keys[id] == "" {
+				lost[id] = true
+			}
+		}
+	}
+	round := &Round{Purpose: "keys", Reads: make([]*Read, len(s.members))}
+	for _, b := range s.byRate() {
+		m, room, floor := &s.members[b], s.keyRoom(b), uint64(item.MaxValue)
+		var fps []item.Fingerprint
+		for i := 0; len(lost) > 0 && len(fps) < room && i < len(m.leaders().Entries); i++ {
+			if e := m.leaders().Entries[i]; lost[e.ID] {
+				delete(lost, e.ID)
+				m.owes, fps, floor = append(m.owes, e.ID), append(fps, e.ID.Fingerprint(s.bits())), min(floor, e.Value-1)
 			}
 		}
 		if len(fps) > 0 {
