@@ -144,10 +144,10 @@ func (g *Guess) setThreshold(number int, t threshold) {
 
 // naming returns g with more names. A key may be "".
 func (g *Guess) naming(keys map[item.ID]string) *Guess {
-	next, ids := *g, g.names.IDs()
+	next, ids := *g, slices.Clip(g.names.IDs())
 	for id := range keys {
 		if _, named := g.names.Index(id); !named && len(ids) < 2*maxNames(g.K) {
-			ids = append(slices.Clip(ids), id)
+			ids = append(ids, id)
 		}
 	}
 	if len(ids) > g.names.Len() {

@@ -233,3 +233,13 @@ func TestOnlyTheWinnersKeysAreFetchedIfThereIsARoundToSpare(t *testing.T) {
 		t.Errorf("took %s", run.story())
 	}
 }
+
+func TestNamingManyItemsCopiesTheNamesOnlyAFewTimes(t *testing.T) {
+	g, keys := &Guess{K: 100, names: proof.NoNames}, map[item.ID]string{}
+	for i := range uint64(5000) {
+		keys[item.ID{Hi: i}] = ""
+	}
+	if allocations := testing.AllocsPerRun(1, func() { g.naming(keys) }); allocations > 100 {
+		t.Errorf("it made %.0f allocations", allocations)
+	}
+}
