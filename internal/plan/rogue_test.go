@@ -448,7 +448,7 @@ func TestARogueWithSeveralSetsOfBooksIsListedOrBelieved(t *testing.T) {
 			other := world{r, w.keys, w.private, pick(r, valueLaws...)}
 			books.history = append(books.history, other.counts("b0"))
 		}
-		books.reporter = report.NewReporter(reporttest.Secret, 1<<20)
+		books.reporter = report.NewReporter(reporttest.Secret, report.PageBytes)
 		d.sites[0].reporter = books.reporter
 		rate := pick(r, .02, .1, .4)
 		d.rogue = func(prefix string, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
@@ -464,6 +464,9 @@ func TestARogueWithSeveralSetsOfBooksIsListedOrBelieved(t *testing.T) {
 				func(page, other *wire.Tell) { page.Report = other.Report },
 				func(page, other *wire.Tell) { page.Leaders = other.Leaders },
 				func(page, other *wire.Tell) { page.Report, page.Leaders = nil, other.Leaders },
+				func(page, _ *wire.Tell) {
+					page.Report, page.Leaders = pick(r, nil, page.Report), &wire.Leaders{Rest: r.Uint64N(3)}
+				},
 				func(page, other *wire.Tell) { page.Listed, page.Keys = other.Listed, other.Keys },
 				func(page, other *wire.Tell) { page.Outline, page.Total = other.Outline, other.Total },
 				func(page, other *wire.Tell) { proto.Reset(page); proto.Merge(page, other) },
