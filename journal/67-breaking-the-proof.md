@@ -49,3 +49,31 @@ A wrong guess: that short names would fail mainly through strangers. The digest 
 ends did with names that were *not* strangers.
 
 The longer run of the plans' tests is `go test ./internal/plan -run 'Queries|Quoted|TPUTAg' -rapid.checks 1500`.
+
+## A second reading, after buckets, outlines and borrowed bases
+
+Three sets of changes were made side by side, and were then read together against docs/proof.md. No wrong answer, false bound or wrongly
+certain row was found. Of the 240 breaks, one had come to be missed: a large stranger that comes after its name. Its two ids are now made by hand.
+
+What the reading did find is that one branch could have *the others* listed as `over_budget`. τ may rest on that branch's word alone,
+and there were several ways to take the word back. Each row has a test that failed first.
+
+| The branch | Effect | Now |
+| --- | --- | --- |
+| answers round 2 with empty leaders, and no report | 11 of 12 over budget, or no proof with nobody missing | refused |
+| sends a report, and beside it leaders that say it has nothing | 11 of 12 over budget | refused |
+| leads a view with 200 large items, and then has none | all over budget, in that question and every later one | it is listed alone, once; the next question starts from leaders |
+| does the same in a survey, or in a view that lends its reports | the same, for each new view | the same |
+| lists four tied items under each of its 3,000 survivors, whose keys were put off | a tie was dropped, so all had to list everything | ties with the k-th are kept |
+| has the fastest link, and withholds its keys in a survey | the catalogue never got the popular keys | a third round asks other holders |
+| is honest, but older than `wider_base` | refused for a malformed report | garbled, which costs a round |
+
+A guess could instead be made proof against any one branch, by asking for leaders whenever one branch holds most of τ. That was not built: where one
+branch truly leads, every question would pay for it. The rule that was chosen acts only after a value has fallen, so it costs nothing while counters rise.
+
+The seeded rogues of package `coordinator` found none of these, since they change one field at a time, and these lies take two. `plan` now has a branch that keeps
+several sets of books and mixes their replies. With the first row's check taken out, it fails within a few dozen cases. The seeded test did fail
+for 6 of its first 40 seeds, by its own fault: it expected a branch with none of an item among the holders.
+
+Two costs were mended. `Sum.Judge` searched every late branch's bounds for every row. With 500 late branches and 6,000 rows that took 3.2 s, and
+one walk through each branch takes 0.19 s (`go test ./internal/proof -run - -bench Late -cpu 2`). `Guess.naming` copied all the names for each new one.
