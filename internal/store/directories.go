@@ -7,91 +7,142 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// ByDirectory calls each for every item, in no order, with the place of its key's
-// directory. It reads few of the keys, since those in a file are sorted. It must not call the store.
+// ByDirectory calls each for every item, in no order, with the place of its key's directory.
+// It reads few of the keys, since those in a file are sorted. It holds no lock while each runs.
+//
+// Checkpoints go on meanwhile, and move keys only to new files. So it reads the keys in memory,
+// and then files until it has read all that there are, and gives up on any that is retired.
 func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
 	if !t.ready() {
 		return
 	}
 	p, s := t.snapshot, t.snapshot.store
-	// No checkpoint can finish meanwhile, so no slot's key moves from where it is.
-	s.filesMu.RLock()
-	defer s.filesMu.RUnlock()
-	var g gathered
-	var slots []uint32
-	var places []int
-	// visit takes the slots that fill has added with their directories, and skips those whose home is another.
-	visit := func(home uint8, fill func()) error {
-		n := 0
-		err := p.read(func() {
-			fill()
-			for i, slot := range slots {
-				if slot < p.slots && s.rows.home[slot] == home && (t.tally.filter == nil || t.tally.filter.has(slot)) {
-					slots[n], places[n], n = slot, places[i], n+1
-				}
-			}
-			t.gather(slots[:n], &g)
-		})
-		for i, value := range g.values[:n] {
-			if value > 0 {
-				each(places[i], g.ids[i], value)
-			}
-		}
-		slots, places = slots[:0], places[:0]
-		return err
-	}
-	for _, file := range s.keyFiles {
-		if !t.ok(file.slotsByDirectory(dirs, func(dir int, run []uint32) error {
-			return visit(file.Home, func() {
-				for _, slot := range run {
-					slots, places = append(slots, slot), append(places, dir)
-				}
-			})
-		})) {
-			return
-		}
-	}
+	w := &directoryWalk{Table: t, dirs: dirs, each: each, met: allocate[uint64](int(p.slots/64 + 1))}
+	defer free(&w.met)
 	var inMemory []*freshKeys
 	t.ok(p.read(func() { inMemory = s.keysInMemory() }))
 	for _, fresh := range inMemory {
-		for i, more := 0, true; more && t.Err() == nil; {
-			t.ok(visit(fresh.home, func() {
-				for ; i < fresh.len() && len(slots) < readSlots; i++ {
-					slots, places = append(slots, fresh.slot(i)), append(places, dirs.Of(string(fresh.key(i))))
-				}
-				more = i < fresh.len()
-			}))
+		t.ok(w.readMemory(fresh))
+	}
+	for read := map[*keyFile]bool{}; t.Err() == nil; {
+		s.filesMu.RLock()
+		files := slices.DeleteFunc(slices.Clone(s.keyFiles), func(file *keyFile) bool { return read[file] })
+		s.filesMu.RUnlock()
+		if len(files) == 0 {
+			return
 		}
+		read[files[0]] = true
+		t.ok(w.readFile(files[0]))
 	}
 }
 
-// slotsByDirectory passes on all the file's slots, at most readSlots of one directory at a time.
-func (k *keyFile) slotsByDirectory(dirs item.Directories, f func(dir int, slots []uint32) error) error {
-	c := keyCursor{file: k}
-	var slots []uint32
-	var buf []byte
-	for rank, dir, end := 0, 0, 0; rank < k.Keys; {
-		var err error
-		if rank == end {
-			if dir, end, err = c.run(dirs, rank); err != nil {
-				return err
+// A directoryWalk is the state of ByDirectory. It works in steps of at most readSlots slots.
+type directoryWalk struct {
+	*Table
+	dirs item.Directories
+	each func(dir int, id item.ID, value uint64)
+	met  []uint64 // a bit for each slot, since a key that moves may be found twice
+
+	// Of the step in hand.
+	slots  []uint32
+	places []int
+	g      gathered
+}
+
+func (w *directoryWalk) readMemory(fresh *freshKeys) error {
+	for i, more := 0, true; more; w.emit() {
+		err := w.snapshot.read(func() {
+			if more = slices.Contains(w.snapshot.store.keysInMemory(), fresh); more {
+				for ; i < fresh.len() && len(w.slots) < readSlots; i++ {
+					w.slots, w.places = append(w.slots, fresh.slot(i)), append(w.places, w.dirs.Of(string(fresh.key(i))))
+				}
+				more = i < fresh.len()
+				w.take(fresh.home)
 			}
+		})
+		if err != nil {
+			return err
 		}
-		first := rank - rank%slotsPerBlock
-		if rank == first {
-			if slots, err = k.slotsAround(rank, slots, &buf); err != nil {
-				return err
-			}
-		}
-		to := min(end, first+len(slots))
-		for run := range slices.Chunk(slots[rank-first:to-first], readSlots) {
-			if err := f(dir, run); err != nil {
-				return err
-			}
-		}
-		rank = to
 	}
 	return nil
+}
+
+func (w *directoryWalk) readFile(file *keyFile) (err error) {
+	s, c := w.snapshot.store, directoryCursor{keys: keyCursor{file: file}, dirs: w.dirs}
+	step := func() (more bool) {
+		s.filesMu.RLock()
+		defer s.filesMu.RUnlock()
+		if !slices.Contains(s.keyFiles, file) {
+			return false
+		}
+		var slots []uint32
+		if slots, err = c.next(); err == nil {
+			err = w.snapshot.read(func() {
+				for _, slot := range slots {
+					w.slots, w.places = append(w.slots, slot), append(w.places, c.dir)
+				}
+				w.take(file.Home)
+			})
+		}
+		return err == nil && c.rank < file.Keys
+	}
+	for more := true; more; w.emit() {
+		more = step()
+	}
+	return err
+}
+
+// take keeps those of the step's slots that are selected, new to the walk and have a home, and reads
+// their rows. The caller holds Store.mu.
+func (w *directoryWalk) take(home uint8) {
+	p, n := w.snapshot, 0
+	for i, slot := range w.slots {
+		if slot < p.slots && p.store.rows.home[slot] == home && w.met[slot/64]>>(slot%64)&1 == 0 && (w.tally.filter == nil || w.tally.filter.has(slot)) {
+			w.met[slot/64] |= 1 << (slot % 64)
+			w.slots[n], w.places[n], n = slot, w.places[i], n+1
+		}
+	}
+	w.slots, w.places = w.slots[:n], w.places[:n]
+	w.gather(w.slots, &w.g)
+}
+
+// emit passes on the step's items, and ends it.
+func (w *directoryWalk) emit() {
+	for i, value := range w.g.values[:len(w.slots)] {
+		if value > 0 {
+			w.each(w.places[i], w.g.ids[i], value)
+		}
+	}
+	w.slots, w.places = w.slots[:0], w.places[:0]
+	w.Pace(readSlots)
+}
+
+// A directoryCursor reads a key file's slots by rank, with their directories.
+type directoryCursor struct {
+	keys keyCursor
+	dirs item.Directories
+	// The keys from rank to end are in dir.
+	dir, rank, end int
+	block          []uint32
+	buf            []byte
+}
+
+// next returns at most readSlots slots, whose keys are all in c.dir.
+func (c *directoryCursor) next() (slots []uint32, err error) {
+	if c.rank == c.end {
+		if c.dir, c.end, err = c.keys.run(c.dirs, c.rank); err != nil {
+			return nil, err
+		}
+	}
+	if c.rank%slotsPerBlock == 0 {
+		if c.block, err = c.keys.file.slotsAround(c.rank, c.block, &c.buf); err != nil {
+			return nil, err
+		}
+	}
+	slots = c.block[c.rank%slotsPerBlock:]
+	slots = slots[:min(len(slots), c.end-c.rank, readSlots)]
+	c.rank += len(slots)
+	return slots, nil
 }
 
 // run returns the directory of the key at a rank, and a later rank before which all keys are in it too.

@@ -176,6 +176,19 @@ func BenchmarkReads(b *testing.B) {
 	next := 0
 	report("400 familiar views in turn", "%s", spread(again(800, time.Millisecond, func() time.Duration { next++; return a.ask(many[next%len(many)]) })))
 
+	windows := []*benchView{
+		view(item.Selection{Counter: 1, Since: at(1)}, 300, 500), view(item.Selection{Counter: 1, Since: at(4)}, 300, 500),
+		view(item.Selection{Counter: 1, Since: at(8)}, 300, 500), view(item.Selection{Since: at(2)}, 300, 500),
+		view(item.Selection{Counter: 1, Since: at(2), Until: at(5)}, 300, 500), view(item.Selection{Counter: 1, Since: at(6), Prefix: "/assets/site-1"}, 300, 500),
+	}
+	for _, v := range slices.Concat(windows, windows) {
+		a.ask(v)
+	}
+	report("6 familiar windows in turn", "%s", spread(again(120, 70*time.Millisecond, func() time.Duration { next++; return a.ask(windows[next%len(windows)]) })))
+	cpu := cpuTime()
+	time.Sleep(5 * time.Second)
+	report("  updates alone, after them", "%.1f%% of a core", 100*(cpuTime()-cpu).Seconds()/5)
+
 	familiar, fresh := view(all, 300, 500), 0
 	a.ask(familiar)
 	for _, other := range []struct {
@@ -204,6 +217,21 @@ func BenchmarkReads(b *testing.B) {
 		stop()
 		report("familiar beside "+other.what, "%s", spread(took))
 	}
+
+	leader, _ := a.leaders(all, 1)
+	read := func(do func(*Table)) {
+		p := a.Pin()
+		defer p.Close()
+		do(must(p.Select(all)))
+	}
+	defer repeating(20*time.Millisecond, func() {
+		read(func(table *Table) { table.ByDirectory(item.Directories{""}, func(int, item.ID, uint64) {}) })
+	})()
+	defer repeating(time.Second, func() { c.Add(hour) })()
+	report("familiar with a key, beside outlines and checkpoints", "%s", spread(fromOutside(b, 1000, func() {
+		a.ask(familiar)
+		read(func(table *Table) { table.Key(leader[0].ID) })
+	})))
 }
 
 // fromOutside returns the waits of some requests that another process makes through a pipe, from when

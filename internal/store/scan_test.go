@@ -2,11 +2,13 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -157,5 +159,43 @@ func TestLongWorkLetsTheNetworkThroughOnOneCore(t *testing.T) {
 	}
 	if turns > 100*requests {
 		t.Errorf("%d requests were served in %d turns", requests, turns)
+	}
+}
+
+// The walk brings on checkpoints, so keys move from memory to files, and files are merged.
+func TestCheckpointsAndOtherReadsGoOnDuringAWalkByDirectory(t *testing.T) {
+	for _, every := range []int{1, 40, 700} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScanned(t)
+			for keys := 600; keys <= 1800; keys += 600 {
+				s.rise(keys)
+				settle(s.Store)
+			}
+			s.rise(1810)
+			table, dirs := must(s.Pin().Select(item.Selection{})), item.Directories{"", "/1", "/2"}
+			want, got := map[item.ID]int{}, map[item.ID]int{}
+			for key := range s.sums(item.Selection{}, 0, table.Seq()) {
+				want[testSecret.ID([]byte(key))] = dirs.Of(key)
+			}
+			checkpoints := 0
+			table.ByDirectory(dirs, func(dir int, id item.ID, _ uint64) {
+				if _, twice := got[id]; twice {
+					t.Fatalf("%v is met twice", id)
+				}
+				if got[id] = dir; len(got)%every > 0 || checkpoints == 10 {
+					return
+				}
+				if !s.filesMu.TryLock() {
+					t.Fatal("a checkpoint could not end now")
+				}
+				s.filesMu.Unlock()
+				checkpoints++
+				s.rise(1810 + 300*checkpoints)
+				settle(s.Store)
+			})
+			if !maps.Equal(got, want) {
+				t.Errorf("it met %d of %d items, or misplaced some (%v)", len(got), len(want), table.Err())
+			}
+		})
 	}
 }
