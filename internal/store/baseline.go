@@ -150,10 +150,11 @@ func (g *group) retire(horizon uint64) {
 
 // A baselineReader reads the counters at a baseline.
 type baselineReader struct {
-	chunks int
-	pin    *Snapshot      // if the baseline has no file yet
-	files  []baselineFile // otherwise its own, and those that it builds on
-	buf    []byte
+	chunks  int
+	pin     *Snapshot      // if the baseline has no file yet
+	files   []baselineFile // otherwise its own, and those that it builds on
+	buf     []byte
+	scratch *column
 }
 
 type baselineFile struct {
@@ -218,6 +219,29 @@ func (r *baselineReader) column(chunk, counter int, values *column) error {
 		}
 	}
 	return nil
+}
+
+// pick fills values with a counter of some rising slots. It reads each of their chunks once, and calls pace before.
+func (r *baselineReader) pick(slots []uint32, counter int, values []uint64, pace func()) (err error) {
+	clear(values[:len(slots)])
+	for len(slots) > 0 && int(slots[0]/chunkSlots) < r.chunks && err == nil {
+		pace()
+		chunk := int(slots[0] / chunkSlots)
+		n, _ := slices.BinarySearch(slots, uint32(chunk+1)*chunkSlots)
+		if file := r.packedFile(counter); file != nil {
+			err = pickFromBlock(file.blockFile, chunk*file.counters+counter, &r.buf, slots[:n], values)
+		} else {
+			if r.scratch == nil {
+				r.scratch = new(column)
+			}
+			err = r.column(chunk, counter, r.scratch)
+			for i, slot := range slots[:n] {
+				values[i] = r.scratch[slot%chunkSlots]
+			}
+		}
+		slots, values = slots[n:], values[n:]
+	}
+	return err
 }
 
 // packedFile returns the baseline's file if that has all of a counter as memory holds it, or else nil.

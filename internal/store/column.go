@@ -133,6 +133,23 @@ func eachRun(b []byte, f func(i int, run []byte, width uint)) (ok bool) {
 	return at == len(b)
 }
 
+// pickFromBlock fills values with those of some rising slots, from the packed column of their chunk.
+func pickFromBlock(f *blockFile, block int, buf *[]byte, slots []uint32, values []uint64) error {
+	b, err := f.read(block, buf)
+	if err == nil && !eachRun(b, func(i int, packed []byte, width uint) {
+		for ; len(slots) > 0 && int(slots[0]%chunkSlots/packSlots) == i; slots, values = slots[1:], values[1:] {
+			values[0] = readBits(packed, slots[0]%packSlots*uint32(width), uint32(width))
+		}
+	}) {
+		err = f.malformed(block)
+	}
+	return err
+}
+
+func readBits(b []byte, bit, width uint32) uint64 {
+	return binary.LittleEndian.Uint64(b[bit/8:bit/8+8]) >> (bit % 8) & (1<<(width&63) - 1)
+}
+
 // addVarints reads a column of formats 1 and 2, in which a 0 is followed by the number of further zeros.
 func (c *column) addVarints(b []byte) (ok bool) {
 	d, i := decoder{rest: b}, uint64(0)
@@ -229,9 +246,7 @@ func (c *packedColumn) locate(slot uint32) (bit, width uint32) {
 	return uint32(word>>32)*8 + before*packSlots + slot%packSlots*width, width
 }
 
-func (c *packedColumn) read(bit, width uint32) uint64 {
-	return binary.LittleEndian.Uint64(c.data[bit/8:bit/8+8]) >> (bit % 8) & (1<<(width&63) - 1)
-}
+func (c *packedColumn) read(bit, width uint32) uint64 { return readBits(c.data, bit, width) }
 
 func (c *packedColumn) at(slot uint32) uint64 { return c.read(c.locate(slot)) }
 

@@ -239,6 +239,7 @@ func (s *Store) write(g *group) error {
 		s.growIndex(newKeys)
 	}
 	s.mu.Lock()
+	s.dropLagging(g.updates, time.Unix(g.now, 0))
 	s.ledger = s.ledger.clone()
 	for _, entry := range g.entries {
 		if err := s.apply(entry); err != nil {
@@ -250,6 +251,7 @@ func (s *Store) write(g *group) error {
 		s.shedHistory()
 	}
 	s.keepToBudget()
+	s.startCatchingUp()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
 	s.mu.Unlock()

@@ -13,10 +13,10 @@ import (
 // Checkpoints go on meanwhile, and move keys only to new files. So it reads the keys in memory,
 // and then files until it has read all that there are, and gives up on any that is retired.
 func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
-	if !t.ready() {
+	p, s := t.snapshot, t.snapshot.store
+	if !t.ready() || !t.ok(t.tally.increase().load(p)) {
 		return
 	}
-	p, s := t.snapshot, t.snapshot.store
 	w := &directoryWalk{Table: t, dirs: dirs, each: each, met: allocate[uint64](int(p.slots/64 + 1))}
 	defer free(&w.met)
 	var inMemory []*freshKeys

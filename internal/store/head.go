@@ -43,7 +43,8 @@ type head struct {
 func (t *tally) raise(r *rows, i int) {
 	old := t.heads[i]
 	// One that has outgrown its depth, or was made from another, is not worth its memory.
-	if old.slots == nil || old.merging || len(old.slots) > 2*old.depth {
+	// With a sparse increase, the values of its slots are not at hand.
+	if old.slots == nil || old.merging || len(old.slots) > 2*old.depth || t.before != nil && !t.before.loaded {
 		t.heads = slices.Delete(t.heads, i, i+1)
 		return
 	}
@@ -144,6 +145,9 @@ func (t *tally) fill(p *Snapshot, h *head) ([]uint32, error) {
 		end = s.rows.slots()
 	})
 	t.build.Unlock()
+	if err == nil {
+		err = t.increase().load(p)
+	}
 	s.scanTurn.Lock()
 	sc := &scan{tally: t, rows: s.rows, floor: h.floor, summary: new(summary), keys: make([]uint64, 0, h.depth)}
 	for first := uint32(0); first < end && err == nil; first += chunkSlots {
@@ -235,14 +239,19 @@ func (r *rows) search(slots []uint32, id item.ID) int {
 
 // narrow makes a head with a higher floor from one that was just refreshed.
 func (t *tally) narrow(p *Snapshot, wide *head, floor uint64) ([]uint32, error) {
-	r := p.store.rows
+	r, inc := p.store.rows, t.increase()
+	if err := inc.prepare(p, wide.slots); err != nil {
+		return nil, err
+	}
 	h := &head{floor: floor, room: wide.room}
 	current := false
-	err := p.write(func() {
-		if current = slices.Contains(t.heads, wide); current {
+	err := inc.withValues(p, p.write, func() (lacking []uint32) {
+		lacking = inc.lacking(wide.risen...)
+		if current = lacking == nil && slices.Contains(t.heads, wide); current {
 			h.risen = t.keepAbove(r, nil, wide.risen, floor)
 			t.addHead(h)
 		}
+		return lacking
 	})
 	if !current { // it still serves this snapshot, but has stopped following updates
 		return wide.slots, err

@@ -1,13 +1,57 @@
 package store
 
-// An increase is what one counter of every slot gained between two baselines, in
-// memory. It is all of a window that has ended. An open window is the live rows,
-// less the increase from seq 0 to its start. Its fields are guarded by Store.mu.
+import "time"
+
+// An increase is what one counter of every slot gained between two baselines. It is all of a
+// window that has ended. An open window is the live rows, less the increase from seq 0 to its start.
+//
+// A scan needs it loaded whole, and it then stays so while a table is open. Otherwise it
+// may be sparse (sparse.go). Its fields are guarded by Store.mu.
 type increase struct {
 	increaseKey
-	users  int // tallies
-	loaded bool
-	packedColumn
+	users   int // tallies
+	holders int // open tables
+	usedAt  time.Time
+	loaded  bool
+	whole   packedColumn
+	sparse
+}
+
+func (inc *increase) bytes() int { return inc.whole.bytes() + inc.sparse.bytes() }
+
+// unload leaves the increase sparse.
+func (inc *increase) unload() {
+	inc.whole.free()
+	inc.loaded = false
+}
+
+// lookUp returns a slot's increase, if that is in memory.
+func (inc *increase) lookUp(slot uint32) (value uint64, ok bool) {
+	if inc.loaded {
+		return inc.whole.at(slot), true
+	}
+	value, ok = inc.known[slot]
+	return value, ok || slot >= inc.zeroFrom
+}
+
+// at returns a slot's increase, which must be in memory.
+func (inc *increase) at(slot uint32) uint64 {
+	value, ok := inc.lookUp(slot)
+	if !ok {
+		panic("store: a slot's increase was not fetched before it was read")
+	}
+	return value
+}
+
+// gather is at for up to readSlots slots.
+func (inc *increase) gather(slots []uint32, values []uint64) {
+	if inc.loaded {
+		inc.whole.gather(slots, values)
+		return
+	}
+	for i, slot := range slots {
+		values[i] = inc.at(slot)
+	}
 }
 
 type increaseKey struct {
@@ -67,7 +111,13 @@ func (inc *increase) load(p *Snapshot) error {
 	}
 	packed.trim()
 	return p.write(func() {
-		inc.packedColumn, inc.loaded, packed = packed, true, packedColumn{}
+		for slot := range inc.deferred {
+			s.resolve(inc, slot, packed.at(slot))
+		}
+		if inc.deferred = nil; 2*len(inc.known) > s.opts.limits.knownSlots {
+			inc.known = nil
+		}
+		inc.whole, inc.loaded, inc.zeroFrom, packed = packed, true, uint32(to.chunks*chunkSlots), packedColumn{}
 		s.endClaim(room)
 		s.evict(p.takenAt)
 	})

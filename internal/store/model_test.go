@@ -23,7 +23,7 @@ var testSecret = item.Secret{1, 2, 3}
 // tinyLimits make a few hundred keys go through every checkpoint and merge, and evict tallies by their number.
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
-	undoEntries: 1 << 20, checkpointUndo: 200, headSlots: 600, headRoom: 4, tallies: 6, classes: 5, spareBytes: 2 << 20,
+	undoEntries: 1 << 20, checkpointUndo: 200, headSlots: 600, headRoom: 4, tallies: 6, knownSlots: 400, deferredSlots: 30, classes: 5, spareBytes: 2 << 20,
 	roomPatience: time.Millisecond, retry: time.Millisecond,
 }
 

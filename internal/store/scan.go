@@ -10,7 +10,7 @@ import (
 )
 
 // A scan reads the live values of a selection a chunk at a time. It adds them up, and
-// collects the sort keys of those above a floor.
+// collects the sort keys of those above a floor. The selection's increase must be loaded.
 type scan struct {
 	*tally
 	rows    *rows
@@ -38,10 +38,10 @@ func (sc *scan) read(first uint32) {
 	}
 	words, width := r.words[int(first)*(2+r.counters)+2+sc.counter:], 2+r.counters
 	if sc.ended != nil {
-		sc.ended.chunk(first, &sc.values)
+		sc.ended.whole.chunk(first, &sc.values)
 		words, width = sc.values[:], 1
 	} else if sc.before != nil {
-		sc.before.chunk(first, &sc.less)
+		sc.before.whole.chunk(first, &sc.less)
 	}
 	for i := uint32(0); i < end-first; i += 64 {
 		members := uint64(math.MaxUint64) >> (64 - min(64, end-first-i))
@@ -121,6 +121,9 @@ func (t *tally) count(p *Snapshot) error {
 	s := p.store
 	if t.counted == allSlots {
 		return nil
+	}
+	if err := t.increase().load(p); err != nil {
+		return err
 	}
 	s.scanTurn.Lock()
 	defer s.scanTurn.Unlock()

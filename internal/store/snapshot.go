@@ -201,7 +201,7 @@ func (p *Snapshot) closeLocked() {
 	h.pins = slices.Delete(h.pins, i, i+1)
 	h.trim()
 	for _, t := range p.held {
-		t.holders--
+		t.letGo()
 	}
 	p.held = nil
 }

@@ -178,8 +178,8 @@ func TestWithARetentionAllKeysAreAWindowLikeAnyOther(t *testing.T) {
 			table.Total()
 			table.Close()
 		}
-		if len(s.tallies.increases) != 1 {
-			t.Errorf("%d increases are kept, with room for one", len(s.tallies.increases))
+		if loaded := loadedIncreases(s); loaded != 1 || s.tallies.bytes() > s.budget() {
+			t.Errorf("%d increases are loaded, with room for one, and the caches take %d bytes", loaded, s.tallies.bytes())
 		}
 	})
 }

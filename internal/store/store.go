@@ -15,8 +15,8 @@
 //   - A slot that has not moved since the oldest baseline is 0 in every window, so
 //     it can pass to a new key without being reset (forget.go).
 //
-// Beside the rows, all memory comes out of one budget (spare.go), and long work
-// lets short reads pass (pace.go).
+// Beside the rows, all memory comes out of one budget (spare.go), windows that do not
+// fit it read their baselines piecemeal (sparse.go), and long work lets short reads pass (pace.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
 // on what it stands for (timeline.go, clock.go).
@@ -87,6 +87,8 @@ type limits struct {
 	headSlots      int // a longer result is streamed from the index
 	headRoom       int // how many more slots than it has may rise into a head between reads
 	tallies        int
+	knownSlots     int           // of a sparse increase, and as many deferred
+	deferredSlots  int           // before a sparse increase catches up
 	classes        int           // prefixes at once; at most 255
 	spareBytes     int           // see spare.go
 	roomPatience   time.Duration // of a claim, which then overdraws the budget
@@ -97,7 +99,7 @@ var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, headRoom: 1024, tallies: 512, classes: 255, spareBytes: 34 << 20,
+	headSlots: 1 << 18, headRoom: 1024, tallies: 512, knownSlots: 1 << 15, deferredSlots: 256, classes: 255, spareBytes: 34 << 20,
 	roomPatience: 5 * time.Second, retry: time.Second,
 }
 
@@ -259,7 +261,7 @@ func (s *Store) release() error {
 	defer s.mu.Unlock()
 	s.closed = true
 	for _, inc := range s.tallies.increases {
-		inc.free()
+		inc.unload()
 	}
 	free(&s.tallies.prefixes.classes)
 	s.rows.free()

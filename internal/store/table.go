@@ -80,7 +80,7 @@ func (t *Table) Close() {
 	_ = p.write(func() { // a closed snapshot holds nothing
 		if i := slices.Index(p.held, t.tally); i >= 0 {
 			p.held = slices.Delete(p.held, i, i+1)
-			t.tally.holders--
+			t.tally.letGo()
 		}
 	})
 	t.tally = nil
@@ -111,7 +111,7 @@ func (t *Table) ok(err error) bool {
 	return false
 }
 
-// ready loads the tally's increase and filter, and reports whether there is
+// ready brings the tally up to the snapshot, loads its filter, and reports whether there is
 // anything to read.
 func (t *Table) ready() bool {
 	if t.tally == nil {
@@ -119,9 +119,14 @@ func (t *Table) ready() bool {
 	}
 	t.loadOnce.Do(func() {
 		p := t.snapshot
-		_ = t.ok(t.tally.increase().load(p)) && t.ok(t.tally.filter.load(p))
+		_ = t.ok(t.tally.increase().catchUp(p, p.store.pace.step)) && t.ok(t.tally.filter.load(p))
 	})
 	return t.err.Load() == nil
+}
+
+// read is Snapshot.read for an f that needs the increases of some slots; see increase.withValues.
+func (t *Table) read(f func() (lacking []uint32)) error {
+	return t.tally.increase().withValues(t.snapshot, t.snapshot.read, f)
 }
 
 // value returns a slot's value in the table. The caller holds Store.mu.
@@ -140,12 +145,20 @@ func (t *Table) summarize() *summary {
 		p, tally := t.snapshot, t.tally
 		tally.build.Lock()
 		defer tally.build.Unlock()
-		_ = t.ok(tally.count(p)) && t.ok(p.read(func() {
+		_ = t.ok(tally.count(p)) && t.ok(t.read(func() (lacking []uint32) {
 			t.summary = tally.summary
 			p.eachChanged(tally.counter, func(slot uint32, then uint64) {
+				if tally.ended != nil || !tally.counts(slot) {
+					return
+				}
+				if tally.before.lacking(slot) != nil {
+					lacking = append(lacking, slot)
+					return
+				}
 				t.summary.move(tally.selected(slot, p.store.rows.value(slot, tally.counter)), tally.selected(slot, then))
 			})
 			t.summary.levels[0] = 0
+			return lacking
 		}))
 	})
 	return &t.summary
@@ -166,10 +179,13 @@ func (t *Table) Histogram() *item.Histogram {
 // Value returns an item's value.
 func (t *Table) Value(id item.ID) (value uint64) {
 	if t.ready() {
-		t.ok(t.snapshot.read(func() {
+		t.ok(t.read(func() (lacking []uint32) {
 			if slot, found := t.snapshot.store.rows.find(id); found {
-				value = t.value(slot)
+				if lacking = t.tally.increase().lacking(slot); lacking == nil {
+					value = t.value(slot)
+				}
 			}
+			return lacking
 		}))
 	}
 	return value
@@ -202,7 +218,10 @@ func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 			return
 		}
 		if !listed {
-			(&walker{Table: t, threshold: threshold}).walk(0, math.MaxUint64, yield)
+			_ = t.ok(t.tally.increase().load(t.snapshot)) && (&walker{Table: t, threshold: threshold}).walk(0, math.MaxUint64, yield)
+			return
+		}
+		if !t.ok(t.tally.increase().prepare(t.snapshot, slots)) {
 			return
 		}
 		var g gathered
@@ -299,11 +318,14 @@ func (w *walker) walk(start, span uint64, yield func(item.ID, uint64) bool) bool
 func (w *walker) visit(starts []uint64, span uint64, yield func(item.ID, uint64) bool) bool {
 	w.Pace(max(len(starts), len(w.slots)))
 	w.items = w.items[:0]
-	err := w.snapshot.read(func() {
+	err := w.read(func() []uint32 {
 		w.slots = w.snapshot.store.rows.within(w.slots[:0], starts, span)
 		w.slots = slices.DeleteFunc(w.slots, func(slot uint32) bool {
 			return slot >= w.snapshot.slots || w.tally.filter != nil && !w.tally.filter.has(slot)
 		})
+		if lacking := w.tally.increase().lacking(w.slots...); lacking != nil {
+			return lacking
+		}
 		for chunk := range slices.Chunk(w.slots, readSlots) {
 			w.gather(chunk, &w.g)
 			for i, value := range w.g.values[:len(chunk)] {
@@ -312,6 +334,7 @@ func (w *walker) visit(starts []uint64, span uint64, yield func(item.ID, uint64)
 				}
 			}
 		}
+		return nil
 	})
 	if !w.ok(err) {
 		return false

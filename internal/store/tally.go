@@ -80,15 +80,27 @@ func (t *tally) selected(slot uint32, counter uint64) uint64 {
 	return counter
 }
 
+// counts reports whether the summary covers a slot.
+func (t *tally) counts(slot uint32) bool {
+	return slot < t.counted && (t.filter == nil || t.filter.has(slot))
+}
+
 // follow notes that a slot's counter has risen.
 func (t *tally) follow(r *rows, slot uint32, from, to uint64) {
-	if slot >= t.counted || t.filter != nil && !t.filter.has(slot) {
+	if !t.counts(slot) {
 		return
 	}
-	if t.before != nil {
-		base := t.before.at(slot)
-		from, to = from-base, to-base
+	if t.before == nil {
+		t.rise(r, slot, from, to)
+	} else if base, ok := t.before.lookUp(slot); ok {
+		t.rise(r, slot, from-base, to-base)
+	} else {
+		t.before.deferUpdate(slot, from)
 	}
+}
+
+// rise notes that a slot's value in the selection has risen.
+func (t *tally) rise(r *rows, slot uint32, from, to uint64) {
 	t.summary.move(from, to)
 	for i := len(t.heads) - 1; i >= 0; i-- {
 		if h := t.heads[i]; from <= h.floor && h.floor < to {
@@ -160,13 +172,24 @@ func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
 	}
 	p.held = append(p.held, t)
 	t.holders++
+	if inc := t.increase(); inc != nil {
+		inc.holders, inc.usedAt = inc.holders+1, p.takenAt
+	}
 	return t
+}
+
+// letGo undoes one hold.
+func (t *tally) letGo() {
+	t.holders--
+	if inc := t.increase(); inc != nil {
+		inc.holders--
+	}
 }
 
 func (ts *tallies) increase(key increaseKey) *increase {
 	i := slices.IndexFunc(ts.increases, func(inc *increase) bool { return inc.increaseKey == key })
 	if i < 0 {
-		i, ts.increases = len(ts.increases), append(ts.increases, &increase{increaseKey: key})
+		i, ts.increases = len(ts.increases), append(ts.increases, &increase{increaseKey: key, sparse: sparse{zeroFrom: allSlots}})
 	}
 	ts.increases[i].users++
 	return ts.increases[i]
@@ -193,17 +216,28 @@ func (ts *tallies) headBytes() (size int) {
 
 // readingIncrease reports whether an open table holds an increase that could go once it closes.
 func (ts *tallies) readingIncrease() bool {
-	for _, t := range ts.all {
-		if inc := t.increase(); inc != nil && inc.loaded && t.holders > 0 {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(ts.increases, func(inc *increase) bool { return inc.loaded && inc.holders > 0 })
 }
 
-// evict drops idle tallies, and the least recently used while the rest are over
-// a limit. It is called whenever something was built. The caller holds Store.mu.
+// unload makes the least recently used increases sparse until there is room, and returns those
+// that are then too many.
+func (ts *tallies) unload(room int) (surplus []*increase) {
+	slices.SortStableFunc(ts.increases, func(a, b *increase) int { return a.usedAt.Compare(b.usedAt) })
+	for _, inc := range ts.increases {
+		if inc.holders == 0 && inc.loaded && ts.bytes() > room {
+			inc.unload()
+		}
+		if inc.holders == 0 && !inc.loaded {
+			surplus = append(surplus, inc)
+		}
+	}
+	return surplus[:max(0, len(surplus)-mostSparse)]
+}
+
+// evict unloads increases to make room. Then it drops idle tallies, and the least recently used while
+// the rest are over a limit. It is called whenever something was built. The caller holds Store.mu.
 func (ts *tallies) evict(most, room int, now time.Time) {
+	surplus := ts.unload(room)
 	var unheld []*tally
 	for _, t := range ts.all {
 		if t.holders == 0 && (t.tallyKey != ts.standing[t.counter] || t.increase() != nil) {
@@ -213,7 +247,7 @@ func (ts *tallies) evict(most, room int, now time.Time) {
 	slices.SortFunc(unheld, func(a, b *tally) int { return a.usedAt.Compare(b.usedAt) })
 	size := ts.bytes()
 	for _, t := range unheld {
-		if len(ts.all) > most || size > room || now.Sub(t.usedAt) > tallyIdle {
+		if len(ts.all) > most || size > room || now.Sub(t.usedAt) > tallyIdle || slices.Contains(surplus, t.increase()) {
 			ts.drop(t)
 			size = ts.bytes()
 		}
@@ -251,7 +285,7 @@ func (ts *tallies) drop(t *tally) {
 	if inc := t.increase(); inc != nil {
 		if inc.users--; inc.users == 0 {
 			ts.increases = without(ts.increases, inc)
-			inc.free()
+			inc.unload()
 		}
 	}
 }
