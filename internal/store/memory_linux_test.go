@@ -60,8 +60,7 @@ func BenchmarkMemory(b *testing.B) {
 		return gauged{fleet.Branches[0]}, fleet
 	}
 
-	service := func(b *testing.B, retention time.Duration) {
-		const shortHour = 5 * time.Second
+	service := func(b *testing.B, shortHour, retention time.Duration) {
 		g, fleet := start(b, "--hour", shortHour.String(), "--retention", retention.String())
 		coordinators := []*client.Client{must(fleet.Client(fleet.CoordinatorURLs[0])), must(fleet.Client(fleet.CoordinatorURLs[1]))}
 		var missing atomic.Int64
@@ -85,7 +84,7 @@ func BenchmarkMemory(b *testing.B) {
 			})
 		}
 		g.measure("and 400 views, twice at each of 2 coordinators", views)
-		now := time.Now().Truncate(shortHour)
+		var now time.Time
 		windows := func(n int) {
 			inParallel(b, n, func(i int) error {
 				q := client.Question{By: item.DefaultCounters()[i%2], Since: now.Add(-time.Duration(1+i/2%4) * shortHour)}
@@ -96,11 +95,13 @@ func BenchmarkMemory(b *testing.B) {
 				return nil
 			})
 		}
-		g.measure("and 16 windows, four at a time", func() { windows(48) })
-		if missing.Load() > 0 { // only a replay may outrun the undo log
+		g.measure("and 16 windows, four at a time", func() { now = time.Now().Truncate(shortHour); windows(48) })
+		g.measure("and the views again", views)
+		g.measure("a producer's replay, at full speed", func() { inParallel(b, 1000, func(int) error { return g.apply(t.requests(5000)) }) })
+		now = time.Now().Truncate(shortHour)
+		if windows(24); missing.Load() > 0 { // only a replay that is under way may outrun the undo log
 			b.Errorf("%d answers lack the branch", missing.Load())
 		}
-		g.measure("a producer's replay, at full speed", func() { inParallel(b, 1000, func(int) error { return g.apply(t.requests(5000)) }) })
 		stop := repeating(100*time.Millisecond, func() { windows(4) })
 		g.measure("a replay in large bodies, beside windows", func() {
 			inParallel(b, 12, func(i int) error { return g.apply(t.requests(fullBody / (1 + i%2))) })
@@ -109,8 +110,8 @@ func BenchmarkMemory(b *testing.B) {
 		report("  answers that lost their snapshot to it", "%d", missing.Load())
 		g.measure("a restart", func() { stopUpdates(); g.restart(b) })
 	}
-	b.Run("service", func(b *testing.B) { service(b, 0) })
-	b.Run("retention", func(b *testing.B) { service(b, 90*time.Second) })
+	b.Run("service", func(b *testing.B) { service(b, 2*time.Second, 0) })
+	b.Run("retention", func(b *testing.B) { service(b, 5*time.Second, 90*time.Second) })
 
 	b.Run("bodies", func(b *testing.B) {
 		g, _ := start(b)
