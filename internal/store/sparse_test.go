@@ -228,3 +228,36 @@ func TestSparseWindowsUnderLoad(t *testing.T) {
 		readers.Wait()
 	}
 }
+
+func TestUpdatesDeferredBesideAnOpenTableReachItsNeighbours(t *testing.T) {
+	w, sel := newWindowed(t), item.Selection{Since: at(3)}
+	w.ask(sel)
+	unloadAll(w.Store)
+	held := must(w.Pin().Select(sel))
+	held.Value(testSecret.ID([]byte("/0")))
+	w.update(3)
+	wantError(t, checkTable(w.rng, held, w.sums(sel, held.SinceSeq(), held.Seq())), nil) // which loads the increase
+	w.ask(sel)
+}
+
+func TestASparseWindowWhoseValuesOutgrowItsHeadsIsScannedAgain(t *testing.T) {
+	w, sel := newWindowed(t), item.Selection{Since: at(4)}
+	w.ask(sel)
+	unloadAll(w.Store)
+	for first := 0; first < 1000; first += 20 {
+		var lines []line
+		for i := first; i < first+20; i++ {
+			lines = append(lines, one(fmt.Sprint("/", i), 1<<41+uint64(i)<<32))
+		}
+		w.send(lines)
+		wantValue(t, w.Store, "/4000", at(4), 0, w.batches[3][4000].values[0])
+	}
+	w.ask(sel)
+}
+
+func TestASparseWindowThatHasEndedIsLoadedToListMoreThanItsHeadsHave(t *testing.T) {
+	w, sel := newWindowed(t), item.Selection{Since: at(2), Until: at(4)}
+	w.ask(sel)
+	unloadAll(w.Store)
+	wantError(t, w.checkFamiliar(w.Pin(), sel, 550), nil)
+}
