@@ -106,7 +106,7 @@ The four used 0.3 to 0.4 cores together in the mix, and 0.08 when only updates a
 - **The turn of the hour.** The first question about the hour just ended took 330 ms at the slowest real branch. In a run with one branch it took 90 to 160 ms, as did the new hour.
   Its end has no file yet, so it is read from the rows, beside the checkpoint that is writing it. We did not find what else held that one branch.
 - **Past hours with a prefix of most keys** are at 72 to 118 ms on this busy machine. We had no quiet core on which to measure them.
-- **More than two windows at once.** An open window by bytes holds 14 to 17 MB, by requests 6 to 8, and one that has ended about 11. There is room for some 29 MB, so
+- **More than two windows at once** (mended in [64](64-reviewing-the-store.md)). An open window by bytes holds 14 to 17 MB, by requests 6 to 8, and one that has ended about 11. There is room for some 29 MB, so
   operators who alternate among more make each read a first-time one. No packing can mend that: the starts of 5M counters have, we estimate, 20 to 24 bits of information each.
   The design that could is to keep only each view's head and names, and a bound for every 64 slots, and to read the file when a bound is passed. A familiar read would then
   depend on the disk, and histograms would be approximate. It is not built, and windows on five-minute steps will want it.

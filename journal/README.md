@@ -85,6 +85,7 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [61](61-counting-rounds-from-outside.md) | Counting rounds without asking the coordinator. |
 | [62](62-planted-bugs.md) | Planted bugs, to show that the check can fail. |
 | [63](63-what-the-check-found.md) | The check's runs, and every bug that it found. |
+| [64](64-reviewing-the-store.md) | A review of the store, outlines that held up reads, and windows that do not fit in memory. |
 | [65](65-breaking-the-marks.md) | Breaking the marks and the border in 90 small ways, and the tests that this called for. |
 | [66](66-reviewing-time-and-the-border.md) | A review of time, counting and the border: seven defects, and the tests that had been loosened. |
 | [67](67-breaking-the-proof.md) | Breaking the proof and the reports in 163 small ways, and what their tests found. |
