@@ -59,6 +59,18 @@ type increaseKey struct {
 	fromSeq, toSeq uint64
 }
 
+// openEnds opens the two baselines.
+func (key increaseKey) openEnds(p *Snapshot) (from, to *baselineReader, err error) {
+	if from, err = p.openBaseline(key.fromSeq); err != nil {
+		return nil, nil, err
+	}
+	if to, err = p.openBaseline(key.toSeq); err != nil {
+		from.close()
+		return nil, nil, err
+	}
+	return from, to, nil
+}
+
 // load reads the increase from the baselines' files, unless that is done. Loads
 // take turns, so that each can wait for room.
 func (inc *increase) load(p *Snapshot) error {
@@ -79,15 +91,11 @@ func (inc *increase) load(p *Snapshot) error {
 		return ErrOverloaded
 	}
 
-	from, err := p.openBaseline(inc.fromSeq)
+	from, to, err := inc.openEnds(p)
 	if err != nil {
 		return err
 	}
 	defer from.close()
-	to, err := p.openBaseline(inc.toSeq)
-	if err != nil {
-		return err
-	}
 	defer to.close()
 	packed := newPackedColumn(to.chunks)
 	defer packed.free()

@@ -122,15 +122,11 @@ func (inc *increase) catchUp(p *Snapshot, pace func()) error {
 
 // fetch reads some slots' increases from the baselines, resolves their updates, and may keep them.
 func (inc *increase) fetch(p *Snapshot, slots []uint32, pace func(), keep bool) error {
-	from, err := p.openBaseline(inc.fromSeq)
+	from, to, err := inc.openEnds(p)
 	if err != nil {
 		return err
 	}
 	defer from.close()
-	to, err := p.openBaseline(inc.toSeq)
-	if err != nil {
-		return err
-	}
 	defer to.close()
 	slices.Sort(slots)
 	var values, bases [readSlots]uint64

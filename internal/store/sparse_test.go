@@ -1,11 +1,9 @@
 package store
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -192,40 +190,13 @@ func TestSparseWindowsUnderLoad(t *testing.T) {
 		opts := testOptions(vfs.NewMem(), c)
 		opts.Retention, opts.limits.tallies = retention, 40
 		s := mustOpen(t, opts)
-		ctx, stop := context.WithCancel(t.Context())
-		turns := make(chan struct{}, 3)
-		var readers sync.WaitGroup
-		for reader := range uint64(3) {
-			readers.Go(func() {
-				defer stop()
-				for rng := rand.New(rand.NewPCG(seed, reader+1)); ctx.Err() == nil; {
-					p := s.Pin()
-					for range 1 + rng.IntN(4) {
-						if err := m.checkFamiliar(p, randomSelection(rng, p, 3), 1<<rng.IntN(9)); err != nil {
-							t.Error(err)
-							return
-						}
-						unloadAll(s)
-					}
-					p.Close()
-					select {
-					case turns <- struct{}{}:
-					default:
-					}
-				}
-			})
-		}
-		for i, lines := range m.batches {
-			c.Store(m.times[i])
-			if mustSend(t, s, "", 0, lines...); i%2 == 0 {
-				select {
-				case <-turns:
-				case <-ctx.Done():
-				}
+		m.replayBesideReaders(t, s, c, seed, 2, func(rng *rand.Rand, p *Snapshot) (err error) {
+			for i := rng.IntN(4); i >= 0 && err == nil; i-- {
+				err = m.checkFamiliar(p, randomSelection(rng, p, 3), 1<<rng.IntN(9))
+				unloadAll(s)
 			}
-		}
-		stop()
-		readers.Wait()
+			return err
+		})
 	}
 }
 

@@ -340,40 +340,46 @@ func TestConcurrentReaders(t *testing.T) {
 		opts := testOptions(vfs.NewMem(), c)
 		opts.Retention, opts.limits.headSlots = retention, 3000
 		opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 32<<10, 32<<10, 32<<10
-		s := mustOpen(t, opts)
-		ctx, stop := context.WithCancel(t.Context())
-		turns := make(chan struct{}, 4)
-		var readers sync.WaitGroup
-		for reader := range uint64(4) {
-			readers.Go(func() {
-				defer stop()
-				for rng := rand.New(rand.NewPCG(seed, reader+1)); ctx.Err() == nil; {
-					p := s.Pin()
-					if err := m.check(rng, p, randomSelection(rng, p, 3)); err != nil {
-						t.Error(err)
-						return
-					}
-					p.Close()
-					select {
-					case turns <- struct{}{}:
-					default:
-					}
+		m.replayBesideReaders(t, mustOpen(t, opts), c, seed, 4, func(rng *rand.Rand, p *Snapshot) error {
+			return m.check(rng, p, randomSelection(rng, p, 3))
+		})
+	}
+}
+
+// replayBesideReaders sends the model's batches while four readers check snapshots, at least one for every so many batches.
+func (m *model) replayBesideReaders(t *testing.T, s *Store, c *clock, seed uint64, every int, check func(*rand.Rand, *Snapshot) error) {
+	ctx, stop := context.WithCancel(t.Context())
+	turns := make(chan struct{}, 4)
+	var readers sync.WaitGroup
+	for reader := range uint64(4) {
+		readers.Go(func() {
+			defer stop()
+			for rng := rand.New(rand.NewPCG(seed, reader+1)); ctx.Err() == nil; {
+				p := s.Pin()
+				if err := check(rng, p); err != nil {
+					t.Error(err)
+					return
 				}
-			})
-		}
-		for i, lines := range m.batches {
-			c.Store(m.times[i])
-			mustSend(t, s, "", 0, lines...)
-			if i%4 == 0 {
+				p.Close()
 				select {
-				case <-turns:
-				case <-ctx.Done():
+				case turns <- struct{}{}:
+				default:
 				}
 			}
-		}
-		stop()
-		readers.Wait()
+		})
 	}
+	for i, lines := range m.batches {
+		c.Store(m.times[i])
+		mustSend(t, s, "", 0, lines...)
+		if i%every == 0 {
+			select {
+			case <-turns:
+			case <-ctx.Done():
+			}
+		}
+	}
+	stop()
+	readers.Wait()
 }
 
 func TestAFailingDiskDoesNotFillWithSegments(t *testing.T) {
