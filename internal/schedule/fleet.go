@@ -91,6 +91,8 @@ const (
 	// No link is an outlier within leastUsualRTT seconds, or at usualRate bytes a second.
 	leastUsualRTT = 1.2
 	usualRate     = 48_000 / 8
+	// Nor is its share an outlier unless the fleet's is over usualShares times as large.
+	usualShares = 8
 )
 
 var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}
@@ -166,13 +168,17 @@ func (f *fleet) collapsed(b *branch) bool {
 	return b.Link.RTT > f.usualRTT || min(b.Link.Up, b.Link.Down) < min(usualRate, b.Nominal/6)
 }
 
-// usualLink returns the branch's link, or what it should be if it has collapsed.
+// usualLink returns the branch's link, or what it should be if it or its share has collapsed.
 // One bad link must shape neither everyone's plan nor everyone's wait.
 func (f *fleet) usualLink(b *branch) plan.Link {
 	l := b.Link
 	if f.collapsed(b) {
 		rate := min(3*usualRate, b.Nominal)
 		l.RTT, l.Up, l.Down, l.UpCredit, l.DownCredit = min(l.RTT, f.usualRTT/2), max(l.Up, rate), max(l.Down, rate), math.Inf(1), math.Inf(1)
+	}
+	// A new connection has little of the share until the branch has counted its coordinators, and a branch may lie about them.
+	if l.Share < f.share/usualShares {
+		l.Share, l.UpCredit, l.DownCredit = f.share, math.Inf(1), math.Inf(1)
 	}
 	return l
 }

@@ -23,7 +23,8 @@ const (
 	crowdedLinks = 40
 
 	// An asker who has had all of the links' time lately must leave reserveSeconds of it to others.
-	reserveSeconds = 0.5
+	// A link with little share keeps only what that earns in reserveWindow seconds, or it could never be used at all.
+	reserveSeconds, reserveWindow = 0.5, 8
 	// useHalfLife is how fast an asker's use is forgotten.
 	useHalfLife = 20 * time.Second
 )
@@ -67,7 +68,7 @@ func (a *account) repay(d debt) {
 // fits reports whether a read that takes so many seconds would leave the reserve. A link
 // that is idle takes any long one, and the plan's budget decides whether that is too much.
 func (a *account) fits(now time.Time, share, credit, seconds, reserve float64) bool {
-	level := a.drain(now, share, credit)
+	level, reserve := a.drain(now, share, credit), min(reserve, share*reserveWindow)
 	inBurst := level+seconds+reserve <= burstSeconds
 	if seconds > longSeconds {
 		return a.owed < reserveSeconds && level < mostLong || inBurst && a.owed+seconds+max(reserve, 0) <= credit
