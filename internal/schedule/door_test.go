@@ -1,10 +1,12 @@
 package schedule
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
 )
 
 // A new connection has a sixty-fourth of the share, until its branch has said how many coordinators it has.
@@ -23,6 +25,59 @@ func TestLinksWithLittleShareDoNotRefuseALoneAsker(t *testing.T) {
 				if a, _ := w.await(t, &Question{K: 10, Cold: true}); a.Status != client.Exact {
 					t.Errorf("missing: %+v", a.Missing)
 				}
+			}
+		})
+	}
+}
+
+// served counts the exact answers from now on, by asker.
+func (w *world) served() map[string]int {
+	served := map[string]int{}
+	w.answered = func(a Answer) {
+		if a.Err == nil && a.Outcome.verdict.Exact() {
+			served[a.Question.Asker]++
+		}
+	}
+	return served
+}
+
+func TestAFloodOfFamiliarQuestionsLeavesRoomForOtherAskers(t *testing.T) {
+	for name, c := range map[string]struct {
+		branches int
+		where    map[string][]string
+		// The flood comes all at once each second, or evenly.
+		gap time.Duration
+	}{
+		"on the whole fleet": {4, nil, 0},
+		"on one branch":      {12, map[string][]string{"name": {"b00"}}, 10 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(Config{NoUpkeep: true})
+			for range c.branches {
+				w.add(600*time.Millisecond, 128, "west", 200)
+			}
+			flood := func(i int) *Question {
+				return &Question{Selection: item.Selection{Prefix: fmt.Sprint("/", i%10, "/", i/10)}, K: 3, Asker: "greedy", Where: c.where}
+			}
+			const views = 100
+			for i := range views {
+				w.await(t, flood(i))
+			}
+			served := w.served()
+			for second := range 60 {
+				for i := range views {
+					if w.Ask(w.now, flood(i)); c.gap > 0 {
+						w.run(c.gap)
+					}
+				}
+				if second >= 20 && second%4 == 0 {
+					w.Ask(w.now, &Question{K: 3, Cold: true, Asker: "first-time"})
+					w.Ask(w.now, &Question{Selection: flood(0).Selection, K: 3, Asker: "familiar", Where: c.where})
+				}
+				w.run(time.Second - views*c.gap)
+			}
+			if w.run(10 * time.Second); served["first-time"] != 10 || served["familiar"] != 10 || served["greedy"] < 600 {
+				t.Errorf("the others asked ten questions each, and these were served: %v", served)
 			}
 		})
 	}

@@ -287,36 +287,3 @@ func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
 		t.Errorf("the views hold %d bytes of %d", w.cacheBytes(), w.memory())
 	}
 }
-
-func TestAFloodOfFamiliarQuestionsLeavesRoomForOtherAskers(t *testing.T) {
-	w := newWorld(Config{NoUpkeep: true})
-	for range 4 {
-		w.add(600*time.Millisecond, 128, "west", 200)
-	}
-	flood := func(i int) *Question {
-		return &Question{Selection: item.Selection{Prefix: fmt.Sprint("/", i%10, "/", i/10)}, K: 3, Asker: "greedy"}
-	}
-	const views = 100
-	for i := range views {
-		w.await(t, flood(i))
-	}
-	served := map[string]int{}
-	w.answered = func(a Answer) {
-		if a.Err == nil && a.Outcome.verdict.Exact() {
-			served[a.Question.Asker]++
-		}
-	}
-	for second := range 60 {
-		for i := range views {
-			w.Ask(w.now, flood(i))
-		}
-		if second >= 20 && second%4 == 0 {
-			w.Ask(w.now, &Question{K: 3, Cold: true, Asker: "first-time"})
-			w.Ask(w.now, &Question{Selection: flood(0).Selection, K: 3, Asker: "familiar"})
-		}
-		w.run(time.Second)
-	}
-	if w.run(10 * time.Second); served["first-time"] != 10 || served["familiar"] != 10 || served["greedy"] < 600 {
-		t.Errorf("the others asked ten questions each, and these were served: %v", served)
-	}
-}

@@ -90,7 +90,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		seconds float64
 	}
 	var order []timed
-	var farthest, miss, slowTime float64
+	var farthest, miss, weights, weighted float64
 	for i, read := range planned.Reads {
 		if read == nil {
 			continue
@@ -109,7 +109,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 			continue
 		}
 		c, linkSeconds := s.book(now, part{r, o.member, read})
-		slowTime += linkSeconds * c.branch.weight() / s.slowness
+		weights, weighted = weights+c.branch.weight(), weighted+linkSeconds*c.branch.weight()
 		if r.calls[o.member], r.open, r.departed = c, r.open+1, later(r.departed, c.depart); !r.doubted[o.member] {
 			r.awaited, r.booked, r.due = r.awaited+1, append(r.booked, c), later(r.due, c.Due)
 		}
@@ -135,9 +135,10 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		r.patience = max(r.patience, pagedPatience)
 	}
 	if len(j.questions) > 0 {
-		s.charge(now, j.questions[0].Asker, j.class, slowTime)
+		// A question on a few branches fills their links as fast as one on the whole fleet.
+		s.charge(now, j.questions[0].Asker, j.class, weighted/weights)
 	} else if !j.free {
-		s.allowance -= slowTime
+		s.allowance -= weighted / s.slowness
 		s.upkeepRounds++
 	}
 }
