@@ -130,6 +130,10 @@ func (s *Scheduler) startQuestions(now time.Time) {
 func (s *Scheduler) consider(now time.Time, q *Question, leaving bool, new []*job) (again time.Time, heldUp bool) {
 	familiar := s.guideFor(q) != nil
 	led := !familiar && s.hasLeader(q)
+	// Behind a job that is held up, questions queue here, where they can still share a job.
+	queued := func() bool {
+		return q.view != nil && slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == q.view && j.isHeldUp() })
+	}
 	switch {
 	case familiar && !leaving:
 		return s.departure, q.heldUp
@@ -137,7 +141,7 @@ func (s *Scheduler) consider(now time.Time, q *Question, leaving bool, new []*jo
 		perSecond := s.load.add(now, loadHalfLife, 0) * math.Ln2 / loadHalfLife.Seconds()
 		s.departure = now.Add(min(seconds(perSecond*gatherEach.Seconds()), mostGather))
 	case led && now.Sub(q.arrived) < followTime:
-		return q.arrived.Add(followTime), false
+		return now.Add(doorRetry), queued()
 	}
 	// A job that has not been planned yet pins its snapshots after this question arrived.
 	for _, j := range new {
@@ -153,9 +157,7 @@ func (s *Scheduler) consider(now time.Time, q *Question, leaving bool, new []*jo
 	if now.Before(q.retry) {
 		return q.retry, true
 	}
-	// Behind a job that is held up, questions queue here, where they can still share a job.
-	queued := q.view != nil && slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == q.view && j.isHeldUp() })
-	if queued || !s.hasPin(q.Asker) || !familiar && !s.hasCore(q.Asker) {
+	if queued() || !s.hasPin(q.Asker) || !familiar && !s.hasCore(q.Asker) || !q.admitted && !q.isSmall(familiar) && s.isOverdrawn(now, q) {
 		return now.Add(doorRetry), true
 	}
 	if !familiar && (led || !q.admitted) && !(s.hasPort(now, portBacklog) && s.hasLinks(now, q.members, nil, s.reserve(now, q.Asker))) {
@@ -217,6 +219,14 @@ func (s *Scheduler) hasPort(now time.Time, backlog time.Duration) bool {
 	})
 }
 
+// isOverdrawn reports whether q's asker has lately had a question of its size admitted whose long reads did not fit the
+// links. In a flood nearly every plan ends too late for a refusal, so without this nothing would limit those reads.
+func (s *Scheduler) isOverdrawn(now time.Time, q *Question) bool {
+	return slices.ContainsFunc(s.jobs, func(j *job) bool {
+		return j.overdrawn && len(j.questions) > 0 && j.questions[0].Asker == q.Asker && tierOf(j.k) <= tierOf(q.K) && now.Sub(j.start) < defaultBudget
+	})
+}
+
 // hasTime reports whether the port and the links can take a job's first round.
 func (s *Scheduler) hasTime(now time.Time, j *job) bool {
 	asker := j.questions[0].Asker
@@ -243,7 +253,7 @@ func (j *job) atDoor() bool {
 }
 
 // isHeldUp reports whether the job serves questions, and its first round has found no room.
-func (j *job) isHeldUp() bool { return len(j.rounds) == 0 && len(j.questions) > 0 && j.planned != nil }
+func (j *job) isHeldUp() bool { return len(j.rounds) == 0 && len(j.questions) > 0 && !j.retry.IsZero() }
 
 // startRounds starts each round that has been planned, if there is room for it.
 func (s *Scheduler) startRounds(now time.Time) {
@@ -258,6 +268,9 @@ func (s *Scheduler) startRounds(now time.Time) {
 				q.heldUp = atDoor && !fits
 			}
 			if fits {
+				if !atDoor && len(j.rounds) == 0 && len(j.questions) > 0 {
+					j.overdrawn = s.hasLongRead(j) && !s.hasTime(now, j)
+				}
 				s.startRound(now, j)
 				continue
 			}

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,6 +79,42 @@ func TestAFloodOfFamiliarQuestionsLeavesRoomForOtherAskers(t *testing.T) {
 			}
 			if w.run(10 * time.Second); served["first-time"] != 10 || served["familiar"] != 10 || served["greedy"] < 600 {
 				t.Errorf("the others asked ten questions each, and these were served: %v", served)
+			}
+		})
+	}
+}
+
+// A question that is being planned when its time at the door is up is admitted, though the links may have no room for it.
+func TestSlowPlansDoNotLetAFloodPastTheLinks(t *testing.T) {
+	for name, c := range map[string]struct {
+		planning time.Duration
+		// The second of a pair waits for the first to make its view familiar.
+		pairs bool
+	}{"alone": {300 * time.Millisecond, false}, "in pairs": {0, true}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(Config{NoUpkeep: true})
+			w.planning = c.planning
+			w.add(600*time.Millisecond, 128, "west", 2000)
+			most := 0
+			w.sent = func([]*Call) {
+				long := slices.DeleteFunc(slices.Clone(w.jobs), func(j *job) bool { return j.k < 2000 || len(j.rounds) == 0 })
+				most = max(most, len(long))
+			}
+			served := w.served()
+			for i := range 200 {
+				flood := Question{K: 2000, Cold: !c.pairs, Asker: "greedy", Where: map[string][]string{"name": {"b00", fmt.Sprint(i)}}}
+				if w.Ask(w.now, new(flood)); c.pairs {
+					w.run(0)
+					w.Ask(w.now, new(flood))
+				}
+				if i%20 == 0 {
+					w.Ask(w.now, &Question{K: 3, Cold: true, Asker: "modest"})
+				}
+				w.run(100 * time.Millisecond)
+			}
+			// Each takes 15 s of the link, so one fits. The cores may have others before that is known.
+			if w.run(time.Minute); served["modest"] != 10 || served["greedy"] < 2 || most > 1+w.width(questionLane) {
+				t.Errorf("%d of the flood ran at once. Of it and of ten modest questions, these were served: %v", most, served)
 			}
 		})
 	}

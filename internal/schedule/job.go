@@ -58,6 +58,8 @@ type job struct {
 	light bool
 	// free means that it is not charged to the allowance of upkeep.
 	free bool
+	// overdrawn means that it was admitted before its first round turned out to be too long for the links.
+	overdrawn bool
 
 	// A job is being planned, or has a planned round that waits until retry, or has a round under way, or is over.
 	planned *plan.Round
@@ -120,9 +122,12 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	return branches
 }
 
+// isSmall reports whether q is sure to need only short messages.
+func (q *Question) isSmall(familiar bool) bool { return q.Key != "" || familiar && q.K <= tiers[0] }
+
 func (s *Scheduler) startQuestion(now time.Time, q *Question) {
 	guide, class := s.guideFor(q), Ordinary
-	if q.Key != "" || guide != nil && q.K <= tiers[0] {
+	if q.isSmall(guide != nil) {
 		class = Urgent
 	}
 	j := s.newJob(now, class, q.Selection, q.members, q.Wait, defaultBudget)

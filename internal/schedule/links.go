@@ -108,6 +108,18 @@ func (s *Scheduler) hasLinks(now time.Time, members []*branch, reads []*plan.Rea
 	return true
 }
 
+// hasLongRead reports whether a job's planned round has a long read.
+func (s *Scheduler) hasLongRead(j *job) bool {
+	for i, read := range j.planned.Reads {
+		if read != nil {
+			if down, up := linkTime(s.usualLink(j.members[i]), read); max(down, up) > longSeconds {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // A use is the time of the slowest links that some questions have lately had, and the urgent ones among them.
 type use struct{ all, urgent decaying }
 

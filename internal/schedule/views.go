@@ -27,6 +27,11 @@ const (
 // thousands of items does not lengthen every later question for ten.
 var tiers = []int{150, 1500, plan.MaxK}
 
+func tierOf(k int) int {
+	tier, _ := slices.BinarySearch(tiers, k)
+	return tier
+}
+
 // A viewKey is what questions must have in common to build on one another.
 type viewKey struct {
 	item.Selection
@@ -36,8 +41,7 @@ type viewKey struct {
 }
 
 func keyOf(q *Question) viewKey {
-	key := viewKey{Selection: q.Selection}
-	key.Tier, _ = slices.BinarySearch(tiers, q.K)
+	key := viewKey{Selection: q.Selection, Tier: tierOf(q.K)}
 	if len(q.Where) > 0 {
 		sorted := map[string][]string{}
 		for label, values := range q.Where {
