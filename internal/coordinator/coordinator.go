@@ -70,6 +70,8 @@ type Node struct {
 	engine        *engine.Engine
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
+	// held counts the questions that are waiting for the node to be ready.
+	held atomic.Int64
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.

@@ -107,6 +107,48 @@ func TestAdmittedQuestionsKeepTheirPins(t *testing.T) {
 	}
 }
 
+// A coordinator that has started, or has stood still, holds questions for its branches. It is then too late to refuse them.
+func TestAQuestionThatHasWaitedForReadinessIsNotRefused(t *testing.T) {
+	const questions = wire.MaxPins + 20
+	r := newRig(t, 1, "b1", "b2")
+	c, b1 := r.coordinator(0), r.branch("b1")
+	resume := make(chan struct{})
+	r.relayed("b2", func(ctx context.Context, request *wire.Request, reply *wire.Reply) {
+		if request.GetReads() != nil && prefixedTell(request, reply) != nil {
+			select {
+			case <-resume:
+			case <-ctx.Done():
+			}
+		}
+	})
+	c.await("b1", client.StateUp)
+	c.await("b2", client.StateUp)
+	c.stop()
+	// The next one expects b1, and waits ten seconds for it.
+	b1.stop()
+	c = r.coordinator(0)
+	c.awaitConnected("b2")
+
+	var askers sync.WaitGroup
+	var refused atomic.Int64
+	for i := range questions {
+		askers.Go(func() {
+			if status, text := c.do("GET", fmt.Sprintf("/v1/top?wait=1m&prefix=/%d/", i), ""); status == 429 {
+				refused.Add(1)
+			} else if status != 200 {
+				t.Errorf("question %d got %d %s", i, status, text)
+			}
+		})
+	}
+	c.awaitReady()
+	early := refused.Load()
+	time.Sleep(time.Second)
+	close(resume)
+	if askers.Wait(); refused.Load() > early || early == questions {
+		t.Errorf("of %d questions, %d were refused before the coordinator was ready and %d after", questions, early, refused.Load()-early)
+	}
+}
+
 var viewScale = flag.Int("view-scale", 1, "multiplies the branches and the memory of the tests that weigh views")
 
 // gauge returns the value of a metric that has no labels.

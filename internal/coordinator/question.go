@@ -48,7 +48,7 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+	if err := n.holdUntilReady(r.Context(), q); err != nil {
 		return err
 	}
 	answer, err := n.engine.Top(r.Context(), q, chosen)
@@ -68,7 +68,7 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	if err := query.Err(); err != nil {
 		return err
 	}
-	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+	if err := n.holdUntilReady(r.Context(), q); err != nil {
 		return err
 	}
 	q.Key = key

@@ -8,6 +8,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/console"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/schedule"
 )
 
 // While branches connect, /readyz says no, and a client that has another
@@ -15,6 +16,8 @@ import (
 const (
 	probePatience    = 100 * time.Millisecond
 	questionPatience = 15 * time.Second
+	// mostHeld questions may wait for that. It is too late to refuse them afterwards, so any more are refused at once.
+	mostHeld = 64
 )
 
 func (n *Node) addRoutes() {
@@ -69,6 +72,23 @@ func (n *Node) awaitReady(ctx context.Context, patience time.Duration) error {
 	case <-time.After(patience):
 		return errUnsettled
 	}
+}
+
+// holdUntilReady is awaitReady for a question. One that has had to wait is admitted.
+func (n *Node) holdUntilReady(ctx context.Context, q *schedule.Question) error {
+	if !n.caughtUp.Load() {
+		return errNotCaughtUp
+	}
+	select {
+	case <-n.fleet.Settled():
+		return nil
+	default:
+	}
+	defer n.held.Add(-1)
+	if q.Admitted = n.held.Add(1) <= mostHeld; !q.Admitted {
+		return explain(schedule.ErrBusy)
+	}
+	return n.awaitReady(ctx, questionPatience)
 }
 
 func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {

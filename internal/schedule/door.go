@@ -72,7 +72,9 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		}
 		s.load.add(now, loadHalfLife, float64(len(q.members))/float64(len(s.roster)))
 	}
-	s.waiting, s.undecided, s.reconsider = append(s.waiting, q), append(s.undecided, q), now
+	if s.waiting, s.reconsider = append(s.waiting, q), now; !q.Admitted {
+		s.undecided = append(s.undecided, q)
+	}
 }
 
 func (s *Scheduler) selectMembers(q *Question) (err error) {
@@ -101,7 +103,7 @@ func (s *Scheduler) decide(now time.Time) {
 			s.wakeBy(at)
 			return
 		}
-		if s.undecided, q.admitted = without(s.undecided, q), !q.heldUp; q.heldUp {
+		if s.undecided, q.Admitted = without(s.undecided, q), !q.heldUp; q.heldUp {
 			s.Withdraw(now, q)
 			s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
 			s.wakeBy(s.reconsider)
@@ -157,10 +159,10 @@ func (s *Scheduler) consider(now time.Time, q *Question, leaving bool, new []*jo
 	if now.Before(q.retry) {
 		return q.retry, true
 	}
-	if queued() || !s.hasPin(q.Asker) || !familiar && !s.hasCore(q.Asker) || !q.admitted && !q.isSmall(familiar) && s.isOverdrawn(now, q) {
+	if queued() || !s.hasPin(q.Asker) || !familiar && !s.hasCore(q.Asker) || !q.Admitted && !q.isSmall(familiar) && s.isOverdrawn(now, q) {
 		return now.Add(doorRetry), true
 	}
-	if !familiar && (led || !q.admitted) && !(s.hasPort(now, portBacklog) && s.hasLinks(now, q.members, nil, s.reserve(now, q.Asker))) {
+	if !familiar && (led || !q.Admitted) && !(s.hasPort(now, portBacklog) && s.hasLinks(now, q.members, nil, s.reserve(now, q.Asker))) {
 		q.retry = now.Add(doorRetry)
 		return q.retry, true
 	}
@@ -249,7 +251,7 @@ func (s *Scheduler) hasTime(now time.Time, j *job) bool {
 
 // atDoor reports whether the job can still be refused.
 func (j *job) atDoor() bool {
-	return len(j.rounds) == 0 && len(j.questions) > 0 && !slices.ContainsFunc(j.questions, func(q *Question) bool { return q.admitted })
+	return len(j.rounds) == 0 && len(j.questions) > 0 && !slices.ContainsFunc(j.questions, func(q *Question) bool { return q.Admitted })
 }
 
 // isHeldUp reports whether the job serves questions, and its first round has found no room.

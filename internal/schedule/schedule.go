@@ -60,14 +60,16 @@ type Question struct {
 	Asker string
 	// Tag names the question in Underway.
 	Tag string
+	// Admitted means that it is too late to refuse it. The caller sets it for one that has already waited.
+	Admitted bool
 
 	arrived time.Time
 	view    *view
 	// members are the branches that match Where in that version of the roster.
 	members       []*branch
 	rosterVersion int64
-	// heldUp means that it lacks something that it needs, and admitted that it is too late to refuse it.
-	heldUp, admitted bool
+	// heldUp means that it lacks something that it needs.
+	heldUp bool
 	// retry is when the links may next be looked at for it.
 	retry time.Time
 	// job is nil while the question is at the door.
