@@ -80,6 +80,9 @@ var plantedBugs = []struct {
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
 		{"schedule/answer.go", "\to.explain.OwnSeconds = o.explain.Seconds\n", "\to.explain.OwnSeconds = o.explain.Seconds\nif slices.ContainsFunc(j.rounds, func(r client.Round) bool { return r.Answered < r.Asked }) {\nreturn nil, errUnproven\n}\n"},
 	}},
+	{"refuses a question after two seconds", RefusesSoon, []Kind{cutBoth, slow}, []edit{
+		{"schedule/door.go", "doorTime = 800 * time.Millisecond", "doorTime = 2 * time.Second"},
+	}},
 	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
 		{"store/ledger.go", "		delete(l.Owed, h.producer)\n", ""},
 	}},
@@ -93,6 +96,9 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			config := Config{Fleet: DefaultFleet(*seed), Faults: 40, Answers: 1000, Kinds: bug.faults}
+			if bug.breaks == RefusesSoon {
+				config.Crowds, config.Answers = true, 4000
+			}
 			config.Fleet.Binary = buildWith(t, bug.edits)
 			record, err := Run(t.Context(), config)
 			if err != nil {
