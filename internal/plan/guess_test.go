@@ -192,6 +192,22 @@ func TestAQueryTakesOnlyAFewOfTheNamesThatWait(t *testing.T) {
 	}
 }
 
+// The scheduler sets memory aside for what a read expects, and leaves out a branch for which there is none.
+func TestAQueryExpectsNoMoreCeilingsThanThereAreItems(t *testing.T) {
+	d := skewedDesk()
+	first, _ := d.ask(t, 0, 10, 20)
+	g := *first.Guess
+	g.branches = slices.Repeat([]threshold{{ceilings: 1 << 20, set: true}}, len(d.sites))
+	d.views[0].guess = &g
+	var up float64
+	for _, read := range NewQuery(d.Fleet, 10, d.branches(0), d.options(0, 600)).Next().Reads {
+		up += read.Up
+	}
+	if up > g.items*report.EntryBytes {
+		t.Errorf("of %.0f items, it expects %.0f bytes", g.items, up)
+	}
+}
+
 // Each branch keeps to a few ceilings, so the thresholds sum to far more than τ. Only a histogram shows that lower ones are cheap.
 func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
 	var sites []*site

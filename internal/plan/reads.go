@@ -26,15 +26,21 @@ type reportReads struct {
 	leeway float64
 	// seconds is the most that it may spend on them.
 	seconds float64
+	// likely is the part of the guess's ceilings that can exist. Without a histogram they were counted by a rule that knows no end to the items.
+	likely float64
 }
 
 func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 	r, behind, present := reportReads{Query: q, renamer: report.NewRenamer(q.names), spare: spare, seconds: seconds}, 0, q.present()
 	r.width = q.nameBytes(q.names.Len(), q.Guess.items)
+	var ceilings float64
 	for _, b := range present {
-		if r.isBehind(&q.members[b]) {
+		if ceilings += float64(q.Guess.forBranch(q.members[b].Number).ceilings); r.isBehind(&q.members[b]) {
 			behind++
 		}
+	}
+	if r.likely = 1; q.Guess.items > 0 && ceilings > 2*q.Guess.items {
+		r.likely = 2 * q.Guess.items / ceilings
 	}
 	// Only a few can have leeway: where counts are flat, fewer ceilings take a far higher threshold.
 	if behind <= len(present)/10 {
@@ -101,6 +107,9 @@ func (r reportReads) readFrom(b int, from source) *Read {
 	up := float64(r.names.Len()*valueBytes) + ceilingBytes(held/16, r.bits())
 	if from.drift > 0 {
 		up = min(up, from.drift+float64(from.renaming.Bytes()))
+	}
+	if r.likely < 1 {
+		wanted = min(wanted, r.likely*float64(planned.ceilings))
 	}
 	read := newRead(&wire.Ask{}, float64(from.renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
 	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: from.wider}
