@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -117,5 +118,77 @@ func TestSlowPlansDoNotLetAFloodPastTheLinks(t *testing.T) {
 				t.Errorf("%d of the flood ran at once. Of it and of ten modest questions, these were served: %v", most, served)
 			}
 		})
+	}
+}
+
+func TestWhatAFullLinkStillTakes(t *testing.T) {
+	small, large := Question{K: 3}, Question{K: 200}
+	for name, c := range map[string]struct {
+		q Question
+		// level is the burst that the link has had, and credit the seconds that are left of its share.
+		level, credit float64
+		// urgent is the part of the share that other askers' small familiar questions take.
+		urgent   float64
+		admitted bool
+	}{
+		"a first-time question once the burst has drained": {Question{K: 3, Cold: true}, 5.1, 8, 0, true},
+		"but not if that is slow for want of credit":       {Question{K: 3, Cold: true}, 5.1, 1, 0, false},
+		"a familiar question beyond the burst":             {large, 6, 8, 0, true},
+		"but not far beyond it":                            {large, 8, 8, 0, false},
+		"a small familiar question":                        {small, 8, 8, 0.8, true},
+		"but not if such questions take all of the share":  {small, 8, 8, 1.2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(Config{NoUpkeep: true})
+			w.add(600*time.Millisecond, 128, "west", 300)
+			w.await(t, new(c.q))
+			w.run(time.Hour)
+			// A branch that has restarted has no base, so a large question's reply is more than a packet.
+			w.sites[0].Epoch++
+			l := &w.sites[0].Link
+			l.UpCredit = c.credit * l.Up
+			w.observe()
+			w.roster[0].up = account{level: c.level, at: w.now}
+			w.charge(w.now, "others", Urgent, c.urgent*l.Share*useHalfLife.Seconds()/math.Ln2)
+			served := w.served()
+			w.Ask(w.now, new(c.q))
+			if w.run(10 * time.Second); (served[""] == 1) != c.admitted {
+				t.Errorf("served: %v", served)
+			}
+		})
+	}
+}
+
+func TestWithdrawnQuestionsKeepTheirCoresUntilTheirPlansEnd(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	w.planning = time.Second
+	w.add(10*time.Millisecond, 2000, "west", 10)
+	for range 20 {
+		q := &Question{K: 3, Cold: true}
+		w.Ask(w.now, q)
+		w.run(10 * time.Millisecond)
+		w.Withdraw(w.now, q)
+	}
+	if n := w.computing[questionLane]; n != w.width(questionLane) {
+		t.Errorf("%d plans are being made", n)
+	}
+	if w.await(t, &Question{K: 3}); w.computing != [lanes]int{} {
+		t.Errorf("with no job left, the lanes have %v", w.computing)
+	}
+}
+
+func TestQuestionsThatArePlannedTogetherDoNotOverbookThePort(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	// One call fills a slot, so one round takes a second and a half.
+	w.port = Port{Packets: 400, Bytes: 1e6}
+	for range 300 {
+		w.add(10*time.Millisecond, 2000, "west", 10)
+	}
+	served := w.served()
+	for range 3 {
+		w.Ask(w.now, &Question{K: 3, Cold: true})
+	}
+	if w.run(time.Minute); served[""] != 1 {
+		t.Errorf("of three questions, %d were served", served[""])
 	}
 }

@@ -19,7 +19,7 @@ import (
 //
 //	start [upkeep] [port=PACKETS] [port-bytes=N] [memory=KiB] [planning=D]
 //	add n=N rtt=D kbps=N [region=R] [keys=N]
-//	set FIRST [LAST] [silent] [working] [signs-after=D] [repeats] [delay=D] [extra-rtt=D] [rtt=D] [kbps=N] [miss=P] [down] [restart]
+//	set FIRST [LAST] [silent] [working] [signs-after=D] [trickles] [repeats] [delay=D] [extra-rtt=D] [rtt=D] [kbps=N] [miss=P] [down] [restart]
 //	    gives those branches just these faults
 //	ask TAG [k=N] [prefix=P] [region=R] [wait=D] [max-age=D] [asker=A] [n=N]
 //	withdraw TAG
@@ -83,7 +83,7 @@ func (s *script) set() {
 		}
 		epoch := site.Epoch
 		site.Branch, site.silent, site.working = s.healthy[i], s.HasArg("silent"), s.HasArg("working")
-		site.repeats, site.signsAfter = s.HasArg("repeats"), arg(s, "signs-after", time.Duration(0))
+		site.repeats, site.trickles, site.signsAfter = s.HasArg("repeats"), s.HasArg("trickles"), arg(s, "signs-after", time.Duration(0))
 		site.delay, site.extraRTT = arg(s, "delay", time.Duration(0)), arg(s, "extra-rtt", time.Duration(0))
 		site.Link.RTT, site.Miss = arg(s, "rtt", seconds(site.Link.RTT)).Seconds(), arg(s, "miss", site.Miss)
 		site.Link.Up = arg(s, "kbps", site.Link.Up/125) * 125

@@ -52,6 +52,8 @@ type site struct {
 	extraRTT time.Duration
 	// Its first sign comes signsAfter a round trip, or by default a tenth of a second.
 	signsAfter time.Duration
+	// If it trickles, each sign is one more byte of its reply.
+	trickles bool
 	// A working site announces a reply of so many bytes. With anyPrefix it ignores the question's.
 	announces int
 	anyPrefix bool
@@ -176,7 +178,9 @@ func (w *world) send(c *Call) {
 	trip := seconds(s.Link.RTT+float64(proto.Size(c.Reads))/s.Link.Down) + s.extraRTT
 	for sign := cmp.Or(s.signsAfter, 100*time.Millisecond); s.working && sign < min(s.delay, time.Minute); sign += 300 * time.Millisecond {
 		w.after(trip+sign, func() {
-			if w.open[c] {
+			if w.open[c] && s.trickles {
+				w.Progressed(w.now, c, c.received+1, s.announces)
+			} else if w.open[c] {
 				w.Progressed(w.now, c, 0, s.announces)
 			}
 		})
