@@ -229,19 +229,20 @@ func (s *Scheduler) isOverdrawn(now time.Time, q *Question) bool {
 	})
 }
 
-// hasTime reports whether the port and the links can take a job's first round.
-func (s *Scheduler) hasTime(now time.Time, j *job) bool {
-	asker := j.questions[0].Asker
-	reserve, backlog := s.reserve(now, asker), portBacklog
+// fitsPort reports whether the port can take a job's first round.
+func (s *Scheduler) fitsPort(now time.Time, j *job) bool {
 	if j.familiar {
-		backlog *= 2
+		return j.light || s.hasPort(now, 2*portBacklog)
 	}
+	return j.class != Ordinary || s.hasPort(now, portBacklog)
+}
+
+// fitsLinks reports whether the links can take a job's first round.
+func (s *Scheduler) fitsLinks(now time.Time, j *job) bool {
+	asker := j.questions[0].Asker
+	reserve := s.reserve(now, asker)
 	switch {
-	case j.class == Exempt:
-		return true
-	case !(j.class == Urgent && j.light) && !s.hasPort(now, backlog):
-		return false
-	case j.class == Urgent && s.isFrugal(now, asker):
+	case j.class == Exempt || j.class == Urgent && s.isFrugal(now, asker):
 		return true
 	case j.class == Ordinary && j.familiar:
 		reserve -= familiarSeconds
@@ -264,14 +265,15 @@ func (s *Scheduler) startRounds(now time.Time) {
 			continue
 		}
 		if !j.retry.After(now) {
-			atDoor := j.atDoor()
-			fits := (!atDoor || s.hasTime(now, j)) && s.hasMemory(j)
+			// A question that has been admitted still waits its turn at the port, which soon comes. The links may take far longer.
+			first, atDoor := len(j.rounds) == 0 && len(j.questions) > 0, j.atDoor()
+			fits := (!first || now.Sub(j.start) > j.budget/2 || s.fitsPort(now, j)) && (!atDoor || s.fitsLinks(now, j)) && s.hasMemory(j)
 			for _, q := range j.questions {
 				q.heldUp = atDoor && !fits
 			}
 			if fits {
-				if !atDoor && len(j.rounds) == 0 && len(j.questions) > 0 {
-					j.overdrawn = s.hasLongRead(j) && !s.hasTime(now, j)
+				if first && !atDoor {
+					j.overdrawn = s.hasLongRead(j) && !s.fitsLinks(now, j)
 				}
 				s.startRound(now, j)
 				continue

@@ -287,3 +287,27 @@ func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
 		t.Errorf("the views hold %d bytes of %d", w.cacheBytes(), w.memory())
 	}
 }
+
+// After a restart, all the questions that have waited are admitted at once, and no view has its bases.
+func TestAdmittedQuestionsTakeTurnsAtThePort(t *testing.T) {
+	w := rogueWorld(Config{NoUpkeep: true}, 300)
+	w.port = Port{Packets: 10_000, Bytes: 100_000}
+	w.observe()
+	exact := 0
+	w.answered = func(a Answer) {
+		if a.Err == nil && a.Outcome.verdict.Exact() {
+			exact++
+		}
+	}
+	var together int
+	w.sent = func([]*Call) {
+		together = max(together, len(slices.DeleteFunc(slices.Clone(w.jobs), func(j *job) bool { return len(j.rounds) == 0 })))
+	}
+	const questions = 12
+	for range questions {
+		w.Ask(w.now, &Question{K: 30, Cold: true, Admitted: true})
+	}
+	if w.run(time.Minute); exact != questions || together > questions/2 {
+		t.Errorf("%d answers were exact, and %d jobs were under way together", exact, together)
+	}
+}
