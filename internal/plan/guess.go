@@ -98,9 +98,9 @@ func (g *Guess) Covers(k int) bool { return g != nil && g.K >= k }
 
 // Bytes is roughly the memory that g holds, with the forms of its names that reports share.
 func (g *Guess) Bytes() int {
-	size := item.IDBytes*(4*g.names.Len()+len(g.best)) + 8*len(g.branches)
+	size := item.IDBytes*(3*g.names.Len()+cap(g.names.IDs())+cap(g.best)) + 8*len(g.branches)
 	for _, key := range g.keys {
-		size += 64 + len(key)
+		size += 80 + len(key)
 	}
 	for _, e := range g.waiting {
 		size += 32 + len(e.key)

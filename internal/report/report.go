@@ -50,7 +50,7 @@ func (r *Report) IsBaseFor(epoch uint64) bool {
 // Bytes is the memory that the report holds. Names that it shares with the
 // reports of other branches are left out.
 func (r *Report) Bytes() int {
-	size := 144 + 8*cap(r.Values) + 4*cap(r.Ceilings)
+	size := int(unsafe.Sizeof(*r)) + 8*cap(r.Values) + 4*cap(r.Ceilings)
 	if r.names == nil {
 		size += item.IDBytes * r.Names.Len()
 	}
