@@ -206,7 +206,12 @@ func weighViews(t *testing.T, memory int) (counted, grown int) {
 			}
 		}
 	}
-	counted, grown = int(c.gauge("treetop_view_bytes")), engineBytes()-before
+	// Upkeep goes on, and what a job holds for a moment is not a view's.
+	for settled := false; !settled; {
+		rounds, busy := c.gauge("treetop_upkeep_rounds_total"), c.gauge("treetop_question_bytes") > 0
+		counted, grown = int(c.gauge("treetop_view_bytes")), engineBytes()-before
+		settled = !busy && c.gauge("treetop_upkeep_rounds_total") == rounds
+	}
 	t.Logf("%v views are counted as %d KB, and the heap has grown by %d KB", c.gauge("treetop_views"), counted>>10, grown>>10)
 	return counted, grown
 }
