@@ -63,9 +63,9 @@ type Costs [units]time.Duration
 
 // DefaultCosts are those of the hosts of docs/results.md. docs/lab.md says how to measure them again.
 var DefaultCosts = Costs{
-	Packet:       44 * time.Microsecond,
+	Packet:       18 * time.Microsecond,
 	Host:         22 * time.Microsecond,
-	Call:         60 * time.Microsecond,
+	Call:         70 * time.Microsecond,
 	Connection:   2 * time.Millisecond,
 	ReadPart:     3 * time.Microsecond,
 	ReadByte:     7 * time.Nanosecond,
