@@ -37,8 +37,8 @@ const (
 	overflowLinks            = 6
 	wideMargin, narrowMargin = 0.05, 0.01
 	usualHorizon             = 20_000 // packets
-	// The queue stays nearly full for about so long after an overflow, and still drops a few packets.
-	ebbSlots = int64(200 * time.Millisecond / portSlot)
+	// Until an overflow has been found out the sender goes on too fast, and the port drops a few packets more.
+	uncutSlots = int64((fateKnownAfter + reviewEvery) / portSlot)
 
 	// A delay must strike one link in delayedPart. It measures the port only if it has lasted for half of delaySlots.
 	delayedPart = 5
@@ -290,11 +290,11 @@ func (p *port) judged(now time.Time) time.Time {
 	return p.origin.Add(time.Duration(p.out.judged) * portSlot)
 }
 
-// overflowedAt reports whether a packet that was sent then met an overflow, its start or its ebb.
+// overflowedAt reports whether a packet that was sent then met an overflow, or left before the cut that follows one.
 func (p *port) overflowedAt(sentAt time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for n := max(p.number(sentAt)-ebbSlots, 0); n <= p.number(sentAt)+1; n++ {
+	for n := max(p.number(sentAt)-uncutSlots, 0); n <= p.number(sentAt)+1; n++ {
 		if p.out.slot(n).overflowed {
 			return true
 		}

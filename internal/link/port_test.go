@@ -286,7 +286,7 @@ func TestRepliesThatIgnoreTheCapacityDoNotWearItDown(t *testing.T) {
 	}
 }
 
-// As an overflow ebbs it strikes too few links in a slot to show, and a burst is dated by its last packet.
+// The repairs that follow an overflow can fill the port again, for too few links in a slot to show.
 func TestTheLastLossesOfAnOverflowAreNotHeldAgainstTheLinks(t *testing.T) {
 	p := newPort(time.Now(), nil)
 	start := p.origin.Add(time.Second)
@@ -295,7 +295,7 @@ func TestTheLastLossesOfAnOverflowAreNotHeldAgainstTheLinks(t *testing.T) {
 		p.settled(start, true, false, new(int64))
 	}
 	p.judged(start.Add(2 * fateKnownAfter))
-	for after, want := range map[time.Duration]bool{-3 * portSlot: false, 0: true, 7 * portSlot: true, time.Second: false} {
+	for after, want := range map[time.Duration]bool{-3 * portSlot: false, 0: true, time.Second: true, 3 * time.Second: false} {
 		if p.overflowedAt(start.Add(after)) != want {
 			t.Errorf("a loss %v after an overflow is put down to it: %v", after, !want)
 		}
