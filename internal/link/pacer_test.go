@@ -252,6 +252,18 @@ func TestAReportFromBeforeATrainDoesNotUndoIt(t *testing.T) {
 	}
 }
 
+func TestRepeatedDoubtsDoNotPutOffATrain(t *testing.T) {
+	g, start := newGauge(512*bytesPerKbit), time.Now()
+	for after := time.Duration(0); after < time.Minute; after += time.Second {
+		g.excuse(start.Add(after))
+		for _, kbps := range []float64{128, 512, 512} {
+			if g.record(start.Add(after), kbps*bytesPerKbit); g.trainAt.IsZero() || g.trainAt.After(later(start.Add(3*minRetrain), start.Add(after+time.Second))) {
+				t.Fatalf("after %v the train is due at %v", after, g.trainAt.Sub(start))
+			}
+		}
+	}
+}
+
 // QUIC has timed a packet by the end of most handshakes, but not of all.
 func TestTheFirstRoundTripIsNeverQUICsGuess(t *testing.T) {
 	guessed := quic.ConnectionStats{MinRTT: 100 * time.Millisecond}
@@ -307,7 +319,6 @@ func TestTheShareHoldsWhenALinkSlows(t *testing.T) {
 	}
 }
 
-// The link misses this limit in 1 to 4 runs of a thousand: see journal/22.
 func TestAChangeOfRateIsFollowed(t *testing.T) {
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)

@@ -74,6 +74,8 @@ type gauge struct {
 	fellAt, slowSince time.Time
 	// Until excusedUntil, the coordinator's port and not the link is taken to slow the packets.
 	excusedUntil time.Time
+	// recheckAt is when a train is to settle what has been excused, or zero.
+	recheckAt time.Time
 }
 
 func newGauge(nominal float64) gauge {
@@ -258,8 +260,12 @@ func (g *gauge) excuse(now time.Time) {
 }
 
 // doubt plans a train for when the port will have recovered, in case the link has slowed too.
+// Nothing puts it off: a link that has slowed keeps raising doubts, and between them some samples agree.
 func (g *gauge) doubt(now time.Time) {
-	g.confirmed, g.trainAt = false, now.Add(minRetrain+rand.N(2*minRetrain))
+	if g.recheckAt.IsZero() {
+		g.recheckAt = now.Add(minRetrain + rand.N(2*minRetrain))
+	}
+	g.confirmed, g.trainAt = false, g.recheckAt
 }
 
 // planTrain plans the next train: after a wait if the rate is in doubt.
@@ -269,10 +275,10 @@ func (g *gauge) planTrain(now time.Time, wait time.Duration) {
 	case g.rate != g.nominal:
 		wait = min(max(now.Sub(g.strayed)/8, minRetrain), maxRetrain)
 	default:
-		g.trainAt = time.Time{}
+		g.trainAt = g.recheckAt
 		return
 	}
-	g.trainAt = now.Add(wait + rand.N(wait/4+sampleTime))
+	g.trainAt = sooner(g.recheckAt, now.Add(wait+rand.N(wait/4+sampleTime)))
 }
 
 // startTrain notes that a train has left, and plans another in case it yields no sample.
@@ -280,7 +286,7 @@ func (g *gauge) startTrain(now time.Time, rtt time.Duration) {
 	if g.confirmed || g.trains >= maxTrains && now.Sub(g.lastTrain) >= maxRetrain {
 		g.trains = 0
 	}
-	g.train, g.trains, g.lastTrain = g.train+1, g.trains+1, now
+	g.train, g.trains, g.lastTrain, g.recheckAt = g.train+1, g.trains+1, now, time.Time{}
 	g.planTrain(now, rtt+time.Duration(g.trains+1)*time.Second/2)
 }
 
