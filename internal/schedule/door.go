@@ -267,7 +267,7 @@ func (s *Scheduler) startRounds(now time.Time) {
 		if !j.retry.After(now) {
 			// A question that has been admitted still waits its turn at the port, which soon comes. The links may take far longer.
 			first, atDoor := len(j.rounds) == 0 && len(j.questions) > 0, j.atDoor()
-			fits := (!first || now.Sub(j.start) > j.budget/2 || s.fitsPort(now, j)) && (!atDoor || s.fitsLinks(now, j)) && s.hasMemory(j)
+			fits := (!first || now.Sub(j.start) > j.budget/2 || s.fitsPort(now, j)) && (!atDoor || s.fitsLinks(now, j)) && s.hasMemory(now, j)
 			for _, q := range j.questions {
 				q.heldUp = atDoor && !fits
 			}

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -29,6 +30,9 @@ func (s *Scheduler) memory() int {
 	limit := cmp.Or(s.config.Memory, DefaultMemory(len(s.roster)))
 	return max(int(liveShare*float64(limit))-baseBytes-len(s.roster)*branchBytes, limit/8)
 }
+
+// jobLimit returns how much all jobs together may hold.
+func (s *Scheduler) jobLimit() int { return max(s.memory(), leastJobBytes) }
 
 func (s *Scheduler) cacheBytes() (size int) {
 	for _, v := range s.all {
@@ -58,7 +62,7 @@ var noMemory = &Absence{Reason: client.OverBudget, Detail: "its reply needs more
 // hold sets aside memory for a member's replies, and reports whether there is any. All jobs together
 // keep within the limit. One branch has an eighth of it, or twice its part of a small fleet's, and always room for a list.
 func (s *Scheduler) hold(j *job, member, bytes int) bool {
-	b, limit := j.members[member], max(s.memory(), leastJobBytes)
+	b, limit := j.members[member], s.jobLimit()
 	if s.jobBytes+bytes > limit || b.held+bytes > max(limit/8, 2*limit/max(len(s.roster), 1), leastJobBytes/2) {
 		return false
 	}
@@ -75,7 +79,7 @@ func (s *Scheduler) release(j *job) {
 
 // hasMemory reports whether a job's planned round may start, and if so makes room
 // for it. Jobs may take half of the memory, and small questions more.
-func (s *Scheduler) hasMemory(j *job) bool {
+func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	need, used, limit := 0, s.jobBytes, s.memory()/2
 	for _, read := range j.planned.Reads {
 		if read != nil {
@@ -88,14 +92,19 @@ func (s *Scheduler) hasMemory(j *job) bool {
 	if used+need > limit && used > 0 && !s.goesFirst(j) {
 		return false
 	}
+	// Going on would leave out healthy branches, so it is worth waiting for the jobs that are getting somewhere.
+	if all := s.jobLimit(); used+need > all && j.bytes+need <= all && now.Sub(j.start) < j.budget &&
+		slices.ContainsFunc(s.jobs, func(other *job) bool { return other.bytes > 0 && other.planned == nil }) {
+		return false
+	}
 	if s.cacheBytes()+used+need > s.memory() {
 		s.evict(j.start, need)
 	}
 	return true
 }
 
-// goesFirst reports whether a job may not be held up for memory. Among the admitted
-// jobs, small or not, the oldest may not, so that every job finishes. Nor may the
+// goesFirst reports whether a job may take more than the usual part of the memory. Among the admitted
+// jobs, small or not, the oldest may, so that every job finishes. So may the
 // question that must end soonest, since the oldest may have many minutes to go.
 func (s *Scheduler) goesFirst(j *job) bool {
 	var oldest, soonest *job

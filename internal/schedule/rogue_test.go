@@ -311,3 +311,16 @@ func TestAdmittedQuestionsTakeTurnsAtThePort(t *testing.T) {
 		t.Errorf("%d answers were exact, and %d jobs were under way together", exact, together)
 	}
 }
+
+// Each of two jobs may take all of the memory: the oldest, and the question that must end soonest.
+func TestAJobThatGoesFirstWaitsForMemoryThatWillSoonBeFree(t *testing.T) {
+	w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
+	served := w.served()
+	peak := 0
+	w.sent = func([]*Call) { peak = max(peak, w.jobBytes) }
+	w.Ask(w.now, &Question{K: 600, Cold: true, Admitted: true, Wait: time.Minute})
+	w.Ask(w.now, &Question{K: 600, Cold: true, Admitted: true})
+	if w.run(time.Minute); served[""] != 2 || peak > w.memory() {
+		t.Errorf("%d answers were exact, and jobs held %d bytes of %d", served[""], peak, w.memory())
+	}
+}
