@@ -9,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/plan"
 )
 
 // A new connection has a sixty-fourth of the share, until its branch has said how many coordinators it has.
@@ -190,5 +191,17 @@ func TestQuestionsThatArePlannedTogetherDoNotOverbookThePort(t *testing.T) {
 	}
 	if w.run(time.Minute); served[""] != 1 {
 		t.Errorf("of three questions, %d were served", served[""])
+	}
+}
+
+// Data without skew is answered by listing everything, and no wait helps a list for which there is no memory.
+func TestTheDefaultMemoryHoldsTheLongListsOfALargeFleet(t *testing.T) {
+	for _, branches := range []int{2400, 16384} {
+		s := New(Config{})
+		s.roster = make([]*branch, branches)
+		link := plan.Link{RTT: 0.4, Up: 512 * 125}
+		if need := branches * readBytes(link, &plan.Read{Up: 100 << 20}, true); need > s.jobLimit() {
+			t.Errorf("%d branches need %d bytes of %d", branches, need, s.jobLimit())
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
 )
 
 // A coordinator has one limit on its memory. The connections take their part of
@@ -47,14 +48,18 @@ func (s *Scheduler) cacheBytes() (size int) {
 // unpacked is how many times its size on the wire a reply takes in memory, with what is made of it.
 const unpacked = 4
 
+// These bound the window that package link grants to a list.
+const leastWindow, mostWindow = 64 << 10, 384 << 10
+
 // readBytes estimates the memory that a read takes, with its reply and what is made of that.
-func readBytes(read *plan.Read, paged bool) int {
-	// A list is read two pages at a time.
-	up := read.Up
+func readBytes(l plan.Link, read *plan.Read, paged bool) int {
+	up, unread := read.Up, 0.0
+	// A list is unpacked two pages at a time. Its link holds a window of the rest, as it came.
 	if paged {
-		up = min(up, 256<<10)
+		up = min(up, 2*report.PageBytes)
+		unread = min(read.Up-up, max(2.5*l.Up*l.RTT, leastWindow), mostWindow)
 	}
-	return 3<<10 + unpacked*int(up) + read.BaseBytes()
+	return 3<<10 + unpacked*int(up) + int(unread) + read.BaseBytes()
 }
 
 var noMemory = &Absence{Reason: client.OverBudget, Detail: "its reply needs more of the coordinator's memory than there is for it"}
@@ -81,9 +86,9 @@ func (s *Scheduler) release(j *job) {
 // for it. Jobs may take half of the memory, and small questions more.
 func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	need, used, limit := 0, s.jobBytes, s.memory()/2
-	for _, read := range j.planned.Reads {
+	for i, read := range j.planned.Reads {
 		if read != nil {
-			need += readBytes(read, j.planned.Paged)
+			need += readBytes(j.members[i].Link, read, j.planned.Paged)
 		}
 	}
 	if j.class == Urgent {

@@ -104,7 +104,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	var tooLarge []int
 	for _, o := range order {
 		read := planned.Reads[o.member]
-		if !s.hold(j, o.member, readBytes(read, r.paged)) {
+		if !s.hold(j, o.member, readBytes(j.members[o.member].Link, read, r.paged)) {
 			tooLarge = append(tooLarge, o.member)
 			continue
 		}
