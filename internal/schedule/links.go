@@ -73,8 +73,9 @@ func (a *account) fits(now time.Time, share, credit, seconds, reserve float64) b
 	if seconds > longSeconds {
 		return a.owed < reserveSeconds && level < mostLong || inBurst && a.owed+seconds+max(reserve, 0) <= credit
 	}
-	// The short reads that are under way may each have a round to follow.
-	return inBurst && 2*a.owedShort+seconds+max(reserve, 0) <= credit
+	// The short reads that are under way may each have a round to follow. Credit
+	// comes back all the time, so a few may wait for it even when there is none.
+	return inBurst && 2*a.owedShort+seconds <= max(credit-max(reserve, 0), longSeconds/2.0)
 }
 
 // wireBytes estimates a message with its headers, and its copies or parity.
