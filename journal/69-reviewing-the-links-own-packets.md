@@ -55,3 +55,5 @@ The case of a wrong roster had been dropped from `TestAQueueOfOurOwnMakingIsNotS
 Reading found nothing wrong with nonces, the replay window, resets, moves or the order of locks. Real nodes of dc36fe0 are told which end to upgrade, both ways round.
 In 300 random runs of 120 calls, with loss up to 25%, cuts, copies, reordering, stalls, moves and cancellations, no call was lost, spoiled or served twice.
 In 9 of them the backlog took 3 to 8 minutes to clear on a link that had recovered. A train waits for credit, which a backlog keeps spent, so a rate can stay too low for long. That is left.
+
+Branch hosts that all freeze half of the time (`-stall 1s -heavy -links 200`) still pass for a full port, of 34 Mb/s (17 before). That is left too.
