@@ -59,13 +59,14 @@ A port with a deep queue shows the same on one machine: `lab bench --branches 16
 | **and a delay on a fifth of the links is an overflow** | 100%; 2.1 s | 5.8 | 0 |
 
 The reader could have reported its own backlog, which has no false alarms. But a queue in a switch or a tunnel does the same harm, and only the round trips show that.
-Our first version also took a fleet whose roster was wrong for a full port; [a review](69-reviewing-the-link.md) found that. Four readers cost 17% more for each call than one.
+Our first version also took a fleet whose roster was wrong for a full port; [a review](69-reviewing-the-links-own-packets.md) found that. Four readers cost 17% more for each call than one.
 
 ## A restart under load
 
 At 10,000 branches a restarted coordinator was ready in 10 s, and then gave no exact answer for 40 more. Twenty familiar views had no bases, so each moved 70 MB, and all
 went at once, because familiar questions needed no leave of the port. Now only those whose reads fit a packet do. Even an admitted question waits its turn there.
 And since bookings rest on an estimate, nothing heavy starts while a quarter of the fleet is overdue.
+In the next run (`e4dcba1`) it was ready in 7 s and gave an exact answer after 11. It then refused questions for about 10 s, and was back to normal 23 s after it started.
 
 ## Deadlines
 

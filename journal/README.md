@@ -103,10 +103,10 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [81](81-searching-for-bad-cases.md) | Searching for bad cases, and running on real logs. |
 | [82](82-the-baseline.md) | The first design on every kind of traffic and fault, and the five worst cases. |
 | [83](83-old-against-new.md) | The first design against the second, in turn, and where the second is worse. Real counts. |
+| [84](84-the-coordinators-work.md) | The coordinator's work for each question: summing by bucket, and four other designs. |
 | [85](85-crowds-and-first-rounds.md) | Crowds at the cut, borrowing from a wider view, and names by risk. Every kind of traffic, before and after. |
 | [86](86-questions-that-do-not-fit.md) | Questions that do not fit their budget: opening the likeliest survivors, the wait that is quoted, and views that failed for good. |
 | [87](87-work-for-each-branch.md) | Work that is done for each of 16,384 branches: the look at the fleet, an answer's JSON, the benchmark and the console. |
 | [88](88-the-store-and-a-restart-at-full-size.md) | etcd's memory, and where the seconds of a restart go. |
 | [89](89-overload-on-real-hosts.md) | Overload on real hosts: refusing, the share, the garbage collector, and a port that delays. |
-| [84](84-the-coordinators-work.md) | The coordinator's work for each question: summing by bucket, and four other designs. |
 | [90](90-simulating-the-fleet.md) | Simulating the whole fleet: its memory, its model of the cores, how well it agrees, and what a million answers found. |
