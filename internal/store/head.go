@@ -335,10 +335,13 @@ func (p *Snapshot) inIDOrder(keys []uint64) ([]uint32, error) {
 func (s *Store) warm() {
 	p := s.Pin()
 	defer p.Close()
-	if p.slots < warmSlots {
-		return
+	if p.slots >= warmSlots {
+		p.warm()
 	}
-	for counter := range s.opts.Counters {
+}
+
+func (p *Snapshot) warm() {
+	for counter := range p.store.opts.Counters {
 		// Any failure will be met again by whoever really asks.
 		if t, err := p.Select(item.Selection{Counter: counter}); err == nil && t.ready() {
 			levels, level := t.Histogram(), item.Level(item.Levels-1)
@@ -346,6 +349,7 @@ func (s *Store) warm() {
 				room -= int(levels[level])
 			}
 			_, _, _ = t.candidates(level.Ceiling())
+			t.Close() // the next counter may need its room
 		}
 	}
 }

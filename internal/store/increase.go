@@ -13,6 +13,7 @@ type increase struct {
 	holders int // open tables
 	usedAt  time.Time
 	loaded  bool
+	loading chan struct{} // held to load it
 	whole   packedColumn
 	sparse
 }
@@ -82,10 +83,17 @@ func (inc *increase) load(p *Snapshot) error {
 	if err := p.read(check); err != nil || loaded {
 		return err
 	}
+	// Only the first to need it joins the queue. Others would still stand there once it is
+	// loaded, holding the room for which a load before them waits.
+	inc.loading <- struct{}{}
+	defer func() { <-inc.loading }()
+	if err := p.read(check); err != nil || loaded {
+		return err
+	}
 	s.loadTurn <- struct{}{}
 	defer func() { <-s.loadTurn }()
 	var overloaded bool // by reads that would not end, and whose room others have given up waiting for
-	if err := p.read(func() { check(); overloaded = s.tallies.bytes() > 6*s.budget() }); err != nil || loaded {
+	if err := p.read(func() { overloaded = s.tallies.bytes() > 6*s.budget() }); err != nil {
 		return err
 	} else if overloaded {
 		return ErrOverloaded

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -224,4 +225,36 @@ func TestCachesMakeRoomForAKeyFileAndASecondIndex(t *testing.T) {
 			t.Errorf("a tally is kept beside %s that takes all the room", what)
 		}
 	}
+}
+
+// The third read needs what the first loads. Were it queued behind the second, it would hold the room for which that waits.
+func TestAReadThatNeedsALoadedWindowDoesNotQueueBehindOneThatWaitsForItsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := twoWindows(t, 0)
+		var reads sync.WaitGroup
+		s.loadTurn <- struct{}{}
+		for _, sel := range []item.Selection{{Since: at(1)}, {Since: at(1), Counter: 1}, {Since: at(1), Prefix: "/"}} {
+			table := must(s.Pin().Select(sel))
+			reads.Go(func() {
+				defer table.Close()
+				if table.Total() != 3000<<32 {
+					t.Errorf("%+v has the total %v (%v)", sel, table.Total(), table.Err())
+				}
+			})
+			synctest.Wait()
+		}
+		<-s.loadTurn
+		if waited := timed(reads.Wait); waited > time.Second {
+			t.Errorf("they waited %v for each other", waited)
+		}
+	})
+}
+
+func TestWarmingOneCounterDoesNotHoldTheRoomOfTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := twoWindows(t, 2*time.Hour)
+		if waited := timed(func() { s.Pin().warm() }); waited > time.Second || len(s.tallies.increases) == 0 {
+			t.Errorf("it waited %v for itself, and left %d increases", waited, len(s.tallies.increases))
+		}
+	})
 }

@@ -149,7 +149,7 @@ type Store struct {
 	closeOnce sync.Once
 	pace      pacer
 
-	// Locks are taken in this order: a tally's build lock; scanTurn, loadTurn
+	// Locks are taken in this order: a tally's build lock; an increase's; scanTurn, loadTurn
 	// or that of the prefixes; filesMu; mu.
 
 	// scanTurn is held to scan. Scans at once would all end late, and each would need its own memory.

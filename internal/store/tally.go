@@ -142,7 +142,7 @@ type tallies struct {
 	all       map[tallyKey]*tally
 	following [item.MaxCounters][]*tally
 	// standing has each counter's selection with no prefix and no window. It is read every few
-	// seconds, so it is not dropped to make room, unless a retention gives it an increase to hold.
+	// seconds, so it is not dropped to make room. With a retention, its increase is unloaded like any other.
 	standing  [item.MaxCounters]tallyKey
 	prefixes  prefixes
 	increases []*increase
@@ -189,7 +189,7 @@ func (t *tally) letGo() {
 func (ts *tallies) increase(key increaseKey) *increase {
 	i := slices.IndexFunc(ts.increases, func(inc *increase) bool { return inc.increaseKey == key })
 	if i < 0 {
-		i, ts.increases = len(ts.increases), append(ts.increases, &increase{increaseKey: key, sparse: sparse{zeroFrom: allSlots}})
+		i, ts.increases = len(ts.increases), append(ts.increases, &increase{increaseKey: key, loading: make(chan struct{}, 1), sparse: sparse{zeroFrom: allSlots}})
 	}
 	ts.increases[i].users++
 	return ts.increases[i]
@@ -240,7 +240,7 @@ func (ts *tallies) evict(most, room int, now time.Time) {
 	surplus := ts.unload(room)
 	var unheld []*tally
 	for _, t := range ts.all {
-		if t.holders == 0 && (t.tallyKey != ts.standing[t.counter] || t.increase() != nil) {
+		if t.holders == 0 && t.tallyKey != ts.standing[t.counter] {
 			unheld = append(unheld, t)
 		}
 	}
