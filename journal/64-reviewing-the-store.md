@@ -1,7 +1,7 @@
 # Reviewing the store, and windows that do not fit
 
 A second reader went through the changes of [18](18-a-branch-at-full-size.md) and [19](19-first-reads-and-one-core.md), looking for a lost update, a wrong value at a
-snapshot, memory used after it was freed, and deadlocks. None was found. Real folders of formats 1 and 2, and one that went through both, were killed, upgraded and
+snapshot, memory used after it was freed, and deadlocks. There was only [one of the last](#a-circular-wait). Real folders of formats 1 and 2, and one that went through both, were killed, upgraded and
 killed again: all 204 windows asked of them were right, and the old releases refuse the result. One check had been loosened and is back: the memory benchmark no longer
 asked its views after windows, nor required whole answers after a replay, and its hour had grown from 2 s to 5.
 
@@ -12,6 +12,13 @@ The figures are from `GOMAXPROCS=1 go test ./internal/store -run '^$' -bench Rea
 | a familiar read and a key, beside outlines and checkpoints | 9.0, 38, 96 | 0.5, 6.8, 17 |
 | six familiar windows in turn | 66, 114, 130 | 0.5, 4.2, 5.3 |
 | updates alone after those six, % of a core | 1.4 | 7.0 |
+
+## A circular wait
+
+Reading the code did not find it. The memory benchmark with a retention did: it stood in one phase for eight minutes, with 143 reads queued and half of all calls over a second.
+Loads of windows take turns, and each waits for the room that open tables hold. But a table stayed in the queue after another had loaded its window, and so held that room
+behind the very load that waited for it. Only the patience of 5 s broke the circle, and new reads came faster than that. Now only the first to need a window queues.
+Warming also held one counter's window while it loaded the next, and so could wait for itself. The phase now takes 10 s, with 60 questions in place of 1,600 in both runs; the peak is 289 MB.
 
 ## Outlines
 
@@ -47,3 +54,8 @@ It is still over 100 ms, and the cause is plain work: two passes over 5M slots, 
 We had guessed that it waited for the checkpoint or for room, but wall time and CPU time agree. On four real branches, with 19's command and `hour,times=4`, the slowest took 70 to 120 ms;
 the 330 did not recur. The familiar question about today took 77 ms there, since the new hours had pushed it out, and now takes 18 at worst.
 Scanning straight from the baselines, with no increase in memory, would save one pass. It needs a floor without a sample, and is not built.
+
+## The long runs
+
+`-run WholeLives -lives 80 -days 365` passed: 106 branch-years, 554,499 windows right and none wrong. Of 177 planted bugs 176 were caught before the circular wait was mended.
+The other broke a clause that had lost its purpose, and is gone. The 43 on memory and sparse windows were then run again, and all were caught.
