@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A transfer runs a little faster than the learned rate, to find out whether
-	// the link has more to give, and a little slower while its queue is filling.
+	// A transfer runs a little slower than the link while its queue is filling. It runs a little faster, to find out
+	// whether the link has more to give, only if the roster's rate is in doubt: small calls wait in the queue that this builds.
 	probeGain, drainGain = 1.1, 0.85
 	// The pacer may run this far ahead of the link, or burstBytes if that is less.
 	burstTime  = 15 * time.Millisecond
@@ -129,9 +129,11 @@ func (p *pacer) crowded(path *path) bool {
 
 // charge accounts for a packet that has gone out.
 func (p *pacer) charge(now time.Time, path *path, wireSize int, class Class) {
-	gain := probeGain
+	gain := 1.0
 	if path.queueing {
 		gain = drainGain
+	} else if path.rate != path.nominal {
+		gain = probeGain
 	}
 	p.freeAt = later(p.freeAt, now).Add(airtime(wireSize, gain*path.rate))
 	if class != Exempt {

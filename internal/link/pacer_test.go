@@ -183,6 +183,25 @@ func TestUrgentGoesBeforeBackground(t *testing.T) {
 	})
 }
 
+// It may wait for one packet each way, which takes 80 ms, but for no queue in the link's router.
+func TestASmallCallPassesLargeMessagesBothWays(t *testing.T) {
+	var worst time.Duration
+	for after := time.Duration(0); after < 3*time.Second; after += 130 * time.Millisecond {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			var wg sync.WaitGroup
+			wg.Go(func() { fetch(t, c, Request{Body: order(40e3, 1, 8), Class: Ordinary}) })
+			wg.Go(func() { fetch(t, c, Request{Body: order(8, 1, 40e3), Class: Ordinary}) })
+			time.Sleep(after)
+			worst = max(worst, fetch(t, c, Request{Body: order(40, 1, 80)}))
+			wg.Wait()
+		})
+	}
+	if t.Logf("the slowest took %v", worst); worst > 850*time.Millisecond {
+		t.Error("want at most 850 ms")
+	}
+}
+
 func checkRates(t *testing.T, c *Conn, upKbps, downKbps int) {
 	t.Helper()
 	s := c.Stats()

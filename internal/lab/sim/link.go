@@ -384,7 +384,7 @@ func (w *way) transmit(payload int, exempt bool, arrive func(ok bool)) bool {
 		return false
 	}
 	airtime := time.Duration(float64(payload+netmodel.HeaderBytes) / w.rate * float64(time.Second))
-	gain := 1.1
+	gain := 1.0
 	if w.lastDue-f.now > b.state.Shape.RTT/2+airtime+50*time.Millisecond {
 		gain = 0.85
 	}
