@@ -147,22 +147,30 @@ func TestALargeFleet(t *testing.T) {
 	r.awaitExact("the first start")
 	time.Sleep(20 * time.Second)
 	r.weigh("idle", func() { r.profile("idle", 20) })
-	r.weigh("five familiar questions", func() {
-		for range 5 {
-			r.awaitExact("asking")
+	r.weigh("a familiar question a second", func() {
+		var all sync.WaitGroup
+		defer all.Wait()
+		all.Go(func() { r.profile("asking", 20) })
+		for range 20 {
+			all.Go(func() { r.awaitExact("asking") })
+			time.Sleep(time.Second)
 		}
 	})
 	for _, path := range []string{"/v1/branches", "/metrics", "/v1/fleet", "/v1/roster"} {
 		began := time.Now()
 		t.Logf("%s: %d KB in %v", path, len(r.get(path))>>10, time.Since(began).Round(time.Millisecond))
 	}
+	t.Run("Restarts", func(t *testing.T) { largeRig{t, r.node, r.api}.restart() })
+}
+
+func (r largeRig) restart() {
 	for _, outage := range []time.Duration{0, time.Minute} {
 		r.node.Kill()
 		time.Sleep(outage)
-		must(0, r.node.Start())(t)
+		must(0, r.node.Start())(r)
 		time.AfterFunc(time.Second, func() { r.profile(fmt.Sprint("start-", outage), 10) })
 		r.weigh("starting", func() { r.awaitExact(fmt.Sprint("a start after being killed for ", outage)) })
-		t.Logf("%s", regexp.MustCompile(`(?m)^treetop_link_(handshakes_|.*failures|port).*`).FindAll(r.get("/metrics"), -1))
+		r.Logf("%s", regexp.MustCompile(`(?m)^treetop_link_(handshakes_|.*failures|port).*`).FindAll(r.get("/metrics"), -1))
 		time.Sleep(10 * time.Second)
 	}
 	r.node.Pause()
