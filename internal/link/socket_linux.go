@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -22,6 +23,10 @@ const (
 	maxSockets    = 32
 	// A reader takes about 60,000 packets a second, and has a socket of its own at least.
 	maxReaders = 4
+	// A lone reader is behind when it has taken mostBacklog packets without a pause. The others then help for sharedReading.
+	mostBacklog, sharedReading = 256, 250 * time.Millisecond
+	// The writer of a large fleet wakes for less than a batch at most this often.
+	writeEvery = time.Millisecond
 	// sendBuffer holds fewer packets than an interface's queue, so the writer waits
 	// for room instead of overflowing that. After sendPatience it drops a packet.
 	sendBuffer              = 200 << 10
@@ -126,25 +131,39 @@ func (s *portSocket) gather(pause time.Duration) { s.pause.Store(int64(pause)) }
 // readers is how many goroutines may read at once. The rest of the cores are for what they have read.
 func readers() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxReaders) }
 
+// read has one goroutine read all sockets, since each that wakes up costs as much as dozens
+// of packets. Whenever that one falls behind, several divide the sockets among them for a while.
 func (s *portSocket) read(take func([]byte, route)) error {
 	s.mu.RLock()
 	sockets := len(s.fds)
 	s.mu.RUnlock()
-	var all errgroup.Group
-	for i, n := 0, max(min(readers(), sockets), 1); i < n; i++ {
-		all.Go(func() error { return s.readSome(i*sockets/n, (i+1)*sockets/n, take) })
+	batches := make([]*batch, max(min(readers(), sockets), 1))
+	for i := range batches {
+		batches[i] = newBatch(s.addr)
+		batches[i].prepareToReceive()
 	}
-	return all.Wait()
+	for n := len(batches); ; {
+		if err := s.readSome(batches[0], 0, sockets, time.Time{}, take); err != nil {
+			return err
+		}
+		var all errgroup.Group
+		until := time.Now().Add(sharedReading)
+		for i, b := range batches {
+			all.Go(func() error { return s.readSome(b, i*sockets/n, (i+1)*sockets/n, until, take) })
+		}
+		if err := all.Wait(); err != nil {
+			return err
+		}
+	}
 }
 
-// readSome reads the sockets from first up to end.
-func (s *portSocket) readSome(first, end int, take func([]byte, route)) error {
-	b := newBatch(s.addr)
-	b.prepareToReceive()
-	for idle := time.Duration(0); ; {
+// readSome reads the sockets from first up to end until some time or, if that is zero, until it falls behind.
+func (s *portSocket) readSome(b *batch, first, end int, until time.Time, take func([]byte, route)) error {
+	for idle, backlog := time.Duration(0), 0; until.IsZero() && backlog < mostBacklog || time.Now().Before(until); {
 		pause, timeout := time.Duration(s.pause.Load()), 0
 		if pause < time.Millisecond || idle >= pollTimeout {
-			pause, timeout = 0, int(pollTimeout.Milliseconds())
+			now := time.Now()
+			pause, timeout = 0, max(int(sooner(until, now.Add(pollTimeout)).Sub(now).Milliseconds()), 1)
 		}
 		n, more, err := s.receive(b, first, end, timeout)
 		if err != nil {
@@ -153,14 +172,28 @@ func (s *portSocket) readSome(first, end int, take func([]byte, route)) error {
 		for i := range n {
 			take(b.received(i))
 		}
-		if n > 0 {
+		if backlog += n; n > 0 {
 			idle = 0
 		}
 		if !more {
-			idle += pause
+			idle, backlog = idle+pause, 0
 			time.Sleep(pause)
 		}
 	}
+	return nil
+}
+
+// poll waits so many milliseconds for a socket to be ready. If it need not wait it does
+// not tell the runtime, which would wake its monitoring thread.
+func poll(fds []unix.PollFd, timeout int) error {
+	if timeout > 0 {
+		_, err := unix.Poll(fds, timeout)
+		return err
+	}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fds[0])), uintptr(len(fds)), uintptr(unsafe.Pointer(new(unix.Timespec))), 0, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // receive fills a batch from the next of some sockets that is ready, waiting so many milliseconds
@@ -173,7 +206,7 @@ func (s *portSocket) receive(b *batch, first, end, timeout int) (n int, more boo
 	}
 	fds, ready := s.fds[first:end], func(fd unix.PollFd) bool { return fd.Revents != 0 }
 	if !slices.ContainsFunc(fds, ready) {
-		if _, err := unix.Poll(fds, timeout); err != nil && err != unix.EINTR {
+		if err := poll(fds, timeout); err != nil && err != unix.EINTR {
 			return 0, false, err
 		}
 	}
@@ -204,12 +237,18 @@ func (s *portSocket) write(packet []byte, to route) {
 // drain is the writer. It returns when the socket is closing and the outbox is empty.
 func (s *portSocket) drain() {
 	var taken outbox
+	var takenAt time.Time
 	for b := newBatch(s.addr); ; {
 		s.outMu.Lock()
 		for len(s.outbox.packets) == 0 && !s.closing {
 			s.filled.Wait()
 		}
-		taken, s.outbox = s.outbox, outbox{taken.data[:0], taken.packets[:0]}
+		if pause := writeEvery - time.Since(takenAt); pause > 0 && len(s.outbox.packets) < maxBatch && time.Duration(s.pause.Load()) >= writeEvery {
+			s.outMu.Unlock()
+			time.Sleep(pause)
+			s.outMu.Lock()
+		}
+		taken, s.outbox, takenAt = s.outbox, outbox{taken.data[:0], taken.packets[:0]}, time.Now()
 		s.outMu.Unlock()
 		if len(taken.packets) == 0 {
 			return
