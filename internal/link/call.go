@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -55,7 +56,7 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 	switch {
 	case ctx.Err() != nil:
 		call.err = ctx.Err()
-	case c.ctx.Err() != nil:
+	case c.ended:
 		call.err = c.closedError()
 	case len(request.Body) > MaxMessage:
 		call.err = fmt.Errorf("a request may have at most %d bytes, not %d", MaxMessage, len(request.Body))
@@ -71,7 +72,7 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 		f |= flagPaged
 	}
 	call.id, call.started = c.nextCall, now
-	c.calls[call.id] = call
+	c.calls = append(c.calls, call)
 	c.nextCall++
 	call.request = c.send(call.started, header{call.id, f, min(max(request.Slack, 0), maxSlack)}, request.Body)
 	if ctx.Done() != nil {
@@ -102,7 +103,7 @@ func (c *Conn) finish(call *Call, err error) bool {
 	if call.err != nil {
 		return false
 	}
-	delete(c.calls, call.id)
+	c.calls = slices.DeleteFunc(c.calls, func(open *Call) bool { return open == call })
 	c.unread, call.unread = c.unread-call.unread, 0
 	if call.unwatch != nil {
 		call.unwatch()

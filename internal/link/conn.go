@@ -1,11 +1,11 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/x509"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"time"
@@ -41,7 +41,7 @@ type Conn struct {
 	cert     *x509.Certificate
 	expiry   *time.Timer
 
-	calls    map[uint64]*Call // the open ones
+	calls    []*Call // the open ones, in order of id
 	nextCall uint64
 	unread   int // bytes that the open calls' replies hold
 	retries  *rate.Limiter
@@ -67,7 +67,7 @@ type Conn struct {
 }
 
 func newConn(l *Listener, q *quicConn, cert *x509.Certificate, nominal float64) (*Conn, error) {
-	c := &Conn{listener: l, cert: cert, calls: make(map[uint64]*Call), retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce)}
+	c := &Conn{listener: l, cert: cert, retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce)}
 	c.port, c.metrics, c.traffic = l.port, l.metrics, handshakeTraffic(q)
 	c.mu.Lock()
 	if err := c.open(l.mux, q, c, slotOf(q).taken, nominal, l.config.Share); err != nil {
@@ -91,9 +91,17 @@ func (c *Conn) end() {
 	c.expiry.Stop()
 	c.listener.loss.leave(c.pooled)
 	c.listener.resize(-1)
-	for _, call := range c.calls {
-		c.finish(call, c.closedError())
+	for len(c.calls) > 0 {
+		c.finish(c.calls[0], c.closedError())
 	}
+}
+
+// find returns an open call, or nil.
+func (c *Conn) find(id uint64) *Call {
+	if i, open := slices.BinarySearchFunc(c.calls, id, func(call *Call, id uint64) int { return cmp.Compare(call.id, id) }); open {
+		return c.calls[i]
+	}
+	return nil
 }
 
 func (c *Conn) closedError() error { return fmt.Errorf("%w: %v", ErrClosed, c.Err()) }
@@ -175,12 +183,12 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		if c.meterUp(now, f.flags, f.data); f.size > longMessage {
 			c.pulse.flowing(now)
 		}
-		if call := c.calls[f.call]; call != nil {
+		if call := c.find(f.call); call != nil {
 			return call.receive(now, f)
 		}
 	case chunk:
 		c.meterUp(now, f.flags, f.data)
-		if call := c.calls[f.call]; call != nil {
+		if call := c.find(f.call); call != nil {
 			return call.receiveChunk(now, f)
 		}
 	case response:
@@ -193,7 +201,7 @@ func (c *Conn) receive(now time.Time, frame any) error {
 			c.wakeBy(now)
 		}
 	case need:
-		if call := c.calls[f.call]; call != nil {
+		if call := c.find(f.call); call != nil {
 			call.heard = now
 			if c.retries.TokensAt(now) >= 1 && c.repair(now, call.request, f.spans) {
 				c.retries.AllowN(now, 1)
@@ -201,7 +209,7 @@ func (c *Conn) receive(now time.Time, frame any) error {
 		}
 	case working:
 		for _, id := range f {
-			if call := c.calls[id]; call != nil {
+			if call := c.find(id); call != nil {
 				call.heard = now
 				call.expect(now.Add(5 * c.workingEvery(len(c.calls)) / 2))
 				call.repeatGrant(now)
@@ -303,8 +311,12 @@ func (c *Conn) beat(now time.Time) []byte {
 	_, up := c.code(now, header{}, usualReply)
 	c.miss = min(down+up, 1)
 	c.lastBeat, c.finishedCalls, c.finishedBytes, c.owesBeat = now, 0, 0, false
+	var open []uint64
+	for _, call := range c.calls {
+		open = append(open, call.id)
+	}
 	b := beat{
-		ledger:  ledger{c.nextCall, slices.Sorted(maps.Keys(c.calls))},
+		ledger:  ledger{c.nextCall, open},
 		nominal: c.path.nominal, share: c.listener.config.Share, rtt: c.path.rtt,
 		fleet: c.path.fleet, believed: c.reported, overflowed: c.port.overflowedLately(now),
 	}

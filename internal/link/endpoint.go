@@ -73,6 +73,7 @@ type endpoint struct {
 
 	// mu also guards the role.
 	mu         sync.Mutex
+	ended      bool // as ctx says, but without a visit to other memory
 	route      route
 	codec      codec
 	resetToken []byte // at a branch, once it has been told
@@ -114,6 +115,7 @@ func (e *endpoint) open(m *mux, q *quicConn, r role, began time.Time, nominal, s
 	}
 	e.init(m, q.RemoteAddr().(route), r, newPath(nominal, firstRTT(q.ConnectionStats(), time.Since(began))), share)
 	if err = m.add(e); err != nil {
+		e.ended = true
 		e.cancel(err)
 	}
 	return err
@@ -136,10 +138,10 @@ func (e *endpoint) enter() time.Time {
 // leave sends what is due, and releases the lock. It does not block.
 func (e *endpoint) leave(now time.Time) {
 	defer e.mu.Unlock()
-	if e.ctx.Err() == nil && due(e.alarm, now) {
+	if !e.ended && due(e.alarm, now) {
 		e.step(now)
 	}
-	if e.count(now); e.ctx.Err() == nil && e.armed != e.alarm {
+	if e.count(now); !e.ended && e.armed != e.alarm {
 		e.armed = e.alarm
 		e.mux.alarms.set(e, now, e.alarm)
 	}
@@ -153,7 +155,7 @@ func (e *endpoint) close(code int, reason string) {
 }
 
 func (e *endpoint) closeLocked(now time.Time, f closeFrame) {
-	if e.ctx.Err() != nil {
+	if e.ended {
 		return
 	}
 	for range closeCopies {
@@ -164,6 +166,7 @@ func (e *endpoint) closeLocked(now time.Time, f closeFrame) {
 
 // stop ends the connection without a word.
 func (e *endpoint) stop(why error) {
+	e.ended = true
 	e.cancel(why)
 	e.mux.remove(e)
 	e.role.end()
@@ -173,7 +176,7 @@ func (e *endpoint) stop(why error) {
 func (e *endpoint) take(packet []byte, from route) {
 	now := e.enter()
 	defer e.leave(now)
-	if e.ctx.Err() != nil {
+	if e.ended {
 		return
 	}
 	if packet[0] == typeReset {
@@ -190,7 +193,7 @@ func (e *endpoint) take(packet []byte, from route) {
 	e.port.received(now, len(packet)+udpOverhead)
 	if err := e.read(now, body, packet[0] == typeAwaited); err != nil {
 		e.closeLocked(now, closeFrame{code: codeMalformed, reason: err.Error()})
-	} else if from != e.route && e.ctx.Err() == nil {
+	} else if from != e.route && !e.ended {
 		e.role.moved(now, from)
 	}
 }

@@ -62,7 +62,7 @@ func (e *endpoint) initUnconnected(t testing.TB, l *Listener, r role) {
 }
 
 func unconnected(t testing.TB, l *Listener) *Conn {
-	c := &Conn{listener: l, calls: map[uint64]*Call{}, retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce), reported: report{128, 1, 0}, expiry: time.NewTimer(time.Hour)}
+	c := &Conn{listener: l, retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce), reported: report{128, 1, 0}, expiry: time.NewTimer(time.Hour)}
 	l.loss.join()
 	c.port = l.port
 	c.initUnconnected(t, l, c)
