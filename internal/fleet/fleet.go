@@ -56,6 +56,8 @@ type Fleet struct {
 	log      *slog.Logger
 	listener *link.Listener
 	closing  sync.Once
+	// origin is where pollGrid starts.
+	origin time.Time
 	// Run closes running, and Close closes closed.
 	running, closed chan struct{}
 	// enforcing keeps Enforce from passing over a session that another call of it has yet to end. It comes before every other lock.
@@ -92,6 +94,7 @@ func New(config Config) (*Fleet, error) {
 		config:   config,
 		ledger:   config.Ledger,
 		log:      config.Logger,
+		origin:   time.Now(),
 		running:  make(chan struct{}),
 		closed:   make(chan struct{}),
 		settled:  make(chan struct{}),

@@ -20,6 +20,8 @@ const (
 	pollEvery = 5 * time.Second
 	// pollSpacing is the mean time between the polls of branches that last answered at the same moment, if pollEvery leaves room.
 	pollSpacing = 200 * time.Microsecond
+	// pollGrid is the time between the instants at which polls may fall due. Waking up costs more than a poll, so they share it.
+	pollGrid = 100 * time.Millisecond
 	// pollBehindEvery is how soon a branch that has caught up is seen to be up.
 	pollBehindEvery = 500 * time.Millisecond
 	// Being behind can last for days, so the quick polls stop while nothing arrives.
@@ -101,6 +103,7 @@ func (s *session) run(ctx context.Context) {
 		return
 	}
 	pause := b.fleet.pollPause()
+	var notBefore time.Time
 	for idle := false; ; {
 		due := s.nextPoll(pause, idle)
 		select {
@@ -115,6 +118,15 @@ func (s *session) run(ctx context.Context) {
 				continue
 			}
 		}
+		if gap := time.Until(notBefore); gap > 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-s.conn.Done():
+				return
+			case <-time.After(gap):
+			}
+		}
 		// After a stall every poll is due. If the stall is noticed first, this poll counts towards settling, and no second is needed.
 		b.fleet.Settled()
 		moved, err := s.poll(ctx)
@@ -123,11 +135,7 @@ func (s *session) run(ctx context.Context) {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
 			gap = pollRetry
 		}
-		select {
-		case <-ctx.Done():
-		case <-s.conn.Done():
-		case <-time.After(gap):
-		}
+		notBefore = time.Now().Add(gap)
 	}
 }
 
@@ -145,7 +153,8 @@ func (s *session) nextPoll(pause time.Duration, idle bool) time.Time {
 	case s.behind:
 		pause = pollBehindEvery
 	}
-	return s.answered.Add(pause)
+	due := s.answered.Add(pause)
+	return due.Add(-(due.Sub(s.branch.fleet.origin) % pollGrid))
 }
 
 // end drops the session now, without waiting for its goroutine to notice.
