@@ -51,10 +51,10 @@ func newCallQueues() callQueues {
 }
 
 // serveCalls carries out calls until ctx ends.
-func (e *Engine) serveCalls(ctx context.Context, workers *sync.WaitGroup) {
-	e.starts.serve(ctx, workers, e.start)
+func (e *Engine) serveCalls(ctx context.Context) {
+	e.starts.serve(ctx, &e.workers, e.start)
 	for _, q := range []*queue[reply]{e.smallReplies, e.largeReplies} {
-		q.serve(ctx, workers, func(replies []reply) { e.read(ctx, replies) })
+		q.serve(ctx, &e.workers, func(replies []reply) { e.read(ctx, replies) })
 	}
 }
 
@@ -112,11 +112,14 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 			}
 		}
 	}
-	e.event(func(now time.Time) {
+	e.locked(func(now time.Time) {
+		// Shutting down says nothing about the branch.
+		if ctx.Err() != nil {
+			return
+		}
 		e.pace.halves += len(replies)
 		for i, r := range replies {
-			// Shutting down says nothing about the branch.
-			if e.calls[r.call.Call] == nil || ctx.Err() != nil {
+			if e.calls[r.call.Call] == nil {
 				continue
 			}
 			first := decoded[i][0].Reply
@@ -128,6 +131,8 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 				e.cancel(r.call) // in case the branch has more to send even so
 			}
 		}
+		// Waking Run would cost more than a batch of small replies.
+		e.advance(time.Now())
 	})
 }
 

@@ -62,12 +62,17 @@ type Engine struct {
 	// stopped is closed when Run has returned.
 	stopped chan struct{}
 
+	// alarm goes off when the scheduler next wants to advance.
+	alarm   *time.Timer
+	workers sync.WaitGroup
+
 	observer observer
 	callQueues
 
 	// mu guards the rest. Nothing slow is done under it.
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler
+	wake      time.Time // when alarm is set for
 	pace      pace
 	members   []fleet.Member
 	askers    map[*schedule.Question]chan schedule.Answer
@@ -85,7 +90,7 @@ func New(config Config) (*Engine, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
-		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), callQueues: newCallQueues(),
+		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
 		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 		scheduler: schedule.New(schedule.Config{
 			Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
@@ -121,10 +126,10 @@ func (e *Engine) event(f func(now time.Time)) {
 // Run serves questions, and tends and saves views, until ctx ends.
 func (e *Engine) Run(ctx context.Context) {
 	defer close(e.stopped)
-	var workers sync.WaitGroup
+	workers := &e.workers
 	defer workers.Wait()
 	e.observeAll(time.Now())
-	e.serveCalls(ctx, &workers)
+	e.serveCalls(ctx)
 	workers.Go(func() { every(ctx, observeEvery, e.observeAll) })
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
 	workers.Go(func() { every(ctx, progressEvery, e.reportProgress) })
@@ -132,8 +137,6 @@ func (e *Engine) Run(ctx context.Context) {
 		every(ctx, saveEvery, func(time.Time) { e.saveFiles(false) })
 		e.saveFiles(true)
 	})
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -144,9 +147,12 @@ func (e *Engine) Run(ctx context.Context) {
 			})
 			return
 		case <-e.nudged:
-		case <-timer.C:
+		case <-e.alarm.C:
 		}
-		timer.Reset(time.Until(e.advance(&workers)))
+		e.locked(func(now time.Time) {
+			e.wake = time.Time{}
+			e.advance(now)
+		})
 	}
 }
 
@@ -163,11 +169,9 @@ func every(ctx context.Context, period time.Duration, f func(now time.Time)) {
 	}
 }
 
-// advance carries out the scheduler's actions, and returns when it next wants to run.
-func (e *Engine) advance(workers *sync.WaitGroup) time.Time {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	actions := e.scheduler.Advance(time.Now())
+// advance carries out the scheduler's actions. It is called under the lock, by Run or one of its workers.
+func (e *Engine) advance(now time.Time) {
+	actions := e.scheduler.Advance(now)
 	e.pace.halves += len(actions.Send)
 	for _, c := range actions.Send {
 		e.send(c)
@@ -188,7 +192,7 @@ func (e *Engine) advance(workers *sync.WaitGroup) time.Time {
 		}
 	}
 	for _, task := range actions.Compute {
-		workers.Go(func() {
+		e.workers.Go(func() {
 			task.Run()
 			e.event(func(now time.Time) { e.scheduler.Computed(now, task) })
 		})
@@ -198,7 +202,10 @@ func (e *Engine) advance(workers *sync.WaitGroup) time.Time {
 			asker <- answer
 		}
 	}
-	return actions.Wake
+	if !actions.Wake.Equal(e.wake) {
+		e.wake = actions.Wake
+		e.alarm.Reset(time.Until(e.wake))
+	}
 }
 
 // ask waits for a question's outcome.
