@@ -36,8 +36,13 @@ func (p Progress) Bytes() (n int) {
 
 // Covers reports whether p holds every batch that other does, but for anonymous ones that it has forgotten.
 func (p Progress) Covers(other Progress) bool {
-	newest := anonymous.Newest(p)
+	// Every reply comes here several times, and few have an anonymous producer that is behind.
+	var newest uint32
+	found := false
 	for producer, batch := range other {
+		if !found && anonymous.Is(producer) && p[producer] < batch {
+			newest, found = anonymous.Newest(p), true
+		}
 		if p[producer] < batch && !anonymous.Expired(producer, newest) {
 			return false
 		}
