@@ -28,7 +28,8 @@ func collectEarly(ctx context.Context, percent int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	const distantPercent, leastGarbage = 400, 16 << 20
+	// A collection visits every connection and every key, however little garbage there is. So a small heap may grow by ampleGarbage.
+	const distantPercent, leastGarbage, ampleGarbage = 400, 16 << 20, 512 << 20
 	debug.SetGCPercent(distantPercent)
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	ticker := time.NewTicker(100 * time.Millisecond)
@@ -42,7 +43,7 @@ func collectEarly(ctx context.Context, percent int) {
 		metrics.Read(heap)
 		used, live, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
 		// The limit on memory may have brought the goal near.
-		if used > live+max(leastGarbage, min(live*uint64(percent)/100, (max(goal, live)-live)/2)) {
+		if used > live+max(leastGarbage, min(max(live*uint64(percent)/100, ampleGarbage), (max(goal, live)-live)/2)) {
 			runtime.GC()
 		}
 	}
