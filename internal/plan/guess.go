@@ -319,20 +319,21 @@ func (q *Query) dropIdleNames(g *Guess) {
 	}
 	// excess has by how much each small item's bound would be above the thresholds if it were not named.
 	excess, floor := make([]uint64, len(small)), uint64(0)
+	// Most branches share their names, so those are compared with the query's only when they change.
+	from, match, values := q.names, proof.NewMatch(q.names, q.names), make([]uint64, q.names.Len())
 	for b, r := range q.reports {
 		if r == nil {
 			continue
 		}
 		threshold := g.forBranch(q.members[b].Number).level.Ceiling()
 		floor += threshold
+		if r.Names != from {
+			from, match = r.Names, proof.NewMatch(r.Names, q.names)
+			clear(values)
+		}
+		match.CopyValues(values, r.Values)
 		for n, i := range small {
-			var value uint64
-			if r.Names == q.names {
-				value = r.Values[i]
-			} else {
-				value, _ = r.Of(q.names.IDs()[i])
-			}
-			if value > threshold {
+			if value := values[i]; value > threshold {
 				excess[n] += item.LevelOf(value).Ceiling() - threshold
 			}
 		}
