@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -113,6 +114,25 @@ func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
 		if len(peaks) != 1<<17 || below > 0 || slices.ContainsFunc(peaks, func(p proof.Peak) bool { return p.Excess != uint64(n) }) {
 			t.Errorf("%d branches: %d peaks, and %d below", n, len(peaks), below)
 		}
+	}
+}
+
+func TestNoBranchIsLostOrCountedTwiceBetweenWorkers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	const pairs = 1001
+	ids := make([]item.ID, 2000)
+	for i := range ids {
+		ids[i].Hi = uint64(i)
+	}
+	names := proof.NewNames(ids)
+	naming := &proof.Bounds{Names: names, Values: slices.Repeat([]uint64{1}, len(ids)), Bits: 24}
+	other := &proof.Bounds{Names: proof.NewNames(slices.Clone(ids[1:])), Values: naming.Values[1:], Cover: proof.Cover{Threshold: 10}, Bits: 24}
+	sum := proof.Add(names, slices.Repeat([]*proof.Bounds{naming, other}, pairs), 24)
+	if lower, upper := sum.Named(0); lower != pairs || upper != 11*pairs {
+		t.Errorf("the item that half of the branches name is from %d to %d", lower, upper)
+	}
+	if lower, upper := sum.Named(1); lower != 2*pairs || upper != lower {
+		t.Errorf("an item that all name is from %d to %d", lower, upper)
 	}
 }
 

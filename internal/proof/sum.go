@@ -2,7 +2,9 @@ package proof
 
 import (
 	"math"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 // A Sum is what the bounds of all branches add up to. It is made afresh for
@@ -34,6 +36,9 @@ type named struct {
 
 // mostMatches bounds the memory of the matches when many branches have names of their own.
 const mostMatches = 64
+
+// workerValues is the least work that is worth another goroutine. It sets only the speed.
+const workerValues = 2_000_000
 
 func newNamed(names *Names) named {
 	return named{names, make([]uint64, names.Len()), make([]uint64, names.Len()), map[*Names]*Match{}}
@@ -67,14 +72,29 @@ func (n named) Named(i int) (lower, upper uint64) { return n.exact[i], n.exact[i
 // The names need not be those that the branches were asked for.
 func Add(names *Names, branches []*Bounds, bits int) *Sum {
 	s := &Sum{named: newNamed(names), bits: bits, branches: slices.Clone(branches), covers: make([]Cover, len(branches)), below: math.MaxUint64}
-	for b, bounds := range branches {
-		if bounds != nil {
-			s.add(bounds)
-			s.covers[b] = bounds.Beyond(s.match(bounds.Names))
-			s.floor += bounds.Threshold
+	// Each worker adds up a range of the branches.
+	parts := make([]named, min(runtime.GOMAXPROCS(0), 1+len(branches)*names.Len()/workerValues))
+	var wg sync.WaitGroup
+	for w := range parts {
+		wg.Go(func() {
+			parts[w] = newNamed(names)
+			for b := w * len(branches) / len(parts); b < (w+1)*len(branches)/len(parts); b++ {
+				if bounds := branches[b]; bounds != nil {
+					parts[w].add(bounds)
+					s.covers[b] = bounds.Beyond(parts[w].match(bounds.Names))
+				}
+			}
+		})
+	}
+	wg.Wait()
+	for _, part := range parts {
+		for i := range s.exact {
+			s.exact[i], s.unknown[i] = s.exact[i]+part.exact[i], s.unknown[i]+part.unknown[i]
 		}
 	}
-	clear(s.matches)
+	for _, cover := range s.covers {
+		s.floor += cover.Threshold
+	}
 	return s
 }
 
