@@ -55,7 +55,9 @@ type Call struct {
 	branch *branch
 	parts  []part
 	take   bool
-	depart time.Time
+	// It leaves at depart, which was first planned for booked.
+	depart, booked time.Time
+	booking        booking
 	// expected is Due, or later if the reply has turned out larger. sign is its last sign of life.
 	expected, sign time.Time
 	// down and up are what it owes to its link, and bytes the size of reply that is expected.
@@ -133,7 +135,9 @@ func (s *Scheduler) book(now time.Time, p part) (c *Call, linkSeconds float64) {
 	shares := take && !p.round.paged && (j.hasty || class <= Ordinary && p.read.Down+p.read.Up <= packetBytes)
 	c = b.boarding[class]
 	if c == nil || !shares || len(c.parts) == wire.MaxReads {
-		c = &Call{Class: class, Paged: p.round.paged, secret: s.config.Secret, branch: b, take: take, depart: s.bookPort(now, class, l, p.read)}
+		c = &Call{Class: class, Paged: p.round.paged, secret: s.config.Secret, branch: b, take: take, booking: s.newBooking(l, p.read)}
+		c.depart = s.bookPort(now, c)
+		c.booked = c.depart
 		// Beside other large messages it has half of the link at least, since the shortest goes first.
 		c.Due = c.depart.Add(seconds(l.RTT))
 		if class != Urgent {
@@ -333,8 +337,34 @@ func (p Port) seconds(bytes, otherWay float64) float64 {
 	return max(packets/p.Packets, (1.15*bytes+min(bytes, packetBytes)+packets*headerBytes)/p.Bytes)
 }
 
-// bookPort returns when a read can leave.
-func (s *Scheduler) bookPort(now time.Time, class Class, l plan.Link, read *plan.Read) time.Time {
+// A booking is the seconds that a call takes at the port. Its request leaves in slot, and its reply begins delay slots later.
+type booking struct {
+	slot, delay          int64
+	request, reply, acks float64
+	// down and up are the seconds that the request and the reply take on the link.
+	down, up float64
+}
+
+func (s *Scheduler) newBooking(l plan.Link, read *plan.Read) booking {
+	b := booking{down: read.Down / max(l.Down, 1), up: read.Up / max(l.Up, 1)}
+	b.delay, b.request, b.reply = int64((l.RTT+b.down)/slotTime.Seconds()), s.Port.seconds(read.Down, 0), s.Port.seconds(read.Up, read.Down)
+	// A request is acknowledged, but a long reply all the while.
+	if read.Up > 2*packetBytes {
+		b.acks = read.Up / packetBytes / 2 / s.Port.Packets
+	}
+	return b
+}
+
+// enter adds a booking to the calendars or, if sign is -1, takes it out.
+func (s *Scheduler) enter(b *booking, sign float64) {
+	s.outbound.add(b.slot, sign*b.request, b.down)
+	if s.inbound.add(b.slot+b.delay, sign*b.reply, b.up); b.acks > 0 {
+		s.outbound.add(b.slot+b.delay, sign*b.acks, b.up)
+	}
+}
+
+// bookPort returns when a call can leave. That is no sooner than it was booked for before.
+func (s *Scheduler) bookPort(now time.Time, c *Call) time.Time {
 	if s.Port == (Port{}) {
 		return now
 	}
@@ -344,19 +374,44 @@ func (s *Scheduler) bookPort(now time.Time, class Class, l plan.Link, read *plan
 	first := int64(now.Sub(s.origin) / slotTime)
 	s.outbound.advance(first)
 	s.inbound.advance(first)
-	room := portShare[class] * slotTime.Seconds()
-	delay := int64((l.RTT + read.Down/max(l.Down, 1)) / slotTime.Seconds())
-	slot := s.outbound.firstBelow(class, room)
-	for s.outbound.at(slot) >= room || s.inbound.at(slot+delay) >= room {
-		slot++
+	b, room := &c.booking, portShare[c.Class]*slotTime.Seconds()
+	b.slot = max(b.slot, s.outbound.firstBelow(c.Class, room))
+	for s.outbound.at(b.slot) >= room || s.inbound.at(b.slot+b.delay) >= room {
+		b.slot++
 	}
-	s.outbound.add(slot, s.Port.seconds(read.Down, 0), read.Down/max(l.Down, 1))
-	s.inbound.add(slot+delay, s.Port.seconds(read.Up, read.Down), read.Up/max(l.Up, 1))
-	// A request is acknowledged, but a long reply all the while.
-	if read.Up > 2*packetBytes {
-		s.outbound.add(slot+delay, read.Up/packetBytes/2/s.Port.Packets, read.Up/max(l.Up, 1))
+	s.enter(b, 1)
+	return later(now, s.origin.Add(time.Duration(b.slot)*slotTime))
+}
+
+// mostDisplaced is how long a call may be put off for urgent ones.
+const mostDisplaced = time.Second
+
+// displace takes the ordinary calls that have not left out of the calendars, so that an urgent round can be booked ahead of them.
+func (s *Scheduler) displace(now time.Time) (displaced []*Call) {
+	for _, c := range s.queue {
+		if c.Class == Ordinary && !c.ended && c.depart.After(now) && c.depart.Sub(c.booked) < mostDisplaced {
+			s.enter(&c.booking, -1)
+			displaced = append(displaced, c)
+		}
 	}
-	return later(now, s.origin.Add(time.Duration(slot)*slotTime))
+	s.outbound.full = [classes]int64{}
+	slices.SortStableFunc(displaced, func(a, b *Call) int { return a.depart.Compare(b.depart) })
+	return displaced
+}
+
+// rebook finds room again for displaced calls, and has their rounds wait that much longer.
+func (s *Scheduler) rebook(now time.Time, displaced []*Call) {
+	for _, c := range displaced {
+		delay := s.bookPort(now, c).Sub(c.depart)
+		c.depart, c.Due, c.expected = c.depart.Add(delay), c.Due.Add(delay), c.expected.Add(delay)
+		for _, p := range c.parts {
+			r := p.round
+			if r.departed, r.review = later(r.departed, c.depart), (time.Time{}); !r.doubted[p.member] {
+				r.due = later(r.due, c.Due)
+			}
+		}
+	}
+	heap.Init(&s.queue)
 }
 
 // A calendar holds the seconds of the port that are booked in each slot from the present on.

@@ -101,6 +101,9 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		r.doubted[i] = !j.patient && (b.late || s.collapsed(b))
 	}
 	slices.SortFunc(order, func(a, b timed) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), a.member-b.member) })
+	if j.class == Urgent {
+		defer s.rebook(now, s.displace(now))
+	}
 	var tooLarge []int
 	for _, o := range order {
 		read := planned.Reads[o.member]
