@@ -36,6 +36,12 @@ type call struct {
 	cancelled bool
 }
 
+// An openCall has a copy of the call's Due, so that finding the few that are overdue need not visit thousands under the lock.
+type openCall struct {
+	call *call
+	due  time.Time
+}
+
 type reply struct {
 	call *call
 	fleet.Reply
@@ -61,7 +67,7 @@ func (e *Engine) serveCalls(ctx context.Context) {
 // send is called under the engine's lock.
 func (e *Engine) send(scheduled *schedule.Call) {
 	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}
-	e.calls[scheduled] = c
+	e.calls[scheduled] = openCall{c, c.Due}
 	e.starts.push(c)
 }
 
@@ -119,7 +125,7 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 		}
 		e.pace.halves += len(replies)
 		for i, r := range replies {
-			if e.calls[r.call.Call] == nil {
+			if e.calls[r.call.Call].call == nil {
 				continue
 			}
 			first := decoded[i][0].Reply
@@ -142,8 +148,8 @@ func (e *Engine) reportProgress(began time.Time) {
 	var overdue []*call
 	e.locked(func(now time.Time) {
 		for _, c := range e.calls {
-			if now.After(c.Due) {
-				overdue = append(overdue, c)
+			if now.After(c.due) {
+				overdue = append(overdue, c.call)
 			}
 		}
 	})

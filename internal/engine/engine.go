@@ -76,7 +76,7 @@ type Engine struct {
 	pace      pace
 	members   []fleet.Member
 	askers    map[*schedule.Question]chan schedule.Answer
-	calls     map[*schedule.Call]*call
+	calls     map[*schedule.Call]openCall
 }
 
 // New returns an Engine that remembers what an earlier one saved in config.Dir.
@@ -91,7 +91,7 @@ func New(config Config) (*Engine, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
-		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
+		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]openCall{},
 		scheduler: schedule.New(schedule.Config{
 			Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
 			Memory: config.Memory, Cores: runtime.GOMAXPROCS(0),
@@ -142,7 +142,7 @@ func (e *Engine) Run(ctx context.Context) {
 		case <-ctx.Done():
 			e.locked(func(time.Time) {
 				for _, c := range e.calls {
-					e.cancel(c)
+					e.cancel(c.call)
 				}
 			})
 			return
@@ -177,12 +177,12 @@ func (e *Engine) advance(now time.Time) {
 		e.send(c)
 	}
 	for _, c := range actions.Resume {
-		if call := e.calls[c]; call != nil {
+		if call := e.calls[c].call; call != nil {
 			call.ifSent((*fleet.Call).Resume)
 		}
 	}
 	for _, c := range actions.Cancel {
-		if call := e.calls[c]; call != nil {
+		if call := e.calls[c].call; call != nil {
 			e.cancel(call)
 		}
 	}
