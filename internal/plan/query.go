@@ -36,6 +36,8 @@ type Options struct {
 	Budget float64
 	// Alpha, if not 0, replaces the planner's choice.
 	Alpha float64
+	// GuessLater lets a query that has taken one round end without a new Guess: see Result.NextGuess.
+	GuessLater bool
 }
 
 // A Query finds the top k in at most three rounds:
@@ -337,6 +339,8 @@ type Result struct {
 	Needed     float64
 	// Guess is for the view's next query. It is nil if no cheap proof was found.
 	Guess *Guess
+	// NextGuess is nil unless the Guess has been left for later. It makes that, which may take long.
+	NextGuess func() *Guess
 }
 
 // Result returns the outcome, once Next has returned nil.
@@ -360,16 +364,29 @@ func (q *Query) conclude() {
 	if len(q.overBudget) > 0 {
 		q.result.Needed = min(q.shortfall.seconds, math.MaxFloat32)
 	}
-	// A query that is over budget has still found a better τ and names, and the next goes on from there.
-	if !q.listedAll && len(q.absent) < len(q.members) {
-		g, seconds := q.nextGuess()
-		if q.misled {
-			g.highestTau = q.expected
-		}
-		if len(q.overBudget) == 0 {
-			q.result.Guess, g.highestTau = g, 0
-		} else if seconds <= q.guessSeconds() || g.collapsed() {
-			q.result.Guess, g.failure = g, &failure{q.result.Needed, q.from}
-		}
+	if q.GuessLater && q.count == 1 {
+		q.result.NextGuess = q.leaveGuess
+	} else {
+		q.result.Guess = q.leaveGuess()
 	}
+}
+
+// leaveGuess returns the Result's Guess. A query that is over budget has still
+// found a better τ and names, and the next goes on from there.
+func (q *Query) leaveGuess() *Guess {
+	if q.listedAll || len(q.absent) == len(q.members) {
+		return nil
+	}
+	g, seconds := q.nextGuess()
+	if q.misled {
+		g.highestTau = q.expected
+	}
+	if len(q.overBudget) == 0 {
+		g.highestTau = 0
+	} else if seconds <= q.guessSeconds() || g.collapsed() {
+		g.failure = &failure{q.result.Needed, q.from}
+	} else {
+		return nil
+	}
+	return g
 }

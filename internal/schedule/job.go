@@ -162,7 +162,7 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 			if options.Depth = v.k; guide != nil {
 				options.Depth = min(v.k, options.Guess.K)
 			}
-			j.depth = options.Depth
+			j.depth, options.GuessLater = options.Depth, guide == v
 		}
 		return plan.NewQuery(s.planFleet(), j.k, branches, options)
 	}
@@ -173,7 +173,31 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 			s.measureGrowth(j)
 		}
 		s.conclude(now, j, result, client.Explanation{Plan: "adaptive", Familiar: guide != nil})
+		if result.NextGuess != nil {
+			s.guessLater(j, from, result.NextGuess)
+		}
 	}
+}
+
+// guessLater has a view's next guess made while the answer is on its way. The old guess has just
+// served in one round, and so will do meanwhile. That job reads nothing, so it is not among s.jobs and holds no pin.
+func (s *Scheduler) guessLater(answered *job, from *plan.Guess, next func() *plan.Guess) {
+	p := &guessing{Job: answered.plan, next: next}
+	j := &job{plan: p, pin: answered.pin, view: answered.view, familiar: true}
+	j.finish = func(time.Time) { j.view.learn(j, from, p.guess) }
+	s.unplanned = append(s.unplanned, j)
+}
+
+// guessing is the rest of a query that has had its last round.
+type guessing struct {
+	plan.Job
+	next  func() *plan.Guess
+	guess *plan.Guess
+}
+
+func (g *guessing) Next() *plan.Round {
+	g.guess = g.next()
+	return nil
 }
 
 // canServe reports whether q may share a job that has not been planned yet. A
