@@ -341,13 +341,14 @@ func (p Port) seconds(bytes, otherWay float64) float64 {
 type booking struct {
 	slot, delay          int64
 	request, reply, acks float64
-	// down and up are the seconds that the request and the reply take on the link.
+	// down and up are the seconds from the first packet of the request, or of the reply, to its last. Only the first
+	// slot is checked for room, so if a message of one packet were spread over several, a slot could take several times too many.
 	down, up float64
 }
 
 func (s *Scheduler) newBooking(l plan.Link, read *plan.Read) booking {
-	b := booking{down: read.Down / max(l.Down, 1), up: read.Up / max(l.Up, 1)}
-	b.delay, b.request, b.reply = int64((l.RTT+b.down)/slotTime.Seconds()), s.Port.seconds(read.Down, 0), s.Port.seconds(read.Up, read.Down)
+	b := booking{down: max(read.Down-packetBytes, 0) / max(l.Down, 1), up: max(read.Up-packetBytes, 0) / max(l.Up, 1)}
+	b.delay, b.request, b.reply = int64((l.RTT+read.Down/max(l.Down, 1))/slotTime.Seconds()), s.Port.seconds(read.Down, 0), s.Port.seconds(read.Up, read.Down)
 	// A request is acknowledged, but a long reply all the while.
 	if read.Up > 2*packetBytes {
 		b.acks = read.Up / packetBytes / 2 / s.Port.Packets
