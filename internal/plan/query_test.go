@@ -132,9 +132,12 @@ func (d *desk) survey(t failer, share float64) {
 	}
 }
 
+// watchTag is no view's.
+const watchTag = 100
+
 func (d *desk) watch(t failer, tau uint64) {
 	branches := d.branches(0)
-	w := d.watcher.NewWatch(d.Fleet, branches, 1, tau)
+	w := d.watcher.NewWatch(d.Fleet, branches, watchTag, tau)
 	d.run(w, 0, branches).toEnd(t)
 	d.newcomers = w.Newcomers()
 }

@@ -80,6 +80,7 @@ type Watcher struct {
 	newcomers *Newcomers
 	// own has the newest that each branch was the first to see, by its number.
 	own [][]item.Fingerprint
+	scouts
 }
 
 // A Watch asks some branches what is rising, and fetches the keys of what is new.
@@ -93,11 +94,12 @@ type Watch struct {
 	changed map[item.Fingerprint]bool
 }
 
-// NewWatch returns a job for the branches. Tag tells them since when to look,
-// and tau is about the hundredth largest total of all keys.
+// NewWatch returns a job for the branches. Tag, which must be no view's, tells them
+// since when to look, and tau is about the hundredth largest total of all keys.
 func (w *Watcher) NewWatch(fleet Fleet, branches []Branch, tag uint32, tau uint64) *Watch {
 	if w.rises == nil {
 		w.rises, w.newcomers = map[item.Fingerprint]*newcomer{}, &Newcomers{}
+		w.team, w.scores = map[int]*scout{}, map[item.Fingerprint]score{}
 	}
 	return &Watch{newRounds(fleet, branches), w, tag, tau, make([][]proof.Ceiling, len(branches)), map[item.Fingerprint]bool{}}
 }
@@ -106,7 +108,12 @@ func (w *Watcher) NewWatch(fleet Fleet, branches []Branch, tag uint32, tau uint6
 func (w *Watch) Next() *Round {
 	switch w.count {
 	case 0:
-		return w.begin(w.askAll("rising", func(int, *member) *Read { return newRead(&wire.Ask{Rising: w.tag}, 0, 0) }))
+		w.recruitScouts()
+		return w.begin(w.askAll("rising", func(_ int, m *member) *Read {
+			read := newRead(&wire.Ask{Rising: w.tag}, 0, 0)
+			w.askScout(m, read)
+			return read
+		}))
 	case 1:
 		if round := w.begin(w.askForKeys()); round != nil {
 			return round
@@ -151,6 +158,23 @@ func (w *Watch) askForKeys() *Round {
 			if _, found := holders[fp]; !found {
 				holders[fp] = holder{b, risen.Level()}
 			}
+		}
+	}
+	climbers := w.hearScouts()
+	for i, total := range w.estimate(climbers) {
+		fp, b := climbers[i].fp, climbers[i].b
+		if w.members[b].Absent {
+			continue
+		} else if w.rises[fp] == nil {
+			w.rises[fp] = &newcomer{}
+		}
+		c := w.rises[fp]
+		if item.LevelOf(total) > item.LevelOf(c.rise) || c.key == "" {
+			w.changed[fp] = true
+		}
+		c.rise, c.seen, c.shared = max(c.rise, total), c.seen+1, true
+		if _, found := holders[fp]; !found {
+			holders[fp] = holder{b, item.LevelOf(w.members[b].fresh().Threshold) + 1}
 		}
 	}
 	unknown := slices.DeleteFunc(slices.Sorted(maps.Keys(w.changed)), func(fp item.Fingerprint) bool { return w.rises[fp].key != "" })

@@ -40,7 +40,7 @@ func (s *Scheduler) cacheBytes() (size int) {
 		size += v.reportBytes + v.otherBytes
 	}
 	for _, c := range s.counters {
-		size += c.catalogueBytes
+		size += c.catalogueBytes + c.watcherBytes
 	}
 	return size
 }
@@ -137,7 +137,7 @@ func (s *Scheduler) evict(now time.Time, more int) {
 	}
 	room := s.memory() - more - s.jobBytes
 	for _, c := range s.counters {
-		room -= c.catalogueBytes
+		room -= c.catalogueBytes + c.watcherBytes
 	}
 	views := s.byWorth(now)
 	if s.cacheBytes()+more+s.jobBytes > s.memory() {

@@ -73,8 +73,9 @@ type counter struct {
 
 	tag uint32
 	// watcher belongs to the watch under way, which changes it while the Scheduler runs.
-	watcher   *plan.Watcher
-	newcomers *plan.Newcomers
+	watcher      *plan.Watcher
+	watcherBytes int
+	newcomers    *plan.Newcomers
 	// totals has each branch's as of its last watch, by its number.
 	totals []float64
 }
@@ -181,7 +182,9 @@ func (s *Scheduler) watch(now time.Time) {
 		j := s.newJob(now, Background, item.Selection{Counter: i}, members, 0, upkeepBudget)
 		j.hasty, j.free, s.watching = true, true, s.watching+1
 		j.make = func() plan.Job { return c.watcher.NewWatch(s.planFleet(), s.planBranches(j), c.tag, tau) }
-		j.finish = func(time.Time) { c.newcomers, s.watching = j.plan.(*plan.Watch).Newcomers(), s.watching-1 }
+		j.finish = func(time.Time) {
+			c.newcomers, c.watcherBytes, s.watching = j.plan.(*plan.Watch).Newcomers(), c.watcher.Bytes(), s.watching-1
+		}
 	}
 }
 
