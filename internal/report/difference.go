@@ -39,7 +39,11 @@ func shifted(level item.Level, shift uint32) item.Level {
 	return item.Level(min(uint32(level)+shift, item.Levels-1))
 }
 
-// bestShift returns the shift that leaves the most ceilings right or one level too high.
+// A shift loosens the ceilings that have not risen by up to a quarter, which can make an item
+// survive. So it must spare the difference at least one in worthShifting of them.
+const worthShifting = 16
+
+// bestShift returns the shift that leaves the most ceilings right or one level too high, or 0 if that saves little.
 func bestShift(old, now []proof.Ceiling) (best uint32) {
 	var rises [item.Levels + 1]int // of ceilings that have risen by the index less 1
 	for _, c := range old {
@@ -54,6 +58,9 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 		if rises[shift]+rises[shift+1] > rises[best]+rises[best+1] {
 			best = shift
 		}
+	}
+	if saved := rises[best] + rises[best+1] - rises[0] - rises[1]; saved < len(old)/worthShifting {
+		return 0
 	}
 	return best
 }

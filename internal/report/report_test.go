@@ -432,3 +432,18 @@ func TestAFlashCrowdIsVolunteered(t *testing.T) {
 		t.Errorf("got %x, want %x", got, want)
 	}
 }
+
+func TestCeilingsAreShiftedOnlyWhenManyHaveRisen(t *testing.T) {
+	for risen, want := range map[int]uint32{0: 0, 1: 0, 50: 0, 100: 1, 1000: 1} {
+		var old, now []proof.Ceiling
+		for i := range 1000 {
+			old, now = append(old, proof.NewCeiling(item.Fingerprint(i), 40)), append(now, proof.NewCeiling(item.Fingerprint(i), 40))
+			if i < risen {
+				now[i] = proof.NewCeiling(item.Fingerprint(i), 41)
+			}
+		}
+		if got := bestShift(old, now); got != want {
+			t.Errorf("when %d of 1,000 have risen by a level, the shift is %d, want %d", risen, got, want)
+		}
+	}
+}
