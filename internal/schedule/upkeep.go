@@ -306,9 +306,10 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	if v.standing {
 		longest = standingRefresh
 	}
-	reported := v.reports != nil && !v.thin && v.regular()
-	due := afford && reported && (v.guess != nil && v.guess.Renamed || now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest)))
-	catchUp := afford && reported && rank < catchUpViews && now.Sub(v.caughtUp) > catchUpEvery
+	reported := v.reports != nil && !v.thin
+	aged := v.regular() && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
+	due := afford && reported && (aged || v.guess != nil && v.guess.Renamed)
+	catchUp := afford && reported && v.regular() && rank < catchUpViews && now.Sub(v.caughtUp) > catchUpEvery
 	if !anew && !due && !catchUp && !(v.guess.Unsettled && v.reports != nil && !v.thin) {
 		return false
 	}

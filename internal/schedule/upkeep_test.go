@@ -147,3 +147,18 @@ func TestAViewIsFamiliarAfterACrashSoonAfterItsFirstAnswer(t *testing.T) {
 		}
 	}
 }
+
+// A large first question names little more than k items, and leaves many more for the next to name.
+func TestAViewsNewNamesAreSentBeforeItsSecondQuestion(t *testing.T) {
+	w := newWorld(Config{})
+	for range 8 {
+		w.add(600*time.Millisecond, 128, "west", 1500)
+	}
+	w.run(3 * time.Minute)
+	w.await(t, &Question{K: 500})
+	w.run(20 * time.Second)
+	a, _ := w.await(t, &Question{K: 500, Explain: true})
+	if rounds := a.Explain.Rounds; len(rounds) != 1 || rounds[0].BytesSent > 100*int64(len(w.sites)) {
+		t.Errorf("its rounds were %+v", rounds)
+	}
+}
