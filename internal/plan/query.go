@@ -75,6 +75,7 @@ type Query struct {
 	ventured *shortfall
 	// overBudget lists the branches whose share of the proof was too large to ask for.
 	overBudget []int
+	hurried    bool
 
 	assessment
 	list *proof.List
@@ -98,6 +99,7 @@ func (q *Query) Next() *Round {
 	case q.assess() == 0:
 	case q.count == 1 && !q.nameTheListed() && q.needsReports():
 		round = q.askForReports()
+	case q.hurried && len(q.absent) > 0 && q.count == 1 && q.survivors <= q.k/hurriedRows:
 	case q.count < 3:
 		round = q.askToClose()
 	}
@@ -110,6 +112,13 @@ func (q *Query) Next() *Round {
 	}
 	return round
 }
+
+// hurriedRows is how many rows a query in a hurry must have for each survivor that it leaves unopened.
+const hurriedRows = 4
+
+// Hurry tells a query that has lost a branch not to spend its second round on a few survivors.
+// That could not make the answer exact. They count among its rivals, and a Refresh names them.
+func (q *Query) Hurry() { q.hurried = true }
 
 var errGarbled = errors.New("its report does not match its digest")
 
