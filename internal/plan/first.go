@@ -148,7 +148,7 @@ func (q *Query) askFirst() *Round {
 	if q.Guess == nil {
 		return q.askForLeaders(depths, spare)
 	}
-	q.Guess = q.Guess.with(q.Newcomers, q.Prefix).withWaiting(manyNames)
+	q.Guess = q.withNewcomers().withWaiting(manyNames)
 	q.names, q.expected = q.Guess.names, q.Guess.Tau
 	reports := q.newReportReads(spare, q.guessSeconds())
 	noThresholds := !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })

@@ -187,12 +187,13 @@ func (g *Guess) unknown(peaks []proof.Peak, bits int) []proof.Peak {
 	return peaks[:min(len(peaks), max(0, maxNames(g.K)-g.names.Len()-len(g.waiting)))]
 }
 
-// with returns g with the newcomers that might matter to it, and that it has not been offered before.
-func (g *Guess) with(n *Newcomers, prefix string) *Guess {
+// withNewcomers returns the query's guess with the newcomers that might matter to it, and that it has not been offered before.
+func (q *Query) withNewcomers() *Guess {
+	g, n := q.Guess, q.Newcomers
 	if n == nil || n.version == g.newcomers {
 		return g
 	}
-	next := g.naming(n.since(g.newcomers, prefix, g.Tau, 64+g.K/2))
+	next := g.naming(n.since(g.newcomers, q.Prefix, q.members, g.Tau, 64+g.K/2))
 	next.newcomers = n.version
 	return next
 }

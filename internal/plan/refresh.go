@@ -38,7 +38,7 @@ func (r *Refresh) Next() *Round {
 	q := r.q
 	switch q.count {
 	case 0:
-		if q.Guess = q.Guess.with(q.Newcomers, q.Prefix); !slices.Contains(r.stale, false) {
+		if q.Guess = q.withNewcomers(); !slices.Contains(r.stale, false) {
 			q.Guess = q.Guess.withWaiting(math.MaxInt)
 		}
 		q.names = q.Guess.names

@@ -255,7 +255,7 @@ func TestOneBranchCannotCrowdOutTheNewcomers(t *testing.T) {
 		r.toEnd(t)
 		newcomers = watch.Newcomers()
 	}
-	if offered := newcomers.since(0, "", tau, 64); offered[d.Secret.ID([]byte("crowd"))] == "" || len(d.watcher.rises) > 64 {
+	if offered := newcomers.since(0, "", make([]member, len(all)), tau, 64); offered[d.Secret.ID([]byte("crowd"))] == "" || len(d.watcher.rises) > 64 {
 		t.Errorf("%d newcomers are kept, and the true one is offered as %q", len(d.watcher.rises), offered[d.Secret.ID([]byte("crowd"))])
 	}
 }

@@ -25,7 +25,7 @@ func climbingDesk() *desk {
 }
 
 func (d *desk) offers(key string) bool {
-	return d.newcomers.since(0, "", 1, 1000)[d.Secret.ID([]byte(key))] == key
+	return d.newcomers.since(0, "", nil, 1, 1000)[d.Secret.ID([]byte(key))] == key
 }
 
 func TestAnItemThatClimbsFarDownEveryListIsNamedInTime(t *testing.T) {

@@ -32,6 +32,8 @@ type Newcomers struct {
 	version uint64
 	// list is in order of version.
 	list []newcomer
+	// branches is how many have told a watch of a total above 0.
+	branches int
 }
 
 // A newcomer is offered to the views again each time that it has risen by another level.
@@ -54,15 +56,27 @@ func (n *Newcomers) latest() uint64 {
 	return n.version
 }
 
-// since returns the most largest newcomers under prefix that might reach tau, and have risen after a version.
-func (n *Newcomers) since(version uint64, prefix string, tau uint64, most int) map[item.ID]string {
+// since returns the most largest newcomers under prefix that might reach tau at the members, and have risen after a version.
+func (n *Newcomers) since(version uint64, prefix string, members []member, tau uint64, most int) map[item.ID]string {
 	var found []newcomer
+	var numbers map[int]bool
+	if len(members) < n.branches {
+		numbers = make(map[int]bool, len(members))
+		for b := range members {
+			numbers[members[b].Number] = true
+		}
+	}
 	for _, c := range slices.Backward(n.list) {
 		if c.version <= version {
 			break
+		} else if !strings.HasPrefix(c.key, prefix) {
+			continue
 		}
-		large := c.rise >= tau/risenShare || c.rise >= tau/risingShare && c.version+fewWatches > n.version
-		if large && strings.HasPrefix(c.key, prefix) {
+		// If one of the members saw it first, they may have all of its rise. Otherwise they have about their share.
+		if numbers != nil && !numbers[c.first] {
+			c.rise = share(c.rise, float64(len(members))/float64(n.branches))
+		}
+		if c.rise >= tau/risenShare || c.rise >= tau/risingShare && c.version+fewWatches > n.version {
 			found = append(found, c)
 		}
 	}
@@ -166,7 +180,7 @@ func (w *Watch) askForKeys() *Round {
 		if w.members[b].Absent {
 			continue
 		} else if w.rises[fp] == nil {
-			w.rises[fp] = &newcomer{}
+			w.rises[fp] = &newcomer{first: w.members[b].Number}
 		}
 		c := w.rises[fp]
 		if item.LevelOf(total) > item.LevelOf(c.rise) || c.key == "" {
@@ -194,6 +208,11 @@ func (w *Watch) askForKeys() *Round {
 
 func (w *Watch) publish() {
 	next := &Newcomers{version: w.newcomers.version + 1}
+	for _, total := range w.totals {
+		if total > 0 {
+			next.branches++
+		}
+	}
 	var offered []newcomer
 	for _, fp := range slices.Sorted(maps.Keys(w.changed)) {
 		if c := w.rises[fp]; c.key != "" {
