@@ -153,8 +153,10 @@ func (s *Scheduler) startQuestion(now time.Time, q *Question) {
 // query makes j a query. It starts from what guide has learned, if that is not nil.
 func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 	var from *plan.Guess
+	var branches []plan.Branch
 	j.make = func() plan.Job {
-		branches, options := s.planBranches(j), plan.Options{Prefix: j.selection.Prefix, Budget: j.budget.Seconds(), Alpha: alpha}
+		branches = s.planBranches(j)
+		options := plan.Options{Prefix: j.selection.Prefix, Budget: j.budget.Seconds(), Alpha: alpha}
 		if v := j.view; v != nil {
 			from = v.guess
 			s.recall(j, cmp.Or(guide, v), branches, &options)
@@ -170,6 +172,7 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 		result := j.plan.(*plan.Query).Result()
 		if j.view != nil {
 			j.view.learn(j, from, result.Guess)
+			j.view.noteUnheard(j, branches)
 			s.measureGrowth(j)
 		}
 		s.conclude(now, j, result, client.Explanation{Plan: "adaptive", Familiar: guide != nil})

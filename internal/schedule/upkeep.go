@@ -41,6 +41,7 @@ const (
 	// standingRefresh replaces mostRefresh for the views that bound a branch when it goes away.
 	standingRefresh = 2 * time.Minute
 	// Of the most valuable catchUpViews, a branch that has lost its bases is given new ones before anyone asks.
+	// Any view hears a branch that was away when it was made.
 	catchUpViews, catchUpEvery = 16, 3 * time.Second
 )
 
@@ -118,6 +119,22 @@ type freshness struct {
 	failures  int
 	notBefore time.Time
 	caughtUp  time.Time
+	// unheard has the branches that its guess was made without. Their items are not named, and would survive.
+	unheard map[*branch]bool
+}
+
+// noteUnheard follows a job on the view. Branches are what a query was planned with, or nil for a refresh.
+func (f *freshness) noteUnheard(j *job, branches []plan.Branch) {
+	for i, b := range j.members {
+		if j.pinned[i] {
+			delete(f.unheard, b)
+		} else if branches != nil && branches[i].Last == nil {
+			if f.unheard == nil {
+				f.unheard = map[*branch]bool{}
+			}
+			f.unheard[b] = true
+		}
+	}
 }
 
 // measureGrowth follows a job that asked all the branches of its view.
@@ -309,7 +326,8 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	reported := v.reports != nil && !v.thin
 	aged := v.regular() && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
 	due := afford && reported && (aged || v.guess != nil && v.guess.Renamed)
-	catchUp := afford && reported && v.regular() && rank < catchUpViews && now.Sub(v.caughtUp) > catchUpEvery
+	valuable := v.regular() && rank < catchUpViews
+	catchUp := afford && reported && (valuable || len(v.unheard) > 0) && now.Sub(v.caughtUp) > catchUpEvery
 	if !anew && !due && !catchUp && !(v.guess.Unsettled && v.reports != nil && !v.thin) {
 		return false
 	}
@@ -319,9 +337,15 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 		return false
 	}
 	lacksBase := func(b *branch) bool {
-		return b.Absence == nil && !b.late && !b.stuck(now, Background) && !v.report(b.number).IsBaseFor(b.Epoch)
+		return b.Absence == nil && !b.late && !b.stuck(now, Background) && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
 	}
-	if !anew && !due && !v.guess.Unsettled && !slices.ContainsFunc(members, lacksBase) ||
+	var lacking []*branch
+	for _, b := range members {
+		if lacksBase(b) {
+			lacking = append(lacking, b)
+		}
+	}
+	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 ||
 		!slices.ContainsFunc(members, func(b *branch) bool { return b.Absence == nil }) {
 		return false
 	}
@@ -345,8 +369,9 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	}
 	j.finish = func(now time.Time) {
 		v.learn(j, from, j.plan.(*plan.Refresh).Guess())
+		v.noteUnheard(j, nil)
 		// A branch that cannot be given a base must not be asked for one every few seconds.
-		if slices.ContainsFunc(members, lacksBase) {
+		if slices.ContainsFunc(lacking, lacksBase) {
 			v.caughtUp = now.Add(leastRefresh)
 		}
 		if due {

@@ -189,3 +189,32 @@ func TestAQuestionThatHasWaitedInVainLeavesAFewSurvivorsToARefresh(t *testing.T)
 	ask("/0/hurried", 0, 1, true)
 	ask("/0/patient", 3*time.Second, 2, true)
 }
+
+func TestAViewHearsABranchThatWasAwayBeforeItsSecondQuestion(t *testing.T) {
+	w := newWorld(Config{})
+	for range 4 {
+		w.add(200*time.Millisecond, 1000, "west", 300)
+	}
+	w.run(time.Minute)
+	away := w.sites[0]
+	away.Absence = &Absence{Reason: client.Unreachable}
+	w.observe()
+	// It is the first under its prefix, and too small to be rising.
+	for _, s := range w.sites {
+		for i := range 300 {
+			s.counts[fmt.Sprint("/3/only", i)] = uint64(1 + i%3)
+		}
+	}
+	away.counts["/3/only"] = 50
+	ask := func() *client.Answer {
+		a, _ := w.await(t, &Question{Selection: item.Selection{Prefix: "/3/only"}, K: 3, Explain: true})
+		return a
+	}
+	ask()
+	away.Absence = nil
+	w.observe()
+	w.run(10 * time.Second)
+	if a := ask(); a.Rounds != 1 || a.Items[0].Key != "/3/only" {
+		t.Errorf("its rounds were %+v", a.Explain.Rounds)
+	}
+}
