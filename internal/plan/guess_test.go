@@ -259,3 +259,16 @@ func TestNamingManyItemsCopiesTheNamesOnlyAFewTimes(t *testing.T) {
 		t.Errorf("it made %.0f allocations", allocations)
 	}
 }
+
+func TestManyNewNamesTravelShortThoughTheBaseHasWholeIDs(t *testing.T) {
+	d := tiedDesk(4, 1000, .05, slowLink)
+	first, _ := d.ask(t, 0, 10, 20)
+	keys := map[item.ID]string{}
+	for _, e := range d.sites[0].table(0, "") {
+		keys[e.ID] = e.Key
+	}
+	d.views[0].guess = first.Guess.naming(keys)
+	if _, round := d.wantOneRound(t, 0, 10); mostDown(round) > float64(len(keys)*item.IDBytes/2) {
+		t.Errorf("it sent %.0f bytes for %d names", mostDown(round), len(keys))
+	}
+}

@@ -64,7 +64,12 @@ func (m *member) fewItems() int {
 
 func (r reportReads) read(b int, m *member) *Read {
 	if m.Last.IsBaseFor(m.Epoch) {
-		return r.readFrom(b, source{m.Last, false, r.renamer.From(m.Last), m.Drift})
+		from := source{m.Last, false, r.renamer.From(m.Last), m.Drift}
+		// New names are as long as the base's, which after a second round are whole ids. It may be cheaper to send all anew, and short.
+		if r.names.Len()*r.width+m.Last.Names.Len()*valueBytes < from.renaming.Bytes() {
+			from.renaming, from.drift = r.renamer.Whole(r.width), 0
+		}
+		return r.readFrom(b, from)
 	} else if size := m.fewItems(); size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.width {
 		return newRead(&wire.Ask{Leaders: uint32(2*size + leastLeaders)}, 0, histogramBytes+float64(size*report.EntryBytes))
 	}
