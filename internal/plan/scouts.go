@@ -61,21 +61,26 @@ type climber struct {
 	b  int
 }
 
-// recruitScouts makes scouts of the watch's fastest branches, until it has enough.
+// recruitScouts brings the watch's scouts to their number. A first report is long, so a scout
+// stays for as long as its link can bear it. New ones are the fastest of the other branches.
 func (w *Watch) recruitScouts() {
+	depthFor := func(m *member) int { return int(min(m.Link.Up*scoutSeconds, deepestScout)) }
 	present := w.present()
 	lacking := min((len(present)+scoutShare-1)/scoutShare, scoutsPerWatch)
 	for _, b := range present {
-		if w.team[w.members[b].Number] != nil {
+		m := &w.members[b]
+		if s := w.team[m.Number]; s != nil && lacking > 0 && s.depth <= outsized*depthFor(m) {
 			lacking--
+		} else if s != nil {
+			delete(w.team, m.Number)
 		}
 	}
-	if lacking <= 0 {
+	if lacking == 0 {
 		return
 	}
 	for _, b := range w.byRate() {
 		if m := &w.members[b]; lacking > 0 && w.team[m.Number] == nil {
-			w.team[m.Number] = &scout{depth: int(min(m.Link.Up*scoutSeconds, deepestScout)), heard: true}
+			w.team[m.Number] = &scout{depth: depthFor(m), heard: true}
 			lacking--
 		}
 	}

@@ -75,19 +75,29 @@ func TestOneScoutCannotMakeAClimber(t *testing.T) {
 	}
 }
 
-func TestAScoutThatFailsIsReplacedAndOneThatForgetsGoesOn(t *testing.T) {
+func TestAScoutThatFailsOrSlowsIsReplacedAndOneThatForgetsGoesOn(t *testing.T) {
 	d := climbingDesk()
 	d.watch(t, 1)
 	for range 2 * halvingWatches {
 		branches := d.branches(0)
-		branches[0].Absent = true
+		branches[0].Absent, branches[1].Link.Up = true, plainLink.Up/16
 		d.run(d.watcher.NewWatch(d.Fleet, branches, watchTag, 1), 0, branches).toEnd(t)
 	}
 	for _, s := range d.sites {
 		s.forget()
 		s.add(map[string]uint64{"/shared/0": 8})
 	}
-	if d.watch(t, 1); d.watcher.team[0] != nil || len(d.watcher.team) != len(d.sites)/scoutShare || !d.offers("/shared/0") {
+	if d.watch(t, 1); d.watcher.team[0] != nil || d.watcher.team[1] != nil || len(d.watcher.team) != len(d.sites)/scoutShare || !d.offers("/shared/0") {
 		t.Errorf("the scouts are %v, and the newcomers %v", d.watcher.team, d.newcomers.list)
+	}
+}
+
+func TestAViewOfSomeBranchesPrefersTheNewcomersThatTheySaw(t *testing.T) {
+	n := &Newcomers{version: 1, branches: 100}
+	for b := range 100 {
+		n.list = append(n.list, newcomer{id: item.ID{Hi: uint64(b)}, key: fmt.Sprint("/", b), rise: uint64(1000 + b), version: 1, first: b})
+	}
+	if found := n.since(0, "", []member{{Branch: Branch{Number: 7}}}, 1, 1); found[item.ID{Hi: 7}] != "/7" {
+		t.Errorf("it is offered %v", found)
 	}
 }
