@@ -20,7 +20,7 @@ import (
 //   - Any answer is worth patience while over a tenth of its branches are still to
 //     come. Then the fault is common to them, and probably at this end.
 //   - An answer that is incomplete anyway gives each branch a short grace, and does not
-//     wait for the few that are due long after the rest. A report from a minute ago
+//     wait for the few that are due, or that come, long after the rest. A report from a minute ago
 //     bounds a branch almost as well as a new one. One that has lately used up its grace gets none.
 //   - A branch that was late last time, or whose link has collapsed,
 //     has earned neither. It counts if it answers while the others do,
@@ -71,6 +71,8 @@ type round struct {
 	// sign is the last sign of life from any open call. Crowded is the last time that
 	// part of a reply came while over a tenth of the calls were open.
 	sign, crowded time.Time
+	// mostDone is when all but the outliers had answered. It is zero until then.
+	mostDone time.Time
 	// review is the deadline as last worked out. Only a reply can bring that forward, and it clears this.
 	review time.Time
 }
@@ -181,6 +183,11 @@ func (s *Scheduler) deadline(now time.Time, r *round) time.Time {
 		at = later(settled.Add(max(0, r.crowded.Sub(r.due))), r.working(r.sign)).Add(r.patience)
 	default:
 		at = r.lastWorthwhile(later(r.crowded, s.resumed), seconds(s.farthest))
+	}
+	if j.missing > 0 && len(j.questions) > 0 && !r.paged && !j.patient && !r.mostDone.IsZero() {
+		// Due times allow for queues that may have gone and replies that may be large. The others have shown what it really takes.
+		done := later(r.mostDone, s.resumed)
+		at = earlier(at, done.Add(max(leastGrace, (done.Sub(r.start)-seconds(s.farthest))/2)))
 	}
 	end := later(j.end, later(r.start, s.resumed).Add(leastRound))
 	if done, need, alone := r.laggard(); alone {
@@ -320,6 +327,9 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	r.paused, r.calls[member], r.review = without(r.paused, r.calls[member]), nil, time.Time{}
 	if r.open--; !r.doubted[member] {
 		r.awaited--
+	}
+	if r.mostDone.IsZero() && r.open <= described.Asked/outliers {
+		r.mostDone = now
 	}
 	if absence != nil {
 		j.lose(member, absence)
