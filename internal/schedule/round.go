@@ -71,8 +71,8 @@ type round struct {
 	// sign is the last sign of life from any open call. Crowded is the last time that
 	// part of a reply came while over a tenth of the calls were open.
 	sign, crowded time.Time
-	// mostDone is when all but the outliers had answered. It is zero until then.
-	mostDone time.Time
+	// mostDone is when all but the outliers had answered, or zero. lastDone is when the latest had.
+	mostDone, lastDone time.Time
 	// review is the deadline as last worked out. Only a reply can bring that forward, and it clears this.
 	review time.Time
 }
@@ -187,7 +187,7 @@ func (s *Scheduler) deadline(now time.Time, r *round) time.Time {
 	if j.missing > 0 && len(j.questions) > 0 && !r.paged && !j.patient && !r.mostDone.IsZero() {
 		// Due times allow for queues that may have gone and replies that may be large. The others have shown what it really takes.
 		done := later(r.mostDone, s.resumed)
-		at = earlier(at, done.Add(max(leastGrace, (done.Sub(r.start)-seconds(s.farthest))/2)))
+		at = earlier(at, later(done.Add((done.Sub(r.start)-seconds(s.farthest))/2), later(r.lastDone, done).Add(leastGrace)))
 	}
 	end := later(j.end, later(r.start, s.resumed).Add(leastRound))
 	if done, need, alone := r.laggard(); alone {
@@ -328,7 +328,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	if r.open--; !r.doubted[member] {
 		r.awaited--
 	}
-	if r.mostDone.IsZero() && r.open <= described.Asked/outliers {
+	if r.lastDone = now; r.mostDone.IsZero() && r.open <= described.Asked/outliers {
 		r.mostDone = now
 	}
 	if absence != nil {
