@@ -35,7 +35,12 @@ func maxNames(k int) int { return min(4*k+6000, report.MaxNames/2) }
 func (r *rounds) nameBytes(names int, items float64) int {
 	if r.count > 0 {
 		return item.IDBytes
-	} else if r.NameBytes != 0 {
+	}
+	return r.shortNameBytes(names, items)
+}
+
+func (r *rounds) shortNameBytes(names int, items float64) int {
+	if r.NameBytes != 0 {
 		return r.NameBytes
 	}
 	bits := math.Log2(float64(names+1)*(items+1)) + guessBits

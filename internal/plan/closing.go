@@ -146,9 +146,8 @@ func (q *Query) askToClose() *Round {
 	// Keys are long, and most survivors lose. If there is a round to spare, it can bring the winners' alone.
 	if !last && !hopeless && len(survivors) > 2*q.k && len(survivors) <= unpagedEntries &&
 		q.slowest(q.openingCost(len(survivors), keys)) > q.slowest(q.openingCost(len(survivors), nil))+2*q.slowest(roundTrip) {
-		// Without keys no tie can be decided, so there is room for as many as one branch can list.
 		keys = q.newKeyOrders()
-		q.newList(maxNames(q.depth)+len(survivors), 5*unpagedEntries)
+		q.newListWithoutKeys(len(survivors))
 	}
 	opening, listing := q.openingCost(len(survivors), keys), q.listingCost(true)
 	switch {
@@ -245,6 +244,12 @@ func (q *Query) newList(keep, ties int) {
 		}
 		return kept
 	})
+}
+
+// newListWithoutKeys starts a list under so many fingerprints, whose keys are left for a later round.
+// Without keys no tie can be decided, so there is room for as many as one branch can list.
+func (q *Query) newListWithoutKeys(fingerprints int) {
+	q.newList(maxNames(q.depth)+fingerprints, 5*unpagedEntries)
 }
 
 func bySubtotal(a, b *proof.Subtotal) int {

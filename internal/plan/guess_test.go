@@ -272,3 +272,66 @@ func TestManyNewNamesTravelShortThoughTheBaseHasWholeIDs(t *testing.T) {
 		t.Errorf("it sent %.0f bytes for %d names", mostDown(round), len(keys))
 	}
 }
+
+// opensWithReports reports whether some round of reports had a list too.
+func (r *run) opensWithReports() bool {
+	return slices.ContainsFunc(r.rounds, func(round *Round) bool {
+		return slices.ContainsFunc(round.Reads, func(read *Read) bool { return read != nil && read.Ask.Report != nil && read.Ask.List != nil })
+	})
+}
+
+// Names are whole ids in a second round, and most of them mean nothing to a branch that holds few of the winners.
+func TestALargeQueryOpensCandidatesThatFewBranchesHold(t *testing.T) {
+	const k, branches = 1000, 12
+	for holders, opens := range map[int]bool{1: true, branches: false} {
+		sites := tabulate(branches, 8000, "/k/%d", func(i, b int) uint64 {
+			if (i+b)%branches >= holders {
+				return 0
+			}
+			return uint64(1e6 / (i + 1))
+		})
+		d := newDesk(sites, slowLink)
+		if _, run := d.ask(t, 0, k, 20); run.opensWithReports() != opens {
+			t.Errorf("with %d holders, %s opens its candidates: %v", holders, run.story(), !opens)
+		}
+		// The next question names them, by short names.
+		if _, run := d.ask(t, 0, k, 20); len(run.rounds) > 1 || run.rounds[0].Reads[0].Down > k*item.IDBytes {
+			t.Errorf("with %d holders, the next question is %s, and sends %.0f bytes", holders, run.story(), run.rounds[0].Reads[0].Down)
+		}
+	}
+}
+
+// A slow way down makes most large queries open their candidates, whatever the counts.
+func TestQueriesThatOpenTheirCandidatesAgreeWithBruteForce(t *testing.T) {
+	opened := 0
+	for seed := range uint64(3 * len(valueLaws)) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		w := &world{rand: r, keys: pick(r, 0, 40, 300), private: 1500, value: valueLaws[seed/3]}
+		d := newDesk(w.sites(pick(r, 5, 12)), Link{RTT: .3, Up: 2e4, Down: 700, Share: 1})
+		d.rand, d.lossRate = r, pick(r, 0, 0, .05)
+		k := pick(r, 101, 150, 400)
+		if _, run := d.ask(t, 0, k, math.Inf(1)); run.opensWithReports() {
+			opened++
+		}
+		d.disturb(t, w, 0, false)
+		d.ask(t, 0, k, math.Inf(1))
+	}
+	if opened < 2*len(valueLaws) {
+		t.Errorf("only %d queries opened their candidates", opened)
+	}
+}
+
+// A second round leaves a base whose names are whole ids. Many more of those would cost more than all the names anew.
+func TestAViewThatGainsManyNamesShortensThemAll(t *testing.T) {
+	const crowd = 2000
+	d := newDesk(tabulate(4, 10_000, "/k/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), slowLink)
+	d.ask(t, 0, 10, 20)
+	keys := map[item.ID]string{}
+	for i := range crowd {
+		keys[d.Secret.ID(fmt.Append(nil, "/k/", i))] = ""
+	}
+	d.views[0].guess = d.views[0].guess.naming(keys)
+	if _, run := d.ask(t, 0, 10, 20); len(run.rounds) > 1 || run.rounds[0].Reads[0].Down > crowd*item.IDBytes/2 {
+		t.Errorf("%s sends %.0f bytes", run.story(), run.rounds[0].Reads[0].Down)
+	}
+}

@@ -155,16 +155,86 @@ func (q *Query) askForReports() *Round {
 	}
 	keys.fromHolders(ids[:likely], unpagedKeys)
 	q.names = proof.NewNames(ids)
+	opening, entries := q.openingInstead(c.curves, &choice)
+	if opening {
+		// With no names there is no stranger to match, and those that the view adds later can be short.
+		q.names, choice.nameBytes = proof.NoNames, q.shortNameBytes(2*q.depth, c.items)
+	}
 	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, items: c.items, alpha: choice.aim}
 	if g.newcomers = q.Newcomers.latest(); q.Guess != nil {
 		g.keys = q.Guess.keys
 	}
 	g.setThresholds(q.members, c.curves, choice.split)
 	q.Guess = g
-	round := q.askToReport(c.curves, choice.split)
+	round := q.askToReport(c.curves, choice.split, choice.nameBytes)
+	if opening {
+		q.openWithReports(round, ids, entries)
+	}
 	keys.attach(round)
 	round.Alpha = choice.alpha
 	return round
+}
+
+// openingInstead reports whether the candidates are better opened than named, and if so splits the choice's
+// thresholds anew. A name is a whole id on every link, while an open fingerprint costs an id only at the branches
+// that hold its item. It also returns about how many entries a branch would list.
+//
+// Small questions have few names to send, and their next question is quickest if the branches already know them.
+func (q *Query) openingInstead(curves []*curve, ch *choice) (better bool, entries float64) {
+	// A report must come in one page, which a list under short fingerprints need not.
+	if q.depth <= smallK || q.shortfall != nil || q.bits() < item.FingerprintBits || !q.mostHaveLeaders() {
+		return false, 0
+	}
+	var allowance uint64
+	for _, level := range ch.levels {
+		allowance += level.Ceiling()
+	}
+	n := float64(len(ch.names))
+	entries = q.heldOfNames() + n*q.items()/float64(len(q.members))/float64(int(1)<<q.bits())
+	s := splitter{curves: curves, down: ceilingBytes(n, q.bits()), up: entries * (report.EntryBytes + valueBytes)}.split(allowance)
+	if better = s.seconds+q.slowest(roundTrip)/2 < ch.seconds; better {
+		ch.split = s
+	}
+	return better, entries
+}
+
+// heldOfNames estimates how many of the names a branch holds, by the few whose leaders went deepest.
+func (q *Query) heldOfNames() (held float64) {
+	const sample = 8
+	listers := slices.DeleteFunc(q.present(), func(b int) bool { return q.members[b].leaders() == nil })
+	listers = sortedBy(listers, func(b int) float64 { return -float64(len(q.members[b].leaders().Entries)) })
+	listers = listers[:min(len(listers), sample)]
+	for _, b := range listers {
+		// A list that is shorter than the names stands for one as long, if the branch has that many items.
+		entries := q.members[b].leaders().Entries
+		for _, e := range entries {
+			if _, named := q.names.Index(e.ID); named {
+				held += max(1, min(float64(q.names.Len()), q.size(b))/float64(len(entries)))
+			}
+		}
+	}
+	return held / float64(max(1, len(listers)))
+}
+
+// openWithReports adds to a round of reports a list under the fingerprints of some items.
+func (q *Query) openWithReports(round *Round, ids []item.ID, entries float64) {
+	fps := make([]item.Fingerprint, len(ids))
+	for i, id := range ids {
+		fps[i] = id.Fingerprint(q.bits())
+	}
+	slices.Sort(fps)
+	fps = slices.Compact(fps)
+	q.newListWithoutKeys(len(fps))
+	q.list.Open(q.present(), fps)
+	list := &wire.List{Under: report.PackFingerprints(fps)}
+	for _, b := range q.present() {
+		if round.Reads[b] == nil {
+			round.Reads[b] = newRead(&wire.Ask{}, 0, 0)
+		}
+		read := round.Reads[b]
+		read.Ask.List, read.Down, read.Up = list, read.Down+float64(len(list.Under)), read.Up+report.EntryBytes*min(entries, q.size(b))
+	}
+	q.listing = true
 }
 
 // candidates returns the items that might be named, the best first.
@@ -225,12 +295,12 @@ func (q *Query) askTheLacking() *Round {
 	if split.seconds > min(q.Budget-q.spent, s.soonest(math.MaxUint64)+2) {
 		return nil
 	}
-	return q.askToReport(s.curves, split)
+	return q.askToReport(s.curves, split, item.IDBytes)
 }
 
 // askToReport asks the branches that have a curve. Each request carries all the
 // names, so that a branch can answer it whatever it has forgotten.
-func (q *Query) askToReport(curves []*curve, s split) *Round {
+func (q *Query) askToReport(curves []*curve, s split, width int) *Round {
 	renamer := report.NewRenamer(q.names)
 	return q.askAll("reports", func(b int, m *member) *Read {
 		if curves[b] == nil {
@@ -241,7 +311,7 @@ func (q *Query) askToReport(curves []*curve, s split) *Round {
 			m.keepLeaders(q.bits())
 			return nil
 		}
-		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(item.IDBytes)
+		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(width)
 		if m.leaders() != nil {
 			most = min(most, m.leaders().Histogram.Above(level))
 		}
