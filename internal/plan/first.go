@@ -32,7 +32,7 @@ const (
 
 // guessSeconds is the most that a guess may be expected to take. A longer
 // wait was quoted for a proof without the guess, so the guess gets none of it.
-func (q *Query) guessSeconds() float64 { return min(q.Budget/2, noticeSeconds) }
+func (q *Query) guessSeconds() float64 { return min(q.Budget, trialSeconds) / 2 }
 
 // spareBytes returns what each present branch can send at almost no cost to the wait, or to the coordinator's memory.
 func (q *Query) spareBytes() []float64 {

@@ -20,8 +20,6 @@ const (
 	// trialSeconds is how long ceilings may take on data that looks flat. They cost
 	// a tenth of a full list, and often prove a small k after all.
 	trialSeconds = 20
-	// noticeSeconds is when the ceilings must have come, so that a query can say in time that it is over budget.
-	noticeSeconds = 4.5
 )
 
 // needsReports decides, after the first round, between step 2 and step 3.
@@ -132,13 +130,7 @@ func (q *Query) askForReports() *Round {
 	if flat && !worthTrying && !silent && q.spent+q.slowest(listing)+closing <= q.Budget {
 		return q.askToListAll(false)
 	}
-	if q.Budget <= trialSeconds && choice.ceilings <= fleetCeilings && q.spent+choice.seconds <= q.Budget && q.spent+choice.seconds > noticeSeconds {
-		// The true τ is often far above the proven one, and then higher thresholds do as well.
-		s := splitter{curves: c.curves, down: float64(len(choice.names) * choice.nameBytes), up: float64(len(choice.names) * valueBytes)}
-		q.shortfall = q.fallShort(func(_ Link, b int) float64 { return s.seconds(s.curves[b], choice.levels[b]) }, closing+q.slowest(q.dearestOpening(c, choice)))
-		_, sum := s.deepest(noticeSeconds - q.spent)
-		choice.split = s.split(sum)
-	} else if choice.ceilings > fleetCeilings || q.spent+choice.seconds > q.Budget {
+	if choice.ceilings > fleetCeilings || q.spent+choice.seconds > q.Budget {
 		cost := listing
 		if s := (splitter{curves: c.curves, down: float64(len(choice.names) * choice.nameBytes)}); !flat && !math.IsInf(choice.seconds, 1) {
 			cost = func(_ Link, b int) float64 { return s.seconds(s.curves[b], choice.levels[b]) }
