@@ -118,3 +118,54 @@ Each changed test was judged by breaking the code that it guards.
 | A pin freed while it is read | As strict. It fails if the pin is closed under its reader. |
 | A table that failed | It now fails before there is a table. `TestASnapshotLostWhileItIsReadIsNotReported` holds the rule instead. No test sees a lookup that ignores its table's error; racing the two never hit the gap. |
 | Prefixes without a closing slash | Right, and its test fails for a wrong search or a wrong climb. |
+
+## The third check
+
+By then the link's packets, the store's format, the planner, the proof, and the rules of admission and deadlines had all changed. Again the checker had written none of them.
+
+The documents promised these things anew. The outside check holds the first two without change, since it recounts every row and times every refusal.
+
+| Promise | Held by |
+| --- | --- |
+| More rows are `certain`, by counting and weighing; outlines bound missing branches | `certain` and `bounds`, here and in the simulation. In 100 simulated fleets counting ran 8,631 times, and weighing made rows safe 32 times. |
+| Refusals are made in one place, at 0.8 s | `refuses-soon`. It was the one promise without a planted bug, and now has one. |
+| One asker leaves a core, and time on the links, to the others | `internal/schedule` only. **It was broken in two ways.** |
+| Jobs keep within the memory, and one branch within an eighth of it | The simulation. They did, **by leaving out healthy branches**. |
+| Older formats are read; forged packets are dropped; a branch may move; long answers come in gzip | Their own packages. |
+
+### What was found
+
+Each has a test that fails without its cure.
+
+| Seen | Cause | Cure |
+| --- | --- | --- |
+| Refusals after 6.4 s, in the last check | After a stall of over 4 s a coordinator holds questions until its branches have answered. That pause was 4.3 s. The 0.8 s began only after the hold. A test with 276 questions had 64 refused after ten seconds. | A question that has been held is admitted. Only 64 are held, and more are refused at once. |
+| `TestAdmittedQuestionsKeepTheirPins` got 429 for a lone question, once in 12 runs at six processes to a core | A new connection has 1/64 of the share until its branch has counted its coordinators. That is 0.13 s of credit, and an asker had to leave 0.5 s. A branch that claimed 64 coordinators would have done the same to a small fleet for good. | The reserve is no more than 8 s of a link's share, and a share that is far below the fleet's is taken for the usual. |
+| A flood of familiar questions on one branch of 12: another asker had 1 answer of 10 | The flood was charged a twelfth of what it took of that link. | An asker is charged by the links that it asks about. It has all 10. |
+| With plans of 0.3 s, 42 long questions ran at once on a link with room for one. Asked in pairs, 67 did | A question that is being planned, or is following another, at 0.8 s is admitted, and then needs no leave of the links. In a flood every core goes to the oldest question, so nearly all are. | A follower is refused with its leader. An asker whose long question got in without room has no other of that size for 20 s. At most five run. |
+| With all mended, 26 of 57 branches were `over_budget` (seed 3101707, `-branches 200`) | A guess expected a million ceilings of a branch with 2,457 items, and memory was set aside for them. | It expects no more than the items allow. |
+| All 92 were (seed 3500804, `-branches 100`) | Upkeep had taken the last of the memory, and the question's second round went ahead without any. | A round waits for jobs that are making progress. |
+| Some of 83 were (seed 3501066, `-branches 100`) | A list was counted as up to 1 MB a branch, though two pages of 16 KB are unpacked at a time. By that count 2,400 long lists need 2.5 GB, and the default leaves them 2.3. | It is counted by its pages and its link's window. |
+
+The simulation could not find the first: `TestPromises` does not hold questions for readiness. The third and fourth came from reading. We had first blamed the 429 on a link's rate being measured too low; a print at each refusal showed the share.
+
+`lab sim` with `overload=20` on 320 branches, and `overload=10` on `buried`, printed the same figures before and after the first four cures. With `--branches 160 --counters 10000 --seed 7` and 4,000 operators, the small familiar
+questions that were answered fell from 68% to 64%, and the small first-time ones rose from 25% to 27%. All of those operators are one asker, whose regional questions now count in full. Measuring everyone's use link by link changed nothing, and was not kept.
+
+### Tests that had been changed
+
+| Test | Verdict |
+| --- | --- |
+| Transcripts `admission`, `planning`, `port`, and 1.99 to 2.77 s in `doubts` | Each follows from a rule: the link's real credit, turns on the cores, two packets for a call, one more repair. The last was not in [scheduling.md](../docs/scheduling.md), and now is. |
+| The times and rounds in all the others | They follow from whole ids and better names. First-time questions take up to 0.04 s longer, or 0.3 s in a flood of k=100, and three take a round less. `upkeep` gained the survey for outlines. |
+| `doubts`: a fifth for an eighth | **Looser.** It passed with the old limit of a tenth too. It now also shows that an eighth has collapsed. |
+| The scheduler's tests as a whole | They missed 7 of 18 breaks: that one, a reply that trickles, everyone's share, the longer burst of familiar questions, the slower refill, the width of a lane, and the port after planning. They now miss none. |
+| `TestAQueryTakesOnlyAFewOfTheNamesThatWait` | It allows twice the bytes, since names are whole. It fails if twice as many names are sent, which is what it guards. |
+| `TestPromises` draws cores and costs | Stricter: no limit has changed, and work now queues for cores. An old seed no longer gives the same fleet. |
+| The oracle; `TestConnectionsThatNeverSayHelloAreLimited` | The same rules, on less memory; and stricter, since the branch must also be blamed. |
+
+### What is still wrong
+
+- A job whose replies really exceed the memory leaves branches out, as documented. `TestPromises` demands an exact last answer even of fleets with 1 MB for each branch, so a long run may yet meet that.
+- In a fleet of under 40 branches, one link without credit lets only a few first-time questions run at a time.
+- In 48 runs at six processes to a core, the test of the pins got no 429 for a lone question. It failed once, when a starved branch was called silent for 1.5 s.
