@@ -89,9 +89,8 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [65](65-breaking-the-marks.md) | Breaking the marks and the border in 90 small ways, and the tests that this called for. |
 | [66](66-reviewing-time-and-the-border.md) | A review of time, counting and the border: seven defects, and the tests that had been loosened. |
 | [67](67-breaking-the-proof.md) | Breaking the proof and the reports in 163 small ways, and what their tests found. |
-| [68](68-checking-the-new-design.md) | Checking the new planner, scheduler and links under crowds: four defects, and the tests that had been loosened. |
-| [69](69-reviewing-the-links-own-packets.md) | Reviewing the link's own packets: slow links taken for a full port, floods that one branch could draw, and three tests that failed now and then. |
 | [68](68-checking-the-new-design.md) | Checking the new planner, scheduler and links under crowds: three checks, the defects that they found, and the tests that had been loosened. |
+| [69](69-reviewing-the-links-own-packets.md) | Reviewing the link's own packets: slow links taken for a full port, floods that one branch could draw, and three tests that failed now and then. |
 | [70](70-emulator-against-real-links.md) | The emulator against real shaping. |
 | [71](71-the-coordinators-own-link.md) | The coordinator's own link, at full size. |
 | [72](72-headroom.md) | Headroom: from 600 to 10,000 branches, and what gives way first |
