@@ -152,6 +152,31 @@ The simulation could not find the first: `TestPromises` does not hold questions 
 `lab sim` with `overload=20` on 320 branches, and `overload=10` on `buried`, printed the same figures before and after the first four cures. With `--branches 160 --counters 10000 --seed 7` and 4,000 operators, the small familiar
 questions that were answered fell from 68% to 64%, and the small first-time ones rose from 25% to 27%. All of those operators are one asker, whose regional questions now count in full. Measuring everyone's use link by link changed nothing, and was not kept.
 
+### Runs
+
+Build A is "Say only of the writer that there is one", B "Test the rules of admission and deadlines ...", C "Count a list's memory ...", D "Journal the circular wait and the long runs",
+and E "Fetch all the ceilings that a proof needs again ...". The machine's load was 14 to 85, on 32 cores.
+
+| Build | `treetop lab check --crowds --answers 6000` | Seed | Faults | Answers | 429s (judged) | Broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | `--coordinators 2` | 792140604 | 300 | 6,358 | 757 (459) | none |
+| A | `--rogue --forgetful` | 769600993 | 341 | 6,358 | 1,278 (446) | none |
+| D | `--coordinators 2` | 636418467 | 365 | 6,429 | 1,787 (456) | none |
+| D | `--rogue --forgetful` | 104613210 | 351 | 6,141 | 1,532 (785) | none |
+| E | `--coordinators 2` | 901669378 | 381 | 6,198 | 1,740 (1171) | none |
+| E | `--rogue --forgetful` | 875988330 | 319 | 6,166 | 2,469 (473) | none |
+
+| Build | `go test ./internal/lab/sim -run Promises`: `-seed` and `-branches` | Fleets | Answers | Faults | Breaches |
+| --- | --- | --- | --- | --- | --- |
+| A | 3100000 and 200; 3400000 and 600 (both stopped for the cures); 3200000 and 40 | 7,170 | 997,312 | 565,422 | one fleet |
+| B | 3500000 and 100 (stopped likewise) | 2,000 | 286,898 | 128,712 | two fleets |
+| C | 3600000 and 200; 3700000 and 60 | 7,168 | 1,000,916 | 482,238 | none |
+| D | 3800000 and 150; 3900000 and 200 | 5,099 | 701,960 | 413,509 | none |
+| E | 4000000 and 100 | 1,486 | 200,986 | 89,682 | none |
+
+No answer was wrong in any. The 18 planted bugs were found on A, and the new one on C. On A one mutation of the reports went uncaught; on C all 240 of the proof and the reports are caught.
+The changes from D to E were run, but read only in haste.
+
 ### Tests that had been changed
 
 | Test | Verdict |
