@@ -82,7 +82,9 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fleet{Sites: l.sites, Emulator: emulator.New(spec.Seed), spec: spec, addresses: addresses, parent: newParent(nil), disks: newDisks()}
+	// Each host numbers its links from 0, so with one seed all hosts would lose the same packets.
+	losses := spec.Seed + uint64(max(slices.Index(l.branchHere, true), 0))<<32
+	f := &Fleet{Sites: l.sites, Emulator: emulator.New(losses), spec: spec, addresses: addresses, parent: newParent(nil), disks: newDisks()}
 	intercept := f.disks.intercept
 	if spec.DirectDisks {
 		intercept = nil
