@@ -28,8 +28,9 @@ import (
 //   - An urgent question that is incomplete, and has already waited out a grace,
 //     spends no second round on a few survivors.
 const (
-	// repairMargin is how much longer than a round trip a repair takes.
-	repairMargin = 0.15
+	// repairMargin is how much longer than a round trip a repair takes. The link allows
+	// for its own jitter before it asks, and so a call has repairJitter more.
+	repairMargin, repairJitter = 0.15, 0.1
 	// Patience covers so many repairs that about one round in 1/missOdds loses a healthy branch.
 	// A job that is not urgent has cost far more, and its large replies may overflow the port, so it allows one more.
 	missOdds, mostRepairs = 5e-4, 6
@@ -235,7 +236,7 @@ func (r *round) lastWorthwhile(held time.Time, farthest time.Duration) time.Time
 			lost = lost.Add(leastGrace)
 		}
 		if !r.doubted[i] {
-			repaired := c.expected.Add(seconds(r.repairs * (c.branch.Link.RTT + repairMargin)))
+			repaired := c.expected.Add(seconds(r.repairs*(c.branch.Link.RTT+repairMargin) + repairJitter))
 			alive := later(held.Add(max(0, held.Sub(r.due))), r.working(c.sign))
 			lost = later(later(lost, r.start.Add(leastWait)), later(repaired, alive.Add(r.patience)))
 		}
