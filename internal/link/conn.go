@@ -25,7 +25,9 @@ const (
 	// Stats.Miss is for a request and a reply of these sizes.
 	usualRequest, usualReply = 100, 500
 	// A beat takes at most beatBytes, and callBytes for each open call.
-	beatBytes, callBytes = 64, 5
+	beatBytes, callBytes = 68, 5
+	// A beat tells of at most maxLinks.
+	maxLinks = 1 << 14
 	// challengeEvery limits how often a connection challenges a new address.
 	challengeEvery = 100 * time.Millisecond
 )
@@ -306,7 +308,7 @@ func (c *Conn) piggyback(now time.Time, room int) []byte {
 func (c *Conn) beat(now time.Time) []byte {
 	c.path.blame(c.port.judged(now), c.port.overflowedAt)
 	c.pooled, c.path.unpooled = c.listener.loss.pool(c.pooled, c.path.unpooled), tally{}
-	c.path.fleet = c.listener.loss.odds()
+	c.path.fleet, c.path.links = c.listener.loss.odds(), min(int(c.listener.links.Load()), maxLinks)
 	_, down := c.code(now, header{}, usualRequest)
 	_, up := c.code(now, header{}, usualReply)
 	c.miss = min(down+up, 1)
@@ -318,7 +320,7 @@ func (c *Conn) beat(now time.Time) []byte {
 	b := beat{
 		ledger:  ledger{c.nextCall, open},
 		nominal: c.path.nominal, share: c.listener.config.Share, rtt: c.path.rtt,
-		fleet: c.path.fleet, believed: c.reported, overflowed: c.port.overflowedLately(now),
+		fleet: c.path.fleet, links: c.path.links, believed: c.reported, overflowed: c.port.overflowedLately(now),
 	}
 	if !c.hasReported {
 		b.resetToken = c.mux.resetToken(c.codec.id)

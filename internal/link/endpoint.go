@@ -408,7 +408,7 @@ func (e *endpoint) code(now time.Time, h header, size int) (code, float64) {
 	} else if size > maxShard {
 		late /= 2 // large messages belong to longer questions, of which a repair is a smaller part
 	}
-	stake := stakePerRoundTrip * (e.path.rtt + maxAckDelay).Seconds() * late * spare * spare * spare * spare
+	stake := Stake(e.path.links) * (e.path.rtt + maxAckDelay).Seconds() * late * spare * spare * spare * spare
 	return chooseCode(size, e.path.odds(), e.path.rate, stake)
 }
 

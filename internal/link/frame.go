@@ -101,6 +101,8 @@ type beat struct {
 	overflowed bool
 	// resetToken is left out once the branch has reported, which it does only after a beat.
 	resetToken []byte
+	// links is how many the coordinator has.
+	links int
 }
 
 // A chunk is the next bytes of a paged reply.
@@ -232,7 +234,7 @@ func (t beat) encode() []byte {
 	}
 	b = appendNumbers(b, round(t.nominal/bytesPerKbit), round(t.share*shareParts), int(t.rtt.Milliseconds()),
 		round(t.fleet.loss*lossParts), round(t.fleet.again*againParts), t.believed.kbps, t.believed.coordinators, t.believed.debt, bit(t.overflowed))
-	return append(appendNumbers(b, len(t.resetToken)), t.resetToken...)
+	return appendNumbers(append(appendNumbers(b, len(t.resetToken)), t.resetToken...), t.links)
 }
 
 func (k chunk) encode() []byte {
@@ -355,6 +357,7 @@ func decode(encoded []byte) (frame any, err error) {
 		t.fleet = odds{float64(r.limited(0, lossParts)) / lossParts, float64(r.limited(0, againParts)) / againParts}
 		t.believed, t.overflowed = r.report(), r.limited(0, 1) == 1
 		t.resetToken = r.bytes(r.int(0, tokenBytes))
+		t.links = r.limited(0, maxLinks)
 		frame = t
 	case kindReport:
 		frame = r.report()

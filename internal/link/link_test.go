@@ -143,6 +143,27 @@ func TestLossCostsNoRoundTrip(t *testing.T) {
 	})
 }
 
+// With two copies each way, one round in thirty on 16,000 links would need a repair.
+func TestAFarLinkInALargeFleetSendsAThirdCopy(t *testing.T) {
+	for others, want := range map[int64]int64{2400: 4, 16000: 6} {
+		simulate(t, shape{kbps: 512, delay: 300 * time.Millisecond}, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			for range 100 {
+				fetch(t, c, Request{Body: order(60e3, 1, 10), Class: Exempt})
+			}
+			c.listener.links.Add(others)
+			time.Sleep(shareWindow)
+			before := bed.up.flow().Packets + bed.down.flow().Packets
+			for range 100 {
+				fetch(t, c, familiar())
+			}
+			if got := (bed.up.flow().Packets + bed.down.flow().Packets - before) / 100; got != want {
+				t.Errorf("beside %d links a call takes %d packets, want %d", others, got, want)
+			}
+		})
+	}
+}
+
 func TestWhatASmallCallCosts(t *testing.T) {
 	near := shape{kbps: 512, delay: 100 * time.Millisecond}
 	simulate(t, near, func(t *testing.T, bed *testbed) {

@@ -114,7 +114,7 @@ func TestChooseCodeAgainstEveryPatternOfLoss(t *testing.T) {
 func TestGoodputMatchesTheCodeChosen(t *testing.T) {
 	for _, o := range []odds{{0.001, 0.001}, {0.01, 0.01}, {0.03, 0.03}, {0.001, 0.67}, {0.01, 0.67}} {
 		const size, rate = 2 * blockShards * maxShard, 1000 * bytesPerKbit
-		c, _ := chooseCode(size, o, rate, stakePerRoundTrip*0.4)
+		c, _ := chooseCode(size, o, rate, Stake(2400)*0.4)
 		wire := 2 * (blockShards + c.parity) * (c.shard + shardOverhead)
 		if ratio := goodput(rate, o) / (rate * size / float64(wire)); math.Abs(ratio-1) > 0.05 {
 			t.Errorf("at %+v, with %+v, goodput is off by a factor of %.2f", o, c, ratio)

@@ -65,7 +65,7 @@ func TestTheLongestPacketsFit(t *testing.T) {
 	for i := range spans {
 		spans[i] = span{i * maxShards / maxSpans, (2*i + 1) * maxShards / maxSpans / 2}
 	}
-	longest := beat{ledger{call, open}, maxRate, 1, idleTimeout, odds{1, 1}, report{64000, maxCoordinators, math.MaxInt32}, true, make([]byte, tokenBytes)}
+	longest := beat{ledger{call, open}, maxRate, 1, idleTimeout, odds{1, 1}, report{64000, maxCoordinators, math.MaxInt32}, true, make([]byte, tokenBytes), maxLinks}
 	if len(longest.encode()) > beatBytes+callBytes*MaxCalls {
 		t.Errorf("a beat takes %d bytes", len(longest.encode()))
 	}

@@ -38,6 +38,7 @@ type path struct {
 	own, unpooled tally // unpooled has yet to be added to the fleet's
 	alone         tally // of packets that had the link to themselves
 	fleet         odds
+	links         int       // the coordinator's
 	lastLost      time.Time // when the newest lost packet was sent
 	burst         int       // losses since the last arrival
 	unblamed      []burst   // not yet in the tallies

@@ -14,10 +14,8 @@ const (
 	// shardOverhead is what is usually added to a shard on the wire.
 	shardOverhead = packetOverhead + 8
 
-	// stakePerRoundTrip is the link time worth spending to avoid one repair, in
-	// round trips: a repair holds up thousands of links, and waits matter about
-	// ten times more than bytes.
-	stakePerRoundTrip = 25000
+	// Waits matter about stakePerLink times more than bytes. A fleet of under leastLinks can afford to count as that many.
+	stakePerLink, leastLinks = 10, 2500
 	// unhurried is the part of the stake that is left if nobody would wait for the repair.
 	unhurried = 0.001
 	// Parity may take this many seconds of the link, or this part of the
@@ -25,6 +23,10 @@ const (
 	parityTime     = 0.15
 	parityFraction = 0.3
 )
+
+// Stake returns the link time that is worth spending to avoid one repair, in round
+// trips. A repair holds up all of the coordinator's links.
+func Stake(links int) float64 { return stakePerLink * float64(max(links, leastLinks)) }
 
 // packetCost stands for the work that a packet of such a message makes, in
 // seconds of link time. It keeps fast links from sending copies without end.

@@ -261,7 +261,7 @@ func (s *server) obey(now time.Time, b beat) {
 		s.pacer.rate, s.path.trainAt = b.nominal, now
 		s.wakeBy(now)
 	}
-	s.terms, s.path.fleet = &b, b.fleet
+	s.terms, s.path.fleet, s.path.links = &b, b.fleet, b.links
 	if b.overflowed {
 		s.path.excuse(now)
 	}

@@ -264,7 +264,7 @@ func (w *way) code(class schedule.Class, size int, slack time.Duration) (shard, 
 		late /= 2
 	}
 	loss, again := w.conn.odds()
-	return link.ChooseCode(size, loss, again, w.rate, 25000*(rtt.Seconds()+0.025)*late*math.Pow(spare, 4))
+	return link.ChooseCode(size, loss, again, w.rate, link.Stake(len(w.conn.branch.fleet.branches))*(rtt.Seconds()+0.025)*late*math.Pow(spare, 4))
 }
 
 // enqueue has the missing packets of each block sent, and so many more.
