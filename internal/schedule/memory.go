@@ -183,11 +183,14 @@ func (v *view) coarsenLargest() {
 	}
 }
 
-// thin drops the reports of the branches that could send a whole new one and
-// still answer before the farthest. Those are most of a view's bytes.
+// thinSlack is how much later than the farthest branch a thin view's question may be answered. Few reports
+// are then worth keeping, and so all views keep those. Without any, a question waits twice as much longer.
+const thinSlack = 0.15
+
+// thin drops the reports of the branches that could send a whole new one in that time. Those are most of a view's bytes.
 func (s *Scheduler) thin(v *view) {
 	for number, r := range v.reports {
-		if b := s.branches[number]; r.Report != nil && b.Absence == nil && b.Link.RTT+float64(r.Bytes())/b.Link.Up < s.farthest {
+		if b := s.branches[number]; r.Report != nil && b.Absence == nil && b.Link.RTT+float64(r.Bytes())/b.Link.Up < s.farthest+thinSlack {
 			v.reports[number] = kept{}
 		}
 	}
