@@ -89,14 +89,14 @@ type port struct {
 	reviewAt, cutAt, grownAt, overflowAt time.Time
 	hold                                 time.Duration
 	growth                               float64 // the last step; 0 since a cut
-	busy                                 [2]int  // slots since grownAt that were near the limit, by unit
 	overflows                            prometheus.Counter
 }
 
 type portWay struct {
 	slots  [portSlots]slot
-	judged int64 // the first slot that has not been
-	usual  tally // lost counts links
+	judged int64  // the first slot that has not been
+	usual  tally  // lost counts links
+	busy   [2]int // slots since grownAt that were near the limit, by unit
 }
 
 type slot struct {
@@ -387,7 +387,7 @@ func (p *port) judge(now time.Time, w *portWay, end int64) (overflowed []*slot) 
 			if s.all[unit] < limit*portSlot.Seconds()/2 {
 				continue
 			}
-			if p.busy[unit]++; limit < firstCapacity[unit] {
+			if w.busy[unit]++; limit < firstCapacity[unit] {
 				margin = narrowMargin
 			}
 		}
@@ -429,23 +429,23 @@ func (p *port) cut(now time.Time, overflowed []*slot, carried []volume) {
 	p.limit[unit], p.cutAt, p.growth = max(limit, leastCapacity[unit]), now, 0
 }
 
-// grow raises a limit that is in use. Beyond the first guess it must be in use
+// grow raises a limit that is in use. Beyond the first guess one way must be in use
 // for a quarter of the time, since finding the true capacity costs an overflow.
 func (p *port) grow(now time.Time) {
-	elapsed, busy := now.Sub(p.grownAt), p.busy
+	elapsed, in, out := now.Sub(p.grownAt), p.in.busy, p.out.busy
 	if elapsed < time.Second {
 		return
 	}
-	if p.grownAt, p.busy = now, [2]int{}; now.Sub(p.cutAt) < p.hold {
+	if p.grownAt, p.in.busy, p.out.busy = now, [2]int{}, [2]int{}; now.Sub(p.cutAt) < p.hold {
 		return
 	}
 	step := min(p.growth+growthStep, mostGrowth)
 	for unit, limit := range p.limit {
-		ceiling := firstCapacity[unit]
-		if time.Duration(busy[unit])*portSlot > elapsed/4 {
+		ceiling, busy := firstCapacity[unit], max(in[unit], out[unit])
+		if time.Duration(busy)*portSlot > elapsed/4 {
 			ceiling = mostCapacity[unit]
 		}
-		if busy[unit] > 0 && limit < ceiling {
+		if busy > 0 && limit < ceiling {
 			p.limit[unit], p.growth = min(limit*(1+step), ceiling), step
 		}
 	}
