@@ -107,7 +107,8 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		r.doubted[i] = !j.patient && (b.late || s.collapsed(b))
 	}
 	slices.SortFunc(order, func(a, b timed) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), a.member-b.member) })
-	if j.class == Urgent {
+	// A small part of the fleet fits the room that the others leave.
+	if j.class == Urgent && len(order) > len(s.roster)/10 {
 		defer s.rebook(now, s.displace(now))
 	}
 	var tooLarge []int
