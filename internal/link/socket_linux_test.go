@@ -2,6 +2,9 @@ package link
 
 import (
 	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,4 +69,45 @@ func TestASecondCoordinatorCannotBindThePort(t *testing.T) {
 		t.Error("two coordinators have one port")
 	}
 	must(0, first.Close())
+}
+
+// Bursts make the lone reader fall behind, so the sockets pass to the others and back several times.
+func TestEachSendersPacketsStayInOrderAsReadersComeAndGo(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * maxReaders))
+	const peers, burst, bursts = 50, 10, 4
+	socket := must(openSockets("127.0.0.1:0", receiveBuffer, untuned))
+	defer socket.Close()
+	socket.gather(maxGather)
+	var next [peers]atomic.Int32
+	var sending sync.RWMutex // holds the readers up until a whole burst is waiting
+	taken := make(chan struct{}, peers*burst)
+	go socket.read(func(packet []byte, _ route) {
+		sending.RLock()
+		defer sending.RUnlock()
+		if want := next[packet[0]].Add(1) - 1; int32(packet[1]) != want {
+			t.Errorf("peer %d: packet %d came in place of %d", packet[0], packet[1], want)
+		}
+		taken <- struct{}{}
+	})
+	var senders []*net.UDPConn
+	for range peers {
+		peer := must(net.DialUDP("udp", nil, socket.addr))
+		defer peer.Close()
+		senders = append(senders, peer)
+	}
+	for b := range bursts {
+		sending.Lock()
+		for i := range peers * burst {
+			must(senders[i%peers].Write([]byte{byte(i % peers), byte(b*burst + i/peers)}))
+		}
+		sending.Unlock()
+		for i := range peers * burst {
+			select {
+			case <-taken:
+			case <-time.After(time.Minute):
+				t.Fatalf("%d packets of burst %d were read", i, b)
+			}
+		}
+		time.Sleep(sharedReading * 2 / 3)
+	}
 }
