@@ -218,3 +218,24 @@ func TestAViewHearsABranchThatWasAwayBeforeItsSecondQuestion(t *testing.T) {
 		t.Errorf("its rounds were %+v", a.Explain.Rounds)
 	}
 }
+
+func TestAFamiliarAnswerDoesNotWaitForTheNextGuess(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	for range 4 {
+		w.add(200*time.Millisecond, 2000, "main", 300)
+	}
+	w.Ask(w.now, &Question{K: 10})
+	w.run(10 * time.Second)
+	v := w.standingView(0)
+	old, answers := v.guess, 0
+	w.planning, w.answered = 100*time.Millisecond, func(a Answer) {
+		if answers++; a.Err != nil || v.guess != old {
+			t.Errorf("the answer has the error %v, and the guess is the old one: %v", a.Err, v.guess == old)
+		}
+	}
+	w.Ask(w.now, &Question{K: 10})
+	w.run(10 * time.Second)
+	if answers != 1 || v.guess == old || v.guess == nil || len(w.jobs) > 0 || w.jobBytes != 0 {
+		t.Errorf("%d answers; the guess went from %p to %p; %d jobs hold %d bytes", answers, old, v.guess, len(w.jobs), w.jobBytes)
+	}
+}
