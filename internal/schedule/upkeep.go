@@ -325,8 +325,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	}
 	reported := v.reports != nil && !v.thin
 	aged := v.regular() && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
-	overdraw := s.allowance > -upkeepBurst && (v.regular() || v.key.Tier > 0)
-	due := reported && (afford && aged || v.guess != nil && v.guess.Renamed && (afford || overdraw))
+	due := afford && reported && (aged || v.guess != nil && v.guess.Renamed)
 	valuable := v.regular() && rank < catchUpViews
 	catchUp := afford && reported && (valuable || len(v.unheard) > 0) && now.Sub(v.caughtUp) > catchUpEvery
 	if !anew && !due && !catchUp && !(v.guess.Unsettled && v.reports != nil && !v.thin) {
