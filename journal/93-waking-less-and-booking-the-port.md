@@ -18,7 +18,7 @@ In the profile of the 0.59 cores no part had over a sixth. The runtime's schedul
 | The writer was woken for nearly every call | It wakes for less than a batch at most once a millisecond. |
 | Each batch of replies woke the scheduler's goroutine | The goroutine that has read them advances the scheduler. |
 | Each branch's poll timer went off alone, and again after the poll | They fall on instants 100 ms apart, as heartbeats do. |
-| Garbage was collected at half of the live heap, every 4 s | At 512 MiB if that is more, and at most twice the live heap. A heap of over 1 GiB is collected as before. |
+| Garbage was collected at half of the live heap, about every 4 s | At 512 MiB if that is more, and at most twice the live heap. A heap of over 1 GiB is collected as before. |
 | A connection's open calls were a map, walked for every packet | A slice. |
 | Every comparison of two marks first looked for anonymous producers | Only if one is behind. |
 | Twenty times a second every open call was visited under the scheduler's lock | The due times are in the map. |
@@ -82,6 +82,7 @@ First-time questions pay for it. At 2,400 branches with 400 operators and an ove
 
 - That most of the cost was work that need not be done. The only such work that we found is a poll of a branch whose watch is late or under way. We left it: it happens only while nobody asks, and watches that never ran late would cost more when people do.
 - That the incomplete answers came from a deadline just short of a repair. A margin of 0.3 s in place of 0.15 changed no figure.
+  That does not settle it: the simulation repairs a reply that the port has dropped half a round trip later than the real link does, so it also overstates the incomplete answers above.
 - That more writers would help. One passes about 125,000 packets a second, and the hosts' own interface was already dropping packets.
 
 ## What is left
@@ -89,5 +90,5 @@ First-time questions pay for it. At 2,400 branches with 400 operators and an ove
 - **At the full 16,000 the simulation still misses the target.** With `--costs packet=12us,call=40us` and a port of 130,000 packets a second, the worst familiar wait fell from 2.27 to 1.84 s and refusals from 10 to 5, but 30% of familiar waits are still over 1.2 s.
   A round then takes 2.8 s of a core, half of it in the host's network stack, so three a second fill eight cores as well as the port. Planning and the answer wait their turn, for 0.2 to 0.45 s.
 - With two copies each way, one round in 30 needs a repair at that size, and about half of those end after 1.2 s. A third copy would take half as much of the port again.
-- A call that waits for its turn at the port is visited once more for each packet, which is 7% of the processor's time at 16,000.
+- A call that waits for its turn at the port is visited once more for each packet, which is up to 7% of the processor's time at 16,000.
 - A survey's catalogue still takes 2 to 5 s of a core.

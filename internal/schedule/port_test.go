@@ -16,7 +16,7 @@ func TestShortRepliesComeNoFasterThanThePortCarries(t *testing.T) {
 	for i := range branches {
 		l := plan.Link{RTT: 0.6 - 0.4*float64(i)/branches, Up: 16_000, Down: 16_000}
 		depart := w.bookPort(w.now, &Call{Class: Urgent, booking: w.newBooking(l, &plan.Read{Down: 40, Up: 1000})})
-		packets[(depart.Sub(w.now)+seconds(l.RTT)).Truncate(window)] += CallPackets
+		packets[(depart.Sub(w.now) + seconds(l.RTT)).Truncate(window)] += CallPackets
 	}
 	for at, n := range packets {
 		if most := 1.1 * w.Port.Packets * window.Seconds(); n > most {
