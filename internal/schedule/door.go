@@ -115,6 +115,10 @@ func (s *Scheduler) decide(now time.Time) {
 func (s *Scheduler) startQuestions(now time.Time) {
 	if !now.Before(s.reconsider) {
 		s.reconsider = now.Add(time.Hour)
+		// If the port is slower than it was thought, more rounds would only lengthen its queue. So familiar questions go on gathering.
+		if len(s.waiting) > 0 && s.isOverdue(now, Urgent, 0) {
+			s.departure = later(s.departure, now.Add(doorRetry))
+		}
 		leaving, started := !now.Before(s.departure), len(s.jobs)
 		s.waiting = slices.DeleteFunc(s.waiting, func(q *Question) bool {
 			again, heldUp := s.consider(now, q, leaving, s.jobs[started:])
@@ -215,9 +219,14 @@ func (s *Scheduler) hasPin(asker string) bool {
 // hasPort reports whether the port is booked no further ahead than backlog, and is keeping up.
 // The booking rests on estimates, so a round of which much is overdue has the last word.
 func (s *Scheduler) hasPort(now time.Time, backlog time.Duration) bool {
-	return later(s.backlog[Urgent], s.backlog[Ordinary]).Sub(now) <= backlog && !slices.ContainsFunc(s.jobs, func(j *job) bool {
+	return later(s.backlog[Urgent], s.backlog[Ordinary]).Sub(now) <= backlog && !s.isOverdue(now, Ordinary, backlog)
+}
+
+// isOverdue reports whether a quarter of the fleet is that late in some round of the class, or of a more urgent one.
+func (s *Scheduler) isOverdue(now time.Time, class Class, by time.Duration) bool {
+	return slices.ContainsFunc(s.jobs, func(j *job) bool {
 		r := j.round
-		return r != nil && j.class <= Ordinary && j.waitUntil.IsZero() && !r.paged && r.awaited > max(len(s.roster)/4, portLinks) && now.Sub(r.due) > backlog
+		return r != nil && j.class <= class && j.waitUntil.IsZero() && !r.paged && r.awaited > max(len(s.roster)/4, portLinks) && now.Sub(r.due) > by
 	})
 }
 
