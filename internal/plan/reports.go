@@ -191,6 +191,10 @@ func (q *Query) openingInstead(curves []*curve, ch *choice) (better bool, entrie
 	}
 	n := float64(len(ch.names))
 	entries = q.heldOfNames() + n*q.items()/float64(len(q.members))/float64(int(1)<<q.bits())
+	// The coordinator does far more with an entry than with a name's value.
+	if entries*float64(len(q.members)) > fleetItems {
+		return false, 0
+	}
 	s := splitter{curves: curves, down: ceilingBytes(n, q.bits()), up: entries * (report.EntryBytes + valueBytes)}.split(allowance)
 	if better = s.seconds+q.slowest(roundTrip)/2 < ch.seconds; better {
 		ch.split = s
