@@ -182,7 +182,7 @@ func (q *Query) venture(s *shortfall) *Round {
 // worthTwoSteps reports whether to open only the best of the survivors now, and what is then left in the last round.
 func (q *Query) worthTwoSteps(survivors []proof.Peak, best int) bool {
 	atOnce, slack := q.slowest(q.openingCost(len(survivors), nil)), q.slack(q.likelyTau())
-	if q.spent+atOnce > q.Budget/2 {
+	if q.spent+atOnce > q.Budget {
 		return true
 	}
 	// The last round must bring the keys of all that it opens, which costs at least a round trip.
@@ -323,23 +323,43 @@ func (q *Query) openedEntries(b, survivors int) float64 {
 		}
 	}
 	size, part := q.size(b), max(float64(held)/float64(max(1, len(sample))), q.peaksHeld)
+	if survivors > manyHidden {
+		part = max(part, q.ceiledPart(b, q.peaks[:min(len(q.peaks), survivors)]))
+	}
 	return min(size, float64(survivors)*(part+size/float64(int(1)<<q.bits())))
 }
 
-// sampleHolders returns the largest part of some peaks that one of a few branches has ceilings for.
+// shares reports whether a cover has some of a peak's excess, and not all.
+func shares(c proof.Cover, peak proof.Peak) bool {
+	excess := c.Excess(peak.Fingerprint)
+	return 0 < excess && excess < peak.Excess
+}
+
+// sampleHolders returns the largest part of some peaks that one of a few branches shares with others.
 func (q *Query) sampleHolders(peaks []proof.Peak) (most float64) {
 	const sample = 32
 	present := q.present()
 	for i := 0; i < len(present); i += 1 + len(present)/sample {
 		var held, tried float64
 		for n := 0; n < len(peaks); n += 1 + len(peaks)/sample {
-			if tried++; q.sum.Cover(present[i]).Excess(peaks[n].Fingerprint) > 0 {
+			if tried++; shares(q.sum.Cover(present[i]), peaks[n]) {
 				held++
 			}
 		}
 		most = max(most, held/max(tried, sample/4))
 	}
 	return most
+}
+
+// ceiledPart returns about the part of some peaks that branch b has ceilings for.
+func (q *Query) ceiledPart(b int, peaks []proof.Peak) float64 {
+	var held, tried float64
+	for n := 0; n < len(peaks); n += 1 + len(peaks)/32 {
+		if tried++; q.sum.Cover(b).Excess(peaks[n].Fingerprint) > 0 {
+			held++
+		}
+	}
+	return held / max(tried, 1)
 }
 
 // openingCost is that of opening so many survivors, with any keys.

@@ -335,3 +335,21 @@ func TestAViewThatGainsManyNamesShortensThemAll(t *testing.T) {
 		t.Errorf("%s sends %.0f bytes", run.story(), run.rounds[0].Reads[0].Down)
 	}
 }
+
+// Each survivor is held by one branch, so no branch has much to list, however many another has.
+func TestSurvivorsThatOneBranchHoldsCostTheOthersNoEntries(t *testing.T) {
+	sites := tabulate(8, 20_000, "/k/%d", func(i, b int) uint64 {
+		switch {
+		case b == 0 && i < 3000:
+			return uint64(1_000_000 - i)
+		case b > 0 && i >= 3000:
+			return uint64(1 + 1000/(i-2999))
+		}
+		return 0
+	})
+	d := newDesk(sites, slowLink)
+	_, run := d.ask(t, 0, 10, 60)
+	if last := run.rounds[len(run.rounds)-1]; last.Purpose != "survivors" || last.Reads[1].Up > last.Reads[0].Up/10 {
+		t.Errorf("%s expects %.0f bytes of the holder, and %.0f of another", run.story(), last.Reads[0].Up, last.Reads[1].Up)
+	}
+}
