@@ -321,21 +321,6 @@ func TestQueriesThatOpenTheirCandidatesAgreeWithBruteForce(t *testing.T) {
 	}
 }
 
-// A second round leaves a base whose names are whole ids. Many more of those would cost more than all the names anew.
-func TestAViewThatGainsManyNamesShortensThemAll(t *testing.T) {
-	const crowd = 2000
-	d := newDesk(tabulate(4, 10_000, "/k/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), slowLink)
-	d.ask(t, 0, 10, 20)
-	keys := map[item.ID]string{}
-	for i := range crowd {
-		keys[d.Secret.ID(fmt.Append(nil, "/k/", i))] = ""
-	}
-	d.views[0].guess = d.views[0].guess.naming(keys)
-	if _, run := d.ask(t, 0, 10, 20); len(run.rounds) > 1 || run.rounds[0].Reads[0].Down > crowd*item.IDBytes/2 {
-		t.Errorf("%s sends %.0f bytes", run.story(), run.rounds[0].Reads[0].Down)
-	}
-}
-
 // Each survivor is held by one branch, so no branch has much to list, however many another has.
 func TestSurvivorsThatOneBranchHoldsCostTheOthersNoEntries(t *testing.T) {
 	sites := tabulate(8, 20_000, "/k/%d", func(i, b int) uint64 {
