@@ -20,6 +20,8 @@ const (
 	spareSeconds, politeSeconds = 0.05, 0.15
 	// enoughWitnesses is on how many of the catalogue's lists an item at the cut must be for a guess to be made.
 	enoughWitnesses = 4
+	// A large question also guesses if the catalogue has plentyOfCandidates for each of its rows.
+	plentyOfCandidates = 4
 	// Without a guess, all items are listed if that takes the slowest link at most listAllSeconds. If it takes a third of that, no guess is made.
 	listAllSeconds = 0.3
 	// fleetKeyBytes is how much the branches may together spend on keys that nobody has asked for.
@@ -214,7 +216,9 @@ func (q *Query) guessFromCatalogue() *Guess {
 	}
 	choice := c.choose()
 	witnessed := found.witnesses(choice.tau) >= min(enoughWitnesses, len(q.members)/2+1) || lentTau(c.candidates, q.depth) > max(1, choice.tau/2)
-	trusted := found.complete || len(c.candidates) >= q.depth && (witnessed || found.shared < 1)
+	// Leaders cost a large question a round and many entries, so it makes do with a wide choice of candidates.
+	plenty := q.depth > smallK && len(c.candidates) >= plentyOfCandidates*q.depth
+	trusted := found.complete || len(c.candidates) >= q.depth && (witnessed || plenty || found.shared < 1)
 	if !trusted || choice.wait > q.guessSeconds() || choice.ceilings > fleetCeilings {
 		return nil
 	}
