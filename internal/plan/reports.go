@@ -181,8 +181,8 @@ func (q *Query) askForReports() *Round {
 //
 // Small questions have few names to send, and their next question is quickest if the branches already know them.
 func (q *Query) openingInstead(curves []*curve, ch *choice) (better bool, entries float64) {
-	// A report must come in one page, which a list under short fingerprints need not.
-	if q.depth <= smallK || q.shortfall != nil || q.bits() < item.FingerprintBits || !q.mostHaveLeaders() {
+	// A report must come in one page, which a list under short fingerprints need not. A list under none is of every item.
+	if q.depth <= smallK || q.shortfall != nil || !q.mostHaveLeaders() || q.bits() < item.FingerprintBits || len(ch.names) == 0 {
 		return false, 0
 	}
 	var allowance uint64
