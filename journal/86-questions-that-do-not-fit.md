@@ -47,3 +47,28 @@ We had blamed a τ below the number of branches. That only makes ceilings dear: 
 - A branch raised its threshold when it had an eighth more ceilings. From 0 to 1 at every branch, that took all of the slack. Now it must have outgrown the step.
 
 On `crowded-disjoint`, 28 of 211 waits were infinite, and now none is. [Entry 85](85-crowds-and-first-rounds.md) has the runs.
+
+## Two more designs for the five seconds
+
+Measured again with the same benchmark, 10 of 16 said so within 5 s. The others were all at k = 1,000.
+
+| | Over budget | Said so within 5 s | Slowest to say so | Quote over need: median, worst |
+| --- | --- | --- | --- | --- |
+| before | 16 | 10 | 23 s | 1.6, 3.9 |
+| only the ceilings that can come in 4.5 s, and then the likeliest survivors ("Fetch only the ceilings that can come within five seconds") | 23 | 20 | 5.4 s | 7.2, 110 |
+| give up at once if the planner's estimate of *all* rounds is over the budget | 15 | 10 | 22 s | 1.6, 1.7 |
+| **as before, with a better estimate of the last round** | **15** | **10** | 22 s | **1.6, 1.7** |
+
+**Fewer ceilings** was the hopeful one. In a crowd the leaders prove a τ that is a third to a fifth of the truth, so the thresholds are far lower than they need be. With higher ones,
+two shapes fell from 16 s to 10 s and from 13 s to 8 s. But seven questions that had a proof lost it, and two exact answers took 38 s. A question that stops early
+has not seen its survivors either, so it can quote only the histograms' bound.
+
+**The planner's estimate** stopped none of the slow ones, since it cannot see a crowd that the leaders do not show. It also let one branch's false histogram put the others over budget.
+
+**The better estimate** expects a survivor that one branch holds of that branch alone. One question that gave up after 15 s is now exact in 18 s.
+
+**The target stays missed for 5 of 15**: two say so after 5.9 s, one after 14 s and two after 22 s. Until the ceilings have come, those look like the
+questions that are exact after 12 to 24 s. Each design that meets the five seconds gives up on both kinds.
+
+Allowing in the estimate of ceilings for a threshold far below all values shortened the slowest exact answers from 24 s to 20 s. We left it out: it helps only where a branch has no small values,
+and with its larger reports two jobs under a limit of 4 MB both waited for memory, so that one left out ten healthy branches.
