@@ -72,8 +72,8 @@ type round struct {
 	// sign is the last sign of life from any open call. Crowded is the last time that
 	// part of a reply came while over a tenth of the calls were open.
 	sign, crowded time.Time
-	// mostDone is when all but the outliers had answered, or zero. lastDone is when the latest had.
-	mostDone, lastDone time.Time
+	// lastDone is when a member's part last ended.
+	lastDone time.Time
 	// review is the deadline as last worked out. Only a reply can bring that forward, and it clears this.
 	review time.Time
 }
@@ -186,10 +186,9 @@ func (s *Scheduler) deadline(now time.Time, r *round) time.Time {
 	default:
 		at = r.lastWorthwhile(later(r.crowded, s.resumed), seconds(s.farthest))
 	}
-	if j.missing > 0 && len(j.questions) > 0 && !r.paged && !j.patient && !r.mostDone.IsZero() {
+	if j.missing > 0 && len(j.questions) > 0 && !r.paged && !j.patient && r.open <= r.describe().Asked/outliers {
 		// Due times allow for queues that may have gone and replies that may be large. The others have shown what it really takes.
-		done := later(r.mostDone, s.resumed)
-		at = earlier(at, later(done.Add((done.Sub(r.start)-seconds(s.farthest))/2), later(r.lastDone, done).Add(leastGrace)))
+		at = earlier(at, later(r.lastDone, s.resumed).Add(leastGrace))
 	}
 	end := later(j.end, later(r.start, s.resumed).Add(leastRound))
 	if done, need, alone := r.laggard(); alone {
@@ -326,12 +325,9 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 // settle ends a member's part in a round: it has answered in full, or it is absent.
 func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence) {
 	j, described := r.job, r.describe()
-	r.paused, r.calls[member], r.review = without(r.paused, r.calls[member]), nil, time.Time{}
+	r.paused, r.calls[member], r.review, r.lastDone = without(r.paused, r.calls[member]), nil, time.Time{}, now
 	if r.open--; !r.doubted[member] {
 		r.awaited--
-	}
-	if r.lastDone = now; r.mostDone.IsZero() && r.open <= described.Asked/outliers {
-		r.mostDone = now
 	}
 	if absence != nil {
 		j.lose(member, absence)
