@@ -93,6 +93,8 @@ Other traffic, with `idle,for=100s load,operators=200,first=0.5,large=0.15,for=1
 
 ## What is still missed
 
+[Entry 92](92-first-questions-while-branches-fail.md) has more questions, and takes up the waits.
+
 - **A top 1,000 under a prefix three directories deep** has 70 to 90% certain. Its cut is among the regions' items, where 24 thresholds of 100,000 counters outweigh it.
   By the table, 90% for the large questions of the whole fleet takes about twice the bytes, and so 200 MB more.
 - **Young counters** outgrow a listing every 90 s, and get only short outlines. Full ones would take 8% of a slow link.

@@ -50,7 +50,7 @@ On `crowded-disjoint`, 28 of 211 waits were infinite, and now none is. [Entry 85
 
 ## Two more designs for the five seconds
 
-Measured again with the same benchmark, 10 of 16 said so within 5 s. The others were all at k = 1,000.
+Measured again with the same benchmark, 10 of 16 said so within 5 s. The others were all at k = 1,000. The two middle rows ran only the shapes that are near the limit, and take the rest from the first.
 
 | | Over budget | Said so within 5 s | Slowest to say so | Quote over need: median, worst |
 | --- | --- | --- | --- | --- |
