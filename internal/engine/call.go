@@ -160,7 +160,7 @@ func (e *Engine) reportProgress(began time.Time) {
 	})
 	e.locked(func(time.Time) {
 		for _, c := range overdue {
-			e.scheduler.Progressed(c.progress.Heard, c.Call, c.progress.Received, c.progress.Announced)
+			e.scheduler.Progressed(c.progress.Heard, c.progress.Worked, c.Call, c.progress.Received, c.progress.Announced)
 		}
 	})
 	time.Sleep(min(4*time.Since(began), 4*progressEvery))

@@ -26,17 +26,17 @@ type Call struct {
 	last  error
 
 	// The rest is guarded by conn.mu.
-	err                 error // why the call has left conn.calls; io.EOF after a whole reply
-	awaitsResume        bool  // a page has been delivered, and nothing more is until Resume
-	unwatch             func() bool
-	request             *outgoing
-	reply               incoming
-	pages               *pageReader // set once a paged reply has begun
-	started, heard      time.Time
-	received, announced int
-	nextPiece           int       // the position of the piece that should come next
-	unread              int       // this call's part of conn.unread
-	askAt               time.Time // when to send a need; zero until the request has gone
+	err                    error // why the call has left conn.calls; io.EOF after a whole reply
+	awaitsResume           bool  // a page has been delivered, and nothing more is until Resume
+	unwatch                func() bool
+	request                *outgoing
+	reply                  incoming
+	pages                  *pageReader // set once a paged reply has begun
+	started, heard, worked time.Time
+	received, announced    int
+	nextPiece              int       // the position of the piece that should come next
+	unread                 int       // this call's part of conn.unread
+	askAt                  time.Time // when to send a need; zero until the request has gone
 }
 
 type delivery struct {
@@ -163,8 +163,11 @@ func (call *Call) Next(ctx context.Context) ([]byte, error) {
 func (call *Call) Progress() Progress {
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
-	p := Progress{call.heard, call.received, call.announced}
+	p := Progress{call.heard, call.worked, call.received, call.announced}
 	if call.request != nil {
+		if c, now := call.conn, time.Now(); call.request.pending() && c.pacer.lacksCredit(now, call.request.claim(), &c.path) {
+			p.Worked = now
+		}
 		if departed := cmp.Or(call.request.departed, time.Now()); departed.Sub(call.started) > workingAfter {
 			p.Heard = later(p.Heard, departed)
 		}

@@ -98,6 +98,19 @@ func (c *Conn) end() {
 	}
 }
 
+// hearOf takes a sign of life of some calls.
+func (c *Conn) hearOf(now time.Time, ids []uint64, working bool) {
+	for _, id := range ids {
+		if call := c.find(id); call != nil {
+			if call.heard = now; working {
+				call.worked = now
+			}
+			call.expect(now.Add(5 * c.workingEvery(len(c.calls)) / 2))
+			call.repeatGrant(now)
+		}
+	}
+}
+
 // find returns an open call, or nil.
 func (c *Conn) find(id uint64) *Call {
 	if i, open := slices.BinarySearchFunc(c.calls, id, func(call *Call, id uint64) int { return cmp.Compare(call.id, id) }); open {
@@ -210,13 +223,9 @@ func (c *Conn) receive(now time.Time, frame any) error {
 			}
 		}
 	case working:
-		for _, id := range f {
-			if call := c.find(id); call != nil {
-				call.heard = now
-				call.expect(now.Add(5 * c.workingEvery(len(c.calls)) / 2))
-				call.repeatGrant(now)
-			}
-		}
+		c.hearOf(now, f, true)
+	case queued:
+		c.hearOf(now, f, false)
 	case report:
 		c.pacer.divide(now, c.listener.config.Share, f.coordinators)
 		c.path.rivals = c.pacer.rivals

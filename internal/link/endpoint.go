@@ -362,7 +362,7 @@ func (e *endpoint) wakeBy(deadline time.Time) { e.alarm = sooner(e.alarm, deadli
 // signal sends copies of a small frame ahead of all transfers.
 func (e *endpoint) signal(frame []byte, copies int) {
 	// These are many, and are repeated until they have had their effect.
-	p := parcel{frame: frame, awaited: frame[0] != kindWorking && frame[0] != kindNeed}
+	p := parcel{frame: frame, awaited: frame[0] != kindWorking && frame[0] != kindQueued && frame[0] != kindNeed}
 	for range min(copies, maxSignals-len(e.signals)) {
 		e.signals = append(e.signals, p)
 	}

@@ -27,6 +27,7 @@ const (
 	kindResponse
 	kindTrain
 	kindTiming
+	kindQueued
 
 	kindMask = 0x0f
 )
@@ -86,6 +87,9 @@ type span struct{ first, end int }
 
 // working lists calls that the branch has heard of and is not done with.
 type working []uint64
+
+// Queued says of some calls that they are alive, but that the link holds them up, and not the branch or its share.
+type queued []uint64
 
 // A beat is the coordinator's heartbeat. It repeats all that a branch needs to
 // know, so any beat makes up for the loss of those before it.
@@ -226,6 +230,10 @@ func (w working) encode() []byte {
 	return appendNumbers(appendNumbers([]byte{kindWorking}, len(w)), w...)
 }
 
+func (q queued) encode() []byte {
+	return appendNumbers(appendNumbers([]byte{kindQueued}, len(q)), q...)
+}
+
 func (t beat) encode() []byte {
 	b := appendNumbers([]byte{kindBeat}, t.ledger.next, uint64(len(t.ledger.open)))
 	above := t.ledger.next
@@ -337,12 +345,14 @@ func decode(encoded []byte) (frame any, err error) {
 			n.spans = append(n.spans, span{first, last})
 		}
 		frame = n
-	case kindWorking:
+	case kindWorking, kindQueued:
 		w := make(working, r.int(0, maxWorking))
 		for i := range w {
 			w[i] = r.call()
 		}
-		frame = w
+		if frame = w; encoded[0]&kindMask == kindQueued {
+			frame = queued(w)
+		}
 	case kindBeat:
 		t := beat{ledger: ledger{next: r.call()}}
 		t.ledger.open = make([]uint64, r.int(0, MaxCalls))

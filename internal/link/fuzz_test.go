@@ -15,7 +15,7 @@ func sampleFrames() [][]byte {
 		piece{size: 5, data: []byte("hello")}.encode(),
 		piece{header: header{1, flagFailed, time.Second}, size: 2, index: 1, data: []byte("no")}.encode(),
 		beat{ledger{3, []uint64{0, 2}}, 16000, 0.5, time.Second, odds{0.01, 0.5}, report{128, 2, 7}, true, noise(1, tokenBytes), 2400}.encode(),
-		need{0, []span{{0, 1}, {5, 9}}}.encode(), need{call: 2}.encode(), working{0, 1}.encode(), report{2000, 2, 40}.encode(),
+		need{0, []span{{0, 1}, {5, 9}}}.encode(), need{call: 2}.encode(), working{0, 1}.encode(), queued{2}.encode(), report{2000, 2, 40}.encode(),
 		chunk{1, 0, 1, 0, []byte("ge")}.encode(), chunk{1, 0, 0, 2, []byte("pa")}.encode(), chunk{1, flagLast, 2, 0, nil}.encode(),
 		trainPart{1, 7}.encode(), timing{1, time.Second, time.Second, true}.encode(), grant{1, 100}.encode(), challenge{1, 2}.encode(), response{1, 2}.encode(), closeFrame{code: codeReplaced, reason: "bye"}.encode(),
 	}

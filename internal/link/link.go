@@ -112,6 +112,8 @@ type Progress struct {
 	// A wait in this end's own queue, or behind a long message that is getting
 	// through, is not the branch's silence, and counts as a sign.
 	Heard time.Time
+	// Worked is the last sign that something else than the link holds the call up: the branch's work, or a wait for the share.
+	Worked time.Time
 	// Received of the Announced bytes of reply have arrived.
 	Received, Announced int
 }

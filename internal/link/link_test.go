@@ -164,6 +164,42 @@ func TestAFarLinkInALargeFleetSendsAThirdCopy(t *testing.T) {
 	}
 }
 
+func TestWorkAndTheShareAreToldFromASlowLink(t *testing.T) {
+	worked := func(t *testing.T, call *Call) bool {
+		time.Sleep(3 * time.Second)
+		p := call.Progress()
+		if p.Received == p.Announced && p.Announced > 0 {
+			t.Fatal("nothing held the call up")
+		}
+		return !p.Worked.IsZero()
+	}
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(func(ctx context.Context, _ []byte, _ func([]byte) error) error { <-ctx.Done(); return nil })
+		if !worked(t, c.Call(t.Context(), familiar())) {
+			t.Error("a branch at work gave no sign of it")
+		}
+	})
+	for way, request := range map[string][]byte{"down": order(3500, 1, 8), "up": order(8, 1, 3500)} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			var last *Call
+			for range 60 {
+				last = c.Call(t.Context(), Request{Body: request})
+			}
+			if time.Sleep(9 * time.Second); !worked(t, last) {
+				t.Errorf("a wait for the share on the way %s gave no sign", way)
+			}
+		})
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			bed.set(shape{kbps: 8, delay: 300 * time.Millisecond})
+			if worked(t, c.Call(t.Context(), Request{Body: request})) {
+				t.Errorf("a slow way %s passed for work", way)
+			}
+		})
+	}
+}
+
 func TestWhatASmallCallCosts(t *testing.T) {
 	near := shape{kbps: 512, delay: 100 * time.Millisecond}
 	simulate(t, near, func(t *testing.T, bed *testbed) {

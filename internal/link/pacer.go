@@ -150,6 +150,15 @@ func (p *pacer) chargeTransfer(now time.Time, path *path, wireSize int, class Cl
 	}
 }
 
+// lacksCredit reports whether a transfer must wait for the share.
+func (p *pacer) lacksCredit(now time.Time, c claim, path *path) bool {
+	if p.outlasts(c, path) {
+		c.tier = min(c.tier, tierLong)
+	}
+	spent := min(p.all.spent(now, p.share), p.paced.spent(now, p.share)/leastPaced)
+	return c.class != Exempt && spent >= float64(c.tier-p.withheld(c.tier, path))
+}
+
 // next returns the transfer that may send a packet now. If there is none it
 // returns when to ask again: zero if only a new transfer or an acknowledgement
 // can change anything, or if it is the port that has no room.
@@ -162,18 +171,11 @@ func (p *pacer) next(now time.Time, path *path, port *portTurn) (winner transfer
 		return nil, 0, at
 	}
 	var best claim
-	spent := min(p.all.spent(now, p.share), p.paced.spent(now, p.share)/leastPaced)
 	for _, t := range p.transfers {
-		c := t.claim()
-		long := p.outlasts(c, path)
-		if long {
-			c.tier = min(c.tier, tierLong)
-		}
-		c.tier -= p.withheld(c.tier, path)
-		switch {
-		case c.class != Exempt && spent >= float64(c.tier):
+		switch c := t.claim(); {
+		case p.lacksCredit(now, c, path):
 			retry = sooner(retry, p.all.nextSlot())
-		case c.class != Exempt && (long || c.size > smallMessage && now.Sub(path.queuedAt) < shareWindow) && p.crowded(path):
+		case c.class != Exempt && (p.outlasts(c, path) || c.size > smallMessage && now.Sub(path.queuedAt) < shareWindow) && p.crowded(path):
 		case c.notBefore.After(now):
 			retry = sooner(retry, c.notBefore)
 		case winner == nil || c.rank < best.rank:

@@ -242,8 +242,17 @@ func (s *server) answerNeed(now time.Time, n need) {
 			s.ask(now, need{call: n.call}.encode(), 1)
 		}
 	case j.reply == nil || !s.repair(now, j.reply, n.spans):
-		s.ask(now, working{n.call}.encode(), 1)
+		if s.isQueued(now, j) {
+			s.ask(now, queued{n.call}.encode(), 1)
+		} else {
+			s.ask(now, working{n.call}.encode(), 1)
+		}
 	}
+}
+
+// isQueued reports whether a job waits for nothing but the link.
+func (s *server) isQueued(now time.Time, j *job) bool {
+	return j.gathering() || j.reply != nil && !s.pacer.lacksCredit(now, j.reply.claim(), &s.path)
 }
 
 // obey takes in a beat.
@@ -352,7 +361,7 @@ func (s *server) tick(now time.Time) time.Time {
 // tickJobs asks for what requests lack, and shows which calls are alive. One
 // sign covers all calls, so their number hardly adds to its cost.
 func (s *server) tickJobs(now time.Time) (next time.Time) {
-	var alive working
+	var alive []uint64
 	var signAt time.Time
 	every := s.workingEvery(len(s.jobs))
 	if s.pulse.silent() {
@@ -382,10 +391,20 @@ func (s *server) tickJobs(now time.Time) (next time.Time) {
 	}
 	if due(signAt, now) {
 		signAt, s.lastSign = now.Add(every), now
+		var busy working
+		var waiting queued
 		for _, call := range alive {
-			s.jobs[call].workingAt = signAt
+			j := s.jobs[call]
+			if j.workingAt = signAt; s.isQueued(now, j) {
+				waiting = append(waiting, call)
+			} else {
+				busy = append(busy, call)
+			}
 		}
-		for calls := range slices.Chunk(alive, maxWorking) {
+		for calls := range slices.Chunk(busy, maxWorking) {
+			s.signal(calls.encode(), 1)
+		}
+		for calls := range slices.Chunk(waiting, maxWorking) {
 			s.signal(calls.encode(), 1)
 		}
 	}

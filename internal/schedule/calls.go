@@ -223,13 +223,14 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 }
 
 // Progressed takes the newest sign that a call is alive: the branch said that it is
-// working, or some of a reply of the announced size has been received. It
-// matters only once the call is due.
-func (s *Scheduler) Progressed(heard time.Time, c *Call, received, announced int) {
+// working, or some of a reply of the announced size has been received. Worked is the
+// newest that it waits for the branch or the share, and not for the link. They matter only once the call is due.
+func (s *Scheduler) Progressed(heard, worked time.Time, c *Call, received, announced int) {
 	// An urgent call waits for a branch that is working, but not for a link that has slowed. Signs come in good time only from the first.
-	alive := c.Class != Urgent || received == 0 && (!c.sign.IsZero() || heard.Before(c.Due.Add(leastGrace)))
-	if announced = min(announced, c.MostBytes); alive {
+	if announced = min(announced, c.MostBytes); c.Class != Urgent {
 		c.sign = later(c.sign, heard)
+	} else if received == 0 && (!c.sign.IsZero() || worked.Before(c.Due.Add(leastGrace))) {
+		c.sign = later(c.sign, worked)
 	}
 	for _, p := range c.parts {
 		r := p.round

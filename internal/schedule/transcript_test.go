@@ -83,6 +83,7 @@ func (s *script) set() {
 		}
 		epoch := site.Epoch
 		site.Branch, site.silent, site.working = s.healthy[i], s.HasArg("silent"), s.HasArg("working")
+		site.queued = s.HasArg("queued")
 		site.repeats, site.trickles, site.signsAfter = s.HasArg("repeats"), s.HasArg("trickles"), arg(s, "signs-after", time.Duration(0))
 		site.delay, site.extraRTT = arg(s, "delay", time.Duration(0)), arg(s, "extra-rtt", time.Duration(0))
 		site.Link.RTT, site.Miss = arg(s, "rtt", seconds(site.Link.RTT)).Seconds(), arg(s, "miss", site.Miss)

@@ -54,6 +54,8 @@ type site struct {
 	signsAfter time.Duration
 	// If it trickles, each sign is one more byte of its reply.
 	trickles bool
+	// If it is queued, its signs say that the link holds its reply up.
+	queued bool
 	// A working site announces a reply of so many bytes. With anyPrefix it ignores the question's.
 	announces int
 	anyPrefix bool
@@ -179,9 +181,11 @@ func (w *world) send(c *Call) {
 	for sign := cmp.Or(s.signsAfter, 100*time.Millisecond); s.working && sign < min(s.delay, time.Minute); sign += 300 * time.Millisecond {
 		w.after(trip+sign, func() {
 			if w.open[c] && s.trickles {
-				w.Progressed(w.now, c, c.received+1, s.announces)
+				w.Progressed(w.now, w.now, c, c.received+1, s.announces)
+			} else if w.open[c] && s.queued {
+				w.Progressed(w.now, time.Time{}, c, 0, s.announces)
 			} else if w.open[c] {
-				w.Progressed(w.now, c, 0, s.announces)
+				w.Progressed(w.now, w.now, c, 0, s.announces)
 			}
 		})
 	}

@@ -22,6 +22,7 @@ type call struct {
 	request *message
 	// arrived is when the request was whole at the branch, and heard the last sign of the call at the coordinator.
 	started, arrived, heard time.Duration
+	worked                  time.Duration // as in link.Progress
 	received, announced     int
 	over                    bool
 	overAt                  time.Duration

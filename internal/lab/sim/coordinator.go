@@ -356,11 +356,18 @@ func (p *process) reportProgress() {
 		if now.Before(c.Due) {
 			continue
 		}
-		if sign := c.lastSign(); sign > 0 {
-			p.scheduler.Progressed(origin.Add(sign), c.Call, c.received, c.announced)
+		if heard, worked := c.lastSigns(); heard > 0 {
+			p.scheduler.Progressed(origin.Add(heard), timeOrZero(worked), c.Call, c.received, c.announced)
 		}
 	}
 	p.noteUsage()
+}
+
+func timeOrZero(d time.Duration) time.Time {
+	if d == 0 {
+		return time.Time{}
+	}
+	return origin.Add(d)
 }
 
 func (p *process) save() {

@@ -457,12 +457,14 @@ func (m *message) repairLater() {
 	f.after(wait(), check)
 }
 
-// lastSign returns when the coordinator last had a sign of a call, or 0.
-func (c *call) lastSign() time.Duration {
+// lastSigns returns when the coordinator last had a sign of a call, or 0, and when one that it waited for the branch or the share.
+func (c *call) lastSigns() (heard, worked time.Duration) {
 	conn, now := c.conn, c.conn.branch.fleet.now
 	sign := c.heard
 	if departed := c.request.lastSent; len(c.request.unsent) > c.request.parity && now-c.started > workingAfter {
-		sign = now
+		if sign = now; conn.down.spent() >= tierUrgent {
+			c.worked = now
+		}
 	} else if departed-c.started > workingAfter && c.heard == 0 && !c.request.repairing {
 		sign = departed
 	}
@@ -473,7 +475,10 @@ func (c *call) lastSign() time.Duration {
 	rtt := conn.branch.state.Shape.RTT
 	first, every := c.arrived+workingAfter+rtt/2, conn.known.RTT/2+50*time.Millisecond
 	if c.arrived > 0 && now >= first && conn.passing() && (c.queued == 0 || len(conn.up.queue) > 0) {
-		c.heard = max(c.heard, now-(now-first)%every)
+		said := now - (now-first)%every
+		if c.heard = max(c.heard, said); c.queued == 0 || conn.up.spent() >= tierUrgent {
+			c.worked = max(c.worked, said)
+		}
 	}
-	return max(sign, c.heard)
+	return max(sign, c.heard), c.worked
 }
