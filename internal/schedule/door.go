@@ -22,7 +22,8 @@ const (
 	followTime = 4 * time.Second
 
 	// A question is held up while the port is behind by portBacklog, or if it is familiar by twice that.
-	portBacklog = 500 * time.Millisecond
+	// One large question is no overload, and the next may queue behind it for loneBacklog.
+	portBacklog, loneBacklog = 500 * time.Millisecond, 2 * time.Second
 	// No fewer than portLinks can overload a port.
 	portLinks = 64
 
@@ -219,7 +220,13 @@ func (s *Scheduler) hasPin(asker string) bool {
 // hasPort reports whether the port is booked no further ahead than backlog, and is keeping up.
 // The booking rests on estimates, so a round of which much is overdue has the last word.
 func (s *Scheduler) hasPort(now time.Time, backlog time.Duration) bool {
-	return later(s.backlog[Urgent], s.backlog[Ordinary]).Sub(now) <= backlog && !s.isOverdue(now, Ordinary, backlog)
+	leaving, booked := 0, later(s.backlog[Urgent], s.backlog[Ordinary]).Sub(now)
+	for _, j := range s.jobs {
+		if j.class == Ordinary && j.round != nil && j.round.departed.After(now) {
+			leaving++
+		}
+	}
+	return (booked <= backlog || leaving == 1 && booked <= loneBacklog) && !s.isOverdue(now, Ordinary, backlog)
 }
 
 // isOverdue reports whether a quarter of the fleet is that late in some round of the class, or of a more urgent one.

@@ -179,18 +179,20 @@ func TestWithdrawnQuestionsKeepTheirCoresUntilTheirPlansEnd(t *testing.T) {
 }
 
 func TestQuestionsThatArePlannedTogetherDoNotOverbookThePort(t *testing.T) {
-	w := newWorld(Config{NoUpkeep: true})
-	// One call fills a slot, so one round takes a second and a half.
-	w.port = Port{Packets: 400, Bytes: 1e6}
-	for range 300 {
-		w.add(10*time.Millisecond, 2000, "west", 10)
-	}
-	served := w.served()
-	for range 3 {
-		w.Ask(w.now, &Question{K: 3, Cold: true})
-	}
-	if w.run(time.Minute); served[""] != 1 {
-		t.Errorf("of three questions, %d were served", served[""])
+	// One call fills a slot, so a round takes 1.5 s, and one more may queue behind it; or 3 s, and none may.
+	for branches, want := range map[int]int{300: 2, 600: 1} {
+		w := newWorld(Config{NoUpkeep: true})
+		w.port = Port{Packets: 400, Bytes: 1e6}
+		for range branches {
+			w.add(10*time.Millisecond, 2000, "west", 10)
+		}
+		served := w.served()
+		for range 3 {
+			w.Ask(w.now, &Question{K: 3, Cold: true})
+		}
+		if w.run(time.Minute); served[""] != want {
+			t.Errorf("of three questions on %d branches, %d were served", branches, served[""])
+		}
 	}
 }
 
@@ -203,5 +205,20 @@ func TestTheDefaultMemoryHoldsTheLongListsOfALargeFleet(t *testing.T) {
 		if need := branches * readBytes(link, &plan.Read{Up: 100 << 20}, true); need > s.jobLimit() {
 			t.Errorf("%d branches need %d bytes of %d", branches, need, s.jobLimit())
 		}
+	}
+}
+
+func TestUpkeepsMemoryGetsNoQuestionRefused(t *testing.T) {
+	w := newWorld(Config{Memory: 1 << 20})
+	for range 20 {
+		w.add(2*time.Second, 2000, "west", 300)
+	}
+	served := w.served()
+	for w.jobBytes <= w.memory()/2 {
+		w.run(100 * time.Millisecond)
+	}
+	w.Ask(w.now, &Question{K: 3, Cold: true})
+	if w.run(time.Minute); served[""] != 1 {
+		t.Error("a lone question was refused")
 	}
 }

@@ -83,7 +83,7 @@ func (s *Scheduler) release(j *job) {
 }
 
 // hasMemory reports whether a job's planned round may start, and if so makes room
-// for it. Jobs may take half of the memory, and small questions more.
+// for it. Jobs may take half of the memory, and small questions more. Upkeep's part of that holds up no question.
 func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	need, used, limit := 0, s.jobBytes, s.memory()/2
 	for i, read := range j.planned.Reads {
@@ -94,7 +94,13 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	if j.class == Urgent {
 		limit += limit / 2
 	}
-	if used+need > limit && used > 0 && !s.goesFirst(j) {
+	rivals := used
+	for _, other := range s.jobs {
+		if len(j.questions) > 0 && len(other.questions) == 0 {
+			rivals -= other.bytes
+		}
+	}
+	if rivals+need > limit && rivals > 0 && !s.goesFirst(j) {
 		return false
 	}
 	// Going on would leave out healthy branches, so it is worth waiting for the jobs that are getting somewhere.
