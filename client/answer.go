@@ -59,6 +59,9 @@ type Answer struct {
 	// has no window. The answer then covers all that each branch keeps. That starts at
 	// KeptSince unless the retention has changed or the branch's clock was in doubt.
 	KeptSince *time.Time `json:"kept_since,omitempty"`
+	// CountedSince has each counter of the question that was added to a branch after the
+	// window's start, with the latest such time. Traffic from before that may be left out.
+	CountedSince map[string]time.Time `json:"counted_since,omitempty"`
 	// Branches is how many branches the question covers, in roster RosterVersion.
 	Branches      int   `json:"branches"`
 	RosterVersion int64 `json:"roster_version"`
@@ -88,6 +91,20 @@ type Item struct {
 	Upper *Count `json:"upper"`
 	// Certain means proven to be in the top k.
 	Certain bool `json:"certain"`
+	// Also has the counters of Question.Also, at the same snapshots.
+	Also map[string]Bounds `json:"also,omitempty"`
+	// HitRatio is the share of the item's requests that were not misses, and ByteHitRatio the share of
+	// its bytes that were saved and not missed. Each is set if the answer has both its counters
+	// exactly, and every batch in the window that named one of them named the other.
+	HitRatio     *float64 `json:"hit_ratio,omitempty"`
+	ByteHitRatio *float64 `json:"byte_hit_ratio,omitempty"`
+}
+
+// Bounds enclose a total. In an exact answer they are equal.
+type Bounds struct {
+	Lower Count `json:"lower"`
+	// Upper is nil when nothing bounds the total.
+	Upper *Count `json:"upper"`
 }
 
 // A Snapshot names the state of one branch: batches 1 to Seq, or with a window
@@ -180,6 +197,8 @@ type ItemAnswer struct {
 	Since     *time.Time          `json:"since,omitempty"`
 	Until     *time.Time          `json:"until,omitempty"`
 	KeptSince *time.Time          `json:"kept_since,omitempty"`
+	// CountedSince is as in an Answer.
+	CountedSince map[string]time.Time `json:"counted_since,omitempty"`
 }
 
 // A Holder is one branch's share of an item.

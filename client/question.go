@@ -13,6 +13,8 @@ import (
 type Question struct {
 	By string
 	K  int
+	// Also names more counters to give for each item.
+	Also []string
 	// Prefix keeps only the keys that start with it.
 	Prefix string
 	// Where keeps only some branches. Each entry is LABEL=VALUE. Values of one
@@ -63,6 +65,9 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 	v := q.scope()
 	set(v, "by", q.By, q.By != "")
 	set(v, "k", strconv.Itoa(q.K), q.K != 0)
+	for _, counter := range q.Also {
+		v.Add("also", counter)
+	}
 	set(v, "prefix", q.Prefix, q.Prefix != "")
 	set(v, "max_age", q.MaxAge.String(), q.MaxAge != 0)
 	set(v, "explain", "true", q.Explain)

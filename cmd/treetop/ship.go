@@ -62,6 +62,7 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 			if !shipName.MatchString(config.Name) {
 				return usagef("give a --name of 1 to 64 letters, digits, dots, dashes and underscores, in place of %q", config.Name)
 			}
+			config.Optional = !cmd.Flags().Changed("counters")
 			if err := config.Rules.Check(); err != nil {
 				return usageError{err}
 			}
@@ -87,7 +88,7 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	flags.StringVar(&config.Name, "name", "", "the `NAME` that tells this log from others at the branch (default: the file's name)")
 	flags.StringVar(&config.Rules.Format, "format", "nginx", "the log's `FORMAT`: "+strings.Join(ship.Formats, ", "))
 	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` whose groups are named like the JSON fields (url or key, host, status, method, bytes, cache), in place of --format")
-	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to")
+	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to; of the default ones, those that the branch has")
 	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark")
 	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that the log gives none for")
 	flags.StringSliceVar(&config.Rotated, "rotated", nil, "`GLOBS` that match every rotated file and no other log, relative to LOG's folder (default: the usual names beside it)")

@@ -35,7 +35,7 @@ type Config struct {
 	HTTP     httpapi.Config
 	// Coordinators are UDP addresses, as HOST:PORT.
 	Coordinators []string
-	// Counters, Hour and Retention must be the same on every node of the fleet.
+	// Hour and Retention must be the same on every node of the fleet, and Counters but for any that are being added.
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
 	Hour, Retention time.Duration
@@ -100,6 +100,7 @@ func Open(config Config) (_ *Node, err error) {
 	if n.standing, err = openStanding(config.Dir, n.store, n.log); err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
+	n.hello.CountedSince = n.store.CountedSince()
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil

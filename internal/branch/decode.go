@@ -17,7 +17,8 @@ import (
 
 // A decoder streams the updates of one body to add, which must not keep its
 // arguments. It allocates nothing for each update, and holds only one at a time.
-type decoder func(body io.Reader, counters []string, add func(key []byte, values []uint64) error) error
+// It returns the counters that the body names.
+type decoder func(body io.Reader, counters []string, add func(key []byte, values []uint64) error) (item.CounterSet, error)
 
 // lineBuffer holds the longest TSV line several times over.
 const lineBuffer = 16 << 10
@@ -29,7 +30,7 @@ const keyColumn = -1
 
 var tab = []byte{'\t'}
 
-func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) error) error {
+func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) error) (named item.CounterSet, _ error) {
 	reader := lineReaders.Get().(*bufio.Reader)
 	reader.Reset(body)
 	defer func() {
@@ -41,9 +42,9 @@ func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) err
 	for number, more := 1, true; more; number++ {
 		line, err := reader.ReadSlice('\n')
 		if err == bufio.ErrBufferFull {
-			return fmt.Errorf("line %d is too long: a key is at most %d bytes", number, item.MaxKeyBytes)
+			return 0, fmt.Errorf("line %d is too long: a key is at most %d bytes", number, item.MaxKeyBytes)
 		} else if more = err == nil; !more && err != io.EOF {
-			return err
+			return 0, err
 		}
 		line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'})
 		switch err = nil; {
@@ -56,10 +57,15 @@ func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) err
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("line %d: %w", number, err)
+			return 0, fmt.Errorf("line %d: %w", number, err)
 		}
 	}
-	return nil
+	for _, column := range columns {
+		if column != keyColumn {
+			named = named.With(column)
+		}
+	}
+	return named, nil
 }
 
 // parseHeader returns the counter that each column holds, or keyColumn.
@@ -123,9 +129,14 @@ var errJSONShape = errors.New(`the body must be one object such as {"updates": [
 
 // decodeJSON uses jsontext because encoding/json would turn a key that is not
 // UTF-8 into another key, and needs the whole body in memory.
-func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) error) error {
+func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) error) (item.CounterSet, error) {
 	// Names are few, so repeats are found more cheaply below.
 	d := &jsonDecoder{Decoder: jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true)), counters: counters, values: make([]uint64, len(counters))}
+	err := d.body(add)
+	return d.named, err
+}
+
+func (d *jsonDecoder) body(add func([]byte, []uint64) error) error {
 	if err := d.expect('{'); err != nil {
 		return err
 	}
@@ -158,6 +169,7 @@ func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) er
 type jsonDecoder struct {
 	*jsontext.Decoder
 	counters []string
+	named    item.CounterSet
 	// key and values are those of the last update; scratch is for anything else.
 	key, scratch []byte
 	values       []uint64
@@ -203,6 +215,7 @@ func (d *jsonDecoder) update() (err error) {
 		case column == keyColumn:
 			d.key, err = d.text(d.key)
 		default:
+			d.named = d.named.With(column)
 			d.values[column], err = d.value(d.counters[column])
 		}
 		if seen[1+column] = true; err != nil {

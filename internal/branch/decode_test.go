@@ -16,7 +16,7 @@ import (
 
 // decoded returns a body's updates as "key[values]", or its error.
 func decoded(decode decoder, body string) (updates []string, err error) {
-	err = decode(iotest.OneByteReader(strings.NewReader(body)), item.DefaultCounters(), func(key []byte, values []uint64) error {
+	_, err = decode(iotest.OneByteReader(strings.NewReader(body)), item.DefaultCounters()[:2], func(key []byte, values []uint64) error {
 		updates = append(updates, fmt.Sprintf("%s%d", key, values))
 		return item.CheckKey(key)
 	})
@@ -125,8 +125,8 @@ func FuzzDecode(f *testing.F) {
 			}
 			return nil
 		}
-		_ = decodeTSV(bytes.NewReader(body), item.DefaultCounters(), add)
-		if decodeJSON(bytes.NewReader(body), item.DefaultCounters(), add) == nil && !json.Valid(body) {
+		_, _ = decodeTSV(bytes.NewReader(body), item.DefaultCounters(), add)
+		if _, err := decodeJSON(bytes.NewReader(body), item.DefaultCounters(), add); err == nil && !json.Valid(body) {
 			t.Fatal("took a body that is not JSON")
 		}
 	})

@@ -73,7 +73,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return err
 	}
 	batch := n.store.NewBatch(producer, number)
-	err = decode(body, n.config.Counters, batch.Add)
+	named, err := decode(body, n.config.Counters, batch.Add)
 	if body.err != nil || err != nil {
 		batch.Discard()
 	}
@@ -82,6 +82,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	}
+	batch.Names(named)
 	applied, err := n.store.Apply(r.Context(), batch)
 	if err != nil {
 		return explain(err)

@@ -147,7 +147,7 @@ func TestOneReadIsRefusedWithoutTheOthers(t *testing.T) {
 	s := n.newSession()
 	defer s.Close()
 	post(t, n, "", oneUpdate)
-	reply := ask(t, s, taking(valueOfA(1), &wire.Read{Pin: 2, Selection: &wire.Selection{Counter: 2}}, valueOfA(3)))
+	reply := ask(t, s, taking(valueOfA(1), &wire.Read{Pin: 2, Selection: &wire.Selection{Counter: 4}}, valueOfA(3)))
 	if reply.Refusal != nil || len(reply.Parts) != 3 {
 		t.Fatalf("got %v", reply)
 	}
@@ -197,7 +197,7 @@ func TestASnapshotLostWhileItIsReadIsNotReported(t *testing.T) {
 	n := start(t)
 	batch := n.store.NewBatch("", 0)
 	for i := range 4 * report.PageBytes / report.EntryBytes {
-		check(t, batch.Add([]byte(strconv.Itoa(i)), []uint64{1, 1}))
+		check(t, batch.Add([]byte(strconv.Itoa(i)), []uint64{1, 1, 0, 0}))
 	}
 	_, err := n.store.Apply(t.Context(), batch)
 	check(t, err)
@@ -283,7 +283,7 @@ func TestRequestsThatMakeNoSenseAreRefused(t *testing.T) {
 		taking(slices.Repeat([]*wire.Read{{Pin: 3}}, wire.MaxReads+1)...),
 		taking(&wire.Read{Pin: 4}, &wire.Read{Pin: 5, Ask: &wire.Ask{Paged: true}}),
 		reading(&wire.Read{Pin: 6}, &wire.Read{Pin: 7}),
-		taking(&wire.Read{Pin: 1, Selection: &wire.Selection{Counter: 2}}),
+		taking(&wire.Read{Pin: 1, Selection: &wire.Selection{Counter: 4}}),
 		taking(&wire.Read{Pin: 2, Selection: &wire.Selection{Since: 1}}),
 	} {
 		if reply := ask(t, s, request); refusalOf(reply) == nil {

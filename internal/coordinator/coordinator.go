@@ -41,7 +41,7 @@ type Config struct {
 	// fleet's state is kept in Dir. EtcdTLS may be nil.
 	Etcd    []string
 	EtcdTLS *tls.Config
-	// Counters, Hour and Retention must be the same on every node of the fleet.
+	// Hour and Retention must be the same on every node of the fleet, and Counters but for any that are being added.
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
 	Hour, Retention time.Duration

@@ -245,6 +245,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 		return nil, err
 	}
 	a, wait := outcome.Ranking(q, e.config.Counters[q.Selection.Counter]), time.Since(arrived)
+	a.CountedSince = outcome.CountedSince(e.config.Counters, q.Also.With(q.Selection.Counter))
 	if a.Explain != nil {
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}

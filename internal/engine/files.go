@@ -27,8 +27,8 @@ const (
 
 func (e *Engine) viewsDir() string { return filepath.Join(e.config.Dir, "views") }
 
-func (e *Engine) newChecksum() *xxh3.Hasher {
-	return xxh3.NewSeed(e.config.Secret.ID(fmt.Appendf(nil, "%s\n%q", savedFormat, e.config.Counters)).Lo)
+func (e *Engine) newChecksum(counters []string) *xxh3.Hasher {
+	return xxh3.NewSeed(e.config.Secret.ID(fmt.Appendf(nil, "%s\n%q", savedFormat, counters)).Lo)
 }
 
 // saveFiles writes and removes the files that are due.
@@ -50,7 +50,7 @@ func (e *Engine) save(path string, write func(io.Writer) error) error {
 		return err
 	}
 	defer file.Cleanup()
-	checksum, buffered := e.newChecksum(), bufio.NewWriter(file)
+	checksum, buffered := e.newChecksum(e.config.Counters), bufio.NewWriter(file)
 	if err := write(io.MultiWriter(buffered, checksum)); err != nil {
 		return err
 	}
@@ -81,10 +81,14 @@ func (e *Engine) load(path string) error {
 	if err != nil {
 		return err
 	}
-	body, checksum := data[:max(0, len(data)-8)], e.newChecksum()
-	_, _ = checksum.Write(body) // a hash cannot fail
-	if !bytes.Equal(data[len(body):], binary.LittleEndian.AppendUint64(nil, checksum.Sum64())) {
-		return errors.New("it is damaged, or from another version or fleet")
+	body := data[:max(0, len(data)-8)]
+	// It may be from before some counters were added.
+	for n := len(e.config.Counters); n > 0; n-- {
+		checksum := e.newChecksum(e.config.Counters[:n])
+		_, _ = checksum.Write(body) // a hash cannot fail
+		if bytes.Equal(data[len(body):], binary.LittleEndian.AppendUint64(nil, checksum.Sum64())) {
+			return e.scheduler.Load(time.Now(), filepath.Base(path), body)
+		}
 	}
-	return e.scheduler.Load(time.Now(), filepath.Base(path), body)
+	return errors.New("it is damaged, or from another version or fleet")
 }

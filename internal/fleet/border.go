@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -121,8 +122,10 @@ func checkHello(reply *wire.Reply) *Absence {
 	switch hello := reply.GetHello(); {
 	case hello == nil || reply.Snapshot.Epoch == 0:
 		return violation(client.ViolationHello, "its first reply lacks a hello or an epoch")
-	case len(hello.Counters) > item.MaxCounters:
+	case len(hello.Counters) == 0 || len(hello.Counters) > item.MaxCounters:
 		return violation(client.ViolationHello, "it has %d counters", len(hello.Counters))
+	case len(hello.CountedSince) > len(hello.Counters) || slices.ContainsFunc(hello.CountedSince, func(t int64) bool { return t < 0 || t > latestMillis/1000 }):
+		return violation(client.ViolationHello, "its counters cannot have been added when it says")
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type Status struct {
 	// Absence is nil if the branch can be asked. Epoch is then that of its process.
 	Absence *Absence
 	Epoch   uint64
+	// CountedSince has, for each counter that the process has, when it was added or else 0.
+	CountedSince []int64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
 	// Stats has the nominal figures of a branch that is down.
@@ -76,7 +78,7 @@ func (m *Member) Status() Status {
 	absence := b.absence
 	b.mu.Unlock()
 	if v.usable {
-		return Status{Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Epoch: v.session.epoch, CountedSince: v.session.countedSince, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{

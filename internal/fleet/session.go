@@ -37,6 +37,8 @@ type facts struct {
 	certificate *x509.Certificate
 	build       string
 	epoch       uint64
+	// countedSince has an entry for each of its counters: see wire.Hello.
+	countedSince []int64
 	// disagreement, if set, bars the connection from everything but polls.
 	disagreement error
 	// progress is the branch's whole progress at seq.
@@ -175,6 +177,8 @@ func (s *session) greet(ctx context.Context) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
+	s.countedSince = make([]int64, len(reply.Hello.Counters))
+	copy(s.countedSince, reply.Hello.CountedSince)
 	s.disagreement = wire.Disagreement(ours, reply.GetHello())
 	b.add(s)
 	s.observe(reply, before)

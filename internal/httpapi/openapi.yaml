@@ -415,6 +415,10 @@ components:
     Count: {type: string, pattern: "^[0-9]{1,20}$", description: "A decimal string, since counts pass 2^53."}
     Bound: {type: string, pattern: "^[0-9]{1,20}$", nullable: true, description: "A count, or null when nothing bounds it."}
     Counts: {type: object, description: By counter., additionalProperties: {$ref: "#/components/schemas/Count"}}
+    CountedSince:
+      type: object
+      description: Each counter of the question that was added to some branch after the window's start, with the latest such time.
+      additionalProperties: {type: string, format: date-time}
     Duration: {type: string, example: 30s}
     Epoch: {type: string, description: New at every start of a branch.}
     Seq: {type: integer, format: int64, minimum: 0, description: "How many batches a branch has applied, across restarts."}
@@ -465,6 +469,7 @@ components:
         since: {type: string, format: date-time, description: "The window really used."}
         kept_since: {type: string, format: date-time, description: "The start of the retention, for a question without a window. The answer covers all that each branch keeps, which starts there unless the retention has changed or that branch's clock was in doubt."}
         until: {type: string, format: date-time}
+        counted_since: {$ref: "#/components/schemas/CountedSince"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
@@ -496,6 +501,7 @@ components:
         since: {type: string, format: date-time}
         kept_since: {type: string, format: date-time}
         until: {type: string, format: date-time}
+        counted_since: {$ref: "#/components/schemas/CountedSince"}
 
     Snapshots:
       type: object

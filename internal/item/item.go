@@ -22,9 +22,6 @@ const (
 	MaxCounters = 8
 )
 
-// DefaultCounters returns the counters of a fleet that names none of its own.
-func DefaultCounters() []string { return []string{"requests", "bytes_saved"} }
-
 // CheckKey says why key cannot name an item, or returns nil.
 func CheckKey(key []byte) error {
 	if len(key) == 0 || len(key) > MaxKeyBytes {

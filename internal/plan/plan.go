@@ -81,6 +81,8 @@ type Branch struct {
 	Link   Link
 	// Epoch is that of the branch's process. One that has restarted has lost its bases.
 	Epoch uint64
+	// Counters, if not 0, is how many it has. That differs from the coordinator while some are being added.
+	Counters int
 	// Last is the branch's newest report on this view, or nil. Other bounds a
 	// branch that has none: it is on the same keys or, if Wider, on more of them.
 	Last, Other *report.Report

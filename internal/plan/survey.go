@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -79,9 +80,9 @@ func (s *Survey) askForLists() *Round {
 		order[b] = b
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(s.members[b].Link.Up, s.members[a].Link.Up) })
-	// Each counter has its longest lists on other links.
+	// Each counter has its longest lists on other links. Any number of the first counters are spread about evenly.
 	deep := order[:len(order)/10]
-	from := s.counter * len(deep) / len(s.catalogues)
+	from := int(bits.Reverse8(uint8(s.counter))) * len(deep) / 256
 	copy(deep, slices.Concat(deep[from:], deep[:from]))
 	depths, depth := make([]int, len(order)), surveyDepth*math.Sqrt(float64(len(order)))
 	for i, b := range order {

@@ -33,6 +33,10 @@ type Outcome struct {
 	explain client.Explanation
 	// holders has the branches at which a key that was looked up is above 0.
 	holders []holder
+	// counters is how many of the coordinator's the branches that answered a lookup all have.
+	counters int
+	// countedSince has the latest time at which one of the branches gained each counter, or 0.
+	countedSince [item.MaxCounters]int64
 }
 
 // found is one branch's part in an outcome. Its snapshot's epoch is 0 if it has none.
@@ -93,6 +97,7 @@ func (s *Scheduler) answerLookup(now time.Time, j *job, replies []*report.Reply)
 	o, err := s.newOutcome(now, j, client.Explanation{})
 	for i := 0; err == nil && i < len(replies); i++ {
 		if reply := replies[i]; reply != nil {
+			o.counters = min(o.counters, len(reply.Values))
 			if o.branches[i].snapshot = reply.Snapshot; slices.Max(reply.Values) > 0 {
 				o.holders = append(o.holders, holder{j.members[i].Name, j.members[i].Labels, reply.Values})
 			}
@@ -106,7 +111,7 @@ func (s *Scheduler) answerLookup(now time.Time, j *job, replies []*report.Reply)
 func (s *Scheduler) newOutcome(now time.Time, j *job, explain client.Explanation) (*Outcome, error) {
 	o := &Outcome{
 		selection: j.selection, k: j.k, rosterVersion: j.rosterVersion, start: j.start, end: now,
-		branches: make([]found, len(j.members)), missing: []client.Missing{}, explain: explain,
+		branches: make([]found, len(j.members)), missing: []client.Missing{}, explain: explain, counters: s.config.Counters,
 	}
 	o.explain.SharedBy, o.explain.Rounds, o.explain.Seconds = len(j.questions), append([]client.Round{}, j.rounds...), now.Sub(j.start).Seconds()
 	o.explain.OwnSeconds = o.explain.Seconds
@@ -115,6 +120,9 @@ func (s *Scheduler) newOutcome(now time.Time, j *job, explain client.Explanation
 	}
 	var refused []client.Missing
 	for i, b := range j.members {
+		for counter, since := range b.CountedSince {
+			o.countedSince[counter] = max(o.countedSince[counter], since)
+		}
 		absence := j.absences[i]
 		if o.branches[i] = (found{name: b.Name, missing: absence != nil}); absence == nil {
 			continue
@@ -202,14 +210,32 @@ func (o *Outcome) Ranking(q *Question, counter string) *client.Answer {
 	return a
 }
 
-// Item words the outcome of a question with a Key.
+// CountedSince returns, by name, when those of some counters were added that are younger than the window.
+func (o *Outcome) CountedSince(names []string, counters item.CounterSet) (since map[string]time.Time) {
+	for counter, name := range names {
+		if added := o.countedSince[counter]; counters.Has(counter) && added > o.selection.Since {
+			if since == nil {
+				since = map[string]time.Time{}
+			}
+			since[name] = time.Unix(added, 0).UTC()
+		}
+	}
+	return since
+}
+
+// Item words the outcome of a question with a Key. It leaves out a counter that not all the branches have yet.
 func (o *Outcome) Item(q *Question, counters []string) *client.ItemAnswer {
 	a := &client.ItemAnswer{Status: client.Incomplete, Key: q.Key, Lower: map[string]client.Count{}, Holders: []client.Holder{}}
 	a.Snapshots, a.Missing = o.snapshotsByName(), o.missingWithAges()
+	counters = counters[:o.counters]
+	a.CountedSince = o.CountedSince(counters, math.MaxUint8)
 	for _, counter := range counters {
 		a.Lower[counter] = 0
 	}
 	for _, h := range o.holders {
+		if slices.Max(h.values[:o.counters]) == 0 {
+			continue
+		}
 		named := client.Holder{Branch: h.name, Labels: h.labels, Values: map[string]client.Count{}}
 		for i, counter := range counters {
 			named.Values[counter] = client.Count(h.values[i])

@@ -33,6 +33,8 @@ type job struct {
 	rosterVersion int64
 	class         Class
 	selection     item.Selection
+	// also has the counters that go beside the selection's.
+	also item.CounterSet
 	// view is nil for a job that leaves no reports.
 	view      *view
 	questions []*Question
@@ -80,19 +82,20 @@ func (j *job) lose(member int, absence *Absence) {
 }
 
 // newJob starts a job, whose caller fills in make and finish. It leaves out the
-// branches that are down and, unless someone has asked to wait, those that are stuck.
-func (s *Scheduler) newJob(now time.Time, class Class, selection item.Selection, members []*branch, wait, budget time.Duration) *job {
+// branches that are down or lack a counter and, unless someone has asked to wait, those that are stuck.
+func (s *Scheduler) newJob(now time.Time, class Class, selection item.Selection, also item.CounterSet, members []*branch, wait, budget time.Duration) *job {
 	s.lastPin++
 	// Plans rest on estimated rates, so one that was within budget gets room to be wrong.
 	j := &job{
-		pin: s.lastPin, rosterVersion: s.RosterVersion, class: class, selection: selection, members: members, absences: make([]*Absence, len(members)),
+		pin: s.lastPin, rosterVersion: s.RosterVersion, class: class, selection: selection, also: also,
+		members: members, absences: make([]*Absence, len(members)),
 		pinned: make([]bool, len(members)), held: make([]int, len(members)), start: now, budget: budget, end: now.Add(budget + budget/2),
 	}
 	if wait > 0 {
 		j.budget, j.waitUntil, j.end = max(wait, leastRound), now.Add(wait), now.Add(wait)
 	}
 	for i, b := range members {
-		if j.absences[i] = b.Absence; b.Absence == nil && wait == 0 && b.stuck(now, class) {
+		if j.absences[i] = b.absence(also.With(selection.Counter)); j.absences[i] == nil && wait == 0 && b.stuck(now, class) {
 			j.absences[i] = stillLate
 		}
 		if j.absences[i] != nil {
@@ -117,7 +120,7 @@ func (s *Scheduler) link(j *job, b *branch) plan.Link {
 func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	branches := make([]plan.Branch, len(j.members))
 	for i, b := range j.members {
-		branches[i] = plan.Branch{Number: b.number, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
+		branches[i] = plan.Branch{Number: b.number, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b), Counters: len(b.CountedSince)}
 	}
 	return branches
 }
@@ -130,7 +133,7 @@ func (s *Scheduler) startQuestion(now time.Time, q *Question) {
 	if q.isSmall(guide != nil) {
 		class = Urgent
 	}
-	j := s.newJob(now, class, q.Selection, q.members, q.Wait, defaultBudget)
+	j := s.newJob(now, class, q.Selection, q.Also, q.members, q.Wait, defaultBudget)
 	j.view, j.familiar = q.view, guide != nil
 	j.serve(q)
 	switch {

@@ -152,6 +152,7 @@ type Hint struct {
 	Prefix       []byte
 	Since, Until int64
 	Where        string
+	Also         item.CounterSet `json:",omitempty"`
 	K, Asks      int
 	Asked        int64
 }
@@ -163,10 +164,10 @@ const mostHints = 256
 func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint {
 	for _, h := range theirs {
 		asked := time.Unix(h.Asked, 0)
-		if h.Counter < 0 || h.Counter >= len(s.counters) || h.K < 1 || h.K > plan.MaxK || now.Sub(asked) > viewLife {
+		if h.Counter < 0 || h.Counter >= len(s.counters) || !h.Also.Within(len(s.counters)) || h.K < 1 || h.K > plan.MaxK || now.Sub(asked) > viewLife {
 			continue
 		}
-		key := keyOf(&Question{K: h.K, Selection: item.Selection{Counter: h.Counter, Prefix: string(h.Prefix), Since: h.Since, Until: h.Until}})
+		key := keyOf(&Question{K: h.K, Also: h.Also, Selection: item.Selection{Counter: h.Counter, Prefix: string(h.Prefix), Since: h.Since, Until: h.Until}})
 		if key.Where = h.Where; s.all[key] != nil || len(s.all) < maxViews/2 {
 			v := s.view(key)
 			v.k, v.asks, v.asked, v.hinted = max(v.k, h.K), max(v.asks, h.Asks), later(v.asked, asked), v.hinted || v.asks == 0
@@ -176,7 +177,7 @@ func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint 
 	for _, v := range views[:min(len(views), mostHints)] {
 		h := Hint{
 			Counter: v.key.Counter, Prefix: []byte(v.key.Prefix), Since: v.key.Since, Until: v.key.Until, Where: v.key.Where,
-			K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix(),
+			Also: v.key.Also, K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix(),
 		}
 		if v.asks > 0 && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
 			ours[v.key.name()], v.shared = h, h

@@ -44,8 +44,10 @@ type Config struct {
 type Question struct {
 	Selection item.Selection
 	K         int
-	Key       string
-	Where     map[string][]string
+	// Also has the other counters that each item is to have. TPUT takes none.
+	Also  item.CounterSet
+	Key   string
+	Where map[string][]string
 	// Wait is how long to wait for slow branches and large transfers; 0 leaves that to each link.
 	Wait time.Duration
 	// MaxAge lets an answer serve whose snapshots were asked for up to that long ago.

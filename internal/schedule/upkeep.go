@@ -63,6 +63,9 @@ type upkeep struct {
 
 // A counter is what all views of one counter share.
 type counter struct {
+	// inUse means that it has a standing view, watches and surveys.
+	inUse bool
+
 	catalogue      *plan.Catalogue
 	catalogueBytes int
 	// surveyed has when each branch last was, by its number.
@@ -161,10 +164,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	if !now.Before(s.next) {
 		s.allowance = min(s.allowance+upkeepShare*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
 		s.next = now.Add(upkeepEvery)
-		for i := range s.counters {
-			v := s.standingView(i)
-			v.standing, v.k = true, max(v.k, standingK)
-		}
+		s.chooseCounters(now)
 		s.watch(now)
 		// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
 		s.survey(now)
@@ -173,12 +173,31 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.wakeBy(s.next)
 }
 
+// chooseCounters has upkeep done for the first few counters, and for any other while questions rank by it.
+func (s *Scheduler) chooseCounters(now time.Time) {
+	var ranked item.CounterSet
+	for _, v := range s.all {
+		if v.asks > 0 && now.Sub(v.asked) <= viewLife {
+			ranked = ranked.With(v.key.Counter)
+		}
+	}
+	for i := range s.counters {
+		c := &s.counters[i]
+		if c.inUse = i < item.ReadyCounters || ranked.Has(i); c.inUse {
+			v := s.standingView(i)
+			v.standing, v.k = true, max(v.k, standingK)
+		} else if v := s.all[viewKey{Selection: item.Selection{Counter: i}}]; v != nil {
+			v.standing = false
+		}
+	}
+}
+
 // standingView is that of all keys and branches. It bounds a branch that has gone away, whatever is asked.
 func (s *Scheduler) standingView(counter int) *view {
 	return s.view(viewKey{Selection: item.Selection{Counter: counter}})
 }
 
-// watch asks the next part of the fleet what is rising, by every counter.
+// watch asks the next part of the fleet what is rising, by every counter in use.
 func (s *Scheduler) watch(now time.Time) {
 	if s.watching > 0 || now.Sub(s.watched) < watchEvery {
 		return
@@ -193,10 +212,13 @@ func (s *Scheduler) watch(now time.Time) {
 	s.turn, s.watched = s.turn+1, now
 	for i := 0; i < len(s.counters) && len(members) > 0; i++ {
 		c, tau := &s.counters[i], uint64(1)
+		if !c.inUse {
+			continue
+		}
 		if guess := s.standingView(i).guess; guess != nil {
 			tau = guess.Tau
 		}
-		j := s.newJob(now, Background, item.Selection{Counter: i}, members, 0, upkeepBudget)
+		j := s.newJob(now, Background, item.Selection{Counter: i}, 0, members, 0, upkeepBudget)
 		j.hasty, j.free, s.watching = true, true, s.watching+1
 		j.make = func() plan.Job { return c.watcher.NewWatch(s.planFleet(), s.planBranches(j), c.tag, tau) }
 		j.finish = func(time.Time) {
@@ -227,7 +249,9 @@ func (s *Scheduler) survey(now time.Time) {
 	if s.surveying || s.allowance <= 0 {
 		return
 	}
-	s.surveyTurn++
+	for s.surveyTurn++; !s.counters[s.surveyTurn%len(s.counters)].inUse; {
+		s.surveyTurn++
+	}
 	i := s.surveyTurn % len(s.counters)
 	c := &s.counters[i]
 	if now.Before(c.nextSurvey) {
@@ -241,7 +265,7 @@ func (s *Scheduler) survey(now time.Time) {
 	}
 	due := 0
 	for _, b := range s.roster {
-		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.stuck(now, Background) && stale(b, surveyGrowth) {
+		if _, _, listed := c.catalogue.Surveyed(b.number); b.absence(item.CounterSet(0).With(i)) == nil && !b.stuck(now, Background) && stale(b, surveyGrowth) {
 			// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
 			if due++; (!listed || c.lacksOutline(now, b.number)) && now.Sub(c.nextSurvey) > time.Minute {
 				due = len(s.roster)
@@ -252,7 +276,7 @@ func (s *Scheduler) survey(now time.Time) {
 	if due <= max(len(s.roster)/10, min(1, len(s.roster)-1)) {
 		return
 	}
-	j := s.newJob(now, Background, item.Selection{Counter: i}, s.roster, 0, surveyBudget)
+	j := s.newJob(now, Background, item.Selection{Counter: i}, 0, s.roster, 0, surveyBudget)
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Those that will soon be due go along.
@@ -336,8 +360,9 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 		v.notBefore = now.Add(mostRefresh)
 		return false
 	}
+	present := func(b *branch) bool { return b.absence(v.key.Also.With(v.key.Counter)) == nil }
 	lacksBase := func(b *branch) bool {
-		return b.Absence == nil && !b.late && !b.stuck(now, Background) && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
+		return present(b) && !b.late && !b.stuck(now, Background) && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
 	}
 	var lacking []*branch
 	for _, b := range members {
@@ -345,11 +370,10 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 			lacking = append(lacking, b)
 		}
 	}
-	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 ||
-		!slices.ContainsFunc(members, func(b *branch) bool { return b.Absence == nil }) {
+	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 || !slices.ContainsFunc(members, present) {
 		return false
 	}
-	j := s.newJob(now, Background, v.key.Selection, members, 0, upkeepBudget)
+	j := s.newJob(now, Background, v.key.Selection, v.key.Also, members, 0, upkeepBudget)
 	j.view, j.k = v, v.k
 	if anew {
 		s.warm(j)

@@ -38,10 +38,11 @@ type viewKey struct {
 	// Where is in JSON with its values sorted, or empty for the whole roster.
 	Where string
 	Tier  int
+	Also  item.CounterSet
 }
 
 func keyOf(q *Question) viewKey {
-	key := viewKey{Selection: q.Selection, Tier: tierOf(q.K)}
+	key := viewKey{Selection: q.Selection, Tier: tierOf(q.K), Also: q.Also}
 	if len(q.Where) > 0 {
 		sorted := map[string][]string{}
 		for label, values := range q.Where {
@@ -142,14 +143,17 @@ func (s *Scheduler) viewFor(now time.Time, q *Question) *view {
 // do not count, so that a flood of them displaces no view.
 func (v *view) count(now time.Time, questions int) { v.asks, v.asked = v.asks+questions, now }
 
-// guideFor returns the view that makes q familiar: its own, or else one that is kept for a larger k. It may be nil.
+// guideFor returns the view that makes q familiar: its own, or else one that is kept
+// for a larger k, or with other counters beside. It may be nil.
 func (s *Scheduler) guideFor(q *Question) *view {
 	if q.view == nil || q.view.guess.Covers(q.K) {
 		return q.view
 	}
 	for key := q.view.key; key.Tier < len(tiers); key.Tier++ {
-		if v := s.all[key]; v != nil && v.guess.Covers(q.K) {
-			return v
+		for also := range 1 << s.config.Counters {
+			if key.Also = item.CounterSet(also); s.all[key] != nil && s.all[key].guess.Covers(q.K) {
+				return s.all[key]
+			}
 		}
 	}
 	return nil

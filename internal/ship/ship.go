@@ -22,9 +22,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/http"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
@@ -57,6 +55,8 @@ type Config struct {
 	// Name tells this log from the others that are shipped to the branch.
 	Name  string
 	Rules Rules
+	// Optional leaves out those of the Rules' counters that the branch lacks, for as long as it does. Otherwise that is an error.
+	Optional bool
 	// FromEnd skips what the files hold now, if the ledger is new or older than
 	// the branch. Otherwise it does nothing.
 	FromEnd bool
@@ -76,7 +76,7 @@ type shipper struct {
 	source *source
 	ledger *ledger
 	parser *parser
-	rules  uint32 // the position of Rules in the ledger
+	rules  uint32 // the position of the parser's rules in the ledger
 
 	started     bool      // the ledger has been checked against the branch
 	settled     bool      // the branch held batch ledger.Last when last heard from
@@ -132,13 +132,12 @@ func newShipper(config Config) (*shipper, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(l.Rules, config.Rules.equal) {
-		l.Rules = append(l.Rules, config.Rules)
+	s := &shipper{
+		Config: config, metrics: newMetrics(config.Registerer), source: newSource(config.Log, config.Rotated), ledger: l,
+		warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{},
 	}
-	return &shipper{
-		Config: config, metrics: newMetrics(config.Registerer), source: newSource(config.Log, config.Rotated), ledger: l, parser: parser,
-		rules: uint32(slices.IndexFunc(l.Rules, config.Rules.equal)), warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{},
-	}, nil
+	s.use(parser)
+	return s, nil
 }
 
 func (s *shipper) close() error {
@@ -262,7 +261,10 @@ func (s *shipper) takeUp() error {
 
 // announce leaves the empty batch under the bare name. A restored branch waits to hear it again.
 func (s *shipper) announce(ctx context.Context) error {
-	receipt, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewBatch(s.Rules.Counters...), Retrying: s.failed})
+	if _, err := s.fitCounters(ctx); err != nil {
+		return err
+	}
+	receipt, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewBatch(s.parser.Counters...), Retrying: s.failed})
 	s.epoch = receipt.Epoch
 	return err
 }
@@ -292,40 +294,22 @@ func (s *shipper) settle(ctx context.Context) error {
 	}
 	// A new, empty batch serves as well. It is cheap to repeat, and it needs no
 	// lines, which are a loss only if the branch lacks them too.
-	return s.send(ctx, client.NewBatch(s.Rules.Counters...), extent{Rules: s.rules})
+	return s.send(ctx, client.NewBatch(s.parser.Counters...), extent{Rules: s.rules})
 }
 
 func (s *shipper) newReplay(ctx context.Context) *replay {
 	return &replay{
-		source: s.source, ledger: s.ledger, counters: s.Rules.Counters, parsers: map[uint32]*parser{s.rules: s.parser},
+		source: s.source, ledger: s.ledger, counters: s.parser.Counters, parsers: map[uint32]*parser{s.rules: s.parser},
 		parserFor: func(rules Rules) (*parser, error) { return s.parserFor(ctx, rules) },
 	}
 }
 
-// parserFor compiles earlier rules, less the counters that the fleet has dropped since.
-func (s *shipper) parserFor(ctx context.Context, rules Rules) (*parser, error) {
-	var kept []string
-	for _, counter := range rules.Counters {
-		if !slices.Contains(s.Rules.Counters, counter) {
-			// The empty batch under the bare name changes nothing, but has its counters checked.
-			_, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewBatch(counter), Retrying: s.failed})
-			if p, ok := errors.AsType[*client.Problem](err); ok && p.Status == http.StatusBadRequest {
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-		}
-		kept = append(kept, counter)
-	}
-	if kept == nil {
-		return nil, nil
-	}
-	rules.Counters = kept
-	return rules.compile()
-}
-
 // leaveOut decides what to send in place of a batch that the branch will never take, so that later ones can follow.
-func (s *shipper) leaveOut(batch *client.Batch, why *client.Problem) (*client.Batch, error) {
+func (s *shipper) leaveOut(ctx context.Context, batch *client.Batch, why *client.Problem) (*client.Batch, error) {
+	// A branch that was set up anew may have fewer counters. The next poll makes the batch again, without the others.
+	if changed, err := s.fitCounters(ctx); changed || err != nil {
+		return nil, cmp.Or(err, errFewerCounters)
+	}
 	if batch.Len() == 0 {
 		return nil, why // the fault is in the settings
 	}
@@ -361,7 +345,10 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	}
 	s.settled = false
 	receipt, err := s.Client.Deliver(ctx, client.Delivery{
-		Producer: s.ledger.Producer, Number: s.ledger.Last, Batch: batch, New: isNew, Earlier: earlier, Refused: s.leaveOut, Retrying: s.failed,
+		Producer: s.ledger.Producer, Number: s.ledger.Last, Batch: batch, New: isNew, Earlier: earlier, Retrying: s.failed,
+		Refused: func(batch *client.Batch, why *client.Problem) (*client.Batch, error) {
+			return s.leaveOut(ctx, batch, why)
+		},
 	})
 	if lost > 0 {
 		s.Logger.Error("some batches could not be replayed, because their logs are gone; the branch stays behind until you run 'treetop accept-loss'",

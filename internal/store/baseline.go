@@ -270,16 +270,16 @@ func (p *Snapshot) saveBaseline() error {
 		return err
 	}
 	defer previous.close()
-	return p.store.folder.writeBlocks(fileName(baselineKind, p.Seq()), func(w *blockWriter) error { return p.writeColumns(w, previous) })
+	return p.store.folder.writeBlocks(fileName(baselineKind, p.Seq()), func(w *blockWriter) error { return p.writeColumns(w, b.Counters, previous) })
 }
 
-// writeColumns writes each counter of each chunk, less its value at a baseline.
-func (p *Snapshot) writeColumns(w *blockWriter, less *baselineReader) error {
+// writeColumns writes so many counters of each chunk, less its value at a baseline.
+func (p *Snapshot) writeColumns(w *blockWriter, counters int, less *baselineReader) error {
 	pinned, values, base := &baselineReader{pin: p}, new(column), new(column)
 	var block []byte
 	for chunk := range blocksFor(int(p.slots), chunkSlots) {
 		p.store.pace.background()
-		for counter := range p.store.opts.Counters {
+		for counter := range counters {
 			if err := cmp.Or(pinned.columnLess(less, chunk, counter, values, base), w.err); err != nil {
 				return err
 			}

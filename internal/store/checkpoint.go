@@ -138,11 +138,24 @@ type checkpoint struct {
 // beginCheckpoint is the committer's part: it draws the line, and leaves the
 // writing to another goroutine.
 func (s *Store) beginCheckpoint() error {
-	c := &s.committer
-	if err := c.log.rotate(); err != nil {
-		return s.logFailed(c.doubts, err)
+	cp, err := s.newCheckpoint()
+	if err != nil {
+		return err
 	}
 	done := make(chan struct{})
+	s.committer.checkpointed = done
+	s.workers.Go(func() {
+		defer close(done)
+		cp.run()
+	})
+	return nil
+}
+
+func (s *Store) newCheckpoint() (*checkpoint, error) {
+	c := &s.committer
+	if err := c.log.rotate(); err != nil {
+		return nil, s.logFailed(c.doubts, err)
+	}
 	s.mu.Lock()
 	cp := &checkpoint{Store: s, pin: s.pinLocked(s.opts.Now(), true)}
 	for _, seq := range slices.Sorted(maps.Keys(s.unsaved)) {
@@ -151,12 +164,8 @@ func (s *Store) beginCheckpoint() error {
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
 	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Ledger: cp.pin.ledger}
-	c.logged, c.changes, c.checkpointed = 0, 0, done
-	s.workers.Go(func() {
-		defer close(done)
-		cp.run()
-	})
-	return nil
+	c.logged, c.changes = 0, 0
+	return cp, nil
 }
 
 // unusedHome returns a home that no keys have.
@@ -292,7 +301,7 @@ func (cp *checkpoint) write() error {
 
 // writeValues writes every counter, and then every slot's home.
 func (cp *checkpoint) writeValues(w *blockWriter) error {
-	if err := cp.pin.writeColumns(w, &baselineReader{}); err != nil {
+	if err := cp.pin.writeColumns(w, len(cp.state.Counters), &baselineReader{}); err != nil {
 		return err
 	}
 	var block []byte

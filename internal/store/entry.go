@@ -131,7 +131,7 @@ func (s *Store) applyUpdates(d *decoder) error {
 		}
 		values := r.row(slot)[2:]
 		s.history.save(slot, values)
-		for c := range values {
+		for c := range s.loggedCounters {
 			old, increment := values[c]&item.MaxValue, d.uvarint()
 			if increment > item.MaxValue-old {
 				return ErrOverflow
@@ -165,7 +165,7 @@ func (s *Store) applyEvent(e *event) error {
 		}
 		s.rows.unbind(slot)
 	}
-	e.upgrade(s.ledger, len(s.opts.Counters))
+	e.upgrade(s.ledger, s.loggedCounters)
 	if e.Retire != nil && e.Retire.Horizon > s.ledger.Horizon {
 		s.committer.changes++
 	}

@@ -331,7 +331,7 @@ func (p *Snapshot) inIDOrder(keys []uint64) ([]uint32, error) {
 	return slots, nil
 }
 
-// warm asks about each counter of all keys, so that no real question is the first.
+// warm asks about all keys, by each counter that is kept ready or in use, so that no real question is the first.
 func (s *Store) warm() {
 	p := s.Pin()
 	defer p.Close()
@@ -340,8 +340,20 @@ func (s *Store) warm() {
 	}
 }
 
+// isRankedBy reports whether a counter's largest values among all keys have been looked for.
+func (p *Snapshot) isRankedBy(counter int) (ranked bool) {
+	_ = p.read(func() {
+		t := p.store.tallies.all[p.store.tallies.standing[counter]]
+		ranked = t != nil && slices.Contains(p.store.tallies.following[counter], t)
+	})
+	return ranked
+}
+
 func (p *Snapshot) warm() {
 	for counter := range p.store.opts.Counters {
+		if counter >= item.ReadyCounters && !p.isRankedBy(counter) {
+			continue
+		}
 		// Any failure will be met again by whoever really asks.
 		if t, err := p.Select(item.Selection{Counter: counter}); err == nil && t.ready() {
 			levels, level := t.Histogram(), item.Level(item.Levels-1)

@@ -57,7 +57,7 @@ func openAgreed(opts Options) (*Store, error) {
 }
 
 func testOptions(fs vfs.FS, c *clock) Options {
-	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, FS: fs, Now: c.now, Uptime: c.uptime, limits: tinyLimits}
+	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, Counters: item.DefaultCounters()[:2], FS: fs, Now: c.now, Uptime: c.uptime, limits: tinyLimits}
 }
 
 func mustOpen(t testing.TB, opts Options) *Store {

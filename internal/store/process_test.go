@@ -155,7 +155,7 @@ func TestKill(t *testing.T) {
 
 // tsv returns the rows of a batch.
 func tsv(fill func(adder)) string {
-	var body []byte
+	body := []byte("key\t" + strings.Join(item.DefaultCounters(), "\t") + "\n")
 	fill(func(key []byte, values []uint64) error {
 		body = append(body, key...)
 		for _, v := range values {
@@ -173,7 +173,7 @@ func BenchmarkBranch(b *testing.B) {
 	fleet := launchtest.Start(b, launch.Spec{Branches: 1, Links: launch.NoLinks})
 	branch, t := fleet.Branches[0], traffic{*benchKeys}
 	apply := func(fill func(adder)) error {
-		if status := post(branch.URL+"/v1/updates", tsv(fill)); status != http.StatusOK {
+		if status := postWhole(branch.URL+"/v1/updates", tsv(fill)); status != http.StatusOK {
 			return fmt.Errorf("status %d", status)
 		}
 		return nil

@@ -30,8 +30,8 @@ func (s *Store) open() (err error) {
 		return fmt.Errorf("the folder belongs to branch %q, not %q; use that branch's identity, or another folder", theirs.Branch, s.owner.Branch)
 	case theirs.SecretCheck != s.owner.SecretCheck:
 		return fmt.Errorf("the folder belongs to a fleet with another secret; use an identity from that fleet, or another folder")
-	case !slices.Equal(theirs.Counters, s.owner.Counters):
-		return fmt.Errorf("the folder has the counters %q, not %q; name those, or use another folder", theirs.Counters, s.owner.Counters)
+	case !item.Extends(s.owner.Counters, theirs.Counters):
+		return fmt.Errorf("the folder has the counters %q, not %q; name those first and any new ones after them, or use another folder", theirs.Counters, s.owner.Counters)
 	}
 	// The last run may have died between renaming a file and syncing the folder.
 	if err := s.folder.sync(); err != nil {
@@ -44,9 +44,12 @@ func (s *Store) open() (err error) {
 	if s.committer.log, err = newest.resume(); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	s.logEnd = s.committer.log.end
 	if s.ledger.Horizon > 0 && s.opts.Retention == 0 {
 		return fmt.Errorf("the folder has been kept with a retention and no longer has lifetime totals; set one, as long as you like")
+	}
+	s.logEnd = s.committer.log.end
+	if err := s.addCounters(); err != nil {
+		return err
 	}
 	if err := s.sweep(); err != nil {
 		s.opts.Logger.Warn("could not remove old files", "error", err)
@@ -85,7 +88,7 @@ func (f folder) initialize(o owner) error {
 // recover loads the checkpoint s.saved and replays the log. It writes nothing,
 // and returns the newest segment, closed.
 func (s *Store) recover() (*segment, error) {
-	s.ledger = s.saved.Ledger.clone()
+	s.ledger, s.loggedCounters = s.saved.Ledger.clone(), len(s.saved.Counters)
 	s.rows = newRows(len(s.opts.Counters))
 	s.history.width = 2 + len(s.opts.Counters)
 	if err := s.loadValues(); err != nil {
@@ -114,15 +117,15 @@ func (s *Store) loadValues() error {
 		return err
 	}
 	defer file.close()
-	r, chunks := s.rows, blocksFor(int(s.saved.Slots), chunkSlots)
+	r, chunks, counters := s.rows, blocksFor(int(s.saved.Slots), chunkSlots), len(s.saved.Counters)
 	values := new(column)
 	var buf []byte
 	for chunk := range chunks {
 		first := uint32(chunk * chunkSlots)
 		n := min(chunkSlots, s.saved.Slots-first)
-		for counter := range r.counters {
+		for counter := range counters {
 			clear(values[:])
-			if err := values.add(file, chunk*r.counters+counter, &buf); err != nil {
+			if err := values.add(file, chunk*counters+counter, &buf); err != nil {
 				return err
 			}
 			for i, v := range values[:n] {
@@ -130,7 +133,7 @@ func (s *Store) loadValues() error {
 				r.largest = max(r.largest, v)
 			}
 		}
-		block := chunks*r.counters + chunk
+		block := chunks*counters + chunk
 		homes, err := file.read(block, &buf)
 		if err != nil {
 			return err

@@ -46,7 +46,7 @@ import (
 	"github.com/fernway/treetop/internal/uptime"
 )
 
-// DefaultKeyLimit is about 800 MB of memory with two counters.
+// DefaultKeyLimit is about 1.1 GB of memory with four counters.
 const DefaultKeyLimit = 20_000_000
 
 // Options say where a store lives and whose it is.
@@ -54,7 +54,7 @@ type Options struct {
 	Dir    string
 	Branch string
 	Secret item.Secret
-	// Counters names the counters. Nil means item.DefaultCounters.
+	// Counters names the counters. Nil means item.DefaultCounters. A folder that has only the first few gains the rest.
 	Counters []string
 	// Hour is the time between baselines, in whole seconds. Zero means an hour.
 	Hour time.Duration
@@ -141,6 +141,8 @@ type Store struct {
 	owner   owner
 	epoch   uint64
 	metrics *metrics
+	// loggedCounters is how many increments an update has in the log. Once Open has returned, that is all.
+	loggedCounters int
 
 	queue     queue
 	committer committer
@@ -196,7 +198,7 @@ type Store struct {
 }
 
 // Open opens the store in opts.Dir, creating it if need be. It refuses a folder
-// that is in use, damaged, or of another branch, secret or list of counters.
+// that is in use, damaged, or of another branch or secret, or that has other counters.
 func Open(opts Options) (*Store, error) {
 	if err := opts.complete(); err != nil {
 		return nil, err
@@ -276,9 +278,6 @@ func (s *Store) release() error {
 	}
 	return s.lock.Close()
 }
-
-// Counters returns the names of the counters, in order.
-func (s *Store) Counters() []string { return slices.Clone(s.opts.Counters) }
 
 // NextBatch returns the number that the producer's next batch must have.
 func (s *Store) NextBatch(producer string) uint64 {

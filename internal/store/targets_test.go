@@ -47,7 +47,7 @@ func scramble(x uint64) uint64 {
 }
 
 // update returns the key of a rank, and what so many requests add to it.
-func (traffic) update(key []byte, rank int, requests uint64) ([]byte, [2]uint64) {
+func (traffic) update(key []byte, rank int, requests uint64) ([]byte, [4]uint64) {
 	var random [32]byte
 	x := uint64(rank)
 	for i := 0; i < len(random); i += 8 {
@@ -56,7 +56,7 @@ func (traffic) update(key []byte, rank int, requests uint64) ([]byte, [2]uint64)
 	}
 	size := uint64(min(4000/math.Pow(float64(x>>11+1)/(1<<53), 1/1.2), 1e8)) // Pareto
 	key = append(append(key[:0], "/assets/site-"...), '0'+byte(rank%5), '/', 'v')
-	return hex.AppendEncode(key, random[:]), [2]uint64{requests, requests * size}
+	return hex.AppendEncode(key, random[:]), [4]uint64{requests, requests * size, (requests + 3) / 4, (requests + 3) / 4 * size}
 }
 
 func (t traffic) weight(rank int) float64 { return math.Pow(float64(rank+1), 1-zipfExponent) - 1 }
@@ -72,7 +72,7 @@ type adder func(key []byte, values []uint64) error
 func (t traffic) requests(n int) func(adder) {
 	return func(add adder) {
 		var key []byte
-		var values [2]uint64
+		var values [4]uint64
 		for range n {
 			key, values = t.update(key, t.draw(), 1)
 			add(key, values[:])
@@ -90,7 +90,7 @@ func (t traffic) pass(b *testing.B, apply sink, hours float64, least uint64) {
 	inParallel(b, blocksFor(t.keys, batch), func(n int) error {
 		return apply(func(add adder) {
 			var key []byte
-			var values [2]uint64
+			var values [4]uint64
 			for i := n * batch; i < min((n+1)*batch, t.keys); i++ {
 				rank := int(uint64(i) * 2654435761 % uint64(t.keys))
 				mean := perWeight * (1 - zipfExponent) * math.Exp(-zipfExponent*math.Log(float64(rank)+1.5))

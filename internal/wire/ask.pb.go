@@ -46,7 +46,10 @@ type Ask struct {
 	Outline *OutlineAsk `protobuf:"bytes,11,opt,name=outline,proto3" json:"outline,omitempty"`
 	// If the leaders are all the items, add the keys of so many of the largest that the report does not name.
 	// With this, a report that has a ceiling also gets its fallback_leaders, if those are all the items.
-	LeaderKeys    uint32 `protobuf:"varint,12,opt,name=leader_keys,json=leaderKeys,proto3" json:"leader_keys,omitempty"`
+	LeaderKeys uint32 `protobuf:"varint,12,opt,name=leader_keys,json=leaderKeys,proto3" json:"leader_keys,omitempty"`
+	// A bit for each of some other counters. Their values go beside those of the report's names, and of the
+	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
+	Also          uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +164,13 @@ func (x *Ask) GetOutline() *OutlineAsk {
 func (x *Ask) GetLeaderKeys() uint32 {
 	if x != nil {
 		return x.LeaderKeys
+	}
+	return 0
+}
+
+func (x *Ask) GetAlso() uint32 {
+	if x != nil {
+		return x.Also
 	}
 	return 0
 }
@@ -463,8 +473,10 @@ type Tell struct {
 	// A key is on the same page as its entry, if it has one.
 	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Pairs (fingerprint, level of the rise).
-	Rising        []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
-	Outline       *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
+	Rising  []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
+	Outline *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
+	// With also: a bit for each counter that may have missed some of the batches, and so makes no ratio.
+	Unpaired      uint32 `protobuf:"varint,24,opt,name=unpaired,proto3" json:"unpaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +572,13 @@ func (x *Tell) GetOutline() *Outline {
 		return x.Outline
 	}
 	return nil
+}
+
+func (x *Tell) GetUnpaired() uint32 {
+	if x != nil {
+		return x.Unpaired
+	}
+	return 0
 }
 
 // An Outline has one ceiling for each item that is above its directory's threshold.
@@ -693,9 +712,11 @@ func (x *Leaders) GetKeys() [][]byte {
 type Entries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes for each value, unless there is a key for each.
-	Ids           []byte   `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        []uint64 `protobuf:"varint,3,rep,packed,name=values,proto3" json:"values,omitempty"`
+	Ids    []byte   `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
+	Keys   [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values []uint64 `protobuf:"varint,3,rep,packed,name=values,proto3" json:"values,omitempty"`
+	// In a list with also: the other counters of each entry in turn.
+	Also          []uint64 `protobuf:"varint,4,rep,packed,name=also,proto3" json:"also,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +772,13 @@ func (x *Entries) GetValues() []uint64 {
 	return nil
 }
 
+func (x *Entries) GetAlso() []uint64 {
+	if x != nil {
+		return x.Also
+	}
+	return nil
+}
+
 // A Difference turns the base into the new report. Both ends first carry the
 // base forward: the values of dropped names become ceilings, ceilings above
 // level 8 rise by the shift, and those not above the new threshold lapse.
@@ -767,8 +795,10 @@ type Difference struct {
 	// Pairs (fingerprint, level - threshold - 1).
 	Added []byte `protobuf:"bytes,5,opt,name=added,proto3" json:"added,omitempty"`
 	// How many levels the threshold is above the one asked for.
-	Raised        uint32 `protobuf:"varint,6,opt,name=raised,proto3" json:"raised,omitempty"`
-	Shift         uint32 `protobuf:"varint,7,opt,name=shift,proto3" json:"shift,omitempty"`
+	Raised uint32 `protobuf:"varint,6,opt,name=raised,proto3" json:"raised,omitempty"`
+	Shift  uint32 `protobuf:"varint,7,opt,name=shift,proto3" json:"shift,omitempty"`
+	// Like increments, for each counter of also. A counter that the base lacks starts from 0.
+	Also          [][]byte `protobuf:"bytes,8,rep,name=also,proto3" json:"also,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,11 +882,18 @@ func (x *Difference) GetShift() uint32 {
 	return 0
 }
 
+func (x *Difference) GetAlso() [][]byte {
+	if x != nil {
+		return x.Also
+	}
+	return nil
+}
+
 var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\"\x99\x03\n" +
+	"\task.proto\x12\ftreetop.wire\"\xad\x03\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -873,7 +910,8 @@ const file_ask_proto_rawDesc = "" +
 	" \x01(\rR\x06rising\x122\n" +
 	"\aoutline\x18\v \x01(\v2\x18.treetop.wire.OutlineAskR\aoutline\x12\x1f\n" +
 	"\vleader_keys\x18\f \x01(\rR\n" +
-	"leaderKeys\".\n" +
+	"leaderKeys\x12\x12\n" +
+	"\x04also\x18\x18 \x01(\rR\x04also\".\n" +
 	"\n" +
 	"OutlineAsk\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\"U\n" +
@@ -895,7 +933,7 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\"\xb7\x02\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\"\xd3\x02\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -905,7 +943,8 @@ const file_ask_proto_rawDesc = "" +
 	"\x06report\x18\x06 \x01(\v2\x18.treetop.wire.DifferenceR\x06report\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x16\n" +
 	"\x06rising\x18\b \x01(\fR\x06rising\x12/\n" +
-	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\"G\n" +
+	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12\x1a\n" +
+	"\bunpaired\x18\x18 \x01(\rR\bunpaired\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x80\x01\n" +
@@ -913,11 +952,12 @@ const file_ask_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\v2\x15.treetop.wire.EntriesR\aentries\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04rest\x12\x1c\n" +
 	"\thistogram\x18\x03 \x01(\fR\thistogram\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\fR\x04keys\"G\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\"[\n" +
 	"\aEntries\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x03 \x03(\x04R\x06values\"\xc5\x01\n" +
+	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\xd9\x01\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -928,7 +968,8 @@ const file_ask_proto_rawDesc = "" +
 	"\achanged\x18\x04 \x01(\fR\achanged\x12\x14\n" +
 	"\x05added\x18\x05 \x01(\fR\x05added\x12\x16\n" +
 	"\x06raised\x18\x06 \x01(\rR\x06raised\x12\x14\n" +
-	"\x05shift\x18\a \x01(\rR\x05shiftB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	"\x05shift\x18\a \x01(\rR\x05shift\x12\x12\n" +
+	"\x04also\x18\b \x03(\fR\x04alsoB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_ask_proto_rawDescOnce sync.Once

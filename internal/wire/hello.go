@@ -2,7 +2,6 @@ package wire
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -40,8 +39,8 @@ func Disagreement(coordinator, branch *Hello) error {
 			c.GetNewestProtocol(), b.GetOldestProtocol())
 	case b.GetSecretCheck() != c.GetSecretCheck():
 		return fmt.Errorf("the branch and the coordinator hold different fleet secrets: issue both identities from one folder")
-	case !slices.Equal(b.GetCounters(), c.GetCounters()):
-		return fmt.Errorf("the branch counts %.40q and the coordinator %.40q: give both the same --counters", b.GetCounters(), c.GetCounters())
+	case !item.Extends(b.GetCounters(), c.GetCounters()) && !item.Extends(c.GetCounters(), b.GetCounters()):
+		return fmt.Errorf("the branch counts %.40q and the coordinator %.40q: give both the same --counters, with new ones at the end", b.GetCounters(), c.GetCounters())
 	case b.GetHourSeconds() != c.GetHourSeconds():
 		return fmt.Errorf("the branch's hour is %d s and the coordinator's %d s: give both the same --hour", b.GetHourSeconds(), c.GetHourSeconds())
 	case b.GetRetentionSeconds() != c.GetRetentionSeconds():

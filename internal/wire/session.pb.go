@@ -489,12 +489,15 @@ type Hello struct {
 	OldestProtocol uint32 `protobuf:"varint,1,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"`
 	NewestProtocol uint32 `protobuf:"varint,2,opt,name=newest_protocol,json=newestProtocol,proto3" json:"newest_protocol,omitempty"`
 	// The version of the binary, for people.
-	Build            string   `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	// One end may have more, after those of the other.
 	Counters         []string `protobuf:"bytes,4,rep,name=counters,proto3" json:"counters,omitempty"`
 	HourSeconds      int64    `protobuf:"varint,5,opt,name=hour_seconds,json=hourSeconds,proto3" json:"hour_seconds,omitempty"`
 	RetentionSeconds int64    `protobuf:"varint,6,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
 	// Half of the id of a string that is no key: equal if the secrets are.
-	SecretCheck   uint64 `protobuf:"fixed64,7,opt,name=secret_check,json=secretCheck,proto3" json:"secret_check,omitempty"`
+	SecretCheck uint64 `protobuf:"fixed64,7,opt,name=secret_check,json=secretCheck,proto3" json:"secret_check,omitempty"`
+	// When a branch gained each of its counters, in Unix seconds, or 0 if that was before its first batch.
+	CountedSince  []int64 `protobuf:"varint,12,rep,packed,name=counted_since,json=countedSince,proto3" json:"counted_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +579,13 @@ func (x *Hello) GetSecretCheck() uint64 {
 		return x.SecretCheck
 	}
 	return 0
+}
+
+func (x *Hello) GetCountedSince() []int64 {
+	if x != nil {
+		return x.CountedSince
+	}
+	return nil
 }
 
 // Standing says how far the branch had got when it took the reply's snapshot.
@@ -1071,7 +1081,7 @@ const file_session_proto_rawDesc = "" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xfe\x01\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xa3\x02\n" +
 	"\x05Hello\x12'\n" +
 	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
 	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
@@ -1079,7 +1089,8 @@ const file_session_proto_rawDesc = "" +
 	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
-	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\"\x91\x02\n" +
+	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12#\n" +
+	"\rcounted_since\x18\f \x03(\x03R\fcountedSince\"\x91\x02\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +

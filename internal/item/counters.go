@@ -1,0 +1,78 @@
+package item
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+// DefaultCounters returns the counters of a fleet that names none of its own.
+func DefaultCounters() []string { return []string{"requests", "bytes_saved", "misses", "bytes_missed"} }
+
+// ReadyCounters is how many of a fleet's counters, from the first, are kept ready for questions
+// whether anyone asks or not. The others cost nothing between questions until they are ranked by.
+const ReadyCounters = 2
+
+// Extends reports whether a list of counters is an earlier one, or that with more at its end.
+// Counters are only ever added, so a position means the same on every node that has it.
+func Extends(counters, earlier []string) bool {
+	return len(earlier) <= len(counters) && slices.Equal(counters[:len(earlier)], earlier)
+}
+
+// A CounterSet has a bit for each of some positions in the fleet's list of counters.
+type CounterSet uint8
+
+// With returns the set with one more counter.
+func (s CounterSet) With(counter int) CounterSet { return s | 1<<counter }
+
+// Has reports whether a counter is in the set.
+func (s CounterSet) Has(counter int) bool { return s>>counter&1 == 1 }
+
+// Len returns how many counters the set has.
+func (s CounterSet) Len() int { return bits.OnesCount8(uint8(s)) }
+
+// Within reports whether a node that has so many counters has all of the set.
+func (s CounterSet) Within(counters int) bool { return s>>counters == 0 }
+
+// All yields the counters in rising order, each after its place in the set.
+func (s CounterSet) All() iter.Seq2[int, int] {
+	return func(yield func(place, counter int) bool) {
+		for place, rest := 0, uint8(s); rest != 0 && yield(place, bits.TrailingZeros8(rest)); {
+			place, rest = place+1, rest&(rest-1)
+		}
+	}
+}
+
+// A Ratio is worked out from two counters, and means something only if they count the same traffic.
+type Ratio struct {
+	counters [2]string
+	parts    func(a, b float64) (part, whole float64)
+}
+
+// HitRatio is the share of requests that the cache served itself, and ByteHitRatio that of bytes.
+var (
+	HitRatio     = Ratio{[2]string{"requests", "misses"}, func(all, missed float64) (float64, float64) { return all - missed, all }}
+	ByteHitRatio = Ratio{[2]string{"bytes_saved", "bytes_missed"}, func(saved, missed float64) (float64, float64) { return saved, saved + missed }}
+)
+
+// Of returns the ratio of some exact totals, by name. It returns nil if one is lacking, or if they make no share from 0 to 1.
+func (r Ratio) Of(totals map[string]uint64) *float64 {
+	a, hasA := totals[r.counters[0]]
+	b, hasB := totals[r.counters[1]]
+	if part, whole := r.parts(float64(a), float64(b)); hasA && hasB && whole > 0 && part >= 0 {
+		return new(part / whole)
+	}
+	return nil
+}
+
+// Unpaired returns the counters that a batch leaves out although it names the other of their Ratio.
+// Such a counter has missed some traffic, and a ratio over that batch would be made up.
+func Unpaired(counters []string, named CounterSet) (unpaired CounterSet) {
+	for _, r := range [...]Ratio{HitRatio, ByteHitRatio} {
+		a, b := slices.Index(counters, r.counters[0]), slices.Index(counters, r.counters[1])
+		if a >= 0 && b >= 0 && named.Has(a) != named.Has(b) {
+			unpaired |= CounterSet(0).With(a).With(b) &^ named
+		}
+	}
+	return unpaired
+}

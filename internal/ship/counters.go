@@ -1,0 +1,67 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/fernway/treetop/client"
+)
+
+var errFewerCounters = errors.New("the branch no longer has some of the counters")
+
+// use makes new batches with a parser. The ledger gets its rules with the first of them.
+func (s *shipper) use(p *parser) {
+	l := s.ledger
+	if !slices.ContainsFunc(l.Rules, p.equal) {
+		l.Rules = append(l.Rules, p.Rules)
+	}
+	s.parser, s.rules = p, uint32(slices.IndexFunc(l.Rules, p.equal))
+}
+
+// fitCounters has new batches name those of some Optional counters that the branch has now.
+// A branch changes its counters only when it starts.
+func (s *shipper) fitCounters(ctx context.Context) (changed bool, _ error) {
+	if !s.Optional {
+		return false, nil
+	}
+	p, err := s.parserWithout(ctx, s.Rules, nil)
+	if err != nil {
+		return false, err
+	}
+	if p == nil || p.equal(s.parser.Rules) {
+		return false, nil
+	}
+	s.Logger.Info("adding to the counters that the branch has", "counters", p.Counters)
+	s.use(p)
+	return true, nil
+}
+
+// parserFor compiles earlier rules, less the counters that the fleet has dropped since.
+func (s *shipper) parserFor(ctx context.Context, rules Rules) (*parser, error) {
+	return s.parserWithout(ctx, rules, s.parser.Counters)
+}
+
+// parserWithout compiles rules without the counters that the branch lacks, or returns nil if that leaves none.
+// It does not ask about those that are known.
+func (s *shipper) parserWithout(ctx context.Context, rules Rules, known []string) (*parser, error) {
+	var kept []string
+	for _, counter := range rules.Counters {
+		if !slices.Contains(known, counter) {
+			// The empty batch under the bare name changes nothing, but has its counters checked.
+			_, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewBatch(counter), Retrying: s.failed})
+			if p, ok := errors.AsType[*client.Problem](err); ok && p.Status == http.StatusBadRequest {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		kept = append(kept, counter)
+	}
+	if kept == nil {
+		return nil, nil
+	}
+	rules.Counters = kept
+	return rules.compile()
+}
