@@ -52,6 +52,7 @@ ago to midnights UTC.`,
 		Example: `  treetop top -k 10
   treetop top --by requests --prefix /video/ --where region=r07 --since today
   treetop top --since yesterday --until today --output csv > yesterday.csv
+  treetop top --by bytes_missed --also requests,misses,bytes_saved
   treetop top -k 20 --watch
   treetop top --server https://a.example:7070 --server https://b.example:7070 --explain`,
 		Args: cobra.NoArgs,
@@ -60,6 +61,7 @@ ago to midnights UTC.`,
 	flags, q := cmd.Flags(), &t.question
 	flags.IntVarP(&q.K, "k", "k", 100, "how many keys, 1 to 10,000")
 	flags.StringVar(&q.By, "by", "", "the `counter` to rank by (default bytes_saved)")
+	flags.StringSliceVar(&q.Also, "also", nil, "more `counters` to show for each key, with the hit ratios that they give")
 	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `text`")
 	t.window.register(cmd)
 	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
@@ -69,6 +71,7 @@ ago to midnights UTC.`,
 	flags.DurationVar(&t.every, "every", 10*time.Second, "the pause between the questions of --watch")
 	t.register(cmd)
 	completeFlag(cmd, "by", t.completeCounters())
+	completeFlag(cmd, "also", t.completeCounters())
 	return cmd
 }
 
@@ -138,7 +141,7 @@ func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client
 	case outputJSON:
 		err = display.JSON(out, answer, !t.watch)
 	case outputCSV:
-		rows := display.TopRows(answer, askedAt)
+		rows := display.TopRows(answer, askedAt, q.Also...)
 		if t.printed {
 			rows = rows[1:]
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -136,10 +137,28 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 	}
 	// A pin outlives its question by seconds, and hundreds of them must not each hold a cache.
 	defer table.Close()
+	var also []report.Table
+	tables, other := []*store.Table{table}, selection
+	for _, other.Counter = range item.CounterSet(read.Ask.GetAlso()).All() {
+		t, err := p.Select(other)
+		if err != nil {
+			return err
+		}
+		defer t.Close()
+		tables, also = append(tables, t), append(also, t)
+	}
+	failure := func() (err error) {
+		for _, t := range tables {
+			err = cmp.Or(err, t.Err())
+		}
+		return err
+	}
 	tell := func(tell *wire.Tell) error {
 		// A table that met damage gives zeros, and those must never leave the branch.
-		if err := table.Err(); err != nil {
+		if err := failure(); err != nil {
 			return err
+		} else if also != nil {
+			tell.Unpaired = uint32(table.Unpaired())
 		}
 		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
 	}
@@ -150,8 +169,8 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		}
 		return tell(&wire.Tell{Values: values})
 	}
-	if err := s.node.reporter.Answer(table, read.Ask, tell); err != nil {
-		return cmp.Or(table.Err(), err) // the table knows why a key could not be read
+	if err := s.node.reporter.Answer(table, read.Ask, tell, also...); err != nil {
+		return cmp.Or(failure(), err) // the table knows why a key could not be read
 	}
 	return nil
 }

@@ -29,6 +29,9 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 	q := n.readScope(r, query)
 	q.K, q.Selection.Counter, q.Selection.Prefix = int(k), counter, prefix
 	q.MaxAge, q.Explain, q.Tag = query.Duration("max_age", longestMaxAge), query.Bool("explain"), query.Text("tag")
+	for _, name := range query.All("also") {
+		q.Also = q.Also.With(n.findCounter(query, "also", name))
+	}
 	chosen := query.Text("plan")
 	q.Alpha, q.Cold = query.Fraction("alpha"), query.Bool("cold")
 	switch {
@@ -83,7 +86,7 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 // explain turns the engine's errors that are the asker's business into problems.
 func explain(err error) error {
 	switch {
-	case errors.Is(err, schedule.ErrWhere), errors.Is(err, schedule.ErrWindow):
+	case errors.Is(err, schedule.ErrWhere), errors.Is(err, schedule.ErrWindow), errors.Is(err, engine.ErrAlsoByTPUT):
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, schedule.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)
@@ -99,11 +102,16 @@ func (n *Node) readCounter(query *httpapi.Query) int {
 	if !query.Has("by") {
 		return max(slices.Index(n.config.Counters, defaultCounter), 0)
 	}
+	return n.findCounter(query, "by", name)
+}
+
+// findCounter returns the position of the counter that a parameter names.
+func (n *Node) findCounter(query *httpapi.Query, parameter, name string) int {
 	counter := slices.Index(n.config.Counters, name)
 	if counter < 0 {
-		query.Failf("by must be one of %s, not %q", strings.Join(n.config.Counters, ", "), name)
+		query.Failf("%s must be one of %s, not %q", parameter, strings.Join(n.config.Counters, ", "), name)
 	}
-	return counter
+	return max(counter, 0)
 }
 
 // readScope reads the parameters that every kind of question takes.

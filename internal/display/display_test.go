@@ -38,9 +38,10 @@ func TestTranscripts(t *testing.T) {
 			page, q, rows := Page{Now: now}, client.Question{By: "bytes_saved"}, 100
 			d.MaybeScanArgs(t, "width", &page.Width)
 			d.MaybeScanArgs(t, "rows", &rows)
+			d.MaybeScanArgs(t, "also", &q.Also)
 			switch {
 			case format == "csv":
-				CSV(&out, map[string][][]string{"top": TopRows(&answer, now), "item": ItemRows(&item), "branches": BranchRows(&branches)}[subject])
+				CSV(&out, map[string][][]string{"top": TopRows(&answer, now, q.Also...), "item": ItemRows(&item), "branches": BranchRows(&branches)}[subject])
 			case format == "verdict":
 				out.WriteString(Verdict(&answer, now))
 			case subject == "top":

@@ -3,6 +3,7 @@ package display
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,6 +37,13 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		rows = append(rows, []string{rank, amount(a.By, item.Lower, down), upper, part, certain, item.Key})
 	}
 
+	for _, c := range alsoColumns(q, a) {
+		align, header = align+"r", slices.Insert(header, len(header)-1, c.title)
+		for i, row := range rows {
+			rows[i] = slices.Insert(row, len(row)-1, c.cell(a.Items[i]))
+		}
+	}
+
 	s := p.paragraph(bold, title) + "\n"
 	if len(a.Items) == 0 {
 		s += "No keys were found.\n"
@@ -52,7 +60,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 && len(rows) == len(a.Items) {
 		s += fmt.Sprintf("No other key has more than %s.\n", amount(a.By, *a.UnlistedUpper, up))
 	}
-	return s + p.paragraph(style, Verdict(a, p.Now))
+	return s + p.counterNotes(q, a) + p.paragraph(style, Verdict(a, p.Now))
 }
 
 // Explanation writes one line for each round of a question about counter.
@@ -93,8 +101,8 @@ func (p Page) Progress(q client.Progress) string {
 
 // TopRows returns an answer for CSV, header first. Every row carries the
 // status, so that it survives sorting and pasting, and an incomplete answer
-// without items is one row of nothing else.
-func TopRows(a *client.Answer, askedAt time.Time) [][]string {
+// without items is one row of nothing else. The counters of also come last, and then the ratios.
+func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	rows := [][]string{{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"}}
 	about := []string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt)}
 	for _, item := range a.Items {
@@ -104,5 +112,5 @@ func TopRows(a *client.Answer, askedAt time.Time) [][]string {
 	if len(a.Items) == 0 && a.Status != client.Exact {
 		rows = append(rows, append(make([]string, 6), about...))
 	}
-	return rows
+	return withAlso(rows, a.Items, also)
 }

@@ -233,11 +233,16 @@ func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*schedule.Outco
 // ErrStopping is the error of a question that was under way when the engine stopped.
 var ErrStopping = errors.New("the coordinator is stopping")
 
+// ErrAlsoByTPUT is the error of a question that the yardstick cannot answer.
+var ErrAlsoByTPUT = errors.New("the tput plan reads one counter only: leave out also, or ask with plan=adaptive")
+
 // Top answers a question by the named plan, or if that is "" by the engine's own.
 func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*Answer, error) {
 	arrived := time.Now()
 	if q.TPUT = cmp.Or(plan, e.config.Plan) == TPUT; q.TPUT {
-		q.Alpha = cmp.Or(q.Alpha, e.config.Alpha)
+		if q.Alpha = cmp.Or(q.Alpha, e.config.Alpha); q.Also != 0 {
+			return nil, ErrAlsoByTPUT
+		}
 	}
 	outcome, err := e.ask(ctx, q)
 	if err != nil {
@@ -245,7 +250,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 		return nil, err
 	}
 	a, wait := outcome.Ranking(q, e.config.Counters[q.Selection.Counter]), time.Since(arrived)
-	a.CountedSince = outcome.CountedSince(e.config.Counters, q.Also.With(q.Selection.Counter))
+	outcome.AddCounters(a, q, e.config.Counters)
 	if a.Explain != nil {
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}

@@ -26,6 +26,10 @@ paths:
       description: Needs `ask`. An incomplete answer is a 200 too, so look at `status`.
       parameters:
         - {name: by, in: query, description: The counter to rank by., schema: {type: string, default: bytes_saved}}
+        - name: also
+          in: query
+          description: More counters to give for each item, at the same snapshots. Not with the `tput` plan.
+          schema: {type: array, items: {type: string}}
         - {name: k, in: query, description: How many keys., schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - {name: prefix, in: query, description: Only keys that start with this., schema: {type: string}}
         - $ref: "#/components/parameters/where"
@@ -463,6 +467,17 @@ components:
               lower: {$ref: "#/components/schemas/Count"}
               upper: {$ref: "#/components/schemas/Bound"}
               certain: {type: boolean, description: Proven to be in the top k.}
+              also:
+                type: object
+                description: By counter. In an exact answer the two bounds are equal.
+                additionalProperties:
+                  type: object
+                  required: [lower, upper]
+                  properties:
+                    lower: {$ref: "#/components/schemas/Count"}
+                    upper: {$ref: "#/components/schemas/Bound"}
+              hit_ratio: {type: number, minimum: 0, maximum: 1, description: "1 − misses / requests, if the item has both exactly and every batch in the window that named one named the other."}
+              byte_hit_ratio: {type: number, minimum: 0, maximum: 1, description: "bytes_saved / (bytes_saved + bytes_missed), on the same terms."}
         unlisted_upper: {$ref: "#/components/schemas/Bound"}
         snapshots: {$ref: "#/components/schemas/Snapshots"}
         missing: {$ref: "#/components/schemas/Missing"}

@@ -203,26 +203,34 @@ func (q *Query) keylessNames(cut uint64) (ids []item.ID) {
 func (q *Query) askToOpen(peaks []proof.Peak, keys *keyOrders) *Round {
 	keys.fromHolders(q.keylessNames(q.tau), math.MaxInt)
 	keys.fromListers()
-	if len(peaks) == 0 && keys.most() == 0 {
+	var fps []item.Fingerprint
+	lacking := q.lackingAlso()
+	for _, id := range lacking {
+		fps = append(fps, id.Fingerprint(q.bits()))
+	}
+	for _, peak := range peaks {
+		fps = append(fps, peak.Fingerprint)
+	}
+	if fps = slices.Compact(slices.Sorted(slices.Values(fps))); len(fps) == 0 && keys.most() == 0 {
 		return nil
 	}
 	round := &Round{Purpose: "keys", Reads: make([]*Read, len(q.members))}
-	if len(peaks) > 0 {
-		fps := make([]item.Fingerprint, len(peaks))
-		for i, peak := range peaks {
-			fps[i] = peak.Fingerprint
-		}
+	if len(fps) > 0 {
 		if q.list == nil {
 			q.newList(maxNames(q.depth), 0)
 		}
 		q.list.Open(q.present(), fps)
+		// A lying branch may deny the item that only it had, and must not leave the other counters unknown.
+		for _, id := range lacking {
+			q.list.Expect(id)
+		}
 		list := &wire.List{Under: report.PackFingerprints(fps)}
 		round, q.listing = q.askAll("survivors", func(b int, _ *member) *Read {
-			return newRead(&wire.Ask{List: list}, float64(len(list.Under)), report.EntryBytes*q.openedEntries(b, len(peaks)))
+			return newRead(&wire.Ask{List: list}, float64(len(list.Under)), report.EntryBytes*q.openedEntries(b, len(fps)))
 		}), true
 	}
 	keys.attach(round)
-	round.Paged = len(peaks) > unpagedEntries || keys.most() > unpagedKeys || q.bits() < item.FingerprintBits
+	round.Paged = len(fps) > unpagedEntries || keys.most() > unpagedKeys || q.bits() < item.FingerprintBits
 	return round
 }
 

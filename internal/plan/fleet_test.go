@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -34,8 +35,9 @@ type site struct {
 }
 
 type selection struct {
-	seq    int
-	prefix string
+	seq     int
+	prefix  string
+	counter int
 }
 
 func newSite(name string, counts map[string]uint64) *site {
@@ -67,7 +69,7 @@ func (s *site) fall(r *rand.Rand) {
 }
 
 func (s *site) table(seq int, prefix string) reporttest.Table {
-	at := selection{seq, prefix}
+	at := selection{seq, prefix, 0}
 	if s.tables[at] == nil {
 		counts := maps.Clone(s.history[seq])
 		maps.DeleteFunc(counts, func(key string, _ uint64) bool { return !strings.HasPrefix(key, prefix) })
@@ -76,12 +78,35 @@ func (s *site) table(seq int, prefix string) reporttest.Table {
 	return s.tables[at]
 }
 
+// other returns another counter, which has little to do with the first. It has half of the site's
+// keys, and half of some that the site may lack and that others may lead with.
+func (s *site) other(seq int, prefix string, counter int) reporttest.Table {
+	at := selection{seq, prefix, counter}
+	if s.tables[at] == nil {
+		keys, counts := slices.Collect(maps.Keys(s.history[seq])), map[string]uint64{}
+		for i := range 60 {
+			keys = append(keys, fmt.Sprintf("/%d/%d/k/%d", i%3, i%2, i), fmt.Sprintf("/%d/%d/b1/%d", i%3, i%2, i))
+		}
+		for _, key := range keys {
+			if h := xxh3.HashStringSeed(s.name+key, uint64(seq/2<<3|counter)); h%2 == 0 && strings.HasPrefix(key, prefix) {
+				counts[key] = h >> 14 >> (h >> 1 % 50)
+			}
+		}
+		s.tables[at] = reporttest.NewTable(counts)
+	}
+	return s.tables[at]
+}
+
 // answer returns the pages of the reply to ask.
 func (s *site) answer(seq int, prefix string, ask *wire.Ask) (pages []*wire.Tell, err error) {
+	var also []report.Table
+	for _, counter := range item.CounterSet(ask.Also).All() {
+		also = append(also, s.other(seq, prefix, counter))
+	}
 	err = s.reporter.Answer(s.table(seq, prefix), reporttest.Recode(ask), func(tell *wire.Tell) error {
 		pages = append(pages, reporttest.Recode(tell))
 		return nil
-	})
+	}, also...)
 	return pages, err
 }
 
@@ -225,7 +250,27 @@ func (r *run) finish(t failer, k int) Result {
 			t.Fatalf("%s, top %d: %v", r.story(), k, err)
 		}
 	}
+	if q, ok := r.job.(*Query); ok {
+		r.checkAlso(t, result, q.Also)
+	}
 	return result
+}
+
+func (r *run) checkAlso(t failer, result Result, also item.CounterSet) {
+	for _, counter := range also.All() {
+		for i, row := range result.Rows() {
+			var total uint64
+			for b, behind := range result.Reports {
+				if behind != nil {
+					total += r.sites[b].other(int(behind.Snapshot.Seq), r.prefix, counter).Value(reporttest.Secret.ID([]byte(row.Key)))
+				}
+			}
+			got := result.Also[counter][i]
+			if got.Lower > total || got.Exact && (got.Lower != total || slices.Contains(result.Reports, nil)) || result.Exact() && !got.Exact {
+				t.Fatalf("%s: counter %d of %s is %d, not %+v", r.story(), counter, row.Key, total, got)
+			}
+		}
+	}
 }
 
 // A world draws counts that are rich in ties, zeros, empty branches and huge totals.

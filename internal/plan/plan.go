@@ -131,6 +131,8 @@ type rounds struct {
 	count int
 	// keys has those that the job has fetched, and "" for those that it has asked for.
 	keys map[item.ID]string
+	// also has the counters that go beside every report and list, and unpaired those of which some reply has said so.
+	also, unpaired item.CounterSet
 }
 
 // A member is one branch's part in a job.
@@ -170,6 +172,7 @@ func (r *rounds) begin(round *Round) (begun *Round) {
 	for b, read := range round.Reads {
 		if read != nil {
 			read.Ask.SpareBits, read.Ask.Paged, read.Earlier = uint32(item.FingerprintBits-r.bits()), round.Paged, r.members[b].said
+			r.addAlso(read)
 			begun = round
 		}
 	}
@@ -181,6 +184,7 @@ var errWithheld = errors.New("it withheld the key of an item that it holds")
 // Accept implements Job for all but lists.
 func (r *rounds) Accept(b int, reply *report.Reply) error {
 	m := &r.members[b]
+	r.unpaired |= reply.Unpaired
 	for id, key := range reply.Keys {
 		if _, wanted := r.keys[id]; wanted {
 			r.keys[id] = key

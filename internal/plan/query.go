@@ -15,8 +15,10 @@ import (
 // MaxK is the most items that a question may ask for.
 const MaxK = 10_000
 
-// Options shape a query. None of them can change its answer.
+// Options shape a query. None of them can change its ranking.
 type Options struct {
+	// Also has the other counters that each row is to have.
+	Also item.CounterSet
 	// View tells the branches which of their reports replace one another. With 0 they keep none.
 	View uint32
 	// Guess is what earlier queries on the view have left. Without one for at
@@ -87,7 +89,9 @@ type Query struct {
 
 // NewQuery returns a job that finds the top k.
 func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
-	return &Query{rounds: newRounds(fleet, branches), Options: options, k: k, depth: max(k, options.Depth), names: proof.NoNames}
+	q := &Query{rounds: newRounds(fleet, branches), Options: options, k: k, depth: max(k, options.Depth), names: proof.NoNames}
+	q.also = options.Also
+	return q
 }
 
 // Next implements Job.
@@ -107,9 +111,10 @@ func (q *Query) Next() *Round {
 		q.conclude()
 		return nil
 	}
-	if q.spent += q.seconds(round); q.begin(round) == nil {
+	if q.begin(round) == nil {
 		return q.Next()
 	}
+	q.spent += q.seconds(round)
 	return round
 }
 
@@ -135,7 +140,7 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 	if err := q.rounds.Accept(b, reply); err != nil || !q.listing {
 		return err
 	}
-	return q.list.Page(b, reply.Listed, reply.More)
+	return q.list.Page(b, reply.Listed, reply.More, reply.ListedAlso...)
 }
 
 // Lose implements Job.
@@ -234,7 +239,7 @@ func (q *Query) assess() (present int) {
 		totals[i], _ = a.sum.Named(i)
 	}
 	if q.listing = false; q.list != nil {
-		a.subtotals = q.list.Subtotals()
+		a.subtotals = slices.DeleteFunc(q.list.Subtotals(), func(t *proof.Subtotal) bool { return t.Entry().Value == 0 })
 	}
 	for _, t := range a.subtotals {
 		if i, named := q.names.Index(t.Entry().ID); named {
@@ -342,6 +347,10 @@ type Result struct {
 	proof.Verdict
 	// Reports has the report behind each branch's figures, nil where there is none.
 	Reports []*report.Report
+	// Also has, for each of the other counters by its position, an amount for each row.
+	// Unpaired has the counters that make no ratio: see item.Unpaired.
+	Also     [][]proof.Amount
+	Unpaired item.CounterSet
 	// OverBudget lists the branches whose share of the proof was too large to ask
 	// for, and Needed is a budget in seconds that would have been enough.
 	OverBudget []int
@@ -370,7 +379,7 @@ func (q *Query) conclude() {
 	if !evidence.Complete {
 		q.judgeAgain(evidence)
 	}
-	if len(q.overBudget) > 0 {
+	if q.result.Also, q.result.Unpaired = q.sumAlso(); len(q.overBudget) > 0 {
 		q.result.Needed = min(q.shortfall.seconds, math.MaxFloat32)
 	}
 	if q.GuessLater && q.count == 1 {

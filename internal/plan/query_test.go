@@ -46,6 +46,8 @@ type desk struct {
 	rogue func(prefix string, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell
 	// totals has what the watches would know of some branches.
 	totals map[int]float64
+	// also has the other counters of its next jobs.
+	also item.CounterSet
 }
 
 func newDesk(sites []*site, link Link) *desk {
@@ -80,7 +82,7 @@ func (d *desk) branches(v int) []Branch {
 }
 
 func (d *desk) options(v int, budget float64) Options {
-	return Options{View: uint32(v + 1), Guess: d.views[v].guess, Catalogue: d.catalogue, Newcomers: d.newcomers, Lender: d.lent, Prefix: prefixes[v], Budget: budget}
+	return Options{Also: d.also, View: uint32(v + 1), Guess: d.views[v].guess, Catalogue: d.catalogue, Newcomers: d.newcomers, Lender: d.lent, Prefix: prefixes[v], Budget: budget}
 }
 
 // lender returns view w as a lender to view v, which is no wider.
@@ -277,6 +279,7 @@ func TestQueriesAgreeWithBruteForce(t *testing.T) {
 		}
 		d.lossRate = rapid.SampledFrom([]float64{0, 0, .01, .2}).Draw(t, "loss")
 		inUse := rapid.SampledFrom([][]int{{0}, {0}, {1}, {0, 1, 2}, {0, 1, 2, 3}}).Draw(t, "views")
+		others := rapid.SampledFrom([][]item.CounterSet{{0}, {0}, {0b1110}, {0, 0b10, 0b1000_0110}}).Draw(t, "also")
 		type pending struct {
 			*run
 			finish func()
@@ -285,6 +288,9 @@ func TestQueriesAgreeWithBruteForce(t *testing.T) {
 		var lessons []func()
 		for range rapid.IntRange(1, 50).Draw(t, "steps") {
 			v := pick(r, inUse...)
+			if d.also = others[0]; len(others) > 1 {
+				d.also = pick(r, others...)
+			}
 			if d.link = func() Link { return anyLink(r) }; r.IntN(3) == 0 {
 				d.link = func() Link { return plainLink }
 			}

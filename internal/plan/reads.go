@@ -70,7 +70,7 @@ func (r reportReads) read(b int, m *member) *Read {
 			from.renaming, from.drift = r.renamer.Whole(r.width), 0
 		}
 		return r.readFrom(b, from)
-	} else if size := m.fewItems(); size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.width {
+	} else if size := m.fewItems(); r.also == 0 && size*listsPerRenaming*report.EntryBytes < r.names.Len()*r.width {
 		return newRead(&wire.Ask{Leaders: uint32(2*size + leastLeaders)}, 0, histogramBytes+float64(size*report.EntryBytes))
 	}
 	// The branch may have forgotten another view's base, and then the question takes another round. So it must save much.

@@ -310,8 +310,8 @@ func (q *Query) askToReport(curves []*curve, s split, width int) *Round {
 		if curves[b] == nil {
 			return nil
 		}
-		// The view would keep a report without names in place of the leaders, so that one is replaced.
-		if m.listedAll() && !(m.said.Reported && m.fresh().Names.Len() == 0) {
+		// The view would keep a report without names in place of the leaders, so that one is replaced. And leaders have no other counters.
+		if m.listedAll() && q.also == 0 && !(m.said.Reported && m.fresh().Names.Len() == 0) {
 			m.keepLeaders(q.bits())
 			return nil
 		}

@@ -166,6 +166,8 @@ type Bounds struct {
 	// Each of the Names has exactly its value.
 	Names  *Names
 	Values []uint64
+	// Also has the exact values of the Names in some other counters.
+	Also Columns
 	// Cover holds for all other items, with fingerprints of so many Bits.
 	Cover
 	// Singles rise. Under a ceiling that is among them, only one such item is above the threshold.

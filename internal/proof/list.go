@@ -22,6 +22,8 @@ type Subtotal struct {
 	// holders are the branches whose value is in the sum, and covered is the sum of their floors.
 	holders []uint16
 	covered uint64
+	// also has the sum of each other counter that the pages have had, by its position.
+	also []uint64
 }
 
 // Entry returns the item, with the sum as its value.
@@ -65,7 +67,9 @@ type reader struct {
 	// finished counts the passes that it has listed to the end.
 	finished        int
 	active, started bool
-	last            item.ID
+	// heard means that it has sent a page in some pass.
+	heard bool
+	last  item.ID
 	// span is how much of the id space its newest page covered.
 	span uint64
 	// pending counts its entries since the horizon last moved.
@@ -102,7 +106,7 @@ func (l *List) Open(branches []int, fps []item.Fingerprint) {
 	l.passes, l.horizon, l.behind = l.passes+1, 0, len(branches)
 	for _, b := range branches {
 		r := l.readers[b]
-		l.readers[b] = reader{floor: r.floor, finished: r.finished, active: true}
+		l.readers[b] = reader{floor: r.floor, finished: r.finished, heard: r.heard, active: true}
 	}
 }
 
@@ -127,21 +131,34 @@ func (l *List) Count(b int, e Entry) {
 	if !l.Opened(e.ID.Fingerprint(l.bits)) {
 		return
 	}
-	t := l.open[e.ID]
-	if t == nil {
-		t = &Subtotal{entry: Entry{ID: e.ID}}
-		l.open[e.ID] = t
-	}
+	t := l.subtotal(e.ID)
 	t.entry.Value += e.Value
 	t.entry.Key = cmp.Or(t.entry.Key, e.Key)
 	t.holders, t.covered = append(t.holders, uint16(b)), t.covered+l.readers[b].floor
 }
 
+// Expect gives an item of the present pass a subtotal even if no branch lists it. It comes before the first page.
+func (l *List) Expect(id item.ID) {
+	if l.inPass(id) {
+		l.subtotal(id)
+	}
+}
+
+func (l *List) subtotal(id item.ID) *Subtotal {
+	t := l.open[id]
+	if t == nil {
+		t = &Subtotal{entry: Entry{ID: id}}
+		l.open[id] = t
+	}
+	return t
+}
+
 // ErrPage means that a page was not asked for, is out of order, has an item from outside the pass, or gets nowhere.
 var ErrPage = errors.New("it listed an item twice, or one that it was not asked for")
 
-// Page takes the next page of branch b's list. After an error the caller abandons the branch.
-func (l *List) Page(b int, entries []Entry, more bool) error {
+// Page takes the next page of branch b's list. Also has the entries' Columns: every page of a list has the same counters,
+// and leaves out only the items that are 0 in all. After an error the caller abandons the branch.
+func (l *List) Page(b int, entries []Entry, more bool, also ...[]uint64) error {
 	r := l.readers[b]
 	if r.pending += len(entries); !r.active || more && r.pending > maxPending {
 		return ErrPage
@@ -153,10 +170,16 @@ func (l *List) Page(b int, entries []Entry, more bool) error {
 		}
 		r.started, r.last, r.span = true, e.ID, e.ID.Hi-from
 	}
-	for _, e := range entries {
-		l.Count(b, e)
+	for i, e := range entries {
+		// An item that is listed for its other counters alone does not make the branch a holder.
+		if also == nil || e.Value > 0 {
+			l.Count(b, e)
+		}
+		if also != nil {
+			l.subtotal(e.ID).addAlso(also, i)
+		}
 	}
-	if r.active = more; !more {
+	if r.active, r.heard = more, true; !more {
 		r.finished++
 	}
 	l.move(b, r)

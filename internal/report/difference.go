@@ -67,12 +67,14 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 
 // difference returns the message that turns base into r, and loosens r's ceilings
 // where that makes it shorter. It assumes nothing about how the two are related.
-func difference(base *Report, wider bool, r *Report) *wire.Difference {
-	var increments, changed []wire.Pair
-	values, carried := carry(base, wider, base.names.match(r.names), r.names.Len())
-	for i, old := range values {
-		if r.Values[i] != old {
-			increments = append(increments, wire.Pair{At: uint32(i), N: (r.Values[i] - old) & item.MaxValue})
+func difference(base *Report, wider bool, r *Report, counters item.CounterSet) *wire.Difference {
+	var changed []wire.Pair
+	var also [][]byte
+	match := base.names.match(r.names)
+	values, carried := carry(base, wider, match, r.names.Len())
+	for counter, old := range carryAlso(base, match, counters, r.names.Len()) {
+		if old != nil {
+			also = append(also, packIncrements(old, r.Also[counter]))
 		}
 	}
 	shift, threshold, now := bestShift(carried, r.Ceilings), item.LevelOf(r.Threshold), r.Ceilings
@@ -103,11 +105,30 @@ func difference(base *Report, wider bool, r *Report) *wire.Difference {
 	}
 	addBelow(1 << r.Bits)
 	return &wire.Difference{
-		FromNothing: base == nothing, Shift: shift, Increments: wire.Pack(increments), Changed: wire.Pack(changed),
+		FromNothing: base == nothing, Shift: shift, Increments: packIncrements(values, r.Values), Also: also, Changed: wire.Pack(changed),
 		Added: wire.PackFunc(len(added), func(i int) wire.Pair {
 			return wire.Pair{At: uint32(added[i].Fingerprint()), N: uint64(added[i].Level() - threshold - 1)}
 		}),
 	}
+}
+
+func packIncrements(old, now []uint64) []byte {
+	var increments []wire.Pair
+	for i := range old {
+		if now[i] != old[i] {
+			increments = append(increments, wire.Pair{At: uint32(i), N: (now[i] - old[i]) & item.MaxValue})
+		}
+	}
+	return wire.Pack(increments)
+}
+
+// increment adds what packIncrements made to the values of the request's names, and returns their part of the seal.
+func (r *Request) increment(values []uint64, packed []byte) (matched uint64, err error) {
+	err = wire.Unpack(packed, len(values), func(p wire.Pair) { values[p.At] = (values[p.At] + p.N) & item.MaxValue })
+	for i, id := range r.names.IDs() {
+		matched += id.Lo * min(values[i], 1)
+	}
+	return matched, err
 }
 
 var errDigest = errors.New("its report does not match its digest")
@@ -123,8 +144,17 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	}
 	threshold := item.Level(ask.Threshold + d.Raised)
 	values, ceilings := carry(base, ask.WiderBase, match, r.names.Len())
-	if wire.Unpack(d.Increments, len(values), func(p wire.Pair) { values[p.At] = (values[p.At] + p.N) & item.MaxValue }) != nil {
+	counters := item.CounterSet(r.Ask.Also)
+	matched, err := r.increment(values, d.Increments)
+	if err != nil || len(d.Also) != counters.Len() {
 		return nil, errMalformed
+	}
+	also := carryAlso(base, match, counters, len(values))
+	for place, counter := range counters.All() {
+		more, err := r.increment(also[counter], d.Also[place])
+		if matched += more; err != nil {
+			return nil, errMalformed
+		}
 	}
 	ceilings, ok := move(ceilings, item.LevelOf(base.Threshold), threshold, d, bits)
 	if !ok || len(ceilings) > int(ask.MostCeilings) {
@@ -133,11 +163,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	if cap(ceilings) > len(ceilings)+len(ceilings)/8+16 {
 		ceilings = slices.Clone(ceilings)
 	}
-	made := &Report{names: r.names, Bounds: proof.Bounds{Names: r.names.Names, Values: values, Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: ceilings}, Bits: bits}}
-	var matched uint64
-	for i, id := range r.names.IDs() {
-		matched += id.Lo * min(values[i], 1)
-	}
+	made := &Report{names: r.names, Bounds: proof.Bounds{Names: r.names.Names, Values: values, Also: also, Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: ceilings}, Bits: bits}}
 	if made.seal(matched); made.digest != d.Digest {
 		return nil, errDigest
 	}

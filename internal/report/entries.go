@@ -12,6 +12,8 @@ import (
 const (
 	EntryBytes  = item.IDBytes + 4
 	KeyOverhead = 6
+	// alsoBytes is about what each other counter adds to either.
+	alsoBytes = 4
 )
 
 func byID(a, b proof.Entry) int { return a.ID.Compare(b.ID) }
@@ -36,8 +38,8 @@ func appendEntry(to *wire.Entries, t Table, id item.ID, value uint64, wholeKeys 
 	return len(key) + KeyOverhead, nil
 }
 
-// readEntries decodes a message, and checks that its ids rise and that its values are in range.
-func readEntries(from *wire.Entries, secret item.Secret, wholeKeys bool) ([]proof.Entry, error) {
+// readEntries decodes a message, and checks that its ids rise and that its values are in range: from least up.
+func readEntries(from *wire.Entries, secret item.Secret, wholeKeys bool, least uint64) ([]proof.Entry, error) {
 	values, ids, keys := from.GetValues(), from.GetIds(), from.GetKeys()
 	if wholeKeys && len(keys) != len(values) || !wholeKeys && len(ids) != len(values)*item.IDBytes {
 		return nil, errMalformed
@@ -52,7 +54,7 @@ func readEntries(from *wire.Entries, secret item.Secret, wholeKeys bool) ([]proo
 		} else {
 			return nil, errMalformed
 		}
-		if value == 0 || value > item.MaxValue || i > 0 && byID(entries[i-1], e) >= 0 {
+		if value < least || value > item.MaxValue || i > 0 && byID(entries[i-1], e) >= 0 {
 			return nil, errMalformed
 		}
 		entries[i] = e

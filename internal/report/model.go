@@ -15,8 +15,8 @@ type Borrower struct {
 func (r *Reporter) Borrowing(request *Request) Borrower { return Borrower{r, request.base} }
 
 // Answer is that of a Reporter.
-func (b Borrower) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) error {
-	return b.reporter.answer(t, ask, b, send)
+func (b Borrower) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, also ...Table) error {
+	return b.reporter.answer(t, also, ask, b, send)
 }
 
 func (b Borrower) find(tag uint32, digest uint64) *Report {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -11,6 +12,7 @@ import (
 // A pager writes the entries and keys of a reply, and sends each page but the last.
 type pager struct {
 	table           Table
+	others          others
 	ask             *wire.Ask
 	page            *wire.Tell
 	size, pageBytes int
@@ -18,7 +20,7 @@ type pager struct {
 }
 
 // add puts an item's entry, its key or both on one page.
-func (p *pager) add(id item.ID, value uint64, listed, keyed bool) error {
+func (p *pager) add(id item.ID, values *row, listed, keyed bool) error {
 	if p.ask.Paged && p.size >= p.pageBytes {
 		p.page.More = true
 		if err := p.send(p.page); err != nil {
@@ -30,8 +32,14 @@ func (p *pager) add(id item.ID, value uint64, listed, keyed bool) error {
 		if p.page.Listed == nil {
 			p.page.Listed = &wire.Entries{}
 		}
-		size, err := appendEntry(p.page.Listed, p.table, id, value, p.ask.WholeKeys)
-		if p.size += size; err != nil {
+		// Only a table that has the item can give its key.
+		holder, also := p.table, values[1:][:len(p.others.tables)]
+		if values[0] == 0 {
+			holder = p.others.tables[slices.IndexFunc(also, func(v uint64) bool { return v > 0 })]
+		}
+		size, err := appendEntry(p.page.Listed, holder, id, values[0], p.ask.WholeKeys)
+		p.page.Listed.Also = append(p.page.Listed.Also, also...)
+		if p.size += size + alsoBytes*len(also); err != nil {
 			return err
 		}
 	}
@@ -53,11 +61,11 @@ func (p *pager) listAbove() error {
 	if n := p.ask.List.SkipLeaders; n > 0 {
 		skip, _ = leaders(p.table, p.table.Histogram(), int(n))
 	}
-	for id, value := range p.table.Above(p.ask.List.Above) {
+	for id, values := range p.others.merge(p.table, func(t Table) iter.Seq2[item.ID, uint64] { return t.Above(p.ask.List.Above) }) {
 		if _, sent := slices.BinarySearchFunc(skip, proof.Entry{ID: id}, byID); sent {
 			continue
 		}
-		if err := p.add(id, value, true, false); err != nil {
+		if err := p.add(id, values, true, false); err != nil {
 			return err
 		}
 	}
@@ -74,10 +82,14 @@ func (p *pager) listUnder(bits int) error {
 	if err != nil {
 		return err
 	}
-	for id, value := range p.table.Under(slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, keyed)))), bits) {
+	if len(listed) == 0 {
+		p.others = others{}
+	}
+	fps := slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, keyed))))
+	for id, values := range p.others.merge(p.table, func(t Table) iter.Seq2[item.ID, uint64] { return t.Under(fps, bits) }) {
 		_, isListed := slices.BinarySearch(listed, id.Fingerprint(bits))
 		_, isKeyed := slices.BinarySearch(keyed, id.Fingerprint(bits))
-		if err := p.add(id, value, isListed, isKeyed && value > p.ask.Keys.Above); err != nil {
+		if err := p.add(id, values, isListed, isKeyed && values[0] > p.ask.Keys.Above); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,8 @@ type Report struct {
 	// Total is the sum of all selected values, roughly. It is 0 if unknown.
 	Total float64
 	proof.Bounds
+	// Unpaired is that of the reply that it came in.
+	Unpaired item.CounterSet
 
 	// names are the Bounds' names as they travel, and digest names the report as
 	// a base. Both are zero if the branch has no copy.
@@ -51,6 +53,9 @@ func (r *Report) IsBaseFor(epoch uint64) bool {
 // reports of other branches are left out.
 func (r *Report) Bytes() int {
 	size := int(unsafe.Sizeof(*r)) + 8*cap(r.Values) + 4*cap(r.Ceilings)
+	for _, column := range r.Also {
+		size += 24 + 8*cap(column)
+	}
 	if r.names == nil {
 		size += item.IDBytes * r.Names.Len()
 	}
@@ -99,7 +104,7 @@ func (r *Report) Levels() *item.Histogram {
 // Coarsened returns a report on the same snapshot with at most n ceilings. It
 // bounds the branch a little less tightly, and is no base.
 func (r *Report) Coarsened(n int) *Report {
-	coarse := &Report{Snapshot: r.Snapshot, Total: r.Total, Bounds: r.Bounds}
+	coarse := &Report{Snapshot: r.Snapshot, Total: r.Total, Bounds: r.Bounds, Unpaired: r.Unpaired}
 	if len(r.Ceilings) > n {
 		coarse.Small = 0
 		coarse.Cover = above(r.Ceilings, r.Levels().Leaving(n, item.LevelOf(r.Threshold)))
@@ -125,13 +130,19 @@ func keepAbove(ceilings []proof.Ceiling, level item.Level) []proof.Ceiling {
 
 // seal sets the digest. It depends on the content alone, so two ends that hold
 // the same digest hold the same report, whatever was lost or repeated between
-// them. Matched adds up the low halves of the whole ids that have a value, and so
+// them. Matched adds up the low halves of the whole ids that have a value, in each counter, and so
 // differs if the branch took another item for a name.
 func (r *Report) seal(matched uint64) {
 	var h xxh3.Hasher
 	_, _ = h.Write(littleEndian([]uint64{r.names.digest, matched, r.Threshold, uint64(r.Bits)}))
 	_, _ = h.Write(littleEndian(r.Values))
 	_, _ = h.Write(littleEndian(r.Ceilings))
+	for counter, column := range r.Also {
+		if column != nil {
+			_, _ = h.Write(littleEndian([]uint64{uint64(counter)}))
+			_, _ = h.Write(littleEndian(column))
+		}
+	}
 	r.digest = h.Sum64() | 1
 }
 

@@ -58,21 +58,26 @@ func NewReporter(secret item.Secret, pageBytes int) *Reporter {
 }
 
 // Answer tells what ask wants to know of t. It calls send once for each page.
-func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error) error {
-	return r.answer(t, ask, &r.bases, send)
+// Also has the same selection's table for each counter of the ask's Also.
+func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, also ...Table) error {
+	return r.answer(t, also, ask, &r.bases, send)
 }
 
-func (r *Reporter) answer(t Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
+func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
 	if ask == nil || max(ask.Leaders, ask.LeaderKeys, ask.List.GetSkipLeaders(), ask.Report.GetFallbackLeaders()) > MaxLeaders ||
 		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings {
 		return errMalformed
 	}
-	bits := item.FingerprintBits - int(ask.SpareBits)
+	bits, o := item.FingerprintBits-int(ask.SpareBits), others{item.CounterSet(ask.Also), also}
+	// A list with a floor has no place for the items that only the other counters have.
+	if uint32(o.counters) != ask.Also || o.counters.Len() != len(also) || ask.Also != 0 && (ask.List.GetAbove() > 0 || ask.List.GetSkipLeaders() > 0) {
+		return errMalformed
+	}
 	tell, leaders := &wire.Tell{Total: float32(t.Total())}, ask.Leaders
 	made := nothing
 	if ask.Report != nil {
 		var asExpected bool
-		if made, tell.Report, asExpected, err = tellReport(t, ask.Report, bases, bits); err != nil {
+		if made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, bits); err != nil {
 			return err
 		}
 		fallback := ask.Report.FallbackLeaders
@@ -96,7 +101,7 @@ func (r *Reporter) answer(t Table, ask *wire.Ask, bases keeper, send func(*wire.
 	for _, key := range ask.ValuesOf {
 		tell.Values = append(tell.Values, t.Value(r.secret.ID(key)))
 	}
-	p := pager{table: t, ask: ask, page: tell, pageBytes: r.pageBytes, send: send}
+	p := pager{table: t, others: o, ask: ask, page: tell, pageBytes: r.pageBytes, send: send}
 	if ask.List != nil && len(ask.List.Under) == 0 {
 		err = p.listAbove()
 	} else {
@@ -111,7 +116,7 @@ func (r *Reporter) answer(t Table, ask *wire.Ask, bases keeper, send func(*wire.
 // tellReport makes the report that ask describes, unless that needs a base which is
 // gone. Things are not as the coordinator expects if there is none, or if the
 // total has halved or doubled since the base.
-func tellReport(t Table, ask *wire.ReportAsk, bases keeper, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
+func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
 	base := bases.find(ask.View, ask.Base)
 	if base == nil && ask.NameBytes == 0 {
 		return nothing, nil, false, nil
@@ -122,8 +127,10 @@ func tellReport(t Table, ask *wire.ReportAsk, bases keeper, bits int) (made *Rep
 	}
 	base = cmp.Or(base, nothing)
 	made, matched := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
-	d = difference(base, ask.WiderBase, made)
-	made.seal(matched)
+	also, alsoMatched := o.lookUp(names)
+	made.Also = also
+	d = difference(base, ask.WiderBase, made, o.counters)
+	made.seal(matched + alsoMatched)
 	d.Digest, d.Raised = made.digest, uint32(item.LevelOf(made.Threshold))-ask.Threshold
 	if ask.View != 0 {
 		bases.keep(ask.View, made)

@@ -61,12 +61,14 @@ func (r *Request) MostBytes() int {
 	if ask.WholeKeys {
 		each = key
 	}
+	others := item.CounterSet(ask.Also).Len()
+	each += 8 * others
 	size := 256 + MostRising*pair + 8*r.Values
 	if leaders := max(ask.Leaders, ask.Report.GetFallbackLeaders()); leaders > 0 {
 		size += item.Levels*pair + int(leaders)*each + int(min(leaders, ask.LeaderKeys))*key
 	}
 	if ask.Report != nil {
-		size += pair*(r.names.Len()+int(ask.Report.MostCeilings)) + r.BaseBytes()*pair/4
+		size += pair*((1+others)*r.names.Len()+others+int(ask.Report.MostCeilings)) + r.BaseBytes()*pair/4
 	}
 	if r.outline != nil {
 		size += r.outline.Up + pair*len(r.outline.directories)
@@ -105,7 +107,11 @@ type Reply struct {
 	Outline *proof.Outline
 	// Listed has the entries of a list, with any keys that came beside them.
 	Listed []proof.Entry
-	Keys   map[item.ID]string
+	// ListedAlso has their other counters.
+	ListedAlso proof.Columns
+	// Unpaired has the counters that may have missed some of the batches. It is empty unless the ask has an Also.
+	Unpaired item.CounterSet
+	Keys     map[item.ID]string
 	// Values are those of the ask's ValuesOf or Lookup.
 	Values []uint64
 	// Rising has the level by which the item under each fingerprint has risen. It is a hint, and bounds nothing.
@@ -124,14 +130,14 @@ var (
 // within the limits of the request, and consistent with itself and with Earlier.
 func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (*Reply, error) {
 	ask, bits := r.Ask, item.FingerprintBits-int(r.Ask.SpareBits)
-	if tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) || tell.More && !ask.Paged ||
+	if tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) || tell.More && !ask.Paged || tell.Unpaired>>item.MaxCounters != 0 ||
 		len(tell.Values) != r.Values || slices.ContainsFunc(tell.Values, func(v uint64) bool { return v > item.MaxValue }) {
 		return nil, errMalformed
 	}
 	if r.Earlier != nil && snapshot != r.Earlier.Snapshot {
 		return nil, errRepinned
 	}
-	reply := &Reply{Snapshot: snapshot, Total: float64(tell.Total), More: tell.More, Values: tell.Values}
+	reply := &Reply{Snapshot: snapshot, Total: float64(tell.Total), More: tell.More, Values: tell.Values, Unpaired: item.CounterSet(tell.Unpaired)}
 	var err error
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetNameBytes() > 0 && tell.Report == nil {
@@ -156,7 +162,7 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 		}
 	}
 	if reply.Report != nil {
-		reply.Report.Snapshot, reply.Report.Total = snapshot, reply.Total
+		reply.Report.Snapshot, reply.Report.Total, reply.Report.Unpaired = snapshot, reply.Total, reply.Unpaired
 	}
 	if r.outline != nil && tell.Outline != nil {
 		if reply.Outline, err = r.outline.read(tell.Outline, bits); err != nil {
@@ -185,7 +191,7 @@ func readLeaders(told *wire.Leaders, ask *wire.Ask, secret item.Secret) (*Leader
 	if told == nil || told.Rest > item.MaxValue || len(told.Entries.GetValues()) > int(most) || len(told.Keys) > int(ask.LeaderKeys) {
 		return nil, errMalformed
 	}
-	entries, err := readEntries(told.Entries, secret, ask.WholeKeys)
+	entries, err := readEntries(told.Entries, secret, ask.WholeKeys, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -216,7 +222,14 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 	if r.Ask.List == nil {
 		return nil
 	}
-	if reply.Listed, err = readEntries(tell.Listed, secret, r.Ask.WholeKeys); err != nil || r.Ask.Keys == nil {
+	least := uint64(1)
+	if r.Ask.Also != 0 {
+		if reply.ListedAlso, err = readAlso(tell.Listed, item.CounterSet(r.Ask.Also)); err != nil {
+			return err
+		}
+		least = 0
+	}
+	if reply.Listed, err = readEntries(tell.Listed, secret, r.Ask.WholeKeys, least); err != nil || r.Ask.Keys == nil {
 		return err
 	}
 	for i, e := range reply.Listed {
@@ -254,7 +267,7 @@ func (reply *Reply) agrees(other *Reply) bool {
 	if reply.Reported && reply != other && !other.Report.allowsNamed(reply.Report) {
 		return false
 	}
-	return other.Report.allows(reply.Listed)
+	return other.Report.allows(reply.Listed) && other.Report.allowsAlso(reply.ListedAlso, func(i int) item.ID { return reply.Listed[i].ID })
 }
 
 // allowsNamed reports whether the values of another report's names are within r's bounds.
@@ -265,7 +278,7 @@ func (r *Report) allowsNamed(other *Report) bool {
 			return false
 		}
 	}
-	return true
+	return r.allowsAlso(other.Also, func(i int) item.ID { return other.Names.IDs()[i] })
 }
 
 // allows reports whether some entries, in id order, are within the report's bounds.

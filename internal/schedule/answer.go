@@ -26,6 +26,9 @@ type Outcome struct {
 	branches   []found
 	missing    []client.Missing
 	verdict    proof.Verdict
+	// also and unpaired are those of a plan.Result.
+	also     [][]proof.Amount
+	unpaired item.CounterSet
 	// needed is the wait that would have been enough, if it was over budget.
 	needed float64
 	// growth is the part by which the selected values are thought to grow each second.
@@ -35,8 +38,8 @@ type Outcome struct {
 	holders []holder
 	// counters is how many of the coordinator's the branches that answered a lookup all have.
 	counters int
-	// countedSince has the latest time at which one of the branches gained each counter, or 0.
-	countedSince [item.MaxCounters]int64
+	// added has the latest time at which one of the branches gained each counter, or 0.
+	added [item.MaxCounters]int64
 }
 
 // found is one branch's part in an outcome. Its snapshot's epoch is 0 if it has none.
@@ -72,14 +75,14 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		j.absences[i], j.missing = overBudget, j.missing+1
 	}
 	o, err := s.newOutcome(now, j, explain)
-	if err == nil && j.missing == 0 && !result.Exact() {
+	if err == nil && j.missing == 0 && (!result.Exact() || slices.ContainsFunc(slices.Concat(result.Also...), func(a proof.Amount) bool { return !a.Exact })) {
 		err = errUnproven
 	}
 	if err != nil {
 		s.answer(j, nil, err)
 		return
 	}
-	o.verdict, o.needed = result.Verdict, result.Needed
+	o.verdict, o.also, o.unpaired, o.needed = result.Verdict, result.Also, result.Unpaired, result.Needed
 	for i, r := range result.Reports {
 		if r != nil {
 			o.branches[i].snapshot, o.branches[i].total = r.Snapshot, float32(r.Total)
@@ -121,7 +124,7 @@ func (s *Scheduler) newOutcome(now time.Time, j *job, explain client.Explanation
 	var refused []client.Missing
 	for i, b := range j.members {
 		for counter, since := range b.CountedSince {
-			o.countedSince[counter] = max(o.countedSince[counter], since)
+			o.added[counter] = max(o.added[counter], since)
 		}
 		absence := j.absences[i]
 		if o.branches[i] = (found{name: b.Name, missing: absence != nil}); absence == nil {
@@ -210,25 +213,12 @@ func (o *Outcome) Ranking(q *Question, counter string) *client.Answer {
 	return a
 }
 
-// CountedSince returns, by name, when those of some counters were added that are younger than the window.
-func (o *Outcome) CountedSince(names []string, counters item.CounterSet) (since map[string]time.Time) {
-	for counter, name := range names {
-		if added := o.countedSince[counter]; counters.Has(counter) && added > o.selection.Since {
-			if since == nil {
-				since = map[string]time.Time{}
-			}
-			since[name] = time.Unix(added, 0).UTC()
-		}
-	}
-	return since
-}
-
 // Item words the outcome of a question with a Key. It leaves out a counter that not all the branches have yet.
 func (o *Outcome) Item(q *Question, counters []string) *client.ItemAnswer {
 	a := &client.ItemAnswer{Status: client.Incomplete, Key: q.Key, Lower: map[string]client.Count{}, Holders: []client.Holder{}}
 	a.Snapshots, a.Missing = o.snapshotsByName(), o.missingWithAges()
 	counters = counters[:o.counters]
-	a.CountedSince = o.CountedSince(counters, math.MaxUint8)
+	a.CountedSince = o.countedSince(counters, math.MaxUint8)
 	for _, counter := range counters {
 		a.Lower[counter] = 0
 	}

@@ -133,7 +133,7 @@ func (s *Scheduler) startQuestion(now time.Time, q *Question) {
 	if q.isSmall(guide != nil) {
 		class = Urgent
 	}
-	j := s.newJob(now, class, q.Selection, q.Also, q.members, q.Wait, defaultBudget)
+	j := s.newJob(now, class, q.Selection, q.others(), q.members, q.Wait, defaultBudget)
 	j.view, j.familiar = q.view, guide != nil
 	j.serve(q)
 	switch {
@@ -159,7 +159,7 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 	var branches []plan.Branch
 	j.make = func() plan.Job {
 		branches = s.planBranches(j)
-		options := plan.Options{Prefix: j.selection.Prefix, Budget: j.budget.Seconds(), Alpha: alpha}
+		options := plan.Options{Also: j.also, Prefix: j.selection.Prefix, Budget: j.budget.Seconds(), Alpha: alpha}
 		if v := j.view; v != nil {
 			from = v.guess
 			s.recall(j, cmp.Or(guide, v), branches, &options)

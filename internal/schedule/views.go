@@ -38,11 +38,12 @@ type viewKey struct {
 	// Where is in JSON with its values sorted, or empty for the whole roster.
 	Where string
 	Tier  int
-	Also  item.CounterSet
+	// Also has the counters beside the selection's. The reports have them, so that they too travel as differences.
+	Also item.CounterSet
 }
 
 func keyOf(q *Question) viewKey {
-	key := viewKey{Selection: q.Selection, Tier: tierOf(q.K), Also: q.Also}
+	key := viewKey{Selection: q.Selection, Tier: tierOf(q.K), Also: q.others()}
 	if len(q.Where) > 0 {
 		sorted := map[string][]string{}
 		for label, values := range q.Where {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -12,9 +13,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
@@ -49,10 +53,13 @@ func TestThreeCachesGiveOneKey(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	var fetched atomic.Int64
 	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "public, max-age=3600")
 		if status, ok := map[string]int{"/absent": 404, "/broken": 500}[r.URL.Path]; ok {
 			w.WriteHeader(status)
+		} else {
+			fetched.Add(1)
 		}
 		_, _ = io.WriteString(w, "content")
 	}))
@@ -110,7 +117,7 @@ func TestThreeCachesGiveOneKey(t *testing.T) {
 		})
 	}
 
-	want := map[string]uint64{}
+	want, fetches := map[string]uint64{}, make([]int64, len(caches))
 	for i, cache := range caches {
 		_ = send(i, "CONNECT shop.example:443 HTTP/1.1\r\nHost: shop.example:443")
 		_ = send(i, "\x16\x03\x01 nonsense")
@@ -122,6 +129,9 @@ func TestThreeCachesGiveOneKey(t *testing.T) {
 			{"Shop.Example:8080", "/b.bin", "shop.example/b.bin"},
 			{"shop.example.", "/b.bin", "shop.example/b.bin"},
 			{"blog.example", "/b.bin", "blog.example/b.bin"},
+			{"cdn.example", "/thrice", "cdn.example/thrice"},
+			{"cdn.example", "/thrice", "cdn.example/thrice"},
+			{"cdn.example", "/thrice", "cdn.example/thrice"},
 			{"shop.example", "/", "shop.example/"},
 			{"shop.example", "/b.bin?v=2&w=a%2Fb", "shop.example/b.bin?v=2&w=a%2Fb"},
 			{"shop.example", "/café", "shop.example/caf%C3%A9"},
@@ -138,6 +148,7 @@ func TestThreeCachesGiveOneKey(t *testing.T) {
 				want[c.key]++
 			}
 		}
+		fetches[i] = fetched.Swap(0)
 	}
 
 	fleet := launchtest.Start(t, launch.Spec{Branches: len(caches), Links: launch.NoLinks})
@@ -166,6 +177,28 @@ func TestThreeCachesGiveOneKey(t *testing.T) {
 		}
 		return nil
 	})
+
+	// Each cache alone: its misses are what the origin saw, and one object was fetched once and then served twice.
+	for i, cache := range caches {
+		where := []string{"name=" + fleet.Branches[i].Name}
+		answer, err := coordinator.Top(t.Context(), client.Question{By: "requests", Also: []string{"misses", "bytes_saved", "bytes_missed"}, Where: where, Wait: time.Minute})
+		must(err)
+		var misses int64
+		for _, item := range answer.Items {
+			misses += int64(item.Also["misses"].Lower)
+			if (item.Also["misses"].Lower == 0) != (item.Also["bytes_missed"].Lower == 0) || item.HitRatio == nil || item.ByteHitRatio == nil {
+				t.Fatalf("%s: %+v", cache.format, item)
+			}
+		}
+		j := slices.IndexFunc(answer.Items, func(item client.Item) bool { return item.Key == "cdn.example/thrice" })
+		if j < 0 || misses != fetches[i] {
+			t.Fatalf("%s has %d misses, and fetched %d objects: %+v", cache.format, misses, fetches[i], answer)
+		}
+		// Squid's sizes include the headers, which differ a little between a hit and a miss.
+		if item := answer.Items[j]; item.Also["misses"].Lower != 1 || *item.HitRatio != 2.0/3 || math.Abs(*item.ByteHitRatio-2.0/3) > 0.05 {
+			t.Errorf("%s: %+v has the ratios %v and %v", cache.format, item.Also, *item.HitRatio, *item.ByteHitRatio)
+		}
+	}
 }
 
 // deployed returns one of the settings that operators are told to give their caches.

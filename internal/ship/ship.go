@@ -110,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 		switch {
 		case ctx.Err() != nil && !s.Once:
 			return nil
-		case err == nil && !s.Once, errors.Is(err, errRotating):
+		case err == nil && !s.Once, errors.Is(err, errRotating), errors.Is(err, errFewerCounters):
 		case s.Once, client.Permanent(err), errors.As(err, new(refusal)), errors.As(err, new(ledgerError)):
 			return err
 		default:
@@ -308,7 +308,7 @@ func (s *shipper) newReplay(ctx context.Context) *replay {
 func (s *shipper) leaveOut(ctx context.Context, batch *client.Batch, why *client.Problem) (*client.Batch, error) {
 	// A branch that was set up anew may have fewer counters. The next poll makes the batch again, without the others.
 	if changed, err := s.fitCounters(ctx); changed || err != nil {
-		return nil, cmp.Or(err, errFewerCounters)
+		return nil, cmp.Or(err, fmt.Errorf("%w: %w", errFewerCounters, why))
 	}
 	if batch.Len() == 0 {
 		return nil, why // the fault is in the settings

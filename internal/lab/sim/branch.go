@@ -108,7 +108,7 @@ type pin struct {
 
 // An answerer is a report.Reporter, with its own bases or with borrowed ones.
 type answerer interface {
-	Answer(t report.Table, ask *wire.Ask, send func(*wire.Tell) error) error
+	Answer(t report.Table, ask *wire.Ask, send func(*wire.Tell) error, also ...report.Table) error
 }
 
 // serve returns the pages of the reply to a request that arrives at the given time, as package branch would send them.
@@ -215,7 +215,11 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 	}
 	t := c.table(now, dir, selection.Counter)
 	t.keysRead = 0
-	err := reporter.Answer(t, read.Ask, tell)
+	var also []report.Table
+	for _, counter := range item.CounterSet(read.Ask.Also).All() {
+		also = append(also, c.table(now, dir, counter))
+	}
+	err := reporter.Answer(t, read.Ask, tell, also...)
 	s.keysRead += t.keysRead
 	return err
 }

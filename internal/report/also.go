@@ -1,0 +1,149 @@
+package report
+
+// An ask with also gets some other counters beside each exact value of its report and its
+// list. Those of a report travel as increments, and its digest covers them.
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// others are the other counters of a selection, with a table for each in turn.
+type others struct {
+	counters item.CounterSet
+	tables   []Table
+}
+
+// lookUp returns the other counters of some names, and their part of a report's seal.
+func (o others) lookUp(names *ShortNames) (also proof.Columns, matched uint64) {
+	if also = proof.NewColumns(o.counters, names.Len()); also == nil {
+		return nil, 0
+	}
+	bits, fps := min(8*names.width, item.FingerprintBits), make([]item.Fingerprint, names.Len())
+	for i, name := range names.IDs() {
+		fps[i] = name.Fingerprint(bits)
+	}
+	fps = slices.Compact(fps)
+	for place, counter := range o.counters.All() {
+		for id, value := range o.tables[place].Under(fps, bits) {
+			if i, named := names.Index(cut(id, names.width)); named {
+				also[counter][i], matched = value, matched+id.Lo
+			}
+		}
+	}
+	return also, matched
+}
+
+// A row is an item's value in the question's table, and then in each of the others.
+type row = [1 + item.MaxCounters]uint64
+
+// merge yields in id order the items that read finds in any table. Each row overwrites the last.
+func (o others) merge(t Table, read func(Table) iter.Seq2[item.ID, uint64]) iter.Seq2[item.ID, *row] {
+	type head struct {
+		next  func() (item.ID, uint64, bool)
+		id    item.ID
+		value uint64
+		ok    bool
+	}
+	return func(yield func(item.ID, *row) bool) {
+		heads, values := make([]head, len(o.tables)), new(row)
+		for i, other := range o.tables {
+			next, stop := iter.Pull2(read(other))
+			defer stop()
+			h := &heads[i]
+			h.next = next
+			h.id, h.value, h.ok = next()
+		}
+		take := func(id item.ID, value uint64) bool {
+			values[0] = value
+			for i := range heads {
+				h := &heads[i]
+				if values[1+i] = 0; h.ok && h.id == id {
+					values[1+i] = h.value
+					h.id, h.value, h.ok = h.next()
+				}
+			}
+			return yield(id, values)
+		}
+		// takeBefore yields the items that only the other tables have, up to a limit if there is one.
+		takeBefore := func(limit *item.ID) bool {
+			for {
+				first := limit
+				for i := range heads {
+					if h := &heads[i]; h.ok && (first == nil || h.id.Compare(*first) < 0) {
+						first = &h.id
+					}
+				}
+				if first == limit {
+					return true
+				} else if !take(*first, 0) {
+					return false
+				}
+			}
+		}
+		limit := new(item.ID)
+		for id, value := range read(t) {
+			if *limit = id; !takeBefore(limit) || !take(id, value) {
+				return
+			}
+		}
+		takeBefore(nil)
+	}
+}
+
+// carryAlso returns the base's other counters for n new names.
+func carryAlso(base *Report, match *proof.Match, counters item.CounterSet, n int) proof.Columns {
+	also := proof.NewColumns(counters, n)
+	for _, counter := range counters.All() {
+		if old := base.Also.Of(counter); old != nil {
+			match.CopyValues(also[counter], old)
+		}
+	}
+	return also
+}
+
+// readAlso checks the other counters of a list's entries.
+func readAlso(from *wire.Entries, counters item.CounterSet) (proof.Columns, error) {
+	values, told, n := from.GetValues(), from.GetAlso(), counters.Len()
+	if len(told) != n*len(values) {
+		return nil, errMalformed
+	}
+	also := proof.NewColumns(counters, len(values))
+	for i, most := range values {
+		for place, counter := range counters.All() {
+			also[counter][i] = told[i*n+place]
+			most = max(most, also[counter][i])
+		}
+		if most == 0 || most > item.MaxValue {
+			return nil, errMalformed
+		}
+	}
+	return also, nil
+}
+
+// allowsAlso reports whether the other counters of some items are those that the report has for its names.
+func (r *Report) allowsAlso(also proof.Columns, id func(i int) item.ID) bool {
+	for counter, column := range also {
+		given := r.Also.Of(counter)
+		for i := 0; given != nil && i < len(column); i++ {
+			if at, named := r.Names.Index(id(i)); named && given[at] != column[i] {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// NewAlsoValues returns how many values of the other counters the report must send whole, since its base lacks them.
+func (r *Request) NewAlsoValues() (n int) {
+	for _, counter := range item.CounterSet(r.Ask.Also).All() {
+		if r.names != nil && (r.base == nil || r.base.Also.Of(counter) == nil) {
+			n += r.names.Len()
+		}
+	}
+	return n
+}
