@@ -58,7 +58,7 @@ func TestThreeCachesGiveOneKey(t *testing.T) {
 		w.Header().Set("Cache-Control", "public, max-age=3600")
 		if status, ok := map[string]int{"/absent": 404, "/broken": 500}[r.URL.Path]; ok {
 			w.WriteHeader(status)
-		} else {
+		} else if r.Method == http.MethodGet { // Varnish passes CONNECT on
 			fetched.Add(1)
 		}
 		_, _ = io.WriteString(w, "content")

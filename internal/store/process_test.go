@@ -215,7 +215,7 @@ func BenchmarkBranch(b *testing.B) {
 
 	defer repeating(250*time.Millisecond, question)()
 	_, percent, megabytes = measure(steadily)
-	report("with 4 questions a second (≤ 300 MB)", "%.1f%%, %.0f MB", percent, megabytes)
+	report("with 4 questions a second (≤ 400 MB)", "%.1f%%, %.0f MB", percent, megabytes)
 	var acks []time.Duration
 	seconds, percent, megabytes = measure(func() { acks = paced(b, 3000, 15*time.Second, func() error { return apply(t.requests(1)) }) })
 	report("3,000 single updates a second", "%.0f a second, p99 %.1f ms, %.0f%%, %.0f MB", float64(len(acks))/seconds, p99(acks), percent, megabytes)

@@ -33,7 +33,11 @@ func (a asker) tell(sel item.Selection, request *reports.Request) (last *wire.Te
 		p := a.Pin()
 		defer p.Close()
 		table := must(p.Select(sel))
-		must(0, a.reporter.Answer(table, request.Ask, func(page *wire.Tell) error { last = page; return table.Err() }))
+		var also []reports.Table
+		for _, sel.Counter = range item.CounterSet(request.Ask.Also).All() {
+			also = append(also, must(p.Select(sel)))
+		}
+		must(0, a.reporter.Answer(table, request.Ask, func(page *wire.Tell) error { last = page; return table.Err() }, also...))
 	})
 	return last, took
 }
@@ -47,6 +51,7 @@ func (a asker) leaders(sel item.Selection, n int) ([]proof.Entry, time.Duration)
 // the winners of a fleet are. Each report but the first is a difference.
 type benchView struct {
 	sel      item.Selection
+	also     item.CounterSet
 	tag      uint32
 	ceilings int
 	renamer  *reports.Renamer
@@ -63,7 +68,7 @@ func (a asker) newView(tag int, sel item.Selection, names, ceilings int) *benchV
 }
 
 func (a asker) ask(v *benchView) time.Duration {
-	request, renaming := &reports.Request{Ask: &wire.Ask{}}, v.renamer.Whole(6)
+	request, renaming := &reports.Request{Ask: &wire.Ask{Also: uint32(v.also)}}, v.renamer.Whole(6)
 	if v.base != nil {
 		renaming = v.renamer.From(v.base)
 	}
@@ -127,6 +132,9 @@ func BenchmarkReads(b *testing.B) {
 		report(s.what+": first-time (≤ 100 ms)", "%.1f ms (%.1f of CPU), then %.1f for a large k", millis(first), millis(cpuTime()-cpu), millis(a.ask(large)))
 		report("  familiar, 300 names, 500 ceilings (≤ 5 ms)", "%s", spread(again(9, 50*time.Millisecond, func() time.Duration { return a.ask(small) })))
 		report("  familiar, 4,000 names, 5,000 ceilings", "%s", spread(again(9, 50*time.Millisecond, func() time.Duration { return a.ask(large) })))
+		small.also = 0b1111 &^ item.CounterSet(0).With(s.Counter)
+		first = a.ask(small)
+		report("  300 names with three other counters", "first %.1f ms, then %s", millis(first), spread(again(9, 50*time.Millisecond, func() time.Duration { return a.ask(small) })))
 	}
 
 	for i, sel := range []item.Selection{{Counter: 1, Since: at(7)}, {Counter: 1, Since: at(7), Until: at(8)}} {
@@ -185,6 +193,11 @@ func BenchmarkReads(b *testing.B) {
 		a.ask(v)
 	}
 	report("6 familiar windows in turn", "%s", spread(again(120, 70*time.Millisecond, func() time.Duration { next++; return a.ask(windows[next%len(windows)]) })))
+	for _, v := range windows {
+		v.also = 0b1111 &^ item.CounterSet(0).With(v.sel.Counter)
+		a.ask(v)
+	}
+	report("  each with three other counters", "%s", spread(again(120, 70*time.Millisecond, func() time.Duration { next++; return a.ask(windows[next%len(windows)]) })))
 	cpu := cpuTime()
 	time.Sleep(5 * time.Second)
 	report("  updates alone, after them", "%.1f%% of a core", 100*(cpuTime()-cpu).Seconds()/5)
