@@ -52,7 +52,7 @@ Counters: ` + strings.Join(ship.Measures, ", ") + `. Any other takes its
 increment from the JSON field, or the pattern's group, of its own name.`,
 		Example: `  treetop ship --data /var/lib/treetop-ship/nginx /var/log/nginx/access.log
   treetop ship --data ledger --rotated 'old/access.log*' /var/log/nginx/access.log
-  treetop ship --data ledger --format squid --drop-query --counters requests,bytes_saved,bytes_missed access.log
+  treetop ship --data ledger --format squid --drop-query --counters requests,bytes_saved access.log
   treetop ship --data ledger --once --pattern '^\S+ (?P<cache>\w+) (?P<bytes>\d+) (?P<url>\S+)' cache.log`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
