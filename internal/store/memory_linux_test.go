@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,7 +66,10 @@ func BenchmarkMemory(b *testing.B) {
 		coordinators := []*client.Client{must(fleet.Client(fleet.CoordinatorURLs[0])), must(fleet.Client(fleet.CoordinatorURLs[1]))}
 		var missing atomic.Int64
 		ask := func(coordinator int, q client.Question) {
-			q.Wait = time.Minute
+			// The second coordinator wants every counter beside each row, and ranks by misses in place of requests.
+			if q.Wait = time.Minute; coordinator%2 == 1 {
+				q.By, q.Also = strings.Replace(q.By, "requests", "misses", 1), item.DefaultCounters()
+			}
 			answer, err := coordinators[coordinator%2].Top(b.Context(), q)
 			if err != nil {
 				b.Error(err)
