@@ -151,18 +151,19 @@ func TestManySlowLinksAreNotTakenForAFullPort(t *testing.T) {
 					for time.Since(start) < time.Minute {
 						bookedWave(t, links, request, reply)
 					}
-					// These packets fill the links' queues and are lost together, which does pass for an overflow, until each link's next train.
-					doubtful := way == "down" && when == "later"
-					if doubtful {
-						start = start.Add(2 * shareWindow)
-					}
 					for _, l := range links {
 						s, used := l.conn.Stats(), float64(slowed(l).busiest(start, shareWindow))/(slow*bytesPerKbit*shareWindow.Seconds())
-						if min(s.Up, s.Down) > slow*bytesPerKbit || used > 0.5 {
+						if map[string]float64{"up": s.Up, "down": s.Down}[way] > slow*bytesPerKbit || used > 0.5 {
 							t.Fatalf("%.1f%% of a link was used, and its stats are %+v", 100*used, s)
 						}
 					}
-					if packets, bytes := links[0].conn.listener.Port(); !doubtful && (packets < FirstPacketRate || bytes < FirstByteRate) {
+					// Packets that fill the links' queues on the way down are lost together, which does pass for an overflow
+					// until each link's next train. That may cost three of the gentlest cuts, which leave 21.6%, but not a fourth.
+					leastPackets := float64(FirstPacketRate)
+					if way == "down" && when == "later" {
+						leastPackets /= 5
+					}
+					if packets, bytes := links[0].conn.listener.Port(); packets < leastPackets || bytes < FirstByteRate {
 						t.Errorf("the port is thought to carry %.0f packets and %.0f bytes a second", packets, bytes)
 					}
 				})
