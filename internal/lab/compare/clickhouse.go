@@ -48,7 +48,7 @@ const lastAcks = 700 * time.Millisecond
 // each in turn, and prints their waits and bytes. It fails unless all answers agree.
 func ClickHouse(ctx context.Context, contest Contest, out io.Writer) error {
 	if !slices.Contains(workload.CounterNames[:], contest.By) {
-		return fmt.Errorf("the counters are %s, not %q", strings.Join(workload.CounterNames[:], " and "), contest.By)
+		return fmt.Errorf("the counters are %s, not %q", strings.Join(workload.CounterNames[:], ", "), contest.By)
 	}
 	program, err := findClickHouse()
 	if err != nil {

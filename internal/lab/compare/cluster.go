@@ -49,7 +49,7 @@ const shardConfig = `
       <host>%s</host> <port>%s</port> <default_database>shard%d</default_database> <compression>true</compression>
     </replica></shard>`
 
-const columns = "(key String, requests UInt64, bytes_saved UInt64)"
+const columns = "(key String, requests UInt64, bytes_saved UInt64, misses UInt64, bytes_missed UInt64)"
 
 // A cluster is two ClickHouse servers. One holds every branch's counts, each in
 // a database of its own. The other has the Distributed table, and reaches each

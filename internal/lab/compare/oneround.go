@@ -19,7 +19,7 @@ func shardSize(k int) int { return k*3/2 + 10 }
 
 // A View is what a question ranks.
 type View struct {
-	// Counter is a place in workload.CounterNames.
+	// Counter is a place in workload.CounterNames, below ranked.
 	Counter int
 	Prefix  string
 }
@@ -53,7 +53,7 @@ func OneRound(ctx context.Context, w *workload.Workload, live uint64, views []Vi
 	common := counts{}
 	for catalogue, n := range lens {
 		if holders[catalogue] > 1 {
-			common[catalogue] = make([][2]uint64, n)
+			common[catalogue] = make([][ranked]uint64, n)
 		}
 	}
 	local := make([][][]leader, len(w.Branches)) // by branch and view
@@ -115,13 +115,16 @@ func OneRound(ctx context.Context, w *workload.Workload, live uint64, views []Vi
 	return marks, nil
 }
 
-// counts holds both counters of items, by catalogue and rank.
-type counts map[uint32][][2]uint64
+// ranked is how many of the workload's counters are compared: requests and bytes_saved.
+const ranked = 2
+
+// counts holds those counters of items, by catalogue and rank.
+type counts map[uint32][][ranked]uint64
 
 func countBranch(w *workload.Workload, branch int, live uint64) counts {
 	c := counts{}
 	for _, s := range w.Branches[branch].Shelves {
-		c[s.Catalogue] = make([][2]uint64, s.Len)
+		c[s.Catalogue] = make([][ranked]uint64, s.Len)
 	}
 	var rows []workload.Update
 	for n := range w.Branches[branch].LoadBatches + live {
@@ -194,10 +197,10 @@ func best(list []leader, n int) []leader {
 	return list[:min(n, len(list))]
 }
 
-// Views returns each counter, over all keys and under each of the five widest prefixes.
+// Views returns each ranked counter, over all keys and under each of the five widest prefixes.
 func Views(w *workload.Workload) (views []View) {
 	prefixes := w.Prefixes()
-	for counter := range workload.CounterNames {
+	for counter := range ranked {
 		for _, prefix := range append([]string{""}, prefixes[:min(5, len(prefixes))]...) {
 			views = append(views, View{counter, prefix})
 		}

@@ -23,7 +23,7 @@ type counts struct {
 type shelfCounts struct {
 	catalogue uint32
 	// values has an entry for each rank, and peaks the largest of each block of them.
-	values, peaks [][2]uint64
+	values, peaks []workload.Values
 }
 
 // restart empties the counts, and makes since+1 the next batch to add.
@@ -34,7 +34,7 @@ func (c *counts) restart(since uint64) {
 	for i, shelf := range shelves {
 		s := &c.shelves[i]
 		s.catalogue = shelf.Catalogue
-		s.values = append(s.values[:0], make([][2]uint64, shelf.Len)...)
+		s.values = append(s.values[:0], make([]workload.Values, shelf.Len)...)
 	}
 }
 
@@ -62,8 +62,9 @@ func (c *counts) apply(batch, sign uint64) {
 			shelf++
 		}
 		v := &c.shelves[shelf].values[u.Item.Rank()]
-		v[0] += sign * u.Values[0]
-		v[1] += sign * u.Values[1]
+		for counter, value := range u.Values {
+			v[counter] += sign * value
+		}
 	}
 }
 
@@ -72,19 +73,28 @@ func (c *counts) findPeaks() {
 		s := &c.shelves[i]
 		s.peaks = s.peaks[:0]
 		for block := range slices.Chunk(s.values, blockRanks) {
-			var peak [2]uint64
+			var peak workload.Values
 			for _, v := range block {
-				peak = [2]uint64{max(peak[0], v[0]), max(peak[1], v[1])}
+				for counter, value := range v {
+					peak[counter] = max(peak[counter], value)
+				}
 			}
 			s.peaks = append(s.peaks, peak)
 		}
 	}
 }
 
-// appendAbove appends the items of a shelf that reach the floor of either counter. It needs findPeaks.
-func (c *counts) appendAbove(items []workload.Item, shelf int, floors [2]uint64) []workload.Item {
+// appendAbove appends the items of a shelf that reach the floor of some counter. It needs findPeaks.
+func (c *counts) appendAbove(items []workload.Item, shelf int, floors workload.Values) []workload.Item {
 	s := &c.shelves[shelf]
-	reach := func(values [2]uint64) bool { return values[0] >= floors[0] || values[1] >= floors[1] }
+	reach := func(values workload.Values) bool {
+		for counter, value := range values {
+			if value >= floors[counter] {
+				return true
+			}
+		}
+		return false
+	}
 	for block := range s.peaks {
 		if !reach(s.peaks[block]) {
 			continue

@@ -71,7 +71,7 @@ type Replayer struct {
 	kept []counts
 }
 
-// maxKept is the most branches for which a Replayer keeps counts, at 16 bytes a key.
+// maxKept is the most branches for which a Replayer keeps counts, at 32 bytes a key.
 const maxKept = 16
 
 // NewReplayer returns the ledger of some branches. acked is the Acknowledged
@@ -173,7 +173,10 @@ func (c *counts) search(searches []Search, open []int, i int) map[int][]workload
 	found := map[int][]workload.Item{}
 	var key []byte
 	for shelf, s := range c.shelves {
-		lowest := [2]uint64{math.MaxUint64, math.MaxUint64}
+		var lowest workload.Values
+		for counter := range lowest {
+			lowest[counter] = math.MaxUint64
+		}
 		for _, n := range open {
 			counter := searches[n].Counter
 			lowest[counter] = min(lowest[counter], searches[n].Floors[i][shelf])

@@ -64,7 +64,7 @@ func answer(w *workload.Workload, c Case, since, seq uint64) (Case, client.Item)
 	}
 	totals := map[string]client.Count{}
 	for it, total := range byItem {
-		if key := string(w.AppendKey(nil, it)); strings.HasPrefix(key, c.Prefix) {
+		if key := string(w.AppendKey(nil, it)); total > 0 && strings.HasPrefix(key, c.Prefix) {
 			totals[key] = total
 		}
 	}
@@ -108,7 +108,7 @@ func TestAgreesWithBruteForce(t *testing.T) {
 		var wrong []bool
 		for range 24 {
 			c := Case{
-				By: workload.CounterNames[r.IntN(2)], K: []int{1, 20, 25, 10_000}[r.IntN(4)],
+				By: workload.CounterNames[r.IntN(len(workload.CounterNames))], K: []int{1, 20, 25, 10_000}[r.IntN(4)],
 				Prefix: []string{"", "", "/img/", "/video/3/"}[r.IntN(4)], Branches: everyNth([]int{1, 1, 7}[r.IntN(3)]),
 			}
 			c, next := answer(o.Workload, c, []uint64{0, 0, 9}[r.IntN(3)], 10+r.Uint64N(40))

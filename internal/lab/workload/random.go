@@ -18,6 +18,8 @@ const (
 	forSize
 	forKey
 	forSurge
+	forMiss
+	forCache
 )
 
 func newStream(seed uint64, purpose int, of uint64) stream {

@@ -76,7 +76,7 @@ func (d *recorded) read(path string) (recording, error) {
 			d.items[key], d.keys = it, append(d.keys, key)
 		}
 		sum += requests
-		rec.rows, rec.requests = append(rec.rows, Update{it, [2]uint64{requests, bytes}}), append(rec.requests, sum)
+		rec.rows, rec.requests = append(rec.rows, Update{it, Values{requests, bytes}}), append(rec.requests, sum)
 	}
 	if sum == 0 {
 		return recording{}, fmt.Errorf("%s counts no request: remove it", path)
@@ -96,7 +96,7 @@ func (d *recorded) live(rows []Update, branch int, n uint64) []Update {
 	for range d.spec.batchRows(rec.weight, &r) {
 		i, _ := slices.BinarySearch(rec.requests, 1+r.next()%rec.requests[len(rec.requests)-1])
 		row := rec.rows[i]
-		rows = append(rows, Update{row.Item, [2]uint64{1, row.Values[1] / row.Values[0]}})
+		rows = append(rows, Update{row.Item, Values{1, row.Values[1] / row.Values[0]}})
 	}
 	return rows
 }

@@ -136,7 +136,7 @@ func (s *synthetic) update(it Item, requests uint64) Update {
 	if it.Rank() >= s.crowd || it.Catalogue() == novelties {
 		size = uint64(s.sizes[s.sizeSeed.fork(uint64(it))>>48])
 	}
-	return Update{it, [2]uint64{requests, requests * size}}
+	return Update{it, Values{requests, requests * size}}
 }
 
 // load walks the branch's shelves in order, loadRows to a batch: once for Age, and again for Today.

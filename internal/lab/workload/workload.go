@@ -63,12 +63,15 @@ type Shelf struct {
 }
 
 // CounterNames are the counters that a workload updates, in the order of Update.Values.
-var CounterNames = [2]string{"requests", "bytes_saved"}
+var CounterNames = [...]string{"requests", "bytes_saved", "misses", "bytes_missed"}
+
+// Values has a number for each of CounterNames.
+type Values [len(CounterNames)]uint64
 
 // An Update is one row of a batch.
 type Update struct {
 	Item   Item
-	Values [2]uint64
+	Values Values
 }
 
 // A Branch is what a workload says of one branch, apart from its batches.
@@ -85,7 +88,7 @@ type Branch struct {
 
 // A source is synthetic or real traffic.
 type source interface {
-	// load and live append a branch's nth batch of that kind, from 0.
+	// load and live append a branch's nth batch of that kind, from 0. They count no misses.
 	load(rows []Update, branch int, n uint64) []Update
 	live(rows []Update, branch int, n uint64) []Update
 	appendKey(b []byte, it Item) []byte
@@ -134,16 +137,20 @@ func (w *Workload) Names() []string {
 
 // AppendBatch appends the rows of a branch's batch n, from 1.
 func (w *Workload) AppendBatch(rows []Update, branch int, n uint64) []Update {
+	before := len(rows)
 	if loads := w.Branches[branch].LoadBatches; n > loads {
-		return w.source.live(rows, branch, n-loads-1)
+		rows = w.source.live(rows, branch, n-loads-1)
+	} else {
+		rows = w.source.load(rows, branch, n-1)
 	}
-	return w.source.load(rows, branch, n-1)
+	w.countMisses(rows[before:], branch, n)
+	return rows
 }
 
 // AppendLoad appends a branch's initial counts: the rows of all the batches before the live ones.
 func (w *Workload) AppendLoad(rows []Update, branch int) []Update {
 	for n := range w.Branches[branch].LoadBatches {
-		rows = w.source.load(rows, branch, n)
+		rows = w.AppendBatch(rows, branch, n+1)
 	}
 	return rows
 }
@@ -159,7 +166,7 @@ func (w *Workload) Prefixes() []string { return w.source.prefixes() }
 
 // AppendTSV appends rows as the body of an update request.
 func (w *Workload) AppendTSV(b []byte, rows []Update) []byte {
-	b = append(b, "key\trequests\tbytes_saved\n"...)
+	b = append(b, "key\trequests\tbytes_saved\tmisses\tbytes_missed\n"...)
 	for _, u := range rows {
 		b = w.source.appendKey(b, u.Item)
 		for _, v := range u.Values {

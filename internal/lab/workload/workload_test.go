@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -220,6 +221,30 @@ func TestShapesAreOfTheirKind(t *testing.T) {
 	}
 }
 
+func TestMissesArePlausible(t *testing.T) {
+	w := mustNew(t, Spec{Shape: "mixed", Branches: 4, Counters: 20_000, Rate: 100, Interval: time.Second})
+	var popular, rare Values
+	for n := range w.Branches[0].LoadBatches + 100 {
+		for _, u := range w.AppendBatch(nil, 0, n+1) {
+			if v := u.Values; v[2] > v[0] || (v[2] == 0) != (v[3] == 0) {
+				t.Fatalf("a row counts %v", v)
+			}
+			sum := &rare
+			if u.Item.Rank() < 1000 {
+				sum = &popular
+			}
+			for counter, value := range u.Values {
+				sum[counter] += value
+			}
+		}
+	}
+	missed := func(v Values) float64 { return float64(v[2]) / float64(v[0]) }
+	bytesMissed := float64(rare[3]) / float64(rare[1]+rare[3])
+	if missed(popular) < 0.05 || missed(popular) > missed(rare) || missed(rare) > 0.5 || math.Abs(bytesMissed-missed(rare)) > 0.15 {
+		t.Errorf("popular items miss %.2f of their requests, and rare ones %.2f, with %.2f of their bytes", missed(popular), missed(rare), bytesMissed)
+	}
+}
+
 func TestRealCounts(t *testing.T) {
 	dir := t.TempDir()
 	write := func(name, text string) {
@@ -234,8 +259,9 @@ func TestRealCounts(t *testing.T) {
 	if !slices.Equal(w.Names(), []string{"north", "south"}) || w.Prefixes()[0] != "A" {
 		t.Errorf("names %q, prefixes %q", w.Names(), w.Prefixes())
 	}
-	for n, want := range []string{"Alan\t12\t48\n", strings.Repeat("Alan\t1\t4\n", 3)} {
-		if got := string(w.AppendTSV(nil, w.AppendBatch(nil, 1, uint64(n+1)))); got != "key\trequests\tbytes_saved\n"+want {
+	for n, want := range []string{`Alan\t12\t48\t\d+\t\d+\n`, `(Alan\t1\t4\t[01]\t\d+\n){3}`} {
+		body := regexp.MustCompile(`^key\trequests\tbytes_saved\tmisses\tbytes_missed\n` + want + `$`)
+		if got := w.AppendTSV(nil, w.AppendBatch(nil, 1, uint64(n+1))); !body.Match(got) {
 			t.Errorf("batch %d is %q", n+1, got)
 		}
 	}
