@@ -15,8 +15,9 @@ const (
 // A Fleet is the reply to GET /v1/fleet: what every node of the fleet agrees on.
 type Fleet struct {
 	Counters []string `json:"counters"`
-	// HourSeconds is the step on which windows start and end.
+	// Windows start and end on multiples of HourSeconds, and within the last two hours of StepSeconds.
 	HourSeconds int64 `json:"hour_seconds"`
+	StepSeconds int64 `json:"step_seconds"`
 	// RetentionSeconds is 0 when branches forget nothing.
 	RetentionSeconds int64 `json:"retention_seconds"`
 	// Labels maps each label of the roster to its values, sorted.

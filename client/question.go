@@ -20,9 +20,15 @@ type Question struct {
 	// Where keeps only some branches. Each entry is LABEL=VALUE. Values of one
 	// label are alternatives, and different labels must all match.
 	Where []string
-	// Since and Until bound a time window, on whole hours of the fleet (see
-	// Fleet.HourSeconds). The zero time leaves that end open.
+	// Since and Until bound a time window, on whole hours of the fleet or, within the last
+	// two hours, on any five minutes (see Fleet). The zero time leaves that end open.
 	Since, Until time.Time
+	// Widen lets Since and Until be any times. The coordinator moves them
+	// outwards to the nearest that branches keep, and the answer says where.
+	Widen bool
+	// Last takes the place of Since: the window starts at the newest time that
+	// branches keep and that is at least so long ago.
+	Last time.Duration
 	// Wait is how long to wait for slow branches and large transfers. With
 	// zero, each branch gets a deadline that fits its link.
 	Wait time.Duration
@@ -50,6 +56,8 @@ func (q Question) scope() url.Values {
 	}
 	set(v, "since", q.Since.UTC().Format(time.RFC3339Nano), !q.Since.IsZero())
 	set(v, "until", q.Until.UTC().Format(time.RFC3339Nano), !q.Until.IsZero())
+	set(v, "widen", "true", q.Widen)
+	set(v, "last", q.Last.String(), q.Last != 0)
 	set(v, "wait", q.Wait.String(), q.Wait != 0)
 	return v
 }
@@ -83,7 +91,7 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 }
 
 // Item returns one key's totals for every counter, and the branches that they
-// come from. Of q it uses only Where, Since, Until and Wait.
+// come from. Of q it uses only Where, the window and Wait.
 func (c *Client) Item(ctx context.Context, key string, q Question) (*ItemAnswer, error) {
 	v := q.scope()
 	v.Set("key", key)

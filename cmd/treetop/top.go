@@ -47,13 +47,13 @@ func newTopCommand() *cobra.Command {
 An exact answer is the true top k, and exits with 0. When branches are missing the answer is
 incomplete: it has bounds in place of totals, says who is missing, and exits with 3.
 
-Times are in your time zone, and are widened to the fleet's whole hours, or beyond 48 hours
-ago to midnights UTC.`,
+Times are in your time zone, and are widened to five minutes within the last two hours, to
+whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 		Example: `  treetop top -k 10
   treetop top --by requests --prefix /video/ --where region=r07 --since today
   treetop top --since yesterday --until today --output csv > yesterday.csv
   treetop top --by bytes_missed --also requests,misses,bytes_saved
-  treetop top -k 20 --watch
+  treetop top -k 20 --last 15m --watch
   treetop top --server https://a.example:7070 --server https://b.example:7070 --explain`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return t.run(cmd) },

@@ -79,8 +79,16 @@ func TestBadQuestionsSayWhatToChange(t *testing.T) {
 		"/v1/top?tag=%1b":                             "control characters",
 		"/v1/top?since=2027-01-04T09:30:00Z":          "2027-01-04T09:00:00Z or 2027-01-04T10:00:00Z",
 		"/v1/top?since=2027-01-04T09:00:00.5Z":        "whole hour",
-		"/v1/top?since=2027-01-04T13:00:00Z":          "in the future",
-		"/v1/top?since=2027-01-04T09:00:00Z&until=2027-01-04T09:00:00Z": "after since",
+		"/v1/top?until=2027-01-04T11:32:00Z":          "2027-01-04T11:30:00Z or 2027-01-04T11:35:00Z; or add widen=true",
+		"/v1/top?since=2027-01-04T09:55:00Z":          "within the last two on a multiple of 5m0s",
+		"/v1/top?last=15":                             "such as 30s",
+		"/v1/top?last=0s":                             "more than 0",
+		"/v1/top?last=5m&since=2027-01-04T09:00:00Z":  "not both",
+		"/v1/top?last=5m&until=2027-01-04T09:00:00Z":  "after since",
+		"/v1/top?widen=yes":                           "true or false",
+		"/v1/top?widen=true&since=2027-01-04T09:20:00Z&until=2027-01-04T09:10:00Z": "after since",
+		"/v1/top?since=2027-01-04T13:00:00Z":                                       "in the future",
+		"/v1/top?since=2027-01-04T09:00:00Z&until=2027-01-04T09:00:00Z":            "after since",
 		"/v1/item":              "1 to 2048 bytes",
 		"/v1/item?key=/a&k=3":   "unknown parameter",
 		"/v1/branches?state=up": "takes none",
@@ -140,6 +148,44 @@ func TestWindows(t *testing.T) {
 	c.want(window(1, 2), "incomplete b2:behind")
 	c.want(window(3, 100), "incomplete b2:behind")
 	c.want(window(4, 100), "exact /c=7")
+}
+
+func TestTheLastMinutes(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.clock.Store(noon.Unix())
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	c.wantReply("GET", "/v1/fleet", "", 200, `"step_seconds":300`)
+	// A batch comes in the third minute of each step, the last at 14:22.
+	for step := range 29 {
+		r.clock.Store(noon.Unix() + int64(step)*300 + 120)
+		b.send("p", step+1, "/a", 1)
+	}
+	at := func(clock string) string { return "2027-01-04T" + clock + ":00Z" }
+	for query, want := range map[string]string{
+		"last=15m":                      "14:05.. exact /a=4",
+		"last=17m":                      "14:05.. exact /a=4",
+		"last=1s":                       "14:20.. exact /a=1",
+		"last=117m":                     "12:25.. exact /a=24",
+		"last=2h":                       "12:00.. exact /a=29",
+		"last=15m&until=" + at("14:15"): "14:05..14:15 exact /a=2",
+		"since=" + at("12:25") + "&until=" + at("13:10"):            "12:25..13:10 exact /a=9",
+		"widen=true&since=" + at("14:07") + "&until=" + at("14:22"): "14:05..14:25 exact /a=4",
+		"widen=true&since=" + at("12:07") + "&until=" + at("12:11"): "12:00..12:25 exact /a=5",
+	} {
+		edges, totals, _ := strings.Cut(want, " ")
+		answer := c.want(query, totals)
+		got := answer.Since.Format("15:04") + ".."
+		if answer.Until != nil {
+			got += answer.Until.Format("15:04")
+		}
+		if got != edges {
+			t.Errorf("%s: the window is %s, want %s", query, got, edges)
+		}
+	}
+	if item := must(c.api.Item(t.Context(), "/a", client.Question{Last: 15 * time.Minute}))(t); item.Totals["bytes_saved"] != 4 {
+		t.Errorf("got %+v", item)
+	}
 }
 
 func TestAWindowThatNobodyKeepsIsABadQuestion(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/console"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // While branches connect, /readyz says no, and a client that has another
@@ -101,7 +102,8 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 func (n *Node) serveFleet(w http.ResponseWriter, _ *http.Request) error {
 	return httpapi.WriteJSON(w, client.Fleet{
 		Counters:         n.config.Counters,
-		HourSeconds:      int64(n.config.Hour / time.Second),
+		HourSeconds:      n.hourSeconds(),
+		StepSeconds:      window.Step(n.hourSeconds()),
 		RetentionSeconds: int64(n.config.Retention / time.Second),
 		Labels:           n.ledger.Roster().Values(),
 		Version:          n.config.Build,

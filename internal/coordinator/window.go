@@ -6,13 +6,42 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/window"
 )
 
+// longestLast keeps the start of a window well after 1970.
+const longestLast = 10 * 366 * 24 * time.Hour
+
 // readWindow returns the window to use, in Unix seconds, with 0 for an open end.
-// It never rounds: only the asker knows which way would be harmless.
+// It rounds only if it is asked to: only the asker knows whether that is harmless.
 func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
-	since, until = n.readHour(query, "since"), n.readHour(query, "until")
 	now := n.config.Now()
+	grid := window.At(now, n.hourSeconds())
+	from, to := query.Time("since"), query.Time("until")
+	last, widen := query.Duration("last", longestLast), query.Bool("widen")
+	if !widen {
+		n.checkEdge(query, "since", from, grid)
+		n.checkEdge(query, "until", to, grid)
+	}
+	switch {
+	case !query.Has("last"):
+	case query.Has("since"):
+		query.Failf("give last or since, not both")
+	case last == 0:
+		query.Failf("last must be more than 0, such as 15m")
+	default:
+		from = now.Add(-last)
+	}
+	if !from.IsZero() {
+		if since = from.Unix(); widen || last > 0 {
+			since = max(grid.Floor(from), 0)
+		}
+	}
+	if !to.IsZero() {
+		if until = to.Unix(); widen {
+			until = grid.Ceil(to)
+		}
+	}
 	// A question with no window stays one, and covers all that each branch keeps: see keptSince.
 	if oldest := n.oldestKept(); oldest != 0 && (since != 0 || until != 0) {
 		if since == 0 {
@@ -25,23 +54,20 @@ func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 	switch {
 	case since > now.Unix():
 		query.Failf("since is in the future: it is %s at the coordinator", formatTime(now.Unix()))
-	case until != 0 && until <= since:
+	case until != 0 && (until <= since || last == 0 && to.Before(from)):
 		query.Failf("until must be after since")
 	}
 	return since, until
 }
 
-func (n *Node) readHour(query *httpapi.Query, name string) int64 {
-	t := query.Time(name)
-	if t.IsZero() {
-		return 0
+func (n *Node) checkEdge(query *httpapi.Query, name string, t time.Time, grid window.Grid) {
+	if !t.IsZero() && !grid.Allows(t) {
+		query.Failf("%s must be on a whole hour of the fleet (%v), or within the last two on a multiple of %v, such as %s or %s; or add widen=true",
+			name, n.config.Hour, time.Duration(window.Step(n.hourSeconds()))*time.Second, formatTime(grid.Floor(t)), formatTime(grid.Ceil(t)))
 	}
-	step := int64(n.config.Hour / time.Second)
-	if before := t.Unix() / step * step; !t.Equal(time.Unix(before, 0)) {
-		query.Failf("%s must be on a whole hour of the fleet (%v), such as %s or %s", name, n.config.Hour, formatTime(before), formatTime(before+step))
-	}
-	return t.Unix()
 }
+
+func (n *Node) hourSeconds() int64 { return int64(n.config.Hour / time.Second) }
 
 func formatTime(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
 

@@ -118,7 +118,7 @@ func (p Page) scope(q client.Question, since, until *time.Time) string {
 	case until != nil:
 		s += ", until " + moment(*until, p.Now)
 	}
-	if since != nil && q.Since.IsZero() {
+	if since != nil && q.Since.IsZero() && q.Last == 0 {
 		s += " (all that is kept)"
 	}
 	return s

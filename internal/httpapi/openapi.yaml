@@ -35,6 +35,8 @@ paths:
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/widen"
         - $ref: "#/components/parameters/wait"
         - name: max_age
           in: query
@@ -68,6 +70,8 @@ paths:
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/widen"
         - $ref: "#/components/parameters/wait"
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/ItemAnswer"}}}}
@@ -106,10 +110,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [counters, hour_seconds, retention_seconds, labels, version]
+                required: [counters, hour_seconds, step_seconds, retention_seconds, labels, version]
                 properties:
                   counters: {type: array, items: {type: string}, minItems: 1, maxItems: 8}
                   hour_seconds: {type: integer, description: "Windows start and end on multiples of this, in Unix time."}
+                  step_seconds: {type: integer, description: "Within the last two hours, also on multiples of this: 300, unless the fleet has another hour."}
                   retention_seconds: {type: integer, description: 0 when branches forget nothing.}
                   labels: {type: object, description: Each label's values., additionalProperties: {type: array, items: {type: string}}}
                   version: {type: string}
@@ -391,13 +396,23 @@ components:
     since:
       name: since
       in: query
-      description: Count updates that arrived from this time on. It must be on a whole hour of the fleet.
+      description: Count updates that arrived from this time on. It must be on a whole hour of the fleet or, within the last two hours, on any five minutes.
       schema: {type: string, format: date-time}
     until:
       name: until
       in: query
-      description: Count updates that arrived before this time. It must be on a whole hour of the fleet.
+      description: Count updates that arrived before this time. It must be on a whole hour of the fleet or, within the last two hours, on any five minutes.
       schema: {type: string, format: date-time}
+    last:
+      name: last
+      in: query
+      description: In place of `since`, count from the newest time that branches keep and that is at least this long ago. So `15m` covers 15 to 20 minutes.
+      schema: {$ref: "#/components/schemas/Duration"}
+    widen:
+      name: widen
+      in: query
+      description: Take any `since` and `until`, and move them outwards to the nearest times that branches keep. Beyond 48 hours ago those are midnights UTC.
+      schema: {type: boolean, default: false}
     wait:
       name: wait
       in: query

@@ -30,9 +30,9 @@ var layers = [][]string{
 	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/fleet", "internal/schedule"},
 	{"internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
-	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store", "internal/window"},
+	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/pki", "internal/proof", "internal/wire"},
-	{"internal/anonymous", "internal/item", "internal/mutation", "internal/peeraddr", "internal/uptime"},
+	{"internal/anonymous", "internal/item", "internal/mutation", "internal/peeraddr", "internal/uptime", "internal/window"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

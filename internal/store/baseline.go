@@ -1,8 +1,8 @@
 package store
 
-// Baselines. The first batch of each hour is preceded by a baseline: a copy of
-// every counter. It stands for each instant between the batch before it and that
-// one, so hours in which the branch was idle or off need nothing, not even a
+// Baselines. The first batch of each step, which is five minutes, is preceded by a baseline:
+// a copy of every counter. It stands for each instant between the batch before it and that
+// one, so steps in which the branch was idle or off need nothing, not even a
 // timer. Baselines cut the sequence of batches, so no clock can lose a batch or
 // count it twice. A wrong one only puts a cut where no window has its edge.
 
@@ -11,10 +11,12 @@ import (
 	"iter"
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/internal/window"
 )
 
 const (
-	hourlyBaselines = 48
+	hourlyBaselines = window.KeptHours
 	dailyBaselines  = 35
 	hoursPerDay     = 24
 	// A few midnights, monthDays apart, are kept longer. Without them a long retention
@@ -28,6 +30,8 @@ type baseline struct {
 	Seq     uint64 `json:"seq"`
 	After   moment `json:"after"`
 	Through moment `json:"through"`
+	// Step is the seconds at whose multiples the batches after it were cut. It is 0 if only hours were.
+	Step int64 `json:"step,omitempty"`
 	// The file has so many slots and counters.
 	Slots    uint32 `json:"slots"`
 	Counters int    `json:"counters"`
@@ -68,11 +72,11 @@ func (l *ledger) chain(seq uint64) iter.Seq[baseline] {
 	}
 }
 
-// cutBeforeBatch makes a baseline if the next batch may be of another hour than the last.
+// cutBeforeBatch makes a baseline if the next batch may be of another step than the last.
 func (g *group) cutBeforeBatch(slots uint32) {
-	l, hour := g.ledger, g.hourSeconds()
+	l, step := g.ledger, g.stepSeconds()
 	// Until a boot's time is known, its wall clock may hide any number of hours since the last.
-	if l.Seq == 0 || g.now/hour*hour > l.LastBatch.unix || !l.Timeline.Known && l.Seq == l.Timeline.BootSeq {
+	if l.Seq == 0 || g.now/step*step > l.LastBatch.unix || !l.Timeline.Known && l.Seq == l.Timeline.BootSeq {
 		g.cut(slots)
 		g.retire(l.Horizon)
 	}
@@ -84,7 +88,7 @@ func (g *group) cut(slots uint32) {
 	if _, found := l.baselineAt(l.Seq); found {
 		return
 	}
-	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Slots: slots, Counters: len(g.opts.Counters)}
+	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Step: g.stepSeconds(), Slots: slots, Counters: len(g.opts.Counters)}
 	g.addEvent(event{Baseline: &b})
 }
 
@@ -119,8 +123,12 @@ func (g *group) retire(horizon uint64) {
 		days = int64(g.opts.Retention/g.opts.Hour)/hoursPerDay + 2
 	}
 	// Of the baselines that stand for a multiple of each step, so many are kept.
-	// The one that starts the present hour or day is not one of the 48, or the 35.
-	tiers := []struct{ step, left int64 }{{hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines}}
+	// The one that starts the present hour or day is not one of the 48, or the 35. Nor is that of
+	// the present step one of the 24, and one more serves a question that was under way as the step turned.
+	step := g.stepSeconds()
+	tiers := []struct{ step, left int64 }{
+		{step, window.StepHours*hour/step + 2}, {hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines},
+	}
 
 	r, bases := retirement{Horizon: horizon}, map[uint64]bool{}
 	horizons, nextDay := days+1, l.LastBatch.unix/(hoursPerDay*hour)

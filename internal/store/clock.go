@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // agreementPatience is how long HearTime waits for the log, which may be on a hung disk.
@@ -26,6 +27,8 @@ func ClockTolerance(hour time.Duration) time.Duration {
 func toleranceSeconds(hour int64) int64 { return min(max(hour/10, 1), 30) }
 
 func (s *Store) hourSeconds() int64 { return int64(s.opts.Hour / time.Second) }
+
+func (s *Store) stepSeconds() int64 { return window.Step(s.hourSeconds()) }
 
 func (s *Store) tolerance() int64 { return toleranceSeconds(s.hourSeconds()) }
 
@@ -220,13 +223,13 @@ func (s *Store) confirmed() bool {
 	return h.confirmed && h.newest.boot == t.Boot && s.agree(h.newest.offsetMicros, t.OffsetMicros)
 }
 
-// boundaryPatience is how long a pin waits for the last sync of the hour before.
+// boundaryPatience is how long a pin waits for the last sync of the step before.
 const boundaryPatience = 250 * time.Millisecond
 
-// A boundary keeps an hour from gaining batches after a snapshot has shown it
+// A boundary keeps a step from gaining batches after a snapshot has shown it
 // as over, so that asking about it twice gives one answer.
 type boundary struct {
-	shown   int64 // the start of the hour of the last pin
+	shown   int64 // the start of the step of the last pin
 	stamped int64 // the time of the last group
 	ended   chan struct{}
 }
@@ -241,9 +244,10 @@ func (b *boundary) stamp(now, tolerance int64) (int64, chan struct{}) {
 }
 
 // show notes a pin, and returns the end of the last group if that is of an
-// earlier hour and still being synced.
+// earlier step and still being synced.
 func (b *boundary) show(now, hour int64) <-chan struct{} {
-	if start := now / hour * hour; start > b.shown || b.shown-now > toleranceSeconds(hour) {
+	step := window.Step(hour)
+	if start := now / step * step; start > b.shown || b.shown-now > toleranceSeconds(hour) {
 		b.shown = start
 	}
 	select {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // OldestKept returns where the retention of a fleet with this hour starts at the time now, in Unix seconds.
@@ -87,9 +88,9 @@ func (l *ledger) lastBefore(t int64, trustProvisional bool) uint64 {
 
 // seqAt returns how many batches had arrived before a time.
 func (p *Snapshot) seqAt(t int64) (uint64, error) {
-	l, hour := p.ledger, p.store.hourSeconds()
+	l, step := p.ledger, p.store.stepSeconds()
 	trusted := func(m moment) bool { return p.confirmed || !m.provisional }
-	if t%hour == 0 {
+	if t%step == 0 {
 		if t > l.LastBatch.unix && trusted(l.LastBatch) {
 			return l.Seq, nil
 		}
@@ -99,13 +100,23 @@ func (p *Snapshot) seqAt(t int64) (uint64, error) {
 			}
 		}
 	}
+	return 0, p.refuseEdge(t)
+}
+
+// refuseEdge says why no baseline stands for a time.
+func (p *Snapshot) refuseEdge(t int64) error {
+	l, hour, step := p.ledger, p.store.hourSeconds(), p.store.stepSeconds()
 	edge := time.Unix(t, 0).UTC().Format(time.RFC3339)
-	// A baseline would be kept for so recent an hour, had the branch known where to make it.
 	horizon, _ := l.baselineAt(l.Horizon)
-	recent := t%hour == 0 && t > max(p.takenAt.Unix()-hourlyBaselines*hour, horizon.After.unix)
-	if !p.confirmed || recent {
-		return 0, fmt.Errorf("%w: it cannot tell which batches came before %s", ErrTimeUnknown, edge)
+	within := func(hours int64) bool { return t > max(p.takenAt.Unix()-hours*hour, horizon.After.unix) }
+	recentStep := t%hour != 0 && t%step == 0 && within(window.StepHours)
+	switch before, found := l.baselineAt(l.lastBefore(t, true)); {
+	case p.confirmed && recentStep && found && before.Step != step:
+		return fmt.Errorf("%w: it has no baseline at %s, when it ran an older release or had another hour", ErrWindowNotKept, edge)
+	// A baseline would be kept for so recent a time, had the branch known where to make it.
+	case !p.confirmed || recentStep || t%hour == 0 && within(hourlyBaselines):
+		return fmt.Errorf("%w: it cannot tell which batches came before %s", ErrTimeUnknown, edge)
 	}
-	return 0, fmt.Errorf("%w: it has no baseline at %s; it makes one each %v, and keeps %d of them and those at midnight UTC",
-		ErrWindowNotKept, edge, p.store.opts.Hour, hourlyBaselines)
+	return fmt.Errorf("%w: it has no baseline at %s; it keeps one each %v for %d hours of %v, one each hour for %d, and those at midnight UTC",
+		ErrWindowNotKept, edge, time.Duration(step)*time.Second, window.StepHours, p.store.opts.Hour, hourlyBaselines)
 }

@@ -1,6 +1,6 @@
-// Package window turns what an operator writes for a time, such as "today" or
-// "3h", into a window on the fleet's whole hours. The console's window.js does
-// the same in the browser, and a test holds the two together.
+// Package window says where a window can start and end, and turns what an operator
+// writes for a time, such as "today" or "3h", into such a window. The console's
+// window.js does the same in the browser, and a test holds the two together.
 package window
 
 import (
@@ -10,9 +10,6 @@ import (
 	"strconv"
 	"time"
 )
-
-// keptHours is how far back branches keep every hour. Before that they keep only midnights UTC.
-const keptHours = 48
 
 // Resolve reads both ends in the time zone of now, and widens them to whole
 // hours so that the window holds all that was asked for. A midnight always
@@ -24,7 +21,7 @@ const keptHours = 48
 func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
 	round := func(t time.Time, up bool) time.Time {
 		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0))
-		if t.Unix() < (now.Unix()/step-keptHours)*step {
+		if t.Unix() < (now.Unix()/step-KeptHours)*step {
 			if step *= 24; isMidnight {
 				t = t.Add(time.Duration(step/2) * time.Second)
 			}

@@ -1,0 +1,70 @@
+package window
+
+import "time"
+
+const (
+	// StepHours is how far back branches keep every step, and KeptHours every hour.
+	// Before that they keep only midnights UTC.
+	StepHours, KeptHours = 2, 48
+
+	stepsPerHour, hoursPerDay = 12, 24
+)
+
+// Step returns the seconds between the edges of recent windows, in a fleet whose hour has so many:
+// a twelfth of it. If that is not a whole number, it is the next one that divides the hour.
+func Step(hour int64) int64 {
+	for steps := int64(stepsPerHour); ; steps-- {
+		if hour%steps == 0 {
+			return hour / steps
+		}
+	}
+}
+
+// A Grid is the times at which a window can start or end, as of some instant. They are in Unix seconds.
+type Grid struct {
+	// tiers go from the finest to the coarsest, which has no start.
+	tiers [3]tier
+}
+
+// A tier has the multiples of step, from one of them on.
+type tier struct{ step, from int64 }
+
+// At returns the grid of a fleet with this hour, in seconds.
+func At(now time.Time, hour int64) Grid {
+	step := Step(hour)
+	return Grid{[...]tier{
+		{step, up(ceilUnix(now)-StepHours*hour, step)},
+		{hour, down(now.Unix(), hour) - KeptHours*hour},
+		{hoursPerDay * hour, 0},
+	}}
+}
+
+// Floor returns the newest time of the grid that is not after t.
+func (g Grid) Floor(t time.Time) int64 {
+	for _, tier := range g.tiers[:2] {
+		if t.Unix() >= tier.from {
+			return down(t.Unix(), tier.step)
+		}
+	}
+	return down(t.Unix(), g.tiers[2].step)
+}
+
+// Ceil returns the oldest time of the grid that is not before t.
+func (g Grid) Ceil(t time.Time) int64 {
+	oldest := up(ceilUnix(t), g.tiers[2].step)
+	for _, tier := range g.tiers[:2] {
+		oldest = min(oldest, max(up(ceilUnix(t), tier.step), tier.from))
+	}
+	return oldest
+}
+
+// Allows reports whether a question may name t. Any whole hour is allowed, since a quiet branch keeps more of them.
+func (g Grid) Allows(t time.Time) bool {
+	return t.Nanosecond() == 0 && (t.Unix()%g.tiers[1].step == 0 || t.Unix() == g.Floor(t))
+}
+
+func down(t, step int64) int64 { return t - (t%step+step)%step }
+
+func up(t, step int64) int64 { return down(t+step-1, step) }
+
+func ceilUnix(t time.Time) int64 { return t.Add(time.Second - 1).Unix() }
