@@ -2,7 +2,7 @@ package store
 
 // These benchmarks measure a full-size branch against its targets:
 //
-//	go test ./internal/store -run '^$' -bench 'Targets|Windows|Branch|Reads|Memory' -benchtime 1x -timeout 30m
+//	go test ./internal/store -run '^$' -bench 'Targets|Windows|Steps|Branch|Reads|Memory' -benchtime 1x -timeout 30m
 
 import (
 	"context"
