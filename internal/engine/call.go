@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,13 +10,9 @@ import (
 	"github.com/fernway/treetop/internal/schedule"
 )
 
-const (
-	// progressEvery is how often the calls that are overdue are looked at.
-	progressEvery = 50 * time.Millisecond
-	// Calls are started, and replies of up to smallReply bytes read, so many at a time.
-	// Larger replies have a queue of their own, so that small ones do not wait for them.
-	callBatch, smallReply = 64, 4 << 10
-)
+// Calls are started, and replies of up to smallReply bytes read, so many at a time.
+// Larger replies have a queue of their own, so that small ones do not wait for them.
+const callBatch, smallReply = 64, 4 << 10
 
 var classes = [...]link.Class{
 	schedule.Urgent: link.Urgent, schedule.Ordinary: link.Ordinary, schedule.Background: link.Background, schedule.Exempt: link.Exempt,
@@ -28,18 +23,11 @@ var classes = [...]link.Class{
 type call struct {
 	*schedule.Call
 	member *fleet.Member
-	// progress is what reportProgress last saw.
-	progress link.Progress
 
 	mu        sync.Mutex // comes after the engine's
 	sent      *fleet.Call
+	started   time.Time
 	cancelled bool
-}
-
-// An openCall has a copy of the call's Due, so that finding the few that are overdue need not visit thousands under the lock.
-type openCall struct {
-	call *call
-	due  time.Time
 }
 
 type reply struct {
@@ -67,7 +55,7 @@ func (e *Engine) serveCalls(ctx context.Context) {
 // send is called under the engine's lock.
 func (e *Engine) send(scheduled *schedule.Call) {
 	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}
-	e.calls[scheduled] = openCall{c, c.Due}
+	e.calls[scheduled] = c
 	e.starts.push(c)
 }
 
@@ -75,7 +63,8 @@ func (e *Engine) start(calls []*call) {
 	for _, c := range calls {
 		c.mu.Lock()
 		if !c.cancelled {
-			request := link.Request{Class: classes[c.Class], Paged: c.Paged, Slack: c.Slack, MaxReply: c.MostBytes}
+			request := link.Request{Class: classes[c.Class], Paged: c.Paged, MaxReply: c.MostBytes}
+			c.started = time.Now()
 			c.sent = c.member.Call(c.Reads, request, func(r fleet.Reply) {
 				if r.Len() <= smallReply {
 					e.smallReplies.push(reply{c, r})
@@ -123,9 +112,8 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 		if ctx.Err() != nil {
 			return
 		}
-		e.pace.halves += len(replies)
 		for i, r := range replies {
-			if e.calls[r.call.Call].call == nil {
+			if e.calls[r.call.Call] == nil {
 				continue
 			}
 			first := decoded[i][0].Reply
@@ -142,26 +130,16 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 	})
 }
 
-// reportProgress tells the scheduler of new signs from the calls that are overdue.
-// When the coordinator is overloaded those are many, and it must not add to that.
-func (e *Engine) reportProgress(began time.Time) {
-	var overdue []*call
-	e.locked(func(now time.Time) {
-		for _, c := range e.calls {
-			if now.After(c.due) {
-				overdue = append(overdue, c.call)
+// progress is called under the engine's lock. A call that has not started, or whose reply is being read, waits for this end alone.
+func (e *Engine) progress(scheduled *schedule.Call) (p schedule.Progress) {
+	if c := e.calls[scheduled]; c != nil {
+		c.ifSent(func(sent *fleet.Call) {
+			signs := sent.Progress()
+			p.Silence = min(time.Since(c.started), time.Since(signs.Heard))
+			if signs.Received == 0 && time.Since(signs.Worked) < time.Second {
+				p.Work = time.Since(c.started)
 			}
-		}
-	})
-	overdue = slices.DeleteFunc(overdue, func(c *call) bool {
-		before := c.progress
-		c.ifSent(func(sent *fleet.Call) { c.progress = sent.Progress() })
-		return c.progress == before
-	})
-	e.locked(func(time.Time) {
-		for _, c := range overdue {
-			e.scheduler.Progressed(c.progress.Heard, c.progress.Worked, c.Call, c.progress.Received, c.progress.Announced)
-		}
-	})
-	time.Sleep(min(4*time.Since(began), 4*progressEvery))
+		})
+	}
+	return p
 }

@@ -73,10 +73,9 @@ type Engine struct {
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler
 	wake      time.Time // when alarm is set for
-	pace      pace
 	members   []fleet.Member
 	askers    map[*schedule.Question]chan schedule.Answer
-	calls     map[*schedule.Call]openCall
+	calls     map[*schedule.Call]*call
 }
 
 // New returns an Engine that remembers what an earlier one saved in config.Dir.
@@ -91,12 +90,12 @@ func New(config Config) (*Engine, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
-		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]openCall{},
-		scheduler: schedule.New(schedule.Config{
-			Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
-			Memory: config.Memory, Cores: runtime.GOMAXPROCS(0),
-		}),
+		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
+	e.scheduler = schedule.New(schedule.Config{
+		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
+		Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress,
+	})
 	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {
 		e.locked(func(time.Time) { usage = e.scheduler.Usage() })
 		return usage
@@ -132,7 +131,6 @@ func (e *Engine) Run(ctx context.Context) {
 	e.serveCalls(ctx)
 	workers.Go(func() { every(ctx, observeEvery, e.observeAll) })
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
-	workers.Go(func() { every(ctx, progressEvery, e.reportProgress) })
 	workers.Go(func() {
 		every(ctx, saveEvery, func(time.Time) { e.saveFiles(false) })
 		e.saveFiles(true)
@@ -142,7 +140,7 @@ func (e *Engine) Run(ctx context.Context) {
 		case <-ctx.Done():
 			e.locked(func(time.Time) {
 				for _, c := range e.calls {
-					e.cancel(c.call)
+					e.cancel(c)
 				}
 			})
 			return
@@ -172,17 +170,16 @@ func every(ctx context.Context, period time.Duration, f func(now time.Time)) {
 // advance carries out the scheduler's actions. It is called under the lock, by Run or one of its workers.
 func (e *Engine) advance(now time.Time) {
 	actions := e.scheduler.Advance(now)
-	e.pace.halves += len(actions.Send)
 	for _, c := range actions.Send {
 		e.send(c)
 	}
 	for _, c := range actions.Resume {
-		if call := e.calls[c].call; call != nil {
+		if call := e.calls[c]; call != nil {
 			call.ifSent((*fleet.Call).Resume)
 		}
 	}
 	for _, c := range actions.Cancel {
-		if call := e.calls[c].call; call != nil {
+		if call := e.calls[c]; call != nil {
 			e.cancel(call)
 		}
 	}

@@ -78,8 +78,8 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	}
 	f := schedule.Fleet{RosterVersion: members.Version, Labels: members.Labels, Branches: o.rows}
 	f.Port.Packets, f.Port.Bytes = e.config.Fleet.Port()
-	e.locked(func(now time.Time) {
-		e.members, f.Port.Packets = members.All, min(f.Port.Packets, schedule.CallPackets*e.reviewPace(now))
+	e.locked(func(time.Time) {
+		e.members = members.All
 		e.scheduler.Observe(f)
 	})
 }
@@ -89,7 +89,7 @@ func row(m *fleet.Member) schedule.Branch {
 	s := &status.Stats
 	return schedule.Branch{
 		Name: m.Name, Labels: m.Labels, Nominal: float64(m.Kbps) * 1000 / 8,
-		Absence: status.Absence, Epoch: status.Epoch, CountedSince: status.CountedSince, LastContact: status.LastContact, Miss: s.Miss,
+		Absence: status.Absence, Epoch: status.Epoch, CountedSince: status.CountedSince, LastContact: status.LastContact,
 		Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 	}
 }

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
@@ -19,22 +18,16 @@ const (
 	Urgent Class = iota
 	// Ordinary is for the other questions.
 	Ordinary
-	// Background is for upkeep and for long lists.
-	Background
 	// Exempt ignores Treetop's share of the link. It is for the yardstick plan.
 	Exempt
+	// Background is for upkeep, and for transfers that take minutes.
+	Background
 	classes
 )
 
-const (
-	// A call that nobody waits for stays open for lingerTime if its reply is
-	// at most lingerBytes. The reply is the base of the branch's next report, and
-	// shows that the branch is back.
-	lingerTime  = 20 * time.Second
-	lingerBytes = 16 << 10
-	// mostSlack is that of a call that nobody waits for.
-	mostSlack = time.Minute
-)
+// One call to each branch may linger after its round has given it up: for lingerTime, if its reply is at most lingerBytes.
+// That reply is the base of the branch's next report. Until it comes, the call is evidence for later rounds.
+const lingerTime, lingerBytes = time.Minute, 32 << 10
 
 // A Call carries the reads of some jobs to one branch, in one message.
 type Call struct {
@@ -44,31 +37,18 @@ type Call struct {
 	Reads *wire.Reads
 	Class Class
 	Paged bool
-	// Due is when the reply is expected. It may come Slack later without holding up a round.
-	Due   time.Time
-	Slack time.Duration
 	// MostBytes bounds the parts of an honest reply, or of each page.
 	MostBytes int
 
 	secret item.Secret
 	branch *branch
 	parts  []part
-	take   bool
-	// It leaves at depart, which was first planned for booked.
-	depart, booked time.Time
-	booking        booking
-	// expected is Due, or later if the reply has turned out larger. sign is its last sign of life.
-	expected, sign time.Time
-	// down and up are what it owes to its link, and bytes the size of reply that is expected.
-	down, up    debt
-	bytes       float64
-	received    int
-	sent, ended bool
-	// A list comes in order of id, so its last id tells what part has been listed. If paused, its next page is not wanted yet.
-	listed float64
+	ended  bool
+	// paged counts the bytes of the pages so far. If paused, the next is not wanted yet.
+	paged  int
 	paused bool
-	// limit is set once it is abandoned: the time after which no question would have waited for it.
-	limit time.Time
+	// abandoned is when it began to linger.
+	abandoned time.Time
 }
 
 // A part is one member's read in one round.
@@ -111,92 +91,29 @@ type Rejection struct {
 	Why   error
 }
 
-type calls struct {
-	// queue has the calls that have not left, and lingering the abandoned ones, oldest first.
-	queue     departures
-	lingering []*Call
-	// The calendars' slots are counted from origin.
-	origin            time.Time
-	outbound, inbound calendar
-	// backlog has the last departure that is booked for each class.
-	backlog [classes]time.Time
-}
-
-// book puts a read on a call. A short first read joins one that has not left yet, if there is one.
-// It also returns the seconds that the read takes of its link's busier way.
-func (s *Scheduler) book(now time.Time, p part) (c *Call, linkSeconds float64) {
-	j := p.round.job
-	b, class := j.members[p.member], j.class
-	if p.round.paged && class != Exempt {
-		class = Background
+// sendCall starts a call with some reads of one branch. Pins has the numbers of those that are in use.
+func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
+	r, member := parts[0].round, parts[0].member
+	b := r.job.members[member]
+	c := &Call{
+		Place: b.place, Class: r.job.class, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts,
+		Reads: &wire.Reads{Take: !r.job.pinned[member], OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
-	l, take := s.link(j, b), !j.pinned[p.member]
-	shares := take && !p.round.paged && (j.hasty || class <= Ordinary && p.read.Down+p.read.Up <= packetBytes)
-	c = b.boarding[class]
-	if c == nil || !shares || len(c.parts) == wire.MaxReads {
-		c = &Call{Class: class, Paged: p.round.paged, secret: s.config.Secret, branch: b, take: take, booking: s.newBooking(l, p.read)}
-		c.depart = s.bookPort(now, c)
-		c.booked = c.depart
-		// Beside other large messages it has half of the link at least, since the shortest goes first.
-		c.Due = c.depart.Add(seconds(l.RTT))
-		if class != Urgent {
-			c.Due = c.Due.Add(seconds(b.down.owed + b.up.owed))
-		}
-		s.backlog[class] = later(s.backlog[class], c.depart)
-		if heap.Push(&s.queue, c); shares {
-			b.boarding[class] = c
-		}
+	for _, p := range parts {
+		j := p.round.job
+		// The branch keeps its pin while the others are waited for.
+		lease := max(0, j.deadline.Sub(now)) + 4*leastRound
+		read := &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: wire.NewSelection(j.selection), Ask: p.read.Ask}
+		c.Reads.Reads, c.MostBytes = append(c.Reads.Reads, read), c.MostBytes+p.read.MostBytes()
+		p.round.calls[p.member] = c
+		p.round.describe().BytesSent += int64(p.read.Down)
 	}
-	c.parts, c.bytes, c.MostBytes = append(c.parts, p), c.bytes+p.read.Up, c.MostBytes+p.read.MostBytes()
-	c.Due = c.Due.Add(seconds(l.Seconds(p.read.Down, p.read.Up) - l.RTT))
-	c.expected = c.Due
-	down, up := linkTime(l, p.read)
-	if len(c.parts) > 1 {
-		down, up = 1.5*p.read.Down/max(l.Down, 1), 1.5*p.read.Up/max(l.Up, 1)
+	if b.Absence == offRoster {
+		s.Replied(now, c, c.Failed(offRoster))
+		return
 	}
-	if downCredit, upCredit := credits(l); class <= Ordinary {
-		b.down.spend(now, l.Share, downCredit, down, &c.down)
-		b.up.spend(now, l.Share, upCredit, up, &c.up)
-	}
-	p.round.describe().BytesSent += int64(p.read.Down)
-	return c, max(down, up)
-}
-
-// sendCalls sends the calls whose time has come, and ends those that have lingered long enough.
-func (s *Scheduler) sendCalls(now time.Time) {
-	oldest, lingering := s.openPins()
-	for len(s.queue) > 0 && !s.queue[0].depart.After(now) {
-		c := heap.Pop(&s.queue).(*Call)
-		if c.branch.boarding[c.Class] == c {
-			c.branch.boarding[c.Class] = nil
-		}
-		if c.ended {
-			continue
-		}
-		if c.branch.Absence == offRoster {
-			s.Replied(now, c, c.Failed(offRoster))
-			continue
-		}
-		c.Place, c.sent, c.Reads = c.branch.place, true, &wire.Reads{Take: c.take, OldestPin: oldest, LingeringPins: lingering}
-		c.Slack = mostSlack
-		for _, p := range c.parts {
-			j := p.round.job
-			if c.Class != Background {
-				c.Slack = min(c.Slack, max(0, p.round.due.Sub(c.Due)))
-			}
-			// The branch keeps its pin while the others are waited for.
-			lease := max(0, j.end.Sub(now)) + 4*leastRound
-			c.Reads.Reads = append(c.Reads.Reads, &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: wire.NewSelection(j.selection), Ask: p.read.Ask})
-		}
-		s.out.Send = append(s.out.Send, c)
-	}
-	if len(s.queue) > 0 {
-		s.wakeBy(s.queue[0].depart)
-	}
-	for len(s.lingering) > 0 && (s.lingering[0].ended || now.Sub(s.lingering[0].limit) > lingerTime) {
-		s.cancel(now, s.lingering[0])
-		s.lingering = s.lingering[1:]
-	}
+	s.chargePort(now, c)
+	s.out.Send = append(s.out.Send, c)
 }
 
 // Replied takes a call's reply, or a page of it, with one part for each read.
@@ -211,42 +128,11 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 		}
 		s.accept(now, c, p, parts[i])
 	}
-	switch more := parts[0].Reply != nil && parts[0].Reply.More; {
-	case !more:
-		if parts[0].Reply != nil && (c.limit.IsZero() || now.Before(c.limit)) {
-			c.branch.late = false
-		}
-		s.end(now, c)
-	case !c.wanted():
-		s.cancel(now, c)
+	if parts[0].Reply == nil || !parts[0].Reply.More {
+		c.end()
+	} else if !c.wanted() {
+		s.cancel(c)
 	}
-}
-
-// Progressed takes the newest sign that a call is alive: the branch said that it is
-// working, or some of a reply of the announced size has been received. Worked is the
-// newest that it waits for the branch or the share, and not for the link. They matter only once the call is due.
-func (s *Scheduler) Progressed(heard, worked time.Time, c *Call, received, announced int) {
-	// An urgent call waits for a branch that is working, but not for a link that has slowed. Signs come in good time only from the first.
-	if announced = min(announced, c.MostBytes); c.Class != Urgent {
-		c.sign = later(c.sign, heard)
-	} else if received == 0 && (!c.sign.IsZero() || worked.Before(c.Due.Add(leastGrace))) {
-		c.sign = later(c.sign, worked)
-	}
-	for _, p := range c.parts {
-		r := p.round
-		if r.calls[p.member] != c {
-			continue
-		}
-		if r.sign = later(r.sign, heard); received > c.received && r.isCrowded() {
-			r.crowded = later(r.crowded, heard)
-		}
-		// The plan only estimated the size.
-		if float64(announced) > c.bytes && !r.doubted[p.member] {
-			l := s.link(r.job, c.branch)
-			c.expected = later(c.expected, heard.Add(seconds(l.Seconds(0, float64(announced-received))-l.RTT)))
-		}
-	}
-	c.received, c.bytes = received, max(c.bytes, float64(announced))
 }
 
 // wanted reports whether some round is waiting for the call.
@@ -254,59 +140,40 @@ func (c *Call) wanted() bool {
 	return slices.ContainsFunc(c.parts, func(p part) bool { return p.round.calls[p.member] == c })
 }
 
-// abandon notes that a round has stopped waiting for a call.
-func (s *Scheduler) abandon(now time.Time, c *Call, limit time.Time, blame bool) {
-	if !c.limit.IsZero() || c.wanted() {
+// abandon follows a round that has stopped waiting for a call.
+func (s *Scheduler) abandon(now time.Time, c *Call) {
+	if c.ended || c.wanted() {
 		return
 	}
-	c.limit = limit
-	if blame = blame && c.sent && c.Class != Background; blame {
-		c.branch.givenUp = now
+	var up float64
+	for _, p := range c.parts {
+		up += p.read.Up
 	}
-	if c.Paged || !c.sent || c.bytes > lingerBytes {
-		c.branch.late = c.branch.late || blame && !now.Before(limit)
-		s.cancel(now, c)
+	if c.Paged || up > lingerBytes || c.branch.lingering != nil {
+		s.cancel(c)
 		return
 	}
-	if s.lingering = append(s.lingering, c); blame {
-		c.branch.abandoned = append(c.branch.abandoned, c)
+	c.abandoned, c.branch.lingering, s.lingering = now, c, append(s.lingering, c)
+}
+
+// endLingering cancels the calls that have lingered long enough.
+func (s *Scheduler) endLingering(now time.Time) {
+	for len(s.lingering) > 0 && (s.lingering[0].ended || now.Sub(s.lingering[0].abandoned) > lingerTime) {
+		s.cancel(s.lingering[0])
+		s.lingering = s.lingering[1:]
 	}
 }
 
-func (s *Scheduler) cancel(now time.Time, c *Call) {
-	if !c.ended && c.sent {
+func (s *Scheduler) cancel(c *Call) {
+	if !c.ended {
 		s.out.Cancel = append(s.out.Cancel, c)
+		c.end()
 	}
-	s.end(now, c)
 }
 
-func (s *Scheduler) end(now time.Time, c *Call) {
-	if c.ended {
-		return
-	}
-	b := c.branch
+func (c *Call) end() {
 	c.ended = true
-	b.down.repay(c.down)
-	b.up.repay(c.up)
-	if b.boarding[c.Class] == c {
-		b.boarding[c.Class] = nil
+	if c.branch.lingering == c {
+		c.branch.lingering = nil
 	}
-	if slices.Contains(b.abandoned, c) {
-		b.abandoned, b.late = without(b.abandoned, c), b.late || now.After(c.limit)
-	}
-}
-
-// departures is a heap of calls, the first to leave on top.
-type departures []*Call
-
-func (d departures) Len() int           { return len(d) }
-func (d departures) Less(i, j int) bool { return d[i].depart.Before(d[j].depart) }
-func (d departures) Swap(i, j int)      { d[i], d[j] = d[j], d[i] }
-func (d *departures) Push(c any)        { *d = append(*d, c.(*Call)) }
-
-func (d *departures) Pop() any {
-	last := len(*d) - 1
-	c := (*d)[last]
-	(*d)[last], *d = nil, (*d)[:last]
-	return c
 }

@@ -24,9 +24,6 @@ type Fleet struct {
 	Port     Port
 }
 
-// A Port is what the coordinator can send in a second, and as much receive. The zero Port has no limit.
-type Port struct{ Packets, Bytes float64 }
-
 // A Branch is one row of a Fleet.
 type Branch struct {
 	Name   string
@@ -40,8 +37,8 @@ type Branch struct {
 	Link         plan.Link
 	// Nominal is the link's rate by the roster, in bytes a second.
 	Nominal float64
-	// Miss is the chance that a small message or its reply is lost with all its copies.
-	Miss float64
+	// Slowed means that the link has been seen to deliver far less than it used to.
+	Slowed bool
 }
 
 // An Absence says why a branch's reply cannot be counted.
@@ -53,17 +50,12 @@ type branch struct {
 	Branch
 	number, place int
 
-	// process is the last epoch that was seen.
-	process uint64
-	// abandoned has the calls that a question has stopped waiting for, and that are still open.
-	abandoned []*Call
-	// late means that the last such call took longer than any question would have waited.
-	late bool
-	// givenUp is when a question last stopped waiting for it.
-	givenUp time.Time
-	// boarding has the call of each class that has not left yet, and that other first reads can join.
-	boarding [classes]*Call
-	up, down account
+	// left is when it was first seen to be off the roster, or zero.
+	left time.Time
+	// lingering is the call that a round has given up, and that is still open. It may be nil.
+	lingering *Call
+	// sharing has the reads that may travel together, and some that have left.
+	sharing []part
 	// held is the memory that jobs hold for its replies.
 	held int
 }
@@ -78,89 +70,56 @@ func (b *branch) absence(counters item.CounterSet) *Absence {
 	return b.Absence
 }
 
-// stuck reports whether the branch has yet to answer a call that is long overdue.
-// It is not asked again until it has, so a failing link builds up no queue.
-// But an urgent call may get through where another has not.
-func (b *branch) stuck(now time.Time, class Class) bool {
-	return slices.ContainsFunc(b.abandoned, func(c *Call) bool { return now.After(c.limit) && (c.Class == Urgent || class != Urgent) })
-}
+// isLagging reports whether upkeep should expect little of the branch for now.
+func (b *branch) isLagging() bool { return b.Slowed || b.lingering != nil }
 
 type fleet struct {
 	Fleet
 	// branches is by number, and roster by place.
 	branches, roster []*branch
 	numbers          map[string]int
-	// usualRTT is the longest round trip that questions wait for.
-	usualRTT float64
-	// farthest is the longest of those.
-	farthest float64
-	// slowness is the sum over the roster of the weights by which upkeep is charged.
-	slowness float64
-	// share is the part of a slow link that this coordinator may use for long.
-	share float64
+	// These describe the links that are up and have not slowed. The longest round trip is farthest,
+	// and the mean share is share. One byte takes byteSeconds of the slowest links' share.
+	farthest, share, byteSeconds float64
 }
-
-const (
-	// No link is an outlier within leastUsualRTT seconds, or at usualRate bytes a second.
-	leastUsualRTT = 1.2
-	usualRate     = 48_000 / 8
-	// Nor is its share an outlier unless the fleet's is over usualShares times as large.
-	usualShares = 8
-)
 
 var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}
 
 // Observe replaces what is known of the fleet. Call it about once a second, and when the roster has changed.
 func (s *Scheduler) Observe(f Fleet) {
-	if f.RosterVersion != s.RosterVersion || len(f.Branches) != len(s.roster) {
+	if !slices.EqualFunc(s.roster, f.Branches, func(b *branch, seen Branch) bool { return b.Name == seen.Name }) {
 		for _, b := range s.roster {
-			b.Branch = Branch{Name: b.Name, Absence: offRoster}
+			b.Absence = offRoster
 		}
 		s.roster = make([]*branch, len(f.Branches))
 		for place := range f.Branches {
 			s.roster[place] = s.branchNamed(f.Branches[place].Name)
 		}
 	}
-	s.Fleet, s.slowness = Fleet{RosterVersion: f.RosterVersion, Labels: f.Labels, Port: f.Port}, 0
-	var shares float64
-	s.usualRTT, s.farthest = usualRTT(f.Branches), 0
+	s.Fleet = Fleet{RosterVersion: f.RosterVersion, Labels: f.Labels, Port: f.Port}
+	var farthest, shares float64
+	byteSeconds := make([]float64, 0, len(s.roster))
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
-		s.slowness, shares = s.slowness+b.weight(), shares+b.weight()*b.Link.Share
+		if l := b.Link; b.Absence == nil && !b.Slowed {
+			farthest, shares = max(farthest, l.RTT), shares+l.Share
+			byteSeconds = append(byteSeconds, 1/max(min(l.Up, l.Down)*l.Share, 1))
+		}
 	}
-	s.share = shares / s.slowness
+	if up := len(byteSeconds); up > 0 {
+		s.farthest, s.share, s.byteSeconds = farthest, shares/float64(up), slowest(byteSeconds)
+	}
 }
 
 // ObserveBranch replaces one row of the last Fleet. Before each Ask, call it for the branches that
 // have come, gone or restarted, so that the question sees every branch that was up when it arrived.
 func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	b := s.roster[place]
-	b.Branch, b.place = *seen, place
-	// A new process is not to blame for the calls that the last one left open.
-	if b.Epoch != 0 && b.Epoch != b.process {
-		b.process, b.abandoned, b.late, b.givenUp = b.Epoch, nil, false, time.Time{}
+	// A new process is not to blame for the call that the last one left open.
+	if seen.Epoch != 0 && seen.Epoch != b.Epoch && b.lingering != nil {
+		s.cancel(b.lingering)
 	}
-	if b.Absence == nil && b.Link.RTT <= s.usualRTT {
-		s.farthest = max(s.farthest, b.Link.RTT)
-	}
-}
-
-// usualRTT is twice the median round trip of the branches that are up, and at least leastUsualRTT.
-func usualRTT(branches []Branch) float64 {
-	var short int
-	var long []float64
-	for i := range branches {
-		if b := &branches[i]; b.Absence == nil && b.Link.RTT <= leastUsualRTT/2 {
-			short++
-		} else if b.Absence == nil {
-			long = append(long, b.Link.RTT)
-		}
-	}
-	if len(long) <= short {
-		return leastUsualRTT
-	}
-	slices.Sort(long)
-	return 2 * long[(short+len(long)-1)/2-short]
+	b.Branch, b.place, b.left = *seen, place, time.Time{}
 }
 
 func (f *fleet) branchNamed(name string) *branch {
@@ -172,26 +131,13 @@ func (f *fleet) branchNamed(name string) *branch {
 	return f.branches[number]
 }
 
-// weight makes the slowest links count the most.
-func (b *branch) weight() float64 { return 1 / max(b.Nominal*b.Nominal, 1) }
-
-// collapsed reports whether a link has a round trip far beyond the fleet's, or has little left of its rate.
-// A link may be several times slower than the roster says, or slower one way, and still be sound.
-func (f *fleet) collapsed(b *branch) bool {
-	return b.Link.RTT > f.usualRTT || min(b.Link.Up, b.Link.Down) < min(usualRate, b.Nominal/6)
-}
-
-// usualLink returns the branch's link, or what it should be if it or its share has collapsed.
-// One bad link must shape neither everyone's plan nor everyone's wait.
+// usualLink returns the branch's link as plans and costs are to see it. One bad link must not
+// shape them for everyone. So if it has slowed, or has far less of a share than the others, it is taken to be as it should be.
 func (f *fleet) usualLink(b *branch) plan.Link {
 	l := b.Link
-	if f.collapsed(b) {
-		rate := min(3*usualRate, b.Nominal)
-		l.RTT, l.Up, l.Down, l.UpCredit, l.DownCredit = min(l.RTT, f.usualRTT/2), max(l.Up, rate), max(l.Down, rate), math.Inf(1), math.Inf(1)
-	}
-	// A new connection has little of the share until the branch has counted its coordinators, and a branch may lie about them.
-	if l.Share < f.share/usualShares {
-		l.Share, l.UpCredit, l.DownCredit = f.share, math.Inf(1), math.Inf(1)
+	if b.Slowed || l.Share < f.share/8 {
+		l.RTT, l.Up, l.Down = min(l.RTT, max(f.farthest, l.RTT/4)), max(l.Up, b.Nominal), max(l.Down, b.Nominal)
+		l.Share, l.UpCredit, l.DownCredit = max(l.Share, f.share), math.Inf(1), math.Inf(1)
 	}
 	return l
 }

@@ -10,36 +10,34 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 const (
-	// defaultBudget is how long a proof may be expected to take without a wait.
+	// defaultBudget is how long a question without a wait may be expected to take.
 	defaultBudget = 20 * time.Second
 	// yardstickBudget is the same for TPUT, which is measured however long it takes.
-	yardstickBudget = 15 * time.Minute
-	// leastRound is the time that a round gets however little of the budget is left.
-	leastRound = 5 * time.Second
+	yardstickBudget = 10 * time.Minute
 )
 
 // A job is one pass over some branches, at the snapshots that it pins there. It serves some questions, or upkeep.
 type job struct {
-	// make returns the plan. It is called once no more questions can join.
-	make func() plan.Job
-	plan plan.Job
-	// finish takes what the plan has found.
+	// make returns the plan, and finish takes what the plan has found.
+	make   func() plan.Job
+	plan   plan.Job
 	finish func(now time.Time)
 
 	pin           uint64
 	rosterVersion int64
-	class         Class
 	selection     item.Selection
-	// also has the counters that go beside the selection's.
-	also item.CounterSet
+	// also has the counters that go beside the selection's, and where is as in a viewKey.
+	also  item.CounterSet
+	where string
 	// view is nil for a job that leaves no reports.
 	view      *view
 	questions []*Question
-	// Its answer has k items, and the guess that it leaves is for depth.
-	k, depth int
+	// Its answer has k items.
+	k int
 
 	members []*branch
 	// absences has one entry for each member, nil while it is answering, and missing counts the others.
@@ -47,32 +45,35 @@ type job struct {
 	missing  int
 	pinned   []bool
 
-	// start is before any of its snapshots was pinned.
-	start time.Time
-	// Before waitUntil no branch is given up, and after end every branch is.
-	waitUntil, end time.Time
-	budget         time.Duration
-	// patient jobs wait for every branch that makes progress, and hasty ones for none that is late.
+	// class and turn give its place in the queue.
+	asker *asker
+	class Class
+	turn  time.Time
+	// reserved is its cost as it was admitted, spent what it has used, and cost what it is still expected to.
+	reserved, spent, cost cost
+
+	// It joined the queue at arrived. Start is before any of its snapshots was pinned.
+	arrived, start time.Time
+	// It is expected to take at most budget. Before waitUntil no branch is given up, and at deadline every branch is.
+	budget              time.Duration
+	waitUntil, deadline time.Time
+	// A patient job waits even for its last few branches, and a hasty one never does.
 	patient, hasty bool
 	// familiar means that it starts from a guess that has served before.
 	familiar bool
-	// light means that the reads of its first round fit a packet each, on average.
-	light bool
 	// free means that it is not charged to the allowance of upkeep.
 	free bool
-	// overdrawn means that it was admitted before its first round turned out to be too long for the links.
-	overdrawn bool
 
-	// A job is being planned, or has a planned round that waits until retry, or has a round under way, or is over.
-	planned *plan.Round
-	retry   time.Time
-	round   *round
-	over    bool
+	// Once it has started, a job waits for a core, is planning, has a planned round that waits for memory,
+	// and has that round under way. That repeats until it is over.
+	started, planning, over bool
+	planned                 *plan.Round
+	round                   *round
 	// rounds describes those that have started.
 	rounds []client.Round
-	// bytes is the memory that is held for its replies, and held has each member's part of that.
-	bytes int
-	held  []int
+	// bytes is the memory that is held for its replies, and held has each member's part of that. Its planned round will need more.
+	bytes, need int
+	held        []int
 }
 
 // lose leaves a member out of the rest of the job.
@@ -81,32 +82,26 @@ func (j *job) lose(member int, absence *Absence) {
 	j.plan.Lose(member)
 }
 
-// newJob starts a job, whose caller fills in make and finish. It leaves out the
-// branches that are down or lack a counter and, unless someone has asked to wait, those that are stuck.
-func (s *Scheduler) newJob(now time.Time, class Class, selection item.Selection, also item.CounterSet, members []*branch, wait, budget time.Duration) *job {
+// newJob returns a job that is in no queue yet. A budget rests on estimates, so the deadline leaves half as much again.
+func newJob(now time.Time, asker *asker, class Class, members []*branch, budget time.Duration) *job {
+	return &job{asker: asker, class: class, members: members, arrived: now, turn: now, budget: budget, deadline: now.Add(budget + budget/2)}
+}
+
+// start gives a job its pin, and leaves out the branches that are down or lack a counter. The caller fills in make and finish.
+func (s *Scheduler) start(now time.Time, j *job) {
 	s.lastPin++
-	// Plans rest on estimated rates, so one that was within budget gets room to be wrong.
-	j := &job{
-		pin: s.lastPin, rosterVersion: s.RosterVersion, class: class, selection: selection, also: also,
-		members: members, absences: make([]*Absence, len(members)),
-		pinned: make([]bool, len(members)), held: make([]int, len(members)), start: now, budget: budget, end: now.Add(budget + budget/2),
-	}
-	if wait > 0 {
-		j.budget, j.waitUntil, j.end = max(wait, leastRound), now.Add(wait), now.Add(wait)
-	}
-	for i, b := range members {
-		if j.absences[i] = b.absence(also.With(selection.Counter)); j.absences[i] == nil && wait == 0 && b.stuck(now, class) {
-			j.absences[i] = stillLate
-		}
+	n := len(j.members)
+	j.started, j.start, j.pin, j.rosterVersion = true, now, s.lastPin, s.RosterVersion
+	j.absences, j.pinned, j.held = make([]*Absence, n), make([]bool, n), make([]int, n)
+	j.reserved.breadth = float64(n) / float64(len(s.roster))
+	j.spent.breadth, j.cost.breadth = j.reserved.breadth, j.reserved.breadth
+	for i, b := range j.members {
+		j.absences[i] = b.absence(j.also.With(j.selection.Counter))
 		if j.absences[i] != nil {
 			j.missing++
 		}
 	}
-	s.jobs, s.unplanned = append(s.jobs, j), append(s.unplanned, j)
-	return j
 }
-
-var stillLate = &Absence{Reason: client.Late, Detail: "it has yet to answer an earlier question; ask with a wait to include it"}
 
 // link returns a member's link as the job is to see it.
 func (s *Scheduler) link(j *job, b *branch) plan.Link {
@@ -125,31 +120,70 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	return branches
 }
 
-// isSmall reports whether q is sure to need only short messages.
-func (q *Question) isSmall(familiar bool) bool { return q.Key != "" || familiar && q.K <= tiers[0] }
-
-func (s *Scheduler) startQuestion(now time.Time, q *Question) {
-	guide, class := s.guideFor(q), Ordinary
-	if q.isSmall(guide != nil) {
-		class = Urgent
+// newQuestionJob returns the job that a question would have on its own, with its cost and its place.
+func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch) *job {
+	j := newJob(now, s.askerNamed(now, q.Asker), Ordinary, members, defaultBudget)
+	j.selection, j.also, j.where, j.k = q.Selection, q.others(), whereOf(q), q.K
+	j.familiar = q.Key != "" || q.learns() && s.guideFor(now, q) != nil
+	if q.TPUT {
+		j.class, j.patient, j.budget, j.deadline = Exempt, true, yardstickBudget, now.Add(yardstickBudget*3/2)
+	} else if j.familiar && tierOf(q.K) == 0 && j.asker.load[Urgent].read(now) < urgentShare {
+		j.class = Urgent
 	}
-	j := s.newJob(now, class, q.Selection, q.others(), q.members, q.Wait, defaultBudget)
-	j.view, j.familiar = q.view, guide != nil
-	j.serve(q)
+	if q.Wait > 0 {
+		j.budget, j.waitUntil, j.deadline = max(q.Wait, leastRound), now.Add(q.Wait), now.Add(q.Wait)
+	}
+	j.reserved = s.estimate(j)
+	j.cost = j.reserved
+	s.takeTurn(now, j)
+	j.questions = []*Question{q}
+	return j
+}
+
+// learns reports whether the question uses and changes what the coordinator has learned.
+func (q *Question) learns() bool { return q.Key == "" && !q.TPUT && !q.Cold && q.Alpha == 0 }
+
+// canServe reports whether j can serve the question of another job, which is new. Its snapshots
+// must be fresh enough. A larger k may have no cheap proof, unless it has had one already.
+func (j *job) canServe(other *job) bool {
+	if len(j.questions) == 0 {
+		return false
+	}
+	first, q := j.questions[0], other.questions[0]
+	if !first.learns() || !q.learns() || j.selection != other.selection || j.also != other.also || j.where != other.where || first.Wait != q.Wait {
+		return false
+	}
+	alike := j.k == other.k || j.familiar && other.familiar && tierOf(j.k) == tierOf(other.k)
+	return alike && (!j.started || q.MaxAge > 0 && q.arrived.Sub(j.start) <= q.MaxAge && q.K <= j.k)
+}
+
+// startQuestions starts a job that has waited its turn. The roster and the views may have changed meanwhile.
+func (s *Scheduler) startQuestions(now time.Time, j *job) {
+	q := *j.questions[0]
+	members, err := s.matching(q.Where)
+	if err != nil {
+		s.answer(j, nil, err)
+		s.drop(now, j)
+		return
+	}
+	j.members, q.K = members, j.k
+	s.start(now, j)
 	switch {
 	case q.Key != "":
 		j.make = func() plan.Job { return plan.NewLookup(s.planFleet(), q.Key, s.config.Counters, s.planBranches(j)) }
 		j.finish = func(now time.Time) { s.answerLookup(now, j, j.plan.(*plan.Lookup).Replies()) }
 	case q.TPUT:
-		if j.class, j.patient = Exempt, true; q.Wait == 0 {
-			j.end = now.Add(yardstickBudget)
-		}
 		j.make = func() plan.Job { return plan.NewTPUT(s.planFleet(), j.k, s.planBranches(j), q.Alpha) }
 		j.finish = func(now time.Time) {
 			s.conclude(now, j, j.plan.(*plan.TPUT).Result(), client.Explanation{Plan: "tput"})
 		}
+	case q.learns():
+		guide := s.guideFor(now, &q)
+		j.view, j.familiar = s.viewFor(now, &q), guide != nil
+		j.view.count(now, len(j.questions))
+		s.query(j, guide, 0)
 	default:
-		s.query(j, guide, q.Alpha)
+		s.query(j, nil, q.Alpha)
 	}
 }
 
@@ -167,7 +201,7 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 			if options.Depth = v.k; guide != nil {
 				options.Depth = min(v.k, options.Guess.K)
 			}
-			j.depth, options.GuessLater = options.Depth, guide == v
+			options.GuessLater = guide == v
 		}
 		return plan.NewQuery(s.planFleet(), j.k, branches, options)
 	}
@@ -180,18 +214,19 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 		}
 		s.conclude(now, j, result, client.Explanation{Plan: "adaptive", Familiar: guide != nil})
 		if result.NextGuess != nil {
-			s.guessLater(j, from, result.NextGuess)
+			s.guessLater(now, j, from, result.NextGuess)
 		}
 	}
 }
 
 // guessLater has a view's next guess made while the answer is on its way. The old guess has just
-// served in one round, and so will do meanwhile. That job reads nothing, so it is not among s.jobs and holds no pin.
-func (s *Scheduler) guessLater(answered *job, from *plan.Guess, next func() *plan.Guess) {
+// served in one round, and so will do meanwhile. That job reads nothing.
+func (s *Scheduler) guessLater(now time.Time, answered *job, from *plan.Guess, next func() *plan.Guess) {
 	p := &guessing{Job: answered.plan, next: next}
-	j := &job{plan: p, pin: answered.pin, view: answered.view, familiar: true}
+	j := newJob(now, &s.upkeeper, answered.class, nil, upkeepBudget)
+	j.started, j.plan, j.pin, j.view, j.familiar = true, p, answered.pin, answered.view, true
 	j.finish = func(time.Time) { j.view.learn(j, from, p.guess) }
-	s.unplanned = append(s.unplanned, j)
+	s.jobs = append(s.jobs, j)
 }
 
 // guessing is the rest of a query that has had its last round.
@@ -206,20 +241,10 @@ func (g *guessing) Next() *plan.Round {
 	return nil
 }
 
-// canServe reports whether q may share a job that has not been planned yet. A
-// larger k may have no cheap proof, unless it has had one already.
-func (j *job) canServe(q *Question, familiar bool) bool {
-	return q.view != nil && j.view == q.view && len(j.questions) > 0 && j.questions[0].Wait == q.Wait &&
-		(q.K == j.k || familiar && j.view.guess.Covers(max(q.K, j.k)))
-}
-
-func (j *job) serve(q *Question) {
-	j.questions, j.k, q.job = append(j.questions, q), max(j.k, q.K), j
-}
-
 // A Task plans the next round of some jobs.
 type Task struct {
-	lane   lane
+	class  Class
+	start  time.Time
 	jobs   []*job
 	plans  []plan.Job
 	rounds []*plan.Round
@@ -234,112 +259,84 @@ func (t *Task) Run() {
 	wg.Wait()
 }
 
-// Planning can take a core for seconds, and Go has no priorities. So costly
-// plans take turns on some of the cores, and the rest are free for the links
-// and for the plans that are quick.
-type lane uint8
-
-const (
-	quickLane lane = iota
-	questionLane
-	upkeepLane
-	lanes
-)
-
-func (j *job) lane() lane {
-	switch {
-	case j.class == Urgent || j.familiar || j.hasty:
-		return quickLane
-	case len(j.questions) > 0:
-		return questionLane
-	}
-	return upkeepLane
-}
-
-// width returns how many tasks may run in a lane at once.
-func (s *Scheduler) width(l lane) int {
+// width returns how many tasks of a class may run at once. Planning can take a core for seconds, and Go
+// has no priorities. So all but the urgent plans take turns on some of the cores, and the rest are free for the links.
+func (s *Scheduler) width(class Class) int {
 	cores := cmp.Or(s.config.Cores, 8)
-	return [lanes]int{quickLane: math.MaxInt, questionLane: max(cores/2, 3), upkeepLane: max(cores/4, 2)}[l]
+	return [classes]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[class]
 }
 
-// planRounds hands out the planning, in order. First rounds that are quick to plan
-// stay together, so that their reads can share calls. Any other would hold them up.
-func (s *Scheduler) planRounds() {
+// planRounds hands out the planning, in the queue's order. First rounds that are quick
+// to plan stay together, so that their reads can share calls. Any other would hold them up.
+func (s *Scheduler) planRounds(now time.Time) {
 	var together [classes]*Task
-	s.unplanned = slices.DeleteFunc(s.unplanned, func(j *job) bool {
-		l := j.lane()
-		if j.over || s.computing[l] >= s.width(l) {
-			return j.over
+	for _, j := range s.jobs {
+		if !j.started || j.planning || j.planned != nil || j.round != nil {
+			continue
 		}
-		t := &Task{lane: l}
-		if j.plan == nil {
-			if j.plan = j.make(); j.class == Urgent || j.hasty {
-				together[j.class] = cmp.Or(together[j.class], t)
-				t = together[j.class]
+		quick, t := j.plan == nil && (j.class == Urgent || j.hasty), together[j.class]
+		if t == nil || !quick {
+			if !quick && s.computing[j.class] >= s.width(j.class) {
+				continue
 			}
-		}
-		if t.jobs, t.plans, t.rounds = append(t.jobs, j), append(t.plans, j.plan), append(t.rounds, nil); len(t.jobs) == 1 {
+			t = &Task{class: j.class, start: now}
 			s.out.Compute = append(s.out.Compute, t)
-			s.computing[l]++
+			s.computing[j.class]++
 		}
-		return true
-	})
+		if quick {
+			together[j.class] = t
+		}
+		if j.plan == nil {
+			j.plan = j.make()
+		}
+		j.planning, t.jobs, t.plans, t.rounds = true, append(t.jobs, j), append(t.plans, j.plan), append(t.rounds, nil)
+	}
 }
 
 // Computed takes a task that has been run.
 func (s *Scheduler) Computed(now time.Time, t *Task) {
-	if s.computing[t.lane]--; t.lane == questionLane {
-		s.reconsider = now
-	}
+	s.computing[t.class]--
+	used := cost{cores: now.Sub(t.start).Seconds() / float64(len(t.jobs)*s.width(Ordinary))}
 	for i, j := range t.jobs {
 		if j.over {
 			continue
 		}
+		s.spend(now, j, used)
 		if p, ok := j.plan.(interface{ Standing() plan.Standing }); ok && len(j.rounds) > 0 {
 			r, standing := &j.rounds[len(j.rounds)-1], p.Standing()
 			r.Tau, r.Candidates, r.Survivors = client.Count(standing.Tau), standing.Candidates, standing.Survivors
 		}
-		if j.planned = t.rounds[i]; j.planned == nil {
-			j.finish(now)
-			s.drop(now, j)
-		} else if len(j.rounds) == 0 {
-			if j.light = isLight(j.planned); j.familiar && j.light {
-				j.class = Urgent
-			}
+		j.planning, j.planned = false, t.rounds[i]
+		if j.planned != nil {
+			j.need = j.roundBytes()
+			continue
 		}
-	}
-}
-
-// isLight reports whether a round's reads fit a packet each, on average.
-func isLight(round *plan.Round) bool {
-	var over float64
-	for _, read := range round.Reads {
-		if read != nil {
-			over += read.Down + read.Up - packetBytes
+		if len(j.questions) > 0 {
+			s.learnPrice(j)
 		}
+		j.finish(now)
+		s.drop(now, j)
 	}
-	return over <= 0
 }
 
 // drop ends a job, finished or not.
 func (s *Scheduler) drop(now time.Time, j *job) {
 	if j.round != nil {
-		s.abandonRound(now, j.round, false)
+		s.giveUp(now, j.round, true)
 	}
 	// Calls that are still open refer to the job, and must not keep its replies alive.
-	j.over, j.plan, j.planned, j.round, j.make, j.finish = true, nil, nil, nil, nil, nil
-	s.jobs, s.reconsider = without(s.jobs, j), now
+	j.over, j.plan, j.planned, j.make, j.finish = true, nil, nil, nil, nil
+	s.jobs, s.reordered = without(s.jobs, j), true
 	s.release(j)
 	if j.view != nil {
-		if j.view.measure(); s.cacheBytes()+s.jobBytes > s.memory() {
-			s.evict(now, 0)
-		}
+		j.view.measure()
+		s.makeRoom(now, 0)
 	}
 }
 
 func (s *Scheduler) answer(j *job, outcome *Outcome, err error) {
 	for _, q := range j.questions {
-		s.out.Answers, s.undecided = append(s.out.Answers, Answer{q, outcome, err}), without(s.undecided, q)
+		s.out.Answers = append(s.out.Answers, Answer{q, outcome, err})
 	}
 	j.questions = nil
 }
@@ -350,15 +347,17 @@ const lingerAfter = 32
 
 // openPins returns a number below which only the lingering pins are still in use.
 // Every call carries them, so branches free their snapshots without a message for that purpose.
-func (s *Scheduler) openPins() (oldest uint64, lingering []uint64) {
-	n := slices.IndexFunc(s.jobs, func(j *job) bool { return j.pin+lingerAfter >= s.lastPin })
-	if oldest = s.lastPin + 1; n >= 0 {
-		oldest = s.jobs[n].pin
-	} else {
-		n = len(s.jobs)
+func (s *Scheduler) openPins() *wire.Reads {
+	pins := &wire.Reads{OldestPin: s.lastPin + 1}
+	for _, j := range s.jobs {
+		switch {
+		case j.pinned == nil:
+		case j.pin+lingerAfter >= s.lastPin:
+			pins.OldestPin = min(pins.OldestPin, j.pin)
+		default:
+			pins.LingeringPins = append(pins.LingeringPins, j.pin)
+		}
 	}
-	for _, j := range s.jobs[:n] {
-		lingering = append(lingering, j.pin)
-	}
-	return oldest, lingering
+	slices.Sort(pins.LingeringPins)
+	return pins
 }

@@ -37,7 +37,7 @@ func (s *Scheduler) jobLimit() int { return max(s.memory(), leastJobBytes) }
 
 func (s *Scheduler) cacheBytes() (size int) {
 	for _, v := range s.all {
-		size += v.reportBytes + v.otherBytes
+		size += v.bytes
 	}
 	for _, c := range s.counters {
 		size += c.catalogueBytes + c.watcherBytes
@@ -72,118 +72,86 @@ func (s *Scheduler) hold(j *job, member, bytes int) bool {
 		return false
 	}
 	s.jobBytes, j.bytes, j.held[member], b.held = s.jobBytes+bytes, j.bytes+bytes, j.held[member]+bytes, b.held+bytes
+	j.asker.bytes += bytes
 	return true
 }
 
 func (s *Scheduler) release(j *job) {
-	for member, b := range j.members {
-		b.held -= j.held[member]
+	for member, bytes := range j.held {
+		j.members[member].held -= bytes
 	}
-	s.jobBytes -= j.bytes
+	s.jobBytes, j.asker.bytes = s.jobBytes-j.bytes, j.asker.bytes-j.bytes
 }
 
-// hasMemory reports whether a job's planned round may start, and if so makes room
-// for it. Jobs may take half of the memory, and small questions more. Upkeep's part of that holds up no question.
-func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
-	need, used, limit := 0, s.jobBytes, s.memory()/2
+// roundBytes estimates the memory that the job's planned round will take.
+func (j *job) roundBytes() (bytes int) {
 	for i, read := range j.planned.Reads {
 		if read != nil {
-			need += readBytes(j.members[i].Link, read, j.planned.Paged)
+			bytes += readBytes(j.members[i].Link, read, j.planned.Paged)
 		}
 	}
-	if j.class == Urgent {
-		limit += limit / 2
-	}
-	rivals := used
-	for _, other := range s.jobs {
-		if len(j.questions) > 0 && len(other.questions) == 0 {
-			rivals -= other.bytes
-		}
-	}
-	if rivals+need > limit && rivals > 0 && !s.goesFirst(j) {
+	return bytes
+}
+
+// hasMemory reports whether a job's planned round may start, and if so makes room for it.
+// An asker may hold as much as it leaves free. Beyond that its jobs go one at a time, so that each can finish.
+func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
+	free := s.memory() - s.jobBytes - j.need
+	if j.asker.bytes+j.need > free && now.Before(j.deadline) && s.shouldYield(j) {
+		s.wakeBy(j.deadline)
 		return false
 	}
-	// Going on would leave out healthy branches, so it is worth waiting for the jobs that are getting somewhere.
-	if all := s.jobLimit(); used+need > all && j.bytes+need <= all && now.Sub(j.start) < j.budget &&
-		slices.ContainsFunc(s.jobs, func(other *job) bool { return other.bytes > 0 && other.planned == nil }) {
-		return false
-	}
-	if s.cacheBytes()+used+need > s.memory() {
-		s.evict(j.start, need)
-	}
+	s.makeRoom(now, j.need)
 	return true
 }
 
-// goesFirst reports whether a job may take more than the usual part of the memory. Among the admitted
-// jobs, small or not, the oldest may, so that every job finishes. So may the
-// question that must end soonest, since the oldest may have many minutes to go.
-func (s *Scheduler) goesFirst(j *job) bool {
-	var oldest, soonest *job
-	for _, other := range s.jobs {
-		if other.atDoor() || (other.class == Urgent) != (j.class == Urgent) {
-			continue
-		}
-		if oldest = cmp.Or(oldest, other); len(other.questions) > 0 && (soonest == nil || other.end.Before(soonest.end)) {
-			soonest = other
-		}
-	}
-	return j == oldest || j == soonest
+// shouldYield reports whether a job that needs much memory does better to wait for another. That is one of its asker's that
+// is ahead of it, or, if the round would not fit at all and so lose healthy branches, any that will give some back.
+func (s *Scheduler) shouldYield(j *job) bool {
+	fits, fitsAlone := s.jobBytes+j.need <= s.jobLimit(), j.bytes+j.need <= s.jobLimit()
+	return slices.ContainsFunc(s.jobs, func(other *job) bool {
+		ahead := other.asker == j.asker && other.class == j.class && cmp.Or(other.deadline.Compare(j.deadline), cmp.Compare(other.pin, j.pin)) < 0
+		return other.bytes > 0 && ahead || other.bytes > 0 && other.planned == nil && !fits && fitsAlone
+	})
 }
 
-// evict forgets the views that are out of use. Beyond the limits, with room for
-// so many more bytes, outsized reports are coarsened. Then the least valuable views
-// lose some reports, then all, and then their guesses.
-func (s *Scheduler) evict(now time.Time, more int) {
-	busy := map[*view]bool{}
-	for _, j := range s.jobs {
-		busy[j.view] = true
+// makeRoom evicts from the views until so many more bytes fit, least worth first. Outsized reports are coarsened.
+// Then views lose the reports that are cheap to send again, then all reports, and then their guesses.
+func (s *Scheduler) makeRoom(now time.Time, more int) {
+	excess := s.cacheBytes() + s.jobBytes + more - s.memory()
+	if excess <= 0 {
+		return
 	}
-	for _, q := range s.waiting {
-		busy[q.view] = true
+	// Some room to spare keeps this from being done for every round.
+	excess += s.memory() / 16
+	views := s.idleViews(now)
+	for _, v := range s.all {
+		excess -= v.shrink(v.coarsenLargest)
 	}
-	room := s.memory() - more - s.jobBytes
-	for _, c := range s.counters {
-		room -= c.catalogueBytes + c.watcherBytes
-	}
-	views := s.byWorth(now)
-	if s.cacheBytes()+more+s.jobBytes > s.memory() {
-		for _, v := range views {
-			v.coarsenLargest()
+	steps := []func(*view){s.thin, func(v *view) { v.reports, v.recent = nil, nil }, s.forget}
+	for _, step := range steps {
+		for _, v := range slices.Backward(views) {
+			if excess <= 0 {
+				return
+			}
+			excess -= v.shrink(func() { step(v) })
 		}
 	}
-	guessRoom := s.memory() / 8
-	for i, v := range views {
-		if !busy[v] && !v.standing && (i >= maxViews-maxViews/8 || v.otherBytes > guessRoom || now.Sub(v.asked) > viewLife) {
-			delete(s.all, v.key)
-			if views[i] = nil; !v.saved.IsZero() {
-				s.forgotten = append(s.forgotten, v.key)
-			}
-			continue
-		}
-		room, guessRoom = room-v.otherBytes, guessRoom-v.otherBytes
-	}
-	// On easy traffic the memory stays mostly free: only a few views keep all their
-	// reports. The others keep those that would take long to send again.
-	thinRoom := s.memory() / 4
-	for i, v := range without(views, nil) {
-		if !busy[v] && !v.standing && (i >= mostWhole || v.reportBytes > room) {
-			if !v.thin {
-				s.thin(v)
-			}
-			if thinRoom -= v.reportBytes; i >= mostReported || v.reportBytes > room || thinRoom < 0 {
-				v.reports, v.recent, v.reportBytes = nil, nil, 0
-			}
-		}
-		room -= v.reportBytes
-	}
+}
+
+// shrink returns the bytes that a change to the view frees.
+func (v *view) shrink(change func()) int {
+	before := v.bytes
+	change()
+	v.measure()
+	return before - v.bytes
 }
 
 // coarsenLargest cuts down a report that takes more memory than all the rest of its view's.
 func (v *view) coarsenLargest() {
 	for number, r := range v.reports {
-		if r.Report != nil && 8*len(r.Ceilings) > v.reportBytes {
-			v.reports[number].Report = r.Coarsened(max(0, v.reportBytes-r.Bytes()) / 4 / len(v.reports))
-			v.measure()
+		if r.Report != nil && 8*len(r.Ceilings) > v.bytes {
+			v.reports[number].Report = r.Coarsened(max(0, v.bytes-r.Bytes()) / 4 / len(v.reports))
 			return
 		}
 	}
@@ -201,5 +169,4 @@ func (s *Scheduler) thin(v *view) {
 		}
 	}
 	v.thin = true
-	v.measure()
 }

@@ -1,159 +1,109 @@
 package schedule
 
 import (
-	"cmp"
-	"container/heap"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/wire"
 )
 
-// All links meet at the coordinator's port, and a round that left at once would
-// overflow its queue, as would the replies. So the port's time is booked in slots,
-// each way, and a call leaves when there is room both for it and, a round trip
-// later, for its reply. Most links are near enough that this costs no time.
+// All links meet at the coordinator's port. A round that left at once would overflow
+// the port's queue, and so would the replies. So calls leave one after another, in the
+// queue's order, and each is followed by a pause for as long as it and its reply take the port.
 const (
-	slotTime = 5 * time.Millisecond
-	// packetBytes is the size of a full packet's share of a message, and headerBytes is the rest of it.
+	// portBurst is how far the calls that leave together may run ahead of the port.
+	portBurst = 5 * time.Millisecond
+	// packetBytes is the size of a full packet's part of a message, and headerBytes is the rest of it.
 	packetBytes, headerBytes = 1200, 80
-	// horizonSlots is how far ahead a reply is booked. Little is known about the pace of a longer one.
-	horizonSlots = int(10 * time.Second / slotTime)
+	// A message is charged for at most mostCharged bytes. The rest of a longer one follows slowly, at its link's share.
+	mostCharged = 256 << 10
+	// backgroundPause is how many times as long the pause is between calls that nobody waits
+	// for. Their replies come a round trip later, when a question may need the port.
+	backgroundPause = 3
 )
 
-// portShare is the part of a slot up to which each class may book, so that a
-// small question finds room beside a large one.
-var portShare = [classes]float64{Urgent: 1, Ordinary: 0.9, Background: 0.25, Exempt: 0.75}
+// A Port is what the coordinator can send in a second, and as much receive. The zero Port has no limit.
+type Port struct{ Packets, Bytes float64 }
 
-// An ordinary call whose messages go on for lastingSeconds cannot make way for an urgent round, and so leaves more room.
-const lastingShare, lastingSeconds = 0.75, 0.2
-
-// CallPackets is how many packets a small call takes each way: the message and a copy.
-const CallPackets = 2
-
-// seconds estimates the port's time for a message with its copies or parity, and
-// for the acknowledgements of a message the other way.
-func (p Port) seconds(bytes, otherWay float64) float64 {
-	packets := CallPackets + math.Floor(1.15*bytes/packetBytes) + otherWay/packetBytes/2
-	return max(packets/p.Packets, (1.15*bytes+min(bytes, packetBytes)+packets*headerBytes)/p.Bytes)
+// seconds estimates the time that a call takes of the port's busier way. A small message goes with a copy.
+func (p Port) seconds(down, up float64) float64 {
+	if p == (Port{}) {
+		return 0
+	}
+	longer := min(max(down, up), mostCharged)
+	packets := 2 + longer/packetBytes
+	return max(packets/p.Packets, (wireBytes(longer)+packets*headerBytes)/p.Bytes)
 }
 
-// A booking is the seconds that a call takes at the port. Its request leaves in slot, and its reply begins delay slots later.
-type booking struct {
-	slot, delay          int64
-	request, reply, acks float64
-	// down and up are the seconds from the first packet of the request, or of the reply, to its last. Only the first
-	// slot is checked for room, so if a message of one packet were spread over several, a slot could take several times too many.
-	down, up float64
+type port struct {
+	// portFree is when the pause after the last call ends, and backgroundFree that after the last background call.
+	portFree, backgroundFree time.Time
 }
 
-func (s *Scheduler) newBooking(l plan.Link, read *plan.Read) booking {
-	b := booking{down: max(read.Down-packetBytes, 0) / max(l.Down, 1), up: max(read.Up-packetBytes, 0) / max(l.Up, 1)}
-	b.delay, b.request, b.reply = int64((l.RTT+read.Down/max(l.Down, 1))/slotTime.Seconds()), s.Port.seconds(read.Down, 0), s.Port.seconds(read.Up, read.Down)
-	// A request is acknowledged, but a long reply all the while.
-	if read.Up > 2*packetBytes {
-		b.acks = read.Up / packetBytes / 2 / s.Port.Packets
-	}
-	return b
-}
-
-func (b *booking) isLasting() bool { return b.down+b.up > lastingSeconds }
-
-// enter adds a booking to the calendars or, if sign is -1, takes it out.
-func (s *Scheduler) enter(b *booking, sign float64) {
-	s.outbound.add(b.slot, sign*b.request, b.down)
-	if s.inbound.add(b.slot+b.delay, sign*b.reply, b.up); b.acks > 0 {
-		s.outbound.add(b.slot+b.delay, sign*b.acks, b.up)
-	}
-}
-
-// bookPort returns when a call can leave. That is no sooner than it was booked for before.
-func (s *Scheduler) bookPort(now time.Time, c *Call) time.Time {
-	if s.Port == (Port{}) {
-		return now
-	}
-	if s.origin.IsZero() {
-		s.origin = now
-	}
-	first := int64(now.Sub(s.origin) / slotTime)
-	s.outbound.advance(first)
-	s.inbound.advance(first)
-	b, room := &c.booking, portShare[c.Class]*slotTime.Seconds()
-	b.slot = max(b.slot, s.outbound.firstBelow(c.Class, room))
-	if c.Class == Ordinary && b.isLasting() {
-		room = lastingShare * slotTime.Seconds()
-	}
-	for s.outbound.at(b.slot) >= room || s.inbound.at(b.slot+b.delay) >= room {
-		b.slot++
-	}
-	s.enter(b, 1)
-	return later(now, s.origin.Add(time.Duration(b.slot)*slotTime))
-}
-
-// mostDisplaced is how long a call may be put off for urgent ones.
-const mostDisplaced = time.Second
-
-// displace takes the ordinary calls that have not left out of the calendars, so that an urgent round can be booked ahead of them.
-func (s *Scheduler) displace(now time.Time) (displaced []*Call) {
-	for _, c := range s.queue {
-		if c.Class == Ordinary && !c.booking.isLasting() && !c.ended && c.depart.After(now) && c.depart.Sub(c.booked) < mostDisplaced {
-			s.enter(&c.booking, -1)
-			displaced = append(displaced, c)
-		}
-	}
-	s.outbound.full = [classes]int64{}
-	slices.SortFunc(displaced, func(a, b *Call) int { return cmp.Compare(a.booking.slot, b.booking.slot) })
-	return displaced
-}
-
-// rebook finds room again for displaced calls, and has their rounds wait that much longer.
-func (s *Scheduler) rebook(now time.Time, displaced []*Call) {
-	for _, c := range displaced {
-		delay := s.bookPort(now, c).Sub(c.depart)
-		c.depart, c.Due, c.expected = c.depart.Add(delay), c.Due.Add(delay), c.expected.Add(delay)
-		for _, p := range c.parts {
-			r := p.round
-			if r.departed, r.review = later(r.departed, c.depart), (time.Time{}); !r.doubted[p.member] {
-				r.due = later(r.due, c.Due)
+// sendCalls sends as many of the reads that have not left as the port has room for.
+func (s *Scheduler) sendCalls(now time.Time) {
+	var pins *wire.Reads
+	for _, j := range s.jobs {
+		for r := j.round; r != nil && len(r.unsent) > 0; {
+			free := s.portFree
+			if j.class == Background {
+				free = later(free, s.backgroundFree)
+			}
+			if free.Sub(now) > portBurst {
+				s.wakeBy(free.Add(-portBurst / 2))
+				return
+			}
+			member := r.unsent[0]
+			r.unsent = r.unsent[1:]
+			if pins == nil {
+				pins = s.openPins()
+			}
+			if p := (part{r, member, r.reads[member]}); p.isUnsent() {
+				s.sendCall(now, s.board(p), pins)
 			}
 		}
 	}
-	heap.Init(&s.queue)
 }
 
-// A calendar holds the seconds of the port that are booked in each slot from the present on.
-type calendar struct {
-	first int64
-	slots []float32
-	// full has for each class a slot before which none has room for it.
-	full [classes]int64
+// isUnsent reports whether the read is wanted, and has not left.
+func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.calls[p.member] == nil }
+
+// mayShare reports whether a read may travel with others. It must be its job's first
+// at the branch, and short, since the reply to a call is of no use until it is whole.
+func (p part) mayShare() bool {
+	j := p.round.job
+	return !j.pinned[p.member] && !p.round.paged && (j.hasty || p.read.Down+p.read.Up <= packetBytes)
 }
 
-func (c *calendar) advance(to int64) {
-	c.slots, c.first = c.slots[min(max(to-c.first, 0), int64(len(c.slots))):], max(to, c.first)
+// board returns a read, with the other jobs' reads of its branch and class that can travel with it.
+func (s *Scheduler) board(first part) []part {
+	parts, j := []part{first}, first.round.job
+	b := j.members[first.member]
+	b.sharing = slices.DeleteFunc(b.sharing, func(p part) bool {
+		if p == first || !p.isUnsent() {
+			return true
+		}
+		boards := first.mayShare() && p.round.job.class == j.class && len(parts) < wire.MaxReads
+		if boards {
+			parts = append(parts, p)
+		}
+		return boards
+	})
+	return parts
 }
 
-func (c *calendar) at(slot int64) float64 {
-	if i := slot - c.first; i < int64(len(c.slots)) {
-		return float64(c.slots[i])
+// chargePort pauses after a call, and divides that time among its reads.
+func (s *Scheduler) chargePort(now time.Time, c *Call) {
+	var down, up float64
+	for _, p := range c.parts {
+		down, up = down+p.read.Down, up+p.read.Up
 	}
-	return 0
-}
-
-func (c *calendar) firstBelow(class Class, room float64) int64 {
-	for c.full[class] = max(c.full[class], c.first); c.at(c.full[class]) >= room; {
-		c.full[class]++
+	pause := s.Port.seconds(down, up)
+	for _, p := range c.parts {
+		p.round.port += pause / float64(len(c.parts))
 	}
-	return c.full[class]
-}
-
-// add books some of the port's time, spread evenly over the seconds that the message takes on its link.
-func (c *calendar) add(slot int64, port, seconds float64) {
-	first, n := int(slot-c.first), 1+int(min(seconds/slotTime.Seconds(), 1e9))
-	end := first + min(n, horizonSlots)
-	c.slots = append(c.slots, make([]float32, max(0, end-len(c.slots)))...)
-	for i := first; i < end; i++ {
-		c.slots[i] += float32(port / float64(n))
+	s.portFree = later(s.portFree, now).Add(seconds(pause))
+	if c.Class == Background {
+		s.backgroundFree = later(s.backgroundFree, now).Add(seconds(backgroundPause * pause))
 	}
 }

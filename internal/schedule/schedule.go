@@ -8,10 +8,11 @@
 // carries out the [Actions] that come back. The caller owns the sockets, the clock
 // and the goroutines, so the same code runs a real fleet and a simulated one.
 //
-// A question waits at the door (door.go) until it is served by a job (job.go). A
-// job is a few rounds that package plan lays out. Each round is one read for each
-// of some branches, reads travel in calls (calls.go), and the round ends when all
-// have been answered or its deadline passes (round.go). What a job learns is kept
+// A question is served by a job (job.go), which takes its place in the queue (queue.go)
+// by its cost (cost.go). A job is a few rounds that package plan lays out. Each round
+// is one read for each of some branches (round.go). Reads travel in calls (calls.go), which leave as
+// the port allows (port.go). A round ends when all have been answered, or when the
+// rest are not worth waiting for (deadline.go). What a job learns is kept
 // in a view (views.go), and other jobs keep the views fresh (upkeep.go).
 package schedule
 
@@ -33,6 +34,8 @@ type Config struct {
 	Memory int
 	// Cores is how many the coordinator has; 0 means 8.
 	Cores int
+	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance.
+	Progress func(*Call) Progress
 	// NoUpkeep leaves the links alone between questions.
 	NoUpkeep bool
 	// Seed decides the tags by which branches tell one coordinator's views from another's.
@@ -66,15 +69,7 @@ type Question struct {
 	Admitted bool
 
 	arrived time.Time
-	view    *view
-	// members are the branches that match Where in that version of the roster.
-	members       []*branch
-	rosterVersion int64
-	// heldUp means that it lacks something that it needs.
-	heldUp bool
-	// retry is when the links may next be looked at for it.
-	retry time.Time
-	// job is nil while the question is at the door.
+	// job is nil if the question was answered or refused as it arrived.
 	job *job
 }
 
@@ -105,21 +100,20 @@ type Scheduler struct {
 	config Config
 	random *rand.Rand
 	fleet
-	door
-	askers
-	calls
+	queue
+	port
 	views
 	upkeep
 
-	// jobs is in order of starting, and so of pin.
-	jobs    []*job
 	lastPin uint64
-	// jobBytes is the memory that they hold.
+	// prices has the usual cost of each kind of question.
+	prices map[kind]price
+	// jobBytes is the memory that jobs hold.
 	jobBytes int
-	// unplanned are the jobs whose next round is to be planned.
-	unplanned []*job
-	// computing counts the tasks under way in each lane.
-	computing [lanes]int
+	// computing counts the tasks under way for each class.
+	computing [classes]int
+	// lingering has the calls that nobody waits for, oldest first.
+	lingering []*Call
 	// resumed is when the process last ran again after standing still.
 	resumed time.Time
 	// wake is what the last Actions asked for, and out what the next will be.
@@ -133,7 +127,7 @@ const stallAfter = 150 * time.Millisecond
 // New returns a Scheduler that knows of no branch yet.
 func New(config Config) *Scheduler {
 	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
-	s.numbers, s.all, s.uses = map[string]int{}, map[viewKey]*view{}, map[string]*use{}
+	s.numbers, s.all, s.askers, s.prices = map[string]int{}, map[viewKey]*view{}, map[string]*asker{}, map[kind]price{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {
 		s.counters[i].tag, s.counters[i].watcher = s.newTag(), &plan.Watcher{}
@@ -149,13 +143,13 @@ func (s *Scheduler) Advance(now time.Time) Actions {
 		s.resumed = now
 	}
 	s.wake = now.Add(time.Second)
-	s.endRounds(now)
-	s.startQuestions(now)
+	s.endLingering(now)
 	s.startUpkeep(now)
 	s.startRounds(now)
-	s.decide(now)
+	s.endRounds(now)
+	s.startJobs(now)
 	s.sendCalls(now)
-	s.planRounds()
+	s.planRounds(now)
 	out := s.out
 	s.out, out.Wake = Actions{}, s.wake
 	return out
@@ -170,13 +164,13 @@ func (s *Scheduler) wakeBy(at time.Time) {
 
 // Underway describes the questions that are waiting for their answers.
 func (s *Scheduler) Underway(now time.Time) []client.Progress {
-	underway, questions := []client.Progress{}, slices.Clone(s.waiting)
+	underway, questions := []client.Progress{}, []*Question{}
 	for _, j := range s.jobs {
 		questions = append(questions, j.questions...)
 	}
 	for _, q := range questions {
 		p := client.Progress{Tag: q.Tag, Seconds: now.Sub(q.arrived).Seconds()}
-		if q.job != nil && len(q.job.rounds) > 0 {
+		if len(q.job.rounds) > 0 {
 			r := q.job.rounds[len(q.job.rounds)-1]
 			p.Round, p.Purpose, p.Asked, p.Answered, p.BytesReceived = len(q.job.rounds), r.Purpose, r.Asked, r.Answered, r.BytesReceived
 		}
@@ -198,8 +192,10 @@ type Usage struct {
 // Usage returns the present figures.
 func (s *Scheduler) Usage() Usage {
 	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes, UpkeepRounds: s.upkeepRounds}
-	if len(s.jobs) > 0 {
-		usage.OldestJob = s.jobs[0].start
+	for _, j := range s.jobs {
+		if usage.OldestJob.IsZero() || j.arrived.Before(usage.OldestJob) {
+			usage.OldestJob = j.arrived
+		}
 	}
 	return usage
 }

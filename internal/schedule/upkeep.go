@@ -165,6 +165,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 		s.allowance = min(s.allowance+upkeepShare*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
 		s.next = now.Add(upkeepEvery)
 		s.chooseCounters(now)
+		s.expire(now)
 		s.watch(now)
 		// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
 		s.survey(now)
@@ -203,7 +204,7 @@ func (s *Scheduler) watch(now time.Time) {
 		return
 	}
 	var members []*branch
-	listing := s.overdueLists(now)
+	listing := s.listing()
 	for place := s.turn % watchTurns; place < len(s.roster); place += watchTurns {
 		if b := s.roster[place]; b.Absence == nil && !listing[b] {
 			members = append(members, b)
@@ -218,7 +219,7 @@ func (s *Scheduler) watch(now time.Time) {
 		if guess := s.standingView(i).guess; guess != nil {
 			tau = guess.Tau
 		}
-		j := s.newJob(now, Background, item.Selection{Counter: i}, 0, members, 0, upkeepBudget)
+		j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, members, upkeepBudget)
 		j.hasty, j.free, s.watching = true, true, s.watching+1
 		j.make = func() plan.Job { return c.watcher.NewWatch(s.planFleet(), s.planBranches(j), c.tag, tau) }
 		j.finish = func(time.Time) {
@@ -227,21 +228,28 @@ func (s *Scheduler) watch(now time.Time) {
 	}
 }
 
-// overdueLists returns the branches whose list for some question is overdue. Lists yield to every
-// other message, and watches have no allowance, so on a very slow link they could starve one for good.
-func (s *Scheduler) overdueLists(now time.Time) map[*branch]bool {
-	overdue := map[*branch]bool{}
+// listing returns the branches that are sending a list. A long one yields to every other
+// message, and watches have no allowance, so on a very slow link they could starve it for good.
+func (s *Scheduler) listing() map[*branch]bool {
+	listing := map[*branch]bool{}
 	for _, j := range s.jobs {
-		if len(j.questions) == 0 || j.round == nil || !j.round.paged {
+		if j.round == nil || !j.round.paged {
 			continue
 		}
-		for _, c := range j.round.calls {
-			if c != nil && now.After(c.Due) {
-				overdue[c.branch] = true
-			}
+		for member, awaited := range j.round.awaited {
+			listing[j.members[member]] = listing[j.members[member]] || awaited
 		}
 	}
-	return overdue
+	return listing
+}
+
+// startUpkeepJob starts a job at once, since it gets only what questions leave. The caller fills in make and finish.
+func (s *Scheduler) startUpkeepJob(now time.Time, selection item.Selection, also item.CounterSet, members []*branch, budget time.Duration) *job {
+	j := newJob(now, &s.upkeeper, Background, members, budget)
+	j.selection, j.also = selection, also
+	s.start(now, j)
+	s.jobs, s.reordered = append(s.jobs, j), true
+	return j
 }
 
 // survey renews a counter's catalogue for the branches whose listings are out of date, once there are enough of them.
@@ -265,7 +273,7 @@ func (s *Scheduler) survey(now time.Time) {
 	}
 	due := 0
 	for _, b := range s.roster {
-		if _, _, listed := c.catalogue.Surveyed(b.number); b.absence(item.CounterSet(0).With(i)) == nil && !b.stuck(now, Background) && stale(b, surveyGrowth) {
+		if _, _, listed := c.catalogue.Surveyed(b.number); b.absence(item.CounterSet(0).With(i)) == nil && !b.isLagging() && stale(b, surveyGrowth) {
 			// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
 			if due++; (!listed || c.lacksOutline(now, b.number)) && now.Sub(c.nextSurvey) > time.Minute {
 				due = len(s.roster)
@@ -276,11 +284,11 @@ func (s *Scheduler) survey(now time.Time) {
 	if due <= max(len(s.roster)/10, min(1, len(s.roster)-1)) {
 		return
 	}
-	j := s.newJob(now, Background, item.Selection{Counter: i}, 0, s.roster, 0, surveyBudget)
+	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Those that will soon be due go along.
-		if j.absences[place] == nil && (!stale(b, math.Sqrt(surveyGrowth)) || b.Link.RTT > 4*s.usualRTT) {
+		if j.absences[place] == nil && (!stale(b, math.Sqrt(surveyGrowth)) || b.Slowed) {
 			j.absences[place] = notAsked
 		}
 		if full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number); full[place] {
@@ -319,7 +327,6 @@ func (s *Scheduler) refreshViews(now time.Time) {
 			refreshing++
 		}
 	}
-	s.evict(now, 0)
 	for rank, v := range s.byWorth(now) {
 		if refreshing == mostRefreshes {
 			return
@@ -362,7 +369,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	}
 	present := func(b *branch) bool { return b.absence(v.key.Also.With(v.key.Counter)) == nil }
 	lacksBase := func(b *branch) bool {
-		return present(b) && !b.late && !b.stuck(now, Background) && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
+		return present(b) && !b.isLagging() && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
 	}
 	var lacking []*branch
 	for _, b := range members {
@@ -373,7 +380,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 || !slices.ContainsFunc(members, present) {
 		return false
 	}
-	j := s.newJob(now, Background, v.key.Selection, v.key.Also, members, 0, upkeepBudget)
+	j := s.startUpkeepJob(now, v.key.Selection, v.key.Also, members, upkeepBudget)
 	j.view, j.k = v, v.k
 	if anew {
 		s.warm(j)

@@ -16,9 +16,8 @@ import (
 const (
 	// viewLife is how long a view stays in use after its last question.
 	viewLife = time.Hour + 5*time.Minute
-	// maxViews bounds what is remembered. Of those, mostReported keep some reports,
-	// since a branch keeps the bases of about that many, and mostWhole keep all.
-	maxViews, mostReported, mostWhole = 4096, 768, 48
+	// maxViews bounds how many are remembered.
+	maxViews = 4096
 	// standingK is the k for which the unfiltered views are always ready.
 	standingK = 100
 )
@@ -43,16 +42,19 @@ type viewKey struct {
 }
 
 func keyOf(q *Question) viewKey {
-	key := viewKey{Selection: q.Selection, Tier: tierOf(q.K), Also: q.others()}
-	if len(q.Where) > 0 {
-		sorted := map[string][]string{}
-		for label, values := range q.Where {
-			sorted[label] = slices.Compact(slices.Sorted(slices.Values(values)))
-		}
-		text, _ := json.Marshal(sorted)
-		key.Where = string(text)
+	return viewKey{Selection: q.Selection, Where: whereOf(q), Tier: tierOf(q.K), Also: q.others()}
+}
+
+func whereOf(q *Question) string {
+	if len(q.Where) == 0 {
+		return ""
 	}
-	return key
+	sorted := map[string][]string{}
+	for label, values := range q.Where {
+		sorted[label] = slices.Compact(slices.Sorted(slices.Values(values)))
+	}
+	text, _ := json.Marshal(sorted)
+	return string(text)
 }
 
 func (key viewKey) where() (where map[string][]string) {
@@ -82,8 +84,8 @@ type view struct {
 	thin bool
 	// recent is the newest outcome, for max_age.
 	recent *Outcome
-	// reportBytes and otherBytes are as of the end of its last job.
-	reportBytes, otherBytes int
+	// bytes is its memory as of the end of its last job.
+	bytes int
 
 	// k is the largest that was asked for, asks counts the questions served, and asked is the time of the last.
 	k, asks int
@@ -133,24 +135,37 @@ func (s *Scheduler) view(key viewKey) *view {
 // viewFor returns a question's view.
 func (s *Scheduler) viewFor(now time.Time, q *Question) *view {
 	if len(s.all) >= maxViews {
-		s.evict(now, 0)
+		idle := s.idleViews(now)
+		for _, v := range idle[len(idle)*7/8:] {
+			s.forget(v)
+		}
 	}
 	v := s.view(keyOf(q))
 	v.k = max(v.k, q.K)
 	return v
 }
 
-// count notes that so many questions are being served. Those that are refused
-// do not count, so that a flood of them displaces no view.
+// count notes that so many questions are being served.
 func (v *view) count(now time.Time, questions int) { v.asks, v.asked = v.asks+questions, now }
+
+// recentFor returns an earlier outcome that is fresh enough for a question, or nil.
+func (s *Scheduler) recentFor(now time.Time, q *Question) *Outcome {
+	v := s.all[keyOf(q)]
+	if !q.learns() || v == nil || v.recent == nil || !v.recent.serves(q, s.RosterVersion) {
+		return nil
+	}
+	v.count(now, 1)
+	return v.recent
+}
 
 // guideFor returns the view that makes q familiar: its own, or else one that is kept
 // for a larger k, or with other counters beside. It may be nil.
-func (s *Scheduler) guideFor(q *Question) *view {
-	if q.view == nil || q.view.guess.Covers(q.K) {
-		return q.view
+func (s *Scheduler) guideFor(now time.Time, q *Question) *view {
+	key := keyOf(q)
+	if v := s.all[key]; v != nil && v.guess.Covers(q.K) {
+		return v
 	}
-	for key := q.view.key; key.Tier < len(tiers); key.Tier++ {
+	for ; key.Tier < len(tiers); key.Tier++ {
 		for also := range 1 << s.config.Counters {
 			if key.Also = item.CounterSet(also); s.all[key] != nil && s.all[key].guess.Covers(q.K) {
 				return s.all[key]
@@ -158,6 +173,46 @@ func (s *Scheduler) guideFor(q *Question) *view {
 		}
 	}
 	return nil
+}
+
+// idleViews returns the views that no job is using, by falling worth. The standing views are never among them.
+func (s *Scheduler) idleViews(now time.Time) []*view {
+	busy := map[*view]bool{}
+	for _, j := range s.jobs {
+		busy[j.view] = true
+	}
+	return slices.DeleteFunc(s.byWorth(now), func(v *view) bool { return busy[v] || v.standing })
+}
+
+func (s *Scheduler) forget(v *view) {
+	delete(s.all, v.key)
+	v.guess, v.reports, v.recent = nil, nil, nil
+	if !v.saved.IsZero() {
+		s.forgotten = append(s.forgotten, v.key)
+	}
+}
+
+// expire forgets the views that are out of use, and the reports of branches that left the roster as long ago.
+func (s *Scheduler) expire(now time.Time) {
+	for _, v := range s.idleViews(now) {
+		if now.Sub(v.asked) > viewLife {
+			s.forget(v)
+		}
+	}
+	for _, b := range s.branches {
+		if b.Absence != offRoster {
+			continue
+		}
+		b.left = cmp.Or(b.left, now)
+		if now.Sub(b.left) <= viewLife {
+			continue
+		}
+		for _, v := range s.all {
+			if b.number < len(v.reports) && v.reports[b.number].Report != nil {
+				v.reports[b.number], v.unsaved = kept{}, true
+			}
+		}
+	}
 }
 
 // report returns the view's report of a branch, or nil. A snapshot from before the window says nothing about it.
@@ -262,17 +317,17 @@ func (v *view) learn(j *job, from, guess *plan.Guess) {
 }
 
 func (v *view) measure() {
-	v.reportBytes, v.otherBytes = 24*cap(v.reports), 1<<10
+	v.bytes = 1<<10 + 24*cap(v.reports)
 	for _, r := range v.reports {
 		if r.Report != nil {
-			v.reportBytes += r.Bytes()
+			v.bytes += r.Bytes()
 		}
 	}
 	if v.recent != nil {
-		v.reportBytes += v.recent.bytes()
+		v.bytes += v.recent.bytes()
 	}
 	if v.guess != nil {
-		v.otherBytes += v.guess.Bytes()
+		v.bytes += v.guess.Bytes()
 	}
 }
 

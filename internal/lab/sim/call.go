@@ -169,7 +169,6 @@ func (c *call) deliver() {
 	} else {
 		process.fleet.after(c.conn.branch.state.Shape.RTT/2, c.reply)
 	}
-	process.pace.Count(1)
 	process.scheduler.Replied(process.fleet.time(), c.Call, parts)
 	process.nudge()
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/plan"
@@ -18,10 +17,9 @@ import (
 
 // The periods are those of package engine.
 const (
-	observeEvery  = time.Second
-	progressEvery = 50 * time.Millisecond
-	saveEvery     = 250 * time.Millisecond
-	hintsEvery    = 5 * time.Second
+	observeEvery = time.Second
+	saveEvery    = 250 * time.Millisecond
+	hintsEvery   = 5 * time.Second
 	// advanceEvery is how long events gather before the scheduler is advanced.
 	advanceEvery = 500 * time.Microsecond
 	// nominalRTT stands in for the round trip of a branch that is not connected, in seconds.
@@ -63,7 +61,6 @@ type process struct {
 	started   time.Duration
 	wasReady  bool
 	cores     cores
-	pace      engine.Pace
 	pacer     portPacer
 	// backlogs is by a job's pin.
 	backlogs map[uint64]*backlog
@@ -72,8 +69,6 @@ type process struct {
 	rows          []schedule.Branch
 	rosterVersion int64
 	calls         map[*schedule.Call]*call
-	// open has the calls in order of starting, and some that are over.
-	open []*call
 	// askers wait for the scheduler, and answered for a core to send their answers.
 	askers, answered []*asker
 	// advanceAt is when the scheduler is next advanced, and stalledUntil when the process runs again.
@@ -100,9 +95,10 @@ func (a *asker) finish(outcome *schedule.Outcome, err error) {
 
 func (c *coordinator) start() {
 	f := c.fleet
-	p := &process{coordinator: c, started: f.now, calls: map[*schedule.Call]*call{}, scheduler: schedule.New(schedule.Config{
-		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(),
-	})}
+	p := &process{coordinator: c, started: f.now, calls: map[*schedule.Call]*call{}}
+	p.scheduler = schedule.New(schedule.Config{
+		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(), Progress: p.progress,
+	})
 	p.cores, p.pacer, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, newPortPacer(), map[uint64]*backlog{}
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
 		var file bytes.Buffer
@@ -121,7 +117,6 @@ func (c *coordinator) start() {
 			p.nudge()
 		}
 	})
-	p.every(progressEvery, p.reportProgress)
 	p.every(saveEvery, p.save)
 	p.every(hintsEvery, p.exchangeHints)
 	p.every(time.Minute, func() {
@@ -203,7 +198,6 @@ func (p *process) advance() {
 	f := p.fleet
 	p.advanceAt = 0
 	actions := p.scheduler.Advance(f.time())
-	p.pace.Count(len(actions.Send))
 	for _, c := range actions.Send {
 		p.send(c)
 	}
@@ -242,6 +236,9 @@ func (p *process) advance() {
 			a.finish(answer.Outcome, nil)
 		})
 	}
+	if len(actions.Compute) > 0 {
+		p.noteUsage()
+	}
 	p.askers = slices.DeleteFunc(p.askers, func(a *asker) bool { return a.withdrawn })
 	p.advanceBy(max(actions.Wake.Sub(origin), f.now+1))
 }
@@ -257,8 +254,7 @@ func (p *process) send(c *schedule.Call) {
 		})
 		return
 	}
-	call := conn.call(c)
-	p.calls[c], p.open = call, append(p.open, call)
+	p.calls[c] = conn.call(c)
 }
 
 // compute runs a task, and tells the scheduler once the cores have spent the time that it is charged.
@@ -300,7 +296,6 @@ func (p *process) observe() {
 		p.members, p.rows = append(p.members, p.peers[b.Index]), append(p.rows, p.peers[b.Index].row())
 	}
 	port := p.pacer.capacity
-	port.Packets = min(port.Packets, schedule.CallPackets*p.pace.CallsPerSecond(f.time(), p.cores.used, f.config.Cores))
 	p.scheduler.Observe(schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: p.rows, Port: port})
 	p.noteUsage()
 }
@@ -336,8 +331,8 @@ func (p *peer) row() schedule.Branch {
 		row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}
 		return row
 	}
-	_, _, miss := p.conn.down.code(schedule.Urgent, 100, 0)
-	row.Link, row.Miss = p.conn.stats(), 2*miss
+	row.Link = p.conn.stats()
+	row.Slowed = row.Link.RTT > 1.2 || row.Link.Up < 6000
 	return row
 }
 
@@ -349,25 +344,17 @@ func (p *process) noteUsage() {
 	peak.UpkeepRounds = usage.UpkeepRounds
 }
 
-func (p *process) reportProgress() {
-	now := p.fleet.time()
-	p.open = slices.DeleteFunc(p.open, func(c *call) bool { return c.over })
-	for _, c := range p.open {
-		if now.Before(c.Due) {
-			continue
-		}
-		if heard, worked := c.lastSigns(); heard > 0 {
-			p.scheduler.Progressed(origin.Add(heard), timeOrZero(worked), c.Call, c.received, c.announced)
-		}
+func (p *process) progress(scheduled *schedule.Call) (progress schedule.Progress) {
+	c, now := p.calls[scheduled], p.fleet.now
+	if c == nil {
+		return progress
 	}
-	p.noteUsage()
-}
-
-func timeOrZero(d time.Duration) time.Time {
-	if d == 0 {
-		return time.Time{}
+	heard, _ := c.lastSigns()
+	progress.Silence = now - max(heard, c.started)
+	if c.arrived > 0 && c.queued == 0 {
+		progress.Work = now - c.arrived
 	}
-	return origin.Add(d)
+	return progress
 }
 
 func (p *process) save() {

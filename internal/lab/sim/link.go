@@ -244,7 +244,7 @@ func (w *way) spent() float64 {
 // send queues a message, with the parity that package link would choose.
 func (w *way) send(m *message) {
 	if m.way, m.shard = w, pageShard; !m.page {
-		m.shard, m.parity, _ = w.code(m.call.Class, m.size, m.call.Slack)
+		m.shard, m.parity, _ = w.code(m.call.Class, m.size, 0)
 	}
 	m.shard = max(1, min(m.shard, m.size))
 	for left := max(1, (m.size+m.shard-1)/m.shard); left > 0; left -= blockShards {

@@ -1,0 +1,135 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A round lasts as long as its slowest branch, so when to stop waiting decides both
+// the wait and whether the answer is exact. Nothing here predicts when a reply is due:
+// an estimate may order work, but only evidence may drop a branch.
+//
+// When no reply has come for a grace, the round looks at the calls that are still open,
+// and ends if none is worth waiting for. A call is not worth waiting for if:
+//
+//   - the branch has been silent since the request really left; or
+//   - most branches have answered, and this one has been working on it for too long,
+//     or its link has slowed, or an earlier call to it has stalled in one of those ways; or
+//   - the answer is incomplete anyway, and this is one of its last few branches.
+//
+// Whatever happens, a round ends at its job's deadline, which is set on arrival and never moves.
+const (
+	// The grace is leastGrace, or a quarter of the time that the round had taken by its last reply.
+	leastGrace = 250 * time.Millisecond
+	// A branch is silent after two of its round trips and silenceMargin. That covers several repairs, or a host that stalls.
+	silenceMargin = 1500 * time.Millisecond
+	// mostWork is how long a branch may say that it is still making a reply.
+	mostWork = 5 * time.Second
+	// The last few branches are one in stragglers.
+	stragglers = 50
+	// leastRound is the time that a round gets if it starts near its job's deadline, or after it.
+	leastRound = 5 * time.Second
+	// reviewEvery is how often the open calls are looked at.
+	reviewEvery = 50 * time.Millisecond
+)
+
+// Progress is the evidence on a call that is open.
+type Progress struct {
+	// Silence is how long the branch has given no sign of the call. Time that the call
+	// has spent in our own queues, or behind our other calls on its link, is not counted.
+	Silence time.Duration
+	// Work is how long the branch has been saying that it is still making the reply.
+	Work time.Duration
+}
+
+var tooLate = &Absence{Reason: client.Late, Detail: "it was silent, or far behind the other branches; ask with a wait to include it"}
+
+// endRounds ends the rounds that have nothing left to wait for.
+func (s *Scheduler) endRounds(now time.Time) {
+	for _, j := range s.jobs {
+		r := j.round
+		if r == nil {
+			continue
+		}
+		if !now.Before(r.deadline) {
+			s.giveUp(now, r, true)
+			continue
+		}
+		grace := max(leastGrace, r.heard.Sub(r.start)/4)
+		review := later(later(r.heard, s.resumed).Add(grace), r.reviewed.Add(reviewEvery))
+		if !now.Before(review) {
+			s.review(now, r)
+			r.reviewed, review = now, now.Add(reviewEvery)
+		}
+		s.wakeBy(earlier(review, r.deadline))
+	}
+}
+
+// review gives up on a round's open calls if they are not worth waiting for, unless someone has asked to wait.
+func (s *Scheduler) review(now time.Time, r *round) {
+	if s.isWorthWaiting(now, r) {
+		return
+	}
+	j := r.job
+	left := j.waitUntil.Sub(now)
+	// Lists are merged in step, so the others stand still behind one that has stalled. They keep a third of the time.
+	blocksLists := len(r.paused) > 0 && now.Sub(r.heard) > 2*left
+	if left <= 0 || blocksLists {
+		s.giveUp(now, r, false)
+	} else if j.cost.seconds() > 0 {
+		// The job is only waiting, and takes nothing from the others.
+		j.cost, s.reordered = cost{}, true
+	}
+}
+
+func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
+	j, spare := r.job, 0
+	if (j.missing > 0 || j.hasty) && !j.patient && !r.paged {
+		spare = r.asked / stragglers
+	}
+	mostAnswered := r.open-len(r.paused) <= r.asked/2
+	for member, c := range r.calls {
+		if !r.awaited[member] || c != nil && c.paused {
+			continue
+		}
+		if c == nil || !s.isSilent(now, c) && !(mostAnswered && s.isFailing(now, c)) {
+			spare--
+		}
+		if spare < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// isSilent does not count the time before the coordinator last stood still.
+func (s *Scheduler) isSilent(now time.Time, c *Call) bool {
+	silence := min(s.config.Progress(c).Silence, now.Sub(s.resumed))
+	return silence > seconds(2*s.usualLink(c.branch).RTT)+silenceMargin
+}
+
+func (s *Scheduler) isOverworked(c *Call) bool { return s.config.Progress(c).Work > mostWork }
+
+func (s *Scheduler) isFailing(now time.Time, c *Call) bool {
+	b := c.branch
+	stalledEarlier := b.lingering != nil && (s.isSilent(now, b.lingering) || s.isOverworked(b.lingering))
+	return s.isOverworked(c) || b.Slowed || stalledEarlier
+}
+
+// giveUp lists a round's open members as late: all of them, or all but the lists that are only waiting for the others.
+func (s *Scheduler) giveUp(now time.Time, r *round, all bool) {
+	var late []int
+	for member, c := range r.calls {
+		if r.awaited[member] && (all || c == nil || !c.paused) {
+			late = append(late, member)
+		}
+	}
+	for _, member := range late {
+		c := r.calls[member]
+		s.settle(now, r, member, tooLate)
+		if c != nil {
+			s.abandon(now, c)
+		}
+	}
+}

@@ -1,0 +1,242 @@
+package schedule
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// All jobs stand in one queue, whether they have started or not, and each has a
+// cost in seconds (cost.go). A job's backlog is the cost of those ahead of it. The
+// queue's order decides who goes first at the cores and at the port, and two rules use it:
+//
+//   - A question is admitted, as it arrives, if its backlog and its own cost fit its
+//     budget. Otherwise it is refused. One that has been admitted is never refused.
+//   - A job starts when its backlog is under startBacklog.
+//
+// The order is by class, and then by turn. A job's turn is the time at which it would
+// end if its asker had the coordinator to itself and shared it evenly among its own jobs.
+// So short jobs pass long ones, and an asker with many jobs waits mostly for those.
+// Later arrivals have later turns, so no job is passed for ever.
+const (
+	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
+	startBacklog = 4.0
+	// An asker's small familiar questions are urgent while they take under urgentShare of the coordinator.
+	urgentShare = 0.5
+	// loadHalfLife is how fast past work is forgotten.
+	loadHalfLife = 20 * time.Second
+	// Urgent jobs start together, so that they share calls. After each such
+	// start the next waits gatherFactor times as long as one call to each branch takes the port.
+	gatherFactor = 3
+	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
+	mostPins = wire.MaxPins - mostUpkeepJobs
+)
+
+// ErrBusy means that the coordinator cannot answer a question within its budget.
+var ErrBusy = errors.New("the links or the coordinator are too busy for this question; ask again in a few seconds")
+
+type queue struct {
+	// jobs is in the queue's order, as of the last Advance.
+	jobs []*job
+	// reordered means that some job has come, gone or changed its cost since then.
+	reordered bool
+	// gathered is when urgent jobs may next start.
+	gathered time.Time
+
+	askers map[string]*asker
+	// everyone has the loads of all askers together, and upkeeper owns the jobs of upkeep.
+	everyone, upkeeper asker
+}
+
+// An asker is a token or an address.
+type asker struct {
+	// load is the part of the coordinator that its jobs have lately taken, by their class.
+	load [Ordinary + 1]average
+	// bytes is the memory that its jobs hold.
+	bytes int
+}
+
+// An average is a rate per second, in which the past counts for half after each loadHalfLife.
+type average struct {
+	rate float64
+	at   time.Time
+}
+
+func (a *average) read(now time.Time) float64 {
+	return a.rate * math.Exp2(-now.Sub(a.at).Seconds()/loadHalfLife.Seconds())
+}
+
+func (a *average) add(now time.Time, amount float64) {
+	a.rate, a.at = a.read(now)+amount*math.Ln2/loadHalfLife.Seconds(), now
+}
+
+// Ask takes a question. Its Answer comes in some later Actions, unless it is withdrawn.
+func (s *Scheduler) Ask(now time.Time, q *Question) {
+	q.arrived = now
+	members, err := s.matching(q.Where)
+	if err != nil {
+		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: err})
+		return
+	}
+	if recent := s.recentFor(now, q); recent != nil {
+		s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
+		return
+	}
+	j := s.newQuestionJob(now, q, members)
+	if i := slices.IndexFunc(s.jobs, func(other *job) bool { return other.canServe(j) }); i >= 0 {
+		s.merge(s.jobs[i], j)
+	} else if q.Admitted || s.admits(now, j) {
+		q.job, s.jobs = j, append(s.jobs, j)
+	} else {
+		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
+	}
+}
+
+// merge has j serve the question of a new job too. If j has not started, it takes the better place of the two.
+func (s *Scheduler) merge(j, new *job) {
+	if !j.started && new.compare(j) < 0 {
+		j.class, j.turn = new.class, new.turn
+	}
+	q := new.questions[0]
+	j.questions, j.k, q.job = append(j.questions, q), max(j.k, q.K), j
+}
+
+// Withdraw drops a question that nobody waits for any more.
+func (s *Scheduler) Withdraw(now time.Time, q *Question) {
+	j := q.job
+	if j == nil || !slices.Contains(j.questions, q) {
+		return
+	}
+	j.questions = without(j.questions, q)
+	if len(j.questions) == 0 {
+		s.drop(now, j)
+	}
+}
+
+// askerNamed also forgets the askers that have no job and next to no load.
+func (s *Scheduler) askerNamed(now time.Time, name string) *asker {
+	if s.askers[name] == nil {
+		busy := map[*asker]bool{}
+		for _, j := range s.jobs {
+			busy[j.asker] = true
+		}
+		maps.DeleteFunc(s.askers, func(_ string, a *asker) bool {
+			return !busy[a] && a.load[Urgent].read(now)+a.load[Ordinary].read(now) < 0.01
+		})
+		s.askers[name] = &asker{}
+	}
+	return s.askers[name]
+}
+
+// compare gives the queue's order.
+func (j *job) compare(other *job) int {
+	return cmp.Or(cmp.Compare(j.class, other.class), j.turn.Compare(other.turn))
+}
+
+// takeTurn sets a job's turn by its present cost.
+func (s *Scheduler) takeTurn(now time.Time, j *job) {
+	own := j.cost.seconds()
+	sum := own
+	for _, other := range s.jobs {
+		if other.asker == j.asker && other != j && other.class == j.class {
+			sum += min(other.cost.seconds(), own)
+		}
+	}
+	j.turn, s.reordered = earlier(now.Add(seconds(sum)), j.arrived.Add(j.budget)), true
+}
+
+// A backlog adds up the costs of jobs. Jobs with the same Where need the same links.
+// For any other, a job's links count by the part of the fleet that they are.
+type backlog struct {
+	all     float64
+	byWhere map[string]float64
+}
+
+func (b *backlog) add(j *job) {
+	// The other classes get only what these leave.
+	if j.class > Ordinary {
+		return
+	}
+	if b.byWhere == nil {
+		b.byWhere = map[string]float64{}
+	}
+	common := j.cost.common()
+	b.all += common
+	b.byWhere[j.where] += j.cost.seconds() - common
+}
+
+func (b *backlog) of(j *job) float64 { return b.all + b.byWhere[j.where] }
+
+// admits reports whether a new job is expected to end within its budget.
+func (s *Scheduler) admits(now time.Time, j *job) bool {
+	var ahead backlog
+	lasting, own := 0, 0
+	for _, other := range s.jobs {
+		if other.compare(j) <= 0 {
+			ahead.add(other)
+		}
+		if other.isLasting() {
+			lasting++
+			if other.asker == j.asker {
+				own++
+			}
+		}
+	}
+	// Lasting jobs may hold half of the pins, and one asker no more of those than it leaves free.
+	if j.isLasting() && own >= mostPins/2-lasting {
+		return false
+	}
+	// Whether it is too large even on its own is for its plan to find out.
+	if ahead.of(j) < startBacklog {
+		return true
+	}
+	// Urgent jobs will pass it for as long as it waits, and other askers' jobs until its turn.
+	free := max(1-s.everyone.load[Urgent].read(now), 0.1)
+	others := s.everyone.load[Ordinary].read(now) - j.asker.load[Ordinary].read(now)
+	return (ahead.of(j)+j.cost.seconds()+others*j.turn.Sub(now).Seconds())/free <= j.budget.Seconds()
+}
+
+// isLasting reports whether the job may hold its pins for longer than another can wait for one.
+func (j *job) isLasting() bool { return len(j.questions) > 0 && j.budget > defaultBudget }
+
+// startJobs puts the queue in order, and starts the jobs that are near enough to its head.
+func (s *Scheduler) startJobs(now time.Time) {
+	if s.gathered.After(now) {
+		s.wakeBy(s.gathered)
+	} else if !s.gathered.IsZero() {
+		s.gathered, s.reordered = time.Time{}, true
+	}
+	if !s.reordered {
+		return
+	}
+	s.reordered = false
+	slices.SortStableFunc(s.jobs, (*job).compare)
+	pins := 0
+	for _, j := range s.jobs {
+		if j.started && len(j.questions) > 0 {
+			pins++
+		}
+	}
+	var ahead backlog
+	gathering, called := !s.gathered.IsZero(), 0
+	for _, j := range slices.Clone(s.jobs) {
+		near := ahead.of(j) < startBacklog || !now.Before(j.deadline)
+		if !j.started && near && pins < mostPins && !(gathering && j.class == Urgent) {
+			s.startQuestions(now, j)
+			pins++
+			if j.class == Urgent {
+				called += len(j.members)
+			}
+		}
+		ahead.add(j)
+	}
+	if pause := gatherFactor * float64(min(called, len(s.roster))) * s.Port.seconds(0, 0); pause > 0 {
+		s.gathered = now.Add(seconds(pause))
+		s.wakeBy(s.gathered)
+	}
+}
