@@ -27,7 +27,7 @@ func newLabCompareCommand() *cobra.Command {
 var comparedTraffic = workload.Spec{Shape: "mixed", Counters: 101_000, Rate: 100, Interval: time.Second}
 
 func newCompareClickHouseCommand() *cobra.Command {
-	contest := compare.Contest{Fleet: launch.Spec{Branches: 24, Seed: 1, Loss: launch.ReferenceLoss}, Traffic: comparedTraffic}
+	contest := compare.Contest{Fleet: launch.Spec{Branches: 24, Seed: 1, Links: launch.FixedLinks, Loss: launch.ReferenceLoss}, Traffic: comparedTraffic}
 	cmd := &cobra.Command{
 		Use:   "clickhouse",
 		Short: "Ask Treetop and a real ClickHouse the same question over the same links",

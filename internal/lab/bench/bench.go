@@ -197,7 +197,8 @@ func (b *bench) describe(w *workload.Workload) FleetReport {
 	spec := b.Fleet
 	return FleetReport{
 		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, Unshaped: spec.Unshaped,
-		Uplink: spec.Uplink, CrossTraffic: spec.CrossTraffic, Port: spec.Port, Coordinators: spec.Coordinators, Cores: runtime.NumCPU(),
+		Bucket: spec.Bucket, Policed: spec.Policed, Uplink: spec.Uplink, CrossTraffic: spec.CrossTraffic, Port: spec.Port,
+		Coordinators: spec.Coordinators, Cores: runtime.NumCPU(),
 	}
 }
 

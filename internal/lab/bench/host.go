@@ -206,7 +206,7 @@ type Reading struct {
 	// Peak is the most that one of the slowest links carried in peakWindow, in the period asked about.
 	Peak Bytes `json:"peak"`
 	// PeakShare is the most of any link's rate that was used in such a window.
-	PeakShare float64             `json:"peak_share"`
+	PeakShare LinkShare           `json:"peak_share"`
 	Lateness  emulator.Lateness   `json:"lateness"`
 	Ports     emulator.Counts     `json:"ports"`
 	Feed      workload.FeedCounts `json:"feed"`

@@ -253,6 +253,7 @@ func (t *tally) class() Class {
 func (m *measurement) readMeters(r *Result) {
 	var lateness emulator.Lateness
 	var slowest, peak Bytes
+	var busiest LinkShare
 	var links, linkSeconds float64
 	for i, last := range m.last {
 		first := m.first[i]
@@ -275,7 +276,7 @@ func (m *measurement) readMeters(r *Result) {
 
 		lateness, peak = lateness.Add(last.Lateness.Since(first.Lateness)), peak.most(last.Peak)
 		r.Ports = r.Ports.Add(last.Ports.Since(first.Ports))
-		r.Links.PeakAny = max(r.Links.PeakAny, last.PeakShare)
+		busiest = busiest.most(last.PeakShare)
 		wire := last.Wire.since(first.Wire)
 		r.Links.Fleet = r.Links.Fleet.plus(wire.All)
 		for _, bytes := range wire.Slowest {
@@ -293,10 +294,11 @@ func (m *measurement) readMeters(r *Result) {
 	}
 	r.Emulator, r.KeptTime = lateness.String(), lateness.KeptTime()
 
-	use := &r.Links
+	use, site := &r.Links, m.sites[busiest.Branch]
+	use.PeakAny, use.Busiest = busiest.Share, fmt.Sprintf("%s: %s; %d Kb/s in the roster", site.Name, site.Shape.Describe(), site.NominalKbps)
 	if use.Kbps = slowestKbps(m.sites); use.Kbps > 0 {
 		rate := float64(use.Kbps) * 1000 / 8
-		upRate := rate * float64(m.sites[0].Shape.UpRate()) / float64(m.sites[0].Shape.Kbps) // all links have one ratio
+		upRate := rate * float64(m.sites[0].Shape.UpRate()) / float64(m.sites[0].Shape.Kbps) // the first link is one of the slowest, and all of those have one ratio
 		use.MeanUp, use.MeanDown = float64(slowest.Up)/upRate/linkSeconds, float64(slowest.Down)/rate/linkSeconds
 		use.PeakUp, use.PeakDown = float64(peak.Up)/upRate/peakWindow.Seconds(), float64(peak.Down)/rate/peakWindow.Seconds()
 	}

@@ -149,7 +149,7 @@ func TestTheBusiestLinkNeedNotBeTheSlowest(t *testing.T) {
 		}
 		m.sample(start.Add(time.Duration(second) * time.Second))
 	}
-	if all, late := m.peakShare(start), m.peakShare(start.Add(70*time.Second)); !near(all, 0.3) || !near(late, 0.1) {
+	if all, late := m.peakShare(start), m.peakShare(start.Add(70*time.Second)); !near(all.Share, 0.3) || all.Branch != 1 || !near(late.Share, 0.1) {
 		t.Errorf("the peaks are %v, and %v at the end", all, late)
 	}
 }

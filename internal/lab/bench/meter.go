@@ -78,8 +78,21 @@ type meter struct {
 type sample struct {
 	at    time.Time
 	links []Bytes
-	// share is the most that any link carried in the peakWindow up to it, as a share of what it can.
-	share float64
+	// busiest is the link that was used most in the peakWindow up to it.
+	busiest LinkShare
+}
+
+// A LinkShare is the part of its real sustained rate that a branch's link carried, in its busier way.
+type LinkShare struct {
+	Branch int     `json:"branch"`
+	Share  float64 `json:"share"`
+}
+
+func (l LinkShare) most(other LinkShare) LinkShare {
+	if other.Share > l.Share {
+		return other
+	}
+	return l
 }
 
 func newMeter(sites []launch.Site, here []int, carried func(branch int) Bytes) *meter {
@@ -124,7 +137,8 @@ func (m *meter) sample(now time.Time) {
 	seconds := max(peakWindow, now.Sub(m.recent[0].at)).Seconds()
 	for i, b := range m.all {
 		if shape, d := m.sites[b].Shape, all.links[i].minus(m.recent[0].links[i]); shape.Kbps > 0 {
-			s.share = max(s.share, max(float64(d.Up)/float64(shape.UpRate()), float64(d.Down)/float64(shape.Kbps))*8/1000/seconds)
+			share := max(float64(d.Up)/float64(shape.UpRate()), float64(d.Down)/float64(shape.Kbps)) * 8 / 1000 / seconds
+			s.busiest = s.busiest.most(LinkShare{b, share})
 		}
 	}
 	if m.samples = append(m.samples, s); s.at.Sub(m.samples[0].at) > longestPeriod {
@@ -133,15 +147,15 @@ func (m *meter) sample(now time.Time) {
 }
 
 // peakShare returns the most of any link's rate that was used, either way, in a peakWindow that ended since a time.
-func (m *meter) peakShare(since time.Time) (share float64) {
+func (m *meter) peakShare(since time.Time) (peak LinkShare) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, s := range m.samples {
 		if !s.at.Before(since) {
-			share = max(share, s.share)
+			peak = peak.most(s.busiest)
 		}
 	}
-	return share
+	return peak
 }
 
 // peak returns the most that any of the slowest links carried, each way, in peakWindow since a time.

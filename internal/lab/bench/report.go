@@ -22,6 +22,8 @@ type FleetReport struct {
 	Links        string  `json:"links"`
 	Loss         float64 `json:"loss"`
 	Burst        float64 `json:"burst"`
+	Bucket       int     `json:"bucket,omitempty"`
+	Policed      bool    `json:"policed,omitempty"`
 	Uplink       float64 `json:"uplink,omitempty"`
 	CrossTraffic float64 `json:"cross_traffic,omitempty"`
 	Port         string  `json:"coordinator_port,omitempty"`
@@ -96,8 +98,10 @@ type LinkUse struct {
 	// The peaks are those of any one such link over any 20 s.
 	PeakUp   float64 `json:"peak_up"`
 	PeakDown float64 `json:"peak_down"`
-	// PeakAny is the same over the links of every rate, either way. A link's rate is the one that it has without faults.
+	// PeakAny is the same over the links of every rate, either way. Each way is held against its own
+	// sustained rate: the real one without faults, whatever the roster says. Busiest describes that link.
 	PeakAny float64 `json:"peak_any"`
+	Busiest string  `json:"busiest,omitempty"`
 	// PerQuestion is one such link's bytes, both ways, over the number of questions.
 	PerQuestion int64 `json:"bytes_per_question"`
 	Fleet       Bytes `json:"fleet_bytes"`

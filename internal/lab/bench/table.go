@@ -20,6 +20,11 @@ func (f FleetReport) print(w io.Writer) {
 		traffic = "the counts in " + t.Data
 	}
 	links := f.Links + " links"
+	if f.Policed {
+		links += fmt.Sprintf(", all policed with %d bytes", f.Bucket)
+	} else if f.Bucket > 0 {
+		links += fmt.Sprintf(", all shaped with %d bytes", f.Bucket)
+	}
 	if f.Uplink > 0 {
 		links += fmt.Sprintf(", %g%% as fast up", 100*f.Uplink)
 	}
@@ -76,7 +81,7 @@ func (r Result) print(w io.Writer) {
 	if l := r.Links; l.Kbps > 0 {
 		fmt.Fprintf(w, "%d Kb/s links: up %s, down %s", l.Kbps, percent(l.MeanUp), percent(l.MeanDown))
 		if r.Seconds >= peakWindow.Seconds() {
-			fmt.Fprintf(w, "; the busiest 20 s: up %s, down %s, and of any link %s", percent(l.PeakUp), percent(l.PeakDown), percent(l.PeakAny))
+			fmt.Fprintf(w, "; the busiest 20 s: up %s, down %s, and of any link %s (%s)", percent(l.PeakUp), percent(l.PeakDown), percent(l.PeakAny), l.Busiest)
 		}
 		if l.PerQuestion > 0 {
 			fmt.Fprintf(w, "; %s a question, all traffic included", size(l.PerQuestion))

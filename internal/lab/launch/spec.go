@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/pflag"
 
@@ -18,30 +15,13 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 )
 
-// The reference fleet.
-const (
-	Regions       = 48
-	ReferenceLoss = 0.001
-
-	slowestKbps, fastestKbps = 128, 2000
-	shortestRTT, longestRTT  = 200 * time.Millisecond, 600 * time.Millisecond
-	worstLinkEvery           = 20
-)
-
-// The named values of Spec.Links.
-const (
-	ReferenceLinks = "reference"
-	NoLinks        = "none"
-)
+// Regions is how many values the label region has.
+const Regions = 48
 
 // NoPart is the entry of Spec.Run for a host that only asks questions.
 const NoPart = "nothing"
 
-const (
-	maxBranches = 16384
-	// unlimitedKbps is what the roster says of a link that has no limit.
-	unlimitedKbps = 100_000
-)
+const maxBranches = 16384
 
 // A Spec describes a fleet, and which part of it runs on this host. Equal
 // specs give equal rosters and links.
@@ -61,21 +41,23 @@ type Spec struct {
 	Coordinators int
 	Seed         uint64
 
-	// Links is ReferenceLinks (also ""), NoLinks, or one shape for all, such as
-	// "512kbps/300ms". With NoLinks packets pass at once and none is lost, but
-	// they are still counted and can still be cut.
+	// Links is ReferenceLinks (also ""), FixedLinks, NoLinks, or one shape for all,
+	// such as "512kbps/300ms".
 	Links string
 	// Loss and Burst are as in netmodel.Shape.
 	Loss, Burst float64
+	// Bucket and Policed are as in netmodel.Shape, for every link. 0: as Links has it.
+	Bucket  int
+	Policed bool
 	// Uplink is each link's rate from the branch, as a share of its rate to the
-	// branch, which is the one in the roster. 0: the same each way.
+	// branch, which is the one in the roster. 0: as Links has it.
 	Uplink float64
 	// CrossTraffic is as in netmodel.Shape.
 	CrossTraffic float64
 	// Port limits each coordinator's own port, as netmodel.ParsePort reads it. "": no limit.
 	Port string
 	// WrongRates is the share of branches whose rate in the roster is two to
-	// eight times too high or too low.
+	// eight times too high or too low. 0: as Links has it.
 	WrongRates float64
 	// Unshaped puts the links' rates in the roster but passes packets at once,
 	// for hosts whose own networks are slow.
@@ -109,13 +91,15 @@ func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&s.Branches, "branches", s.Branches, "how many branches the fleet has")
 	flags.IntVar(&s.Coordinators, "coordinators", max(s.Coordinators, 1), "how many coordinators; several share an etcd, which must be installed")
 	flags.Uint64Var(&s.Seed, "seed", s.Seed, "the seed of all that is random")
-	flags.StringVar(&s.Links, "links", cmp.Or(s.Links, ReferenceLinks), "the links: reference, none, or one shape for all, such as 512kbps/300ms")
+	flags.StringVar(&s.Links, "links", cmp.Or(s.Links, ReferenceLinks), "the links: reference (unlike one another), fixed (the same rates, with no bucket and right in the roster), none, or one shape for all, such as 512kbps/300ms")
 	flags.Float64Var(&s.Loss, "loss", s.Loss, "the share of packets lost, each way")
 	flags.Float64Var(&s.Burst, "burst", s.Burst, "the mean number of packets lost in a row (default: losses are independent)")
-	flags.Float64Var(&s.Uplink, "uplink", s.Uplink, "each link's rate from the branch, as a share of the rate in the roster (default: the same each way)")
+	flags.IntVar(&s.Bucket, "bucket", s.Bucket, "give every link a token bucket of so many `BYTES`, such as 32768 (default: as --links has it)")
+	flags.BoolVar(&s.Policed, "policed", s.Policed, "with --bucket: drop the packets that find it empty, instead of queueing them")
+	flags.Float64Var(&s.Uplink, "uplink", s.Uplink, "each link's rate from the branch, as a share of the rate in the roster (default: as --links has it)")
 	flags.Float64Var(&s.CrossTraffic, "cross-traffic", s.CrossTraffic, "the share of each link that the site's other traffic asks for, in bursts")
 	flags.StringVar(&s.Port, "coordinator-port", s.Port, "limits on each coordinator's own port, such as pps=140000,kbps=1000000,queue=2000,stall=50ms,every=5s (default: none)")
-	flags.Float64Var(&s.WrongRates, "wrong-rates", s.WrongRates, "the share of branches whose rate in the roster is wrong by a factor of 2 to 8")
+	flags.Float64Var(&s.WrongRates, "wrong-rates", s.WrongRates, "the share of branches whose rate in the roster is wrong by a factor of 2 to 8 (default: as --links has it)")
 	flags.BoolVar(&s.Unshaped, "unshaped", s.Unshaped, "put the links' rates in the roster, but leave slowing them to the real network")
 	flags.StringArrayVar(&s.BranchArgs, "branch-arg", s.BranchArgs, "an argument for every branch, such as --branch-arg=--hour=1m (repeatable)")
 	flags.StringArrayVar(&s.CoordinatorArgs, "coordinator-arg", s.CoordinatorArgs, "an argument for every coordinator (repeatable)")
@@ -168,45 +152,13 @@ func (s Spec) Sites() ([]Site, error) {
 		}
 		seen[name] = true
 
-		// Each branch has its own stream, so a larger fleet begins with the smaller one.
-		random := rand.New(rand.NewPCG(s.Seed, uint64(i)<<32|0x11e5))
-		shape, err := s.shape(i, random)
+		shape, nominal, err := s.link(i)
 		if err != nil {
 			return nil, err
 		}
-		nominal := float64(cmp.Or(shape.Kbps, unlimitedKbps))
-		if random.Float64() < s.WrongRates {
-			nominal *= math.Exp2((1 + 2*random.Float64()) * float64(1-2*random.IntN(2)))
-		}
-		sites[i] = Site{Index: i, Name: name, Region: fmt.Sprintf("r%02d", i%Regions), Shape: shape, NominalKbps: max(1, int(nominal))}
+		sites[i] = Site{Index: i, Name: name, Region: fmt.Sprintf("r%02d", i%Regions), Shape: shape, NominalKbps: nominal}
 	}
 	return sites, nil
-}
-
-func (s Spec) shape(i int, random *rand.Rand) (netmodel.Shape, error) {
-	shape := netmodel.Shape{Loss: s.Loss, Burst: s.Burst, CrossTraffic: s.CrossTraffic}
-	switch s.Links {
-	case NoLinks:
-		return netmodel.Shape{}, nil
-	case ReferenceLinks, "":
-		shape.Kbps, shape.RTT = slowestKbps, longestRTT
-		if i%worstLinkEvery != 0 {
-			shape.Kbps = int(slowestKbps * math.Pow(float64(fastestKbps)/slowestKbps, random.Float64()))
-			shape.RTT = (shortestRTT + time.Duration(random.Int64N(int64(longestRTT-shortestRTT)))).Round(time.Millisecond)
-		}
-	default:
-		rate, rtt, _ := strings.Cut(s.Links, "kbps/")
-		var badRate, badRTT error
-		shape.Kbps, badRate = strconv.Atoi(rate)
-		shape.RTT, badRTT = time.ParseDuration(rtt)
-		if badRate != nil || badRTT != nil {
-			return shape, fmt.Errorf("--links must be reference, none, or a rate and round trip such as 512kbps/300ms, not %q", s.Links)
-		}
-	}
-	if s.Uplink > 0 && shape.Kbps > 0 {
-		shape.UpKbps = max(1, int(s.Uplink*float64(shape.Kbps)))
-	}
-	return shape, shape.Validate()
 }
 
 // A layout is a checked spec: the whole fleet, and this host's part of it.

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -58,6 +59,38 @@ func TestReferenceFleet(t *testing.T) {
 	}
 }
 
+func TestReferenceLinksDifferFromFixedOnes(t *testing.T) {
+	fixed := sitesOf(t, Spec{Branches: 2400, Seed: 32, Links: FixedLinks})
+	count := map[string]float64{}
+	for i, site := range sitesOf(t, Spec{Branches: 2400, Seed: 32}) {
+		s := site.Shape
+		if plain := (netmodel.Shape{Kbps: s.Kbps, RTT: s.RTT}); fixed[i].Shape != plain || fixed[i].NominalKbps != s.Kbps {
+			t.Fatalf("%+v is not the fixed form of %+v", fixed[i], site)
+		}
+		if s.UpRate() < 128 || s.UpRate() > s.Kbps || s.Bucket > 64<<10 {
+			t.Fatalf("%+v is outside the reference fleet", site)
+		}
+		for kind, is := range map[string]bool{
+			"shaped": s.Bucket > 0 && !s.Policed, "policed": s.Policed, "asymmetric": s.UpRate() < s.Kbps, "wrong": site.NominalKbps != s.Kbps,
+			"under two packets": s.Bucket > 0 && s.Bucket < 2*netmodel.MTU, "over 32 KB": s.Bucket > 32<<10,
+		} {
+			if is {
+				count[kind]++
+			}
+		}
+	}
+	for kind, want := range map[string]float64{"shaped": 960, "policed": 480, "asymmetric": 570, "wrong": 120, "under two packets": 176, "over 32 KB": 336} {
+		if math.Abs(count[kind]-want) > 4*math.Sqrt(want) {
+			t.Errorf("%v links are %s, want about %v", count[kind], kind, want)
+		}
+	}
+	for _, site := range sitesOf(t, Spec{Branches: 40, Bucket: 32 << 10}) {
+		if site.Shape.Bucket != 32<<10 || site.Shape.Policed {
+			t.Errorf("with one shaped bucket for all, a link is %+v", site)
+		}
+	}
+}
+
 func TestOtherLinks(t *testing.T) {
 	for links, want := range map[string]netmodel.Shape{
 		"512kbps/300ms": {Kbps: 512, RTT: 300 * time.Millisecond, Loss: 0.01, Burst: 3},
@@ -100,6 +133,7 @@ func TestBadSpecs(t *testing.T) {
 		"loss":               {Branches: 1, Loss: 5},
 		"--wrong-rates":      {Branches: 1, WrongRates: 10},
 		"--uplink":           {Branches: 1, Uplink: 2},
+		"token bucket":       {Branches: 1, Policed: true},
 		"cross traffic":      {Branches: 1, CrossTraffic: 1},
 		"--coordinator-port": {Branches: 1, Port: "fast"},
 		"two branches":       {Names: []string{"a", "a"}},

@@ -23,6 +23,10 @@ func NewLink(seed uint64, n int) *Link {
 
 // A Line is one way of a link: a drop-tail queue, then a wire with a rate, a
 // chance of loss and a delay.
+//
+// A token bucket lets the line run ahead of its rate. The line books each packet
+// as if it had no bucket, and sends it earlier by the time that a bucketful takes
+// at the rate, though never before it arrived.
 type Line struct {
 	// Cut makes the line deliver nothing, not even the packets in flight.
 	Cut bool
@@ -33,7 +37,7 @@ type Line struct {
 	// Cross traffic has its own stream, so it is the same whatever else is sent.
 	random, crossRandom *rand.Rand
 
-	freeAt    time.Duration // when the wire has sent all that is queued
+	freeAt    time.Duration // when all that is queued has been paid for at the rate, and the bucket is full
 	lastDue   time.Duration // no packet overtakes another: due >= lastDue
 	losing    bool          // the last packet was lost
 	nextCross time.Duration // when the next packet of cross traffic arrives; 0: none is drawn
@@ -48,7 +52,7 @@ type Flow struct {
 	Drops int64
 
 	Lost       int64 // on the wire, by chance
-	Overflowed int64 // the queue was full
+	Overflowed int64 // the queue was full, or a policer had too few tokens
 	Cut        int64 // the link was cut
 	Oversized  int64 // larger than the MTU
 }
@@ -92,22 +96,26 @@ func (l *Line) Enter(s Shape, at time.Duration, payload int) (due time.Duration,
 	}
 	l.Flow.Packets++
 	l.Flow.Bytes += int64(size)
-	if l.losing = l.random.Float64() < s.chanceOfLoss(l.losing); l.losing {
+	l.losing = l.random.Float64() < s.chanceOfLoss(l.losing)
+	if l.losing {
 		return 0, l.Flow.drop(&l.Flow.Lost)
 	}
-	l.lastDue = max(l.lastDue, l.freeAt+s.RTT/2)
+	sent := max(at, l.freeAt-s.TimeToSend(s.Bucket))
+	l.lastDue = max(l.lastDue, sent+s.RTT/2)
 	return l.lastDue, true
 }
 
 // Leave reports whether a packet that is due may be delivered.
 func (l *Line) Leave() bool { return !l.Cut || l.Flow.drop(&l.Flow.Cut) }
 
-// queue gives a packet its turn on the wire, unless the queue is full.
+// queue gives a packet its turn on the wire, unless the queue is full or a policer drops it.
 func (l *Line) queue(s Shape, at time.Duration, size int) bool {
-	if s.Kbps > 0 && l.freeAt-at > s.queueLimit() {
+	turn, bucket := max(l.freeAt, at), s.TimeToSend(s.Bucket)
+	paid := turn + s.TimeToSend(size)
+	if s.Kbps > 0 && (turn-bucket-at > s.queueLimit() || s.Policed && paid-bucket > at) {
 		return false
 	}
-	l.freeAt = max(l.freeAt, at) + s.TimeToSend(size)
+	l.freeAt = paid
 	return true
 }
 

@@ -37,6 +37,40 @@ func TestDelayByHand(t *testing.T) {
 	}
 }
 
+// The twin keeps its tokens in bytes, as a router does.
+func TestABucketAgreesWithCountingTokens(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		// At 8 Kb/s a byte takes a millisecond, so nothing is rounded.
+		shape := Shape{Kbps: 8, Bucket: rapid.IntRange(MTU, 8000).Draw(t, "bucket"), Policed: rapid.Bool().Draw(t, "policed"), Queue: time.Hour}
+		l, tokens, arrived, counted := newLine(), shape.Bucket, 0, 0
+		for range rapid.IntRange(1, 100).Draw(t, "packets") {
+			arrived += rapid.IntRange(0, 2000).Draw(t, "gap")
+			size := rapid.IntRange(HeaderBytes, MTU).Draw(t, "size")
+			for ; counted < arrived || tokens < size && !shape.Policed; counted++ {
+				tokens = min(tokens+1, shape.Bucket)
+			}
+			due, ok := l.Enter(shape, time.Duration(arrived)*ms, size-HeaderBytes)
+			if ok != (tokens >= size) || ok && due != time.Duration(counted)*ms {
+				t.Fatalf("%d bytes at %d ms are due at %v (%v), but there are %d tokens at %d ms", size, arrived, due, ok, tokens, counted)
+			}
+			if ok {
+				tokens -= size
+			}
+		}
+	})
+}
+
+func TestAShaperQueuesBehindItsBucket(t *testing.T) {
+	// Ten packets of 1,000 bytes pass at once. Three more find room in the queue, at 62.5 ms each.
+	shape, l := Shape{Kbps: 128, Bucket: 10_000, Queue: 125 * ms}, newLine()
+	for i := range 14 {
+		due, ok := l.Enter(shape, 0, 972)
+		if want := shape.TimeToSend(max(0, i-9) * 1000); ok != (i < 13) || ok && due != want {
+			t.Errorf("packet %d is due at %v (%v), want %v", i, due, ok, want)
+		}
+	}
+}
+
 func TestOverloadDeliversTheRate(t *testing.T) {
 	// 12 Mb/s are offered to a link of 2 Mb/s for a minute.
 	shape, l := Shape{Kbps: 2000, RTT: 200 * ms}, newLine()
@@ -144,7 +178,7 @@ func TestCrossTrafficSharesTheQueueInBursts(t *testing.T) {
 }
 
 func TestImpossibleShapes(t *testing.T) {
-	for _, shape := range []Shape{{Kbps: -1}, {RTT: -1}, {Loss: 2}, {Loss: math.NaN()}, {Loss: 0.1, Burst: 0.5}, {Loss: 0.9, Burst: 2}, {UpKbps: -1}, {CrossTraffic: 1}} {
+	for _, shape := range []Shape{{Kbps: -1}, {RTT: -1}, {Loss: 2}, {Loss: math.NaN()}, {Loss: 0.1, Burst: 0.5}, {Loss: 0.9, Burst: 2}, {UpKbps: -1}, {CrossTraffic: 1}, {Bucket: MTU - 1}, {Policed: true}} {
 		if shape.Validate() == nil {
 			t.Errorf("%+v passed", shape)
 		}

@@ -29,10 +29,17 @@ const (
 
 // A Shape says how a link behaves. The zero Shape passes every packet at once.
 type Shape struct {
-	// Kbps is the rate in thousands of bits a second, headers included. 0: no limit.
+	// Kbps is the sustained rate in thousands of bits a second, headers included. 0: no limit.
 	Kbps int
 	// UpKbps is the rate from the branch, if that differs. 0: Kbps.
 	UpKbps int
+	// Bucket is the size in bytes of a token bucket, each way, which fills at the
+	// rate. A packet that finds its bytes there passes at once. 0: there is no
+	// bucket, and every packet takes its time at the rate.
+	Bucket int
+	// Policed drops a packet that finds too few bytes in the bucket. Otherwise
+	// the link is shaped: the packet waits for them in the queue.
+	Policed bool
 	// RTT is the round trip of an empty packet; half of it is spent each way.
 	RTT time.Duration
 	// Loss is the share of packets that are lost on the wire, from 0 to 1.
@@ -52,6 +59,8 @@ func (s Shape) Validate() error {
 	switch {
 	case s.Kbps < 0 || s.UpKbps < 0 || s.RTT < 0 || s.Queue < 0:
 		return fmt.Errorf("a link's rate, round trip and queue cannot be negative: %+v", s)
+	case s.Bucket < MTU && (s.Bucket != 0 || s.Policed):
+		return fmt.Errorf("a token bucket must hold a full packet of %d bytes, not %d", MTU, s.Bucket)
 	case !(s.Loss >= 0 && s.Loss <= 1):
 		return fmt.Errorf("a link's loss is a share from 0 to 1, such as 0.001, not %v", s.Loss)
 	case !(s.CrossTraffic >= 0 && s.CrossTraffic < 1):
@@ -73,6 +82,18 @@ func (s Shape) TimeToSend(bytes int) time.Duration {
 		return 0
 	}
 	return time.Duration(bytes) * 8 * time.Millisecond / time.Duration(s.Kbps)
+}
+
+// Describe gives the rates, the round trip and the bucket in words.
+func (s Shape) Describe() string {
+	text := fmt.Sprintf("%d Kb/s down and %d up, %v", s.Kbps, s.UpRate(), s.RTT)
+	switch {
+	case s.Policed:
+		text += fmt.Sprintf(", policed with %d bytes", s.Bucket)
+	case s.Bucket > 0:
+		text += fmt.Sprintf(", shaped with %d bytes", s.Bucket)
+	}
+	return text
 }
 
 func (s Shape) queueLimit() time.Duration {
