@@ -21,7 +21,8 @@ was due. A refusal counts as an infinite wait, and so does an incomplete answer 
 answers are "useful". A p99 is given only from 1,000 questions. In the table, "healthy in" is the share of healthy
 branches that answers took in (a branch has 30 s to reconnect after a fault), "gap" the median distance between
 the bounds, "own" the coordinator's own time, "messages" its count of bytes for a mean branch, and "slow link"
-the wire bytes, both ways, on one of the slowest links.
+the wire bytes, both ways, on one of the slowest links. Dashboards' panels, and all questions that are due during a
+rush, have classes of their own. A sliding window is familiar once it has been answered, wherever it has moved since.
 
 A phase is its kind and then any settings, with commas between. The default is: load
 
@@ -31,6 +32,9 @@ A phase is its kind and then any settings, with commas between. The default is: 
 
   # The operators' mix, then with 400 operators to gather a p99, and then with 1% of the branches failing.
   treetop lab bench --json mixed.json idle load load,operators=400,for=12m load,operators=160,for=12m,faults=0.01
+
+  # Four dashboards of 16 panels, beside 40 operators.
+  treetop lab bench load,dashboards=4,panels=16,poll=30s,rushes=0s,for=30m
 
   # Hard traffic, and a minute with 20 more first-time questions a second.
   treetop lab bench --shape disjoint,skew=0.5,age=10m load,operators=400,overload=20
@@ -67,9 +71,6 @@ func readPhases(cmd *cobra.Command, args []string, config *bench.Config) error {
 		phase, err := bench.ParsePhase(arg)
 		if err != nil {
 			return usageError{err}
-		}
-		if len(config.Slices) > 0 && phase.Conditions != (bench.Conditions{}) {
-			return usagef("phase %s: a fleet on many hosts takes its faults from each slice's --conditions", arg)
 		}
 		config.Phases = append(config.Phases, phase)
 	}

@@ -1,17 +1,6 @@
 package main
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-	"net"
-	"net/http"
-	"os"
-	"os/signal"
-	"strings"
-	"syscall"
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/lab/bench"
@@ -19,7 +8,7 @@ import (
 
 func newLabSliceCommand() *cobra.Command {
 	var setup bench.Setup
-	var listen, conditions string
+	var listen string
 	cmd := &cobra.Command{
 		Use:   "slice",
 		Short: "Run one host's part of a benchmark that spans many hosts",
@@ -28,15 +17,13 @@ func newLabSliceCommand() *cobra.Command {
 for --run, --dir, --record and --listen.
 
 At --listen the slice tells what its links carried and what its branches were sent, so that answers can be
-checked. That changes nothing, but is open to all who can reach it: keep it to a test network.
+checked. That is open to all who can reach it: keep it to a test network.
 
 With --dir and --record, a slice that is started again carries on from its data. It first checks that every batch
 acknowledged before is there, and fails if one is not.
 
-Faults are set in the --conditions file, which is read at the start and on SIGHUP. Hosts with the same settings
-draw the same faults, and each inflicts those that fall on its own nodes. The settings, with commas between:
-
-` + bench.ConditionsHelp(),
+The benchmark also sets each phase's faults there, with a token that is derived from --pki. All hosts draw the
+same faults, and each inflicts those that fall on its own nodes.`,
 		Example: `  treetop pki init --dir pki   # once; copy it to every host
   fleet="--pki pki --coordinators-at a:7070 --branches 16 --counters 5000000 --rate 3000 --interval 100ms"
   treetop lab slice $fleet --listen :7100 --run coordinator:0                                 # on a
@@ -48,54 +35,11 @@ draw the same faults, and each inflicts those that fall on its own nodes. The se
 			if err := setup.Validate(); err != nil {
 				return usageError{err}
 			}
-			hangups := make(chan os.Signal, 1)
-			signal.Notify(hangups, syscall.SIGHUP)
-			defer signal.Stop(hangups)
-			host, err := bench.StartHost(cmd.Context(), setup, cmd.OutOrStdout())
-			if err != nil {
-				return err
-			}
-			defer host.Stop()
-			listener, err := net.Listen("tcp", listen)
-			if err != nil {
-				return err
-			}
-			server := &http.Server{Handler: host.Handler(), ReadHeaderTimeout: time.Minute}
-			defer server.Close()
-			failed := make(chan error, 1)
-			go func() { failed <- server.Serve(listener) }()
-			fmt.Fprintf(cmd.OutOrStdout(), "Ready at %s.\n", listener.Addr())
-			for {
-				if err := applyConditions(cmd, host, conditions); err != nil {
-					cmd.PrintErrf("The conditions are unchanged: %v\n", err)
-				}
-				select {
-				case <-hangups:
-				case err := <-failed:
-					return err
-				case <-cmd.Context().Done():
-					return nil
-				}
-			}
+			return bench.Serve(cmd.Context(), setup, listen, cmd.OutOrStdout())
 		},
 	}
 	setup.RegisterFlags(cmd.Flags())
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7100", "the `HOST:PORT` at which the benchmark reads this slice")
 	cmd.Flags().StringVar(&setup.Record, "record", "", "note acknowledgements in this `FOLDER`, on a disk that tests of power loss spare")
-	cmd.Flags().StringVar(&conditions, "conditions", "", "a `FILE` with the faults to be under; none while it is empty or absent")
 	return cmd
-}
-
-func applyConditions(cmd *cobra.Command, host *bench.Host, path string) error {
-	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	conditions, err := bench.ParseConditions(string(text))
-	if err != nil {
-		return err
-	}
-	host.SetConditions(conditions)
-	fmt.Fprintf(cmd.OutOrStdout(), "Conditions: %q\n", strings.TrimSpace(string(text)))
-	return nil
 }

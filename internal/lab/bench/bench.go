@@ -4,7 +4,7 @@
 // Loading a fleet is the costly part, so one run takes a list of phases. Each
 // asks in its own way and under its own faults, and is checked and reported as
 // it ends. A fleet on many hosts has a Host on each; the one that runs the
-// benchmark reads the others' meters and ledgers over HTTP.
+// benchmark reads the others' meters and ledgers, and sets their faults, over HTTP.
 //
 // Simulate runs the same phases on the simulated fleet of package sim.
 //
@@ -48,6 +48,8 @@ type Config struct {
 	Phases []*Phase
 	// Slices are the HOST:PORT of the fleet's other hosts, if it has any.
 	Slices []string
+	// StopSlices has those hosts end when the run does.
+	StopSlices bool
 	// Settle is the pause after loading or checking, before the clock starts.
 	Settle time.Duration
 	// JSON is a file to write the Report to after every phase. "": none.
@@ -81,14 +83,14 @@ type testbed interface {
 	now() time.Time
 	// sleepUntil reports whether ctx is still alive.
 	sleepUntil(ctx context.Context, t time.Time) bool
-	// send asks for an operator and does not wait. It has done called once, perhaps on another goroutine.
-	send(ctx context.Context, operator int, q client.Question, limit time.Duration, done func(*client.Answer, error))
+	// send asks now, and does not wait. It has done called once, perhaps on another goroutine.
+	send(ctx context.Context, a operators.Ask, limit time.Duration, done func(*client.Answer, error))
 	// awaitReplies returns when every such call has been made.
 	awaitReplies()
 	// mend ends the present faults, unless they are those of next, and waits for the fleet to be whole.
 	mend(ctx context.Context, next Conditions) error
 	// inflict starts the faults of c, unless they are the present ones.
-	inflict(c Conditions)
+	inflict(ctx context.Context, c Conditions) error
 }
 
 // Run starts this host's part of the fleet and runs the phases. It fails if an
@@ -97,28 +99,31 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	if len(config.Slices) > 0 && len(config.Fleet.Run) == 0 {
 		config.Fleet.Run = []string{launch.NoPart}
 	}
-	config.Fleet.DirectDisks = !slices.ContainsFunc(config.Phases, func(p *Phase) bool { return p.Conditions.mayHangDisks() })
+	config.Fleet.DirectDisks = !MayHangDisks(config.Phases)
 	host, err := StartHost(ctx, config.Setup, config.Out)
 	if err != nil {
 		return Report{}, err
 	}
 	defer host.Stop()
-	live := &liveFleet{host: host}
+	live := &liveFleet{host: host, hosts: []control{host}}
 	b := &bench{Config: config, testbed: live, sites: host.fleet.Sites}
-	transport := newTransport(host.fleet.Access.RootCAs)
-	defer transport.CloseIdleConnections()
-	urls := host.fleet.CoordinatorURLs
-	for i := range urls {
-		c, err := client.New(client.Config{Servers: slices.Concat(urls[i:], urls[:i]), Token: host.fleet.Access.Token, Transport: transport})
-		if err != nil {
-			return Report{}, err
-		}
-		live.clients = append(live.clients, c)
+	if err := live.makeClients(); err != nil {
+		return Report{}, err
 	}
+	defer live.closeClients()
+	for _, addr := range config.Slices {
+		live.hosts = append(live.hosts, sliceControl{slice("http://" + addr), host.fleet.Access.Token})
+	}
+	defer live.releaseSlices(ctx, config.StopSlices)
 	if err := b.meetHosts(ctx, host); err != nil {
 		return Report{}, err
 	}
 	return b.runPhases(ctx)
+}
+
+// MayHangDisks reports whether the faults of some phase may hang a disk.
+func MayHangDisks(phases []*Phase) bool {
+	return slices.ContainsFunc(phases, func(p *Phase) bool { return p.Conditions.mayHangDisks() })
 }
 
 func (b *bench) runPhases(ctx context.Context) (Report, error) {
@@ -133,17 +138,26 @@ func (b *bench) runPhases(ctx context.Context) (Report, error) {
 
 	var problems []error
 	for _, p := range b.Phases {
-		result, err := b.run(ctx, p)
-		if err != nil {
-			return b.report, fmt.Errorf("phase %s: %w", p.text, err)
+		before := len(b.report.Phases)
+		for _, part := range p.parts() {
+			result, err := b.run(ctx, part)
+			if err != nil {
+				return b.report, fmt.Errorf("phase %s: %w", p.text, err)
+			}
+			result.print(b.Out)
+			if part.hour > 0 {
+				result.Questions = nil
+			}
+			b.report.Phases = append(b.report.Phases, result)
+			if err := b.save(); err != nil {
+				return b.report, err
+			}
+			if len(result.Problems) > 0 {
+				problems = append(problems, fmt.Errorf("phase %s: %s", p.text, result.Problems[0]))
+			}
 		}
-		result.print(b.Out)
-		b.report.Phases = append(b.report.Phases, result)
-		if err := b.save(); err != nil {
-			return b.report, err
-		}
-		if len(result.Problems) > 0 {
-			problems = append(problems, fmt.Errorf("phase %s: %s", p.text, result.Problems[0]))
+		if hours := b.report.Phases[before:]; len(hours) > 1 {
+			printHours(b.Out, hours)
 		}
 	}
 	return b.report, errors.Join(problems...)
@@ -203,7 +217,11 @@ func (b *bench) describe(w *workload.Workload) FleetReport {
 }
 
 func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
-	fmt.Fprintf(b.Out, "\n== %s\n", p.text)
+	if p.hour > 0 {
+		fmt.Fprintf(b.Out, "\n== %s, hour %d\n", p.text, p.hour)
+	} else {
+		fmt.Fprintf(b.Out, "\n== %s\n", p.text)
+	}
 	s := &session{Phase: p, ctx: ctx, bench: b}
 	// The last phase's faults must not be charged to this one.
 	if err := b.mend(ctx, p.Conditions); err != nil {
@@ -222,7 +240,9 @@ func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	b.inflict(p.Conditions)
+	if err := b.inflict(ctx, p.Conditions); err != nil {
+		return Result{}, err
+	}
 	m := measurement{sites: b.sites, start: b.now(), first: first}
 	s.start = m.start
 	p.kind.ask(s)
@@ -302,12 +322,12 @@ func (b *bench) wire(ctx context.Context) (sum Wire, err error) {
 }
 
 // each calls f for every host at once.
-func each[T any](ctx context.Context, gauges []gauge, f func(context.Context, gauge) (T, error)) ([]T, error) {
-	results := make([]T, len(gauges))
+func each[H, T any](ctx context.Context, hosts []H, f func(context.Context, H) (T, error)) ([]T, error) {
+	results := make([]T, len(hosts))
 	group, ctx := errgroup.WithContext(ctx)
-	for i, g := range gauges {
+	for i, h := range hosts {
 		group.Go(func() (err error) {
-			results[i], err = f(ctx, g)
+			results[i], err = f(ctx, h)
 			return err
 		})
 	}

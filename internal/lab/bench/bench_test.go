@@ -49,7 +49,7 @@ func TestOneHost(t *testing.T) {
 	setup.Hour, setup.Traffic.Today = 2*time.Second, time.Minute
 	report := mustRun(t, Config{Setup: setup, Phases: mustParse(t,
 		"tput,by=requests,wait=1m",
-		"load,speed=100,questions=30,incidents=0s,wait=1m",
+		"load,speed=100,questions=30,incidents=0s,dashboards=0,wait=1m",
 		"first,window=today,scope=both,times=1,gap=0s,wait=1m",
 		"familiar,by=requests,times=2,gap=0s,cut=r02",
 	)})
@@ -94,7 +94,7 @@ func TestManyHosts(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(host.Stop)
-		server := httptest.NewServer(host.Handler())
+		server := httptest.NewServer(host.handler(nil))
 		t.Cleanup(server.Close)
 		return host, server.Listener.Addr().String()
 	}
@@ -106,6 +106,13 @@ func TestManyHosts(t *testing.T) {
 	phases := mustParse(t, "first,by=bytes_saved,times=1,gap=0s,wait=1m")
 	if report := mustRun(t, Config{Setup: setup, Slices: []string{a, b}, Phases: phases}); report.Fleet.Audited < 4 || report.Fleet.Warm {
 		t.Errorf("the first run after a restart found %+v", report.Fleet)
+	}
+	if err := (sliceControl{slice("http://" + b), "a guess"}).inflict(t.Context(), Conditions{Loss: 1}); err == nil || !strings.Contains(err.Error(), "401") {
+		t.Errorf("setting faults without the fleet's token gave %v", err)
+	}
+	cut := mustRun(t, Config{Setup: setup, Slices: []string{a, b}, Phases: mustParse(t, "first,by=requests,scope=all,times=1,cut=r03")}).Phases[0]
+	if left, _ := host.weather.report(); cut.All.Exact != 0 || cut.MeanOut < .9 || left != (Conditions{}) {
+		t.Errorf("with a slice's branch cut off, %v of the answers were exact and %v branches were out; %+v is left", cut.All.Exact, cut.MeanOut, left)
 	}
 	if report := mustRun(t, Config{Setup: setup, Slices: []string{a, b}}); !report.Fleet.Warm {
 		t.Error("a second run took the coordinator to be cold")
@@ -130,7 +137,7 @@ func TestStandingFaultsKeepTheirShareAndMend(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer host.Stop()
-	host.SetConditions(Conditions{Scenario: fault.Scenario{Faults: 1. / 3, Outage: 100 * time.Millisecond}, Loss: .5})
+	host.weather.set(Conditions{Scenario: fault.Scenario{Faults: 1. / 3, Outage: 100 * time.Millisecond}, Loss: .5})
 	for kinds := map[string]bool{}; len(kinds) < len(fault.Kinds()); time.Sleep(20 * time.Millisecond) {
 		_, outages := host.weather.report()
 		for _, o := range outages {
@@ -140,7 +147,7 @@ func TestStandingFaultsKeepTheirShareAndMend(t *testing.T) {
 			t.Fatalf("%d of 6 branches are failing, want a third", len(out))
 		}
 	}
-	host.SetConditions(Conditions{})
+	host.weather.set(Conditions{})
 	for _, b := range host.fleet.Branches {
 		if err := b.WaitReady(t.Context()); err != nil || b.Link.Shape() != b.Shape {
 			t.Errorf("%s is not mended: %v, link %+v", b.Name, err, b.Link.Shape())
@@ -154,7 +161,7 @@ func TestASimulatedFleet(t *testing.T) {
 		"familiar,by=requests,times=2,window=today",
 		"tput,by=requests",
 		"hour",
-		"load,speed=10,for=30s,cut=r02,kill-coordinator=10s",
+		"load,speed=10,for=30s,dashboards=0,cut=r02,kill-coordinator=10s",
 	), Setup: Setup{
 		Fleet:   launch.Spec{Branches: 6, Coordinators: 2, Seed: 1, Links: "256kbps/400ms"},
 		Traffic: workload.Spec{Shape: "drifting", Counters: 1500, Age: time.Hour, Today: time.Minute, Rate: 20, Interval: time.Second},
@@ -175,5 +182,35 @@ func TestASimulatedFleet(t *testing.T) {
 	}
 	if cut := report.Phases[4]; cut.All.Exact == 1 || cut.MeanOut < 0.99 {
 		t.Errorf("with a region cut off, %v of the answers were exact and %v branches were out", cut.All.Exact, cut.MeanOut)
+	}
+}
+
+func TestPanelsOnRealProcesses(t *testing.T) {
+	setup := smallSetup(t)
+	setup.Hour = 12 * time.Second
+	r := mustRun(t, Config{Setup: setup, Phases: mustParse(t, "load,operators=1,incidents=0s,panels=4,poll=1s,for=4s,wait=1m")}).Phases[0]
+	if panels := r.Class(operators.FamiliarPanel).Questions + r.Class(operators.FirstTimePanel).Questions; panels != 32 || r.All.Exact != 1 {
+		t.Errorf("of %d panels, %v were exact", panels, r.All.Exact)
+	}
+}
+
+func TestALongSimulationIsReportedByTheHour(t *testing.T) {
+	report, err := Simulate(t.Context(), Config{Out: t.Output(), Phases: mustParse(t, "load,operators=2,incidents=0s,rushes=1h,panels=4,poll=2m,for=2h"), Setup: Setup{
+		Fleet:   launch.Spec{Branches: 3, Seed: 2, Links: "2000kbps/200ms"},
+		Traffic: workload.Spec{Shape: "drifting", Counters: 300, Age: time.Hour, Rate: 2, Interval: 5 * time.Second},
+		Hour:    time.Hour,
+	}}, Simulation{Cores: 8, Costs: sim.DefaultCosts, Workers: 2})
+	if err != nil || len(report.Phases) != 2 {
+		t.Fatalf("%d results: %v", len(report.Phases), err)
+	}
+	for i, r := range report.Phases {
+		// A sliding window is first-time once, however often it moves.
+		first, familiar := r.Class(operators.FirstTimePanel), r.Class(operators.FamiliarPanel)
+		if r.Hour != i+1 || first.Questions > 8*(1-i) || familiar.Questions < 220 || r.Class(operators.FamiliarSmall+InRush).Questions < 100 || r.Memory() == 0 {
+			t.Errorf("hour %d has %d bytes and the classes %+v", r.Hour, r.Memory(), r.Classes)
+		}
+		if r.Checked != r.All.Questions-r.All.Refused || r.ListedOnly > 0 {
+			t.Errorf("hour %d: %d of %d answers were checked, %d of them in part", r.Hour, r.Checked, r.All.Questions, r.ListedOnly)
+		}
 	}
 }

@@ -186,8 +186,19 @@ func sleepUntil(ctx context.Context, t time.Time) bool {
 	return ctx.Err() == nil
 }
 
-// SetConditions mends the present faults and starts those of c, unless they are the same.
-func (h *Host) SetConditions(c Conditions) { h.weather.set(c) }
+func (h *Host) mend(ctx context.Context, next Conditions) error {
+	present, _ := h.weather.report()
+	if present == next || present == (Conditions{}) {
+		return nil
+	}
+	h.weather.set(Conditions{})
+	return h.fleet.WaitConnected(ctx)
+}
+
+func (h *Host) inflict(_ context.Context, c Conditions) error {
+	h.weather.set(c)
+	return nil
+}
 
 // Stop ends the traffic and the nodes.
 func (h *Host) Stop() {

@@ -20,6 +20,18 @@ const (
 	reconnectGrace = 30 * time.Second
 	// slowFamiliar is the wait above which a fleet has not recovered from a lost coordinator or an overload.
 	slowFamiliar = 1.5
+	// restartGrace is how long a coordinator that has started again is given to settle.
+	restartGrace = 30 * time.Second
+)
+
+// These follow the name of a class whose questions were due at such a time.
+const (
+	InRush         = " (rush)"
+	BeforeOverload = " (before)"
+	InOverload     = " (overload)"
+	AfterOverload  = " (after)"
+	// InRestart runs from the killing of a coordinator until restartGrace after it starts again.
+	InRestart = " (restart)"
 )
 
 // A measurement is the raw material of a Result.
@@ -34,7 +46,7 @@ type measurement struct {
 }
 
 func (m *measurement) result(p *Phase) Result {
-	r := Result{Phase: p.text, Seconds: m.end.Sub(m.start).Seconds()}
+	r := Result{Phase: p.text, Hour: p.hour, Seconds: m.end.Sub(m.start).Seconds()}
 	var outages []Outage
 	for _, reading := range m.last {
 		outages = append(outages, reading.Outages...)
@@ -49,14 +61,18 @@ func (m *measurement) result(p *Phase) Result {
 
 	slices.SortFunc(m.exchanges, func(a, b *exchange) int { return a.due.Compare(b.due) })
 	var tallies []*tally
+	byAsker := map[operators.Asker][]operators.Outcome{}
 	for _, e := range m.exchanges {
-		period := m.period(p, e.due)
+		period := m.period(p, e)
 		i := slices.IndexFunc(tallies, func(t *tally) bool { return t.name == e.class && t.period == period })
 		if i < 0 {
 			i, tallies = len(tallies), append(tallies, &tally{name: e.class, period: period})
 		}
 		record := m.record(e, outages, tallies[i])
 		r.Questions = append(r.Questions, record)
+		if outcomes := tallies[i].outcomes; period.label == InOverload {
+			byAsker[e.asker] = append(byAsker[e.asker], outcomes[len(outcomes)-1])
+		}
 		if _, checked := m.verdicts[e]; checked {
 			r.Checked++
 		}
@@ -69,7 +85,7 @@ func (m *measurement) result(p *Phase) Result {
 		}
 	}
 	slices.SortStableFunc(tallies, func(a, b *tally) int {
-		return cmp.Or(a.from.Compare(b.from), slices.Index(operators.Classes, a.name)-slices.Index(operators.Classes, b.name))
+		return cmp.Or(a.from.Compare(b.from), cmp.Compare(a.label, b.label), slices.Index(operators.Classes, a.name)-slices.Index(operators.Classes, b.name))
 	})
 	var all []operators.Outcome
 	for _, t := range tallies {
@@ -78,12 +94,15 @@ func (m *measurement) result(p *Phase) Result {
 	r.All = operators.Summarize(all, m.start, m.end)
 	upset := p.KillCoordinator
 	if o := p.mix.Overload; o.Rate > 0 {
-		upset = max(upset, o.At+o.For)
+		upset, r.Askers = max(upset, o.At+o.For), map[string]operators.Summary{}
+		for asker, outcomes := range byAsker {
+			r.Askers[asker.String()] = operators.Summarize(outcomes, m.start.Add(o.At), m.start.Add(o.At+o.For))
+		}
 	}
 	if upset > 0 {
 		r.Recovery = new(0.0)
 		for _, q := range r.Questions {
-			if strings.HasPrefix(q.Class, operators.FamiliarSmall) && q.Wait > slowFamiliar {
+			if strings.HasPrefix(q.Class, operators.FamiliarSmall) && !strings.HasSuffix(q.Class, InRush) && q.Wait > slowFamiliar {
 				*r.Recovery = max(*r.Recovery, q.At+q.Took-upset.Seconds())
 			}
 		}
@@ -105,23 +124,28 @@ func (m *measurement) firstExact(since time.Time) operators.Figure {
 	return first
 }
 
-// A period is a phase, or the part of one that is before, during or after its overload.
+// A period is a phase, or the parts of one that have a label such as InRush.
 type period struct {
 	label    string
 	from, to time.Time
 }
 
-func (m *measurement) period(p *Phase, due time.Time) period {
+func (m *measurement) period(p *Phase, e *exchange) period {
 	o := p.mix.Overload
+	killed, settled := m.start.Add(p.KillCoordinator), m.start.Add(p.KillCoordinator+p.ReviveCoordinator+restartGrace)
 	switch from, to := m.start.Add(o.At), m.start.Add(o.At+o.For); {
+	case o.Rate > 0 && !e.due.Before(from) && e.due.Before(to):
+		return period{InOverload, from, to}
+	case p.ReviveCoordinator > 0 && e.done.After(killed) && e.due.Before(settled):
+		return period{InRestart, killed, settled}
+	case e.inRush:
+		return period{InRush, m.start, m.end}
 	case o.Rate == 0:
 		return period{"", m.start, m.end}
-	case due.Before(from):
-		return period{" (before)", m.start, from}
-	case due.Before(to):
-		return period{" (overload)", from, to}
+	case e.due.Before(from):
+		return period{BeforeOverload, m.start, from}
 	default:
-		return period{" (after)", to, m.end}
+		return period{AfterOverload, to, m.end}
 	}
 }
 

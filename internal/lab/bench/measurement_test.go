@@ -124,6 +124,27 @@ func TestAnOverloadIsReportedApart(t *testing.T) {
 	}
 }
 
+func TestRushesRestartsAndAskersAreReportedApart(t *testing.T) {
+	m := newMeasurement(t)
+	m.add(operators.FamiliarSmall, 1, 1).inRush = true
+	m.add(operators.FamiliarSmall, 11, 1)
+	m.add(operators.FirstTimeSmall, 12, 1).asker = operators.LightScript
+	heavy := m.add(operators.FirstTimeSmall, 13, 1)
+	heavy.asker, heavy.err = operators.HeavyScript, errRefused
+	for _, due := range []float64{38, 39.5, 74, 76} {
+		m.add(operators.FamiliarSmall, due, 1)
+	}
+	r := m.result(mustParse(t, "load,overload=5,overload-at=10s,overload-for=20s,kill-coordinator=40s,revive-coordinator=5s")[0])
+	for label, want := range map[string]int{InRush: 1, InOverload: 1, InRestart: 2, AfterOverload: 2} {
+		if c := r.Class(operators.FamiliarSmall + label); c.Questions != want {
+			t.Errorf("%s has %d questions, want %d", c.Name, c.Questions, want)
+		}
+	}
+	if a := r.Askers; a["staff"].Questions != 1 || a["light-script"].Useful != 1 || a["heavy-script"].Refused != 1 {
+		t.Errorf("the askers are %+v", a)
+	}
+}
+
 func TestTheFirstExactAnswerAfterARestart(t *testing.T) {
 	m, phase := newMeasurement(t), mustParse(t, "load,kill-coordinator=10s,revive-coordinator=5s")[0]
 	m.add(operators.FamiliarSmall, 5, 1)

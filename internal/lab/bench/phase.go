@@ -21,6 +21,8 @@ import (
 type Phase struct {
 	text string
 	kind kind
+	// hour numbers the parts of a long phase from 1, and is otherwise 0.
+	hour int
 	Conditions
 
 	mix                 operators.Mix
@@ -39,17 +41,21 @@ type kind struct {
 }
 
 var kinds = []kind{
-	{"load", "the operators' mix: each asks every 1 to 5 minutes, and many ask together in an incident", func(p *Phase, f *pflag.FlagSet) {
+	{"load", "the operators' mix: each asks every 1 to 5 minutes, many ask together in an incident or a rush, and dashboards poll", func(p *Phase, f *pflag.FlagSet) {
 		m := &p.mix
 		f.IntVar(&m.Operators, "operators", m.Operators, "how many operators")
 		f.Float64Var(&m.Speed, "speed", m.Speed, "how many times faster than that they ask")
 		f.Float64Var(&m.First, "first", m.First, "the share of questions that are first-time; with 0, only those that open 20 views")
 		f.Float64Var(&m.Large, "large", m.Large, "the share of questions with a k from 200 to 1,000")
 		f.DurationVar(&m.Incidents, "incidents", m.Incidents, "how often 40 more questions come within 20 s; 0s for never")
-		f.Float64Var(&m.Overload.Rate, "overload", 0, "so many more first-time questions a second, for a while")
+		f.DurationVar(&m.Rushes, "rushes", m.Rushes, "how often 200 more come within 15 s, a quarter of them first-time; 0s for never")
+		f.IntVar(&m.Dashboards, "dashboards", m.Dashboards, "how many different dashboards are open")
+		f.IntVar(&m.Panels, "panels", 0, "how many questions each sends at once (default: 8 to 20)")
+		f.DurationVar(&m.Poll, "poll", 0, "how often (default: every 10 s to 2 minutes)")
+		f.Float64Var(&m.Overload.Rate, "overload", 0, "so many more first-time questions a second, for a while, from two scripts with tokens of their own")
 		f.DurationVar(&m.Overload.At, "overload-at", m.Overload.At, "when the overload starts")
 		f.DurationVar(&m.Overload.For, "overload-for", m.Overload.For, "how long it lasts")
-		f.DurationVar(&m.Duration, "for", m.Duration, "how long they ask")
+		f.DurationVar(&m.Duration, "for", m.Duration, "how long they ask; from 2h, each hour is checked and reported by itself")
 		f.IntVar(&m.Questions, "questions", 0, "or else how many questions they ask")
 		f.DurationVar(&p.maxAge, "max-age", 0, "the max_age of familiar questions")
 		p.registerAsking(f, 0, 2*time.Minute)
@@ -161,6 +167,20 @@ func (p *Phase) validate() error {
 	return cmp.Or(p.mix.Validate(), p.Conditions.validate())
 }
 
+// parts returns the phase itself, or its hours if it is a load of two or more.
+// The answers of a whole day would not fit in memory until they were checked.
+func (p *Phase) parts() (parts []*Phase) {
+	if p.mix.Questions > 0 || p.mix.Duration < 2*time.Hour {
+		return []*Phase{p}
+	}
+	for left := p.mix.Duration; left > 0; left -= time.Hour {
+		part := *p
+		part.mix.Duration, part.hour = min(left, time.Hour), len(parts)+1
+		parts = append(parts, &part)
+	}
+	return parts
+}
+
 // PhaseHelp describes the kinds of phase and their settings.
 func PhaseHelp() string {
 	var help strings.Builder
@@ -169,14 +189,9 @@ func PhaseHelp() string {
 		k.settings(&Phase{mix: operators.Reference}, flags)
 		fmt.Fprintf(&help, "%s: %s\n%s", k.name, k.summary, describeSettings(flags))
 	}
-	return help.String() + "Any phase can have faults, which go on into the next phase if that has the same:\n" + ConditionsHelp()
-}
-
-// ConditionsHelp describes the settings that ParseConditions takes.
-func ConditionsHelp() string {
 	flags := newSettings()
 	new(Conditions).register(flags)
-	return describeSettings(flags)
+	return help.String() + "Any phase can have faults, which go on into the next phase if that has the same:\n" + describeSettings(flags)
 }
 
 func describeSettings(flags *pflag.FlagSet) string {

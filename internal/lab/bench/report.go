@@ -41,7 +41,9 @@ type FleetReport struct {
 
 // A Result is what one phase measured.
 type Result struct {
-	Phase   string  `json:"phase"`
+	Phase string `json:"phase"`
+	// Hour numbers the results of a phase of two hours or more, from 1. They keep no Questions.
+	Hour    int     `json:"hour,omitempty"`
 	Seconds float64 `json:"seconds"`
 	// Conditions are the different ones that hosts were under at the end.
 	Conditions []Conditions `json:"conditions,omitempty"`
@@ -60,7 +62,9 @@ type Result struct {
 	// All counts the questions of all classes. Its waits mean little, and are not printed.
 	All     operators.Summary `json:"all"`
 	Classes []Class           `json:"classes"`
-	Links   LinkUse           `json:"links"`
+	// Askers sums up each asker's questions during an overload.
+	Askers map[string]operators.Summary `json:"askers,omitempty"`
+	Links  LinkUse                      `json:"links"`
 
 	// Coordinators is the most that any one took; Branches and Lab are sums.
 	Coordinators Consumption `json:"coordinators"`
@@ -81,6 +85,24 @@ type Result struct {
 	// Problems are what makes the run fail.
 	Problems  []string `json:"problems,omitempty"`
 	Questions []Record `json:"questions"`
+}
+
+// Class returns the class of that name, which has no questions if none was asked.
+func (r Result) Class(name string) Class {
+	for _, c := range r.Classes {
+		if c.Name == name {
+			return c
+		}
+	}
+	return Class{Name: name}
+}
+
+// Memory returns a coordinator's peak resident size, or in a simulation the most that its scheduler held in the phase.
+func (r Result) Memory() int64 {
+	if r.Simulated != nil {
+		return int64(r.Simulated.Bytes)
+	}
+	return r.Coordinators.Bytes
 }
 
 // Consumption is mean cores and, at the end of the phase, memory: a

@@ -39,10 +39,19 @@ type Trial struct {
 	Reason  string
 }
 
-// limits are the waits, in seconds, above which a trial is a bad case.
-var limits = map[string]float64{
-	operators.FamiliarSmall: slowFamiliar, operators.FamiliarLarge: 3,
-	operators.FirstTimeSmall: 3, operators.FirstTimeLarge: 10,
+// limitOf returns the wait, in seconds, above which a class makes its trial a bad case.
+func limitOf(class string) float64 {
+	switch name, _, _ := strings.Cut(class, " ("); {
+	case class == operators.FamiliarSmall+InRush:
+		return 2
+	case strings.HasSuffix(class, InRush):
+		return 15
+	case name == operators.FirstTimeLarge, name == operators.FirstTimePanel:
+		return 10
+	case name == operators.FirstTimeSmall, name == operators.FamiliarLarge:
+		return 3
+	}
+	return slowFamiliar
 }
 
 const (
@@ -138,8 +147,7 @@ func (t *Trial) judge(report Report, err error) {
 	t.Reason = "nothing was asked"
 	r := report.Phases[0]
 	for _, c := range r.Classes {
-		name, _, _ := strings.Cut(c.Name, " (")
-		badness, reason := c.WorstUseful/cmp.Or(limits[name], slowFamiliar), fmt.Sprintf("%s waited up to %.2f s", c.Name, c.WorstUseful)
+		badness, reason := c.WorstUseful/limitOf(c.Name), fmt.Sprintf("%s waited up to %.2f s", c.Name, c.WorstUseful)
 		if lost := c.Questions - c.Useful; lost > 0 {
 			badness = infiniteBadness * (1 + float64(lost)/float64(r.All.Questions))
 			reason = fmt.Sprintf("%s had %d infinite waits of %d, and others of up to %.2f s", c.Name, lost, c.Questions, c.WorstUseful)

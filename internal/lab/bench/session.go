@@ -3,12 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"strconv"
 	"sync"
 	"time"
@@ -16,6 +11,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
+	"github.com/fernway/treetop/internal/window"
 )
 
 const (
@@ -25,61 +21,12 @@ const (
 	classMaxAge = "within max_age"
 )
 
-var errRefused = errors.New("refused (HTTP 429)")
-
-// noRetry turns a refusal into an error that a client does not wait out, so that
-// it counts as a refusal and not as a slow answer. Other coordinators are still tried.
-type noRetry struct{ *http.Transport }
-
-func newTransport(roots *x509.CertPool) noRetry {
-	return noRetry{&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute}}
-}
-
-func (t noRetry) RoundTrip(request *http.Request) (*http.Response, error) {
-	reply, err := t.Transport.RoundTrip(request)
-	if err != nil || reply.StatusCode != http.StatusTooManyRequests {
-		return reply, err
-	}
-	defer reply.Body.Close()
-	_, _ = io.Copy(io.Discard, reply.Body) // only so that the connection can be used again
-	return nil, errRefused
-}
-
-// A liveFleet is the testbed of real processes.
-type liveFleet struct {
-	host *Host
-	// clients[i] tries coordinator i first.
-	clients  []*client.Client
-	underway sync.WaitGroup
-}
-
-func (*liveFleet) now() time.Time { return time.Now() }
-
-func (*liveFleet) sleepUntil(ctx context.Context, t time.Time) bool { return sleepUntil(ctx, t) }
-
-func (f *liveFleet) send(ctx context.Context, operator int, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
-	f.underway.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, limit)
-		defer cancel()
-		done(f.clients[operator%len(f.clients)].Top(ctx, q))
-	})
-}
-
-func (f *liveFleet) awaitReplies() { f.underway.Wait() }
-
-func (f *liveFleet) mend(ctx context.Context, next Conditions) error {
-	if before, _ := f.host.weather.report(); before != next && f.host.weather.set(Conditions{}) {
-		return f.host.fleet.WaitConnected(ctx)
-	}
-	return nil
-}
-
-func (f *liveFleet) inflict(c Conditions) { f.host.weather.set(c) }
-
 // An exchange is one question and what came of it.
 type exchange struct {
 	class    string
 	question client.Question
+	asker    operators.Asker
+	inRush   bool
 	// The wait runs from due, however late the question was really sent.
 	due, sent, done time.Time
 	answer          *client.Answer
@@ -103,9 +50,11 @@ type session struct {
 	err       error
 }
 
-// inWindow puts a question in the phase's window.
+// inWindow puts a question in the phase's window. A sliding window stays one, and is shortened as the fleet's hour is.
 func (s *session) inWindow(q client.Question) client.Question {
-	if s.window == "today" {
+	if q.Last > 0 {
+		q.Last = time.Duration(q.Last.Hours() * float64(s.bench.Hour)).Round(time.Millisecond)
+	} else if s.window == "today" {
 		q.Since = s.bench.midnight
 	}
 	return q
@@ -113,17 +62,19 @@ func (s *session) inWindow(q client.Question) client.Question {
 
 // ask returns when the question has its reply.
 func (s *session) ask(class string, q client.Question) *exchange {
-	e := s.send(0, class, q, s.bench.now())
+	e := s.send(operators.Ask{Question: q}, class, s.bench.now())
 	s.bench.awaitReplies()
 	return e
 }
 
 // send does not wait. The exchange is complete once the bench has awaited its replies.
-func (s *session) send(operator int, class string, q client.Question, due time.Time) *exchange {
-	history := &s.bench.history
+func (s *session) send(a operators.Ask, class string, due time.Time) *exchange {
+	history, q := &s.bench.history, a.Question
 	s.mu.Lock()
 	sent := s.bench.now()
-	if class == byHistory {
+	if class == byHistory && a.Panel {
+		class = history.PanelClass(q, sent)
+	} else if class == byHistory {
 		class = history.Class(q, sent)
 	}
 	if history.Familiar(q, sent) {
@@ -132,18 +83,30 @@ func (s *session) send(operator int, class string, q client.Question, due time.T
 	s.mu.Unlock()
 
 	q.Explain, q.Wait = true, s.wait
-	e := &exchange{class: class, question: q, due: due, sent: sent}
-	s.bench.send(s.ctx, operator, q, s.limit, func(answer *client.Answer, err error) {
+	a.Question = q
+	e := &exchange{class: class, question: q, asker: a.Asker, inRush: a.InRush, due: due, sent: sent}
+	s.bench.send(s.ctx, a, s.limit, func(answer *client.Answer, err error) {
 		e.answer, e.err, e.done = answer, err, s.bench.now()
-		if s.record(e); err == nil {
-			e.checked = s.bench.oracle.Compact(oracle.Case{
-				By: q.By, K: q.K, Prefix: q.Prefix, Branches: s.bench.selection.of(q),
-				Since: q.Since, Until: q.Until, Fresh: sent.Add(-q.MaxAge), Answer: answer,
-			})
+		s.record(e)
+		if err == nil {
+			e.checked = s.bench.oracle.Compact(s.caseOf(e))
 			e.answer = e.checked.Answer
 		}
 	})
 	return e
+}
+
+func (s *session) caseOf(e *exchange) oracle.Case {
+	q := e.question
+	c := oracle.Case{
+		By: q.By, K: q.K, Also: q.Also, Prefix: q.Prefix, Branches: s.bench.selection.of(q),
+		Since: q.Since, Until: q.Until, Fresh: e.sent.Add(-q.MaxAge), Answer: e.answer,
+	}
+	if q.Last > 0 {
+		step := time.Duration(window.Step(int64(s.bench.Hour/time.Second))) * time.Second
+		c.Sliding = &oracle.Sliding{Last: q.Last, Step: step, Sent: e.sent, Answered: e.done}
+	}
+	return c
 }
 
 func (s *session) record(e *exchange) {
@@ -172,7 +135,8 @@ func (s *session) makeFamiliar(q client.Question) {
 func (s *session) askOnSchedule() {
 	for _, a := range s.bench.team.Schedule(s.mix) {
 		if due := s.start.Add(a.At); s.bench.sleepUntil(s.ctx, due) {
-			s.send(a.Operator, byHistory, s.inWindow(a.Question), due)
+			a.Question = s.inWindow(a.Question)
+			s.send(a, byHistory, due)
 		}
 	}
 	s.bench.awaitReplies()

@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
 	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
@@ -95,7 +96,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	}
 	began := time.Now()
 	fleet, err := sim.New(sim.Config{
-		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed,
+		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed, Hour: config.Hour,
 		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, Workers: settings.Workers,
 	})
 	if err != nil {
@@ -152,10 +153,9 @@ func (s *simulatedFleet) sleepUntil(ctx context.Context, t time.Time) bool {
 	return ctx.Err() == nil
 }
 
-// send has all operators share one token, as they do on real processes.
-func (s *simulatedFleet) send(_ context.Context, operator int, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
+func (s *simulatedFleet) send(_ context.Context, a operators.Ask, limit time.Duration, done func(*client.Answer, error)) {
 	s.underway++
-	s.fleet.Ask(operator, "lab", q, limit, func(answer *client.Answer, err error) {
+	s.fleet.Ask(a.Operator, a.Asker.String(), a.Question, limit, func(answer *client.Answer, err error) {
 		if s.underway--; errors.Is(err, schedule.ErrBusy) {
 			err = errRefused
 		}
@@ -167,14 +167,19 @@ func (s *simulatedFleet) awaitReplies() { s.fleet.RunWhile(func() bool { return 
 
 func (s *simulatedFleet) mend(ctx context.Context, next Conditions) error {
 	if s.conditions != next {
-		s.inflict(Conditions{})
+		s.setConditions(Conditions{})
 		s.fleet.RunWhile(func() bool { return ctx.Err() == nil && !s.fleet.Connected() })
 	}
 	return ctx.Err()
 }
 
-// inflict draws the faults that weather would.
-func (s *simulatedFleet) inflict(c Conditions) {
+func (s *simulatedFleet) inflict(_ context.Context, c Conditions) error {
+	s.setConditions(c)
+	return nil
+}
+
+// setConditions draws the faults that weather would.
+func (s *simulatedFleet) setConditions(c Conditions) {
 	if c == s.conditions {
 		return
 	}

@@ -1,9 +1,14 @@
 package bench
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"crypto/subtle"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -11,10 +16,61 @@ import (
 	"github.com/fernway/treetop/internal/lab/oracle"
 )
 
-// Handler lets a benchmark on another host read this one's meters and ledger.
-// Nothing that it serves changes a node.
-func (h *Host) Handler() http.Handler {
+// Serve runs one host's part of a fleet for a benchmark on another, until ctx ends or the benchmark stops it.
+func Serve(ctx context.Context, setup Setup, listen string, log io.Writer) error {
+	host, err := StartHost(ctx, setup, log)
+	if err != nil {
+		return err
+	}
+	defer host.Stop()
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	server := &http.Server{Handler: host.handler(stop), ReadHeaderTimeout: time.Minute}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	fmt.Fprintf(log, "Ready at %s.\n", listener.Addr())
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		// The benchmark is to get the reply to its stop. Close ends whatever takes longer.
+		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+		defer cancel()
+		_ = server.Shutdown(grace)
+		return nil
+	}
+}
+
+// handler lets anyone read the host's meters and ledger. Setting its faults, or stopping it, needs the fleet's token.
+func (h *Host) handler(stop func()) http.Handler {
 	mux := http.NewServeMux()
+	change := func(path string, do func(context.Context, Conditions) error) {
+		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+			if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+h.fleet.Access.Token)) != 1 {
+				http.Error(w, "the token is not this fleet's: give every host the same --pki", http.StatusUnauthorized)
+				return
+			}
+			var c Conditions
+			err := json.NewDecoder(r.Body).Decode(&c)
+			if err := cmp.Or(err, c.validate()); err != nil {
+				http.Error(w, err.Error(), http.StatusBadRequest)
+			} else if err := do(r.Context(), c); err != nil {
+				http.Error(w, err.Error(), http.StatusInternalServerError)
+			}
+		})
+	}
+	change("/mend", h.mend)
+	change("/inflict", h.inflict)
+	change("/stop", func(context.Context, Conditions) error {
+		stop()
+		return nil
+	})
+
 	oracle.Serve(mux, h.ledger)
 	serve := func(path string, get func(*http.Request) (any, error)) {
 		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
@@ -46,7 +102,7 @@ func (h *Host) Handler() http.Handler {
 	return mux
 }
 
-// A slice is the URL of another host's Handler.
+// A slice is the URL of another host's handler.
 type slice string
 
 const (
@@ -69,24 +125,65 @@ func (s slice) read(ctx context.Context, period time.Duration) (Reading, error) 
 }
 
 func fetch[T any](ctx context.Context, patience time.Duration, url func() string) (reply T, err error) {
+	body, err := request(ctx, patience, func(ctx context.Context) (*http.Request, error) {
+		return http.NewRequestWithContext(ctx, http.MethodGet, url(), nil)
+	})
+	if err == nil {
+		err = json.Unmarshal(body, &reply)
+	}
+	return reply, err
+}
+
+// A sliceControl is a slice, and the token with which to change it.
+type sliceControl struct {
+	slice
+	token string
+}
+
+func (s sliceControl) mend(ctx context.Context, next Conditions) error {
+	return s.post(ctx, "/mend", next)
+}
+
+func (s sliceControl) inflict(ctx context.Context, c Conditions) error {
+	return s.post(ctx, "/inflict", c)
+}
+
+func (s sliceControl) post(ctx context.Context, path string, c Conditions) error {
+	body, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	_, err = request(ctx, restartPatience, func(ctx context.Context) (*http.Request, error) {
+		r, err := http.NewRequestWithContext(ctx, http.MethodPost, string(s.slice)+path, bytes.NewReader(body))
+		if err == nil {
+			r.Header.Set("Authorization", "Bearer "+s.token)
+		}
+		return r, err
+	})
+	return err
+}
+
+// request sends a request to a slice, again each second while there is no reply, and returns the reply's body.
+func request(ctx context.Context, patience time.Duration, build func(context.Context) (*http.Request, error)) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url(), nil)
+		r, err := build(ctx)
 		if err != nil {
-			return reply, err
+			return nil, err
 		}
-		response, err := http.DefaultClient.Do(request)
+		response, err := http.DefaultClient.Do(r)
 		if err != nil {
 			if sleepUntil(ctx, time.Now().Add(time.Second)) {
 				continue
 			}
-			return reply, err
+			return nil, err
 		}
 		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
 		if response.StatusCode != http.StatusOK {
-			return reply, fmt.Errorf("%s: %s: is it a 'treetop lab slice'?", request.URL, response.Status)
+			return nil, fmt.Errorf("the slice at %s: %s: %.200s", r.URL, response.Status, body)
 		}
-		return reply, json.NewDecoder(response.Body).Decode(&reply)
+		return body, err
 	}
 }

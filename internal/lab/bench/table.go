@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -63,6 +64,10 @@ func (r Result) print(w io.Writer) {
 	if a := r.All; a.Questions > 0 {
 		fmt.Fprintf(w, "Of %d questions, %d had a useful answer (%.2f a second), %d were refused and %d failed.\n",
 			a.Questions, a.Useful, a.UsefulPerSecond, a.Refused, a.Failed)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Askers)) {
+		a := r.Askers[name]
+		fmt.Fprintf(w, "In the overload, %s asked %d questions: %d had a useful answer and %d were refused.\n", name, a.Questions, a.Useful, a.Refused)
 	}
 	fmt.Fprintf(w, "Ran %.0f s at %.0f updates/s a branch", r.Seconds, r.UpdateRate)
 	if r.MeanOut > 0 {
@@ -163,6 +168,24 @@ func (r Result) printClasses(w io.Writer) {
 	row(func(col column) string { return col.title })
 	for _, c := range r.Classes {
 		row(func(col column) string { return col.cell(c) })
+	}
+	table.Flush()
+}
+
+// printHours gives a line for each hour of a long phase.
+func printHours(w io.Writer, hours []Result) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nhour\tasked\texact\trefused\tfamiliar panels\tp50 s\tp99 s\tworst s\tviews\tmemory\tbusiest link")
+	for _, r := range hours {
+		panels, views, p99 := r.Class(operators.FamiliarPanel), "-", "too few"
+		if r.Simulated != nil {
+			views = fmt.Sprint(r.Simulated.Views)
+		}
+		if panels.P99 != nil {
+			p99 = seconds(*panels.P99)
+		}
+		fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", r.Hour, r.All.Questions, percent(r.All.Exact), r.All.Refused,
+			panels.Questions, seconds(panels.P50), p99, seconds(panels.Worst), views, size(r.Memory()), percent(r.Links.PeakAny))
 	}
 	table.Flush()
 }

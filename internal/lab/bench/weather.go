@@ -23,7 +23,7 @@ type Conditions struct {
 	// Loss and Burst, where above 0, replace those of every link.
 	Loss  float64 `json:"loss,omitempty"`
 	Burst float64 `json:"burst,omitempty"`
-	// KillCoordinator, if above 0, is how soon the host's first coordinator is
+	// KillCoordinator, if above 0, is how soon the fleet's first coordinator is
 	// killed. It stays down for ReviveCoordinator, or if that is 0 until the conditions change.
 	KillCoordinator   time.Duration `json:"kill_coordinator_ns,omitempty"`
 	ReviveCoordinator time.Duration `json:"revive_coordinator_ns,omitempty"`
@@ -77,16 +77,6 @@ func regionsOf(sites []launch.Site) (regions []string) {
 	return regions
 }
 
-// ParseConditions reads settings such as "faults=0.01,cut=r07".
-func ParseConditions(text string) (c Conditions, err error) {
-	flags := newSettings()
-	c.register(flags)
-	if err := readSettings(flags, text); err != nil {
-		return c, err
-	}
-	return c, c.validate()
-}
-
 // An Outage is a time for which a branch was made to fail, at first by Kind. To is zero while it lasts.
 type Outage struct {
 	Branch int       `json:"branch"`
@@ -103,10 +93,11 @@ type weather struct {
 	here map[int]*launch.Branch
 	calm map[int]netmodel.Shape
 
-	// These belong to the one goroutine that calls set and stop.
-	changes uint64
-	cancel  context.CancelFunc
-	faults  sync.WaitGroup
+	// changing is held throughout set and stop, and guards the next three. It is taken before mu.
+	changing sync.Mutex
+	changes  uint64
+	cancel   context.CancelFunc
+	faults   sync.WaitGroup
 
 	mu         sync.Mutex
 	conditions Conditions
@@ -124,10 +115,12 @@ func newWeather(fleet *launch.Fleet, seed uint64) *weather {
 	return w
 }
 
-// set mends the present faults and starts those of c. It reports whether they differ.
-func (w *weather) set(c Conditions) bool {
+// set mends the present faults and starts those of c, unless they are the same.
+func (w *weather) set(c Conditions) {
+	w.changing.Lock()
+	defer w.changing.Unlock()
 	if present, _ := w.report(); c == present {
-		return false
+		return
 	}
 	w.cancel()
 	w.faults.Wait()
@@ -139,7 +132,7 @@ func (w *weather) set(c Conditions) bool {
 	ctx, w.cancel = context.WithCancel(context.Background())
 	w.changes++
 	w.follow(ctx, c)
-	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 {
+	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 && w.fleet.Coordinators[0].URL == w.fleet.CoordinatorURLs[0] {
 		w.faults.Go(func() {
 			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, time.Now().Add(c.KillCoordinator)) {
 				if victim.Kill(); c.WipeCoordinator {
@@ -154,7 +147,6 @@ func (w *weather) set(c Conditions) bool {
 			}
 		})
 	}
-	return true
 }
 
 // follow starts the first faults of c. It then makes each change as it falls due, and mends all
@@ -238,6 +230,8 @@ func (w *weather) err() error {
 }
 
 func (w *weather) stop() {
+	w.changing.Lock()
+	defer w.changing.Unlock()
 	w.mu.Lock()
 	w.stopping = true
 	w.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -56,6 +57,14 @@ func newAccess(coordinator *pki.Identity, dir string) (a Access, err error) {
 	return a, errors.Join(os.WriteFile(a.TokenFile, []byte(a.Token+"\n"), 0o600), writePEM(a.CAFile, "CERTIFICATE", der))
 }
 
+// TokenOf returns an asker's token. The staff's is Token.
+func (a Access) TokenOf(asker operators.Asker) string {
+	if asker == operators.Staff {
+		return a.Token
+	}
+	return a.Token + "-" + asker.String()
+}
+
 // guard writes the files that a coordinator at addr needs, with names that
 // begin with prefix, and returns the flags that name them.
 func (a Access) guard(prefix, addr string) ([]string, error) {
@@ -72,11 +81,15 @@ func (a Access) guard(prefix, addr string) ([]string, error) {
 	}
 	certDER, certErr := x509.CreateCertificate(rand.Reader, template, a.authority, key.Public(), a.key)
 	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	var tokens []byte
+	for asker := range operators.Askers {
+		tokens = fmt.Appendf(tokens, "%v ask,admin %x\n", asker, sha256.Sum256([]byte(a.TokenOf(asker))))
+	}
 	return []string{"--tls-cert", prefix + ".crt", "--tls-key", prefix + ".key", "--tokens", prefix + ".tokens"}, errors.Join(
 		certErr, keyErr,
 		writePEM(prefix+".crt", "CERTIFICATE", certDER),
 		writePEM(prefix+".key", "PRIVATE KEY", keyDER),
-		os.WriteFile(prefix+".tokens", fmt.Appendf(nil, "lab ask,admin %x\n", sha256.Sum256([]byte(a.Token))), 0o600),
+		os.WriteFile(prefix+".tokens", tokens, 0o600),
 	)
 }
 

@@ -21,12 +21,15 @@ const (
 	FamiliarLarge  = "familiar, large"
 	FirstTimeSmall = "first-time, small"
 	FirstTimeLarge = "first-time, large"
+	// All panels are small.
+	FamiliarPanel  = "familiar panel"
+	FirstTimePanel = "first-time panel"
 )
 
 // Classes is the order in which classes are reported.
-var Classes = []string{FamiliarSmall, FamiliarLarge, FirstTimeSmall, FirstTimeLarge}
+var Classes = []string{FamiliarSmall, FamiliarLarge, FirstTimeSmall, FirstTimeLarge, FamiliarPanel, FirstTimePanel}
 
-// ViewName names a question's counter, prefix, branches and window.
+// ViewName names a question's counter, prefix, branches and window. A sliding window keeps its name as it moves.
 func ViewName(q client.Question) string {
 	name := q.By
 	if q.Prefix != "" {
@@ -34,6 +37,9 @@ func ViewName(q client.Question) string {
 	}
 	if len(q.Where) > 0 {
 		name += " in " + strings.ReplaceAll(strings.Join(slices.Sorted(slices.Values(q.Where)), ","), "region=", "")
+	}
+	if q.Last > 0 {
+		name += " last " + q.Last.String()
 	}
 	if !q.Since.IsZero() {
 		name += " since " + q.Since.UTC().Format(time.DateTime)
@@ -90,4 +96,12 @@ func (h *History) Class(q client.Question, now time.Time) string {
 		return FirstTimeSmall
 	}
 	return FirstTimeLarge
+}
+
+// PanelClass is Class for a question that a dashboard sends.
+func (h *History) PanelClass(q client.Question, now time.Time) string {
+	if h.Familiar(q, now) {
+		return FamiliarPanel
+	}
+	return FirstTimePanel
 }

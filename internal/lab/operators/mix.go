@@ -1,4 +1,4 @@
-// Package operators is the people who ask: who asks what and when, which class
+// Package operators is the people and dashboards that ask: who asks what and when, which class
 // each question falls in, and how the waits of a class are summed up.
 //
 // It reads no clock and does no I/O, so a fleet of real processes and a
@@ -26,21 +26,42 @@ type Mix struct {
 	First, Large float64
 	// Incidents is the mean time, at Speed 1, from one incident to the next. 0: there are none.
 	Incidents time.Duration
-	Overload  Overload
+	// Rushes is the mean time from one rush to the next, at any Speed. 0: there are none.
+	Rushes time.Duration
+	// Dashboards each send so many Panels at once, every Poll, at any Speed. Where
+	// Panels or Poll is 0, each dashboard has its own: 8 to 20 panels, every 10 s to 2 minutes.
+	Dashboards, Panels int
+	Poll               time.Duration
+	Overload           Overload
 	// Duration is how long they ask, unless Questions is above 0 and says how many they ask.
 	Duration  time.Duration
 	Questions int
 }
 
 // An Overload is Rate more first-time questions a second, from At to At + For.
+// HeavyScript sends three in four of them, and LightScript the rest.
 type Overload struct {
 	Rate    float64
 	At, For time.Duration
 }
 
+// An Asker is whom a coordinator counts a question against: a token, or an address.
+type Asker int
+
+// The askers. Staff are all operators and dashboards, which share one token.
+const (
+	Staff Asker = iota
+	HeavyScript
+	LightScript
+	// Askers is how many there are.
+	Askers
+)
+
+func (a Asker) String() string { return [Askers]string{"staff", "heavy-script", "light-script"}[a] }
+
 // Reference is the mix for which Treetop's targets are set. Its overload is off.
 var Reference = Mix{
-	Operators: 40, Speed: 1, First: .2, Large: .1, Incidents: 4 * time.Minute,
+	Operators: 40, Speed: 1, First: .2, Large: .1, Incidents: 4 * time.Minute, Rushes: 10 * time.Minute, Dashboards: 2,
 	Overload: Overload{At: time.Minute, For: time.Minute}, Duration: 5 * time.Minute,
 }
 
@@ -48,7 +69,12 @@ const (
 	// An incident brings so many more questions, within incidentSpan.
 	incidentQuestions = 40
 	incidentSpan      = 20 * time.Second
-	standingViews     = 20
+	// A rush brings so many, within rushSpan. These shares of them are first-time and large.
+	rushQuestions        = 200
+	rushSpan             = 15 * time.Second
+	rushFirst, rushLarge = .25, .1
+
+	standingViews = 20
 	// recall is how far back operators repeat a question: a little under FamiliarFor.
 	recall = 55 * time.Minute
 	// narrowest is how many of the last prefixes are taken to match few keys.
@@ -70,6 +96,10 @@ func (m Mix) Validate() error {
 		return errors.New("first and large are shares from 0 to 1")
 	case m.Incidents != 0 && m.Incidents < time.Second:
 		return errors.New("incidents must be at least 1s apart, or 0s for none")
+	case m.Rushes != 0 && m.Rushes < 2*rushSpan:
+		return errors.New("rushes must be at least 30s apart, or 0s for none")
+	case m.Dashboards < 0 || m.Dashboards > 100 || m.Panels < 0 || m.Panels > mostPanels || m.Poll != 0 && m.Poll < time.Second:
+		return errors.New("there are up to 100 dashboards, of up to 20 panels, which poll at most once a second")
 	case !(0 <= m.Overload.Rate && m.Overload.Rate <= 1e4):
 		return errors.New("an overload has up to 10,000 questions a second")
 	case m.Overload.Rate > 0 && (m.Questions > 0 || m.Overload.At+m.Overload.For >= m.Duration):
@@ -83,8 +113,12 @@ type Ask struct {
 	// At is when it is due, from the start of the schedule, whatever has become of earlier ones.
 	At       time.Duration
 	Operator int
+	Asker    Asker
 	Question client.Question
-	overload bool
+	// Panel means that a dashboard sends it. InRush means that it is due during a rush, whoever sends it.
+	Panel, InRush bool
+	// ofRush means that the rush itself brings it.
+	ofRush bool
 }
 
 // A Team draws questions. It starts having asked none, and each of its schedules
@@ -101,13 +135,17 @@ type Team struct {
 	recent, recentLarge []Ask
 	// filtered counts the asked questions that have a where. It is at most half of them.
 	asked, filtered int
+
+	// Dashboards draw from their own stream, so the operators ask the same with them or without.
+	panelRandom *rand.Rand
+	dashboards  []dashboard
 }
 
 // NewTeam returns operators who ask about these prefixes, the widest first, and
 // about these values of the label region, which may repeat.
 func NewTeam(seed uint64, prefixes, regions []string) *Team {
 	return &Team{
-		random: rand.New(rand.NewPCG(seed, 0xd0)), largest: map[string]int{},
+		random: rand.New(rand.NewPCG(seed, 0xd0)), panelRandom: rand.New(rand.NewPCG(seed, 0xda)), largest: map[string]int{},
 		prefixes: prefixes, regions: slices.Compact(slices.Sorted(slices.Values(regions))),
 	}
 }
@@ -115,8 +153,15 @@ func NewTeam(seed uint64, prefixes, regions []string) *Team {
 // Schedule draws the questions of a valid mix, in the order in which they are due.
 func (t *Team) Schedule(m Mix) []Ask {
 	schedule := t.times(m)
-	for i := range schedule {
-		schedule[i].Question = t.question(m, t.elapsed+schedule[i].At, schedule[i].overload)
+	rush := m
+	rush.First, rush.Large = rushFirst, rushLarge
+	for i, a := range schedule {
+		switch {
+		case a.ofRush:
+			schedule[i].Question = t.question(rush, t.elapsed+a.At, false)
+		case !a.Panel:
+			schedule[i].Question = t.question(m, t.elapsed+a.At, a.Asker != Staff)
+		}
 	}
 	if m.Questions > 0 {
 		m.Duration = schedule[len(schedule)-1].At
@@ -125,7 +170,7 @@ func (t *Team) Schedule(m Mix) []Ask {
 	return schedule
 }
 
-// times draws who asks when.
+// times draws who asks when. Only panels have their questions yet.
 func (t *Team) times(m Mix) (schedule []Ask) {
 	between := func(least, most time.Duration) time.Duration {
 		return least + time.Duration(t.random.Float64()*float64(most-least))
@@ -148,9 +193,24 @@ func (t *Team) times(m Mix) (schedule []Ask) {
 			}
 		}
 	}
-	for range int(m.Overload.Rate * m.Overload.For.Seconds()) {
-		at := between(m.Overload.At, m.Overload.At+m.Overload.For)
-		schedule = append(schedule, Ask{At: at, Operator: t.random.IntN(m.Operators), overload: true})
+	for i := range int(m.Overload.Rate * m.Overload.For.Seconds()) {
+		at, asker := between(m.Overload.At, m.Overload.At+m.Overload.For), HeavyScript
+		if i%4 == 3 {
+			asker = LightScript
+		}
+		schedule = append(schedule, Ask{At: at, Operator: t.random.IntN(m.Operators), Asker: asker})
+	}
+	schedule = append(schedule, t.polls(m, end)...)
+	if gap := m.Rushes; gap > 0 {
+		// The first comes early, so that a schedule which is as long as the gap has one.
+		for at := between(gap/4, gap/2); at+rushSpan <= end; at += between(gap/2, gap*3/2) {
+			for range rushQuestions {
+				schedule = append(schedule, Ask{At: between(at, at+rushSpan), Operator: t.random.IntN(m.Operators), ofRush: true})
+			}
+			for i, a := range schedule {
+				schedule[i].InRush = a.InRush || at <= a.At && a.At < at+rushSpan
+			}
+		}
 	}
 	schedule = slices.DeleteFunc(schedule, func(a Ask) bool { return a.At < 0 || a.At >= end })
 	slices.SortStableFunc(schedule, func(a, b Ask) int { return cmp.Compare(a.At, b.At) })

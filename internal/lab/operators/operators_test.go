@@ -2,6 +2,7 @@ package operators
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -40,7 +41,7 @@ func classes(asks []Ask) (list []string) {
 
 func TestTheReferenceMix(t *testing.T) {
 	m := Reference
-	m.Duration = 5 * time.Hour
+	m.Duration, m.Dashboards, m.Rushes = 5*time.Hour, 0, 0
 	asks := schedule(t, 1, m)
 	if !reflect.DeepEqual(asks, schedule(t, 1, m)) || reflect.DeepEqual(asks, schedule(t, 2, m)) {
 		t.Error("the schedule does not follow from the seed")
@@ -59,7 +60,7 @@ func TestTheReferenceMix(t *testing.T) {
 			}
 		}
 		if i >= incidentQuestions && asks[i].At-asks[i-incidentQuestions].At < incidentSpan {
-			count["in a rush"]++
+			count["in an incident"]++
 		}
 	}
 	asked := float64(len(asks))
@@ -75,16 +76,84 @@ func TestTheReferenceMix(t *testing.T) {
 			t.Errorf("%s: %.3g, want %.3g", figure.name, figure.got, figure.want)
 		}
 	}
-	for _, name := range append([]string{"1 deep", "2 deep", "3 deep", "sparse", "filtered", "in a rush"}, Classes...) {
+	for _, name := range append([]string{"1 deep", "2 deep", "3 deep", "sparse", "filtered", "in an incident"}, FamiliarSmall, FamiliarLarge, FirstTimeSmall, FirstTimeLarge) {
 		if count[name] < asked/100 {
 			t.Errorf("only %.0f of %.0f questions are %s", count[name], asked, name)
 		}
 	}
 }
 
+func TestRushes(t *testing.T) {
+	m := Reference
+	m.Duration, m.Dashboards = 5*time.Hour, 0
+	asks := schedule(t, 3, m)
+	var rushes [][]Ask
+	count := map[string]float64{}
+	for i, class := range classes(asks) {
+		a := asks[i]
+		if !a.ofRush {
+			continue
+		}
+		if n := len(rushes); n == 0 || a.At-rushes[n-1][0].At > 15*time.Second {
+			rushes = append(rushes, nil)
+		}
+		rushes[len(rushes)-1] = append(rushes[len(rushes)-1], a)
+		count[class]++
+	}
+	for _, rush := range rushes {
+		during := slices.DeleteFunc(slices.Clone(asks), func(a Ask) bool { return a.At < rush[0].At || a.At > rush[len(rush)-1].At })
+		if len(rush) != 200 || slices.ContainsFunc(during, func(a Ask) bool { return !a.InRush }) {
+			t.Errorf("the rush at %v has %d questions, or one that is not marked", rush[0].At, len(rush))
+		}
+	}
+	asked := 200 * float64(len(rushes))
+	first, large := (count[FirstTimeSmall]+count[FirstTimeLarge])/asked, (count[FamiliarLarge]+count[FirstTimeLarge])/asked
+	if len(rushes) < 24 || len(rushes) > 36 || math.Abs(first-.25) > .025 || math.Abs(large-.1) > .015 {
+		t.Errorf("%d rushes in five hours, with %.3f first-time and %.3f large", len(rushes), first, large)
+	}
+}
+
+func TestDashboards(t *testing.T) {
+	// polls returns the panels of each dashboard, by when they are due.
+	polls := func(m Mix) []map[time.Duration][]client.Question {
+		all := make([]map[time.Duration][]client.Question, m.Dashboards)
+		for i := range all {
+			all[i] = map[time.Duration][]client.Question{}
+		}
+		for _, a := range schedule(t, 4, m) {
+			if a.Panel {
+				all[a.Operator][a.At] = append(all[a.Operator][a.At], a.Question)
+			}
+		}
+		return all
+	}
+	m := Reference
+	m.Duration, m.Dashboards = 10*time.Minute, 20
+	for i, d := range polls(m) {
+		for _, panels := range d {
+			if len(d) < 5 || len(d) > 60 || len(panels) < 8 || len(panels) > 20 {
+				t.Fatalf("dashboard %d sent %d panels, %d times in ten minutes", i, len(panels), len(d))
+			}
+		}
+	}
+
+	m.Dashboards, m.Panels, m.Poll = 4, 16, 30*time.Second
+	views := map[string]bool{}
+	var asked, sliding, also int
+	for _, d := range polls(m) {
+		for _, q := range slices.Concat(slices.Collect(maps.Values(d))...) {
+			views[ViewName(q)] = true
+			asked, sliding, also = asked+1, sliding+min(int(q.Last), 1), also+min(len(q.Also), 1)
+		}
+	}
+	if len(views) != 64 || asked != 64*20 || sliding != asked*3/4 || also < asked/3 || also > asked*2/3 {
+		t.Errorf("four dashboards asked %d questions about %d views, %d with last and %d with also", asked, len(views), sliding, also)
+	}
+}
+
 func TestFamiliarOnlyAndOverload(t *testing.T) {
 	m := Reference
-	m.Operators, m.First, m.Overload.Rate = 400, 0, 10
+	m.Operators, m.First, m.Overload.Rate, m.Dashboards, m.Rushes = 400, 0, 10, 0, 0
 	asks := schedule(t, 1, m)
 	var before, during, after int
 	for i, class := range classes(asks) {
@@ -136,6 +205,8 @@ func TestWhatIsFamiliar(t *testing.T) {
 		{with(func(q *client.Question) { q.Prefix += "b/" }), 0, FirstTimeLarge},
 		{with(func(q *client.Question) { q.Where = q.Where[:1] }), 0, FirstTimeLarge},
 		{with(func(q *client.Question) { q.Until = start }), 0, FirstTimeLarge},
+		{with(func(q *client.Question) { q.Last = time.Hour }), 0, FirstTimeLarge},
+		{with(func(q *client.Question) { q.Also = []string{"misses"} }), 0, FamiliarLarge},
 	} {
 		if got := h.Class(c.q, start.Add(c.after)); got != c.want {
 			t.Errorf("case %d is %s, want %s", i, got, c.want)

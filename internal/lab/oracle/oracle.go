@@ -13,6 +13,7 @@
 //     the cut reaches its part at some branch. Gather those keys.
 //  2. Sum them over the envelope, and keep those that do reach the cut.
 //  3. Sum these rivals, and the listed keys, at each answer's own snapshots.
+//     Sum the listed keys' other counters too, where the question had also.
 //
 // The replays run in Ledgers, each of which knows some of the branches and may
 // be on another host.
@@ -40,11 +41,14 @@ import (
 type Case struct {
 	By     string
 	K      int
+	Also   []string
 	Prefix string
 	// Branches are the workload's branches that the question selects, rising.
 	Branches []int
 	// Since and Until are zero where the window is open.
 	Since, Until time.Time
+	// Sliding, if the question had last, takes the place of Since.
+	Sliding *Sliding
 	// Fresh is when the question was sent, less its max_age: a branch that
 	// answers must show every batch acknowledged before then.
 	Fresh  time.Time
@@ -54,10 +58,30 @@ type Case struct {
 	snapshots *snapshots
 }
 
+// A Sliding window starts on the newest multiple of Step that is at least Last
+// ago, at some moment from when the question was Sent until it was Answered.
+type Sliding struct {
+	Last, Step     time.Duration
+	Sent, Answered time.Time
+}
+
+// start returns the start that an answer gives, if the window may start there, and otherwise one where it may.
+func (s Sliding) start(given *time.Time) time.Time {
+	floor := func(t time.Time) time.Time { return time.Unix(0, t.UnixNano()-t.UnixNano()%int64(s.Step)) }
+	earliest, latest := floor(s.Sent.Add(-s.Last-windowSlack)), floor(s.Answered.Add(-s.Last+windowSlack))
+	if given == nil || given.Before(earliest) || given.After(latest) || !given.Equal(floor(*given)) {
+		return earliest
+	}
+	return *given
+}
+
 // Compact returns a case that is checked alike, but keeps only the spans of the answer's snapshots.
 // Thousands of whole answers over a large fleet would take gigabytes, which every collection of garbage would have to read.
 func (o Oracle) Compact(c Case) Case {
 	if c.snapshots == nil {
+		if c.Sliding != nil {
+			c.Since = c.Sliding.start(c.Answer.Since)
+		}
 		c.snapshots, c.Answer = readSnapshots(o.Workload, c), new(*c.Answer)
 		c.Answer.Snapshots = nil
 	}
@@ -108,6 +132,8 @@ type docket struct {
 	envelope []Span
 	// items are the keys to sum, rising.
 	items []workload.Item
+	// also means that the trials asked for counter beside the one that they rank by.
+	also bool
 }
 
 // Check returns a verdict for each case. An error means that it could not tell.
@@ -135,6 +161,7 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 	}
 	for i, d := range dockets {
 		d.keepRivals(o.Workload, envelopes[i][0])
+		dockets = append(dockets, d.others(o.Workload)...)
 	}
 	totals, err := o.sum(ctx, dockets, func(d *docket) (spans [][]Span) {
 		for _, t := range d.trials {
@@ -151,7 +178,11 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 			keys[j] = string(o.Workload.AppendKey(nil, it))
 		}
 		for j, t := range d.trials {
-			t.checkFigures(keys, totals[i][j])
+			if d.also {
+				t.checkAlso(workload.CounterNames[d.counter], keys, totals[i][j])
+			} else {
+				t.checkFigures(keys, totals[i][j])
+			}
 		}
 	}
 	return verdicts, nil
@@ -256,6 +287,19 @@ func (d *docket) keepRivals(w *workload.Workload, envelope []uint64) {
 		}
 	}
 	d.items = slices.Sorted(maps.Keys(keep))
+}
+
+// others returns a docket of the listed items for each counter that some trials asked for with also.
+func (d *docket) others(w *workload.Workload) (dockets []*docket) {
+	for counter, name := range workload.CounterNames {
+		other := &docket{counter: counter, prefix: d.prefix, also: true}
+		other.trials = slices.DeleteFunc(slices.Clone(d.trials), func(t *trial) bool { return !slices.Contains(t.Also, name) })
+		if len(other.trials) > 0 {
+			other.keepRivals(w, nil)
+			dockets = append(dockets, other)
+		}
+	}
+	return dockets
 }
 
 // sum returns the totals of each docket's items over each of its sets of spans.

@@ -205,3 +205,48 @@ func TestCatchesPlantedErrors(t *testing.T) {
 		}
 	}
 }
+
+func TestChecksAlsoAndLast(t *testing.T) {
+	o := newOracle(t, "mixed", 6)
+	misses := map[string]client.Count{}
+	all, _ := answer(o.Workload, Case{By: "misses", K: 1 << 20, Branches: everyNth(1)}, 4, 30)
+	for _, row := range all.Answer.Items {
+		misses[row.Key] = row.Lower
+	}
+	setMisses := func(c *Case, lower client.Count, upper *client.Count) {
+		c.Answer.Items[0].Also["misses"] = client.Bounds{Lower: lower, Upper: upper}
+	}
+	for _, plant := range []struct {
+		name, want string
+		change     func(c *Case, truth client.Count)
+	}{
+		{"nothing", "", func(*Case, client.Count) {}},
+		{"a step that strikes on the way", "", func(c *Case, _ client.Count) { c.Sliding.Sent = c.Sliding.Sent.Add(-time.Minute) }},
+		{"one miss too many", "outside its bounds", func(c *Case, n client.Count) { setMisses(c, n+1, new(n+1)) }},
+		{"one too few", "outside its bounds", func(c *Case, n client.Count) { setMisses(c, n-1, new(n-1)) }},
+		{"loose bounds", "must be equal", func(c *Case, n client.Count) { setMisses(c, n, nil) }},
+		{"no misses", "lacks its misses", func(c *Case, _ client.Count) { c.Answer.Items[3].Also = nil }},
+		{"a window that has not moved", "not the one asked for", func(c *Case, _ client.Count) { c.Sliding.Last -= 20 * time.Second }},
+		{"a window that is too short", "not the one asked for", func(c *Case, _ client.Count) { c.Sliding.Last += 20 * time.Second }},
+		{"a start between steps", "not the one asked for", func(c *Case, _ client.Count) {
+			c.Sliding.Answered, *c.Answer.Since = c.Sliding.Sent.Add(time.Minute), c.Answer.Since.Add(time.Second)
+		}},
+		{"no window", "not the one asked for", func(c *Case, _ client.Count) { c.Answer.Since = nil }},
+	} {
+		c, _ := answer(o.Workload, Case{By: "requests", K: 20, Also: []string{"misses"}, Branches: everyNth(1)}, 4, 30)
+		for i, row := range c.Answer.Items {
+			c.Answer.Items[i].Also = map[string]client.Bounds{"misses": {Lower: misses[row.Key], Upper: new(misses[row.Key])}}
+		}
+		*c.Answer.Since, c.Since = c.Since.Truncate(10*time.Second), time.Time{}
+		sent := c.Answer.Since.Add(time.Hour + 5*time.Second)
+		c.Sliding = &Sliding{Last: time.Hour, Step: 10 * time.Second, Sent: sent, Answered: sent}
+		plant.change(&c, misses[c.Answer.Items[0].Key])
+		verdicts, err := o.Check(t.Context(), []Case{c})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := strings.Join(verdicts[0].Faults, "; "); !strings.Contains(got, plant.want) || plant.want == "" && got != "" {
+			t.Errorf("planted %s: found %q, want %q", plant.name, got, plant.want)
+		}
+	}
+}

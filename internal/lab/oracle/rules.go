@@ -237,3 +237,24 @@ func (t *trial) checkFigures(keys []string, totals []uint64) {
 		break
 	}
 }
+
+// checkAlso holds the listed items' bounds on another counter against its true totals.
+func (t *trial) checkAlso(counter string, keys []string, totals []uint64) {
+	byKey := make(map[string]uint64, len(keys))
+	for i, key := range keys {
+		byKey[key] = totals[i]
+	}
+	for _, row := range t.Answer.Items {
+		bounds, given := row.Also[counter]
+		switch total := byKey[row.Key]; {
+		case !given:
+			t.faultf("%q lacks its %s", row.Key, counter)
+		case total < uint64(bounds.Lower) || bounds.Upper != nil && total > uint64(*bounds.Upper):
+			t.faultf("%q has %d %s, outside its bounds (the lower is %d)", row.Key, total, counter, bounds.Lower)
+		case t.Answer.Status == client.Exact && (bounds.Upper == nil || *bounds.Upper != bounds.Lower):
+			t.faultf("in an exact answer, the bounds on the %s of %q must be equal", counter, row.Key)
+		case !t.snapshots.bounded && bounds.Upper != nil:
+			t.faultf("the %s of %q is bounded, though a branch has no snapshot", counter, row.Key)
+		}
+	}
+}

@@ -16,8 +16,12 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// mostWindows is how many windows a branch keeps counts for, beside those of all time.
-const mostWindows = 3
+// A branch keeps the counts of the windows that it has read most recently, and replays any other.
+// Each takes as much memory as those of all time. The fleet keeps as many as fit in windowMemory, within these limits.
+const (
+	windowMemory               = 6 << 30
+	fewestWindows, mostWindows = 3, 48
+)
 
 // A branch is a site: its link, its process and its data.
 type branch struct {
@@ -36,7 +40,7 @@ type branch struct {
 	// held has the replies that wait for a paused process or a hung disk.
 	held []func()
 
-	// counts belongs to the branch's work in the pool. The first is that of all time.
+	// counts belongs to the branch's work in the pool. The first is that of all time, and the most recently read window is last.
 	counts []*counts
 }
 
@@ -230,11 +234,17 @@ func (b *branch) countsOf(selection item.Selection, seq uint64) *counts {
 		seq = min(seq, b.seqAt(time.Unix(selection.Until, 0)))
 	}
 	since := min(seq, b.seqAt(time.Unix(selection.Since, 0)))
-	i := slices.IndexFunc(b.counts, func(c *counts) bool { return c.since == since })
-	if i < 0 {
-		b.counts = append(slices.Delete(b.counts, 1, max(1, len(b.counts)+1-mostWindows)), b.fleet.library.newCounts(b.Index, since))
-		i = len(b.counts) - 1
+	var c *counts
+	switch i := slices.IndexFunc(b.counts, func(c *counts) bool { return c.since == since }); {
+	case i == 0:
+		c = b.counts[0]
+	case i > 0:
+		c = b.counts[i]
+		b.counts = append(slices.Delete(b.counts, i, i+1), c)
+	default:
+		c = b.fleet.library.newCounts(b.Index, since)
+		b.counts = append(slices.Delete(b.counts, 1, max(1, len(b.counts)+1-b.fleet.library.windows)), c)
 	}
-	b.counts[i].seek(seq)
-	return b.counts[i]
+	c.seek(seq)
+	return c
 }

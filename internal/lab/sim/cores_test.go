@@ -98,7 +98,7 @@ func TestFitCosts(t *testing.T) {
 	}})
 	f.RunUntil(f.Now().Add(time.Minute))
 	mix := operators.Reference
-	mix.Operators, mix.Duration = 400, time.Minute
+	mix.Operators, mix.Duration, mix.Dashboards = 400, time.Minute, 0
 	var regions []string
 	for _, site := range f.config.Sites {
 		regions = append(regions, site.Region)

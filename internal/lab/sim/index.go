@@ -80,12 +80,16 @@ type library struct {
 	workload *workload.Workload
 	// indexes is by catalogue. Each is made when it is first needed.
 	indexes map[uint32]func() *index
+	// windows is how many windows each branch keeps counts for.
+	windows int
 }
 
 func newLibrary(w *workload.Workload, secret item.Secret, d *directories) *library {
 	lengths, all := map[uint32]int{}, map[uint32]func() *index{}
+	bytes := 1
 	for _, b := range w.Branches {
 		for _, shelf := range b.Shelves {
+			bytes += 4 * counters * shelf.Len
 			lengths[shelf.Catalogue] = max(lengths[shelf.Catalogue], shelf.Len)
 		}
 	}
@@ -101,7 +105,7 @@ func newLibrary(w *workload.Workload, secret item.Secret, d *directories) *libra
 			return x
 		})
 	}
-	return &library{d, w, all}
+	return &library{d, w, all, min(max(windowMemory/bytes, fewestWindows), mostWindows)}
 }
 
 // orderOf returns the places of some ids in order of id, and where each value of Hi >> shift starts among them.

@@ -216,6 +216,7 @@ func (tr *trial) regions() (regions []string) {
 func (tr *trial) askAll() {
 	dice, w, mix := tr.dice, tr.config.Workload, operators.Reference
 	mix.Duration, mix.First, mix.Incidents = tr.end.Sub(tr.Now()), pick(dice, 0, 0.2, 0.2, 0.8), 0
+	mix.Dashboards, mix.Rushes = 0, 0
 	mix.Speed = spread(dice, 30, 600) / mix.Duration.Seconds() * 180 / float64(mix.Operators)
 	if dice.IntN(8) == 0 {
 		mix.Overload = operators.Overload{Rate: spread(dice, 50, 1000), At: mix.Duration / 2, For: time.Second / 2}

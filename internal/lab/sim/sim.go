@@ -29,6 +29,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // Start is how long after Midnight a fleet starts, with today's traffic loaded.
@@ -48,6 +49,8 @@ type Config struct {
 	Port         netmodel.PortShape
 	Memory       int
 	Seed         uint64
+	// Hour is the length of the fleet's hour, which sets the steps of a sliding window. 0: an hour.
+	Hour time.Duration
 	// Each coordinator has so many Cores, at least one, on which its work has these Costs.
 	Cores int
 	Costs Costs
@@ -205,6 +208,10 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 			done(nil, err)
 			return
 		}
+		if q.Last > 0 {
+			hour := int64(cmp.Or(f.config.Hour, time.Hour) / time.Second)
+			q.Since = time.Unix(window.At(f.time(), hour).Floor(f.time().Add(-q.Last)), 0).UTC()
+		}
 		p, question := coordinators[tried].process, scheduled(q, asker)
 		if p == nil {
 			try(tried+1, err)
@@ -218,6 +225,7 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 				done(nil, err)
 			default:
 				a := outcome.Top(question, q.By)
+				outcome.AddCounters(a, question, workload.CounterNames[:])
 				a.Since, a.Until = windowEnd(q.Since), windowEnd(q.Until)
 				done(a, nil)
 			}
@@ -238,6 +246,9 @@ func scheduled(q client.Question, asker string) *schedule.Question {
 	s := &schedule.Question{
 		Selection: item.Selection{Counter: slices.Index(workload.CounterNames[:], q.By), Prefix: q.Prefix, Since: max(0, q.Since.Unix()), Until: max(0, q.Until.Unix())},
 		K:         q.K, Wait: q.Wait, MaxAge: q.MaxAge, TPUT: q.Plan == "tput", Alpha: q.Alpha, Cold: q.Cold, Explain: q.Explain, Asker: asker,
+	}
+	for _, name := range q.Also {
+		s.Also = s.Also.With(slices.Index(workload.CounterNames[:], name))
 	}
 	for _, where := range q.Where {
 		if s.Where == nil {

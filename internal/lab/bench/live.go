@@ -1,0 +1,119 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/operators"
+)
+
+var errRefused = errors.New("refused (HTTP 429)")
+
+// noRetry turns a refusal into an error that a client does not wait out, so that
+// it counts as a refusal and not as a slow answer. Other coordinators are still tried.
+type noRetry struct{ *http.Transport }
+
+func newTransport(roots *x509.CertPool) noRetry {
+	return noRetry{&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute}}
+}
+
+func (t noRetry) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := t.Transport.RoundTrip(request)
+	if err != nil || reply.StatusCode != http.StatusTooManyRequests {
+		return reply, err
+	}
+	defer reply.Body.Close()
+	_, _ = io.Copy(io.Discard, reply.Body) // only so that the connection can be used again
+	return nil, errRefused
+}
+
+// A liveFleet is the testbed of real processes.
+type liveFleet struct {
+	host *Host
+	// hosts has this host, and then the slices.
+	hosts []control
+	// clients[asker][i] tries coordinator i first.
+	clients  [operators.Askers][]*client.Client
+	underway sync.WaitGroup
+}
+
+// A control sets the faults of a host, here or over the network. Its methods are those of a testbed.
+type control interface {
+	mend(ctx context.Context, next Conditions) error
+	inflict(ctx context.Context, c Conditions) error
+}
+
+func (f *liveFleet) makeClients() error {
+	access, urls := f.host.fleet.Access, f.host.fleet.CoordinatorURLs
+	for asker := range operators.Askers {
+		transport := newTransport(access.RootCAs)
+		// A coordinator on loopback has no tokens, and tells askers apart by their addresses.
+		if asker != operators.Staff && strings.HasPrefix(urls[0], "http://127.") {
+			transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+byte(asker))}}).DialContext
+		}
+		for i := range urls {
+			c, err := client.New(client.Config{Servers: slices.Concat(urls[i:], urls[:i]), Token: access.TokenOf(asker), Transport: transport})
+			if err != nil {
+				return err
+			}
+			f.clients[asker] = append(f.clients[asker], c)
+		}
+	}
+	return nil
+}
+
+func (f *liveFleet) closeClients() {
+	for _, c := range slices.Concat(f.clients[:]...) {
+		c.Close()
+	}
+}
+
+func (*liveFleet) now() time.Time { return time.Now() }
+
+func (*liveFleet) sleepUntil(ctx context.Context, t time.Time) bool { return sleepUntil(ctx, t) }
+
+func (f *liveFleet) send(ctx context.Context, a operators.Ask, limit time.Duration, done func(*client.Answer, error)) {
+	f.underway.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		clients := f.clients[a.Asker]
+		done(clients[a.Operator%len(clients)].Top(ctx, a.Question))
+	})
+}
+
+func (f *liveFleet) awaitReplies() { f.underway.Wait() }
+
+func (f *liveFleet) mend(ctx context.Context, next Conditions) error {
+	_, err := each(ctx, f.hosts, func(ctx context.Context, h control) (any, error) { return nil, h.mend(ctx, next) })
+	return err
+}
+
+func (f *liveFleet) inflict(ctx context.Context, c Conditions) error {
+	_, err := each(ctx, f.hosts, func(ctx context.Context, h control) (any, error) { return nil, h.inflict(ctx, c) })
+	return err
+}
+
+// releaseSlices stops the slices, or leaves them without faults, even if the run was interrupted.
+// It ignores a slice that cannot be reached: the results stand without it.
+func (f *liveFleet) releaseSlices(ctx context.Context, stop bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+	defer cancel()
+	_, _ = each(ctx, f.hosts[1:], func(ctx context.Context, h control) (any, error) {
+		if stop {
+			_ = h.(sliceControl).post(ctx, "/stop", Conditions{})
+		} else {
+			_ = h.inflict(ctx, Conditions{})
+		}
+		return nil, nil
+	})
+}
