@@ -45,7 +45,9 @@ type Call struct {
 	parts  []part
 	ended  bool
 	// paged counts the bytes of the pages so far. If paused, the next is not wanted yet.
+	// A list comes in order of id, so its last id tells what part has been listed.
 	paged  int
+	listed float64
 	paused bool
 	// abandoned is when it began to linger.
 	abandoned time.Time

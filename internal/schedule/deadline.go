@@ -30,6 +30,9 @@ const (
 	stragglers = 50
 	// leastRound is the time that a round gets if it starts near its job's deadline, or after it.
 	leastRound = 5 * time.Second
+	// Long lists are merged in step, so the others stand still behind the slowest. Once laggingAfter
+	// of the round's time has gone, they go on without one that has been too slow to end by the deadline.
+	laggingAfter = 2.0 / 3
 	// reviewEvery is how often the open calls are looked at.
 	reviewEvery = 50 * time.Millisecond
 )
@@ -53,10 +56,13 @@ func (s *Scheduler) endRounds(now time.Time) {
 			continue
 		}
 		if !now.Before(r.deadline) {
-			s.giveUp(now, r, true)
+			s.giveUp(now, r, anyCall)
 			continue
 		}
-		grace := max(leastGrace, r.heard.Sub(r.start)/4)
+		grace := leastGrace
+		if !r.paged {
+			grace = max(grace, r.heard.Sub(r.start)/4)
+		}
 		review := later(later(r.heard, s.resumed).Add(grace), r.reviewed.Add(reviewEvery))
 		if !now.Before(review) {
 			s.review(now, r)
@@ -68,18 +74,16 @@ func (s *Scheduler) endRounds(now time.Time) {
 
 // review gives up on a round's open calls if they are not worth waiting for, unless someone has asked to wait.
 func (s *Scheduler) review(now time.Time, r *round) {
-	if s.isWorthWaiting(now, r) {
-		return
-	}
-	j := r.job
-	left := j.waitUntil.Sub(now)
-	// Lists are merged in step, so the others stand still behind one that has stalled. They keep a third of the time.
-	blocksLists := len(r.paused) > 0 && now.Sub(r.heard) > 2*left
-	if left <= 0 || blocksLists {
-		s.giveUp(now, r, false)
-	} else if j.cost.seconds() > 0 {
+	j, gone := r.job, now.Sub(r.start).Seconds()/r.deadline.Sub(r.start).Seconds()
+	worthWaiting := s.isWorthWaiting(now, r)
+	switch {
+	case !worthWaiting && !now.Before(j.waitUntil):
+		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
+	case len(r.paused) > 0 && gone > laggingAfter:
+		s.giveUp(now, r, func(c *Call) bool { return c != nil && !c.paused && c.listed < gone })
+	case !worthWaiting && j.cost.seconds() > 0:
 		// The job is only waiting, and takes nothing from the others.
-		j.cost, s.reordered = cost{}, true
+		j.cost, s.reordered = cost{breadth: j.cost.breadth}, true
 	}
 }
 
@@ -117,11 +121,13 @@ func (s *Scheduler) isFailing(now time.Time, c *Call) bool {
 	return s.isOverworked(c) || b.Slowed || stalledEarlier
 }
 
-// giveUp lists a round's open members as late: all of them, or all but the lists that are only waiting for the others.
-func (s *Scheduler) giveUp(now time.Time, r *round, all bool) {
+func anyCall(*Call) bool { return true }
+
+// giveUp lists some of a round's open members as late. The call of one whose read has not left is nil.
+func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 	var late []int
 	for member, c := range r.calls {
-		if r.awaited[member] && (all || c == nil || !c.paused) {
+		if r.awaited[member] && which(c) {
 			late = append(late, member)
 		}
 	}

@@ -322,7 +322,7 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 // drop ends a job, finished or not.
 func (s *Scheduler) drop(now time.Time, j *job) {
 	if j.round != nil {
-		s.giveUp(now, j.round, true)
+		s.giveUp(now, j.round, anyCall)
 	}
 	// Calls that are still open refer to the job, and must not keep its replies alive.
 	j.over, j.plan, j.planned, j.make, j.finish = true, nil, nil, nil, nil

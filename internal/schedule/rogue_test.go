@@ -167,10 +167,10 @@ func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := flatWorld()
-			w.sites[0].lie = lie
+			w.sites[0].lie, w.sites[0].queued = lie, true
 			// TPUT pages even short lists. It is given the time of any other question.
 			q := &Question{K: 3, TPUT: true, Alpha: 0.5}
-			w.after(time.Second, func() { q.job.end = q.job.start.Add(defaultBudget * 3 / 2) })
+			w.after(time.Second, func() { q.job.deadline = q.job.start.Add(defaultBudget * 3 / 2) })
 			a, _ := w.await(t, q)
 			if wantOnlyTheRogueMissing(t, a); (a.Missing[0].Violation != "") != (name == "empty pages") {
 				t.Errorf("%+v", a.Missing)
@@ -249,16 +249,33 @@ func TestEvenTheOldestJobKeepsWithinTheMemory(t *testing.T) {
 }
 
 func TestABranchThatOnlySaysItIsWorkingIsGivenUp(t *testing.T) {
-	for name, announced := range map[string]int{"working": 0, "announcing a long reply": 16 << 20} {
-		w := rogueWorld(Config{NoUpkeep: true}, 100)
-		w.await(t, &Question{K: 3})
-		w.sites[0].working, w.sites[0].delay, w.sites[0].announces = true, time.Hour, announced
-		for _, most := range []time.Duration{6 * time.Second, time.Second} {
-			a, wait := w.await(t, &Question{K: 3})
-			if wantOnlyTheRogueMissing(t, a); wait > most {
-				t.Errorf("%s: the wait is %v, want at most %v", name, wait, most)
-			}
+	w := rogueWorld(Config{NoUpkeep: true}, 100)
+	w.await(t, &Question{K: 3})
+	w.sites[0].working, w.sites[0].delay = true, time.Hour
+	for _, most := range []time.Duration{6 * time.Second, time.Second} {
+		a, wait := w.await(t, &Question{K: 3})
+		wantOnlyTheRogueMissing(t, a)
+		if wait > most {
+			t.Errorf("the wait is %v, want at most %v", wait, most)
 		}
+	}
+}
+
+// A coordinator that has stood still gives its rounds more time. One that does so every few seconds, as on
+// a host that is swapping, must still answer when a branch says that it is working and never replies.
+func TestAQuestionEndsThoughTheCoordinatorStallsAgainAndAgain(t *testing.T) {
+	w := rogueWorld(Config{}, 20)
+	w.run(time.Minute)
+	w.sites[0].working, w.sites[0].delay = true, time.Hour
+	start, answered := w.now, false
+	w.answered = func(Answer) { answered = true }
+	w.Ask(w.now, &Question{K: 3, Cold: true})
+	for !answered && w.now.Sub(start) < 15*time.Minute {
+		w.run(3300 * time.Millisecond)
+		w.now = w.now.Add(700 * time.Millisecond)
+	}
+	if took := w.now.Sub(start); took > 2*time.Minute {
+		t.Errorf("after %v, of which the coordinator ran for four fifths, the question is answered: %v", took, answered)
 	}
 }
 
@@ -272,10 +289,11 @@ func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
 	for i := range 10 {
 		q := &Question{Selection: item.Selection{Prefix: fmt.Sprint("/", i, "/")}, K: 3}
 		w.await(t, q)
-		q.view.reports[0].Report, views = huge, append(views, q.view)
-		q.view.measure()
+		v := q.job.view
+		v.reports[0].Report, views = huge, append(views, v)
+		v.measure()
 	}
-	w.evict(w.now, 0)
+	w.makeRoom(w.now, 0)
 	for _, v := range views {
 		if v.report(1) == nil {
 			t.Errorf("%s has lost an honest report", v.key.Prefix)
@@ -285,30 +303,6 @@ func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
 	}
 	if w.cacheBytes() > w.memory() {
 		t.Errorf("the views hold %d bytes of %d", w.cacheBytes(), w.memory())
-	}
-}
-
-// After a restart, all the questions that have waited are admitted at once, and no view has its bases.
-func TestAdmittedQuestionsTakeTurnsAtThePort(t *testing.T) {
-	w := rogueWorld(Config{NoUpkeep: true}, 300)
-	w.port = Port{Packets: 10_000, Bytes: 100_000}
-	w.observe()
-	exact := 0
-	w.answered = func(a Answer) {
-		if a.Err == nil && a.Outcome.verdict.Exact() {
-			exact++
-		}
-	}
-	var together int
-	w.sent = func([]*Call) {
-		together = max(together, len(slices.DeleteFunc(slices.Clone(w.jobs), func(j *job) bool { return len(j.rounds) == 0 })))
-	}
-	const questions = 12
-	for range questions {
-		w.Ask(w.now, &Question{K: 30, Cold: true, Admitted: true})
-	}
-	if w.run(time.Minute); exact != questions || together > questions/2 {
-		t.Errorf("%d answers were exact, and %d jobs were under way together", exact, together)
 	}
 }
 

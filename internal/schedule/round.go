@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ type round struct {
 	// reviewed is when the open calls were last looked at.
 	heard, reviewed time.Time
 
-	// links has the seconds that each reply so far has taken of its link, and port those that the calls have taken of the port.
+	// links has the seconds that each member's read takes of its link: as planned, until its reply is whole.
+	// port has those that the calls have taken of the port.
 	links []float64
 	port  float64
 }
@@ -49,14 +51,13 @@ func (s *Scheduler) startRounds(now time.Time) {
 func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned, n := j.planned, len(j.members)
 	r := &round{
-		job: j, paged: planned.Paged, reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n),
+		job: j, paged: planned.Paged, reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
 		start: now, heard: now, deadline: later(j.deadline, now.Add(leastRound)),
 	}
 	j.planned, j.round = nil, r
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
-	var expected cost
-	links, takes := make([]float64, 0, n), make([]float64, n)
+	expected, takes := cost{}, make([]float64, n)
 	for member, read := range r.reads {
 		if read == nil {
 			continue
@@ -68,7 +69,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		}
 		l := s.usualLink(b)
 		r.awaited[member], r.unsent, takes[member] = true, append(r.unsent, member), l.Seconds(read.Down, read.Up)
-		links, expected.port = append(links, linkSeconds(l, read.Down, read.Up)), expected.port+s.Port.seconds(read.Down, read.Up)
+		r.links[member], expected.port = linkSeconds(l, read.Down, read.Up), expected.port+s.Port.seconds(read.Down, read.Up)
 		if p := (part{r, member, read}); p.mayShare() {
 			b.sharing = append(b.sharing, p)
 		}
@@ -81,7 +82,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		return
 	}
 
-	expected.links = slowest(links)
+	expected.links = slowest(slices.Clone(r.links))
 	j.cost = j.reserved.minus(j.spent).atLeast(expected)
 	// A transfer that only a long wait allows would hold up every other question for as long.
 	if j.class <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
@@ -104,7 +105,7 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		return
 	}
 	r.describe().BytesReceived += int64(got.Bytes)
-	if r.paged || r.open > r.asked/stragglers {
+	if r.open > r.asked/stragglers {
 		r.heard = now
 	}
 	if got.Reply != nil {
@@ -117,12 +118,15 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		}
 	}
 	if got.Absence == nil && got.Reply.More {
+		if listed := got.Reply.Listed; len(listed) > 0 {
+			c.listed = float64(listed[len(listed)-1].ID.Hi) / math.MaxUint64
+		}
 		r.paused, c.paused, c.paged = append(r.paused, c), true, c.paged+got.Bytes
 		s.resume(r)
 		return
 	}
 	if got.Absence == nil {
-		r.links = append(r.links, linkSeconds(s.usualLink(c.branch), p.read.Down, float64(c.paged+got.Bytes)))
+		r.links[p.member] = linkSeconds(s.usualLink(c.branch), p.read.Down, float64(c.paged+got.Bytes))
 	}
 	s.settle(now, r, p.member, got.Absence)
 }

@@ -19,7 +19,7 @@ import (
 //
 //	start [upkeep] [port=PACKETS] [port-bytes=N] [memory=KiB] [planning=D]
 //	add n=N rtt=D kbps=N [region=R] [keys=N]
-//	set FIRST [LAST] [silent] [working] [signs-after=D] [trickles] [repeats] [delay=D] [extra-rtt=D] [rtt=D] [kbps=N] [miss=P] [down] [restart]
+//	set FIRST [LAST] [silent] [working] [queued] [repeats] [delay=D] [extra-rtt=D] [rtt=D] [kbps=N] [slowed] [down] [restart]
 //	    gives those branches just these faults
 //	ask TAG [k=N] [prefix=P] [region=R] [wait=D] [max-age=D] [asker=A] [n=N]
 //	withdraw TAG
@@ -83,10 +83,9 @@ func (s *script) set() {
 		}
 		epoch := site.Epoch
 		site.Branch, site.silent, site.working = s.healthy[i], s.HasArg("silent"), s.HasArg("working")
-		site.queued = s.HasArg("queued")
-		site.repeats, site.trickles, site.signsAfter = s.HasArg("repeats"), s.HasArg("trickles"), arg(s, "signs-after", time.Duration(0))
+		site.queued, site.repeats, site.Slowed = s.HasArg("queued"), s.HasArg("repeats"), s.HasArg("slowed")
 		site.delay, site.extraRTT = arg(s, "delay", time.Duration(0)), arg(s, "extra-rtt", time.Duration(0))
-		site.Link.RTT, site.Miss = arg(s, "rtt", seconds(site.Link.RTT)).Seconds(), arg(s, "miss", site.Miss)
+		site.Link.RTT = arg(s, "rtt", seconds(site.Link.RTT)).Seconds()
 		site.Link.Up = arg(s, "kbps", site.Link.Up/125) * 125
 		if site.Link.Down = site.Link.Up; s.HasArg("down") {
 			site.Absence = &Absence{Reason: client.Unreachable}
@@ -135,7 +134,7 @@ func (s *script) run() {
 				for _, p := range c.parts {
 					purposes = append(purposes, p.round.describe().Purpose)
 				}
-				kind := []string{"urgent", "ordinary", "background", "exempt"}[c.Class] + " " + strings.Join(purposes, "+")
+				kind := []string{"urgent", "ordinary", "exempt", "background"}[c.Class] + " " + strings.Join(purposes, "+")
 				kinds[kind] = append(kinds[kind], c.Place)
 			}
 			for _, kind := range slices.Sorted(maps.Keys(kinds)) {

@@ -19,6 +19,7 @@ func TestWatchesYieldToAListThatIsOverdue(t *testing.T) {
 		w.add(200*time.Millisecond, 1000, "west", 100)
 	}
 	w.run(20 * time.Second)
+	w.sites[0].queued = true
 	w.sites[0].lie = func(ask *wire.Ask, _ *wire.Tell) time.Duration {
 		return map[bool]time.Duration{true: 10 * time.Second}[ask.Paged]
 	}
@@ -28,7 +29,7 @@ func TestWatchesYieldToAListThatIsOverdue(t *testing.T) {
 		for _, c := range calls {
 			if c.Paged && c.Place == 0 {
 				list = c
-			} else if c.Reads.Reads[0].Ask.Rising != 0 && list != nil && w.now.After(list.Due) {
+			} else if c.Reads.Reads[0].Ask.Rising != 0 && list != nil && w.now.Sub(w.open[list]) > time.Second {
 				watches[fmt.Sprint(w.sites[c.Place].Name, map[bool]string{false: " during", true: " after"}[list.ended])]++
 			}
 		}
@@ -163,33 +164,6 @@ func TestAViewsNewNamesAreSentBeforeItsSecondQuestion(t *testing.T) {
 	}
 }
 
-func TestAQuestionThatHasWaitedInVainLeavesAFewSurvivorsToARefresh(t *testing.T) {
-	w := newWorld(Config{})
-	for range 20 {
-		w.add(600*time.Millisecond, 1000, "west", 100)
-	}
-	w.run(time.Minute)
-	ask := func(newKey string, wait time.Duration, rounds int, listed bool) {
-		t.Helper()
-		if newKey != "" {
-			w.sites[1].counts[newKey] = 10_000_000
-		}
-		a, _ := w.await(t, &Question{K: 10, Wait: wait})
-		found := slices.ContainsFunc(a.Items, func(row client.Item) bool { return row.Key == newKey })
-		if a.Rounds != rounds || found != listed || !found && *a.UnlistedUpper < 10_000_000 {
-			t.Errorf("with %q it took %d rounds to %+v", newKey, a.Rounds, a)
-		}
-	}
-	// The first round is as slow as if it had lost a branch, but the answer can be exact.
-	w.sites[0].delay = 500 * time.Millisecond
-	ask("/0/exact", 0, 2, true)
-	w.sites[0].silent = true
-	ask("/0/hurried", 0, 1, false)
-	w.run(5 * time.Second)
-	ask("/0/hurried", 0, 1, true)
-	ask("/0/patient", 3*time.Second, 2, true)
-}
-
 func TestAViewHearsABranchThatWasAwayBeforeItsSecondQuestion(t *testing.T) {
 	w := newWorld(Config{})
 	for range 4 {
@@ -237,5 +211,68 @@ func TestAFamiliarAnswerDoesNotWaitForTheNextGuess(t *testing.T) {
 	w.run(10 * time.Second)
 	if answers != 1 || v.guess == old || v.guess == nil || len(w.jobs) > 0 || w.jobBytes != 0 {
 		t.Errorf("%d answers; the guess went from %p to %p; %d jobs hold %d bytes", answers, old, v.guess, len(w.jobs), w.jobBytes)
+	}
+}
+
+// A job keeps its members when the roster changes, so its next round may have a read for a branch
+// that has left. That branch has no rates any more, and the round must not be charged by them.
+func TestUpkeepGoesOnAfterABranchLeavesTheRosterInMidJob(t *testing.T) {
+	for _, leaves := range []bool{false, true} {
+		t.Run(fmt.Sprint("leaves=", leaves), func(t *testing.T) {
+			w := newWorld(Config{})
+			w.planning = 20 * time.Millisecond
+			for range 4 {
+				w.add(400*time.Millisecond, 512, "west", 100)
+			}
+			w.run(time.Minute)
+			isRefresh := func(j *job) bool { return j.view != nil && len(j.questions) == 0 }
+			for !slices.ContainsFunc(w.jobs, isRefresh) {
+				w.run(10 * time.Millisecond)
+			}
+			if leaves {
+				w.sites = w.sites[:3]
+				w.observe()
+			}
+			w.run(surveyLife + 10*time.Minute)
+			if age := w.now.Sub(w.standingView(0).read); age > 2*standingRefresh {
+				t.Errorf("the standing view was last refreshed %v ago; the allowance is %.3g s", age.Round(time.Second), w.allowance)
+			}
+			if age := w.now.Sub(w.counters[0].surveyed[0]); age > surveyLife {
+				t.Errorf("the last survey was %v ago", age.Round(time.Second))
+			}
+		})
+	}
+}
+
+// The fleet has four branches throughout, but each is replaced in turn by one with a new name.
+func TestBranchesThatHaveLeftTheRosterAreForgotten(t *testing.T) {
+	w := newWorld(Config{})
+	for range 4 {
+		w.add(200*time.Millisecond, 1000, "west", 300)
+	}
+	held := func() (reports int) {
+		for _, r := range w.standingView(0).reports {
+			if r.Report != nil {
+				reports++
+			}
+		}
+		return reports
+	}
+	for i := range 30 {
+		w.sites[i%4].Name, w.sites[i%4].Epoch = fmt.Sprintf("b%02d-%d", i%4, i), uint64(i+2)
+		f := Fleet{RosterVersion: int64(100 + i), Labels: []string{"region"}}
+		for _, s := range w.sites {
+			f.Branches = append(f.Branches, s.Branch)
+		}
+		w.Observe(f)
+		w.await(t, &Question{K: 10})
+		w.run(15 * time.Minute)
+	}
+	if n := held(); n > 3*len(w.sites) {
+		t.Errorf("after seven hours a view of %d branches holds the reports of %d", len(w.sites), n)
+	}
+	w = w.restart(t, w.Unsaved(w.now, true))
+	if n := held(); n > 3*len(w.sites) {
+		t.Errorf("and after a restart those of %d", n)
 	}
 }

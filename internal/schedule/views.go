@@ -296,9 +296,8 @@ func (s *Scheduler) widerThan(v *view) (wider []*view) {
 // difference is the size of the reply, or 0 if it had no base.
 func (v *view) keep(number int, r *report.Report, pin uint64, difference int) {
 	v.reports = append(v.reports, make([]kept, max(0, number+1-len(v.reports)))...)
-	// Leaders alone are kept only for want of anything better.
 	old := v.reports[number]
-	if old.Report == nil || pin >= old.pin && (r.IsBaseFor(r.Snapshot.Epoch) || !old.IsBaseFor(r.Snapshot.Epoch)) {
+	if old.Report == nil || pin >= old.pin {
 		k := kept{Report: r, pin: pin}
 		if old.Report != nil {
 			k.bytes, k.seconds = float32(difference), float32(r.Snapshot.TakenAtMillis-old.Snapshot.TakenAtMillis)/1000

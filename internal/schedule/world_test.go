@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,8 +23,10 @@ type world struct {
 	port        Port
 	planning    time.Duration
 	events      []event
-	// open has the calls that have been sent and have not ended.
-	open map[*Call]bool
+	// open has the calls that have been sent and have not ended, each with when it or its last page was asked for.
+	open map[*Call]time.Time
+	// flowing has those whose reply is on its way in.
+	flowing map[*Call]bool
 	// nextPage sends more of a paged call.
 	nextPage map[*Call]func()
 	// sent, cancelled and answered are told of what the scheduler does.
@@ -43,34 +44,42 @@ type site struct {
 	Branch
 	counts   map[string]uint64
 	reporter *report.Reporter
-	// A silent site loses what is sent to it. Any other works on each read for delay, and says so if working.
-	silent, working bool
-	delay           time.Duration
+	// A silent site loses what is sent to it, which the link sends again every repairEvery.
+	// Any other takes delay over each read. Meanwhile it may say that it is working, or that the reply is queued on the link.
+	silent, working, queued bool
+	delay                   time.Duration
 	// A site that repeats sends each reply again at once, and a round trip later.
 	repeats bool
 	// extraRTT is part of the round trip that the coordinator has not learned.
 	extraRTT time.Duration
-	// Its first sign comes signsAfter a round trip, or by default a tenth of a second.
-	signsAfter time.Duration
-	// If it trickles, each sign is one more byte of its reply.
-	trickles bool
-	// If it is queued, its signs say that the link holds its reply up.
-	queued bool
-	// A working site announces a reply of so many bytes. With anyPrefix it ignores the question's.
-	announces int
+	// With anyPrefix it ignores the question's.
 	anyPrefix bool
 	// lie, if set, changes each page that it sends, and says how much later the page comes.
 	lie func(*wire.Ask, *wire.Tell) time.Duration
 }
 
-const testPageBytes = 1 << 10
+const testPageBytes, repairEvery = 1 << 10, 700 * time.Millisecond
 
 func newWorld(config Config) *world {
 	origin := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	config.Secret, config.Counters = reporttest.Secret, 1
-	return &world{
-		Scheduler: New(config), origin: origin, now: origin, open: map[*Call]bool{}, nextPage: map[*Call]func(){},
+	w := &world{
+		origin: origin, now: origin, open: map[*Call]time.Time{}, flowing: map[*Call]bool{}, nextPage: map[*Call]func(){},
 		sent: func([]*Call) {}, cancelled: func([]*Call) {}, answered: func(Answer) {},
+	}
+	config.Progress = w.progress
+	w.Scheduler = New(config)
+	return w
+}
+
+func (w *world) progress(c *Call) Progress {
+	switch s, waited := w.sites[c.Place], w.now.Sub(w.open[c]); {
+	case s.queued || w.flowing[c]:
+		return Progress{}
+	case s.working:
+		return Progress{Work: max(0, waited-seconds(s.Link.RTT))}
+	default:
+		return Progress{Silence: waited}
 	}
 }
 
@@ -78,7 +87,7 @@ func newWorld(config Config) *world {
 func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 	rate, name := float64(kbps)*125, fmt.Sprintf("b%02d", len(w.sites))
 	s := &site{counts: map[string]uint64{}, reporter: report.NewReporter(reporttest.Secret, testPageBytes), Branch: Branch{
-		Name: name, Labels: map[string]string{"region": region}, Epoch: 1, Nominal: rate, Miss: 2e-6,
+		Name: name, Labels: map[string]string{"region": region}, Epoch: 1, Nominal: rate,
 		Link: plan.Link{RTT: rtt.Seconds(), Up: rate, Down: rate, UpCredit: 8 * rate, DownCredit: 8 * rate, Share: 0.4},
 	}}
 	for i := range keys {
@@ -128,9 +137,11 @@ func (w *world) step() time.Time {
 		w.sent(actions.Send)
 	}
 	for _, c := range actions.Send {
-		w.send(c)
+		w.open[c] = w.now
+		w.send(c, w.sites[c.Place])
 	}
 	for _, c := range actions.Resume {
+		w.open[c] = w.now
 		w.nextPage[c]()
 	}
 	if len(actions.Cancel) > 0 {
@@ -150,9 +161,9 @@ func (w *world) step() time.Time {
 }
 
 // send serves a call.
-func (w *world) send(c *Call) {
-	s := w.sites[c.Place]
-	if w.open[c] = true; s.silent {
+func (w *world) send(c *Call, s *site) {
+	if _, open := w.open[c]; open && s.silent {
+		w.after(repairEvery, func() { w.send(c, s) })
 		return
 	}
 	var parts []Part
@@ -178,29 +189,18 @@ func (w *world) send(c *Call) {
 		}
 	}
 	trip := seconds(s.Link.RTT+float64(proto.Size(c.Reads))/s.Link.Down) + s.extraRTT
-	for sign := cmp.Or(s.signsAfter, 100*time.Millisecond); s.working && sign < min(s.delay, time.Minute); sign += 300 * time.Millisecond {
-		w.after(trip+sign, func() {
-			if w.open[c] && s.trickles {
-				w.Progressed(w.now, w.now, c, c.received+1, s.announces)
-			} else if w.open[c] && s.queued {
-				w.Progressed(w.now, time.Time{}, c, 0, s.announces)
-			} else if w.open[c] {
-				w.Progressed(w.now, w.now, c, 0, s.announces)
-			}
-		})
-	}
 	if c.Paged {
 		w.nextPage[c] = func() {
 			page, delay := parts[:1], delays[0]
 			parts, delays = parts[1:], delays[1:]
-			w.after(trip+s.delay+delay+seconds(float64(page[0].Bytes)/s.Link.Up), func() { w.Replied(w.now, c, page) })
+			w.flow(c, trip+s.delay+delay, float64(page[0].Bytes)/s.Link.Up, func() { w.Replied(w.now, c, page) })
 			trip = 0
 		}
 		w.nextPage[c]()
 		return
 	}
-	w.after(trip+s.delay+seconds(float64(bytes)/s.Link.Up), func() {
-		if w.open[c] {
+	w.flow(c, trip+s.delay, float64(bytes)/s.Link.Up, func() {
+		if _, open := w.open[c]; open {
 			delete(w.open, c)
 			w.Replied(w.now, c, parts)
 		}
@@ -208,6 +208,15 @@ func (w *world) send(c *Call) {
 			w.Replied(w.now, c, parts)
 			w.after(trip, func() { w.Replied(w.now, c, parts) })
 		}
+	})
+}
+
+// flow has a reply begin after some time, and be whole so many seconds later.
+func (w *world) flow(c *Call, begins time.Duration, takes float64, whole func()) {
+	w.after(begins, func() { w.flowing[c] = true })
+	w.after(begins+seconds(takes), func() {
+		delete(w.flowing, c)
+		whole()
 	})
 }
 

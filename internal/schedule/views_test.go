@@ -1,0 +1,82 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/report/reporttest"
+)
+
+// A branch that has dropped a view's base, and has few items, sends them all as leaders from then on.
+// They are a complete report, and the newest. The view must not go on bounding the branch by the older one.
+func TestAViewBoundsABranchByItsNewestReportAlthoughThatIsNoBase(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	w.add(300*time.Millisecond, 2000, "r", 1000)
+	w.add(300*time.Millisecond, 2000, "r", 0)
+	small := w.sites[1]
+	small.counts["/0/0"] = 1
+	ask := func() (answer *client.Answer) {
+		t.Helper()
+		w.answered = func(a Answer) {
+			if a.Err != nil {
+				t.Fatal(a.Err)
+			}
+			answer = a.Outcome.Ranking(a.Question, "")
+		}
+		w.Ask(w.now, &Question{K: 1, Selection: item.Selection{Prefix: "/0/"}})
+		w.run(10 * time.Second)
+		return answer
+	}
+	ask()
+	ask()
+
+	small.reporter, small.counts["/0/0"] = report.NewReporter(reporttest.Secret, testPageBytes), 5_000_000
+	var proven client.Item
+	for range 5 {
+		answer := ask()
+		if proven = answer.Items[0]; answer.Status != client.Exact || proven.Lower != 6_000_000 {
+			t.Fatalf("got %+v", answer)
+		}
+	}
+
+	small.Absence = &Absence{Reason: client.Unreachable}
+	w.observe()
+	if got := ask().Items[0]; got.Upper != nil && *got.Upper < proven.Lower {
+		t.Errorf("five exact answers gave %s the total %d, and now it has at most %d", proven.Key, proven.Lower, *got.Upper)
+	}
+}
+
+// Two rosters share a version if the store once lost one of them, and a running coordinator may go from one to the other.
+func TestReportsStayWithTheirBranchWhenTheRosterChangesWithinAVersion(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	for range 3 {
+		w.add(300*time.Millisecond, 2000, "r", 0)
+	}
+	all := w.sites
+	all[0].counts["/of-b00"], all[1].counts["/of-b01"] = 1000, 5
+	ask := func() (answer *client.Answer) {
+		w.answered = func(a Answer) {
+			if a.Err != nil {
+				t.Fatal(a.Err)
+			}
+			answer = a.Outcome.Ranking(a.Question, "")
+		}
+		w.observe()
+		w.Ask(w.now, &Question{K: 1})
+		w.run(10 * time.Second)
+		return answer
+	}
+	w.sites = all[:2]
+	ask()
+
+	// The world takes the number of branches for the version.
+	w.sites, all[1].Absence = all[1:], &Absence{Reason: client.Unreachable}
+	for _, it := range ask().Items {
+		if it.Key != "/of-b01" {
+			t.Errorf("no branch on the roster has ever had %s, which is said to have at least %d, and certain=%v", it.Key, it.Lower, it.Certain)
+		}
+	}
+}
