@@ -35,6 +35,8 @@ const (
 	gatherFactor = 3
 	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
 	mostPins = wire.MaxPins - mostUpkeepJobs
+	// Jobs with a long wait may hold lastingPins, and one asker three times as many of those as it leaves free.
+	lastingPins = mostPins * 7 / 8
 )
 
 // ErrBusy means that the coordinator cannot answer a question within its budget.
@@ -187,8 +189,7 @@ func (s *Scheduler) admits(now time.Time, j *job) bool {
 			}
 		}
 	}
-	// Lasting jobs may hold half of the pins, and one asker no more of those than it leaves free.
-	if j.isLasting() && own >= mostPins/2-lasting {
+	if j.isLasting() && own >= 3*(lastingPins-lasting) {
 		return false
 	}
 	// Whether it is too large even on its own is for its plan to find out.

@@ -170,7 +170,7 @@ func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
 			w.sites[0].lie, w.sites[0].queued = lie, true
 			// TPUT pages even short lists. It is given the time of any other question.
 			q := &Question{K: 3, TPUT: true, Alpha: 0.5}
-			w.after(time.Second, func() { q.job.deadline = q.job.start.Add(defaultBudget * 3 / 2) })
+			w.after(0, func() { q.job.deadline = q.job.start.Add(defaultBudget * 3 / 2) })
 			a, _ := w.await(t, q)
 			if wantOnlyTheRogueMissing(t, a); (a.Missing[0].Violation != "") != (name == "empty pages") {
 				t.Errorf("%+v", a.Missing)

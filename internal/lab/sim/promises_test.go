@@ -406,7 +406,7 @@ func (tr *trial) calm() {
 		tr.within(20*time.Minute, "no question, job or call is left", func() bool {
 			oldest := p.scheduler.Usage().OldestJob
 			return len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && (oldest.IsZero() || oldest.After(quiet)) &&
-				!slices.ContainsFunc(p.open, func(c *call) bool { return !c.over && !origin.Add(c.started).After(quiet) })
+				!slices.ContainsFunc(slices.Collect(maps.Values(p.calls)), func(c *call) bool { return !origin.Add(c.started).After(quiet) })
 		})
 		last, raised, tries := client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, false, 0
 		check := func(a *client.Answer) {
