@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
@@ -86,7 +87,7 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 // explain turns the engine's errors that are the asker's business into problems.
 func explain(err error) error {
 	switch {
-	case errors.Is(err, schedule.ErrWhere), errors.Is(err, schedule.ErrWindow), errors.Is(err, engine.ErrAlsoByTPUT):
+	case errors.Is(err, answer.ErrWhere), errors.Is(err, schedule.ErrWindow), errors.Is(err, engine.ErrAlsoByTPUT):
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, schedule.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)

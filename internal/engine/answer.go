@@ -4,20 +4,19 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
-	"iter"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/answer"
 )
 
 // An Answer is a client.Answer whose snapshots are never put in a map. They are nearly all of a
 // large fleet's answer, and through a map and reflection they would take ten times as long to write.
 type Answer struct {
 	*client.Answer
-	snapshots iter.Seq2[string, schedule.Snapshot]
+	snapshots answer.Snapshots
 }
 
 // AppendJSON appends what encoding/json would make of the whole client.Answer, but with the snapshots

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/schedule"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -26,18 +26,18 @@ func fleetAnswer(branches int) (*Answer, *client.Answer) {
 		whole.Items = append(whole.Items, client.Item{Rank: i + 1, Key: fmt.Sprintf(`/video/"%d".mp4`, i), Total: &n, Lower: n, Upper: &n, Certain: true})
 	}
 	rest, random := *whole, rand.New(rand.NewPCG(1, 2))
-	names, snapshots := make([]string, branches), make([]schedule.Snapshot, branches)
+	names, snapshots := make([]string, branches), make([]answer.Snapshot, branches)
 	whole.Snapshots = map[string]client.Snapshot{}
 	for i := range names {
 		s := report.Snapshot{Epoch: random.Uint64() >> (i % 9), Seq: random.Uint64N(1e6), SinceSeq: uint64(i % 3), TakenAtMillis: 18e11 + random.Int64N(300)}
-		names[i], snapshots[i] = fmt.Sprintf("b%04d", i), schedule.Snapshot{Snapshot: s, HasSince: i%10 == 1}
+		names[i], snapshots[i] = fmt.Sprintf("b%04d", i), answer.Snapshot{Snapshot: s, HasSince: i%10 == 1}
 		named := client.Snapshot{Epoch: wire.FormatEpoch(s.Epoch), Seq: s.Seq, TakenAt: time.UnixMilli(s.TakenAtMillis).UTC()}
 		if snapshots[i].HasSince {
 			named.SinceSeq = &s.SinceSeq
 		}
 		whole.Snapshots[names[i]] = named
 	}
-	return &Answer{&rest, func(yield func(string, schedule.Snapshot) bool) {
+	return &Answer{&rest, func(yield func(string, answer.Snapshot) bool) {
 		for i := 0; i < branches && yield(names[i], snapshots[i]); i++ {
 		}
 	}}, whole

@@ -114,7 +114,7 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 		decoded[i] = r.call.Failed(absence)
 		for j, p := range told {
 			if decoded[i][j].Absence = p.Absence; p.Absence == nil {
-				decoded[i][j] = r.call.Read(j, p.Snapshot, p.Tell, r.Len()/len(told))
+				decoded[i][j] = r.call.Read(j, p.Page, r.Len()/len(told))
 			}
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/schedule"
@@ -197,9 +198,9 @@ func (e *Engine) advance(now time.Time) {
 			e.event(func(now time.Time) { e.scheduler.Computed(now, task) })
 		})
 	}
-	for _, answer := range actions.Answers {
-		if asker := e.askers[answer.Question]; asker != nil {
-			asker <- answer
+	for _, a := range actions.Answers {
+		if asker := e.askers[a.Question]; asker != nil {
+			asker <- a
 		}
 	}
 	if !actions.Wake.Equal(e.wake) {
@@ -209,7 +210,7 @@ func (e *Engine) advance(now time.Time) {
 }
 
 // ask waits for a question's outcome.
-func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*schedule.Outcome, error) {
+func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome, error) {
 	e.observeChanges()
 	answered := make(chan schedule.Answer, 1)
 	e.event(func(now time.Time) {
@@ -221,8 +222,8 @@ func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*schedule.Outco
 		e.scheduler.Withdraw(now, q)
 	})
 	select {
-	case answer := <-answered:
-		return answer.Outcome, answer.Err
+	case got := <-answered:
+		return got.Outcome, got.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-e.stopped:
@@ -244,27 +245,32 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 			return nil, ErrAlsoByTPUT
 		}
 	}
+	terms := q.Terms(arrived)
 	outcome, err := e.ask(ctx, q)
+	var a answer.Ranking
+	if err == nil {
+		a, err = outcome.Rank(terms, e.config.Counters)
+	}
 	if err != nil {
 		e.metrics.failed(err)
 		return nil, err
 	}
-	a, wait := outcome.Ranking(q, e.config.Counters[q.Selection.Counter]), time.Since(arrived)
-	outcome.AddCounters(a, q, e.config.Counters)
+	wait := time.Since(arrived)
 	if a.Explain != nil {
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}
-	e.metrics.answered(outcome.Kind(q), a, wait)
-	return &Answer{a, outcome.Snapshots()}, nil
+	e.metrics.answered(q.Kind(outcome), a.Answer, wait)
+	return &Answer{a.Answer, a.Snapshots}, nil
 }
 
 // Item returns every counter of the question's Key, in one round.
 func (e *Engine) Item(ctx context.Context, q *schedule.Question) (*client.ItemAnswer, error) {
+	terms := q.Terms(time.Now())
 	outcome, err := e.ask(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	return outcome.Item(q, e.config.Counters), nil
+	return outcome.Item(terms, e.config.Counters)
 }
 
 // Underway describes the questions that are waiting for their answers.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
@@ -66,8 +67,9 @@ func TestASavedViewIsDroppedIfDamagedOrFromAnotherFleet(t *testing.T) {
 
 // answerFromNothing has a question answered by branches that have no items.
 func answerFromNothing(s *schedule.Scheduler, now time.Time, q *schedule.Question, names ...string) {
-	var fleet schedule.Fleet
+	fleet := schedule.Fleet{Roster: &answer.Roster{}}
 	for _, name := range names {
+		fleet.Roster.Entries = append(fleet.Roster.Entries, answer.Entry{Name: name})
 		fleet.Branches = append(fleet.Branches, schedule.Branch{Name: name, Epoch: 1, Link: plan.Link{RTT: 0.1, Up: 1e6, Down: 1e6, UpCredit: 1e7, DownCredit: 1e7, Share: 1}})
 	}
 	s.Observe(fleet)
@@ -82,7 +84,7 @@ func answerFromNothing(s *schedule.Scheduler, now time.Time, q *schedule.Questio
 			var parts []schedule.Part
 			for i, read := range c.Reads.Reads {
 				_ = report.NewReporter(item.Secret{}, report.PageBytes).Answer(reporttest.Table{}, read.Ask, func(tell *wire.Tell) error {
-					parts = append(parts, c.Read(i, report.Snapshot{Epoch: 1}, tell, 0))
+					parts = append(parts, c.Read(i, report.Page{Branch: names[c.Place], Read: read, Snapshot: report.Snapshot{Epoch: 1}, Asked: now, Tell: tell}, 0))
 					return nil
 				})
 			}

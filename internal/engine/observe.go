@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/schedule"
@@ -21,6 +22,7 @@ type observer struct {
 	// mu is held from reading a branch to telling of it, so that old news never follows new. The engine's lock comes after it.
 	mu      sync.Mutex
 	members *fleet.Members
+	roster  *answer.Roster
 	rows    []schedule.Branch
 }
 
@@ -69,6 +71,10 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	o := &e.observer
 	if members != o.members {
 		o.members, o.rows = members, make([]schedule.Branch, len(members.All))
+		o.roster = &answer.Roster{Version: members.Version, Labels: members.Labels}
+		for _, m := range members.All {
+			o.roster.Entries = append(o.roster.Entries, answer.Entry{Name: m.Name, Labels: m.Labels})
+		}
 		if e.config.LimitMemory != nil {
 			e.config.LimitMemory(cmp.Or(e.config.Memory, schedule.DefaultMemory(len(members.All))))
 		}
@@ -76,7 +82,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	for place := range members.All {
 		o.rows[place] = row(&members.All[place])
 	}
-	f := schedule.Fleet{RosterVersion: members.Version, Labels: members.Labels, Branches: o.rows}
+	f := schedule.Fleet{Roster: o.roster, Branches: o.rows}
 	f.Port.Packets, f.Port.Bytes = e.config.Fleet.Port()
 	e.locked(func(now time.Time) {
 		e.members, f.Port.Packets = members.All, min(f.Port.Packets, schedule.CallPackets*e.reviewPace(now))
@@ -88,7 +94,7 @@ func row(m *fleet.Member) schedule.Branch {
 	status := m.Status()
 	s := &status.Stats
 	return schedule.Branch{
-		Name: m.Name, Labels: m.Labels, Nominal: float64(m.Kbps) * 1000 / 8,
+		Name: m.Name, Nominal: float64(m.Kbps) * 1000 / 8, Generation: status.Generation,
 		Absence: status.Absence, Epoch: status.Epoch, CountedSince: status.CountedSince, LastContact: status.LastContact, Miss: s.Miss,
 		Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 	}

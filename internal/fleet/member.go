@@ -39,6 +39,8 @@ type Status struct {
 	Epoch   uint64
 	// CountedSince has, for each counter that the process has, when it was added or else 0.
 	CountedSince []int64
+	// Generation is how many of its losses have been accepted.
+	Generation uint64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
 	// Stats has the nominal figures of a branch that is down.
@@ -77,12 +79,13 @@ func (m *Member) Status() Status {
 	b.changed.Store(false)
 	absence := b.absence
 	b.mu.Unlock()
+	mark := b.fleet.ledger.Mark(b.name)
 	if v.usable {
-		return Status{Epoch: v.session.epoch, CountedSince: v.session.countedSince, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Generation: mark.Generation, Epoch: v.session.epoch, CountedSince: v.session.countedSince, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
-		Absence: absence, LastContact: v.lastContact(b.fleet.ledger.Mark(b.name)),
+		Absence: absence, Generation: mark.Generation, LastContact: v.lastContact(mark),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
 }
@@ -106,14 +109,15 @@ type Call struct {
 	// snapshot is the first page's; absence, once set, is all that a Reply gives.
 	snapshot *wire.Snapshot
 	absence  *Absence
+	// next is what the parts of the next page have in common.
+	next report.Page
 }
 
 // A Part is one read's share of a reply: what the branch told, or why it did not.
 type Part struct {
-	// Snapshot covers the branch's mark, and has its epoch. The part speaks of the batches in its window.
-	Snapshot report.Snapshot
-	Tell     *wire.Tell
-	Absence  *Absence
+	// The page's Snapshot covers the branch's mark, and has its epoch. It speaks of the batches in its window.
+	report.Page
+	Absence *Absence
 }
 
 // Call sends reads on the branch's present connection, and does not block. Pins
@@ -200,7 +204,10 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 		return nil, bad
 	}
 	if reply.Snapshot != nil {
-		c.snapshot = reply.Snapshot
+		c.snapshot, c.next.Branch = reply.Snapshot, s.branch.name
+		if c.reads.Take {
+			c.next.Asked, c.next.Generation = c.before.at, max(c.before.mark.Generation, reply.Standing.GetGeneration())
+		}
 	}
 	if c.snapshot != nil && reply.Refusal == nil {
 		if bad := checkParts(reply.Parts, c.snapshot, len(c.reads.Reads)); bad != nil {
@@ -221,11 +228,15 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	}
 	parts := make([]Part, len(reply.Parts))
 	for i, p := range reply.Parts {
-		snapshot := report.Snapshot{Epoch: s.epoch, Seq: c.snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
-		if parts[i] = (Part{Snapshot: snapshot, Tell: p.Tell}); p.Refusal != nil {
+		page := c.next
+		page.Read, page.Tell = c.reads.Reads[i], p.Tell
+		page.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: c.snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
+		parts[i] = Part{Page: page}
+		if p.Refusal != nil {
 			parts[i] = Part{Absence: refused(p.Refusal)}
 		}
 	}
+	c.next.Number++
 	return parts, nil
 }
 

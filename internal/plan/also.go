@@ -5,8 +5,6 @@ package plan
 // threshold of 0 stood in for a report on it. Step 3 then opens its fingerprint too.
 
 import (
-	"slices"
-
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
@@ -48,31 +46,4 @@ func (q *Query) lackingAlso() (ids []item.ID) {
 		}
 	}
 	return ids
-}
-
-// sumAlso returns the Result's Also and Unpaired.
-func (q *Query) sumAlso() (also [][]proof.Amount, unpaired item.CounterSet) {
-	if q.also == 0 {
-		return nil, 0
-	}
-	rows := q.result.Rows()
-	ids := make([]item.ID, len(rows))
-	for i, row := range rows {
-		ids[i] = q.Secret.ID([]byte(row.Key))
-	}
-	names, bounds := proof.NewNames(slices.Clone(ids)), boundsOf(q.result.Reports)
-	also = make([][]proof.Amount, item.MaxCounters)
-	for _, counter := range q.also.All() {
-		amounts := proof.Also(counter, names, bounds, q.list)
-		for _, id := range ids {
-			i, _ := names.Index(id)
-			also[counter] = append(also[counter], amounts[i])
-		}
-	}
-	for _, r := range q.result.Reports {
-		if r != nil {
-			unpaired |= r.Unpaired
-		}
-	}
-	return also, unpaired | q.unpaired
 }

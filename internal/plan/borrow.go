@@ -22,8 +22,6 @@ type Lender struct {
 	Guess *Guess
 	// Reports has one for each of the job's branches, or nil.
 	Reports []*report.Report
-	// Wider means that it has more keys than the question.
-	Wider bool
 }
 
 // KeysUnder returns how many of g's names are known to start with prefix. g may be nil.
@@ -114,5 +112,5 @@ func (r reportReads) readBorrowing(b int) *Read {
 	if renaming.Width() < r.nameBytes(renaming.Added(), r.Guess.items) {
 		return nil
 	}
-	return r.readFrom(b, source{base, r.Lender.Wider, renaming, float64(r.names.Len()-renaming.Added()) * incrementBytes})
+	return r.readFrom(b, source{base, base.Selection != r.Selection, renaming, float64(r.names.Len()-renaming.Added()) * incrementBytes})
 }

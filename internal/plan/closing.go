@@ -115,10 +115,10 @@ func (q *Query) takenBack(b int, least uint64) (most uint64) {
 			}
 		}
 	}
-	if l := q.Catalogue.listing(m.Number); l != nil {
-		items, values := l.within(q.Catalogue.under(q.Prefix))
+	if l := q.Catalogue.listing(m.Number); l != nil && !q.Selection.Windowed() {
+		items, values := l.Within(q.Catalogue.Under(q.Selection.Prefix))
 		for i, at := range items {
-			compare(q.Catalogue.ids[at], values[i])
+			compare(q.Catalogue.ID(at), values[i])
 		}
 	}
 	return most
@@ -219,14 +219,14 @@ func (q *Query) askToOpen(peaks []proof.Peak, keys *keyOrders) *Round {
 		if q.list == nil {
 			q.newList(maxNames(q.depth), 0)
 		}
-		q.list.Open(q.present(), fps)
 		// A lying branch may deny the item that only it had, and must not leave the other counters unknown.
-		for _, id := range lacking {
-			q.list.Expect(id)
-		}
-		list := &wire.List{Under: report.PackFingerprints(fps)}
+		opening := proof.NewOpening(fps)
+		q.list.Open(q.present(), opening, lacking...)
+		list := report.NewListAsk(opening)
 		round, q.listing = q.askAll("survivors", func(b int, _ *member) *Read {
-			return newRead(&wire.Ask{List: list}, float64(len(list.Under)), report.EntryBytes*q.openedEntries(b, len(fps)))
+			read := newRead(&wire.Ask{}, float64(list.Bytes()), report.EntryBytes*q.openedEntries(b, len(fps)))
+			read.AskForList(list)
+			return read
 		}), true
 	}
 	keys.attach(round)
@@ -237,9 +237,9 @@ func (q *Query) askToOpen(peaks []proof.Peak, keys *keyOrders) *Round {
 // newList starts a list that keeps the best subtotals, and up to so many more that tie with the
 // k-th. It keeps those of named items too: they come without keys, so if dropped they could win any tie.
 func (q *Query) newList(keep, ties int) {
-	q.list = proof.NewList(make([]uint64, len(q.members)), q.bits(), func(subtotals []*proof.Subtotal) int {
+	q.list = proof.NewList(q.question, nil, func(subtotals []*proof.Subtotal) []*proof.Subtotal {
 		if len(subtotals) <= keep {
-			return len(subtotals)
+			return subtotals
 		}
 		slices.SortFunc(subtotals, bySubtotal)
 		kept, kth := keep, subtotals[q.k-1].Entry().Value
@@ -250,7 +250,7 @@ func (q *Query) newList(keep, ties int) {
 				kept++
 			}
 		}
-		return kept
+		return subtotals[:kept]
 	})
 }
 
@@ -272,7 +272,7 @@ func (q *Query) askToListAll(wholeKeys bool) *Round {
 		q.newList(q.k+tiedSubtotals, 0)
 		each = report.EntryBytes
 	}
-	q.list.OpenAll(q.present())
+	q.list.Open(q.present(), proof.Everything)
 	round := q.askAll("everything", func(b int, _ *member) *Read {
 		return newRead(&wire.Ask{List: &wire.List{}, WholeKeys: wholeKeys}, 0, each*q.size(b))
 	})

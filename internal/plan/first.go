@@ -113,7 +113,7 @@ func (q *Query) listingSeconds(sizes []float64) float64 {
 // askForLeaders is a first round without a guess. If the branches have few items
 // they list them all, with the keys of the largest, and that is the last round too.
 func (q *Query) askForLeaders(depths []int, spare []float64) *Round {
-	keys, keySize := make([]int, len(q.members)), cmp.Or(q.Catalogue, q.AllTime).keySize()
+	keys, keySize := make([]int, len(q.members)), q.Catalogue.keySize()
 	if q.narrow {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
 		fastest := q.byRate()
@@ -185,16 +185,16 @@ func (q *Query) askFirst() *Round {
 // guessFromCatalogue plans a round of reports from the lists that the catalogue
 // holds. It returns nil unless those are deep enough to show every item at the cut.
 func (q *Query) guessFromCatalogue() *Guess {
-	catalogue := cmp.Or(q.Catalogue, q.AllTime)
+	catalogue := q.Catalogue
 	if catalogue == nil {
 		return nil
 	}
-	found := catalogue.search(q.Prefix, q.members, 2*maxNames(q.depth))
+	found := catalogue.search(q.Selection.Prefix, q.members, 2*maxNames(q.depth))
 	if found.estimator == nil {
 		return nil
 	}
 	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: found.candidates}
-	if q.Catalogue != nil {
+	if !q.Selection.Windowed() {
 		c.candidates = q.withLentTotals(c.candidates, 2*maxNames(q.depth))
 	}
 	// One popular key on a short list inflates a branch's size, and it costs little to hope that it has no more than its share.
@@ -203,7 +203,7 @@ func (q *Query) guessFromCatalogue() *Guess {
 	for b, m := range q.members {
 		if l := catalogue.listing(m.Number); l != nil && !m.Absent {
 			held := q.borrowed(b)
-			if q.Lender.Wider || q.Catalogue == nil {
+			if held != nil && held.Selection != q.Selection {
 				held = nil
 			}
 			c.curves[b], q.sizes[b] = newCurve(m.Link, l.Histogram, found.parts[b], held, q.bits()), found.parts[b]*float64(l.Histogram.Above(0))
@@ -228,6 +228,6 @@ func (q *Query) guessFromCatalogue() *Guess {
 		g.keys[c.id] = q.key(c.id)
 	}
 	g.setThresholds(q.members, c.curves, choice.split)
-	g.newcomers, q.unscaled = catalogue.newcomers, q.Catalogue == nil
+	g.newcomers, q.unscaled = catalogue.newcomers, q.Selection.Windowed()
 	return g
 }

@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/proof/prooftest"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
@@ -112,10 +114,12 @@ func (s *site) answer(seq int, prefix string, ask *wire.Ask) (pages []*wire.Tell
 
 // A run drives one job over simulated sites, a round at a time.
 type run struct {
-	job    Job
-	sites  []*site
-	prefix string
-	rand   *rand.Rand
+	job       Job
+	sites     []*site
+	selection item.Selection
+	// start is when the snapshots are asked for.
+	start time.Time
+	rand  *rand.Rand
 	// lossRate is the chance that a branch is lost before any one page.
 	lossRate float64
 	// rogue, if set, may change the pages of branch 0, whose faults then go to refused instead of failing the test.
@@ -152,7 +156,7 @@ func (r *run) step(t failer) bool {
 		t.Fatalf("a fourth round: %s", r.story())
 	}
 	var waiting []int
-	pages := map[int][]*wire.Tell{}
+	pages, given := map[int][]*wire.Tell{}, map[int]int{}
 	for b, read := range round.Reads {
 		if read == nil {
 			continue
@@ -164,7 +168,7 @@ func (r *run) step(t failer) bool {
 		} else if !pinned {
 			r.pins[b] = r.sites[b].seq()
 		}
-		told, err := r.sites[b].answer(r.pins[b], r.prefix, read.Ask)
+		told, err := r.sites[b].answer(r.pins[b], r.selection.Prefix, read.Ask)
 		if err != nil || len(told) > 1 && !round.Paged {
 			t.Fatalf("%s: branch %d answers with %d pages: %v", r.story(), b, len(told), err)
 		}
@@ -184,11 +188,11 @@ func (r *run) step(t failer) bool {
 			t.Fatalf("%s: every branch is paused", r.story())
 		}
 		b := ready[r.rand.IntN(len(ready))]
-		if len(pages[b]) == 0 || r.rand.Float64() < r.lossRate || !r.deliver(t, b, round.Reads[b], pages[b][0]) {
+		if len(pages[b]) == 0 || r.rand.Float64() < r.lossRate || !r.deliver(t, b, round.Reads[b], pages[b][0], given[b]) {
 			r.job.Lose(b)
 			r.lost[b] = true
 		} else if pages[b][0].More {
-			pages[b] = pages[b][1:]
+			pages[b], given[b] = pages[b][1:], given[b]+1
 			continue
 		}
 		waiting = slices.DeleteFunc(waiting, func(other int) bool { return other == b })
@@ -196,8 +200,11 @@ func (r *run) step(t failer) bool {
 	return true
 }
 
-func (r *run) deliver(t failer, b int, read *Read, page *wire.Tell) bool {
-	reply, err := read.Read(reporttest.Secret, report.Snapshot{Epoch: r.sites[b].epoch, Seq: uint64(r.pins[b])}, page)
+func (r *run) deliver(t failer, b int, read *Read, tell *wire.Tell, number int) bool {
+	reply, err := read.Read(reporttest.Secret, report.Page{
+		Branch: r.sites[b].name, Read: &wire.Read{Selection: wire.NewSelection(r.selection), Ask: read.Ask},
+		Snapshot: report.Snapshot{Epoch: r.sites[b].epoch, Seq: uint64(r.pins[b])}, Asked: r.start, Number: number, Tell: tell,
+	})
 	if err == nil {
 		err = r.job.Accept(b, reply)
 	}
@@ -231,18 +238,25 @@ func (r *run) finish(t failer, k int) Result {
 		t.Fatalf("%s: exact is %v with branches %v lost and %v over budget", r.story(), result.Exact(), r.lost, result.OverBudget)
 	}
 	totals := map[string]uint64{}
-	for b, behind := range result.Reports {
+	if len(result.Parts()) != len(r.sites) {
+		t.Fatalf("%s: the verdict has %d branches", r.story(), len(result.Parts()))
+	}
+	for b, part := range result.Parts() {
+		behind := part.Source
+		if part.Missing != (r.lost[b] || slices.Contains(result.OverBudget, b)) {
+			t.Fatalf("%s: branch %d has the part %+v", r.story(), b, part)
+		}
 		if !r.lost[b] && (behind == nil || int(behind.Snapshot.Seq) != r.pins[b]) {
 			t.Fatalf("%s: branch %d was pinned at %d, but is named by %v", r.story(), b, r.pins[b], behind)
 		}
 		if behind != nil {
-			for _, e := range r.sites[b].table(int(behind.Snapshot.Seq), r.prefix) {
+			for _, e := range r.sites[b].table(int(behind.Snapshot.Seq), r.selection.Prefix) {
 				totals[e.Key] += e.Value
 			}
 		}
 	}
-	if _, bounded := result.Rest(); bounded == slices.Contains(result.Reports, nil) {
-		t.Fatalf("%s: bounded is %v with the reports %v", r.story(), bounded, result.Reports)
+	if _, bounded := result.Rest(); bounded == lacksASource(result) {
+		t.Fatalf("%s: bounded is %v with the parts %v", r.story(), bounded, result.Parts())
 	}
 	for _, k := range []int{k, 1 + r.rand.IntN(k)} {
 		top := result.Top(k)
@@ -256,17 +270,21 @@ func (r *run) finish(t failer, k int) Result {
 	return result
 }
 
+func lacksASource(result Result) bool {
+	return slices.ContainsFunc(result.Parts(), func(p proof.Part) bool { return p.Source == nil })
+}
+
 func (r *run) checkAlso(t failer, result Result, also item.CounterSet) {
 	for _, counter := range also.All() {
 		for i, row := range result.Rows() {
 			var total uint64
-			for b, behind := range result.Reports {
-				if behind != nil {
-					total += r.sites[b].other(int(behind.Snapshot.Seq), r.prefix, counter).Value(reporttest.Secret.ID([]byte(row.Key)))
+			for b, part := range result.Parts() {
+				if behind := part.Source; behind != nil {
+					total += r.sites[b].other(int(behind.Snapshot.Seq), r.selection.Prefix, counter).Value(reporttest.Secret.ID([]byte(row.Key)))
 				}
 			}
-			got := result.Also[counter][i]
-			if got.Lower > total || got.Exact && (got.Lower != total || slices.Contains(result.Reports, nil)) || result.Exact() && !got.Exact {
+			got := result.Also(counter, i)
+			if got.Lower > total || got.Exact && (got.Lower != total || lacksASource(result)) || result.Exact() && !got.Exact {
 				t.Fatalf("%s: counter %d of %s is %d, not %+v", r.story(), counter, row.Key, total, got)
 			}
 		}

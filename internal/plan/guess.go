@@ -193,7 +193,7 @@ func (q *Query) withNewcomers() *Guess {
 	if n == nil || n.version == g.newcomers {
 		return g
 	}
-	next := g.naming(n.since(g.newcomers, q.Prefix, q.members, g.Tau, 64+g.K/2))
+	next := g.naming(n.since(g.newcomers, q.Selection.Prefix, q.members, g.Tau, 64+g.K/2))
 	next.newcomers = n.version
 	return next
 }
@@ -213,7 +213,7 @@ func (q *Query) narrowed() *Guess {
 		}
 		return g.naming(keys)
 	}
-	old := &Query{rounds: newRounds(q.Fleet, nil), Options: q.Options, k: q.depth, depth: q.depth, names: q.Guess.names}
+	old := &Query{rounds: newRounds(q.Fleet, nil), Options: q.Options, question: q.question, k: q.depth, depth: q.depth, names: q.Guess.names}
 	for _, m := range q.members {
 		old.members = append(old.members, member{Branch: m.Branch})
 	}

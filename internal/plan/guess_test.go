@@ -168,9 +168,8 @@ func TestAFirstQuestionOnAWindowTakesOneRound(t *testing.T) {
 		}
 		s.history = append(s.history, window)
 	}
-	options := d.options(1, 20)
-	options.Catalogue, options.AllTime = nil, d.catalogue
-	if _, run := d.askWith(t, 1, 10, d.branches(1), options); len(run.rounds) != 1 {
+	d.until = 2e9
+	if _, run := d.ask(t, 1, 10, 20); len(run.rounds) != 1 {
 		t.Errorf("took %s", run.story())
 	}
 	d.wantOneRound(t, 1, 10)
@@ -222,7 +221,7 @@ func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
 		read := newRead(&wire.Ask{}, 0, 0)
 		read.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 8}, nil, report.NewRenamer(g.names).Whole(8))
 		pages, _ := s.answer(0, "", read.Ask)
-		reply, err := read.Read(d.Secret, report.Snapshot{Epoch: s.epoch}, pages[0])
+		reply, err := read.Read(d.Secret, report.Page{Branch: s.name, Read: &wire.Read{Ask: read.Ask}, Snapshot: report.Snapshot{Epoch: s.epoch}, Tell: pages[0]})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"cmp"
-
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -26,9 +24,9 @@ func (l *Lookup) Next() *Round {
 		return nil
 	}
 	key := []byte(l.key)
-	return l.begin(l.askAll("lookup", func(_ int, m *member) *Read {
+	return l.begin(l.askAll("lookup", func(int, *member) *Read {
 		read := newRead(&wire.Ask{Lookup: key}, float64(len(key)), float64(l.counters*valueBytes))
-		read.Values = cmp.Or(m.Counters, l.counters)
+		read.Values = l.counters
 		return read
 	}))
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fernway/treetop/internal/proof"
@@ -14,6 +15,51 @@ const (
 	outgrown = 1.5
 )
 
+// standIn returns the best report of branch b on an earlier snapshot, or nil. That is the newest on the question's
+// own selection. Next comes its listing in the catalogue, and then a report on more keys, whose largest may be among the others.
+func (q *Query) standIn(b int) *report.Report {
+	m := &q.members[b]
+	var own, wider *report.Report
+	for _, r := range []*report.Report{m.Last, m.Other} {
+		switch {
+		case !q.admits(b, r):
+		case r.Selection != q.Selection:
+			wider = r
+		case own == nil || isNewer(r, own):
+			own = r
+		}
+	}
+	if own != nil {
+		return own
+	}
+	// The listing is no better than the wider report if the branch has since outgrown it.
+	_, surveyed, _ := q.Catalogue.Surveyed(m.Number)
+	if listed := q.Catalogue.report(m.Number, q.Selection.Prefix); q.admits(b, listed) && (wider == nil || wider.Total <= 2*surveyed) {
+		return listed
+	}
+	return wider
+}
+
+func (q *Query) admits(b int, r *report.Report) bool {
+	return r != nil && q.question.Admits(b, &r.Bounds)
+}
+
+// isNewer compares two reports of one branch. Those from an archive have only the branch's word for their age.
+func isNewer(a, b *report.Report) bool {
+	return cmp.Or(a.Asked.Compare(b.Asked), cmp.Compare(a.Snapshot.TakenAtMillis, b.Snapshot.TakenAtMillis)) > 0
+}
+
+// totalsOf returns the totals of those reports that are on the question's own selection.
+func (q *Query) totalsOf(reports []*report.Report) []float32 {
+	totals := make([]float32, len(reports))
+	for b, r := range reports {
+		if r != nil && r.Selection == q.Selection {
+			totals[b] = float32(r.Total)
+		}
+	}
+	return totals
+}
+
 // judgeAgain looks for a verdict with more certain rows, if the missing branches have left
 // many in doubt. It is thorough, and it takes the catalogue's listings in place of the reports
 // that were borrowed from other views. Those are newer, but were made for a higher cut.
@@ -26,16 +72,19 @@ func (q *Query) judgeAgain(evidence proof.Evidence) {
 	for _, b := range q.absent {
 		m := &q.members[b]
 		snapshot, total, listed := q.Catalogue.Surveyed(m.Number)
-		if listed && 0 < m.Total && m.Total <= outgrown*total && m.said == nil && m.Last == nil && m.Other.Snapshot != snapshot {
-			reports[b] = q.Catalogue.report(m.Number, q.Prefix)
+		borrowed := reports[b] != nil && reports[b] == m.Other && m.Last == nil
+		if borrowed && listed && 0 < m.Total && m.Total <= outgrown*total && m.Other.Snapshot != snapshot {
+			if r := q.Catalogue.report(m.Number, q.Selection.Prefix); q.admits(b, r) {
+				reports[b] = r
+			}
 		}
 	}
 	if !slices.Equal(reports, q.reports) {
-		sum = proof.Add(q.names, boundsOf(reports), q.bits())
+		sum = proof.Add(q.question, q.names, boundsOf(reports))
 	}
 	evidence.Thorough = true
 	if verdict := sum.Judge(q.k, evidence); sum == q.sum || certainRows(verdict) > enough {
-		q.result.Verdict, q.result.Reports = verdict, reports
+		q.result.Verdict, q.result.Totals = verdict, q.totalsOf(reports)
 	}
 }
 

@@ -49,14 +49,14 @@ func directoryAt(key string, depth int) string {
 // directories returns those of the catalogue's keys, the widest first.
 func (c *Catalogue) directories() []directory {
 	if c == nil {
-		c = &Catalogue{}
+		return []directory{{"", 1}}
 	}
-	counts := map[string]int{"": len(c.keys) + 1}
+	counts := map[string]int{"": len(c.Keys()) + 1}
 	for depth := 1; depth <= deepestDirectory; depth++ {
 		last := ""
-		for _, key := range c.keys {
+		for _, key := range c.Keys() {
 			if name := directoryAt(key, depth); name != "" && name != last {
-				first, end := c.under(name)
+				first, end := c.Under(name)
 				counts[name], last = int(end-first), name
 			}
 		}

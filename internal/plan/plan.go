@@ -14,8 +14,10 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -74,6 +76,7 @@ func (f Fleet) bits() int { return cmp.Or(f.Bits, item.FingerprintBits) }
 
 // A Branch is what the coordinator knows of one branch before it asks.
 type Branch struct {
+	Name string
 	// Number is the branch's own, the same in every job.
 	Number int
 	// Absent branches are not asked.
@@ -81,12 +84,11 @@ type Branch struct {
 	Link   Link
 	// Epoch is that of the branch's process. One that has restarted has lost its bases.
 	Epoch uint64
-	// Counters, if not 0, is how many it has. That differs from the coordinator while some are being added.
-	Counters int
-	// Last is the branch's newest report on this view, or nil. Other bounds a
-	// branch that has none: it is on the same keys or, if Wider, on more of them.
+	// Generation is how many of its losses have been accepted.
+	Generation uint64
+	// Last is the view's newest report of the branch, and the base of its next. It may be on an earlier window.
+	// Other is one from another view. Either may be nil, and either bounds the branch only if the proof admits it.
 	Last, Other *report.Report
-	Wider       bool
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
 	// Drift, if not 0, estimates the bytes of a difference from Last.
@@ -131,8 +133,8 @@ type rounds struct {
 	count int
 	// keys has those that the job has fetched, and "" for those that it has asked for.
 	keys map[item.ID]string
-	// also has the counters that go beside every report and list, and unpaired those of which some reply has said so.
-	also, unpaired item.CounterSet
+	// also has the counters that go beside every report and list.
+	also item.CounterSet
 }
 
 // A member is one branch's part in a job.
@@ -140,6 +142,8 @@ type member struct {
 	Branch
 	// said gathers what it has said about its pinned snapshot. It is nil before the first reply.
 	said *report.Reply
+	// standIn bounds it at an earlier snapshot. It is nil until it is needed.
+	standIn *report.Report
 	// owes has the items whose keys it must send in this round, since it has said that it holds them.
 	owes []item.ID
 }
@@ -150,6 +154,15 @@ func newRounds(fleet Fleet, branches []Branch) rounds {
 		r.members[b].Branch = branch
 	}
 	return r
+}
+
+// newQuestion returns what the job's proof is about.
+func (r *rounds) newQuestion(selection item.Selection, start time.Time) *proof.Question {
+	q := &proof.Question{Selection: selection, Also: r.also, Start: start, Secret: r.Secret, Bits: r.bits()}
+	for _, m := range r.members {
+		q.Branches, q.Generations = append(q.Branches, m.Name), append(q.Generations, m.Generation)
+	}
+	return q
 }
 
 // askAll returns a round with a read, unless that is nil, for each branch still present.
@@ -184,7 +197,6 @@ var errWithheld = errors.New("it withheld the key of an item that it holds")
 // Accept implements Job for all but lists.
 func (r *rounds) Accept(b int, reply *report.Reply) error {
 	m := &r.members[b]
-	r.unpaired |= reply.Unpaired
 	for id, key := range reply.Keys {
 		if _, wanted := r.keys[id]; wanted {
 			r.keys[id] = key
@@ -198,16 +210,7 @@ func (r *rounds) Accept(b int, reply *report.Reply) error {
 		}
 		m.owes = nil
 	}
-	// Requests under way refer to what was said before, so that is replaced and not changed.
-	said := report.Reply{Snapshot: reply.Snapshot, Total: reply.Total}
-	if m.said != nil {
-		said = *m.said
-	}
-	if reply.Report != nil {
-		said.Report, said.Reported = reply.Report, reply.Reported
-	}
-	said.Leaders, said.Outline, said.Garbled = cmp.Or(reply.Leaders, said.Leaders), cmp.Or(reply.Outline, said.Outline), reply.Garbled
-	m.said = &said
+	m.said = reply.After(m.said)
 	return nil
 }
 

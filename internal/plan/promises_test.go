@@ -306,7 +306,7 @@ func TestAListingReplacesABorrowedReportThatLeavesRowsInDoubt(t *testing.T) {
 		}
 		branches[3].Absent, branches[3].Total, options.Guess = true, growth*branches[3].Total, nil
 		result := d.run(NewQuery(d.Fleet, 100, branches, options), 0, branches).finish(t, 100)
-		if listing := result.Reports[3] != branches[3].Other; listing != wantListing || listing && certainRows(result.Verdict) < 100 {
+		if listing := *result.Parts()[3].Source != branches[3].Other.Source; listing != wantListing || listing && certainRows(result.Verdict) < 100 {
 			t.Errorf("after a growth of %v, the listing was taken: %v, and %d rows are certain", growth, listing, certainRows(result.Verdict))
 		}
 	}
@@ -322,7 +322,7 @@ func TestAWiderViewBoundsAMissingBranch(t *testing.T) {
 }
 
 func TestArchivedReportsStillBoundTheirBranches(t *testing.T) {
-	d := newDesk(tabulate(1, 4*archivedCeilings, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
+	d := newDesk(tabulate(1, 4*report.ArchivedCeilings, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
 	branches, options := d.branches(0), d.options(0, math.Inf(1))
 	options.Alpha = 1e-6
 	r := d.run(NewQuery(d.Fleet, 9, branches, options), 0, branches)
@@ -330,7 +330,7 @@ func TestArchivedReportsStillBoundTheirBranches(t *testing.T) {
 	before := d.views[0].reports[0]
 	d.reload(t)
 	after := d.views[0].reports[0]
-	if len(before.Ceilings) <= archivedCeilings || len(after.Ceilings) > archivedCeilings || after.IsBaseFor(d.sites[0].epoch) {
+	if len(before.Ceilings) <= report.ArchivedCeilings || len(after.Ceilings) > report.ArchivedCeilings || after.IsBaseFor(d.sites[0].epoch) {
 		t.Fatalf("%d ceilings became %d, or the report is still a base", len(before.Ceilings), len(after.Ceilings))
 	}
 	for _, e := range reporttest.NewTable(d.sites[0].history[0]) {
@@ -365,7 +365,7 @@ func TestTPUTIsOverBudgetIfItsLastRoundWouldNotFitInMemory(t *testing.T) {
 		d := buriedDesk()
 		d.Replies = memory
 		branches := d.branches(0)
-		if result := d.run(NewTPUT(d.Fleet, 2, branches, .5), 0, branches).finish(t, 2); result.Exact() != (memory == 0) {
+		if result := d.run(d.tput(0, 2, branches, .5), 0, branches).finish(t, 2); result.Exact() != (memory == 0) {
 			t.Errorf("with room for %v bytes of replies, %v are over budget", memory, result.OverBudget)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -17,6 +18,9 @@ const MaxK = 10_000
 
 // Options shape a query. None of them can change its ranking.
 type Options struct {
+	// Selection is the question's, and Start when it began. Every read of the job is sent after that.
+	Selection item.Selection
+	Start     time.Time
 	// Also has the other counters that each row is to have.
 	Also item.CounterSet
 	// View tells the branches which of their reports replace one another. With 0 they keep none.
@@ -26,12 +30,8 @@ type Options struct {
 	Guess     *Guess
 	Catalogue *Catalogue
 	Newcomers *Newcomers
-	// AllTime stands in for the Catalogue if the question is on a window. It suggests names, and bounds nothing.
-	AllTime *Catalogue
 	// Lender, if it has Reports, stands in for what the view itself lacks.
 	Lender Lender
-	// Prefix is the question's. It picks the keys of the Catalogue and the Newcomers.
-	Prefix string
 	// Depth is the k for which the view is to be kept ready, if that is more than the question's.
 	Depth int
 	// Budget is how many seconds the proof may be expected to take.
@@ -54,6 +54,7 @@ type Options struct {
 type Query struct {
 	rounds
 	Options
+	question *proof.Question
 	k, depth int
 	// from is the guess that it started from, or nil.
 	from *Guess
@@ -77,7 +78,6 @@ type Query struct {
 	ventured *shortfall
 	// overBudget lists the branches whose share of the proof was too large to ask for.
 	overBudget []int
-	hurried    bool
 
 	assessment
 	list *proof.List
@@ -91,6 +91,7 @@ type Query struct {
 func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
 	q := &Query{rounds: newRounds(fleet, branches), Options: options, k: k, depth: max(k, options.Depth), names: proof.NoNames}
 	q.also = options.Also
+	q.question = q.newQuestion(options.Selection, options.Start)
 	return q
 }
 
@@ -103,7 +104,6 @@ func (q *Query) Next() *Round {
 	case q.assess() == 0:
 	case q.count == 1 && !q.nameTheListed() && q.needsReports():
 		round = q.askForReports()
-	case q.hurried && len(q.absent) > 0 && q.count == 1 && q.survivors <= q.k/hurriedRows:
 	case q.count < 3:
 		round = q.askToClose()
 	}
@@ -117,13 +117,6 @@ func (q *Query) Next() *Round {
 	q.spent += q.seconds(round)
 	return round
 }
-
-// hurriedRows is how many rows a query in a hurry must have for each survivor that it leaves unopened.
-const hurriedRows = 4
-
-// Hurry tells a query that has lost a branch not to spend its second round on a few survivors.
-// That could not make the answer exact. They count among its rivals, and a Refresh names them.
-func (q *Query) Hurry() { q.hurried = true }
 
 var errGarbled = errors.New("its report does not match its digest")
 
@@ -140,7 +133,7 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 	if err := q.rounds.Accept(b, reply); err != nil || !q.listing {
 		return err
 	}
-	return q.list.Page(b, reply.Listed, reply.More, reply.ListedAlso...)
+	return q.list.Page(b, reply.Page())
 }
 
 // Lose implements Job.
@@ -153,34 +146,26 @@ func (q *Query) Lose(b int) {
 // Paused implements Job.
 func (q *Query) Paused(b int) bool { return q.listing && q.list.Paused(b) }
 
-// bound returns the report that speaks for a member: one on its pinned snapshot,
+// bound returns the report that speaks for branch b: one on its pinned snapshot,
 // or else the best that there is on an earlier one, or nil.
-func (q *Query) bound(m *member) *report.Report {
-	if r := cmp.Or(m.fresh(), m.Last); r != nil {
-		return r
+func (q *Query) bound(b int) *report.Report {
+	m := &q.members[b]
+	if m.fresh() != nil {
+		return m.fresh()
 	}
-	// A report on more keys bounds the question poorly, since its largest items may be among the others.
-	if m.Other == nil || m.Wider {
-		// But the catalogue is no better if the branch has since outgrown it.
-		_, surveyed, _ := q.Catalogue.Surveyed(m.Number)
-		if r := q.Catalogue.report(m.Number, q.Prefix); r != nil && (m.Other == nil || m.Other.Total <= 2*surveyed) {
-			m.Other = r
-		} else if m.Other != nil {
-			m.Other = m.Other.Coarsened(report.MaxCeilings)
-			m.Other.Total = 0
-		}
-		m.Wider = false
+	if m.standIn == nil {
+		m.standIn = q.standIn(b)
 	}
-	return m.Other
+	return m.standIn
 }
 
 // key returns the key of an item that the question is about, or "".
 func (q *Query) key(id item.ID) string {
 	key := cmp.Or(q.keys[id], q.Guess.key(id), q.Lender.Guess.key(id))
 	if key == "" {
-		key = cmp.Or(q.Catalogue, q.AllTime).key(id)
+		key = q.Catalogue.key(id)
 	}
-	if !strings.HasPrefix(key, q.Prefix) {
+	if !strings.HasPrefix(key, q.Selection.Prefix) {
 		return ""
 	}
 	return key
@@ -220,7 +205,7 @@ func (q *Query) assess() (present int) {
 	a := assessment{reports: make([]*report.Report, len(q.members)), sum: q.sum}
 	for b := range q.members {
 		m := &q.members[b]
-		if a.reports[b] = q.bound(m); m.Absent {
+		if a.reports[b] = q.bound(b); m.Absent {
 			a.absent = append(a.absent, b)
 			continue
 		}
@@ -232,7 +217,7 @@ func (q *Query) assess() (present int) {
 		}
 	}
 	if a.sum == nil || a.sum.Names() != q.names || !slices.Equal(a.reports, q.reports) {
-		a.sum = proof.Add(q.names, boundsOf(a.reports), q.bits())
+		a.sum = proof.Add(q.question, q.names, boundsOf(a.reports))
 	}
 	totals := make([]uint64, q.names.Len())
 	for i := range totals {
@@ -345,12 +330,8 @@ func (q *Query) Standing() Standing {
 // A Result is the outcome of a query.
 type Result struct {
 	proof.Verdict
-	// Reports has the report behind each branch's figures, nil where there is none.
-	Reports []*report.Report
-	// Also has, for each of the other counters by its position, an amount for each row.
-	// Unpaired has the counters that make no ratio: see item.Unpaired.
-	Also     [][]proof.Amount
-	Unpaired item.CounterSet
+	// Totals has about the sum of each branch's selected values, or 0.
+	Totals []float32
 	// OverBudget lists the branches whose share of the proof was too large to ask
 	// for, and Needed is a budget in seconds that would have been enough.
 	OverBudget []int
@@ -365,21 +346,18 @@ type Result struct {
 func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
-	evidence := proof.Evidence{List: q.list, Key: q.key, Secret: q.Secret}
-	judge := func() proof.Verdict {
-		evidence.Complete = len(q.absent) == 0 && len(q.overBudget) == 0
-		return q.sum.Judge(q.k, evidence)
-	}
-	verdict := judge()
+	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: slices.Concat(q.absent, q.overBudget)}
+	verdict := q.sum.Judge(q.k, evidence)
 	if q.ventured != nil && !verdict.Exact() && len(q.absent) == 0 {
 		q.giveUp(q.ventured)
-		verdict = judge()
+		evidence.GivenUp = q.overBudget
+		verdict = q.sum.Judge(q.k, evidence)
 	}
-	q.result = Result{Verdict: verdict, Reports: q.reports, OverBudget: q.overBudget}
-	if !evidence.Complete {
+	q.result = Result{Verdict: verdict, Totals: q.totalsOf(q.reports), OverBudget: q.overBudget}
+	if len(evidence.GivenUp) > 0 {
 		q.judgeAgain(evidence)
 	}
-	if q.result.Also, q.result.Unpaired = q.sumAlso(); len(q.overBudget) > 0 {
+	if len(q.overBudget) > 0 {
 		q.result.Needed = min(q.shortfall.seconds, math.MaxFloat32)
 	}
 	if q.GuessLater && q.count == 1 {

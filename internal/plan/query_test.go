@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -48,10 +49,13 @@ type desk struct {
 	totals map[int]float64
 	// also has the other counters of its next jobs.
 	also item.CounterSet
+	// now is when its next job starts, and until the end of that job's window. The sites' counts are the same in any window.
+	now   time.Time
+	until int64
 }
 
 func newDesk(sites []*site, link Link) *desk {
-	d := &desk{Fleet: plainFleet, sites: sites, link: func() Link { return link }, rand: rand.New(rand.NewPCG(1, 0)), totals: map[int]float64{}}
+	d := &desk{Fleet: plainFleet, sites: sites, link: func() Link { return link }, rand: rand.New(rand.NewPCG(1, 0)), totals: map[int]float64{}, now: time.Unix(1e9, 0)}
 	for range prefixes {
 		d.views = append(d.views, &view{reports: make([]*report.Report, len(sites))})
 	}
@@ -70,31 +74,38 @@ func anyLink(r *rand.Rand) Link {
 func (d *desk) branches(v int) []Branch {
 	branches := make([]Branch, len(d.sites))
 	for b, s := range d.sites {
-		branches[b] = Branch{Number: b, Epoch: s.epoch, Last: d.views[v].reports[b], Link: d.link(), Absent: d.rand.Float64() < d.lossRate}
+		branches[b] = Branch{Name: s.name, Number: b, Epoch: s.epoch, Last: d.views[v].reports[b], Link: d.link(), Absent: d.rand.Float64() < d.lossRate}
 		branches[b].Total = d.totals[b]
 		for _, wider := range d.views[:v] {
 			if r := wider.reports[b]; r != nil && branches[b].Last == nil {
-				branches[b].Other, branches[b].Wider = r, true
+				branches[b].Other = r
 			}
 		}
 	}
 	return branches
 }
 
+func (d *desk) selection(v int) item.Selection {
+	return item.Selection{Prefix: prefixes[v], Until: d.until}
+}
+
 func (d *desk) options(v int, budget float64) Options {
-	return Options{Also: d.also, View: uint32(v + 1), Guess: d.views[v].guess, Catalogue: d.catalogue, Newcomers: d.newcomers, Lender: d.lent, Prefix: prefixes[v], Budget: budget}
+	return Options{
+		Selection: d.selection(v), Start: d.now, Also: d.also, View: uint32(v + 1), Guess: d.views[v].guess, Catalogue: d.catalogue, Newcomers: d.newcomers, Lender: d.lent, Budget: budget,
+	}
 }
 
 // lender returns view w as a lender to view v, which is no wider.
 func (d *desk) lender(w, v int) Lender {
-	return Lender{Guess: d.views[w].guess, Reports: slices.Clone(d.views[w].reports), Wider: w < v}
+	return Lender{Guess: d.views[w].guess, Reports: slices.Clone(d.views[w].reports)}
 }
 
 func (d *desk) run(job Job, v int, branches []Branch) *run {
 	r := newRun(job, d.sites, branches, d.rand.Uint64())
-	r.prefix, r.lossRate = prefixes[v], d.lossRate
+	r.selection, r.start, r.lossRate = d.selection(v), d.now, d.lossRate
+	d.now = d.now.Add(time.Second)
 	if d.rogue != nil {
-		r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell { return d.rogue(r.prefix, ask, pages) }
+		r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell { return d.rogue(prefixes[v], ask, pages) }
 	}
 	return r
 }
@@ -117,8 +128,14 @@ func (d *desk) askWith(t failer, v, k int, branches []Branch, options Options) (
 	return result, r
 }
 
+func (d *desk) tput(v, k int, branches []Branch, alpha float64) *TPUT {
+	return NewTPUT(d.Fleet, k, branches, Options{Selection: d.selection(v), Start: d.now, Alpha: alpha})
+}
+
 // survey reaches about the given share of the branches.
 func (d *desk) survey(t failer, share float64) {
+	defer func(until int64) { d.until = until }(d.until)
+	d.until = 0
 	branches := d.branches(0)
 	for b := range branches {
 		branches[b].Absent = d.rand.Float64() >= share
@@ -291,6 +308,9 @@ func TestQueriesAgreeWithBruteForce(t *testing.T) {
 			if d.also = others[0]; len(others) > 1 {
 				d.also = pick(r, others...)
 			}
+			if r.IntN(8) == 0 {
+				d.until = pick[int64](r, 0, 0, 2e9, 3e9)
+			}
 			if d.link = func() Link { return anyLink(r) }; r.IntN(3) == 0 {
 				d.link = func() Link { return plainLink }
 			}
@@ -300,9 +320,6 @@ func TestQueriesAgreeWithBruteForce(t *testing.T) {
 				options.Alpha, options.Depth = pick(r, 0, 0, 0, 1e-6, .99, 1, 5), pick(r, 0, 0, 10, 100)
 				if r.IntN(2) == 0 {
 					options.Lender = d.lender(r.IntN(v+1), v)
-				}
-				if r.IntN(4) == 0 {
-					options.Catalogue, options.AllTime = nil, options.Catalogue
 				}
 				branches := d.branches(v)
 				p := pending{run: d.run(NewQuery(d.Fleet, k, branches, options), v, branches)}
@@ -343,7 +360,7 @@ func TestTPUTAgreesWithBruteForce(t *testing.T) {
 		d.rand, d.lossRate = w.rand, rapid.SampledFrom([]float64{0, 0, .02, .3}).Draw(t, "loss")
 		k, v := rapid.IntRange(1, 50).Draw(t, "k"), pick(w.rand, 0, 0, 1)
 		branches := d.branches(v)
-		r := d.run(NewTPUT(d.Fleet, k, branches, rapid.Float64Range(1e-9, 1).Draw(t, "alpha")), v, branches)
+		r := d.run(d.tput(v, k, branches, rapid.Float64Range(1e-9, 1).Draw(t, "alpha")), v, branches)
 		for r.step(t) {
 			for _, s := range d.sites {
 				s.add(w.counts(s.name))

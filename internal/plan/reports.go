@@ -65,7 +65,7 @@ func (q *Query) nameTheListed() bool {
 	}
 	for _, b := range q.present() {
 		if m := &q.members[b]; m.listedAll() {
-			m.keepLeaders(q.bits())
+			m.keepLeaders()
 			for _, e := range m.leaders().Entries {
 				if _, survives := listed[e.ID.Fingerprint(q.bits())]; survives {
 					listed[e.ID.Fingerprint(q.bits())], keys[e.ID] = true, q.key(e.ID)
@@ -87,8 +87,8 @@ func (q *Query) nameTheListed() bool {
 }
 
 // keepLeaders makes the member's leaders its report.
-func (m *member) keepLeaders(bits int) {
-	m.said = &report.Reply{Snapshot: m.said.Snapshot, Total: m.said.Total, Leaders: m.leaders(), Report: m.said.LeadersReport(bits)}
+func (m *member) keepLeaders() {
+	m.said = m.said.LeadersAlone()
 }
 
 // listedAll reports whether the member's leaders are all its items.
@@ -226,17 +226,17 @@ func (q *Query) openWithReports(round *Round, ids []item.ID, entries float64) {
 	for i, id := range ids {
 		fps[i] = id.Fingerprint(q.bits())
 	}
-	slices.Sort(fps)
-	fps = slices.Compact(fps)
+	opening := proof.NewOpening(fps)
 	q.newListWithoutKeys(len(fps))
-	q.list.Open(q.present(), fps)
-	list := &wire.List{Under: report.PackFingerprints(fps)}
+	q.list.Open(q.present(), opening)
+	list := report.NewListAsk(opening)
 	for _, b := range q.present() {
 		if round.Reads[b] == nil {
 			round.Reads[b] = newRead(&wire.Ask{}, 0, 0)
 		}
 		read := round.Reads[b]
-		read.Ask.List, read.Down, read.Up = list, read.Down+float64(len(list.Under)), read.Up+report.EntryBytes*min(entries, q.size(b))
+		read.AskForList(list)
+		read.Down, read.Up = read.Down+float64(list.Bytes()), read.Up+report.EntryBytes*min(entries, q.size(b))
 	}
 	q.listing = true
 }
@@ -312,7 +312,7 @@ func (q *Query) askToReport(curves []*curve, s split, width int) *Round {
 		}
 		// The view would keep a report without names in place of the leaders, so that one is replaced. And leaders have no other counters.
 		if m.listedAll() && q.also == 0 && !(m.said.Reported && m.fresh().Names.Len() == 0) {
-			m.keepLeaders(q.bits())
+			m.keepLeaders()
 			return nil
 		}
 		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(width)
@@ -358,9 +358,9 @@ func (q *Query) items() (sum float64) {
 func (q *Query) size(b int) float64 {
 	if leaders := q.members[b].leaders(); leaders != nil {
 		return float64(leaders.Histogram.Above(0))
-	} else if l := q.Catalogue.listing(q.members[b].Number); l != nil {
-		first, end := q.Catalogue.under(q.Prefix)
-		return float64(l.Histogram.Above(0)) * float64(end-first+1) / float64(len(q.Catalogue.keys)+1)
+	} else if l := q.Catalogue.listing(q.members[b].Number); l != nil && !q.Selection.Windowed() {
+		first, end := q.Catalogue.Under(q.Selection.Prefix)
+		return float64(l.Histogram.Above(0)) * float64(end-first+1) / float64(len(q.Catalogue.Keys())+1)
 	} else if r := q.reports[b]; r != nil {
 		// Most of a branch's items are below its threshold.
 		return float64(len(r.Values)+len(r.Ceilings)) * min(100, float64(r.Threshold+1))

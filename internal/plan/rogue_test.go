@@ -90,7 +90,7 @@ func TestTPUTRefusesAnItemTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := buriedDesk()
 			branches := d.branches(0)
-			r := d.run(NewTPUT(d.Fleet, 2, branches, .5), 0, branches)
+			r := d.run(d.tput(0, 2, branches, .5), 0, branches)
 			r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell { return rogue(d, ask, pages) }
 			if r.finish(t, 2); !errors.Is(r.refused, proof.ErrPage) {
 				t.Errorf("%s: got %v", r.story(), r.refused)
@@ -114,7 +114,7 @@ func converse(t failer, tamper func(proto.Message) proto.Message) {
 		return r.toEnd(t)
 	}
 	all := d.branches(0)
-	play(NewTPUT(d.Fleet, 2, all, .5), all)
+	play(d.tput(0, 2, all, .5), all)
 	play(NewLookup(d.Fleet, "all", 0, all), all)
 	for n := range 3 {
 		if n == 1 {
@@ -276,8 +276,8 @@ func TestASurveyTakesNoMoreKeysThanItAskedForAndNoFewer(t *testing.T) {
 			pages[0].Keys = c.keys(pages[0].Keys)
 			return pages
 		}
-		if r.toEnd(t); !errors.Is(r.refused, c.refused) || slices.Contains(survey.Catalogue().keys, "unasked") {
-			t.Errorf("%s: got %v and the keys %q", name, r.refused, survey.Catalogue().keys)
+		if r.toEnd(t); !errors.Is(r.refused, c.refused) || slices.Contains(survey.Catalogue().Keys(), "unasked") {
+			t.Errorf("%s: got %v and the keys %q", name, r.refused, survey.Catalogue().Keys())
 		}
 	}
 }
@@ -484,10 +484,9 @@ func TestARogueWithSeveralSetsOfBooksIsListedOrBelieved(t *testing.T) {
 				d.sites[0].reporter = books.reporter
 				continue
 			}
+			d.until = pick[int64](r, 0, 0, 0, 2e9)
 			options, branches := d.options(v, pick(r, math.Inf(1), 20, 1)), d.branches(v)
-			if options.Lender = d.lender(r.IntN(v+1), v); r.IntN(4) == 0 {
-				options.Catalogue, options.AllTime = nil, options.Catalogue
-			}
+			options.Lender = d.lender(r.IntN(v+1), v)
 			q := NewQuery(d.Fleet, pick(r, 1, 5, 20, 400), branches, options)
 			run := d.run(q, v, branches).toEnd(t)
 			if result := q.Result(); result.Exact() != (len(run.lost) == 0 && len(result.OverBudget) == 0) {
@@ -512,7 +511,7 @@ func TestABranchThatWithholdsKeysCannotKeepThemOutOfTheCatalogue(t *testing.T) {
 		pages[0].Keys = nil
 		return pages
 	}
-	if r.toEnd(t); !slices.Contains(survey.Catalogue().keys, "all") {
-		t.Errorf("%s has the keys %q", r.story(), survey.Catalogue().keys)
+	if r.toEnd(t); !slices.Contains(survey.Catalogue().Keys(), "all") {
+		t.Errorf("%s has the keys %q", r.story(), survey.Catalogue().Keys())
 	}
 }

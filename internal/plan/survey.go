@@ -204,59 +204,23 @@ func (s *Survey) knownKey(id item.ID) (key string) {
 
 // build makes the catalogue from the new lists and the old ones that stand.
 func (s *Survey) build() {
-	for _, m := range s.members {
-		if l := s.old.listing(m.Number); l != nil && m.leaders() == nil {
-			for _, at := range l.Items {
-				s.keys[s.old.ids[at]] = s.old.keys[at]
-			}
-		}
-	}
-	entries := make([]entry, 0, len(s.keys))
-	for id, key := range s.keys {
+	var keys []string
+	for _, key := range s.keys {
 		if key != "" {
-			entries = append(entries, entry{key, id})
+			keys = append(keys, key)
 		}
 	}
-	c, places := newCatalogue(entries), make(map[item.ID]int32, len(entries))
-	for at, id := range c.ids {
-		places[id] = int32(at)
+	if s.old != nil {
+		keys = append(keys, s.standingKeys()...)
 	}
-	type placed struct {
-		at    int32
-		value uint64
-	}
-	var items []placed
+	c := &Catalogue{Dictionary: report.NewDictionary(s.Secret, keys)}
 	for _, m := range s.members {
-		var l listing
-		items = items[:0]
-		if leaders := m.leaders(); leaders != nil {
-			var kept []proof.Entry
-			for _, e := range leaders.Entries {
-				if at, keyed := places[e.ID]; keyed {
-					e.Key = c.keys[at]
-					items, kept = append(items, placed{at, e.Value}), append(kept, e)
-				}
-			}
-			outline := m.said.Outline
-			if outline == nil || leaders.Rest == 0 && len(kept) == len(leaders.Entries) {
-				outline = leaders.Outline(s.bits())
-			}
-			l = listing{Snapshot: m.said.Snapshot, Total: m.fresh().Total, Outline: outline.Without(kept), Rest: leaders.Rest, Histogram: leaders.Histogram}
-		} else if old := s.old.listing(m.Number); old != nil {
-			l = *old
-			for i, at := range old.Items {
-				items = append(items, placed{places[s.old.ids[at]], old.Values[i]})
-			}
-		} else {
-			continue
-		}
-		slices.SortFunc(items, func(a, b placed) int { return cmp.Compare(a.at, b.at) })
-		l.Items, l.Values = make([]int32, len(items)), make([]uint64, len(items))
-		for i, it := range items {
-			l.Items[i], l.Values[i] = it.at, it.value
-		}
 		c.listings = grown(c.listings, m.Number)
-		c.listings[m.Number] = &l
+		if m.leaders() != nil {
+			c.listings[m.Number] = report.NewListing(m.said, c.Dictionary)
+		} else if old := s.old.listing(m.Number); old != nil {
+			c.listings[m.Number] = old.In(c.Dictionary)
+		}
 	}
 	// Newcomers from before a survey of the whole fleet are on its lists.
 	if c.newcomers = s.newcomers; s.old != nil && len(s.present()) <= len(s.members)/2 {
@@ -264,6 +228,22 @@ func (s *Survey) build() {
 	}
 	c.sumUp()
 	s.made = c
+}
+
+// standingKeys returns the keys of the old listings that stand.
+func (s *Survey) standingKeys() (keys []string) {
+	taken := make([]bool, len(s.old.Keys()))
+	for _, m := range s.members {
+		if l := s.old.listing(m.Number); l != nil && m.leaders() == nil {
+			items, _ := l.Within(s.old.Under(""))
+			for _, at := range items {
+				if !taken[at] {
+					taken[at], keys = true, append(keys, s.old.Keys()[at])
+				}
+			}
+		}
+	}
+	return keys
 }
 
 // Catalogue returns the new catalogue, once Next has returned nil.

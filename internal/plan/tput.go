@@ -23,19 +23,20 @@ const maxSurvivorBytes = 8 << 20
 //     sends the values that it has not sent yet.
 type TPUT struct {
 	rounds
+	question *proof.Question
 	k        int
 	alpha    float64
 	list     *proof.List
 	floors   []uint64
 	standing Standing
-	// wanted lists, for each branch, the survivors that round 3 asked it about.
-	wanted [][]item.ID
-	result Result
+	result   Result
 }
 
-// NewTPUT returns a job that finds the top k by classic TPUT, for 0 < alpha ≤ 1.
-func NewTPUT(fleet Fleet, k int, branches []Branch, alpha float64) *TPUT {
-	return &TPUT{rounds: newRounds(fleet, branches), k: k, alpha: alpha, standing: Standing{Tau: 1}}
+// NewTPUT returns a job that finds the top k by classic TPUT. Of the options it takes the Selection, the Start, and 0 < Alpha ≤ 1.
+func NewTPUT(fleet Fleet, k int, branches []Branch, options Options) *TPUT {
+	p := &TPUT{rounds: newRounds(fleet, branches), k: k, alpha: options.Alpha, standing: Standing{Tau: 1}}
+	p.question = p.newQuestion(options.Selection, options.Start)
+	return p
 }
 
 // Next implements Job.
@@ -45,16 +46,17 @@ func (p *TPUT) Next() *Round {
 			return round
 		}
 	}
-	p.result.Reports = make([]*report.Report, len(p.members))
-	bounds := make([]*proof.Bounds, len(p.members))
+	bounds, givenUp := make([]*proof.Bounds, len(p.members)), slices.Clone(p.result.OverBudget)
+	p.result.Totals = make([]float32, len(p.members))
 	for b, m := range p.members {
 		if r := m.fresh(); r != nil {
-			p.result.Reports[b], bounds[b] = r, &r.Bounds
+			bounds[b], p.result.Totals[b] = &r.Bounds, float32(r.Total)
+		}
+		if m.Absent {
+			givenUp = append(givenUp, b)
 		}
 	}
-	p.result.Verdict = proof.Add(proof.NoNames, bounds, p.bits()).Judge(p.k, proof.Evidence{
-		List: p.list, Key: func(item.ID) string { return "" }, Secret: p.Secret, Complete: len(p.present()) == len(p.members) && p.result.OverBudget == nil,
-	})
+	p.result.Verdict = proof.Add(p.question, proof.NoNames, bounds).Judge(p.k, proof.Evidence{List: p.list, Key: func(item.ID) string { return "" }, GivenUp: givenUp})
 	return nil
 }
 
@@ -66,7 +68,11 @@ func (p *TPUT) askLeaders() *Round {
 
 func (p *TPUT) askAbove() *Round {
 	sums := map[item.ID]uint64{}
-	p.eachLeader(func(_ int, e proof.Entry) { sums[e.ID] += e.Value })
+	for _, b := range p.present() {
+		for _, e := range p.members[b].leaders().Entries {
+			sums[e.ID] += e.Value
+		}
+	}
 	totals := make([]uint64, 0, len(sums))
 	for _, sum := range sums {
 		totals = append(totals, sum)
@@ -78,42 +84,33 @@ func (p *TPUT) askAbove() *Round {
 	for _, b := range present {
 		p.floors[b] = min(floor, p.members[b].leaders().Rest)
 	}
-	p.list = proof.NewList(p.floors, p.bits(), p.sift)
-	p.list.OpenAll(present)
-	p.eachLeader(p.list.Count)
+	p.list = proof.NewList(p.question, p.floors, p.sift)
+	p.list.Open(present, proof.Everything)
 	round := p.askAll("above threshold", func(b int, m *member) *Read {
 		if m.leaders().Rest <= floor {
-			_ = p.list.Page(b, nil, false) // an empty last page cannot be out of order
+			_ = p.list.Page(b, m.said.LeadersPage()) // if it is refused, the verdict has the branch missing
 			return nil
 		}
-		return newRead(&wire.Ask{WholeKeys: true, List: &wire.List{Above: floor, SkipLeaders: uint32(p.k)}}, 0, report.PageBytes)
+		return newRead(&wire.Ask{WholeKeys: true, List: &wire.List{Above: floor, SkipLeaders: uint32(len(m.leaders().Entries))}}, 0, report.PageBytes)
 	})
 	round.Paged, round.Alpha = true, p.alpha
 	return round
 }
 
-func (p *TPUT) eachLeader(f func(b int, e proof.Entry)) {
-	for b := range p.members {
-		for i := 0; p.members[b].leaders() != nil && i < len(p.members[b].leaders().Entries); i++ {
-			f(b, p.members[b].leaders().Entries[i])
-		}
-	}
-}
-
 // sift keeps the items whose upper bound reaches τ, the largest first if not all fit.
-func (p *TPUT) sift(subtotals []*proof.Subtotal) (keep int) {
+func (p *TPUT) sift(subtotals []*proof.Subtotal) []*proof.Subtotal {
 	slices.SortFunc(subtotals, bySubtotal)
 	if len(subtotals) >= p.k {
 		p.standing.Tau = max(p.standing.Tau, subtotals[p.k-1].Entry().Value)
 	}
-	room := maxSurvivorBytes
+	keep, room := 0, maxSurvivorBytes
 	for i, t := range subtotals {
 		if p.list.Upper(t) >= p.standing.Tau && room > 0 {
 			subtotals[i], subtotals[keep] = subtotals[keep], t
 			keep, room = keep+1, room-len(t.Entry().Key)
 		}
 	}
-	return keep
+	return subtotals[:keep]
 }
 
 func (p *TPUT) askSurvivors() *Round {
@@ -123,7 +120,6 @@ func (p *TPUT) askSurvivors() *Round {
 		p.result.OverBudget = p.present()
 		return nil
 	}
-	p.wanted = make([][]item.ID, len(p.members))
 	keys, bytes := make([][][]byte, len(p.members)), make([]int, len(p.members))
 	for _, t := range survivors {
 		key, holders := []byte(t.Entry().Key), slices.Sorted(slices.Values(t.Holders()))
@@ -131,7 +127,7 @@ func (p *TPUT) askSurvivors() *Round {
 			if len(holders) > 0 && int(holders[0]) == b {
 				holders = holders[1:]
 			} else if p.floors[b] > 0 {
-				p.wanted[b], keys[b], bytes[b] = append(p.wanted[b], t.Entry().ID), append(keys[b], key), bytes[b]+len(key)
+				keys[b], bytes[b] = append(keys[b], key), bytes[b]+len(key)
 			}
 		}
 	}
@@ -151,15 +147,9 @@ func (p *TPUT) Accept(b int, reply *report.Reply) error {
 	case 1:
 		return p.rounds.Accept(b, reply)
 	case 2:
-		if slices.ContainsFunc(reply.Listed, func(e proof.Entry) bool { return p.members[b].held(e.ID) > 0 }) {
-			return proof.ErrPage
-		}
-		return p.list.Page(b, reply.Listed, reply.More)
+		return p.list.Page(b, reply.Page())
 	}
-	for i, id := range p.wanted[b] {
-		p.list.Count(b, proof.Entry{ID: id, Value: reply.Values[i]})
-	}
-	return nil
+	return p.list.Supplement(b, reply.Source, reply.Given(p.Secret))
 }
 
 // Lose implements Job.

@@ -61,7 +61,7 @@ func (d *desk) transcribe(t *testing.T, step *datadriven.TestData) string {
 	var result Result
 	var r *run
 	if branches := d.branches(0); step.HasArg("tput") {
-		r = d.run(NewTPUT(d.Fleet, k, branches, 0.5), 0, branches)
+		r = d.run(d.tput(0, k, branches, 0.5), 0, branches)
 		result = r.finish(t, k)
 	} else {
 		result, r = d.ask(t, 0, k, 20, absent...)

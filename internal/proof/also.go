@@ -1,6 +1,8 @@
 package proof
 
 import (
+	"slices"
+
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -31,33 +33,35 @@ type Amount struct {
 	Exact bool
 }
 
-// Also returns another counter of each of some names. A branch gives its value in its
-// bounds, or by a list that has had that counter. The list may be nil, and must be over.
-func Also(counter int, names *Names, branches []*Bounds, list *List) []Amount {
+// also returns another counter of each row. A branch gives its value in its bounds, or by a list that has had that counter.
+func (s *Sum) also(counter int, rows []Row, list *List) []Amount {
+	ids := make([]item.ID, len(rows))
+	for i, row := range rows {
+		ids[i] = s.question.Secret.ID([]byte(row.Key))
+	}
+	names := NewNames(slices.Clone(ids))
 	// An item with a subtotal takes from the bounds only the values of branches that are not in the list.
 	all, unlisted, listsWhole := newNamed(names), newNamed(names), true
-	for b, bounds := range branches {
+	for b, bounds := range s.branches {
 		// An item that it does not name counts as one unknown value.
 		column := &Bounds{Names: NoNames, Cover: Cover{Threshold: 1}, Bits: item.FingerprintBits}
 		if bounds != nil && bounds.Also.Of(counter) != nil {
 			column.Names, column.Values = bounds.Names, bounds.Also[counter]
 		}
 		all.add(column)
-		switch {
-		case list == nil:
-		case !list.readers[b].heard:
+		switch r := list.readers[b]; {
+		case !r.heard:
 			unlisted.add(column)
-		case list.readers[b].finished < list.passes:
+		case r.finished < list.passes || r.lacks.Has(counter):
 			listsWhole = false
 		}
 	}
-	amounts := make([]Amount, names.Len())
-	for i, id := range names.ids {
-		if amounts[i] = (Amount{all.exact[i], all.unknown[i] == 0}); amounts[i].Exact || list == nil {
-			continue
-		}
-		if t := list.open[id]; t != nil && list.floor == 0 && counter < len(t.also) {
-			amounts[i] = Amount{max(amounts[i].Lower, t.also[counter]+unlisted.exact[i]), listsWhole && unlisted.unknown[i] == 0}
+	amounts := make([]Amount, len(ids))
+	for row, id := range ids {
+		i, _ := names.Index(id)
+		amounts[row] = Amount{all.exact[i], all.unknown[i] == 0}
+		if t := list.open[id]; t != nil && !amounts[row].Exact && list.floor == 0 {
+			amounts[row] = Amount{max(all.exact[i], t.alsoOf(counter)+unlisted.exact[i]), listsWhole && unlisted.unknown[i] == 0}
 		}
 	}
 	return amounts
@@ -71,4 +75,11 @@ func (t *Subtotal) addAlso(page Columns, i int) {
 			t.also[counter] += column[i]
 		}
 	}
+}
+
+func (t *Subtotal) alsoOf(counter int) uint64 {
+	if counter >= len(t.also) {
+		return 0
+	}
+	return t.also[counter]
 }

@@ -56,14 +56,15 @@ func BenchmarkJudgeWithLateBranches(b *testing.B) {
 	for i, id := range listed.ids {
 		fps, page = append(fps, id.Fingerprint(bits), names.ids[i].Fingerprint(bits)), append(page, Entry{ID: id, Value: 1})
 	}
-	list := NewList(make([]uint64, len(all)), bits, func(all []*Subtotal) int { return len(all) })
-	list.Open(all, fps)
+	q, opening := &Question{Branches: make([]string, len(all)), Bits: bits}, NewOpening(fps)
+	list := NewList(q, nil, nil)
+	list.Open(all, opening)
 	for i := late; i < len(all); i++ {
-		if err := list.Page(i, page, false); err != nil {
+		if err := list.Page(i, Page{Opening: opening, Bits: bits, Entries: page}); err != nil {
 			b.Fatal(err)
 		}
 	}
-	sum := Add(names, branches, bits)
+	sum := Add(q, names, branches)
 	for b.Loop() {
 		sum.Judge(1000, Evidence{List: list, Key: func(item.ID) string { return "" }})
 	}

@@ -7,7 +7,8 @@
 //  4. [Sum.Judge] turns those into a [Verdict], which no other package can make or change.
 //
 // The package does not know how the names, thresholds and fingerprints were
-// chosen. A poor choice makes the verdict inexact, never wrong.
+// chosen. A poor choice makes the verdict inexact, never wrong. Nor does it take its
+// caller's word for what was read: bounds and pages carry their [Source], which is held against the [Question].
 package proof
 
 import (
@@ -163,6 +164,7 @@ func (c *Cover) walk(fp item.Fingerprint) uint64 {
 // Bounds bound every item at one snapshot of one branch. They never change.
 // No value is above item.MaxValue, so a sum over a roster fits 64 bits.
 type Bounds struct {
+	Source
 	// Each of the Names has exactly its value.
 	Names  *Names
 	Values []uint64

@@ -24,6 +24,8 @@ type Subtotal struct {
 	covered uint64
 	// also has the sum of each other counter that the pages have had, by its position.
 	also []uint64
+	// sorted means that the holders rise. wanted is set only while the subtotals are being sifted.
+	sorted, wanted bool
 }
 
 // Entry returns the item, with the sum as its value.
@@ -31,6 +33,37 @@ func (t *Subtotal) Entry() Entry { return t.entry }
 
 // Holders returns the branches that have given a value. The caller must not change them.
 func (t *Subtotal) Holders() []uint16 { return t.holders }
+
+// An Opening is the fingerprints that a list is asked for. It never changes.
+type Opening struct{ fingerprints []item.Fingerprint }
+
+// NewOpening takes fingerprints in any order. With none, it opens every item.
+func NewOpening(fps []item.Fingerprint) *Opening {
+	return &Opening{slices.Compact(slices.Sorted(slices.Values(fps)))}
+}
+
+// Everything opens every item.
+var Everything = NewOpening(nil)
+
+// Fingerprints returns a copy of the fingerprints, in order.
+func (o *Opening) Fingerprints() []item.Fingerprint { return slices.Clone(o.fingerprints) }
+
+// A Page is a piece of one branch's list, with what the branch was asked to list.
+type Page struct {
+	Source
+	// The list has every item under the Opening, by fingerprints of so many Bits, that is above the Floor.
+	Opening *Opening
+	Bits    int
+	Floor   uint64
+	// Number counts the list's pages from 0, and More means that others follow.
+	Number int
+	More   bool
+	// Entries are in id order, and Also has their other counters. Such a list leaves out only the items that are 0 in all.
+	Entries []Entry
+	Also    Columns
+	// Skipped has the items that the list leaves out because the branch has sent them before. Only the first page has any.
+	Skipped []Entry
+}
 
 // A List merges the branches' lists in bounded memory, however long they are.
 // In each pass, a branch lists every item under the pass's fingerprints that is
@@ -42,7 +75,9 @@ func (t *Subtotal) Holders() []uint16 { return t.holders }
 // subtotals are sifted and the horizon moves on by one page of the densest list.
 // So no branch has more than about two pages among the open subtotals.
 type List struct {
-	bits int
+	question *Question
+	// pass is what the present pass has asked for.
+	pass *Opening
 	// opened is the fingerprints of all passes, and opening those of the present one. If all is set, they are everything.
 	opened, opening map[item.Fingerprint]bool
 	all             bool
@@ -56,7 +91,7 @@ type List struct {
 
 	open map[item.ID]*Subtotal
 	kept []*Subtotal
-	sift func([]*Subtotal) (keep int)
+	sift func([]*Subtotal) (keep []*Subtotal)
 	// dropped stands for all the subtotals that were not kept: none of them is a stronger rival.
 	dropped Row
 }
@@ -67,9 +102,13 @@ type reader struct {
 	// finished counts the passes that it has listed to the end.
 	finished        int
 	active, started bool
-	// heard means that it has sent a page in some pass.
-	heard bool
-	last  item.ID
+	// pages counts those of the present pass.
+	pages int
+	// heard means that it has sent a page in some pass. All were from one snapshot, and some lacked these counters.
+	heard    bool
+	snapshot Snapshot
+	lacks    item.CounterSet
+	last     item.ID
 	// span is how much of the id space its newest page covered.
 	span uint64
 	// pending counts its entries since the horizon last moved.
@@ -79,11 +118,11 @@ type reader struct {
 // maxPending is dozens of pages. Ids are hashes, so an honest list passes the horizon within a few.
 const maxPending = 1 << 16
 
-// NewList returns a list with a floor for each branch. Sift puts the subtotals
-// that are worth keeping first, and returns how many they are.
-func NewList(floors []uint64, bits int, sift func([]*Subtotal) (keep int)) *List {
+// NewList returns an empty list. Floors has one for each branch, or is nil for floors of 0.
+// Sift returns those of some final subtotals that are worth keeping; if it is nil, all are.
+func NewList(q *Question, floors []uint64, sift func([]*Subtotal) (keep []*Subtotal)) *List {
 	l := &List{
-		bits: bits, readers: make([]reader, len(floors)), sift: sift,
+		question: q, readers: make([]reader, len(q.Branches)), sift: sift,
 		opened: map[item.Fingerprint]bool{}, open: map[item.ID]*Subtotal{},
 	}
 	for b, floor := range floors {
@@ -94,26 +133,25 @@ func NewList(floors []uint64, bits int, sift func([]*Subtotal) (keep int)) *List
 }
 
 // Open begins a pass by some branches over fingerprints that are not open yet.
-func (l *List) Open(branches []int, fps []item.Fingerprint) {
+// Those of the expected items that are in the pass get a subtotal even if no branch lists them.
+func (l *List) Open(branches []int, o *Opening, expected ...item.ID) {
 	l.Subtotals()
 	l.opening = map[item.Fingerprint]bool{}
-	for _, fp := range fps {
+	for _, fp := range o.fingerprints {
 		l.opening[fp] = !l.Opened(fp)
-	}
-	for _, fp := range fps {
 		l.opened[fp] = true
 	}
+	l.pass, l.all = o, l.all || len(o.fingerprints) == 0
 	l.passes, l.horizon, l.behind = l.passes+1, 0, len(branches)
 	for _, b := range branches {
-		r := l.readers[b]
-		l.readers[b] = reader{floor: r.floor, finished: r.finished, heard: r.heard, active: true}
+		r := &l.readers[b]
+		r.active, r.started, r.pages, r.last, r.span, r.pending = true, false, 0, item.ID{}, 0, 0
 	}
-}
-
-// OpenAll begins a list's only pass, over every item.
-func (l *List) OpenAll(branches []int) {
-	l.all = true
-	l.Open(branches, nil)
+	for _, id := range expected {
+		if l.inPass(id) {
+			l.subtotal(id)
+		}
+	}
 }
 
 // Opened reports whether some pass has been over a fingerprint.
@@ -121,27 +159,46 @@ func (l *List) Opened(fp item.Fingerprint) bool { return l.all || l.opened[fp] }
 
 // inPass reports whether the present pass is the first to cover an item. Any later one would count it twice.
 func (l *List) inPass(id item.ID) bool {
-	return l.all && l.passes == 1 || l.opening[id.Fingerprint(l.bits)]
+	return l.all && l.passes == 1 || l.opening[id.Fingerprint(l.question.Bits)]
 }
 
-// Count adds a value that branch b gives outside its pages, and only once: either
-// before the list's first page, or for one of the Subtotals before the next pass.
-// It ignores an item whose fingerprint is not open, of which silence says nothing.
-func (l *List) Count(b int, e Entry) {
-	if !l.Opened(e.ID.Fingerprint(l.bits)) {
-		return
-	}
+// count adds a value of branch b to its item's subtotal.
+func (l *List) count(b int, e Entry) {
 	t := l.subtotal(e.ID)
 	t.entry.Value += e.Value
 	t.entry.Key = cmp.Or(t.entry.Key, e.Key)
-	t.holders, t.covered = append(t.holders, uint16(b)), t.covered+l.readers[b].floor
+	t.holders, t.covered, t.sorted = append(t.holders, uint16(b)), t.covered+l.readers[b].floor, false
 }
 
-// Expect gives an item of the present pass a subtotal even if no branch lists it. It comes before the first page.
-func (l *List) Expect(id item.ID) {
-	if l.inPass(id) {
-		l.subtotal(id)
+// Supplement takes values that branch b has given after the last pass, as in TPUT's third round.
+// It counts those of the items that have a subtotal, unless the branch is already among their holders.
+func (l *List) Supplement(b int, from Source, entries []Entry) error {
+	r := &l.readers[b]
+	if r.active || !r.heard || !l.takes(b, from) {
+		return ErrPage
 	}
+	for _, e := range entries {
+		t := l.open[e.ID]
+		if t == nil {
+			continue
+		}
+		if !t.sorted {
+			slices.Sort(t.holders)
+		}
+		at, holds := slices.BinarySearch(t.holders, uint16(b))
+		if !holds {
+			l.count(b, e)
+			t.holders = slices.Insert(t.holders[:len(t.holders)-1], at, uint16(b))
+		}
+		t.sorted = true
+	}
+	return nil
+}
+
+// takes reports whether values from some source can be added to those of branch b.
+func (l *List) takes(b int, from Source) bool {
+	r := &l.readers[b]
+	return from.Branch == l.question.Branches[b] && from.Selection == l.question.Selection && (!r.heard || from.Snapshot == r.snapshot)
 }
 
 func (l *List) subtotal(id item.ID) *Subtotal {
@@ -156,30 +213,46 @@ func (l *List) subtotal(id item.ID) *Subtotal {
 // ErrPage means that a page was not asked for, is out of order, has an item from outside the pass, or gets nowhere.
 var ErrPage = errors.New("it listed an item twice, or one that it was not asked for")
 
-// Page takes the next page of branch b's list. Also has the entries' Columns: every page of a list has the same counters,
-// and leaves out only the items that are 0 in all. After an error the caller abandons the branch.
-func (l *List) Page(b int, entries []Entry, more bool, also ...[]uint64) error {
+// Page takes the next page of branch b's list. After an error the caller abandons the branch.
+func (l *List) Page(b int, p Page) error {
 	r := l.readers[b]
-	if r.pending += len(entries); !r.active || more && r.pending > maxPending {
+	asked := p.Opening == l.pass && p.Bits == l.question.Bits && p.Floor <= r.floor
+	if !r.active || !asked || !l.takes(b, p.Source) || p.Number != r.pages {
+		return ErrPage
+	}
+	r.pending += len(p.Entries)
+	if p.More && r.pending > maxPending {
 		return ErrPage
 	}
 	from := r.last.Hi
-	for _, e := range entries {
+	for _, e := range p.Entries {
 		if r.started && e.ID.Compare(r.last) <= 0 || !l.inPass(e.ID) {
 			return ErrPage
 		}
 		r.started, r.last, r.span = true, e.ID, e.ID.Hi-from
 	}
-	for i, e := range entries {
+	if slices.ContainsFunc(p.Skipped, func(e Entry) bool { return !l.inPass(e.ID) }) {
+		return ErrPage
+	}
+	for _, e := range p.Skipped {
+		l.count(b, e)
+	}
+	for i, e := range p.Entries {
 		// An item that is listed for its other counters alone does not make the branch a holder.
-		if also == nil || e.Value > 0 {
-			l.Count(b, e)
+		if p.Also == nil || e.Value > 0 {
+			l.count(b, e)
 		}
-		if also != nil {
-			l.subtotal(e.ID).addAlso(also, i)
+		if p.Also != nil {
+			l.subtotal(e.ID).addAlso(p.Also, i)
 		}
 	}
-	if r.active, r.heard = more, true; !more {
+	for _, counter := range l.question.Also.All() {
+		if p.Also.Of(counter) == nil {
+			r.lacks = r.lacks.With(counter)
+		}
+	}
+	r.active, r.pages, r.heard, r.snapshot = p.More, r.pages+1, true, p.Snapshot
+	if !p.More {
 		r.finished++
 	}
 	l.move(b, r)
@@ -234,15 +307,25 @@ func (l *List) settle(final func(item.ID) bool) {
 			delete(l.open, id)
 		}
 	}
-	keep := l.sift(l.kept)
-	for _, t := range l.kept[keep:] {
-		l.dropped = stronger(l.dropped, Row{Key: t.entry.Key, Upper: l.Upper(t)})
+	if l.sift == nil {
+		return
 	}
-	l.kept = slices.Delete(l.kept, keep, len(l.kept))
+	// Sift works on a copy, so that it can lose no subtotal without its bound being noted.
+	for _, t := range l.sift(slices.Clone(l.kept)) {
+		t.wanted = true
+	}
+	l.kept = slices.DeleteFunc(l.kept, func(t *Subtotal) bool {
+		wanted := t.wanted
+		t.wanted = false
+		if !wanted {
+			l.dropped = stronger(l.dropped, Row{Key: t.entry.Key, Upper: l.Upper(t)})
+		}
+		return !wanted
+	})
 }
 
 // Subtotals ends a pass, abandoning any branch that has not finished it, and
-// returns the subtotals that were kept. Count can still add to them.
+// returns the subtotals that were kept. Supplement can still add to them.
 func (l *List) Subtotals() []*Subtotal {
 	for b := range l.readers {
 		l.readers[b].active = false

@@ -114,7 +114,7 @@ func fiveItems() (*proof.Bounds, proof.Evidence) {
 	for _, id := range b.Names.IDs() {
 		b.Values = append(b.Values, 50-10*uint64(keys[id][0]-'a'))
 	}
-	return b, proof.Evidence{Key: func(id item.ID) string { return keys[id] }, Secret: secret}
+	return b, proof.Evidence{Key: func(id item.ID) string { return keys[id] }, GivenUp: []int{1}}
 }
 
 func certainKeys(v proof.Verdict) (keys string) {
@@ -157,14 +157,14 @@ func TestAnItemThatCanBeCountedCostsOneRow(t *testing.T) {
 	} {
 		for _, open := range [][]item.Fingerprint{nil, {1, idOf("z").Fingerprint(24)}} {
 			present, e := fiveItems()
+			l := newLister(1+len(c.missing), len(c.missing), 24, nil, proof.NewOpening(open), nil)
 			if open != nil {
-				e.List = proof.NewList(make([]uint64, 1+len(c.missing)), 24, func(all []*proof.Subtotal) int { return len(all) })
-				e.List.Open([]int{0}, open)
-				if err := e.List.Page(0, nil, false); err != nil {
+				e.List = l.List
+				if err := l.Page(0, nil, false); err != nil {
 					t.Fatal(err)
 				}
 			}
-			certain := certainKeys(proof.Add(present.Names, append([]*proof.Bounds{present}, c.missing...), 24).Judge(4, e))
+			certain := certainKeys(proof.Add(l.q, present.Names, append([]*proof.Bounds{present}, c.missing...)).Judge(4, e))
 			if certain != c.certain {
 				t.Errorf("%s, with %v open: %q are certain, want %q", name, open, certain, c.certain)
 			}
@@ -179,7 +179,7 @@ func TestSmallValuesCanLiftOnlySoManyRivals(t *testing.T) {
 	// To push c out of the top 4, d needs 10 and e needs 20. For b it takes 10 + 20 + 30.
 	for small, want := range map[uint64]string{0: "", 9: "abcd", 10: "abc", 29: "abc", 30: "ab", 59: "ab", 60: "a", 100: ""} {
 		missing := &proof.Bounds{Names: proof.NoNames, Cover: proof.Cover{Threshold: 100}, Small: small, Bits: 24}
-		sum := proof.Add(present.Names, []*proof.Bounds{present, missing}, 24)
+		sum := add(present.Names, []*proof.Bounds{present, missing}, 24)
 		if got, deep := certainKeys(sum.Judge(4, e)), certainKeys(sum.Judge(5, e).Top(4)); got != want || deep != want {
 			t.Errorf("with %d in all, %q are certain, or %q of a deeper verdict; want %q", small, got, deep, want)
 		}
@@ -188,7 +188,7 @@ func TestSmallValuesCanLiftOnlySoManyRivals(t *testing.T) {
 		return &proof.Bounds{Names: proof.NoNames, Cover: proof.Cover{Threshold: threshold}, Small: small, Bits: 24}
 	}
 	for want, second := range map[string]*proof.Bounds{"ab": missing(100, 21), "abc": missing(10, 0), "": missing(100, 0)} {
-		if got := certainKeys(proof.Add(present.Names, []*proof.Bounds{present, missing(100, 9), second}, 24).Judge(4, e)); got != want {
+		if got := certainKeys(add(present.Names, []*proof.Bounds{present, missing(100, 9), second}, 24).Judge(4, e)); got != want {
 			t.Errorf("beside %+v, %q are certain, want %q", second, got, want)
 		}
 	}
@@ -199,13 +199,13 @@ func TestTheSingleCeilingOfAFinishedBranchIsNotCounted(t *testing.T) {
 	present, e := fiveItems()
 	present.Ceilings = []proof.Ceiling{proof.NewCeiling(1, item.LevelOf(64))}
 	present.Singles = present.Ceilings
-	e.List = proof.NewList([]uint64{0, 0}, 24, func(all []*proof.Subtotal) int { return len(all) })
-	e.List.Open([]int{0}, []item.Fingerprint{1})
-	if err := e.List.Page(0, nil, false); err != nil {
+	l := newLister(2, 1, 24, nil, open(1), nil)
+	e.List = l.List
+	if err := l.Page(0, nil, false); err != nil {
 		t.Fatal(err)
 	}
 	missing := &proof.Bounds{Names: proof.NoNames, Cover: present.Cover, Bits: 24}
-	if got := certainKeys(proof.Add(present.Names, []*proof.Bounds{present, missing}, 24).Judge(4, e)); got != "" {
+	if got := certainKeys(proof.Add(l.q, present.Names, []*proof.Bounds{present, missing}).Judge(4, e)); got != "" {
 		t.Errorf("%q are certain", got)
 	}
 }

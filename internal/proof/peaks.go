@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -47,22 +48,21 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 	var wg sync.WaitGroup
 	for w := range workers {
 		wg.Go(func() {
-			f := finder{tables: tablesPool.Get().(*tables), shift: uint(shift), cut: cut, limit: MaxPeaks / workers}
+			f := finder{tables: tablesPool.Get().(*tables), shift: uint(shift), cut: cut}
 			f.search(covers, w*buckets/workers, (w+1)*buckets/workers)
 			found[w], belows[w] = f.peaks, f.below
 			tablesPool.Put(f.tables)
 		})
 	}
 	wg.Wait()
-	return slices.Concat(found...), slices.Max(belows)
+	return keepHighest(slices.Concat(found...), slices.Max(belows))
 }
 
-// A finder gathers at most limit peaks. A fingerprint's bucket is fingerprint >> shift.
+// A finder gathers the peaks of some buckets. A fingerprint's bucket is fingerprint >> shift.
 type finder struct {
 	*tables
 	shift uint
 	cut   uint64
-	limit int
 
 	peaks []Peak
 	below uint64
@@ -135,7 +135,7 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 	}
 	for _, fp := range f.summed {
 		sum := f.fineSum(fp)
-		if *sum >= f.cut && len(f.peaks) < f.limit {
+		if *sum >= f.cut {
 			f.peaks = append(f.peaks, Peak{fp, *sum})
 		} else {
 			f.below = max(f.below, *sum)
@@ -143,7 +143,21 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 		*sum = 0
 	}
 	f.summed = f.summed[:0]
+	if len(f.peaks) > 2*MaxPeaks {
+		f.peaks, f.below = keepHighest(f.peaks, f.below)
+	}
 	return next
+}
+
+// keepHighest returns at most MaxPeaks of some peaks, and raises below to the highest of the others.
+func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
+	if len(peaks) <= MaxPeaks {
+		return peaks, below
+	}
+	slices.SortFunc(peaks, func(a, b Peak) int {
+		return cmp.Or(cmp.Compare(b.Excess, a.Excess), cmp.Compare(a.Fingerprint, b.Fingerprint))
+	})
+	return peaks[:MaxPeaks], max(below, peaks[MaxPeaks].Excess)
 }
 
 // addFine adds up the ceilings of c in the large buckets before end, and returns those from end on.

@@ -15,7 +15,31 @@ import (
 
 func TestEachMutationIsCaught(t *testing.T) { mutation.CheckTable(t, "") }
 
-func dropAll([]*proof.Subtotal) int { return 0 }
+func dropAll([]*proof.Subtotal) []*proof.Subtotal { return nil }
+
+// A lister sends a list the pages of its present pass.
+type lister struct {
+	*proof.List
+	q       *proof.Question
+	opening *proof.Opening
+	pages   map[int]int
+}
+
+// newLister opens a list for all of its n branches, but for the last few.
+func newLister(n, few, bits int, floors []uint64, o *proof.Opening, sift func([]*proof.Subtotal) []*proof.Subtotal) lister {
+	l, branches := lister{q: anonymous(n, bits), opening: o, pages: map[int]int{}}, make([]int, n-few)
+	for b := range branches {
+		branches[b] = b
+	}
+	l.List = proof.NewList(l.q, floors, sift)
+	l.Open(branches, o)
+	return l
+}
+
+func (l lister) Page(b int, entries []proof.Entry, more bool) error {
+	l.pages[b]++
+	return l.List.Page(b, proof.Page{Opening: l.opening, Bits: l.q.Bits, Number: l.pages[b] - 1, Entries: entries, More: more})
+}
 
 func TestTheZeroVerdictProvesNothing(t *testing.T) {
 	var v proof.Verdict
@@ -51,7 +75,7 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 		}
 		branches = append(branches, b, b, b, b)
 	}
-	sum := proof.Add(proof.NoNames, branches, 19)
+	sum := add(proof.NoNames, branches, 19)
 	for _, cut := range []uint64{math.MaxUint64, 80_000, 1} {
 		peaks, below := sum.Peaks(cut)
 		others := slices.Clone(want)
@@ -61,7 +85,11 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 			}
 			others[peak.Fingerprint] = 0
 		}
-		if most := slices.Max(others); len(peaks) > proof.MaxPeaks || below != most || (below < cut) != (cut > 1) {
+		lowest := uint64(math.MaxUint64)
+		for _, peak := range peaks {
+			lowest = min(lowest, peak.Excess)
+		}
+		if most := slices.Max(others); lowest < most || len(peaks) > proof.MaxPeaks || below != most || (below < cut) != (cut > 1) {
 			t.Errorf("at %d: %d peaks and %d below, want %d", cut, len(peaks), below, most)
 		}
 	}
@@ -86,7 +114,7 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 			branches[i] = b
 		}
 		cut := 1 + r.Uint64N(1<<r.IntN(10))
-		peaks, below := proof.Add(proof.NoNames, branches, bits).Peaks(cut)
+		peaks, below := add(proof.NoNames, branches, bits).Peaks(cut)
 		for _, peak := range peaks {
 			if peak.Excess != want[peak.Fingerprint] || peak.Excess < cut {
 				t.Fatalf("seed %d, at %d: %v should have %d", seed, cut, peak, want[peak.Fingerprint])
@@ -110,7 +138,7 @@ func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
 		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, 1))
 	}
 	for _, n := range []int{1, 16} {
-		peaks, below := proof.Add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, n), 17).Peaks(uint64(n))
+		peaks, below := add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, n), 17).Peaks(uint64(n))
 		if len(peaks) != 1<<17 || below > 0 || slices.ContainsFunc(peaks, func(p proof.Peak) bool { return p.Excess != uint64(n) }) {
 			t.Errorf("%d branches: %d peaks, and %d below", n, len(peaks), below)
 		}
@@ -127,7 +155,7 @@ func TestNoBranchIsLostOrCountedTwiceBetweenWorkers(t *testing.T) {
 	names := proof.NewNames(ids)
 	naming := &proof.Bounds{Names: names, Values: slices.Repeat([]uint64{1}, len(ids)), Bits: 24}
 	other := &proof.Bounds{Names: proof.NewNames(slices.Clone(ids[1:])), Values: naming.Values[1:], Cover: proof.Cover{Threshold: 10}, Bits: 24}
-	sum := proof.Add(names, slices.Repeat([]*proof.Bounds{naming, other}, pairs), 24)
+	sum := add(names, slices.Repeat([]*proof.Bounds{naming, other}, pairs), 24)
 	if lower, upper := sum.Named(0); lower != pairs || upper != 11*pairs {
 		t.Errorf("the item that half of the branches name is from %d to %d", lower, upper)
 	}
@@ -142,7 +170,7 @@ func TestTheSumOfABucketDoesNotWrapAround(t *testing.T) {
 	for fp := range item.Fingerprint(4) {
 		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, item.LevelOf(1<<49)))
 	}
-	if peaks, _ := proof.Add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, 1<<13), 24).Peaks(1 << 62); len(peaks) != 4 {
+	if peaks, _ := add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, 1<<13), 24).Peaks(1 << 62); len(peaks) != 4 {
 		t.Errorf("got %v", peaks)
 	}
 }
@@ -155,22 +183,21 @@ func TestManySmallPeaksDoNotSpoilAVerdict(t *testing.T) {
 	}
 	last := b.Ceilings[len(b.Ceilings)-1].Fingerprint()
 	b.Ceilings[id.Fingerprint(19)], b.Ceilings[last] = proof.NewCeiling(id.Fingerprint(19), 40), proof.NewCeiling(last, 40)
-	sum, l := proof.Add(proof.NoNames, []*proof.Bounds{b}, 19), proof.NewList([]uint64{0}, 19, func(all []*proof.Subtotal) int { return len(all) })
+	l := newLister(1, 0, 19, nil, open(id.Fingerprint(19), last), nil)
+	sum := proof.Add(l.q, proof.NoNames, []*proof.Bounds{b})
 	sum.Peaks(1000)
-	l.Open([]int{0}, []item.Fingerprint{id.Fingerprint(19), last})
 	if err := l.Page(0, []proof.Entry{{ID: id, Value: 2000, Key: "a"}}, false); err != nil {
 		t.Fatal(err)
 	}
-	if v := sum.Judge(1, proof.Evidence{List: l, Key: func(item.ID) string { return "" }, Secret: secret, Complete: true}); !v.Exact() {
+	if v := sum.Judge(1, proof.Evidence{List: l.List, Key: noKeys}); !v.Exact() {
 		t.Errorf("got %v", v)
 	}
 }
 
 func TestASubtotalKeepsItsKeyAndOnlySilenceCostsAFloor(t *testing.T) {
-	l := proof.NewList([]uint64{1, 2, 4}, 24, func(all []*proof.Subtotal) int { return len(all) })
-	l.OpenAll(nil)
-	l.Count(0, proof.Entry{ID: idOf("a"), Value: 10, Key: "a"})
-	l.Count(1, proof.Entry{ID: idOf("a"), Value: 20})
+	l := newLister(3, 0, 24, []uint64{1, 2, 4}, proof.Everything, nil)
+	_ = l.Page(0, []proof.Entry{{ID: idOf("a"), Value: 10, Key: "a"}}, false)
+	_ = l.Page(1, []proof.Entry{{ID: idOf("a"), Value: 20}}, false)
 	if got := l.Subtotals()[0]; got.Entry().Key != "a" || l.Upper(got) != 34 {
 		t.Errorf("got %v, and at most %d", got.Entry(), l.Upper(got))
 	}
@@ -195,8 +222,7 @@ func TestABadPageIsRefusedWhole(t *testing.T) {
 		"a branch that was dropped": {2, at(6)},
 		"a branch not asked":        {3, at(6)},
 	} {
-		l := proof.NewList(make([]uint64, 4), 1, func(all []*proof.Subtotal) int { return len(all) })
-		l.Open([]int{0, 1, 2}, []item.Fingerprint{0})
+		l := newLister(4, 1, 1, nil, open(0), nil)
 		if l.Abandon(2); l.Page(0, at(0, 5), true) != nil || l.Page(1, nil, false) != nil {
 			t.Fatal("a good page was refused")
 		}
@@ -209,8 +235,7 @@ func TestABadPageIsRefusedWhole(t *testing.T) {
 func TestAListThatGetsNowhereIsCutOff(t *testing.T) {
 	// An honest list of any length moves through the ids.
 	for step, honest := range map[uint64]bool{1 << 40: true, 0: false} {
-		l := proof.NewList([]uint64{0}, 24, dropAll)
-		l.OpenAll([]int{0})
+		l := newLister(1, 0, 24, nil, proof.Everything, dropAll)
 		var err error
 		n, page := uint64(0), make([]proof.Entry, 1000)
 		for n < 3<<16 && err == nil {
@@ -230,11 +255,10 @@ func TestAListThatGetsNowhereIsCutOff(t *testing.T) {
 func TestListsAreMergedInBoundedMemory(t *testing.T) {
 	const pageSize = 50
 	r, sifted, most := rand.New(rand.NewPCG(1, 1)), 0, 0
-	l := proof.NewList(make([]uint64, 3), 24, func(all []*proof.Subtotal) int {
+	l := newLister(3, 0, 24, nil, proof.Everything, func(all []*proof.Subtotal) []*proof.Subtotal {
 		sifted += len(all)
-		return 0
+		return nil
 	})
-	l.OpenAll([]int{0, 1, 2})
 	left, listed := map[int][]proof.Entry{}, 0
 	for b, n := range []int{20_000, 5000, 400} {
 		for range n {
@@ -266,16 +290,12 @@ func TestListsAreMergedInBoundedMemory(t *testing.T) {
 func TestBoundsThatCountABranchTwiceDoNotWrapAround(t *testing.T) {
 	id, all := idOf("a"), make([]int, item.MaxBranches)
 	branches := slices.Repeat([]*proof.Bounds{{Names: proof.NoNames, Bits: 24, Cover: proof.Cover{Threshold: item.MaxValue}}}, len(all))
-	for b := range all {
-		all[b] = b
-	}
 	for _, names := range []*proof.Names{proof.NoNames, proof.NewNames([]item.ID{id})} {
-		l := proof.NewList(make([]uint64, len(all)), 24, dropAll)
-		l.OpenAll(all)
+		l := newLister(len(all), 0, 24, nil, proof.Everything, dropAll)
 		for b := range all {
-			l.Count(b, proof.Entry{ID: id, Value: item.MaxValue})
+			_ = l.Page(b, []proof.Entry{{ID: id, Value: item.MaxValue}}, true)
 		}
-		v := proof.Add(names, branches, 24).Judge(1, proof.Evidence{List: l, Key: func(item.ID) string { return "" }})
+		v := proof.Add(l.q, names, branches).Judge(1, proof.Evidence{List: l.List, Key: noKeys})
 		if rest, _ := v.Rest(); rest < item.MaxBranches*item.MaxValue {
 			t.Errorf("the rest is at most %d", rest)
 		}

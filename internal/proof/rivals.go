@@ -100,10 +100,11 @@ func (s *Sum) withoutSmall(k int, e Evidence) (large []Row, small uint64) {
 			branches[b].Threshold = 0
 		}
 	}
-	if e.Thorough = false; small == 0 {
+	e.Thorough = false
+	if small == 0 {
 		return nil, 0
 	}
-	return Add(s.names, branches, s.bits).Judge(k, e).strongest, small
+	return Add(s.question, s.names, branches).Judge(k, e).strongest, small
 }
 
 // leastSafe returns the lowest of the rows' lower bounds that k other items cannot all reach, or 0.

@@ -11,7 +11,8 @@ import (
 // every proof, so no running total can go wrong as branches come and go.
 type Sum struct {
 	named
-	bits int
+	question *Question
+	bits     int
 	// branches has nil for a branch of which nothing is known.
 	branches []*Bounds
 
@@ -68,10 +69,16 @@ func (n named) add(bounds *Bounds) {
 // Named bounds the total of the i-th name.
 func (n named) Named(i int) (lower, upper uint64) { return n.exact[i], n.exact[i] + n.unknown[i] }
 
-// Add sums the bounds of the branches, whose fingerprints all have so many bits.
-// The names need not be those that the branches were asked for.
-func Add(names *Names, branches []*Bounds, bits int) *Sum {
-	s := &Sum{named: newNamed(names), bits: bits, branches: slices.Clone(branches), covers: make([]Cover, len(branches)), below: math.MaxUint64}
+// Add sums the bounds of the question's branches, which are given by place. It leaves out any
+// that the question does not admit. The names need not be those that the branches were asked for.
+func Add(q *Question, names *Names, given []*Bounds) *Sum {
+	branches := make([]*Bounds, len(q.Branches))
+	for b, bounds := range given {
+		if q.Admits(b, bounds) {
+			branches[b] = bounds
+		}
+	}
+	s := &Sum{named: newNamed(names), question: q, bits: q.Bits, branches: branches, covers: make([]Cover, len(branches)), below: math.MaxUint64}
 	// Each worker adds up a range of the branches.
 	parts := make([]named, min(runtime.GOMAXPROCS(0), 1+len(branches)*names.Len()/workerValues))
 	var wg sync.WaitGroup
@@ -104,7 +111,7 @@ func (s *Sum) Names() *Names { return s.names }
 // Cover returns a branch's cover for the items that are not named. The caller must not change it.
 func (s *Sum) Cover(b int) Cover { return s.covers[b] }
 
-// Peaks returns the fingerprints whose excess is at least cut ≥ 1, or about
+// Peaks returns the fingerprints whose excess is at least cut ≥ 1, or the highest
 // MaxPeaks of them, and a bound on the excess of all others. That is under cut
 // unless some peaks were left out, and then it is the highest of those.
 func (s *Sum) Peaks(cut uint64) (peaks []Peak, below uint64) {

@@ -38,6 +38,7 @@ type trial struct {
 	// known has the keys that the coordinator has, truly or not.
 	known map[item.ID]string
 
+	q      *proof.Question
 	list   *proof.List
 	floors []uint64
 	all    bool
@@ -88,6 +89,7 @@ func newTrial(seed uint64, tidy bool) *trial {
 		}
 		t.counts, t.bounds, t.listed = append(t.counts, counts), append(t.bounds, t.drawBounds(counts)), append(t.listed, map[string]bool{})
 	}
+	t.q = anonymous(len(t.counts), t.bits)
 	if t.floors = make([]uint64, len(t.counts)); r.IntN(4) > 0 {
 		t.drawList()
 	}
@@ -126,9 +128,9 @@ func (t *trial) drawList() {
 	for b := 0; b < len(t.floors) && !t.tidy; b++ {
 		t.floors[b] = pick(t.Rand, 0, 0, t.value())
 	}
-	t.list = proof.NewList(t.floors, t.bits, func(subtotals []*proof.Subtotal) int {
+	t.list = proof.NewList(t.q, t.floors, func(subtotals []*proof.Subtotal) []*proof.Subtotal {
 		if t.tidy {
-			return len(subtotals)
+			return subtotals
 		}
 		slices.SortFunc(subtotals, func(a, b *proof.Subtotal) int {
 			return cmp.Or(cmp.Compare(b.Entry().Value, a.Entry().Value), a.Entry().ID.Compare(b.Entry().ID))
@@ -136,17 +138,22 @@ func (t *trial) drawList() {
 		if t.IntN(2) == 0 {
 			t.Shuffle(len(subtotals), func(i, j int) { subtotals[i], subtotals[j] = subtotals[j], subtotals[i] })
 		}
-		return min(room, len(subtotals))
+		// A sift may also lose its way among them.
+		if len(subtotals) > 0 && t.IntN(4) == 0 {
+			subtotals[0] = pick(t.Rand, subtotals...)
+		}
+		return subtotals[:min(room, len(subtotals))]
 	})
 	for pass := range t.IntN(4) {
 		t.drawPass(pass)
 	}
-	// As in TPUT, some branches then give the values that they have left out.
+	// As in TPUT, some branches then give the values that they have left out, or some again.
 	for _, subtotal := range t.list.Subtotals() {
 		key := t.keys[slices.IndexFunc(t.keys, func(key string) bool { return idOf(key) == subtotal.Entry().ID })]
-		if b := t.IntN(2 * len(t.counts)); b < len(t.counts) && !t.listed[b][key] {
-			t.list.Count(b, t.entry(b, key))
-			t.listed[b][key] = true
+		for range 3 {
+			if b := t.IntN(2 * len(t.counts)); b < len(t.counts) && t.list.Supplement(b, proof.Source{}, []proof.Entry{t.entry(b, key)}) == nil {
+				t.listed[b][key] = true
+			}
 		}
 	}
 }
@@ -164,7 +171,7 @@ func (t *trial) note(b int, entries ...proof.Entry) {
 func (t *trial) drawPass(pass int) {
 	var branches []int
 	for b := range t.counts {
-		if t.IntN(10) > 0 {
+		if t.IntN(10) > 0 && t.bounds[b] != nil {
 			branches = append(branches, b)
 		} else {
 			t.unfinished[b] = true
@@ -172,29 +179,32 @@ func (t *trial) drawPass(pass int) {
 	}
 	// A fingerprint may be opened again. Some branches then list its items again, and are refused.
 	asked, again := map[item.Fingerprint]bool{}, maps.Clone(t.opened)
+	opening := proof.Everything
 	if pass == 0 && t.IntN(3) == 0 {
 		t.all = true
-		t.list.OpenAll(branches)
 		for _, key := range t.keys {
 			asked[t.fp(key)] = true
 		}
 	} else {
-		var fps []item.Fingerprint
+		fps := []item.Fingerprint{1 << item.FingerprintBits} // no item has it, but with none all would be open
 		for _, key := range t.someKeys() {
 			fps, asked[t.fp(key)] = append(fps, t.fp(key)), true
 		}
-		t.list.Open(branches, fps)
+		opening = proof.NewOpening(fps)
 	}
+	t.list.Open(branches, opening)
 	maps.Copy(t.opened, asked)
-	left := map[int][]proof.Entry{}
+	left, skipped, pages := map[int][]proof.Entry{}, map[int][]proof.Entry{}, map[int]int{}
+	send := func(b int, entries []proof.Entry, more bool) error {
+		pages[b]++
+		return t.list.Page(b, proof.Page{Opening: opening, Bits: t.bits, Floor: t.floors[b], Number: pages[b] - 1, More: more, Entries: entries, Skipped: skipped[b]})
+	}
 	for _, b := range branches {
 		repeats := t.IntN(4) == 0
 		for _, key := range t.keys {
 			switch e := t.entry(b, key); {
-			case pass == 0 && t.IntN(8) == 0 && (asked[t.fp(key)] || t.IntN(2) == 0):
-				if t.list.Count(b, e); asked[t.fp(key)] {
-					t.note(b, e)
-				}
+			case pass == 0 && t.IntN(8) == 0 && asked[t.fp(key)]:
+				skipped[b] = append(skipped[b], e)
 			case asked[t.fp(key)] && e.Value > t.floors[b] && (repeats || !again[t.fp(key)]):
 				left[b] = append(left[b], e)
 			}
@@ -208,11 +218,12 @@ func (t *trial) drawPass(pass int) {
 		}
 		page := left[b][:min(len(left[b]), t.IntN(4))]
 		more := len(page) < len(left[b])
-		if t.IntN(20) == 0 || t.list.Page(b, page, more) != nil {
+		if t.IntN(20) == 0 || send(b, page, more) != nil {
 			t.list.Abandon(b)
 			t.unfinished[b], more = true, false
 		} else {
-			t.note(b, page...)
+			t.note(b, slices.Concat(skipped[b], page)...)
+			skipped[b] = nil
 		}
 		if left[b] = left[b][len(page):]; !more {
 			branches = slices.Delete(branches, i, i+1)
@@ -221,18 +232,22 @@ func (t *trial) drawPass(pass int) {
 	// The pass is cut short, and what comes late must be refused.
 	for _, b := range branches {
 		t.unfinished[b] = true
-		if t.list.Subtotals(); t.list.Page(b, left[b], false) == nil {
+		if t.list.Subtotals(); send(b, left[b], false) == nil {
 			panic("a page was taken after its pass had ended")
 		}
 	}
 }
 
 func (t *trial) judge(k int, complete bool) proof.Verdict {
-	sum := proof.Add(t.names, t.bounds, t.bits)
+	sum := proof.Add(t.q, t.names, t.bounds)
 	for range t.IntN(3) {
 		sum.Peaks(1 + t.value())
 	}
-	return sum.Judge(k, proof.Evidence{List: t.list, Key: func(id item.ID) string { return t.known[id] }, Secret: secret, Complete: complete, Thorough: t.IntN(4) > 0})
+	e := proof.Evidence{List: t.list, Key: func(id item.ID) string { return t.known[id] }, Thorough: t.IntN(4) > 0}
+	if !complete {
+		e.GivenUp = []int{0}
+	}
+	return sum.Judge(k, e)
 }
 
 func (t *trial) totals() map[string]uint64 {
@@ -346,7 +361,7 @@ func TestAVerdictIsAsTightAsItsTwin(t *testing.T) {
 		for _, row := range rows[n:] {
 			rest = max(rest, row.Upper)
 		}
-		exact = exact && (n == k || rest == 0)
+		exact = exact && (n == k || rest == 0) && len(tr.unfinished) == 0
 		v := tr.judge(k, true)
 		if got, _ := v.Rest(); !slices.Equal(v.Rows(), rows[:n]) || got != rest || v.Exact() != exact {
 			t.Fatalf("seed %d: got %v, the rest at most %d, exact %v; want %v, %d, %v", seed, v.Rows(), got, v.Exact(), rows[:n], rest, exact)

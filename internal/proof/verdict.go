@@ -42,8 +42,13 @@ func (row Row) beats(rival Row) bool {
 
 // A Verdict is all that is proven about the top k. The zero Verdict proves nothing.
 type Verdict struct {
-	k    int
-	rows []Row
+	question *Question
+	// parts is by place.
+	parts []Part
+	k     int
+	rows  []Row
+	// also has, for each of the question's other counters by its position, an amount for each row.
+	also [item.MaxCounters][]Amount
 	// rival could rank higher than any other item that is not in rows.
 	rival Row
 	// strongest bounds the k+1 items that could rank highest, listed or not, in that order. Only an incomplete verdict has it.
@@ -59,31 +64,36 @@ type Verdict struct {
 
 // Evidence is what a verdict rests on, beside the sum.
 type Evidence struct {
-	// List holds what the branches have listed, at the snapshots of their bounds. It may be nil.
+	// List holds what the branches have listed. It may be nil.
 	List *List
-	// Key returns an item's key, or "". A key that does not hash to its id is ignored.
-	Key    func(item.ID) string
-	Secret item.Secret
-	// Complete means that no branch is missing from the answer.
-	Complete bool
+	// Key returns an item's key, or "". A key is ignored unless it hashes to its id and has the question's prefix.
+	Key func(item.ID) string
+	// GivenUp has the places of branches that are to count as missing, whatever they have said.
+	GivenUp []int
 	// Thorough doubles the work on an incomplete verdict, so that Bounds.Small can make more rows certain.
 	Thorough bool
 }
 
 // Judge lists the k best items, and bounds all others. Every item is of one of
 // four kinds: it has a subtotal, or else it is named, or else its fingerprint is
-// open, or else it is not.
+// open, or else it is not. Evidence that mixes two snapshots of a branch proves nothing.
 func (s *Sum) Judge(k int, e Evidence) Verdict {
 	list := e.List
 	if list == nil {
-		list = NewList(make([]uint64, len(s.branches)), s.bits, func([]*Subtotal) int { return 0 })
+		list = NewList(s.question, nil, nil)
+	}
+	if !s.agrees(list) {
+		return Verdict{}
 	}
 	// The list speaks for the branches that have finished it. The others have only their bounds.
 	subtotals := list.Subtotals()
 	others := s.unfinished(list, subtotals)
-	v := Verdict{k: k, bounded: !slices.Contains(s.branches, nil), complete: e.Complete}
+	v := Verdict{question: s.question, k: k, parts: s.parts(list, e.GivenUp)}
+	v.bounded = !slices.ContainsFunc(v.parts, func(p Part) bool { return p.Source == nil })
+	v.complete = !slices.ContainsFunc(v.parts, func(p Part) bool { return p.Missing })
 	keyed := func(id item.ID, key string) string {
-		if key = cmp.Or(key, e.Key(id)); key == "" || e.Secret.ID([]byte(key)) != id {
+		key = cmp.Or(key, e.Key(id))
+		if key == "" || !strings.HasPrefix(key, s.question.Selection.Prefix) || s.question.Secret.ID([]byte(key)) != id {
 			return ""
 		}
 		return key
@@ -110,19 +120,23 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 		v.rows = append(v.rows, row)
 	}
 	var r rivals
-	if !e.Complete {
+	if !v.complete {
 		r.shares = s.shares(list)
 	}
 	s.openRivals(&r, list, others.places)
-	if v.rival = r.all; !e.Complete {
+	v.rival = r.all
+	if !v.complete {
 		v.strongest = s.strongest(&r, v.rows, list, k+1)
 	}
-	if e.Thorough {
+	if e.Thorough && !v.complete {
 		v.large, v.small = s.withoutSmall(k, e)
 	}
 	slices.SortFunc(v.rows, ByRank)
 	v = v.Top(k)
 	v.rival = stronger(v.rival, s.closedRival(list, v.rival.Upper))
+	for _, counter := range s.question.Also.All() {
+		v.also[counter] = s.also(counter, v.rows, list)
+	}
 	return v
 }
 
@@ -242,6 +256,22 @@ func (v Verdict) Top(k int) Verdict {
 	return v
 }
 
+// Question returns what the verdict is about, or nil for the zero Verdict.
+func (v Verdict) Question() *Question { return v.question }
+
+// K returns how many rows were asked for.
+func (v Verdict) K() int { return v.k }
+
+// Parts returns each branch's part, by place. The caller must not change them.
+func (v Verdict) Parts() []Part { return v.parts }
+
+// Also returns the i-th row's total in one of the question's other counters.
+func (v Verdict) Also(counter, i int) Amount {
+	amount := v.also[counter][i]
+	amount.Exact = amount.Exact && v.bounded
+	return amount
+}
+
 // Rows returns at most k items, in falling order of their lower bounds.
 func (v Verdict) Rows() []Row { return slices.Clone(v.rows) }
 
@@ -255,10 +285,15 @@ func (v Verdict) Certain(row Row) bool {
 	return v.bounded && (row.beats(v.rival) || v.k < len(v.strongest) && row.beats(v.strongest[v.k]) || 0 < v.safe && v.safe <= row.Lower)
 }
 
-// Exact reports whether the Rows are the true top k, with Lower = Upper = the total.
+// Exact reports whether the Rows are the true top k, with Lower = Upper = the total, and with their totals in the other counters.
 func (v Verdict) Exact() bool {
 	for _, row := range v.rows {
 		if row.Lower != row.Upper || !v.Certain(row) {
+			return false
+		}
+	}
+	for _, amounts := range v.also {
+		if amounts != nil && slices.ContainsFunc(amounts[:len(v.rows)], func(a Amount) bool { return !a.Exact }) {
 			return false
 		}
 	}

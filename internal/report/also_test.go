@@ -30,7 +30,7 @@ func TestOtherCountersTravelAsDifferences(t *testing.T) {
 		}
 		r := reportOn(base)
 		page := tellAlso(t, branch, r, first, second, third)
-		reply, err := r.Read(secret, Snapshot{}, page)
+		reply, err := read(r, Snapshot{}, page)
 		if err != nil || !reply.Reported {
 			t.Fatalf("got %+v, %v", reply, err)
 		}
@@ -63,7 +63,7 @@ func TestSpoiltOtherCountersAreNotBelieved(t *testing.T) {
 		r.Ask.List = &wire.List{}
 		page := tellAlso(t, NewReporter(secret, PageBytes), r, harmonic(20, 100_000), harmonic(30, 7000), map[string]uint64{"/only": 5})
 		c.spoil(page)
-		reply, err := r.Read(secret, Snapshot{}, page)
+		reply, err := read(r, Snapshot{}, page)
 		if err == nil && reply.Garbled {
 			err = errDigest
 		}

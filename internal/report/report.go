@@ -23,20 +23,14 @@ const (
 	MaxCeilings = 4 << 20
 )
 
-// A Snapshot names one state of a branch: batches SinceSeq+1 to Seq.
-type Snapshot struct {
-	Epoch, Seq, SinceSeq uint64
-	TakenAtMillis        int64
-}
+// A Snapshot names one state of a branch.
+type Snapshot = proof.Snapshot
 
 // A Report bounds every item of a selection at one snapshot. It never changes.
 type Report struct {
-	Snapshot Snapshot
 	// Total is the sum of all selected values, roughly. It is 0 if unknown.
 	Total float64
 	proof.Bounds
-	// Unpaired is that of the reply that it came in.
-	Unpaired item.CounterSet
 
 	// names are the Bounds' names as they travel, and digest names the report as
 	// a base. Both are zero if the branch has no copy.
@@ -104,7 +98,7 @@ func (r *Report) Levels() *item.Histogram {
 // Coarsened returns a report on the same snapshot with at most n ceilings. It
 // bounds the branch a little less tightly, and is no base.
 func (r *Report) Coarsened(n int) *Report {
-	coarse := &Report{Snapshot: r.Snapshot, Total: r.Total, Bounds: r.Bounds, Unpaired: r.Unpaired}
+	coarse := &Report{Total: r.Total, Bounds: r.Bounds}
 	if len(r.Ceilings) > n {
 		coarse.Small = 0
 		coarse.Cover = above(r.Ceilings, r.Levels().Leaving(n, item.LevelOf(r.Threshold)))
@@ -166,11 +160,13 @@ type Leaders struct {
 }
 
 // LeadersReport returns what the reply's leaders alone say about every item.
-func (reply *Reply) LeadersReport(bits int) *Report {
+func (reply *Reply) LeadersReport() *Report {
 	l := reply.Leaders
 	ids, values := make([]item.ID, len(l.Entries)), make([]uint64, len(l.Entries))
 	for i, e := range l.Entries {
 		ids[i], values[i] = e.ID, e.Value
 	}
-	return &Report{Snapshot: reply.Snapshot, Total: reply.Total, Bounds: proof.Bounds{Names: proof.NewNames(ids), Values: values, Cover: proof.Cover{Threshold: l.Rest}, Bits: bits}}
+	return &Report{Total: reply.Total, Bounds: proof.Bounds{
+		Source: reply.Source, Names: proof.NewNames(ids), Values: values, Cover: proof.Cover{Threshold: l.Rest}, Bits: reply.bits,
+	}}
 }

@@ -39,11 +39,16 @@ func tell(t testing.TB, branch *Reporter, table Table, ask *wire.Ask) (pages []*
 	return pages
 }
 
+// read has a request read what an unnamed branch has told.
+func read(r *Request, snapshot Snapshot, tell *wire.Tell) (*Reply, error) {
+	return r.Read(secret, Page{Read: &wire.Read{Ask: r.Ask}, Snapshot: snapshot, Tell: tell})
+}
+
 // exchange sends a request to an honest branch, and reads the pages of its reply.
 func exchange(t testing.TB, branch *Reporter, table Table, r *Request) (replies []*Reply) {
 	t.Helper()
 	for _, page := range tell(t, branch, table, r.Ask) {
-		reply, err := r.Read(secret, Snapshot{Epoch: 1, Seq: 7}, page)
+		reply, err := read(r, Snapshot{Epoch: 1, Seq: 7}, page)
 		if err != nil {
 			t.Fatalf("an honest reply is refused: %v", err)
 		}
@@ -413,7 +418,7 @@ func TestCountersThatGrowTogetherCostAlmostNothing(t *testing.T) {
 	for scale := uint64(1 << 20); scale < 1<<25; scale *= 2 {
 		r := reportOn(base)
 		page := tell(t, branch, reporttest.NewTable(harmonic(500, scale)), r.Ask)[0]
-		reply, err := r.Read(secret, Snapshot{}, page)
+		reply, err := read(r, Snapshot{}, page)
 		if err != nil || !reply.Reported || base != nil && len(page.Report.Changed)+len(page.Report.Added) > 8 {
 			t.Fatalf("at %d: %v, %v", scale, page.Report, err)
 		}

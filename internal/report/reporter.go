@@ -209,10 +209,16 @@ func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leader
 	}
 	top = slices.DeleteFunc(top, func(e proof.Entry) bool { _, named := names.Index(cut(e.ID, names.width)); return named })
 	slices.SortFunc(top, byValue)
+	// These keys are a hint, and the first page cannot be split. So long ones are left to a later round.
+	room := unpagedBytes / 4
 	for _, e := range top[:min(len(top), int(ask.LeaderKeys))] {
 		key, ok := t.Key(e.ID)
 		if !ok {
 			return nil, errNoKey
+		}
+		room -= len(key) + KeyOverhead
+		if room < 0 {
+			break
 		}
 		told.Keys = append(told.Keys, []byte(key))
 	}

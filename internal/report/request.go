@@ -1,10 +1,13 @@
 package report
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -27,6 +30,7 @@ type Request struct {
 	match   *proof.Match
 	keyed   []item.Fingerprint
 	outline *OutlineAsk
+	list    *ListAsk
 }
 
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
@@ -39,6 +43,21 @@ func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Rena
 		ask.Base, r.match = base.digest, renaming.from(base.names)
 	}
 }
+
+// A ListAsk is an opening as it travels. The requests to many branches can share one.
+type ListAsk struct {
+	opening *proof.Opening
+	under   []byte
+}
+
+// NewListAsk asks for every item under an opening.
+func NewListAsk(o *proof.Opening) *ListAsk { return &ListAsk{o, PackFingerprints(o.Fingerprints())} }
+
+// Bytes is its length on the wire.
+func (a *ListAsk) Bytes() int { return len(a.under) }
+
+// AskForList adds a list to the request.
+func (r *Request) AskForList(ask *ListAsk) { r.Ask.List, r.list = &wire.List{Under: ask.under}, ask }
 
 // AskForKeys adds to the request the key of each item under one of fps that is above floor.
 func (r *Request) AskForKeys(fps []item.Fingerprint, floor uint64) {
@@ -88,9 +107,23 @@ func (r *Request) MostBytes() int {
 	return size
 }
 
-// A Reply is one page of what a branch has told, checked.
-type Reply struct {
+// A Page is one page of a branch's reply to one read, with what its carrier knows of it.
+type Page struct {
+	// Branch is the name on the connection's certificate, and Read is what was sent on that connection.
+	Branch   string
+	Read     *wire.Read
 	Snapshot Snapshot
+	// Asked is when the read was sent, and Generation the branch's. Both are zero unless the read had it pin a new snapshot.
+	Asked      time.Time
+	Generation uint64
+	// Number counts the reply's pages from 0.
+	Number int
+	Tell   *wire.Tell
+}
+
+// A Reply is one page of what a branch has told, checked. It never changes.
+type Reply struct {
+	proof.Source
 	// Total is the sum of all selected values, roughly.
 	Total float64
 	// More means that further pages follow.
@@ -109,16 +142,62 @@ type Reply struct {
 	Listed []proof.Entry
 	// ListedAlso has their other counters.
 	ListedAlso proof.Columns
-	// Unpaired has the counters that may have missed some of the batches. It is empty unless the ask has an Also.
-	Unpaired item.CounterSet
-	Keys     map[item.ID]string
+	Keys       map[item.ID]string
 	// Values are those of the ask's ValuesOf or Lookup.
 	Values []uint64
 	// Rising has the level by which the item under each fingerprint has risen. It is a hint, and bounds nothing.
 	Rising []proof.Ceiling
+
+	bits int
+	ask  *wire.Ask
+	// page is the list's page, but for its entries.
+	page proof.Page
+}
+
+// Page returns the reply's part of a list. No List takes that of a reply which has none.
+func (reply *Reply) Page() proof.Page {
+	page := reply.page
+	page.Source, page.Bits, page.More, page.Entries, page.Also = reply.Source, reply.bits, reply.More, reply.Listed, reply.ListedAlso
+	return page
+}
+
+// LeadersPage returns the reply's leaders as the whole list of the items that are above the others.
+func (reply *Reply) LeadersPage() proof.Page {
+	return proof.Page{Source: reply.Source, Opening: proof.Everything, Bits: reply.bits, Floor: reply.Leaders.Rest, Entries: reply.Leaders.Entries}
+}
+
+// Given returns the items of the ask's ValuesOf, with their values.
+func (reply *Reply) Given(secret item.Secret) (entries []proof.Entry) {
+	for i, key := range reply.ask.GetValuesOf() {
+		entries = append(entries, proof.Entry{ID: secret.ID(key), Value: reply.Values[i]})
+	}
+	return entries
+}
+
+// LookedUp returns the key whose counters are the reply's Values, or "".
+func (reply *Reply) LookedUp() string { return string(reply.ask.GetLookup()) }
+
+// After returns what a branch has said about one snapshot, apart from its lists: the
+// reply's report, leaders and outline, or else the earlier ones. Earlier may be nil.
+func (reply *Reply) After(earlier *Reply) *Reply {
+	said := Reply{Source: reply.Source, Total: reply.Total, bits: reply.bits}
+	if earlier != nil && earlier.Source == reply.Source && earlier.bits == reply.bits {
+		said = *earlier
+	}
+	if reply.Report != nil {
+		said.Report, said.Reported = reply.Report, reply.Reported
+	}
+	said.Leaders, said.Outline, said.Garbled = cmp.Or(reply.Leaders, said.Leaders), cmp.Or(reply.Outline, said.Outline), reply.Garbled
+	return &said
+}
+
+// LeadersAlone returns the reply with its leaders in place of its report.
+func (reply *Reply) LeadersAlone() *Reply {
+	return &Reply{Source: reply.Source, Total: reply.Total, Leaders: reply.Leaders, Report: reply.LeadersReport(), bits: reply.bits}
 }
 
 var (
+	errUnasked       = errors.New("the reply is to another request")
 	errRepinned      = errors.New("it answered from another snapshot than in an earlier round")
 	errContradiction = errors.New("it contradicted what it said in an earlier round")
 	errWithheld      = errors.New("it withheld a key")
@@ -128,16 +207,24 @@ var (
 
 // Read checks one page of the reply. Whatever a branch sends, the result is
 // within the limits of the request, and consistent with itself and with Earlier.
-func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (*Reply, error) {
-	ask, bits := r.Ask, item.FingerprintBits-int(r.Ask.SpareBits)
-	if tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) || tell.More && !ask.Paged || tell.Unpaired>>item.MaxCounters != 0 ||
+func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
+	ask, tell, bits := r.Ask, page.Tell, item.FingerprintBits-int(r.Ask.SpareBits)
+	// A branch that looks up a key does nothing else, so its silence would pass for an empty list.
+	if page.Read.GetAsk() != ask || ask.Lookup != nil && (ask.List != nil || ask.ValuesOf != nil) {
+		return nil, errUnasked
+	}
+	if tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) || tell.More && !ask.Paged ||
 		len(tell.Values) != r.Values || slices.ContainsFunc(tell.Values, func(v uint64) bool { return v > item.MaxValue }) {
 		return nil, errMalformed
 	}
-	if r.Earlier != nil && snapshot != r.Earlier.Snapshot {
-		return nil, errRepinned
+	source := proof.Source{Branch: page.Branch, Selection: page.Read.Selection.Item(), Snapshot: page.Snapshot, Asked: page.Asked, Generation: page.Generation}
+	if r.Earlier != nil {
+		source.Asked, source.Generation = r.Earlier.Asked, r.Earlier.Generation
+		if source != r.Earlier.Source {
+			return nil, errRepinned
+		}
 	}
-	reply := &Reply{Snapshot: snapshot, Total: float64(tell.Total), More: tell.More, Values: tell.Values, Unpaired: item.CounterSet(tell.Unpaired)}
+	reply := &Reply{Source: source, Total: float64(tell.Total), More: tell.More, Values: tell.Values, bits: bits, ask: ask}
 	var err error
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetNameBytes() > 0 && tell.Report == nil {
@@ -155,14 +242,14 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 			return nil, err
 		}
 		if !reply.Reported {
-			reply.Report = reply.LeadersReport(bits)
-		} else if !reply.LeadersReport(bits).allowsNamed(reply.Report) {
+			reply.Report = reply.LeadersReport()
+		} else if !reply.LeadersReport().allowsNamed(reply.Report) {
 			// A plan may take the leaders for the report, so they must not take back its values.
 			return nil, errContradiction
 		}
 	}
 	if reply.Report != nil {
-		reply.Report.Snapshot, reply.Report.Total, reply.Report.Unpaired = snapshot, reply.Total, reply.Unpaired
+		reply.Report.Source, reply.Report.Total = source, reply.Total
 	}
 	if r.outline != nil && tell.Outline != nil {
 		if reply.Outline, err = r.outline.read(tell.Outline, bits); err != nil {
@@ -175,6 +262,9 @@ func (r *Request) Read(secret item.Secret, snapshot Snapshot, tell *wire.Tell) (
 		}
 	}
 	if err := r.readListed(reply, tell, secret, bits); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkPrefix()); err != nil {
 		return nil, err
 	}
 	if reply.More && len(reply.Listed)+len(reply.Keys) == 0 {
@@ -242,8 +332,42 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 	return nil
 }
 
-// CheckPrefix returns an error if some key in the reply does not start with prefix.
-func (reply *Reply) CheckPrefix(prefix string) error {
+// describePage notes what the reply's list is of, by the ask that was sent.
+func (r *Request) describePage(reply *Reply, number int) error {
+	list, page := r.Ask.List, &reply.page
+	switch {
+	case list == nil:
+		return nil
+	case len(list.Under) == 0:
+		page.Opening = proof.Everything
+	case r.list != nil && bytes.Equal(list.Under, r.list.under) && list.SkipLeaders == 0:
+		page.Opening = r.list.opening
+	default:
+		return errUnasked
+	}
+	page.Floor, page.Number = list.Above, number
+	if list.SkipLeaders == 0 {
+		return nil
+	}
+	// The same snapshot always has the same leaders, so those of the earlier round are the ones that the list skips.
+	if r.Earlier == nil || r.Earlier.Leaders == nil || len(r.Earlier.Leaders.Entries) != int(list.SkipLeaders) {
+		return errUnasked
+	}
+	skipped := r.Earlier.Leaders.Entries
+	for _, e := range reply.Listed {
+		if _, twice := slices.BinarySearchFunc(skipped, e, byID); twice {
+			return proof.ErrPage
+		}
+	}
+	if number == 0 {
+		page.Skipped = skipped
+	}
+	return nil
+}
+
+// checkPrefix returns an error if some key in the reply does not have the prefix that was asked for.
+func (reply *Reply) checkPrefix() error {
+	prefix := reply.Selection.Prefix
 	outside := func(e proof.Entry) bool { return e.Key != "" && !strings.HasPrefix(e.Key, prefix) }
 	if slices.ContainsFunc(reply.Listed, outside) || reply.Leaders != nil && slices.ContainsFunc(reply.Leaders.Entries, outside) {
 		return errOutside

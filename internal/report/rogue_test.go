@@ -84,7 +84,7 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		r.Ask.ValuesOf, r.Values, r.Ask.LeaderKeys = [][]byte{[]byte("/1")}, 1, 1
 		page := tell(t, branch, table, r.Ask)[0]
 		c.spoil(page)
-		reply, err := r.Read(secret, Snapshot{}, page)
+		reply, err := read(r, Snapshot{}, page)
 		if err == nil && reply.Garbled && !reply.Reported && !reply.Report.IsBaseFor(0) {
 			err = errDigest
 		}
@@ -116,7 +116,7 @@ func TestALaterRoundMustAgreeWithAnEarlierOne(t *testing.T) {
 		branch, counts, r := NewReporter(secret, PageBytes), harmonic(20, 100_000), c.second()
 		r.Earlier = exchange(t, branch, reporttest.NewTable(counts), c.first())[0]
 		maps.Copy(counts, c.change)
-		if _, err := r.Read(secret, Snapshot{Epoch: 1, Seq: c.seq}, tell(t, branch, reporttest.NewTable(counts), r.Ask)[0]); !errors.Is(err, c.want) {
+		if _, err := read(r, Snapshot{Epoch: 1, Seq: c.seq}, tell(t, branch, reporttest.NewTable(counts), r.Ask)[0]); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}
@@ -142,7 +142,7 @@ func TestADifferenceAppliedToTheWrongBaseIsGarbled(t *testing.T) {
 	branch, table := NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(20, 100_000))
 	other := exchange(t, branch, reporttest.NewTable(harmonic(20, 100_001)), reportOn(nil))[0].Report
 	page := tell(t, branch, table, reportOn(exchange(t, branch, table, reportOn(nil))[0].Report).Ask)[0]
-	if reply, err := reportOn(other).Read(secret, Snapshot{}, page); err != nil || !reply.Garbled || reply.Report != nil {
+	if reply, err := read(reportOn(other), Snapshot{}, page); err != nil || !reply.Garbled || reply.Report != nil {
 		t.Errorf("got %+v, %v", reply, err)
 	}
 }
@@ -174,7 +174,7 @@ func TestABranchRefusesAnAskBeyondItsLimits(t *testing.T) {
 
 func TestABranchThatIsSentAllTheNamesMustReport(t *testing.T) {
 	r := reportOn(nil)
-	if _, err := r.Read(secret, Snapshot{}, &wire.Tell{Leaders: &wire.Leaders{Rest: 1}}); !errors.Is(err, errMalformed) {
+	if _, err := read(r, Snapshot{}, &wire.Tell{Leaders: &wire.Leaders{Rest: 1}}); !errors.Is(err, errMalformed) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -185,7 +185,7 @@ func TestABranchThatIgnoresAWiderBaseIsNotRefused(t *testing.T) {
 	delete(counts, "/5")
 	page := tell(t, branch, reporttest.NewTable(counts), r.Ask)[0]
 	r.Ask.Report.WiderBase = true
-	if reply, err := r.Read(secret, Snapshot{}, page); err != nil || !reply.Garbled || reply.Report != nil {
+	if reply, err := read(r, Snapshot{}, page); err != nil || !reply.Garbled || reply.Report != nil {
 		t.Errorf("got %+v, %v", reply, err)
 	}
 }

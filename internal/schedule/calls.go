@@ -89,11 +89,8 @@ type Part struct {
 
 // Read checks the i-th part of a reply, which is so many bytes long. It may be
 // slow, and may be called on any goroutine.
-func (c *Call) Read(i int, snapshot report.Snapshot, tell *wire.Tell, bytes int) Part {
-	reply, err := c.parts[i].read.Read(c.secret, snapshot, tell)
-	if err == nil {
-		err = reply.CheckPrefix(c.parts[i].round.job.selection.Prefix)
-	}
+func (c *Call) Read(i int, page report.Page, bytes int) Part {
+	reply, err := c.parts[i].read.Read(c.secret, page)
 	if err != nil {
 		return Part{Bytes: bytes, invalid: err}
 	}

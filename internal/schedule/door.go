@@ -66,7 +66,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 	}
 	if q.Key == "" && !q.TPUT && !q.Cold && q.Alpha == 0 {
 		q.view = s.viewFor(now, q)
-		if recent := q.view.recent; recent != nil && recent.serves(q, s.RosterVersion) {
+		if recent := q.view.recent; recent != nil && q.accepts(recent, s.Roster) {
 			q.view.count(now, 1)
 			s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
 			return
@@ -79,9 +79,9 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 }
 
 func (s *Scheduler) selectMembers(q *Question) (err error) {
-	if q.members == nil || q.rosterVersion != s.RosterVersion {
+	if q.members == nil || q.roster != s.Roster {
 		q.members, err = s.matching(q.Where)
-		q.rosterVersion = s.RosterVersion
+		q.roster = s.Roster
 	}
 	return err
 }

@@ -37,7 +37,7 @@ func TestLinksWithLittleShareDoNotRefuseALoneAsker(t *testing.T) {
 func (w *world) served() map[string]int {
 	served := map[string]int{}
 	w.answered = func(a Answer) {
-		if a.Err == nil && a.Outcome.verdict.Exact() {
+		if a.Err == nil && a.Outcome.Verdict.Exact() {
 			served[a.Question.Asker]++
 		}
 	}

@@ -1,15 +1,13 @@
 package schedule
 
 import (
-	"errors"
-	"fmt"
-	"maps"
+	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
@@ -17,9 +15,8 @@ import (
 
 // A Fleet is the roster and the state of its links at one moment. The Scheduler copies its Branches.
 type Fleet struct {
-	RosterVersion int64
-	// Labels are the roster's, and Branches is sorted by name.
-	Labels   []string
+	// Roster is a new pointer whenever it has changed. Branches has a row for each of its entries.
+	Roster   *answer.Roster
 	Branches []Branch
 	Port     Port
 }
@@ -29,12 +26,13 @@ type Port struct{ Packets, Bytes float64 }
 
 // A Branch is one row of a Fleet.
 type Branch struct {
-	Name   string
-	Labels map[string]string
+	Name string
 	// Absence is nil if the branch can be asked. Epoch is then that of its process.
 	Absence     *Absence
 	Epoch       uint64
 	LastContact time.Time
+	// Generation is how many of its losses have been accepted.
+	Generation uint64
 	// CountedSince has, for each counter that the process has, when it was added or else 0. Nil stands for the coordinator's counters.
 	CountedSince []int64
 	Link         plan.Link
@@ -112,7 +110,7 @@ var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken 
 
 // Observe replaces what is known of the fleet. Call it about once a second, and when the roster has changed.
 func (s *Scheduler) Observe(f Fleet) {
-	if f.RosterVersion != s.RosterVersion || len(f.Branches) != len(s.roster) {
+	if f.Roster != s.Roster {
 		for _, b := range s.roster {
 			b.Branch = Branch{Name: b.Name, Absence: offRoster}
 		}
@@ -121,7 +119,7 @@ func (s *Scheduler) Observe(f Fleet) {
 			s.roster[place] = s.branchNamed(f.Branches[place].Name)
 		}
 	}
-	s.Fleet, s.slowness = Fleet{RosterVersion: f.RosterVersion, Labels: f.Labels, Port: f.Port}, 0
+	s.Fleet, s.slowness = Fleet{Roster: f.Roster, Port: f.Port}, 0
 	var shares float64
 	s.usualRTT, s.farthest = usualRTT(f.Branches), 0
 	for place, b := range s.roster {
@@ -196,32 +194,15 @@ func (f *fleet) usualLink(b *branch) plan.Link {
 	return l
 }
 
-// ErrWhere is wrapped by the error of a question whose Where is the asker's to mend.
-var ErrWhere = errors.New("where")
-
-// matching returns the branches that have, for every label in where, one of its values. A branch's name is a label too.
+// matching returns the branches that a question's Where selects.
 func (f *fleet) matching(where map[string][]string) ([]*branch, error) {
-	for label := range where {
-		if label != "name" && !slices.Contains(f.Labels, label) {
-			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, label, strings.Join(append([]string{"name"}, f.Labels...), ", "))
-		}
+	if len(where) == 0 && len(f.roster) > 0 {
+		return f.roster, nil
 	}
-	members := f.roster
-	for label, values := range where {
-		wanted := map[string]bool{}
-		for _, value := range values {
-			wanted[value] = true
-		}
-		members = slices.DeleteFunc(slices.Clone(members), func(b *branch) bool {
-			if label == "name" {
-				return !wanted[b.Name]
-			}
-			return !wanted[b.Labels[label]]
-		})
+	places, err := cmp.Or(f.Roster, &answer.Roster{}).Select(where)
+	members := make([]*branch, len(places))
+	for i, place := range places {
+		members[i] = f.roster[place]
 	}
-	if len(members) == 0 {
-		return nil, fmt.Errorf("%w: no branch on the roster has such a %s; 'treetop branches' lists them",
-			ErrWhere, strings.Join(slices.Sorted(maps.Keys(where)), " and "))
-	}
-	return members, nil
+	return members, err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 )
@@ -29,10 +30,10 @@ type job struct {
 	// finish takes what the plan has found.
 	finish func(now time.Time)
 
-	pin           uint64
-	rosterVersion int64
-	class         Class
-	selection     item.Selection
+	pin       uint64
+	roster    *answer.Roster
+	class     Class
+	selection item.Selection
 	// also has the counters that go beside the selection's.
 	also item.CounterSet
 	// view is nil for a job that leaves no reports.
@@ -87,7 +88,7 @@ func (s *Scheduler) newJob(now time.Time, class Class, selection item.Selection,
 	s.lastPin++
 	// Plans rest on estimated rates, so one that was within budget gets room to be wrong.
 	j := &job{
-		pin: s.lastPin, rosterVersion: s.RosterVersion, class: class, selection: selection, also: also,
+		pin: s.lastPin, roster: s.Roster, class: class, selection: selection, also: also,
 		members: members, absences: make([]*Absence, len(members)),
 		pinned: make([]bool, len(members)), held: make([]int, len(members)), start: now, budget: budget, end: now.Add(budget + budget/2),
 	}
@@ -120,7 +121,7 @@ func (s *Scheduler) link(j *job, b *branch) plan.Link {
 func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	branches := make([]plan.Branch, len(j.members))
 	for i, b := range j.members {
-		branches[i] = plan.Branch{Number: b.number, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b), Counters: len(b.CountedSince)}
+		branches[i] = plan.Branch{Name: b.Name, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
 	}
 	return branches
 }
@@ -144,7 +145,9 @@ func (s *Scheduler) startQuestion(now time.Time, q *Question) {
 		if j.class, j.patient = Exempt, true; q.Wait == 0 {
 			j.end = now.Add(yardstickBudget)
 		}
-		j.make = func() plan.Job { return plan.NewTPUT(s.planFleet(), j.k, s.planBranches(j), q.Alpha) }
+		j.make = func() plan.Job {
+			return plan.NewTPUT(s.planFleet(), j.k, s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Alpha: q.Alpha})
+		}
 		j.finish = func(now time.Time) {
 			s.conclude(now, j, j.plan.(*plan.TPUT).Result(), client.Explanation{Plan: "tput"})
 		}
@@ -159,7 +162,7 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 	var branches []plan.Branch
 	j.make = func() plan.Job {
 		branches = s.planBranches(j)
-		options := plan.Options{Also: j.also, Prefix: j.selection.Prefix, Budget: j.budget.Seconds(), Alpha: alpha}
+		options := plan.Options{Selection: j.selection, Start: j.start, Also: j.also, Budget: j.budget.Seconds(), Alpha: alpha}
 		if v := j.view; v != nil {
 			from = v.guess
 			s.recall(j, cmp.Or(guide, v), branches, &options)
@@ -337,7 +340,7 @@ func (s *Scheduler) drop(now time.Time, j *job) {
 	}
 }
 
-func (s *Scheduler) answer(j *job, outcome *Outcome, err error) {
+func (s *Scheduler) answer(j *job, outcome *answer.Outcome, err error) {
 	for _, q := range j.questions {
 		s.out.Answers, s.undecided = append(s.out.Answers, Answer{q, outcome, err}), without(s.undecided, q)
 	}

@@ -34,7 +34,7 @@ func (w *world) await(t *testing.T, q *Question) (answer *client.Answer, wait ti
 		if a.Err != nil {
 			t.Fatal(a.Err)
 		}
-		answer, wait = a.Outcome.Top(q, "requests"), w.now.Sub(start)
+		answer, wait = word(a), w.now.Sub(start)
 	}
 	for w.Ask(w.now, q); answer == nil; w.run(100 * time.Millisecond) {
 		if w.now.Sub(start) > 2*time.Minute {
@@ -107,22 +107,6 @@ func TestAFalseTotalStartsNoSurveyInASmallFleet(t *testing.T) {
 	catalogue := w.counters[0].catalogue
 	if w.run(2 * time.Minute); catalogue == nil || w.counters[0].catalogue != catalogue {
 		t.Error("the catalogue was not made just once")
-	}
-}
-
-func TestOneBranchIsASmallPartOfTheUncountedShare(t *testing.T) {
-	now := time.Unix(2e9, 0)
-	for name, rogue := range map[string]found{
-		"a huge total":           {total: math.MaxFloat32, snapshot: report.Snapshot{Epoch: 1, TakenAtMillis: now.UnixMilli()}},
-		"one that has then gone": {total: math.MaxFloat32, snapshot: report.Snapshot{Epoch: 1, TakenAtMillis: now.UnixMilli() - 1e5}, missing: true},
-		"an ancient snapshot":    {total: 100, snapshot: report.Snapshot{Epoch: 1, TakenAtMillis: 1}, missing: true},
-	} {
-		// One branch in twenty has been away while the others doubled.
-		o := &Outcome{start: now, growth: 0.01, branches: slices.Repeat([]found{{total: 100, snapshot: report.Snapshot{Epoch: 1, TakenAtMillis: now.UnixMilli() - 1e5}}}, 20)}
-		o.branches[0], o.branches[1].missing = rogue, true
-		if got := *o.Top(&Question{K: 1}, "").UncountedEstimate; got < 0.04 || got > 0.1 {
-			t.Errorf("%s: the share is %.3g, want 0.05 to 0.09", name, got)
-		}
 	}
 }
 
@@ -264,7 +248,7 @@ func TestABranchThatOnlySaysItIsWorkingIsGivenUp(t *testing.T) {
 
 func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
 	w := rogueWorld(Config{NoUpkeep: true, Memory: LeastMemory}, 100)
-	huge := &report.Report{Snapshot: report.Snapshot{Epoch: 1}, Bounds: proof.Bounds{Names: proof.NoNames, Bits: item.FingerprintBits}}
+	huge := &report.Report{Bounds: proof.Bounds{Source: proof.Source{Snapshot: report.Snapshot{Epoch: 1}}, Names: proof.NoNames, Bits: item.FingerprintBits}}
 	for fp := range report.MaxCeilings {
 		huge.Ceilings = append(huge.Ceilings, proof.NewCeiling(item.Fingerprint(fp), 9))
 	}
@@ -295,7 +279,7 @@ func TestAdmittedQuestionsTakeTurnsAtThePort(t *testing.T) {
 	w.observe()
 	exact := 0
 	w.answered = func(a Answer) {
-		if a.Err == nil && a.Outcome.verdict.Exact() {
+		if a.Err == nil && a.Outcome.Verdict.Exact() {
 			exact++
 		}
 	}

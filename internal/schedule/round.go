@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/plan"
 )
 
 // A round lasts as long as its slowest branch, so its deadline sets the wait
@@ -25,8 +24,6 @@ import (
 //   - A branch that was late last time, or whose link has collapsed,
 //     has earned neither. It counts if it answers while the others do,
 //     or within the least grace if the answer would then be exact.
-//   - An urgent question that is incomplete, and has already waited out a grace,
-//     spends no second round on a few survivors.
 const (
 	// repairMargin is how much longer than a round trip a repair takes. The link allows
 	// for its own jitter before it asks, and so a call has repairJitter more.
@@ -336,9 +333,6 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	}
 	if s.resume(now, r); r.open == 0 {
 		described.Seconds, described.WaitedFor = now.Sub(r.start).Seconds(), j.members[member].Name
-		if q, ok := j.plan.(*plan.Query); ok && j.class == Urgent && j.waitUntil.IsZero() && now.Sub(j.start) >= seconds(s.farthest)+leastGrace {
-			q.Hurry()
-		}
 		j.round, s.unplanned = nil, append(s.unplanned, j)
 	}
 }

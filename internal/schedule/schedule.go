@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 )
@@ -67,9 +68,9 @@ type Question struct {
 
 	arrived time.Time
 	view    *view
-	// members are the branches that match Where in that version of the roster.
-	members       []*branch
-	rosterVersion int64
+	// members are the branches that match Where on that roster.
+	members []*branch
+	roster  *answer.Roster
 	// heldUp means that it lacks something that it needs.
 	heldUp bool
 	// retry is when the links may next be looked at for it.
@@ -81,7 +82,7 @@ type Question struct {
 // An Answer is what came of a Question: an Outcome or an error.
 type Answer struct {
 	Question *Question
-	Outcome  *Outcome
+	Outcome  *answer.Outcome
 	Err      error
 }
 

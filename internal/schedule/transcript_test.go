@@ -151,8 +151,8 @@ func (s *script) run() {
 			say("%s: %v", a.Question.Tag, a.Err)
 			return
 		}
-		answer, missing := a.Outcome.Top(a.Question, ""), map[client.Reason][]int{}
-		line := fmt.Sprintf("%s: %s, %s, rounds %d", a.Question.Tag, answer.Status, a.Outcome.Kind(a.Question), answer.Rounds)
+		answer, missing := word(a), map[client.Reason][]int{}
+		line := fmt.Sprintf("%s: %s, %s, rounds %d", a.Question.Tag, answer.Status, a.Question.Kind(a.Outcome), answer.Rounds)
 		for _, m := range answer.Missing {
 			missing[m.Reason] = append(missing[m.Reason], slices.IndexFunc(w.sites, func(s *site) bool { return s.Name == m.Branch }))
 		}

@@ -386,7 +386,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	from := v.guess
 	j.hasty = true
 	j.make = func() plan.Job {
-		branches, options := s.planBranches(j), plan.Options{Also: j.also, Prefix: v.key.Prefix}
+		branches, options := s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Also: j.also}
 		s.recall(j, v, branches, &options)
 		options.Guess = from
 		return plan.NewRefresh(s.planFleet(), branches, stale, options)

@@ -163,33 +163,6 @@ func TestAViewsNewNamesAreSentBeforeItsSecondQuestion(t *testing.T) {
 	}
 }
 
-func TestAQuestionThatHasWaitedInVainLeavesAFewSurvivorsToARefresh(t *testing.T) {
-	w := newWorld(Config{})
-	for range 20 {
-		w.add(600*time.Millisecond, 1000, "west", 100)
-	}
-	w.run(time.Minute)
-	ask := func(newKey string, wait time.Duration, rounds int, listed bool) {
-		t.Helper()
-		if newKey != "" {
-			w.sites[1].counts[newKey] = 10_000_000
-		}
-		a, _ := w.await(t, &Question{K: 10, Wait: wait})
-		found := slices.ContainsFunc(a.Items, func(row client.Item) bool { return row.Key == newKey })
-		if a.Rounds != rounds || found != listed || !found && *a.UnlistedUpper < 10_000_000 {
-			t.Errorf("with %q it took %d rounds to %+v", newKey, a.Rounds, a)
-		}
-	}
-	// The first round is as slow as if it had lost a branch, but the answer can be exact.
-	w.sites[0].delay = 500 * time.Millisecond
-	ask("/0/exact", 0, 2, true)
-	w.sites[0].silent = true
-	ask("/0/hurried", 0, 1, false)
-	w.run(5 * time.Second)
-	ask("/0/hurried", 0, 1, true)
-	ask("/0/patient", 3*time.Second, 2, true)
-}
-
 func TestAViewHearsABranchThatWasAwayBeforeItsSecondQuestion(t *testing.T) {
 	w := newWorld(Config{})
 	for range 4 {

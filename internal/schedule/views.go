@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
@@ -81,7 +82,7 @@ type view struct {
 	// thin means that some have been dropped, and none has come since.
 	thin bool
 	// recent is the newest outcome, for max_age.
-	recent *Outcome
+	recent *answer.Outcome
 	// reportBytes and otherBytes are as of the end of its last job.
 	reportBytes, otherBytes int
 
@@ -171,12 +172,7 @@ func (v *view) report(number int) *report.Report {
 // recall adds to a job's branches and options what the guide and the other views know.
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
-	options.View, options.Guess, options.Newcomers = j.view.tag, guide.guess, c.newcomers
-	if j.selection.Windowed() {
-		options.AllTime = c.catalogue
-	} else {
-		options.Catalogue = c.catalogue
-	}
+	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
 	var wider []*view
 	for i := range branches {
 		b := &branches[i]
@@ -194,7 +190,6 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		}
 		for _, w := range wider {
 			if b.Other = w.report(b.Number); b.Other != nil {
-				b.Wider = w.key.Prefix != j.selection.Prefix
 				break
 			}
 		}
@@ -216,7 +211,7 @@ func (s *Scheduler) lenderFor(j *job) (lender plan.Lender) {
 		}
 	}
 	if best != nil {
-		lender = plan.Lender{Guess: best.guess, Wider: best.key.Prefix != j.selection.Prefix}
+		lender = plan.Lender{Guess: best.guess}
 		for _, b := range j.members {
 			lender.Reports = append(lender.Reports, best.report(b.number))
 		}
@@ -269,7 +264,7 @@ func (v *view) measure() {
 		}
 	}
 	if v.recent != nil {
-		v.reportBytes += v.recent.bytes()
+		v.reportBytes += v.recent.Bytes()
 	}
 	if v.guess != nil {
 		v.otherBytes += v.guess.Bytes()

@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
@@ -21,6 +23,7 @@ type world struct {
 	*Scheduler
 	origin, now time.Time
 	sites       []*site
+	published   *answer.Roster
 	port        Port
 	planning    time.Duration
 	events      []event
@@ -69,7 +72,7 @@ func newWorld(config Config) *world {
 	origin := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	config.Secret, config.Counters = reporttest.Secret, 1
 	return &world{
-		Scheduler: New(config), origin: origin, now: origin, open: map[*Call]bool{}, nextPage: map[*Call]func(){},
+		Scheduler: New(config), origin: origin, now: origin, published: &answer.Roster{}, open: map[*Call]bool{}, nextPage: map[*Call]func(){},
 		sent: func([]*Call) {}, cancelled: func([]*Call) {}, answered: func(Answer) {},
 	}
 }
@@ -78,7 +81,7 @@ func newWorld(config Config) *world {
 func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 	rate, name := float64(kbps)*125, fmt.Sprintf("b%02d", len(w.sites))
 	s := &site{counts: map[string]uint64{}, reporter: report.NewReporter(reporttest.Secret, testPageBytes), Branch: Branch{
-		Name: name, Labels: map[string]string{"region": region}, Epoch: 1, Nominal: rate, Miss: 2e-6,
+		Name: name, Epoch: 1, Nominal: rate, Miss: 2e-6,
 		Link: plan.Link{RTT: rtt.Seconds(), Up: rate, Down: rate, UpCredit: 8 * rate, DownCredit: 8 * rate, Share: 0.4},
 	}}
 	for i := range keys {
@@ -86,11 +89,13 @@ func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 		s.counts[fmt.Sprintf("/%d/%s/%d", i%10, name, i)] = uint64(100_000 / (i + 1))
 	}
 	w.sites = append(w.sites, s)
+	entries := append(slices.Clone(w.published.Entries), answer.Entry{Name: name, Labels: map[string]string{"region": region}})
+	w.published = &answer.Roster{Version: int64(len(w.sites)), Labels: []string{"region"}, Entries: entries}
 	w.observe()
 }
 
 func (w *world) observe() {
-	f := Fleet{RosterVersion: int64(len(w.sites)), Labels: []string{"region"}, Port: w.port}
+	f := Fleet{Roster: w.published, Port: w.port}
 	for _, s := range w.sites {
 		f.Branches = append(f.Branches, s.Branch)
 	}
@@ -170,7 +175,8 @@ func (w *world) send(c *Call) {
 				delays[len(delays)-1] = s.lie(read.Ask, tell)
 			}
 			size := proto.Size(tell)
-			parts, bytes = append(parts, c.Read(i, report.Snapshot{Epoch: s.Epoch, Seq: 1}, tell, size)), bytes+size
+			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1}, Asked: w.now, Number: len(parts) - i, Tell: tell}
+			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size
 			return nil
 		})
 		if err != nil {
@@ -209,6 +215,15 @@ func (w *world) send(c *Call) {
 			w.after(trip, func() { w.Replied(w.now, c, parts) })
 		}
 	})
+}
+
+// word returns an answer as its asker would get it.
+func word(a Answer) *client.Answer {
+	worded, err := a.Outcome.Top(a.Question.Terms(a.Question.arrived), []string{"requests"})
+	if err != nil {
+		panic(err)
+	}
+	return worded
 }
 
 // names describes some branches briefly.

@@ -24,7 +24,7 @@ type asker struct {
 // answer returns the branch's reply to a request, and how long the branch took over it.
 func (a asker) answer(sel item.Selection, request *reports.Request) (*reports.Reply, time.Duration) {
 	last, took := a.tell(sel, request)
-	return must(request.Read(testSecret, reports.Snapshot{}, last)), took
+	return must(request.Read(testSecret, reports.Page{Read: &wire.Read{Ask: request.Ask}, Tell: last})), took
 }
 
 // tell is the branch's half of answer.

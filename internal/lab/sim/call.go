@@ -141,7 +141,11 @@ func (c *call) read(n int) {
 			continue
 		}
 		snapshot := report.Snapshot{Epoch: c.conn.epoch, Seq: c.snapshot.Seq - told.Ahead, SinceSeq: told.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
-		p.parts = append(p.parts, c.Read(i, snapshot, told.Tell, len(p.body)/len(reply.Parts)))
+		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Tell: told.Tell}
+		if c.Reads.Take {
+			page.Asked = origin.Add(c.started)
+		}
+		p.parts = append(p.parts, c.Read(i, page, len(p.body)/len(reply.Parts)))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link"
@@ -68,10 +69,10 @@ type process struct {
 	// backlogs is by a job's pin.
 	backlogs map[uint64]*backlog
 	// members and rows have the branches of that version of the roster as last observed, by place.
-	members       []*peer
-	rows          []schedule.Branch
-	rosterVersion int64
-	calls         map[*schedule.Call]*call
+	members []*peer
+	rows    []schedule.Branch
+	roster  *answer.Roster
+	calls   map[*schedule.Call]*call
 	// open has the calls in order of starting, and some that are over.
 	open []*call
 	// askers wait for the scheduler, and answered for a core to send their answers.
@@ -86,12 +87,12 @@ type process struct {
 type asker struct {
 	question *schedule.Question
 	// done is nil once it has been called.
-	done func(*schedule.Outcome, error)
+	done func(*answer.Outcome, error)
 	// withdrawn means that the scheduler has been told. An answer may be in its next actions even so.
 	withdrawn bool
 }
 
-func (a *asker) finish(outcome *schedule.Outcome, err error) {
+func (a *asker) finish(outcome *answer.Outcome, err error) {
 	if done := a.done; done != nil {
 		a.done = nil
 		done(outcome, err)
@@ -224,22 +225,22 @@ func (p *process) advance() {
 	for _, task := range actions.Compute {
 		p.compute(task)
 	}
-	for _, answer := range actions.Answers {
-		i := slices.IndexFunc(p.askers, func(a *asker) bool { return a.question == answer.Question })
+	for _, got := range actions.Answers {
+		i := slices.IndexFunc(p.askers, func(a *asker) bool { return a.question == got.Question })
 		if i < 0 {
 			f.failf("a question was answered twice, or after it was withdrawn")
 			continue
 		}
 		a := p.askers[i]
 		p.askers = slices.Delete(p.askers, i, i+1)
-		if answer.Err != nil {
-			a.finish(nil, answer.Err)
+		if got.Err != nil {
+			a.finish(nil, got.Err)
 			continue
 		}
 		p.answered = append(p.answered, a)
 		p.cores.run(Work{AnswerBranch: len(p.members)}, func() {
 			p.answered = slices.DeleteFunc(p.answered, func(other *asker) bool { return other == a })
-			a.finish(answer.Outcome, nil)
+			a.finish(got.Outcome, nil)
 		})
 	}
 	p.askers = slices.DeleteFunc(p.askers, func(a *asker) bool { return a.withdrawn })
@@ -295,19 +296,19 @@ var notConnected = unreachable("it is not connected, or is silent")
 // observe tells the scheduler of the roster, and of every branch and link.
 func (p *process) observe() {
 	f := p.fleet
-	p.members, p.rows, p.rosterVersion = p.members[:0], p.rows[:0], f.rosterVersion
+	p.members, p.rows, p.roster = p.members[:0], p.rows[:0], f.published
 	for _, b := range f.roster {
 		p.members, p.rows = append(p.members, p.peers[b.Index]), append(p.rows, p.peers[b.Index].row())
 	}
 	port := p.pacer.capacity
 	port.Packets = min(port.Packets, schedule.CallPackets*p.pace.CallsPerSecond(f.time(), p.cores.used, f.config.Cores))
-	p.scheduler.Observe(schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: p.rows, Port: port})
+	p.scheduler.Observe(schedule.Fleet{Roster: p.roster, Branches: p.rows, Port: port})
 	p.noteUsage()
 }
 
 // observeChanges tells the scheduler of the branches that have come, gone or restarted.
 func (p *process) observeChanges() {
-	if p.rosterVersion != p.fleet.rosterVersion {
+	if p.roster != p.fleet.published {
 		p.observe()
 		return
 	}
@@ -330,7 +331,7 @@ func (p *peer) answering() uint64 {
 func (p *peer) row() schedule.Branch {
 	b := p.branch
 	rate := float64(b.NominalKbps) * 1000 / 8
-	row := schedule.Branch{Name: b.Name, Labels: b.labels, Nominal: rate, Epoch: p.answering(), LastContact: b.fleet.time()}
+	row := schedule.Branch{Name: b.Name, Nominal: rate, Epoch: p.answering(), LastContact: b.fleet.time()}
 	if row.Epoch == 0 {
 		row.Absence, row.LastContact = notConnected, origin.Add(p.lostAt)
 		row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}
@@ -389,7 +390,7 @@ func (p *process) exchangeHints() {
 }
 
 // ask calls done once: with the question's outcome, or with ErrDown, or with ErrWithdrawn at the deadline.
-func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*schedule.Outcome, error)) {
+func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*answer.Outcome, error)) {
 	a := &asker{question: q, done: done}
 	p.askers = append(p.askers, a)
 	p.do(func() {

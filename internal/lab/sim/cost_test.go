@@ -129,7 +129,9 @@ func (r *recorder) run(b *testing.B, job plan.Job, replies *recording, heard fun
 				tell := &wire.Tell{}
 				undecoded := wire.Decode(pages[next[i]], tell)
 				next[i]++
-				reply, unread := round.Reads[i].Read(r.Secret, report.Snapshot{Epoch: 1}, tell)
+				reply, unread := round.Reads[i].Read(r.Secret, report.Page{
+					Read: &wire.Read{Ask: round.Reads[i].Ask}, Snapshot: report.Snapshot{Epoch: 1}, Number: next[i] - 1, Tell: tell,
+				})
 				if err := cmp.Or(undecoded, unread); err != nil {
 					b.Fatal(err)
 				} else if err := job.Accept(i, reply); err != nil {

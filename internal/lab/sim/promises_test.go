@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
@@ -282,7 +283,7 @@ func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Questio
 		case errors.Is(err, ErrWithdrawn) && limit < time.Hour:
 			tr.counts["faults"]++
 			tr.counts["faults: a question is withdrawn"]++
-		case errors.Is(err, ErrDown) && !tr.upset.Before(sent), errors.Is(err, schedule.ErrWhere) && len(tr.rosters) > 1:
+		case errors.Is(err, ErrDown) && !tr.upset.Before(sent), errors.Is(err, answer.ErrWhere) && len(tr.rosters) > 1:
 			tr.counts["failed with a coordinator or a roster"]++
 		case err != nil:
 			tr.breachf("%s failed: %v", name, err)
@@ -310,11 +311,16 @@ func (tr *trial) lookUp(operator int, q client.Question) {
 	it, question := workload.NewItem(shelf.Catalogue, int(spread(tr.dice, 1, float64(shelf.Len)))-1), scheduled(client.Question{By: "requests", Where: q.Where}, "lookups")
 	question.Key = string(w.AppendKey(nil, it))
 	tr.underway++
-	p.ask(question, tr.now+longestWait, func(outcome *schedule.Outcome, err error) {
+	terms := question.Terms(tr.Now())
+	p.ask(question, tr.now+longestWait, func(outcome *answer.Outcome, err error) {
+		var a *client.ItemAnswer
+		if err == nil {
+			a, err = outcome.Item(terms, workload.CounterNames[:])
+		}
 		if tr.underway--; err == nil {
-			tr.lookups = append(tr.lookups, lookup{it, outcome.Item(question, workload.CounterNames[:])})
-		} else if errors.Is(err, ErrWithdrawn) {
-			tr.breachf("a lookup was never answered")
+			tr.lookups = append(tr.lookups, lookup{it, a})
+		} else if errors.Is(err, ErrWithdrawn) || errors.Is(err, answer.ErrDefect) {
+			tr.breachf("a lookup was not answered: %v", err)
 		}
 	})
 }

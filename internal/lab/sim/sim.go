@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
@@ -73,11 +74,12 @@ type Fleet struct {
 	branches     []*branch
 	coordinators []*coordinator
 
-	roster        []*branch
-	rosterVersion int64
-	hints         map[string]schedule.Hint
-	peak          schedule.Usage
-	loaded        int64
+	// published is the roster as coordinators see it.
+	roster    []*branch
+	published *answer.Roster
+	hints     map[string]schedule.Hint
+	peak      schedule.Usage
+	loaded    int64
 	// done is the work of all coordinators so far.
 	done Work
 
@@ -111,7 +113,7 @@ func New(config Config) (*Fleet, error) {
 		w.wait()
 		f.loaded += int64(f.branches[i].counts[0].table(origin, 0, 0).histogram.Above(0))
 	}
-	f.roster, f.rosterVersion = f.branches, 1
+	f.publish(f.branches, 1)
 	for i := range max(config.Coordinators, 1) {
 		c := &coordinator{fleet: f, port: netmodel.NewPort(config.Port, config.Seed, i), files: map[string]func(io.Writer) error{}}
 		for _, b := range f.branches {
@@ -210,14 +212,18 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 			try(tried+1, err)
 			return
 		}
-		p.ask(question, deadline, func(outcome *schedule.Outcome, err error) {
+		terms := question.Terms(f.time())
+		p.ask(question, deadline, func(outcome *answer.Outcome, err error) {
+			var a *client.Answer
+			if err == nil {
+				a, err = outcome.Top(terms, workload.CounterNames[:])
+			}
 			switch {
 			case errors.Is(err, ErrDown), errors.Is(err, schedule.ErrBusy):
 				try(tried+1, err)
 			case err != nil:
 				done(nil, err)
 			default:
-				a := outcome.Top(question, q.By)
 				a.Since, a.Until = windowEnd(q.Since), windowEnd(q.Until)
 				done(a, nil)
 			}
@@ -257,11 +263,19 @@ func (f *Fleet) ForgetBases(branch int) { f.branches[branch].forgetBases() }
 
 // SetRoster makes a new version of the roster, with the given branches in rising order. It returns that version.
 func (f *Fleet) SetRoster(branches []int) int64 {
-	f.roster, f.rosterVersion = nil, f.rosterVersion+1
+	var roster []*branch
 	for _, i := range branches {
-		f.roster = append(f.roster, f.branches[i])
+		roster = append(roster, f.branches[i])
 	}
-	return f.rosterVersion
+	f.publish(roster, f.published.Version+1)
+	return f.published.Version
+}
+
+func (f *Fleet) publish(roster []*branch, version int64) {
+	f.roster, f.published = roster, &answer.Roster{Version: version, Labels: []string{"region"}}
+	for _, b := range roster {
+		f.published.Entries = append(f.published.Entries, answer.Entry{Name: b.Name, Labels: b.labels})
+	}
 }
 
 // Kill ends a coordinator's process, if it has one. Its disk is lost too if wipe is set.

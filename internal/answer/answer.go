@@ -1,0 +1,254 @@
+// Package answer turns a verdict into what the asker gets. It is the last step that
+// exactness rests on, and it takes nothing that matters from the scheduler's word.
+//
+// An [Outcome] is first held against the [Question] as it was asked: its verdict must
+// be on that selection, on just the branches that the [Roster] gives, and recent
+// enough. The status, the rows, the snapshots and who is missing then all come from
+// the verdict. The scheduler adds only [Notes]: reasons, timings and estimates.
+package answer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// A Question asks for the top K items of a selection, over the branches that
+// match Where. With a Key it asks for that key's counters instead.
+type Question struct {
+	Selection item.Selection
+	K         int
+	// Also has the counters that each item is to have. The selection's may be among them.
+	Also  item.CounterSet
+	Key   string
+	Where map[string][]string
+	// Arrived is when it was asked. Its snapshots may have been asked for up to MaxAge before.
+	Arrived time.Time
+	MaxAge  time.Duration
+	Explain bool
+}
+
+// An Outcome is what a pass over some branches has found. It never changes, and
+// can be worded on any goroutine for each of the questions that it serves.
+type Outcome struct {
+	Roster  *Roster
+	Verdict proof.Verdict
+	// Lookups takes the Verdict's place for a question with a Key. It has each branch's reply, or nil.
+	Lookups []*report.Reply
+	Notes
+}
+
+// Notes are the parts of an answer that claim nothing about the counts.
+type Notes struct {
+	// Start is before any snapshot was pinned, and End after the last reply.
+	Start, End  time.Time
+	Explanation client.Explanation
+	// Reasons says, by a branch's name, why it is missing.
+	Reasons map[string]client.Missing
+	// Needed is the wait in seconds that would have been enough, if the proof was over budget.
+	Needed float64
+	// Totals has about the sum of each branch's selected values, and Growth is the part by which those grow each second.
+	Totals []float32
+	Growth float64
+}
+
+// Bytes is roughly the memory that the outcome of a ranking holds.
+func (o *Outcome) Bytes() int {
+	return 160*len(o.Verdict.Parts()) + 200*len(o.Reasons) + 48*o.Verdict.K()
+}
+
+// ErrDefect is wrapped by the error of an outcome that does not answer its question. That takes a defect in package plan or schedule.
+var ErrDefect = errors.New("the coordinator has a defect, and will not guess")
+
+func defect(what string) error { return fmt.Errorf("%w: %s", ErrDefect, what) }
+
+// A Ranking answers a question for the top k. Its snapshots are kept apart, since in a large fleet they are most of its cost.
+type Ranking struct {
+	*client.Answer
+	Snapshots Snapshots
+}
+
+// Top answers a question, which may have a smaller k and fewer other counters than the verdict. Counters has the fleet's names for them.
+func (o *Outcome) Top(q Question, counters []string) (*client.Answer, error) {
+	r, err := o.Rank(q, counters)
+	if err != nil {
+		return nil, err
+	}
+	r.Answer.Snapshots = r.Snapshots.byName()
+	return r.Answer, nil
+}
+
+// Rank is Top with the snapshots kept apart.
+func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
+	if err := o.check(q); err != nil {
+		return Ranking{}, err
+	}
+	verdict := o.Verdict.Top(q.K)
+	names, parts := verdict.Question().Branches, verdict.Parts()
+	a := &client.Answer{
+		Status: client.Incomplete, By: counters[q.Selection.Counter], K: q.K, Rounds: len(o.Explanation.Rounds), Items: []client.Item{},
+		Branches: len(names), RosterVersion: o.Roster.Version, Missing: o.missing(names, parts),
+		AgeSeconds: q.Arrived.Sub(oldest(parts, q.Arrived)).Seconds(), WaitNeededSeconds: math.Ceil(o.Needed),
+	}
+	if verdict.Exact() {
+		a.Status = client.Exact
+	} else if len(a.Missing) == 0 {
+		return Ranking{}, defect("every branch answered, yet the proof did not close")
+	}
+	rest, bounded := verdict.Rest()
+	a.UnlistedUpper = countIf(bounded, rest)
+	for i, row := range verdict.Rows() {
+		it := client.Item{
+			Rank: i + 1, Key: row.Key, Lower: client.Count(row.Lower), Upper: countIf(bounded, row.Upper),
+			Total: countIf(a.Status == client.Exact, row.Lower), Certain: verdict.Certain(row),
+		}
+		if q.Also != 0 {
+			it.Also = map[string]client.Bounds{}
+		}
+		for _, counter := range q.Also.All() {
+			bounds := client.Bounds{Lower: it.Lower, Upper: it.Upper}
+			if counter != q.Selection.Counter {
+				amount := verdict.Also(counter, i)
+				bounds = client.Bounds{Lower: client.Count(amount.Lower), Upper: countIf(amount.Exact, amount.Lower)}
+			}
+			it.Also[counters[counter]] = bounds
+		}
+		a.Items = append(a.Items, it)
+	}
+	for _, total := range o.Totals {
+		a.AllTraffic += float64(total)
+	}
+	if a.Status != client.Exact && a.AllTraffic > 0 {
+		a.UncountedEstimate = new(o.uncounted(parts))
+	}
+	if q.Explain {
+		a.Explain = new(o.Explanation)
+	}
+	return Ranking{a, snapshotsOf(names, parts)}, nil
+}
+
+func countIf(known bool, n uint64) *client.Count {
+	if !known {
+		return nil
+	}
+	return new(client.Count(n))
+}
+
+// check returns an error unless the verdict answers the question.
+func (o *Outcome) check(q Question) error {
+	proven := o.Verdict.Question()
+	if proven == nil || proven.Selection != q.Selection || o.Verdict.K() < q.K || q.Also&^proven.Also.With(q.Selection.Counter) != 0 {
+		return defect("its verdict is on another question")
+	}
+	places, err := o.Roster.Select(q.Where)
+	if err != nil {
+		return err
+	}
+	if !slices.EqualFunc(places, proven.Branches, func(place int, name string) bool { return o.Roster.Entries[place].Name == name }) {
+		return defect("its verdict is on other branches")
+	}
+	if q.isTooOld(oldest(o.Verdict.Parts(), q.Arrived)) {
+		return defect("its verdict is too old")
+	}
+	return nil
+}
+
+func (q Question) isTooOld(asked time.Time) bool { return asked.Before(q.Arrived.Add(-q.MaxAge)) }
+
+// oldest returns when the first snapshot of a branch that is not missing was asked for, or latest if that is earlier.
+func oldest(parts []proof.Part, latest time.Time) time.Time {
+	for _, p := range parts {
+		if !p.Missing && p.Source.Asked.Before(latest) {
+			latest = p.Source.Asked
+		}
+	}
+	return latest
+}
+
+// missing lists the missing branches, with their reasons and the ages of their snapshots.
+func (o *Outcome) missing(names []string, parts []proof.Part) []client.Missing {
+	all := []client.Missing{}
+	for b, p := range parts {
+		if !p.Missing {
+			continue
+		}
+		m := o.Reasons[names[b]]
+		m.Branch, m.Reason = names[b], cmp.Or(m.Reason, client.Late)
+		if p.Source != nil {
+			m.SnapshotAgeSeconds = new(max(0, o.End.Sub(time.UnixMilli(p.Source.Snapshot.TakenAtMillis)).Seconds()))
+		}
+		all = append(all, m)
+	}
+	return all
+}
+
+// Item answers a question with a Key. A branch is missing unless it has looked up that key, in that window, recently enough.
+func (o *Outcome) Item(q Question, counters []string) (*client.ItemAnswer, error) {
+	places, err := o.Roster.Select(q.Where)
+	if err != nil {
+		return nil, err
+	}
+	if len(places) != len(o.Lookups) {
+		return nil, defect("it has looked at other branches")
+	}
+	a := &client.ItemAnswer{Status: client.Incomplete, Key: q.Key, Lower: map[string]client.Count{}, Holders: []client.Holder{}}
+	for _, counter := range counters {
+		a.Lower[counter] = 0
+	}
+	names, parts := make([]string, len(places)), make([]proof.Part, len(places))
+	for b, reply := range o.Lookups {
+		entry := o.Roster.Entries[places[b]]
+		names[b] = entry.Name
+		if reply == nil || reply.Branch != entry.Name || reply.Selection != q.Selection || reply.LookedUp() != q.Key ||
+			len(reply.Values) != len(counters) || q.isTooOld(reply.Asked) {
+			parts[b].Missing = true
+			continue
+		}
+		parts[b].Source = &reply.Source
+		if slices.Max(reply.Values) == 0 {
+			continue
+		}
+		holder := client.Holder{Branch: entry.Name, Labels: entry.Labels, Values: map[string]client.Count{}}
+		for i, counter := range counters {
+			holder.Values[counter] = client.Count(reply.Values[i])
+			a.Lower[counter] += client.Count(reply.Values[i])
+		}
+		a.Holders = append(a.Holders, holder)
+	}
+	a.Snapshots, a.Missing = snapshotsOf(names, parts).byName(), o.missing(names, parts)
+	if len(a.Missing) == 0 {
+		a.Status, a.Totals = client.Exact, a.Lower
+	}
+	return a, nil
+}
+
+// uncounted guesses what share of all traffic the missing branches have had
+// since their snapshots, supposing that each has grown like the others. One
+// without a snapshot or a total is taken to be of the mean size. Nor can a
+// snapshot's time be checked, so none is taken to have had more than the TotalCap.
+func (o *Outcome) uncounted(parts []proof.Part) float64 {
+	totals := make([]float64, len(parts))
+	for b, total := range o.Totals[:min(len(o.Totals), len(parts))] {
+		totals[b] = float64(total)
+	}
+	counted, most := report.CappedSum(totals), report.TotalCap(totals)
+	var unseen, unknown float64
+	for b, p := range parts {
+		if p.Source == nil {
+			unknown++
+		} else if p.Missing {
+			size := cmp.Or(totals[b], counted/float64(len(parts)))
+			unseen += min(most, size*o.Growth*max(0, o.Start.Sub(time.UnixMilli(p.Source.Snapshot.TakenAtMillis)).Seconds()))
+		}
+	}
+	unseen += counted * unknown / max(1, float64(len(parts))-unknown)
+	return unseen / (counted + unseen)
+}

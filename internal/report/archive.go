@@ -1,0 +1,137 @@
+package report
+
+import (
+	"encoding/gob"
+	"errors"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// Reports and listings are written out so that a coordinator that restarts can still
+// bound a branch that is away. Each keeps its source, but not when it was asked for: a clock may
+// be set back, and what is read must never pass for new. The caller checks what it reads for damage.
+
+// ArchivedCeilings is how many ceilings a report keeps in an archive.
+const ArchivedCeilings = 512
+
+var errArchive = errors.New("its parts do not fit together")
+
+type archivedReports struct {
+	// Names has each set of names that some of the Reports share.
+	Names   [][]item.ID
+	Reports map[int]archivedReport
+}
+
+type archivedReport struct {
+	Source      proof.Source
+	Total       float64
+	Names, Bits int
+	Values      []uint64
+	Cover       proof.Cover
+}
+
+func undated(s proof.Source) proof.Source {
+	s.Asked = time.Time{}
+	return s
+}
+
+// WriteReports writes some reports. Any may be nil.
+func WriteReports(to *gob.Encoder, reports []*Report) error {
+	a, places := archivedReports{Reports: map[int]archivedReport{}}, map[*proof.Names]int{}
+	for i, r := range reports {
+		if r == nil {
+			continue
+		}
+		if _, known := places[r.Names]; !known {
+			places[r.Names], a.Names = len(a.Names), append(a.Names, r.Names.IDs())
+		}
+		a.Reports[i] = archivedReport{undated(r.Source), r.Total, places[r.Names], r.Bits, r.Values, r.Coarsened(ArchivedCeilings).Cover}
+	}
+	return to.Encode(a)
+}
+
+// ReadReports reads what WriteReports wrote, by index. The reports bound their branches, but are no bases.
+func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
+	var a archivedReports
+	if err := from.Decode(&a); err != nil {
+		return nil, err
+	}
+	names := make([]*proof.Names, len(a.Names))
+	for i, ids := range a.Names {
+		names[i] = proof.NewNames(ids)
+	}
+	reports := map[int]*Report{}
+	for i, r := range a.Reports {
+		if r.Names >= len(names) || len(r.Values) != names[r.Names].Len() {
+			return nil, errArchive
+		}
+		reports[i] = &Report{Total: r.Total, Bounds: proof.Bounds{Source: r.Source, Names: names[r.Names], Values: r.Values, Cover: r.Cover, Bits: r.Bits}}
+	}
+	return reports, nil
+}
+
+// An archivedDictionary is followed by each of its listings on its own, since gob holds a whole value in memory.
+type archivedDictionary struct {
+	Keys        []string
+	Directories []item.Directories
+	Listings    int
+}
+
+// An archivedListing has, in place of its outline's directories, their index among the dictionary's.
+type archivedListing struct {
+	Index, Directories int
+	Source             proof.Source
+	Total              float64
+	Rest               uint64
+	Histogram          item.Histogram
+	Items              []int32
+	Values             []uint64
+	Outline            proof.Outline
+}
+
+// WriteListings writes a dictionary, and those of some listings that are in it. Any may be nil.
+func WriteListings(to *gob.Encoder, d *Dictionary, listings []*Listing) error {
+	head, places := archivedDictionary{Keys: d.keys}, map[*string]int{}
+	var all []archivedListing
+	for i, l := range listings {
+		if l == nil || l.dictionary != d {
+			continue
+		}
+		outline, dirs := *l.outline, l.outline.Directories
+		if _, known := places[&dirs[0]]; !known {
+			places[&dirs[0]], head.Directories = len(head.Directories), append(head.Directories, dirs)
+		}
+		outline.Directories = nil
+		all = append(all, archivedListing{i, places[&dirs[0]], undated(l.source), l.Total, l.Rest, *l.Histogram, l.items, l.values, outline})
+	}
+	head.Listings = len(all)
+	err := to.Encode(head)
+	for i := 0; err == nil && i < len(all); i++ {
+		err = to.Encode(all[i])
+	}
+	return err
+}
+
+// ReadListings reads what WriteListings wrote, by index.
+func ReadListings(from *gob.Decoder, secret item.Secret) (*Dictionary, map[int]*Listing, error) {
+	var head archivedDictionary
+	if err := from.Decode(&head); err != nil {
+		return nil, nil, err
+	}
+	d, listings := NewDictionary(secret, head.Keys), map[int]*Listing{}
+	for range head.Listings {
+		var a archivedListing
+		if err := from.Decode(&a); err != nil {
+			return nil, nil, err
+		}
+		if n := len(a.Items); n != len(a.Values) || n > 0 && int(a.Items[n-1]) >= len(d.keys) ||
+			a.Directories >= len(head.Directories) || len(a.Outline.Ends) != len(head.Directories[a.Directories]) {
+			return nil, nil, errArchive
+		}
+		a.Outline.Directories = head.Directories[a.Directories]
+		listings[a.Index] = &Listing{a.Total, a.Rest, &a.Histogram, a.Source, d, a.Items, a.Values, &a.Outline}
+	}
+	return d, listings, nil
+}

@@ -1,0 +1,161 @@
+package report
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// A Dictionary has some keys in rising order, so that a prefix is a range of places.
+// The listings of many branches share one, and so hold each key once. It never changes.
+type Dictionary struct {
+	keys []string
+	ids  []item.ID
+	// slots is a hash table of the places, each plus 1. At least half of it is empty.
+	slots []int32
+}
+
+// NewDictionary takes keys in any order.
+func NewDictionary(secret item.Secret, keys []string) *Dictionary {
+	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+	d := &Dictionary{keys, make([]item.ID, len(keys)), make([]int32, 2<<bits.Len(uint(len(keys))))}
+	for at, key := range keys {
+		d.ids[at] = secret.ID([]byte(key))
+		*d.slot(d.ids[at]) = int32(at + 1)
+	}
+	return d
+}
+
+// slot returns the slot that has an item's place, or else the empty one where that belongs.
+func (d *Dictionary) slot(id item.ID) *int32 {
+	for i := id.Lo; ; i++ {
+		slot := &d.slots[i&uint64(len(d.slots)-1)]
+		if *slot == 0 || d.ids[*slot-1] == id {
+			return slot
+		}
+	}
+}
+
+// Find returns an item's place.
+func (d *Dictionary) Find(id item.ID) (at int32, found bool) {
+	at = *d.slot(id) - 1
+	return at, at >= 0
+}
+
+// Keys returns the keys by place. The caller must not change them.
+func (d *Dictionary) Keys() []string { return d.keys }
+
+// ID returns the id of the item at a place.
+func (d *Dictionary) ID(at int32) item.ID { return d.ids[at] }
+
+// Under returns the places of the keys that start with prefix: from first to end-1.
+func (d *Dictionary) Under(prefix string) (first, end int32) {
+	from, _ := slices.BinarySearch(d.keys, prefix)
+	n := sort.Search(len(d.keys)-from, func(i int) bool { return !strings.HasPrefix(d.keys[from+i], prefix) })
+	return int32(from), int32(from + n)
+}
+
+// A Listing is a branch's leaders with their keys, and an outline of all its other items, at one
+// snapshot. Unlike a report, it can bound the keys under a prefix without those outside. It never changes.
+type Listing struct {
+	// Total, Rest and Histogram are those of the reply and its leaders. They guide plans, and prove nothing.
+	Total     float64
+	Rest      uint64
+	Histogram *item.Histogram
+
+	source     proof.Source
+	dictionary *Dictionary
+	// items are rising places in the dictionary, and values their exact values.
+	items   []int32
+	values  []uint64
+	outline *proof.Outline
+}
+
+// NewListing takes a reply that has leaders. Those whose keys are not in the dictionary are left to the outline.
+func NewListing(reply *Reply, d *Dictionary) *Listing {
+	leaders := reply.Leaders
+	type placed struct {
+		at    int32
+		value uint64
+	}
+	var kept []proof.Entry
+	var items []placed
+	for _, e := range leaders.Entries {
+		if at, found := d.Find(e.ID); found {
+			e.Key = d.keys[at]
+			kept, items = append(kept, e), append(items, placed{at, e.Value})
+		}
+	}
+	outline := reply.Outline
+	if outline == nil || leaders.Rest == 0 && len(kept) == len(leaders.Entries) {
+		outline = leaders.Outline(reply.bits)
+	}
+	l := &Listing{
+		Total: reply.Total, Rest: leaders.Rest, Histogram: leaders.Histogram, source: reply.Source, dictionary: d,
+		items: make([]int32, len(items)), values: make([]uint64, len(items)), outline: outline.Without(kept),
+	}
+	slices.SortFunc(items, func(a, b placed) int { return int(a.at - b.at) })
+	for i, it := range items {
+		l.items[i], l.values[i] = it.at, it.value
+	}
+	return l
+}
+
+// In returns the same listing in another dictionary, or nil if that lacks one of its keys.
+func (l *Listing) In(d *Dictionary) *Listing {
+	moved := *l
+	moved.dictionary, moved.items = d, make([]int32, len(l.items))
+	for i, old := range l.items {
+		at, found := d.Find(l.dictionary.ids[old])
+		if !found {
+			return nil
+		}
+		moved.items[i] = at
+	}
+	return &moved
+}
+
+// Snapshot returns the snapshot that the listing is of.
+func (l *Listing) Snapshot() Snapshot { return l.source.Snapshot }
+
+// Len returns how many items have their keys and values.
+func (l *Listing) Len() int { return len(l.items) }
+
+// Bytes is roughly the memory that the listing holds, without its dictionary.
+func (l *Listing) Bytes() int {
+	return 1024 + 12*len(l.items) + OutlinedBytes*len(l.outline.Ceilings) + DirectoryBytes*len(l.outline.Ends)
+}
+
+// Within returns the items whose places are from first to end-1, and their values. The caller must not change them.
+func (l *Listing) Within(first, end int32) (items []int32, values []uint64) {
+	from, _ := slices.BinarySearch(l.items, first)
+	to, _ := slices.BinarySearch(l.items, end)
+	return l.items[from:to], l.values[from:to]
+}
+
+// Report returns what the listing proves about the keys under a prefix. It returns nil if it has not covered them all.
+func (l *Listing) Report(prefix string) *Report {
+	if !strings.HasPrefix(prefix, l.source.Selection.Prefix) {
+		return nil
+	}
+	items, values := l.Within(l.dictionary.Under(prefix))
+	ids := make([]item.ID, len(items))
+	for i, at := range items {
+		ids[i] = l.dictionary.ids[at]
+	}
+	r := &Report{Bounds: l.outline.Under(prefix)}
+	r.Source, r.Names, r.Values = l.source, proof.NewNames(ids), make([]uint64, len(ids))
+	r.Selection.Prefix = prefix
+	for i, at := range items {
+		place, _ := r.Names.Index(l.dictionary.ids[at])
+		r.Values[place] = values[i]
+	}
+	if prefix == l.source.Selection.Prefix {
+		r.Total = l.Total
+	}
+	return r
+}
