@@ -55,13 +55,7 @@ type Answer struct {
 	// Since and Until are the window really used. Nil is an open end.
 	Since *time.Time `json:"since,omitempty"`
 	Until *time.Time `json:"until,omitempty"`
-	// KeptSince is the start of the fleet's retention, if it has one and the question
-	// has no window. The answer then covers all that each branch keeps. That starts at
-	// KeptSince unless the retention has changed or the branch's clock was in doubt.
-	KeptSince *time.Time `json:"kept_since,omitempty"`
-	// CountedSince has each counter of the question that was added to a branch after the
-	// window's start, with the latest such time. Traffic from before that may be left out.
-	CountedSince map[string]time.Time `json:"counted_since,omitempty"`
+	Coverage
 	// Branches is how many branches the question covers, in roster RosterVersion.
 	Branches      int   `json:"branches"`
 	RosterVersion int64 `json:"roster_version"`
@@ -80,6 +74,30 @@ type Answer struct {
 	Explain *Explanation `json:"explain,omitempty"`
 }
 
+// A Coverage says what the batches of an answer have really counted. An exact answer has the true
+// sums of those batches, but a batch adds 0 to a counter that it leaves out.
+type Coverage struct {
+	// PartlyCounted has each counter of the question that some of the batches left out, or may have.
+	// Its figures then say too little of the traffic, and the answer has no ratio with it.
+	PartlyCounted map[string]PartialCount `json:"partly_counted,omitempty"`
+	// CountedSince has those of them that the branches count again, or at last, with the time since which all do.
+	CountedSince map[string]time.Time `json:"counted_since,omitempty"`
+	// KeptSince is set if the fleet has a retention and the question has no window. The answer
+	// then covers all that each branch keeps, which is at least every batch since that time.
+	KeptSince *time.Time `json:"kept_since,omitempty"`
+}
+
+// A PartialCount tells of the branches that have not counted all of one counter in an answer's window.
+type PartialCount struct {
+	Branches int `json:"branches"`
+	// Never is how many of them have no batch in the window that names the counter.
+	Never int `json:"never"`
+	// Unknown is how many of them have not told this coordinator what they counted.
+	Unknown int `json:"unknown"`
+	// Examples names the first few.
+	Examples []string `json:"examples"`
+}
+
 // An Item is one row of an answer.
 type Item struct {
 	Rank int    `json:"rank"`
@@ -95,7 +113,7 @@ type Item struct {
 	Also map[string]Bounds `json:"also,omitempty"`
 	// HitRatio is the share of the item's requests that were not misses, and ByteHitRatio the share of
 	// its bytes that were saved and not missed. Each is set if the answer has both its counters
-	// exactly, and every batch in the window that named one of them named the other.
+	// exactly, and neither is PartlyCounted.
 	HitRatio     *float64 `json:"hit_ratio,omitempty"`
 	ByteHitRatio *float64 `json:"byte_hit_ratio,omitempty"`
 }
@@ -196,9 +214,18 @@ type ItemAnswer struct {
 	Missing   []Missing           `json:"missing"`
 	Since     *time.Time          `json:"since,omitempty"`
 	Until     *time.Time          `json:"until,omitempty"`
-	KeptSince *time.Time          `json:"kept_since,omitempty"`
-	// CountedSince is as in an Answer.
-	CountedSince map[string]time.Time `json:"counted_since,omitempty"`
+	Coverage
+}
+
+// Branches returns how many branches the question covers.
+func (a *ItemAnswer) Branches() int {
+	covered := len(a.Snapshots)
+	for _, m := range a.Missing {
+		if _, named := a.Snapshots[m.Branch]; !named {
+			covered++
+		}
+	}
+	return covered
 }
 
 // A Holder is one branch's share of an item.

@@ -113,3 +113,4 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [91](91-familiar-questions-that-miss.md) | Why familiar questions still missed: scouts, short names, and a branch that returns. Every kind of traffic against the targets. |
 | [93](93-waking-less-and-booking-the-port.md) | Waking fewer threads, and why familiar questions waited at the port with 16,000 branches. |
 | [92](92-first-questions-while-branches-fail.md) | First-time questions while branches fail, and on the hardest traffic: timing the last branches, and opening candidates instead of naming them. |
+| [105](105-what-a-branch-has-counted.md) | One record of what each branch has really counted, in place of three guesses. `last` under a wrong clock. |

@@ -119,6 +119,13 @@ func pageFor(w io.Writer) display.Page {
 	return display.Page{Now: time.Now(), Width: width, Color: width > 0 && os.Getenv("NO_COLOR") == ""}
 }
 
+// printCoverage says on standard error what a table would say of counters that were not all counted.
+func printCoverage(cmd *cobra.Command, coverage client.Coverage, branches int) {
+	for _, note := range display.CoverageNotes(coverage, branches, time.Now()) {
+		cmd.PrintErrln(display.Safe(note))
+	}
+}
+
 // blameUsage counts a question that the coordinator found wrong, such as an
 // unknown counter, as a mistake on the command line.
 func blameUsage(err error) error {

@@ -81,6 +81,9 @@ func (it *itemCommand) run(cmd *cobra.Command, key string) error {
 	case outputCSV:
 		err = display.CSV(out, display.ItemRows(answer))
 	}
+	if it.output != outputTable {
+		printCoverage(cmd, answer.Coverage, answer.Branches())
+	}
 	if err != nil || answer.Status == client.Exact {
 		return err
 	}

@@ -150,6 +150,7 @@ func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client
 			cmd.PrintErr(pageFor(cmd.ErrOrStderr()).Explanation(answer.By, answer.Explain))
 		}
 	}
+	printCoverage(cmd, answer.Coverage, answer.Branches)
 	if answer.Status != client.Exact {
 		cmd.PrintErrln(display.Safe(display.Verdict(answer, time.Now())))
 	}

@@ -12,15 +12,14 @@ import (
 
 // windowFlags are --since, --until and --last, as the operator wrote them.
 type windowFlags struct {
-	since, until string
-	last         time.Duration
+	since, until, last string
 }
 
 func (f *windowFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.since, "since", "", "count from this `time`: today, yesterday, 3h, 7d, 09:00, 2027-01-04 or '2027-01-04 09:00'")
 	cmd.Flags().StringVar(&f.until, "until", "", "count up to this `time`; a day means the midnight at which it begins")
-	cmd.Flags().DurationVar(&f.last, "last", 0, "count at least this long up to now, such as 15m, by the coordinator's clock")
-	completeFlag(cmd, "last", cobra.FixedCompletions([]string{"5m", "15m", "1h"}, cobra.ShellCompDirectiveNoFileComp))
+	cmd.Flags().StringVar(&f.last, "last", "", "count at least this `long` up to now, such as 15m or 7d, by the coordinator's clock")
+	completeFlag(cmd, "last", cobra.FixedCompletions([]string{"5m", "15m", "1h", "24h", "7d"}, cobra.ShellCompDirectiveNoFileComp))
 	for _, name := range []string{"since", "until"} {
 		completeFlag(cmd, name, cobra.FixedCompletions([]string{"today", "yesterday", "3h", "24h", "7d"}, cobra.ShellCompDirectiveNoFileComp))
 	}
@@ -28,12 +27,16 @@ func (f *windowFlags) register(cmd *cobra.Command) {
 
 // apply sets the question's window as of now. It asks for the fleet's hour only if there is a window to round.
 func (f *windowFlags) apply(ctx context.Context, c *client.Client, q *client.Question, now time.Time) error {
-	switch q.Last = f.last; {
-	case f.last < 0:
-		return usagef("--last must be positive, such as 15m")
-	case f.last > 0 && f.since != "":
-		return usagef("give --last or --since, not both")
-	case f.since == "" && f.until == "":
+	if f.last != "" {
+		last, err := window.ParseLast(f.last)
+		if err != nil {
+			return usagef("--last: %v", err)
+		} else if f.since != "" {
+			return usagef("give --last or --since, not both")
+		}
+		q.Last = last
+	}
+	if f.since == "" && f.until == "" {
 		return nil
 	}
 	// By the coordinator's clock, a step that is nearly two hours old may already be older.

@@ -100,7 +100,6 @@ func Open(config Config) (_ *Node, err error) {
 	if n.standing, err = openStanding(config.Dir, n.store, n.log); err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
-	n.hello.CountedSince = n.store.CountedSince()
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil

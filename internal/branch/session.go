@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,10 +30,14 @@ var (
 type session struct {
 	node *Node
 	pins pinSet
+	// counters is how many the coordinator has. That differs from the branch while some are being added.
+	counters atomic.Int64
 }
 
 func (n *Node) newSession() link.Handler {
-	return &session{node: n, pins: pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
+	s := &session{node: n, pins: pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
+	s.counters.Store(int64(len(n.config.Counters)))
+	return s
 }
 
 // Close implements link.Handler.
@@ -157,13 +162,11 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err
-		} else if also != nil {
-			tell.Unpaired = uint32(table.Unpaired())
 		}
 		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
 	}
 	if key := read.Ask.GetLookup(); key != nil {
-		values, err := s.node.lookUp(p.snapshot, selection, key)
+		values, err := s.lookUp(p.snapshot, selection, key)
 		if err != nil {
 			return err
 		}
@@ -195,6 +198,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 		if err := wire.Disagreement(hello, n.hello); err != nil {
 			n.log.Error("a coordinator will not count this branch", "error", err)
 		}
+		s.counters.Store(int64(len(hello.Counters)))
 		r.snapshot.Epoch, reply.Hello = snap.Epoch(), n.hello
 	}
 	if err != nil {
@@ -203,10 +207,10 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	return r.send(reply)
 }
 
-// lookUp returns every counter of a key, in the selection's window.
-func (n *Node) lookUp(snap snapshot, selection item.Selection, key []byte) (values []uint64, err error) {
-	id := n.config.Identity.Secret().ID(key)
-	for selection.Counter = range n.config.Counters {
+// lookUp returns each of the coordinator's counters of a key, in the selection's window.
+func (s *session) lookUp(snap snapshot, selection item.Selection, key []byte) (values []uint64, err error) {
+	id := s.node.config.Identity.Secret().ID(key)
+	for selection.Counter = range int(s.counters.Load()) {
 		table, err := snap.Select(selection)
 		if err != nil {
 			return nil, err
@@ -236,6 +240,7 @@ func (r *replier) describe(snap snapshot) {
 	r.snapshot = &wire.Snapshot{Seq: snap.Seq(), TakenAtMillis: snap.TakenAt().UnixMilli()}
 	r.standing = &wire.Standing{
 		Progress: snap.Progress(r.knownSeq), Generation: snap.generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
+		Coverage: wire.NewCoverage(snap.Coverage()),
 	}
 }
 

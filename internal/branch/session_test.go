@@ -147,7 +147,7 @@ func TestOneReadIsRefusedWithoutTheOthers(t *testing.T) {
 	s := n.newSession()
 	defer s.Close()
 	post(t, n, "", oneUpdate)
-	reply := ask(t, s, taking(valueOfA(1), &wire.Read{Pin: 2, Selection: &wire.Selection{Counter: 4}}, valueOfA(3)))
+	reply := ask(t, s, taking(valueOfA(1), &wire.Read{Pin: 2, Selection: &wire.Selection{Counter: 8}}, valueOfA(3)))
 	if reply.Refusal != nil || len(reply.Parts) != 3 {
 		t.Fatalf("got %v", reply)
 	}
@@ -267,7 +267,7 @@ func TestAPollIsAFewDozenBytes(t *testing.T) {
 	}
 	request := &wire.Request{KnownSeq: 2}
 	reply := ask(t, n.newSession(), request)
-	if size := proto.Size(request) + proto.Size(reply); size > 32 || len(reply.Standing.Progress) != 1 {
+	if size := proto.Size(request) + proto.Size(reply); size > 40 || len(reply.Standing.Progress) != 1 {
 		t.Errorf("%d bytes: %v", size, reply)
 	}
 }
@@ -283,7 +283,7 @@ func TestRequestsThatMakeNoSenseAreRefused(t *testing.T) {
 		taking(slices.Repeat([]*wire.Read{{Pin: 3}}, wire.MaxReads+1)...),
 		taking(&wire.Read{Pin: 4}, &wire.Read{Pin: 5, Ask: &wire.Ask{Paged: true}}),
 		reading(&wire.Read{Pin: 6}, &wire.Read{Pin: 7}),
-		taking(&wire.Read{Pin: 1, Selection: &wire.Selection{Counter: 4}}),
+		taking(&wire.Read{Pin: 1, Selection: &wire.Selection{Counter: 8}}),
 		taking(&wire.Read{Pin: 2, Selection: &wire.Selection{Since: 1}}),
 	} {
 		if reply := ask(t, s, request); refusalOf(reply) == nil {

@@ -64,7 +64,7 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 		"top": p.top, "item": p.item, "questions": p.underway,
 		"branches": func(*http.Request) any { return client.Branches{Branches: p.branches} },
 		"fleet": func(*http.Request) any {
-			return client.Fleet{Counters: []string{"requests", "bytes_saved"}, HourSeconds: 3600, Labels: map[string][]string{"region": {"r00", "r01"}}}
+			return client.Fleet{Counters: []string{"requests", "bytes_saved"}, HourSeconds: 3600, StepSeconds: 300, Labels: map[string][]string{"region": {"r00", "r01"}}}
 		},
 	} {
 		mux.HandleFunc("/v1/"+path, func(w http.ResponseWriter, r *http.Request) {

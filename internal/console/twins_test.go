@@ -30,7 +30,7 @@ func (b tab) call(module, function string, now time.Time, args ...any) string {
 func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 	b := openTab(t)
 	b.open(startPretend(t, "").url)
-	texts := []string{"", "now", "today", "yesterday", "3h", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
+	texts := []string{"", "now", "today", "yesterday", "3h", "2h", "15m", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
 		"2027-03-28T09:10:00+05:45", "2027-03-28T09:00:00Z", "2027-02-30", "25:00", "0s", "-3h", "h", "soon"}
 	for _, name := range []string{"Europe/Oslo", "Asia/Kolkata", "America/St_Johns"} {
 		zone, err := time.LoadLocation(name)
@@ -47,7 +47,7 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 				if since, until, err := window.Resolve(ends[0], ends[1], now, 3600); err == nil {
 					want = strings.ReplaceAll(since.UTC().Format(time.RFC3339)+","+until.UTC().Format(time.RFC3339), "0001-01-01T00:00:00Z", "")
 				}
-				if got := b.call("window.js", "(a, b, now) => Object.values(m.resolve(a, b, now, 3600))", now, ends[0], ends[1]); got != want {
+				if got := b.call("window.js", "(a, b, now) => Object.values(m.resolve(a, b, now, {hour_seconds: 3600, step_seconds: 300}))", now, ends[0], ends[1]); got != want {
 					t.Errorf("%q in %s: the console has %s, the command line %s", ends, name, got, want)
 				}
 			}
@@ -58,9 +58,12 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 	b := openTab(t)
 	b.open(startPretend(t, "").url)
+	if _, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "UTC"}); err != nil {
+		t.Fatal(err)
+	}
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
-	random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1_800_000_000, 0)
+	random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1_800_000_000, 0).UTC()
 	keys := append([]string{"/a;-b", ` "x",y`, "＝1", "/café ❤️\u00a0\u3164\U000e0041"}, hostileKeys...)
 	reasons := []client.Reason{client.Unreachable, client.Unreachable, client.Late, client.OverBudget}
 	for range 100 {
@@ -80,7 +83,25 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 			}
 			a.Missing = append(a.Missing, m)
 		}
+		a.PartlyCounted, a.CountedSince = map[string]client.PartialCount{}, map[string]time.Time{}
+		for _, counter := range []string{"bytes_saved", "misses"}[random.IntN(3):] {
+			n := 1 + random.IntN(3)
+			a.PartlyCounted[counter] = client.PartialCount{Branches: n, Never: random.IntN(n + 1), Unknown: random.IntN(n + 1), Examples: []string{"b0"}}
+			if random.IntN(2) == 0 {
+				a.CountedSince[counter] = time.Date(2020, 3, 4, 9, 0, random.IntN(2), 0, time.UTC)
+			}
+		}
+		if random.IntN(2) == 0 {
+			a.Since = &now
+		}
 
+		if got, want := b.call("verdict.js", `(a, of) => m.coverageNotes(a, of).join(" ")`, now, a, a.Branches), strings.Join(display.CoverageNotes(a.Coverage, a.Branches, now), " "); got != want {
+			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
+		}
+		prefix := []string{"", "/img/"}[random.IntN(2)]
+		if got, want := b.call("verdict.js", "m.whyEmpty", now, map[string]string{"prefix": prefix}, a), display.WhyEmpty(client.Question{Prefix: prefix}, &a); got != want {
+			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
+		}
 		if got, want := "INCOMPLETE: "+b.call("verdict.js", "m.doubts", now, a), display.Verdict(&a, now); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
 		}

@@ -88,7 +88,8 @@ func TestAProducerThatSendsNoMissesIsShownNoHitRatio(t *testing.T) {
 	c.await("b1", client.StateUp)
 	c.wantAlso(alsoAll, "exact /a requests=5 misses=1 bytes_missed=100 hit=0.80 bytes=0.80")
 	b.send("", 0, "/b", 7)
-	c.wantAlso(alsoAll, "exact /a requests=5 misses=1 bytes_missed=100 /b requests=1 misses=0 bytes_missed=0")
+	answer := c.wantAlso(alsoAll, "exact /a requests=5 misses=1 bytes_missed=100 /b requests=1 misses=0 bytes_missed=0")
+	wantPartly(t, answer.Coverage, "bytes_missed at [b1]; misses at [b1]")
 	c.wantAlso(alsoAll+"&where=region=a", "exact /a requests=4 misses=1 bytes_missed=100 hit=0.75 bytes=0.75")
 }
 
@@ -129,20 +130,22 @@ func TestCountersAreAddedNodeByNode(t *testing.T) {
 	c.stop()
 	c = r.coordinator(0)
 	settled("", "exact /a=12")
-	wantItem(2)
+	wantItem(4)
 	c.wantAlso("also=requests", "exact /a requests=3")
-	for _, query := range []string{"by=misses", "also=misses"} {
-		if answer := c.want(query, "incomplete b1:unreachable"); !strings.Contains(answer.Missing[0].Detail, "does not have the counter") {
-			t.Errorf("%s: %+v", query, answer.Missing)
-		}
+	// A branch that lacks a counter has counted none of it, and is not missing for that.
+	for query, want := range map[string]string{"by=misses": "exact /a=1", "also=misses": "exact /a=12"} {
+		wantPartly(t, c.want(query, want).Coverage, "misses at [a1 b1], never at 1")
 	}
 	c.want("by=misses&where=region=a", "exact /a=1")
 
 	b.stop()
-	added := r.clock.Add(10)
 	b = r.branch("b1")
 	settled("by=misses", "exact /a=1")
 	wantItem(4)
+	// To have a counter is not yet to count it.
+	wantPartly(t, c.wantAlso("by=misses&also=requests", "exact /a requests=3").Coverage, "misses at [a1 b1], never at 1")
+	added := r.clock.Add(10)
+	b.post(allCounters + "/b\t1\t0\t0\t0\n")
 	// Two of the requests came before there were misses to count.
 	if since := c.wantAlso("by=misses&also=requests", "exact /a requests=3").CountedSince; len(since) != 1 || since["misses"].Unix() != added {
 		t.Errorf("counted since %v, want misses since %v", since, time.Unix(added, 0))
@@ -151,9 +154,7 @@ func TestCountersAreAddedNodeByNode(t *testing.T) {
 	b.post(allCounters + "/a\t4\t30\t1\t10\n")
 	query := "by=misses&also=requests&since=" + start.Add(time.Hour).UTC().Format(time.RFC3339)
 	settled(query, "exact /a=1")
-	if since := c.wantAlso(query, "exact /a requests=4 hit=0.75").CountedSince; since != nil {
-		t.Errorf("counted since %v", since)
-	}
+	wantPartly(t, c.wantAlso(query, "exact /a requests=4 hit=0.75").Coverage, "")
 }
 
 // The shipper is upgraded before its branch, and goes on while that gains counters, is rolled back, and is set up anew without them.

@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
@@ -23,64 +25,118 @@ const (
 	maxTagBytes   = 128
 )
 
+// A question is what the scheduler is asked, and what the coordinator needs beside that to word the answer.
+type question struct {
+	schedule.Question
+	// plan is "" for the coordinator's own.
+	plan string
+	// fromNow means that the window's start was worked out from the coordinator's clock.
+	fromNow bool
+}
+
 func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
-	query := httpapi.ParseQuery(r)
+	q, err := n.readTop(httpapi.ParseQuery(r))
+	if err != nil {
+		return err
+	}
+	// These can fill every link for minutes.
+	if q.plan != "" || q.Alpha != 0 || q.Cold {
+		if err := n.http.Authorize(r, httpapi.Admin); err != nil {
+			return err
+		}
+	}
+	q.Asker = n.http.Asker(r)
+	answer, err := n.top(r.Context(), q)
+	if err != nil {
+		return err
+	}
+	return httpapi.AppendJSON(w, answer.AppendJSON)
+}
+
+func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 	counter, k, prefix := n.readCounter(query), query.Uint("k", defaultK, 1, plan.MaxK), query.Text("prefix")
-	q := n.readScope(r, query)
+	q := n.readScope(query)
 	q.K, q.Selection.Counter, q.Selection.Prefix = int(k), counter, prefix
 	q.MaxAge, q.Explain, q.Tag = query.Duration("max_age", longestMaxAge), query.Bool("explain"), query.Text("tag")
 	for _, name := range query.All("also") {
 		q.Also = q.Also.With(n.findCounter(query, "also", name))
 	}
-	chosen := query.Text("plan")
-	q.Alpha, q.Cold = query.Fraction("alpha"), query.Bool("cold")
+	q.plan, q.Alpha, q.Cold = query.Text("plan"), query.Fraction("alpha"), query.Bool("cold")
 	switch {
 	case len(prefix) > item.MaxKeyBytes:
 		query.Failf("prefix must be at most %d bytes, as keys are", item.MaxKeyBytes)
 	case q.Tag != "" && (len(q.Tag) > maxTagBytes || item.CheckKey([]byte(q.Tag)) != nil):
 		query.Failf("tag must be at most %d bytes of UTF-8 with no control characters", maxTagBytes)
-	case query.Has("plan") && chosen != engine.Adaptive && chosen != engine.TPUT:
-		query.Failf("plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, chosen)
+	case query.Has("plan") && q.plan != engine.Adaptive && q.plan != engine.TPUT:
+		query.Failf("plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, q.plan)
 	}
-	if err := query.Err(); err != nil {
-		return err
+	return q, query.Err()
+}
+
+// top has the engine answer a question, and adds what the answer's batches have really counted.
+func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
+	asked := n.config.Now()
+	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
+		return nil, err
 	}
-	// These can fill every link for minutes.
-	if chosen != "" || q.Alpha != 0 || q.Cold {
-		if err := n.http.Authorize(r, httpapi.Admin); err != nil {
-			return err
+	answer, err := n.engine.Top(ctx, &q.Question, q.plan)
+	if err != nil {
+		return nil, explain(err)
+	}
+	covered := partsOfTop(answer)
+	if q.fromNow {
+		asked = asked.Add(-time.Duration(answer.AgeSeconds * float64(time.Second)))
+		if err := n.checkClock(asked, covered); err != nil {
+			return nil, err
 		}
 	}
-	if err := n.holdUntilReady(r.Context(), q); err != nil {
-		return err
-	}
-	answer, err := n.engine.Top(r.Context(), q, chosen)
-	if err != nil {
-		return explain(err)
-	}
-	answer.Since, answer.Until, answer.KeptSince = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until), n.keptSince(q.Selection)
-	return httpapi.AppendJSON(w, answer.AppendJSON)
+	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
+	answer.Coverage = n.coverage(q.Selection, q.Also.With(q.Selection.Counter), covered)
+	addRatios(answer.Answer)
+	return answer, nil
 }
 
 func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
-	key, q := query.Text("key"), n.readScope(r, query)
-	if err := item.CheckKey([]byte(key)); err != nil {
-		query.Failf("key: %v", err)
-	}
+	q := n.readScope(query)
+	q.Key, q.Asker = readKey(query), n.http.Asker(r)
 	if err := query.Err(); err != nil {
 		return err
 	}
-	if err := n.holdUntilReady(r.Context(), q); err != nil {
+	answer, err := n.item(r.Context(), q)
+	if err != nil {
 		return err
 	}
-	q.Key = key
-	answer, err := n.engine.Item(r.Context(), q)
-	if err != nil {
-		return explain(err)
-	}
-	answer.Since, answer.Until, answer.KeptSince = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until), n.keptSince(q.Selection)
 	return httpapi.WriteJSON(w, answer)
+}
+
+func readKey(query *httpapi.Query) string {
+	key := query.Text("key")
+	if err := item.CheckKey([]byte(key)); err != nil {
+		query.Failf("key: %v", err)
+	}
+	return key
+}
+
+// item is top for a question with a Key.
+func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error) {
+	asked := n.config.Now()
+	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
+		return nil, err
+	}
+	answer, err := n.engine.Item(ctx, &q.Question)
+	if err != nil {
+		return nil, explain(err)
+	}
+	covered := partsOfItem(answer)
+	if q.fromNow {
+		if err := n.checkClock(asked, covered); err != nil {
+			return nil, err
+		}
+	}
+	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
+	answer.Coverage = n.coverage(q.Selection, everyCounter, covered)
+	return answer, nil
 }
 
 // explain turns the engine's errors that are the asker's business into problems.
@@ -115,8 +171,8 @@ func (n *Node) findCounter(query *httpapi.Query, parameter, name string) int {
 }
 
 // readScope reads the parameters that every kind of question takes.
-func (n *Node) readScope(r *http.Request, query *httpapi.Query) *schedule.Question {
-	q := &schedule.Question{Asker: n.http.Asker(r)}
+func (n *Node) readScope(query *httpapi.Query) *question {
+	q := &question{fromNow: query.Has("last")}
 	for _, text := range query.All("where") {
 		label, value, ok := strings.Cut(text, "=")
 		if !ok {

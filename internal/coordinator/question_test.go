@@ -163,12 +163,14 @@ func TestTheLastMinutes(t *testing.T) {
 	}
 	at := func(clock string) string { return "2027-01-04T" + clock + ":00Z" }
 	for query, want := range map[string]string{
-		"last=15m":                      "14:05.. exact /a=4",
-		"last=17m":                      "14:05.. exact /a=4",
-		"last=1s":                       "14:20.. exact /a=1",
-		"last=117m":                     "12:25.. exact /a=24",
-		"last=2h":                       "12:00.. exact /a=29",
-		"last=15m&until=" + at("14:15"): "14:05..14:15 exact /a=2",
+		"last=15m":  "14:05.. exact /a=4",
+		"last=17m":  "14:05.. exact /a=4",
+		"last=1s":   "14:20.. exact /a=1",
+		"last=117m": "12:25.. exact /a=24",
+		"last=2h":   "12:00.. exact /a=29",
+		"last=7d":   "00:00.. exact /a=29",
+		"last=15m&widen=true&until=9999-12-31T23:59:59Z":            "14:05.. exact /a=4",
+		"last=15m&until=" + at("14:15"):                             "14:05..14:15 exact /a=2",
 		"since=" + at("12:25") + "&until=" + at("13:10"):            "12:25..13:10 exact /a=9",
 		"widen=true&since=" + at("14:07") + "&until=" + at("14:22"): "14:05..14:25 exact /a=4",
 		"widen=true&since=" + at("12:07") + "&until=" + at("12:11"): "12:00..12:25 exact /a=5",

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -226,5 +227,44 @@ func TestADownBranchStaysBoundedWhenTheRetentionMoves(t *testing.T) {
 		if answer := c.want("", "incomplete b1:unreachable"); answer.Items[0].Upper == nil || *answer.Items[0].Upper != 11 {
 			t.Errorf("at %s the answer is %+v, from %d snapshots", r.now().UTC().Format("15:04"), answer.Items[0], len(answer.Snapshots))
 		}
+	}
+}
+
+// A coordinator whose clock every branch contradicts must not call a part of the last 15 minutes, or none, exact.
+func TestLastDoesNotRestOnOneWrongClock(t *testing.T) {
+	for _, fast := range []time.Duration{10 * time.Minute, time.Hour} {
+		t.Run(fast.String(), func(t *testing.T) {
+			r := newRig(t, 2, "b1", "b2")
+			r.clock.Store(noon.Unix())
+			config := r.coordinatorConfig(1)
+			config.Now = r.wallClock(fast).now
+			opened := r.openCoordinator(config)
+			right, wrong := r.coordinator(0), r.run(opened.URL(), opened.Run)
+			branches := map[string]node{"b1": r.branch("b1"), "b2": r.branch("b2")}
+			for name := range branches {
+				right.await(name, client.StateUp)
+				wrong.await(name, client.StateUp, "clock_skew")
+			}
+			// Each branch has a batch in the first minute of each step, the last at 12:31.
+			for step := range 7 {
+				r.clock.Store(noon.Unix() + int64(step)*300 + 60)
+				for _, b := range branches {
+					b.send("p", step+1, "/a", 1)
+				}
+			}
+			r.clock.Add(60)
+			right.want("last=15m", "exact /a=8")
+			r.clock.Add(60)
+			right.want("last=15m", "exact /a=8")
+
+			wrong.awaitReady()
+			for _, path := range []string{"/v1/top?", "/v1/item?key=/a&"} {
+				status, text := wrong.do("GET", path+"wait=1m&last=15m", "")
+				refusedByBranches := status == 200 && strings.Contains(text, `"status":"incomplete"`)
+				if !refusedByBranches && (status != 503 || !strings.Contains(text, "Set its clock")) {
+					t.Errorf("%s at 12:33: got %d %s", path, status, text)
+				}
+			}
+		})
 	}
 }

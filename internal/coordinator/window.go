@@ -1,16 +1,17 @@
 package coordinator
 
 import (
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/window"
 )
 
-// longestLast keeps the start of a window well after 1970.
-const longestLast = 10 * 366 * 24 * time.Hour
+// latestUntil is the last second that an answer can name, in the year 9999.
+const latestUntil = 253402300799
 
 // readWindow returns the window to use, in Unix seconds, with 0 for an open end.
 // It rounds only if it is asked to: only the asker knows whether that is harmless.
@@ -18,31 +19,38 @@ func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 	now := n.config.Now()
 	grid := window.At(now, n.hourSeconds())
 	from, to := query.Time("since"), query.Time("until")
-	last, widen := query.Duration("last", longestLast), query.Bool("widen")
+	widen := query.Bool("widen")
 	if !widen {
 		n.checkEdge(query, "since", from, grid)
 		n.checkEdge(query, "until", to, grid)
 	}
-	switch {
-	case !query.Has("last"):
-	case query.Has("since"):
-		query.Failf("give last or since, not both")
-	case last == 0:
-		query.Failf("last must be more than 0, such as 15m")
-	default:
+	var last time.Duration
+	if text := query.Text("last"); query.Has("last") {
+		var err error
+		last, err = window.ParseLast(text)
+		if err != nil {
+			query.Failf("last: %v", err)
+		} else if query.Has("since") {
+			query.Failf("give last or since, not both")
+		}
 		from = now.Add(-last)
 	}
 	if !from.IsZero() {
-		if since = from.Unix(); widen || last > 0 {
+		since = from.Unix()
+		if widen || last > 0 {
 			since = max(grid.Floor(from), 0)
 		}
 	}
 	if !to.IsZero() {
-		if until = to.Unix(); widen {
+		until = to.Unix()
+		if widen {
 			until = grid.Ceil(to)
 		}
 	}
-	// A question with no window stays one, and covers all that each branch keeps: see keptSince.
+	if until > latestUntil {
+		until = 0
+	}
+	// A question with no window stays one, and covers all that each branch keeps: see coverage.
 	if oldest := n.oldestKept(); oldest != 0 && (since != 0 || until != 0) {
 		if since == 0 {
 			since = oldest
@@ -58,6 +66,32 @@ func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 		query.Failf("until must be after since")
 	}
 	return since, until
+}
+
+// checkClock refuses an answer whose window was counted back from the coordinator's clock, if most
+// of the branches that answered contradict that clock. The window would then not be the one asked
+// for: on a clock that is fast it could lie in the future. Their snapshots were asked for at asked.
+func (n *Node) checkClock(asked time.Time, parts []part) error {
+	tolerance := store.ClockTolerance(n.config.Hour)
+	earliest, latest := asked.Add(-tolerance), n.config.Now().Add(tolerance)
+	var agreeing int
+	var others []time.Time
+	for _, p := range parts {
+		switch {
+		case p.missing:
+		case p.takenAt.Before(earliest) || p.takenAt.After(latest):
+			others = append(others, p.takenAt)
+		default:
+			agreeing++
+		}
+	}
+	if len(others) <= agreeing {
+		return nil
+	}
+	slices.SortFunc(others, time.Time.Compare)
+	return httpapi.Problemf(http.StatusServiceUnavailable,
+		"this coordinator cannot tell when the last minutes began: its clock says %s, and most branches' about %s. Set its clock, ask another, or give since in place of last",
+		formatTime(asked.Unix()), formatTime(others[len(others)/2].Unix()))
 }
 
 func (n *Node) checkEdge(query *httpapi.Query, name string, t time.Time, grid window.Grid) {
@@ -76,18 +110,6 @@ func windowEnd(unix int64) *time.Time {
 		return nil
 	}
 	return new(time.Unix(unix, 0).UTC())
-}
-
-// keptSince returns the start of the retention if a selection has no window, or else nil.
-//
-// Such a question is not turned into a window from that time. A branch that cannot
-// place that edge, or has had a replay since, would have to refuse it for weeks,
-// and each midnight would part it from the reports that bound missing branches.
-func (n *Node) keptSince(selection item.Selection) *time.Time {
-	if selection.Windowed() {
-		return nil
-	}
-	return windowEnd(n.oldestKept())
 }
 
 // oldestKept returns the start of the fleet's retention, or 0 if it has none.

@@ -1,12 +1,9 @@
 package display
 
 import (
-	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -32,11 +29,7 @@ func alsoColumns(q client.Question, a *client.Answer) (columns []column) {
 			continue
 		}
 		columns = append(columns, column{strings.ToUpper(counter), func(it client.Item) string {
-			b := it.Also[counter]
-			if b.Upper == nil || *b.Upper > b.Lower {
-				return "≥ " + amount(counter, b.Lower, down)
-			}
-			return amount(counter, b.Lower, nearest)
+			return figure(counter, it.Also[counter], a.Coverage)
 		}})
 	}
 	for _, r := range ratios {
@@ -50,21 +43,6 @@ func alsoColumns(q client.Question, a *client.Answer) (columns []column) {
 		}
 	}
 	return columns
-}
-
-// counterNotes says which counters are younger than the window, and why an exact answer lacks a ratio.
-func (p Page) counterNotes(q client.Question, a *client.Answer) (s string) {
-	for _, counter := range slices.Sorted(maps.Keys(a.CountedSince)) {
-		s += p.paragraph(plain, fmt.Sprintf("Some branches have counted %s only since %s.", counter, a.CountedSince[counter].In(p.Now.Location()).Format(time.DateTime+" MST")))
-	}
-	asked := append([]string{a.By}, q.Also...)
-	for _, r := range ratios {
-		if a.Status == client.Exact && len(a.Items) > 0 && slices.Contains(asked, r.counters[0]) && slices.Contains(asked, r.counters[1]) &&
-			!slices.ContainsFunc(a.Items, func(it client.Item) bool { return r.of(it) != nil }) {
-			s += p.paragraph(plain, fmt.Sprintf("There is no %s: it needs traffic, and both %s and %s in every batch of the window.", r.name, r.counters[0], r.counters[1]))
-		}
-	}
-	return s
 }
 
 // withAlso adds to the rows of TopRows the bounds of some counters, and the ratios.

@@ -16,13 +16,7 @@ func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
 	if a.Status == client.Exact {
 		return fmt.Sprintf("EXACT: summed over %s.", counted(len(a.Snapshots), "branch", "branches"))
 	}
-	covered := len(a.Snapshots)
-	for _, m := range a.Missing {
-		if _, named := a.Snapshots[m.Branch]; !named {
-			covered++
-		}
-	}
-	return whoIsMissing(a.Missing, covered, now) + " Their counts are left out, so the true totals may be higher."
+	return whoIsMissing(a.Missing, a.Branches(), now) + " Their counts are left out, so the true totals may be higher."
 }
 
 // A source is a branch, or all the branches with one value of a label.
@@ -55,13 +49,17 @@ func sources(holders []client.Holder, by string, name func(client.Holder) string
 // values of the label group, and the first limit branches, ranked by q.By.
 func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit int) string {
 	counters := slices.Sorted(maps.Keys(a.Lower))
-	title, heading, style, r := a.Key+p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until), "TOTAL", good, nearest
+	title, heading, style := a.Key+p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until), "TOTAL", good
 	if a.Status != client.Exact {
-		title, heading, style, r = "INCOMPLETE: "+title, "AT LEAST", warning, down
+		title, heading, style = "INCOMPLETE: "+title, "AT LEAST", warning
 	}
 	var totals [][]string
 	for _, counter := range counters {
-		totals = append(totals, []string{amount(counter, a.Lower[counter], r), counter})
+		total := figure(counter, exactly(a.Lower[counter]), a.Coverage)
+		if a.Status != client.Exact && total != unknown {
+			total = amount(counter, a.Lower[counter], down)
+		}
+		totals = append(totals, []string{total, counter})
 	}
 	s := p.paragraph(bold, title) + "\n" + p.table("r", []string{heading, "COUNTER"}, totals)
 
@@ -70,7 +68,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		for _, src := range list[:min(limit, len(list))] {
 			var row []string
 			for _, counter := range counters {
-				row = append(row, amount(counter, src.values[counter], nearest))
+				row = append(row, figure(counter, exactly(src.values[counter]), a.Coverage))
 			}
 			rows = append(rows, append(row, share(float64(src.values[q.By]), float64(a.Lower[q.By])), name(src)))
 		}
@@ -93,7 +91,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		branches := sources(a.Holders, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
 		s += breakdown("branch", branches, func(b source) string { return b.name })
 	}
-	return s + "\n" + p.paragraph(style, ItemVerdict(a, p.Now))
+	return s + "\n" + p.coverageNotes(a.Coverage, a.Branches()) + p.paragraph(style, ItemVerdict(a, p.Now))
 }
 
 // ItemRows returns an item for CSV, header first: a row for each branch that
@@ -101,16 +99,16 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 func ItemRows(a *client.ItemAnswer) [][]string {
 	counters := slices.Sorted(maps.Keys(a.Lower))
 	labels := labelNames(a.Holders, func(h client.Holder) map[string]string { return h.Labels })
-	rows := [][]string{slices.Concat([]string{"branch"}, labels, counters, []string{"status", "missing"})}
+	rows := [][]string{slices.Concat([]string{"branch"}, labels, counters, []string{"status", "missing", "partly_counted"})}
 	for _, h := range a.Holders {
 		row := append([]string{h.Branch}, labelValues(h.Labels, labels)...)
 		for _, counter := range counters {
 			row = append(row, decimal(new(h.Values[counter])))
 		}
-		rows = append(rows, append(row, string(a.Status), ""))
+		rows = append(rows, append(row, string(a.Status), "", partlyCounted(a.Coverage)))
 	}
 	for _, m := range a.Missing {
-		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), string(m.Reason)}))
+		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), string(m.Reason), partlyCounted(a.Coverage)}))
 	}
 	return rows
 }

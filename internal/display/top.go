@@ -46,7 +46,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 
 	s := p.paragraph(bold, title) + "\n"
 	if len(a.Items) == 0 {
-		s += "No keys were found.\n"
+		s += p.paragraph(plain, WhyEmpty(q, a))
 	} else {
 		s += p.table(align, header, rows)
 	}
@@ -60,7 +60,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 && len(rows) == len(a.Items) {
 		s += fmt.Sprintf("No other key has more than %s.\n", amount(a.By, *a.UnlistedUpper, up))
 	}
-	return s + p.counterNotes(q, a) + p.paragraph(style, Verdict(a, p.Now))
+	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, Verdict(a, p.Now))
 }
 
 // Explanation writes one line for each round of a question about counter.
@@ -103,8 +103,8 @@ func (p Page) Progress(q client.Progress) string {
 // status, so that it survives sorting and pasting, and an incomplete answer
 // without items is one row of nothing else. The counters of also come last, and then the ratios.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
-	rows := [][]string{{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"}}
-	about := []string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt)}
+	rows := [][]string{{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted"}}
+	about := []string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt), partlyCounted(a.Coverage)}
 	for _, item := range a.Items {
 		row := []string{strconv.Itoa(item.Rank), item.Key, decimal(item.Total), decimal(&item.Lower), decimal(item.Upper), strconv.FormatBool(item.Certain)}
 		rows = append(rows, append(row, about...))

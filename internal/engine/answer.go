@@ -20,6 +20,9 @@ type Answer struct {
 	snapshots iter.Seq2[string, schedule.Snapshot]
 }
 
+// Snapshots yields the snapshots that the answer names, in order of branch.
+func (a *Answer) Snapshots() iter.Seq2[string, schedule.Snapshot] { return a.snapshots }
+
 // AppendJSON appends what encoding/json would make of the whole client.Answer, but with the snapshots
 // last. There they do not bury the items, and the Go client reads them without reflection too.
 func (a *Answer) AppendJSON(b []byte) ([]byte, error) {

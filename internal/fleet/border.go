@@ -71,7 +71,24 @@ func check(reply *wire.Reply, before basis) *Absence {
 	if bad := checkSnapshot(reply.Snapshot, before.seq); bad != nil {
 		return bad
 	}
+	if bad := checkCoverage(reply.Standing.GetCoverage(), reply.Snapshot.Seq); bad != nil {
+		return bad
+	}
 	return checkStanding(reply.Standing, before)
+}
+
+func checkCoverage(c *wire.Coverage, seq uint64) *Absence {
+	if c == nil {
+		return nil
+	}
+	isTime := func(unix int64) bool { return unix >= 0 && unix <= latestMillis/1000 }
+	impossible := func(g *wire.Gap) bool {
+		return g.Counters>>c.Counters != 0 || max(g.FirstLeftOut, g.AfterLeftOut, g.FirstNamed, g.LastNamed) > seq || !isTime(g.Since)
+	}
+	if c.Counters > item.MaxCounters || len(c.Gaps) > int(c.Counters) || !isTime(c.KeptSince) || slices.ContainsFunc(c.Gaps, impossible) {
+		return violation(client.ViolationStanding, "it cannot have counted what it says")
+	}
+	return nil
 }
 
 func checkSnapshot(s *wire.Snapshot, knownSeq uint64) *Absence {
@@ -124,8 +141,6 @@ func checkHello(reply *wire.Reply) *Absence {
 		return violation(client.ViolationHello, "its first reply lacks a hello or an epoch")
 	case len(hello.Counters) == 0 || len(hello.Counters) > item.MaxCounters:
 		return violation(client.ViolationHello, "it has %d counters", len(hello.Counters))
-	case len(hello.CountedSince) > len(hello.Counters) || slices.ContainsFunc(hello.CountedSince, func(t int64) bool { return t < 0 || t > latestMillis/1000 }):
-		return violation(client.ViolationHello, "its counters cannot have been added when it says")
 	}
 	return nil
 }

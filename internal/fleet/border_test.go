@@ -24,6 +24,9 @@ func producers(prefix string, n int) roster.Progress {
 func TestTheBorder(t *testing.T) {
 	r, p := single(t)
 	const snapshot, standing = client.ViolationSnapshot, client.ViolationStanding
+	gap := func(g *wire.Gap) func(*wire.Reply) {
+		return func(r *wire.Reply) { r.Standing.Coverage = &wire.Coverage{Counters: 2, Gaps: []*wire.Gap{g}} }
+	}
 	// The cases that pass come last, since they change what the next is held against.
 	for _, c := range []struct {
 		name string
@@ -47,6 +50,10 @@ func TestTheBorder(t *testing.T) {
 		{"a long producer", func(r *wire.Reply) { r.Standing.Progress[strings.Repeat("q", 257)] = 1 }, standing},
 		{"a producer that clears the screen", func(r *wire.Reply) { r.Standing.Progress["\x1b[2J"] = 1 }, standing},
 		{"4,000 producers", func(r *wire.Reply) { r.Standing.Progress = producers("~", 4000) }, standing},
+		{"nine counters", func(r *wire.Reply) { r.Standing.Coverage = &wire.Coverage{Counters: 9} }, standing},
+		{"a gap in no counter", gap(&wire.Gap{Counters: 0b100}), standing},
+		{"a gap after the snapshot", gap(&wire.Gap{FirstLeftOut: 6}), standing},
+		{"a gap that ended in the year 10000", gap(&wire.Gap{Since: latestMillis/1000 + 1}), standing},
 
 		{"a clock in 1970", func(r *wire.Reply) { r.Snapshot.TakenAtMillis = 0 }, ""},
 		{"a clock in 9999", func(r *wire.Reply) { r.Snapshot.TakenAtMillis = latestMillis }, ""},

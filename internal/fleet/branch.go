@@ -50,9 +50,9 @@ type branch struct {
 	// last is the newest session that has ended, and lastHeard its last sign of life.
 	last      *facts
 	lastHeard time.Time
-	// turnedAway says why the latest certificate was refused, and badHello what was wrong with
+	// turnedAway says why the latest handshake was refused, and badHello what was wrong with
 	// the latest hello. Each lasts until a connection is put to use.
-	turnedAway error
+	turnedAway *client.Warning
 	badHello   *Absence
 	// violation is the last check that the branch failed, at the time violated.
 	violation *Absence
@@ -62,6 +62,8 @@ type branch struct {
 	// absence and epoch are those of the last verdict, as in a Status.
 	absence *Absence
 	epoch   uint64
+	// up is the session of the last verdict if that was up, or else nil.
+	up *session
 }
 
 // A verdict is a branch's state at one moment.
@@ -97,7 +99,7 @@ func (b *branch) judge() verdict {
 	}
 	switch v.session = live; {
 	case len(b.sessions) == 0 && b.turnedAway != nil:
-		v.detail = b.turnedAway.Error()
+		v.detail = b.turnedAway.Advice
 	case len(b.sessions) == 0 && b.badHello != nil:
 		v.detail, v.violation = b.badHello.Detail, b.badHello.Violation
 	case len(b.sessions) == 0:
@@ -112,6 +114,10 @@ func (b *branch) judge() verdict {
 		v.state, v.usable, v.detail = client.StateBehind, true, detailBehind
 	default:
 		v.state, v.usable = client.StateUp, true
+	}
+	b.up = nil
+	if v.state == client.StateUp {
+		b.up = live
 	}
 	if v.state != b.state {
 		b.announce(v)
@@ -230,10 +236,10 @@ func (b *branch) endGreeting(s *session, err error) {
 	}
 }
 
-func (b *branch) turnAway(why error) {
+func (b *branch) turnAway(code string, why error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.turnedAway = why
+	b.turnedAway = &client.Warning{Code: code, Advice: why.Error()}
 	b.judge()
 }
 

@@ -103,7 +103,7 @@ func New(config Config) (*Fleet, error) {
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
-		Outdated: func(name string, why error) { f.branch(name).turnAway(why) },
+		Outdated: func(name string, why error) { f.branch(name).turnAway(warnSettings, why) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen for branches: %w", err)
@@ -192,7 +192,7 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 	default:
 		return entry.Kbps, nil
 	}
-	f.branch(name).turnAway(err)
+	f.branch(name).turnAway(warnRefused, err)
 	return 0, err
 }
 

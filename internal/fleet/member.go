@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/roster"
@@ -37,8 +38,6 @@ type Status struct {
 	// Absence is nil if the branch can be asked. Epoch is then that of its process.
 	Absence *Absence
 	Epoch   uint64
-	// CountedSince has, for each counter that the process has, when it was added or else 0.
-	CountedSince []int64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
 	// Stats has the nominal figures of a branch that is down.
@@ -78,13 +77,25 @@ func (m *Member) Status() Status {
 	absence := b.absence
 	b.mu.Unlock()
 	if v.usable {
-		return Status{Epoch: v.session.epoch, CountedSince: v.session.countedSince, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
 		Absence: absence, LastContact: v.lastContact(b.fleet.ledger.Mark(b.name)),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
+}
+
+// Coverage returns the newest that is known of what a branch has counted, or nil if nothing is. That is
+// the word of its process while it is up, and its mark's while it is away or behind.
+func (f *Fleet) Coverage(name string) *item.Coverage {
+	b := f.branch(name)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.up != nil {
+		return b.up.coverage
+	}
+	return f.ledger.Mark(name).Coverage
 }
 
 // absence is that of a branch that is not usable.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -37,13 +38,12 @@ type facts struct {
 	certificate *x509.Certificate
 	build       string
 	epoch       uint64
-	// countedSince has an entry for each of its counters: see wire.Hello.
-	countedSince []int64
 	// disagreement, if set, bars the connection from everything but polls.
 	disagreement error
-	// progress is the branch's whole progress at seq.
+	// progress is the branch's whole progress at seq, and coverage what it had counted by then.
 	seq        uint64
 	progress   roster.Progress
+	coverage   *item.Coverage
 	generation uint64
 	behind     bool
 	troubles   uint32
@@ -177,8 +177,6 @@ func (s *session) greet(ctx context.Context) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
-	s.countedSince = make([]int64, len(reply.Hello.Counters))
-	copy(s.countedSince, reply.Hello.CountedSince)
 	s.disagreement = wire.Disagreement(ours, reply.GetHello())
 	b.add(s)
 	s.observe(reply, before)
@@ -256,11 +254,19 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	got := roster.Mark{Generation: standing.GetGeneration(), Progress: before.progress.Join(standing.GetProgress()), Seen: time.Now().Unix()}
 	covered := got.Covers(before.mark)
 	behind := !covered || standing.GetBehind()
+	// Replies overtake one another, and only the newest says how things stand.
+	newest := !before.at.Before(s.answered)
+	coverage := standing.GetCoverage().Item(seq)
+	if !behind {
+		got.Coverage = coverage
+	}
+	if seq > s.seq || seq == s.seq && newest {
+		s.coverage = coverage
+	}
 	if seq > s.seq {
 		s.seq, s.progress = seq, got.Progress
 	}
-	// Replies overtake one another, and only the newest says how things stand.
-	if !before.at.Before(s.answered) {
+	if newest {
 		s.answered, s.generation, s.troubles = before.at, got.Generation, standing.GetTroubles()
 		if behind && !s.behind {
 			signal(s.wake)

@@ -54,7 +54,7 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 		d.LastContact = new(contact.UTC())
 	}
 	if b.turnedAway != nil && v.session == nil {
-		warn(warnRefused, b.turnedAway.Error())
+		warn(b.turnedAway.Code, b.turnedAway.Advice)
 	}
 	if v.duplicate {
 		var addrs []string

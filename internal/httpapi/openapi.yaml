@@ -406,7 +406,7 @@ components:
     last:
       name: last
       in: query
-      description: In place of `since`, count from the newest time that branches keep and that is at least this long ago. So `15m` covers 15 to 20 minutes.
+      description: In place of `since`, count from the newest time that branches keep and that is at least this long ago. So `15m` covers 15 to 20 minutes. `7d` is seven days. A coordinator whose clock most branches contradict replies 503.
       schema: {$ref: "#/components/schemas/Duration"}
     widen:
       name: widen
@@ -436,8 +436,21 @@ components:
     Counts: {type: object, description: By counter., additionalProperties: {$ref: "#/components/schemas/Count"}}
     CountedSince:
       type: object
-      description: Each counter of the question that was added to some branch after the window's start, with the latest such time.
+      description: Those of `partly_counted` that the branches count again, or at last, with the time since which all do.
       additionalProperties: {type: string, format: date-time}
+    PartlyCounted:
+      type: object
+      description: |
+        Each counter of the question that some batch in the window left out, or may have. Its figures are the true sums of
+        the batches, but say too little of the traffic, and there is no ratio with it. `status` is unaffected.
+      additionalProperties:
+        type: object
+        required: [branches, never, unknown, examples]
+        properties:
+          branches: {type: integer, description: How many branches have such a batch.}
+          never: {type: integer, description: How many of them have no batch in the window that names the counter.}
+          unknown: {type: integer, description: How many of them have not told this coordinator what they counted.}
+          examples: {type: array, items: {type: string}, description: The first few of them.}
     Duration: {type: string, example: 30s}
     Epoch: {type: string, description: New at every start of a branch.}
     Seq: {type: integer, format: int64, minimum: 0, description: "How many batches a branch has applied, across restarts."}
@@ -491,14 +504,15 @@ components:
                   properties:
                     lower: {$ref: "#/components/schemas/Count"}
                     upper: {$ref: "#/components/schemas/Bound"}
-              hit_ratio: {type: number, minimum: 0, maximum: 1, description: "1 − misses / requests, if the item has both exactly and every batch in the window that named one named the other."}
+              hit_ratio: {type: number, minimum: 0, maximum: 1, description: "1 − misses / requests, if the item has both exactly and neither is in `partly_counted`."}
               byte_hit_ratio: {type: number, minimum: 0, maximum: 1, description: "bytes_saved / (bytes_saved + bytes_missed), on the same terms."}
         unlisted_upper: {$ref: "#/components/schemas/Bound"}
         snapshots: {$ref: "#/components/schemas/Snapshots"}
         missing: {$ref: "#/components/schemas/Missing"}
         since: {type: string, format: date-time, description: "The window really used."}
-        kept_since: {type: string, format: date-time, description: "The start of the retention, for a question without a window. The answer covers all that each branch keeps, which starts there unless the retention has changed or that branch's clock was in doubt."}
+        kept_since: {type: string, format: date-time, description: "Given with a retention, for a question without a window. The answer covers all that each branch keeps, which is at least every batch since this time."}
         until: {type: string, format: date-time}
+        partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
@@ -531,6 +545,7 @@ components:
         since: {type: string, format: date-time}
         kept_since: {type: string, format: date-time}
         until: {type: string, format: date-time}
+        partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
 
     Snapshots:

@@ -65,14 +65,23 @@ func (r Ratio) Of(totals map[string]uint64) *float64 {
 	return nil
 }
 
-// Unpaired returns the counters that a batch leaves out although it names the other of their Ratio.
-// Such a counter has missed some traffic, and a ratio over that batch would be made up.
-func Unpaired(counters []string, named CounterSet) (unpaired CounterSet) {
-	for _, r := range [...]Ratio{HitRatio, ByteHitRatio} {
-		a, b := slices.Index(counters, r.counters[0]), slices.Index(counters, r.counters[1])
-		if a >= 0 && b >= 0 && named.Has(a) != named.Has(b) {
-			unpaired |= CounterSet(0).With(a).With(b) &^ named
+// LeftOut returns the counters that miss something because a batch names only some.
+//
+// The default counters all count a cache's requests, so a batch that names one of them leaves
+// out the others. Any other counter may have a producer of its own, and is left out only
+// by the batches that come before the first to name it.
+func LeftOut(counters []string, named, everNamed CounterSet) CounterSet {
+	var all, cache CounterSet
+	defaults := DefaultCounters()
+	for counter, name := range counters {
+		all = all.With(counter)
+		if slices.Contains(defaults, name) {
+			cache = cache.With(counter)
 		}
 	}
-	return unpaired
+	concerned := all &^ cache &^ everNamed
+	if named&cache != 0 {
+		concerned |= cache
+	}
+	return concerned &^ named
 }

@@ -377,7 +377,7 @@ func (l *Ledger) Raise(branch string, mark Mark) {
 	}
 	l.all.Marks[branch] = mark
 	// An idle branch's Seen waits for the next mending.
-	if !old.Covers(mark) || old.Generation != mark.Generation || old.Seen == 0 {
+	if !old.Covers(mark) || old.Generation != mark.Generation || old.Coverage != mark.Coverage || old.Seen == 0 {
 		l.touch(markKey(branch, mark))
 	}
 }

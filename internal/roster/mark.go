@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/item"
 )
 
 // Progress maps each producer to the number of its last batch. Values of this
@@ -85,6 +86,8 @@ type Mark struct {
 	Progress   Progress `json:"progress,omitempty"`
 	// Seen is when a coordinator last heard from the branch, roughly, in Unix seconds.
 	Seen int64 `json:"seen,omitempty"`
+	// Coverage is the newest of this generation from a snapshot that had lost nothing, or nil.
+	Coverage *item.Coverage `json:"coverage,omitempty"`
 }
 
 // Covers reports whether m has lost nothing of other that was not written off.
@@ -97,9 +100,12 @@ func (m Mark) Covers(other Mark) bool {
 func (m Mark) Merge(other Mark) Mark {
 	switch {
 	case other.Generation > m.Generation:
-		m.Generation, m.Progress = other.Generation, other.Progress
+		m.Generation, m.Progress, m.Coverage = other.Generation, other.Progress, other.Coverage
 	case other.Generation == m.Generation:
 		m.Progress = m.Progress.Join(other.Progress)
+		if other.Coverage.Compare(m.Coverage) > 0 {
+			m.Coverage = other.Coverage
+		}
 	}
 	m.Seen = max(m.Seen, other.Seen)
 	return m

@@ -28,7 +28,7 @@ const (
 
 // Marks share markShards records, so that a fleet's are saved in few writes. A mark
 // beyond largeMarkBytes has a record to itself. With 16,384 branches a shared record
-// is thus at most half of etcd's limit of 1.5 MiB, whatever the branches claim.
+// is thus at most about half of etcd's limit of 1.5 MiB, whatever the branches claim.
 const (
 	markShards     = 64
 	largeMarkBytes = 2 << 10

@@ -26,9 +26,8 @@ type Outcome struct {
 	branches   []found
 	missing    []client.Missing
 	verdict    proof.Verdict
-	// also and unpaired are those of a plan.Result.
-	also     [][]proof.Amount
-	unpaired item.CounterSet
+	// also is that of a plan.Result.
+	also [][]proof.Amount
 	// needed is the wait that would have been enough, if it was over budget.
 	needed float64
 	// growth is the part by which the selected values are thought to grow each second.
@@ -36,10 +35,6 @@ type Outcome struct {
 	explain client.Explanation
 	// holders has the branches at which a key that was looked up is above 0.
 	holders []holder
-	// counters is how many of the coordinator's the branches that answered a lookup all have.
-	counters int
-	// added has the latest time at which one of the branches gained each counter, or 0.
-	added [item.MaxCounters]int64
 }
 
 // found is one branch's part in an outcome. Its snapshot's epoch is 0 if it has none.
@@ -82,7 +77,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		s.answer(j, nil, err)
 		return
 	}
-	o.verdict, o.also, o.unpaired, o.needed = result.Verdict, result.Also, result.Unpaired, result.Needed
+	o.verdict, o.also, o.needed = result.Verdict, result.Also, result.Needed
 	for i, r := range result.Reports {
 		if r != nil {
 			o.branches[i].snapshot, o.branches[i].total = r.Snapshot, float32(r.Total)
@@ -100,7 +95,6 @@ func (s *Scheduler) answerLookup(now time.Time, j *job, replies []*report.Reply)
 	o, err := s.newOutcome(now, j, client.Explanation{})
 	for i := 0; err == nil && i < len(replies); i++ {
 		if reply := replies[i]; reply != nil {
-			o.counters = min(o.counters, len(reply.Values))
 			if o.branches[i].snapshot = reply.Snapshot; slices.Max(reply.Values) > 0 {
 				o.holders = append(o.holders, holder{j.members[i].Name, j.members[i].Labels, reply.Values})
 			}
@@ -114,7 +108,7 @@ func (s *Scheduler) answerLookup(now time.Time, j *job, replies []*report.Reply)
 func (s *Scheduler) newOutcome(now time.Time, j *job, explain client.Explanation) (*Outcome, error) {
 	o := &Outcome{
 		selection: j.selection, k: j.k, rosterVersion: j.rosterVersion, start: j.start, end: now,
-		branches: make([]found, len(j.members)), missing: []client.Missing{}, explain: explain, counters: s.config.Counters,
+		branches: make([]found, len(j.members)), missing: []client.Missing{}, explain: explain,
 	}
 	o.explain.SharedBy, o.explain.Rounds, o.explain.Seconds = len(j.questions), append([]client.Round{}, j.rounds...), now.Sub(j.start).Seconds()
 	o.explain.OwnSeconds = o.explain.Seconds
@@ -123,9 +117,6 @@ func (s *Scheduler) newOutcome(now time.Time, j *job, explain client.Explanation
 	}
 	var refused []client.Missing
 	for i, b := range j.members {
-		for counter, since := range b.CountedSince {
-			o.added[counter] = max(o.added[counter], since)
-		}
 		absence := j.absences[i]
 		if o.branches[i] = (found{name: b.Name, missing: absence != nil}); absence == nil {
 			continue
@@ -213,19 +204,14 @@ func (o *Outcome) Ranking(q *Question, counter string) *client.Answer {
 	return a
 }
 
-// Item words the outcome of a question with a Key. It leaves out a counter that not all the branches have yet.
+// Item words the outcome of a question with a Key.
 func (o *Outcome) Item(q *Question, counters []string) *client.ItemAnswer {
 	a := &client.ItemAnswer{Status: client.Incomplete, Key: q.Key, Lower: map[string]client.Count{}, Holders: []client.Holder{}}
 	a.Snapshots, a.Missing = o.snapshotsByName(), o.missingWithAges()
-	counters = counters[:o.counters]
-	a.CountedSince = o.countedSince(counters, math.MaxUint8)
 	for _, counter := range counters {
 		a.Lower[counter] = 0
 	}
 	for _, h := range o.holders {
-		if slices.Max(h.values[:o.counters]) == 0 {
-			continue
-		}
 		named := client.Holder{Branch: h.name, Labels: h.labels, Values: map[string]client.Count{}}
 		for i, counter := range counters {
 			named.Values[counter] = client.Count(h.values[i])

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 )
@@ -35,9 +34,7 @@ type Branch struct {
 	Absence     *Absence
 	Epoch       uint64
 	LastContact time.Time
-	// CountedSince has, for each counter that the process has, when it was added or else 0. Nil stands for the coordinator's counters.
-	CountedSince []int64
-	Link         plan.Link
+	Link        plan.Link
 	// Nominal is the link's rate by the roster, in bytes a second.
 	Nominal float64
 	// Miss is the chance that a small message or its reply is lost with all its copies.
@@ -66,16 +63,6 @@ type branch struct {
 	up, down account
 	// held is the memory that jobs hold for its replies.
 	held int
-}
-
-var lacksCounter = &Absence{Reason: client.Unreachable, Detail: "it does not have the counter yet: restart it with the coordinator's --counters"}
-
-// absence says why the branch cannot be asked about some counters, or returns nil.
-func (b *branch) absence(counters item.CounterSet) *Absence {
-	if b.Absence == nil && b.CountedSince != nil && !counters.Within(len(b.CountedSince)) {
-		return lacksCounter
-	}
-	return b.Absence
 }
 
 // stuck reports whether the branch has yet to answer a call that is long overdue.

@@ -95,7 +95,7 @@ func (s *Scheduler) newJob(now time.Time, class Class, selection item.Selection,
 		j.budget, j.waitUntil, j.end = max(wait, leastRound), now.Add(wait), now.Add(wait)
 	}
 	for i, b := range members {
-		if j.absences[i] = b.absence(also.With(selection.Counter)); j.absences[i] == nil && wait == 0 && b.stuck(now, class) {
+		if j.absences[i] = b.Absence; j.absences[i] == nil && wait == 0 && b.stuck(now, class) {
 			j.absences[i] = stillLate
 		}
 		if j.absences[i] != nil {
@@ -120,7 +120,7 @@ func (s *Scheduler) link(j *job, b *branch) plan.Link {
 func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	branches := make([]plan.Branch, len(j.members))
 	for i, b := range j.members {
-		branches[i] = plan.Branch{Number: b.number, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b), Counters: len(b.CountedSince)}
+		branches[i] = plan.Branch{Number: b.number, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
 	}
 	return branches
 }

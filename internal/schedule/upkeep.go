@@ -265,7 +265,7 @@ func (s *Scheduler) survey(now time.Time) {
 	}
 	due := 0
 	for _, b := range s.roster {
-		if _, _, listed := c.catalogue.Surveyed(b.number); b.absence(item.CounterSet(0).With(i)) == nil && !b.stuck(now, Background) && stale(b, surveyGrowth) {
+		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.stuck(now, Background) && stale(b, surveyGrowth) {
 			// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
 			if due++; (!listed || c.lacksOutline(now, b.number)) && now.Sub(c.nextSurvey) > time.Minute {
 				due = len(s.roster)
@@ -360,7 +360,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 		v.notBefore = now.Add(mostRefresh)
 		return false
 	}
-	present := func(b *branch) bool { return b.absence(v.key.Also.With(v.key.Counter)) == nil }
+	present := func(b *branch) bool { return b.Absence == nil }
 	lacksBase := func(b *branch) bool {
 		return present(b) && !b.late && !b.stuck(now, Background) && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
 	}

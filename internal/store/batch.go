@@ -32,8 +32,8 @@ type Batch struct {
 	count  int
 	ids    []item.ID // of the first updates
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
-	sum      uint64
-	unpaired item.CounterSet
+	sum     uint64
+	unnamed item.CounterSet
 
 	// A large batch has packed outside the heap, and a claim on the store's budget.
 	claim claim

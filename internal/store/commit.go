@@ -391,9 +391,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	if b.unpaired != g.ledger.Unpairing {
-		g.addEvent(event{Unpairing: &b.unpaired})
-	}
+	g.noteNaming(b)
 	g.cutBeforeBatch(max(slots, g.rows.slots()))
 	g.ledger.addBatch(h)
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)

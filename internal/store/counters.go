@@ -1,5 +1,10 @@
 package store
 
+// Which batches have named which counters, and the adding of counters.
+//
+// The log has an event before each batch that names other counters than the batch before it, and the
+// ledger sums those up. The record therefore outlives a crash as the batches do, and a replay builds it again.
+//
 // Counters are added when a folder is opened, by one checkpoint. Its values file has the
 // new columns, its state file the new names, and the log after it the longer updates.
 // Renaming the state file switches all three, so a crash leaves the old folder or the new.
@@ -11,20 +16,120 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// counting is the part of the ledger that says since when each counter has counted.
-type counting struct {
-	// Added has the time at which each counter was added, or 0 if the folder had no batch before that.
-	Added [item.MaxCounters]int64 `json:"added,omitzero"`
-	// LastUnpaired has the last batch that left each counter unpaired (see item.Unpaired), or came before it was added.
-	LastUnpaired [item.MaxCounters]uint64 `json:"last_unpaired,omitzero"`
-	// Unpairing has the counters that batches leave unpaired, until an event says otherwise.
-	Unpairing item.CounterSet `json:"unpairing,omitempty"`
+// A naming is the counters that a batch names, and those that it leaves out. The rest do not concern it.
+type naming struct {
+	Named   item.CounterSet `json:"named,omitempty"`
+	LeftOut item.CounterSet `json:"left_out,omitempty"`
 }
 
-func (c *counting) noteBatch(seq uint64) {
-	for _, counter := range c.Unpairing.All() {
-		c.LastUnpaired[counter] = seq
+// counting is the part of the ledger from which a snapshot's Coverage is made.
+type counting struct {
+	// Naming is that of the last batch, and of the next unless an event changes it.
+	// It is nil until the first such event, which came after Unrecorded batches of an older release.
+	Naming     *naming `json:"naming,omitempty"`
+	Unrecorded uint64  `json:"unrecorded,omitempty"`
+	// Counted is by counter.
+	Counted [item.MaxCounters]counted `json:"counted,omitzero"`
+}
+
+// counted is one counter's record: see item.Gap.
+type counted struct {
+	Named   item.Span `json:"named,omitzero"`
+	LeftOut item.Span `json:"left_out,omitzero"`
+	// Since is the latest that the first naming batch after LeftOut can have arrived, or zero.
+	Since moment `json:"since,omitzero"`
+}
+
+// Names says which counters the batch's producer gave. Without it, it gave all.
+func (b *Batch) Names(named item.CounterSet) { b.unnamed = ^named }
+
+// noteNaming logs the naming of the group's next batch, unless it is that of the last.
+func (g *group) noteNaming(b *Batch) {
+	var next naming
+	if b.Len() > 0 {
+		var everNamed item.CounterSet
+		for counter, name := range g.opts.Counters {
+			if !b.unnamed.Has(counter) {
+				next.Named = next.Named.With(counter)
+			}
+			if g.ledger.counted(counter, name).Named != (item.Span{}) {
+				everNamed = everNamed.With(counter)
+			}
+		}
+		next.LeftOut = item.LeftOut(g.opts.Counters, next.Named, everNamed)
 	}
+	if last := g.ledger.Naming; last == nil || *last != next {
+		g.addEvent(event{Naming: &next})
+	}
+}
+
+func (l *ledger) setNaming(next *naming) {
+	if l.Naming == nil {
+		l.Unrecorded = l.Seq
+	}
+	l.Naming = next
+}
+
+// countLastBatch adds the batch that has just been applied to the record.
+func (l *ledger) countLastBatch() {
+	if l.Naming == nil {
+		return
+	}
+	batch := item.Span{l.Seq, l.Seq}
+	for _, counter := range l.Naming.LeftOut.All() {
+		c := &l.Counted[counter]
+		c.LeftOut, c.Since = c.LeftOut.Join(batch), moment{}
+	}
+	for _, counter := range l.Naming.Named.All() {
+		c := &l.Counted[counter]
+		if c.Since.unix == 0 {
+			c.Since = l.LastBatch
+		}
+		c.Named = c.Named.Join(batch)
+	}
+}
+
+// counted returns a counter's record, with the batches from before there was one. They are taken
+// to have named every counter that the folder had. But the shipper of that time made up misses
+// for a log without a cache status, so they are also taken to have left those out.
+func (l *ledger) counted(counter int, name string) counted {
+	c, unrecorded := l.Counted[counter], item.Span{1, l.Unrecorded}
+	if l.Naming == nil {
+		unrecorded[1] = l.Seq
+	}
+	if addedLater := c.LeftOut[0] == 1; unrecorded[1] == 0 || addedLater {
+		return c
+	}
+	c.Named = c.Named.Join(unrecorded)
+	if name == "misses" || name == "bytes_missed" {
+		c.LeftOut = c.LeftOut.Join(unrecorded)
+	}
+	return c
+}
+
+// Coverage says what the snapshot's batches have counted. It gives only the times that a window could rest on.
+func (p *Snapshot) Coverage() *item.Coverage {
+	l, names := p.ledger, p.store.opts.Counters
+	coverage := &item.Coverage{Seq: l.Seq, Counters: len(names)}
+	for counter, name := range names {
+		c := l.counted(counter, name)
+		if c.LeftOut == (item.Span{}) {
+			continue
+		}
+		gap := item.Gap{LeftOut: c.LeftOut, Named: c.Named}
+		if p.confirmed || !c.Since.provisional {
+			gap.Since = c.Since.unix
+		}
+		coverage.AddGap(counter, gap)
+	}
+	if forgotten := p.keptSince(); forgotten > 0 {
+		last, step := l.LastBatch, p.store.stepSeconds()
+		if b, found := l.baselineAt(forgotten); found {
+			last = b.After
+		}
+		coverage.KeptSince = (last.unix/step + 1) * step
+	}
+	return coverage
 }
 
 // addCounters saves a folder that has just been recovered with the counters that it lacks, if there are any.
@@ -35,7 +140,7 @@ func (s *Store) addCounters() error {
 	}
 	s.ledger = s.ledger.clone()
 	for c := had; c < len(s.opts.Counters) && s.ledger.Seq > 0; c++ {
-		s.ledger.Added[c], s.ledger.LastUnpaired[c] = s.opts.Now().Unix(), s.ledger.Seq
+		s.ledger.Counted[c].LeftOut = item.Span{1, s.ledger.Seq}
 	}
 	cp, err := s.newCheckpoint()
 	if err == nil {
@@ -53,28 +158,3 @@ func (s *Store) addCounters() error {
 
 // Counters returns the names of the counters, in order.
 func (s *Store) Counters() []string { return slices.Clone(s.opts.Counters) }
-
-// CountedSince returns when each counter was added, in Unix seconds. That is 0 if it was there before the first batch.
-func (s *Store) CountedSince() []int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return slices.Clone(s.ledger.Added[:len(s.opts.Counters)])
-}
-
-// Names says which counters the batch's producer gave. Without it, it gave all. It comes after the last Add.
-func (b *Batch) Names(named item.CounterSet) {
-	if b.Len() > 0 {
-		b.unpaired = item.Unpaired(b.store.opts.Counters, named)
-	}
-}
-
-// Unpaired returns the counters that may have missed some of the table's batches, and so make no ratio.
-// For a window that has ended it errs towards yes, since only the last such batch is remembered.
-func (t *Table) Unpaired() (unpaired item.CounterSet) {
-	for counter, last := range t.snapshot.ledger.LastUnpaired {
-		if t.sinceSeq < min(last, t.seq) {
-			unpaired = unpaired.With(counter)
-		}
-	}
-	return unpaired
-}

@@ -2,8 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -82,8 +82,9 @@ func TestAddingCountersSurvivesAnyFailure(t *testing.T) {
 					wantError(t, m.check(rng, p, item.Selection{Counter: counter, Since: at(rng.Int64N(7)), Until: at(7)}), nil)
 				}
 			}
-			if got := s.CountedSince(); !slices.Equal(got, []int64{0, 0, at(8), at(8)}) {
-				t.Fatalf("counted since %v", got)
+			leftOut, named := item.Span{1, p.Seq() - 1}, item.Span{p.Seq(), p.Seq()}
+			if got := p.Coverage().Gaps; len(got) != 1 || got[0].Counters != 0b1100 || got[0].LeftOut != leftOut || got[0].Named != named {
+				t.Fatalf("the gaps are %v", got)
 			}
 			s.Close()
 			must(Verify(s.opts.FS, testDir))
@@ -98,8 +99,8 @@ func TestACounterCannotBeTakenAway(t *testing.T) {
 	more := opts
 	more.Counters = item.DefaultCounters()
 	s := mustOpen(t, more)
-	if got := s.CountedSince(); slices.Max(got) != 0 {
-		t.Errorf("a folder without batches has counted since %v", got)
+	if got := s.Pin().Coverage().Gaps; got != nil {
+		t.Errorf("a folder without batches has the gaps %v", got)
 	}
 	s.Close()
 	if _, err := Open(opts); err == nil || !strings.Contains(err.Error(), "bytes_missed") {
@@ -107,35 +108,60 @@ func TestACounterCannotBeTakenAway(t *testing.T) {
 	}
 }
 
-func TestAWindowKnowsWhichCountersHaveMissedBatches(t *testing.T) {
+func TestASnapshotKnowsWhichBatchesLeftOutWhichCounters(t *testing.T) {
 	c := newClock()
 	opts := testOptions(newDisk(nil), c)
+	opts.Counters = append(item.DefaultCounters(), "errors")
 	s := mustOpen(t, opts)
-	c.Store(at(1))
-	mustSend(t, s, "", 0, one("/a", 1))
-	s.Close()
-	opts.Counters = item.DefaultCounters()
-	s = mustOpen(t, opts)
-	for _, step := range []struct {
+	for i, step := range []struct {
 		named item.CounterSet
-		// Each is for the window from the hour before the batch's, and from its own.
-		before, own item.CounterSet
+		// want has each gap as its counter, the batches that left it out and named it, and the hour since which it counts.
+		want string
 	}{
-		{0b1111, 0b1100, 0},
-		{0b1111, 0, 0},
-		{0b0011, 0b1100, 0b1100},
-		{0b0101, 0b1100, 0},
-		{0b0001, 0b0100, 0b0100},
-		{0b1111, 0b0100, 0},
+		{0b01111, "4 [1 1] [0 0]"},
+		// A producer that counts something else takes nothing from the cache's counters, nor they from it.
+		{0b10000, "4 [1 1] [2 2] since 2"},
+		{0b01111, "4 [1 1] [2 2] since 2"},
+		{0b00011, "2 [4 4] [1 3]; 3 [4 4] [1 3]; 4 [1 1] [2 2] since 2"},
+		{0b01111, "2 [4 4] [1 5] since 5; 3 [4 4] [1 5] since 5; 4 [1 1] [2 2] since 2"},
+		{0b00111, "2 [4 4] [1 6] since 5; 3 [4 6] [1 5]; 4 [1 1] [2 2] since 2"},
+		{0b11111, "2 [4 4] [1 7] since 5; 3 [4 6] [1 7] since 7; 4 [1 1] [2 7] since 2"},
 	} {
-		c.Add(hour)
-		sendNaming(t, s, step.named, "/a", 1, 0, 0, 0)
-		s = reopen(t, s)
-		p := s.Pin()
-		for since, want := range map[int64]item.CounterSet{c.Load() - hour: step.before, c.Load(): step.own} {
-			if got := must(p.Select(item.Selection{Since: since})).Unpaired(); got != want {
-				t.Errorf("after a batch that names %04b, %04b is unpaired since %d s before, not %04b", step.named, got, c.Load()-since, want)
+		c.Store(at(int64(i + 1)))
+		sendNaming(t, s, step.named, "/a", 1, 0, 0, 0, 0)
+		for _, when := range []string{"at once", "after a restart"} {
+			s.HearTime(opts.Now(), nil)
+			p, gaps := s.Pin(), []string{}
+			for counter := range opts.Counters {
+				gap := p.Coverage().Gap(counter)
+				if gap.Counters == 0 {
+					continue
+				}
+				text := fmt.Sprint(counter, gap.LeftOut, gap.Named)
+				if gap.Since != 0 {
+					text += fmt.Sprint(" since ", (gap.Since-at(0))/hour)
+				}
+				gaps = append(gaps, text)
 			}
+			if got := strings.Join(gaps, "; "); got != step.want {
+				t.Errorf("batch %d, %s: got %q, want %q", i+1, when, got, step.want)
+			}
+			s = reopen(t, s)
 		}
+	}
+}
+
+func TestBatchesFromBeforeTheRecordAreNotTrustedForMisses(t *testing.T) {
+	l := &ledger{Seq: 7}
+	for _, when := range []string{"before", "after"} {
+		if got := l.counted(1, "bytes_saved").LeftOut; got != (item.Span{}) {
+			t.Errorf("%s the first recorded batch, bytes_saved is left out of %v", when, got)
+		}
+		if got := l.counted(2, "misses").LeftOut; got != (item.Span{1, 7}) {
+			t.Errorf("%s the first recorded batch, misses are left out of %v", when, got)
+		}
+		l.setNaming(&naming{Named: 0b1111})
+		l.Seq++
+		l.countLastBatch()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/anonymous"
-	"github.com/fernway/treetop/internal/item"
 )
 
 const (
@@ -65,16 +64,16 @@ type loss struct {
 
 // An event is any entry of the log but a batch. It has At and at most one other field.
 type event struct {
-	At        int64             `json:"at"`
-	Owe       map[string]uint64 `json:"owe,omitempty"`
-	Heard     string            `json:"heard,omitempty"`
-	Accept    bool              `json:"accept,omitempty"`
-	Restored  bool              `json:"restored,omitempty"`
-	Clock     *clockChange      `json:"clock,omitempty"`
-	Baseline  *baseline         `json:"baseline,omitempty"`
-	Retire    *retirement       `json:"retire,omitempty"`
-	Forget    []uint32          `json:"forget,omitempty"`
-	Unpairing *item.CounterSet  `json:"unpairing,omitempty"`
+	At       int64             `json:"at"`
+	Owe      map[string]uint64 `json:"owe,omitempty"`
+	Heard    string            `json:"heard,omitempty"`
+	Accept   bool              `json:"accept,omitempty"`
+	Restored bool              `json:"restored,omitempty"`
+	Clock    *clockChange      `json:"clock,omitempty"`
+	Baseline *baseline         `json:"baseline,omitempty"`
+	Retire   *retirement       `json:"retire,omitempty"`
+	Forget   []uint32          `json:"forget,omitempty"`
+	Naming   *naming           `json:"naming,omitempty"`
 
 	event1
 }
@@ -126,7 +125,7 @@ func (l *ledger) addBatch(h batchHeader) {
 		l.Baselines[n-1].Through = l.stamp(h.at)
 	}
 	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
-	l.noteBatch(h.seq)
+	l.countLastBatch()
 	l.Producers[h.producer] = progress{h.number, h.seq}
 	if h.number == 1 && anonymous.Is(h.producer) {
 		anonymous.DropExpired(l.Producers)
@@ -148,8 +147,8 @@ func (l *ledger) addEvent(e *event) {
 		}
 	case e.Heard != "":
 		delete(l.Unheard, e.Heard)
-	case e.Unpairing != nil:
-		l.Unpairing = *e.Unpairing
+	case e.Naming != nil:
+		l.setNaming(e.Naming)
 	case e.Accept:
 		clear(l.Owed)
 		clear(l.Unheard)

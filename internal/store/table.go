@@ -46,15 +46,16 @@ func (t *Table) Pace(rows int) {
 // used. It fails with ErrWindowNotKept or ErrWindowLost.
 func (p *Snapshot) Select(sel item.Selection) (*Table, error) {
 	s := p.store
-	if sel.Counter < 0 || sel.Counter >= len(s.opts.Counters) {
-		return nil, fmt.Errorf("the branch has %d counters, so none is number %d; give every node the same list", len(s.opts.Counters), sel.Counter)
+	if sel.Counter < 0 || sel.Counter >= item.MaxCounters {
+		return nil, fmt.Errorf("no fleet has a counter number %d", sel.Counter)
 	}
 	since, until, err := p.window(sel)
 	if err != nil {
 		return nil, err
 	}
 	t := &Table{snapshot: p, sinceSeq: since, seq: until}
-	if since == until {
+	// A counter that the branch does not have yet is 0 for every key. Coverage says so.
+	if since == until || sel.Counter >= len(s.opts.Counters) {
 		return t, nil
 	}
 	key := tallyKey{sel.Counter, sel.Prefix, since, until}

@@ -92,6 +92,9 @@ func (l *ledger) moments() iter.Seq2[*moment, bool] {
 		for i := range l.Losses {
 			more = more && yield(&l.Losses[i].To, true)
 		}
+		for i := range l.Counted {
+			more = more && yield(&l.Counted[i].Since, true)
+		}
 	}
 }
 

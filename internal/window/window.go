@@ -11,18 +11,21 @@ import (
 	"time"
 )
 
-// Resolve reads both ends in the time zone of now, and widens them to whole
-// hours so that the window holds all that was asked for. A midnight always
-// rounds down: in a time zone that is half an hour off, yesterday must still end
-// where today begins. An empty text is an open end, and gives the zero time.
+// Resolve reads both ends in the time zone of now, and widens them so that the window
+// holds all that was asked for: to steps within the last two hours, and else to whole
+// hours. A midnight always rounds down: in a time zone that is half an hour off, yesterday
+// must still end where today begins. An empty text is an open end, and gives the zero time.
 //
 // An end before the hours that are kept is widened to a midnight UTC, or if it
 // is a midnight itself, moved to the nearest one.
 func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
 	round := func(t time.Time, up bool) time.Time {
 		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0))
-		if t.Unix() < (now.Unix()/step-KeptHours)*step {
-			if step *= 24; isMidnight {
+		if t.Unix() >= At(now, hourSeconds).tiers[0].from {
+			step = Step(hourSeconds)
+		} else if t.Unix() < (now.Unix()/step-KeptHours)*step {
+			step *= hoursPerDay
+			if isMidnight {
 				t = t.Add(time.Duration(step/2) * time.Second)
 			}
 		}
@@ -60,6 +63,22 @@ func midnight(t time.Time, days int) time.Time {
 }
 
 var daysAgo = regexp.MustCompile(`^(\d{1,4})d$`)
+
+// longestLast keeps the start of a window well after 1970.
+const longestLast = 3660 * hoursPerDay * time.Hour
+
+// ParseLast reads the length of a window that ends now: a duration, or a number of days of 24 hours.
+func ParseLast(text string) (time.Duration, error) {
+	d, err := time.ParseDuration(text)
+	if m := daysAgo.FindStringSubmatch(text); m != nil {
+		days, _ := strconv.Atoi(m[1])
+		d, err = time.Duration(days)*hoursPerDay*time.Hour, nil
+	}
+	if err != nil || d <= 0 || d > longestLast {
+		return 0, fmt.Errorf("%q is not a length such as 30s, 15m or 7d, of more than 0 and at most ten years", text)
+	}
+	return d, nil
+}
 
 func parse(text string, now time.Time) (time.Time, error) {
 	switch text {

@@ -130,7 +130,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11, 0}
+	return file_session_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
@@ -495,9 +495,7 @@ type Hello struct {
 	HourSeconds      int64    `protobuf:"varint,5,opt,name=hour_seconds,json=hourSeconds,proto3" json:"hour_seconds,omitempty"`
 	RetentionSeconds int64    `protobuf:"varint,6,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
 	// Half of the id of a string that is no key: equal if the secrets are.
-	SecretCheck uint64 `protobuf:"fixed64,7,opt,name=secret_check,json=secretCheck,proto3" json:"secret_check,omitempty"`
-	// When a branch gained each of its counters, in Unix seconds, or 0 if that was before its first batch.
-	CountedSince  []int64 `protobuf:"varint,12,rep,packed,name=counted_since,json=countedSince,proto3" json:"counted_since,omitempty"`
+	SecretCheck   uint64 `protobuf:"fixed64,7,opt,name=secret_check,json=secretCheck,proto3" json:"secret_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,13 +579,6 @@ func (x *Hello) GetSecretCheck() uint64 {
 	return 0
 }
 
-func (x *Hello) GetCountedSince() []int64 {
-	if x != nil {
-		return x.CountedSince
-	}
-	return nil
-}
-
 // Standing says how far the branch had got when it took the reply's snapshot.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -601,7 +592,8 @@ type Standing struct {
 	Troubles uint32 `protobuf:"varint,5,opt,name=troubles,proto3" json:"troubles,omitempty"`
 	// The branch's uptime and its wall clock, if that disagrees with the request or
 	// with what the branch knows. Otherwise taken_at_millis stands for its wall clock.
-	Clocks        *Clocks `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	Clocks        *Clocks   `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	Coverage      *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +663,161 @@ func (x *Standing) GetClocks() *Clocks {
 	return nil
 }
 
+func (x *Standing) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// Coverage is item.Coverage at the reply's snapshot: what its batches have really counted.
+type Coverage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counters      uint32                 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
+	Gaps          []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	KeptSince     int64                  `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coverage) Reset() {
+	*x = Coverage{}
+	mi := &file_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coverage) ProtoMessage() {}
+
+func (x *Coverage) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
+func (*Coverage) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Coverage) GetCounters() uint32 {
+	if x != nil {
+		return x.Counters
+	}
+	return 0
+}
+
+func (x *Coverage) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Coverage) GetKeptSince() int64 {
+	if x != nil {
+		return x.KeptSince
+	}
+	return 0
+}
+
+// Gap is item.Gap.
+type Gap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bit for each counter.
+	Counters     uint32 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
+	FirstLeftOut uint64 `protobuf:"varint,2,opt,name=first_left_out,json=firstLeftOut,proto3" json:"first_left_out,omitempty"`
+	// How many batches have come since the last that left them out.
+	AfterLeftOut  uint64 `protobuf:"varint,3,opt,name=after_left_out,json=afterLeftOut,proto3" json:"after_left_out,omitempty"`
+	FirstNamed    uint64 `protobuf:"varint,4,opt,name=first_named,json=firstNamed,proto3" json:"first_named,omitempty"`
+	LastNamed     uint64 `protobuf:"varint,5,opt,name=last_named,json=lastNamed,proto3" json:"last_named,omitempty"`
+	Since         int64  `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Gap) GetCounters() uint32 {
+	if x != nil {
+		return x.Counters
+	}
+	return 0
+}
+
+func (x *Gap) GetFirstLeftOut() uint64 {
+	if x != nil {
+		return x.FirstLeftOut
+	}
+	return 0
+}
+
+func (x *Gap) GetAfterLeftOut() uint64 {
+	if x != nil {
+		return x.AfterLeftOut
+	}
+	return 0
+}
+
+func (x *Gap) GetFirstNamed() uint64 {
+	if x != nil {
+		return x.FirstNamed
+	}
+	return 0
+}
+
+func (x *Gap) GetLastNamed() uint64 {
+	if x != nil {
+		return x.LastNamed
+	}
+	return 0
+}
+
+func (x *Gap) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type Debt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A branch ignores what it is said to owe by a generation before its own.
@@ -682,7 +829,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +841,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +854,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -740,7 +887,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +899,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +912,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reads) GetReads() []*Read {
@@ -811,7 +958,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +970,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +983,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -880,7 +1027,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1039,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1052,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -949,7 +1096,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1108,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1121,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -1008,7 +1155,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1167,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1180,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11}
+	return file_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1081,7 +1228,7 @@ const file_session_proto_rawDesc = "" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xa3\x02\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\x84\x02\n" +
 	"\x05Hello\x12'\n" +
 	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
 	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
@@ -1089,8 +1236,7 @@ const file_session_proto_rawDesc = "" +
 	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
-	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12#\n" +
-	"\rcounted_since\x18\f \x03(\x03R\fcountedSince\"\x91\x02\n" +
+	"\fsecret_check\x18\a \x01(\x06R\vsecretCheckJ\x04\b\f\x10\r\"\xc5\x02\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1098,10 +1244,25 @@ const file_session_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x1a\n" +
 	"\btroubles\x18\x05 \x01(\rR\btroubles\x12,\n" +
-	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x1a;\n" +
+	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x122\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x16.treetop.wire.CoverageR\bcoverage\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x02\x10\x03\"\xa1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x02\x10\x03\"l\n" +
+	"\bCoverage\x12\x1a\n" +
+	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
+	"\n" +
+	"kept_since\x18\x03 \x01(\x03R\tkeptSince\"\xc3\x01\n" +
+	"\x03Gap\x12\x1a\n" +
+	"\bcounters\x18\x01 \x01(\rR\bcounters\x12$\n" +
+	"\x0efirst_left_out\x18\x02 \x01(\x04R\ffirstLeftOut\x12$\n" +
+	"\x0eafter_left_out\x18\x03 \x01(\x04R\fafterLeftOut\x12\x1f\n" +
+	"\vfirst_named\x18\x04 \x01(\x04R\n" +
+	"firstNamed\x12\x1d\n" +
+	"\n" +
+	"last_named\x18\x05 \x01(\x04R\tlastNamed\x12\x14\n" +
+	"\x05since\x18\x06 \x01(\x03R\x05since\"\xa1\x01\n" +
 	"\x04Debt\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1159,7 +1320,7 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
@@ -1169,42 +1330,46 @@ var file_session_proto_goTypes = []any{
 	(*Part)(nil),      // 5: treetop.wire.Part
 	(*Hello)(nil),     // 6: treetop.wire.Hello
 	(*Standing)(nil),  // 7: treetop.wire.Standing
-	(*Debt)(nil),      // 8: treetop.wire.Debt
-	(*Reads)(nil),     // 9: treetop.wire.Reads
-	(*Read)(nil),      // 10: treetop.wire.Read
-	(*Selection)(nil), // 11: treetop.wire.Selection
-	(*Snapshot)(nil),  // 12: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 13: treetop.wire.Refusal
-	nil,               // 14: treetop.wire.Standing.ProgressEntry
-	nil,               // 15: treetop.wire.Debt.ProgressEntry
-	(*Tell)(nil),      // 16: treetop.wire.Tell
-	(*Ask)(nil),       // 17: treetop.wire.Ask
+	(*Coverage)(nil),  // 8: treetop.wire.Coverage
+	(*Gap)(nil),       // 9: treetop.wire.Gap
+	(*Debt)(nil),      // 10: treetop.wire.Debt
+	(*Reads)(nil),     // 11: treetop.wire.Reads
+	(*Read)(nil),      // 12: treetop.wire.Read
+	(*Selection)(nil), // 13: treetop.wire.Selection
+	(*Snapshot)(nil),  // 14: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 15: treetop.wire.Refusal
+	nil,               // 16: treetop.wire.Standing.ProgressEntry
+	nil,               // 17: treetop.wire.Debt.ProgressEntry
+	(*Tell)(nil),      // 18: treetop.wire.Tell
+	(*Ask)(nil),       // 19: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
-	9,  // 0: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
+	11, // 0: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
 	6,  // 1: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	8,  // 2: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	8,  // 3: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	10, // 2: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	10, // 3: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
 	3,  // 4: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
-	12, // 5: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	13, // 6: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	14, // 5: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	15, // 6: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
 	6,  // 7: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
 	7,  // 8: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
 	5,  // 9: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
-	13, // 10: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
-	16, // 11: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
-	14, // 12: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	15, // 10: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
+	18, // 11: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
+	16, // 12: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
 	3,  // 13: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	15, // 14: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	10, // 15: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	11, // 16: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	17, // 17: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 18: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 14: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	9,  // 15: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
+	17, // 16: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	12, // 17: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	13, // 18: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	19, // 19: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 20: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1225,7 +1390,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,9 @@ export const option = (value, text = value) => set(el("option", text), { value }
 
 export const banner = (kind, word, ...rest) => el(`div.banner.${kind}`, el("strong", word), el("span", ...rest));
 
+// caveat is the banner for some of coverageNotes, or false if there are none.
+export const caveat = (notes) => notes.length > 0 && banner("incomplete.caveat", "Not all counted", notes.join(" "));
+
 export const tally = (label, figure, kind) => el(kind ? `div.card.${kind}` : "div.card", el("span.note", label), el("strong", figure));
 
 // paged fills body with rows a page at a time, behind the button in footer.

@@ -15,6 +15,14 @@ export const words = (name) => name.replaceAll("_", " ");
 // amount writes a counter's value. Pass "down" for a lower bound and "up" for an upper one.
 export const amount = (counter, n, rounding) => (counter.includes("bytes") ? size(n, rounding) : grouped(n));
 
+// figure writes a counter's bounds beside a key. Of a counter that was only partly counted, the
+// sum is no more than a lower bound on the traffic, and 0 says nothing at all.
+export function figure(counter, { lower, upper }, { partly_counted }) {
+  const partly = Object.hasOwn(partly_counted ?? {}, counter);
+  if (partly && BigInt(lower) === 0n) return "unknown";
+  return partly || upper !== lower ? `≥ ${amount(counter, lower, "down")}` : amount(counter, lower);
+}
+
 export function size(count, rounding = "nearest") {
   const n = BigInt(count);
   if (n < 1000n) return `${n} B`;
@@ -43,7 +51,7 @@ export const ageOf = (time, now = new Date()) => age((now - new Date(time)) / 10
 
 export const rate = (kbps) => (kbps < 1000 ? `${kbps.toFixed(0)} Kb/s` : `${(kbps / 1000).toFixed(1)} Mb/s`);
 
-function moment(text) {
+export function moment(text) {
   const time = new Date(text);
   return time.toLocaleString("en-GB", {
     weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short",
@@ -63,10 +71,10 @@ export function windowUsed({ kept_since, since = kept_since, until }, askedSince
 // csv gives the same file as `treetop top --output csv`.
 export function csv(answer, askedAt) {
   const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
-  const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt)];
+  const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt), Object.keys(answer.partly_counted ?? {}).sort().join(" ")];
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about]);
   if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about]);
-  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"]);
+  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted"]);
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

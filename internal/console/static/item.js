@@ -1,10 +1,10 @@
 // The drawer that shows where one key's counts come from.
 import * as address from "./address.js";
 import { get } from "./api.js";
-import { banner, byId, el, fill, paged, tally } from "./dom.js";
-import { amount, counted, share, windowUsed, words } from "./format.js";
+import { banner, byId, caveat, el, fill, paged, tally } from "./dom.js";
+import { amount, counted, figure, share, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
-import { whoIsMissing } from "./verdict.js";
+import { coverageNotes, whoIsMissing } from "./verdict.js";
 
 const dialog = byId("item");
 const rowsPerPage = 8;
@@ -38,7 +38,8 @@ function describe(answer, question) {
     exact
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, at fresh snapshots.`)
       : banner("incomplete", "Incomplete", `${whoIsMissing(missing, covered)} Their counts are left out, so the true totals may be higher.`),
-    el("div.tallies", Object.entries(lower).map(([counter, n]) => tally(words(counter), exact ? amount(counter, n) : `≥ ${amount(counter, n, "down")}`))),
+    caveat(coverageNotes(answer, covered)),
+    el("div.tallies", Object.entries(lower).map(([counter, n]) => tally(words(counter), figure(counter, { lower: n, upper: exact ? n : null }, answer)))),
     group && breakdown(group, answer, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
     holders.length > 0 && breakdown("branch", answer, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
   ];

@@ -2,6 +2,7 @@
 import * as address from "./address.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, styled } from "./dom.js";
 import { amount, grouped, safe, share, windowUsed, words } from "./format.js";
+import { whyEmpty } from "./verdict.js";
 
 const rowsPerPage = 200;
 const keyTail = 16;
@@ -52,7 +53,7 @@ export function showRanking(question, answer) {
     el("td"), el("td", "Any other key"), el("td.plot", restBar),
     exact ? el("td.number", `≤ ${amount(by, rest, "up")}`) : [el("td"), atMost(rest)], el("td.share"), !exact && el("td")));
   const body = paged(el("tbody"), byId("ranking-more"), items, row, rowsPerPage);
-  if (items.length === 0) body.append(el("tr", set(el("td.empty", "No keys were found."), { colSpan: 7 })));
+  if (items.length === 0) body.append(el("tr", set(el("td.empty", whyEmpty(question, answer)), { colSpan: 7 })));
   fill(byId("ranking"), head, body, foot);
 }
 

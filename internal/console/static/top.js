@@ -1,12 +1,12 @@
 // The question form, and the asking of its question.
 import * as address from "./address.js";
 import { get } from "./api.js";
-import { banner, byId, el, fill, option, set } from "./dom.js";
+import { banner, byId, caveat, el, fill, option, set } from "./dom.js";
 import { age, counted, csv, grouped, size, words } from "./format.js";
 import { showItem } from "./item.js";
 import { showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
-import { doubts } from "./verdict.js";
+import { coverageNotes, doubts } from "./verdict.js";
 import { resolve } from "./window.js";
 
 const form = byId("question");
@@ -67,7 +67,7 @@ async function ask(fleet, question, asking) {
   byId("answer").ariaBusy = "true";
   followProgress(tag, AbortSignal.any([signal, answered.signal]));
   try {
-    asking.scope = { where: question.where, wait: question.wait, ...resolve(question.since, question.until, askedAt, fleet.hour_seconds) };
+    asking.scope = { where: question.where, wait: question.wait, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
     const answer = await get("top", { ...question, ...asking.scope, explain: "true", tag }, signal);
     showAnswer(question, answer, askedAt);
   } catch (error) {
@@ -105,7 +105,7 @@ function showAnswer(question, answer, askedAt) {
     const wait = Math.min(10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10), 3600);
     verdict.append(set(el("button", `Wait up to ${age(wait)} for the proof`), { onclick: () => submit({ wait: `${wait}s` }) }));
   }
-  fill(byId("verdict"), verdict);
+  fill(byId("verdict"), verdict, caveat(coverageNotes(answer, answer.branches)));
   showRanking(question, answer);
   showRounds(answer);
   showMissing(answer);

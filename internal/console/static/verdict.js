@@ -1,5 +1,5 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
-import { age, ageOf, counted, grouped, share, words } from "./format.js";
+import { age, ageOf, counted, grouped, moment, share, words } from "./format.js";
 
 const namedMissing = 3;
 
@@ -36,4 +36,29 @@ export function outlook({ items, missing, k, unlisted_upper }) {
 export function doubts(answer, now) {
   const estimate = answer.uncounted_share_estimate > 0 ? ` An estimated ${share(answer.uncounted_share_estimate, 1)} of traffic is uncounted.` : "";
   return `${whoIsMissing(answer.missing, answer.branches, now)} ${outlook(answer)}${estimate}`;
+}
+
+// coverageNotes has a sentence for each counter that some of an answer's batches left out.
+export function coverageNotes({ partly_counted = {}, counted_since = {} }, of) {
+  return Object.keys(partly_counted).sort().map((counter) => {
+    const { branches, never, unknown, examples } = partly_counted[counter];
+    const who = `${grouped(branches)} of ${counted(of, "branch", "branches")} (${examples.join(", ")}${branches > examples.length ? ", …" : ""})`;
+    if (unknown === branches) return `It is not known how much of ${counter} was counted at ${who}.`;
+    if (Object.hasOwn(counted_since, counter)) return `${counter} has been counted in full only since ${moment(counted_since[counter])} at ${who}.`;
+    return `${counter} was ${never === branches ? "not" : "only partly"} counted at ${who}.`;
+  });
+}
+
+const cacheCounters = ["bytes_saved", "misses", "bytes_missed"];
+
+// whyEmpty says why an answer lists no keys, and what to try.
+export function whyEmpty(question, { by, since, until, missing, branches, partly_counted = {} }) {
+  if (missing.length === branches) return "No keys are listed, because no branch answered.";
+  if (Object.hasOwn(partly_counted, by) && partly_counted[by].never > 0) {
+    const advice = cacheCounters.includes(by) ? " A log without a cache status counts only requests: rank by those, or add the status to the log's format." : "";
+    return `No key has any ${by}, which some branches do not count.${advice}`;
+  }
+  if (question.prefix) return `No key that starts with ${question.prefix} has any ${by}${since || until ? " in this window" : ""}. A key from a log with hosts starts with its host, as in shop.example/img/.`;
+  if (since || until) return `No key has any ${by} in this window. Try a longer one.`;
+  return `No key has any ${by} yet. See that the branches are being fed.`;
 }

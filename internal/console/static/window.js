@@ -1,5 +1,6 @@
 // The twin of the Go package window, in the browser's time zone.
 
+const stepHours = 2;
 const keptHours = 48;
 
 const midnight = (time, days) => new Date(time.getFullYear(), time.getMonth(), time.getDate() + days);
@@ -22,12 +23,13 @@ function parse(text, now) {
   throw new Error(`"${text}" is not a time: write today, yesterday, 3h, 7d, 09:00, 2027-01-04 or 2027-01-04 09:00`);
 }
 
-// resolve returns since and until in RFC 3339, widened to whole hours, or "" for an open end.
-export function resolve(sinceText, untilText, now, hourSeconds) {
-  const hour = 1000 * hourSeconds;
+// resolve returns since and until in RFC 3339, widened to the times that a fleet keeps, or "" for an open end.
+export function resolve(sinceText, untilText, now, { hour_seconds, step_seconds }) {
+  const [hour, recentStep] = [1000 * hour_seconds, 1000 * step_seconds];
   const round = (time, widen) => {
     const old = time < (Math.floor(now / hour) - keptHours) * hour;
-    const step = old ? 24 * hour : hour;
+    const recent = time >= Math.ceil((now - stepHours * hour) / recentStep) * recentStep;
+    const step = recent ? recentStep : old ? 24 * hour : hour;
     const how = +time !== +midnight(time, 0) ? widen : old ? Math.round : Math.floor;
     return how(time / step) * step;
   };

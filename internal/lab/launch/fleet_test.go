@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -175,10 +176,29 @@ func TestAFleetOnManyHosts(t *testing.T) {
 	restart(t, head.Etcd.Process)
 }
 
+// freePort returns a port that is free for both TCP and UDP. It is below those that the kernel hands out, so it stays free.
+func freePort(t *testing.T) int {
+	for port := 8000 + os.Getpid()%2000; port < 32768; port++ {
+		addr := fmt.Sprint("localhost:", port)
+		stream, err := net.Listen("tcp", addr)
+		if err != nil {
+			continue
+		}
+		must(t, stream.Close())
+		packets, err := net.ListenPacket("udp", addr)
+		if err == nil {
+			must(t, packets.Close())
+			return port
+		}
+	}
+	t.Fatal("no port is free")
+	return 0
+}
+
 func TestACoordinatorOffLoopbackIsGuarded(t *testing.T) {
 	t.Parallel()
 	// This name leads to loopback, but the launcher takes it for another host's.
-	addr := fmt.Sprint("LOCALHOST:", 8000+os.Getpid()%2000)
+	addr := fmt.Sprint("LOCALHOST:", freePort(t))
 	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, CoordinatorsAt: []string{addr}})
 	count(t, fleet.Branches[0], 1)
 	wantTotal(t, fleet, "https://"+addr, 10)

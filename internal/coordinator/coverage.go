@@ -1,0 +1,148 @@
+package coordinator
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/item"
+)
+
+const (
+	everyCounter = item.CounterSet(math.MaxUint8)
+	// maxExamples is how many branches a client.PartialCount names.
+	maxExamples = 5
+)
+
+// A part is what an answer has of one branch: the batches sinceSeq+1 to seq, of the snapshot that it names.
+type part struct {
+	branch        string
+	sinceSeq, seq uint64
+	takenAt       time.Time
+	// missing means that the snapshot is an earlier question's.
+	missing bool
+}
+
+// partsOfTop returns an answer's parts, in order of branch.
+func partsOfTop(a *engine.Answer) []part {
+	parts, missing := make([]part, 0, a.Branches), namesOf(a.Missing)
+	for name, s := range a.Snapshots() {
+		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name]})
+	}
+	return parts
+}
+
+// partsOfItem is partsOfTop for an answer about one key.
+func partsOfItem(a *client.ItemAnswer) []part {
+	parts, missing := make([]part, 0, len(a.Snapshots)), namesOf(a.Missing)
+	for _, name := range slices.Sorted(maps.Keys(a.Snapshots)) {
+		s := a.Snapshots[name]
+		p := part{branch: name, seq: s.Seq, takenAt: s.TakenAt, missing: missing[name]}
+		if s.SinceSeq != nil {
+			p.sinceSeq = *s.SinceSeq
+		}
+		parts = append(parts, p)
+	}
+	return parts
+}
+
+func namesOf(missing []client.Missing) map[string]bool {
+	names := make(map[string]bool, len(missing))
+	for _, m := range missing {
+		names[m.Branch] = true
+	}
+	return names
+}
+
+// coverage says how much of some counters the parts of an answer about a selection have really counted.
+func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
+	var sums [item.MaxCounters]gapSum
+	keptSince := n.oldestKept()
+	for _, p := range parts {
+		known := n.fleet.Coverage(p.branch)
+		if known != nil && p.sinceSeq > 0 {
+			keptSince = max(keptSince, known.KeptSince)
+		}
+		for _, counter := range counters.All() {
+			sums[counter].add(p, known, counter)
+		}
+	}
+
+	var coverage client.Coverage
+	// A question without a window is not turned into one from the start of the retention. A branch
+	// that cannot place that edge, or has had a replay since, would have to refuse it for weeks,
+	// and each midnight would part it from the reports that bound missing branches.
+	if !selection.Windowed() {
+		coverage.KeptSince = windowEnd(keptSince)
+	}
+	for counter, name := range n.config.Counters {
+		sum := sums[counter]
+		if sum.Branches == 0 {
+			continue
+		}
+		if coverage.PartlyCounted == nil {
+			coverage.PartlyCounted, coverage.CountedSince = map[string]client.PartialCount{}, map[string]time.Time{}
+		}
+		coverage.PartlyCounted[name] = sum.PartialCount
+		if !sum.undated {
+			coverage.CountedSince[name] = time.Unix(sum.since, 0).UTC()
+		}
+	}
+	return coverage
+}
+
+// A gapSum adds up the gaps that one counter has in an answer.
+type gapSum struct {
+	client.PartialCount
+	// since is when the last of the gaps ended, unless one of them is undated.
+	since   int64
+	undated bool
+}
+
+// add takes one branch's part. What is known of the branch may be newer than its snapshot, or nil.
+func (s *gapSum) add(p part, known *item.Coverage, counter int) {
+	if p.sinceSeq == p.seq {
+		return
+	}
+	var gap item.Gap
+	if known == nil || known.Seq < p.seq {
+		s.Unknown++
+	} else {
+		gap = known.Gap(counter)
+		if !gap.LeftOut.Overlaps(p.sinceSeq, p.seq) {
+			return
+		}
+		if !gap.Named.Overlaps(p.sinceSeq, p.seq) {
+			s.Never++
+		}
+	}
+	s.Branches++
+	s.since, s.undated = max(s.since, gap.Since), s.undated || gap.Since == 0
+	if len(s.Examples) < maxExamples {
+		s.Examples = append(s.Examples, p.branch)
+	}
+}
+
+// addRatios gives each item the ratios whose two counters are exact, and were counted in every batch.
+func addRatios(a *client.Answer) {
+	for i := range a.Items {
+		it := &a.Items[i]
+		if it.Also == nil {
+			continue
+		}
+		totals := map[string]uint64{}
+		take := func(counter string, b client.Bounds) {
+			if _, partly := a.PartlyCounted[counter]; !partly && b.Upper != nil && *b.Upper == b.Lower {
+				totals[counter] = uint64(b.Lower)
+			}
+		}
+		take(a.By, client.Bounds{Lower: it.Lower, Upper: it.Upper})
+		for counter, bounds := range it.Also {
+			take(counter, bounds)
+		}
+		it.HitRatio, it.ByteHitRatio = item.HitRatio.Of(totals), item.ByteHitRatio.Of(totals)
+	}
+}

@@ -1,0 +1,30 @@
+package wire
+
+import "github.com/fernway/treetop/internal/item"
+
+// NewCoverage returns a coverage as it travels. Its seq is that of the reply's snapshot.
+func NewCoverage(c *item.Coverage) *Coverage {
+	told := &Coverage{Counters: uint32(c.Counters), KeptSince: c.KeptSince}
+	for _, gap := range c.Gaps {
+		told.Gaps = append(told.Gaps, &Gap{
+			Counters: uint32(gap.Counters), Since: gap.Since,
+			FirstLeftOut: gap.LeftOut[0], AfterLeftOut: c.Seq - gap.LeftOut[1], FirstNamed: gap.Named[0], LastNamed: gap.Named[1],
+		})
+	}
+	return told
+}
+
+// Item is the inverse of NewCoverage. It returns nil if the branch told none.
+func (c *Coverage) Item(seq uint64) *item.Coverage {
+	if c == nil {
+		return nil
+	}
+	coverage := &item.Coverage{Seq: seq, Counters: int(c.Counters), KeptSince: c.KeptSince}
+	for _, gap := range c.Gaps {
+		coverage.Gaps = append(coverage.Gaps, item.Gap{
+			Counters: item.CounterSet(gap.Counters), Since: gap.Since,
+			LeftOut: item.Span{gap.FirstLeftOut, seq - gap.AfterLeftOut}, Named: item.Span{gap.FirstNamed, gap.LastNamed},
+		})
+	}
+	return coverage
+}
