@@ -132,7 +132,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	if q.Explain {
 		a.Explain = new(o.Explanation)
 	}
-	return Ranking{a, snapshotsOf(names, parts)}, nil
+	return Ranking{a, o.snapshots(names, parts)}, nil
 }
 
 func countIf(known bool, n uint64) *client.Count {
@@ -223,7 +223,7 @@ func (o *Outcome) Item(q Question, counters []string) (*client.ItemAnswer, error
 		}
 		a.Holders = append(a.Holders, holder)
 	}
-	a.Snapshots, a.Missing = snapshotsOf(names, parts).byName(), o.missing(names, parts)
+	a.Snapshots, a.Missing = o.snapshots(names, parts).byName(), o.missing(names, parts)
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}

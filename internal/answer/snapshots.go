@@ -14,15 +14,24 @@ type Snapshot struct {
 	proof.Snapshot
 	// HasSince means that the answer gives its SinceSeq.
 	HasSince bool
+	// Total is about the sum of the branch's selected values, or 0 if that is not known.
+	Total float32
 }
 
 // Snapshots yields the snapshots that an answer names, in order of branch.
 type Snapshots iter.Seq2[string, Snapshot]
 
-func snapshotsOf(names []string, parts []proof.Part) Snapshots {
+func (o *Outcome) snapshots(names []string, parts []proof.Part) Snapshots {
 	return func(yield func(string, Snapshot) bool) {
 		for b, p := range parts {
-			if s := p.Source; s != nil && !yield(names[b], Snapshot{s.Snapshot, s.Selection.Windowed() || s.Snapshot.SinceSeq > 0}) {
+			if p.Source == nil {
+				continue
+			}
+			s := Snapshot{Snapshot: p.Source.Snapshot, HasSince: p.Source.Selection.Windowed() || p.Source.Snapshot.SinceSeq > 0}
+			if b < len(o.Totals) {
+				s.Total = o.Totals[b]
+			}
+			if !yield(names[b], s) {
 				return
 			}
 		}

@@ -162,7 +162,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 			r, ask := &Request{Ask: w.ask()}, &wire.ReportAsk{
 				View: 1, Threshold: pick[uint32](w.Rand, 0, 1, 8, 12, 40, item.Levels-1), MostCeilings: pick[uint32](w.Rand, 0, 3, 30, 1000), FallbackLeaders: 2,
-				WiderBase: w.IntN(4) == 0,
+				UnlikeBase: w.IntN(4) == 0,
 			}
 			r.AskForReport(ask, base, renaming)
 			reply := exchange(t, branch, w.table, r)[0]
@@ -355,13 +355,15 @@ func TestAListHasAllThatWasAskedForAndNoMore(t *testing.T) {
 		}
 		branch, r := NewReporter(secret, 64), &Request{Ask: w.ask()}
 		listed, keyed, floor := some(), some(), w.counts[pick(w.Rand, w.keys...)]
-		r.Ask.Paged, r.Ask.List = w.IntN(2) == 0, &wire.List{Under: PackFingerprints(listed)}
+		r.Ask.Paged = w.IntN(2) == 0
+		r.AskForList(NewListAsk(proof.NewOpening(listed)))
 		wanted := func(e proof.Entry) bool { return slices.Contains(listed, e.ID.Fingerprint(w.bits)) }
 		if len(listed) > 0 {
 			r.AskForKeys(keyed, floor)
 		} else {
-			first := exchange(t, branch, w.table, &Request{Ask: &wire.Ask{Leaders: 3}})[0].Leaders.Entries
-			keyed, r.Ask.List = nil, &wire.List{Above: floor, SkipLeaders: 3}
+			r.Earlier = exchange(t, branch, w.table, &Request{Ask: &wire.Ask{Leaders: 3}})[0]
+			first := r.Earlier.Leaders.Entries
+			keyed, r.Ask.List = nil, &wire.List{Above: floor, SkipLeaders: uint32(len(first))}
 			wanted = func(e proof.Entry) bool {
 				return e.Value > floor && !slices.ContainsFunc(first, func(l proof.Entry) bool { return l.ID == e.ID })
 			}

@@ -232,8 +232,8 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	}
 	if ask.Report != nil && tell.Report != nil {
 		reply.Report, err = r.apply(tell.Report, bits)
-		// A branch that is too old to know of wider bases has carried ceilings that this end has not.
-		if reply.Reported, reply.Garbled = err == nil, err == errDigest || err != nil && ask.Report.WiderBase; err != nil && !reply.Garbled {
+		reply.Reported, reply.Garbled = err == nil, err == errDigest
+		if err != nil && !reply.Garbled {
 			return nil, err
 		}
 	}

@@ -80,7 +80,8 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		}
 		r.AskForKeys(all, 0)
 		r.AskForOutline(NewOutlineAsk(item.Directories{""}, []int{2}))
-		r.Ask.Leaders, r.Ask.List, r.Ask.Report.MostCeilings = 3, &wire.List{Under: PackFingerprints(all)}, 18
+		r.AskForList(NewListAsk(proof.NewOpening(all)))
+		r.Ask.Leaders, r.Ask.Report.MostCeilings = 3, 18
 		r.Ask.ValuesOf, r.Values, r.Ask.LeaderKeys = [][]byte{[]byte("/1")}, 1, 1
 		page := tell(t, branch, table, r.Ask)[0]
 		c.spoil(page)
@@ -176,16 +177,5 @@ func TestABranchThatIsSentAllTheNamesMustReport(t *testing.T) {
 	r := reportOn(nil)
 	if _, err := read(r, Snapshot{}, &wire.Tell{Leaders: &wire.Leaders{Rest: 1}}); !errors.Is(err, errMalformed) {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestABranchThatIgnoresAWiderBaseIsNotRefused(t *testing.T) {
-	branch, counts := NewReporter(secret, PageBytes), harmonic(20, 100_000)
-	r := reportOn(exchange(t, branch, reporttest.NewTable(counts), reportOn(nil))[0].Report)
-	delete(counts, "/5")
-	page := tell(t, branch, reporttest.NewTable(counts), r.Ask)[0]
-	r.Ask.Report.WiderBase = true
-	if reply, err := read(r, Snapshot{}, page); err != nil || !reply.Garbled || reply.Report != nil {
-		t.Errorf("got %+v, %v", reply, err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 )
@@ -33,9 +32,7 @@ type Branch struct {
 	LastContact time.Time
 	// Generation is how many of its losses have been accepted.
 	Generation uint64
-	// CountedSince has, for each counter that the process has, when it was added or else 0. Nil stands for the coordinator's counters.
-	CountedSince []int64
-	Link         plan.Link
+	Link       plan.Link
 	// Nominal is the link's rate by the roster, in bytes a second.
 	Nominal float64
 	// Miss is the chance that a small message or its reply is lost with all its copies.
@@ -64,16 +61,6 @@ type branch struct {
 	up, down account
 	// held is the memory that jobs hold for its replies.
 	held int
-}
-
-var lacksCounter = &Absence{Reason: client.Unreachable, Detail: "it does not have the counter yet: restart it with the coordinator's --counters"}
-
-// absence says why the branch cannot be asked about some counters, or returns nil.
-func (b *branch) absence(counters item.CounterSet) *Absence {
-	if b.Absence == nil && b.CountedSince != nil && !counters.Within(len(b.CountedSince)) {
-		return lacksCounter
-	}
-	return b.Absence
 }
 
 // stuck reports whether the branch has yet to answer a call that is long overdue.

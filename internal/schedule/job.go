@@ -96,7 +96,7 @@ func (s *Scheduler) newJob(now time.Time, class Class, selection item.Selection,
 		j.budget, j.waitUntil, j.end = max(wait, leastRound), now.Add(wait), now.Add(wait)
 	}
 	for i, b := range members {
-		if j.absences[i] = b.absence(also.With(selection.Counter)); j.absences[i] == nil && wait == 0 && b.stuck(now, class) {
+		if j.absences[i] = b.Absence; j.absences[i] == nil && wait == 0 && b.stuck(now, class) {
 			j.absences[i] = stillLate
 		}
 		if j.absences[i] != nil {

@@ -120,7 +120,7 @@ func TestOneBranchThatMissedItsOutlineIsAskedOnItsOwn(t *testing.T) {
 // restart returns a world with the same branches, whose scheduler has loaded some files.
 func (w *world) restart(t *testing.T, files []File) *world {
 	next := newWorld(w.config)
-	next.now, next.sites = w.now, w.sites
+	next.now, next.sites, next.published = w.now, w.sites, w.published
 	for _, file := range files {
 		var data bytes.Buffer
 		if err := errors.Join(file.Write(&data), next.Load(w.now, file.Name, data.Bytes())); err != nil {

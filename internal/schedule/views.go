@@ -173,7 +173,7 @@ func (v *view) report(number int) *report.Report {
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
 	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
-	var wider []*view
+	wider, lacking := s.widerThan(j.view), false
 	for i := range branches {
 		b := &branches[i]
 		if b.Number < len(c.totals) {
@@ -181,20 +181,17 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		}
 		if b.Last = guide.report(b.Number); b.Last != nil {
 			b.Drift = guide.reports[b.Number].drift(j.start)
-			continue
-		} else if b.Last = j.view.report(b.Number); b.Last != nil {
-			continue
+		} else {
+			b.Last = j.view.report(b.Number)
 		}
-		if wider == nil {
-			wider = s.widerThan(j.view)
-		}
+		lacking = lacking || b.Last == nil
 		for _, w := range wider {
 			if b.Other = w.report(b.Number); b.Other != nil {
 				break
 			}
 		}
 	}
-	if wider != nil || !guide.guess.Covers(j.k) {
+	if lacking || !guide.guess.Covers(j.k) {
 		options.Lender = s.lenderFor(j)
 	}
 }
