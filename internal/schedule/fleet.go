@@ -1,40 +1,34 @@
 package schedule
 
 import (
-	"errors"
-	"fmt"
-	"maps"
+	"cmp"
 	"math"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 )
 
 // A Fleet is the roster and the state of its links at one moment. The Scheduler copies its Branches.
 type Fleet struct {
-	RosterVersion int64
-	// Labels are the roster's, and Branches is sorted by name.
-	Labels   []string
+	// Roster is a new pointer whenever it has changed. Branches has a row for each of its entries.
+	Roster   *answer.Roster
 	Branches []Branch
 	Port     Port
 }
 
 // A Branch is one row of a Fleet.
 type Branch struct {
-	Name   string
-	Labels map[string]string
+	Name string
 	// Absence is nil if the branch can be asked. Epoch is then that of its process.
 	Absence     *Absence
 	Epoch       uint64
 	LastContact time.Time
-	// CountedSince has, for each counter that the process has, when it was added or else 0. Nil stands for the coordinator's counters.
-	CountedSince []int64
-	Link         plan.Link
+	// Generation is how many of its losses have been accepted.
+	Generation uint64
+	Link       plan.Link
 	// Nominal is the link's rate by the roster, in bytes a second.
 	Nominal float64
 	// Slowed means that the link has been seen to deliver far less than it used to.
@@ -60,16 +54,6 @@ type branch struct {
 	held int
 }
 
-var lacksCounter = &Absence{Reason: client.Unreachable, Detail: "it does not have the counter yet: restart it with the coordinator's --counters"}
-
-// absence says why the branch cannot be asked about some counters, or returns nil.
-func (b *branch) absence(counters item.CounterSet) *Absence {
-	if b.Absence == nil && b.CountedSince != nil && !counters.Within(len(b.CountedSince)) {
-		return lacksCounter
-	}
-	return b.Absence
-}
-
 // isLagging reports whether upkeep should expect little of the branch for now.
 func (b *branch) isLagging() bool { return b.Slowed || b.lingering != nil }
 
@@ -87,7 +71,7 @@ var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken 
 
 // Observe replaces what is known of the fleet. Call it about once a second, and when the roster has changed.
 func (s *Scheduler) Observe(f Fleet) {
-	if !slices.EqualFunc(s.roster, f.Branches, func(b *branch, seen Branch) bool { return b.Name == seen.Name }) {
+	if f.Roster != s.Roster {
 		for _, b := range s.roster {
 			b.Absence = offRoster
 		}
@@ -96,7 +80,7 @@ func (s *Scheduler) Observe(f Fleet) {
 			s.roster[place] = s.branchNamed(f.Branches[place].Name)
 		}
 	}
-	s.Fleet = Fleet{RosterVersion: f.RosterVersion, Labels: f.Labels, Port: f.Port}
+	s.Fleet = Fleet{Roster: f.Roster, Port: f.Port}
 	var farthest, shares float64
 	byteSeconds := make([]float64, 0, len(s.roster))
 	for place, b := range s.roster {
@@ -142,32 +126,15 @@ func (f *fleet) usualLink(b *branch) plan.Link {
 	return l
 }
 
-// ErrWhere is wrapped by the error of a question whose Where is the asker's to mend.
-var ErrWhere = errors.New("where")
-
-// matching returns the branches that have, for every label in where, one of its values. A branch's name is a label too.
+// matching returns the branches that a question's Where selects.
 func (f *fleet) matching(where map[string][]string) ([]*branch, error) {
-	for label := range where {
-		if label != "name" && !slices.Contains(f.Labels, label) {
-			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, label, strings.Join(append([]string{"name"}, f.Labels...), ", "))
-		}
+	if len(where) == 0 && len(f.roster) > 0 {
+		return f.roster, nil
 	}
-	members := f.roster
-	for label, values := range where {
-		wanted := map[string]bool{}
-		for _, value := range values {
-			wanted[value] = true
-		}
-		members = slices.DeleteFunc(slices.Clone(members), func(b *branch) bool {
-			if label == "name" {
-				return !wanted[b.Name]
-			}
-			return !wanted[b.Labels[label]]
-		})
+	places, err := cmp.Or(f.Roster, &answer.Roster{}).Select(where)
+	members := make([]*branch, len(places))
+	for i, place := range places {
+		members[i] = f.roster[place]
 	}
-	if len(members) == 0 {
-		return nil, fmt.Errorf("%w: no branch on the roster has such a %s; 'treetop branches' lists them",
-			ErrWhere, strings.Join(slices.Sorted(maps.Keys(where)), " and "))
-	}
-	return members, nil
+	return members, err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/wire"
@@ -27,9 +28,9 @@ type job struct {
 	plan   plan.Job
 	finish func(now time.Time)
 
-	pin           uint64
-	rosterVersion int64
-	selection     item.Selection
+	pin       uint64
+	roster    *answer.Roster
+	selection item.Selection
 	// also has the counters that go beside the selection's, and where is as in a viewKey.
 	also  item.CounterSet
 	where string
@@ -87,16 +88,16 @@ func newJob(now time.Time, asker *asker, class Class, members []*branch, budget 
 	return &job{asker: asker, class: class, members: members, arrived: now, turn: now, budget: budget, deadline: now.Add(budget + budget/2)}
 }
 
-// start gives a job its pin, and leaves out the branches that are down or lack a counter. The caller fills in make and finish.
+// start gives a job its pin, and leaves out the branches that are down. The caller fills in make and finish.
 func (s *Scheduler) start(now time.Time, j *job) {
 	s.lastPin++
 	n := len(j.members)
-	j.started, j.start, j.pin, j.rosterVersion = true, now, s.lastPin, s.RosterVersion
+	j.started, j.start, j.pin, j.roster = true, now, s.lastPin, s.Roster
 	j.absences, j.pinned, j.held = make([]*Absence, n), make([]bool, n), make([]int, n)
 	j.reserved.breadth = float64(n) / float64(len(s.roster))
 	j.spent.breadth, j.cost.breadth = j.reserved.breadth, j.reserved.breadth
 	for i, b := range j.members {
-		j.absences[i] = b.absence(j.also.With(j.selection.Counter))
+		j.absences[i] = b.Absence
 		if j.absences[i] != nil {
 			j.missing++
 		}
@@ -115,7 +116,7 @@ func (s *Scheduler) link(j *job, b *branch) plan.Link {
 func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	branches := make([]plan.Branch, len(j.members))
 	for i, b := range j.members {
-		branches[i] = plan.Branch{Number: b.number, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b), Counters: len(b.CountedSince)}
+		branches[i] = plan.Branch{Name: b.Name, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
 	}
 	return branches
 }
@@ -124,7 +125,7 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch) *job {
 	j := newJob(now, s.askerNamed(now, q.Asker), Ordinary, members, defaultBudget)
 	j.selection, j.also, j.where, j.k = q.Selection, q.others(), whereOf(q), q.K
-	j.familiar = q.Key != "" || q.learns() && s.guideFor(now, q) != nil
+	j.familiar = q.Key != "" || q.learns() && s.guideFor(q) != nil
 	if q.TPUT {
 		j.class, j.patient, j.budget, j.deadline = Exempt, true, yardstickBudget, now.Add(yardstickBudget*3/2)
 	} else if j.familiar && tierOf(q.K) == 0 && j.asker.load[Urgent].read(now) < urgentShare {
@@ -173,13 +174,15 @@ func (s *Scheduler) startQuestions(now time.Time, j *job) {
 		j.make = func() plan.Job { return plan.NewLookup(s.planFleet(), q.Key, s.config.Counters, s.planBranches(j)) }
 		j.finish = func(now time.Time) { s.answerLookup(now, j, j.plan.(*plan.Lookup).Replies()) }
 	case q.TPUT:
-		j.make = func() plan.Job { return plan.NewTPUT(s.planFleet(), j.k, s.planBranches(j), q.Alpha) }
+		j.make = func() plan.Job {
+			return plan.NewTPUT(s.planFleet(), j.k, s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Alpha: q.Alpha})
+		}
 		j.finish = func(now time.Time) {
 			s.conclude(now, j, j.plan.(*plan.TPUT).Result(), client.Explanation{Plan: "tput"})
 		}
 	case q.learns():
-		guide := s.guideFor(now, &q)
-		j.view, j.familiar = s.viewFor(now, &q), guide != nil
+		guide := s.guideFor(&q)
+		j.view, j.familiar = s.viewFor(now, &q, guide), guide != nil
 		j.view.count(now, len(j.questions))
 		s.query(j, guide, 0)
 	default:
@@ -193,9 +196,13 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 	var branches []plan.Branch
 	j.make = func() plan.Job {
 		branches = s.planBranches(j)
-		options := plan.Options{Also: j.also, Prefix: j.selection.Prefix, Budget: j.budget.Seconds(), Alpha: alpha}
+		options := plan.Options{Selection: j.selection, Start: j.start, Also: j.also, Budget: j.budget.Seconds(), Alpha: alpha}
 		if v := j.view; v != nil {
 			from = v.guess
+			// The guide may have been forgotten while the job waited for a core.
+			if guide != nil && guide.guess == nil {
+				guide = nil
+			}
 			s.recall(j, cmp.Or(guide, v), branches, &options)
 			// A view is made ready for the largest k that it has been asked for, but a familiar question does not wait for that.
 			if options.Depth = v.k; guide != nil {
@@ -334,7 +341,7 @@ func (s *Scheduler) drop(now time.Time, j *job) {
 	}
 }
 
-func (s *Scheduler) answer(j *job, outcome *Outcome, err error) {
+func (s *Scheduler) answer(j *job, outcome *answer.Outcome, err error) {
 	for _, q := range j.questions {
 		s.out.Answers = append(s.out.Answers, Answer{q, outcome, err})
 	}

@@ -36,7 +36,7 @@ func TestLinksWithLittleShareDoNotRefuseALoneAsker(t *testing.T) {
 func (w *world) served() map[string]int {
 	served := map[string]int{}
 	w.answered = func(a Answer) {
-		if a.Err == nil && a.Outcome.verdict.Exact() {
+		if a.Err == nil && a.Outcome.Verdict.Exact() {
 			served[a.Question.Asker]++
 		}
 	}
@@ -277,7 +277,7 @@ func TestAQuestionBehindAnotherTakesThreeRoundTripsAtMost(t *testing.T) {
 		if answers++; a.Err != nil {
 			t.Fatal(a.Err)
 		}
-		rounds, wait := a.Outcome.Ranking(a.Question, "").Rounds, w.now.Sub(a.Question.arrived)
+		rounds, wait := word(a).Rounds, w.now.Sub(a.Question.arrived)
 		if trips := int(wait.Round(trip) / trip); trips > 3 || trips != rounds {
 			t.Errorf("the %s question waited %v, which is %d round trips, and its answer says %d", a.Question.Tag, wait, trips, rounds)
 		}

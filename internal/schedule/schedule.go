@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 )
@@ -30,6 +31,8 @@ import (
 type Config struct {
 	Secret   item.Secret
 	Counters int
+	// Hour is the length of the fleet's hour, which sets the steps of a sliding window; 0 means an hour.
+	Hour time.Duration
 	// Memory is the coordinator's limit in bytes; 0 means DefaultMemory.
 	Memory int
 	// Cores is how many the coordinator has; 0 means 8.
@@ -76,7 +79,7 @@ type Question struct {
 // An Answer is what came of a Question: an Outcome or an error.
 type Answer struct {
 	Question *Question
-	Outcome  *Outcome
+	Outcome  *answer.Outcome
 	Err      error
 }
 

@@ -153,7 +153,7 @@ func (s *Scheduler) measureGrowth(j *job) {
 		v.growth = max(0, 1-v.total/total) / elapsed
 	}
 	if j.start.Sub(v.read) > time.Second {
-		v.read, v.total, v.counted = j.start, total, report.CappedSum(s.counters[v.key.Counter].totals)
+		v.read, v.total, v.counted = j.start, total, report.CappedSum(s.counters[v.selection.Counter].totals)
 	}
 }
 
@@ -179,7 +179,7 @@ func (s *Scheduler) chooseCounters(now time.Time) {
 	var ranked item.CounterSet
 	for _, v := range s.all {
 		if v.asks > 0 && now.Sub(v.asked) <= viewLife {
-			ranked = ranked.With(v.key.Counter)
+			ranked = ranked.With(v.selection.Counter)
 		}
 	}
 	for i := range s.counters {
@@ -187,7 +187,7 @@ func (s *Scheduler) chooseCounters(now time.Time) {
 		if c.inUse = i < item.ReadyCounters || ranked.Has(i); c.inUse {
 			v := s.standingView(i)
 			v.standing, v.k = true, max(v.k, standingK)
-		} else if v := s.all[viewKey{Selection: item.Selection{Counter: i}}]; v != nil {
+		} else if v := s.all[viewKey{Keys: item.Selection{Counter: i}}]; v != nil {
 			v.standing = false
 		}
 	}
@@ -195,7 +195,7 @@ func (s *Scheduler) chooseCounters(now time.Time) {
 
 // standingView is that of all keys and branches. It bounds a branch that has gone away, whatever is asked.
 func (s *Scheduler) standingView(counter int) *view {
-	return s.view(viewKey{Selection: item.Selection{Counter: counter}})
+	return s.view(viewKey{Keys: item.Selection{Counter: counter}})
 }
 
 // watch asks the next part of the fleet what is rising, by every counter in use.
@@ -273,7 +273,7 @@ func (s *Scheduler) survey(now time.Time) {
 	}
 	due := 0
 	for _, b := range s.roster {
-		if _, _, listed := c.catalogue.Surveyed(b.number); b.absence(item.CounterSet(0).With(i)) == nil && !b.isLagging() && stale(b, surveyGrowth) {
+		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.isLagging() && stale(b, surveyGrowth) {
 			// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
 			if due++; (!listed || c.lacksOutline(now, b.number)) && now.Sub(c.nextSurvey) > time.Minute {
 				due = len(s.roster)
@@ -331,7 +331,7 @@ func (s *Scheduler) refreshViews(now time.Time) {
 		if refreshing == mostRefreshes {
 			return
 		}
-		if !busy[v] && !now.Before(v.notBefore) && s.refresh(now, v, rank) {
+		if !busy[v] && !now.Before(v.notBefore) && (!v.slides || v.selection == v.key.at(now)) && s.refresh(now, v, rank) {
 			refreshing++
 		}
 	}
@@ -343,7 +343,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	// A guess is of little use once the counters have doubled.
 	outgrown := false
 	if v.standing && now.Sub(v.read) > watchEvery*watchTurns {
-		counted := report.CappedSum(s.counters[v.key.Counter].totals)
+		counted := report.CappedSum(s.counters[v.selection.Counter].totals)
 		outgrown = counted > 2*v.counted || v.counted > 2*counted
 	}
 	anew := afford && (!v.guess.Covers(v.k) && (v.regular() || v.hinted) || outgrown)
@@ -367,7 +367,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 		v.notBefore = now.Add(mostRefresh)
 		return false
 	}
-	present := func(b *branch) bool { return b.absence(v.key.Also.With(v.key.Counter)) == nil }
+	present := func(b *branch) bool { return b.Absence == nil }
 	lacksBase := func(b *branch) bool {
 		return present(b) && !b.isLagging() && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
 	}
@@ -380,7 +380,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 || !slices.ContainsFunc(members, present) {
 		return false
 	}
-	j := s.startUpkeepJob(now, v.key.Selection, v.key.Also, members, upkeepBudget)
+	j := s.startUpkeepJob(now, v.selection, v.also, members, upkeepBudget)
 	j.view, j.k = v, v.k
 	if anew {
 		s.warm(j)
@@ -393,7 +393,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	from := v.guess
 	j.hasty = true
 	j.make = func() plan.Job {
-		branches, options := s.planBranches(j), plan.Options{Also: j.also, Prefix: v.key.Prefix}
+		branches, options := s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Also: j.also}
 		s.recall(j, v, branches, &options)
 		options.Guess = from
 		return plan.NewRefresh(s.planFleet(), branches, stale, options)

@@ -121,7 +121,7 @@ func TestOneBranchThatMissedItsOutlineIsAskedOnItsOwn(t *testing.T) {
 // restart returns a world with the same branches, whose scheduler has loaded some files.
 func (w *world) restart(t *testing.T, files []File) *world {
 	next := newWorld(w.config)
-	next.now, next.sites = w.now, w.sites
+	next.now, next.sites, next.published = w.now, w.sites, w.published
 	for _, file := range files {
 		var data bytes.Buffer
 		if err := errors.Join(file.Write(&data), next.Load(w.now, file.Name, data.Bytes())); err != nil {
@@ -260,11 +260,7 @@ func TestBranchesThatHaveLeftTheRosterAreForgotten(t *testing.T) {
 	}
 	for i := range 30 {
 		w.sites[i%4].Name, w.sites[i%4].Epoch = fmt.Sprintf("b%02d-%d", i%4, i), uint64(i+2)
-		f := Fleet{RosterVersion: int64(100 + i), Labels: []string{"region"}}
-		for _, s := range w.sites {
-			f.Branches = append(f.Branches, s.Branch)
-		}
-		w.Observe(f)
+		w.observe()
 		w.await(t, &Question{K: 10})
 		w.run(15 * time.Minute)
 	}

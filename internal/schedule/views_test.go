@@ -24,7 +24,7 @@ func TestAViewBoundsABranchByItsNewestReportAlthoughThatIsNoBase(t *testing.T) {
 			if a.Err != nil {
 				t.Fatal(a.Err)
 			}
-			answer = a.Outcome.Ranking(a.Question, "")
+			answer = word(a)
 		}
 		w.Ask(w.now, &Question{K: 1, Selection: item.Selection{Prefix: "/0/"}})
 		w.run(10 * time.Second)
@@ -62,7 +62,7 @@ func TestReportsStayWithTheirBranchWhenTheRosterChangesWithinAVersion(t *testing
 			if a.Err != nil {
 				t.Fatal(a.Err)
 			}
-			answer = a.Outcome.Ranking(a.Question, "")
+			answer = word(a)
 		}
 		w.observe()
 		w.Ask(w.now, &Question{K: 1})

@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
@@ -20,6 +22,7 @@ type world struct {
 	*Scheduler
 	origin, now time.Time
 	sites       []*site
+	published   *answer.Roster
 	port        Port
 	planning    time.Duration
 	events      []event
@@ -42,6 +45,7 @@ type event struct {
 // A site is a branch and what is wrong with it.
 type site struct {
 	Branch
+	region   string
 	counts   map[string]uint64
 	reporter *report.Reporter
 	// A silent site loses what is sent to it, which the link sends again every repairEvery.
@@ -64,7 +68,7 @@ func newWorld(config Config) *world {
 	origin := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	config.Secret, config.Counters = reporttest.Secret, 1
 	w := &world{
-		origin: origin, now: origin, open: map[*Call]time.Time{}, flowing: map[*Call]bool{}, nextPage: map[*Call]func(){},
+		origin: origin, now: origin, published: &answer.Roster{}, open: map[*Call]time.Time{}, flowing: map[*Call]bool{}, nextPage: map[*Call]func(){},
 		sent: func([]*Call) {}, cancelled: func([]*Call) {}, answered: func(Answer) {},
 	}
 	config.Progress = w.progress
@@ -86,8 +90,8 @@ func (w *world) progress(c *Call) Progress {
 // add gives the fleet a branch. It has keys under /0/ to /9/ that every branch has, and some of its own.
 func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 	rate, name := float64(kbps)*125, fmt.Sprintf("b%02d", len(w.sites))
-	s := &site{counts: map[string]uint64{}, reporter: report.NewReporter(reporttest.Secret, testPageBytes), Branch: Branch{
-		Name: name, Labels: map[string]string{"region": region}, Epoch: 1, Nominal: rate,
+	s := &site{region: region, counts: map[string]uint64{}, reporter: report.NewReporter(reporttest.Secret, testPageBytes), Branch: Branch{
+		Name: name, Epoch: 1, Nominal: rate,
 		Link: plan.Link{RTT: rtt.Seconds(), Up: rate, Down: rate, UpCredit: 8 * rate, DownCredit: 8 * rate, Share: 0.4},
 	}}
 	for i := range keys {
@@ -99,10 +103,15 @@ func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 }
 
 func (w *world) observe() {
-	f := Fleet{RosterVersion: int64(len(w.sites)), Labels: []string{"region"}, Port: w.port}
+	f, entries := Fleet{Port: w.port}, []answer.Entry{}
 	for _, s := range w.sites {
-		f.Branches = append(f.Branches, s.Branch)
+		f.Branches, entries = append(f.Branches, s.Branch), append(entries, answer.Entry{Name: s.Name, Labels: map[string]string{"region": s.region}})
 	}
+	// The number of branches stands for the roster's version.
+	if !slices.EqualFunc(entries, w.published.Entries, func(a, b answer.Entry) bool { return a.Name == b.Name }) {
+		w.published = &answer.Roster{Version: int64(len(entries)), Labels: []string{"region"}, Entries: entries}
+	}
+	f.Roster = w.published
 	w.Observe(f)
 }
 
@@ -181,7 +190,8 @@ func (w *world) send(c *Call, s *site) {
 				delays[len(delays)-1] = s.lie(read.Ask, tell)
 			}
 			size := proto.Size(tell)
-			parts, bytes = append(parts, c.Read(i, report.Snapshot{Epoch: s.Epoch, Seq: 1}, tell, size)), bytes+size
+			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1}, Asked: w.now, Number: len(parts) - i, Tell: tell}
+			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size
 			return nil
 		})
 		if err != nil {
@@ -218,6 +228,15 @@ func (w *world) flow(c *Call, begins time.Duration, takes float64, whole func())
 		delete(w.flowing, c)
 		whole()
 	})
+}
+
+// word returns an answer as its asker would get it.
+func word(a Answer) *client.Answer {
+	worded, err := a.Outcome.Top(a.Question.Terms(a.Question.arrived), []string{"requests"})
+	if err != nil {
+		panic(err)
+	}
+	return worded
 }
 
 // names describes some branches briefly.

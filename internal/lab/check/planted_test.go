@@ -81,7 +81,7 @@ var plantedBugs = []struct {
 		{"schedule/answer.go", "\to.explain.OwnSeconds = o.explain.Seconds\n", "\to.explain.OwnSeconds = o.explain.Seconds\nif slices.ContainsFunc(j.rounds, func(r client.Round) bool { return r.Answered < r.Asked }) {\nreturn nil, errUnproven\n}\n"},
 	}},
 	{"refuses a question after two seconds", RefusesSoon, []Kind{cutBoth, slow}, []edit{
-		{"schedule/door.go", "doorTime = 800 * time.Millisecond", "doorTime = 2 * time.Second"},
+		{"engine/engine.go", "\t\te.metrics.failed(err)\n", "e.metrics.failed(err)\ntime.Sleep(2 * time.Second)\n"},
 	}},
 	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
 		{"store/ledger.go", "		delete(l.Owed, h.producer)\n", ""},

@@ -1,0 +1,66 @@
+package schedule
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/window"
+)
+
+// A viewKey is what questions must have in common to build on one another. It
+// gives a window by the age of its edges, so a window that slides keeps its key.
+type viewKey struct {
+	// Keys is the selection without its window.
+	Keys         item.Selection
+	Since, Until window.Age
+	// Where is in JSON with its values sorted, or empty for the whole roster.
+	Where string
+	Tier  int
+}
+
+// tiers keeps views for very different k apart, so that one question for
+// thousands of items does not lengthen every later question for ten.
+var tiers = []int{150, 1500, plan.MaxK}
+
+func tierOf(k int) int {
+	tier, _ := slices.BinarySearch(tiers, k)
+	return tier
+}
+
+func (s *Scheduler) keyOf(q *Question) viewKey {
+	key := viewKey{Keys: q.Selection, Where: whereOf(q), Tier: tierOf(q.K)}
+	key.Keys.Since, key.Keys.Until = 0, 0
+	key.Since, key.Until = window.AgeOf(q.Selection.Since, q.arrived, s.hour()), window.AgeOf(q.Selection.Until, q.arrived, s.hour())
+	return key
+}
+
+func (s *Scheduler) hour() int64 { return int64(cmp.Or(s.config.Hour, time.Hour) / time.Second) }
+
+// at returns what a question with this key selects at some time.
+func (key viewKey) at(now time.Time) item.Selection {
+	selection := key.Keys
+	selection.Since, selection.Until = key.Since.At(now), key.Until.At(now)
+	return selection
+}
+
+func whereOf(q *Question) string {
+	if len(q.Where) == 0 {
+		return ""
+	}
+	sorted := map[string][]string{}
+	for label, values := range q.Where {
+		sorted[label] = slices.Compact(slices.Sorted(slices.Values(values)))
+	}
+	text, _ := json.Marshal(sorted)
+	return string(text)
+}
+
+func (key viewKey) where() (where map[string][]string) {
+	// What does not parse selects the whole roster, and so warms a view that nobody asks for.
+	_ = json.Unmarshal([]byte(key.Where), &where)
+	return where
+}
