@@ -72,10 +72,11 @@ func TestOtherCountersBesideEachRow(t *testing.T) {
 	c.wantReply("GET", "/v1/top?also=misses&plan=tput", "", 400, "leave out also")
 
 	// A branch that is away counts at the snapshot of its last report, which has these counters or else leaves them unbounded.
+	c.wantAlso("k=1&prefix=/a", "exact /a")
 	b.stop()
 	c.await("b1", client.StateDown)
 	c.wantAlso("k=1&"+alsoAll, "incomplete "+first)
-	c.wantAlso("k=1&also=bytes_missed", "incomplete /a bytes_missed≥100")
+	c.wantAlso("k=1&prefix=/a&also=bytes_missed", "incomplete /a bytes_missed≥100")
 }
 
 func TestAProducerThatSendsNoMissesIsShownNoHitRatio(t *testing.T) {

@@ -93,6 +93,8 @@ func TestCountedSinceStaysWhileTheBranchIsAway(t *testing.T) {
 	b := r.gainsMisses(c, "b1")
 	before := c.awaitTop("by=misses", "exact /a=1")
 	wantPartly(t, before.Coverage, "misses at [b1], dated")
+	// Upkeep may not have fetched a report by this counter yet.
+	c.want("by=bytes_saved", "exact /a=5")
 	b.stop()
 	c.await("b1", client.StateDown)
 

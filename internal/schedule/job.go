@@ -227,10 +227,11 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 }
 
 // guessLater has a view's next guess made while the answer is on its way. The old guess has just
-// served in one round, and so will do meanwhile. That job reads nothing.
+// served in one round, and so will do meanwhile. That job reads nothing, and keeps the replies in memory.
 func (s *Scheduler) guessLater(now time.Time, answered *job, from *plan.Guess, next func() *plan.Guess) {
 	p := &guessing{Job: answered.plan, next: next}
-	j := newJob(now, &s.upkeeper, answered.class, nil, upkeepBudget)
+	j := newJob(now, answered.asker, answered.class, nil, upkeepBudget)
+	j.bytes, answered.bytes = answered.bytes, 0
 	j.started, j.plan, j.pin, j.view, j.familiar = true, p, answered.pin, answered.view, true
 	j.finish = func(time.Time) { j.view.learn(j, from, p.guess) }
 	s.jobs = append(s.jobs, j)

@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
@@ -196,6 +197,7 @@ type Usage struct {
 func (s *Scheduler) Usage() Usage {
 	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes, UpkeepRounds: s.upkeepRounds}
 	for _, j := range s.jobs {
+		usage.JobBytes += int(unsafe.Sizeof(*j))
 		if usage.OldestJob.IsZero() || j.arrived.Before(usage.OldestJob) {
 			usage.OldestJob = j.arrived
 		}

@@ -40,8 +40,7 @@ var plantedBugs = []struct {
 		{"proof/verdict.go", "strings.Compare(a.Key, b.Key)", "strings.Compare(b.Key, a.Key)"},
 	}},
 	{"takes an unknown branch for an empty one", Bounds, []Kind{kill}, []edit{
-		{"proof/verdict.go", "bounded: !slices.Contains(s.branches, nil)", "bounded: true"},
-		{"schedule/answer.go", "bounded = bounded && o.namesAll()", ""},
+		{"proof/verdict.go", "return p.Source == nil })", "return false })"},
 	}},
 	{"calls every bounded row certain", Certain, []Kind{kill, pause, cutBoth}, []edit{
 		{"proof/verdict.go", "(row.beats(v.rival) ||", "(true ||"},
@@ -50,10 +49,11 @@ var plantedBugs = []struct {
 		{"engine/files.go", "return e.scheduler.Load(time.Now(), filepath.Base(path), body)", "return nil"},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
-		{"schedule/answer.go", "); absence == nil {", "); absence == nil || absence.Reason == client.Late {"},
+		{"answer/answer.go", "\t\tif !p.Missing {\n", "if !p.Missing || o.Reasons[names[b]].Reason == client.Late {\n"},
 	}},
 	{"lets a recent answer serve without max_age", Fresh, []Kind{pause}, []edit{
-		{"schedule/answer.go", "q.MaxAge > 0 && q.arrived.Sub(o.start) <= q.MaxAge", "q.arrived.Sub(o.start) <= q.MaxAge+300*time.Millisecond"},
+		{"schedule/answer.go", "q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge", "q.arrived.Sub(o.Start) <= q.MaxAge+300*time.Millisecond"},
+		{"answer/answer.go", "q.Arrived.Add(-q.MaxAge))", "q.Arrived.Add(-q.MaxAge-300*time.Millisecond))"},
 	}},
 	{"keeps marks by seq alone", Behind, []Kind{rollBack}, []edit{
 		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
@@ -78,7 +78,7 @@ var plantedBugs = []struct {
 		{"engine/call.go", "\te.starts.push(c)\n", "go func() {\nif c.Reads.Take {\nc.member.Greet()\n}\ne.starts.push(c)\n}()\n"},
 	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
-		{"schedule/answer.go", "\to.explain.OwnSeconds = o.explain.Seconds\n", "\to.explain.OwnSeconds = o.explain.Seconds\nif slices.ContainsFunc(j.rounds, func(r client.Round) bool { return r.Answered < r.Asked }) {\nreturn nil, errUnproven\n}\n"},
+		{"schedule/answer.go", "\t\texplain.OwnSeconds -= r.Seconds\n", "if r.Answered < r.Asked {\nreturn nil, answer.ErrDefect\n}\n"},
 	}},
 	{"refuses a question after two seconds", RefusesSoon, []Kind{cutBoth, slow}, []edit{
 		{"engine/engine.go", "\t\te.metrics.failed(err)\n", "e.metrics.failed(err)\ntime.Sleep(2 * time.Second)\n"},
