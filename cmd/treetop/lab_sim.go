@@ -25,17 +25,15 @@ the plans and both halves of the protocol are the real ones. Links, stores and p
 seed gives the same run. See 'treetop lab bench --help' for the phases and for how to read the table.
 
 A coordinator's work is counted, priced by --costs, and queued for its --cores. The default fleet needs
-5 GB of memory to load, and levels off at 10 to 13 GB.`,
+5 GB of memory to load, and up to 25 GB with dashboards; with --counters 20000 --rate 20, about half of that.`,
 		Example: `  # Two minutes to learn the catalogue, and then an hour of the operators' mix.
   treetop lab sim idle,for=2m load,for=1h
 
   # A small fleet with 1% of its branches failing.
   treetop lab sim --branches 160 --json faults.json idle,for=2m load,operators=400,for=12m,faults=0.01`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			for _, name := range processFlags {
-				if cmd.Flags().Changed(name) {
-					return usagef("--%s is for real processes: use 'treetop lab bench'", name)
-				}
+			if err := prepareSimulation(cmd); err != nil {
+				return err
 			}
 			if err := readPhases(cmd, args, &config); err != nil {
 				return err
@@ -51,10 +49,6 @@ A coordinator's work is counted, priced by --costs, and queued for its --cores. 
 				}
 				defer pprof.StopCPUProfile()
 			}
-			// Most of the heap is the branches' counts, which never become garbage.
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(25)
-			}
 			_, err := bench.Simulate(cmd.Context(), config, settings)
 			return err
 		},
@@ -66,4 +60,22 @@ A coordinator's work is counted, priced by --costs, and queued for its --cores. 
 		cmd.Flags().Lookup(name).Hidden = true
 	}
 	return cmd
+}
+
+// prepareSimulation refuses the flags of real processes, and tunes the garbage collector.
+func prepareSimulation(cmd *cobra.Command) error {
+	// Most of the heap is the branches' counts, which never become garbage.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(25)
+	}
+	return refuseFlags(cmd, processFlags, "is for real processes, which a simulation does not have")
+}
+
+func refuseFlags(cmd *cobra.Command, names []string, why string) error {
+	for _, name := range names {
+		if cmd.Flags().Changed(name) {
+			return usagef("--%s %s", name, why)
+		}
+	}
+	return nil
 }

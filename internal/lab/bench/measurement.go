@@ -88,10 +88,12 @@ func (m *measurement) result(p *Phase) Result {
 		return cmp.Or(a.from.Compare(b.from), cmp.Compare(a.label, b.label), slices.Index(operators.Classes, a.name)-slices.Index(operators.Classes, b.name))
 	})
 	var all []operators.Outcome
+	var healthy ratio
 	for _, t := range tallies {
+		healthy = ratio{healthy.part + t.healthy.part, healthy.whole + t.healthy.whole}
 		r.Classes, all = append(r.Classes, t.class()), append(all, t.outcomes...)
 	}
-	r.All = operators.Summarize(all, m.start, m.end)
+	r.All, r.Healthy = operators.Summarize(all, m.start, m.end), healthy.share()
 	upset := p.KillCoordinator
 	if o := p.mix.Overload; o.Rate > 0 {
 		upset, r.Askers = max(upset, o.At+o.For), map[string]operators.Summary{}

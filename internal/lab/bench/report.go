@@ -62,6 +62,8 @@ type Result struct {
 	// All counts the questions of all classes. Its waits mean little, and are not printed.
 	All     operators.Summary `json:"all"`
 	Classes []Class           `json:"classes"`
+	// Healthy is as in a Class, over all classes.
+	Healthy float64 `json:"healthy_included"`
 	// Askers sums up each asker's questions during an overload.
 	Askers map[string]operators.Summary `json:"askers,omitempty"`
 	Links  LinkUse                      `json:"links"`

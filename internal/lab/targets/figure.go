@@ -1,0 +1,149 @@
+package targets
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/lab/bench"
+	"github.com/fernway/treetop/internal/lab/operators"
+	"github.com/fernway/treetop/internal/link"
+)
+
+// leastExact is the percentage of questions that must get an exact answer while all branches are up.
+const leastExact = 99.9
+
+// A figure is one line of the table: something measured, and perhaps its target.
+type figure struct {
+	what string
+	// value is NaN if there was nothing to measure.
+	value float64
+	// is is "≤" or "≥", or "" if there is no target.
+	is     string
+	target float64
+	// waits, if value is their worst and stands in for a p99, are those waits.
+	waits []operators.Figure
+}
+
+func measure(what string, value float64) figure { return figure{what: what, value: value} }
+
+func (f figure) atMost(target float64) figure {
+	f.is, f.target = "≤", target
+	return f
+}
+
+func (f figure) atLeast(target float64) figure {
+	f.is, f.target = "≥", target
+	return f
+}
+
+// from takes the value away from a figure that comes from no questions.
+func (f figure) from(questions int) figure {
+	if questions == 0 {
+		f.value = math.NaN()
+	}
+	return f
+}
+
+// verdict says whether the target is met. A worst wait that stands in for a p99
+// can show that it is. It shows a miss only if over 1% of the waits are too long.
+func (f figure) verdict() string {
+	switch {
+	case f.is == "":
+		return ""
+	case math.IsNaN(f.value):
+		return "NOT MEASURED"
+	case f.is == "≤" && f.value <= f.target, f.is == "≥" && f.value >= f.target:
+		return "met"
+	case f.waits != nil && float64(operators.Quantile(f.waits, .99)) <= f.target:
+		return "OPEN: too few for a p99"
+	}
+	return "MISSED"
+}
+
+// cells returns the figure's columns.
+func (f figure) cells() string {
+	target := ""
+	if f.is != "" {
+		target = f.is + " " + number(f.target)
+	}
+	return fmt.Sprintf("%s\t%s\t%s\t%s", f.what, number(f.value), target, f.verdict())
+}
+
+func number(value float64) string {
+	switch {
+	case math.IsNaN(value):
+		return "-"
+	case math.IsInf(value, 0):
+		return "∞"
+	}
+	return fmt.Sprint(math.Round(value*1000) / 1000)
+}
+
+// percent is infinite if only the whole is 0, and NaN if both are.
+func percent(what string, part, whole int) figure {
+	return measure(what+", %", 100*float64(part)/float64(whole))
+}
+
+// exact is for a phase without faults, in which only an exact answer is useful.
+func exact(s operators.Summary) figure {
+	return percent(fmt.Sprintf("exact, of %d", s.Questions), s.Useful, s.Questions).atLeast(leastExact)
+}
+
+// exactOf is exact for some of the classes.
+func exactOf(r bench.Result, what string, chosen func(class string) bool) figure {
+	var useful, asked int
+	for _, c := range r.Classes {
+		if chosen(c.Name) {
+			useful, asked = useful+c.Useful, asked+c.Questions
+		}
+	}
+	return percent(fmt.Sprintf("exact, of %d %s", asked, what), useful, asked).atLeast(leastExact)
+}
+
+func named(classes ...string) func(string) bool {
+	return func(class string) bool { return slices.Contains(classes, class) }
+}
+
+// tail returns a class's p99, or its worst wait if it has too few questions for that.
+func tail(r bench.Result, class string) figure {
+	c := r.Class(class)
+	about := func(statistic string) string {
+		return fmt.Sprintf("%s (median %s): %s of %d, s", class, number(float64(c.P50)), statistic, c.Questions)
+	}
+	if c.P99 != nil {
+		return measure(about("p99"), float64(*c.P99))
+	}
+	f := measure(about("worst"), float64(c.Worst)).from(c.Questions)
+	for _, q := range r.Questions {
+		if q.Class == class {
+			f.waits = append(f.waits, q.Wait)
+		}
+	}
+	return f
+}
+
+// worst returns the worst wait of some of the classes.
+func worst(r bench.Result, what string, chosen func(class string) bool) figure {
+	var asked int
+	var wait operators.Figure
+	for _, c := range r.Classes {
+		if chosen(c.Name) {
+			asked, wait = asked+c.Questions, max(wait, c.Worst)
+		}
+	}
+	return measure(fmt.Sprintf("%s: worst of %d, s", what, asked), float64(wait)).from(asked)
+}
+
+func busiestLink(r bench.Result) figure {
+	return measure("the most of any link over 20 s, %", 100*r.Links.PeakAny).atMost(100 * link.DefaultShare)
+}
+
+func cores(r bench.Result) figure { return measure("the coordinator's cores", r.Coordinators.Cores) }
+
+func memory(r bench.Result) figure {
+	if r.Simulated != nil {
+		return measure("the scheduler's part of the memory, GB", float64(r.Memory())/1e9)
+	}
+	return measure("the coordinator's memory, GB", float64(r.Memory())/1e9)
+}

@@ -1,0 +1,208 @@
+package targets
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/bench"
+	"github.com/fernway/treetop/internal/lab/operators"
+)
+
+// A fleet is started once, and serves the chosen rows in turn.
+type fleet struct {
+	name string
+	// change makes the fleet out of the reference one.
+	change func(*bench.Setup, Config)
+	rows   []row
+}
+
+// A row is one case for which there are targets: a phase, and the figures that judge it.
+type row struct {
+	name, about string
+	// phase returns the phase's text, with each duration passed through scale.
+	phase func(scale func(time.Duration) time.Duration) string
+	// judge takes the phase's result, or that of each of its hours.
+	judge func(results []bench.Result) []figure
+}
+
+// Rows with these names run only on some fleets.
+const logsRow, dayRow = "logs", "day"
+
+// fourDashboards is the case for which panels have targets.
+const fourDashboards = "dashboards=4,panels=16,poll=30s,rushes=0s"
+
+// fleets has every target. In the reference fleet, ordinary comes first because it must find the coordinator cold,
+// and overload last because it leaves thousands of views behind. By the time of panels, a quarter hour's window holds only live traffic.
+var fleets = []fleet{
+	{"reference", func(*bench.Setup, Config) {}, []row{
+		{"ordinary", "ordinary traffic, 400 operators", load("operators=400,rushes=0s,for=%v", 11*time.Minute), judgeOrdinary},
+		{"rush", "the same, with a rush every two minutes", load("operators=400,rushes=%v,for=%v", 2*time.Minute, 4*time.Minute), judgeRush},
+		{"panels", "four dashboards of 16 panels, polled every 30 s, beside 40 operators", load(fourDashboards+",for=%v", 9*time.Minute), judgePanels},
+		{"faults", "400 operators, with 1% of the branches failing", load("operators=400,rushes=0s,faults=0.01,for=%v", 11*time.Minute), judgeFaults},
+		{"overload", "400 operators, and two scripts that ask ten times what the links can carry",
+			load("operators=400,rushes=0s,overload=40,overload-at=%v,overload-for=%v,for=%v", time.Minute, time.Minute, 150*time.Second), judgeOverload},
+	}},
+	hardFleet("compound"),
+	hardFleet("scattered"),
+	{logsRow, func(s *bench.Setup, c Config) { s.Traffic.Data = c.Traffic.Data }, []row{
+		{logsRow, "the real counts in --data, 40 operators", load("rushes=0s,for=%v", 10*time.Minute), judgeHard},
+	}},
+	{"large", func(s *bench.Setup, c Config) {
+		s.Fleet.Branches, s.Traffic.Counters, s.Traffic.Rate, s.Traffic.Interval = c.Large, 10_000, 10, 5*time.Second
+	}, []row{
+		{"large", "10,000 branches of 10,000 counters, 40 operators, and a restart of the coordinator",
+			load("rushes=0s,revive-coordinator=5s,kill-coordinator=%v,for=%v", 5*time.Minute, 10*time.Minute), judgeLarge},
+	}},
+	{dayRow, func(s *bench.Setup, _ Config) {
+		s.Fleet.Branches, s.Traffic.Counters, s.Traffic.Rate, s.Traffic.Interval = 12, 10_000, 10, 5*time.Second
+	}, []row{
+		{dayRow, "the four dashboards for 24 hours, on 12 simulated branches", load(fourDashboards+",for=%v", 24*time.Hour), judgeDay},
+	}},
+}
+
+func hardFleet(shape string) fleet {
+	return fleet{shape, func(s *bench.Setup, _ Config) { s.Traffic.Shape = shape }, []row{
+		{shape, "hard traffic of that shape, 40 operators", load("rushes=0s,for=%v", 10*time.Minute), judgeHard},
+	}}
+}
+
+func load(settings string, durations ...time.Duration) func(func(time.Duration) time.Duration) string {
+	return func(scale func(time.Duration) time.Duration) string {
+		var scaled []any
+		for _, d := range durations {
+			scaled = append(scaled, scale(d))
+		}
+		return "load," + fmt.Sprintf(settings, scaled...)
+	}
+}
+
+// Help lists the rows.
+func Help() string {
+	var help strings.Builder
+	for _, f := range fleets {
+		for _, r := range f.rows {
+			fmt.Fprintf(&help, "  %-10s %s\n", r.name, r.about)
+		}
+	}
+	return help.String()
+}
+
+func judgeOrdinary(results []bench.Result) []figure {
+	r := results[0]
+	return append([]figure{
+		exact(r.All),
+		tail(r, operators.FamiliarSmall).atMost(0.91),
+		tail(r, operators.FirstTimeSmall).atMost(2.6),
+		worst(r, "large", named(operators.FamiliarLarge, operators.FirstTimeLarge)).atMost(6.1),
+		tail(r, operators.FamiliarPanel),
+	}, costs(r)...)
+}
+
+func judgeRush(results []bench.Result) []figure {
+	r, small, panels := results[0], operators.FamiliarSmall+bench.InRush, operators.FamiliarPanel+bench.InRush
+	inRush := func(class string) bool { return strings.HasSuffix(class, bench.InRush) }
+	return append([]figure{
+		exact(r.All),
+		exactOf(r, "in a rush", inRush),
+		worst(r, small, named(small)).atMost(2),
+		worst(r, "all others in a rush", func(class string) bool { return inRush(class) && class != small }).atMost(15),
+		worst(r, panels, named(panels)),
+	}, costs(r)...)
+}
+
+func judgePanels(results []bench.Result) []figure {
+	r := results[0]
+	return append([]figure{
+		exact(r.All),
+		exactOf(r, "panels", named(operators.FamiliarPanel, operators.FirstTimePanel)),
+		tail(r, operators.FamiliarPanel).atMost(1.5),
+		tail(r, operators.FirstTimePanel),
+		tail(r, operators.FamiliarSmall),
+	}, costs(r)...)
+}
+
+func judgeFaults(results []bench.Result) []figure {
+	r := results[0]
+	return append([]figure{
+		percent(fmt.Sprintf("answered, of %d", r.All.Questions), r.All.Useful, r.All.Questions),
+		tail(r, operators.FamiliarSmall).atMost(1.18),
+		tail(r, operators.FirstTimeSmall),
+		measure("rows certain, %", 100*r.All.Certain).atLeast(98),
+		measure("healthy branches included, %", 100*r.Healthy).atLeast(99.9),
+	}, costs(r)...)
+}
+
+// judgeOverload takes "only the excess is refused" to mean that answers do not become fewer, and "no asker crowds out
+// another" to mean that the staff lose nothing, and that the two scripts get about as many answers whatever each sends.
+func judgeOverload(results []bench.Result) []figure {
+	r := results[0]
+	useful := func(label string) (perSecond float64) {
+		for _, c := range r.Classes {
+			if strings.HasSuffix(c.Name, label) {
+				perSecond += c.UsefulPerSecond
+			}
+		}
+		return perSecond
+	}
+	staff, heavy, light := r.Askers[operators.Staff.String()], r.Askers[operators.HeavyScript.String()], r.Askers[operators.LightScript.String()]
+	admitted, small := r.All.Questions-r.All.Refused, operators.FamiliarSmall+bench.InOverload
+	return append([]figure{
+		percent(fmt.Sprintf("exact, of %d not refused", admitted), r.All.Useful, admitted).atLeast(leastExact),
+		worst(r, small, named(small)).atMost(2),
+		percent(fmt.Sprintf("the scripts' questions answered, of %d", heavy.Questions+light.Questions), heavy.Useful+light.Useful, heavy.Questions+light.Questions),
+		measure("answers a second, against before", useful(bench.InOverload)).atLeast(useful(bench.BeforeOverload)),
+		measure(fmt.Sprintf("slowest of %d refusals, s", r.All.Refused), r.All.RefusalWorst).atMost(1),
+		percent(fmt.Sprintf("exact, of the staff's %d in the overload", staff.Questions), staff.Useful, staff.Questions).atLeast(leastExact),
+		percent("the light script's answers, of the heavy one's", light.Useful, heavy.Useful).atLeast(75),
+	}, costs(r)...)
+}
+
+func judgeHard(results []bench.Result) []figure {
+	r := results[0]
+	return append([]figure{
+		exact(r.All),
+		tail(r, operators.FirstTimeSmall).atMost(6),
+		tail(r, operators.FamiliarSmall),
+		tail(r, operators.FamiliarPanel),
+	}, costs(r)...)
+}
+
+func judgeLarge(results []bench.Result) []figure {
+	r := results[0]
+	first := r.Class(operators.FirstTimeSmall)
+	return []figure{
+		exactOf(r, "outside the restart", func(class string) bool { return !strings.HasSuffix(class, bench.InRestart) }),
+		tail(r, operators.FamiliarSmall).atMost(2),
+		measure(fmt.Sprintf("%s: median of %d, s", first.Name, first.Questions), float64(first.P50)).from(first.Questions).atMost(2),
+		measure("from the restart to the first exact answer, s", float64(*r.FirstExact)),
+		busiestLink(r), cores(r), memory(r).atMost(8),
+	}
+}
+
+func judgeDay(hours []bench.Result) []figure {
+	first, last, busiest := hours[0], hours[len(hours)-1], hours[0]
+	var useful, asked int
+	for _, r := range hours {
+		useful, asked = useful+r.All.Useful, asked+r.All.Questions
+		if r.Links.PeakAny > busiest.Links.PeakAny {
+			busiest = r
+		}
+	}
+	wait := func(r bench.Result) figure { return tail(r, operators.FamiliarPanel) }
+	inHour := func(r bench.Result, f figure) figure {
+		f.what = fmt.Sprintf("hour %d: %s", max(r.Hour, 1), f.what)
+		return f
+	}
+	return []figure{
+		percent(fmt.Sprintf("exact, of %d", asked), useful, asked).atLeast(leastExact),
+		inHour(first, wait(first)).atMost(1.5), inHour(last, wait(last)).atMost(wait(first).value),
+		inHour(first, memory(first)), inHour(last, memory(last)).atMost(memory(first).value),
+		busiestLink(busiest),
+	}
+}
+
+// costs are the limits that hold in every row of 2,400 branches.
+func costs(r bench.Result) []figure {
+	return []figure{busiestLink(r), cores(r).atMost(1.5), memory(r).atMost(4)}
+}
