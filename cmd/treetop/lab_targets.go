@@ -7,8 +7,8 @@ import (
 	"github.com/fernway/treetop/internal/lab/targets"
 )
 
-// layoutFlags are the flags of a benchmark that 'lab targets' sets for each fleet itself.
-var layoutFlags = []string{"coordinators", "coordinators-at", "etcd-at", "run"}
+// layoutFlags are the flags of a benchmark that lay out one fleet.
+var layoutFlags = []string{"coordinators", "coordinators-at", "etcd-at", "run", "tbf"}
 
 func newLabTargetsCommand() *cobra.Command {
 	var config targets.Config
@@ -28,7 +28,7 @@ and prints the table. The others divide the branches among them. All end togethe
   treetop lab targets --branches 160 --length 0.5 --binary old/treetop panels
   treetop lab targets --pki pki --hosts hq,a,b,c --this-host 2 --out results`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := refuseFlags(cmd, layoutFlags, "is set for each fleet: use --hosts"); err != nil {
+			if err := refuseFlags(cmd, layoutFlags, "is for one fleet, and this command lays out several: see --hosts"); err != nil {
 				return err
 			}
 			if simulate {

@@ -210,7 +210,7 @@ func (b *bench) meetHosts(ctx context.Context, host *Host) error {
 func (b *bench) describe(w *workload.Workload) FleetReport {
 	spec := b.Fleet
 	return FleetReport{
-		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, Unshaped: spec.Unshaped,
+		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, Unshaped: spec.Unshaped, TBF: spec.TBF,
 		Bucket: spec.Bucket, Policed: spec.Policed, Uplink: spec.Uplink, CrossTraffic: spec.CrossTraffic, Port: spec.Port,
 		Coordinators: spec.Coordinators, Cores: runtime.NumCPU(),
 	}

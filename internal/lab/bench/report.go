@@ -28,6 +28,7 @@ type FleetReport struct {
 	CrossTraffic float64 `json:"cross_traffic,omitempty"`
 	Port         string  `json:"coordinator_port,omitempty"`
 	Unshaped     bool    `json:"unshaped"`
+	TBF          bool    `json:"tbf,omitempty"`
 	Coordinators int     `json:"coordinators"`
 	// Hosts is 0 for a simulated fleet.
 	Hosts int `json:"hosts"`

@@ -35,6 +35,9 @@ func (f FleetReport) print(w io.Writer) {
 	if f.Port != "" {
 		links += ", coordinator's port " + f.Port
 	}
+	if f.TBF {
+		links += " (by Linux's tbf)"
+	}
 	if f.Unshaped {
 		links += " (not emulated)"
 	}

@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,6 +62,8 @@ type Fleet struct {
 	lock         *os.File // on Dir
 	http         *http.Client
 	stop         sync.Once
+	// tbfClasses counts the classes that addTBF has made.
+	tbfClasses atomic.Int32
 
 	mu        sync.Mutex
 	processes []*Process
@@ -77,6 +80,11 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 	// to spare, the kernel wakes them on time; Go would let them wait their turn.
 	if runtime.GOMAXPROCS(0) < minLauncherThreads {
 		runtime.GOMAXPROCS(minLauncherThreads)
+	}
+	if spec.TBF {
+		if err := claimLoopback(); err != nil {
+			return nil, err
+		}
 	}
 	addresses, err := newAddressBook()
 	if err != nil {
@@ -129,6 +137,11 @@ func (f *Fleet) prepare(l layout) (err error) {
 			if err := f.Emulator.Limit(f.coordinatorAt[i], l.port); err != nil {
 				return err
 			}
+		}
+	}
+	if f.spec.TBF {
+		if err := f.startTBF(); err != nil {
+			return err
 		}
 	}
 	for i, here := range l.branchHere {

@@ -69,11 +69,19 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 		return err
 	}
 	shape := b.Shape
+	byKernel := f.spec.TBF && shape.Kbps > 0 && !shape.Policed
 	if f.spec.Unshaped {
 		shape = netmodel.Shape{}
+	} else if byKernel {
+		shape.Kbps, shape.UpKbps, shape.Bucket = 0, 0, 0
 	}
 	if b.Link, err = f.Emulator.Add(shape, f.coordinatorAt); err != nil {
 		return err
+	}
+	if byKernel {
+		if err := f.addTBF(b.Shape, b.Link.Addrs()); err != nil {
+			return err
+		}
 	}
 	b.state = fault.State{Shape: shape}
 	b.URL, b.Dir, b.Identity = "http://"+addr, f.dataDir(processName), f.identity(b.Name)

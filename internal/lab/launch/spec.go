@@ -62,6 +62,9 @@ type Spec struct {
 	// Unshaped puts the links' rates in the roster but passes packets at once,
 	// for hosts whose own networks are slow.
 	Unshaped bool
+	// TBF has Linux's tbf set the rates and buckets, and leaves the emulator the
+	// delay and the loss. Policed links stay emulated, since tbf only shapes.
+	TBF bool
 	// DirectDisks spares the branches' reads and syncs a trip through the
 	// launcher, where a large fleet's would queue. No disk can then be hung.
 	DirectDisks bool
@@ -101,6 +104,7 @@ func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.Port, "coordinator-port", s.Port, "limits on each coordinator's own port, such as pps=140000,kbps=1000000,queue=2000,stall=50ms,every=5s (default: none)")
 	flags.Float64Var(&s.WrongRates, "wrong-rates", s.WrongRates, "the share of branches whose rate in the roster is wrong by a factor of 2 to 8 (default: as --links has it)")
 	flags.BoolVar(&s.Unshaped, "unshaped", s.Unshaped, "put the links' rates in the roster, but leave slowing them to the real network")
+	flags.BoolVar(&s.TBF, "tbf", s.TBF, "have Linux's tbf set the rates of the links that are not policed; run the command under 'unshare -rn'")
 	flags.StringArrayVar(&s.BranchArgs, "branch-arg", s.BranchArgs, "an argument for every branch, such as --branch-arg=--hour=1m (repeatable)")
 	flags.StringArrayVar(&s.CoordinatorArgs, "coordinator-arg", s.CoordinatorArgs, "an argument for every coordinator (repeatable)")
 	flags.StringArrayVar(&s.Env, "env", s.Env, "NAME=VALUE for every node's environment, such as GOGC=50 (repeatable)")
@@ -183,6 +187,9 @@ func (s Spec) layout() (layout, error) {
 	}
 	if l.port, err = netmodel.ParsePort(s.Port); err != nil {
 		return l, fmt.Errorf("--coordinator-port: %w", err)
+	}
+	if s.TBF && (s.Unshaped || s.CrossTraffic > 0 || len(s.CoordinatorsAt) > 0) {
+		return l, errors.New("--tbf does not go with --unshaped, --cross-traffic or --coordinators-at")
 	}
 	l.etcd = l.coordinators > 1 || s.EtcdAt != ""
 	addrs := slices.Clone(s.CoordinatorsAt)

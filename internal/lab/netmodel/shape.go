@@ -96,6 +96,9 @@ func (s Shape) Describe() string {
 	return text
 }
 
+// QueueBytes returns how many bytes the queue holds at Kbps.
+func (s Shape) QueueBytes() int { return int(s.queueLimit().Seconds() * float64(s.Kbps) * 1000 / 8) }
+
 func (s Shape) queueLimit() time.Duration {
 	if s.Queue > 0 {
 		return s.Queue

@@ -30,7 +30,7 @@ type Config struct {
 	bench.Config
 	// Rows are names that Help lists. nil: all that can run here.
 	Rows []string
-	// Length multiplies the durations of the phases, though none falls below shortest.
+	// Length multiplies the durations of the phases, but for the overload. None falls below shortest.
 	Length float64
 	// Large is how many branches the large fleet has.
 	Large int
@@ -110,7 +110,7 @@ func (c Config) runs() (runs []run, err error) {
 			text := row.phase(scale)
 			phase, err := bench.ParsePhase(text)
 			if err != nil {
-				return nil, fmt.Errorf("--length is too short for the row %s: %w", row.name, err)
+				return nil, err
 			}
 			r.phases, r.config.Phases = append(r.phases, text), append(r.config.Phases, phase)
 		}

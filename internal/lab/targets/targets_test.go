@@ -97,7 +97,7 @@ func TestBadConfigs(t *testing.T) {
 		"needs --simulate": func(c *Config) { c.Rows = []string{dayRow} },
 		"needs --pki":      func(c *Config) { c.Hosts = []string{"a", "b"} },
 		"--this-host":      func(c *Config) { c.ThisHost = 1 },
-		"too short":        func(c *Config) { c.Length = 0.1 },
+		"--length":         func(c *Config) { c.Length = 0 },
 	} {
 		c := smallConfig(io.Discard)
 		change(&c)
