@@ -28,6 +28,7 @@ type FleetReport struct {
 	CrossTraffic float64 `json:"cross_traffic,omitempty"`
 	Port         string  `json:"coordinator_port,omitempty"`
 	Unshaped     bool    `json:"unshaped"`
+	TBF          bool    `json:"tbf,omitempty"`
 	Coordinators int     `json:"coordinators"`
 	// Hosts is 0 for a simulated fleet.
 	Hosts int `json:"hosts"`
@@ -62,6 +63,8 @@ type Result struct {
 	// All counts the questions of all classes. Its waits mean little, and are not printed.
 	All     operators.Summary `json:"all"`
 	Classes []Class           `json:"classes"`
+	// Healthy is as in a Class, over all classes.
+	Healthy float64 `json:"healthy_included"`
 	// Askers sums up each asker's questions during an overload.
 	Askers map[string]operators.Summary `json:"askers,omitempty"`
 	Links  LinkUse                      `json:"links"`
