@@ -59,7 +59,13 @@ func (m *measurement) result(p *Phase) Result {
 		r.Problems = append(r.Problems, "the answers could not be checked: "+m.checkErr.Error())
 	}
 
-	slices.SortFunc(m.exchanges, func(a, b *exchange) int { return a.due.Compare(b.due) })
+	// A dashboard's panels are due together. Sorting them by view lets two runs be compared question by question.
+	slices.SortFunc(m.exchanges, func(a, b *exchange) int {
+		if !a.due.Equal(b.due) {
+			return a.due.Compare(b.due)
+		}
+		return cmp.Compare(operators.ViewName(a.question), operators.ViewName(b.question))
+	})
 	var tallies []*tally
 	byAsker := map[operators.Asker][]operators.Outcome{}
 	for _, e := range m.exchanges {

@@ -73,10 +73,11 @@ type Summary struct {
 	UsefulPerSecond float64 `json:"useful_per_second"`
 
 	// Exact is a share of the questions, Rounds[n] the share of answers that took
-	// n rounds, and Certain a share of the answers' rows.
+	// n rounds, and Certain a share of the answers' Rows.
 	Exact   float64    `json:"exact"`
 	Rounds  [4]float64 `json:"rounds"`
 	Certain float64    `json:"rows_certain"`
+	Rows    int        `json:"rows"`
 }
 
 // Summarize sums up questions that were due between two times. Useful answers
@@ -118,7 +119,7 @@ func Summarize(outcomes []Outcome, from, to time.Time) Summary {
 		s.UsefulPerSecond = float64(s.Useful) / to.Sub(from).Seconds()
 	}
 	share := func(part, whole int) float64 { return float64(part) / float64(max(1, whole)) }
-	s.Exact, s.Certain = share(exact, s.Questions), share(certain, rows)
+	s.Exact, s.Certain, s.Rows = share(exact, s.Questions), share(certain, rows), rows
 	for i, n := range rounds {
 		s.Rounds[i] = share(n, answers)
 	}

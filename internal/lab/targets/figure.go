@@ -101,6 +101,16 @@ func exactOf(r bench.Result, what string, chosen func(class string) bool) figure
 	return percent(fmt.Sprintf("exact, of %d %s", asked, what), useful, asked).atLeast(leastExact)
 }
 
+func certain(r bench.Result, what string, chosen func(class string) bool) figure {
+	var certain, rows float64
+	for _, c := range r.Classes {
+		if chosen(c.Name) {
+			certain, rows = certain+c.Certain*float64(c.Rows), rows+float64(c.Rows)
+		}
+	}
+	return measure(what+" certain, %", 100*certain/rows)
+}
+
 func named(classes ...string) func(string) bool {
 	return func(class string) bool { return slices.Contains(classes, class) }
 }
@@ -109,7 +119,7 @@ func named(classes ...string) func(string) bool {
 func tail(r bench.Result, class string) figure {
 	c := r.Class(class)
 	about := func(statistic string) string {
-		return fmt.Sprintf("%s (median %s): %s of %d, s", class, number(float64(c.P50)), statistic, c.Questions)
+		return fmt.Sprintf("%s (median %s): %s of %s, s", class, number(float64(c.P50)), statistic, count(c.Summary))
 	}
 	if c.P99 != nil {
 		return measure(about("p99"), float64(*c.P99))
@@ -125,14 +135,22 @@ func tail(r bench.Result, class string) figure {
 
 // worst returns the worst wait of some of the classes.
 func worst(r bench.Result, what string, chosen func(class string) bool) figure {
-	var asked int
-	var wait operators.Figure
+	var all operators.Summary
 	for _, c := range r.Classes {
 		if chosen(c.Name) {
-			asked, wait = asked+c.Questions, max(wait, c.Worst)
+			all.Questions, all.Useful = all.Questions+c.Questions, all.Useful+c.Useful
+			all.Worst, all.WorstUseful = max(all.Worst, c.Worst), max(all.WorstUseful, c.WorstUseful)
 		}
 	}
-	return measure(fmt.Sprintf("%s: worst of %d, s", what, asked), float64(wait)).from(asked)
+	return measure(fmt.Sprintf("%s: worst of %s, s", what, count(all)), float64(all.Worst)).from(all.Questions)
+}
+
+// count gives the number of questions. If some waits are infinite, it says how many, and what the others came to.
+func count(s operators.Summary) string {
+	if s.Useful == s.Questions {
+		return fmt.Sprint(s.Questions)
+	}
+	return fmt.Sprintf("%d (%d ∞, others to %s)", s.Questions, s.Questions-s.Useful, number(s.WorstUseful))
 }
 
 func busiestLink(r bench.Result) figure {

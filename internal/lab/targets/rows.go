@@ -122,13 +122,16 @@ func judgePanels(results []bench.Result) []figure {
 	}, costs(r)...)
 }
 
+// judgeFaults sets no target for the panels' rows. A branch that has been
+// away since before a window began has no snapshot in it, so nothing is certain.
 func judgeFaults(results []bench.Result) []figure {
-	r := results[0]
+	r, panel := results[0], named(operators.FamiliarPanel, operators.FirstTimePanel)
 	return append([]figure{
 		percent(fmt.Sprintf("answered, of %d", r.All.Questions), r.All.Useful, r.All.Questions),
 		tail(r, operators.FamiliarSmall).atMost(1.18),
 		tail(r, operators.FirstTimeSmall),
-		measure("rows certain, %", 100*r.All.Certain).atLeast(98),
+		certain(r, "operators' rows", func(class string) bool { return !panel(class) }).atLeast(98),
+		certain(r, "panels' rows", panel),
 		measure("healthy branches included, %", 100*r.Healthy).atLeast(99.9),
 	}, costs(r)...)
 }
