@@ -107,5 +107,7 @@ func (s *Scheduler) spend(now time.Time, j *job, used cost) {
 	}
 	more := j.spent.seconds() - before
 	j.asker.load[j.class].add(now, more)
-	s.everyone.load[j.class].add(now, more*j.spent.common()/max(j.spent.seconds(), 1e-9))
+	if j.class == Urgent && more > 0 {
+		s.urgentLoad.add(now, more*j.spent.common()/j.spent.seconds())
+	}
 }

@@ -20,7 +20,7 @@ import (
 //   - A job starts when its backlog is under startBacklog.
 //
 // The order is by class, and then by turn. A job's turn is the time at which it would
-// end if its asker had the coordinator to itself and shared it evenly among its own jobs.
+// end if the coordinator were shared evenly among the askers, and each asker's part evenly among its jobs.
 // So short jobs pass long ones, and an asker with many jobs waits mostly for those.
 // Later arrivals have later turns, so no job is passed for ever.
 const (
@@ -51,8 +51,10 @@ type queue struct {
 	gathered time.Time
 
 	askers map[string]*asker
-	// everyone has the loads of all askers together, and upkeeper owns the jobs of upkeep.
-	everyone, upkeeper asker
+	// upkeeper owns the jobs of upkeep.
+	upkeeper asker
+	// urgentLoad is that of all askers together.
+	urgentLoad average
 }
 
 // An asker is a token or an address.
@@ -140,16 +142,34 @@ func (j *job) compare(other *job) int {
 	return cmp.Or(cmp.Compare(j.class, other.class), j.turn.Compare(other.turn))
 }
 
-// takeTurn sets a job's turn by its present cost.
+// takeTurn sets a job's turn by its present cost. No turn is later than the end of the budget.
 func (s *Scheduler) takeTurn(now time.Time, j *job) {
-	own := j.cost.seconds()
-	sum := own
+	j.turn, s.reordered = earlier(now.Add(s.fairTime(now, j)), j.arrived.Add(j.budget)), true
+}
+
+// fairTime returns how long a job would take under even sharing within its class. Each
+// other asker gets as much as the job's asker, if it has that much queued or on its way.
+func (s *Scheduler) fairTime(now time.Time, j *job) time.Duration {
+	if j.class > Ordinary {
+		return 0
+	}
+	own, queued := j.cost.seconds(), map[*asker]float64{}
 	for _, other := range s.jobs {
-		if other.asker == j.asker && other != j && other.class == j.class {
-			sum += min(other.cost.seconds(), own)
+		switch {
+		case other == j || other.class != j.class:
+		case other.asker == j.asker:
+			own += min(other.cost.seconds(), j.cost.seconds())
+		default:
+			queued[other.asker] += other.cost.common()
 		}
 	}
-	j.turn, s.reordered = earlier(now.Add(seconds(sum)), j.arrived.Add(j.budget)), true
+	all := seconds(own)
+	for _, a := range s.askers {
+		if a != j.asker {
+			all += seconds(min(queued[a]+a.load[j.class].read(now)*own, own))
+		}
+	}
+	return all
 }
 
 // A backlog adds up the costs of jobs. Jobs with the same Where need the same links.
@@ -196,10 +216,9 @@ func (s *Scheduler) admits(now time.Time, j *job) bool {
 	if ahead.of(j) < startBacklog {
 		return true
 	}
-	// Urgent jobs will pass it for as long as it waits, and other askers' jobs until its turn.
-	free := max(1-s.everyone.load[Urgent].read(now), 0.1)
-	others := s.everyone.load[Ordinary].read(now) - j.asker.load[Ordinary].read(now)
-	return (ahead.of(j)+j.cost.seconds()+others*j.turn.Sub(now).Seconds())/free <= j.budget.Seconds()
+	// Urgent jobs will pass it for as long as it waits.
+	free := max(1-s.urgentLoad.read(now), 0.1)
+	return max(ahead.of(j)+j.cost.seconds(), s.fairTime(now, j).Seconds()) <= free*j.budget.Seconds()
 }
 
 // isLasting reports whether the job may hold its pins for longer than another can wait for one.
