@@ -64,6 +64,8 @@ type Answer struct {
 	AgeSeconds float64 `json:"age_seconds"`
 	// AllTraffic is the sum over every selected key, to about seven digits.
 	AllTraffic float64 `json:"all_traffic"`
+	// Sources has, for each label of Question.Sources, where that traffic is, with the most first.
+	Sources map[string][]Source `json:"sources,omitempty"`
 	// UncountedEstimate guesses what share of all traffic, from 0 to 1, the
 	// missing branches have counted since their snapshots. It is not a bound.
 	UncountedEstimate *float64 `json:"uncounted_share_estimate,omitempty"`
@@ -96,6 +98,16 @@ type PartialCount struct {
 	Unknown int `json:"unknown"`
 	// Examples names the first few.
 	Examples []string `json:"examples"`
+}
+
+// A Source is the branches that have one value of a label.
+type Source struct {
+	Value    string `json:"value"`
+	Branches int    `json:"branches"`
+	// Missing is how many of them are missing from the answer, and add nothing to Traffic.
+	Missing int `json:"missing"`
+	// Traffic is their sum over every selected key, to about seven digits.
+	Traffic float64 `json:"traffic"`
 }
 
 // An Item is one row of an answer.

@@ -15,6 +15,8 @@ type Question struct {
 	K  int
 	// Also names more counters to give for each item.
 	Also []string
+	// Sources names labels, such as "region" or "name", by which to break down the selection's traffic.
+	Sources []string
 	// Prefix keeps only the keys that start with it.
 	Prefix string
 	// Where keeps only some branches. Each entry is LABEL=VALUE. Values of one
@@ -73,9 +75,7 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 	v := q.scope()
 	set(v, "by", q.By, q.By != "")
 	set(v, "k", strconv.Itoa(q.K), q.K != 0)
-	for _, counter := range q.Also {
-		v.Add("also", counter)
-	}
+	v["also"], v["sources"] = q.Also, q.Sources
 	set(v, "prefix", q.Prefix, q.Prefix != "")
 	set(v, "max_age", q.MaxAge.String(), q.MaxAge != 0)
 	set(v, "explain", "true", q.Explain)

@@ -17,21 +17,26 @@ import (
 	"github.com/fernway/treetop/internal/display"
 )
 
-// askingFlags are what top, item and branches share.
+// askingFlags are what the commands that ask a coordinator share.
 type askingFlags struct {
 	serverFlags
 	where  []string
 	output outputFormat
 }
 
-func (f *askingFlags) register(cmd *cobra.Command) {
+// registerOutput adds all but --where.
+func (f *askingFlags) registerOutput(cmd *cobra.Command) {
 	f.output = outputTable
-	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`; repeat it for other values or labels")
 	cmd.Flags().VarP(&f.output, "output", "o", "table, json or csv")
 	f.serverFlags.register(cmd, defaultCoordinator)
 	cmd.Flags().SortFlags = false
 	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	completeFlag(cmd, "output", cobra.FixedCompletions([]string{"table", "json", "csv"}, cobra.ShellCompDirectiveNoFileComp))
+}
+
+func (f *askingFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`; repeat it for other values or labels")
+	f.registerOutput(cmd)
 	completeFlag(cmd, "where", f.fromFleet(func(fleet *client.Fleet) (choices []string) {
 		for label, values := range fleet.Labels {
 			for _, value := range values {
@@ -117,6 +122,17 @@ func terminalSize(w io.Writer) (width, height int) {
 func pageFor(w io.Writer) display.Page {
 	width, _ := terminalSize(w)
 	return display.Page{Now: time.Now(), Width: width, Color: width > 0 && os.Getenv("NO_COLOR") == ""}
+}
+
+// chooseCounter checks --by against the counters of an answer. Without it, it picks bytes_saved or else the first.
+func chooseCounter(by string, counters []string) (string, error) {
+	if by == "" && len(counters) > 0 {
+		by = counters[max(0, slices.Index(counters, "bytes_saved"))]
+	}
+	if !slices.Contains(counters, by) {
+		return "", usagef("--by must be one of the fleet's counters: %s", strings.Join(counters, ", "))
+	}
+	return by, nil
 }
 
 // printCoverage says on standard error what a table would say of counters that were not all counted.

@@ -38,6 +38,15 @@ func pretendCoordinator(t *testing.T, onTop func() (fail bool)) string {
 	mux.HandleFunc("/v1/item", func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{%s, "key": %q, "lower": {"requests": "1234"}}`, status(r), r.FormValue("key"))
 	})
+	mux.HandleFunc("/v1/history", func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{%s, "period": %q, "points": [{%[1]s, "lower": {"requests": "1234"}}]}`, status(r), r.FormValue("period"))
+	})
+	mux.HandleFunc("/v1/standing", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"questions": [{"name": "hot", "query": "prefix=/v/", "status": "exact", "age_seconds": 12}]}`)
+	})
+	mux.HandleFunc("/v1/standing/hot", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"status": "exact", "by": "requests", "k": 3}`)
+	})
 	mux.HandleFunc("/v1/fleet", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, `{"counters": ["requests", "bytes_saved"], "hour_seconds": 600, "labels": {"region": ["north", "\u202e"]}}`)
 	})
@@ -84,6 +93,14 @@ func TestAskingCommands(t *testing.T) {
 		{"item /a --where region=lost -o csv", exitIncomplete, "b1,,incomplete,late", "may be higher"},
 		{"item /a --by hits", exitUsage, "", "counters: requests"},
 		{"item", exitUsage, "", "1 arg"},
+		{"top --last 7d", 0, "Top 100", ""},
+		{"top --last 0s", exitUsage, "", "more than 0"},
+		{"top --sources region -o csv", exitUsage, "", "choose table or json"},
+		{"history /a --period day", 0, "requests by day", ""},
+		{"history /a --where region=lost -o csv", exitIncomplete, "1234,incomplete,1", "may be higher"},
+		{"standing", 0, "hot   exact   12 s  prefix=/v/", ""},
+		{"standing hot", 0, "Top 3 by requests, keys under /v/", ""},
+		{"standing cold", exitUsage, "", "no standing question"},
 		{"branches --state down", 0, "2 branches: 0 up, 2 down", ""},
 		{"branches --where region=north --where name=b1 --where name=b2", 0, "1 branch: 0 up, 1 down", ""},
 		{"branches --where region=west", exitUsage, "", "no branch matches"},

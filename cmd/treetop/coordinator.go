@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -45,6 +46,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 				return usagef("--alpha must be above 0 and at most 1, not %v", config.Alpha)
 			case !(config.LinkShare > 0 && config.LinkShare <= 1):
 				return usagef("--link-share must be above 0 and at most 1, not %v", config.LinkShare)
+			case config.StandingEvery < time.Second:
+				return usagef("--standing-every must be at least 1s, not %v", config.StandingEvery)
 			case memoryMiB != 0 && (memoryMiB < schedule.LeastMemory>>20 || memoryMiB > 1<<30):
 				return usagef("--memory must be at least %d MiB, not %d", schedule.LeastMemory>>20, memoryMiB)
 			}
@@ -76,6 +79,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags := cmd.Flags()
 	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the UDP `HOST:PORT` that branches dial")
 	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")
+	flags.StringVar(&config.StandingFile, "standing", "", "a `FILE` of questions to keep asking for Prometheus, one on each line, as in: hot by=requests&last=15m&k=10")
+	flags.DurationVar(&config.StandingEvery, "standing-every", coordinator.DefaultStandingEvery, "how often to ask each of them")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "the `URLS` of the etcd that several coordinators share")
 	flags.StringVar(&etcdFiles.TrustedCAFile, "etcd-ca", "", "the PEM `FILE` of the authority that vouches for etcd")
 	flags.StringVar(&etcdFiles.CertFile, "etcd-cert", "", "the PEM `FILE` of the certificate to show etcd")

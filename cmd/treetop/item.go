@@ -4,7 +4,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,12 +64,9 @@ func (it *itemCommand) run(cmd *cobra.Command, key string) error {
 	if err != nil {
 		return blameUsage(err)
 	}
-	counters := slices.Sorted(maps.Keys(answer.Lower))
-	if q.By == "" && len(counters) > 0 {
-		q.By = counters[max(0, slices.Index(counters, "bytes_saved"))]
-	}
-	if !slices.Contains(counters, q.By) {
-		return usagef("--by must be one of the fleet's counters: %s", strings.Join(counters, ", "))
+	q.By, err = chooseCounter(q.By, slices.Sorted(maps.Keys(answer.Lower)))
+	if err != nil {
+		return err
 	}
 
 	switch it.output {

@@ -55,7 +55,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 	root.AddCommand(newBranchCommand(), newCoordinatorCommand())
 
 	// Asking.
-	root.AddCommand(newTopCommand(), newItemCommand(), newBranchesCommand())
+	root.AddCommand(newTopCommand(), newItemCommand(), newHistoryCommand(), newStandingCommand(), newBranchesCommand())
 
 	// Getting counts in.
 	root.AddCommand(newShipCommand())

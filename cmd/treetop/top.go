@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
   treetop top --by requests --prefix /video/ --where region=r07 --since today
   treetop top --since yesterday --until today --output csv > yesterday.csv
   treetop top --by bytes_missed --also requests,misses,bytes_saved
+  treetop top -k 10 --prefix /video/ --sources region,name
   treetop top -k 20 --last 15m --watch
   treetop top --server https://a.example:7070 --server https://b.example:7070 --explain`,
 		Args: cobra.NoArgs,
@@ -62,6 +64,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	flags.IntVarP(&q.K, "k", "k", 100, "how many keys, 1 to 10,000")
 	flags.StringVar(&q.By, "by", "", "the `counter` to rank by (default bytes_saved)")
 	flags.StringSliceVar(&q.Also, "also", nil, "more `counters` to show for each key, with the hit ratios that they give")
+	flags.StringSliceVar(&q.Sources, "sources", nil, "also show which values of these `labels` carry the most, such as region, or name for branches")
 	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `text`")
 	t.window.register(cmd)
 	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
@@ -72,6 +75,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	t.register(cmd)
 	completeFlag(cmd, "by", t.completeCounters())
 	completeFlag(cmd, "also", t.completeCounters())
+	completeFlag(cmd, "sources", t.fromFleet(func(fleet *client.Fleet) []string { return append(slices.Collect(maps.Keys(fleet.Labels)), "name") }))
 	return cmd
 }
 
@@ -79,6 +83,8 @@ func (t *topCommand) run(cmd *cobra.Command) error {
 	switch q := t.question; {
 	case q.K < 1 || q.K > largestK:
 		return usagef("-k must be from 1 to %d, not %d", largestK, q.K)
+	case len(q.Sources) > 0 && t.output == outputCSV:
+		return usagef("--sources does not fit in the rows of CSV: choose table or json")
 	case q.Wait < 0 || q.MaxAge < 0 || t.every <= 0:
 		return usagef("--wait and --max-age must not be negative, and --every must be positive")
 	}
@@ -122,6 +128,11 @@ func (t *topCommand) ask(cmd *cobra.Command, c *client.Client) error {
 	if err != nil {
 		return blameUsage(err)
 	}
+	return t.finish(cmd, q, answer, askedAt)
+}
+
+// finish prints an answer, and returns errIncomplete unless it is exact.
+func (t *topCommand) finish(cmd *cobra.Command, q client.Question, answer *client.Answer, askedAt time.Time) error {
 	if err := t.print(cmd, q, answer, askedAt); err != nil {
 		return err
 	}

@@ -37,6 +37,9 @@ type Config struct {
 	BranchAddr string
 	// RosterFile may be empty once a roster is stored. See Node.ReloadRoster.
 	RosterFile string
+	// StandingFile, if set, names the standing questions. Each is asked every StandingEvery; 0 means DefaultStandingEvery.
+	StandingFile  string
+	StandingEvery time.Duration
 	// Etcd holds the URLs of the store that coordinators share. Without any, the
 	// fleet's state is kept in Dir. EtcdTLS may be nil.
 	Etcd    []string
@@ -68,6 +71,7 @@ type Node struct {
 	ledger        *roster.Ledger
 	fleet         *fleet.Fleet
 	engine        *engine.Engine
+	standing      []*standingQuestion
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// held counts the questions that are waiting for the node to be ready.
@@ -86,6 +90,7 @@ func Open(config Config) (_ *Node, err error) {
 		config.Now = time.Now
 	}
 	config.Hour = cmp.Or(config.Hour, time.Hour)
+	config.StandingEvery = cmp.Or(config.StandingEvery, DefaultStandingEvery)
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	n := &Node{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	defer func() {
@@ -102,6 +107,10 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	if err := n.openLedger(); err != nil {
+		return nil, err
+	}
+	n.standing, err = n.readStandingFile()
+	if err != nil {
 		return nil, err
 	}
 	secret := config.Identity.Secret()
@@ -266,6 +275,10 @@ func (n *Node) work(ctx context.Context) error {
 			n.log.Info("the coordinator is ready", "url", n.URL())
 		case <-ctx.Done():
 		}
+		group.Go(func() error {
+			n.askStanding(ctx)
+			return nil
+		})
 		// Views are warmed only now, or they would be planned for the first few branches.
 		n.engine.Run(ctx)
 		return nil

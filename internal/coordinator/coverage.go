@@ -24,13 +24,15 @@ type part struct {
 	takenAt       time.Time
 	// missing means that the snapshot is an earlier question's.
 	missing bool
+	// traffic is the sum over the selected keys. An answer about one key does not have it.
+	traffic float64
 }
 
 // partsOfTop returns an answer's parts, in order of branch.
 func partsOfTop(a *engine.Answer) []part {
 	parts, missing := make([]part, 0, a.Branches), namesOf(a.Missing)
 	for name, s := range a.Snapshots() {
-		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name]})
+		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name], float64(s.Total)})
 	}
 	return parts
 }
@@ -134,15 +136,18 @@ func addRatios(a *client.Answer) {
 			continue
 		}
 		totals := map[string]uint64{}
-		take := func(counter string, b client.Bounds) {
+		for counter, b := range boundsOf(a.By, *it) {
 			if _, partly := a.PartlyCounted[counter]; !partly && b.Upper != nil && *b.Upper == b.Lower {
 				totals[counter] = uint64(b.Lower)
 			}
 		}
-		take(a.By, client.Bounds{Lower: it.Lower, Upper: it.Upper})
-		for counter, bounds := range it.Also {
-			take(counter, bounds)
-		}
 		it.HitRatio, it.ByteHitRatio = item.HitRatio.Of(totals), item.ByteHitRatio.Of(totals)
 	}
+}
+
+// boundsOf returns the bounds of every counter that an item has, the one that it is ranked by included.
+func boundsOf(by string, it client.Item) map[string]client.Bounds {
+	bounds := map[string]client.Bounds{by: {Lower: it.Lower, Upper: it.Upper}}
+	maps.Copy(bounds, it.Also)
+	return bounds
 }

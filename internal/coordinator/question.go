@@ -32,6 +32,8 @@ type question struct {
 	plan string
 	// fromNow means that the window's start was worked out from the coordinator's clock.
 	fromNow bool
+	// sources has the labels by which to break down the traffic.
+	sources []string
 }
 
 func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
@@ -61,6 +63,7 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 	for _, name := range query.All("also") {
 		q.Also = q.Also.With(n.findCounter(query, "also", name))
 	}
+	q.sources = n.readSources(query)
 	q.plan, q.Alpha, q.Cold = query.Text("plan"), query.Fraction("alpha"), query.Bool("cold")
 	switch {
 	case len(prefix) > item.MaxKeyBytes:
@@ -85,7 +88,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	}
 	covered := partsOfTop(answer)
 	if q.fromNow {
-		asked = asked.Add(-time.Duration(answer.AgeSeconds * float64(time.Second)))
+		asked = asked.Add(-seconds(answer.AgeSeconds))
 		if err := n.checkClock(asked, covered); err != nil {
 			return nil, err
 		}
@@ -93,6 +96,10 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Coverage = n.coverage(q.Selection, q.Also.With(q.Selection.Counter), covered)
 	addRatios(answer.Answer)
+	answer.Sources = map[string][]client.Source{}
+	for _, label := range q.sources {
+		answer.Sources[label] = sources(n.ledger.Roster(), label, covered, answer.Missing)
+	}
 	return answer, nil
 }
 
@@ -105,7 +112,7 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	}
 	answer, err := n.item(r.Context(), q)
 	if err != nil {
-		return err
+		return explain(err)
 	}
 	return httpapi.WriteJSON(w, answer)
 }
@@ -118,7 +125,7 @@ func readKey(query *httpapi.Query) string {
 	return key
 }
 
-// item is top for a question with a Key.
+// item is top for a question with a Key. It leaves the engine's errors for the caller to explain.
 func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error) {
 	asked := n.config.Now()
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
@@ -126,7 +133,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	}
 	answer, err := n.engine.Item(ctx, &q.Question)
 	if err != nil {
-		return nil, explain(err)
+		return nil, err
 	}
 	covered := partsOfItem(answer)
 	if q.fromNow {
@@ -170,9 +177,17 @@ func (n *Node) findCounter(query *httpapi.Query, parameter, name string) int {
 	return max(counter, 0)
 }
 
-// readScope reads the parameters that every kind of question takes.
+// readScope reads the branches and the window of a question.
 func (n *Node) readScope(query *httpapi.Query) *question {
-	q := &question{fromNow: query.Has("last")}
+	q := n.readBranches(query)
+	q.Selection.Since, q.Selection.Until = n.readWindow(query)
+	q.fromNow = query.Has("last")
+	return q
+}
+
+// readBranches reads which branches to ask, and how long to wait for them.
+func (n *Node) readBranches(query *httpapi.Query) *question {
+	q := &question{}
 	for _, text := range query.All("where") {
 		label, value, ok := strings.Cut(text, "=")
 		if !ok {
@@ -184,6 +199,5 @@ func (n *Node) readScope(query *httpapi.Query) *question {
 		q.Where[label] = append(q.Where[label], value)
 	}
 	q.Wait = query.Duration("wait", longestWait)
-	q.Selection.Since, q.Selection.Until = n.readWindow(query)
 	return q
 }

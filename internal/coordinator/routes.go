@@ -29,6 +29,10 @@ func (n *Node) addRoutes() {
 
 	s.Handle("GET /v1/top", httpapi.Ask, n.serveTop)
 	s.Handle("GET /v1/item", httpapi.Ask, n.serveItem)
+	s.Handle("GET /v1/history", httpapi.Ask, n.serveHistory)
+	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
+	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.plain(n.serveStandingAnswer))
+	s.Mount("GET /metrics/standing", httpapi.Ask, n.standingMetrics())
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.serveFleet))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.serveBranches))
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))

@@ -90,7 +90,7 @@ func (n *Node) checkClock(asked time.Time, parts []part) error {
 	}
 	slices.SortFunc(others, time.Time.Compare)
 	return httpapi.Problemf(http.StatusServiceUnavailable,
-		"this coordinator cannot tell when the last minutes began: its clock says %s, and most branches' about %s. Set its clock, ask another, or give since in place of last",
+		"this coordinator cannot tell what time it is: its clock says %s, and most branches' about %s. Set its clock, ask another, or name the window with since",
 		formatTime(asked.Unix()), formatTime(others[len(others)/2].Unix()))
 }
 

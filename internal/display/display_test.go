@@ -29,10 +29,11 @@ func TestTranscripts(t *testing.T) {
 				answer   client.Answer
 				item     client.ItemAnswer
 				branches client.Branches
+				history  client.History
 				out      strings.Builder
 			)
 			subject, format, _ := strings.Cut(d.Cmd, "-")
-			if err := json.Unmarshal([]byte(reply), map[string]any{"top": &answer, "item": &item, "branches": &branches}[subject]); err != nil {
+			if err := json.Unmarshal([]byte(reply), map[string]any{"top": &answer, "item": &item, "history": &history, "branches": &branches}[subject]); err != nil {
 				t.Fatal(err)
 			}
 			page, q, rows := Page{Now: now}, client.Question{By: "bytes_saved"}, 100
@@ -41,11 +42,13 @@ func TestTranscripts(t *testing.T) {
 			d.MaybeScanArgs(t, "also", &q.Also)
 			switch {
 			case format == "csv":
-				CSV(&out, map[string][][]string{"top": TopRows(&answer, now, q.Also...), "item": ItemRows(&item), "branches": BranchRows(&branches)}[subject])
+				CSV(&out, map[string][][]string{"top": TopRows(&answer, now, q.Also...), "item": ItemRows(&item), "history": HistoryRows(&history), "branches": BranchRows(&branches)}[subject])
 			case format == "verdict":
 				out.WriteString(Verdict(&answer, now))
 			case subject == "top":
 				out.WriteString(page.Top(q, &answer, rows))
+			case subject == "history":
+				out.WriteString(page.History(nil, q.By, &history))
 			case subject == "item":
 				out.WriteString(page.Item(q, &item, "region", rows))
 			default:
@@ -87,6 +90,10 @@ func FuzzHostileText(f *testing.F) {
 			Explain: &client.Explanation{Plan: text, Rounds: []client.Round{{Purpose: text, WaitedFor: text}}}}
 		item := &client.ItemAnswer{Key: text, Lower: values, Holders: []client.Holder{{Branch: text, Labels: labels, Values: values}}, Missing: missing}
 		branches := &client.Branches{Branches: []client.Branch{{Name: text, Labels: labels, Version: text, Warnings: []client.Warning{{Code: text, Advice: text}}}}}
+		partly := client.Coverage{PartlyCounted: map[string]client.PartialCount{text: {Examples: []string{text}}}}
+		answer.Coverage, answer.Sources = partly, map[string][]client.Source{text: {{Value: text}}}
+		history := &client.History{Key: text, Period: client.Period(text), Points: []client.Point{{Lower: values, Missing: missing, Coverage: partly}}}
+		standing := []client.StandingQuestion{{Name: text, Query: text, Status: client.Status(text), Error: text}}
 		page, q := Page{Now: now, Width: int(width)}, client.Question{Prefix: text}
 
 		var out strings.Builder
@@ -96,7 +103,8 @@ func FuzzHostileText(f *testing.F) {
 			t.Fatalf("JSON changed the key: %s, %v", &out, err)
 		}
 		out.WriteString(page.Top(q, answer, 1) + page.Item(q, item, text, 1) + page.Branches(branches) + page.Progress(client.Progress{Purpose: text}))
-		for _, rows := range [][][]string{TopRows(answer, now), ItemRows(item), BranchRows(branches)} {
+		out.WriteString(page.History([]string{text}, text, history) + page.StandingQuestions(standing))
+		for _, rows := range [][][]string{HistoryRows(history), StandingRows(standing), TopRows(answer, now), ItemRows(item), BranchRows(branches)} {
 			CSV(&out, rows)
 		}
 		for _, r := range out.String() {

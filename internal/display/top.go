@@ -53,6 +53,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	if len(rows) < len(a.Items) {
 		s += fmt.Sprintf("… and %s more\n", grouped(len(a.Items)-len(rows)))
 	}
+	s += p.sources(a, max(limit, sourcesShown))
 	if a.Explain != nil {
 		s += "\n" + p.Explanation(a.By, a.Explain)
 	}

@@ -30,6 +30,10 @@ paths:
           in: query
           description: More counters to give for each item, at the same snapshots. Not with the `tput` plan.
           schema: {type: array, items: {type: string}}
+        - name: sources
+          in: query
+          description: Labels, such as `region`, by which to break down the selection's traffic. `name` gives each branch's.
+          schema: {type: array, items: {type: string}}
         - {name: k, in: query, description: How many keys., schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - {name: prefix, in: query, description: Only keys that start with this., schema: {type: string}}
         - $ref: "#/components/parameters/where"
@@ -77,6 +81,76 @@ paths:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/ItemAnswer"}}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/history:
+    get:
+      tags: [coordinator]
+      operationId: history
+      summary: One key's totals in each of the last hours or days
+      description: Needs `ask`. Each point is a question of its own, as of `/v1/item`.
+      parameters:
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: period, in: query, description: Days start at midnight UTC., schema: {type: string, enum: [hour, day], default: hour}}
+        - {name: points, in: query, description: "How many periods, the present one included: up to 48 hours or 35 days. The default is 24 or 7.", schema: {type: integer, minimum: 1, maximum: 48}}
+        - {name: snapshots, in: query, description: "`false` leaves out the snapshots, which in a large fleet are nearly all of the reply.", schema: {type: boolean, default: true}}
+        - $ref: "#/components/parameters/where"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {description: The history., content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/standing:
+    get:
+      tags: [coordinator]
+      operationId: standingQuestions
+      summary: The questions that this coordinator keeps asking
+      description: Needs `ask`. They are named in the file of `--standing`.
+      responses:
+        "200":
+          description: Each question, and how its newest answer stands.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [questions]
+                properties:
+                  questions:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, query]
+                      properties:
+                        name: {type: string}
+                        query: {type: string, description: "The question, as the query string of `/v1/top`."}
+                        status: {$ref: "#/components/schemas/Status"}
+                        age_seconds: {type: number}
+                        error: {type: string, description: Why the last asking gave no answer.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/standing/{name}:
+    get:
+      tags: [coordinator]
+      operationId: standingAnswer
+      summary: The newest answer to a standing question
+      description: Needs `ask`. No branch is asked anything, and `age_seconds` says how old the answer is.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics/standing:
+    get:
+      tags: [coordinator]
+      operationId: standingMetrics
+      summary: The newest answers to the standing questions, for Prometheus
+      description: Needs `ask`.
+      responses:
+        "200": {description: "At most 10,000 series, named `treetop_standing_*`.", content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/questions:
@@ -426,7 +500,7 @@ components:
     Later:
       description: The node is busy or not ready. Try again after the pause, or at another coordinator.
       headers:
-        Retry-After: {required: true, description: In seconds., schema: {type: integer}}
+        Retry-After: {description: "In seconds, unless only a person can mend it.", schema: {type: integer}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
@@ -518,6 +592,19 @@ components:
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
         all_traffic: {type: number, description: "The sum over every selected key, to about seven digits."}
+        sources:
+          type: object
+          description: By label, if the question had `sources`. The values with the most traffic come first.
+          additionalProperties:
+            type: array
+            items:
+              type: object
+              required: [value, branches, missing, traffic]
+              properties:
+                value: {type: string}
+                branches: {type: integer}
+                missing: {type: integer, description: "How many of them are missing, and add nothing to `traffic`."}
+                traffic: {type: number, description: "Their sum over every selected key, to about seven digits."}
         uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: A guess at the share of traffic that missing branches have counted since their snapshots. It is not a bound.}
         wait_needed_seconds: {type: number, description: "The `wait` that exactness would need, when a branch is `over_budget`."}
         explain: {$ref: "#/components/schemas/Explanation"}
@@ -547,6 +634,31 @@ components:
         until: {type: string, format: date-time}
         partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
+
+    History:
+      type: object
+      required: [status, key, period, branches, points]
+      properties:
+        status: {$ref: "#/components/schemas/Status"}
+        key: {$ref: "#/components/schemas/Key"}
+        period: {type: string, enum: [hour, day]}
+        branches: {type: integer, description: How many branches the question covers.}
+        points:
+          type: array
+          description: From the oldest to the present period, which is still under way. A period that the fleet does not keep has none.
+          items:
+            type: object
+            required: [status, since, until, lower, missing]
+            properties:
+              status: {$ref: "#/components/schemas/Status"}
+              since: {type: string, format: date-time}
+              until: {type: string, format: date-time}
+              lower: {$ref: "#/components/schemas/Counts"}
+              totals: {description: In exact points only., allOf: [{$ref: "#/components/schemas/Counts"}]}
+              missing: {$ref: "#/components/schemas/Missing"}
+              snapshots: {$ref: "#/components/schemas/Snapshots"}
+              partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
+              counted_since: {$ref: "#/components/schemas/CountedSince"}
 
     Snapshots:
       type: object

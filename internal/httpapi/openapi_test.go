@@ -163,7 +163,11 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	fleet := launchtest.Start(t, launch.Spec{Branches: 2, Links: launch.NoLinks})
+	standing := filepath.Join(t.TempDir(), "standing")
+	if err := os.WriteFile(standing, []byte("hot k=3&also=misses\nnowhere where=region=x\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	fleet := launchtest.Start(t, launch.Spec{Branches: 2, Links: launch.NoLinks, CoordinatorArgs: []string{"--standing", standing}})
 	branch := fleet.Branches[0]
 	a := &auditor{T: t, router: router, urls: map[string]string{"branch": branch.URL, "coordinator": fleet.Coordinators[0].URL}}
 	for node := range a.urls {
@@ -183,7 +187,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("branch", "/v1/backup", 200)
 
 	// A node that refuses a parameter lists those that it takes.
-	for path, node := range map[string]string{"/v1/top": "coordinator", "/v1/item": "coordinator", "/v1/updates": "branch"} {
+	for path, node := range map[string]string{"/v1/top": "coordinator", "/v1/item": "coordinator", "/v1/history": "coordinator", "/v1/updates": "branch"} {
 		for method, operation := range document.Paths.Value(path).Operations() {
 			var problem struct{ Detail string }
 			json.Unmarshal(a.call(node, method, path+"?nonsense=1", "", "", 400), &problem)
@@ -207,6 +211,12 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/top?prefix=/nothing", 200)
 	a.get("coordinator", "/v1/item?key=/a&wait=30s"+window, 200)
 	a.get("coordinator", "/v1/item?key=/nothing", 200)
+	a.get("coordinator", "/v1/top?sources=region&sources=name&also=misses", 200)
+	a.get("coordinator", "/v1/history?key=/a&period=day&points=2", 200)
+	a.await("/v1/standing", `"age_seconds"`)
+	a.get("coordinator", "/v1/standing/hot", 200)
+	a.get("coordinator", "/v1/standing/nowhere", 503)
+	a.get("coordinator", "/metrics/standing", 200)
 	a.get("coordinator", "/v1/fleet", 200)
 
 	// A paused branch keeps a question under way.

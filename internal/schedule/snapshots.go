@@ -15,6 +15,8 @@ type Snapshot struct {
 	report.Snapshot
 	// HasSince means that the answer gives its SinceSeq.
 	HasSince bool
+	// Total is the sum over the selected keys, to about seven digits.
+	Total float32
 }
 
 // Snapshots yields the snapshots that the outcome names, in order of branch.
@@ -22,7 +24,7 @@ func (o *Outcome) Snapshots() iter.Seq2[string, Snapshot] {
 	return func(yield func(string, Snapshot) bool) {
 		windowed := o.selection.Windowed()
 		for i := range o.branches {
-			if b := &o.branches[i]; o.names(b) && !yield(b.name, Snapshot{b.snapshot, windowed || b.snapshot.SinceSeq > 0}) {
+			if b := &o.branches[i]; o.names(b) && !yield(b.name, Snapshot{b.snapshot, windowed || b.snapshot.SinceSeq > 0, b.total}) {
 				return
 			}
 		}

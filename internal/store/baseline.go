@@ -17,7 +17,7 @@ import (
 
 const (
 	hourlyBaselines = window.KeptHours
-	dailyBaselines  = 35
+	dailyBaselines  = window.KeptDays
 	hoursPerDay     = 24
 	// A few midnights, monthDays apart, are kept longer. Without them a long retention
 	// that is set on an old branch would have no horizon, and free nothing for months.

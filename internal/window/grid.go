@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// StepHours is how far back branches keep every step, and KeptHours every hour.
-	// Before that they keep only midnights UTC.
-	StepHours, KeptHours = 2, 48
+	// Before that they keep only midnights UTC: KeptDays of them, unless the fleet has a retention.
+	StepHours, KeptHours, KeptDays = 2, 48, 35
 
 	stepsPerHour, hoursPerDay = 12, 24
 )

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"time"
+)
+
+// A Period is the length of each window of a History. Days start at midnight UTC.
+type Period string
+
+// The periods of a history.
+const (
+	Hour Period = "hour"
+	Day  Period = "day"
+)
+
+// A HistoryQuestion asks for one key's counters in each of the last hours or days.
+type HistoryQuestion struct {
+	Key string
+	// Period is Hour if empty.
+	Period Period
+	// Points is how many periods, the present one included: up to 48 hours or 35 days. Zero means 24 or 7.
+	Points int
+	// Where and Wait are as in a Question.
+	Where []string
+	Wait  time.Duration
+	// NoSnapshots leaves out each point's Snapshots, which in a large fleet are nearly all of the reply.
+	NoSnapshots bool
+}
+
+// A History is the reply to GET /v1/history.
+type History struct {
+	// Status is Exact if every point's is.
+	Status Status `json:"status"`
+	Key    string `json:"key"`
+	Period Period `json:"period"`
+	// Branches is how many branches the question covers.
+	Branches int `json:"branches"`
+	// Points go from the oldest to the present period, which is still under way. A period that the fleet does not keep has none.
+	Points []Point `json:"points"`
+}
+
+// A Point is an ItemAnswer for one period, without its holders. It has snapshots of its own.
+type Point struct {
+	Status    Status              `json:"status"`
+	Since     time.Time           `json:"since"`
+	Until     time.Time           `json:"until"`
+	Lower     map[string]Count    `json:"lower"`
+	Totals    map[string]Count    `json:"totals,omitempty"`
+	Missing   []Missing           `json:"missing"`
+	Snapshots map[string]Snapshot `json:"snapshots,omitempty"`
+	Coverage
+}
+
+// History returns one key's counters, hour by hour or day by day.
+func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, error) {
+	v := Question{Where: q.Where, Wait: q.Wait}.scope()
+	v.Set("key", q.Key)
+	set(v, "period", string(q.Period), q.Period != "")
+	set(v, "points", strconv.Itoa(q.Points), q.Points != 0)
+	set(v, "snapshots", "false", q.NoSnapshots)
+	return getBest[History](ctx, c, "/v1/history", v)
+}
+
+func (h History) unreached() (n, of int) {
+	if len(h.Points) == 0 {
+		return 0, h.Branches
+	}
+	return countUnreachable(h.Points[len(h.Points)-1].Missing), h.Branches
+}

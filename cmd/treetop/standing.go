@@ -1,0 +1,74 @@
+package main
+
+import (
+	"io"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/window"
+)
+
+func newStandingCommand() *cobra.Command {
+	var f askingFlags
+	cmd := &cobra.Command{
+		Use:   "standing [NAME]",
+		Short: "List a coordinator's standing questions, or show the newest answer to one",
+		Long: `List the questions that a coordinator asks by itself for Prometheus, or show the newest answer to one.
+No branch is asked anything. With a name, the command exits as 'treetop top' does.
+
+The questions are in the file that 'treetop coordinator --standing' names.`,
+		Example: `  treetop standing
+  treetop standing hot --output json`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := f.connect()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			list, err := c.StandingQuestions(cmd.Context())
+			if err != nil {
+				return err
+			} else if len(args) == 0 {
+				return printStandingQuestions(cmd.OutOrStdout(), f.output, list)
+			}
+			i := slices.IndexFunc(list, func(q client.StandingQuestion) bool { return q.Name == args[0] })
+			if i < 0 {
+				return usagef("there is no standing question %q: 'treetop standing' lists them", args[0])
+			}
+			answer, err := c.StandingAnswer(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			top := topCommand{askingFlags: f}
+			return top.finish(cmd, describeQuery(list[i].Query), answer, time.Now())
+		},
+	}
+	f.registerOutput(cmd)
+	return cmd
+}
+
+func printStandingQuestions(out io.Writer, output outputFormat, list []client.StandingQuestion) error {
+	switch output {
+	case outputJSON:
+		return display.JSON(out, map[string]any{"questions": list}, true)
+	case outputCSV:
+		return display.CSV(out, display.StandingRows(list))
+	}
+	_, err := io.WriteString(out, pageFor(out).StandingQuestions(list))
+	return err
+}
+
+// describeQuery returns as much of a question as a table's title and columns need. The coordinator has checked the query.
+func describeQuery(query string) client.Question {
+	v, _ := url.ParseQuery(query)
+	q := client.Question{Also: v["also"], Prefix: v.Get("prefix"), Where: v["where"]}
+	q.Last, _ = window.ParseLast(v.Get("last"))
+	q.Since, _ = time.Parse(time.RFC3339, v.Get("since"))
+	return q
+}

@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/roster"
+)
+
+// nameLabel stands for a branch's own name wherever a label can.
+const nameLabel = "name"
+
+// readSources returns the labels by which an answer is to break down its traffic.
+func (n *Node) readSources(query *httpapi.Query) []string {
+	labels := query.All("sources")
+	current := n.ledger.Roster()
+	known := append([]string{nameLabel}, current.Labels...)
+	for _, label := range labels {
+		// Before the roster is read, the question is refused for that.
+		if !slices.Contains(known, label) && current.Version > 0 {
+			query.Failf("sources must be one of the roster's labels (%s), not %q", strings.Join(known, ", "), label)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(labels)))
+}
+
+// sources adds up the traffic of the branches that answered, for each value of a label, with the largest first.
+func sources(entries *roster.Roster, label string, parts []part, missing []client.Missing) []client.Source {
+	sums := map[string]client.Source{}
+	add := func(branch string, missing int, traffic float64) {
+		value := branch
+		if label != nameLabel {
+			entry, _ := entries.Find(branch)
+			value = entry.Labels[label]
+		}
+		sum := sums[value]
+		sums[value] = client.Source{Value: value, Branches: sum.Branches + 1, Missing: sum.Missing + missing, Traffic: sum.Traffic + traffic}
+	}
+	for _, p := range parts {
+		if !p.missing {
+			add(p.branch, 0, p.traffic)
+		}
+	}
+	for _, m := range missing {
+		add(m.Branch, 1, 0)
+	}
+	return slices.SortedFunc(maps.Values(sums), func(a, b client.Source) int {
+		return cmp.Or(cmp.Compare(b.Traffic, a.Traffic), cmp.Compare(a.Value, b.Value))
+	})
+}

@@ -1,0 +1,169 @@
+package coordinator
+
+// Standing questions. The coordinator asks each of them on a timer and keeps the newest answer.
+// Reading one asks no branch, so neither a slow fleet nor any number of scrapers can affect the other.
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/httpapi"
+)
+
+const (
+	// DefaultStandingEvery is the time between two askings of a standing question.
+	DefaultStandingEvery = time.Minute
+	// maxStandingQuestions bounds what they cost the links, and maxStandingSeries what they cost Prometheus in one scrape.
+	maxStandingQuestions, maxStandingSeries = 32, 10_000
+	// standingAsker is whom they count against, among the tokens and addresses of other askers.
+	standingAsker = "standing questions"
+)
+
+var standingName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
+
+type standingQuestion struct {
+	name, query string
+	state       atomic.Pointer[standingState]
+}
+
+// A standingState is what the askings of a standing question have come to. It never changes.
+type standingState struct {
+	// answer is the newest, or nil. Its snapshots were asked for at asked.
+	answer *engine.Answer
+	asked  time.Time
+	// failure says why the last asking gave no answer, or is nil.
+	failure error
+}
+
+// readStandingFile reads one question from each line: a name, and a query string of GET /v1/top.
+func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
+	path := n.config.StandingFile
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("--standing: %w", err)
+	}
+	series := 0
+	for i, line := range strings.Split(string(text), "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		fail := func(format string, args ...any) error {
+			return fmt.Errorf("%s, line %d: %s", path, i+1, fmt.Sprintf(format, args...))
+		}
+		if len(fields) != 2 || !standingName.MatchString(fields[0]) {
+			return nil, fail("write a name of letters, digits, _ and -, and then a question with no spaces, as in: hot by=requests&last=15m&k=10")
+		}
+		s := &standingQuestion{name: fields[0], query: fields[1]}
+		if slices.ContainsFunc(questions, func(other *standingQuestion) bool { return other.name == s.name }) {
+			return nil, fail("the name %s is taken", s.name)
+		}
+		q, err := n.readStanding(s)
+		if err != nil {
+			return nil, fail("%v", err)
+		}
+		s.state.Store(&standingState{})
+		questions, series = append(questions, s), series+mostSeries(q)
+		if len(questions) > maxStandingQuestions || series > maxStandingSeries {
+			return nil, fail("there may be %d questions with %d series in all, and these %d can have %d: ask fewer, or lower k or also",
+				maxStandingQuestions, maxStandingSeries, len(questions), series)
+		}
+	}
+	return questions, nil
+}
+
+// readStanding returns the question as of now, since its window may slide.
+func (n *Node) readStanding(s *standingQuestion) (*question, error) {
+	q, err := n.readTop(httpapi.ParseQuery(&http.Request{URL: &url.URL{RawQuery: s.query}}))
+	q.Asker = standingAsker
+	return q, err
+}
+
+// askStanding asks the standing questions until ctx ends. They take turns, spread evenly over the time between askings.
+func (n *Node) askStanding(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	every := n.config.StandingEvery
+	for i, s := range n.standing {
+		asking.Go(func() {
+			// The first answers are wanted at once, so it is the second asking that waits for its turn.
+			next := time.Now().Add(every * time.Duration(i) / time.Duration(len(n.standing)))
+			for ctx.Err() == nil {
+				n.refresh(ctx, s)
+				next = next.Add(every * (1 + max(0, time.Since(next))/every))
+				select {
+				case <-ctx.Done():
+				case <-time.After(time.Until(next)):
+				}
+			}
+		})
+	}
+}
+
+// refresh asks a standing question once. If that fails, the last answer stays and grows older.
+func (n *Node) refresh(ctx context.Context, s *standingQuestion) {
+	old, asked := s.state.Load(), time.Now()
+	q, err := n.readStanding(s)
+	var answer *engine.Answer
+	if err == nil {
+		answer, err = n.top(ctx, q)
+	}
+	if err == nil {
+		s.state.Store(&standingState{answer: answer, asked: asked.Add(-seconds(answer.AgeSeconds))})
+		return
+	}
+	if old.failure == nil && ctx.Err() == nil {
+		n.log.Warn("a standing question has no new answer", "question", s.name, "error", err)
+	}
+	s.state.Store(&standingState{answer: old.answer, asked: old.asked, failure: err})
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func (n *Node) serveStandingQuestions(w http.ResponseWriter, _ *http.Request) error {
+	list := []client.StandingQuestion{}
+	for _, s := range n.standing {
+		state, entry := s.state.Load(), client.StandingQuestion{Name: s.name, Query: s.query}
+		if state.answer != nil {
+			entry.Status, entry.AgeSeconds = state.answer.Status, new(time.Since(state.asked).Seconds())
+		}
+		if state.failure != nil {
+			entry.Error = state.failure.Error()
+		}
+		list = append(list, entry)
+	}
+	return httpapi.WriteJSON(w, map[string]any{"questions": list})
+}
+
+func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("name")
+	i := slices.IndexFunc(n.standing, func(s *standingQuestion) bool { return s.name == name })
+	if i < 0 {
+		return httpapi.Problemf(http.StatusNotFound, "this coordinator has no standing question %q: add it to the file that --standing names", name)
+	}
+	state := n.standing[i].state.Load()
+	switch {
+	case state.answer == nil && state.failure != nil:
+		return httpapi.Laterf(http.StatusServiceUnavailable, "%s has no answer yet: %v", name, state.failure)
+	case state.answer == nil:
+		return httpapi.Laterf(http.StatusServiceUnavailable, "%s has no answer yet: ask again in a moment", name)
+	}
+	aged := *state.answer
+	aged.Answer = new(*state.answer.Answer)
+	aged.AgeSeconds = time.Since(state.asked).Seconds()
+	return httpapi.AppendJSON(w, aged.AppendJSON)
+}

@@ -1,0 +1,112 @@
+package coordinator
+
+import (
+	"math"
+	"math/big"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/fernway/treetop/client"
+)
+
+func standingDesc(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("treetop_standing_"+name, help, append([]string{"question"}, labels...), nil)
+}
+
+var (
+	upDesc       = standingDesc("up", "1 if the last asking gave an answer. If not, the other series are those of an earlier one, or absent.")
+	ageDesc      = standingDesc("age_seconds", "How long ago the answer's snapshots were asked for.")
+	exactDesc    = standingDesc("exact", "1 if the answer is exact, and 0 if it is incomplete.")
+	missingDesc  = standingDesc("missing_branches", "Branches that are missing from the answer.")
+	unlistedDesc = standingDesc("unlisted_upper", "The most that a key which is not listed can have. +Inf means unbounded.")
+	trafficDesc  = standingDesc("traffic", "The sum over every selected key, to about seven digits.")
+	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
+
+	rankDesc         = standingDesc("rank", "A listed key's place, from 1.", "key")
+	certainDesc      = standingDesc("certain", "1 if the key is proven to be in the top k.", "key")
+	hitRatioDesc     = standingDesc("hit_ratio", "The share of the key's requests that were not misses, where that is known.", "key")
+	byteHitRatioDesc = standingDesc("byte_hit_ratio", "The share of the key's bytes that were saved, where that is known.", "key")
+	lowerDesc        = standingDesc("lower", "The least that the key has of a counter. In an exact answer it is the total.", "key", "counter")
+	upperDesc        = standingDesc("upper", "The most that the key has of a counter. +Inf means unbounded.", "key", "counter")
+)
+
+// mostSeries returns how many series a question can have in one scrape.
+func mostSeries(q *question) int {
+	const ofQuestion, ofKey = 6, 4
+	counters := q.Also.With(q.Selection.Counter).Len()
+	return ofQuestion + counters + q.K*(ofKey+2*counters)
+}
+
+// standingMetrics serves the newest answers. They have a page of their own, since their
+// keys come and go: an operator may want to keep them for less long than the coordinator's health.
+func (n *Node) standingMetrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		for _, s := range n.standing {
+			s.collect(metrics)
+		}
+	}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func (s *standingQuestion) collect(metrics chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
+		metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value, append([]string{s.name}, labels...)...)
+		if err != nil {
+			metric = prometheus.NewInvalidMetric(desc, err)
+		}
+		metrics <- metric
+	}
+	state := s.state.Load()
+	a := state.answer
+	gauge(upDesc, oneIf(a != nil && state.failure == nil))
+	if a == nil {
+		return
+	}
+	gauge(ageDesc, time.Since(state.asked).Seconds())
+	gauge(exactDesc, oneIf(a.Status == client.Exact))
+	gauge(missingDesc, float64(len(a.Missing)))
+	gauge(unlistedDesc, atMost(a.UnlistedUpper))
+	gauge(trafficDesc, a.AllTraffic)
+	for counter, partial := range a.PartlyCounted {
+		gauge(partlyDesc, float64(partial.Branches), counter)
+	}
+	for _, it := range a.Items {
+		gauge(rankDesc, float64(it.Rank), it.Key)
+		gauge(certainDesc, oneIf(it.Certain), it.Key)
+		if it.HitRatio != nil {
+			gauge(hitRatioDesc, *it.HitRatio, it.Key)
+		}
+		if it.ByteHitRatio != nil {
+			gauge(byteHitRatioDesc, *it.ByteHitRatio, it.Key)
+		}
+		for counter, b := range boundsOf(a.By, it) {
+			gauge(lowerDesc, toFloat(b.Lower, big.ToNegativeInf), it.Key, counter)
+			gauge(upperDesc, atMost(b.Upper), it.Key, counter)
+		}
+	}
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func atMost(upper *client.Count) float64 {
+	if upper == nil {
+		return math.Inf(1)
+	}
+	return toFloat(*upper, big.ToPositiveInf)
+}
+
+// toFloat rounds a count in one direction, so that a bound above 2^53 is still a bound.
+func toFloat(n client.Count, mode big.RoundingMode) float64 {
+	const float64Digits = 53
+	rounded, _ := new(big.Float).SetPrec(float64Digits).SetMode(mode).SetUint64(uint64(n)).Float64()
+	return rounded
+}

@@ -1,0 +1,89 @@
+package display
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fernway/treetop/client"
+)
+
+// barCells is the length of the longest bar of a history.
+const barCells = 24
+
+// HistoryCounters returns the names of a history's counters, sorted.
+func HistoryCounters(h *client.History) []string {
+	if len(h.Points) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(h.Points[0].Lower))
+}
+
+// History writes a line for each period, with a bar for the counter by.
+func (p Page) History(where []string, by string, h *client.History) string {
+	counters := HistoryCounters(h)
+	title, style := fmt.Sprintf("%s, %s by %s%s", h.Key, by, h.Period, p.scope(client.Question{Where: where}, nil, nil)), good
+	if h.Status != client.Exact {
+		title, style = "INCOMPLETE: "+title, warning
+	}
+	var largest client.Count
+	for _, point := range h.Points {
+		largest = max(largest, point.Lower[by])
+	}
+	var rows [][]string
+	for _, point := range h.Points {
+		row := []string{moment(point.Since, p.Now)}
+		for _, counter := range counters {
+			bounds := client.Bounds{Lower: point.Lower[counter]}
+			if point.Status == client.Exact {
+				bounds = exactly(bounds.Lower)
+			}
+			row = append(row, figure(counter, bounds, point.Coverage))
+		}
+		var bar string
+		if n := point.Lower[by]; n > 0 {
+			bar = strings.Repeat("█", max(1, int(barCells*float64(n)/float64(largest))))
+		}
+		rows = append(rows, append(row, bar))
+	}
+	header := strings.Split(strings.ToUpper("from\t"+strings.Join(counters, "\t")+"\t"), "\t")
+	return p.paragraph(bold, title) + "\n" + p.table("l"+strings.Repeat("r", len(counters)), header, rows) + "\n" + p.paragraph(style, HistoryVerdict(h))
+}
+
+// HistoryVerdict says how far a history can be trusted.
+func HistoryVerdict(h *client.History) string {
+	var incomplete int
+	partly := map[string]bool{}
+	for _, point := range h.Points {
+		if point.Status != client.Exact {
+			incomplete++
+		}
+		for counter := range point.PartlyCounted {
+			partly[counter] = true
+		}
+	}
+	s := fmt.Sprintf("EXACT: summed over %s.", counted(h.Branches, "branch", "branches"))
+	if h.Status != client.Exact {
+		s = fmt.Sprintf("INCOMPLETE: Branches are missing from %d of %d %ss, whose true totals may be higher.", incomplete, len(h.Points), h.Period)
+	}
+	if len(partly) > 0 {
+		s += fmt.Sprintf(" Not counted in full in some %ss: %s.", h.Period, strings.Join(slices.Sorted(maps.Keys(partly)), ", "))
+	}
+	return s + fmt.Sprintf(" The last %s is still under way.", h.Period)
+}
+
+// HistoryRows returns a history for CSV, header first. The counts of an incomplete row are lower bounds.
+func HistoryRows(h *client.History) [][]string {
+	counters := HistoryCounters(h)
+	rows := [][]string{slices.Concat([]string{"since", "until"}, counters, []string{"status", "missing", "partly_counted"})}
+	for _, point := range h.Points {
+		row := []string{stamp(&point.Since), stamp(&point.Until)}
+		for _, counter := range counters {
+			row = append(row, decimal(new(point.Lower[counter])))
+		}
+		rows = append(rows, append(row, string(point.Status), strconv.Itoa(len(point.Missing)), partlyCounted(point.Coverage)))
+	}
+	return rows
+}

@@ -1,0 +1,45 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/client"
+)
+
+// sourcesShown is how many sources a table shows even if it has fewer keys.
+const sourcesShown = 10
+
+// sources writes, for each label that was asked for, the first limit values by their traffic.
+func (p Page) sources(a *client.Answer, limit int) (s string) {
+	for _, label := range slices.Sorted(maps.Keys(a.Sources)) {
+		all := a.Sources[label]
+		var whole float64
+		for _, source := range all {
+			whole += source.Traffic
+		}
+		var rows [][]string
+		for _, source := range all[:min(limit, len(all))] {
+			// A sum of seven digits beyond 2^63 is only ever shown rounded.
+			bounds, name := client.Bounds{Lower: client.Count(min(source.Traffic, 1<<63))}, cmp.Or(source.Value, "(none)")
+			if source.Missing == 0 {
+				bounds = exactly(bounds.Lower)
+			}
+			switch {
+			case source.Missing > 0:
+				name += fmt.Sprintf(" (%s of %s missing)", grouped(source.Missing), counted(source.Branches, "branch", "branches"))
+			case label != "name":
+				name += fmt.Sprintf(" (%s)", counted(source.Branches, "branch", "branches"))
+			}
+			rows = append(rows, []string{figure(a.By, bounds, a.Coverage), share(source.Traffic, whole), name})
+		}
+		s += "\n" + p.table("rr", []string{"ABOUT", "SHARE", strings.ToUpper(label)}, rows)
+		if len(rows) < len(all) {
+			s += fmt.Sprintf("… and %s more\n", grouped(len(all)-len(rows)))
+		}
+	}
+	return s
+}
