@@ -30,10 +30,13 @@ func TestHandlerServesOnlyItsFiles(t *testing.T) {
 
 func TestAskingByKeyboard(t *testing.T) {
 	p, b := startPretend(t, ""), openTab(t)
-	b.open(p.url)
+	b.open(p.url + "?view=top")
 	b.see("#verdict", "Exact Proven over 2,400 branches in 2 rounds")
-	b.see("#rounds", "2. Ceilings 0.83 s")
+	b.see("#sources", "r00")
 	b.photograph("exact")
+	b.await(`document.querySelector("main").innerText.match(/τ|Candidates|plan/)`, "null")
+	b.click("#rounds summary")
+	b.see("#rounds", "2. Ceilings 0.83 s")
 
 	b.press("/")
 	b.press("/a b" + kb.Tab + "region=r00, region=r,1" + kb.Tab + "2020-01-04T09:17:00Z" + kb.Enter)
@@ -43,11 +46,12 @@ func TestAskingByKeyboard(t *testing.T) {
 		t.Errorf("asked %v", q)
 	}
 
-	// Past two fields and three buttons, the whole table is one stop.
-	b.press(strings.Repeat(kb.Tab, 6) + strings.Repeat(kb.ArrowDown, 5) + kb.Enter)
+	// Past three fields and three buttons, the whole table is one stop.
+	b.press(strings.Repeat(kb.Tab, 7) + strings.Repeat(kb.ArrowDown, 5) + kb.Enter)
 	b.see("#item-key", hostileKeys[3])
 	b.see("#item-body", "By region r00 50 branches")
 	b.see("#item-body", "By branch b0000 r00 270.0 GB")
+	b.see("#item-body .history", "The tallest is")
 	b.photograph("item")
 	shared := b.eval("location.href")
 	b.press(kb.Escape)
@@ -95,6 +99,10 @@ func TestAnIncompleteAnswerCannotPassForExact(t *testing.T) {
 	b.do(chromedp.EmulateViewport(390, 800))
 	b.photograph("phone")
 	b.await("document.documentElement.scrollWidth <= innerWidth", "true")
+	b.await(`document.querySelector("#ranking .name").clientWidth > 0.7 * innerWidth`, "true")
+	b.await(`getComputedStyle(document.querySelector("#ranking .figure"), "::before").content`, "At least")
+	b.eval(`document.querySelector("#ranking-title").scrollIntoView()`)
+	b.photograph("phone-rows")
 }
 
 func TestHostileTextStaysText(t *testing.T) {
@@ -174,7 +182,7 @@ func TestTheLargestFleetWithThousandsMissing(t *testing.T) {
 
 func TestToken(t *testing.T) {
 	p, b := startPretend(t, "sesame"), openTab(t)
-	b.open(p.url)
+	b.open(p.url + "?view=top")
 	b.see("#token", "Access token")
 	b.press("barley" + kb.Enter)
 	b.see("#token", "refused that token")

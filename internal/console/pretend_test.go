@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +34,9 @@ type pretend struct {
 	// release lets the question with the prefix "slow" end.
 	release chan struct{}
 
+	// mood, if set, stands in for the prefix of a question that has none.
+	mood atomic.Value
+
 	mu    sync.Mutex
 	asked []*http.Request
 }
@@ -42,6 +47,7 @@ func startPretend(t *testing.T, token string) *pretend {
 
 func startPretendOf(t *testing.T, token string, branches int, down func(i int) bool) *pretend {
 	p := &pretend{token: token, release: make(chan struct{})}
+	p.mood.Store("")
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range branches {
 		kbps := 128 * math.Pow(2000/128, random.Float64())
@@ -61,10 +67,13 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 	mux := http.NewServeMux()
 	mux.Handle("/", Handler())
 	for path, reply := range map[string]func(*http.Request) any{
-		"top": p.top, "item": p.item, "questions": p.underway,
+		"top": p.top, "item": p.item, "history": p.history, "questions": p.underway,
+		"standing": func(*http.Request) any {
+			return map[string]any{"questions": []client.StandingQuestion{{Name: "hot", Query: "by=requests&last=15m&k=7", Status: client.Exact, AgeSeconds: new(12.0)}}}
+		},
 		"branches": func(*http.Request) any { return client.Branches{Branches: p.branches} },
 		"fleet": func(*http.Request) any {
-			return client.Fleet{Counters: []string{"requests", "bytes_saved"}, HourSeconds: 3600, StepSeconds: 300, Labels: map[string][]string{"region": {"r00", "r01"}}}
+			return client.Fleet{Counters: []string{"requests", "bytes_saved", "misses"}, HourSeconds: 3600, StepSeconds: 300, Labels: map[string][]string{"region": {"r00", "r01"}}}
 		},
 	} {
 		mux.HandleFunc("/v1/"+path, func(w http.ResponseWriter, r *http.Request) {
@@ -114,8 +123,24 @@ func (p *pretend) top(r *http.Request) any {
 	if since, err := time.Parse(time.RFC3339, q.Get("since")); err == nil {
 		a.Since = &since
 	}
+	if last, err := time.ParseDuration(q.Get("last")); err == nil {
+		a.Since = new(time.Now().Add(-last).Truncate(time.Hour))
+	}
+	// There are a million bytes saved to a request, and ten requests to a miss.
+	unit := map[string]float64{"bytes_saved": 1, "requests": 1e6, "misses": 1e7}
+	a.AllTraffic /= unit[a.By]
 	var gap client.Count
-	switch q.Get("prefix") {
+	mood := cmp.Or(q.Get("prefix"), p.mood.Load().(string))
+	if mood == "slow" && q.Has("max_age") {
+		mood, a.AgeSeconds = "", 240
+	}
+	switch mood {
+	case "uncounted":
+		never := client.PartialCount{Branches: 3, Never: 3, Examples: []string{"b0001", "b0002", "b0003"}}
+		a.PartlyCounted = map[string]client.PartialCount{"misses": never}
+		if a.By == "misses" {
+			k, a.AllTraffic = 0, 0
+		}
 	case "refused":
 		return client.Problem{Status: http.StatusBadRequest, Detail: "no branch matches <b>that</b>"}
 	case "busy":
@@ -128,7 +153,7 @@ func (p *pretend) top(r *http.Request) any {
 		case <-r.Context().Done():
 		}
 	case "bounded", "unbounded":
-		a.Status, gap, a.UncountedEstimate = client.Incomplete, 5e10, new(0.0021)
+		a.Status, gap, a.UncountedEstimate = client.Incomplete, client.Count(5e10/unit[a.By]), new(0.0021)
 		for _, b := range p.branches {
 			if b.State == client.StateDown {
 				a.Missing = append(a.Missing, client.Missing{Branch: b.Name, Reason: client.Unreachable, LastContact: b.LastContact, SnapshotAgeSeconds: new(330.0)})
@@ -136,13 +161,13 @@ func (p *pretend) top(r *http.Request) any {
 		}
 	}
 	upper := func(n client.Count) *client.Count {
-		if q.Get("prefix") == "unbounded" {
+		if mood == "unbounded" {
 			return nil
 		}
 		return new(n + gap)
 	}
-	value := func(i int) client.Count { return client.Count(2.4e12 / math.Pow(float64(i+1), 0.7)) }
-	a.UnlistedUpper = upper(value(k))
+	value := func(i int) client.Count { return client.Count(2.4e12 / unit[a.By] / math.Pow(float64(i+1), 0.7)) }
+	a.UnlistedUpper, a.Items, a.Sources = upper(value(k)), []client.Item{}, p.sources(a.AllTraffic)
 	for i := range k {
 		item := client.Item{Rank: i + 1, Key: fmt.Sprintf("/video/training/module-%d.mp4", 37*i%1000), Lower: value(i), Upper: upper(value(i))}
 		item.Certain = a.UnlistedUpper != nil && item.Lower > *a.UnlistedUpper
@@ -151,6 +176,17 @@ func (p *pretend) top(r *http.Request) any {
 		}
 		if i >= 2 && i-2 < len(hostileKeys) {
 			item.Key = hostileKeys[i-2]
+		}
+		item.Also = map[string]client.Bounds{}
+		for _, counter := range q["also"] {
+			n := client.Count(float64(item.Lower) * unit[a.By] / unit[counter])
+			if mood == "uncounted" && counter == "misses" {
+				n = 0
+			}
+			item.Also[counter] = client.Bounds{Lower: n, Upper: &n}
+		}
+		if q.Has("also") && mood != "uncounted" {
+			item.HitRatio = new(0.9)
 		}
 		a.Items = append(a.Items, item)
 	}
@@ -167,4 +203,35 @@ func (p *pretend) item(r *http.Request) any {
 		a.Lower["bytes_saved"] += 3e6 * n
 	}
 	return a
+}
+
+func (p *pretend) sources(traffic float64) map[string][]client.Source {
+	sources := map[string][]client.Source{}
+	for label, n := range map[string]int{"region": 48, "name": len(p.branches)} {
+		for i, b := range p.branches[:n] {
+			share := 2 * float64(n-i) / float64(n*(n+1))
+			sources[label] = append(sources[label], client.Source{Value: cmp.Or(b.Labels[label], b.Name), Branches: len(p.branches) / n, Traffic: share * traffic})
+		}
+	}
+	return sources
+}
+
+// history has a point that was not counted, and one that lacks a branch.
+func (p *pretend) history(r *http.Request) any {
+	h := client.History{Status: client.Incomplete, Period: client.Period(r.FormValue("period"))}
+	length := map[client.Period]time.Duration{client.Hour: time.Hour, client.Day: 24 * time.Hour}[h.Period]
+	n, _ := strconv.Atoi(r.FormValue("points"))
+	for i := range n {
+		value := client.Count(1e6 * (1.2 + math.Sin(float64(i)/4)))
+		point := client.Point{Status: client.Exact, Since: time.Now().Truncate(length).Add(time.Duration(i+1-n) * length), Missing: []client.Missing{},
+			Lower: map[string]client.Count{"requests": value, "bytes_saved": 1e5 * value, "misses": value / 10}}
+		switch i {
+		case 0:
+			point.Lower["bytes_saved"], point.PartlyCounted = 0, map[string]client.PartialCount{"bytes_saved": {}}
+		case 9:
+			point.Status, point.Missing = client.Incomplete, []client.Missing{{Branch: "b0007", Reason: client.Behind}}
+		}
+		h.Points = append(h.Points, point)
+	}
+	return h
 }

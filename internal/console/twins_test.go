@@ -29,7 +29,7 @@ func (b tab) call(module, function string, now time.Time, args ...any) string {
 
 func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 	b := openTab(t)
-	b.open(startPretend(t, "").url)
+	b.open(startPretend(t, "").url + "?view=top")
 	texts := []string{"", "now", "today", "yesterday", "3h", "2h", "15m", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
 		"2027-03-28T09:10:00+05:45", "2027-03-28T09:00:00Z", "2027-02-30", "25:00", "0s", "-3h", "h", "soon"}
 	for _, name := range []string{"Europe/Oslo", "Asia/Kolkata", "America/St_Johns"} {
@@ -57,7 +57,7 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 
 func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 	b := openTab(t)
-	b.open(startPretend(t, "").url)
+	b.open(startPretend(t, "").url + "?view=top")
 	if _, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "UTC"}); err != nil {
 		t.Fatal(err)
 	}
@@ -105,9 +105,13 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if got, want := "INCOMPLETE: "+b.call("verdict.js", "m.doubts", now, a), display.Verdict(&a, now); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
 		}
+		also := []string{"misses"}[random.IntN(2):]
+		for i := range a.Items {
+			a.Items[i].Also, a.Items[i].HitRatio = map[string]client.Bounds{"misses": {Lower: 7, Upper: a.UnlistedUpper}}, new(random.Float64()/2+0.1)
+		}
 		var file strings.Builder
-		display.CSV(&file, display.TopRows(&a, now))
-		if got := b.call("format.js", "m.csv", now, a); got != file.String() {
+		display.CSV(&file, display.TopRows(&a, now, also...))
+		if got := b.call("format.js", "m.csv", now, a, also); got != file.String() {
 			t.Fatalf("the console exports\n%s\nand the command line\n%s", got, &file)
 		}
 		table := strings.Join(strings.Fields(display.Page{Now: now}.Top(client.Question{}, &a, a.K)), " ")

@@ -5,7 +5,14 @@ import { query } from "./api.js";
 export function read() {
   const given = new URLSearchParams(location.search);
   const texts = (...names) => Object.fromEntries(names.map((name) => [name, given.get(name) ?? ""]));
-  return { ...texts("view", "k", "by", "prefix"), where: given.getAll("where"), ...texts("since", "until", "wait", "key") };
+  const lists = (...names) => Object.fromEntries(names.map((name) => [name, given.getAll(name)]));
+  return { ...texts("view", "period", "k", "by", "prefix"), ...lists("also", "where"), ...texts("last", "since", "until", "wait", "key") };
+}
+
+// viewOf returns the view that an address shows. One that has a question and no view means that question.
+export function viewOf({ view, period, ...question }) {
+  if (["overview", "top", "fleet"].includes(view)) return view;
+  return query(question).size > 0 ? "top" : "overview";
 }
 
 export const link = (changes) => `?${query({ ...read(), ...changes })}`;

@@ -3,7 +3,7 @@ import { grouped, safe } from "./format.js";
 
 export const byId = (id) => document.getElementById(id);
 
-const nodes = (children) => children.flat().filter(Boolean).map((child) => (child instanceof Node ? child : safe(child)));
+const nodes = (children) => children.flat(Infinity).filter(Boolean).map((child) => (child instanceof Node ? child : safe(child)));
 
 // el("td.number.soft", "42") makes an element. Strings become text, with
 // anything invisible spelt out, and children that are null or false are skipped.

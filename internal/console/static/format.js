@@ -12,6 +12,8 @@ export const counted = (n, one, many) => `${grouped(n)} ${n === 1 ? one : many}`
 
 export const words = (name) => name.replaceAll("_", " ");
 
+export const sentence = (text) => text.replace(/^./, (first) => first.toUpperCase());
+
 // amount writes a counter's value. Pass "down" for a lower bound and "up" for an upper one.
 export const amount = (counter, n, rounding) => (counter.includes("bytes") ? size(n, rounding) : grouped(n));
 
@@ -21,6 +23,14 @@ export function figure(counter, { lower, upper }, { partly_counted }) {
   const partly = Object.hasOwn(partly_counted ?? {}, counter);
   if (partly && BigInt(lower) === 0n) return "unknown";
   return partly || upper !== lower ? `≥ ${amount(counter, lower, "down")}` : amount(counter, lower);
+}
+
+// trafficFigure is figure for a sum over all selected keys, of which only the first seven digits are known.
+export function trafficFigure(sum, whole, answer) {
+  const lower = BigInt(Math.round(sum));
+  const short = sum.toLocaleString("en-US", { notation: "compact", compactDisplay: "long", maximumSignificantDigits: 4, roundingMode: whole ? "halfExpand" : "trunc" });
+  const text = figure(answer.by, { lower, upper: whole ? lower : null }, answer);
+  return sum < 1e7 ? text : text.replace(grouped(lower), short);
 }
 
 export function size(count, rounding = "nearest") {
@@ -61,20 +71,23 @@ export function moment(text) {
 }
 
 // windowUsed describes the window that an answer says it covers.
-export function windowUsed({ kept_since, since = kept_since, until }, askedSince) {
-  const kept = since && !askedSince ? " (all that is kept)" : "";
+export function windowUsed({ kept_since, since = kept_since, until }, question) {
+  const kept = since && !question.since && !question.last ? " (all that is kept)" : "";
   if (since && until) return `from ${moment(since)} to ${moment(until)}${kept}`;
   if (since) return `since ${moment(since)}${kept}`;
   return until ? `until ${moment(until)}` : "all time";
 }
 
 // csv gives the same file as `treetop top --output csv`.
-export function csv(answer, askedAt) {
+export function csv(answer, also, askedAt) {
   const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
   const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt), Object.keys(answer.partly_counted ?? {}).sort().join(" ")];
-  const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about]);
-  if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about]);
-  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted"]);
+  const ratios = also.length > 0 ? ["hit_ratio", "byte_hit_ratio"] : [];
+  const more = [...also.flatMap((counter) => [`${counter}_lower`, `${counter}_upper`]), ...ratios];
+  const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
+    ...also.flatMap((counter) => [item.also[counter].lower, item.also[counter].upper]), ...ratios.map((ratio) => item[ratio])]);
+  if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
+  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", ...more]);
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

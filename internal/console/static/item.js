@@ -1,6 +1,7 @@
 // The drawer that shows where one key's counts come from.
 import * as address from "./address.js";
 import { get } from "./api.js";
+import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, paged, tally } from "./dom.js";
 import { amount, counted, figure, share, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
@@ -20,13 +21,13 @@ export async function showItem(key, question, scope, signal) {
   fill(byId("item-body"), banner("waiting", "Asking", "Waiting for the branches…"));
   if (!dialog.open) dialog.showModal();
   try {
-    fill(byId("item-body"), describe(await get("item", { key, ...scope }, signal), question));
+    fill(byId("item-body"), describe(await get("item", { key, ...scope }, signal), question, signal));
   } catch (error) {
     if (!signal.aborted) fill(byId("item-body"), banner("problem", "No answer", error.message));
   }
 }
 
-function describe(answer, question) {
+function describe(answer, question, signal) {
   const { holders, missing, lower } = answer;
   const exact = answer.status === "exact";
   const covered = new Set([...Object.keys(answer.snapshots), ...missing.map((m) => m.branch)]).size;
@@ -34,12 +35,13 @@ function describe(answer, question) {
   const group = labels.includes("region") ? "region" : labels[0];
   const groupOf = (h) => h.labels?.[group] || "(none)";
   return [
-    el("p.note", `Counted at ${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question.since)}`),
+    el("p.note", `Counted at ${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),
     exact
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, at fresh snapshots.`)
       : banner("incomplete", "Incomplete", `${whoIsMissing(missing, covered)} Their counts are left out, so the true totals may be higher.`),
     caveat(coverageNotes(answer, covered)),
     el("div.tallies", Object.entries(lower).map(([counter, n]) => tally(words(counter), figure(counter, { lower: n, upper: exact ? n : null }, answer)))),
+    historySection(answer.key, question, signal),
     group && breakdown(group, answer, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
     holders.length > 0 && breakdown("branch", answer, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
   ];

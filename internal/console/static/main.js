@@ -3,6 +3,7 @@ import * as address from "./address.js";
 import { askForToken, get } from "./api.js";
 import { byId, fill } from "./dom.js";
 import { showFleet } from "./fleet.js";
+import { showOverview } from "./overview.js";
 import { showTop } from "./top.js";
 
 function setTheme(theme) {
@@ -23,9 +24,9 @@ async function show() {
   leave.abort();
   const { signal } = (leave = new AbortController());
   const state = address.read();
-  const view = state.view === "fleet" ? "fleet" : "top";
+  const view = address.viewOf(state);
   byId("problem").hidden = true;
-  for (const name of ["top", "fleet"]) {
+  for (const name of ["overview", "top", "fleet"]) {
     byId(`${name}-view`).hidden = name !== view || !fleet;
     byId(`to-${name}`).ariaCurrent = name === view ? "page" : null;
   }
@@ -38,11 +39,11 @@ async function show() {
   if (signal.aborted) return;
   byId(`${view}-view`).hidden = false;
   if (view === "fleet") showFleet(fleet, signal);
+  else if (view === "overview") showOverview(fleet, state, signal);
   else showTop(fleet, state, signal);
 }
 
-byId("to-top").onclick = (event) => address.follow(event, { view: "", key: "" });
-byId("to-fleet").onclick = (event) => address.follow(event, { view: "fleet", key: "" });
+for (const view of ["overview", "top", "fleet"]) byId(`to-${view}`).onclick = (event) => address.follow(event, { view, key: "" });
 byId("token-open").onclick = async () => (await askForToken()) && show();
 addEventListener("popstate", show);
 addEventListener("keydown", (event) => {

@@ -1,7 +1,7 @@
 // The ranked bars. Solid is what a key is known to have; hatched is what it may have.
 import * as address from "./address.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, styled } from "./dom.js";
-import { amount, grouped, safe, share, windowUsed, words } from "./format.js";
+import { amount, figure, grouped, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
 
 const rowsPerPage = 200;
@@ -15,46 +15,84 @@ export function bar(lower, upper, scale) {
 }
 
 // keyLink lets a long key lose its middle, since both ends of a URL tell more.
-function keyLink(key, first) {
+function keyLink(key, href, first) {
   const letters = [...key];
   const parts = [letters.slice(0, -keyTail), letters.slice(-keyTail)].map((part) => el("span", part.join("")));
-  return set(el("a.key", parts), { href: address.link({ key }), title: safe(key), ariaLabel: safe(key), tabIndex: first ? 0 : -1 });
+  return set(el("a.key", parts), { href, title: safe(key), ariaLabel: safe(key), tabIndex: first ? 0 : -1 });
+}
+
+const ratios = [
+  { title: "Hit ratio", field: "hit_ratio", counters: ["requests", "misses"] },
+  { title: "Byte hit ratio", field: "byte_hit_ratio", counters: ["bytes_saved", "bytes_missed"] },
+];
+
+// figureColumns returns the columns after the key and its bar. A brief table keeps only the bounds and the ratios.
+function figureColumns({ also }, answer, brief) {
+  const { by } = answer;
+  const exact = answer.status === "exact";
+  const soft = (text) => el("span.soft", text);
+  const atMost = (upper) => (upper === null ? soft("unbounded") : amount(by, upper, "up"));
+  const others = [...new Set(also)].filter((counter) => counter !== by);
+  const asked = [by, ...others];
+  return [
+    exact && { title: brief ? sentence(words(by)) : "Total", of: (item) => amount(by, item.lower), rest: (upper) => `≤ ${atMost(upper)}` },
+    !exact && { title: "At least", of: (item) => amount(by, item.lower, "down") },
+    !exact && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
+    !brief && { title: "Share", of: (item) => soft(share(item.lower, answer.all_traffic)) },
+    !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, item.also[counter], answer) })),
+    ratios.filter((r) => r.counters.every((counter) => asked.includes(counter)))
+      .map(({ title, field }) => ({ title, of: (item) => (item[field] === undefined ? soft("unknown") : share(item[field], 1)) })),
+    !exact && { title: `In top ${grouped(answer.k)}`, of: (item) => (item.certain ? soft("certain") : el("span.tag", "unsure")) },
+  ].flat().filter(Boolean);
+}
+
+// drawRanking fills a table. Its rows link to the address with some changes, and with their keys open.
+function drawRanking(table, more, question, answer, { brief, changes }) {
+  const { items, unlisted_upper: rest } = answer;
+  const columns = figureColumns(question, answer, brief);
+  // A narrow screen has no room for the header, so each figure carries its column's title.
+  const cell = ({ title }, content) => {
+    const td = el("td.number.figure", content);
+    if (content) td.dataset.title = title;
+    return td;
+  };
+  // Unbounded bars need room in which to fade out.
+  const scale = Math.max(...items.map((item) => Number(item.upper ?? 1.15 * item.lower)), Number(rest));
+  const row = (item) => {
+    const target = { ...changes, key: item.key };
+    return set(el("tr",
+      el("td.number.soft.rank", String(item.rank)),
+      el("td.name", keyLink(item.key, address.link(target), item === items[0])),
+      !brief && el("td.plot", bar(item.lower, item.upper, scale)),
+      columns.map((column) => cell(column, column.of(item))),
+    ), { onclick: (event) => address.follow(event, target) });
+  };
+  const body = paged(el("tbody"), more, items, row, rowsPerPage);
+  if (items.length === 0) return fill(table, fill(body, el("tr", el("td.empty", whyEmpty(question, answer)))));
+
+  const head = el("thead", el("tr", el("th.number", "#"), el("th", "Key"), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
+  const restBar = bar(0, rest, scale);
+  restBar.classList.add("rest");
+  const foot = !brief && rest !== "0" && el("tfoot", el("tr.soft",
+    el("td.rank"), el("td.name", "Any other key"), el("td.plot", restBar), columns.map((column) => cell(column, column.rest?.(rest)))));
+  return fill(table, head, body, foot);
+}
+
+// rankingTable returns a brief table for the overview.
+export function rankingTable(question, answer, changes) {
+  const table = el("table.ranking.brief");
+  arrowKeys(table, "a");
+  return drawRanking(table, el("footer", el("button")), question, answer, { brief: true, changes });
 }
 
 export function showRanking(question, answer) {
-  const { by, items, unlisted_upper: rest } = answer;
-  const exact = answer.status === "exact";
-  fill(byId("ranking-title"), `Top ${grouped(answer.k)} by ${words(by)}`);
+  fill(byId("ranking-title"), `Top ${grouped(answer.k)} by ${words(answer.by)}`);
   fill(byId("ranking-scope"), [
     question.prefix ? `Keys under ${question.prefix}` : "All keys",
     question.where.join(", ") || "all branches",
-    windowUsed(answer, question.since),
+    windowUsed(answer, question),
   ].join(" · "));
-
-  // Unbounded bars need room in which to fade out.
-  const scale = Math.max(...items.map((item) => Number(item.upper ?? 1.15 * item.lower)), Number(rest));
-  const atMost = (upper) => el("td.number", upper === null ? el("span.soft", "unbounded") : amount(by, upper, "up"));
-  const row = (item) => set(el("tr",
-    el("td.number.soft", String(item.rank)),
-    el("td.name", keyLink(item.key, item === items[0])),
-    el("td.plot", bar(item.lower, item.upper, scale)),
-    el("td.number", amount(by, item.lower, exact ? "nearest" : "down")),
-    !exact && atMost(item.upper),
-    el("td.number.soft.share", share(item.lower, answer.all_traffic)),
-    !exact && el("td", item.certain ? el("span.soft", "certain") : el("span.tag", "unsure")),
-  ), { onclick: (event) => address.follow(event, { key: item.key }) });
-
-  const head = el("thead", el("tr",
-    el("th.number", "#"), el("th", "Key"), el("th.plot"), el("th.number", exact ? "Total" : "At least"),
-    !exact && el("th.number", "At most"), el("th.number.share", "Share"), !exact && el("th", `In top ${grouped(answer.k)}`)));
-  const restBar = bar(0, rest, scale);
-  restBar.classList.add("rest");
-  const foot = rest !== "0" && el("tfoot", el("tr.soft",
-    el("td"), el("td", "Any other key"), el("td.plot", restBar),
-    exact ? el("td.number", `≤ ${amount(by, rest, "up")}`) : [el("td"), atMost(rest)], el("td.share"), !exact && el("td")));
-  const body = paged(el("tbody"), byId("ranking-more"), items, row, rowsPerPage);
-  if (items.length === 0) body.append(el("tr", set(el("td.empty", whyEmpty(question, answer)), { colSpan: 7 })));
-  fill(byId("ranking"), head, body, foot);
+  drawRanking(byId("ranking"), byId("ranking-more"), question, answer, {});
 }
 
 arrowKeys(byId("ranking"), "a");

@@ -1,6 +1,6 @@
 // The cards beside the ranking: the question's rounds on one time axis, and who is missing.
 import { byId, el, fill, paged, percent, set, styled } from "./dom.js";
-import { age, amount, counted, grouped, safe, size } from "./format.js";
+import { age, amount, counted, grouped, safe, sentence, size } from "./format.js";
 import { absence, longestSilentFirst } from "./verdict.js";
 
 const missingPerPage = 200;
@@ -11,7 +11,7 @@ export function showRounds({ by, explain }) {
   const span = Math.max(explain.seconds, ...explain.rounds.map((r) => r.start_seconds + r.seconds));
   const fact = (name, value) => (value ? [el("dt", name), el("dd", value)] : []);
   const rounds = explain.rounds.map((r, i) => el("li",
-    el("h3", el("span", `${i + 1}. ${r.purpose.replace(/^./, (first) => first.toUpperCase())}`), el("span.number", `${r.seconds.toFixed(2)} s`)),
+    el("h3", el("span", `${i + 1}. ${sentence(r.purpose)}`), el("span.number", `${r.seconds.toFixed(2)} s`)),
     el("div.track", styled(el("div"), { "margin-left": percent(r.start_seconds, span), width: percent(r.seconds, span) })),
     el("dl.facts",
       fact("Replies", `${grouped(r.answered)} of ${grouped(r.asked)}`),
@@ -22,9 +22,8 @@ export function showRounds({ by, explain }) {
       fact("Survivors", r.survivors && grouped(r.survivors)),
       fact("Waited for", r.waited_for))));
   fill(byId("rounds"),
-    el("header", el("div",
-      el("h2", `${counted(rounds.length, "round", "rounds")} in ${explain.seconds.toFixed(2)} s`),
-      el("p.note", `${explain.familiar ? "Familiar" : "First-time"} question, ${explain.plan} plan`))),
+    el("summary", el("h2", "Explain"), el("span.note", `${counted(rounds.length, "round", "rounds")} in ${explain.seconds.toFixed(2)} s`)),
+    el("p.note", `${explain.familiar ? "Familiar" : "First-time"} question, ${explain.plan} plan`),
     el("ol.rounds", rounds));
 }
 

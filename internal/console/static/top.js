@@ -6,17 +6,18 @@ import { age, counted, csv, grouped, size, words } from "./format.js";
 import { showItem } from "./item.js";
 import { showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
+import { groupLabel, showSources } from "./sources.js";
 import { coverageNotes, doubts } from "./verdict.js";
 import { resolve } from "./window.js";
 
 const form = byId("question");
-const fields = ["k", "by", "prefix", "since", "until", "wait"];
+const fields = ["k", "by", "prefix", "last", "since", "until", "wait"];
 
 // The question last put, kept so that opening a row or the fleet does not ask it again.
 let current;
 
 export function showTop(fleet, state, signal) {
-  const { view, key, ...question } = state;
+  const { view, period, key, ...question } = state;
   question.k ||= "100";
   question.by ||= fleet.counters.includes("bytes_saved") ? "bytes_saved" : fleet.counters[0];
   document.title = `Top ${question.k} by ${words(question.by)} · Treetop`;
@@ -38,6 +39,10 @@ export function showTop(fleet, state, signal) {
 function fillForm(fleet, question) {
   fill(form.elements.by, fleet.counters.map((counter) => option(counter, words(counter))));
   fill(byId("labels"), Object.entries(fleet.labels).flatMap(([label, values]) => values.slice(0, 200).map((value) => option(`${label}=${value}`))));
+  const choices = new Map([["", "Nothing"], [fleet.counters.join(), "Every counter"], ...fleet.counters.map((counter) => [counter, words(counter)])]);
+  if (!choices.has(question.also.join())) choices.set(question.also.join(), words(question.also.join(", ")));
+  fill(form.elements.also, [...choices].map(([value, text]) => option(value, text)));
+  form.elements.also.value = question.also.join();
   for (const name of fields) form.elements[name].value = question[name];
   form.elements.where.value = question.where.join(", ");
 }
@@ -47,14 +52,14 @@ function submit(changes) {
   const key = "fromElsewhere" in document.body.dataset ? address.read().key : "";
   delete document.body.dataset.fromElsewhere;
   if (current) current.id = null;
-  address.go({ ...changes, key });
+  address.go({ ...changes, view: "top", key });
 }
 
 form.onsubmit = (event) => {
   event.preventDefault();
   const text = (name) => (name === "prefix" ? form.elements[name].value : form.elements[name].value.trim());
   // A comma ends a value only if another label follows, so a value may hold one.
-  submit({ ...Object.fromEntries(fields.map((name) => [name, text(name)])), where: text("where").split(/\s*,\s*(?=[^,]*=|$)/) });
+  submit({ ...Object.fromEntries(fields.map((name) => [name, text(name)])), also: text("also").split(","), where: text("where").split(/\s*,\s*(?=[^,]*=|$)/) });
 };
 
 // ask sets asking.scope, which an item's question shares, before it first waits.
@@ -67,8 +72,8 @@ async function ask(fleet, question, asking) {
   byId("answer").ariaBusy = "true";
   followProgress(tag, AbortSignal.any([signal, answered.signal]));
   try {
-    asking.scope = { where: question.where, wait: question.wait, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
-    const answer = await get("top", { ...question, ...asking.scope, explain: "true", tag }, signal);
+    asking.scope = { where: question.where, wait: question.wait, last: question.last, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
+    const answer = await get("top", { ...question, ...asking.scope, sources: [groupLabel(fleet), "name"], explain: "true", tag }, signal);
     showAnswer(question, answer, askedAt);
   } catch (error) {
     if (signal.aborted) return;
@@ -107,12 +112,13 @@ function showAnswer(question, answer, askedAt) {
   }
   fill(byId("verdict"), verdict, caveat(coverageNotes(answer, answer.branches)));
   showRanking(question, answer);
+  showSources(byId("sources"), question, answer);
   showRounds(answer);
   showMissing(answer);
   byId("answer").hidden = false;
   byId("export").onclick = () => {
     // Without the byte order mark, some spreadsheets misread UTF-8.
-    const href = URL.createObjectURL(new Blob(["\ufeff", csv(answer, askedAt)], { type: "text/csv" }));
+    const href = URL.createObjectURL(new Blob(["\ufeff", csv(answer, question.also, askedAt)], { type: "text/csv" }));
     set(el("a"), { href, download: `top-${answer.k}-${answer.by}-${answer.status}.csv` }).click();
     URL.revokeObjectURL(href);
   };

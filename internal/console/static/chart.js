@@ -1,0 +1,56 @@
+// One key's history, as a column for each hour or day.
+import { get } from "./api.js";
+import { arrowKeys, banner, el, fill, percent, set, styled } from "./dom.js";
+import { amount, figure, moment, safe, words } from "./format.js";
+
+const periods = { hour: "By hour", day: "By day" };
+const points = { hour: "24", day: "14" };
+
+// historySection returns a section that fetches the history, and again when the reader picks the other period.
+export function historySection(key, { by, where, wait }, signal) {
+  const body = el("div.history");
+  const buttons = Object.entries(periods).map(([period, text]) => set(el("button.quiet", text), { value: period, onclick: () => show(period) }));
+  let leave = new AbortController();
+  async function show(period) {
+    leave.abort();
+    leave = new AbortController();
+    const asking = AbortSignal.any([signal, leave.signal]);
+    for (const button of buttons) button.ariaPressed = String(button.value === period);
+    fill(body, el("p.note", "Waiting for the branches…"));
+    try {
+      fill(body, chart(await get("history", { key, where, wait, period, points: points[period], snapshots: "false" }, asking), by));
+    } catch (error) {
+      if (!asking.aborted) fill(body, banner("problem", "No answer", error.message));
+    }
+  }
+  show("hour");
+  return el("section", el("header.tabs", el("h3", `History of ${words(by)}`), buttons), body);
+}
+
+function chart({ points, period }, by) {
+  const largest = points.reduce((most, p) => (BigInt(p.lower[by]) > most ? BigInt(p.lower[by]) : most), 0n);
+  const whole = (p) => p.status === "exact" && !Object.hasOwn(p.partly_counted ?? {}, by);
+  // Hatching needs room above the tallest column.
+  const scale = Number(largest) * (points.every(whole) ? 1 : 1.15);
+  const describe = (p) => {
+    const value = figure(by, { lower: p.lower[by], upper: p.status === "exact" ? p.lower[by] : null }, p);
+    const missing = p.missing.length > 0 ? `, with ${p.missing.length} missing` : "";
+    return `From ${moment(p.since)}: ${value}${missing}${p === points.at(-1) ? ", so far" : ""}`;
+  };
+  const reading = el("p.reading", describe(points.at(-1)));
+  const column = (p) => {
+    const point = () => fill(reading, describe(p));
+    const known = p.lower[by] !== "0" && styled(el("div.known"), { height: percent(p.lower[by], scale) });
+    return set(el(whole(p) ? "div.column" : "div.column.unsure", known), {
+      role: "img", ariaLabel: safe(describe(p)), tabIndex: p === points.at(-1) ? 0 : -1, onpointerenter: point, onfocus: point,
+    });
+  };
+  const columns = el("div.chart", points.map(column));
+  arrowKeys(columns, ".column");
+  const notes = [
+    largest > 0n ? `The tallest is ${amount(by, largest)}.` : "Nothing was counted.",
+    period === "day" && "Days start at midnight UTC.",
+    !points.every(whole) && "Hatching marks where branches are missing or did not count it all, so there may be more.",
+  ];
+  return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", "now")), el("p.note", notes.filter(Boolean).join(" "))];
+}

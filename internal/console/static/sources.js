@@ -1,0 +1,48 @@
+// Which regions and branches carry the most of a selection.
+import * as address from "./address.js";
+import { el, fill, paged, set } from "./dom.js";
+import { grouped, share, trafficFigure } from "./format.js";
+import { bar } from "./ranking.js";
+
+const rowsAtFirst = 8;
+const rowsPerPage = 50;
+
+// groupLabel returns the label by which a fleet's branches are grouped: their region, any other, or else their name.
+export function groupLabel({ labels }) {
+  return Object.hasOwn(labels, "region") ? "region" : Object.keys(labels).sort()[0] ?? "name";
+}
+
+// answered is the traffic of the branches that answered, from the sources of any one label.
+export const answered = (sources) => sources.reduce((sum, source) => sum + source.traffic, 0);
+
+// sourceTable lists one label's values. Each links to the question, narrowed to those branches.
+export function sourceTable(question, answer, label) {
+  const sources = answer.sources[label];
+  const whole = answered(sources);
+  const row = ({ value, missing, traffic }) => {
+    const changes = { ...question, view: "top", key: "", where: [...question.where.filter((w) => !w.startsWith(`${label}=`)), `${label}=${value}`] };
+    const sum = BigInt(Math.round(traffic));
+    const name = value ? set(el("a", value), { href: address.link(changes), onclick: (event) => address.follow(event, changes) }) : "(none)";
+    return el("tr",
+      el("td", name, missing > 0 && [" ", el("span.tag", label === "name" ? "missing" : `${grouped(missing)} missing`)]),
+      el("td.plot", bar(sum, sum, sources[0].traffic)),
+      el("td.number", trafficFigure(traffic, missing === 0, answer)),
+      el("td.number.soft", share(traffic, whole)));
+  };
+  const more = el("footer", el("button.quiet"));
+  return [el("table.sources", paged(el("tbody"), more, sources, row, rowsPerPage, rowsAtFirst)), more];
+}
+
+// showSources fills a card with a tab for each label of the answer.
+export function showSources(card, question, answer) {
+  const labels = Object.keys(answer.sources ?? {}).sort((a, b) => (a === "name") - (b === "name"));
+  card.hidden = labels.length === 0;
+  const body = el("div");
+  const buttons = labels.map((label) => set(el("button.quiet", label === "name" ? "branch" : label), { value: label, onclick: () => show(label) }));
+  function show(label) {
+    for (const button of buttons) button.ariaPressed = String(button.value === label);
+    fill(body, sourceTable(question, answer, label));
+  }
+  if (labels.length > 0) show(labels[0]);
+  fill(card, el("header.tabs", el("h2", "Where it is"), buttons), body);
+}
