@@ -15,7 +15,7 @@ func TestTheOverviewShowsARecentAnswerUntilTheFreshOneArrives(t *testing.T) {
 	p.mood.Store("slow")
 	b.open(p.url)
 	b.see("#panels", "Top objects 4 min old, updating… exact")
-	b.see("#summary", "Requests 60 million Bytes saved 60.00 TB Misses 6,000,000 Hit ratio ≈ 90% Branches up 2,337 of 2,400 3 have warnings")
+	b.see("#summary", "Requests 60 million Bytes saved 60.00 TB Misses 6 million Hit ratio ≈ 90% Branches up 2,337 of 2,400 3 have warnings")
 	close(p.release)
 	b.await(`document.querySelector("#panels").innerText.match(/as of/g)?.length`, "3")
 	b.see("#panels", "Requests by region r00")

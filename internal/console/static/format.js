@@ -30,7 +30,7 @@ export function trafficFigure(sum, whole, answer) {
   const lower = BigInt(Math.round(sum));
   const short = sum.toLocaleString("en-US", { notation: "compact", compactDisplay: "long", maximumSignificantDigits: 4, roundingMode: whole ? "halfExpand" : "trunc" });
   const text = figure(answer.by, { lower, upper: whole ? lower : null }, answer);
-  return sum < 1e7 ? text : text.replace(grouped(lower), short);
+  return sum < 1e6 ? text : text.replace(grouped(lower), short);
 }
 
 export function size(count, rounding = "nearest") {
