@@ -194,20 +194,26 @@ func TestToken(t *testing.T) {
 	}
 }
 
-func TestAnotherSiteCannotMakeTheBrowserAsk(t *testing.T) {
-	p, b := startPretend(t, ""), openTab(t)
+// arriveFromElsewhere follows a link from another site. An element must then say so, and nothing may have been asked.
+func (b tab) arriveFromElsewhere(p *pretend, path, selector string) {
+	b.Helper()
 	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `<html><a rel="noreferrer" href="%s/?k=7&wait=1h">Look</a>`, p.url)
+		fmt.Fprintf(w, `<html><a rel="noreferrer" href="%s">Look</a>`, p.url+path)
 	}))
 	defer other.Close()
 	b.open(other.URL)
 	if _, err := chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS("a"))); err != nil {
-		t.Fatal(err)
+		b.Fatal(err)
 	}
-	b.see("#verdict", "This link came from another site")
+	b.see(selector, "This link came from another site")
 	if n := len(p.questions()); n != 0 {
-		t.Fatalf("%d questions were asked without a person", n)
+		b.Fatalf("%d questions were asked without a person", n)
 	}
+}
+
+func TestAnotherSiteCannotMakeTheBrowserAsk(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	b.arriveFromElsewhere(p, "/?k=7&wait=1h", "#verdict")
 	b.click("#question button")
 	b.see("#ranking-title", "Top 7")
 }

@@ -1,9 +1,6 @@
 package console
 
 import (
-	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 
@@ -63,18 +60,7 @@ func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {
 
 func TestAnotherSiteCannotOpenTheOverview(t *testing.T) {
 	p, b := startPretend(t, ""), openTab(t)
-	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `<html><a href="%s">Look</a>`, p.url)
-	}))
-	defer other.Close()
-	b.open(other.URL)
-	if _, err := chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS("a"))); err != nil {
-		t.Fatal(err)
-	}
-	b.see("#overview-notes", "This link came from another site")
-	if n := len(p.questions()); n != 0 {
-		t.Fatalf("%d questions were asked without a person", n)
-	}
+	b.arriveFromElsewhere(p, "/", "#overview-notes")
 	b.click("#overview-notes button")
 	b.see("#summary", "Hit ratio ≈ 90%")
 }

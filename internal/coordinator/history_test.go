@@ -74,20 +74,6 @@ func TestOneKeysHistory(t *testing.T) {
 	}
 }
 
-func TestAHistoryStartsWhereTheRetentionDoes(t *testing.T) {
-	r := newRig(t, 1, "b1")
-	r.retention = 2 * time.Hour
-	r.setHour(0)
-	c, b := r.coordinator(0), r.branch("b1")
-	c.await("b1", client.StateUp)
-	for hour := range 6 {
-		r.setHour(hour)
-		b.send("p", hour+1, "/a", 1<<hour)
-	}
-	c.wantHistory(client.HistoryQuestion{}, "exact 04T15=8 04T16=16 04T17=32")
-	c.wantHistory(client.HistoryQuestion{Period: client.Day}, "exact 04T15=56")
-}
-
 func TestWhichBranchesCarryASelection(t *testing.T) {
 	r := newRig(t, 1, "a1", "a2", "b1", "c1")
 	c, branches := r.coordinator(0), map[string]node{}

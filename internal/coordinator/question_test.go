@@ -221,6 +221,8 @@ func TestAQuestionWithoutAWindowCoversTheRetention(t *testing.T) {
 		t.Errorf("the answer says that it starts at %v, in %+v", answer.KeptSince, answer.Snapshots)
 	}
 	c.want(window(4, 100), "exact /a=48")
+	c.wantHistory(client.HistoryQuestion{}, "exact 04T15=8 04T16=16 04T17=32")
+	c.wantHistory(client.HistoryQuestion{Period: client.Day}, "exact 04T15=56")
 	c.wantReply("GET", "/v1/top?"+window(2, 100), "", 400, "keeps nothing before 2027-01-04T15:00:00Z")
 }
 
