@@ -153,7 +153,7 @@ func (s *Scheduler) measureGrowth(j *job) {
 		v.growth = max(0, 1-v.total/total) / elapsed
 	}
 	if j.start.Sub(v.read) > time.Second {
-		v.read, v.total, v.counted = j.start, total, report.CappedSum(s.counters[v.key.Counter].totals)
+		v.read, v.total, v.counted = j.start, total, report.CappedSum(s.counters[v.selection.Counter].totals)
 	}
 }
 
@@ -165,6 +165,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 		s.allowance = min(s.allowance+upkeepShare*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
 		s.next = now.Add(upkeepEvery)
 		s.chooseCounters(now)
+		s.expire(now)
 		s.watch(now)
 		// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
 		s.survey(now)
@@ -178,7 +179,7 @@ func (s *Scheduler) chooseCounters(now time.Time) {
 	var ranked item.CounterSet
 	for _, v := range s.all {
 		if v.asks > 0 && now.Sub(v.asked) <= viewLife {
-			ranked = ranked.With(v.key.Counter)
+			ranked = ranked.With(v.selection.Counter)
 		}
 	}
 	for i := range s.counters {
@@ -186,7 +187,7 @@ func (s *Scheduler) chooseCounters(now time.Time) {
 		if c.inUse = i < item.ReadyCounters || ranked.Has(i); c.inUse {
 			v := s.standingView(i)
 			v.standing, v.k = true, max(v.k, standingK)
-		} else if v := s.all[viewKey{Selection: item.Selection{Counter: i}}]; v != nil {
+		} else if v := s.all[viewKey{Keys: item.Selection{Counter: i}}]; v != nil {
 			v.standing = false
 		}
 	}
@@ -194,7 +195,7 @@ func (s *Scheduler) chooseCounters(now time.Time) {
 
 // standingView is that of all keys and branches. It bounds a branch that has gone away, whatever is asked.
 func (s *Scheduler) standingView(counter int) *view {
-	return s.view(viewKey{Selection: item.Selection{Counter: counter}})
+	return s.view(viewKey{Keys: item.Selection{Counter: counter}})
 }
 
 // watch asks the next part of the fleet what is rising, by every counter in use.
@@ -203,7 +204,7 @@ func (s *Scheduler) watch(now time.Time) {
 		return
 	}
 	var members []*branch
-	listing := s.overdueLists(now)
+	listing := s.listing()
 	for place := s.turn % watchTurns; place < len(s.roster); place += watchTurns {
 		if b := s.roster[place]; b.Absence == nil && !listing[b] {
 			members = append(members, b)
@@ -218,7 +219,7 @@ func (s *Scheduler) watch(now time.Time) {
 		if guess := s.standingView(i).guess; guess != nil {
 			tau = guess.Tau
 		}
-		j := s.newJob(now, Background, item.Selection{Counter: i}, 0, members, 0, upkeepBudget)
+		j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, members, upkeepBudget)
 		j.hasty, j.free, s.watching = true, true, s.watching+1
 		j.make = func() plan.Job { return c.watcher.NewWatch(s.planFleet(), s.planBranches(j), c.tag, tau) }
 		j.finish = func(time.Time) {
@@ -227,21 +228,28 @@ func (s *Scheduler) watch(now time.Time) {
 	}
 }
 
-// overdueLists returns the branches whose list for some question is overdue. Lists yield to every
-// other message, and watches have no allowance, so on a very slow link they could starve one for good.
-func (s *Scheduler) overdueLists(now time.Time) map[*branch]bool {
-	overdue := map[*branch]bool{}
+// listing returns the branches that are sending a list. A long one yields to every other
+// message, and watches have no allowance, so on a very slow link they could starve it for good.
+func (s *Scheduler) listing() map[*branch]bool {
+	listing := map[*branch]bool{}
 	for _, j := range s.jobs {
-		if len(j.questions) == 0 || j.round == nil || !j.round.paged {
+		if j.round == nil || !j.round.paged {
 			continue
 		}
-		for _, c := range j.round.calls {
-			if c != nil && now.After(c.Due) {
-				overdue[c.branch] = true
-			}
+		for member, awaited := range j.round.awaited {
+			listing[j.members[member]] = listing[j.members[member]] || awaited
 		}
 	}
-	return overdue
+	return listing
+}
+
+// startUpkeepJob starts a job at once, since it gets only what questions leave. The caller fills in make and finish.
+func (s *Scheduler) startUpkeepJob(now time.Time, selection item.Selection, also item.CounterSet, members []*branch, budget time.Duration) *job {
+	j := newJob(now, &s.upkeeper, Background, members, budget)
+	j.selection, j.also = selection, also
+	s.start(now, j)
+	s.jobs, s.reordered = append(s.jobs, j), true
+	return j
 }
 
 // survey renews a counter's catalogue for the branches whose listings are out of date, once there are enough of them.
@@ -265,7 +273,7 @@ func (s *Scheduler) survey(now time.Time) {
 	}
 	due := 0
 	for _, b := range s.roster {
-		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.stuck(now, Background) && stale(b, surveyGrowth) {
+		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.isLagging() && stale(b, surveyGrowth) {
 			// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
 			if due++; (!listed || c.lacksOutline(now, b.number)) && now.Sub(c.nextSurvey) > time.Minute {
 				due = len(s.roster)
@@ -276,11 +284,11 @@ func (s *Scheduler) survey(now time.Time) {
 	if due <= max(len(s.roster)/10, min(1, len(s.roster)-1)) {
 		return
 	}
-	j := s.newJob(now, Background, item.Selection{Counter: i}, 0, s.roster, 0, surveyBudget)
+	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Those that will soon be due go along.
-		if j.absences[place] == nil && (!stale(b, math.Sqrt(surveyGrowth)) || b.Link.RTT > 4*s.usualRTT) {
+		if j.absences[place] == nil && (!stale(b, math.Sqrt(surveyGrowth)) || b.Slowed) {
 			j.absences[place] = notAsked
 		}
 		if full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number); full[place] {
@@ -319,12 +327,11 @@ func (s *Scheduler) refreshViews(now time.Time) {
 			refreshing++
 		}
 	}
-	s.evict(now, 0)
 	for rank, v := range s.byWorth(now) {
 		if refreshing == mostRefreshes {
 			return
 		}
-		if !busy[v] && !now.Before(v.notBefore) && s.refresh(now, v, rank) {
+		if !busy[v] && !now.Before(v.notBefore) && (!v.slides || v.selection == v.key.at(now)) && s.refresh(now, v, rank) {
 			refreshing++
 		}
 	}
@@ -336,7 +343,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	// A guess is of little use once the counters have doubled.
 	outgrown := false
 	if v.standing && now.Sub(v.read) > watchEvery*watchTurns {
-		counted := report.CappedSum(s.counters[v.key.Counter].totals)
+		counted := report.CappedSum(s.counters[v.selection.Counter].totals)
 		outgrown = counted > 2*v.counted || v.counted > 2*counted
 	}
 	anew := afford && (!v.guess.Covers(v.k) && (v.regular() || v.hinted) || outgrown)
@@ -362,7 +369,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	}
 	present := func(b *branch) bool { return b.Absence == nil }
 	lacksBase := func(b *branch) bool {
-		return present(b) && !b.late && !b.stuck(now, Background) && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
+		return present(b) && !b.isLagging() && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
 	}
 	var lacking []*branch
 	for _, b := range members {
@@ -373,7 +380,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 || !slices.ContainsFunc(members, present) {
 		return false
 	}
-	j := s.newJob(now, Background, v.key.Selection, v.key.Also, members, 0, upkeepBudget)
+	j := s.startUpkeepJob(now, v.selection, v.also, members, upkeepBudget)
 	j.view, j.k = v, v.k
 	if anew {
 		s.warm(j)
@@ -386,7 +393,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	from := v.guess
 	j.hasty = true
 	j.make = func() plan.Job {
-		branches, options := s.planBranches(j), plan.Options{Also: j.also, Prefix: v.key.Prefix}
+		branches, options := s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Also: j.also}
 		s.recall(j, v, branches, &options)
 		options.Guess = from
 		return plan.NewRefresh(s.planFleet(), branches, stale, options)

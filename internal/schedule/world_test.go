@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
@@ -21,11 +22,14 @@ type world struct {
 	*Scheduler
 	origin, now time.Time
 	sites       []*site
+	published   *answer.Roster
 	port        Port
 	planning    time.Duration
 	events      []event
-	// open has the calls that have been sent and have not ended.
-	open map[*Call]bool
+	// open has the calls that have been sent and have not ended, each with when it or its last page was asked for.
+	open map[*Call]time.Time
+	// flowing has those whose reply is on its way in.
+	flowing map[*Call]bool
 	// nextPage sends more of a paged call.
 	nextPage map[*Call]func()
 	// sent, cancelled and answered are told of what the scheduler does.
@@ -41,44 +45,53 @@ type event struct {
 // A site is a branch and what is wrong with it.
 type site struct {
 	Branch
+	region   string
 	counts   map[string]uint64
 	reporter *report.Reporter
-	// A silent site loses what is sent to it. Any other works on each read for delay, and says so if working.
-	silent, working bool
-	delay           time.Duration
+	// A silent site loses what is sent to it, which the link sends again every repairEvery.
+	// Any other takes delay over each read. Meanwhile it may say that it is working, or that the reply is queued on the link.
+	silent, working, queued bool
+	delay                   time.Duration
 	// A site that repeats sends each reply again at once, and a round trip later.
 	repeats bool
 	// extraRTT is part of the round trip that the coordinator has not learned.
 	extraRTT time.Duration
-	// Its first sign comes signsAfter a round trip, or by default a tenth of a second.
-	signsAfter time.Duration
-	// If it trickles, each sign is one more byte of its reply.
-	trickles bool
-	// If it is queued, its signs say that the link holds its reply up.
-	queued bool
-	// A working site announces a reply of so many bytes. With anyPrefix it ignores the question's.
-	announces int
+	// With anyPrefix it ignores the question's.
 	anyPrefix bool
 	// lie, if set, changes each page that it sends, and says how much later the page comes.
 	lie func(*wire.Ask, *wire.Tell) time.Duration
 }
 
-const testPageBytes = 1 << 10
+const testPageBytes, repairEvery = 1 << 10, 700 * time.Millisecond
 
 func newWorld(config Config) *world {
 	origin := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	config.Secret, config.Counters = reporttest.Secret, 1
-	return &world{
-		Scheduler: New(config), origin: origin, now: origin, open: map[*Call]bool{}, nextPage: map[*Call]func(){},
+	w := &world{
+		origin: origin, now: origin, published: &answer.Roster{}, open: map[*Call]time.Time{}, flowing: map[*Call]bool{}, nextPage: map[*Call]func(){},
 		sent: func([]*Call) {}, cancelled: func([]*Call) {}, answered: func(Answer) {},
+	}
+	config.Progress = w.progress
+	w.Scheduler = New(config)
+	return w
+}
+
+func (w *world) progress(c *Call) Progress {
+	switch s, waited := w.sites[c.Place], w.now.Sub(w.open[c]); {
+	case s.queued || w.flowing[c]:
+		return Progress{}
+	case s.working:
+		return Progress{Work: max(0, waited-seconds(s.Link.RTT))}
+	default:
+		return Progress{Silence: waited}
 	}
 }
 
 // add gives the fleet a branch. It has keys under /0/ to /9/ that every branch has, and some of its own.
 func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 	rate, name := float64(kbps)*125, fmt.Sprintf("b%02d", len(w.sites))
-	s := &site{counts: map[string]uint64{}, reporter: report.NewReporter(reporttest.Secret, testPageBytes), Branch: Branch{
-		Name: name, Labels: map[string]string{"region": region}, Epoch: 1, Nominal: rate, Miss: 2e-6,
+	s := &site{region: region, counts: map[string]uint64{}, reporter: report.NewReporter(reporttest.Secret, testPageBytes), Branch: Branch{
+		Name: name, Epoch: 1, Nominal: rate,
 		Link: plan.Link{RTT: rtt.Seconds(), Up: rate, Down: rate, UpCredit: 8 * rate, DownCredit: 8 * rate, Share: 0.4},
 	}}
 	for i := range keys {
@@ -90,10 +103,15 @@ func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 }
 
 func (w *world) observe() {
-	f := Fleet{RosterVersion: int64(len(w.sites)), Labels: []string{"region"}, Port: w.port}
+	f, entries := Fleet{Port: w.port}, []answer.Entry{}
 	for _, s := range w.sites {
-		f.Branches = append(f.Branches, s.Branch)
+		f.Branches, entries = append(f.Branches, s.Branch), append(entries, answer.Entry{Name: s.Name, Labels: map[string]string{"region": s.region}})
 	}
+	// The number of branches stands for the roster's version.
+	if !slices.EqualFunc(entries, w.published.Entries, func(a, b answer.Entry) bool { return a.Name == b.Name }) {
+		w.published = &answer.Roster{Version: int64(len(entries)), Labels: []string{"region"}, Entries: entries}
+	}
+	f.Roster = w.published
 	w.Observe(f)
 }
 
@@ -128,9 +146,11 @@ func (w *world) step() time.Time {
 		w.sent(actions.Send)
 	}
 	for _, c := range actions.Send {
-		w.send(c)
+		w.open[c] = w.now
+		w.send(c, w.sites[c.Place])
 	}
 	for _, c := range actions.Resume {
+		w.open[c] = w.now
 		w.nextPage[c]()
 	}
 	if len(actions.Cancel) > 0 {
@@ -150,9 +170,9 @@ func (w *world) step() time.Time {
 }
 
 // send serves a call.
-func (w *world) send(c *Call) {
-	s := w.sites[c.Place]
-	if w.open[c] = true; s.silent {
+func (w *world) send(c *Call, s *site) {
+	if _, open := w.open[c]; open && s.silent {
+		w.after(repairEvery, func() { w.send(c, s) })
 		return
 	}
 	var parts []Part
@@ -170,7 +190,8 @@ func (w *world) send(c *Call) {
 				delays[len(delays)-1] = s.lie(read.Ask, tell)
 			}
 			size := proto.Size(tell)
-			parts, bytes = append(parts, c.Read(i, report.Snapshot{Epoch: s.Epoch, Seq: 1}, tell, size)), bytes+size
+			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1}, Asked: w.now, Number: len(parts) - i, Tell: tell}
+			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size
 			return nil
 		})
 		if err != nil {
@@ -178,29 +199,18 @@ func (w *world) send(c *Call) {
 		}
 	}
 	trip := seconds(s.Link.RTT+float64(proto.Size(c.Reads))/s.Link.Down) + s.extraRTT
-	for sign := cmp.Or(s.signsAfter, 100*time.Millisecond); s.working && sign < min(s.delay, time.Minute); sign += 300 * time.Millisecond {
-		w.after(trip+sign, func() {
-			if w.open[c] && s.trickles {
-				w.Progressed(w.now, w.now, c, c.received+1, s.announces)
-			} else if w.open[c] && s.queued {
-				w.Progressed(w.now, time.Time{}, c, 0, s.announces)
-			} else if w.open[c] {
-				w.Progressed(w.now, w.now, c, 0, s.announces)
-			}
-		})
-	}
 	if c.Paged {
 		w.nextPage[c] = func() {
 			page, delay := parts[:1], delays[0]
 			parts, delays = parts[1:], delays[1:]
-			w.after(trip+s.delay+delay+seconds(float64(page[0].Bytes)/s.Link.Up), func() { w.Replied(w.now, c, page) })
+			w.flow(c, trip+s.delay+delay, float64(page[0].Bytes)/s.Link.Up, func() { w.Replied(w.now, c, page) })
 			trip = 0
 		}
 		w.nextPage[c]()
 		return
 	}
-	w.after(trip+s.delay+seconds(float64(bytes)/s.Link.Up), func() {
-		if w.open[c] {
+	w.flow(c, trip+s.delay, float64(bytes)/s.Link.Up, func() {
+		if _, open := w.open[c]; open {
 			delete(w.open, c)
 			w.Replied(w.now, c, parts)
 		}
@@ -209,6 +219,24 @@ func (w *world) send(c *Call) {
 			w.after(trip, func() { w.Replied(w.now, c, parts) })
 		}
 	})
+}
+
+// flow has a reply begin after some time, and be whole so many seconds later.
+func (w *world) flow(c *Call, begins time.Duration, takes float64, whole func()) {
+	w.after(begins, func() { w.flowing[c] = true })
+	w.after(begins+seconds(takes), func() {
+		delete(w.flowing, c)
+		whole()
+	})
+}
+
+// word returns an answer as its asker would get it.
+func word(a Answer) *client.Answer {
+	worded, err := a.Outcome.Top(a.Question.Terms(a.Question.arrived), []string{"requests"})
+	if err != nil {
+		panic(err)
+	}
+	return worded
 }
 
 // names describes some branches briefly.

@@ -360,8 +360,9 @@ type ReportAsk struct {
 	MostCeilings uint32 `protobuf:"varint,7,opt,name=most_ceilings,json=mostCeilings,proto3" json:"most_ceilings,omitempty"`
 	// The branch sends this many leaders if it cannot make the report, or if its total is far from the base's.
 	FallbackLeaders uint32 `protobuf:"varint,8,opt,name=fallback_leaders,json=fallbackLeaders,proto3" json:"fallback_leaders,omitempty"`
-	// The base is a report on more keys. Only its names and their values are carried, and its total says nothing.
-	WiderBase     bool `protobuf:"varint,9,opt,name=wider_base,json=widerBase,proto3" json:"wider_base,omitempty"`
+	// The base is a report on more keys, or on a window that has since moved far. Only its names
+	// and their values are carried, and its total says nothing.
+	UnlikeBase    bool `protobuf:"varint,9,opt,name=unlike_base,json=unlikeBase,proto3" json:"unlike_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,9 +453,9 @@ func (x *ReportAsk) GetFallbackLeaders() uint32 {
 	return 0
 }
 
-func (x *ReportAsk) GetWiderBase() bool {
+func (x *ReportAsk) GetUnlikeBase() bool {
 	if x != nil {
-		return x.WiderBase
+		return x.UnlikeBase
 	}
 	return false
 }
@@ -473,10 +474,8 @@ type Tell struct {
 	// A key is on the same page as its entry, if it has one.
 	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Pairs (fingerprint, level of the rise).
-	Rising  []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
-	Outline *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
-	// With also: a bit for each counter that may have missed some of the batches, and so makes no ratio.
-	Unpaired      uint32 `protobuf:"varint,24,opt,name=unpaired,proto3" json:"unpaired,omitempty"`
+	Rising        []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
+	Outline       *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,13 +571,6 @@ func (x *Tell) GetOutline() *Outline {
 		return x.Outline
 	}
 	return nil
-}
-
-func (x *Tell) GetUnpaired() uint32 {
-	if x != nil {
-		return x.Unpaired
-	}
-	return 0
 }
 
 // An Outline has one ceiling for each item that is above its directory's threshold.
@@ -798,7 +790,9 @@ type Difference struct {
 	Raised uint32 `protobuf:"varint,6,opt,name=raised,proto3" json:"raised,omitempty"`
 	Shift  uint32 `protobuf:"varint,7,opt,name=shift,proto3" json:"shift,omitempty"`
 	// Like increments, for each counter of also. A counter that the base lacks starts from 0.
-	Also          [][]byte `protobuf:"bytes,8,rep,name=also,proto3" json:"also,omitempty"`
+	Also [][]byte `protobuf:"bytes,8,rep,name=also,proto3" json:"also,omitempty"`
+	// Some values have fallen, as when a window moves on. Each increment is then 2 × rise or 2 × fall - 1.
+	Signed        bool `protobuf:"varint,9,opt,name=signed,proto3" json:"signed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +883,13 @@ func (x *Difference) GetAlso() [][]byte {
 	return nil
 }
 
+func (x *Difference) GetSigned() bool {
+	if x != nil {
+		return x.Signed
+	}
+	return false
+}
+
 var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
@@ -921,7 +922,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\x85\x02\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\x87\x02\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -931,9 +932,9 @@ const file_ask_proto_rawDesc = "" +
 	"name_bytes\x18\x05 \x01(\rR\tnameBytes\x12\x1c\n" +
 	"\tthreshold\x18\x06 \x01(\rR\tthreshold\x12#\n" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
-	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
-	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\"\xd3\x02\n" +
+	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1f\n" +
+	"\vunlike_base\x18\t \x01(\bR\n" +
+	"unlikeBase\"\xbd\x02\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -943,8 +944,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x06report\x18\x06 \x01(\v2\x18.treetop.wire.DifferenceR\x06report\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x16\n" +
 	"\x06rising\x18\b \x01(\fR\x06rising\x12/\n" +
-	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12\x1a\n" +
-	"\bunpaired\x18\x18 \x01(\rR\bunpaired\"G\n" +
+	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutlineJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x80\x01\n" +
@@ -957,7 +957,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
-	"\x04also\x18\x04 \x03(\x04R\x04also\"\xd9\x01\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\xf1\x01\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -969,7 +969,8 @@ const file_ask_proto_rawDesc = "" +
 	"\x05added\x18\x05 \x01(\fR\x05added\x12\x16\n" +
 	"\x06raised\x18\x06 \x01(\rR\x06raised\x12\x14\n" +
 	"\x05shift\x18\a \x01(\rR\x05shift\x12\x12\n" +
-	"\x04also\x18\b \x03(\fR\x04alsoB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	"\x04also\x18\b \x03(\fR\x04also\x12\x16\n" +
+	"\x06signed\x18\t \x01(\bR\x06signedB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_ask_proto_rawDescOnce sync.Once
