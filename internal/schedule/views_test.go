@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,5 +80,58 @@ func TestReportsStayWithTheirBranchWhenTheRosterChangesWithinAVersion(t *testing
 		if it.Key != "/of-b01" {
 			t.Errorf("no branch on the roster has ever had %s, which is said to have at least %d, and certain=%v", it.Key, it.Lower, it.Certain)
 		}
+	}
+}
+
+// askWindow asks for the top ten since some time, and says whether that was familiar.
+func (w *world) askWindow(t *testing.T, since time.Time) (familiar bool) {
+	t.Helper()
+	a, _ := w.await(t, &Question{Selection: item.Selection{Since: since.Unix()}, K: 10, Explain: true})
+	if a.Status != client.Exact {
+		t.Fatalf("missing: %+v", a.Missing)
+	}
+	return a.Explain.Familiar
+}
+
+func TestAWindowIsOneViewWhetherItSlidesOrStandsStill(t *testing.T) {
+	const step = 5 * time.Minute
+	w := newWorld(Config{NoUpkeep: true})
+	for range 3 {
+		w.add(200*time.Millisecond, 2000, "r", 50)
+	}
+	// The run crosses a midnight.
+	w.now = w.now.Add(22*time.Hour + 31*time.Minute)
+	fixed := w.now.Truncate(step).Add(-time.Hour - 2*step)
+	windows := map[string]func() time.Time{
+		"the last 10 minutes": func() time.Time { return w.now.Add(-2 * step).Truncate(step) },
+		"the last 15 minutes": func() time.Time { return w.now.Add(-3 * step).Truncate(step) },
+		"today":               func() time.Time { return w.now.Truncate(24 * time.Hour) },
+		"a retention":         func() time.Time { return w.now.Truncate(24*time.Hour).AddDate(0, 0, -30) },
+		"a fixed time":        func() time.Time { return fixed },
+	}
+	for poll := range 90 {
+		for _, name := range slices.Sorted(maps.Keys(windows)) {
+			if !w.askWindow(t, windows[name]()) && poll > 0 {
+				t.Errorf("at %v, %s is not familiar", w.now, name)
+			}
+		}
+		w.run(2 * time.Minute)
+	}
+	if len(w.all) > len(windows)+1 {
+		t.Errorf("%d windows have left %d views", len(windows), len(w.all))
+	}
+}
+
+func TestMaxAgeServesNoAnswerOnTheWindowBefore(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	w.add(200*time.Millisecond, 2000, "r", 50)
+	w.run(time.Hour)
+	for range 2 {
+		since := w.now.Add(-15 * time.Minute).Truncate(5 * time.Minute)
+		_, wait := w.await(t, &Question{Selection: item.Selection{Since: since.Unix()}, K: 10, MaxAge: time.Hour})
+		if wait == 0 {
+			t.Error("the branch was not asked")
+		}
+		w.run(5 * time.Minute)
 	}
 }
