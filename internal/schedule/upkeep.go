@@ -331,7 +331,7 @@ func (s *Scheduler) refreshViews(now time.Time) {
 		if refreshing == mostRefreshes {
 			return
 		}
-		if !busy[v] && !now.Before(v.notBefore) && (!v.slides || v.selection == v.key.at(now)) && (s.prepare(now, v) || s.refresh(now, v, rank)) {
+		if !busy[v] && !now.Before(v.notBefore) && (!v.slides || v.selection == v.key.at(now)) && s.refresh(now, v, rank) {
 			refreshing++
 		}
 	}
@@ -428,26 +428,4 @@ func (s *Scheduler) warm(j *job) {
 			v.notBefore = now.Add(min(mostRefresh, time.Second<<min(2*v.failures, 20)))
 		}
 	}
-}
-
-// prepare makes the next window of a sliding view familiar, shortly before the step. That window has already begun.
-func (s *Scheduler) prepare(now time.Time, v *view) (started bool) {
-	step := time.Duration(v.key.Since.Unit) * time.Second
-	next := v.key
-	next.Since.Count--
-	selection := next.at(now)
-	soon := v.key.at(now.Add(step/4)) != v.selection && now.Sub(v.asked) < step/2
-	if !v.slides || !soon || next.Since.Count < 0 || v.selection.Until != 0 || !v.guess.Covers(v.k) {
-		return false
-	}
-	members, err := s.matching(v.key.where())
-	n := s.view(next)
-	if err != nil || n.selection == selection {
-		return false
-	}
-	n.selection, n.also, n.k, n.asked, n.slides = selection, v.also, max(n.k, v.k), later(n.asked, v.asked), true
-	j := s.startUpkeepJob(now, selection, v.also, members, upkeepBudget)
-	j.view, j.k, j.free = n, v.k, true
-	s.query(j, v, 0)
-	return true
 }
