@@ -24,9 +24,10 @@ lint:
 	go tool staticcheck ./...
 
 # Each fuzz target in turn. `make test` runs only their seed inputs.
+# Go would otherwise spend up to a minute shrinking each new input, which leaves a slow target no time to search.
 fuzz:
 	@grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9_]*' client cmd internal | while IFS=: read -r file line; do \
-		(set -x; go test -run '^$$' -fuzz "^$${line#func }\$$" -fuzztime $(FUZZTIME) "./$${file%/*}") || exit 1; \
+		(set -x; go test -run '^$$' -fuzz "^$${line#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1x "./$${file%/*}") || exit 1; \
 	done
 
 # Needs protoc (Debian: protobuf-compiler). What it makes is checked in.

@@ -20,6 +20,7 @@ var ErrBatchFull = errors.New("the batch is as large as a branch allows: send it
 // Increments of one key are summed, so a popular key is sent once.
 type Batch struct {
 	counters []string
+	partial  []string // of the counters
 	keys     []string
 	rows     map[string]int // keys[rows[k]] == k
 	values   []uint64       // len(counters) for each key
@@ -68,12 +69,37 @@ func (b *Batch) Add(key string, values ...uint64) error {
 // Without returns a copy of the batch that adds nothing to key.
 func (b *Batch) Without(key string) *Batch {
 	rest, n := NewBatch(b.counters...), len(b.counters)
+	rest.MarkPartial(b.partial...)
 	for row, other := range b.keys {
 		if other != key {
 			_ = rest.Add(other, b.values[row*n:(row+1)*n]...) // what fitted b fits rest
 		}
 	}
 	return rest
+}
+
+// Only returns a copy of the batch with those of its counters that are listed.
+func (b *Batch) Only(counters ...string) *Batch {
+	kept := slices.DeleteFunc(slices.Clone(counters), func(counter string) bool { return !slices.Contains(b.counters, counter) })
+	rest, values := NewBatch(kept...), make([]uint64, len(kept))
+	rest.MarkPartial(b.partial...)
+	for row, key := range b.keys {
+		for i, counter := range kept {
+			values[i] = b.values[row*len(b.counters)+slices.Index(b.counters, counter)]
+		}
+		_ = rest.Add(key, values...) // what fitted b fits rest
+	}
+	return rest
+}
+
+// MarkPartial says that some of the batch's counters were known for only part of its traffic.
+// Their increments count, and answers treat them as they do counters that a batch leaves out.
+func (b *Batch) MarkPartial(counters ...string) {
+	for _, counter := range counters {
+		if slices.Contains(b.counters, counter) {
+			b.partial = append(b.partial, counter)
+		}
+	}
 }
 
 // Len returns the number of distinct keys.

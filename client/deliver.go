@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -19,6 +20,9 @@ const updateTimeout = time.Minute
 // NewBatchHeader, set to "true", says that no batch of this number has been sent before.
 // A branch that has lost one of that number refuses it with 412.
 const NewBatchHeader = "Treetop-New-Batch"
+
+// PartialHeader lists, with commas between, the counters that a batch has for only part of its traffic.
+const PartialHeader = "Treetop-Partial-Counters"
 
 // A Receipt says that a batch is on the branch's disk.
 type Receipt struct {
@@ -172,6 +176,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	header := http.Header{"Content-Type": {"text/tab-separated-values"}}
 	if isNew {
 		header.Set(NewBatchHeader, "true")
+	}
+	if len(batch.partial) > 0 {
+		header.Set(PartialHeader, strings.Join(batch.partial, ","))
 	}
 	err = c.callBranch(ctx, http.MethodPost, "/v1/updates?"+query.Encode(), header, batch.encode(), &receipt)
 	if err == nil && receipt.Epoch == "" {

@@ -6,10 +6,13 @@ import (
 	"math"
 	"mime"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
@@ -82,7 +85,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	}
-	batch.Names(named)
+	batch.Names(named &^ partialCounters(r.Header, n.config.Counters))
 	applied, err := n.store.Apply(r.Context(), batch)
 	if err != nil {
 		return explain(err)
@@ -106,6 +109,16 @@ func (n *Node) admitProducer(producer string) error {
 		return httpapi.Problemf(http.StatusInsufficientStorage, "the branch knows %d producers, and can remember no more: reuse their names", len(known))
 	}
 	return nil
+}
+
+// partialCounters returns the counters that a batch says it has for only part of its traffic.
+func partialCounters(header http.Header, counters []string) (partial item.CounterSet) {
+	for name := range strings.SplitSeq(header.Get(client.PartialHeader), ",") {
+		if i := slices.Index(counters, strings.TrimSpace(name)); i >= 0 {
+			partial = partial.With(i)
+		}
+	}
+	return partial
 }
 
 func chooseDecoder(header http.Header) (decoder, error) {

@@ -259,6 +259,7 @@ paths:
         - {name: producer, in: query, schema: {$ref: "#/components/schemas/Producer"}}
         - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has lost."}
+        - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out."}
       requestBody:
         required: true
         content:

@@ -113,6 +113,9 @@ func playHistory(t *testing.T, seed uint64) {
 	w := newWorld(t)
 	r := &rotator{world: w, Rand: rand.New(rand.NewPCG(seed, 0))}
 	r.dated = r.IntN(3) == 0
+	if seed%2 == 0 {
+		w.beHostile(hostileTexts[r.IntN(len(hostileTexts))], hostileTexts[r.IntN(len(hostileTexts))])
+	}
 	meddle := func() {
 		switch n := r.IntN(40); {
 		case n < 18:

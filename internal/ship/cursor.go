@@ -7,11 +7,18 @@ import (
 )
 
 const (
+	// A stretch is known by its first and its last lines: as many as cover these sizes. The lines are whole,
+	// because a web client chooses any amount of a line, but not the time that the server writes in it.
 	headBytes = 1024
 	tailBytes = 512
 	// chunkBytes bounds a batch, and so a line.
 	chunkBytes = 1 << 20
 )
+
+// lineEnds are the bytes after which a line starts. Zeros are the hole that a truncation or a power cut leaves.
+const lineEnds = "\n\x00"
+
+var newline = []byte{'\n'}
 
 // A cursor is how far the shipper has got in one stretch of log: all that was written to one
 // file between two truncations. Any number of files may hold a stretch, or the start of it.
@@ -19,11 +26,13 @@ type cursor struct {
 	ID     uint64
 	Offset int64  // every byte before it is in exactly one batch, or was skipped on request
 	Begin  int64  // where the text starts; as file.begin
-	Head   []byte // the first min(Offset-Begin, headBytes) bytes of text
-	Tail   []byte // at most tailBytes before Offset
+	Head   []byte // headOf the text before Offset
+	Tail   []byte // tailOf the text before Offset
 	Inode  uint64 // of the live file in which it was written, or 0 if that was never seen
 	// Rotated means that it has been seen in a rotated file while the live file did not hold it.
 	Rotated bool
+	// Edited means that a file has contradicted it. A shorter file that begins like it is then no longer taken for a copy.
+	Edited bool `json:",omitempty"`
 	// Finished lists compressed files that hold it and have nothing beyond Offset.
 	Finished []version `json:",omitempty"`
 	// MissedSince is zero while some listed file holds it.
@@ -39,6 +48,27 @@ type chunk struct {
 	last    bool // the file ended before the chunk was full
 }
 
+// headOf returns the whole lines that start in the first headBytes of text. It cuts a line that is too long.
+func headOf(text []byte) []byte {
+	text = text[:min(len(text), chunkBytes)]
+	from := min(len(text), headBytes-1)
+	if end := bytes.IndexAny(text[from:], lineEnds); end >= 0 {
+		text = text[:from+end+1]
+	} else if len(text) < chunkBytes {
+		text = wholeLines(text)
+	}
+	return bytes.Clone(text)
+}
+
+// tailOf returns the last tailBytes of text, and more before them, back to the end of the previous line.
+func tailOf(text []byte) []byte {
+	text = text[max(0, len(text)-chunkBytes):]
+	start := bytes.LastIndexAny(text[:max(0, len(text)-tailBytes)], lineEnds)
+	return bytes.Clone(text[max(0, start):])
+}
+
+func wholeLines(text []byte) []byte { return text[:bytes.LastIndexByte(text, '\n')+1] }
+
 // agree reports whether one of two heads starts with the other.
 func agree(a, b []byte) bool {
 	n := min(len(a), len(b))
@@ -47,6 +77,9 @@ func agree(a, b []byte) bool {
 
 // beginsLike reports whether f starts as c's stretch does.
 func (c *cursor) beginsLike(f *file) bool { return f.begin == c.Begin && agree(c.Head, f.head) }
+
+// writtenIn reports whether f, which begins like c's stretch, is the file that the server wrote it to.
+func (c *cursor) writtenIn(f *file) bool { return f.id.inode == c.Inode && !f.compressed() }
 
 // finishedIn reports whether f is known to hold c's stretch and nothing new.
 func (c *cursor) finishedIn(f *file) bool {
@@ -102,8 +135,9 @@ func (c *cursor) next(f *file) (chunk, error) {
 
 // advance moves c past data.
 func (c *cursor) advance(data []byte) {
-	c.Head = append(c.Head, data[:min(len(data), headBytes-len(c.Head))]...)
-	c.Tail = slices.Concat(c.Tail, data[max(0, len(data)-tailBytes):])
-	c.Tail = c.Tail[max(0, len(c.Tail)-tailBytes):]
+	if len(c.Head) < headBytes {
+		c.Head = headOf(slices.Concat(c.Head, data))
+	}
+	c.Tail = tailOf(slices.Concat(c.Tail, data))
 	c.Offset, c.Forgotten = c.Offset+int64(len(data)), false
 }

@@ -103,6 +103,12 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 		if err := f.sync(); err != nil {
 			return err
 		}
+		// The branch may have gained counters since the last batch, and these lines must count in them.
+		if len(s.parser.Counters) < len(s.Rules.Counters) {
+			if _, err := s.fitCounters(ctx); err != nil {
+				return err
+			}
+		}
 		s.ledger.adopt(c)
 		batch, tally := s.parser.batch(next)
 		e := extent{Rules: s.rules} // a batch that counts nothing can be made again without the log

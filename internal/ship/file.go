@@ -54,11 +54,12 @@ type file struct {
 	// unlisted means that rotation has deleted it or moved it out of sight. borrowed means that disk is the source's to close.
 	unlisted, borrowed bool
 
-	// head is the first headBytes of text, which starts at offset begin. Before it there are only
+	// head is headOf its text, which starts at offset begin. Before it there are only
 	// zeros: the hole that a truncation leaves if the writer does not append. It is empty until there is a whole line.
 	head    []byte
 	begin   int64
-	hasHead bool // the two have been read
+	binary  bool // it does not start as a log does
+	hasHead bool // these have been read
 
 	// A compressed file can only be read forwards. ahead is the content from
 	// offset start up to where stream stands.
@@ -93,9 +94,13 @@ func (f *file) inspect() error {
 		return errRotating
 	}
 	f.version = version{f.id.inode, info.Size(), info.ModTime().UnixNano()}
-	first, err := f.read(0, 8)
+	// A web client may choose how a log starts, so a magic number alone does not make a file compressed.
+	if f.live && !compressedName.MatchString(f.path) {
+		return nil
+	}
+	first, err := f.read(0, headBytes)
 	for magic, decompress := range decompressors {
-		if bytes.HasPrefix(first, []byte(magic)) {
+		if bytes.HasPrefix(first, []byte(magic)) && (bytes.ContainsFunc(first, isControl) || bytes.Contains(first, []byte{0})) {
 			f.decompress = decompress
 		}
 	}
@@ -111,7 +116,7 @@ func (f *file) close() {
 	}
 }
 
-// readHead sets head and begin, once.
+// readHead sets head, begin and binary, once.
 func (f *file) readHead() error {
 	if f.hasHead {
 		return nil
@@ -123,41 +128,40 @@ func (f *file) readHead() error {
 			begin = data
 		}
 	}
-	var head []byte
-	for size := int64(headBytes); len(head) < headBytes; size = min(2*size, chunkBytes) {
+	var text []byte
+	for size := int64(4 * headBytes); len(headOf(text)) < headBytes; size = min(2*size, chunkBytes) {
 		data, err := f.read(begin, size)
 		if err != nil {
 			return err
 		}
-		head = bytes.TrimLeft(data, "\x00")
-		if begin += int64(len(data) - len(head)); int64(len(data)) < size {
+		text = bytes.TrimLeft(data, "\x00")
+		begin += int64(len(data) - len(text))
+		if int64(len(data)) < size {
 			break
 		}
 	}
-	head = bytes.Clone(head[:min(len(head), headBytes)])
-	if !startsAsText(head) {
-		return fmt.Errorf("%s is neither text nor in gzip, zstd, bzip2 or xz: decompress it where it is, or move it away", f.path)
-	}
-	if len(head) < headBytes && !bytes.Contains(head, []byte("\n")) {
-		head = nil
-	}
-	f.head, f.begin, f.hasHead = head, begin, true
+	f.head, f.begin, f.binary, f.hasHead = headOf(text), begin, isBinary(text), true
 	return nil
 }
 
-// startsAsText tells a log from an unknown compression, and from a file that shred has begun to overwrite,
-// whose remaining lines would pass for new ones. It looks only at the first 24 bytes: shred may have
-// got no further than a line, and clients have no say in them. Random ones pass once in a billion times.
-func startsAsText(head []byte) bool {
-	for at := 0; at < 24 && utf8.FullRune(head[at:]); {
-		r, size := utf8.DecodeRune(head[at:])
-		if r == utf8.RuneError || r < ' ' && !strings.ContainsRune("\x00\t\n\r\x1b", r) {
-			return false
+// isBinary tells an unknown compression from a log. It also catches a file that shred has begun to
+// overwrite, whose remaining lines would pass for new ones.
+//
+// A file is binary if its first 24 bytes are not text, and its first headBytes hold a control character.
+// A web client can bring about the first, since some servers log bytes above 127 as they came. But servers escape control characters.
+func isBinary(text []byte) bool {
+	for at := 0; at < 24 && utf8.FullRune(text[at:]); {
+		r, size := utf8.DecodeRune(text[at:])
+		if r == utf8.RuneError || isControl(r) {
+			return bytes.ContainsFunc(text[:min(len(text), headBytes)], isControl)
 		}
 		at += size
 	}
-	return true
+	return false
 }
+
+// isControl reports whether r is a control character that no log has. Logs do have holes, tabs and colours.
+func isControl(r rune) bool { return r < ' ' && !strings.ContainsRune("\x00\t\n\r\x1b", r) }
 
 // checkHead returns errRotating if the file has been truncated or overwritten since its head was
 // read. Both destroy the head first, so whatever was read before a check that passes belongs to that head.

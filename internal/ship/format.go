@@ -40,11 +40,15 @@ var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "b
 
 const (
 	quoted = `"(?:[^"\\]|\\.)*"`
-	// ncsa is the common or combined format, then any other fields. The last of
-	// those is the cache status, if it looks like one.
+	// cacheWords are the cache statuses of nginx, Varnish and Squid.
+	cacheWords = `(?i:HIT|STALE|UPDATING|REVALIDATED|MISS|EXPIRED|BYPASS|PASS|PIPE|SYNTH|HITMISS|HITPASS|TCP_\w+)`
+	// cacheDash is the status of a request that the cache had no part in, such as a redirect. A dash alone in
+	// quotes is not one: that is how nginx logs a header that was not sent, as in the last field of its stock format.
+	cacheDash = `(?:(?i:\w*cache\w*|u?cs)="?)?(?P<cache>-)"?`
+	// ncsa is the common or combined format, then any other fields. The last of those may be the cache status.
 	ncsa = `^\S+ \S+ [^"]*\] "(?P<method>\S+) (?P<url>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" (?P<status>\d{3}) (?P<bytes>\d+|-)` +
 		`(?: ` + quoted + ` ` + quoted + `)?(?: (?:` + quoted + `|[^ "]+(?:` + quoted + `)?))*?` +
-		`(?: (?:\w+=)?"?(?P<cache>[A-Za-z_]+|-)"?)?$`
+		`(?: (?:\w+=)?"?(?P<cache>` + cacheWords + `)"?| ` + cacheDash + `)?$`
 	squid = `^[\d.]+ +\d+ \S+ (?P<cache>\w+)/(?P<status>\d+) (?P<bytes>\d+) (?P<method>\S+) (?P<url>\S+) `
 
 	// maxLineValue refuses a size that only a damaged line could have, before it fills a counter for good.
@@ -79,8 +83,10 @@ type parser struct {
 	Rules
 	pattern *regexp.Regexp // nil for JSON
 	names   []string       // of the fields
-	fields  []string
-	values  []uint64
+	// fields, given and values are those of the last line. A field that is given may be empty.
+	fields []string
+	given  []bool
+	values []uint64
 }
 
 // Check says what is wrong with the rules, or returns nil.
@@ -103,7 +109,7 @@ func (r Rules) compile() (*parser, error) {
 			needed = append(needed, "bytes")
 		}
 	}
-	p.fields = make([]string, len(p.names))
+	p.fields, p.given = make([]string, len(p.names)), make([]bool, len(p.names))
 	pattern := r.Pattern
 	if pattern == "" {
 		if !slices.Contains(Formats, r.Format) {
@@ -132,14 +138,18 @@ func (r Rules) compile() (*parser, error) {
 // A tally is what became of the lines of one batch.
 type tally struct {
 	counted, ignored, bad int
-	withStatus            int // of those counted, the lines that had a cache status
-	firstBad              []byte
-	whyBad                error
+	// uncounted are the counters that some counted line says nothing of.
+	uncounted []string
+	firstBad  []byte
+	whyBad    error
 }
 
 // batch turns a chunk into increments. The same chunk always gives the same batch.
+//
+// The batch names only the counters that its lines say something of. If only some lines do, that counter is marked as partial.
 func (p *parser) batch(c chunk) (*client.Batch, tally) {
 	batch, t, skip := client.NewBatch(p.Counters...), tally{}, c.midLine
+	silent := make([]int, len(p.Counters)) // for each counter, the lines that say nothing of it
 	for line := range bytes.Lines(c.data) {
 		whole := line[len(line)-1] == '\n'
 		// A writer that does not append leaves a run of zeros after a truncation.
@@ -148,24 +158,57 @@ func (p *parser) batch(c chunk) (*client.Batch, tally) {
 			skip = false
 			continue
 		}
-		err := errors.New("the line is too long")
+		err := errLongLine
 		if whole {
 			err = p.add(batch, line)
 		}
-		if errors.Is(err, errNoObject) {
+		switch {
+		case errors.Is(err, errNoObject):
 			t.ignored++
-			continue
-		} else if err != nil {
-			if t.bad++; t.bad == 1 {
+		case err != nil:
+			t.bad++
+			if t.bad == 1 {
 				t.firstBad, t.whyBad = line, err
 			}
-			continue
-		}
-		if t.counted++; p.fields[cacheField] != "" {
-			t.withStatus++
+		default:
+			t.counted++
+			for i, counter := range p.Counters {
+				if !p.tells(counter) {
+					silent[i]++
+				}
+			}
 		}
 	}
+	var told []string
+	for i, counter := range p.Counters {
+		if silent[i] > 0 {
+			t.uncounted = append(t.uncounted, counter)
+		}
+		if silent[i] < t.counted {
+			told = append(told, counter)
+		}
+	}
+	batch.MarkPartial(t.uncounted...)
+	// A batch needs a column, so one that tells nothing keeps its zeros.
+	if 0 < len(told) && len(told) < len(p.Counters) {
+		batch = batch.Only(told...)
+	}
 	return batch, t
+}
+
+var errLongLine = errors.New("the line is too long")
+
+// tells reports whether the last line has the fields that a counter is worked out from.
+func (p *parser) tells(counter string) bool {
+	switch counter {
+	case "hits", "misses":
+		return p.given[cacheField]
+	case "bytes":
+		return p.given[bytesField]
+	case "bytes_saved", "bytes_missed":
+		return p.given[cacheField] && p.given[bytesField]
+	}
+	return true
 }
 
 func (p *parser) add(batch *client.Batch, line []byte) error {
@@ -184,11 +227,13 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 	if err != nil {
 		return err
 	}
-	var hit uint64
+	var hit, miss uint64
 	if isHit(p.fields[cacheField]) {
 		hit = 1
+	} else if p.given[cacheField] {
+		miss = 1
 	}
-	measured := [...]uint64{1, hit, 1 - hit, size, hit * size, (1 - hit) * size} // in the order of Measures
+	measured := [...]uint64{1, hit, miss, size, hit * size, miss * size} // in the order of Measures
 	for i, counter := range p.Counters {
 		if m := slices.Index(Measures, counter); m >= 0 {
 			p.values[i] = measured[m]
@@ -204,10 +249,11 @@ func (p *parser) splitPattern(line []byte) error {
 	if at == nil {
 		return errors.New("the line does not fit the format")
 	}
-	for i, name := range p.names {
-		p.fields[i] = ""
-		if group := p.pattern.SubexpIndex(name); group >= 0 && at[2*group] >= 0 {
-			p.fields[i] = string(line[at[2*group]:at[2*group+1]])
+	clear(p.fields)
+	clear(p.given)
+	for group, name := range p.pattern.SubexpNames() {
+		if i := slices.Index(p.names, name); i >= 0 && at[2*group] >= 0 && !p.given[i] {
+			p.fields[i], p.given[i] = string(line[at[2*group]:at[2*group+1]]), true
 		}
 	}
 	return nil
@@ -225,7 +271,8 @@ func (p *parser) splitJSON(line []byte) error {
 				break
 			}
 		}
-		if p.fields[i] = ""; json.Unmarshal(raw, &p.fields[i]) != nil {
+		p.fields[i], p.given[i] = "", raw != nil
+		if json.Unmarshal(raw, &p.fields[i]) != nil {
 			p.fields[i] = string(raw)
 		}
 	}

@@ -3,6 +3,7 @@ package ship
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,17 +13,24 @@ import (
 const combined = `192.0.2.1 - jo ann [04/Jan/2027:13:00:02 +0000] "GET /a.png?v=1 HTTP/1.1" 200 512 "http://example.com/" "Mozilla/5.0 (X11; Linux x86_64)"`
 
 func TestFormats(t *testing.T) {
-	const hit, miss, bad = "/a.png?v=1 [1 512 0]", "/a.png?v=1 [1 0 512]", "bad"
+	const hit, miss, unknown, bad = "/a.png?v=1 [1 512 0]", "/a.png?v=1 [1 0 512]", "/a.png?v=1 [1 ? ?]", "bad"
 	for _, c := range []struct{ format, line, want string }{
 		{"nginx", combined + ` HIT`, hit},
 		{"nginx", combined + ` REVALIDATED`, hit},
 		{"nginx", combined + ` "198.51.100.7, 192.0.2.9" rt=0.002 ua="a b" cache="STALE"`, hit},
 		{"nginx", combined + ` EXPIRED`, miss},
 		{"nginx", combined + ` -`, miss},
-		{"nginx", combined + ` 0.002`, miss},
-		{"nginx", combined, miss},
+		{"nginx", combined + ` "-" -`, miss},
+		{"nginx", combined + ` cache="-"`, miss},
+		{"nginx", combined + ` "MISS"`, miss},
+		{"nginx", combined + ` 0.002`, unknown},
+		{"nginx", combined, unknown},
+		{"nginx", combined + ` "-"`, unknown},
+		{"nginx", combined + ` "unknown"`, unknown},
+		{"nginx", combined + ` https`, unknown},
+		{"nginx", combined + ` rt=0.000 urt="-"`, unknown},
 		{"nginx", combined[:len(combined)-9], bad},
-		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET /a.png?v=1 HTTP/2.0" 200 512 "-" "HIT"`, miss},
+		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET /a.png?v=1 HTTP/2.0" 200 512 "-" "HIT"`, unknown},
 		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET /a b HTTP/1.1" 304 - HIT`, "/a%20b [1 0 0]"},
 		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "\x16\x03\x01" 400 157 "-" "-" -`, bad},
 		{"varnish", `::1 - - [04/Jan/2027:13:00:02 +0000] "GET http://h/a HTTP/1.1" 200 512 "-" "x\" hit" pass`, "h/a [1 0 512]"},
@@ -36,8 +44,9 @@ func TestFormats(t *testing.T) {
 		{"json", `{"key":"/a","bytes":-1}`, bad},
 		{"json", `{"bytes":1}`, bad},
 		{"json", `[`, bad},
-		{"json", `{"host":"Shop.Example","request_uri":"/a","bytes":1,"status":200}`, "shop.example/a [1 0 1]"},
-		{"json", `{"key":"http://Shop/as it is","bytes":1}`, "http://Shop/as it is [1 0 1]"},
+		{"json", `{"host":"Shop.Example","request_uri":"/a","bytes":1,"status":200}`, "shop.example/a [1 ? ?]"},
+		{"json", `{"key":"http://Shop/as it is","bytes":1}`, "http://Shop/as it is [1 ? ?]"},
+		{"json", `{"key":"/a.png?v=1","cache":"HIT"}`, unknown},
 		{"json", `{"url":"/a","bytes":1,"status":"502"}`, "ignored"},
 		{"nginx", strings.Replace(combined, " 200 ", " 404 ", 1), "ignored"},
 		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "OPTIONS * HTTP/1.1" 200 0 "-" "-" -`, "ignored"},
@@ -86,7 +95,15 @@ func parse(t *testing.T, rules Rules, line string) string {
 		return "bad"
 	}
 	key, _ := p.key()
-	return fmt.Sprint(key, " ", p.values)
+	var values []any
+	for i, counter := range p.Counters {
+		if p.tells(counter) || p.values[i] != 0 {
+			values = append(values, p.values[i])
+		} else {
+			values = append(values, "?")
+		}
+	}
+	return fmt.Sprint(key, " ", values)
 }
 
 func TestRulesThatCannotWork(t *testing.T) {
@@ -119,5 +136,32 @@ func BenchmarkParse(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestABatchNamesOnlyWhatItsLinesCounted(t *testing.T) {
+	all := []string{"requests", "bytes_saved", "misses"}
+	for _, c := range []struct {
+		counters, endings []string
+		body, partial     string
+	}{
+		{all, []string{" HIT", " MISS", " -"}, "key requests bytes_saved misses /a.png?v=1 3 512 2", ""},
+		{all, []string{"", ` "-"`}, "key requests /a.png?v=1 2", ""},
+		{all, []string{"", " HIT", " MISS"}, "key requests bytes_saved misses /a.png?v=1 3 512 1", "bytes_saved,misses"},
+		{[]string{"misses"}, []string{""}, "key misses /a.png?v=1 0", "misses"},
+	} {
+		w := newWorld(t)
+		w.config.Rules = Rules{Format: "nginx", Counters: c.counters}
+		for _, ending := range c.endings {
+			w.write(combined + ending + "\n")
+		}
+		for _, when := range []string{"at first", "in a replay"} {
+			w.must(w.poll())
+			i := slices.IndexFunc(w.applied, func(a applied) bool { return strings.Contains(a.body, "/a.png") })
+			if got := w.applied[i]; strings.Join(strings.Fields(got.body), " ") != c.body || got.partial != c.partial {
+				t.Errorf("%s, lines that end in %q gave %+v", when, c.endings, got)
+			}
+			w.restore(0)
+		}
 	}
 }

@@ -22,7 +22,7 @@ import (
 //	extents  batch number  -> an extent, its fields big-endian in order
 const (
 	ledgerFile    = "ledger.db"
-	ledgerVersion = 2
+	ledgerVersion = 3
 )
 
 var headerBucket, cursorBucket, extentBucket = []byte("header"), []byte("cursors"), []byte("extents")
@@ -93,13 +93,16 @@ func (l *ledger) load(tx *bolt.Tx) error {
 	if err != nil || l.Version == ledgerVersion {
 		return err
 	}
-	l.upgrade()
+	// Version 2 cut heads and tails within a line. Those still serve, so only version 1 needs converting.
+	if l.Version == 1 {
+		l.upgrade()
+	}
+	l.Version = ledgerVersion
 	return l.put(tx, l.cursors)
 }
 
 // upgrade converts version 1, whose keys were as the log spelt them, and whose heads began at offset 0.
 func (l *ledger) upgrade() {
-	l.Version = ledgerVersion
 	for i := range l.Rules {
 		l.Rules[i].Verbatim = true
 	}

@@ -45,6 +45,7 @@ http {
 		location / {
 			proxy_pass ORIGIN;
 			proxy_cache all;
+			proxy_cache_lock on; # or a second worker would fetch an object that the first has served but not yet stored
 			proxy_cache_valid 200 1h;
 			add_header X-Cache $upstream_cache_status;
 		}

@@ -65,7 +65,7 @@ func (r *replay) find(e extent) ([]byte, error) {
 		if r.series != nil {
 			unreadable := r.series.unreadable
 			for _, f := range r.series.files {
-				if err := f.readHead(); err != nil || c.Head != nil && !c.beginsLike(f) {
+				if err := r.ledger.readHead(f); err != nil || c.Head != nil && !c.beginsLike(f) {
 					unreadable = errors.Join(unreadable, err)
 					continue
 				}

@@ -30,6 +30,7 @@ var logrotateOptions = [][]string{
 	{"rotate 0", "rotate 2", "rotate 20"},
 	{"noshred", "shred"},
 	{"# the writer appends", "# the writer does not append"},
+	{"# plain lines", "# hostile lines", "# each file has a header"},
 }
 
 // A trial is a seeded schedule of writes, polls, crashes and restores beside a real rotating program.
@@ -145,9 +146,16 @@ func playLogrotate(r *trial, logrotate, options string) {
 		r.must(err)
 	}
 	reopen()
+	if has("# hostile lines") {
+		r.beHostile(hostileTexts[r.IntN(len(hostileTexts))], hostileTexts[r.IntN(len(hostileTexts))])
+	}
 
 	var behind int // rotations since the shipper was last known to have everything
 	for day := range 6 {
+		if has("# each file has a header") && (day == 0 || !has("copy")) {
+			r.write("#Fields: n key bytes\n")
+			r.step()
+		}
 		for range r.IntN(6) {
 			text := r.someLines()
 			cut := r.IntN(len(text))
@@ -195,7 +203,9 @@ func playLogrotate(r *trial, logrotate, options string) {
 	// A stretch does vanish if its very first line came between copytruncate's copy and its truncation.
 	var vanished int
 	for _, c := range r.ship.ledger.cursors {
-		if c.Inode != 0 && !c.Rotated && !c.MissedSince.IsZero() && slices.Contains(r.mayBeLost, strings.Fields(string(c.Head))[1]) {
+		first, _, _ := strings.Cut(string(c.Head), "\n")
+		startsWith := func(key string) bool { return strings.Contains(first, " "+key+" ") }
+		if c.Inode != 0 && !c.Rotated && !c.MissedSince.IsZero() && slices.ContainsFunc(r.mayBeLost, startsWith) {
 			vanished++
 		}
 	}

@@ -78,15 +78,16 @@ type shipper struct {
 	parser *parser
 	rules  uint32 // the position of the parser's rules in the ledger
 
-	started     bool      // the ledger has been checked against the branch
-	settled     bool      // the branch held batch ledger.Last when last heard from
-	idle        bool      // and that batch is empty
-	epoch       string    // of the branch that was last told of Name
-	delivered   time.Time // when it was last heard from
-	warned      map[string]time.Time
-	doubts      map[doubtKey]datedDoubt
-	total       tally
-	knowsStatus bool // a cache status has been seen, or its absence reported
+	started   bool      // the ledger has been checked against the branch
+	settled   bool      // the branch held batch ledger.Last when last heard from
+	idle      bool      // and that batch is empty
+	epoch     string    // of the branch that was last told of Name
+	delivered time.Time // when it was last heard from
+	warned    map[string]time.Time
+	doubts    map[doubtKey]datedDoubt
+	total     tally
+
+	warnedOfFormat bool
 }
 
 // A refusal is an error that only a person can cure.
@@ -380,10 +381,10 @@ func (s *shipper) note(f *file, t tally) {
 		s.warn("skipped lines that could not be understood", "file", f.path, "bad_lines", s.total.bad, "good_lines", s.total.counted,
 			"why", t.whyBad, "sample", string(t.firstBad[:min(len(t.firstBad), sampleBytes)]))
 	}
-	if t.counted > 0 && !s.knowsStatus {
-		if s.knowsStatus = true; t.withStatus == 0 {
-			s.warn("these lines have no cache status, so none counts as a hit and no bytes as saved; see 'treetop ship --help'", "file", f.path)
-		}
+	if len(t.uncounted) > 0 && !s.warnedOfFormat {
+		s.warnedOfFormat = true
+		s.Logger.Warn("some lines have no cache status or no size, so answers will say that these counters are not counted; see 'treetop ship --help'",
+			"counters", t.uncounted, "file", f.path)
 	}
 }
 

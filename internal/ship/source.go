@@ -161,7 +161,7 @@ func (src *source) open() (*series, error) {
 	}
 	for id, k := range src.kept {
 		if !slices.ContainsFunc(names, func(n name) bool { return n.id == id }) {
-			_ = s.add(&file{name: name{path: k.disk.Name(), id: id}, disk: k.disk, unlisted: true, borrowed: true}) // it may have been shredded
+			_ = s.add(&file{name: name{path: k.disk.Name(), id: id}, disk: k.disk, unlisted: true, borrowed: true}) // nothing can be done about a deleted file that cannot be read
 		}
 	}
 	return s, nil
@@ -179,7 +179,7 @@ func (s *series) add(f *file) (err error) {
 	if plain != nil || !f.compressed() {
 		err = f.readHead()
 	}
-	if plain != nil && len(plain.head) > 0 && (err != nil || agree(f.head, plain.head)) {
+	if plain != nil && len(plain.head) > 0 && (err != nil || f.binary || agree(f.head, plain.head)) {
 		f.close()
 		return nil
 	}

@@ -22,7 +22,7 @@ import (
 // cursor, and whichever is read first moves it. The rule has two checks, and a file that fails
 // either is a doubt, which is not read until a person decides:
 //
-//   - it begins like a stretch, but has other bytes at the cursor;
+//   - it begins like a stretch, but contradicts it further on;
 //   - what seems new in it contains counted bytes of another stretch.
 //
 // Timestamps keep real stretches from beginning alike. Where two do, see hasLeft.
@@ -53,10 +53,25 @@ func newSurvey(src *source, l *ledger) (*survey, error) {
 	for _, f := range series.files {
 		finished := slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.finishedIn(f) })
 		if !finished {
-			series.unreadable = errors.Join(series.unreadable, f.readHead(), l.recoverHeads(f))
+			series.unreadable = errors.Join(series.unreadable, l.readHead(f))
 		}
 	}
 	return &survey{series: series, ledger: l}, nil
+}
+
+// readHead reads f's head, and empties it if f is not a log. The live file is always one, and so is any that holds a known stretch.
+func (l *ledger) readHead(f *file) error {
+	if err := cmp.Or(f.readHead(), l.recoverHeads(f)); err != nil {
+		return err
+	}
+	if !f.binary || f.live || slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) }) {
+		return nil
+	}
+	f.head = nil
+	if f.unlisted {
+		return nil // it has been shredded
+	}
+	return fmt.Errorf("%s is neither text nor in gzip, zstd, bzip2 or xz: decompress it where it is, or move it away", f.path)
 }
 
 // cursorFor returns the cursor from which f is to be read, or a *doubt. The cursor of a new stretch has no ID.
@@ -74,9 +89,7 @@ func (s *survey) cursorFor(f *file) (*cursor, error) {
 		case f.live && s.hasLeft(c, f, reach):
 		case f.live && reach == whole && c.Inode == f.id.inode:
 			return c, nil
-		case reach == differs,
-			// A live file that has lost bytes, or been replaced by one like it, may hold old lines or new.
-			f.live && (reach == shorter || c.Inode != 0 && len(s.rotatedCopies(c)) > 0):
+		case s.contradicts(f, c, reach):
 			rival = cmp.Or(rival, c)
 		case best == nil || c.Offset > best.Offset:
 			best = c
@@ -84,7 +97,12 @@ func (s *survey) cursorFor(f *file) (*cursor, error) {
 	}
 	// A stretch of a line or two, such as a header, fits too many files to clear one of doubt.
 	if rival != nil && (best == nil || len(best.Head) < headBytes) {
-		return nil, newDoubt(f, rival, "it begins like a file that has been read, but does not go on like it")
+		err := newDoubt(f, rival, "it begins like a file that has been read, but does not go on like it")
+		if errors.As(err, new(*doubt)) && !rival.Edited {
+			rival.Edited = true
+			err = cmp.Or(s.ledger.commit(nil, rival), err)
+		}
+		return nil, err
 	}
 	c := cmp.Or(best, newCursor(f))
 	if other, err := s.countedIn(f, c); err != nil {
@@ -97,16 +115,32 @@ func (s *survey) cursorFor(f *file) (*cursor, error) {
 
 func newCursor(f *file) *cursor { return &cursor{Begin: f.begin, Offset: f.begin} }
 
-// hasLeft reports whether rotation has provably taken c's stretch out of the live file. If the live
+// shareLittle reports whether all that f has in common with c's stretch is a header, or a few lines.
+func shareLittle(c *cursor, f *file) bool { return min(len(c.Head), len(f.head)) < headBytes }
+
+// contradicts reports whether f, which begins like c's stretch, may hold old lines and new ones in their place.
+func (s *survey) contradicts(f *file, c *cursor, reach reach) bool {
+	switch {
+	case shareLittle(c, f):
+		return false
+	case reach == shorter:
+		// A copy may be short, but the original has lost bytes.
+		return f.live || c.Edited || c.writtenIn(f)
+	case reach == whole:
+		// The live file has been replaced by one like it.
+		return f.live && c.Inode != 0 && len(s.rotatedCopies(c)) > 0
+	}
+	return true
+}
+
+// hasLeft reports whether rotation has taken c's stretch out of the live file. If the live
 // file begins like it all the same, then the server has written the same lines again, and they are new.
 func (s *survey) hasLeft(c *cursor, live *file, reach reach) bool {
 	copies := s.rotatedCopies(c)
-	if len(copies) == 0 {
-		// All that a new file has in common with one that is long gone is a header.
-		return reach == shorter && len(live.head) < headBytes && (c.Rotated || !c.MissedSince.IsZero())
+	if reach == shorter {
+		return len(copies) > 0 || shareLittle(c, live)
 	}
-	renamed := slices.ContainsFunc(copies, func(f *file) bool { return f.id.inode == c.Inode && !f.compressed() })
-	return reach == shorter || c.Rotated && c.Inode != 0 || renamed && reach == whole
+	return len(copies) > 0 && c.Rotated && c.Inode != 0 || reach == whole && slices.ContainsFunc(copies, c.writtenIn)
 }
 
 // rotatedCopies returns the listed files, other than the live one, that hold c's stretch.
@@ -119,31 +153,39 @@ func (s *survey) rotatedCopies(c *cursor) (copies []*file) {
 	return copies
 }
 
-// countedIn returns another stretch of which f has a part beyond c. A server can write the same
+// countedIn returns another stretch of which f has whole lines beyond c. A server can write the same
 // lines twice within a second, so this is asked only where rotation does not explain the bytes.
 func (s *survey) countedIn(f *file, c *cursor) (*cursor, error) {
 	type part struct {
 		of    *cursor
-		bytes []byte
+		lines []byte // with the newline before the first
 	}
 	var parts []part
+	var longest int
 	for _, other := range s.ledger.cursors {
+		var lines []byte
 		switch {
 		case other.Forgotten || other.Head == nil || len(other.Tail) < tailBytes || c.Begin == other.Begin && agree(c.Head, other.Head):
 		case c.ID == 0 && other != s.live && len(s.rotatedCopies(other)) == 0:
 			// One file has gone and another has come: it may be the same, trimmed or edited near its start.
-			parts = append(parts, part{other, other.Tail})
+			_, lines, _ = bytes.Cut(other.Tail, newline)
 		case c.Rotated && c.Inode != f.id.inode:
 			// A copy has outgrown a stretch that was over: other files may have been joined to it.
-			parts = append(parts, part{other, other.Head})
+			lines = other.Head
+		}
+		lines = wholeLines(lines)
+		if len(bytes.TrimSpace(lines)) > 0 {
+			parts, longest = append(parts, part{other, slices.Concat(newline, lines)}), max(longest, len(lines))
 		}
 	}
-	for offset := c.Offset; len(parts) > 0; offset += chunkBytes - headBytes {
+	text := newline
+	for offset := c.Offset; len(parts) > 0; offset += chunkBytes {
 		data, err := f.read(offset, chunkBytes)
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(parts, func(p part) bool { return bytes.Contains(data, p.bytes) }); i >= 0 {
+		text = slices.Concat(text[max(0, len(text)-longest):], data)
+		if i := slices.IndexFunc(parts, func(p part) bool { return bytes.Contains(text, p.lines) }); i >= 0 {
 			return parts[i].of, nil
 		}
 		if len(data) < chunkBytes {
@@ -155,12 +197,12 @@ func (s *survey) countedIn(f *file, c *cursor) (*cursor, error) {
 
 // newDoubt returns a *doubt, unless f seems odd only because it changed while it was being read.
 func newDoubt(f *file, rival *cursor, why string) error {
-	head, err := f.read(f.begin, headBytes)
+	head, err := f.read(f.begin, int64(len(f.head)))
 	if err != nil {
 		return err
 	} else if !bytes.Equal(head, f.head) {
 		return errRotating
 	}
-	line, _, _ := bytes.Cut(head, []byte("\n"))
+	line, _, _ := bytes.Cut(head, newline)
 	return &doubt{f.path, why, fmt.Sprintf("%08x", uint32(xxh3.HashSeed(line, rival.ID)))}
 }

@@ -280,3 +280,72 @@ func TestADoubtStopsItsFileUntilAPersonDecides(t *testing.T) {
 		}
 	}
 }
+
+// The server starts each file with the same header, and on a day when the shop is closed that is all
+// that the file gets. Rotation compresses it at once. Nobody edits anything, so there is nothing to doubt.
+func TestADayWithNothingButAHeaderDoesNotStopTheLog(t *testing.T) {
+	const header = "#Fields: n key bytes\n"
+	w := newWorld(t)
+	w.write(header)
+	w.expectAll()
+
+	w.put(".1.gz", pack(".gz", w.content("")))
+	w.must(os.Remove(w.path("")))
+	w.reopen()
+	w.write(header)
+	w.writeLines("/a", 30)
+	w.expectAll()
+}
+
+// The end of the live file is cut off, and a person settles the doubt with --skip-file.
+// The lines that come after that must count, also those that are first seen after a rotation.
+func TestLinesAfterASkipAreReadFromTheRotatedFile(t *testing.T) {
+	w := newWorld(t)
+	w.writeLines("/old", 200)
+	w.expectAll()
+	w.put("", bytes.Join(bytes.SplitAfter(w.content(""), []byte("\n"))[:50], nil))
+	var d *doubt
+	if err := w.poll(); !errors.As(err, &d) {
+		t.Fatalf("poll = %v", err)
+	}
+	w.stop()
+	w.config.SkipFiles = []string{d.id}
+	w.expectAll()
+	w.writeLines("/new", 10)
+	w.expectAll()
+
+	w.writeLines("/last", 60)
+	w.rename("", ".1")
+	w.reopen()
+	w.expectAll()
+}
+
+// Nobody is on site to settle a doubt, and the night's rotation comes. The file is then shorter
+// than what was counted, as a copy may be, but its last lines are still uncounted.
+func TestADoubtOutlastsRotation(t *testing.T) {
+	for _, seenLive := range []bool{true, false} {
+		w := newWorld(t)
+		w.writeLines("/old", 200)
+		w.expectAll()
+		w.put("", bytes.Join(bytes.SplitAfter(w.content(""), newline)[:50], nil))
+		w.writeLines("/new", 10)
+		expectDoubt := func(when string) {
+			if err := w.poll(); !errors.As(err, new(*doubt)) {
+				t.Fatalf("%s, poll = %v; the edit was seen in the live file: %t", when, err, seenLive)
+			}
+			w.stop()
+		}
+		if seenLive {
+			expectDoubt("after the edit")
+		} else {
+			w.rename("", ".1")
+			w.reopen()
+			expectDoubt("after the renaming")
+			w.rename(".1", "")
+		}
+		w.put(".2.gz", pack(".gz", w.content("")))
+		w.must(os.Remove(w.path("")))
+		w.reopen()
+		expectDoubt("after the compression")
+	}
+}

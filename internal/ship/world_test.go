@@ -31,7 +31,9 @@ type world struct {
 	ship   *shipper     // nil while it is down
 	writer *os.File
 	lines  int
-	want   map[string]uint64 // bytes written for each key
+	// before and after are what a web client has put around each line.
+	before, after string
+	want          map[string]uint64 // bytes written for each key
 
 	applied   []applied
 	epoch     int
@@ -43,7 +45,7 @@ type world struct {
 	crash  context.CancelFunc
 }
 
-type applied struct{ producer, body string }
+type applied struct{ producer, body, partial string }
 
 func newWorld(t *testing.T) *world {
 	dir := t.TempDir()
@@ -100,7 +102,7 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		if w.refuse != "" && strings.Contains(string(body), w.refuse) {
 			return reply(400, `{}`)
 		}
-		w.applied = append(w.applied, applied{producer, string(body)})
+		w.applied = append(w.applied, applied{producer, string(body), r.Header.Get(client.PartialHeader)})
 	}
 	return reply(200, `{"epoch":"%d","duplicate":%t}`, w.epoch, number < expected)
 }
@@ -164,7 +166,7 @@ func (w *world) expectLogged(text string) {
 func (w *world) line(key string, size uint64, padding int) string {
 	w.lines++
 	w.want[key] += size
-	return fmt.Sprintf("%d %s %d %s\n", w.lines, key, size, strings.Repeat("x", padding))
+	return fmt.Sprintf("%s%d %s %d %s%s\n", w.before, w.lines, key, size, strings.Repeat("x", padding), w.after)
 }
 
 func (w *world) write(text string) {
