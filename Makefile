@@ -2,6 +2,7 @@
 
 FUZZTIME ?= 30s
 ARCHES := amd64 arm64
+NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 .PHONY: build demo test lint fuzz generate dist clean
 
@@ -19,7 +20,7 @@ test: lint
 	TREETOP_TEST_ALL=1 go test -race -count=1 -timeout 30m ./...
 
 lint:
-	@files=$$(gofmt -l client cmd internal) && test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
+	@files=$$(gofmt -l client cmd deploy internal) && test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
 
@@ -34,12 +35,17 @@ fuzz:
 generate:
 	go generate ./...
 
-# Static Linux binaries and their checksums.
-dist:
+# Static Linux binaries, Debian packages, the notices of the code that they contain, and checksums.
+dist: build
+	rm -rf dist && mkdir dist
+	deploy/package/notices > dist/NOTICES
+	gzip -9nc CHANGELOG.md > dist/changelog.gz
 	for arch in $(ARCHES); do \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o dist/treetop-linux-$$arch ./cmd/treetop || exit 1; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -ldflags '-s -w' -o dist/treetop-linux-$$arch ./cmd/treetop && \
+		ARCH=$$arch VERSION=$$(bin/treetop --version | cut -d' ' -f3) $(NFPM) package -f deploy/package/nfpm.yaml -p deb -t dist || exit 1; \
 	done
-	cd dist && sha256sum treetop-* > SHA256SUMS
+	rm dist/changelog.gz
+	cd dist && sha256sum treetop* NOTICES > SHA256SUMS
 
 clean:
 	rm -rf bin dist

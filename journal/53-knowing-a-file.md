@@ -1,5 +1,7 @@
 # Have I seen these bytes?
 
+*[Entry 125](125-what-a-client-can-write.md) changes the head and the tail to whole lines, and the test for text.*
+
 ## The problem
 
 The [first shipper](55-each-line-once.md) paired each cursor with exactly one file, and took any file left over for new. So every

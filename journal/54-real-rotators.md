@@ -17,7 +17,7 @@ The shipper's seeded test played a *model* of logrotate, written by the author o
 | ending | none, `extension`, `addextension` |
 | and | with and without `olddir` and `shred`; `rotate` 0, 2 and 20; a writer that appends and one that does not |
 
-That is 4,320. The shipper polls while logrotate runs, crashes on either side of the branch's commit, stays down for as many rotations as
+That is 4,320, and three times as many since [entry 125](125-what-a-client-can-write.md). The shipper polls while logrotate runs, crashes on either side of the branch's commit, stays down for as many rotations as
 are kept, and replays to a branch that is rolled back. Every line has a key of its own, so a loss cannot hide a double count. Lines that are written at a moment
 when logrotate itself can drop them must count at most once, and all others exactly once. There must be no doubt, and no false report of a vanished file.
 `TestRealPipedLoggers` does the same for four settings of cronolog and five of rotatelogs.

@@ -88,7 +88,9 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	case errors.Is(err, errIncomplete):
 		return exitIncomplete
 	case !started || errors.As(err, new(usageError)):
-		root.PrintErrf("treetop: %s\nSee '%s --help'.\n", display.SafeLines(err.Error()), cmd.CommandPath())
+		// Cobra indents its suggestions with tabs, which would be shown as escapes.
+		text := strings.ReplaceAll(strings.TrimRight(err.Error(), "\n"), "\n\t", "\n  ")
+		root.PrintErrf("treetop: %s\nSee '%s --help'.\n", display.SafeLines(text), cmd.CommandPath())
 		return exitUsage
 	default:
 		root.PrintErrf("treetop: %s\n", display.SafeLines(err.Error()))

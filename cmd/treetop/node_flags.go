@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -85,11 +84,3 @@ func (f *nodeFlags) prepare(cmd *cobra.Command) (err error) {
 }
 
 func (f *nodeFlags) now() time.Time { return time.Now().Add(f.clockOffset) }
-
-// buildVersion returns the tag or commit that the Go toolchain stamped on the binary.
-func buildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}

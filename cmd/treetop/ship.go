@@ -37,11 +37,13 @@ A branch that was restored is sent what it lacks from them. The first run counts
 --from-end is given. A file that seems to have been edited is not read until you say what to do.
 
 An object's key is HOST/PATH?QUERY, with no scheme and no port, or /PATH?QUERY if the log has no
-host. Errors (status 400 and above), CONNECT and invalid requests are not counted.
+host. Errors (status 400 and above), CONNECT and invalid requests are not counted. A line with no
+cache status counts as neither a hit nor a miss, and answers say so.
 
 Formats:
   nginx    the combined format, with $upstream_cache_status as the last field, and for the host
-           "$request_method $scheme://$host$request_uri $server_protocol" in place of "$request"
+           "$request_method $scheme://$host$request_uri $server_protocol" in place of "$request".
+           If you put the status in quotes, label it: cache="$upstream_cache_status"
   varnish  varnishncsa's format, with %{Varnish:handling}x as the last field
   squid    Squid's native format, with 'strip_query_terms off'
   json     an object on each line, with url (or request_uri, uri), host (or http_host), status,

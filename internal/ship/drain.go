@@ -52,8 +52,14 @@ func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
 	if err := s.drain(ctx, f, c); err != nil || !f.compressed() || c.ID == 0 || c.finishedIn(f) {
 		return err
 	}
-	c.Finished = append(c.Finished, f.version)
-	return s.ledger.commit(nil, c)
+	// The file will not be opened again. It also holds any stretch that is only its header.
+	holds := slices.DeleteFunc(slices.Clone(s.ledger.cursors), func(other *cursor) bool {
+		return other != c && !(other.beginsLike(f) && len(other.Head) <= len(f.head) && shareLittle(other, f))
+	})
+	for _, held := range holds {
+		held.Finished = append(held.Finished, f.version)
+	}
+	return s.ledger.commit(nil, holds...)
 }
 
 // resolve starts a new stretch for a doubtful file if a person has said where, and otherwise returns the doubt.

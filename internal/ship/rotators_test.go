@@ -33,6 +33,8 @@ var logrotateOptions = [][]string{
 	{"# plain lines", "# hostile lines", "# each file has a header"},
 }
 
+const fileHeader = "#Fields: n key bytes\n"
+
 // A trial is a seeded schedule of writes, polls, crashes and restores beside a real rotating program.
 // The seed does not fix how the two processes interleave.
 type trial struct {
@@ -153,7 +155,7 @@ func playLogrotate(r *trial, logrotate, options string) {
 	var behind int // rotations since the shipper was last known to have everything
 	for day := range 6 {
 		if has("# each file has a header") && (day == 0 || !has("copy")) {
-			r.write("#Fields: n key bytes\n")
+			r.write(fileHeader)
 			r.step()
 		}
 		for range r.IntN(6) {
@@ -203,7 +205,7 @@ func playLogrotate(r *trial, logrotate, options string) {
 	// A stretch does vanish if its very first line came between copytruncate's copy and its truncation.
 	var vanished int
 	for _, c := range r.ship.ledger.cursors {
-		first, _, _ := strings.Cut(string(c.Head), "\n")
+		first, _, _ := strings.Cut(strings.TrimPrefix(string(c.Head), fileHeader), "\n")
 		startsWith := func(key string) bool { return strings.Contains(first, " "+key+" ") }
 		if c.Inode != 0 && !c.Rotated && !c.MissedSince.IsZero() && slices.ContainsFunc(r.mayBeLost, startsWith) {
 			vanished++

@@ -86,7 +86,7 @@ func (s *survey) cursorFor(f *file) (*cursor, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case f.live && s.hasLeft(c, f, reach):
+		case f.live && s.hasLeft(c, f, reach), reach == differs && shareLittle(c, f):
 		case f.live && reach == whole && c.Inode == f.id.inode:
 			return c, nil
 		case s.contradicts(f, c, reach):

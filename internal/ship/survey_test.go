@@ -110,7 +110,7 @@ func (w *world) writeLines(key string, n int) {
 func TestStretchesThatBeginAlike(t *testing.T) {
 	days := map[string]func(w *world){
 		"header": func(w *world) {
-			w.write("#Fields: n key bytes\n")
+			w.write(fileHeader)
 			_ = w.poll()
 			w.writeLines("/a", 30)
 		},
@@ -284,15 +284,14 @@ func TestADoubtStopsItsFileUntilAPersonDecides(t *testing.T) {
 // The server starts each file with the same header, and on a day when the shop is closed that is all
 // that the file gets. Rotation compresses it at once. Nobody edits anything, so there is nothing to doubt.
 func TestADayWithNothingButAHeaderDoesNotStopTheLog(t *testing.T) {
-	const header = "#Fields: n key bytes\n"
 	w := newWorld(t)
-	w.write(header)
+	w.write(fileHeader)
 	w.expectAll()
 
 	w.put(".1.gz", pack(".gz", w.content("")))
 	w.must(os.Remove(w.path("")))
 	w.reopen()
-	w.write(header)
+	w.write(fileHeader)
 	w.writeLines("/a", 30)
 	w.expectAll()
 }

@@ -1,0 +1,32 @@
+# The Debian package. `make dist` builds it from the repository's root, and sets ARCH and VERSION.
+name: treetop
+arch: ${ARCH}
+version: ${VERSION}
+section: net
+priority: optional
+maintainer: Treetop maintainers <treetop@fernway.example>
+homepage: https://github.com/fernway/treetop
+description: |-
+  exact top k items across thousands of caches
+  Treetop ranks the objects that a fleet of content caches serves, without
+  shipping the counts over the caches' slow links. This package has the branch,
+  the coordinator, the log shipper and the command line.
+depends: [systemd]
+recommends: [ca-certificates, logrotate]
+umask: 0o022
+contents:
+  - {src: "dist/treetop-linux-${ARCH}", dst: /usr/bin/treetop, expand: true}
+  - {src: deploy/systemd, dst: /usr/lib/systemd/system, type: tree}
+  - {src: deploy/package/sysusers.conf, dst: /usr/lib/sysusers.d/treetop.conf}
+  - {src: deploy/package/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/treetop.conf}
+  - {src: deploy/package/sysctl.conf, dst: /usr/lib/sysctl.d/30-treetop.conf}
+  - {src: deploy/package/logrotate.conf, dst: /etc/logrotate.d/treetop, type: config}
+  - {src: deploy/caches, dst: /usr/share/treetop/caches, type: tree}
+  - {src: deploy/alerts.yml, dst: /usr/share/treetop/alerts.yml}
+  - {src: docs/operating.md, dst: /usr/share/doc/treetop/operating.md}
+  - {src: dist/changelog.gz, dst: /usr/share/doc/treetop/changelog.gz}
+  - {src: dist/NOTICES, dst: /usr/share/doc/treetop/copyright}
+scripts:
+  postinstall: deploy/package/postinst
+  preremove: deploy/package/prerm
+  postremove: deploy/package/postrm
