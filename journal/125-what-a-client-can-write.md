@@ -54,7 +54,8 @@ The old shipper fails 12 of 20 sampled combinations, 18 of 40 histories, and 24 
 | seed 11 | 145 | False reports of vanished files. A compressed file with only a header was recorded against another stretch. |
 | seed 11 | 33 | The same report, and **a wrong guess**: that a short head cannot differ at the cursor. It can, in a line that is half written. |
 | seed 11 | 2 | The new row's accounting was wrong. Those files did vanish, with lines that logrotate dropped, and the test had looked for the key in the header. |
-| seed 12 | 0 | |
+| seed 12 | 2 | One false report: a short live file was truncated between two reads of it. And a file with only a header passed for a copy of any stretch, which could have **hidden** a true report. |
+| seeds 12 and 13 | 0 | |
 
 No run had a wrong count. 1,000 histories passed, and so did 25 s of each fuzz target.
 

@@ -4,7 +4,7 @@
 
 | Question | Choice | Why |
 | --- | --- | --- |
-| How to build a .deb | nfpm, run by `make dist` at a fixed version | It needs no Debian tools, and makes both architectures on one machine. It is not in `go.mod`, which it would double. |
+| How to build a .deb | nfpm, run by `make dist` at a fixed version | It needs no Debian tools, and makes both architectures on one machine. Its many dependencies stay out of `go.mod`. |
 | One package or three | One | It is one binary, and no unit starts by itself. |
 | The user and the folders | `sysusers.d` and `tmpfiles.d` | They also serve those who install by hand. |
 | The version | A constant, and the commit that Go stamps | A plain `go build` gets it too, which linker flags would not give. A build sorts after earlier ones and before its release, as apt needs. |

@@ -41,6 +41,10 @@ func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
 	}
 	var changed bool
 	if f.live {
+		// If it was truncated just now, its stretch would seem to be in no file at all.
+		if err := f.checkHead(); err != nil {
+			return err
+		}
 		changed = c.Inode != f.id.inode || c.Rotated
 		survey.live, c.Inode, c.Rotated = c, f.id.inode, false
 	}
@@ -52,14 +56,15 @@ func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
 	if err := s.drain(ctx, f, c); err != nil || !f.compressed() || c.ID == 0 || c.finishedIn(f) {
 		return err
 	}
-	// The file will not be opened again. It also holds any stretch that is only its header.
-	holds := slices.DeleteFunc(slices.Clone(s.ledger.cursors), func(other *cursor) bool {
-		return other != c && !(other.beginsLike(f) && len(other.Head) <= len(f.head) && shareLittle(other, f))
-	})
-	for _, held := range holds {
-		held.Finished = append(held.Finished, f.version)
+	// The file will not be read again, so each stretch that it holds must remember it.
+	held := slices.DeleteFunc(slices.Clone(s.ledger.cursors), func(c *cursor) bool { return !survey.holds(f, c) })
+	if len(held) == 0 {
+		return nil
 	}
-	return s.ledger.commit(nil, holds...)
+	for _, c := range held {
+		c.Finished = append(c.Finished, f.version)
+	}
+	return s.ledger.commit(nil, held...)
 }
 
 // resolve starts a new stretch for a doubtful file if a person has said where, and otherwise returns the doubt.

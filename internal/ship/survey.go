@@ -143,10 +143,16 @@ func (s *survey) hasLeft(c *cursor, live *file, reach reach) bool {
 	return len(copies) > 0 && c.Rotated && c.Inode != 0 || reach == whole && slices.ContainsFunc(copies, c.writtenIn)
 }
 
+// holds reports whether f has c's stretch, or the start of it. A file that is the start of two different stretches is only their header.
+func (s *survey) holds(f *file, c *cursor) bool {
+	sharesHeader := func(other *cursor) bool { return other.beginsLike(f) && !agree(other.Head, c.Head) }
+	return c.beginsLike(f) && (len(f.head) >= len(c.Head) || !slices.ContainsFunc(s.ledger.cursors, sharesHeader))
+}
+
 // rotatedCopies returns the listed files, other than the live one, that hold c's stretch.
 func (s *survey) rotatedCopies(c *cursor) (copies []*file) {
 	for _, f := range s.files {
-		if !f.live && !f.unlisted && (c.finishedIn(f) || c.beginsLike(f)) {
+		if !f.live && !f.unlisted && (c.finishedIn(f) || s.holds(f, c)) {
 			copies = append(copies, f)
 		}
 	}

@@ -348,3 +348,14 @@ func TestADoubtOutlastsRotation(t *testing.T) {
 		expectDoubt("after the compression")
 	}
 }
+
+func TestAFileWithOnlyAHeaderDoesNotHideOneThatVanished(t *testing.T) {
+	w := newWorld(t)
+	w.put(".1", []byte(fileHeader))
+	w.put(".2", []byte(fileHeader+w.line("/old", 1, 0)))
+	w.write(fileHeader + w.line("/a", 1, 0))
+	w.expectAll()
+	w.must(w.writer.Truncate(0))
+	w.expectAll()
+	w.expectLogged("vanished")
+}
