@@ -27,6 +27,7 @@ var layers = [][]string{
 	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
 	{"internal/lab/fault"},
 	{"internal/lab/netmodel"},
+	{"internal/doctor"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/fleet", "internal/schedule"},

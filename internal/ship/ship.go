@@ -62,7 +62,7 @@ type Config struct {
 	FromEnd bool
 	// SkipFiles and CountFiles settle doubts, by the ids that the shipper reported. Other ids do nothing.
 	SkipFiles, CountFiles []string
-	// Once stops at the end of the log instead of following it.
+	// Once stops at the end of the log instead of following it. Such a run is not a feed, so its branch does not expect it again.
 	Once bool
 
 	Client     *client.Client
@@ -75,6 +75,7 @@ type shipper struct {
 	metrics
 	source *source
 	ledger *ledger
+	feed   feed
 	parser *parser
 	rules  uint32 // the position of the parser's rules in the ledger
 
@@ -95,7 +96,7 @@ type refusal struct{ error }
 
 // Run ships the log until ctx ends. It waits out a branch that is down and a
 // log that cannot be read, and fails only for what needs a person.
-func Run(ctx context.Context, config Config) error {
+func Run(ctx context.Context, config Config) (err error) {
 	s, err := newShipper(config)
 	if err != nil {
 		return err
@@ -106,12 +107,18 @@ func Run(ctx context.Context, config Config) error {
 			s.Logger.Info("stopped", "lines", s.total.counted, "ignored_lines", s.total.ignored, "bad_lines", s.total.bad)
 		}
 	}()
+	if !s.Once {
+		stop := s.keepReporting(ctx)
+		defer func() { stop(err) }()
+	}
 	for {
 		err := s.poll(ctx)
 		switch {
 		case ctx.Err() != nil && !s.Once:
 			return nil
-		case err == nil && !s.Once, errors.Is(err, errRotating), errors.Is(err, errFewerCounters):
+		case err == nil && !s.Once:
+			s.feed.note(nil)
+		case errors.Is(err, errRotating), errors.Is(err, errFewerCounters):
 		case s.Once, client.Permanent(err), errors.As(err, new(refusal)), errors.As(err, new(ledgerError)):
 			return err
 		default:
@@ -390,6 +397,7 @@ func (s *shipper) note(f *file, t tally) {
 
 func (s *shipper) failed(err error) {
 	s.failures.Inc()
+	s.feed.note(err)
 	s.warn("cannot ship everything; will keep trying", "error", err)
 }
 

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+const (
+	// FeedEvery is how often a feed should report, whether or not it has anything to send.
+	FeedEvery = 10 * time.Second
+	// FeedPatience is how long a feed may be silent or behind before its branch counts as not fed.
+	FeedPatience = time.Minute
+	// MaxFeeds is how many feeds a branch may have, and MaxFeedText the bytes of a name or a problem.
+	MaxFeeds, MaxFeedText = 16, 200
+)
+
+// A Feed is a producer that has promised to stay in touch with its branch, as a shipper does.
+// A branch cannot tell why any other producer is quiet: its shop may just be closed.
+type Feed struct {
+	Name string `json:"name"`
+	// SilentSeconds is the time since it last reported, and BacklogSeconds since it last had
+	// sent all that it had. Neither reaches back before the branch's start.
+	SilentSeconds  uint32 `json:"silent_seconds"`
+	BacklogSeconds uint32 `json:"backlog_seconds"`
+	// Problem is what it last said was holding it up.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Trouble says why the feed leaves its branch not fed, or returns "" if it does not.
+func (f Feed) Trouble() string {
+	silent, backlog := time.Duration(f.SilentSeconds)*time.Second, time.Duration(f.BacklogSeconds)*time.Second
+	var trouble string
+	switch {
+	case silent >= FeedPatience:
+		trouble = fmt.Sprintf("the shipper %s has been silent for %v", f.Name, silent)
+	case backlog >= FeedPatience:
+		trouble = fmt.Sprintf("the shipper %s has not caught up for %v", f.Name, backlog)
+	default:
+		return ""
+	}
+	if f.Problem != "" {
+		trouble += " (it said: " + f.Problem + ")"
+	}
+	return trouble
+}
+
+// ReportFeed tells a branch that the named feed is alive, and makes it a feed if it was not one. From then on
+// it must report every FeedEvery, until RetireFeed. It makes one attempt.
+//
+// caughtUp means that at some time since its last report, the branch had acknowledged all that the feed had to send.
+func (c *Client) ReportFeed(ctx context.Context, name string, caughtUp bool, problem string) error {
+	query := url.Values{"caught_up": {strconv.FormatBool(caughtUp)}}
+	if problem != "" {
+		query.Set("problem", problem[:min(len(problem), MaxFeedText)])
+	}
+	return c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+url.PathEscape(name)+"?"+query.Encode(), http.Header{}, nil, new(struct{}))
+}
+
+// RetireFeed has a branch stop expecting a feed. Its counts stay.
+func (c *Client) RetireFeed(ctx context.Context, name string) error {
+	return c.callBranch(ctx, http.MethodDelete, "/v1/feeds/"+url.PathEscape(name), http.Header{}, nil, new(struct{}))
+}

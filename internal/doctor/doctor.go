@@ -1,0 +1,74 @@
+// Package doctor checks what commonly goes wrong on a machine that runs a node or a shipper, and says what to do.
+//
+// It changes nothing. In particular it never connects with a branch's identity, since a coordinator counts neither of two processes that share one.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// patience is how long a node has to answer. The slowest links take under a second.
+const patience = 4 * time.Second
+
+// A Level says how bad a Finding is.
+type Level string
+
+// A Problem stops counts or answers now. A Warning will, or makes them less useful.
+const (
+	OK      Level = "ok"
+	Warning Level = "warning"
+	Problem Level = "problem"
+)
+
+// A Finding is the outcome of one check. Advice is empty if it is OK.
+type Finding struct {
+	Check  string `json:"check"`
+	Level  Level  `json:"level"`
+	Found  string `json:"found"`
+	Advice string `json:"advice,omitempty"`
+}
+
+// A check makes the findings of one name.
+type check string
+
+func (c check) ok(format string, args ...any) Finding {
+	return Finding{Check: string(c), Level: OK, Found: fmt.Sprintf(format, args...)}
+}
+
+func (c check) warn(found, advice string) Finding { return Finding{string(c), Warning, found, advice} }
+
+func (c check) fail(found, advice string) Finding { return Finding{string(c), Problem, found, advice} }
+
+// A Node is the settings of a branch or a coordinator, as its flags give them.
+type Node struct {
+	Dir, Identity   string
+	Listen, TLSCert string
+	// UDP has the coordinators that a branch dials, or a coordinator's own port.
+	UDP []string
+}
+
+// Branch checks a branch.
+func Branch(ctx context.Context, n Node) []Finding {
+	findings := []Finding{checkIdentity(n.Identity, false), checkDisk(n.Dir), checkClockIsSet()}
+	for _, addr := range n.UDP {
+		findings = append(findings, checkUDP(ctx, addr))
+	}
+	state, running := checkRunning(ctx, n)
+	findings = append(findings, running...)
+	if state != nil {
+		findings = append(findings, state.findings(len(n.UDP))...)
+	}
+	return findings
+}
+
+// Coordinator checks a coordinator.
+func Coordinator(ctx context.Context, n Node) []Finding {
+	findings := []Finding{checkIdentity(n.Identity, true), checkDisk(n.Dir), checkClockIsSet(), checkBuffers()}
+	for _, addr := range n.UDP {
+		findings = append(findings, checkOwnPort(ctx, addr))
+	}
+	_, running := checkRunning(ctx, n)
+	return append(findings, running...)
+}
