@@ -97,7 +97,7 @@ func checkCommand(ctx context.Context, args []string, getenv func(string) string
 	if err := cmd.ParseFlags(args); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(readEnvironment(flags, getenv), cmd.ValidateRequiredFlags(), cmd.ValidateArgs(flags.Args())); err != nil {
+	if err := errors.Join(readVariables(flags, getenv), cmd.ValidateRequiredFlags(), cmd.ValidateArgs(flags.Args())); err != nil {
 		return nil, err
 	}
 	text := func(name string) string { return flags.Lookup(name).Value.String() }

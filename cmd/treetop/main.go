@@ -77,7 +77,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 func execute(ctx context.Context, root *cobra.Command) int {
 	started := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(readEnvironment(cmd.Flags(), os.Getenv), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		err := errors.Join(readEnvironment(cmd.Flags()), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		started = err == nil
 		return err
 	}
@@ -100,7 +100,9 @@ func execute(ctx context.Context, root *cobra.Command) int {
 
 // readEnvironment fills each flag that the command line left out from its
 // TREETOP_* variable. A flag that can be repeated takes a list with commas.
-func readEnvironment(flags *pflag.FlagSet, getenv func(string) string) (err error) {
+func readEnvironment(flags *pflag.FlagSet) error { return readVariables(flags, os.Getenv) }
+
+func readVariables(flags *pflag.FlagSet, getenv func(string) string) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		name := "TREETOP_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
 		text := getenv(name)

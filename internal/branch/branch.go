@@ -54,12 +54,15 @@ type Node struct {
 	hello    *wire.Hello
 	store    *store.Store
 	standing *standing
+	feeds    *feeds
 	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
 	intake             atomic.Int64
 	certificateChecked atomic.Int64
 	certificateDoubted atomic.Bool
+	// sessions counts the connections to coordinators. clockOffset is the wall clock less the time in the last request.
+	sessions, clockOffset atomic.Int64
 
 	reads       *prometheus.CounterVec
 	pins        prometheus.Gauge
@@ -77,6 +80,9 @@ func Open(config Config) (_ *Node, err error) {
 	if len(config.Counters) == 0 {
 		config.Counters = item.DefaultCounters()
 	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	config.Hour = cmp.Or(config.Hour, time.Hour)
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	secret := config.Identity.Secret()
@@ -85,6 +91,9 @@ func Open(config Config) (_ *Node, err error) {
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		reporter: report.NewReporter(secret, report.PageBytes),
+	}
+	if n.feeds, err = openFeeds(config.Dir, config.Uptime); err != nil {
+		return nil, err
 	}
 	// The address comes first, so that a mistake in it leaves the folder untouched.
 	if n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry); err != nil {

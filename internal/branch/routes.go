@@ -2,7 +2,9 @@ package branch
 
 import (
 	"net/http"
+	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/store"
 )
@@ -11,6 +13,8 @@ func (n *Node) addRoutes() {
 	n.http.Handle("GET /readyz", httpapi.Public, n.serveReady)
 	n.http.Handle("POST /v1/updates", httpapi.Ingest, n.serveUpdates)
 	n.http.Handle("GET /v1/producers/{name}", httpapi.Ingest, n.serveProducer)
+	n.http.Handle("PUT /v1/feeds/{name}", httpapi.Ingest, n.serveFeed)
+	n.http.Handle("DELETE /v1/feeds/{name}", httpapi.Ingest, n.serveRetireFeed)
 	n.http.Handle("GET /v1/backup", httpapi.Admin, n.serveBackup)
 	n.http.Debug("progress", "the last batch of each producer", func() any {
 		snap := n.store.Pin()
@@ -26,13 +30,20 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch's disk is full or failing: see its log")
 	}
 	ready := struct {
-		Status  string            `json:"status"`
-		Behind  bool              `json:"behind"`
-		Owed    map[string]uint64 `json:"owed,omitempty"`
-		Unheard []string          `json:"unheard,omitempty"`
+		Status             string            `json:"status"`
+		Behind             bool              `json:"behind"`
+		Owed               map[string]uint64 `json:"owed,omitempty"`
+		Unheard            []string          `json:"unheard,omitempty"`
+		Feeds              []client.Feed     `json:"feeds,omitempty"`
+		Coordinators       *int64            `json:"coordinators,omitempty"`
+		ClockOffsetSeconds *float64          `json:"clock_offset_seconds,omitempty"`
 	}{Status: "ready", Behind: health.Behind}
 	if n.http.Authorize(r, httpapi.Ingest) == nil || n.http.Authorize(r, httpapi.Admin) == nil {
 		ready.Owed, ready.Unheard = health.Owed, health.Unheard
+		ready.Feeds, ready.Coordinators = n.feeds.list(), new(n.sessions.Load())
+		if *ready.Coordinators > 0 {
+			ready.ClockOffsetSeconds = new(time.Duration(n.clockOffset.Load()).Seconds())
+		}
 	}
 	return httpapi.WriteJSON(w, ready)
 }

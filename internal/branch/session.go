@@ -32,11 +32,15 @@ type session struct {
 }
 
 func (n *Node) newSession() link.Handler {
+	n.sessions.Add(1)
 	return &session{node: n, pins: pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
 }
 
 // Close implements link.Handler.
-func (s *session) Close() { s.pins.dropAll() }
+func (s *session) Close() {
+	s.pins.dropAll()
+	s.node.sessions.Add(-1)
+}
 
 // Serve implements link.Handler.
 func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
@@ -44,6 +48,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	if err := proto.Unmarshal(body, request); err != nil {
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
+	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
 	r := &replier{node: s.node, knownSeq: request.KnownSeq, clocks: s.node.hearTime(request), transmit: send}
 	var err error
 	if reads := request.GetReads(); reads != nil {

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+// expectDoctor repeats the doctor until it exits with code and has a line that matches each of wants.
+func expectDoctor(t *testing.T, line string, code int, wants ...string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		got, stdout, stderr := runAsking(t.Context(), strings.Fields("doctor "+line)...)
+		matches := got == code
+		for _, want := range wants {
+			matches = matches && regexp.MustCompile(strings.ReplaceAll(want, " ", " +")).MatchString(stdout+stderr)
+		}
+		if matches {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("treetop doctor %s: exit %d, want %d and %q\n%s%s", line, got, code, wants, stdout, stderr)
+		}
+	}
+}
+
+// spawn runs the real program until stop is called, or the test ends.
+func spawn(t *testing.T, binary, line string, env ...string) (pid int, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cmd := exec.CommandContext(ctx, binary, strings.Fields(line)...)
+	cmd.Env, cmd.Stderr = env, t.Output()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	stop = sync.OnceFunc(func() { cancel(); _ = cmd.Wait() })
+	t.Cleanup(stop)
+	return cmd.Process.Pid, stop
+}
+
+func TestTheDoctor(t *testing.T) {
+	binary := launchtest.Binary(t)
+	t.Chdir(t.TempDir())
+	write := func(name, text string) {
+		if err := os.WriteFile(name, []byte(text), 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	runAsking(t.Context(), "pki", "init", "--dir", "pki")
+	runAsking(t.Context(), "pki", "issue", "--dir", "pki", "b1", "stranger")
+	write("roster.csv", "name,kbps\nb1,100000\n")
+	hq, shop := unusedAddress(t), unusedAddress(t)
+	coordinator := "coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --listen " + hq + " --listen-branches " + hq
+	branchOf := func(name string) string {
+		return fmt.Sprintf("branch --data %s --identity pki/%[1]s.pem --listen %s --coordinator %s", name, shop, hq)
+	}
+	branch, shipper := branchOf("b1"), "ship --data ledger --server http://"+shop+" access.log"
+
+	expectDoctor(t, "top", exitUsage, "a branch, a coordinator or ship")
+	expectDoctor(t, branch, exitFailure, "ok identity", "PROBLEM udp .* refuses UDP", "PROBLEM running")
+	expectDoctor(t, branch+" --identity pki/coordinator.pem", exitFailure, "PROBLEM identity")
+	expectDoctor(t, shipper, exitFailure, "PROBLEM branch", "PROBLEM log there is no file")
+
+	// A socket that never replies is what a firewall that drops packets looks like.
+	hole, err := net.ListenPacket("udp", hq)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectDoctor(t, branch, exitFailure, "PROBLEM udp .* got no reply", "a firewall is dropping UDP")
+	hole.Close()
+
+	spawn(t, binary, coordinator)
+	_, stop := spawn(t, binary, branchOf("stranger"))
+	expectDoctor(t, branchOf("stranger"), exitFailure, "ok udp", "PROBLEM connected", "off the roster")
+	stop()
+	_, stop = spawn(t, binary, branch+" --clock-offset 1h")
+	expectDoctor(t, branch, exitFailure, "ok connected", "PROBLEM clock it is 1h0m0s off")
+	stop()
+	pid, _ := spawn(t, binary, "branch --data b1 --identity pki/b1.pem", "TREETOP_LISTEN="+shop, "TREETOP_COORDINATOR="+hq)
+	expectDoctor(t, branch, 0, "ok clock it agrees", "WARNING fed no shipper")
+	expectDoctor(t, coordinator, 0, "ok running", "buffers net.core.rmem_max", "WARNING udp .* only from this machine")
+
+	const request = `::1 - - [04/Jan/2027:13:00:02 +0000] "GET %s/a HTTP/1.1" 200 512 "-" "curl"%s` + "\n"
+	write("access.log", "")
+	expectDoctor(t, shipper, 0, "WARNING format the log has no lines")
+	write("access.log.1", fmt.Sprintf(request, "", ""))
+	expectDoctor(t, shipper, 0, "WARNING format .* nothing of bytes_saved, misses", "WARNING format its keys have no host")
+	write("access.log", strings.Repeat(fmt.Sprintf(request, "http://shop", " HIT"), 5000)+"a port scan\n")
+	expectDoctor(t, shipper, 0, "ok log", `ok format 99 of the last 100 lines are understood\n$`)
+	expectDoctor(t, shipper+" --format squid", exitFailure, "PROBLEM format 100 of the last 100")
+	spawn(t, binary, shipper)
+	expectDoctor(t, "--output json "+branch, 0, `"the shipper access.log reported`)
+
+	// Alone, it takes the branch's settings from its process, and leaves out a unit that is only referred to.
+	write("systemctl", fmt.Sprintf(`#!/bin/sh
+printf 'MainPID=%d\nId=treetop-branch.service\nActiveState=active\nUnitFileState=enabled\n\n'
+printf 'MainPID=0\nId=treetop-ship@squid.service\nActiveState=activating\nUnitFileState=enabled\n\n'
+printf 'MainPID=0\nId=treetop-coordinator.service\nActiveState=inactive\nUnitFileState=disabled\n'`, pid))
+	write("journalctl", "#!/bin/sh\nprintf 'Started.\\ntreetop: the ledger is lost\\nFailed.\\n'")
+	here, _ := filepath.Abs(".")
+	t.Setenv("PATH", here)
+	expectDoctor(t, "", exitFailure, "^treetop-branch.service\n", "ok connected", `squid.service\n.* last said: the ledger is lost\n.*\ntreetop: the doctor`)
+}

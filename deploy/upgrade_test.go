@@ -1,0 +1,225 @@
+package deploy
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+// oldCommit is the oldest build that the guide says how to upgrade from.
+const oldCommit = "dc36fe0"
+
+// buildOld builds treetop as it was at oldCommit.
+func buildOld(t *testing.T) string {
+	archive, err := exec.Command(launchtest.Need(t, "git"), "-C", "..", "archive", oldCommit).Output()
+	if err != nil && os.Getenv("TREETOP_TEST_ALL") != "1" {
+		t.Skipf("this checkout lacks the commit %s", oldCommit)
+	}
+	dir := t.TempDir()
+	// -trimpath lets Go's cache serve the next run, whose folder has another name.
+	build := exec.Command("sh", "-c", "tar -x && go build -trimpath -buildvcs=false -o treetop ./cmd/treetop")
+	build.Dir, build.Stdin = dir, bytes.NewReader(archive)
+	if out, failure := build.CombinedOutput(); err != nil || failure != nil {
+		t.Fatalf("building %s: %v, %v\n%s", oldCommit, err, failure, out)
+	}
+	return filepath.Join(dir, "treetop")
+}
+
+// An upgrade is a coordinator and two shops, each of whose processes can be restarted with another binary.
+type upgrade struct {
+	*testing.T
+	dir   string
+	addrs map[string]string
+	stops map[string]func()
+	hq    *client.Client
+	lines int
+	want  map[string]uint64 // the requests for each key
+}
+
+func (u *upgrade) must(err error) {
+	u.Helper()
+	if err != nil {
+		u.Fatal(err)
+	}
+}
+
+func (u *upgrade) command(binary, line string) *exec.Cmd {
+	cmd := exec.CommandContext(u.Context(), binary, strings.Fields(line)...)
+	cmd.Dir = u.dir
+	return cmd
+}
+
+// start replaces the process of this name, and its log.
+func (u *upgrade) start(name, binary, line string) {
+	u.stop(name)
+	log, err := os.Create(filepath.Join(u.dir, name+".out"))
+	u.must(err)
+	defer log.Close()
+	cmd := u.command(binary, line)
+	cmd.Stderr = log
+	u.must(cmd.Start())
+	u.stops[name] = sync.OnceFunc(func() {
+		_ = cmd.Process.Signal(syscall.SIGTERM)
+		_ = cmd.Wait()
+		u.Logf("%s:\n%s", name, read(u.T, log.Name()))
+	})
+	u.Cleanup(u.stops[name])
+}
+
+func (u *upgrade) stop(name string) {
+	if stop := u.stops[name]; stop != nil {
+		stop()
+	}
+}
+
+func (u *upgrade) coordinator(binary string) {
+	u.start("hq", binary, fmt.Sprintf("coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --listen %s --listen-branches %[1]s", u.addrs["hq"]))
+}
+
+func (u *upgrade) branchLine(shop string) string {
+	return fmt.Sprintf("branch --data %s --identity pki/%[1]s.pem --listen %s --coordinator %s", shop, u.addrs[shop], u.addrs["hq"])
+}
+
+// serve logs some requests at a shop, which a shipper of the given binary ships. They must count under key.
+func (u *upgrade) serve(shop, binary, key string) {
+	u.Helper()
+	log, err := os.OpenFile(filepath.Join(u.dir, shop+".log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	u.must(err)
+	defer log.Close()
+	for range 20 + rand.N(20) {
+		u.lines++
+		u.want[key]++
+		_, err := fmt.Fprintf(log, `::1 - - [%d] "GET http://shop.example/%s HTTP/1.1" 200 10 "-" "curl" HIT`+"\n", u.lines, shop)
+		u.must(err)
+	}
+	if out, err := u.command(binary, fmt.Sprintf("ship --once --data %s.ledger --server http://%s %[1]s.log", shop, u.addrs[shop])).CombinedOutput(); err != nil {
+		u.Fatalf("shipping at %s: %v\n%s", shop, err, out)
+	}
+}
+
+func (u *upgrade) eventually(check func() error) {
+	u.Helper()
+	err := check()
+	for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); err = check() {
+		time.Sleep(50 * time.Millisecond)
+	}
+	u.must(err)
+}
+
+func (u *upgrade) expectLogged(name, text string) {
+	u.Helper()
+	u.eventually(func() error {
+		if !strings.Contains(read(u.T, filepath.Join(u.dir, name+".out")), text) {
+			return fmt.Errorf("%s does not say %q", name, text)
+		}
+		return nil
+	})
+}
+
+// expectAnswer waits for an answer that lacks just one branch, or none. Every exact answer on the way must have every line.
+func (u *upgrade) expectAnswer(missing ...string) {
+	u.Helper()
+	u.eventually(func() error {
+		answer, err := u.hq.Top(u.Context(), client.Question{By: "requests"})
+		if err != nil {
+			return err
+		}
+		got := map[string]uint64{}
+		for _, item := range answer.Items {
+			got[item.Key] = uint64(item.Lower)
+		}
+		if answer.Status == client.Exact && !maps.Equal(got, u.want) {
+			u.Fatalf("an exact answer has %v, want %v", got, u.want)
+		}
+		if !slices.EqualFunc(answer.Missing, missing, func(m client.Missing, name string) bool { return m.Branch == name }) {
+			return fmt.Errorf("the answer lacks %+v, want %v", answer.Missing, missing)
+		}
+		return nil
+	})
+}
+
+// TestAnUpgradeLosesNothing takes a fleet from oldCommit to this source, through each mix of old and new.
+func TestAnUpgradeLosesNothing(t *testing.T) {
+	t.Parallel()
+	old, present := buildOld(t), launchtest.Binary(t)
+	u := &upgrade{T: t, dir: t.TempDir(), addrs: map[string]string{}, stops: map[string]func(){}, want: map[string]uint64{}}
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	for i, name := range []string{"hq", "leeds", "york"} {
+		u.addrs[name] = fmt.Sprint(host, ":", 7170+i)
+	}
+	var err error
+	u.hq, err = client.New(client.Config{Servers: []string{"http://" + u.addrs["hq"]}})
+	u.must(err)
+	defer u.hq.Close()
+	startBranch := func(shop, binary string) {
+		u.start(shop, binary, u.branchLine(shop))
+		u.expectLogged(shop, "the branch is ready")
+	}
+	// The old shipper's keys are as the log spells them.
+	const oldLeeds, oldYork, newLeeds, newYork = "http://shop.example/leeds", "http://shop.example/york", "shop.example/leeds", "shop.example/york"
+
+	t.Log("All is old.")
+	u.must(os.WriteFile(filepath.Join(u.dir, "roster.csv"), []byte("name,kbps\nleeds,100000\nyork,100000\n"), 0o600))
+	u.must(u.command(old, "pki init --dir pki").Run())
+	u.must(u.command(old, "pki issue --dir pki leeds york").Run())
+	u.coordinator(old)
+	startBranch("leeds", old)
+	startBranch("york", old)
+	u.serve("leeds", old, oldLeeds)
+	u.serve("york", old, oldYork)
+	u.expectAnswer()
+
+	t.Log("One branch is upgraded too soon, and goes on counting for an old shipper and then a new one.")
+	startBranch("leeds", present)
+	u.expectLogged("leeds", "upgrade the coordinator")
+	u.expectLogged("hq", "upgrade the coordinator")
+	u.serve("leeds", old, oldLeeds)
+	u.serve("leeds", present, newLeeds)
+	u.expectAnswer("leeds")
+
+	t.Log("The coordinator is upgraded. The old branch goes on counting, also for a new shipper.")
+	u.coordinator(present)
+	u.expectLogged("york", "upgrade the branch")
+	u.eventually(func() error {
+		list, err := u.hq.Branches(t.Context())
+		if err == nil && !strings.Contains(fmt.Sprint(list.Branches[1].Warnings), "upgrade the branch") {
+			err = fmt.Errorf("york has the warnings %v", list.Branches[1].Warnings)
+		}
+		return err
+	})
+	u.serve("york", old, oldYork)
+	u.serve("york", present, newYork)
+	u.expectAnswer("york")
+
+	t.Log("The last branch is upgraded.")
+	startBranch("york", present)
+	u.serve("york", present, newYork)
+	u.expectAnswer()
+
+	t.Log("The old build refuses the upgraded folder, and does it no harm.")
+	u.start("york", old, u.branchLine("york"))
+	u.expectLogged("york", "treetop: ")
+	startBranch("york", present)
+	u.expectAnswer()
+
+	t.Log("A disk is replaced, and the old shipper's batches are sent again with their own keys.")
+	u.stop("leeds")
+	u.must(os.RemoveAll(filepath.Join(u.dir, "leeds")))
+	startBranch("leeds", present)
+	u.expectAnswer("leeds")
+	u.serve("leeds", present, newLeeds)
+	u.expectAnswer()
+}
