@@ -129,13 +129,13 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	made, matched := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
 	also, alsoMatched := o.lookUp(names)
 	made.Also = also
-	d = difference(base, ask.WiderBase, made, o.counters)
+	d = difference(base, ask.UnlikeBase, made, o.counters)
 	made.seal(matched + alsoMatched)
 	d.Digest, d.Raised = made.digest, uint32(item.LevelOf(made.Threshold))-ask.Threshold
 	if ask.View != 0 {
 		bases.keep(ask.View, made)
 	}
-	return made, d, base == nothing || ask.WiderBase || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
+	return made, d, base == nothing || ask.UnlikeBase || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
 }
 
 // makeReport returns a report with the lowest threshold, from least up, that
@@ -209,10 +209,16 @@ func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leader
 	}
 	top = slices.DeleteFunc(top, func(e proof.Entry) bool { _, named := names.Index(cut(e.ID, names.width)); return named })
 	slices.SortFunc(top, byValue)
+	// These keys are a hint, and the first page cannot be split. So long ones are left to a later round.
+	room := unpagedBytes / 4
 	for _, e := range top[:min(len(top), int(ask.LeaderKeys))] {
 		key, ok := t.Key(e.ID)
 		if !ok {
 			return nil, errNoKey
+		}
+		room -= len(key) + KeyOverhead
+		if room < 0 {
+			break
 		}
 		told.Keys = append(told.Keys, []byte(key))
 	}
