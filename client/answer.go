@@ -85,6 +85,8 @@ type Coverage struct {
 	// KeptSince is set if the fleet has a retention and the question has no window. The answer
 	// then covers all that each branch keeps, which is at least every batch since that time.
 	KeptSince *time.Time `json:"kept_since,omitempty"`
+	// NotFed names the branches with a Feed that has stopped or is far behind. Their counts are true, but old.
+	NotFed []string `json:"not_fed,omitempty"`
 }
 
 // A PartialCount tells of the branches that have not counted all of one counter in an answer's window.

@@ -30,17 +30,16 @@ type Feed struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// Trouble says why the feed leaves its branch not fed, or returns "" if it does not.
+// InTrouble reports whether the feed leaves its branch not fed.
+func (f Feed) InTrouble() bool {
+	return time.Duration(max(f.SilentSeconds, f.BacklogSeconds))*time.Second >= FeedPatience
+}
+
+// Trouble says what is wrong with a feed that is InTrouble.
 func (f Feed) Trouble() string {
-	silent, backlog := time.Duration(f.SilentSeconds)*time.Second, time.Duration(f.BacklogSeconds)*time.Second
-	var trouble string
-	switch {
-	case silent >= FeedPatience:
+	trouble := fmt.Sprintf("the shipper %s has not caught up for %v", f.Name, time.Duration(f.BacklogSeconds)*time.Second)
+	if silent := time.Duration(f.SilentSeconds) * time.Second; silent >= FeedPatience {
 		trouble = fmt.Sprintf("the shipper %s has been silent for %v", f.Name, silent)
-	case backlog >= FeedPatience:
-		trouble = fmt.Sprintf("the shipper %s has not caught up for %v", f.Name, backlog)
-	default:
-		return ""
 	}
 	if f.Problem != "" {
 		trouble += " (it said: " + f.Problem + ")"

@@ -48,6 +48,8 @@ type Branch struct {
 	// Serial is that of the certificate with which the branch last connected.
 	Serial   string    `json:"certificate_serial,omitempty"`
 	Warnings []Warning `json:"warnings,omitempty"`
+	// Feeds are as the branch last told of them, which it does about every 15 seconds.
+	Feeds []Feed `json:"feeds,omitempty"`
 }
 
 // A Warning is something about a branch that a person should look at.

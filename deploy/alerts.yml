@@ -39,6 +39,14 @@ groups:
           summary: "{{ $value }} branches have lost data that nobody has replayed."
           runbook: docs/operating.md#a-branch-is-behind
 
+      # The warning itself waits a minute, which covers a restart.
+      - alert: TreetopBranchNotFed
+        expr: max(treetop_branch_warnings{code="not_fed"}) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} branches have a shipper that has stopped or is far behind, so their counts are old."
+          runbook: docs/operating.md#a-branch-is-not-fed
+
       - alert: TreetopBranchRefusingUpdates
         expr: max by (code) (treetop_branch_warnings{code=~"disk|nearly_full"}) > 0
         for: 10m

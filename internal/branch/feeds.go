@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // feedsFile has the name of each feed on a line, so that the branch misses one that does not come back after a reboot.
@@ -114,6 +115,34 @@ func (f *feeds) list() (list []client.Feed) {
 		list = append(list, client.Feed{Name: name, SilentSeconds: seconds(one.heard), BacklogSeconds: seconds(one.caughtUp), Problem: one.problem})
 	}
 	return list
+}
+
+// tellFeedsEvery keeps the feeds out of most replies. They are sent again because a coordinator
+// may give up on a reply without reading it.
+const tellFeedsEvery = 15 * time.Second
+
+// A feedTeller decides which of one connection's replies carry the feeds.
+type feedTeller struct {
+	mu     sync.Mutex
+	next   time.Duration // an uptime
+	notFed bool          // as last told
+}
+
+// tell returns the feeds if they are due, or if the branch has become fed or not fed. Otherwise it returns nil.
+func (t *feedTeller) tell(f *feeds) *wire.Feeds {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	list, now := f.list(), f.uptime().Elapsed
+	notFed := slices.ContainsFunc(list, client.Feed.InTrouble)
+	if now < t.next && notFed == t.notFed {
+		return nil
+	}
+	t.next, t.notFed = now+tellFeedsEvery, notFed
+	told := &wire.Feeds{}
+	for _, one := range list {
+		told.Feeds = append(told.Feeds, &wire.Feed{Name: one.Name, SilentSeconds: one.SilentSeconds, BacklogSeconds: one.BacklogSeconds, Problem: one.Problem})
+	}
+	return told
 }
 
 func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {

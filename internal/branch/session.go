@@ -32,6 +32,7 @@ type session struct {
 	pins pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
+	feeds    feedTeller
 }
 
 func (n *Node) newSession() link.Handler {
@@ -54,7 +55,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
-	r := &replier{node: s.node, knownSeq: request.KnownSeq, clocks: s.node.hearTime(request), transmit: send}
+	r := &replier{node: s.node, feeds: &s.feeds, knownSeq: request.KnownSeq, clocks: s.node.hearTime(request), transmit: send}
 	var err error
 	if reads := request.GetReads(); reads != nil {
 		err = s.serveReads(r, reads)
@@ -232,6 +233,7 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, key []byte) (v
 // standing, even if it is a refusal: that is how a coordinator learns of both.
 type replier struct {
 	node     *Node
+	feeds    *feedTeller
 	knownSeq uint64
 	clocks   *wire.Clocks
 	transmit func([]byte) error
@@ -250,6 +252,9 @@ func (r *replier) describe(snap snapshot) {
 }
 
 func (r *replier) send(reply *wire.Reply) error {
+	if r.standing != nil {
+		r.standing.Feeds = r.feeds.tell(r.node.feeds)
+	}
 	reply.Snapshot, reply.Standing, r.snapshot, r.standing = r.snapshot, r.standing, nil, nil
 	body, err := proto.Marshal(reply)
 	if err == nil {

@@ -91,6 +91,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 				a.CountedSince[counter] = time.Date(2020, 3, 4, 9, 0, random.IntN(2), 0, time.UTC)
 			}
 		}
+		a.NotFed = []string{"b7", "b8", "b9", "b10"}[random.IntN(5):]
 		if random.IntN(2) == 0 {
 			a.Since = &now
 		}

@@ -60,8 +60,12 @@ func namesOf(missing []client.Missing) map[string]bool {
 // coverage says how much of some counters the parts of an answer about a selection have really counted.
 func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
 	var sums [item.MaxCounters]gapSum
+	var coverage client.Coverage
 	keptSince := n.oldestKept()
 	for _, p := range parts {
+		if n.fleet.NotFed(p.branch) {
+			coverage.NotFed = append(coverage.NotFed, p.branch)
+		}
 		known := n.fleet.Coverage(p.branch)
 		if known != nil && p.sinceSeq > 0 {
 			keptSince = max(keptSince, known.KeptSince)
@@ -71,7 +75,6 @@ func (n *Node) coverage(selection item.Selection, counters item.CounterSet, part
 		}
 	}
 
-	var coverage client.Coverage
 	// A question without a window is not turned into one from the start of the retention. A branch
 	// that cannot place that edge, or has had a replay since, would have to refuse it for weeks,
 	// and each midnight would part it from the reports that bound missing branches.

@@ -27,7 +27,8 @@ func figure(counter string, b client.Bounds, coverage client.Coverage) string {
 	return amount(counter, b.Lower, nearest)
 }
 
-// CoverageNotes returns a sentence for each counter that some batches left out, in an answer over so many branches.
+// CoverageNotes returns a sentence for each counter that some batches left out, and one for branches that are not fed,
+// in an answer over so many branches.
 func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []string) {
 	for _, counter := range slices.Sorted(maps.Keys(coverage.PartlyCounted)) {
 		partial := coverage.PartlyCounted[counter]
@@ -47,6 +48,13 @@ func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []str
 			note = fmt.Sprintf("%s was not counted at %s.", counter, who)
 		}
 		notes = append(notes, note)
+	}
+	if n := len(coverage.NotFed); n > 0 {
+		examples := strings.Join(coverage.NotFed[:min(n, namedMissing)], ", ")
+		if n > namedMissing {
+			examples += ", …"
+		}
+		notes = append(notes, fmt.Sprintf("A shipper has stopped or is far behind at %s of %s (%s), so the counts from there are old.", grouped(n), counted(of, "branch", "branches"), examples))
 	}
 	return notes
 }

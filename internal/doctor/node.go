@@ -154,8 +154,8 @@ func (s *state) findings(dialled int) (findings []Finding) {
 		findings = append(findings, fed.warn("no shipper has reported to it", "Start one, as with 'systemctl enable --now treetop-ship@nginx', unless another program sends its updates."))
 	}
 	for _, feed := range s.Feeds {
-		if trouble := feed.Trouble(); trouble != "" {
-			findings = append(findings, fed.fail(trouble, "Start it, and see its log. If it is gone for good, run 'treetop retire-feed "+feed.Name+"'."))
+		if feed.InTrouble() {
+			findings = append(findings, fed.fail(feed.Trouble(), "Start it, and see its log. If it is gone for good, run 'treetop retire-feed "+feed.Name+"'."))
 		} else if feed.Problem != "" {
 			findings = append(findings, fed.warn(fmt.Sprintf("the shipper %s says: %s", feed.Name, feed.Problem), "See its log."))
 		} else {

@@ -47,6 +47,7 @@ type facts struct {
 	generation uint64
 	behind     bool
 	troubles   uint32
+	feeds      []client.Feed
 	clock      clockSample
 }
 
@@ -265,6 +266,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	}
 	if seq > s.seq {
 		s.seq, s.progress = seq, got.Progress
+	}
+	if told := standing.GetFeeds(); told != nil {
+		s.feeds = readFeeds(told)
 	}
 	if newest {
 		s.answered, s.generation, s.troubles = before.at, got.Generation, standing.GetTroubles()

@@ -27,12 +27,13 @@ const (
 	warnDisk        = "disk"
 	warnFull        = "nearly_full"
 	warnProducers   = "many_producers"
+	warnNotFed      = "not_fed"
 )
 
 // manyProducers is a tenth of what roster.MaxProgressBytes holds, with names of the usual length.
 const manyProducers = 256
 
-var warningCodes = []string{warnBehind, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers}
+var warningCodes = []string{warnBehind, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers, warnNotFed}
 
 // Branches describes every branch on the roster, in order of name.
 func (f *Fleet) Branches() client.Branches {
@@ -82,6 +83,10 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 	}
 	if v.state == client.StateBehind {
 		warn(warnBehind, detailBehind+describeDebt(known.progress, mark.Progress))
+	}
+	d.Feeds = known.feeds
+	if advice := notFedAdvice(known.feeds); advice != "" {
+		warn(warnNotFed, advice)
 	}
 	if n := len(known.progress); n > manyProducers || known.progress.Bytes() > roster.MaxProgressBytes/4 {
 		warn(warnProducers, fmt.Sprintf("it has had %d producers, and coordinators remember each for good: give each program one lasting name", n))

@@ -325,6 +325,31 @@ paths:
                   expected_batch: {type: integer, format: int64, minimum: 1}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/feeds/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Producer"}}
+    put:
+      tags: [branch]
+      operationId: reportFeed
+      summary: Say that a producer is alive, and whether it keeps up
+      description: |
+        Needs `ingest`. A producer that has called this is a feed, and must call again every 10 seconds, also when it has nothing to send.
+        While one has been silent or behind for a minute, its branch is `not_fed`. A branch may have 16 feeds.
+      parameters:
+        - {name: caught_up, in: query, schema: {type: boolean}, description: "At some time since its last report, the branch had acknowledged all that it had to send."}
+        - {name: problem, in: query, schema: {type: string}, description: "What is holding it up, for people. The first 200 bytes are kept."}
+      responses:
+        "200": {description: It is noted., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [branch]
+      operationId: retireFeed
+      summary: Stop expecting a feed
+      description: Needs `ingest`. What it has counted stays.
+      responses:
+        "200": {description: It is no longer expected., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/backup:
     get:
       tags: [branch]
@@ -363,6 +388,9 @@ paths:
                   status: {type: string}
                   behind: {type: boolean}
                   owed: {$ref: "#/components/schemas/BatchNumbers"}
+                  feeds: {$ref: "#/components/schemas/Feeds"}
+                  coordinators: {type: integer, description: How many connections to coordinators the branch has.}
+                  clock_offset_seconds: {type: number, description: Its clock less the time in a coordinator's last request.}
         "503": {$ref: "#/components/responses/Later"}
 
   /metrics:
@@ -435,6 +463,20 @@ components:
     Count: {type: string, pattern: "^[0-9]{1,20}$", description: "A decimal string, since counts pass 2^53."}
     Bound: {type: string, pattern: "^[0-9]{1,20}$", nullable: true, description: "A count, or null when nothing bounds it."}
     Counts: {type: object, description: By counter., additionalProperties: {$ref: "#/components/schemas/Count"}}
+    NotFed:
+      type: array
+      description: The branches in the answer whose shipper has stopped or is far behind. Their counts are true but old, and `status` is unaffected.
+      items: {type: string}
+    Feeds:
+      type: array
+      items:
+        type: object
+        required: [name, silent_seconds, backlog_seconds]
+        properties:
+          name: {type: string}
+          silent_seconds: {type: integer, description: "Since it last reported, or since the branch started."}
+          backlog_seconds: {type: integer, description: "Since it last had sent all that it had, or since the branch started."}
+          problem: {type: string, description: What it last said was holding it up.}
     CountedSince:
       type: object
       description: Those of `partly_counted` that the branches count again, or at last, with the time since which all do.
@@ -515,6 +557,7 @@ components:
         until: {type: string, format: date-time}
         partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
+        not_fed: {$ref: "#/components/schemas/NotFed"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
@@ -548,6 +591,7 @@ components:
         until: {type: string, format: date-time}
         partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
+        not_fed: {$ref: "#/components/schemas/NotFed"}
 
     Snapshots:
       type: object
@@ -641,6 +685,7 @@ components:
         epoch: {$ref: "#/components/schemas/Epoch"}
         seq: {$ref: "#/components/schemas/Seq"}
         certificate_serial: {type: string}
+        feeds: {$ref: "#/components/schemas/Feeds"}
         warnings:
           type: array
           items:

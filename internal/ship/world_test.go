@@ -9,10 +9,13 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +46,10 @@ type world struct {
 	// true, the shipper crashes there.
 	during func() bool
 	crash  context.CancelFunc
+
+	full    atomic.Bool // every batch gets 507
+	mu      sync.Mutex
+	reports []url.Values // of the shipper as a feed
 }
 
 type applied struct{ producer, body, partial string }
@@ -69,7 +76,20 @@ func (w *world) must(err error) {
 	}
 }
 
+func (w *world) takeReports() (reports []url.Values) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	reports, w.reports = w.reports, nil
+	return reports
+}
+
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPut {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.reports = append(w.reports, r.URL.Query())
+		return &http.Response{StatusCode: 200, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	}
 	reply := func(status int, format string, args ...any) (*http.Response, error) {
 		if w.during() {
 			w.crash()
@@ -94,6 +114,8 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	switch {
 	case r.Method == http.MethodGet:
 		return reply(200, `{"expected_batch":%d}`, expected)
+	case w.full.Load():
+		return reply(507, `{"detail":"no room"}`)
 	case number > expected:
 		w.confessed = w.confessed || strings.Contains(producer, ".lost-")
 		return reply(409, `{"expected_batch":%d}`, expected)

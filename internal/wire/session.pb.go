@@ -130,7 +130,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{13, 0}
+	return file_session_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
@@ -592,8 +592,10 @@ type Standing struct {
 	Troubles uint32 `protobuf:"varint,5,opt,name=troubles,proto3" json:"troubles,omitempty"`
 	// The branch's uptime and its wall clock, if that disagrees with the request or
 	// with what the branch knows. Otherwise taken_at_millis stands for its wall clock.
-	Clocks        *Clocks   `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
-	Coverage      *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Clocks   *Clocks   `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	Coverage *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Sent now and then. Without it, the last that was sent on this connection stands.
+	Feeds         *Feeds `protobuf:"bytes,8,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +672,127 @@ func (x *Standing) GetCoverage() *Coverage {
 	return nil
 }
 
+func (x *Standing) GetFeeds() *Feeds {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+// Feeds are all the producers that have promised to stay in touch with the branch.
+type Feeds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Feeds         []*Feed                `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feeds) Reset() {
+	*x = Feeds{}
+	mi := &file_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feeds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feeds) ProtoMessage() {}
+
+func (x *Feeds) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feeds.ProtoReflect.Descriptor instead.
+func (*Feeds) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Feeds) GetFeeds() []*Feed {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+// Feed is client.Feed.
+type Feed struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SilentSeconds  uint32                 `protobuf:"varint,2,opt,name=silent_seconds,json=silentSeconds,proto3" json:"silent_seconds,omitempty"`
+	BacklogSeconds uint32                 `protobuf:"varint,3,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
+	Problem        string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Feed) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Feed) GetSilentSeconds() uint32 {
+	if x != nil {
+		return x.SilentSeconds
+	}
+	return 0
+}
+
+func (x *Feed) GetBacklogSeconds() uint32 {
+	if x != nil {
+		return x.BacklogSeconds
+	}
+	return 0
+}
+
+func (x *Feed) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 // Coverage is item.Coverage at the reply's snapshot: what its batches have really counted.
 type Coverage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -682,7 +805,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +817,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +830,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Coverage) GetCounters() uint32 {
@@ -748,7 +871,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +883,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +896,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Gap) GetCounters() uint32 {
@@ -829,7 +952,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +964,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +977,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -887,7 +1010,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1022,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1035,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reads) GetReads() []*Read {
@@ -958,7 +1081,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1093,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1106,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -1027,7 +1150,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1162,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1175,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11}
+	return file_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -1096,7 +1219,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1231,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1244,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{12}
+	return file_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -1155,7 +1278,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1290,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1303,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{13}
+	return file_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1236,7 +1359,7 @@ const file_session_proto_rawDesc = "" +
 	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
-	"\fsecret_check\x18\a \x01(\x06R\vsecretCheckJ\x04\b\f\x10\r\"\xc5\x02\n" +
+	"\fsecret_check\x18\a \x01(\x06R\vsecretCheckJ\x04\b\f\x10\r\"\xf0\x02\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1245,10 +1368,18 @@ const file_session_proto_rawDesc = "" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x1a\n" +
 	"\btroubles\x18\x05 \x01(\rR\btroubles\x12,\n" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x122\n" +
-	"\bcoverage\x18\x06 \x01(\v2\x16.treetop.wire.CoverageR\bcoverage\x1a;\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x16.treetop.wire.CoverageR\bcoverage\x12)\n" +
+	"\x05feeds\x18\b \x01(\v2\x13.treetop.wire.FeedsR\x05feeds\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x02\x10\x03\"l\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x02\x10\x03\"1\n" +
+	"\x05Feeds\x12(\n" +
+	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
+	"\x04Feed\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12'\n" +
+	"\x0fbacklog_seconds\x18\x03 \x01(\rR\x0ebacklogSeconds\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"l\n" +
 	"\bCoverage\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
@@ -1320,7 +1451,7 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
@@ -1330,46 +1461,50 @@ var file_session_proto_goTypes = []any{
 	(*Part)(nil),      // 5: treetop.wire.Part
 	(*Hello)(nil),     // 6: treetop.wire.Hello
 	(*Standing)(nil),  // 7: treetop.wire.Standing
-	(*Coverage)(nil),  // 8: treetop.wire.Coverage
-	(*Gap)(nil),       // 9: treetop.wire.Gap
-	(*Debt)(nil),      // 10: treetop.wire.Debt
-	(*Reads)(nil),     // 11: treetop.wire.Reads
-	(*Read)(nil),      // 12: treetop.wire.Read
-	(*Selection)(nil), // 13: treetop.wire.Selection
-	(*Snapshot)(nil),  // 14: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 15: treetop.wire.Refusal
-	nil,               // 16: treetop.wire.Standing.ProgressEntry
-	nil,               // 17: treetop.wire.Debt.ProgressEntry
-	(*Tell)(nil),      // 18: treetop.wire.Tell
-	(*Ask)(nil),       // 19: treetop.wire.Ask
+	(*Feeds)(nil),     // 8: treetop.wire.Feeds
+	(*Feed)(nil),      // 9: treetop.wire.Feed
+	(*Coverage)(nil),  // 10: treetop.wire.Coverage
+	(*Gap)(nil),       // 11: treetop.wire.Gap
+	(*Debt)(nil),      // 12: treetop.wire.Debt
+	(*Reads)(nil),     // 13: treetop.wire.Reads
+	(*Read)(nil),      // 14: treetop.wire.Read
+	(*Selection)(nil), // 15: treetop.wire.Selection
+	(*Snapshot)(nil),  // 16: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 17: treetop.wire.Refusal
+	nil,               // 18: treetop.wire.Standing.ProgressEntry
+	nil,               // 19: treetop.wire.Debt.ProgressEntry
+	(*Tell)(nil),      // 20: treetop.wire.Tell
+	(*Ask)(nil),       // 21: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
-	11, // 0: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
+	13, // 0: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
 	6,  // 1: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	10, // 2: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	10, // 3: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	12, // 2: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	12, // 3: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
 	3,  // 4: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
-	14, // 5: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	15, // 6: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	16, // 5: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	17, // 6: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
 	6,  // 7: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
 	7,  // 8: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
 	5,  // 9: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
-	15, // 10: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
-	18, // 11: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
-	16, // 12: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	17, // 10: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
+	20, // 11: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
+	18, // 12: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
 	3,  // 13: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	8,  // 14: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
-	9,  // 15: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
-	17, // 16: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	12, // 17: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	13, // 18: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	19, // 19: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 20: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 14: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	8,  // 15: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
+	9,  // 16: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
+	11, // 17: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
+	19, // 18: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	14, // 19: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	15, // 20: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	21, // 21: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 22: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1390,7 +1525,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

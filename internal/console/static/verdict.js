@@ -38,15 +38,20 @@ export function doubts(answer, now) {
   return `${whoIsMissing(answer.missing, answer.branches, now)} ${outlook(answer)}${estimate}`;
 }
 
-// coverageNotes has a sentence for each counter that some of an answer's batches left out.
-export function coverageNotes({ partly_counted = {}, counted_since = {} }, of) {
-  return Object.keys(partly_counted).sort().map((counter) => {
+// coverageNotes has a sentence for each counter that some of an answer's batches left out, and one for branches that are not fed.
+export function coverageNotes({ partly_counted = {}, counted_since = {}, not_fed = [] }, of) {
+  const notes = Object.keys(partly_counted).sort().map((counter) => {
     const { branches, never, unknown, examples } = partly_counted[counter];
     const who = `${grouped(branches)} of ${counted(of, "branch", "branches")} (${examples.join(", ")}${branches > examples.length ? ", …" : ""})`;
     if (unknown === branches) return `It is not known how much of ${counter} was counted at ${who}.`;
     if (Object.hasOwn(counted_since, counter)) return `${counter} has been counted in full only since ${moment(counted_since[counter])} at ${who}.`;
     return `${counter} was ${never === branches ? "not" : "only partly"} counted at ${who}.`;
   });
+  if (not_fed.length > 0) {
+    const examples = not_fed.slice(0, namedMissing).join(", ") + (not_fed.length > namedMissing ? ", …" : "");
+    notes.push(`A shipper has stopped or is far behind at ${grouped(not_fed.length)} of ${counted(of, "branch", "branches")} (${examples}), so the counts from there are old.`);
+  }
+  return notes;
 }
 
 const cacheCounters = ["bytes_saved", "misses", "bytes_missed"];
