@@ -80,6 +80,7 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [59](59-refused-batches.md) | A batch that is refused, and one that must not pass for a lost one. |
 | [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. |
 | [126](126-packages.md) | Packages, and what running them under systemd found. |
+| [127](127-a-branch-that-is-not-fed.md) | Telling a dead shipper from a closed shop, and a doctor that does no harm. |
 
 | | Checking and comparing |
 | --- | --- |

@@ -180,6 +180,10 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.call("branch", "POST", "/v1/updates", "text/plain", batch, 415)
 	a.call("branch", "POST", "/v1/updates?producer=p&batch=2", tsv, batch, 200)
 	a.get("branch", "/v1/producers/p", 200)
+	a.call("branch", "PUT", "/v1/feeds/gone", "", "", 200)
+	a.call("branch", "DELETE", "/v1/feeds/gone", "", "", 200)
+	a.call("branch", "PUT", "/v1/feeds/nginx?caught_up=false&problem=none", "", "", 200)
+	a.get("branch", "/readyz", 200)
 	a.get("branch", "/v1/backup", 200)
 
 	// A node that refuses a parameter lists those that it takes.
