@@ -41,6 +41,10 @@ func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
 	}
 	var changed bool
 	if f.live {
+		// If it was truncated just now, its stretch would seem to be in no file at all.
+		if err := f.checkHead(); err != nil {
+			return err
+		}
 		changed = c.Inode != f.id.inode || c.Rotated
 		survey.live, c.Inode, c.Rotated = c, f.id.inode, false
 	}
@@ -52,8 +56,15 @@ func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
 	if err := s.drain(ctx, f, c); err != nil || !f.compressed() || c.ID == 0 || c.finishedIn(f) {
 		return err
 	}
-	c.Finished = append(c.Finished, f.version)
-	return s.ledger.commit(nil, c)
+	// The file will not be read again, so each stretch that it holds must remember it.
+	held := slices.DeleteFunc(slices.Clone(s.ledger.cursors), func(c *cursor) bool { return !survey.holds(f, c) })
+	if len(held) == 0 {
+		return nil
+	}
+	for _, c := range held {
+		c.Finished = append(c.Finished, f.version)
+	}
+	return s.ledger.commit(nil, held...)
 }
 
 // resolve starts a new stretch for a doubtful file if a person has said where, and otherwise returns the doubt.
@@ -102,6 +113,12 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 		// Lines that a power cut could still take from the log must not be in the ledger.
 		if err := f.sync(); err != nil {
 			return err
+		}
+		// The branch may have gained counters since the last batch, and these lines must count in them.
+		if len(s.parser.Counters) < len(s.Rules.Counters) {
+			if _, err := s.fitCounters(ctx); err != nil {
+				return err
+			}
 		}
 		s.ledger.adopt(c)
 		batch, tally := s.parser.batch(next)
