@@ -1,0 +1,210 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// beatEvery is the longest that a coordinator goes without sending. The acknowledgement
+	// is the answer, so one beat tests both ways. A branch that is called every 5 s needs one in between.
+	beatEvery = 2600 * time.Millisecond
+	// All links' beats fall on instants that are beatGrid apart, since waking up costs more than a packet.
+	beatGrid = 100 * time.Millisecond
+	// A beat goes early once this many calls, or bytes of reply, have finished, so that the branch can forget them.
+	forgetCalls, forgetBytes = MaxCalls / 4, 1 << 20
+	// A beat's frame takes at most beatBytes, and callBytes for each open call.
+	beatBytes, callBytes = 28, 4
+	// maxUnread bounds the memory that one connection's replies hold before their callers have read them.
+	maxUnread = 3 * MaxMessage
+)
+
+// A Caller is a coordinator's end of its connection to one branch.
+type Caller struct {
+	End
+	fleet  *Fleet
+	down   belief
+	testAt time.Duration // the link's turn for its first test
+	// reported is the branch's last report. upBucket follows the branch's own bucket, from the bytes that arrive.
+	reported report
+	upBucket bucket
+	upFellAt time.Duration
+	troubled bool
+
+	calls    []*Call // the open ones, in order of id
+	nextCall uint64
+	unread   int // bytes that the open calls' replies hold
+	// lastSign is when a piece of any reply, or a status, last came.
+	lastSign time.Duration
+
+	lastBeat time.Duration
+	owesBeat bool
+	// So many calls and bytes have finished since the last beat.
+	finishedCalls, finishedBytes int
+	// grants has the paged calls whose branch must be told of pages that were taken.
+	grants []*Call
+
+	// Responded is the last response to a challenge.
+	Responded Challenge
+}
+
+// NewCaller returns the end of a link that has so many Kb/s in the roster.
+func NewCaller(now time.Duration, config Config, fleet *Fleet, kbps int) *Caller {
+	fleet.links.Add(1)
+	roster := min(max(float64(kbps)*BytesPerKbit, minRate), maxRate)
+	c := &Caller{fleet: fleet, testAt: fleet.testTurn(now), upFellAt: longAgo, lastSign: now, owesBeat: true}
+	// Little goes down a link, so that way is tested only if the roster's rate would hold the fleet back.
+	c.down = newBelief(roster, Never)
+	if roster < slowestRate {
+		c.down.testAt = c.testAt
+	}
+	c.init(now, config, c, &c.down, fleet.share)
+	c.reported, c.upBucket = report{rate: roster, coordinators: 1}, c.bucket
+	return c
+}
+
+func (c *Caller) stop() {
+	c.fleet.links.Add(-1)
+	c.setTroubled(false)
+	for len(c.calls) > 0 {
+		c.calls[0].finish(c.closedError())
+	}
+}
+
+func (c *Caller) closedError() error { return fmt.Errorf("%w: %v", ErrClosed, c.err) }
+
+// OpenCalls returns how many calls are open.
+func (c *Caller) OpenCalls() int { return len(c.calls) }
+
+// find returns an open call, or nil.
+func (c *Caller) find(id uint64) *Call {
+	if i, open := slices.BinarySearchFunc(c.calls, id, func(call *Call, id uint64) int { return cmp.Compare(call.id, id) }); open {
+		return c.calls[i]
+	}
+	return nil
+}
+
+// Stats returns what is known of the link now.
+func (c *Caller) Stats(now time.Duration) Stats {
+	c.refill(now)
+	c.upBucket.update(now, c.part(), c.peerRate)
+	// A large message's bytes are this part of those on the wire.
+	useful := float64(maxShard) / (maxShard + usualOverhead) * blockShards / float64(blockShards+parityFor(blockShards, c.path.loss()))
+	return Stats{
+		RTT: c.path.rtt(), Up: paceGain * useful * c.peerRate, Down: paceGain * useful * c.down.rate,
+		UpCredit: useful * c.upBucket.credit(c.peerRate), DownCredit: useful * c.bucket.credit(c.down.rate),
+		Share: refillPart * c.part(), Silent: c.Silent(), Slowed: c.slowed(now),
+	}
+}
+
+func (c *Caller) slowed(now time.Duration) bool {
+	return (c.reported.slowed || c.path.delayed || c.path.lossy(now, manyLosses)) && !c.fleet.congested()
+}
+
+// Measured returns the link's rate from the branch in Kb/s on the wire, and the part of
+// the packets to it that were lost. Unlike Stats, it assumes nothing: both are 0 until seen.
+func (c *Caller) Measured() (kbps, loss float64) {
+	if c.reported.measured {
+		kbps = c.reported.rate / BytesPerKbit
+	}
+	return kbps, c.path.lost / max(c.path.packets, 1)
+}
+
+// Challenge returns a packet for an address that the branch may have moved to.
+func (c *Caller) Challenge(now time.Duration, challenge Challenge) Packet {
+	return c.build(now, nil, Untracked, challenge)
+}
+
+// Moved tells the caller that packets now go to another address. Those in flight are lost, which the next acknowledgement will show.
+func (c *Caller) Moved() { c.owesBeat = true }
+
+func (c *Caller) receive(now time.Duration, f frame, wire int) error {
+	switch f := f.(type) {
+	case piece:
+		c.lastSign = now
+		if f.flags.class() != Exempt {
+			c.upBucket.update(now, c.part(), c.peerRate)
+			c.upBucket.level = max(c.upBucket.level-float64(wire), 0)
+		}
+		if call := c.find(f.call); call != nil {
+			return call.receive(f)
+		}
+	case status:
+		c.lastSign = now
+		for _, call := range c.calls {
+			_, working := slices.BinarySearch(f, call.id)
+			call.noteWork(now, working)
+		}
+	case report:
+		if f.rate < keptUp*c.reported.rate {
+			c.upFellAt = now
+		}
+		c.bucket.borrow(max(f.handshakes-c.reported.handshakes, 0))
+		f.handshakes = max(f.handshakes, c.reported.handshakes)
+		c.reported, c.peerRate, c.coordinators = f, min(f.rate, c.down.ceiling()), f.coordinators
+	case response:
+		c.Responded = Challenge(f)
+	}
+	return nil
+}
+
+func (c *Caller) tick(now time.Duration) time.Duration {
+	fell := now-max(c.down.fellAt, c.upFellAt) < troubleLasts
+	c.setTroubled(c.probes > 0 || fell || c.path.delay > longDelay/2 || c.path.lossy(now, manyLosses/3))
+	c.congested = c.fleet.congested()
+	if c.slowed(now) || c.congested && fell {
+		c.down.doubt(now)
+	}
+	if len(c.grants) > 0 || c.owesBeat || c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes {
+		return now
+	}
+	// Other packets serve as heartbeats, but cannot put the beat off for long, since it carries the ledger.
+	at := min(c.lastSent, c.lastBeat+beatEvery) + beatEvery
+	at -= at % beatGrid
+	// A beat also acknowledges, so it tells a branch that has gone quiet that its reply was lost.
+	if c.waitingSince == Never && slices.ContainsFunc(c.calls, (*Call).waitsForBranch) {
+		at = min(at, max(c.lastHeard, c.lastSent)+c.statusEvery()+ackDelay+jitter)
+	}
+	return at
+}
+
+func (c *Caller) setTroubled(troubled bool) {
+	if troubled != c.troubled {
+		c.fleet.troubled.Add(int64(bit(troubled) - bit(c.troubled)))
+		c.troubled = troubled
+	}
+}
+
+func (c *Caller) mayHurry() bool { return c.fleet.Troubled() <= hurriedLinks }
+
+func (c *Caller) signal(now time.Duration) (frame, func()) {
+	if len(c.grants) > 0 {
+		call := c.grants[0]
+		c.grants = c.grants[1:]
+		return grant{call.id, call.taken}, call.oweGrant
+	}
+	// Only a beat that had news is worth sending again. Probes follow the loss of any.
+	owed := c.owesBeat
+	return c.beat(now), func() { c.owesBeat = c.owesBeat || owed }
+}
+
+// piggyback sends a beat with a request, which spares a busy link the packets of one.
+func (c *Caller) piggyback(now time.Duration, room int) frame {
+	if now-c.lastBeat < beatEvery || room < beatBytes+callBytes*len(c.calls) {
+		return nil
+	}
+	return c.beat(now)
+}
+
+// beat returns a beat, which must be sent.
+func (c *Caller) beat(now time.Duration) beat {
+	c.path.countLosses(c.congested)
+	c.lastBeat, c.owesBeat, c.finishedCalls, c.finishedBytes = now, false, 0, 0
+	open := make([]uint64, len(c.calls))
+	for i, call := range c.calls {
+		open[i] = call.id
+	}
+	return beat{ledger{c.nextCall, open}, c.down.roster, c.share, c.path.rtt(), max(c.testAt-now, 0), c.congested, c.slowed(now)}
+}

@@ -1,0 +1,482 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// An end that is owed an acknowledgement sends probes: slowProbes in case a host is only busy, and then,
+	// if it may hurry, so many more that no burst of loss passes for silence. It counts probes and not
+	// seconds, so an end that has itself been paused blames no one on waking.
+	slowProbes, slowProbeEvery = 2, 200 * time.Millisecond
+	allProbes, fastProbeEvery  = 26, 40 * time.Millisecond
+	unhurriedProbeEvery        = 500 * time.Millisecond
+
+	// signalPart is how much of the bucket's refill a repeated signal may take.
+	signalPart = 0.15
+	// A link that has been sent nothing for restedAfter starts a new burst.
+	restedAfter = time.Second
+	closeCopies = 2
+)
+
+var errIdle = errors.New("the other end has not answered for " + IdleTimeout.String())
+
+// Config sets up either end.
+type Config struct {
+	// RTT is the round trip as far as the handshake has shown it.
+	RTT time.Duration
+	// HeaderBytes is IPv4Bytes or IPv6Bytes.
+	HeaderBytes int
+	// Send puts a packet on the link. It must not keep the body.
+	Send func(Packet)
+}
+
+// A role is a Caller's or a Server's part in calls.
+type role interface {
+	// receive handles a frame that came in a packet of so many wire bytes. An error ends the connection.
+	receive(now time.Duration, f frame, wire int) error
+	// tick brings the role up to date, and returns when its next signal is due.
+	tick(now time.Duration) time.Duration
+	// signal returns the frame that is due, and what to do if it is lost. A frame with nothing to do then is not awaited.
+	signal(now time.Duration) (f frame, lost func())
+	// piggyback may return a frame to go in the room that a piece leaves in its packet.
+	piggyback(now time.Duration, room int) frame
+	// mayHurry reports whether probes may go fast.
+	mayHurry() bool
+	// stop runs once, when the connection has ended.
+	stop()
+}
+
+// An End is what a Caller and a Server have in common. After any method that is given the time, its owner calls Advance.
+type End struct {
+	config Config
+	role   role
+	err    error
+
+	// share is the part of the link that so many coordinators divide evenly. The way from the other end has peerRate.
+	share        float64
+	coordinators int
+	peerRate     float64
+	congested    bool // the coordinator's own port is in trouble
+
+	path   path
+	gauge  gauge
+	bucket bucket
+	pacer  pacer
+	queue  []*outgoing
+	// held means that the last packet had to wait for an acknowledgement. Parity from a low bucket is paid for until parityUntil.
+	held        bool
+	parityUntil time.Duration
+
+	// tracked and untracked are the numbers last sent. A running test's last packet was lastPadding.
+	tracked, untracked, lastPadding uint32
+	received                        ack
+	receivedAt                      time.Duration // of received.newest
+	untrackedReceived               uint32
+	receivedBytes                   int64
+	// Packet acked was the last to be acknowledged, and the next acknowledgement is due at ackAt.
+	acked uint32
+	ackAt time.Duration
+
+	// lastSent is of an awaited packet. lastDelivered is when a piece was last known to have arrived.
+	lastSent, lastHeard, lastAnswered, lastDelivered time.Duration
+	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
+	waitingSince, lastProbe time.Duration
+	probes                  int // since the last answer
+
+	// Repairs counts the pieces that were sent again. The owner may clear it.
+	Repairs int
+}
+
+func (e *End) init(now time.Duration, config Config, r role, b *belief, share float64) {
+	*e = End{
+		config: config, role: r, share: share, coordinators: 1, peerRate: b.rate, path: newPath(config.RTT), gauge: gauge{belief: b},
+		receivedAt: now, ackAt: Never, lastSent: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, waitingSince: Never,
+	}
+	// Other connections may just have used the share, so the bucket starts with only enough for a greeting.
+	e.bucket.level, e.bucket.at, e.pacer.freeAt = 2*maxWire, now, now
+	e.refill(now)
+}
+
+func (e *End) refill(now time.Duration) { e.bucket.update(now, e.part(), e.gauge.rate) }
+
+// part returns this connection's part of the link.
+func (e *End) part() float64 { return e.share / float64(e.coordinators) }
+
+// Err says why the connection ended, or returns nil.
+func (e *End) Err() error { return e.err }
+
+// LastHeard returns when the other end last sent anything.
+func (e *End) LastHeard() time.Duration { return e.lastHeard }
+
+// Silent reports whether all probes have gone unanswered.
+func (e *End) Silent() bool { return e.probes >= allProbes }
+
+// Packets returns how many packets the busier way has carried.
+func (e *End) Packets() uint32 {
+	return max(e.tracked+e.untracked, e.received.newest+e.untrackedReceived)
+}
+
+// Close ends the connection, and tells the other end why.
+func (e *End) Close(now time.Duration, code int, reason string) {
+	f := Closed{Code: code, Reason: reason}
+	for i := 0; i < closeCopies && e.err == nil; i++ {
+		e.write(now, Untracked, f, nil)
+	}
+	e.Stop(f)
+}
+
+// Stop ends the connection without a word.
+func (e *End) Stop(why error) {
+	if e.err == nil {
+		e.err = why
+		e.gauge.stopTest()
+		e.role.stop()
+	}
+}
+
+// Receive takes a packet from the other end, and reports whether it is new. It does not keep the body.
+func (e *End) Receive(now time.Duration, p Packet) bool {
+	expected := e.received.newest + 1
+	switch {
+	case e.err != nil:
+		return false
+	case p.Type == Untracked && p.Number > e.untrackedReceived:
+		e.untrackedReceived = p.Number
+	case p.Type == Untracked || !e.received.add(p.Number):
+		return false
+	case p.Number >= expected:
+		e.receivedAt = now
+	}
+	r, wire := reader{rest: p.Body}, len(p.Body)+SealBytes+e.config.HeaderBytes
+	e.lastHeard, e.receivedBytes = now, e.receivedBytes+int64(wire)
+	e.refill(now)
+	if a := r.ack(); a.newest > e.tracked {
+		r.err = errMalformed
+	} else if r.err == nil {
+		e.acknowledged(now, a, wire)
+	}
+	delay := time.Duration(0)
+	for len(r.rest) > 0 && r.err == nil && e.err == nil {
+		switch f := r.frame().(type) {
+		case nil:
+		case Closed:
+			e.Stop(f)
+		case padding:
+			delay = time.Duration(bit(f > 1)) * ackDelay
+		case piece:
+			delay, r.err = ackDelay, e.role.receive(now, f, wire)
+		default:
+			r.err = e.role.receive(now, f, wire)
+		}
+	}
+	switch {
+	case r.err != nil:
+		e.Close(now, CodeMalformed, r.err.Error())
+	case e.received.newest-e.acked >= ackEvery || p.Type != Untracked && p.Number > expected:
+		e.ackAt = now
+	case p.Type == Awaited:
+		e.ackAt = min(e.ackAt, now+delay)
+	}
+	return true
+}
+
+// acknowledged takes an acknowledgement that came in a packet of so many wire bytes.
+func (e *End) acknowledged(now time.Duration, a ack, wire int) {
+	p := &e.path
+	if len(p.flight) > 0 && a.newest >= p.flight[0].number {
+		settled := p.flight[:a.newest-p.flight[0].number+1]
+		newest := &settled[len(settled)-1]
+		lengths := airtime(newest.wire, e.gauge.rate) + airtime(wire, e.peerRate)
+		traffic := airtime(int(newest.ahead+e.receivedBytes), min(e.gauge.rate, e.peerRate, delayRate))
+		p.timeTrip(now, max(now-newest.at-a.delay, 0), lengths, traffic)
+		e.settle(now, a, settled)
+		clear(settled)
+		if len(settled) == len(p.flight) && cap(p.flight) <= ackEvery {
+			p.flight = p.flight[:0]
+		} else {
+			p.flight = p.flight[len(settled):]
+		}
+		e.lastAnswered, e.waitingSince, e.probes = now, Never, 0
+		if e.gauge.tester == &e.gauge && e.gauge.testLeft <= 0 && a.newest >= e.lastPadding {
+			e.gauge.endTest(now)
+		}
+	}
+	// A short reply asks for no acknowledgement. It is owed one even so if this packet should have brought it.
+	for i := 0; i < len(p.flight) && e.waitingSince == Never; i++ {
+		if s := &p.flight[i]; s.awaited || s.message != nil && now-s.at > p.latestRTT+jitter {
+			e.waitingSince = s.at
+		}
+	}
+}
+
+// settle acts on the fates of some packets. One that another has overtaken counts as lost.
+func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
+	pace := settled[len(settled)-1].pace
+	// If the packets left back to back, their time on the link is known. If not, only their losses tell anything.
+	timed := sample{took: time.Duration(a.arrived-e.path.lastArrival) * timeUnit}
+	var offered sample
+	follow, bulkLost := true, false
+	for i := range settled {
+		s := &settled[i]
+		arrived := a.has(s.number)
+		e.path.tally(now, s, arrived)
+		delivered := bit(arrived) * s.wire
+		timed, follow = timed.plus(sample{delivered, -s.idle}), follow && s.follows && s.pace == pace
+		if s.bulk && s.pace == pace {
+			offered, bulkLost = offered.plus(sample{delivered, airtime(s.wire, pace)}), bulkLost || !arrived
+		}
+		e.gauge.burst += delivered
+		switch m := s.message; {
+		case arrived && m != nil:
+			m.arrived, e.lastDelivered = true, now
+		case !arrived && m != nil && m.lose(s.piece):
+			m.awaited, e.Repairs = true, e.Repairs+1
+			e.enqueue(m)
+		case !arrived && s.lost != nil:
+			s.lost()
+		}
+	}
+	e.path.lastArrival = a.arrived
+	mistaken := 0
+	switch {
+	case follow && offered.took > 0:
+		mistaken = e.gauge.observe(now, timed, pace, e.coordinators)
+	case bulkLost:
+		mistaken = e.gauge.observe(now, offered, pace, e.coordinators)
+	default:
+		e.gauge.behind = max(e.gauge.behind-(1-keptUp)*float64(offered.bytes), 0)
+	}
+	if mistaken > 0 {
+		// The share is charged afresh, at the true rate, for the burst and for what the link's queue may still hold.
+		e.refill(now)
+		e.bucket.level, e.bucket.debt = e.bucket.size, 0
+		e.bucket.borrow(mistaken + min(e.path.inFlight, int((e.path.latestRTT+e.path.rtt()).Seconds()*e.gauge.rate)))
+		e.path.countLosses(true)
+	}
+}
+
+// send queues a message.
+func (e *End) send(h header, body []byte, paged bool) *outgoing {
+	m := newOutgoing(h, body, e.path.loss())
+	if paged || h.flags.class() == Background {
+		m.parity = 0 // nobody would notice a repair
+	}
+	m.paged, m.awaited = paged, m.awaited || paged
+	e.enqueue(m)
+	return m
+}
+
+func (e *End) enqueue(m *outgoing) {
+	if !slices.Contains(e.queue, m) {
+		e.queue = append(e.queue, m)
+	}
+}
+
+// Advance sends what is due, and returns when it must next be called.
+func (e *End) Advance(now time.Duration) time.Duration {
+	// An end that talks but acknowledges nothing would make the flight grow without end.
+	idleAt := min(e.lastHeard, e.waitingSince) + IdleTimeout
+	if now >= idleAt {
+		e.Stop(errIdle)
+	} else if e.Packets() >= MaxPackets {
+		e.Close(now, CodeClosed, "the connection's keys are used up")
+	}
+	for e.err == nil {
+		if next := e.sendOne(now); next > now {
+			return min(next, idleAt)
+		}
+	}
+	return Never
+}
+
+// sendOne sends a packet and returns now, or else returns when one may be sent.
+func (e *End) sendOne(now time.Duration) time.Duration {
+	e.refill(now)
+	signalAt, probeAt := e.role.tick(now), e.probeAt()
+	if !e.congested {
+		e.gauge.startTest(now, &e.bucket)
+	}
+	m, messageAt := e.choose(now)
+	if m == nil && e.gauge.testLeft > 0 && !e.windowIsFull() {
+		messageAt = now
+	}
+	wire := maxWire
+	if m != nil {
+		wire = m.shard + usualOverhead
+	}
+	smallAt := e.pacer.readyAt(smallWire, e.gauge.pace())
+	messageAt = max(messageAt, e.pacer.readyAt(wire, e.gauge.pace()))
+	switch {
+	case now >= max(probeAt, smallAt):
+		e.probe(now)
+	case now >= max(signalAt, smallAt):
+		f, lost := e.role.signal(now)
+		e.bucket.spend(e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f, nil))
+	case now >= messageAt && m != nil:
+		e.sendPiece(now, m)
+	case now >= messageAt:
+		wire = e.transmit(now, sentPacket{awaited: true, bulk: true}, padding(maxShard), nil)
+		e.gauge.testLeft, e.lastPadding = e.gauge.testLeft-wire, e.tracked
+		e.bucket.borrow(wire)
+	case now >= max(e.ackAt, smallAt):
+		e.bucket.spend(e.write(now, Untracked, nil, nil))
+	default:
+		next := min(messageAt, max(min(probeAt, signalAt, e.ackAt), smallAt))
+		if e.gauge.testAt > now {
+			next = min(next, e.gauge.testAt)
+		}
+		return next
+	}
+	return now
+}
+
+// windowIsFull reports whether so much is in flight that the link must have slowed or stopped.
+func (e *End) windowIsFull() bool {
+	window := 1.25*e.gauge.pace()*(e.path.rtt()+ackDelay).Seconds() + 4*maxWire
+	full := e.waitingSince != Never && float64(e.path.inFlight) > window
+	e.held = e.held || full
+	return full
+}
+
+// choose returns the message whose turn it is and now, or else when the share will allow one.
+func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
+	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
+		if m.pending() && m.atParity() && !e.affordsParity(now, m) {
+			m.endBlock()
+		}
+		return !m.pending()
+	})
+	if len(e.queue) == 0 || e.windowIsFull() {
+		return nil, Never
+	}
+	at = Never
+	for _, m := range e.queue {
+		ready := e.bucket.readyAt(m.flags.class())
+		at = min(at, ready)
+		if ready <= now && (winner == nil || m.rank() < winner.rank()) {
+			winner = m
+		}
+	}
+	return winner, at
+}
+
+// rank orders messages: by class, then those with least left to send, and then pages in turn.
+func (m *outgoing) rank() int {
+	within := m.dataLeft()
+	if m.paged {
+		within = 2 * MaxMessage
+	} else if within == 0 {
+		within = maxShard + 1 // parity lets a message of one packet pass
+	}
+	return int(m.flags.class())*4*MaxMessage + within
+}
+
+// affordsParity reports whether the share can spare a message's parity. A repair costs a round trip, but an empty bucket costs more.
+func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
+	class := m.flags.class()
+	return class == Exempt || e.bucket.level > lowPart*e.bucket.size || class == Urgent && e.parityUntil < now+time.Second
+}
+
+func (e *End) sendPiece(now time.Duration, m *outgoing) {
+	if m.atParity() && e.bucket.level <= lowPart*e.bucket.size {
+		e.parityUntil = max(e.parityUntil, now) + airtime(m.shard+usualOverhead, parityPart*e.bucket.refill)
+	}
+	at, p := m.take(now)
+	wire := e.transmit(now, sentPacket{awaited: m.awaited, bulk: m.shards() > 1, message: m, piece: at}, p, e.role.piggyback(now, maxShard-m.shard))
+	if m.flags.class() != Exempt {
+		e.bucket.spend(wire)
+	}
+}
+
+// probeAt returns when to probe the other end.
+func (e *End) probeAt() time.Duration {
+	switch {
+	case e.waitingSince == Never:
+		return Never
+	case e.probes == 0:
+		// The latest round trip allows for a queue, but may be of a pause that is over.
+		rtt := min(max(e.path.rtt(), e.path.latestRTT), e.path.rtt()+time.Second)
+		return max(e.waitingSince+rtt, e.lastHeard) + ackDelay + jitter + airtime(maxWire, e.gauge.rate) + airtime(maxWire, e.peerRate)
+	case e.probes <= slowProbes:
+		return e.lastProbe + max(slowProbeEvery, e.afford()/2)
+	case e.role.mayHurry() && !e.Silent():
+		return e.lastProbe + max(fastProbeEvery, airtime(8*smallWire, e.gauge.rate))
+	}
+	return e.lastProbe + max(unhurriedProbeEvery, e.afford())
+}
+
+// probe asks for an acknowledgement, which will show what was lost. The first probe
+// repeats the newest piece in flight, which saves a round trip if only that was.
+func (e *End) probe(now time.Duration) {
+	var f frame = padding(1)
+	for i := 0; i < len(e.path.flight) && e.probes == 0; i++ {
+		if s := &e.path.flight[i]; s.message != nil && !s.message.stopped {
+			f = s.message.piece(s.piece)
+		}
+	}
+	e.probes, e.lastProbe = e.probes+1, now
+	e.bucket.spend(e.transmit(now, sentPacket{awaited: true}, f, nil))
+}
+
+// afford returns how often the share lets a signal be repeated.
+func (e *End) afford() time.Duration {
+	return airtime(smallWire, signalPart*refillPart*e.part()*min(e.gauge.rate, e.peerRate))
+}
+
+// statusEvery is how often a branch shows that it is busy with some call.
+func (e *End) statusEvery() time.Duration { return max(e.path.rtt()/2, 2*ackDelay, e.afford()) }
+
+// transmit sends a tracked packet of one or two frames, and returns its wire bytes.
+func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) int {
+	s.pace, s.ahead = e.gauge.pace(), int64(e.path.inFlight)-e.receivedBytes
+	if !e.held {
+		s.idle = max(now-e.pacer.freeAt, 0)
+	}
+	if s.idle > restedAfter {
+		e.gauge.burst = 0
+	}
+	s.follows, e.held = s.idle < airtime(maxWire, s.pace)/2+timerGrain, e.held && !s.bulk && len(e.queue) > 0
+	packetType := byte(Tracked)
+	if s.awaited {
+		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
+	}
+	s.wire = e.write(now, packetType, first, second)
+	s.number, s.at = e.tracked, now
+	e.path.flight, e.path.inFlight = append(e.path.flight, s), e.path.inFlight+s.wire
+	return s.wire
+}
+
+var bodies = sync.Pool{New: func() any { return new([MaxBody]byte) }}
+
+// write sends a packet, and returns its wire bytes. Every packet acknowledges.
+func (e *End) write(now time.Duration, packetType byte, first, second frame) int {
+	buffer := bodies.Get().(*[MaxBody]byte)
+	defer bodies.Put(buffer)
+	p := e.build(now, buffer[:0], packetType, first, second)
+	wire := len(p.Body) + SealBytes + e.config.HeaderBytes
+	e.config.Send(p)
+	e.pacer.spend(now, wire, e.gauge.pace())
+	e.acked, e.ackAt = e.received.newest, Never
+	return wire
+}
+
+func (e *End) build(now time.Duration, body []byte, packetType byte, frames ...frame) Packet {
+	number := &e.tracked
+	if packetType == Untracked {
+		number = &e.untracked
+	}
+	*number++
+	a := e.received
+	a.arrived, a.delay = uint16(e.receivedAt/timeUnit), now-e.receivedAt
+	body = a.appendTo(body)
+	for _, f := range frames {
+		if f != nil {
+			body = appendFrame(body, f)
+		}
+	}
+	return Packet{packetType, *number, body}
+}

@@ -1,0 +1,82 @@
+package protocol
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A coordinator's own port carries this much each second, each way, unless its operator says otherwise.
+const DefaultPortPackets, DefaultPortBytes = 100_000, 125e6
+
+const (
+	// When the host drops packets, the port's capacity falls to portCut of itself, at most once in portCutEvery
+	// and never below leastPort of its setting. It then regains portRegain of its setting each second.
+	portCut, portCutEvery, leastPort, portRegain = 0.7, time.Second, 0.1, 0.01
+	// First tests take testsPart of the port.
+	testsPart = 0.25
+	// The port is congested while one link in troubledPart is in trouble, and at least fewLinks are.
+	troubledPart, fewLinks = 3, 4
+	// Probes go fast while at most hurriedLinks are in trouble. If more are, the probes would add to the cause.
+	hurriedLinks = 160
+)
+
+// A Fleet is what a coordinator's connections have in common: the share, and the port where they all meet.
+//
+// To each link, trouble at the port looks like its own. So when many links are in trouble at once, none
+// is called slowed and their losses bring no more parity. That is all that links have a say in: only
+// the host's own count of dropped packets, which no branch can forge, lowers the port's capacity.
+type Fleet struct {
+	share           float64
+	links, troubled atomic.Int64
+
+	mu                     sync.Mutex
+	portPackets, portBytes float64
+	// The port had part of that at cutAt.
+	part  float64
+	cutAt time.Duration
+	// testAt is when the port will have room for another first test.
+	testAt time.Duration
+}
+
+// NewFleet takes the part of each link that all coordinators together may use, and the port's capacity.
+func NewFleet(share, portPackets, portBytes float64) *Fleet {
+	return &Fleet{share: share, portPackets: portPackets, portBytes: portBytes, part: 1, cutAt: longAgo}
+}
+
+// Port returns how much the port carries each way in a second, with acknowledgements and headers.
+func (f *Fleet) Port(now time.Duration) (packets, bytes float64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.partAt(now) * f.portPackets, f.partAt(now) * f.portBytes
+}
+
+func (f *Fleet) partAt(now time.Duration) float64 {
+	return min(f.part+portRegain*(now-f.cutAt).Seconds(), 1)
+}
+
+// Dropped tells the fleet that the host has dropped packets of the port's.
+func (f *Fleet) Dropped(now time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if now-f.cutAt >= portCutEvery {
+		f.part, f.cutAt = max(portCut*f.partAt(now), leastPort), now
+	}
+}
+
+// Troubled returns how many links are overdue, delayed or losing packets.
+func (f *Fleet) Troubled() int { return int(f.troubled.Load()) }
+
+func (f *Fleet) congested() bool {
+	return f.troubled.Load() >= max(f.links.Load()/troubledPart, fewLinks)
+}
+
+// testTurn returns when a new link may have its first test. A branch that connects again and again cannot put that far off.
+func (f *Fleet) testTurn(now time.Duration) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	each := max(airtime(firstTestBytes, testsPart*f.portBytes), airtime(firstTestBytes/maxWire, testsPart*f.portPackets))
+	at := min(max(f.testAt, now), now+each*time.Duration(f.links.Load()))
+	f.testAt = at + each
+	return at
+}

@@ -1,0 +1,308 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+)
+
+// A frame is one thing that an end says.
+type frame interface{ appendTo([]byte) []byte }
+
+// A frame's kind is the low four bits of its first byte. A receiver ignores kinds that it does
+// not know, and whatever follows the fields that it does, so either can be added without a new version.
+const (
+	kindPadding = iota
+	kindWhole
+	kindPiece
+	kindStatus
+	kindBeat
+	kindReport
+	kindGrant
+	kindClose
+	kindChallenge
+	kindResponse
+
+	kindMask = 0x0f
+)
+
+// flags are the high bits of the first byte of a piece.
+type flags byte
+
+const (
+	classShift       = 4
+	flagPaged  flags = 1 << 6 // on a request
+	flagLast   flags = 1 << 6 // on an empty page, which ends the reply
+	flagFailed flags = 1 << 7 // on a reply or page, which is then the text of an error
+)
+
+func (f flags) class() Class { return Class(f >> classShift & 3) }
+
+const (
+	// maxText is how much of an error's text is sent.
+	maxText = 1000
+	// maxCoordinators may share a link.
+	maxCoordinators = 64
+	// A share travels as a whole number of shareParts.
+	shareParts = 1000
+)
+
+// Padding is so many bytes that mean nothing.
+type padding int
+
+// A header is what all pieces of a message have in common.
+type header struct {
+	call  uint64
+	flags flags
+	// page counts the messages of a paged reply.
+	page int
+}
+
+// A piece is a whole message, or one shard of its data or parity.
+type piece struct {
+	header
+	// size is the message's. A piece with size == len(data) is the whole of it.
+	size int
+	// index counts a block's data shards first, and then its parity.
+	block, index int
+	data         []byte
+}
+
+// A status shows that the branch is alive, and lists the calls whose replies it is still making, in ascending order.
+type status []uint64
+
+// A beat is the coordinator's heartbeat. It repeats all that a branch needs to
+// know, so any beat makes up for the loss of those before it.
+type beat struct {
+	ledger ledger
+	roster float64 // bytes a second
+	share  float64
+	rtt    time.Duration
+	// testAfter is when it will be this branch's turn to test its rate.
+	testAfter time.Duration
+	// congested and slowed are the coordinator's verdicts on its own port and on this link.
+	congested, slowed bool
+}
+
+// A report is what only the branch can know.
+type report struct {
+	rate float64 // of the way up, in bytes a second
+	// measured means that the rate has been tested, and slowed that it is far less than it used to be.
+	measured, slowed bool
+	coordinators     int
+	// handshakes is this connection's part, so far, of the bytes that the branch's dials have drawn down the link.
+	handshakes int
+}
+
+// A grant says how many pages of a reply its caller has taken.
+type grant struct {
+	call  uint64
+	taken int
+}
+
+// Closed is the frame that ends a connection, and the error of one that has ended so.
+type Closed struct {
+	Code   int
+	Reason string
+	// Received means that the other end sent it.
+	Received bool
+}
+
+// Why a connection was closed.
+const (
+	CodeClosed = iota
+	CodeRefused
+	CodeMalformed
+	CodeReplaced
+)
+
+func (f Closed) Error() string {
+	if f.Received {
+		return "closed by the other end: " + f.Reason
+	}
+	return f.Reason
+}
+
+// A Challenge goes to a branch's new address, and the branch answers with a response of the same bytes.
+type (
+	Challenge [8]byte
+	response  Challenge
+)
+
+// A ledger says which calls are over: those below next that are not open.
+// Calls are numbered from 0, and one that is over never opens again.
+type ledger struct {
+	next uint64
+	open []uint64 // ascending, each < next
+}
+
+func (l ledger) over(call uint64) bool {
+	_, open := slices.BinarySearch(l.open, call)
+	return call < l.next && !open
+}
+
+// merge takes in a ledger that may have been overtaken by a later one.
+func (l *ledger) merge(other ledger) {
+	if other.next >= l.next {
+		*l = ledger{other.next, slices.DeleteFunc(other.open, l.over)}
+	}
+}
+
+func appendNumbers[T int | uint64](b []byte, numbers ...T) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, uint64(n))
+	}
+	return b
+}
+
+// appendCalls writes ascending numbers, each as its distance from the one before.
+func appendCalls(b []byte, calls []uint64) []byte {
+	b = appendNumbers(b, len(calls))
+	last := uint64(0)
+	for _, call := range calls {
+		b, last = appendNumbers(b, call-last), call
+	}
+	return b
+}
+
+func (p padding) appendTo(b []byte) []byte { return append(b, make([]byte, p)...) }
+
+func (p piece) appendTo(b []byte) []byte {
+	if p.size == len(p.data) {
+		b = appendNumbers(append(b, kindWhole|byte(p.flags)), p.call, uint64(p.page))
+	} else {
+		b = appendNumbers(append(b, kindPiece|byte(p.flags)), p.call, uint64(p.page))
+		b = appendNumbers(b, p.size, p.block, p.index)
+	}
+	return append(b, p.data...)
+}
+
+func (s status) appendTo(b []byte) []byte { return appendCalls(append(b, kindStatus), s) }
+
+func (t beat) appendTo(b []byte) []byte {
+	b = appendCalls(appendNumbers(append(b, kindBeat), t.ledger.next), t.ledger.open)
+	return appendNumbers(b, int(t.roster), int(math.Round(t.share*shareParts)), int(t.rtt.Milliseconds()),
+		int(t.testAfter.Milliseconds()), bit(t.congested), bit(t.slowed))
+}
+
+func (r report) appendTo(b []byte) []byte {
+	return appendNumbers(append(b, kindReport), int(r.rate), bit(r.measured), bit(r.slowed), r.coordinators, r.handshakes)
+}
+
+func (g grant) appendTo(b []byte) []byte {
+	return appendNumbers(append(b, kindGrant), g.call, uint64(g.taken))
+}
+
+func (f Closed) appendTo(b []byte) []byte {
+	reason := f.Reason[:min(len(f.Reason), maxText)]
+	return append(appendNumbers(append(b, kindClose), f.Code, len(reason)), reason...)
+}
+
+func (c Challenge) appendTo(b []byte) []byte { return append(append(b, kindChallenge), c[:]...) }
+func (r response) appendTo(b []byte) []byte  { return append(append(b, kindResponse), r[:]...) }
+
+var errMalformed = errors.New("malformed frame")
+
+// A reader takes numbers from a body or a frame. After a bad one it gives only lower limits.
+type reader struct {
+	rest []byte
+	err  error
+}
+
+func (r *reader) between(low, high uint64) uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if r.err != nil || size <= 0 || n < low || n > high {
+		r.err = errMalformed
+		return low
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+// bytes returns so many, or nil if there are none or too few.
+func (r *reader) bytes(n int) (b []byte) {
+	if n > len(r.rest) {
+		r.err = errMalformed
+	} else if n > 0 && r.err == nil {
+		b, r.rest = r.rest[:n], r.rest[n:]
+	}
+	return b
+}
+
+func (r *reader) int(low, high int) int { return int(r.between(uint64(low), uint64(high))) }
+func (r *reader) call() uint64          { return r.between(0, math.MaxInt64) }
+func (r *reader) count() int            { return r.int(0, math.MaxInt32) }
+func (r *reader) bool() bool            { return r.count() != 0 }
+
+// limited reads a measurement, which a later version may let range further.
+func (r *reader) limited(low, high int) int { return min(max(r.count(), low), high) }
+
+func (r *reader) rate() float64 { return float64(r.limited(minRate, maxRate)) }
+
+func (r *reader) milliseconds(most time.Duration) time.Duration {
+	return time.Duration(r.limited(0, int(most.Milliseconds()))) * time.Millisecond
+}
+
+func (r *reader) calls() []uint64 {
+	calls, last := make([]uint64, r.int(0, MaxCalls)), uint64(0)
+	for i := range calls {
+		last += r.between(uint64(min(i, 1)), math.MaxInt64/MaxCalls)
+		calls[i] = last
+	}
+	return calls
+}
+
+func (r *reader) challenge() (c Challenge) {
+	copy(c[:], r.bytes(len(c)))
+	return c
+}
+
+func (r *reader) piece(first byte) piece {
+	p := piece{header: header{r.call(), flags(first &^ kindMask), r.count()}}
+	p.size = len(r.rest)
+	if first&kindMask == kindPiece {
+		p.size, p.block, p.index = r.int(0, MaxMessage), r.int(0, MaxMessage/minShard/blockShards), r.int(0, blockShards+maxParity-1)
+		if len(r.rest) < minShard || len(r.rest) >= p.size {
+			r.err = errMalformed
+		}
+	}
+	p.data = r.rest
+	return p
+}
+
+// decode returns a frame, or nil for one to ignore. Its bytes are not copied.
+func decode(encoded []byte) (f frame, err error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	r := reader{rest: encoded[1:]}
+	switch encoded[0] & kindMask {
+	case kindPadding:
+		f = padding(len(encoded))
+	case kindWhole, kindPiece:
+		f = r.piece(encoded[0])
+	case kindStatus:
+		f = status(r.calls())
+	case kindBeat:
+		f = beat{
+			ledger: ledger{r.call(), r.calls()}, roster: r.rate(), share: float64(r.limited(1, shareParts)) / shareParts,
+			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(longestHold), congested: r.bool(), slowed: r.bool(),
+		}
+	case kindReport:
+		f = report{r.rate(), r.bool(), r.bool(), r.limited(1, maxCoordinators), r.count()}
+	case kindGrant:
+		f = grant{r.call(), r.count()}
+	case kindClose:
+		f = Closed{r.count(), string(r.bytes(r.int(0, maxText))), true}
+	case kindChallenge:
+		f = r.challenge()
+	case kindResponse:
+		f = response(r.challenge())
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	return f, nil
+}

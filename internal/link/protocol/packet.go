@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+)
+
+// A Packet is what an end sends. Package link adds the connection's id and seals it.
+type Packet struct {
+	Type byte
+	// Number counts from 1. Untracked packets have a series of their own.
+	Number uint32
+	// Body is an acknowledgement and then frames, each after its length.
+	Body []byte
+}
+
+// The types are first bytes that RFC 9443 leaves unassigned, so no QUIC packet starts with one.
+const (
+	// Untracked is never acknowledged. Most such packets are bare acknowledgements.
+	Untracked = 4 + iota
+	// Tracked is acknowledged by whatever the receiver next sends.
+	Tracked
+	// Awaited is acknowledged soon, if need be by a packet sent for that alone.
+	Awaited
+)
+
+const (
+	// SealBytes is what package link adds to a body: the type, the id, the number and the tag.
+	SealBytes = 28
+	// IPv4Bytes and IPv6Bytes are the IP and UDP headers.
+	IPv4Bytes, IPv6Bytes = 28, 48
+	// maxWire is the longest packet with all its headers: the least that IPv6 lets a link carry.
+	maxWire = 1280
+	// MaxBody is the longest body, and maxFrames the room in it beside the longest acknowledgement.
+	MaxBody   = maxWire - IPv6Bytes - SealBytes
+	maxFrames = MaxBody - 17
+	// usualOverhead is what a packet usually takes beside its shard, and smallWire what a signal takes in all.
+	usualOverhead, smallWire = 72, 80
+
+	// MaxPackets may be sealed with one key (RFC 9001, appendix B.1.1).
+	MaxPackets = 1 << 28
+
+	// windowPackets is how far behind the newest packet one is still taken, and reported.
+	windowPackets = 56
+	// Times travel in these units.
+	timeUnit = 128 * time.Microsecond
+	maxDelay = (1<<21 - 1) * timeUnit
+)
+
+// An ack says which tracked packets have arrived.
+type ack struct {
+	newest uint32
+	// Bit i of missing is set if packet newest-1-i has not arrived.
+	missing uint64
+	// The newest arrived at a time on the receiver's clock, which wraps round, and a delay before this was sent.
+	arrived uint16
+	delay   time.Duration
+}
+
+func (a ack) has(number uint32) bool {
+	behind := a.newest - number
+	return behind == 0 || number < a.newest && behind <= windowPackets && a.missing>>(behind-1)&1 == 0
+}
+
+// add notes an arrival. It refuses a packet that has arrived before, or is too old to tell (RFC 4303, section 3.4.3).
+func (a *ack) add(number uint32) bool {
+	switch {
+	case number > a.newest:
+		ahead := number - a.newest
+		a.newest, a.missing = number, (a.missing<<ahead|(1<<(ahead-1)-1))&(1<<windowPackets-1)
+	case a.newest-number > windowPackets || a.has(number):
+		return false
+	default:
+		a.missing &^= 1 << (a.newest - number - 1)
+	}
+	return true
+}
+
+func (a ack) appendTo(b []byte) []byte {
+	b = appendNumbers(b, uint64(a.newest), a.missing, uint64(min(a.delay, maxDelay)/timeUnit))
+	return binary.BigEndian.AppendUint16(b, a.arrived)
+}
+
+func (r *reader) ack() ack {
+	a := ack{newest: uint32(r.between(0, math.MaxUint32)), missing: r.between(0, math.MaxInt64)}
+	a.delay = time.Duration(r.int(0, int(maxDelay/timeUnit))) * timeUnit
+	if arrived := r.bytes(2); arrived != nil {
+		a.arrived = binary.BigEndian.Uint16(arrived)
+	}
+	return a
+}
+
+// appendFrame adds a frame to a body. The length always takes two bytes, so that it can be filled in afterwards.
+func appendFrame(b []byte, f frame) []byte {
+	start := len(b)
+	b = f.appendTo(append(b, 0, 0))
+	binary.BigEndian.PutUint16(b[start:], uint16(len(b)-start-2))
+	return b
+}
+
+// frame returns the next frame of a body, or nil for one to ignore.
+func (r *reader) frame() frame {
+	length := r.bytes(2)
+	if length == nil {
+		return nil
+	}
+	f, err := decode(r.bytes(int(binary.BigEndian.Uint16(length))))
+	if err != nil {
+		r.err = err
+	}
+	return f
+}

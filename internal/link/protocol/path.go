@@ -1,0 +1,132 @@
+package protocol
+
+import "time"
+
+const (
+	// ackDelay is how long an acknowledgement may wait for a packet to carry it. It goes at once after ackEvery packets.
+	ackDelay, ackEvery = 120 * time.Millisecond, 8
+	// jitter is allowed for in every wait for the other end.
+	jitter = 40 * time.Millisecond
+	// The round trip is the least of the last one or two rttPeriods, and the usual one the least of one or two usualPeriods.
+	rttPeriod, usualPeriod = 2 * time.Second, 10 * time.Minute
+
+	// Parity is planned for loss of at least minLoss. More is learned from the last lossHorizon packets or so.
+	minLoss, lossHorizon = 0.001, 1000
+
+	// A link is delayed once its round trip has been longDelay above the usual one for delayedFor. Our
+	// own bytes are not held against it: they are allowed the time that they would take at delayRate.
+	longDelay, delayedFor, delayRate = 750 * time.Millisecond, 500 * time.Millisecond, slowestRate / 2
+	// A link is lossy for troubleLasts after it has lost manyLosses among its last few dozen small packets.
+	// A run of losses counts as at most longestRun, so that one outage is not enough.
+	manyLosses, longestRun, lossFade = 9, 6, 0.98
+	troubleLasts                     = 5 * time.Second
+)
+
+// A least is the lowest value of the current period and the one before it.
+type least struct{ current, previous, until time.Duration }
+
+func (l *least) add(now, value, period time.Duration) {
+	if now >= l.until {
+		l.previous, l.current, l.until = l.current, value, now+period
+	}
+	l.current = min(l.current, value)
+}
+
+func (l *least) get() time.Duration { return min(l.current, l.previous) }
+
+// A sentPacket is a tracked packet whose fate is not known yet.
+type sentPacket struct {
+	number  uint32
+	wire    int
+	at      time.Duration
+	awaited bool
+
+	// It left at this pace. If follows, the link had no time to rest before it, beyond idle.
+	pace    float64
+	follows bool
+	idle    time.Duration
+	// bulk means that it is part of a test, or of a message of several packets.
+	bulk bool
+	// ahead is the bytes that were in flight before it, less all that had been received by then.
+	ahead int64
+
+	// It has a piece of a message, or else a signal that may have to be sent again.
+	message *outgoing
+	piece   position
+	lost    func()
+}
+
+// A path is what the fates of its own packets tell an end about the link.
+type path struct {
+	// flight is numbered in a row, and has all that were sent after the newest one acknowledged.
+	flight   []sentPacket
+	inFlight int
+	// lastArrival is when the newest acknowledged packet arrived, by the other end's clock.
+	lastArrival uint16
+
+	recent, usual least
+	latestRTT     time.Duration
+
+	// lost of packets were lost, counting each run once. The new ones are not believed until the port is known to have had room.
+	lost, packets, newLost, newPackets float64
+	run                                int
+
+	// delay is how much longer than usual the last round trip was. It has been long since delayedAt.
+	delay, delayedAt time.Duration
+	delayed          bool
+	recentLosses     float64
+	lostAt           time.Duration
+}
+
+func newPath(rtt time.Duration) path {
+	guess := least{rtt, rtt, longAgo}
+	return path{recent: guess, usual: least{Never, Never, longAgo}, latestRTT: rtt, delayedAt: Never, lostAt: longAgo}
+}
+
+func (p *path) rtt() time.Duration { return p.recent.get() }
+
+// loss returns the chance that a packet is lost. The first two losses are put down to chance.
+func (p *path) loss() float64 { return max((p.lost-2)/(p.packets+lossHorizon/4), minLoss) }
+
+// countLosses believes the losses since it was last called, unless something other than chance explains them.
+func (p *path) countLosses(explained bool) {
+	if !explained {
+		keep := lossHorizon / (lossHorizon + p.newPackets)
+		p.lost, p.packets = p.lost*keep+p.newLost, p.packets*keep+p.newPackets
+	}
+	p.newLost, p.newPackets = 0, 0
+}
+
+// tally counts one packet's fate.
+func (p *path) tally(now time.Duration, s *sentPacket, arrived bool) {
+	p.inFlight, p.newPackets = p.inFlight-s.wire, p.newPackets+1
+	if arrived {
+		p.run, p.recentLosses = 0, p.recentLosses*lossFade
+		return
+	}
+	p.run++
+	if p.run == 1 {
+		p.newLost++
+	}
+	// A policer drops large packets when the rate is wrong, and that is the gauge's concern.
+	if p.run <= longestRun && !s.bulk {
+		p.recentLosses, p.lostAt = p.recentLosses+1, now
+	}
+}
+
+// timeTrip takes a round trip. The packets' own lengths explain so much of it, and all our traffic on the link at most so much.
+func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
+	p.usual.add(now, elapsed, usualPeriod)
+	p.latestRTT, p.delay = max(elapsed-lengths, p.usual.get()), elapsed-traffic-p.usual.get()
+	p.recent.add(now, p.latestRTT, rttPeriod)
+	p.delayedAt = min(p.delayedAt, now)
+	if p.delay < longDelay {
+		p.delayedAt = Never
+	}
+	p.delayed = now-p.delayedAt >= delayedFor
+}
+
+// lossy reports whether the link has lately lost at least so many small packets.
+func (p *path) lossy(now time.Duration, losses float64) bool {
+	return p.recentLosses >= losses && now-p.lostAt < troubleLasts
+}

@@ -1,0 +1,328 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// LonelyAfter is how long a branch waits for a beat before it asks whether the coordinator is there.
+	LonelyAfter = beatEvery + unhurriedProbeEvery
+	// A branch remembers at most maxRemembered calls of one coordinator, and holds at most maxHeld bytes of their requests.
+	maxRemembered, maxHeld = 4 * MaxCalls, 4 * MaxMessage
+)
+
+// A Site is what a branch's connections have in common. They divide the share evenly, and
+// each has its own buckets. A new one starts empty, so the share holds as they come and go.
+// A site and all its servers must be used by one goroutine at a time. The zero value is ready.
+type Site struct {
+	up      belief
+	servers []*Server
+	// The branch's dials have moved so many bytes that no connection has paid for.
+	dialledUp, dialledDown int
+}
+
+// Dialled counts wire bytes of handshakes. The site's connections pay for them.
+func (s *Site) Dialled(up, down int) {
+	// Those that were moved during a long outage have left the window.
+	const twoHandshakes = 24 << 10
+	s.dialledUp, s.dialledDown = min(s.dialledUp+up, twoHandshakes), min(s.dialledDown+down, twoHandshakes)
+}
+
+// A Server is a branch's end of its connection to one coordinator.
+//
+// A call is served at most once because it stays in jobs from its first piece
+// until the ledger says that it is over, and the ledger never forgets.
+type Server struct {
+	End
+	site     *Site
+	serve    func(*Job)
+	admitted bool
+
+	jobs    []*Job // in order of id
+	ledger  ledger
+	serving int // jobs that have not been finished, whether or not they are remembered
+	held    int // bytes of requests that are being gathered or served
+
+	// reported is what the coordinator has been told, unless that was lost.
+	reported   report
+	handshakes int
+	// lastSign is when a piece or a status last left. lastStatus is of a status that listed some call, or Never.
+	lastSign, lastStatus time.Duration
+	challenged           *response
+}
+
+// A Job is a call as the branch sees it.
+type Job struct {
+	Request []byte
+	Paged   bool
+	// Changed, if set, runs when the job is over, or may have room for a page.
+	Changed func()
+
+	server   *Server
+	header   header
+	gathered incoming
+	// whole means that the request is, and over that the coordinator has no more use for the job.
+	whole, over bool
+	// The branch has been making the reply, or its next page, since busySince, or Never.
+	busySince time.Duration
+	// sent has the messages of the reply after the first taken, which count for unread bytes. Those before had takenBytes.
+	sent                      []*outgoing
+	taken, unread, takenBytes int
+}
+
+// NewServer returns an end that passes each request to serve, which must not block, and must have the job finished.
+func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *Server {
+	s := &Server{site: site, serve: serve, lastSign: now, lastStatus: Never}
+	// Until the first beat gives the terms, the link is taken to be the slowest.
+	unknown := newBelief(slowestRate, Never)
+	s.init(now, config, s, &unknown, 0.5)
+	return s
+}
+
+// Admitted reports whether the coordinator has sent a beat.
+func (s *Server) Admitted() bool { return s.admitted }
+
+func (s *Server) stop() {
+	s.site.servers = slices.DeleteFunc(s.site.servers, func(other *Server) bool { return other == s })
+	for _, j := range s.jobs {
+		j.end()
+	}
+	s.jobs = nil
+}
+
+func (s *Server) find(call uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.jobs, call, func(j *Job, call uint64) int { return cmp.Compare(j.header.call, call) })
+}
+
+func (s *Server) receive(now time.Duration, f frame, _ int) error {
+	switch f := f.(type) {
+	case piece:
+		return s.gather(now, f)
+	case beat:
+		s.obey(now, f)
+	case grant:
+		if i, ok := s.find(f.call); ok {
+			s.jobs[i].take(f.taken)
+		}
+	case Challenge:
+		s.challenged = new(response(f))
+	}
+	return nil
+}
+
+func (s *Server) gather(now time.Duration, p piece) error {
+	i, known := s.find(p.call)
+	switch {
+	case known:
+	case s.ledger.over(p.call):
+		return nil
+	case len(s.jobs) >= maxRemembered:
+		return errors.New("too many calls are open")
+	default:
+		h := header{call: p.call, flags: p.flags &^ (flagPaged | flagFailed)}
+		s.jobs = slices.Insert(s.jobs, i, &Job{Paged: p.flags&flagPaged != 0, server: s, header: h, busySince: Never})
+	}
+	j := s.jobs[i]
+	if j.whole {
+		return nil
+	}
+	s.held -= j.gathered.held
+	request, complete, err := j.gathered.add(p)
+	switch {
+	case s.held+max(j.gathered.held, len(request)) > maxHeld || s.serving >= maxRemembered:
+		j.gathered, j.whole = incoming{}, true
+		j.queue(flagFailed, []byte("the branch has too many requests to serve at once"))
+	case complete:
+		j.gathered, j.whole, j.Request, j.busySince = incoming{}, true, request, now
+		s.serving, s.held = s.serving+1, s.held+len(request)
+		s.serve(j)
+	default:
+		s.held += j.gathered.held
+	}
+	return err
+}
+
+// obey takes in a beat.
+func (s *Server) obey(now time.Duration, b beat) {
+	site := s.site
+	if !s.admitted {
+		if site.up.roster != b.roster && len(site.servers) == 0 {
+			site.up = newBelief(b.roster, now+b.testAfter)
+		}
+		s.admitted, s.gauge.belief, site.servers = true, &site.up, append(site.servers, s)
+	}
+	s.share, s.peerRate, s.congested = b.share, max(b.roster, site.up.rate), b.congested
+	s.path.countLosses(b.congested)
+	if now-s.lastAnswered > beatEvery {
+		// An idle branch sends nothing that could be timed.
+		s.path.recent, s.path.latestRTT = least{b.rtt, b.rtt, now}, b.rtt
+	}
+	if b.slowed || b.congested && now-site.up.fellAt < 2*troubleLasts {
+		site.up.doubt(now)
+	}
+	s.ledger.merge(b.ledger)
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *Job) bool {
+		if s.ledger.over(j.header.call) {
+			j.end()
+		}
+		return j.over
+	})
+}
+
+func (s *Server) tick(now time.Duration) time.Duration {
+	if !s.admitted {
+		return Never
+	}
+	site := s.site
+	s.coordinators = min(len(site.servers), maxCoordinators)
+	if site.dialledUp+site.dialledDown > 0 {
+		for _, payer := range site.servers {
+			payer.bucket.borrow(site.dialledUp / s.coordinators)
+			payer.handshakes += site.dialledDown / s.coordinators
+		}
+		site.dialledUp, site.dialledDown = 0, 0
+	}
+	if s.challenged != nil || s.report() != s.reported {
+		return now
+	}
+	return min(s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
+}
+
+func (s *Server) report() report {
+	up := &s.site.up
+	// Dials are reported in steps, so that each of their packets does not draw a report.
+	const step = 2 << 10
+	return report{up.rate, up.usual > 0, up.slowed(), s.coordinators, s.handshakes / step * step}
+}
+
+// statusAt returns when a status is due: regularly while a reply is being made, and
+// otherwise if replies wait here and nothing has shown lately that they are coming.
+func (s *Server) statusAt() time.Duration {
+	every := s.statusEvery()
+	at := s.lastStatus + every
+	if len(s.queue) > 0 {
+		at = min(at, s.lastSign+every)
+	}
+	for _, j := range s.jobs {
+		if !j.working() {
+			continue
+		}
+		if s.lastStatus == Never {
+			at = min(at, j.busySince+ackDelay)
+		}
+		break
+	}
+	if s.probes > slowProbes {
+		return Never
+	}
+	return at
+}
+
+func (s *Server) signal(now time.Duration) (frame, func()) {
+	if r := s.challenged; r != nil {
+		s.challenged = nil
+		return *r, nil
+	}
+	if now < s.statusAt() {
+		s.reported = s.report()
+		return s.reported, func() { s.reported = report{} }
+	}
+	var working status
+	for _, j := range s.jobs {
+		if j.working() && len(working) < MaxCalls {
+			working = append(working, j.header.call)
+		}
+	}
+	s.lastSign, s.lastStatus = now, now
+	if len(working) == 0 {
+		s.lastStatus = Never
+	}
+	return working, nil
+}
+
+func (s *Server) piggyback(now time.Duration, _ int) frame {
+	s.lastSign = now
+	return nil
+}
+
+// Only a coordinator hurries. If it has stalled, thousands of branches would.
+func (*Server) mayHurry() bool { return false }
+
+// working reports whether the job waits for the branch, and not for the link or its caller.
+func (j *Job) working() bool { return j.busySince != Never && j.HasRoom() }
+
+// Over reports whether the coordinator has no more use for the job.
+func (j *Job) Over() bool { return j.over }
+
+func (j *Job) end() {
+	j.over, j.server.held, j.gathered = true, j.server.held-j.gathered.held, incoming{}
+	for _, m := range j.sent {
+		m.stopped = true
+	}
+	j.changed()
+}
+
+func (j *Job) changed() {
+	if j.Changed != nil {
+		j.Changed()
+	}
+}
+
+// HasRoom reports whether another page may be sent.
+func (j *Job) HasRoom() bool {
+	s := j.server
+	needed := int(2.5 * s.gauge.rate * s.path.rtt().Seconds())
+	return j.unread < max(min(firstWindow+j.takenBytes, needed, maxWindow), firstWindow)
+}
+
+// take forgets the pages that the caller has taken.
+func (j *Job) take(taken int) {
+	for ; j.taken < taken && len(j.sent) > 0; j.taken++ {
+		m := j.sent[0]
+		m.stopped, j.sent[0] = true, nil
+		j.sent, j.unread, j.takenBytes = j.sent[1:], j.unread-max(m.size, maxShard), j.takenBytes+max(m.size, maxShard)
+	}
+	j.changed()
+}
+
+// Send queues the reply or, if there is room, its next page. The message must not change afterwards.
+func (j *Job) Send(now time.Duration, message []byte) error {
+	switch {
+	case len(message) > MaxMessage:
+		return fmt.Errorf("a reply or page may have at most %d bytes, not %d", MaxMessage, len(message))
+	case j.Paged:
+		j.busySince = now
+	case j.busySince == Never:
+		return errors.New("a call that is not paged has only one reply")
+	default:
+		j.busySince = Never
+	}
+	j.queue(0, message)
+	return nil
+}
+
+// Finish says that the branch is done with the job, and why if it has failed. A reply that has been sent whole stands.
+func (j *Job) Finish(err error) {
+	s, replied := j.server, j.busySince == Never
+	s.serving, s.held, j.Request, j.busySince = s.serving-1, s.held-len(j.Request), nil, Never
+	switch {
+	case replied:
+	case err == nil && j.Paged:
+		j.queue(flagLast, nil)
+	default:
+		text := cmp.Or(err, errors.New("the handler sent no reply")).Error()
+		j.queue(flagFailed, []byte(text[:min(len(text), maxText)]))
+	}
+}
+
+func (j *Job) queue(f flags, message []byte) {
+	if j.over {
+		return
+	}
+	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
+	j.sent, j.unread = append(j.sent, j.server.send(h, message, j.Paged)), j.unread+max(len(message), maxShard)
+}
