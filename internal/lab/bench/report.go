@@ -22,6 +22,8 @@ type FleetReport struct {
 	Links        string  `json:"links"`
 	Loss         float64 `json:"loss"`
 	Burst        float64 `json:"burst"`
+	Bucket       int     `json:"bucket,omitempty"`
+	Policed      bool    `json:"policed,omitempty"`
 	Uplink       float64 `json:"uplink,omitempty"`
 	CrossTraffic float64 `json:"cross_traffic,omitempty"`
 	Port         string  `json:"coordinator_port,omitempty"`
@@ -39,7 +41,9 @@ type FleetReport struct {
 
 // A Result is what one phase measured.
 type Result struct {
-	Phase   string  `json:"phase"`
+	Phase string `json:"phase"`
+	// Hour numbers the results of a phase of two hours or more, from 1. They keep no Questions.
+	Hour    int     `json:"hour,omitempty"`
 	Seconds float64 `json:"seconds"`
 	// Conditions are the different ones that hosts were under at the end.
 	Conditions []Conditions `json:"conditions,omitempty"`
@@ -58,7 +62,9 @@ type Result struct {
 	// All counts the questions of all classes. Its waits mean little, and are not printed.
 	All     operators.Summary `json:"all"`
 	Classes []Class           `json:"classes"`
-	Links   LinkUse           `json:"links"`
+	// Askers sums up each asker's questions during an overload.
+	Askers map[string]operators.Summary `json:"askers,omitempty"`
+	Links  LinkUse                      `json:"links"`
 
 	// Coordinators is the most that any one took; Branches and Lab are sums.
 	Coordinators Consumption `json:"coordinators"`
@@ -81,6 +87,24 @@ type Result struct {
 	Questions []Record `json:"questions"`
 }
 
+// Class returns the class of that name, which has no questions if none was asked.
+func (r Result) Class(name string) Class {
+	for _, c := range r.Classes {
+		if c.Name == name {
+			return c
+		}
+	}
+	return Class{Name: name}
+}
+
+// Memory returns a coordinator's peak resident size, or in a simulation the most that its scheduler held in the phase.
+func (r Result) Memory() int64 {
+	if r.Simulated != nil {
+		return int64(r.Simulated.Bytes)
+	}
+	return r.Coordinators.Bytes
+}
+
 // Consumption is mean cores and, at the end of the phase, memory: a
 // coordinator's peak resident size, and for the others what no file backs.
 type Consumption struct {
@@ -96,8 +120,10 @@ type LinkUse struct {
 	// The peaks are those of any one such link over any 20 s.
 	PeakUp   float64 `json:"peak_up"`
 	PeakDown float64 `json:"peak_down"`
-	// PeakAny is the same over the links of every rate, either way. A link's rate is the one that it has without faults.
+	// PeakAny is the same over the links of every rate, either way. Each way is held against its own
+	// sustained rate: the real one without faults, whatever the roster says. Busiest describes that link.
 	PeakAny float64 `json:"peak_any"`
+	Busiest string  `json:"busiest,omitempty"`
 	// PerQuestion is one such link's bytes, both ways, over the number of questions.
 	PerQuestion int64 `json:"bytes_per_question"`
 	Fleet       Bytes `json:"fleet_bytes"`
