@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,8 +27,6 @@ var classes = [...]link.Class{
 type call struct {
 	*schedule.Call
 	member *fleet.Member
-	// progress is what reportProgress last saw.
-	progress link.Progress
 
 	mu        sync.Mutex // comes after the engine's
 	sent      *fleet.Call
@@ -75,7 +72,7 @@ func (e *Engine) start(calls []*call) {
 	for _, c := range calls {
 		c.mu.Lock()
 		if !c.cancelled {
-			request := link.Request{Class: classes[c.Class], Paged: c.Paged, Slack: c.Slack, MaxReply: c.MostBytes}
+			request := link.Request{Class: classes[c.Class], Paged: c.Paged, MaxReply: c.MostBytes}
 			c.sent = c.member.Call(c.Reads, request, func(r fleet.Reply) {
 				if r.Len() <= smallReply {
 					e.smallReplies.push(reply{c, r})
@@ -153,14 +150,14 @@ func (e *Engine) reportProgress(began time.Time) {
 			}
 		}
 	})
-	overdue = slices.DeleteFunc(overdue, func(c *call) bool {
-		before := c.progress
-		c.ifSent(func(sent *fleet.Call) { c.progress = sent.Progress() })
-		return c.progress == before
-	})
+	heard := make([]time.Time, len(overdue))
+	for i, c := range overdue {
+		heard[i] = time.Now()
+		c.ifSent(func(sent *fleet.Call) { heard[i] = heard[i].Add(-sent.Progress().Silence) })
+	}
 	e.locked(func(time.Time) {
-		for _, c := range overdue {
-			e.scheduler.Progressed(c.progress.Heard, c.progress.Worked, c.Call, c.progress.Received, c.progress.Announced)
+		for i, c := range overdue {
+			e.scheduler.Progressed(heard[i], heard[i], c.Call, 0, 0)
 		}
 	})
 	time.Sleep(min(4*time.Since(began), 4*progressEvery))

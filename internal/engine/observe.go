@@ -89,7 +89,7 @@ func row(m *fleet.Member) schedule.Branch {
 	s := &status.Stats
 	return schedule.Branch{
 		Name: m.Name, Labels: m.Labels, Nominal: float64(m.Kbps) * 1000 / 8,
-		Absence: status.Absence, Epoch: status.Epoch, CountedSince: status.CountedSince, LastContact: status.LastContact, Miss: s.Miss,
+		Absence: status.Absence, Epoch: status.Epoch, CountedSince: status.CountedSince, LastContact: status.LastContact,
 		Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 	"time"
+
+	"github.com/fernway/treetop/internal/link/protocol"
 )
 
 // Waking up costs more than a small call's work, so connections whose alarms are
@@ -31,22 +33,25 @@ type alarmGroup struct {
 	live    int
 }
 
-// set has an endpoint woken at some time, in place of any other, or never if that is zero.
-func (a *alarms) set(e *endpoint, now, at time.Time) {
+// set has an endpoint woken at some time since origin, in place of any other.
+func (a *alarms) set(e *endpoint, now, at time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if old := e.group; old != nil {
-		if old.live--; old.live == 0 && old.timer.Stop() {
+		old.live--
+		if old.live == 0 && old.timer.Stop() {
 			delete(a.groups, old.at)
 		}
 	}
-	if e.group = nil; at.IsZero() {
+	e.group = nil
+	if at == protocol.Never {
 		return
 	}
 	// Powers of two, so that the instants of a coarse slack are among those of a fine one.
-	slack := leastSlack << (bits.Len64(uint64(min(max(at.Sub(now)/slackPart, leastSlack), mostSlack)/leastSlack)) - 1)
-	when := (at.Sub(a.origin) + slack - 1) / slack * slack
-	if e.group = a.groups[when]; e.group == nil {
+	slack := leastSlack << (bits.Len64(uint64(min(max((at-now)/slackPart, leastSlack), mostSlack)/leastSlack)) - 1)
+	when := (at + slack - 1) / slack * slack
+	e.group = a.groups[when]
+	if e.group == nil {
 		g := &alarmGroup{at: when}
 		g.timer = time.AfterFunc(time.Until(a.origin.Add(when)), func() { a.ring(g) })
 		a.groups[when], e.group = g, g
@@ -66,7 +71,7 @@ func (a *alarms) ring(g *alarmGroup) {
 	a.mu.Unlock()
 	for _, e := range due {
 		now := e.enter()
-		e.armed = time.Time{}
+		e.armed = protocol.Never
 		e.leave(now)
 	}
 }

@@ -5,121 +5,56 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
-	"fmt"
+	"io"
 	"net"
-	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-)
-
-// A beat goes early once this many calls, or bytes of reply, have finished
-// since the last, so that the branch can forget them.
-const (
-	forgetCalls = 64
-	forgetBytes = 1 << 20
+	"github.com/fernway/treetop/internal/link/protocol"
 )
 
 const (
-	beatGrid = 100 * time.Millisecond
-	// Stats.Miss is for a request and a reply of these sizes.
-	usualRequest, usualReply = 100, 500
-	// A beat takes at most beatBytes, and callBytes for each open call.
-	beatBytes, callBytes = 68, 5
-	// A beat tells of at most maxLinks.
-	maxLinks = 1 << 14
 	// challengeEvery limits how often a connection challenges a new address.
 	challengeEvery = 100 * time.Millisecond
+	// A branch has left its old address once nothing has come from there for a round trip and leftAfter.
+	leftAfter = 300 * time.Millisecond
 )
-
-// A connection asks after quiet calls, repeats itself and answers a branch's signals only so often.
-// The branch decides how often these are called for, and they draw on limits that all links share.
-const retriesPerSecond, retriesAtOnce = 50, 100
 
 // A Conn is a coordinator's connection to one branch. It is safe for concurrent use.
 type Conn struct {
 	endpoint
-	listener *Listener
-	cert     *x509.Certificate
-	expiry   *time.Timer
-
-	calls    []*Call // the open ones, in order of id
-	nextCall uint64
-	unread   int // bytes that the open calls' replies hold
-	retries  *rate.Limiter
-	pooled   tally // this link's part of the fleet's loss
-
-	lastGap int64   // for the port
-	miss    float64 // as of the last beat
-
-	// The branch may have moved to candidate, which was first challenged at movedAt.
-	candidate              route
-	challenge              challenge
-	movedAt, lastChallenge time.Time
-
-	reported    report
-	hasReported bool
-	slowedAt    time.Time // when a train last showed the way up to be slower than reported
-	upMeter     meter     // mirrors the branch's own
-
-	lastBeat time.Time
-	// What the branch has not been told of.
-	finishedCalls, finishedBytes int
-	owesBeat                     bool
+	lock   sync.Mutex
+	caller *protocol.Caller
+	cert   *x509.Certificate
+	// move is nil unless the branch may have a new address.
+	move          *move
+	nextChallenge time.Duration
+	// retired means that the connection ends with its last call.
+	retired bool
 }
 
-func newConn(l *Listener, q *quicConn, cert *x509.Certificate, nominal float64) (*Conn, error) {
-	c := &Conn{listener: l, cert: cert, retries: rate.NewLimiter(retriesPerSecond, retriesAtOnce)}
-	c.port, c.metrics, c.traffic = l.port, l.metrics, handshakeTraffic(q)
-	c.mu.Lock()
-	if err := c.open(l.mux, q, c, slotOf(q).taken, nominal, l.config.Share); err != nil {
-		c.mu.Unlock()
+// A move is a new address, which the branch may take at some time if it has answered the challenge.
+type move struct {
+	to        route
+	challenge protocol.Challenge
+	at        time.Duration
+}
+
+func newConn(l *Listener, q *quicConn, cert *x509.Certificate, kbps int) (*Conn, error) {
+	c := &Conn{cert: cert}
+	c.mux, c.role, c.metrics, c.mu = l.mux, c, l.metrics, &c.lock
+	config, err := c.open(q, time.Since(slotOf(q).taken), true)
+	if err != nil {
 		return nil, err
 	}
-	now := c.pacer.all.origin
+	expiry := time.AfterFunc(time.Hour, func() { c.Close("the branch's certificate has expired: renew it") })
+	context.AfterFunc(c.ctx, func() { expiry.Stop() })
+	now := c.enter()
 	defer c.leave(now)
-	l.loss.join()
-	l.resize(1)
-	c.expiry = time.AfterFunc(time.Until(cert.NotAfter), func() { c.Close("the branch's certificate has expired: renew it") })
-	c.upMeter.origin = now
-	// Until the branch has said how much of the share is free, there is room only for small calls.
-	c.reported = report{kbps: round(c.path.nominal / bytesPerKbit), coordinators: maxCoordinators}
-	c.pacer.divide(now, l.config.Share, maxCoordinators)
-	c.signal(c.beat(now), 2)
-	return c, nil
+	c.caller = protocol.NewCaller(now, config, l.fleet, kbps)
+	expiry.Reset(time.Until(cert.NotAfter))
+	return c, c.start(&c.caller.End)
 }
-
-func (c *Conn) end() {
-	c.expiry.Stop()
-	c.listener.loss.leave(c.pooled)
-	c.listener.resize(-1)
-	for len(c.calls) > 0 {
-		c.finish(c.calls[0], c.closedError())
-	}
-}
-
-// hearOf takes a sign of life of some calls.
-func (c *Conn) hearOf(now time.Time, ids []uint64, working bool) {
-	for _, id := range ids {
-		if call := c.find(id); call != nil {
-			if call.heard = now; working {
-				call.worked = now
-			}
-			call.expect(now.Add(5 * c.workingEvery(len(c.calls)) / 2))
-			call.repeatGrant(now)
-		}
-	}
-}
-
-// find returns an open call, or nil.
-func (c *Conn) find(id uint64) *Call {
-	if i, open := slices.BinarySearchFunc(c.calls, id, func(call *Call, id uint64) int { return cmp.Compare(call.id, id) }); open {
-		return c.calls[i]
-	}
-	return nil
-}
-
-func (c *Conn) closedError() error { return fmt.Errorf("%w: %v", ErrClosed, c.Err()) }
 
 // Name returns the name in the branch's certificate.
 func (c *Conn) Name() string { return c.cert.Subject.CommonName }
@@ -141,32 +76,31 @@ func (c *Conn) Done() <-chan struct{} { return c.ctx.Done() }
 func (c *Conn) Err() error { return context.Cause(c.ctx) }
 
 // Close ends the connection, and tells the branch why. It does not block.
-func (c *Conn) Close(reason string) { c.close(codeClosed, reason) }
+func (c *Conn) Close(reason string) { c.close(protocol.CodeClosed, reason) }
 
-// Retire ends a connection whose process has made a newer one.
-func (c *Conn) Retire() { c.close(codeReplaced, "a newer connection has taken its place") }
+const reasonReplaced = "a newer connection has taken its place"
+
+// Retire ends a connection whose process has made a newer one, as soon as its open calls have finished.
+func (c *Conn) Retire() {
+	now := c.enter()
+	defer c.leave(now)
+	c.retired = true
+	limit := time.AfterFunc(drainLimit, func() { c.close(protocol.CodeReplaced, reasonReplaced) })
+	context.AfterFunc(c.ctx, func() { limit.Stop() })
+}
 
 // Pulse returns the LastHeard and Silent of Stats, without the cost of the rest.
 func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.pulse.lastHeard, c.pulse.silent()
+	return c.mux.alarms.origin.Add(c.caller.LastHeard()), c.caller.Silent()
 }
 
 // Stats returns what is known of the link now.
 func (c *Conn) Stats() Stats {
-	now := time.Now()
-	c.mu.Lock()
+	now := c.enter()
 	defer c.mu.Unlock()
-	o := c.path.odds()
-	up, down := goodput(c.peerRate(), o), goodput(c.path.rate, o)
-	return Stats{
-		RTT: c.path.rtt, Up: up, Down: down,
-		UpCredit: up * c.upMeter.credit(now, c.pacer.share), DownCredit: down * c.pacer.all.credit(now, c.pacer.share),
-		Share: sustained * c.pacer.share, Loss: o.loss, Miss: c.miss,
-		LastHeard: c.pulse.lastHeard, Silent: c.pulse.silent(),
-		Sent: c.traffic.sent, Received: c.traffic.received,
-	}
+	return Stats{c.caller.Stats(now), c.mux.alarms.origin.Add(c.caller.LastHeard()), c.sent, c.received}
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of
@@ -174,165 +108,126 @@ func (c *Conn) Stats() Stats {
 func (c *Conn) Measured() (kbps, loss float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A branch reports no rate that agrees with the nominal one, but both ends time the link at once.
-	if c.path.timed || c.reported.kbps != round(c.path.nominal/bytesPerKbit) {
-		kbps = float64(c.reported.kbps)
-	}
-	return kbps, c.path.own.lost / max(c.path.own.packets, 1)
+	return c.caller.Measured()
 }
 
-func (c *Conn) mayAnswer(now time.Time) bool { return c.retries.AllowN(now, 1) }
+func (*Conn) disowned(time.Duration) {}
 
-func (c *Conn) peerRate() float64 { return float64(c.reported.kbps) * bytesPerKbit }
-
-// timedPeer believes a slow way up at once. The branch's report of it takes another round trip.
-func (c *Conn) timedPeer(now time.Time, rate float64) {
-	if rate < agreeBelow*c.peerRate() && !c.port.overflowedLately(now) {
-		c.reported.kbps, c.slowedAt = round(max(rate, minRate)/bytesPerKbit), now
-	}
-}
-
-func (c *Conn) receive(now time.Time, frame any) error {
-	switch f := frame.(type) {
-	case piece:
-		if c.meterUp(now, f.flags, f.data); f.size > longMessage {
-			c.pulse.flowing(now)
-		}
-		if call := c.find(f.call); call != nil {
-			return call.receive(now, f)
-		}
-	case chunk:
-		c.meterUp(now, f.flags, f.data)
-		if call := c.find(f.call); call != nil {
-			return call.receiveChunk(now, f)
-		}
-	case response:
-		if !c.movedAt.IsZero() && challenge(f) == c.challenge {
-			c.route, c.movedAt, c.owesBeat = c.candidate, time.Time{}, true
-			c.pulse.probes = 0 // a response is an answer
-			for _, call := range c.calls {
-				call.expect(now) // whatever went to the old address is lost
-			}
-			c.wakeBy(now)
-		}
-	case need:
-		if call := c.find(f.call); call != nil {
-			call.heard = now
-			if c.retries.TokensAt(now) >= 1 && c.repair(now, call.request, f.spans) {
-				c.retries.AllowN(now, 1)
-			}
-		}
-	case working:
-		c.hearOf(now, f, true)
-	case queued:
-		c.hearOf(now, f, false)
-	case report:
-		c.pacer.divide(now, c.listener.config.Share, f.coordinators)
-		c.path.rivals = c.pacer.rivals
-		if f.coordinators > c.reported.coordinators {
-			c.upMeter.forgive(now, c.pacer.share, tierOrdinary)
-		}
-		if f.kbps < c.reported.kbps && c.port.overflowedLately(now) {
-			f.kbps, c.owesBeat = c.reported.kbps, c.owesBeat || c.mayAnswer(now) // which has the branch take the fall back
-		}
-		if c.path.newestAcked.at.Before(c.slowedAt) {
-			f.kbps = min(f.kbps, c.reported.kbps) // the report left before the branch had the train's timing
-		}
-		f.debt = max(f.debt, c.reported.debt)
-		c.pacer.owe(now, 1000*min(f.debt-c.reported.debt, int(shareWindow.Seconds()*c.path.nominal/1000)), c.path.nominal)
-		if c.reported = f; !c.hasReported {
-			c.hasReported, c.path.trainAt = true, now
-		}
-		c.wakeBy(now) // there may be more credit
-	}
-	return nil
-}
-
-func (c *Conn) meterUp(now time.Time, f flags, data []byte) {
-	if f.class() != Exempt {
-		c.upMeter.add(now, len(data)+shardOverhead, c.peerRate())
-	}
-}
-
-// moved challenges a new address, and nothing else goes there until the branch has
-// responded (RFC 9000, section 9). Anyone who sees a packet can send a copy from a
-// victim's address, and a branch can forge its own.
-func (c *Conn) moved(now time.Time, from route) {
-	if now.Sub(c.lastChallenge) < challengeEvery {
+// arrived follows a branch that a NAT has moved (RFC 9000, section 9.3). Anyone who sees a packet can send a copy from
+// another address, and pass a challenge on. So the new address must answer, and the old one must also have gone quiet.
+func (c *Conn) arrived(now time.Duration, from route, fresh bool) {
+	if from == c.route {
+		c.move = nil
 		return
 	}
-	if c.movedAt.IsZero() || from != c.candidate {
-		if now.Sub(c.movedAt) < c.path.rtt+overdueAfter {
-			return // the candidate's response may be on its way
+	if !fresh || now < c.nextChallenge || c.caller.Err() != nil {
+		return
+	}
+	if c.move == nil || c.move.to != from && now > c.move.at {
+		wait := c.caller.Stats(now).RTT + leftAfter
+		c.move = &move{to: from, at: now + wait}
+		rand.Read(c.move.challenge[:])
+		time.AfterFunc(wait, func() { c.leave(c.enter()) })
+	}
+	if c.move.to == from && c.caller.Responded != c.move.challenge {
+		c.nextChallenge = now + challengeEvery
+		c.write(c.caller.Challenge(now, c.move.challenge), from)
+	}
+}
+
+func (c *Conn) settle(now time.Duration) {
+	if m := c.move; m != nil && now >= m.at && c.caller.Responded == m.challenge {
+		c.route, c.move = m.to, nil
+		c.caller.Moved()
+	}
+	if c.retired && c.caller.OpenCalls() == 0 {
+		c.caller.Close(now, protocol.CodeReplaced, reasonReplaced)
+	}
+}
+
+// A Call is one request and its reply.
+type Call struct {
+	conn  *Conn
+	call  *protocol.Call
+	paged bool
+	// Without a Deliver of the caller's, deliveries wait in inbox. Next keeps the error that ends them in last.
+	inbox chan delivery
+	last  error
+}
+
+type delivery struct {
+	message []byte
+	err     error
+}
+
+// Call starts a call and does not block. Ending ctx cancels the call at both ends.
+// If the request has no Deliver, the reply is read with Next.
+func (c *Conn) Call(ctx context.Context, request Request) *Call {
+	call := &Call{conn: c, paged: request.Paged}
+	if request.Deliver == nil {
+		call.inbox = make(chan delivery, 1)
+		request.Deliver = func(message []byte, err error) { call.inbox <- delivery{message, err} }
+	}
+	now := c.enter()
+	defer c.leave(now)
+	if ctx.Done() != nil {
+		unwatch, deliver := context.AfterFunc(ctx, func() { call.abort(ctx.Err()) }), request.Deliver
+		request.Deliver = func(message []byte, err error) {
+			if err != nil || !call.paged {
+				unwatch()
+			}
+			deliver(message, err)
 		}
-		c.candidate, c.movedAt = from, now
-		rand.Read(c.challenge[:])
 	}
-	c.lastChallenge = now
-	c.transmitUntracked(now, from, c.challenge.encode())
+	call.call = c.caller.Call(now, request)
+	if err := ctx.Err(); err != nil {
+		call.call.Cancel(err)
+	}
+	return call
 }
 
-func (c *Conn) tick(now time.Time) (next time.Time) {
-	if c.path.fellLately(now) && c.port.overflowedLately(now) {
-		c.path.excuse(now)
-	}
-	for _, call := range c.calls {
-		next = sooner(next, call.tick(now))
-	}
-	switch {
-	case c.owesBeat:
-		c.signal(c.beat(now), 2)
-	case c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes || due(c.beatAt(), now):
-		c.signal(c.beat(now), 1)
-	}
-	return sooner(next, c.beatAt())
+// Cancel ends the call at both ends, as if its context had been cancelled.
+func (call *Call) Cancel() { call.abort(context.Canceled) }
+
+func (call *Call) abort(err error) {
+	now := call.conn.enter()
+	defer call.conn.leave(now)
+	call.call.Cancel(err)
 }
 
-// beatAt returns when a beat is due. Other packets serve as heartbeats, but
-// cannot put off the beat for long, since it carries the ledger. All links'
-// beats fall on the same instants, since waking up costs more than a packet.
-func (c *Conn) beatAt() time.Time {
-	at := sooner(later(c.pulse.lastSent, c.lastBeat).Add(beatEvery), c.lastBeat.Add(2*beatEvery))
-	return at.Add(-(at.Sub(c.port.origin) % beatGrid))
+// Resume lets a paged call deliver what follows the page that it last delivered.
+func (call *Call) Resume() {
+	now := call.conn.enter()
+	defer call.conn.leave(now)
+	call.call.Resume(now)
 }
 
-func (c *Conn) probe(now time.Time) bool {
-	if c.pulse.probes <= slowProbes {
-		c.signal(c.beat(now), 1)
+// Progress returns the evidence that the branch is holding the call up.
+func (call *Call) Progress() Progress {
+	now := call.conn.enter()
+	defer call.conn.mu.Unlock()
+	return call.call.Progress(now)
+}
+
+// Next returns the next message of the reply, and io.EOF after the last. It is for one
+// goroutine, and a request without a Deliver. If ctx ends first the call goes on, and Next may be called again.
+func (call *Call) Next(ctx context.Context) ([]byte, error) {
+	if call.last != nil {
+		return nil, call.last
+	}
+	var d delivery
+	select {
+	case d = <-call.inbox:
+	case <-ctx.Done():
+		if len(call.inbox) == 0 {
+			return nil, ctx.Err()
+		}
+		d = <-call.inbox
+	}
+	if d.err == nil && call.paged {
+		call.Resume()
 	} else {
-		c.signal([]byte{kindPadding}, 1)
+		call.last = cmp.Or(d.err, io.EOF)
 	}
-	return c.pulse.probes > slowProbes && !c.pulse.silent() && c.listener.probes.AllowN(now, 1)
-}
-
-// piggyback sends a beat with a request, which spares a busy link the packets of one.
-func (c *Conn) piggyback(now time.Time, room int) []byte {
-	if now.Sub(c.lastBeat) < beatEvery || room < beatBytes+callBytes*len(c.calls) {
-		return nil
-	}
-	return c.beat(now)
-}
-
-// beat returns a beat, which the caller must send.
-func (c *Conn) beat(now time.Time) []byte {
-	c.path.blame(c.port.judged(now), c.port.overflowedAt)
-	c.pooled, c.path.unpooled = c.listener.loss.pool(c.pooled, c.path.unpooled), tally{}
-	c.path.fleet, c.path.links = c.listener.loss.odds(), min(int(c.listener.links.Load()), maxLinks)
-	_, down := c.code(now, header{}, usualRequest)
-	_, up := c.code(now, header{}, usualReply)
-	c.miss = min(down+up, 1)
-	c.lastBeat, c.finishedCalls, c.finishedBytes, c.owesBeat = now, 0, 0, false
-	var open []uint64
-	for _, call := range c.calls {
-		open = append(open, call.id)
-	}
-	b := beat{
-		ledger:  ledger{c.nextCall, open},
-		nominal: c.path.nominal, share: c.listener.config.Share, rtt: c.path.rtt,
-		fleet: c.path.fleet, links: c.path.links, believed: c.reported, overflowed: c.port.overflowedLately(now),
-	}
-	if !c.hasReported {
-		b.resetToken = c.mux.resetToken(c.codec.id)
-	}
-	return b.encode()
+	return d.message, d.err
 }

@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -23,8 +25,9 @@ const (
 	minBackoff, maxBackoff = 200 * time.Millisecond, 10 * time.Second
 	// A connection that ends sooner than this does not end an outage.
 	settledAfter = 5 * time.Second
-	// renewalEvery is how often a branch looks for a renewed certificate.
-	renewalEvery = time.Minute
+	// A branch looks for a reason to renew a connection every renewalEvery, or renewalLooks
+	// times in the life that is left to its certificates if that is more often.
+	renewalEvery, renewalLooks = time.Minute, 16
 
 	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
 	alertNoProtocol = 0x100 + 120
@@ -46,21 +49,20 @@ type DialConfig struct {
 // Dial keeps one connection to each coordinator until ctx ends, and returns nil
 // once every handler is closed. It fails only at the start.
 func Dial(ctx context.Context, config DialConfig) error {
-	socket, err := net.ListenPacket("udp", ":0")
-	if err != nil {
-		return err
-	}
-	return dial(ctx, socket, config)
+	return dial(ctx, func() (net.PacketConn, error) { return net.ListenPacket("udp", ":0") }, config)
 }
 
 type dialer struct {
-	config    DialConfig
-	tls       *tls.Config
-	mux       *mux
-	transport *quicTransport
-	metrics   *metrics
-	uplink    uplink
-	running   sync.WaitGroup
+	config     DialConfig
+	openSocket func() (net.PacketConn, error)
+	tls        *tls.Config
+	origin     time.Time
+	metrics    *metrics
+	running    sync.WaitGroup
+
+	// siteMu is the lock of all the branch's connections.
+	siteMu sync.Mutex
+	site   protocol.Site
 
 	mu sync.Mutex
 	// held counts the addresses that have a connection.
@@ -69,24 +71,26 @@ type dialer struct {
 	spares []chan struct{}
 }
 
-// dial closes the socket when it returns.
-func dial(ctx context.Context, socket net.PacketConn, config DialConfig) error {
-	d := &dialer{mux: newMux(plainSocket{socket}, nil)}
-	d.transport = newTransport(d.mux)
-	defer d.transport.Close()
-	defer d.mux.close("the branch is stopping")
+func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*dialer, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	for _, addr := range config.Coordinators {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
-			return fmt.Errorf("a coordinator's address must be HOST:PORT: %w", err)
+			return nil, fmt.Errorf("a coordinator's address must be HOST:PORT: %w", err)
 		}
 	}
 	tls, err := config.Identity.ClientTLS()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	tls.NextProtos = protocols
-	d.config, d.tls, d.metrics = config, tls, newMetrics(config.Registerer)
+	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: time.Now(), metrics: newMetrics(config.Registerer)}, nil
+}
+
+func dial(ctx context.Context, openSocket func() (net.PacketConn, error), config DialConfig) error {
+	d, err := newDialer(openSocket, config)
+	if err != nil {
+		return err
+	}
 	for _, addr := range config.Coordinators {
 		d.running.Go(func() { d.maintain(ctx, addr) })
 	}
@@ -95,43 +99,89 @@ func dial(ctx context.Context, socket net.PacketConn, config DialConfig) error {
 	return nil
 }
 
-// maintain keeps a connection to one coordinator.
+// A target is one coordinator, and the socket from which the branch dials it.
+type target struct {
+	*dialer
+	addr string
+	// failures counts the dials that have failed. Each moves on to the name's next address.
+	failures int
+	// mux and transport are nil until a dial needs them.
+	mux       *mux
+	transport *quicTransport
+}
+
+func (t *target) closeSocket() {
+	if t.mux != nil {
+		_ = errors.Join(t.mux.close("the branch is stopping"), t.transport.Close())
+		t.mux, t.transport = nil, nil
+	}
+}
+
+// maintain keeps a connection to one coordinator. It makes a new one before it lets go of the old.
 func (d *dialer) maintain(ctx context.Context, addr string) {
-	log := d.config.Logger.With("coordinator", addr)
-	outage, complaint := time.Now(), ""
-	for {
-		s, err := d.connect(ctx, addr)
-		if err == nil {
-			log.Info("connected")
-			began := time.Now()
-			d.gained()
-			err, complaint = d.hold(ctx, addr, s, log), ""
-			if needed := d.lost(err); needed != nil {
-				log.Warn("another address leads to the same coordinator; keeping this one in reserve")
-				select {
-				case <-needed:
-				case <-ctx.Done():
-				}
-			}
-			if time.Since(began) > settledAfter {
-				outage = time.Now()
-			}
-		} else {
-			d.metrics.failures.Inc()
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		if text := err.Error(); text != complaint {
+	log, t := d.config.Logger.With("coordinator", addr), &target{dialer: d, addr: addr}
+	defer t.closeSocket()
+	var current *server
+	outage, began, complaint := time.Now(), time.Now(), ""
+	pause := func(err error) {
+		if text := err.Error(); text != complaint && ctx.Err() == nil {
 			complaint = text
 			log.Warn("not connected; will keep dialling", "error", err)
 		}
 		select {
 		case <-time.After(backoff(time.Since(outage), err)):
 		case <-ctx.Done():
-			return
 		}
 	}
+	for ctx.Err() == nil {
+		s, err := t.connect(ctx, current)
+		switch {
+		case err != nil:
+			d.metrics.failures.Inc()
+			t.failures++
+			pause(err)
+		case current != nil:
+			log.Info("renewed the connection")
+			retire(current)
+		default:
+			log.Info("connected")
+			d.gained()
+		}
+		if err == nil {
+			current, began, complaint = s, time.Now(), ""
+		} else if current == nil {
+			// A NAT or a router may send one flow nowhere for as long as it is used, so the next dial has a new port.
+			t.closeSocket()
+			continue
+		}
+		ended := d.hold(ctx, current)
+		if time.Since(began) > settledAfter && err == nil {
+			outage = time.Now()
+		}
+		if ended == nil {
+			continue
+		}
+		current = nil
+		if needed := d.lost(ended); needed != nil {
+			log.Warn("another address leads to the same coordinator; keeping this one in reserve")
+			select {
+			case <-needed:
+			case <-ctx.Done():
+			}
+		}
+		pause(ended)
+	}
+}
+
+// retire lets a connection that has been replaced finish its calls. The coordinator usually ends it sooner.
+func retire(s *server) {
+	end := func() { s.close(protocol.CodeClosed, "the branch has renewed its connection") }
+	if s.quiet() {
+		end()
+		return
+	}
+	limit := time.AfterFunc(drainLimit, end)
+	context.AfterFunc(s.ctx, func() { limit.Stop() })
 }
 
 // backoff returns how long to wait after a connection or a dial has ended with err. A coordinator that has no room
@@ -157,7 +207,7 @@ func (d *dialer) lost(why error) (needed chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held--
-	if e, ok := errors.AsType[closeFrame](why); ok && e.code == codeReplaced && d.held > 0 {
+	if e, ok := errors.AsType[protocol.Closed](why); ok && e.Code == protocol.CodeReplaced && d.held > 0 {
 		needed = make(chan struct{})
 		d.spares = append(d.spares, needed)
 		return needed
@@ -169,78 +219,115 @@ func (d *dialer) lost(why error) (needed chan struct{}) {
 	return nil
 }
 
-// A session is an admitted connection, and the certificate that made it.
-type session struct {
-	*server
-	serial string
+// resolve returns the address to try next.
+func (t *target) resolve(ctx context.Context) (route, error) {
+	host, service, _ := net.SplitHostPort(t.addr)
+	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
+	if err != nil {
+		return route{}, err
+	}
+	addr, err := netip.ParseAddr(cmp.Or(host, "127.0.0.1"))
+	if err != nil {
+		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		if err != nil {
+			return route{}, err
+		}
+		addr = addrs[t.failures%len(addrs)]
+	}
+	return route{remote: netip.AddrPortFrom(addr.Unmap(), uint16(port))}, nil
 }
 
-func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
-	remote, err := net.ResolveUDPAddr("udp", addr)
+// connect returns an admitted connection. Old is the one that it is to replace, or nil.
+func (t *target) connect(ctx context.Context, old *server) (*server, error) {
+	to, err := t.resolve(ctx)
 	if err != nil {
-		return session{}, err
+		return nil, err
 	}
-	user := d.uplink.user(time.Now(), addr)
-	d.uplink.makeRoom(ctx, user)
-	serial, began := pki.Serial(d.config.Identity.Certificate()), time.Now()
-	q, err := d.transport.Dial(ctx, routeTo(remote), d.tls, quicConfig())
-	if err != nil {
-		d.uplink.add(time.Now(), user, handshakeBytes, 0)
+	if t.mux == nil {
+		socket, err := t.openSocket()
+		if err != nil {
+			return nil, err
+		}
+		t.mux = newMux(plainSocket{socket}, t.origin, t.dialled)
+		t.transport = newTransport(t.mux)
 	}
+	config, ours, began := t.tls, t.config.Identity.Certificate(), time.Now()
+	if old != nil && old.quiet() {
+		config = unlessRevived(config, old)
+	}
+	q, err := t.transport.Dial(ctx, to, config, quicConfig())
 	if e, ok := errors.AsType[*quicTransportError](err); ok && e.ErrorCode == alertNoProtocol {
-		return session{}, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", d.tls.NextProtos)
+		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", config.NextProtos)
 	} else if err != nil {
-		return session{}, err
+		return nil, err
 	}
 	if err := checkProtocol(q, "coordinator"); err != nil {
-		q.CloseWithError(codeRefused, err.Error())
-		return session{}, err
+		q.CloseWithError(protocol.CodeRefused, err.Error())
+		return nil, err
 	}
-	defer q.CloseWithError(codeClosed, "")
-	s, err := newServer(d, q, began, user)
+	defer q.CloseWithError(protocol.CodeClosed, "")
+	s, err := newServer(t.dialer, t.mux, q, ours, time.Since(began))
 	if err != nil {
-		return session{}, err
+		return nil, err
 	}
-	d.running.Go(func() {
-		defer context.AfterFunc(ctx, func() { s.close(codeClosed, "the branch is stopping") })()
-		s.wait()
-	})
 	select {
 	case <-s.admitted:
-		return session{s, serial}, nil
+		return s, nil
 	case <-s.ctx.Done():
+	case <-ctx.Done():
+		s.close(protocol.CodeClosed, "the branch is stopping")
 	case <-q.Context().Done():
 		now := s.enter()
-		if s.ctx.Err() == nil {
-			s.stop(context.Cause(q.Context()))
-		}
+		s.end.Stop(context.Cause(q.Context()))
 		s.leave(now)
 	}
-	return session{}, context.Cause(s.ctx)
+	return nil, context.Cause(s.ctx)
 }
 
-// hold returns why the connection ended. When the certificate is renewed, or the
-// keys are half used up, it makes a new connection before it lets go of the old.
-func (d *dialer) hold(ctx context.Context, addr string, s session, log *slog.Logger) error {
+// unlessRevived has a handshake given up, before the coordinator admits it, if a connection that had gone quiet speaks again.
+func unlessRevived(config *tls.Config, old *server) *tls.Config {
+	config = config.Clone()
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if !old.quiet() {
+			return errors.New("the old connection is sound after all")
+		} else if verify != nil {
+			return verify(state)
+		}
+		return nil
+	}
+	return config
+}
+
+// dialled has the share pay for a packet of a handshake.
+func (d *dialer) dialled(wire int) {
+	d.siteMu.Lock()
+	defer d.siteMu.Unlock()
+	d.site.Dialled(wire, 0)
+}
+
+// hold returns why a connection has ended, or nil if it should be renewed: because the coordinator seems to have
+// restarted, the branch has a new certificate, the coordinator's is about to expire, or the keys are half used up.
+func (d *dialer) hold(ctx context.Context, s *server) error {
+	life := min(time.Until(s.ours.NotAfter), time.Until(s.theirs.NotAfter))
+	every := max(min(life/renewalLooks, renewalEvery), minBackoff)
 	for {
 		select {
+		case <-ctx.Done():
+			return ctx.Err()
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
-		case <-time.After(renewalEvery):
+		case <-s.doubted:
+			if s.quiet() {
+				return nil
+			}
+		case <-time.After(every):
 		}
 		s.mu.Lock()
-		worn := s.codec.used() > maxPackets/2
+		worn := s.end.Packets() > protocol.MaxPackets/2
 		s.mu.Unlock()
-		if !worn && pki.Serial(d.config.Identity.Certificate()) == s.serial {
-			continue
+		if worn || !d.config.Identity.Certificate().Equal(s.ours) || time.Until(s.theirs.NotAfter) < 4*every {
+			return nil
 		}
-		renewed, err := d.connect(ctx, addr)
-		if err != nil {
-			log.Warn("could not renew the connection; keeping the old one", "error", err)
-			continue
-		}
-		log.Info("renewed the connection", "serial", renewed.serial)
-		s.close(codeClosed, "the branch has renewed its connection")
-		s = renewed
 	}
 }

@@ -8,25 +8,15 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
 )
-
-// When many calls go quiet at once the likely cause is an overloaded
-// coordinator, and asking after them all would add to its load. A large fleet has higher limits.
-const asksPerSecond, asksAtOnce = 400, 200
-
-// Waking up for each packet costs several times the packet's own work, so a
-// large fleet's packets are left to gather in the socket for a moment.
-const gatherPerLink, maxGather = 2 * time.Microsecond, 4 * time.Millisecond
 
 // ListenConfig sets up a coordinator's end of its links.
 type ListenConfig struct {
@@ -38,6 +28,9 @@ type ListenConfig struct {
 	// Share is the part of each link that all coordinators together may take
 	// over any 20 s, each way; 0 means DefaultShare.
 	Share float64
+	// PortPackets and PortKbps are what the coordinator's own line carries
+	// each way in a second; 0 means 100,000 packets and 1 Gb/s.
+	PortPackets, PortKbps int
 	// Outdated, if set, is told of a branch that Admit took but that speaks an older protocol.
 	Outdated   func(name string, why error)
 	Logger     *slog.Logger
@@ -52,11 +45,9 @@ type Listener struct {
 	quic       *quicListener
 	metrics    *metrics
 	handshakes *handshakeLimit
-	loss       fleetLoss
-	port       *port
-	links      atomic.Int64
-	asks       *rate.Limiter
-	probes     *rate.Limiter
+	fleet      *protocol.Fleet
+	// dropped is the socket's count, as last seen.
+	dropped atomic.Int64
 
 	admitted chan *Conn
 	ctx      context.Context // ends when the listener closes
@@ -88,26 +79,12 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	}
 	tls.NextProtos = protocols
 
-	// With the same key after a restart, a coordinator can tell branches at once
-	// that their connections are gone. Coordinators share an identity, and must
-	// not share the key, or one could be tricked into resetting another's.
-	host, _ := os.Hostname()
-	key, err := config.Identity.DeriveKey(fmt.Sprint("stateless reset ", host, " ", socket.LocalAddr()))
-	if err != nil {
-		return nil, err
-	}
-	l := &Listener{
-		config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), asks: rate.NewLimiter(asksPerSecond, asksAtOnce),
-		probes: rate.NewLimiter(fastProbesPerSecond, fastProbesPerSecond),
-		mux:    newMux(socket, newBlock(key[:])),
-	}
+	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), mux: newMux(socket, time.Now(), nil)}
+	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
 	l.transport = newTransport(l.mux)
-	l.port = newPort(time.Now(), config.Registerer)
+	l.registerMetrics()
 	l.handshakes = newHandshakeLimit(config.Registerer)
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
-	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "treetop_link_loss_ratio", Help: "The estimated part of packets to branches that is lost.",
-	}, func() float64 { return l.loss.odds().loss })
 	if l.quic, err = l.transport.Listen(tls, quicConfig()); err != nil {
 		return nil, err
 	}
@@ -136,19 +113,19 @@ func (l *Listener) admit(q *quicConn) {
 	}
 	var c *Conn
 	if err == nil {
-		c, err = newConn(l, q, cert, float64(kbps)*bytesPerKbit)
+		c, err = newConn(l, q, cert, kbps)
 	}
 	if err != nil {
 		l.metrics.failures.Inc()
 		l.config.Logger.Debug("refused a branch", "branch", cert.Subject.CommonName, "address", q.RemoteAddr(), "error", err)
-		q.CloseWithError(codeRefused, err.Error())
+		q.CloseWithError(protocol.CodeRefused, err.Error())
 		return
 	}
 	slotOf(q).free()
 	// The branch closes the QUIC connection once it has had a beat.
-	ctx, cancel := context.WithTimeout(l.ctx, idleTimeout)
+	ctx, cancel := context.WithTimeout(l.ctx, protocol.IdleTimeout)
 	defer cancel()
-	defer func() { q.CloseWithError(codeClosed, fmt.Sprint(cmp.Or(c.Err(), ctx.Err()))) }()
+	defer func() { q.CloseWithError(protocol.CodeClosed, fmt.Sprint(cmp.Or(c.Err(), ctx.Err()))) }()
 	select {
 	case l.admitted <- c:
 	case <-c.Done():
@@ -161,21 +138,15 @@ func (l *Listener) admit(q *quicConn) {
 	}
 }
 
-// resize counts a connection in or out, and fits what all of them share to their number.
-func (l *Listener) resize(by int64) {
-	l.metrics.connections.Add(float64(by))
-	links := int(l.links.Add(by))
-	l.port.resize(links)
-	l.asks.SetLimit(rate.Limit(max(asksPerSecond, links/2)))
-	l.asks.SetBurst(max(asksAtOnce, links/4))
-	l.mux.socket.gather(min(time.Duration(links)*gatherPerLink, maxGather))
-}
-
-// Port returns how much the coordinator's own port is thought to carry each way,
-// acknowledgements and IP and UDP headers included. The listener sends no more than that.
-// It is for the caller to spread its calls so that their replies fit too.
+// Port returns how much the coordinator's own port carries each way, with acknowledgements and IP and UDP
+// headers. It is for the caller to spread its calls so that they and their replies fit. The figures are
+// the configured ones, lowered for a while if the host has dropped packets since they were last asked for.
 func (l *Listener) Port() (packetsPerSecond, bytesPerSecond float64) {
-	return l.port.capacity(time.Now())
+	now, dropped := time.Since(l.mux.alarms.origin), l.mux.socket.dropped()
+	if l.dropped.Swap(dropped) < dropped {
+		l.fleet.Dropped(now)
+	}
+	return l.fleet.Port(now)
 }
 
 // Accept returns the next admitted connection, or net.ErrClosed after Close.

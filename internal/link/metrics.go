@@ -22,10 +22,30 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "treetop_link_connections", Help: "Admitted connections between branches and coordinators.",
 		}),
 		repairs: with.NewCounter(prometheus.CounterOpts{
-			Name: "treetop_link_repairs_total", Help: "Messages sent again, whole or in part, because copies and parity were not enough.",
+			Name: "treetop_link_repairs_total", Help: "Packets sent again because copies and parity were not enough.",
 		}),
 		failures: with.NewCounter(prometheus.CounterOpts{
 			Name: "treetop_link_connect_failures_total", Help: "At a branch, dials that failed or were refused; at a coordinator, branches refused.",
 		}),
 	}
+}
+
+// registerMetrics adds those that only a coordinator has.
+func (l *Listener) registerMetrics() {
+	with := promauto.With(l.config.Registerer)
+	gauge := func(name, help string, value func() float64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+	}
+	gauge("treetop_link_troubled", "Links that are overdue, delayed or losing packets.", func() float64 { return float64(l.fleet.Troubled()) })
+	gauge("treetop_link_port_packets_per_second", "What the coordinator's own port is taken to carry each way.", func() float64 {
+		packets, _ := l.Port()
+		return packets
+	})
+	gauge("treetop_link_port_bytes_per_second", "What the coordinator's own port is taken to carry each way.", func() float64 {
+		_, bytes := l.Port()
+		return bytes
+	})
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "treetop_link_port_drops_total", Help: "Packets for which the coordinator's host had no room.",
+	}, func() float64 { return float64(l.mux.socket.dropped()) })
 }

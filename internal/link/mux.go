@@ -1,7 +1,6 @@
 package link
 
 import (
-	"crypto/cipher"
 	"errors"
 	"maps"
 	"net"
@@ -10,13 +9,17 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/fernway/treetop/internal/link/protocol"
 )
 
 const (
 	// handshakeQueue is how many of QUIC's packets may wait for it, while handshakes keep all cores busy.
 	handshakeQueue = 4 * maxHandshakes
-	// A large fleet is reset within a few seconds, and a flood draws no more than that.
-	resetsPerSecond, resetsAtOnce = 10_000, 2_000
+	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more than that.
+	disownsPerSecond, disownsAtOnce = 10_000, 2_000
+	// A branch's handshake has only a few packets.
+	branchQueue = 64
 )
 
 // A mux reads a socket, and gives each packet to its connection or to QUIC. A
@@ -24,9 +27,9 @@ const (
 type mux struct {
 	socket udpSocket
 	alarms alarms
-	// A coordinator has a resetKey, which makes a token of a connection's id.
-	resetKey cipher.Block
-	resets   *rate.Limiter
+	// A coordinator limits how often it disowns connections. A branch is told of the wire bytes that its handshakes send.
+	disowns *rate.Limiter
+	dialled func(wire int)
 
 	handshakes chan handshakePacket
 	stopped    chan struct{} // closed when reading has ended, because of err
@@ -41,14 +44,15 @@ type handshakePacket struct {
 	from route
 }
 
-func newMux(socket udpSocket, resetKey cipher.Block) *mux {
+// newMux returns a coordinator's mux or, if dialled is set, a branch's. Its connections count time from origin.
+func newMux(socket udpSocket, origin time.Time, dialled func(wire int)) *mux {
 	m := &mux{
-		socket: socket, resetKey: resetKey, resets: rate.NewLimiter(resetsPerSecond, resetsAtOnce),
-		alarms:  alarms{origin: time.Now(), groups: map[time.Duration]*alarmGroup{}},
+		socket: socket, dialled: dialled, handshakes: make(chan handshakePacket, branchQueue),
+		alarms:  alarms{origin: origin, groups: map[time.Duration]*alarmGroup{}},
 		stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
 	}
-	if m.handshakes = make(chan handshakePacket, handshakeQueue); resetKey == nil {
-		m.handshakes = make(chan handshakePacket, maxCoordinators)
+	if dialled == nil {
+		m.disowns, m.handshakes = rate.NewLimiter(disownsPerSecond, disownsAtOnce), make(chan handshakePacket, handshakeQueue)
 	}
 	go func() {
 		defer close(m.stopped)
@@ -58,10 +62,10 @@ func newMux(socket udpSocket, resetKey cipher.Block) *mux {
 }
 
 func (m *mux) take(packet []byte, from route) {
-	if len(packet) < idBytes+tokenBytes {
+	if len(packet) < idBytes {
 		return
 	}
-	if packet[0] < typeUntracked || packet[0] > typeReset {
+	if packet[0] < protocol.Untracked || packet[0] > typeUnknown {
 		select {
 		case m.handshakes <- handshakePacket{slices.Clone(packet), from}:
 		default:
@@ -74,36 +78,37 @@ func (m *mux) take(packet []byte, from route) {
 	m.mu.Unlock()
 	if e != nil {
 		e.take(packet, from)
-	} else if m.resetKey != nil && len(packet) > headerBytes+tagBytes && m.resets.Allow() {
-		// A stateless reset (RFC 9000, section 10.3). It is shorter than any
-		// packet that draws one, so it can neither amplify nor loop.
-		m.socket.write(append(appendID(nil, typeReset, id), m.resetToken(id)...), from)
+	} else if m.disowns != nil && len(packet) > protocol.SealBytes && m.disowns.Allow() {
+		// The answer is shorter than any packet that draws one, so it can neither amplify nor loop.
+		m.socket.write(appendID(nil, typeUnknown, id), from)
 	}
-}
-
-// resetToken is a secret of the two ends for as long as the connection lasts.
-func (m *mux) resetToken(id connectionID) []byte {
-	token := append(appendID(nil, typeReset, id), make([]byte, tokenBytes-idBytes)...)
-	m.resetKey.Encrypt(token, token)
-	return token
 }
 
 func (m *mux) add(e *endpoint) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.endpoints[e.codec.id] != nil {
+	if m.endpoints[e.keys.id] != nil {
 		return errors.New("another connection has the same id")
 	}
-	m.endpoints[e.codec.id] = e
+	m.endpoints[e.keys.id] = e
+	m.fit()
 	return nil
 }
 
 func (m *mux) remove(e *endpoint) {
-	m.alarms.set(e, time.Time{}, time.Time{})
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	delete(m.endpoints, e.codec.id)
+	if m.endpoints[e.keys.id] == e {
+		delete(m.endpoints, e.keys.id)
+		m.fit()
+	}
 }
+
+// Waking up for each packet costs several times the packet's own work, so a
+// large fleet's packets are left to gather in the socket for a moment.
+const gatherPerLink, maxGather = 2 * time.Microsecond, 4 * time.Millisecond
+
+func (m *mux) fit() { m.socket.gather(min(time.Duration(len(m.endpoints))*gatherPerLink, maxGather)) }
 
 // close ends all connections, at a pace that a port can carry, and then closes the socket.
 func (m *mux) close(reason string) error {
@@ -111,8 +116,9 @@ func (m *mux) close(reason string) error {
 	endpoints := slices.Collect(maps.Values(m.endpoints))
 	m.mu.Unlock()
 	for i, e := range endpoints {
-		if e.close(codeClosed, reason); i%32 == 31 {
-			time.Sleep(airtime(32*closeCopies, FirstPacketRate))
+		e.close(protocol.CodeClosed, reason)
+		if i%50 == 49 {
+			time.Sleep(time.Millisecond)
 		}
 	}
 	err := m.socket.Close()
@@ -134,6 +140,9 @@ func (s handshakeSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 
 func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	s.mux.socket.write(b, to.(route))
+	if s.mux.dialled != nil {
+		s.mux.dialled(len(b) + to.(route).headerBytes())
+	}
 	return len(b), nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
+
+	"github.com/fernway/treetop/internal/link/protocol"
 )
 
 // This is the only file that imports QUIC. A QUIC connection lasts only for the
@@ -21,13 +23,19 @@ type (
 
 func newTransport(m *mux) *quic.Transport { return &quic.Transport{Conn: handshakeSocket{m}} }
 
+// leastPacket is the least that QUIC allows. It fits a tunnel of 1,280 bytes.
+const leastPacket = 1200
+
 func quicConfig() *quic.Config {
-	return &quic.Config{DisablePathMTUDiscovery: true, MaxIdleTimeout: idleTimeout, MaxIncomingStreams: -1, MaxIncomingUniStreams: -1}
+	return &quic.Config{
+		InitialPacketSize: leastPacket, DisablePathMTUDiscovery: true, MaxIdleTimeout: protocol.IdleTimeout,
+		MaxIncomingStreams: -1, MaxIncomingUniStreams: -1,
+	}
 }
 
 // protocols are the names of this package's protocol, newest first. A node speaks
 // only the first. It offers the others so that it can tell an older peer so.
-var protocols = []string{"treetop/2", "treetop/1"}
+var protocols = []string{"treetop/3", "treetop/2", "treetop/1"}
 
 // checkProtocol says to upgrade a peer that is older.
 func checkProtocol(q *quic.Conn, peer string) error {
@@ -38,7 +46,7 @@ func checkProtocol(q *quic.Conn, peer string) error {
 }
 
 // firstRTT returns the round trip as far as a handshake that took so long has shown it. At a server, QUIC
-// may have timed no packet yet and gives a guess of 100 ms. Too short a round trip brings needless probes and trains.
+// may have timed no packet yet and gives a guess of 100 ms. Too short a round trip brings needless probes.
 func firstRTT(s quic.ConnectionStats, took time.Duration) time.Duration {
 	if s.MeanDeviation == 0 {
 		return max(s.MinRTT, took)
@@ -46,8 +54,8 @@ func firstRTT(s quic.ConnectionStats, took time.Duration) time.Duration {
 	return s.MinRTT
 }
 
-// handshakeTraffic returns what a handshake has cost so far.
-func handshakeTraffic(q *quic.Conn) traffic {
-	s := q.ConnectionStats()
-	return traffic{int64(s.BytesSent + udpOverhead*s.PacketsSent), int64(s.BytesReceived + udpOverhead*s.PacketsReceived)}
+// handshakeTraffic returns the wire bytes that a handshake has moved so far.
+func handshakeTraffic(q *quic.Conn) (sent, received int) {
+	s, header := q.ConnectionStats(), uint64(q.RemoteAddr().(route).headerBytes())
+	return int(s.BytesSent + header*s.PacketsSent), int(s.BytesReceived + header*s.PacketsReceived)
 }

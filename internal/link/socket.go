@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/fernway/treetop/internal/link/protocol"
 )
 
 // A route is a peer's address, and the one of ours that the peer sends to. A host
@@ -22,6 +24,14 @@ func (route) Network() string            { return "udp" }
 func (r route) String() string           { return r.remote.String() }
 func (r route) AddrPort() netip.AddrPort { return r.remote }
 
+// headerBytes returns what IP and UDP add to each packet.
+func (r route) headerBytes() int {
+	if r.remote.Addr().Is6() {
+		return protocol.IPv6Bytes
+	}
+	return protocol.IPv4Bytes
+}
+
 // A udpSocket is a node's one UDP port.
 type udpSocket interface {
 	// read passes each packet to take, which may change it but not keep it, until the socket is closed.
@@ -31,6 +41,8 @@ type udpSocket interface {
 	write(packet []byte, to route)
 	// gather sets how long packets may be left to gather, so that one waking serves many.
 	gather(time.Duration)
+	// dropped counts the packets, coming or going, for which the host has had no room.
+	dropped() int64
 	LocalAddr() net.Addr
 	Close() error
 }
@@ -56,3 +68,4 @@ func (s plainSocket) write(packet []byte, to route) {
 }
 
 func (plainSocket) gather(time.Duration) {}
+func (plainSocket) dropped() int64       { return 0 }

@@ -31,7 +31,7 @@ const (
 	// for room instead of overflowing that. After sendPatience it drops a packet.
 	sendBuffer              = 200 << 10
 	sendPatience, sendRetry = 20 * time.Millisecond, 2 * time.Millisecond
-	// maxOutbox packets may wait for the writer. More are dropped, and the port's measurement finds out.
+	// maxOutbox packets may wait for the writer. More are dropped.
 	maxOutbox = 8192
 	// An idle reader looks this often whether the socket has been closed.
 	pollTimeout = 50 * time.Millisecond
@@ -45,6 +45,8 @@ const (
 type portSocket struct {
 	addr  *net.UDPAddr
 	pause atomic.Int64 // nanoseconds; see gather
+	// unsent counts the packets that were dropped on their way out.
+	unsent atomic.Int64
 
 	// mu is held for reading while a descriptor is in use, so that Close cannot free its number.
 	mu  sync.RWMutex
@@ -162,8 +164,10 @@ func (s *portSocket) readSome(b *batch, first, end int, until time.Time, take fu
 	for idle, backlog := time.Duration(0), 0; until.IsZero() && backlog < mostBacklog || time.Now().Before(until); {
 		pause, timeout := time.Duration(s.pause.Load()), 0
 		if pause < time.Millisecond || idle >= pollTimeout {
-			now := time.Now()
-			pause, timeout = 0, max(int(sooner(until, now.Add(pollTimeout)).Sub(now).Milliseconds()), 1)
+			pause, timeout = 0, int(pollTimeout.Milliseconds())
+			if !until.IsZero() {
+				timeout = max(min(int(time.Until(until).Milliseconds()), timeout), 1)
+			}
 		}
 		n, more, err := s.receive(b, first, end, timeout)
 		if err != nil {
@@ -231,7 +235,25 @@ func (s *portSocket) write(packet []byte, to route) {
 	if o := &s.outbox; len(o.packets) < maxOutbox && !s.closing {
 		o.data, o.packets = append(o.data, packet...), append(o.packets, outboxPacket{len(packet), to})
 		s.filled.Signal()
+	} else {
+		s.unsent.Add(1)
 	}
+}
+
+// dropped adds the kernel's count for each socket to our own.
+func (s *portSocket) dropped() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	total := s.unsent.Load()
+	for i := range s.fds {
+		var info [unix.SK_MEMINFO_VARS]uint32
+		size := uint32(unsafe.Sizeof(info))
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.fds[i].Fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno == 0 {
+			total += int64(info[unix.SK_MEMINFO_DROPS])
+		}
+	}
+	return total
 }
 
 // drain is the writer. It returns when the socket is closing and the outbox is empty.
@@ -266,7 +288,8 @@ func (s *portSocket) drain() {
 
 // send drops packets that cannot be sent, or for which the host has no room, as a queue further on would.
 func (s *portSocket) send(b *batch, count int) {
-	for sent, waited := 0, time.Duration(0); sent < count && waited < sendPatience; {
+	sent := 0
+	for waited := time.Duration(0); sent < count && waited < sendPatience; {
 		// Close waits for the writer, so the descriptor is still ours.
 		switch n, err := b.call(unix.SYS_SENDMMSG, s.fds[0].Fd, sent, count); err {
 		case unix.EAGAIN, unix.ENOBUFS, unix.EINTR:
@@ -276,6 +299,7 @@ func (s *portSocket) send(b *batch, count int) {
 			sent, waited = sent+max(n, 1), 0
 		}
 	}
+	s.unsent.Add(int64(count - sent))
 }
 
 // Close first sends what is in the outbox.

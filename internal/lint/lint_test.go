@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/fleet", "internal/schedule"},
 	{"internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
-	{"client", "internal/pki", "internal/proof", "internal/wire"},
+	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/anonymous", "internal/item", "internal/mutation", "internal/peeraddr", "internal/uptime", "internal/window"},
 }
 
@@ -46,7 +46,7 @@ var bans = []struct {
 		"internal/roster", "internal/store", "internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/wire", "internal/item"},
 }, {
 	why:    "what decides and what proves touches no socket or disk",
-	from:   []string{"internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/item"},
+	from:   []string{"internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/item", "internal/link/protocol"},
 	banned: []string{"net", "os", "syscall"},
 }, {
 	why:    "the models must also run on a virtual clock",

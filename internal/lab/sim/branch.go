@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -30,15 +31,18 @@ type branch struct {
 	labels map[string]string
 	state  fault.State
 	link   *netmodel.Link
-	// epoch is new for each process, and so is reporter, which holds the bases.
+	// epoch is new for each process, and so are site and reporter, which holds the bases.
 	epoch    uint64
+	site     *protocol.Site
 	reporter *report.Reporter
 	// selected has the prefixes that the process has read from its disk. It belongs to the branch's work in the pool.
 	selected map[string]bool
 	// peers has one for each coordinator.
 	peers []*peer
-	// held has the replies that wait for a paused process or a hung disk.
+	// held has what waits for a paused process or a hung disk.
 	held []func()
+	// servedAt is the time of the last request that was served.
+	servedAt time.Duration
 
 	// counts belongs to the branch's work in the pool. The first is that of all time, and the most recently read window is last.
 	counts []*counts
@@ -46,6 +50,7 @@ type branch struct {
 
 func (b *branch) start() {
 	b.epoch, b.held, b.selected = b.fleet.random.Uint64()|1, nil, map[string]bool{"": true}
+	b.site = new(protocol.Site)
 	b.forgetBases()
 }
 

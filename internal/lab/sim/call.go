@@ -1,12 +1,15 @@
 package sim
 
 import (
-	"slices"
+	"context"
+	"errors"
+	"io"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/schedule"
 	"github.com/fernway/treetop/internal/wire"
@@ -18,22 +21,18 @@ const serveTime = 2 * time.Millisecond
 // A call carries one of the scheduler's to its branch, and the reply back.
 type call struct {
 	*schedule.Call
-	conn    *conn
-	request *message
-	// arrived is when the request was whole at the branch, and heard the last sign of the call at the coordinator.
-	started, arrived, heard time.Duration
-	worked                  time.Duration // as in link.Progress
-	received, announced     int
-	over                    bool
-	overAt                  time.Duration
+	conn *conn
+	body []byte
+	// sent is the call at the coordinator, and job at the branch. Each is nil until it has begun there.
+	sent *protocol.Call
+	job  *protocol.Job
+	over bool
 
 	// serving fills pages and needsDisk. The branch has queued so many pages, and the scheduler has been given so many.
 	serving       *work
 	pages         []page
 	needsDisk     bool
 	queued, given int
-	// wanted means that the scheduler is ready for the next page.
-	wanted bool
 	// snapshot is the first page's.
 	snapshot *wire.Snapshot
 }
@@ -43,79 +42,144 @@ type page struct {
 	// reading fills parts.
 	reading *work
 	parts   []schedule.Part
-	whole   bool
+}
+
+var classes = [...]protocol.Class{
+	schedule.Urgent: protocol.Urgent, schedule.Ordinary: protocol.Ordinary, schedule.Background: protocol.Background, schedule.Exempt: protocol.Exempt,
 }
 
 func (c *conn) call(scheduled *schedule.Call) *call {
-	b, f := c.branch, c.branch.fleet
-	call := &call{Call: scheduled, conn: c, started: f.now, wanted: true}
-	request := &wire.Request{Body: &wire.Request_Reads{Reads: call.Reads}, SentAtMillis: f.time().UnixMilli()}
-	if call.Reads.Take {
+	f := c.branch.fleet
+	request := &wire.Request{Body: &wire.Request_Reads{Reads: scheduled.Reads}, SentAtMillis: f.time().UnixMilli()}
+	if scheduled.Reads.Take {
 		request.KnownSeq = c.knownSeq
 	}
 	body, err := proto.Marshal(request)
 	if err != nil {
 		f.failf("a request cannot be encoded: %v", err)
 	}
-	// The reply is worked out while the request is on its way, which is what lets all branches work at once.
-	serve := func(at time.Duration) {
-		reporter, selected, hung := b.reporter, b.selected, b.state.DiskHung
-		reporters := func(read int) answerer {
-			if f.config.OwnBases {
-				return reporter
-			}
-			return reporter.Borrowing(call.Request(read))
-		}
-		call.serving = f.pool.start(b.Index, func() {
-			for _, body := range c.session.serve(origin.Add(at), reporters, body) {
-				call.pages = append(call.pages, page{body: body})
-			}
-			call.needsDisk = f.config.Uncached || needsDisk(selected, call.Reads, c.session.keysRead, hung)
-			call.read(0)
-		})
-	}
-	call.request = &message{call: call, size: len(body), coming: serve, whole: func() {
-		call.arrived = f.now
-		f.after(serveTime, call.reply)
-	}}
-	c.calls = append(c.calls, call)
+	call := &call{Call: scheduled, conn: c, body: body}
 	f.at(c.process.cores.spend(Call), func() {
-		if !call.over {
-			c.down.send(call.request)
-		}
+		c.process.do(func() {
+			if !call.over {
+				call.sent = c.caller.Call(f.now, protocol.Request{Body: body, Class: classes[call.Class], Paged: call.Paged, Deliver: call.receive})
+			}
+			if !call.over {
+				c.calls[call.sent.ID()], c.unsent = call, append(c.unsent, call)
+				c.advanceCaller()
+			}
+		})
 	})
 	return call
 }
 
-// reply queues the pages that the branch may send now.
+// progress returns the evidence that the branch is holding the call up.
+func (c *call) progress() protocol.Progress {
+	if c.sent == nil {
+		return protocol.Progress{}
+	}
+	return c.sent.Progress(c.conn.branch.fleet.now)
+}
+
+// prepareIfSent has the reply worked out while the request is on its way, which is what lets all
+// branches work at once. It reports whether the request has left.
+func (c *call) prepareIfSent() bool {
+	sent := c.sent.Sent()
+	if sent && !c.over && c.conn.open && c.conn.epoch == c.conn.branch.epoch {
+		c.prepare(c.conn.lastDue)
+	}
+	return sent
+}
+
+// prepare starts on the reply to a request that arrives at some time, unless that has been done.
+func (c *call) prepare(at time.Duration) {
+	if c.serving != nil {
+		return
+	}
+	b, f := c.conn.branch, c.conn.branch.fleet
+	b.servedAt = max(b.servedAt, at, f.now)
+	now, reporter, selected, hung := origin.Add(b.servedAt), b.reporter, b.selected, b.state.DiskHung
+	reporters := func(read int) answerer {
+		if f.config.OwnBases {
+			return reporter
+		}
+		return reporter.Borrowing(c.Request(read))
+	}
+	c.serving = f.pool.start(b.Index, func() {
+		for _, body := range c.conn.session.serve(now, reporters, c.body) {
+			c.pages = append(c.pages, page{body: body})
+		}
+		c.needsDisk = f.config.Uncached || needsDisk(selected, c.Reads, c.conn.session.keysRead, hung)
+		c.read(0)
+	})
+}
+
+// serve takes a request that has reached the branch.
+func (c *conn) serve(job *protocol.Job) {
+	f, call := c.branch.fleet, c.calls[job.ID()]
+	if call == nil {
+		job.Finish(context.Canceled)
+		return
+	}
+	call.job = job
+	call.prepare(f.now)
+	reply := func() { f.after(serveTime, func() { c.atBranch(call.reply) }) }
+	if job.Paged {
+		job.Changed = reply
+	}
+	reply()
+}
+
+// reply sends the pages that the branch may send now.
 func (c *call) reply() {
-	b := c.conn.branch
-	if c.over || c.conn.epoch != b.epoch {
+	b, job := c.conn.branch, c.job
+	if job == nil {
 		return
 	}
-	if c.serving.wait(); b.state.Paused || b.state.DiskHung && c.needsDisk {
-		b.held = append(b.held, c.reply)
+	c.serving.wait()
+	if b.state.DiskHung && c.needsDisk {
+		b.held = append(b.held, func() { c.conn.atBranch(c.reply) })
 		return
 	}
-	for c.queued < len(c.pages) && (c.queued-c.given)*report.PageBytes < pageWindow {
-		n := c.queued
-		p := &c.pages[n]
-		if c.queued++; n > 0 {
-			now := b.fleet.time()
-			p.reading = b.fleet.pool.start(b.Index, func() {
+	for ; c.queued < len(c.pages) && job.HasRoom() && !job.Over(); c.queued++ {
+		n, now := c.queued, b.fleet.time()
+		if err := job.Send(b.fleet.now, c.pages[n].body); err != nil {
+			b.fleet.failf("%s cannot send a reply: %v", b.Name, err)
+		}
+		if n > 0 && !c.over {
+			c.pages[n].reading = b.fleet.pool.start(b.Index, func() {
 				c.conn.session.renew(now, c.Reads)
 				c.read(n)
 			})
 		}
-		c.conn.up.send(&message{call: c, size: len(p.body), page: c.Paged, whole: func() {
-			if p.reading != nil {
-				p.reading.wait()
-			}
-			c.conn.process.cores.run(reading(p.parts), func() {
-				p.whole = true
-				c.conn.process.do(c.deliver)
-			})
-		}})
+	}
+	if c.queued == len(c.pages) || job.Over() {
+		c.job = nil
+		job.Finish(nil)
+	}
+	c.conn.advanceServer()
+}
+
+// receive takes a page that has reached the coordinator, or the end of the call.
+func (c *call) receive(_ []byte, err error) {
+	switch {
+	case c.over || errors.Is(err, io.EOF):
+	case err != nil:
+		c.lose()
+	default:
+		p := &c.pages[c.given]
+		if p.reading != nil {
+			p.reading.wait()
+		}
+		c.conn.process.cores.run(reading(p.parts), func() { c.conn.process.do(c.deliver) })
+	}
+}
+
+// resume asks for the next page.
+func (c *call) resume() {
+	if !c.over {
+		c.sent.Resume(c.conn.branch.fleet.now)
+		c.conn.advanceCaller()
 	}
 }
 
@@ -145,9 +209,9 @@ func (c *call) read(n int) {
 	}
 }
 
-// deliver gives the scheduler the next page, if it has come and is wanted.
+// deliver gives the scheduler the page that has been read.
 func (c *call) deliver() {
-	if c.over || !c.wanted || c.given == len(c.pages) || !c.pages[c.given].whole {
+	if c.over {
 		return
 	}
 	p, process := &c.pages[c.given], c.conn.process
@@ -155,7 +219,7 @@ func (c *call) deliver() {
 		c.conn.knownSeq = max(c.conn.knownSeq, c.snapshot.Seq)
 	}
 	parts := p.parts
-	p.body, p.parts, c.given, c.wanted = nil, nil, c.given+1, false
+	p.body, p.parts, c.given = nil, nil, c.given+1
 	for i, part := range parts {
 		if pin := c.Reads.Reads[i].Pin; part.Reply != nil {
 			if process.backlogs[pin] == nil {
@@ -166,8 +230,6 @@ func (c *call) deliver() {
 	}
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()
-	} else {
-		process.fleet.after(c.conn.branch.state.Shape.RTT/2, c.reply)
 	}
 	process.pace.Count(1)
 	process.scheduler.Replied(process.fleet.time(), c.Call, parts)
@@ -181,26 +243,31 @@ func unreachable(detail string) *schedule.Absence {
 // lose fails a call whose connection has ended.
 func (c *call) lose() {
 	absence, process := unreachable("the connection has ended"), c.conn.process
-	if c.conn.conn != nil {
+	if c.conn.last != c.conn {
 		absence = &schedule.Absence{Reason: client.Restarted, Detail: "it has connected anew, without the pinned snapshot"}
 	}
-	c.end()
-	process.do(func() {
-		process.scheduler.Replied(process.fleet.time(), c.Call, c.Failed(absence))
-		process.nudge()
+	c.forget()
+	process.fleet.after(0, func() {
+		process.do(func() {
+			process.scheduler.Replied(process.fleet.time(), c.Call, c.Failed(absence))
+			process.nudge()
+		})
 	})
 }
 
+// end cancels whatever is left of the call.
 func (c *call) end() {
-	c.over, c.overAt = true, c.conn.branch.fleet.now
-	c.conn.calls = slices.DeleteFunc(c.conn.calls, func(other *call) bool { return other == c })
-	delete(c.conn.process.calls, c.Call)
+	c.forget()
+	if c.sent != nil {
+		c.sent.Cancel(context.Canceled)
+		c.conn.advanceCaller()
+	}
 }
 
-// cancelled reports whether one end knows that the call is over.
-func (c *call) cancelled(w *way) bool {
-	if w.isUp {
-		return c.over && c.conn.branch.fleet.now >= c.overAt+c.conn.known.RTT/2
+func (c *call) forget() {
+	c.over = true
+	delete(c.conn.process.calls, c.Call)
+	if c.sent != nil && c.conn.calls[c.sent.ID()] == c {
+		delete(c.conn.calls, c.sent.ID())
 	}
-	return c.over
 }

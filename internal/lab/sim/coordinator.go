@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/schedule"
 )
@@ -64,7 +65,7 @@ type process struct {
 	wasReady  bool
 	cores     cores
 	pace      engine.Pace
-	pacer     portPacer
+	links     *protocol.Fleet
 	// backlogs is by a job's pin.
 	backlogs map[uint64]*backlog
 	// members and rows have the branches of that version of the roster as last observed, by place.
@@ -103,7 +104,9 @@ func (c *coordinator) start() {
 	p := &process{coordinator: c, started: f.now, calls: map[*schedule.Call]*call{}, scheduler: schedule.New(schedule.Config{
 		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(),
 	})}
-	p.cores, p.pacer, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, newPortPacer(), map[uint64]*backlog{}
+	p.cores, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, map[uint64]*backlog{}
+	// The operator has told the coordinator what its port carries.
+	p.links = protocol.NewFleet(link.DefaultShare, f.config.Port.PacketsPerSecond, f.config.Port.Kbps)
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
 		var file bytes.Buffer
 		if err := errors.Join(c.files[name](&file), p.scheduler.Load(f.time(), name, file.Bytes())); err != nil {
@@ -127,25 +130,13 @@ func (c *coordinator) start() {
 	p.every(time.Minute, func() {
 		maps.DeleteFunc(p.backlogs, func(_ uint64, b *backlog) bool { return f.now-b.heard > backlogLife })
 	})
-	// A few connections at a time, since real ones do not beat together.
-	turn := 0
-	p.every(beatEvery/200, func() {
-		for i := turn; i < len(c.peers); i += 200 {
-			if conn := c.peers[i].conn; conn != nil {
-				conn.beat()
-			}
-		}
-		turn = (turn + 1) % 200
-	})
 }
 
 func (c *coordinator) kill() {
 	p := c.process
 	c.process = nil
 	for _, peer := range c.peers {
-		if peer.conn != nil {
-			peer.conn.end()
-		}
+		peer.conn = nil
 		peer.review()
 	}
 	for _, a := range slices.Concat(p.askers, p.answered) {
@@ -209,8 +200,7 @@ func (p *process) advance() {
 	}
 	for _, c := range actions.Resume {
 		if call := p.calls[c]; call != nil {
-			call.wanted = true
-			f.after(0, func() { p.do(call.deliver) })
+			f.after(0, func() { p.do(call.resume) })
 		}
 	}
 	for _, c := range actions.Cancel {
@@ -248,7 +238,7 @@ func (p *process) advance() {
 
 func (p *process) send(c *schedule.Call) {
 	conn := p.members[c.Place].conn
-	if conn == nil || conn.silent || len(conn.calls) >= link.MaxCalls {
+	if conn == nil || conn.caller.Silent() {
 		p.fleet.after(0, func() {
 			p.do(func() {
 				p.scheduler.Replied(p.fleet.time(), c, c.Failed(notConnected))
@@ -299,7 +289,8 @@ func (p *process) observe() {
 	for _, b := range f.roster {
 		p.members, p.rows = append(p.members, p.peers[b.Index]), append(p.rows, p.peers[b.Index].row())
 	}
-	port := p.pacer.capacity
+	var port schedule.Port
+	port.Packets, port.Bytes = p.links.Port(f.now)
 	port.Packets = min(port.Packets, schedule.CallPackets*p.pace.CallsPerSecond(f.time(), p.cores.used, f.config.Cores))
 	p.scheduler.Observe(schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: p.rows, Port: port})
 	p.noteUsage()
@@ -321,7 +312,7 @@ func (p *process) observeChanges() {
 
 // answering returns the epoch of the process that can be asked, or 0 if there is none.
 func (p *peer) answering() uint64 {
-	if p.conn == nil || p.conn.silent {
+	if p.conn == nil || p.conn.caller.Silent() {
 		return 0
 	}
 	return p.conn.epoch
@@ -336,8 +327,8 @@ func (p *peer) row() schedule.Branch {
 		row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}
 		return row
 	}
-	_, _, miss := p.conn.down.code(schedule.Urgent, 100, 0)
-	row.Link, row.Miss = p.conn.stats(), 2*miss
+	s := p.conn.caller.Stats(b.fleet.now)
+	row.Link = plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share}
 	return row
 }
 
@@ -356,18 +347,10 @@ func (p *process) reportProgress() {
 		if now.Before(c.Due) {
 			continue
 		}
-		if heard, worked := c.lastSigns(); heard > 0 {
-			p.scheduler.Progressed(origin.Add(heard), timeOrZero(worked), c.Call, c.received, c.announced)
-		}
+		heard := now.Add(-c.progress().Silence)
+		p.scheduler.Progressed(heard, heard, c.Call, 0, 0)
 	}
 	p.noteUsage()
-}
-
-func timeOrZero(d time.Duration) time.Time {
-	if d == 0 {
-		return time.Time{}
-	}
-	return origin.Add(d)
 }
 
 func (p *process) save() {

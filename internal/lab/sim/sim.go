@@ -1,8 +1,8 @@
 // Package sim runs a whole fleet in one process, on a virtual clock, from a seed.
 //
-// What decides and what proves is real: each coordinator is a schedule.Scheduler,
-// each branch has a report.Reporter, and their messages are encoded and decoded.
-// What only carries and keeps is modelled: the link layer (link.go), a branch's
+// What decides and what proves is real: each coordinator is a schedule.Scheduler, each
+// branch has a report.Reporter, and their messages are encoded and cross the link's own protocol.
+// What only carries and keeps is modelled: sockets and handshakes (link.go), a branch's
 // store (table.go) and its session (branch.go), the engine round the scheduler
 // (coordinator.go) and its processors (cores.go). Packets cross the lines and ports of package netmodel.
 //
@@ -303,7 +303,7 @@ func (f *Fleet) Stall(coordinator int, d time.Duration) {
 // Connected reports whether every branch can be asked by every coordinator.
 func (f *Fleet) Connected() bool {
 	for _, b := range f.branches {
-		if slices.ContainsFunc(b.peers, func(p *peer) bool { return p.conn == nil || p.conn.silent || !p.conn.passing() }) {
+		if slices.ContainsFunc(b.peers, func(p *peer) bool { return p.conn == nil || p.conn.caller.Silent() || !p.open }) {
 			return false
 		}
 	}

@@ -70,6 +70,12 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 	return call
 }
 
+// ID returns the call's number, which its Job has too.
+func (call *Call) ID() uint64 { return call.id }
+
+// Sent reports whether the request has left, or is no longer needed.
+func (call *Call) Sent() bool { return call.err != nil || call.answered || call.request.dataLeft() == 0 }
+
 // Cancel ends the call at both ends, with an error for its Deliver.
 func (call *Call) Cancel(why error) {
 	if call.err == nil {
@@ -119,7 +125,7 @@ func (call *Call) Progress(now time.Duration) Progress {
 		sign = max(sign, c.lastSign)
 	}
 	switch {
-	case call.answered || request.dataLeft() == 0:
+	case call.Sent():
 		sign = max(sign, request.leftAt)
 	case c.probes == 0:
 		sign = now

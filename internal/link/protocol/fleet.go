@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,9 +40,12 @@ type Fleet struct {
 	testAt time.Duration
 }
 
-// NewFleet takes the part of each link that all coordinators together may use, and the port's capacity.
-func NewFleet(share, portPackets, portBytes float64) *Fleet {
-	return &Fleet{share: share, portPackets: portPackets, portBytes: portBytes, part: 1, cutAt: longAgo}
+// NewFleet takes the part of each link that all coordinators together may use, and the port's capacity. 0 means the default.
+func NewFleet(share float64, portPackets, portKbps int) *Fleet {
+	return &Fleet{
+		share: share, part: 1, cutAt: longAgo,
+		portPackets: cmp.Or(float64(portPackets), DefaultPortPackets), portBytes: cmp.Or(float64(portKbps)*BytesPerKbit, DefaultPortBytes),
+	}
 }
 
 // Port returns how much the port carries each way in a second, with acknowledgements and headers.

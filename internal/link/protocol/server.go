@@ -255,6 +255,9 @@ func (*Server) mayHurry() bool { return false }
 // working reports whether the job waits for the branch, and not for the link or its caller.
 func (j *Job) working() bool { return j.busySince != Never && j.HasRoom() }
 
+// ID returns the number of the job's call.
+func (j *Job) ID() uint64 { return j.header.call }
+
 // Over reports whether the coordinator has no more use for the job.
 func (j *Job) Over() bool { return j.over }
 
