@@ -327,7 +327,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 	c.awaitRoster("b1")
 	addr := must(net.ResolveUDPAddr("udp", r.addrs[0]))(t)
 	config := must(must(pki.Load(r.authority.Path("b1")))(t).ClientTLS())(t)
-	config.NextProtos = []string{"treetop/2"}
+	config.NextProtos = []string{"treetop/3"}
 	before := liveMegabytes()
 
 	var senders sync.WaitGroup
@@ -344,7 +344,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 		senders.Go(func() {
 			time.Sleep(200 * time.Millisecond)
 			for shard := range size / 1200 {
-				frame := []byte{2, 0, 0} // a piece of call 0, with no slack
+				frame := []byte{2, 0, 0} // a piece of call 0
 				for _, n := range []int{size, shard / 64, shard % 64} {
 					frame = binary.AppendUvarint(frame, uint64(n))
 				}
@@ -374,7 +374,7 @@ func sealer(t *testing.T, conn *quic.Conn) func(frame []byte) []byte {
 	return func(frame []byte) []byte {
 		number++
 		header := binary.BigEndian.AppendUint32(append([]byte{5}, secret[1:8]...), number)
-		body := append(binary.AppendUvarint(make([]byte, 5), uint64(len(frame))), frame...)
+		body := append(binary.BigEndian.AppendUint16(make([]byte, 5), uint16(len(frame))), frame...)
 		return append(header, aead.Seal(nil, header, body, nil)...)
 	}
 }

@@ -3,9 +3,12 @@ package link
 import (
 	"context"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -57,7 +60,7 @@ func TestLossIsNotSilence(t *testing.T) {
 				t.Fatal("a false alarm")
 			}
 		}
-		if loss := c.Stats().Loss; loss < 0.05 || loss > 0.15 {
+		if _, loss := c.Measured(); loss < 0.05 || loss > 0.15 {
 			t.Errorf("a loss of 0.1 is thought to be %v", loss)
 		}
 	})
@@ -197,17 +200,10 @@ func TestVersions(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)
 		identity := must(pki.Load(must(bed.authority.Issue("b0", time.Hour))))
-		mux := newMux(plainSocket{bed.open(branchPort, &bed.up)}, nil)
-		transport := newTransport(mux)
-		defer transport.Close()
-		defer mux.close("")
-		connectTo := func(addr string, versions ...string) (session, error) {
-			d := &dialer{
-				config: DialConfig{Identity: identity, NewHandler: func() Handler { return serveFunc(supply) }},
-				tls:    must(identity.ClientTLS()), mux: mux, transport: transport, metrics: newMetrics(nil),
-			}
-			d.tls.NextProtos = versions
-			return d.connect(t.Context(), addr)
+		target := bed.newTarget(identity, bed.open(branchPort, &bed.up), supply)
+		connectTo := func(addr string, versions ...string) (*server, error) {
+			target.addr, target.tls.NextProtos = addr, versions
+			return target.connect(t.Context(), nil)
 		}
 		if _, err := connectTo("127.0.0.1:1", "treetop/99"); err == nil || !strings.Contains(err.Error(), "upgrade") {
 			t.Errorf("with no version in common: %v", err)
@@ -215,7 +211,7 @@ func TestVersions(t *testing.T) {
 		// An older branch knows nothing of this, so it must be told.
 		old := must(identity.ClientTLS())
 		old.NextProtos = protocols[1:]
-		q, err := transport.Dial(t.Context(), routeTo(l.Addr()), old, quicConfig())
+		q, err := target.transport.Dial(t.Context(), routeTo(l.Addr()), old, quicConfig())
 		if err == nil {
 			<-q.Context().Done()
 			err = context.Cause(q.Context())
@@ -232,9 +228,9 @@ func TestVersions(t *testing.T) {
 		}
 		s := must(connectTo("127.0.0.1:1", "treetop/99", protocols[0]))
 		c := bed.accept(l)
-		for _, frame := range [][]byte{{kindMask, 1, 2, 3}, append(report{128, 1, 0}.encode(), 4, 5, 6)} {
-			s.inject(frame)
-		}
+		// A frame of an unknown kind, and a status with unknown fields.
+		s.inject([]byte{0x0f, 1, 2, 3})
+		s.inject([]byte{3, 0, 4, 5, 6})
 		fetch(t, c, familiar())
 	})
 }
@@ -270,9 +266,154 @@ func TestOverRealSockets(t *testing.T) {
 	}
 }
 
-// inject sends any frame at once.
-func (e *endpoint) inject(frame []byte) {
-	now := e.enter()
-	defer e.leave(now)
-	e.transmit(now, nil, parcel{frame: frame, awaited: true})
+// dialsThrough has a coordinator listen on real sockets, and reports whether a branch reaches it in time at the address that way gives.
+func dialsThrough(t *testing.T, addr string, patience time.Duration, way func(coordinator *net.UDPAddr) string) bool {
+	authority := must(pki.Init(t.TempDir()))
+	l, err := Listen(addr, ListenConfig{
+		Identity: must(pki.Load(authority.Path(pki.Coordinator))), Admit: func(string, *x509.Certificate) (int, error) { return 2000, nil },
+	})
+	if err != nil {
+		t.Skip(err)
+	}
+	defer l.Close()
+	config := DialConfig{
+		Identity:     must(pki.Load(must(authority.Issue("b0", time.Hour)))),
+		Coordinators: []string{way(l.Addr().(*net.UDPAddr))}, NewHandler: func() Handler { return serveFunc(supply) },
+	}
+	var branch sync.WaitGroup
+	defer branch.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	branch.Go(func() { must(0, Dial(ctx, config)) })
+	_, err = l.Accept(ctx)
+	return err == nil
+}
+
+// After its outer address has changed, a NAT may keep a mapping that leads nowhere for as long as packets
+// keep using it. So may a router that spreads flows over a broken path. Any other port gets through.
+func TestABranchThatCannotConnectTriesAnotherPort(t *testing.T) {
+	var dropped atomic.Int32
+	if !dialsThrough(t, "127.0.0.1:0", 45*time.Second, func(coordinator *net.UDPAddr) string {
+		nat := must(net.ListenUDP("udp", &net.UDPAddr{IP: coordinator.IP}))
+		t.Cleanup(func() { nat.Close() })
+		go func() {
+			var stale, branch *net.UDPAddr
+			for buffer := make([]byte, maxReceived); ; {
+				n, from, err := nat.ReadFromUDP(buffer)
+				switch {
+				case err != nil:
+					return
+				case from.Port == coordinator.Port:
+					_, _ = nat.WriteToUDP(buffer[:n], branch)
+				case stale == nil || from.Port == stale.Port:
+					stale = from
+					dropped.Add(1)
+				default:
+					branch = from
+					_, _ = nat.WriteToUDP(buffer[:n], coordinator)
+				}
+			}
+		}()
+		return nat.LocalAddr().String()
+	}) {
+		t.Errorf("the branch did not connect in 45 s, and sent all of its %d packets from one port", dropped.Load())
+	}
+}
+
+// dualStackResolver gives 127.0.0.1 and ::1 for any name.
+var dualStackResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+	client, server := net.Pipe()
+	go func() {
+		defer server.Close()
+		var length uint16
+		if binary.Read(server, binary.BigEndian, &length) != nil {
+			return
+		}
+		m := make([]byte, length)
+		if _, err := io.ReadFull(server, m); err != nil {
+			return
+		}
+		end := 12
+		for m[end] != 0 {
+			end += 1 + int(m[end])
+		}
+		kind, ip := m[end+2], []byte{127, 0, 0, 1}
+		if kind != 1 {
+			ip = net.IPv6loopback
+		}
+		m = append(append(m[:2:2], 0x81, 0x80, 0, 1, 0, 1, 0, 0, 0, 0), m[12:end+5]...)
+		m = append(append(m, 0xc0, 12, 0, kind, 0, 1, 0, 0, 0, 60, 0, byte(len(ip))), ip...)
+		_, _ = server.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(m))), m...))
+	}()
+	return client, nil
+}}
+
+// The coordinator's name has an address of each family, and only IPv6 leads to it, as from a site without IPv4.
+func TestABranchTriesEachAddressOfACoordinatorsName(t *testing.T) {
+	usual := net.DefaultResolver
+	defer func() { net.DefaultResolver = usual }()
+	net.DefaultResolver = dualStackResolver
+	if addrs := must(net.LookupHost("hq.test.")); len(addrs) != 2 {
+		t.Fatalf("the name has the addresses %v", addrs)
+	}
+	for _, addr := range []string{"127.0.0.1:0", "[::1]:0"} {
+		if !dialsThrough(t, addr, 20*time.Second, func(coordinator *net.UDPAddr) string {
+			_, port, _ := net.SplitHostPort(coordinator.String())
+			return "hq.test.:" + port
+		}) {
+			t.Errorf("the branch did not find a coordinator at %s in 20 s", addr)
+		}
+	}
+}
+
+// The old connection is sound, and a question is under way on it.
+func TestRenewalLetsOpenCallsFinish(t *testing.T) {
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		l := bed.listen(1)
+		bed.dial(1, func() Handler {
+			return serveFunc(func(ctx context.Context, request []byte, send func([]byte) error) error {
+				time.Sleep(3 * time.Second)
+				return send(request)
+			})
+		})
+		old := bed.accept(l)
+		must(bed.authority.Issue("b0", time.Hour))
+		time.Sleep(renewalEvery - time.Second)
+		if _, err := old.Call(t.Context(), Request{Body: []byte("hello")}).Next(t.Context()); err != nil {
+			t.Errorf("a call of 3 s ended with: %v", err)
+		}
+	})
+}
+
+func TestARetiredConnectionEndsWithItsLastCall(t *testing.T) {
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		time.AfterFunc(100*time.Millisecond, c.Retire)
+		fetch(t, c, Request{Body: order(80, 20, 20e3), Paged: true})
+		if time.Sleep(time.Millisecond); c.Err() == nil {
+			t.Error("the connection is still open")
+		}
+	})
+}
+
+func TestAConnectionDoesNotOutlastTheCoordinatorsCertificate(t *testing.T) {
+	for _, renewed := range []bool{false, true} {
+		simulate(t, lan, func(t *testing.T, bed *testbed) {
+			must(bed.authority.Issue(pki.Coordinator, time.Minute))
+			l := bed.listen(1)
+			bed.dial(1, func() Handler { return serveFunc(supply) })
+			c, expiry := bed.accept(l), l.config.Identity.Certificate().NotAfter
+			if renewed {
+				must(bed.authority.Issue(pki.Coordinator, time.Hour))
+				next := bed.accept(l)
+				if c.Err() != nil {
+					t.Errorf("the old connection ended first: %v", c.Err())
+				}
+				defer fetch(t, next, familiar())
+			}
+			if time.Sleep(time.Until(expiry) + time.Second); c.Err() == nil {
+				t.Errorf("renewed %v: the connection is still open", renewed)
+			}
+		})
+	}
 }

@@ -181,7 +181,7 @@ func dialAllAtOnce(t *testing.T, authority *pki.Authority, port udpSocket, open 
 	start := time.Now()
 	for i := range *reconnectSize {
 		socket := open(i)
-		branches.Go(func() { _ = dial(t.Context(), socket, config) })
+		branches.Go(func() { _ = dial(t.Context(), fixed(socket), config) })
 	}
 	connected := map[string]bool{}
 	for _, percent := range []int{50, 99, 100} {

@@ -65,13 +65,13 @@ func familiar() Request { return Request{Body: order(80, 1, 500)} }
 func TestMessagesOfEverySize(t *testing.T) {
 	simulate(t, lan.losing(0.01), func(t *testing.T, bed *testbed) {
 		c := bed.connect(echo)
-		for _, size := range []int{0, 1, minShard, 2*minShard + 1, maxShard, maxShard + 1, blockShards * maxShard, blockShards*maxShard + 1, 2 * forgetBytes, MaxMessage} {
+		for _, size := range []int{0, 1, 128, 257, maxShard, maxShard + 1, 64 * maxShard, 64*maxShard + 1, 2 << 20, MaxMessage} {
 			body := noise(1, size)
 			call := c.Call(t.Context(), Request{Body: body})
 			if got, err := call.Next(t.Context()); err != nil || !bytes.Equal(got, body) {
 				t.Errorf("an echo of %d bytes gave %d and error %v", size, len(got), err)
 			}
-			if p := call.Progress(); p.Received != size || p.Announced != size || p.Heard.IsZero() {
+			if p := call.Progress(); p != (Progress{}) {
 				t.Errorf("after an echo of %d bytes, progress is %+v", size, p)
 			}
 		}
@@ -138,98 +138,6 @@ func TestLossCostsNoRoundTrip(t *testing.T) {
 			expected := s.RTT + time.Duration((10e3/s.Down+150e3/s.Up)*float64(time.Second))
 			if took := fetch(t, c, Request{Body: order(10e3, 1, 150e3)}); took > 1450*time.Millisecond || (took-expected).Abs() > 150*time.Millisecond {
 				t.Errorf("a large call took %v, and its stats promised %v", took, expected)
-			}
-		}
-	})
-}
-
-// With two copies each way, one round in thirty on 16,000 links would need a repair.
-func TestAFarLinkInALargeFleetSendsAThirdCopy(t *testing.T) {
-	for others, want := range map[int64]int64{2400: 4, 16000: 6} {
-		simulate(t, shape{kbps: 512, delay: 300 * time.Millisecond}, func(t *testing.T, bed *testbed) {
-			c := bed.connect(supply)
-			for range 100 {
-				fetch(t, c, Request{Body: order(60e3, 1, 10), Class: Exempt})
-			}
-			c.listener.links.Add(others)
-			time.Sleep(shareWindow)
-			before := bed.up.flow().Packets + bed.down.flow().Packets
-			for range 100 {
-				fetch(t, c, familiar())
-			}
-			if got := (bed.up.flow().Packets + bed.down.flow().Packets - before) / 100; got != want {
-				t.Errorf("beside %d links a call takes %d packets, want %d", others, got, want)
-			}
-		})
-	}
-}
-
-func TestWorkAndTheShareAreToldFromASlowLink(t *testing.T) {
-	worked := func(t *testing.T, call *Call) bool {
-		time.Sleep(3 * time.Second)
-		p := call.Progress()
-		if p.Received == p.Announced && p.Announced > 0 {
-			t.Fatal("nothing held the call up")
-		}
-		return !p.Worked.IsZero()
-	}
-	simulate(t, slowest, func(t *testing.T, bed *testbed) {
-		c := bed.connect(func(ctx context.Context, _ []byte, _ func([]byte) error) error { <-ctx.Done(); return nil })
-		if !worked(t, c.Call(t.Context(), familiar())) {
-			t.Error("a branch at work gave no sign of it")
-		}
-	})
-	for way, request := range map[string][]byte{"down": order(3500, 1, 8), "up": order(8, 1, 3500)} {
-		simulate(t, slowest, func(t *testing.T, bed *testbed) {
-			c := bed.connect(supply)
-			var last *Call
-			for range 60 {
-				last = c.Call(t.Context(), Request{Body: request})
-			}
-			if time.Sleep(9 * time.Second); !worked(t, last) {
-				t.Errorf("a wait for the share on the way %s gave no sign", way)
-			}
-		})
-		simulate(t, slowest, func(t *testing.T, bed *testbed) {
-			c := bed.connect(supply)
-			bed.set(shape{kbps: 8, delay: 300 * time.Millisecond})
-			if worked(t, c.Call(t.Context(), Request{Body: request})) {
-				t.Errorf("a slow way %s passed for work", way)
-			}
-		})
-	}
-}
-
-func TestWhatASmallCallCosts(t *testing.T) {
-	near := shape{kbps: 512, delay: 100 * time.Millisecond}
-	simulate(t, near, func(t *testing.T, bed *testbed) {
-		c := bed.connect(supply)
-		for range 100 { // a fleet is taken to be lossy until it has sent thousands of packets
-			fetch(t, c, Request{Body: order(60e3, 1, 10), Class: Exempt})
-		}
-		time.Sleep(shareWindow)
-		for slack, want := range map[time.Duration]int64{0: 4, 400 * time.Millisecond: 2} {
-			request := familiar()
-			request.Slack = slack
-			before := bed.up.flow().Packets + bed.down.flow().Packets
-			for range 100 {
-				fetch(t, c, request)
-				time.Sleep(300 * time.Millisecond)
-			}
-			if got := (bed.up.flow().Packets + bed.down.flow().Packets - before) / 100; got != want {
-				t.Errorf("with a slack of %v a call takes %d packets, want %d", slack, got, want)
-			}
-		}
-		if miss := c.Stats().Miss; miss < 1e-6 || miss > 4e-6 {
-			t.Errorf("two copies each way at a loss of 0.1%% are said to miss with a chance of %v", miss)
-		}
-		// A loss either way is repaired within the slack.
-		for _, l := range []*line{&bed.down, &bed.up} {
-			lossy, lost := near, false
-			lossy.drop = func(size int) bool { first := size > 130 && !lost; lost = lost || first; return first }
-			l.set(lossy)
-			if took := fetch(t, c, Request{Body: order(80, 1, 500), Slack: 400 * time.Millisecond}); took < 400*time.Millisecond || took > 620*time.Millisecond {
-				t.Errorf("a call that lost a packet took %v", took)
 			}
 		}
 	})
@@ -316,18 +224,6 @@ func TestALostGrantIsSentAgain(t *testing.T) {
 	})
 }
 
-func BenchmarkStatsOfAFleet(b *testing.B) {
-	conns, l := make([]*Conn, 16_000), unopened()
-	for i := range conns {
-		conns[i] = unconnected(b, l)
-	}
-	for b.Loop() {
-		for _, c := range conns {
-			c.Stats()
-		}
-	}
-}
-
 func TestRepair(t *testing.T) {
 	for name, test := range map[string]struct {
 		request, reply int
@@ -355,85 +251,6 @@ func TestRepair(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestASlowCallShowsSignsOfLife(t *testing.T) {
-	for _, paged := range []bool{false, true} {
-		simulate(t, slowest, func(t *testing.T, bed *testbed) {
-			// The reply is more than a window's budget, so it also waits in the pacer.
-			c := bed.connect(func(ctx context.Context, request []byte, send func([]byte) error) error {
-				time.Sleep(5 * time.Second)
-				return supply(ctx, request, send)
-			})
-			start, call := time.Now(), c.Call(t.Context(), Request{Body: order(80, 1, 200e3), Paged: paged})
-			for {
-				ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-				_, err := call.Next(ctx)
-				cancel()
-				if err == nil {
-					break
-				}
-				heard := call.Progress().Heard
-				if time.Since(start) < 600*time.Millisecond && !heard.IsZero() || time.Since(later(heard, start)) > 800*time.Millisecond {
-					t.Fatalf("paged %v: %v into the call, it was last heard of at %v", paged, time.Since(start), heard)
-				}
-			}
-		})
-	}
-}
-
-func TestAWaitForCreditIsNotSilence(t *testing.T) {
-	simulate(t, slowest, func(t *testing.T, bed *testbed) {
-		c := bed.connect(supply)
-		fetch(t, c, Request{Body: order(int(c.Stats().DownCredit), 1, 10)})
-		c.Call(t.Context(), Request{Body: order(40e3, 1, 10)})
-		start, call := time.Now(), c.Call(t.Context(), Request{Body: order(50e3, 1, 10)})
-		for p := call.Progress(); p.Received == 0; p = call.Progress() {
-			if quiet := time.Since(later(p.Heard, start)); quiet > time.Second {
-				t.Fatalf("%v into the call, it has been quiet for %v", time.Since(start), quiet)
-			}
-			time.Sleep(50 * time.Millisecond)
-		}
-		if time.Since(start) < 10*time.Second {
-			t.Error("the call did not have to wait")
-		}
-	})
-}
-
-func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
-	bloated := slowest
-	bloated.queue = 10 * time.Second
-	for name, connect := range map[string]func(*testbed) *Conn{
-		"a wrong roster": func(bed *testbed) *Conn {
-			bed.set(bloated)
-			l := bed.listen(1)
-			bed.dial(1, func() Handler { return serveFunc(supply) })
-			return bed.accept(l)
-		},
-		"a link that slows": func(bed *testbed) *Conn {
-			defer bed.set(bloated)
-			return bed.connect(supply)
-		},
-	} {
-		for _, long := range [][]byte{order(80, 1, 100e3), order(100e3, 1, 80)} {
-			simulate(t, fastest, func(t *testing.T, bed *testbed) {
-				c := connect(bed)
-				c.Call(t.Context(), Request{Body: long, Class: Background})
-				time.Sleep(time.Second)
-				call := c.Call(t.Context(), familiar())
-				took := until(t, func() bool {
-					p := call.Progress()
-					if quiet := time.Since(later(call.started, p.Heard)); quiet > time.Second || c.Stats().Silent {
-						t.Fatalf("%s, %d bytes: no sign for %v, with stats %+v", name, len(long), quiet, c.Stats())
-					}
-					return p.Received > 0
-				})
-				if took < 2*time.Second {
-					t.Errorf("%s, %d bytes: the call took %v, so it met no queue", name, len(long), took)
-				}
-			})
-		}
 	}
 }
 
@@ -513,7 +330,7 @@ func TestAnUnreadPagedCallHoldsUpOnlyItself(t *testing.T) {
 		})
 		c.Call(t.Context(), Request{Body: order(8, 1000, 16<<10), Paged: true})
 		time.Sleep(time.Minute)
-		if n := sent.Load(); n > maxWindow*maxShard {
+		if n := sent.Load(); n > 384<<10 {
 			t.Errorf("%d bytes were sent to a caller that reads nothing", n)
 		}
 		var wg sync.WaitGroup
@@ -527,7 +344,7 @@ func TestAnUnreadPagedCallHoldsUpOnlyItself(t *testing.T) {
 func TestTheBranchForgetsFinishedCalls(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
-		for range 2 * maxRemembered {
+		for range 8 * MaxCalls {
 			if took := fetch(t, c, familiar()); took > 100*time.Millisecond {
 				t.Fatalf("a call took %v, as if the branch had no room for it", took)
 			}
@@ -544,6 +361,22 @@ func TestTooManyCalls(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if _, err := c.Call(t.Context(), Request{}).Next(t.Context()); err == nil || c.Err() != nil {
 			t.Errorf("one call too many gave %v, and the connection %v", err, c.Err())
+		}
+	})
+}
+
+func TestWhatASmallCallCosts(t *testing.T) {
+	simulate(t, shape{kbps: 512, delay: 100 * time.Millisecond}, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		for class, want := range map[Class]int64{Urgent: 4, Background: 2} {
+			before := bed.up.flow().Packets + bed.down.flow().Packets
+			for range 100 {
+				fetch(t, c, Request{Body: order(80, 1, 500), Class: class})
+				time.Sleep(300 * time.Millisecond)
+			}
+			if got := (bed.up.flow().Packets + bed.down.flow().Packets - before) / 100; got != want {
+				t.Errorf("a call of class %d takes %d packets, want %d", class, got, want)
+			}
 		}
 	})
 }

@@ -70,7 +70,7 @@ func TestLoad(t *testing.T) {
 		packets := func() (n uint64) {
 			for _, c := range conns {
 				c.mu.Lock()
-				n += uint64(c.codec.tracked + c.codec.untracked + c.codec.received.newest + c.codec.untrackedReceived)
+				n += uint64(c.end.Packets())
 				c.mu.Unlock()
 			}
 			return n
@@ -78,7 +78,7 @@ func TestLoad(t *testing.T) {
 		start, cpu, before := time.Now(), cpuSeconds(), packets()
 		run()
 		took := time.Since(start).Seconds()
-		t.Logf("%s: %.1f s at %.3f cores and %.0f packets a second", name, took, (cpuSeconds()-cpu)/took, float64(packets()-before)/took)
+		t.Logf("%s: %.1f s at %.3f cores and %.0f packets a second, the busier way", name, took, (cpuSeconds()-cpu)/took, float64(packets()-before)/took)
 	}
 	conns = append(conns, must(listener.Accept(t.Context())))
 	phase("connecting", func() {
@@ -108,8 +108,8 @@ func TestLoad(t *testing.T) {
 		waves.Wait()
 	})
 	slices.Sort(waits)
-	t.Logf("wait: median %v, worst %v; %d goroutines and %d MB live; loss %.4f",
-		waits[len(waits)/2], waits[len(waits)-1], runtime.NumGoroutine(), liveMegabytes(), listener.loss.odds().loss)
+	t.Logf("wait: median %v, worst %v; %d goroutines and %d MB live",
+		waits[len(waits)/2], waits[len(waits)-1], runtime.NumGoroutine(), liveMegabytes())
 	t.Log("the port, in packets and bytes a second:", fmt.Sprint(listener.Port()))
 }
 
@@ -127,7 +127,8 @@ func playBranches(t *testing.T) {
 		configs = append(configs, DialConfig{Identity: id, Coordinators: must(network.Add(shape, []string{target})).Addrs(), NewHandler: func() Handler { return handler }})
 	}
 	for _, config := range configs {
-		go func() { _ = dial(t.Context(), must(net.ListenPacket("udp", "127.0.0.2:0")), config) }() // 127.0.0.1 would run out of ports
+		open := func() (net.PacketConn, error) { return net.ListenPacket("udp", "127.0.0.2:0") } // 127.0.0.1 would run out of ports
+		go func() { _ = dial(t.Context(), open, config) }()
 	}
 	_, _ = io.Copy(io.Discard, os.Stdin)
 	os.Stderr.WriteString("the emulator " + network.Lateness().String() + "\n")

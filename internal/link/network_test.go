@@ -10,16 +10,35 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
 )
 
 // The tests run the real code over an in-memory link on synctest's clock, so the
 // times that they assert do not depend on the machine.
+
+const (
+	bytesPerKbit, shareWindow, udpOverhead = protocol.BytesPerKbit, protocol.ShareWindow, protocol.IPv4Bytes
+	// The protocol's longest shard, and the time between its heartbeats.
+	maxShard, beatEvery = 1169, 2600 * time.Millisecond
+)
+
+func airtime(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
 
 // A shape is one way of a link.
 type shape struct {
@@ -249,7 +268,7 @@ type testbed struct {
 	t         *testing.T
 	up, down  line
 	authority *pki.Authority
-	branch    *socket
+	branch    *socket // the one opened last
 	admit     func(name string, cert *x509.Certificate) (int, error)
 
 	mu      sync.Mutex
@@ -271,7 +290,7 @@ func simulate(t *testing.T, s shape, test func(*testing.T, *testbed)) {
 		bed := &testbed{t: t, authority: must(pki.Init(t.TempDir())), sockets: make(map[int]*socket)}
 		bed.up.shape, bed.up.random = s, rand.New(rand.NewPCG(1, 1))
 		bed.down.shape, bed.down.random = s, rand.New(rand.NewPCG(2, 2))
-		bed.setNominal(max(s.kbps, 128))
+		bed.setNominal(cmp.Or(s.kbps, 100_000))
 		test(t, bed)
 	})
 }
@@ -313,14 +332,26 @@ func (bed *testbed) dial(n int, newHandler func() Handler) {
 	for port := range n {
 		config.Coordinators = append(config.Coordinators, fmt.Sprint("127.0.0.1:", port+1))
 	}
-	bed.branch = bed.open(branchPort, &bed.up)
+	var opened atomic.Int32
+	open := func() (net.PacketConn, error) {
+		s := bed.open(branchPort+100*int(opened.Add(1)-1)%900, &bed.up)
+		bed.mu.Lock()
+		defer bed.mu.Unlock()
+		bed.branch = s
+		return s, nil
+	}
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		if err := dial(bed.t.Context(), bed.branch, config); err != nil {
+		if err := dial(bed.t.Context(), open, config); err != nil {
 			bed.t.Error(err)
 		}
 	})
 	bed.t.Cleanup(wg.Wait)
+}
+
+// fixed gives a branch the same socket for every dial.
+func fixed(socket net.PacketConn) func() (net.PacketConn, error) {
+	return func() (net.PacketConn, error) { return socket, nil }
 }
 
 func (bed *testbed) accept(l *Listener) *Conn {

@@ -3,84 +3,15 @@ package link
 import (
 	"bytes"
 	"context"
-	"errors"
-	"math"
 	"math/rand/v2"
 	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/link/protocol"
 )
-
-func TestTheWindowAgainstASetOfArrivals(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 200 {
-		var a ack
-		arrived, newest, reach := map[uint32]bool{0: true}, uint32(0), 1+random.IntN(200)
-		for range 300 {
-			number := uint32(max(int(newest)+random.IntN(2*reach+1)-reach, 0))
-			fresh := !arrived[number] && number+windowPackets >= newest
-			if a.add(number) != fresh {
-				t.Fatalf("%+v: packet %d is fresh: %v", a, number, fresh)
-			}
-			arrived[number], newest = arrived[number] || fresh, max(newest, number)
-			for n := uint32(max(int(newest)-80, 1)); n < newest+3; n++ {
-				if a.has(n) != (arrived[n] && n+windowPackets >= newest) {
-					t.Fatalf("%+v is wrong about packet %d", a, n)
-				}
-			}
-		}
-	}
-}
-
-func codecs() (sender, receiver *codec) {
-	there, back := newAEAD(noise(1, 32)), newAEAD(noise(2, 32))
-	return &codec{id: 7, ours: there, theirs: back}, &codec{id: 7, ours: back, theirs: there}
-}
-
-func TestOnlyAGenuinePacketOpensAndOnlyOnce(t *testing.T) {
-	sender, receiver := codecs()
-	for _, packetType := range []byte{typeUntracked, typeTracked, typeAwaited} {
-		packet := sender.seal(nil, time.Now(), packetType, nil, []byte("frame"))
-		opens := func(c *codec, packet []byte) bool { _, ok := c.open(time.Now(), bytes.Clone(packet)); return ok }
-		for bit := range 8 * len(packet) {
-			changed := bytes.Clone(packet)
-			if changed[bit/8] ^= 1 << (bit % 8); opens(receiver, changed) || opens(receiver, packet[:bit/8]) {
-				t.Fatalf("type %d opened with bit %d changed, or cut there", packetType, bit)
-			}
-		}
-		if opens(sender, packet) || !opens(receiver, packet) || opens(receiver, packet) {
-			t.Errorf("type %d must open once, and not when reflected", packetType)
-		}
-	}
-}
-
-func TestTheLongestPacketsFit(t *testing.T) {
-	const call = maxPackets - 1
-	open, spans := make([]uint64, MaxCalls), make([]span, maxSpans)
-	for i := range open {
-		open[i] = call / MaxCalls * uint64(i)
-	}
-	for i := range spans {
-		spans[i] = span{i * maxShards / maxSpans, (2*i + 1) * maxShards / maxSpans / 2}
-	}
-	longest := beat{ledger{call, open}, maxRate, 1, idleTimeout, odds{1, 1}, report{64000, maxCoordinators, math.MaxInt32}, true, make([]byte, tokenBytes), maxLinks}
-	if len(longest.encode()) > beatBytes+callBytes*MaxCalls {
-		t.Errorf("a beat takes %d bytes", len(longest.encode()))
-	}
-	for _, frame := range []interface{ encode() []byte }{
-		piece{header{call, 0, maxSlack}, MaxMessage, maxShards / blockShards, blockShards + maxParity - 1, make([]byte, maxShard)},
-		chunk{call, 0, maxPackets - 1, MaxMessage, make([]byte, maxShard)},
-		need{call, spans}, working(open[:maxWorking]), longest, closeFrame{reason: strings.Repeat("x", 5000)},
-	} {
-		sender, _ := codecs()
-		sender.received = ack{newest: maxPackets - 1, missing: 1<<windowPackets - 1}
-		if size := len(sender.seal(nil, time.Now(), typeAwaited, frame.encode())); size > maxPacket {
-			t.Errorf("a packet of a %T takes %d bytes", frame, size)
-		}
-	}
-}
 
 // A victim is an address that has asked for nothing.
 func (bed *testbed) victim() *socket {
@@ -108,7 +39,7 @@ func TestCopiedPacketsDoNotMoveAConnection(t *testing.T) {
 			var copied atomic.Int64
 			bed.branch.watch(func(packet []byte) {
 				copied.Add(int64(len(packet)))
-				time.AfterFunc(delay, func() { must(victim.WriteTo(packet, c.listener.Addr())) })
+				time.AfterFunc(delay, func() { must(victim.WriteTo(packet, c.mux.socket.LocalAddr())) })
 			})
 			for range 10 {
 				if took := fetch(t, c, Request{Body: order(50e3, 1, 100)}); took > time.Second {
@@ -133,9 +64,7 @@ func TestABranchCannotTurnItsConnectionOnAVictim(t *testing.T) {
 		sent := 0
 		for i := range 100 {
 			c.Call(t.Context(), Request{Body: make([]byte, 5000)})
-			now := rogue.enter()
-			packet := rogue.codec.seal(nil, now, typeUntracked, response{byte(i)}.encode())
-			rogue.leave(now)
+			packet := rogue.craft(uint32(1e6+i), []byte{9, byte(i), 0, 0, 0, 0, 0, 0, 0}) // a response
 			sent += must(victim.WriteTo(packet, l.Addr()))
 			time.Sleep(200 * time.Millisecond)
 		}
@@ -158,62 +87,18 @@ func TestCallsGoOnWhileANATKeepsMovingTheBranch(t *testing.T) {
 	})
 }
 
-func TestOnlyTheRightTokenResetsAConnection(t *testing.T) {
-	simulate(t, lan, func(t *testing.T, bed *testbed) {
-		l, stranger := bed.listen(1), bed.victim()
-		s, c := bed.dialRogue(bed.open(branchPort, &bed.up)), bed.accept(l)
-		// ask sends a packet with some id, and returns what that draws.
-		ask := func(to net.Addr, packet []byte) []byte {
-			must(stranger.WriteTo(packet, to))
-			if time.Sleep(time.Second); len(stranger.inbox) == 0 {
-				return nil
-			}
-			return (<-stranger.inbox).data
-		}
-		forged := func(id connectionID) []byte {
-			return append(appendID(nil, typeAwaited, id), make([]byte, 4+tagBytes+5)...)
-		}
-		if ask(l.Addr(), forged(c.codec.id)) != nil {
-			t.Error("a packet with the id of a live connection drew an answer")
-		}
-		reset := ask(l.Addr(), forged(c.codec.id+1))
-		if reset == nil || len(reset) >= len(forged(0)) || ask(l.Addr(), reset) != nil {
-			t.Fatalf("a reset must be short and draw no other, and is %x", reset)
-		}
-		branch := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: branchPort}
-		for _, to := range []net.Addr{branch, l.Addr()} {
-			ask(to, append(appendID(nil, typeReset, c.codec.id), reset[idBytes:]...))
-			ask(to, appendID(nil, typeReset, c.codec.id))
-		}
-		if s.ctx.Err() != nil || c.Err() != nil {
-			t.Fatal("another connection's token ended this one")
-		}
-		bed.down.set(lan.losing(1))
-		c.Close("the branch does not hear this")
-		bed.down.set(lan)
-		if time.Sleep(lonelyAfter + time.Second); !errors.Is(context.Cause(s.ctx), errReset) {
-			t.Errorf("the branch's connection has ended with %v", context.Cause(s.ctx))
-		}
-	})
-}
-
 func TestAConnectionIsRenewedBeforeItsKeysAreUsedUp(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)
 		bed.dial(1, func() Handler { return serveFunc(supply) })
-		skipTo := func(c *Conn, number uint32) {
-			now := c.enter()
-			defer c.leave(now)
-			c.codec.untracked = number
-			c.transmitUntracked(now, c.route, nil)
-		}
+		skipTo := func(c *Conn, number uint32) { c.mux.socket.write(c.craft(number, nil), c.route) }
 		old := bed.accept(l)
-		skipTo(old, maxPackets/2)
+		skipTo(old, protocol.MaxPackets/2+1)
 		renewed := bed.accept(l)
 		if old.Err() != nil {
 			t.Errorf("the old connection ended first: %v", old.Err())
 		}
-		skipTo(renewed, maxPackets)
+		skipTo(renewed, protocol.MaxPackets)
 		if time.Sleep(beatEvery); renewed.Err() == nil {
 			t.Error("a connection has outlived its keys")
 		}
@@ -226,10 +111,135 @@ func TestEitherEndLearnsWhyTheOtherClosed(t *testing.T) {
 		for i := range 2 {
 			s, c := bed.dialRogue(bed.open(branchPort+i, &bed.up)), bed.accept(l)
 			ends := []*endpoint{&s.endpoint, &c.endpoint}
-			ends[i].close(codeClosed, "good night")
+			ends[i].close(protocol.CodeClosed, "good night")
 			if time.Sleep(time.Second); !strings.Contains(context.Cause(ends[1-i].ctx).Error(), "other end: good night") {
 				t.Errorf("the cause is %v", context.Cause(ends[1-i].ctx))
 			}
 		}
+	})
+}
+
+func TestOnlyAGenuinePacketOpens(t *testing.T) {
+	there, back := newAEAD(noise(1, 32)), newAEAD(noise(2, 32))
+	sender, receiver := &keys{7, there, back}, &keys{7, back, there}
+	for _, packetType := range []byte{protocol.Untracked, protocol.Tracked, protocol.Awaited} {
+		packet := sender.seal(nil, protocol.Packet{Type: packetType, Number: 1, Body: []byte("frame")})
+		opens := func(k *keys, packet []byte) bool { _, ok := k.open(bytes.Clone(packet)); return ok }
+		for bit := range 8 * len(packet) {
+			changed := bytes.Clone(packet)
+			changed[bit/8] ^= 1 << (bit % 8)
+			if opens(receiver, changed) || opens(receiver, packet[:bit/8]) {
+				t.Fatalf("type %d opened with bit %d changed, or cut there", packetType, bit)
+			}
+		}
+		if opens(sender, packet) || !opens(receiver, packet) {
+			t.Errorf("type %d must open, and not when reflected", packetType)
+		}
+	}
+}
+
+// A stranger sees a branch's packets and has a shorter way to the coordinator, but can drop nothing and
+// forges no address. It sends copies from its own address, and passes on only what comes back before it has won.
+func TestAStrangerWhoPassesAChallengeOnDoesNotTakeTheConnection(t *testing.T) {
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		c, stranger := bed.connect(supply), bed.victim()
+		branch, coordinator := bed.branch.LocalAddr(), c.mux.socket.LocalAddr()
+		bed.branch.watch(func(packet []byte) { time.AfterFunc(0, func() { must(stranger.WriteTo(packet, coordinator)) }) })
+		defer bed.branch.watch(nil)
+		var passed atomic.Int32
+		go func() {
+			for {
+				select {
+				case p := <-stranger.inbox:
+					if passed.CompareAndSwap(0, 1) {
+						must(stranger.WriteTo(p.data, branch))
+					}
+				case <-t.Context().Done():
+					return
+				}
+			}
+		}()
+		time.Sleep(10 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := c.Call(ctx, familiar()).Next(ctx); err != nil || c.RemoteAddr().String() != branch.String() {
+			t.Errorf("the branch is at %v and its link is sound, but the coordinator sends to %v, and a call ends with: %v", branch, c.RemoteAddr(), err)
+		}
+	})
+}
+
+// A stranger has seen one packet of a connection, and so knows its id. It can send all that any coordinator would.
+func TestAStrangerCannotEndAConnection(t *testing.T) {
+	simulate(t, slowest.losing(0.02), func(t *testing.T, bed *testbed) {
+		c, other, stranger := bed.connect(supply), bed.listen(2), bed.victim()
+		// ask sends a packet, and returns what that draws.
+		ask := func(to net.Addr, packet []byte) []byte {
+			must(stranger.WriteTo(packet, to))
+			if time.Sleep(time.Second); len(stranger.inbox) == 0 {
+				return nil
+			}
+			return (<-stranger.inbox).data
+		}
+		forged := append(appendID(nil, protocol.Awaited, c.keys.id), make([]byte, 40)...)
+		if ask(c.mux.socket.LocalAddr(), forged) != nil {
+			t.Error("a packet with the id of a live connection drew an answer")
+		}
+		disowning := ask(other.Addr(), forged)
+		if disowning == nil || len(disowning) >= len(forged) || ask(other.Addr(), disowning) != nil {
+			t.Fatalf("an answer to an unknown id must be short and draw no other, and is %x", disowning)
+		}
+		for range time.Hour / (100 * time.Millisecond) {
+			must(stranger.WriteTo(disowning, bed.branch.LocalAddr()))
+			must(stranger.WriteTo(disowning, c.mux.socket.LocalAddr()))
+			time.Sleep(100 * time.Millisecond)
+		}
+		fetch(t, c, familiar())
+	})
+}
+
+func TestABranchDialsAgainIfItsCoordinatorHasForgottenIt(t *testing.T) {
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		l := bed.listen(1)
+		bed.dial(1, func() Handler { return serveFunc(supply) })
+		c := bed.accept(l)
+		time.Sleep(time.Second)
+		bed.down.set(lan.losing(1))
+		c.Close("the branch does not hear this")
+		bed.down.set(lan)
+		closed := time.Now()
+		if bed.accept(l); time.Since(closed) > protocol.LonelyAfter+time.Second {
+			t.Errorf("the branch was back after %v", time.Since(closed))
+		}
+	})
+}
+
+// narrow returns a tunnel that drops longer packets without a word. Sizes count the IPv4 and UDP headers.
+func narrow(mtu int) shape {
+	s := fastest
+	s.drop = func(size int) bool { return size > mtu }
+	return s
+}
+
+// 1,280 bytes are the least that IPv6 allows, and what several VPNs give. QUIC needs only 1,228.
+func TestABranchWorksThroughATunnelOf1280Bytes(t *testing.T) {
+	// IPv6's header is 20 bytes longer than the one that the testbed counts.
+	for name, mtu := range map[string]int{"IPv4": 1280, "IPv6": 1280 - 20} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, narrow(mtu), func(t *testing.T, bed *testbed) {
+				c := bed.connect(supply)
+				fetch(t, c, Request{Body: order(100e3, 1, 100e3)})
+				fetch(t, c, Request{Body: order(80, 3, 30e3), Paged: true})
+			})
+		})
+	}
+}
+
+// A branch fails over to such a tunnel while it is connected.
+func TestLongRepliesGetThroughATunnelThatComesLater(t *testing.T) {
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(supply)
+		bed.set(narrow(1280))
+		fetch(t, c, Request{Body: order(80, 1, 100e3)})
+		fetch(t, c, Request{Body: order(80, 1, 100e3), Paged: true})
 	})
 }

@@ -115,6 +115,6 @@ func (s *server) serve(job *protocol.Job) {
 		if broken != nil {
 			err = broken
 		}
-		job.Finish(err)
+		job.Finish(now, err)
 	})
 }

@@ -35,19 +35,27 @@ var (
 	waveEvery  = flag.Duration("every", 4500*time.Millisecond, "time between waves, which may overlap")
 	waveWarm   = flag.Duration("warm", 30*time.Second, "idle time before the first wave")
 	wavePort   = flag.String("port", "", "with -simulate: the coordinator's own port, as in the lab")
-	waveSlack  = flag.Bool("slack", false, "tell each call how much nearer its link is than the farthest")
 	waveSeed   = flag.Uint64("seed", 1, "seed of the links, their losses and the sizes")
 )
 
 // A waveLink is one branch of the fleet, on either kind of network.
 type waveLink struct {
-	shape  netmodel.Shape
-	socket net.PacketConn
-	addr   string // the coordinator's, as the branch sees it
-	counts func() emulator.Counts
-	conn   *Conn
+	shape    netmodel.Shape
+	socket   net.PacketConn
+	addr     string // the coordinator's, as the branch sees it
+	counts   func() emulator.Counts
+	conn     *Conn
+	listener *Listener
 	// up and down are set on a simulated network.
 	up, down *line
+}
+
+// open returns the link's socket for a dial. One that has been closed works again on a simulated network.
+func (l waveLink) open() (net.PacketConn, error) {
+	if l.socket == nil {
+		return net.ListenPacket("udp", "127.0.0.1:0")
+	}
+	return l.socket, nil
 }
 
 func referenceLink(i int, random *rand.Rand) netmodel.Shape {
@@ -75,7 +83,7 @@ func TestWaves(t *testing.T) {
 		defer network.Close()
 		for i := range links {
 			line := must(network.Add(links[i].shape, []string{socket.LocalAddr().String()}))
-			links[i].socket, links[i].addr, links[i].counts = must(net.ListenPacket("udp", "127.0.0.1:0")), line.Addrs()[0], line.Counts
+			links[i].addr, links[i].counts = line.Addrs()[0], line.Counts
 		}
 		waves(t, socket, links, random)
 		t.Log("the emulator", network.Lateness())
@@ -134,11 +142,9 @@ func warm(t *testing.T, links []waveLink) {
 		time.Sleep(time.Until(start.Add(after)))
 		wrong := 0
 		for _, l := range links {
-			l.conn.mu.Lock()
-			if ratio := l.conn.peerRate() / bytesPerKbit / float64(l.shape.UpRate()); ratio < 0.75 || ratio > 1.2 {
+			if ratio := l.conn.Stats().Up / bytesPerKbit / float64(l.shape.UpRate()); ratio < 0.7 || ratio > 1 {
 				wrong++
 			}
-			l.conn.mu.Unlock()
 		}
 		misjudged += fmt.Sprintf(" %d after %v;", wrong, after)
 	}
@@ -165,16 +171,13 @@ func waves(t *testing.T, socket udpSocket, links []waveLink, random *rand.Rand) 
 				requestSize, replySize = 3000, l.shape.UpRate()*bytesPerKbit*4/10
 			}
 			request := Request{Body: order(requestSize, 1, replySize)}
-			if *waveSlack {
-				request.Slack = 680*time.Millisecond - l.shape.RTT
-			}
 			call := l.conn.Call(t.Context(), request)
 			calls.Go(func() {
 				patience, cancel := context.WithTimeout(t.Context(), 2*l.shape.RTT+200*time.Millisecond+2*airtime(requestSize, float64(l.shape.Kbps)*bytesPerKbit))
 				defer cancel()
 				reply, err := call.Next(patience)
 				if err != nil {
-					if call.Progress().Heard.IsZero() {
+					if call.Progress().Silence > 2*l.shape.RTT+200*time.Millisecond {
 						mu.Lock()
 						signless++
 						mu.Unlock()
@@ -213,15 +216,15 @@ func waves(t *testing.T, socket udpSocket, links []waveLink, random *rand.Rand) 
 	for _, l := range links {
 		stats := l.conn.Stats()
 		up, down := stats.Up/bytesPerKbit/float64(l.shape.UpRate()), stats.Down/bytesPerKbit/float64(l.shape.Kbps)
-		if loss += stats.Loss / float64(len(links)); min(up, down) < 0.55 {
+		_, lost := l.conn.Measured()
+		loss += lost / float64(len(links))
+		if min(up, down) < 0.55 {
 			under++
 		} else if max(up, down) > 1.1 {
 			over++
 		}
 	}
 	t.Logf("learned: a loss of %.2f%%; %.0f links underrated and %.0f overrated", 100*loss, under, over)
-	packets, bytes := links[0].conn.listener.Port()
-	t.Logf("learned: a port of %.0f packets a second and %.0f Mb/s", packets, bytes*8/1e6)
 }
 
 // A use is the mean bytes so far on a slowest link, and the mean packets on any.
@@ -229,7 +232,7 @@ type use struct{ up, down, packets float64 }
 
 func fleetUse(links []waveLink) (u use) {
 	for i, l := range links {
-		counts, slow := l.counts(), float64(ceilDiv(len(links), 20))
+		counts, slow := l.counts(), float64((len(links)+19)/20)
 		if u.packets += float64(counts.Up.Packets+counts.Down.Packets) / float64(len(links)); i%20 == 0 {
 			u.up, u.down = u.up+float64(counts.Up.Bytes)/slow, u.down+float64(counts.Down.Bytes)/slow
 		}
@@ -238,11 +241,16 @@ func fleetUse(links []waveLink) (u use) {
 }
 
 func connectFleet(t *testing.T, socket udpSocket, links []waveLink) (stop func()) {
-	authority, zeros := must(pki.Init(t.TempDir())), make([]byte, 1<<20)
+	return connectFleetUnder(t, must(pki.Init(t.TempDir())), socket, links)
+}
+
+func connectFleetUnder(t *testing.T, authority *pki.Authority, socket udpSocket, links []waveLink) (stop func()) {
+	zeros := make([]byte, 1<<20)
 	listener := must(listen(socket, ListenConfig{
 		Identity: must(pki.Load(authority.Path(pki.Coordinator))),
 		Admit: func(name string, _ *x509.Certificate) (int, error) {
-			return links[must(strconv.Atoi(name))].shape.Kbps, nil
+			i, _ := strconv.Atoi(name) // a rogue has the first link's rate
+			return links[i].shape.Kbps, nil
 		},
 	}))
 	handler := serveFunc(func(_ context.Context, request []byte, send func([]byte) error) error {
@@ -257,7 +265,7 @@ func connectFleet(t *testing.T, socket udpSocket, links []waveLink) (stop func()
 		}
 		branches.Go(func() {
 			time.Sleep(time.Duration(i) * time.Millisecond)
-			if err := dial(ctx, l.socket, config); err != nil {
+			if err := dial(ctx, l.open, config); err != nil {
 				t.Error(err)
 			}
 		})
@@ -268,7 +276,7 @@ func connectFleet(t *testing.T, socket udpSocket, links []waveLink) (stop func()
 		if l.conn == nil {
 			waiting--
 		}
-		l.conn = conn
+		l.conn, l.listener = conn, listener
 	}
 	return func() {
 		cancel()

@@ -21,8 +21,9 @@ const serveTime = 2 * time.Millisecond
 // A call carries one of the scheduler's to its branch, and the reply back.
 type call struct {
 	*schedule.Call
-	conn *conn
-	body []byte
+	conn    *conn
+	body    []byte
+	started time.Duration
 	// sent is the call at the coordinator, and job at the branch. Each is nil until it has begun there.
 	sent *protocol.Call
 	job  *protocol.Job
@@ -58,7 +59,7 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 	if err != nil {
 		f.failf("a request cannot be encoded: %v", err)
 	}
-	call := &call{Call: scheduled, conn: c, body: body}
+	call := &call{Call: scheduled, conn: c, body: body, started: f.now}
 	f.at(c.process.cores.spend(Call), func() {
 		c.process.do(func() {
 			if !call.over {
@@ -118,7 +119,7 @@ func (c *call) prepare(at time.Duration) {
 func (c *conn) serve(job *protocol.Job) {
 	f, call := c.branch.fleet, c.calls[job.ID()]
 	if call == nil {
-		job.Finish(context.Canceled)
+		job.Finish(f.now, context.Canceled)
 		return
 	}
 	call.job = job
@@ -155,7 +156,7 @@ func (c *call) reply() {
 	}
 	if c.queued == len(c.pages) || job.Over() {
 		c.job = nil
-		job.Finish(nil)
+		job.Finish(b.fleet.now, nil)
 	}
 	c.conn.advanceServer()
 }

@@ -74,7 +74,9 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 func (call *Call) ID() uint64 { return call.id }
 
 // Sent reports whether the request has left, or is no longer needed.
-func (call *Call) Sent() bool { return call.err != nil || call.answered || call.request.dataLeft() == 0 }
+func (call *Call) Sent() bool {
+	return call.err != nil || call.answered || call.request.dataLeft() == 0
+}
 
 // Cancel ends the call at both ends, with an error for its Deliver.
 func (call *Call) Cancel(why error) {

@@ -25,6 +25,7 @@ const (
 type Caller struct {
 	End
 	fleet  *Fleet
+	roster float64
 	down   belief
 	testAt time.Duration // the link's turn for its first test
 	// reported is the branch's last report. upBucket follows the branch's own bucket, from the bytes that arrive.
@@ -54,12 +55,8 @@ type Caller struct {
 func NewCaller(now time.Duration, config Config, fleet *Fleet, kbps int) *Caller {
 	fleet.links.Add(1)
 	roster := min(max(float64(kbps)*BytesPerKbit, minRate), maxRate)
-	c := &Caller{fleet: fleet, testAt: fleet.testTurn(now), upFellAt: longAgo, lastSign: now, owesBeat: true}
-	// Little goes down a link, so that way is tested only if the roster's rate would hold the fleet back.
+	c := &Caller{fleet: fleet, roster: roster, testAt: fleet.testTurn(now), upFellAt: longAgo, lastSign: now, owesBeat: true}
 	c.down = newBelief(roster, Never)
-	if roster < slowestRate {
-		c.down.testAt = c.testAt
-	}
 	c.init(now, config, c, &c.down, fleet.share)
 	c.reported, c.upBucket = report{rate: roster, coordinators: 1}, c.bucket
 	return c
@@ -100,13 +97,15 @@ func (c *Caller) Stats(now time.Duration) Stats {
 }
 
 func (c *Caller) slowed(now time.Duration) bool {
-	return (c.reported.slowed || c.path.delayed || c.path.lossy(now, manyLosses)) && !c.fleet.congested()
+	// Coordinators cannot pace themselves by each other, so on the way down a policer may drop packets that meet.
+	lossy := c.coordinators == 1 && c.path.lossy(now, manyLosses)
+	return (c.reported.slowed || c.path.delayed || lossy) && !c.fleet.congested()
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of
 // the packets to it that were lost. Unlike Stats, it assumes nothing: both are 0 until seen.
 func (c *Caller) Measured() (kbps, loss float64) {
-	if c.reported.measured {
+	if c.reported.usual > 0 {
 		kbps = c.reported.rate / BytesPerKbit
 	}
 	return kbps, c.path.lost / max(c.path.packets, 1)
@@ -141,9 +140,14 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 		if f.rate < keptUp*c.reported.rate {
 			c.upFellAt = now
 		}
+		if f.usual != c.reported.usual && f.usual > 0 {
+			// The roster may be right about the way down even so, but only a test by each coordinator could show it.
+			rate := min(max(f.usual, min(c.roster, slowestRate)), max(c.roster, slowestRate))
+			c.down.rate, c.down.ceiling, c.down.usual, c.down.testAt = rate, rate, rate, Never
+		}
 		c.bucket.borrow(max(f.handshakes-c.reported.handshakes, 0))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
-		c.reported, c.peerRate, c.coordinators = f, min(f.rate, c.down.ceiling()), f.coordinators
+		c.reported, c.peerRate, c.coordinators = f, min(f.rate, max(c.roster, slowestRate)), f.coordinators
 	case response:
 		c.Responded = Challenge(f)
 	}
@@ -206,5 +210,5 @@ func (c *Caller) beat(now time.Duration) beat {
 	for i, call := range c.calls {
 		open[i] = call.id
 	}
-	return beat{ledger{c.nextCall, open}, c.down.roster, c.share, c.path.rtt(), max(c.testAt-now, 0), c.congested, c.slowed(now)}
+	return beat{ledger{c.nextCall, open}, c.roster, c.share, c.path.rtt(), max(c.testAt-now, 0), c.congested, c.slowed(now)}
 }

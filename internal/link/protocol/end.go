@@ -16,9 +16,7 @@ const (
 	unhurriedProbeEvery        = 500 * time.Millisecond
 
 	// signalPart is how much of the bucket's refill a repeated signal may take.
-	signalPart = 0.15
-	// A link that has been sent nothing for restedAfter starts a new burst.
-	restedAfter = time.Second
+	signalPart  = 0.15
 	closeCopies = 2
 )
 
@@ -65,10 +63,12 @@ type End struct {
 	path   path
 	gauge  gauge
 	bucket bucket
-	pacer  pacer
+	pacer  *pacer // a branch's connections share theirs
 	queue  []*outgoing
-	// held means that the last packet had to wait for an acknowledgement. Parity from a low bucket is paid for until parityUntil.
-	held        bool
+	// The last tracked packet takes the link until trackedUntil. held means that the next has had to wait for an acknowledgement.
+	trackedUntil time.Duration
+	held         bool
+	// Parity from a low bucket is paid for until parityUntil.
 	parityUntil time.Duration
 
 	// tracked and untracked are the numbers last sent. A running test's last packet was lastPadding.
@@ -97,7 +97,7 @@ func (e *End) init(now time.Duration, config Config, r role, b *belief, share fl
 		receivedAt: now, ackAt: Never, lastSent: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, waitingSince: Never,
 	}
 	// Other connections may just have used the share, so the bucket starts with only enough for a greeting.
-	e.bucket.level, e.bucket.at, e.pacer.freeAt = 2*maxWire, now, now
+	e.bucket.level, e.bucket.at, e.pacer = 2*maxWire, now, &pacer{now}
 	e.refill(now)
 }
 
@@ -202,12 +202,12 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 		}
 		e.lastAnswered, e.waitingSince, e.probes = now, Never, 0
 		if e.gauge.tester == &e.gauge && e.gauge.testLeft <= 0 && a.newest >= e.lastPadding {
-			e.gauge.endTest(now)
+			e.recharge(now, e.gauge.endTest(now))
 		}
 	}
 	// A short reply asks for no acknowledgement. It is owed one even so if this packet should have brought it.
 	for i := 0; i < len(p.flight) && e.waitingSince == Never; i++ {
-		if s := &p.flight[i]; s.awaited || s.message != nil && now-s.at > p.latestRTT+jitter {
+		if s := &p.flight[i]; s.awaited || s.message != nil && !s.message.arrived && now-s.at > p.latestRTT+jitter {
 			e.waitingSince = s.at
 		}
 	}
@@ -224,10 +224,11 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		s := &settled[i]
 		arrived := a.has(s.number)
 		e.path.tally(now, s, arrived)
-		delivered := bit(arrived) * s.wire
-		timed, follow = timed.plus(sample{delivered, -s.idle}), follow && s.follows && s.pace == pace
+		// What is lost by chance took its time on the link too.
+		delivered := int(float64(bit(arrived)*s.wire) / (1 - e.path.loss()))
+		timed, follow = timed.plus(sample{delivered, 0, s.idle}), follow && s.follows && s.pace == pace
 		if s.bulk && s.pace == pace {
-			offered, bulkLost = offered.plus(sample{delivered, airtime(s.wire, pace)}), bulkLost || !arrived
+			offered, bulkLost = offered.plus(sample{delivered, airtime(s.wire, pace), 0}), bulkLost || !arrived
 		}
 		e.gauge.burst += delivered
 		switch m := s.message; {
@@ -241,22 +242,24 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		}
 	}
 	e.path.lastArrival = a.arrived
-	mistaken := 0
 	switch {
 	case follow && offered.took > 0:
-		mistaken = e.gauge.observe(now, timed, pace, e.coordinators)
+		e.recharge(now, e.gauge.observe(now, timed, pace, e.coordinators))
 	case bulkLost:
-		mistaken = e.gauge.observe(now, offered, pace, e.coordinators)
+		e.recharge(now, e.gauge.observe(now, offered, pace, e.coordinators))
 	default:
-		e.gauge.behind = max(e.gauge.behind-(1-keptUp)*float64(offered.bytes), 0)
+		e.gauge.credit(offered.bytes)
 	}
-	if mistaken > 0 {
-		// The share is charged afresh, at the true rate, for the burst and for what the link's queue may still hold.
-		e.refill(now)
-		e.bucket.level, e.bucket.debt = e.bucket.size, 0
-		e.bucket.borrow(mistaken + min(e.path.inFlight, int((e.path.latestRTT+e.path.rtt()).Seconds()*e.gauge.rate)))
-		e.path.countLosses(true)
+}
+
+// recharge has the share pay, at the true rate, for bytes that were sent at a mistaken one, and for what the link's queue may still hold.
+func (e *End) recharge(now time.Duration, mistaken int) {
+	if mistaken == 0 {
+		return
 	}
+	e.refill(now)
+	e.bucket.level, e.bucket.debt = e.bucket.size, 0
+	e.bucket.borrow(mistaken + min(e.path.inFlight, int((e.path.latestRTT+e.path.rtt()).Seconds()*e.gauge.rate)))
 }
 
 // send queues a message.
@@ -385,8 +388,10 @@ func (e *End) sendPiece(now time.Duration, m *outgoing) {
 	if m.atParity() && e.bucket.level <= lowPart*e.bucket.size {
 		e.parityUntil = max(e.parityUntil, now) + airtime(m.shard+usualOverhead, parityPart*e.bucket.refill)
 	}
+	// The copies of a short message need no acknowledgement of their own.
+	awaited := m.awaited && (m.shards() > 1 || !m.atParity())
 	at, p := m.take(now)
-	wire := e.transmit(now, sentPacket{awaited: m.awaited, bulk: m.shards() > 1, message: m, piece: at}, p, e.role.piggyback(now, maxShard-m.shard))
+	wire := e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: at}, p, e.role.piggyback(now, maxShard-m.shard))
 	if m.flags.class() != Exempt {
 		e.bucket.spend(wire)
 	}
@@ -434,18 +439,16 @@ func (e *End) statusEvery() time.Duration { return max(e.path.rtt()/2, 2*ackDela
 func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) int {
 	s.pace, s.ahead = e.gauge.pace(), int64(e.path.inFlight)-e.receivedBytes
 	if !e.held {
-		s.idle = max(now-e.pacer.freeAt, 0)
+		s.idle = max(now-e.trackedUntil, 0)
 	}
-	if s.idle > restedAfter {
-		e.gauge.burst = 0
-	}
+	e.gauge.rest(s.idle)
 	s.follows, e.held = s.idle < airtime(maxWire, s.pace)/2+timerGrain, e.held && !s.bulk && len(e.queue) > 0
 	packetType := byte(Tracked)
 	if s.awaited {
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
 	}
 	s.wire = e.write(now, packetType, first, second)
-	s.number, s.at = e.tracked, now
+	s.number, s.at, e.trackedUntil = e.tracked, now, e.pacer.freeAt
 	e.path.flight, e.path.inFlight = append(e.path.flight, s), e.path.inFlight+s.wire
 	return s.wire
 }

@@ -67,7 +67,7 @@ type path struct {
 	recent, usual least
 	latestRTT     time.Duration
 
-	// lost of packets were lost, counting each run once. The new ones are not believed until the port is known to have had room.
+	// lost of packets were lost, counting each run once. New ones are not believed until the port is known to have had room.
 	lost, packets, newLost, newPackets float64
 	run                                int
 
@@ -97,19 +97,15 @@ func (p *path) countLosses(explained bool) {
 	p.newLost, p.newPackets = 0, 0
 }
 
-// tally counts one packet's fate.
+// tally counts one packet's fate. Bulk says nothing about chance, since a policer drops it when the rate is wrong.
 func (p *path) tally(now time.Duration, s *sentPacket, arrived bool) {
-	p.inFlight, p.newPackets = p.inFlight-s.wire, p.newPackets+1
-	if arrived {
-		p.run, p.recentLosses = 0, p.recentLosses*lossFade
-		return
-	}
-	p.run++
-	if p.run == 1 {
-		p.newLost++
-	}
-	// A policer drops large packets when the rate is wrong, and that is the gauge's concern.
-	if p.run <= longestRun && !s.bulk {
+	p.inFlight -= s.wire
+	switch {
+	case s.bulk:
+	case arrived:
+		p.run, p.newPackets, p.recentLosses = 0, p.newPackets+1, p.recentLosses*lossFade
+	case p.run < longestRun:
+		p.run, p.newPackets, p.newLost = p.run+1, p.newPackets+1, p.newLost+float64(bit(p.run == 0))
 		p.recentLosses, p.lostAt = p.recentLosses+1, now
 	}
 }

@@ -1,6 +1,10 @@
 package protocol
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // One way of a link is believed to have the roster's rate. A link with a token bucket passes its
 // first bytes at any speed, so bytes that arrive quickly prove little. Two things change the belief:
@@ -9,8 +13,8 @@ import "time"
 //     in a row. The rate then becomes what the link delivered meanwhile.
 //   - The link passes a test: more padding than its bucket could explain, sent faster than the rate.
 //
-// A branch tests its way up once when it starts, since that is often slower than the roster
-// says. After that a way is tested only while its rate is below the roster's, ever more rarely.
+// A branch tests its way up once when it starts, since that is often slower than the roster says, and
+// the way down is taken to be no faster. After that a way is tested only while its rate is lowered, ever more rarely.
 const (
 	// Rates are wire bytes a second.
 	minRate, maxRate = 8 * BytesPerKbit, 1_000_000 * BytesPerKbit
@@ -21,87 +25,107 @@ const (
 
 	// A link keeps up if it delivers keptUp of what it is sent. It has fallen behind once it is short
 	// of that by behindBytes and by behindTime, of which one acknowledgement shows at most 1/behindAcks.
-	keptUp                  = 0.8
+	keptUp                  = 0.9
 	behindBytes, behindTime = 5 * maxWire, 100 * time.Millisecond
-	behindAcks              = 3
-	// The rate becomes headroom of what was delivered, but falls by at most steepestFall at a time.
-	headroom, steepestFall = 0.95, 16
+	behindAcks              = 5
+	// The new rate is taken from the last keptSamples.
+	keptSamples = 10
+	// The rate becomes headroom of what was delivered.
+	headroom = 0.93
 	// A link has slowed if it has less than 1/slowedBy of its usual rate.
 	slowedBy = 6
 
-	// The first test lasts firstTestTime, or firstTestBytes if that is less.
-	firstTestTime, firstTestBytes = 2500 * time.Millisecond, 160 << 10
+	// The first test goes at the roster's rate, or at fastestTest. It has a second of that rate, and firstTestTime
+	// of the part beyond slowestRate, so that a link of that rate carries it within its share. It stops at firstTestBytes.
+	fastestTest, firstTestTime, firstTestBytes = 4000 * BytesPerKbit, 6 * time.Second, 3 * largestBucket
 	// A later test goes at testGain times the rate or more, and queues for testQueue if the rate is right.
 	testGain, testQueue = 4, 400 * time.Millisecond
-	// The wait for a test starts at firstHold after a fall, and grows by holdGrowth with each test.
-	firstHold, longestHold, holdGrowth = 3 * time.Second, time.Hour, 4
+	// The wait for a test starts at firstHold after a fall, and doubles with each
+	// test. It is also long enough for tests to take at most testPart of the link.
+	firstHold, longestHold, testPart = 3 * time.Second, time.Hour, 0.02
 )
 
 // A belief is the rate of one way of a link. A branch's connections share theirs.
 type belief struct {
-	roster, rate float64
-	// usual is the rate when nothing is wrong, or 0 until it has been measured.
-	usual float64
-	// depth is how many bytes the link may pass ahead of the rate.
-	depth  int
-	fellAt time.Duration
+	// rate ≤ ceiling. usual is the rate when nothing is wrong, or 0 until it has been measured.
+	rate, ceiling, usual float64
+	// depth is how many bytes the link may pass ahead of the rate. If doubted, the next test ignores that.
+	depth   int
+	doubted bool
+	fellAt  time.Duration
 	// The next test is due at testAt, after a wait of hold. Only one runs at a time, for tester.
 	testAt, hold time.Duration
 	tester       *gauge
 }
 
 func newBelief(roster float64, testAt time.Duration) belief {
-	return belief{roster: roster, rate: roster, depth: largestBucket, fellAt: longAgo, testAt: testAt}
+	return belief{rate: roster, ceiling: max(roster, slowestRate), depth: largestBucket, fellAt: longAgo, testAt: testAt, hold: firstHold}
 }
-
-// ceiling is the most that is ever believed.
-func (b *belief) ceiling() float64 { return max(b.roster, slowestRate) }
 
 func (b *belief) slowed() bool { return b.rate < b.usual/slowedBy }
 
 // doubt has a fall tested soon, and briefly, because its cause is likely to pass.
 func (b *belief) doubt(now time.Duration) {
-	if b.rate < b.roster || b.rate < b.usual {
-		b.depth, b.hold, b.testAt = 0, firstHold, min(b.testAt, now+firstHold)
+	if b.fellAt > longAgo && b.rate < b.ceiling {
+		b.doubted, b.hold, b.testAt = true, firstHold, min(b.testAt, now+firstHold)
 	}
 }
 
-// set takes a rate that has been measured, and plans the next test.
+// set takes a rate that has been measured, by a test or by a fall, and plans the next test.
 func (b *belief) set(now time.Duration, rate float64, tested bool) {
-	rate = min(max(rate, minRate), b.ceiling())
-	switch {
-	case b.usual == 0 && tested:
-		b.hold = longestHold
-	case tested:
-		b.hold = min(b.hold*holdGrowth, longestHold)
-	case now-b.fellAt > holdGrowth*b.hold:
-		b.hold = firstHold
-	}
+	rate = min(max(rate, minRate), b.ceiling)
 	if rate < keptUp*b.rate {
 		b.fellAt = now
 	}
-	b.rate, b.usual, b.testAt = rate, max(b.usual, rate), now+b.hold
-	if rate == b.ceiling() {
+	b.rate, b.usual, b.doubted = rate, max(b.usual, rate), false
+	switch {
+	case rate == b.ceiling:
 		b.testAt = Never
+	case rate < keptUp*keptUp*min(b.usual, slowestRate):
+		// So slow a link holds up every question, and it has been faster.
+		b.testAt = Never
+		b.doubt(now)
+	case !tested:
+		b.hold = firstHold
+		b.postpone(now)
+	case rate >= keptUp*b.usual:
+		b.testAt = now + longestHold
+	default:
+		b.postpone(now)
 	}
 }
 
-// A sample is what an acknowledgement shows: the link delivered some bytes in so long.
-type sample struct {
-	bytes int
-	took  time.Duration
+func (b *belief) postpone(now time.Duration) {
+	b.testAt = now + min(max(b.hold, airtime(b.depth, testPart*b.rate)), longestHold)
+	b.hold = min(2*b.hold, longestHold)
 }
 
-func (s sample) plus(t sample) sample { return sample{s.bytes + t.bytes, s.took + t.took} }
+// A sample is what an acknowledgement shows: the link delivered some bytes in so long. It may have had nothing to do for idle of that.
+type sample struct {
+	bytes      int
+	took, idle time.Duration
+}
+
+func (s sample) plus(t sample) sample {
+	return sample{s.bytes + t.bytes, s.took + t.took, s.idle + t.idle}
+}
+
+func (s sample) rate() float64 { return float64(s.bytes) / max(s.took, timeUnit).Seconds() }
+
+// shortfall returns by how many bytes the link has failed to keep up with a pace.
+func (s sample) shortfall(pace float64) float64 {
+	return keptUp*pace*(s.took-s.idle).Seconds() - float64(s.bytes)
+}
 
 // A gauge keeps a belief up to date from one connection's packets.
 type gauge struct {
 	*belief
-	// behind is by how many bytes the link is short of keeping up. Since that was last 0 it has
-	// delivered lag. The longest sample of those is kept apart, since a host may have stalled.
-	behind       float64
-	lag, longest sample
-	// burst counts the bytes delivered since the link was last idle.
+	// behind is by how many bytes the link is short of keeping up. Since that was last 0
+	// it has delivered lagging bytes, and these are the latest samples.
+	behind  float64
+	lagging int
+	samples []sample
+	// burst is how much of a token bucket of the link's our packets could have used.
 	burst int
 	// A test goes at testPace, and has testLeft bytes of padding still to send.
 	testPace float64
@@ -127,56 +151,85 @@ func (g *gauge) observe(now time.Duration, s sample, pace float64, coordinators 
 	if g.tester != g {
 		pace /= float64(coordinators)
 	}
-	g.behind += min(keptUp*pace*s.took.Seconds()-float64(s.bytes), g.limit()/behindAcks)
+	g.behind += min(s.shortfall(pace), g.limit()/behindAcks)
 	if g.behind <= 0 {
 		g.forget()
 		return 0
 	}
-	if s.took > g.longest.took {
-		s, g.longest = g.longest, s
-	}
-	g.lag = g.lag.plus(s)
+	g.lagging += s.bytes
+	g.samples = append(g.samples[max(len(g.samples)+1-keptSamples, 0):], s)
 	if g.behind < g.limit()-1 {
 		return 0
 	}
-	lagging := g.lag.bytes + g.longest.bytes
-	g.depth = min(max(g.burst-lagging, 0), largestBucket)
-	delivered := float64(g.lag.bytes) / g.lag.took.Seconds()
-	g.set(now, max(headroom*delivered, g.pace()/steepestFall), g.tester == g)
-	g.stopTest()
-	return g.depth + lagging
+	return g.conclude(now, pace)
 }
 
-func (g *gauge) forget() { g.behind, g.lag, g.longest = 0, sample{}, sample{} }
-
-// startTest begins a test if one is due. A long one waits until the share's bucket is full.
-func (g *gauge) startTest(now time.Duration, share *bucket) {
-	if now < g.testAt || g.tester != nil {
-		return
+// conclude sets the rate to what the samples show, unless that is keeping up with the pace after all.
+func (g *gauge) conclude(now time.Duration, pace float64) (mistaken int) {
+	if len(g.samples) < 3 {
+		return 0
 	}
-	if g.usual > 0 && share.level-share.debt < min(float64(g.depth), share.size) {
+	// The fastest sample may have been helped by the link's bucket, and the slowest spoiled by a host's stall.
+	slices.SortFunc(g.samples, func(a, b sample) int { return cmp.Compare(a.rate(), b.rate()) })
+	var sum sample
+	for _, s := range g.samples[1 : len(g.samples)-1] {
+		sum = sum.plus(s)
+	}
+	if sum.shortfall(pace) <= 0 {
+		g.forget()
+		return 0
+	}
+	g.depth = min(max(g.burst-g.lagging, 0), largestBucket)
+	mistaken = g.depth + g.lagging
+	g.set(now, max(headroom*sum.rate(), float64(bit(sum.bytes == 0))*g.rate/2), g.tester == g)
+	g.stopTest()
+	return mistaken
+}
+
+func (g *gauge) forget() { g.behind, g.lagging, g.samples = 0, 0, nil }
+
+// credit takes bytes that arrived without a sample of their own.
+func (g *gauge) credit(bytes int) {
+	g.behind -= (1 - keptUp) * float64(bytes)
+	if g.behind <= 0 {
+		g.forget()
+	}
+}
+
+// rest takes a time in which the link was sent nothing, and its bucket filled.
+func (g *gauge) rest(idle time.Duration) {
+	g.burst = max(min(g.burst, largestBucket+g.lagging)-int(idle.Seconds()*min(g.rate, slowestRate)), 0)
+}
+
+// startTest begins a test if one is due. A long one waits until the share has room, unless it is the first.
+func (g *gauge) startTest(now time.Duration, share *bucket) {
+	depth := float64(bit(!g.doubted) * g.depth)
+	if now < g.testAt || g.tester != nil || g.usual > 0 && depth > 0 && share.level-share.debt < min(depth, share.size) {
 		return
 	}
 	g.forget()
-	g.tester, g.testPace = g, max(g.ceiling(), testGain*g.rate)
-	g.testLeft = int((float64(g.depth)+testQueue.Seconds()*g.rate)/(1-g.rate/g.testPace)) + maxWire
-	if g.rate == g.ceiling() {
-		g.testPace, g.testLeft = g.rate, min(int(firstTestTime.Seconds()*g.rate), firstTestBytes)
+	g.tester, g.testPace = g, max(g.ceiling, testGain*g.rate)
+	g.testLeft = int((depth+testQueue.Seconds()*g.rate)/(1-g.rate/g.testPace)) + maxWire
+	if g.rate == g.ceiling {
+		g.testPace = min(g.rate, fastestTest)
+		g.testLeft = min(int(g.testPace+firstTestTime.Seconds()*(g.testPace-slowestRate)), firstTestBytes)
 	}
 }
 
-// endTest judges a test whose packets have all arrived or been lost, without the link having fallen behind.
-func (g *gauge) endTest(now time.Duration) {
-	rate := g.rate
+// endTest judges a test whose packets have all arrived or been lost. It returns what observe would.
+func (g *gauge) endTest(now time.Duration) (mistaken int) {
+	mistaken = g.conclude(now, g.testPace)
 	switch {
-	case g.behind > g.limit()/behindAcks/2:
+	case g.tester != g:
+	case g.behind >= g.limit()/behindAcks/2:
+		g.postpone(now)
 	case g.rate < keptUp*g.usual:
-		rate = g.usual
+		g.set(now, g.usual, true)
 	default:
-		rate = g.ceiling()
+		g.set(now, g.ceiling, true)
 	}
-	g.set(now, rate, true)
 	g.stopTest()
+	return mistaken
 }
 
 func (g *gauge) stopTest() {

@@ -19,7 +19,9 @@ const (
 // each has its own buckets. A new one starts empty, so the share holds as they come and go.
 // A site and all its servers must be used by one goroutine at a time. The zero value is ready.
 type Site struct {
+	roster  float64
 	up      belief
+	pacer   pacer
 	servers []*Server
 	// The branch's dials have moved so many bytes that no connection has paid for.
 	dialledUp, dialledDown int
@@ -135,7 +137,7 @@ func (s *Server) gather(now time.Duration, p piece) error {
 	switch {
 	case s.held+max(j.gathered.held, len(request)) > maxHeld || s.serving >= maxRemembered:
 		j.gathered, j.whole = incoming{}, true
-		j.queue(flagFailed, []byte("the branch has too many requests to serve at once"))
+		j.queue(now, flagFailed, []byte("the branch has too many requests to serve at once"))
 	case complete:
 		j.gathered, j.whole, j.Request, j.busySince = incoming{}, true, request, now
 		s.serving, s.held = s.serving+1, s.held+len(request)
@@ -150,12 +152,12 @@ func (s *Server) gather(now time.Duration, p piece) error {
 func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
 	if !s.admitted {
-		if site.up.roster != b.roster && len(site.servers) == 0 {
-			site.up = newBelief(b.roster, now+b.testAfter)
+		if site.roster != b.roster && len(site.servers) == 0 {
+			site.roster, site.up = b.roster, newBelief(b.roster, now+b.testAfter)
 		}
-		s.admitted, s.gauge.belief, site.servers = true, &site.up, append(site.servers, s)
+		s.admitted, s.gauge.belief, s.pacer, site.servers = true, &site.up, &site.pacer, append(site.servers, s)
 	}
-	s.share, s.peerRate, s.congested = b.share, max(b.roster, site.up.rate), b.congested
+	s.share, s.peerRate, s.congested = b.share, max(site.up.usual, site.up.rate), b.congested
 	s.path.countLosses(b.congested)
 	if now-s.lastAnswered > beatEvery {
 		// An idle branch sends nothing that could be timed.
@@ -186,17 +188,17 @@ func (s *Server) tick(now time.Duration) time.Duration {
 		}
 		site.dialledUp, site.dialledDown = 0, 0
 	}
-	if s.challenged != nil || s.report() != s.reported {
+	if s.challenged != nil || s.report(now) != s.reported {
 		return now
 	}
 	return min(s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
 }
 
-func (s *Server) report() report {
+func (s *Server) report(now time.Duration) report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
-	return report{up.rate, up.usual > 0, up.slowed(), s.coordinators, s.handshakes / step * step}
+	return report{up.rate, up.usual, up.slowed() || s.path.lossy(now, manyLosses), s.coordinators, s.handshakes / step * step}
 }
 
 // statusAt returns when a status is due: regularly while a reply is being made, and
@@ -228,7 +230,7 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 		return *r, nil
 	}
 	if now < s.statusAt() {
-		s.reported = s.report()
+		s.reported = s.report(now)
 		return s.reported, func() { s.reported = report{} }
 	}
 	var working status
@@ -304,27 +306,30 @@ func (j *Job) Send(now time.Duration, message []byte) error {
 	default:
 		j.busySince = Never
 	}
-	j.queue(0, message)
+	j.queue(now, 0, message)
 	return nil
 }
 
 // Finish says that the branch is done with the job, and why if it has failed. A reply that has been sent whole stands.
-func (j *Job) Finish(err error) {
+func (j *Job) Finish(now time.Duration, err error) {
 	s, replied := j.server, j.busySince == Never
 	s.serving, s.held, j.Request, j.busySince = s.serving-1, s.held-len(j.Request), nil, Never
 	switch {
 	case replied:
 	case err == nil && j.Paged:
-		j.queue(flagLast, nil)
+		j.queue(now, flagLast, nil)
 	default:
 		text := cmp.Or(err, errors.New("the handler sent no reply")).Error()
-		j.queue(flagFailed, []byte(text[:min(len(text), maxText)]))
+		j.queue(now, flagFailed, []byte(text[:min(len(text), maxText)]))
 	}
 }
 
-func (j *Job) queue(f flags, message []byte) {
+func (j *Job) queue(now time.Duration, f flags, message []byte) {
 	if j.over {
 		return
+	}
+	if len(j.server.queue) == 0 && j.server.lastStatus == Never {
+		j.server.lastSign = max(j.server.lastSign, now-j.server.statusEvery()+ackDelay)
 	}
 	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
 	j.sent, j.unread = append(j.sent, j.server.send(h, message, j.Paged)), j.unread+max(len(message), maxShard)

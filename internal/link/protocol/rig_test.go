@@ -1,0 +1,131 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+// A rig is one branch's link, and a connection over it to each of some coordinators, on a virtual clock.
+type rig struct {
+	t       *testing.T
+	now     time.Duration
+	events  []event // in order of time
+	shape   netmodel.Shape
+	link    *netmodel.Link
+	site    Site
+	callers []*Caller
+	ends    []*End
+	// passed has the packets that took their turn on each way of the link.
+	passed map[*netmodel.Line][]passage
+}
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+type passage struct {
+	at    time.Duration
+	total int64
+}
+
+func newRig(t *testing.T, shape netmodel.Shape, rosterKbps, coordinators int) *rig {
+	r := &rig{t: t, shape: shape, link: netmodel.NewLink(1, rosterKbps+shape.Bucket), passed: map[*netmodel.Line][]passage{}}
+	for range coordinators {
+		var caller *Caller
+		var server *Server
+		config := Config{RTT: shape.RTT, HeaderBytes: IPv4Bytes, Send: func(p Packet) { r.carry(&r.link.Down, p, &server.End) }}
+		caller = NewCaller(0, config, NewFleet(0.5, 0, 0), rosterKbps)
+		config.Send = func(p Packet) { r.carry(&r.link.Up, p, &caller.End) }
+		server = NewServer(0, config, &r.site, func(j *Job) {
+			must(0, j.Send(r.now, make([]byte, binary.BigEndian.Uint32(j.Request))))
+			j.Finish(r.now, nil)
+		})
+		r.callers, r.ends = append(r.callers, caller), append(r.ends, &caller.End, &server.End)
+	}
+	return r
+}
+
+func (r *rig) carry(line *netmodel.Line, p Packet, to *End) {
+	due, ok := line.Enter(r.shape, r.now, len(p.Body)+SealBytes)
+	if !ok {
+		return
+	}
+	p.Body, r.passed[line] = slices.Clone(p.Body), append(r.passed[line], passage{due, line.Flow.Bytes})
+	i := sort.Search(len(r.events), func(i int) bool { return r.events[i].at > due })
+	r.events = slices.Insert(r.events, i, event{due, func() { to.Receive(r.now, p) }})
+}
+
+// run lets some time pass. Timers go off on whole milliseconds.
+func (r *rig) run(d time.Duration) {
+	for end := r.now + d; r.now < end; {
+		next := end
+		for _, e := range r.ends {
+			next = min(next, (e.Advance(r.now) + time.Millisecond - 1).Truncate(time.Millisecond))
+			if e.err != nil {
+				r.t.Fatalf("after %v the connection has ended: %v", r.now, e.err)
+			}
+		}
+		if len(r.events) == 0 || r.events[0].at > next {
+			r.now = next
+			continue
+		}
+		first := r.events[0]
+		r.events, r.now = r.events[1:], max(r.now, first.at)
+		first.run()
+	}
+}
+
+// call starts a call with a request and a reply of some sizes.
+func (r *rig) call(c *Caller, class Class, request, reply int) *Call {
+	body := binary.BigEndian.AppendUint32(make([]byte, 0, max(request, 4)), uint32(reply))
+	return c.Call(r.now, Request{Body: body[:cap(body)], Class: class, Deliver: func(got []byte, err error) {
+		if len(got) != reply || err != nil {
+			r.t.Errorf("got %d bytes and error %v, want %d bytes", len(got), err, reply)
+		}
+	}})
+}
+
+// fetch makes a call on the first connection, and returns how long it took.
+func (r *rig) fetch(class Class, request, reply int) time.Duration {
+	start := r.now
+	for call := r.call(r.callers[0], class, request, reply); call.err == nil; {
+		r.run(5 * time.Millisecond)
+	}
+	return r.now - start
+}
+
+// busiest returns the most of either way's true rate that was used in any window.
+func (r *rig) busiest() (most float64) {
+	for line, kbps := range map[*netmodel.Line]int{&r.link.Up: r.shape.UpRate(), &r.link.Down: r.shape.Kbps} {
+		passed, before := r.passed[line], int64(0)
+		for _, p := range passed {
+			for ; p.at-passed[0].at > ShareWindow; passed = passed[1:] {
+				before = passed[0].total
+			}
+			most = max(most, float64(p.total-before)/(float64(kbps)*BytesPerKbit*ShareWindow.Seconds()))
+		}
+	}
+	return most
+}
+
+func noise(seed uint64, size int) []byte {
+	b := make([]byte, size)
+	var key [32]byte
+	binary.BigEndian.PutUint64(key[:], seed)
+	rand.NewChaCha8(key).Read(b)
+	return b
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

@@ -1,0 +1,105 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+// These tests have a branch that says whatever it likes.
+
+// unconnected returns a caller on a link of 128 Kb/s, which counts what it sends if sent is not nil.
+func unconnected(sent *int) *Caller {
+	return NewCaller(0, Config{RTT: time.Second, HeaderBytes: IPv4Bytes, Send: func(p Packet) {
+		if sent != nil {
+			*sent += len(p.Body) + SealBytes + IPv4Bytes
+		}
+	}}, NewFleet(0.5, 0, 0), 128)
+}
+
+func packetOf(packetType byte, number uint32, f frame) Packet {
+	return Packet{packetType, number, appendFrame(ack{}.appendTo(nil), f)}
+}
+
+// What the coordinator sends takes its port and its processor, and memory until it is acknowledged.
+func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
+	for name, frame := range map[string]func(i int) frame{
+		"acknowledgements": func(int) frame { return padding(1) },
+		"grants":           func(i int) frame { return piece{header: header{page: i}, size: 1, data: []byte{0}} },
+		"repairs":          func(int) frame { return status{} },
+		"tests": func(i int) frame {
+			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, slowed: i%2 == 0, coordinators: 1}
+		},
+	} {
+		var sent int
+		c := unconnected(&sent)
+		call := c.Call(0, Request{Body: make([]byte, 100e3), Paged: true, Deliver: func([]byte, error) {}})
+		const packets, lasts = 10_000, 10 * time.Second
+		for i := range packets {
+			now := time.Duration(i) * lasts / packets
+			body := appendFrame(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil), frame(i))
+			c.Receive(now, Packet{Awaited, uint32(2*i + 2), body})
+			call.Resume(now)
+			c.Advance(now)
+		}
+		if sent > int(lasts.Seconds()*slowestRate)+paceBurst || c.err != nil {
+			t.Errorf("%s: %d packets drew %d bytes, more than the link carries, or an end: %v", name, packets, sent, c.err)
+		}
+	}
+}
+
+// Loss is learned for each link alone, and not while it may be the port's.
+func TestOnlyALinksOwnLossBringsItMoreParity(t *testing.T) {
+	for troubled, wantMore := range map[int64]bool{0: true, 50: false} {
+		r := newRig(t, netmodel.Shape{Kbps: 512, RTT: 200 * time.Millisecond, Loss: 0.03}, 512, 1)
+		c := r.callers[0]
+		c.fleet.links.Add(100)
+		c.fleet.troubled.Add(troubled)
+		for range 500 {
+			r.fetch(Urgent, 80, 500)
+		}
+		for _, e := range r.ends {
+			if more := parityFor(1, e.path.loss()) > 1; more != wantMore {
+				t.Errorf("with %d of 100 links in trouble, the loss is thought to be %v", troubled, e.path.loss())
+			}
+		}
+	}
+}
+
+// One small piece for each block of a long reply takes far more memory than it has bytes.
+func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
+	c, shard, failed := unconnected(nil), make([]byte, minShard), 0
+	for range 100 {
+		call := c.Call(0, Request{Deliver: func([]byte, error) {}})
+		for block := range MaxMessage / minShard / blockShards {
+			must(0, c.receive(0, piece{header: header{call: call.id}, size: MaxMessage, block: block, data: shard}, 0))
+		}
+		failed += bit(errors.Is(call.err, ErrTooLong))
+	}
+	if failed < 45 || failed > 60 {
+		t.Errorf("%d of 100 calls of about 1 MB failed, within a limit of %d MB", failed, maxUnread>>20)
+	}
+	for len(c.calls) > 0 {
+		c.calls[0].Cancel(io.EOF)
+	}
+	if c.unread != 0 {
+		t.Errorf("%d bytes are still counted as unread", c.unread)
+	}
+}
+
+func TestASecondReplyToAnUnpagedCallIsIgnored(t *testing.T) {
+	var got []string
+	c := unconnected(nil)
+	c.Call(0, Request{Deliver: func(reply []byte, err error) { got = append(got, fmt.Sprint(string(reply), err)) }})
+	for _, reply := range []string{"first", "first", "other"} {
+		must(0, c.receive(0, piece{size: len(reply), data: []byte(reply)}, 0))
+	}
+	if !slices.Equal(got, []string{"first<nil>"}) {
+		t.Errorf("the deliveries are %q", got)
+	}
+}
