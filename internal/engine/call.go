@@ -10,13 +10,9 @@ import (
 	"github.com/fernway/treetop/internal/schedule"
 )
 
-const (
-	// progressEvery is how often the calls that are overdue are looked at.
-	progressEvery = 50 * time.Millisecond
-	// Calls are started, and replies of up to smallReply bytes read, so many at a time.
-	// Larger replies have a queue of their own, so that small ones do not wait for them.
-	callBatch, smallReply = 64, 4 << 10
-)
+// Calls are started, and replies of up to smallReply bytes read, so many at a time.
+// Larger replies have a queue of their own, so that small ones do not wait for them.
+const callBatch, smallReply = 64, 4 << 10
 
 var classes = [...]link.Class{
 	schedule.Urgent: link.Urgent, schedule.Ordinary: link.Ordinary, schedule.Background: link.Background, schedule.Exempt: link.Exempt,
@@ -31,12 +27,6 @@ type call struct {
 	mu        sync.Mutex // comes after the engine's
 	sent      *fleet.Call
 	cancelled bool
-}
-
-// An openCall has a copy of the call's Due, so that finding the few that are overdue need not visit thousands under the lock.
-type openCall struct {
-	call *call
-	due  time.Time
 }
 
 type reply struct {
@@ -64,7 +54,7 @@ func (e *Engine) serveCalls(ctx context.Context) {
 // send is called under the engine's lock.
 func (e *Engine) send(scheduled *schedule.Call) {
 	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}
-	e.calls[scheduled] = openCall{c, c.Due}
+	e.calls[scheduled] = c
 	e.starts.push(c)
 }
 
@@ -111,7 +101,7 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 		decoded[i] = r.call.Failed(absence)
 		for j, p := range told {
 			if decoded[i][j].Absence = p.Absence; p.Absence == nil {
-				decoded[i][j] = r.call.Read(j, p.Snapshot, p.Tell, r.Len()/len(told))
+				decoded[i][j] = r.call.Read(j, p.Page, r.Len()/len(told))
 			}
 		}
 	}
@@ -120,9 +110,8 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 		if ctx.Err() != nil {
 			return
 		}
-		e.pace.halves += len(replies)
 		for i, r := range replies {
-			if e.calls[r.call.Call].call == nil {
+			if e.calls[r.call.Call] == nil {
 				continue
 			}
 			first := decoded[i][0].Reply
@@ -139,26 +128,10 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 	})
 }
 
-// reportProgress tells the scheduler of new signs from the calls that are overdue.
-// When the coordinator is overloaded those are many, and it must not add to that.
-func (e *Engine) reportProgress(began time.Time) {
-	var overdue []*call
-	e.locked(func(now time.Time) {
-		for _, c := range e.calls {
-			if now.After(c.due) {
-				overdue = append(overdue, c.call)
-			}
-		}
-	})
-	heard := make([]time.Time, len(overdue))
-	for i, c := range overdue {
-		heard[i] = time.Now()
-		c.ifSent(func(sent *fleet.Call) { heard[i] = heard[i].Add(-sent.Progress().Silence) })
+// progress is called under the engine's lock. A call that has not started, or whose reply is being read, waits for this end alone.
+func (e *Engine) progress(scheduled *schedule.Call) (p schedule.Progress) {
+	if c := e.calls[scheduled]; c != nil {
+		c.ifSent(func(sent *fleet.Call) { p = schedule.Progress(sent.Progress()) })
 	}
-	e.locked(func(time.Time) {
-		for i, c := range overdue {
-			e.scheduler.Progressed(heard[i], heard[i], c.Call, 0, 0)
-		}
-	})
-	time.Sleep(min(4*time.Since(began), 4*progressEvery))
+	return p
 }

@@ -303,7 +303,7 @@ func unlessRevived(config *tls.Config, old *server) *tls.Config {
 func (d *dialer) dialled(wire int) {
 	d.siteMu.Lock()
 	defer d.siteMu.Unlock()
-	d.site.Dialled(wire, 0)
+	d.site.Dialled(wire)
 }
 
 // hold returns why a connection has ended, or nil if it should be renewed: because the coordinator seems to have

@@ -399,12 +399,12 @@ func TestARetiredConnectionEndsWithItsLastCall(t *testing.T) {
 func TestAConnectionDoesNotOutlastTheCoordinatorsCertificate(t *testing.T) {
 	for _, renewed := range []bool{false, true} {
 		simulate(t, lan, func(t *testing.T, bed *testbed) {
-			must(bed.authority.Issue(pki.Coordinator, time.Minute))
+			must(bed.authority.IssueCoordinator(time.Minute))
 			l := bed.listen(1)
 			bed.dial(1, func() Handler { return serveFunc(supply) })
 			c, expiry := bed.accept(l), l.config.Identity.Certificate().NotAfter
 			if renewed {
-				must(bed.authority.Issue(pki.Coordinator, time.Hour))
+				must(bed.authority.IssueCoordinator(time.Hour))
 				next := bed.accept(l)
 				if c.Err() != nil {
 					t.Errorf("the old connection ended first: %v", c.Err())

@@ -32,7 +32,6 @@ func newServer(d *dialer, m *mux, q *quicConn, ours *x509.Certificate, took time
 	s.handler = d.config.NewHandler()
 	now := s.enter()
 	defer s.leave(now)
-	d.site.Dialled(0, int(s.received))
 	s.protocol = protocol.NewServer(now, config, &d.site, s.serve)
 	err = s.start(&s.protocol.End)
 	d.running.Go(s.wait)
@@ -102,6 +101,9 @@ func (s *server) serve(job *protocol.Job) {
 		defer s.leave(now)
 		if job.Over() {
 			return context.Canceled
+		}
+		if !job.Paged {
+			return job.Send(now, message)
 		}
 		if broken == nil {
 			broken = job.Send(now, message)

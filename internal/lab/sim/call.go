@@ -74,14 +74,6 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 	return call
 }
 
-// progress returns the evidence that the branch is holding the call up.
-func (c *call) progress() protocol.Progress {
-	if c.sent == nil {
-		return protocol.Progress{}
-	}
-	return c.sent.Progress(c.conn.branch.fleet.now)
-}
-
 // prepareIfSent has the reply worked out while the request is on its way, which is what lets all
 // branches work at once. It reports whether the request has left.
 func (c *call) prepareIfSent() bool {
@@ -206,7 +198,11 @@ func (c *call) read(n int) {
 			continue
 		}
 		snapshot := report.Snapshot{Epoch: c.conn.epoch, Seq: c.snapshot.Seq - told.Ahead, SinceSeq: told.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
-		p.parts = append(p.parts, c.Read(i, snapshot, told.Tell, len(p.body)/len(reply.Parts)))
+		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Tell: told.Tell}
+		if c.Reads.Take {
+			page.Asked = origin.Add(c.started)
+		}
+		p.parts = append(p.parts, c.Read(i, page, len(p.body)/len(reply.Parts)))
 	}
 }
 
@@ -232,7 +228,6 @@ func (c *call) deliver() {
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()
 	}
-	process.pace.Count(1)
 	process.scheduler.Replied(process.fleet.time(), c.Call, parts)
 	process.nudge()
 }

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/link/protocol"
@@ -19,10 +19,9 @@ import (
 
 // The periods are those of package engine.
 const (
-	observeEvery  = time.Second
-	progressEvery = 50 * time.Millisecond
-	saveEvery     = 250 * time.Millisecond
-	hintsEvery    = 5 * time.Second
+	observeEvery = time.Second
+	saveEvery    = 250 * time.Millisecond
+	hintsEvery   = 5 * time.Second
 	// advanceEvery is how long events gather before the scheduler is advanced.
 	advanceEvery = 500 * time.Microsecond
 	// nominalRTT stands in for the round trip of a branch that is not connected, in seconds.
@@ -64,17 +63,14 @@ type process struct {
 	started   time.Duration
 	wasReady  bool
 	cores     cores
-	pace      engine.Pace
 	links     *protocol.Fleet
 	// backlogs is by a job's pin.
 	backlogs map[uint64]*backlog
 	// members and rows have the branches of that version of the roster as last observed, by place.
-	members       []*peer
-	rows          []schedule.Branch
-	rosterVersion int64
-	calls         map[*schedule.Call]*call
-	// open has the calls in order of starting, and some that are over.
-	open []*call
+	members []*peer
+	rows    []schedule.Branch
+	roster  *answer.Roster
+	calls   map[*schedule.Call]*call
 	// askers wait for the scheduler, and answered for a core to send their answers.
 	askers, answered []*asker
 	// advanceAt is when the scheduler is next advanced, and stalledUntil when the process runs again.
@@ -87,12 +83,12 @@ type process struct {
 type asker struct {
 	question *schedule.Question
 	// done is nil once it has been called.
-	done func(*schedule.Outcome, error)
+	done func(*answer.Outcome, error)
 	// withdrawn means that the scheduler has been told. An answer may be in its next actions even so.
 	withdrawn bool
 }
 
-func (a *asker) finish(outcome *schedule.Outcome, err error) {
+func (a *asker) finish(outcome *answer.Outcome, err error) {
 	if done := a.done; done != nil {
 		a.done = nil
 		done(outcome, err)
@@ -101,9 +97,10 @@ func (a *asker) finish(outcome *schedule.Outcome, err error) {
 
 func (c *coordinator) start() {
 	f := c.fleet
-	p := &process{coordinator: c, started: f.now, calls: map[*schedule.Call]*call{}, scheduler: schedule.New(schedule.Config{
-		Secret: f.secret, Counters: counters, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(),
-	})}
+	p := &process{coordinator: c, started: f.now, calls: map[*schedule.Call]*call{}}
+	p.scheduler = schedule.New(schedule.Config{
+		Secret: f.secret, Counters: counters, Hour: f.config.Hour, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(), Progress: p.progress,
+	})
 	p.cores, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, map[uint64]*backlog{}
 	// The operator has told the coordinator what its port carries.
 	p.links = protocol.NewFleet(link.DefaultShare, f.config.Port.PacketsPerSecond, f.config.Port.Kbps)
@@ -124,7 +121,6 @@ func (c *coordinator) start() {
 			p.nudge()
 		}
 	})
-	p.every(progressEvery, p.reportProgress)
 	p.every(saveEvery, p.save)
 	p.every(hintsEvery, p.exchangeHints)
 	p.every(time.Minute, func() {
@@ -194,7 +190,6 @@ func (p *process) advance() {
 	f := p.fleet
 	p.advanceAt = 0
 	actions := p.scheduler.Advance(f.time())
-	p.pace.Count(len(actions.Send))
 	for _, c := range actions.Send {
 		p.send(c)
 	}
@@ -214,23 +209,26 @@ func (p *process) advance() {
 	for _, task := range actions.Compute {
 		p.compute(task)
 	}
-	for _, answer := range actions.Answers {
-		i := slices.IndexFunc(p.askers, func(a *asker) bool { return a.question == answer.Question })
+	for _, got := range actions.Answers {
+		i := slices.IndexFunc(p.askers, func(a *asker) bool { return a.question == got.Question })
 		if i < 0 {
 			f.failf("a question was answered twice, or after it was withdrawn")
 			continue
 		}
 		a := p.askers[i]
 		p.askers = slices.Delete(p.askers, i, i+1)
-		if answer.Err != nil {
-			a.finish(nil, answer.Err)
+		if got.Err != nil {
+			a.finish(nil, got.Err)
 			continue
 		}
 		p.answered = append(p.answered, a)
 		p.cores.run(Work{AnswerBranch: len(p.members)}, func() {
 			p.answered = slices.DeleteFunc(p.answered, func(other *asker) bool { return other == a })
-			a.finish(answer.Outcome, nil)
+			a.finish(got.Outcome, nil)
 		})
+	}
+	if len(actions.Compute) > 0 {
+		p.noteUsage()
 	}
 	p.askers = slices.DeleteFunc(p.askers, func(a *asker) bool { return a.withdrawn })
 	p.advanceBy(max(actions.Wake.Sub(origin), f.now+1))
@@ -247,8 +245,7 @@ func (p *process) send(c *schedule.Call) {
 		})
 		return
 	}
-	call := conn.call(c)
-	p.calls[c], p.open = call, append(p.open, call)
+	p.calls[c] = conn.call(c)
 }
 
 // compute runs a task, and tells the scheduler once the cores have spent the time that it is charged.
@@ -285,20 +282,19 @@ var notConnected = unreachable("it is not connected, or is silent")
 // observe tells the scheduler of the roster, and of every branch and link.
 func (p *process) observe() {
 	f := p.fleet
-	p.members, p.rows, p.rosterVersion = p.members[:0], p.rows[:0], f.rosterVersion
+	p.members, p.rows, p.roster = p.members[:0], p.rows[:0], f.published
 	for _, b := range f.roster {
 		p.members, p.rows = append(p.members, p.peers[b.Index]), append(p.rows, p.peers[b.Index].row())
 	}
 	var port schedule.Port
 	port.Packets, port.Bytes = p.links.Port(f.now)
-	port.Packets = min(port.Packets, schedule.CallPackets*p.pace.CallsPerSecond(f.time(), p.cores.used, f.config.Cores))
-	p.scheduler.Observe(schedule.Fleet{RosterVersion: f.rosterVersion, Labels: []string{"region"}, Branches: p.rows, Port: port})
+	p.scheduler.Observe(schedule.Fleet{Roster: p.roster, Branches: p.rows, Port: port})
 	p.noteUsage()
 }
 
 // observeChanges tells the scheduler of the branches that have come, gone or restarted.
 func (p *process) observeChanges() {
-	if p.rosterVersion != p.fleet.rosterVersion {
+	if p.roster != p.fleet.published {
 		p.observe()
 		return
 	}
@@ -321,13 +317,14 @@ func (p *peer) answering() uint64 {
 func (p *peer) row() schedule.Branch {
 	b := p.branch
 	rate := float64(b.NominalKbps) * 1000 / 8
-	row := schedule.Branch{Name: b.Name, Labels: b.labels, Nominal: rate, Epoch: p.answering(), LastContact: b.fleet.time()}
+	row := schedule.Branch{Name: b.Name, Nominal: rate, Epoch: p.answering(), LastContact: b.fleet.time()}
 	if row.Epoch == 0 {
 		row.Absence, row.LastContact = notConnected, origin.Add(p.lostAt)
 		row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}
 		return row
 	}
 	s := p.conn.caller.Stats(b.fleet.now)
+	row.Slowed = s.Slowed
 	row.Link = plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share}
 	return row
 }
@@ -340,17 +337,11 @@ func (p *process) noteUsage() {
 	peak.UpkeepRounds = usage.UpkeepRounds
 }
 
-func (p *process) reportProgress() {
-	now := p.fleet.time()
-	p.open = slices.DeleteFunc(p.open, func(c *call) bool { return c.over })
-	for _, c := range p.open {
-		if now.Before(c.Due) {
-			continue
-		}
-		heard := now.Add(-c.progress().Silence)
-		p.scheduler.Progressed(heard, heard, c.Call, 0, 0)
+func (p *process) progress(scheduled *schedule.Call) (progress schedule.Progress) {
+	if c := p.calls[scheduled]; c != nil && c.sent != nil {
+		progress = schedule.Progress(c.sent.Progress(p.fleet.now))
 	}
-	p.noteUsage()
+	return progress
 }
 
 func (p *process) save() {
@@ -372,7 +363,7 @@ func (p *process) exchangeHints() {
 }
 
 // ask calls done once: with the question's outcome, or with ErrDown, or with ErrWithdrawn at the deadline.
-func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*schedule.Outcome, error)) {
+func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*answer.Outcome, error)) {
 	a := &asker{question: q, done: done}
 	p.askers = append(p.askers, a)
 	p.do(func() {

@@ -109,7 +109,7 @@ func (p *peer) connect() {
 	c.caller = protocol.NewCaller(f.now, config, c.process.links, b.NominalKbps)
 	config.Send = c.sendUp
 	c.server = protocol.NewServer(f.now, config, b.site, c.serve)
-	b.site.Dialled(handshakeBytes, handshakeBytes)
+	b.site.Dialled(handshakeBytes)
 	advanceCaller, advanceServer := c.advanceCaller, c.advanceServer
 	c.callerAlarm.ring = func() {
 		if c.callerAlarm.at <= f.now {

@@ -63,7 +63,7 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 		call.deliver(nil, call.err)
 		return call
 	}
-	f := flags(min(request.Class, Exempt))<<classShift | flags(bit(request.Paged))*flagPaged
+	f := flags(min(request.Class, Background))<<classShift | flags(bit(request.Paged))*flagPaged
 	c.calls, c.nextCall = append(c.calls, call), c.nextCall+1
 	call.request = c.send(header{call: call.id, flags: f}, request.Body, false)
 	call.request.awaited = true
@@ -122,7 +122,7 @@ func (call *Call) Progress(now time.Duration) Progress {
 	if call.err != nil || call.awaitsResume {
 		return Progress{}
 	}
-	sign := max(call.wantedAt, c.lastDelivered)
+	sign := max(call.wantedAt, c.lastDelivered, c.lastBulk)
 	if call.answered || request.arrived || c.probes <= slowProbes {
 		sign = max(sign, c.lastSign)
 	}

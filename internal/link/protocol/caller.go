@@ -31,8 +31,9 @@ type Caller struct {
 	// reported is the branch's last report. upBucket follows the branch's own bucket, from the bytes that arrive.
 	reported report
 	upBucket bucket
-	upFellAt time.Duration
-	troubled bool
+	// The way up last fell at upFellAt, and a beat last told the branch of congestion at excusedAt.
+	upFellAt, excusedAt time.Duration
+	troubled            bool
 
 	calls    []*Call // the open ones, in order of id
 	nextCall uint64
@@ -98,7 +99,7 @@ func (c *Caller) Stats(now time.Duration) Stats {
 
 func (c *Caller) slowed(now time.Duration) bool {
 	// Coordinators cannot pace themselves by each other, so on the way down a policer may drop packets that meet.
-	lossy := c.coordinators == 1 && c.path.lossy(now, manyLosses)
+	lossy := c.coordinators == 1 && c.path.lossy(now)
 	return (c.reported.slowed || c.path.delayed || lossy) && !c.fleet.congested()
 }
 
@@ -143,7 +144,9 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 		if f.usual != c.reported.usual && f.usual > 0 {
 			// The roster may be right about the way down even so, but only a test by each coordinator could show it.
 			rate := min(max(f.usual, min(c.roster, slowestRate)), max(c.roster, slowestRate))
+			lowered := rate < c.down.rate
 			c.down.rate, c.down.ceiling, c.down.usual, c.down.testAt = rate, rate, rate, Never
+			c.recharge(now, bit(lowered)*c.gauge.burst)
 		}
 		c.bucket.borrow(max(f.handshakes-c.reported.handshakes, 0))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
@@ -155,10 +158,12 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 }
 
 func (c *Caller) tick(now time.Duration) time.Duration {
-	fell := now-max(c.down.fellAt, c.upFellAt) < troubleLasts
-	c.setTroubled(c.probes > 0 || fell || c.path.delay > longDelay/2 || c.path.lossy(now, manyLosses/3))
+	c.setTroubled(c.probes > 0 || c.path.delay > longDelay/2 || now-max(c.down.fellAt, c.upFellAt, c.manyLostAt) < troubleLasts)
 	c.congested = c.fleet.congested()
-	if c.slowed(now) || c.congested && fell {
+	if c.congested {
+		c.excuse(now)
+		c.owesBeat = c.owesBeat || c.upFellAt >= c.excusedAt && now-c.upFellAt < troubleLasts
+	} else if c.slowed(now) {
 		c.down.doubt(now)
 	}
 	if len(c.grants) > 0 || c.owesBeat || c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes {
@@ -169,7 +174,7 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 	at -= at % beatGrid
 	// A beat also acknowledges, so it tells a branch that has gone quiet that its reply was lost.
 	if c.waitingSince == Never && slices.ContainsFunc(c.calls, (*Call).waitsForBranch) {
-		at = min(at, max(c.lastHeard, c.lastSent)+c.statusEvery()+ackDelay+jitter)
+		at = min(at, max(c.lastHeard, c.lastSent)+c.statusEvery()+2*jitter)
 	}
 	return at
 }
@@ -205,6 +210,9 @@ func (c *Caller) piggyback(now time.Duration, room int) frame {
 // beat returns a beat, which must be sent.
 func (c *Caller) beat(now time.Duration) beat {
 	c.path.countLosses(c.congested)
+	if c.congested {
+		c.excusedAt = now + 1
+	}
 	c.lastBeat, c.owesBeat, c.finishedCalls, c.finishedBytes = now, false, 0, 0
 	open := make([]uint64, len(c.calls))
 	for i, call := range c.calls {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +17,10 @@ const (
 	unhurriedProbeEvery        = 500 * time.Millisecond
 
 	// signalPart is how much of the bucket's refill a repeated signal may take.
-	signalPart  = 0.15
-	closeCopies = 2
+	signalPart = 0.15
+	// severalLosses within an acknowledgement's window are more than chance.
+	severalLosses = 3
+	closeCopies   = 2
 )
 
 var errIdle = errors.New("the other end has not answered for " + IdleTimeout.String())
@@ -83,6 +86,8 @@ type End struct {
 
 	// lastSent is of an awaited packet. lastDelivered is when a piece was last known to have arrived.
 	lastSent, lastHeard, lastAnswered, lastDelivered time.Duration
+	// lastBulk is when part of a long transfer last came, behind which an answer may be queued. manyLostAt is when several packets were last missed, either way.
+	lastBulk, manyLostAt time.Duration
 	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
 	waitingSince, lastProbe time.Duration
 	probes                  int // since the last answer
@@ -94,7 +99,7 @@ type End struct {
 func (e *End) init(now time.Duration, config Config, r role, b *belief, share float64) {
 	*e = End{
 		config: config, role: r, share: share, coordinators: 1, peerRate: b.rate, path: newPath(config.RTT), gauge: gauge{belief: b},
-		receivedAt: now, ackAt: Never, lastSent: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, waitingSince: Never,
+		receivedAt: now, ackAt: Never, lastSent: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo, waitingSince: Never,
 	}
 	// Other connections may just have used the share, so the bucket starts with only enough for a greeting.
 	e.bucket.level, e.bucket.at, e.pacer = 2*maxWire, now, &pacer{now}
@@ -150,6 +155,7 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 		return false
 	case p.Number >= expected:
 		e.receivedAt = now
+		e.noteLosses(now, e.received, p.Number > expected)
 	}
 	r, wire := reader{rest: p.Body}, len(p.Body)+SealBytes+e.config.HeaderBytes
 	e.lastHeard, e.receivedBytes = now, e.receivedBytes+int64(wire)
@@ -166,9 +172,14 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 		case Closed:
 			e.Stop(f)
 		case padding:
-			delay = time.Duration(bit(f > 1)) * ackDelay
+			if f > 1 {
+				delay, e.lastBulk = ackDelay, now
+			}
 		case piece:
 			delay, r.err = ackDelay, e.role.receive(now, f, wire)
+			if f.size > len(f.data) {
+				e.lastBulk = now
+			}
 		default:
 			r.err = e.role.receive(now, f, wire)
 		}
@@ -182,6 +193,13 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 		e.ackAt = min(e.ackAt, now+delay)
 	}
 	return true
+}
+
+// noteLosses takes an acknowledgement, ours or theirs, and whether it shows a new loss.
+func (e *End) noteLosses(now time.Duration, a ack, lost bool) {
+	if lost && bits.OnesCount64(a.missing) >= severalLosses {
+		e.manyLostAt = now
+	}
 }
 
 // acknowledged takes an acknowledgement that came in a packet of so many wire bytes.
@@ -201,22 +219,37 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 			p.flight = p.flight[len(settled):]
 		}
 		e.lastAnswered, e.waitingSince, e.probes = now, Never, 0
+		if i := slices.IndexFunc(p.flight, func(s sentPacket) bool { return s.awaited }); i >= 0 {
+			e.waitingSince = p.flight[i].at
+		}
 		if e.gauge.tester == &e.gauge && e.gauge.testLeft <= 0 && a.newest >= e.lastPadding {
 			e.recharge(now, e.gauge.endTest(now))
 		}
 	}
-	// A short reply asks for no acknowledgement. It is owed one even so if this packet should have brought it.
-	for i := 0; i < len(p.flight) && e.waitingSince == Never; i++ {
-		if s := &p.flight[i]; s.awaited || s.message != nil && !s.message.arrived && now-s.at > p.latestRTT+jitter {
-			e.waitingSince = s.at
-		}
+	// If nothing has reached the other end for a while, the pieces that should have are lost.
+	if a.delay < ackDelay+airtime(2*maxWire, e.gauge.rate) {
+		return
 	}
+	for i := 0; i < len(p.flight) && now-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.gauge.rate); i++ {
+		e.lose(&p.flight[i])
+	}
+}
+
+// lose has what a packet carried sent again, if that is still needed.
+func (e *End) lose(s *sentPacket) {
+	if m := s.message; m != nil && m.lose(s.piece) {
+		m.awaited, e.Repairs = true, e.Repairs+1
+		e.enqueue(m)
+	} else if s.lost != nil {
+		s.lost()
+	}
+	s.message, s.lost = nil, nil
 }
 
 // settle acts on the fates of some packets. One that another has overtaken counts as lost.
 func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	pace := settled[len(settled)-1].pace
-	// If the packets left back to back, their time on the link is known. If not, only their losses tell anything.
+	// If the packets left without a pause, their time on the link is known. If not, only their losses tell anything.
 	timed := sample{took: time.Duration(a.arrived-e.path.lastArrival) * timeUnit}
 	var offered sample
 	follow, bulkLost := true, false
@@ -225,25 +258,23 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		arrived := a.has(s.number)
 		e.path.tally(now, s, arrived)
 		// What is lost by chance took its time on the link too.
-		delivered := int(float64(bit(arrived)*s.wire) / (1 - e.path.loss()))
+		delivered := int(float64(bit(arrived)*s.wire) / (1 - e.path.chance()))
 		timed, follow = timed.plus(sample{delivered, 0, s.idle}), follow && s.follows && s.pace == pace
 		if s.bulk && s.pace == pace {
 			offered, bulkLost = offered.plus(sample{delivered, airtime(s.wire, pace), 0}), bulkLost || !arrived
 		}
 		e.gauge.burst += delivered
-		switch m := s.message; {
-		case arrived && m != nil:
-			m.arrived, e.lastDelivered = true, now
-		case !arrived && m != nil && m.lose(s.piece):
-			m.awaited, e.Repairs = true, e.Repairs+1
-			e.enqueue(m)
-		case !arrived && s.lost != nil:
-			s.lost()
+		e.noteLosses(now, a, !arrived)
+		if !arrived {
+			e.lose(s)
+		} else if s.message != nil {
+			s.message.arrived, e.lastDelivered = true, now
 		}
 	}
 	e.path.lastArrival = a.arrived
 	switch {
-	case follow && offered.took > 0:
+	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:
+		// Behind a long queue even small packets keep the link busy.
 		e.recharge(now, e.gauge.observe(now, timed, pace, e.coordinators))
 	case bulkLost:
 		e.recharge(now, e.gauge.observe(now, offered, pace, e.coordinators))
@@ -260,6 +291,13 @@ func (e *End) recharge(now time.Duration, mistaken int) {
 	e.refill(now)
 	e.bucket.level, e.bucket.debt = e.bucket.size, 0
 	e.bucket.borrow(mistaken + min(e.path.inFlight, int((e.path.latestRTT+e.path.rtt()).Seconds()*e.gauge.rate)))
+}
+
+// excuse takes back the latest falls in the rate, and what they have cost the share.
+func (e *End) excuse(now time.Duration) {
+	if e.gauge.excuse(now) {
+		e.bucket.debt = 0
+	}
 }
 
 // send queues a message.
@@ -309,7 +347,7 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 	}
 	wire := maxWire
 	if m != nil {
-		wire = m.shard + usualOverhead
+		wire = m.wire()
 	}
 	smallAt := e.pacer.readyAt(smallWire, e.gauge.pace())
 	messageAt = max(messageAt, e.pacer.readyAt(wire, e.gauge.pace()))
@@ -358,7 +396,7 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 	}
 	at = Never
 	for _, m := range e.queue {
-		ready := e.bucket.readyAt(m.flags.class())
+		ready := e.bucket.readyAt(m)
 		at = min(at, ready)
 		if ready <= now && (winner == nil || m.rank() < winner.rank()) {
 			winner = m
@@ -371,7 +409,7 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 func (m *outgoing) rank() int {
 	within := m.dataLeft()
 	if m.paged {
-		within = 2 * MaxMessage
+		within = 2*MaxMessage - bit(len(m.repairs) > 0)
 	} else if within == 0 {
 		within = maxShard + 1 // parity lets a message of one packet pass
 	}
@@ -386,7 +424,7 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 
 func (e *End) sendPiece(now time.Duration, m *outgoing) {
 	if m.atParity() && e.bucket.level <= lowPart*e.bucket.size {
-		e.parityUntil = max(e.parityUntil, now) + airtime(m.shard+usualOverhead, parityPart*e.bucket.refill)
+		e.parityUntil = max(e.parityUntil, now) + airtime(m.wire(), parityPart*e.bucket.refill)
 	}
 	// The copies of a short message need no acknowledgement of their own.
 	awaited := m.awaited && (m.shards() > 1 || !m.atParity())
@@ -405,7 +443,7 @@ func (e *End) probeAt() time.Duration {
 	case e.probes == 0:
 		// The latest round trip allows for a queue, but may be of a pause that is over.
 		rtt := min(max(e.path.rtt(), e.path.latestRTT), e.path.rtt()+time.Second)
-		return max(e.waitingSince+rtt, e.lastHeard) + ackDelay + jitter + airtime(maxWire, e.gauge.rate) + airtime(maxWire, e.peerRate)
+		return max(e.waitingSince+rtt, e.lastAnswered, e.lastBulk) + ackDelay + jitter + airtime(maxWire, e.gauge.rate) + airtime(maxWire, e.peerRate)
 	case e.probes <= slowProbes:
 		return e.lastProbe + max(slowProbeEvery, e.afford()/2)
 	case e.role.mayHurry() && !e.Silent():
@@ -441,8 +479,8 @@ func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) int
 	if !e.held {
 		s.idle = max(now-e.trackedUntil, 0)
 	}
-	e.gauge.rest(s.idle)
-	s.follows, e.held = s.idle < airtime(maxWire, s.pace)/2+timerGrain, e.held && !s.bulk && len(e.queue) > 0
+	e.gauge.rest(s.idle, refillPart*e.part())
+	s.follows, e.held = s.idle < min(airtime(maxWire, e.bucket.refill)+timerGrain, time.Second), e.held && !s.bulk && len(e.queue) > 0
 	packetType := byte(Tracked)
 	if s.awaited {
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)

@@ -16,8 +16,8 @@ const (
 	portCut, portCutEvery, leastPort, portRegain = 0.7, time.Second, 0.1, 0.01
 	// First tests take testsPart of the port.
 	testsPart = 0.25
-	// The port is congested while one link in troubledPart is in trouble, and at least fewLinks are.
-	troubledPart, fewLinks = 3, 4
+	// The port is congested while one link in troubledPart is in trouble, and at least fewLinks are. Fewer could not fill a port.
+	troubledPart, fewLinks = 3, 32
 	// Probes go fast while at most hurriedLinks are in trouble. If more are, the probes would add to the cause.
 	hurriedLinks = 160
 )

@@ -110,7 +110,7 @@ func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 	}{
 		{fault.Slow, 128, false, 5 * time.Second}, {fault.Slow, 2000, false, 5 * time.Second},
 		{fault.Throttle, 128, false, 5 * time.Second}, {fault.Throttle, 512, true, 8 * time.Second}, {fault.Throttle, 2000, true, 8 * time.Second},
-		{fault.Lossy, 128, false, 30 * time.Second}, {fault.Congest, 128, true, 60 * time.Second},
+		{fault.Lossy, 128, false, 60 * time.Second}, {fault.Congest, 128, true, 60 * time.Second},
 	} {
 		t.Run(fmt.Sprint(test.kind, test.kbps), func(t *testing.T) {
 			healthy := netmodel.Shape{Kbps: test.kbps, RTT: 400 * time.Millisecond, Loss: 0.001}

@@ -95,6 +95,9 @@ func (m *outgoing) pending() bool {
 	return !m.stopped && (m.next.block < m.blocks() || len(m.repairs) > 0)
 }
 
+// wire returns about how long each of its packets is.
+func (m *outgoing) wire() int { return m.shard + usualOverhead }
+
 // dataLeft returns the bytes that must still be sent. Parity is no part of them.
 func (m *outgoing) dataLeft() int {
 	sent := m.next.block*blockShards + min(m.next.index, blockShards)

@@ -97,18 +97,21 @@ func (p *path) countLosses(explained bool) {
 	p.newLost, p.newPackets = 0, 0
 }
 
-// tally counts one packet's fate. Bulk says nothing about chance, since a policer drops it when the rate is wrong.
+// tally counts one packet's fate.
 func (p *path) tally(now time.Duration, s *sentPacket, arrived bool) {
-	p.inFlight -= s.wire
+	p.inFlight, p.run = p.inFlight-s.wire, (p.run+1)*bit(!arrived)
+	p.newPackets, p.newLost = p.newPackets+1, p.newLost+float64(bit(p.run == 1))
 	switch {
-	case s.bulk:
+	case s.bulk: // which a policer drops whenever the rate is wrong
 	case arrived:
-		p.run, p.newPackets, p.recentLosses = 0, p.newPackets+1, p.recentLosses*lossFade
-	case p.run < longestRun:
-		p.run, p.newPackets, p.newLost = p.run+1, p.newPackets+1, p.newLost+float64(bit(p.run == 0))
+		p.recentLosses *= lossFade
+	case p.run <= longestRun:
 		p.recentLosses, p.lostAt = p.recentLosses+1, now
 	}
 }
+
+// chance returns the part of the latest small packets that was lost.
+func (p *path) chance() float64 { return min(p.recentLosses*(1-lossFade), 0.5) }
 
 // timeTrip takes a round trip. The packets' own lengths explain so much of it, and all our traffic on the link at most so much.
 func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
@@ -122,7 +125,6 @@ func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
 	p.delayed = now-p.delayedAt >= delayedFor
 }
 
-// lossy reports whether the link has lately lost at least so many small packets.
-func (p *path) lossy(now time.Duration, losses float64) bool {
-	return p.recentLosses >= losses && now-p.lostAt < troubleLasts
+func (p *path) lossy(now time.Duration) bool {
+	return p.recentLosses >= manyLosses && now-p.lostAt < troubleLasts
 }

@@ -55,10 +55,10 @@ const (
 	Urgent Class = iota
 	// Ordinary is for the other calls that someone is waiting for. It leaves Urgent a reserve.
 	Ordinary
-	// Background uses only the top of the bucket.
-	Background
 	// Exempt ignores the share. It is for the yardstick plan.
 	Exempt
+	// Background uses only the top of the bucket.
+	Background
 )
 
 // A Request starts a call.

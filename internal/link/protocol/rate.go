@@ -52,14 +52,16 @@ type belief struct {
 	// depth is how many bytes the link may pass ahead of the rate. If doubted, the next test ignores that.
 	depth   int
 	doubted bool
-	fellAt  time.Duration
+	// The rate last fell at fellAt, in a run of falls that began at fallsSince. It was before until the last ones that no test has borne out.
+	fellAt, fallsSince time.Duration
+	before             float64
 	// The next test is due at testAt, after a wait of hold. Only one runs at a time, for tester.
 	testAt, hold time.Duration
 	tester       *gauge
 }
 
 func newBelief(roster float64, testAt time.Duration) belief {
-	return belief{rate: roster, ceiling: max(roster, slowestRate), depth: largestBucket, fellAt: longAgo, testAt: testAt, hold: firstHold}
+	return belief{rate: roster, ceiling: max(roster, slowestRate), depth: largestBucket, fellAt: longAgo, fallsSince: longAgo, testAt: testAt, hold: firstHold}
 }
 
 func (b *belief) slowed() bool { return b.rate < b.usual/slowedBy }
@@ -71,11 +73,30 @@ func (b *belief) doubt(now time.Duration) {
 	}
 }
 
+// excuse takes back the latest falls, because the coordinator's port may have caused them, and reports whether it has.
+// Falls that go on for long are believed even so, since many links can really slow at once.
+func (b *belief) excuse(now time.Duration) bool {
+	if b.before <= b.rate || now-b.fellAt > 2*troubleLasts || now-b.fallsSince > ShareWindow {
+		return false
+	}
+	b.set(now, b.before, true)
+	return true
+}
+
 // set takes a rate that has been measured, by a test or by a fall, and plans the next test.
 func (b *belief) set(now time.Duration, rate float64, tested bool) {
 	rate = min(max(rate, minRate), b.ceiling)
 	if rate < keptUp*b.rate {
-		b.fellAt = now
+		if now-b.fellAt > 3*ShareWindow {
+			b.fallsSince = now
+		}
+		b.fellAt, b.before = now, max(b.before, b.rate)
+	}
+	if tested {
+		b.before = 0
+	}
+	if tested && rate >= keptUp*b.usual {
+		rate = max(rate, b.usual)
 	}
 	b.rate, b.usual, b.doubted = rate, max(b.usual, rate), false
 	switch {
@@ -88,7 +109,7 @@ func (b *belief) set(now time.Duration, rate float64, tested bool) {
 	case !tested:
 		b.hold = firstHold
 		b.postpone(now)
-	case rate >= keptUp*b.usual:
+	case rate == b.usual:
 		b.testAt = now + longestHold
 	default:
 		b.postpone(now)
@@ -110,6 +131,13 @@ func (s sample) plus(t sample) sample {
 	return sample{s.bytes + t.bytes, s.took + t.took, s.idle + t.idle}
 }
 
+func total(samples []sample) (sum sample) {
+	for _, s := range samples {
+		sum = sum.plus(s)
+	}
+	return sum
+}
+
 func (s sample) rate() float64 { return float64(s.bytes) / max(s.took, timeUnit).Seconds() }
 
 // shortfall returns by how many bytes the link has failed to keep up with a pace.
@@ -125,7 +153,7 @@ type gauge struct {
 	behind  float64
 	lagging int
 	samples []sample
-	// burst is how much of a token bucket of the link's our packets could have used.
+	// burst is the bytes that the link has lately delivered beyond the share of the slowest link.
 	burst int
 	// A test goes at testPace, and has testLeft bytes of padding still to send.
 	testPace float64
@@ -171,10 +199,7 @@ func (g *gauge) conclude(now time.Duration, pace float64) (mistaken int) {
 	}
 	// The fastest sample may have been helped by the link's bucket, and the slowest spoiled by a host's stall.
 	slices.SortFunc(g.samples, func(a, b sample) int { return cmp.Compare(a.rate(), b.rate()) })
-	var sum sample
-	for _, s := range g.samples[1 : len(g.samples)-1] {
-		sum = sum.plus(s)
-	}
+	sum := total(g.samples[1 : len(g.samples)-1])
 	if sum.shortfall(pace) <= 0 {
 		g.forget()
 		return 0
@@ -196,9 +221,9 @@ func (g *gauge) credit(bytes int) {
 	}
 }
 
-// rest takes a time in which the link was sent nothing, and its bucket filled.
-func (g *gauge) rest(idle time.Duration) {
-	g.burst = max(min(g.burst, largestBucket+g.lagging)-int(idle.Seconds()*min(g.rate, slowestRate)), 0)
+// rest takes a time in which the link was sent nothing, and the part of it that the share would have used.
+func (g *gauge) rest(idle time.Duration, part float64) {
+	g.burst = max(min(g.burst, largestBucket+g.lagging)-int(idle.Seconds()*part*min(g.rate, slowestRate)), 0)
 }
 
 // startTest begins a test if one is due. A long one waits until the share has room, unless it is the first.
@@ -222,7 +247,8 @@ func (g *gauge) endTest(now time.Duration) (mistaken int) {
 	switch {
 	case g.tester != g:
 	case g.behind >= g.limit()/behindAcks/2:
-		g.postpone(now)
+		// So few samples cannot lower the rate.
+		g.set(now, max(g.rate, headroom*total(g.samples).rate()), true)
 	case g.rate < keptUp*g.usual:
 		g.set(now, g.usual, true)
 	default:

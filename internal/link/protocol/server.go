@@ -23,15 +23,15 @@ type Site struct {
 	up      belief
 	pacer   pacer
 	servers []*Server
-	// The branch's dials have moved so many bytes that no connection has paid for.
-	dialledUp, dialledDown int
+	// The branch's dials have sent so many bytes that no connection has paid for.
+	dialled int
 }
 
-// Dialled counts wire bytes of handshakes. The site's connections pay for them.
-func (s *Site) Dialled(up, down int) {
-	// Those that were moved during a long outage have left the window.
+// Dialled counts wire bytes that a handshake has sent. It is taken to draw as many, and the site's connections pay for both.
+func (s *Site) Dialled(wire int) {
+	// Those that were sent during a long outage have left the window.
 	const twoHandshakes = 24 << 10
-	s.dialledUp, s.dialledDown = min(s.dialledUp+up, twoHandshakes), min(s.dialledDown+down, twoHandshakes)
+	s.dialled = min(s.dialled+wire, twoHandshakes)
 }
 
 // A Server is a branch's end of its connection to one coordinator.
@@ -163,7 +163,9 @@ func (s *Server) obey(now time.Duration, b beat) {
 		// An idle branch sends nothing that could be timed.
 		s.path.recent, s.path.latestRTT = least{b.rtt, b.rtt, now}, b.rtt
 	}
-	if b.slowed || b.congested && now-site.up.fellAt < 2*troubleLasts {
+	if b.congested {
+		s.excuse(now)
+	} else if b.slowed {
 		site.up.doubt(now)
 	}
 	s.ledger.merge(b.ledger)
@@ -181,12 +183,12 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	}
 	site := s.site
 	s.coordinators = min(len(site.servers), maxCoordinators)
-	if site.dialledUp+site.dialledDown > 0 {
+	if site.dialled > 0 {
 		for _, payer := range site.servers {
-			payer.bucket.borrow(site.dialledUp / s.coordinators)
-			payer.handshakes += site.dialledDown / s.coordinators
+			payer.bucket.borrow(site.dialled / s.coordinators)
+			payer.handshakes += site.dialled / s.coordinators
 		}
-		site.dialledUp, site.dialledDown = 0, 0
+		site.dialled = 0
 	}
 	if s.challenged != nil || s.report(now) != s.reported {
 		return now
@@ -198,7 +200,7 @@ func (s *Server) report(now time.Duration) report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
-	return report{up.rate, up.usual, up.slowed() || s.path.lossy(now, manyLosses), s.coordinators, s.handshakes / step * step}
+	return report{up.rate, up.usual, up.slowed() || s.path.lossy(now), s.coordinators, s.handshakes / step * step}
 }
 
 // statusAt returns when a status is due: regularly while a reply is being made, and

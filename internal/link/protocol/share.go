@@ -4,9 +4,9 @@ import "time"
 
 // The share of each way of a link is a token bucket. It holds burstPart of what the share allows in a
 // window and gains refillPart of the share, so no window can take more than the sum of the two.
-// With half of a link, that is 2.5 s of the link at once and then 0.37 of its rate.
+// With half of a link, that is 2.2 s of the link at once and then 0.37 of its rate. The rest is for handshakes.
 const (
-	burstPart, refillPart = 0.25, 0.74
+	burstPart, refillPart = 0.22, 0.74
 	// Parity goes freely while the bucket is fuller than lowPart. Below that only
 	// urgent messages get any, and it takes at most parityPart of what the bucket gains.
 	lowPart, parityPart = 0.3, 0.15
@@ -14,6 +14,9 @@ const (
 
 // floors has the part of the bucket that each class leaves to those before it.
 var floors = [...]float64{Urgent: 0, Ordinary: 0.1, Background: 0.6}
+
+// pageFloor is that of Ordinary pages, so that a long transfer leaves a burst for messages.
+const pageFloor = 0.45
 
 // A bucket counts wire bytes.
 type bucket struct {
@@ -38,19 +41,24 @@ func (b *bucket) spend(bytes int) { b.level = max(b.level-float64(bytes), -b.siz
 
 // borrow spends bytes that Urgent's reserve must not pay for. The debt is limited to what the share allows in a window.
 func (b *bucket) borrow(bytes int) {
-	paid := min(float64(bytes), max(b.level-b.needs(Ordinary), 0))
+	paid := min(float64(bytes), max(b.level-floors[Ordinary]*b.size, 0))
 	b.level, b.debt = b.level-paid, min(b.debt+float64(bytes)-paid, b.size/burstPart)
 }
 
-// needs returns the level at which a packet of a class may go.
-func (b *bucket) needs(class Class) float64 { return min(floors[class]*b.size+maxWire, b.size) }
-
-// readyAt returns when a packet of a class may go.
-func (b *bucket) readyAt(class Class) time.Duration {
-	if class == Exempt || b.level >= b.needs(class) {
+// readyAt returns when the next packet of a message may go.
+func (b *bucket) readyAt(m *outgoing) time.Duration {
+	class := m.flags.class()
+	if class == Exempt {
 		return b.at
 	}
-	short := b.needs(class) - b.level
+	floor := floors[class]
+	if class == Ordinary && m.paged {
+		floor = pageFloor
+	}
+	short := min(floor*b.size+float64(m.wire()), b.size) - b.level
+	if short <= 0 {
+		return b.at
+	}
 	return b.at + seconds((short+min(short, b.debt))/b.refill) + time.Microsecond
 }
 
