@@ -334,7 +334,8 @@ func (bed *testbed) dial(n int, newHandler func() Handler) {
 	}
 	var opened atomic.Int32
 	open := func() (net.PacketConn, error) {
-		s := bed.open(branchPort+100*int(opened.Add(1)-1)%900, &bed.up)
+		n := int(opened.Add(1) - 1)
+		s := bed.open(branchPort+10_000*min(n, 1)+n, &bed.up)
 		bed.mu.Lock()
 		defer bed.mu.Unlock()
 		bed.branch = s

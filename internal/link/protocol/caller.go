@@ -117,8 +117,13 @@ func (c *Caller) Challenge(now time.Duration, challenge Challenge) Packet {
 	return c.build(now, nil, Untracked, challenge)
 }
 
-// Moved tells the caller that packets now go to another address. Those in flight are lost, which the next acknowledgement will show.
-func (c *Caller) Moved() { c.owesBeat = true }
+// Moved tells the caller that packets now go to another address. Those in flight are lost.
+func (c *Caller) Moved() {
+	c.owesBeat = true
+	for i := range c.path.flight {
+		c.lose(&c.path.flight[i])
+	}
+}
 
 func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 	switch f := f.(type) {

@@ -269,6 +269,8 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 			e.lose(s)
 		} else if s.message != nil {
 			s.message.arrived, e.lastDelivered = true, now
+		} else if s.bulk {
+			e.lastDelivered = now
 		}
 	}
 	e.path.lastArrival = a.arrived

@@ -246,9 +246,11 @@ func (g *gauge) endTest(now time.Duration) (mistaken int) {
 	mistaken = g.conclude(now, g.testPace)
 	switch {
 	case g.tester != g:
-	case g.behind >= g.limit()/behindAcks/2:
+	case g.behind >= g.limit()/behindAcks:
 		// So few samples cannot lower the rate.
-		g.set(now, max(g.rate, headroom*total(g.samples).rate()), true)
+		sum := total(g.samples)
+		sum.took -= sum.idle
+		g.set(now, max(g.rate, headroom*sum.rate()), true)
 	case g.rate < keptUp*g.usual:
 		g.set(now, g.usual, true)
 	default:

@@ -229,7 +229,7 @@ func (s *Server) statusAt() time.Duration {
 func (s *Server) signal(now time.Duration) (frame, func()) {
 	if r := s.challenged; r != nil {
 		s.challenged = nil
-		return *r, nil
+		return *r, func() {} // the probes that follow a loss draw a new challenge
 	}
 	if now < s.statusAt() {
 		s.reported = s.report(now)
