@@ -13,10 +13,9 @@ import (
 // is a cache, and it never changes once made. A nil Catalogue is empty.
 type Catalogue struct {
 	*report.Dictionary
-	// shared counts the items that several branches have listed.
-	shared int
-	// whole is what all the listings say of each key. It serves every question on the whole fleet.
-	whole estimates
+	// whole is what all the listings say of each key, and listed how many they are. It serves every question on the whole fleet.
+	whole  []observed
+	listed int
 	// listings is by the branch's number, nil for a branch that no survey has reached.
 	listings []*report.Listing
 	// newcomers is the version of the Newcomers when the survey began.
@@ -80,15 +79,13 @@ func (c *Catalogue) report(number int, prefix string) *report.Report {
 	return nil
 }
 
-// A search is what the catalogue suggests for one prefix and some branches.
+// A search is what the catalogue suggests for one prefix and some branches. It is empty if too many of them are not listed.
 type search struct {
-	*estimator
 	candidates []candidate
-	// parts has the share of each member's items that is under the prefix, and part that of the catalogue's.
-	parts []float64
-	part  float64
-	// shared is about how many items under the prefix several branches list.
-	shared float64
+	// parts has the share of each member's items that is under the prefix, and sizes how many items that is.
+	parts, sizes []float64
+	// fairSizes hopes that no member has more than the fleet's share there. One popular key on a short list inflates its size.
+	fairSizes []float64
 	// complete means that every branch listed all that it had.
 	complete bool
 }
@@ -98,73 +95,62 @@ const priorItems = 32
 
 // search returns the n best candidates.
 func (c *Catalogue) search(prefix string, members []member, n int) search {
-	first, end := c.Under(prefix)
-	part := float64(end-first) / float64(max(1, len(c.Keys())))
-	s := search{parts: make([]float64, len(members)), part: part, shared: part * float64(c.shared), complete: true}
 	var listings []*report.Listing
 	for _, m := range members {
-		l := c.listing(m.Number)
-		if s.complete = s.complete && l != nil && l.Rest == 0 && l.Len() == l.Histogram.Above(0); l != nil {
+		if l := c.listing(m.Number); l != nil {
 			listings = append(listings, l)
 		}
 	}
 	if len(listings) <= len(members)*9/10 {
-		return s
+		return search{}
+	}
+	first, end := c.Under(prefix)
+	part := float64(end-first) / float64(max(1, len(c.Keys())))
+	s := search{
+		parts: make([]float64, len(members)), sizes: make([]float64, len(members)), fairSizes: make([]float64, len(members)),
+		complete: len(listings) == len(members),
 	}
 	for b, m := range members {
 		if l := c.listing(m.Number); l != nil {
 			items, _ := l.Within(first, end)
+			all := l.Histogram.Above(0)
 			s.parts[b] = (float64(len(items)) + priorItems*part) / float64(l.Len()+priorItems)
+			s.sizes[b], s.fairSizes[b] = s.parts[b]*float64(all), min(part, s.parts[b])*float64(all)
+			s.complete = s.complete && l.Rest == 0 && l.Len() == all
 		}
 	}
-	e := c.whole
-	if e.seen = e.seen[first:end]; len(listings) < e.listings {
-		e = estimate(listings, first, end)
+	seen := c.whole[first:end]
+	if len(listings) < c.listed {
+		seen = observeAll(listings, first, end)
 	}
 	best := shortlist{n: n}
-	for i, o := range e.seen {
+	for i, o := range seen {
 		if o.holders > 0 {
 			best.add(o.candidate(c.ID(first + int32(i))))
 		}
 	}
-	s.estimator, s.candidates = e.estimator, bestCandidates(best.kept, n)
+	s.candidates = bestCandidates(best.kept, n)
 	return s
 }
 
-// estimates are what so many listings say of each key in a range of the catalogue.
-type estimates struct {
-	*estimator
-	listings int
-	seen     []observed
-}
-
-func estimate(listings []*report.Listing, first, end int32) estimates {
+// observeAll returns what some listings say of each key in a range of the catalogue.
+func observeAll(listings []*report.Listing, first, end int32) []observed {
 	lists := make([]list, len(listings))
 	for i, l := range listings {
 		lists[i] = list{l.Total, float64(l.Rest)}
 	}
-	e := estimates{newEstimator(lists), len(listings), make([]observed, end-first)}
+	e, seen := newEstimator(lists), make([]observed, end-first)
 	for _, l := range listings {
 		items, values := l.Within(first, end)
 		for i, at := range items {
-			e.observe(&e.seen[at-first], values[i], l.Total)
+			e.observe(&seen[at-first], values[i], l.Total)
 		}
 	}
-	return e
-}
-
-// An entry is an item with its key.
-type entry struct {
-	key string
-	id  item.ID
+	return seen
 }
 
 // sumUp completes a catalogue whose listings are in.
 func (c *Catalogue) sumUp() {
-	c.whole = estimate(slices.DeleteFunc(slices.Clone(c.listings), func(l *report.Listing) bool { return l == nil }), 0, int32(len(c.Keys())))
-	for _, o := range c.whole.seen {
-		if o.holders > 1 {
-			c.shared++
-		}
-	}
+	listings := slices.DeleteFunc(slices.Clone(c.listings), func(l *report.Listing) bool { return l == nil })
+	c.whole, c.listed = observeAll(listings, 0, int32(len(c.Keys()))), len(listings)
 }

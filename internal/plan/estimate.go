@@ -3,10 +3,7 @@ package plan
 import (
 	"cmp"
 	"math"
-	"math/rand/v2"
 	"slices"
-	"sort"
-	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -31,9 +28,8 @@ type list struct{ weight, rest float64 }
 type estimator struct {
 	// weight is that of all lists, and none counts for more than most.
 	weight, most float64
-	// shown and lists are by sizeClass.
+	// shown is by sizeClass.
 	shown [sizeClasses]float32
-	lists [sizeClasses]int32
 }
 
 const sizeClasses = 1 << 10
@@ -56,17 +52,12 @@ func newEstimator(lists []list) *estimator {
 		l.weight = min(l.weight, e.most)
 		class := sizeClass(l.rest, l.weight)
 		e.shown[class] += float32(l.weight / max(e.weight, 1))
-		e.lists[class]++
 	}
 	for class := 1; class < sizeClasses; class++ {
 		e.shown[class] += e.shown[class-1]
-		e.lists[class] += e.lists[class-1]
 	}
 	return e
 }
-
-// witnesses returns how many lists would show an item with that total if all branches held it alike.
-func (e *estimator) witnesses(total float64) int { return int(e.lists[sizeClass(total, e.weight)]) }
 
 // An observed item gathers the values that are on the lists.
 type observed struct {
@@ -98,6 +89,8 @@ type candidate struct {
 	lent bool
 }
 
+func (c candidate) proven() uint64 { return c.lower }
+
 // candidate leaves out what the largest value stands for, so that an item which
 // one branch holds alone is not taken for one that all do.
 func (o observed) candidate(id item.ID) candidate {
@@ -109,50 +102,27 @@ func (o observed) candidate(id item.ID) candidate {
 	return c
 }
 
-// shardBits splits the ids among goroutines.
-const shardBits = 3
-
-// leadingCandidates returns the n best of the members' leaders that are not among known.
-func (r *rounds) leadingCandidates(known *proof.Names, n int) []candidate {
-	var listers []*member
+// leadingCandidates returns the n best of the present members' leaders.
+func (r *rounds) leadingCandidates(n int) []candidate {
+	var entries [][]proof.Entry
 	var lists []list
-	for b := range r.members {
-		if m := &r.members[b]; !m.Absent && m.leaders() != nil {
-			listers, lists = append(listers, m), append(lists, list{m.fresh().Total, float64(m.leaders().Rest)})
+	for _, b := range r.present() {
+		if m := &r.members[b]; m.leaders() != nil {
+			entries, lists = append(entries, m.leaders().Entries), append(lists, list{m.said.Total, float64(m.leaders().Rest)})
 		}
 	}
-	e := newEstimator(lists)
-	var shards [1 << shardBits][]candidate
-	var wg sync.WaitGroup
-	for shard := range shards {
-		wg.Go(func() {
-			parts, seen := make([][]proof.Entry, len(listers)), []observed(nil)
-			for i, m := range listers {
-				entries := m.leaders().Entries
-				first := sort.Search(len(entries), func(i int) bool { return int(entries[i].ID.Fingerprint(shardBits)) >= shard })
-				end := sort.Search(len(entries), func(i int) bool { return int(entries[i].ID.Fingerprint(shardBits)) > shard })
-				parts[i] = entries[first:end]
-			}
-			best := shortlist{n: n}
-			for g := range groups(parts) {
-				seen = append(seen[:0], make([]observed, len(g.ids))...)
-				for _, l := range g.listed {
-					e.observe(&seen[l.item], l.value, lists[l.list].weight)
-				}
-				for i, id := range g.ids {
-					if c := seen[i].candidate(id); c.high >= best.cut {
-						if _, named := known.Index(id); !named {
-							best.add(c)
-						}
-					}
-				}
-			}
-			best.trim()
-			shards[shard] = best.kept
-		})
+	e, best := newEstimator(lists), shortlist{n: n}
+	var seen []observed
+	for g := range groups(entries) {
+		seen = append(seen[:0], make([]observed, len(g.ids))...)
+		for _, l := range g.listed {
+			e.observe(&seen[l.item], l.value, lists[l.list].weight)
+		}
+		for i, id := range g.ids {
+			best.add(seen[i].candidate(id))
+		}
 	}
-	wg.Wait()
-	return bestCandidates(slices.Concat(shards[:]...), n)
+	return bestCandidates(best.kept, n)
 }
 
 // A shortlist keeps at least the n candidates that might be the largest, of any number that it is given.
@@ -166,7 +136,8 @@ type shortlist struct {
 
 func (s *shortlist) add(c candidate) {
 	if c.high >= s.cut {
-		if s.kept = append(s.kept, c); len(s.kept) > 2*max(s.n, s.left) {
+		s.kept = append(s.kept, c)
+		if len(s.kept) > 2*max(s.n, s.left) {
 			s.trim()
 		}
 	}
@@ -193,35 +164,13 @@ func bestCandidates(all []candidate, n int) []candidate {
 	return s.kept[:min(len(s.kept), n)]
 }
 
-// kth returns the k-th largest of values, and at least 1. It reorders them.
+// kth returns the k-th largest of values, and at least 1. It sorts them.
 func kth[T uint64 | float64](values []T, k int) T {
 	if len(values) < k {
 		return 1
 	}
-	// This is quickselect. The pivot is random so that no input can make it slow, and the result does not depend on it.
-	for {
-		pivot := values[rand.IntN(len(values))]
-		above := partition(values, func(v T) bool { return v > pivot })
-		if k <= above {
-			values = values[:above]
-			continue
-		}
-		reached := above + partition(values[above:], func(v T) bool { return !(v < pivot) })
-		if k <= reached {
-			return max(1, pivot)
-		}
-		values, k = values[reached:], k-reached
-	}
-}
-
-// partition moves the values that are first to the front, and returns how many they are.
-func partition[T any](values []T, first func(T) bool) (n int) {
-	for i, v := range values {
-		if values[i], values[n] = values[n], v; first(v) {
-			n++
-		}
-	}
-	return n
+	slices.Sort(values)
+	return max(1, values[len(values)-k])
 }
 
 // kthOf returns the k-th largest of some figure of the candidates, and at least 1.

@@ -126,6 +126,11 @@ type run struct {
 	rogue   func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell
 	refused error
 
+	// If it has links, a branch is lost when its reply to a later round would come after the deadline. Those are late.
+	links             []Link
+	seconds, deadline float64
+	late              map[int]bool
+
 	pins   map[int]int
 	lost   map[int]bool
 	rounds []*Round
@@ -142,6 +147,11 @@ func newRun(job Job, sites []*site, branches []Branch, seed uint64) *run {
 	return r
 }
 
+// limit gives the job its budget in real time, and half as much again, as the scheduler does.
+func (r *run) limit(budget float64, links []Link) {
+	r.links, r.deadline, r.late = links, 1.5*budget, map[int]bool{}
+}
+
 // step runs one round, delivering pages in any order that the job allows.
 // It returns false when there was none left.
 func (r *run) step(t failer) bool {
@@ -156,6 +166,7 @@ func (r *run) step(t failer) bool {
 		t.Fatalf("a fourth round: %s", r.story())
 	}
 	var waiting []int
+	began := r.seconds
 	pages, given := map[int][]*wire.Tell{}, map[int]int{}
 	for b, read := range round.Reads {
 		if read == nil {
@@ -179,6 +190,17 @@ func (r *run) step(t failer) bool {
 		}
 		if b == 0 && r.rogue != nil {
 			told = r.rogue(read.Ask, told)
+		}
+		if r.links != nil {
+			up := 0
+			for _, page := range told {
+				up += proto.Size(page)
+			}
+			end := began + r.links[b].Seconds(float64(proto.Size(read.Ask)), float64(up))
+			r.seconds = max(r.seconds, min(end, r.deadline))
+			if end > r.deadline && len(r.rounds) > 1 {
+				told, r.late[b] = nil, true
+			}
 		}
 		waiting, pages[b] = append(waiting, b), told
 	}

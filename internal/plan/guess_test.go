@@ -94,7 +94,7 @@ func TestAQueryThatCannotOpenACrowdOpensItsLikeliestMembers(t *testing.T) {
 			s.add(own)
 		}
 		result, run := newDesk(sites, slowLink).ask(t, 0, 10, 4)
-		if run.job.(*Query).ventured == nil || result.Exact() != c.exact {
+		if run.job.(*Query).shortfall == nil || result.Exact() != c.exact {
 			t.Errorf("%s: %s, and exact is %v", name, run.story(), result.Exact())
 		}
 		if c.exact {
@@ -175,22 +175,6 @@ func TestAFirstQuestionOnAWindowTakesOneRound(t *testing.T) {
 	d.wantOneRound(t, 1, 10)
 }
 
-func TestAQueryTakesOnlyAFewOfTheNamesThatWait(t *testing.T) {
-	d := skewedDesk()
-	first, _ := d.ask(t, 0, 10, 20)
-	g := *first.Guess
-	for i := range 10 * manyNames {
-		g.waiting = append(g.waiting, entry{"", item.ID{Hi: uint64(i) << 50}})
-	}
-	d.views[0].guess = &g
-	if _, round := d.wantOneRound(t, 0, 10); mostDown(round) > 2*manyNames*item.IDBytes {
-		t.Errorf("a query sent %.0f bytes", mostDown(round))
-	}
-	if d.refresh(t, 0, 1); len(d.views[0].guess.waiting) > manyNames || d.views[0].reports[0].Names.Len() < 9*manyNames {
-		t.Errorf("after a refresh, %d wait and %d are named", len(d.views[0].guess.waiting), d.views[0].reports[0].Names.Len())
-	}
-}
-
 // The scheduler sets memory aside for what a read expects, and leaves out a branch for which there is none.
 func TestAQueryExpectsNoMoreCeilingsThanThereAreItems(t *testing.T) {
 	d := skewedDesk()
@@ -233,22 +217,6 @@ func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
 	}
 }
 
-// Each branch has its own crowd, so a survivor's key must come from its one holder, however slow.
-func TestOnlyTheWinnersKeysAreFetchedIfThereIsARoundToSpare(t *testing.T) {
-	var sites []*site
-	for b := range 4 {
-		sites = append(sites, tabulate(1, 1000, fmt.Sprint("/", b, "/%0100d"), func(i, _ int) uint64 { return uint64(1e6 + i) })...)
-	}
-	d := newDesk(sites, slowLink)
-	first, _ := d.ask(t, 0, 10, 60)
-	g := *first.Guess
-	g.names, g.keys = proof.NewNames(slices.Clone(g.names.IDs()[:20])), nil
-	d.views[0].guess = &g
-	if _, run := d.ask(t, 0, 10, 60); run.story() != `*plan.Query ["differences" "survivors" "keys"]` {
-		t.Errorf("took %s", run.story())
-	}
-}
-
 func TestNamingManyItemsCopiesTheNamesOnlyAFewTimes(t *testing.T) {
 	g, keys := &Guess{K: 100, names: proof.NoNames}, map[item.ID]string{}
 	for i := range uint64(5000) {
@@ -272,51 +240,16 @@ func TestManyNewNamesTravelShortThoughTheBaseHasWholeIDs(t *testing.T) {
 	}
 }
 
-// opensWithReports reports whether some round of reports had a list too.
-func (r *run) opensWithReports() bool {
-	return slices.ContainsFunc(r.rounds, func(round *Round) bool {
-		return slices.ContainsFunc(round.Reads, func(read *Read) bool { return read != nil && read.Ask.Report != nil && read.Ask.List != nil })
-	})
-}
-
-// Names are whole ids in a second round, and most of them mean nothing to a branch that holds few of the winners.
-func TestALargeQueryOpensCandidatesThatFewBranchesHold(t *testing.T) {
-	const k, branches = 1000, 12
-	for holders, opens := range map[int]bool{1: true, branches: false} {
-		sites := tabulate(branches, 8000, "/k/%d", func(i, b int) uint64 {
-			if (i+b)%branches >= holders {
-				return 0
-			}
-			return uint64(1e6 / (i + 1))
-		})
-		d := newDesk(sites, slowLink)
-		if _, run := d.ask(t, 0, k, 20); run.opensWithReports() != opens {
-			t.Errorf("with %d holders, %s opens its candidates: %v", holders, run.story(), !opens)
-		}
-		// The next question names them, by short names.
-		if _, run := d.ask(t, 0, k, 20); len(run.rounds) > 1 || run.rounds[0].Reads[0].Down > k*item.IDBytes {
-			t.Errorf("with %d holders, the next question is %s, and sends %.0f bytes", holders, run.story(), run.rounds[0].Reads[0].Down)
-		}
-	}
-}
-
-// A slow way down makes most large queries open their candidates, whatever the counts.
-func TestQueriesThatOpenTheirCandidatesAgreeWithBruteForce(t *testing.T) {
-	opened := 0
+func TestLargeQueriesOnASlowWayDownAgreeWithBruteForce(t *testing.T) {
 	for seed := range uint64(3 * len(valueLaws)) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		w := &world{rand: r, keys: pick(r, 0, 40, 300), private: 1500, value: valueLaws[seed/3]}
 		d := newDesk(w.sites(pick(r, 5, 12)), Link{RTT: .3, Up: 2e4, Down: 700, Share: 1})
 		d.rand, d.lossRate = r, pick(r, 0, 0, .05)
 		k := pick(r, 101, 150, 400)
-		if _, run := d.ask(t, 0, k, math.Inf(1)); run.opensWithReports() {
-			opened++
-		}
+		d.ask(t, 0, k, math.Inf(1))
 		d.disturb(t, w, 0, false)
 		d.ask(t, 0, k, math.Inf(1))
-	}
-	if opened < 2*len(valueLaws) {
-		t.Errorf("only %d queries opened their candidates", opened)
 	}
 }
 

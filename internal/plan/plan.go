@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -125,12 +126,17 @@ func ceilingBytes(n float64, bits int) float64 {
 	return n * (max(0, float64(bits)-math.Log2(max(n, 1))) + 5.5) / 8
 }
 
+// ceilingsIn returns about how many of some hundreds of ceilings fit so many bytes.
+func (f Fleet) ceilingsIn(bytes float64) float64 { return bytes / ceilingBytes(1, f.bits()-10) }
+
 // rounds is what every job keeps of its branches.
 type rounds struct {
 	Fleet
 	members []member
-	// count is how many rounds have been planned.
+	// count is how many rounds have begun.
 	count int
+	// step is how many of its steps a job with fixed ones has taken.
+	step int
 	// keys has those that the job has fetched, and "" for those that it has asked for.
 	keys map[item.ID]string
 	// also has the counters that go beside every report and list.
@@ -176,9 +182,19 @@ func (r *rounds) askAll(purpose string, read func(b int, m *member) *Read) *Roun
 	return round
 }
 
+// follow takes a job's fixed steps in turn, and begins the round of the next that has anything to ask.
+func (r *rounds) follow(steps ...func() *Round) *Round {
+	for r.step < len(steps) {
+		r.step++
+		if round := r.begin(steps[r.step-1]()); round != nil {
+			return round
+		}
+	}
+	return nil
+}
+
 // begin completes a round's requests. It returns nil if there are none.
 func (r *rounds) begin(round *Round) (begun *Round) {
-	r.count++
 	if round == nil {
 		return nil
 	}
@@ -189,7 +205,22 @@ func (r *rounds) begin(round *Round) (begun *Round) {
 			begun = round
 		}
 	}
+	if begun != nil {
+		r.count++
+	}
 	return begun
+}
+
+// addAlso has a read bring the job's other counters, if it has a report or a list.
+func (r *rounds) addAlso(read *Read) {
+	if r.also == 0 || read.Ask.Report == nil && read.Ask.List == nil {
+		return
+	}
+	read.Ask.Also = uint32(r.also)
+	if read.Ask.List != nil {
+		read.Up *= 1 + float64(r.also.Len()*valueBytes)/report.EntryBytes
+	}
+	read.Up += float64(read.NewAlsoValues() * valueBytes)
 }
 
 var errWithheld = errors.New("it withheld the key of an item that it holds")
@@ -246,6 +277,21 @@ func (r *rounds) present() (branches []int) {
 	return branches
 }
 
+// byRate returns the present branches, the fastest first.
+func (r *rounds) byRate() []int {
+	return sortedBy(r.present(), func(b int) float64 { return -r.members[b].Link.Up })
+}
+
+// sortedBy puts branches in rising order of some figure, and then of their places.
+func sortedBy(branches []int, figure func(b int) float64) []int {
+	figures := make([]float64, slices.Max(append(branches, 0))+1)
+	for _, b := range branches {
+		figures[b] = figure(b)
+	}
+	slices.SortFunc(branches, func(a, b int) int { return cmp.Or(cmp.Compare(figures[a], figures[b]), a-b) })
+	return branches
+}
+
 // A cost estimates the seconds that a round would take one branch.
 type cost func(l Link, b int) float64
 
@@ -256,16 +302,6 @@ func (r *rounds) slowest(c cost) (most float64) {
 	for b := range r.members {
 		if m := &r.members[b]; !m.Absent {
 			most = max(most, c(m.Link, b))
-		}
-	}
-	return most
-}
-
-// seconds estimates a round.
-func (r *rounds) seconds(round *Round) (most float64) {
-	for b, read := range round.Reads {
-		if read != nil {
-			most = max(most, r.members[b].Link.Seconds(read.Down, read.Up))
 		}
 	}
 	return most

@@ -172,7 +172,7 @@ func TestAGuessFromAnEmptyFleetDoesNotLast(t *testing.T) {
 	}
 }
 
-// The view keeps the reports, not the leaders, so those must name the new items.
+// A report without names would give no lower bound.
 func TestAViewThatWasEmptyBoundsAMissingBranchFromBelow(t *testing.T) {
 	d := newDesk([]*site{newSite("a", map[string]uint64{}), newSite("b", map[string]uint64{})}, plainLink)
 	d.ask(t, 0, 1, 20)
@@ -180,10 +180,9 @@ func TestAViewThatWasEmptyBoundsAMissingBranchFromBelow(t *testing.T) {
 	for _, s := range d.sites {
 		s.add(map[string]uint64{"/first": 100, "/second": 10})
 	}
-	_, run := d.ask(t, 0, 1, 20)
-	last := run.rounds[len(run.rounds)-1]
-	if last.Purpose != "reports" || last.Reads[0].Ask.Report == nil || last.Reads[1].Ask.Report == nil {
-		t.Errorf("took %s", run.story())
+	d.ask(t, 0, 1, 20)
+	if result, run := d.ask(t, 0, 1, 20, 1); len(result.Rows()) != 1 || result.Rows()[0].Lower != 200 {
+		t.Errorf("%s gives %v", run.story(), result.Rows())
 	}
 }
 

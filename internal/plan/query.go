@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +15,7 @@ import (
 // MaxK is the most items that a question may ask for.
 const MaxK = 10_000
 
-// Options shape a query. None of them can change its ranking.
+// Options say what a query is about, and what it may start from.
 type Options struct {
 	// Selection is the question's, and Start when it began. Every read of the job is sent after that.
 	Selection item.Selection
@@ -25,8 +24,8 @@ type Options struct {
 	Also item.CounterSet
 	// View tells the branches which of their reports replace one another. With 0 they keep none.
 	View uint32
-	// Guess is what earlier queries on the view have left. Without one for at
-	// least this k, the query makes its own from the Catalogue. Any of these may be nil.
+	// Guess is what earlier queries on the view have left, perhaps on an earlier window. Without
+	// one for at least this k, the query makes its own from the Catalogue. Any of these may be nil.
 	Guess     *Guess
 	Catalogue *Catalogue
 	Newcomers *Newcomers
@@ -34,7 +33,7 @@ type Options struct {
 	Lender Lender
 	// Depth is the k for which the view is to be kept ready, if that is more than the question's.
 	Depth int
-	// Budget is how many seconds the proof may be expected to take.
+	// Budget is how many seconds the proof may take.
 	Budget float64
 	// Alpha, if not 0, replaces the planner's choice.
 	Alpha float64
@@ -44,11 +43,11 @@ type Options struct {
 
 // A Query finds the top k in at most three rounds:
 //
-//  1. Pin, and try a guess: each branch reports on the items that are expected
-//     to matter. Without a good guess it sends its leaders instead.
-//  2. If any report is lacking or too coarse: name the best candidates, split
-//     less than τ into thresholds, and fetch reports.
-//  3. Open the fingerprints that survive: fetch the exact values under them, and the keys.
+//  1. Pin, and try a guess (first.go): each branch reports on the items that are
+//     expected to matter. Without a guess it sends its leaders instead.
+//  2. If any report is lacking or too coarse (reports.go): name the best candidates,
+//     split less than τ into thresholds, and fetch reports.
+//  3. Open the fingerprints that survive (closing.go): fetch the exact values under them, and the keys.
 //
 // A step with nothing to ask is skipped. docs/proof.md shows why step 3 always ends the query.
 type Query struct {
@@ -56,28 +55,14 @@ type Query struct {
 	Options
 	question *proof.Question
 	k, depth int
-	// from is the guess that it started from, or nil.
-	from *Guess
-	// expected is the τ of the first round's guess, or 0. Misled means that one branch's earlier claims had made it far too high.
-	expected uint64
-	misled   bool
 	// names are the items that the newest reports were asked for.
 	names *proof.Names
-	// sizes has about how many items each branch has, by the catalogue. It may be nil.
-	sizes []float64
-	// narrow means that every branch can probably list them all at once.
-	narrow bool
-	// unscaled means that the guess is from the counts of all time, so its thresholds are far too high for the window.
-	// Each branch is asked instead for as many ceilings as they would give, whatever threshold that takes.
-	unscaled bool
+	// expected is the τ of the first round's guess, or 0.
+	expected uint64
 	// spent estimates the seconds that the rounds so far have taken.
 	spent float64
-	// shortfall is set when a step was cut down to fit the budget.
+	// shortfall is set once a step has looked too long for the budget.
 	shortfall *shortfall
-	// ventured is set when the last round has opened only the likeliest survivors, since all would not fit.
-	ventured *shortfall
-	// overBudget lists the branches whose share of the proof was too large to ask for.
-	overBudget []int
 
 	assessment
 	list *proof.List
@@ -97,40 +82,49 @@ func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
 
 // Next implements Job.
 func (q *Query) Next() *Round {
-	var round *Round
-	switch {
-	case q.count == 0:
-		round = q.askFirst()
-	case q.assess() == 0:
-	case q.count == 1 && !q.nameTheListed() && q.needsReports():
-		round = q.askForReports()
-	case q.count < 3:
-		round = q.askToClose()
-	}
+	round := q.begin(q.nextRound())
 	if round == nil {
 		q.conclude()
 		return nil
 	}
-	if q.begin(round) == nil {
-		return q.Next()
-	}
-	q.spent += q.seconds(round)
+	q.spend(round)
 	return round
+}
+
+func (q *Query) nextRound() *Round {
+	if q.count == 0 && len(q.present()) > 0 {
+		return q.askFirst()
+	}
+	q.listing = false
+	q.assess(q.bestReports())
+	if len(q.present()) == 0 || q.count == 3 {
+		return nil
+	}
+	if q.count == 1 && q.knowsEveryItem() {
+		q.nameTheListed()
+	} else if q.count == 1 && q.needsReports() {
+		return q.askForReports()
+	}
+	return q.askToClose()
 }
 
 var errGarbled = errors.New("its report does not match its digest")
 
 // Accept implements Job.
 func (q *Query) Accept(b int, reply *report.Reply) error {
-	if q.count > 1 && q.members[b].said.Report == nil && !reply.Reported || q.count > 1 && reply.Garbled {
+	// Only a first round can be garbled through no fault of the branch, since later ones name whole ids.
+	if q.count > 1 && (reply.Garbled || q.members[b].fresh() == nil && !reply.Reported) {
 		return errGarbled
 	}
-	for i := 0; reply.Leaders != nil && i < len(reply.Leaders.Entries); i++ {
-		if e := reply.Leaders.Entries[i]; e.Key != "" {
-			q.keys[e.ID] = e.Key
+	if reply.Leaders != nil {
+		for _, e := range reply.Leaders.Entries {
+			if e.Key != "" {
+				q.keys[e.ID] = e.Key
+			}
 		}
 	}
-	if err := q.rounds.Accept(b, reply); err != nil || !q.listing {
+	err := q.rounds.Accept(b, reply)
+	if err != nil || !q.listing {
 		return err
 	}
 	return q.list.Page(b, reply.Page())
@@ -138,7 +132,8 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 
 // Lose implements Job.
 func (q *Query) Lose(b int) {
-	if q.rounds.Lose(b); q.listing {
+	q.rounds.Lose(b)
+	if q.listing {
 		q.list.Abandon(b)
 	}
 }
@@ -146,17 +141,20 @@ func (q *Query) Lose(b int) {
 // Paused implements Job.
 func (q *Query) Paused(b int) bool { return q.listing && q.list.Paused(b) }
 
-// bound returns the report that speaks for branch b: one on its pinned snapshot,
-// or else the best that there is on an earlier one, or nil.
-func (q *Query) bound(b int) *report.Report {
-	m := &q.members[b]
-	if m.fresh() != nil {
-		return m.fresh()
+// bestReports returns the report that speaks for each branch, or nil. An earlier one stands in only for a branch that is absent.
+func (q *Query) bestReports() []*report.Report {
+	reports := make([]*report.Report, len(q.members))
+	for b := range q.members {
+		m := &q.members[b]
+		reports[b] = m.fresh()
+		if reports[b] == nil && m.Absent {
+			if m.standIn == nil {
+				m.standIn = q.standIn(b)
+			}
+			reports[b] = m.standIn
+		}
 	}
-	if m.standIn == nil {
-		m.standIn = q.standIn(b)
-	}
-	return m.standIn
+	return reports
 }
 
 // key returns the key of an item that the question is about, or "".
@@ -169,150 +167,6 @@ func (q *Query) key(id item.ID) string {
 		return ""
 	}
 	return key
-}
-
-// nearShare sets which fingerprints are near the cut: those whose excess is at
-// least this share of the slack, which is τ less the sum of the thresholds.
-// At the whole slack a fingerprint survives.
-const nearShare = 0.75
-
-// An assessment is what the replies so far add up to.
-type assessment struct {
-	reports   []*report.Report
-	sum       *proof.Sum
-	subtotals []*proof.Subtotal
-	// tau is the k-th largest lower bound, and deepTau the depth-th. Both are at least 1.
-	tau, deepTau uint64
-	// totals has the lower bounds of the names and the subtotals, in no order.
-	totals []uint64
-	// floor is the sum of the present branches' thresholds.
-	floor uint64
-	// lacking are the present branches that have not given the value of every name.
-	lacking []int
-	absent  []int
-	// peaks has the present branches' excess under the fingerprints near the cut, the
-	// highest first, and below bounds it under all others. It is nil until it is needed.
-	peaks []proof.Peak
-	below uint64
-	// survivors is how many fingerprints stood between the reports and the proof.
-	survivors int
-	// peaksHeld is about the part of those under which a branch may have an item.
-	peaksHeld float64
-}
-
-// assess brings the assessment up to date, and returns how many branches are present.
-func (q *Query) assess() (present int) {
-	a := assessment{reports: make([]*report.Report, len(q.members)), sum: q.sum}
-	for b := range q.members {
-		m := &q.members[b]
-		if a.reports[b] = q.bound(b); m.Absent {
-			a.absent = append(a.absent, b)
-			continue
-		}
-		if present++; m.fresh() != nil {
-			a.floor += m.fresh().Threshold
-		}
-		if r := m.fresh(); r == nil || !r.Complete() && !(m.said.Reported && gives(r, q.names)) {
-			a.lacking = append(a.lacking, b)
-		}
-	}
-	if a.sum == nil || a.sum.Names() != q.names || !slices.Equal(a.reports, q.reports) {
-		a.sum = proof.Add(q.question, q.names, boundsOf(a.reports))
-	}
-	totals := make([]uint64, q.names.Len())
-	for i := range totals {
-		totals[i], _ = a.sum.Named(i)
-	}
-	if q.listing = false; q.list != nil {
-		a.subtotals = slices.DeleteFunc(q.list.Subtotals(), func(t *proof.Subtotal) bool { return t.Entry().Value == 0 })
-	}
-	for _, t := range a.subtotals {
-		if i, named := q.names.Index(t.Entry().ID); named {
-			totals[i] = max(totals[i], t.Entry().Value)
-		} else {
-			totals = append(totals, t.Entry().Value)
-		}
-	}
-	a.totals, a.tau, a.deepTau = totals, kth(totals, q.k), kth(totals, q.depth)
-	if q.assessment = a; len(a.lacking) == 0 && !q.listedAll && q.slack(q.tau) > 0 {
-		survivors, _ := q.peaksAbove(q.slack(q.tau))
-		q.survivors, q.peaksHeld = len(survivors), q.sampleHolders(survivors)
-	}
-	return present
-}
-
-// gives reports whether a report has the exact value of each name.
-func gives(r *report.Report, names *proof.Names) bool {
-	loose := func(id item.ID) bool { lower, upper := r.Of(id); return lower < upper }
-	return r.Names == names || r.Threshold == 0 && !slices.ContainsFunc(names.IDs(), loose)
-}
-
-// likelyTau estimates what τ will be once the highest peaks have been opened.
-// It takes each for one item, which is nearly always so, but proves nothing.
-func (q *Query) likelyTau() uint64 {
-	totals, present := slices.Clone(q.totals), q.present()
-	peaks, _ := q.peaksAbove(q.slack(q.tau))
-	for _, peak := range peaks[:min(len(peaks), 2*q.k)] {
-		// The ceilings add up to the excess and the thresholds of their branches, which a sample shows.
-		var under, sampled float64
-		for i := 0; i < len(present); i += 1 + len(present)/64 {
-			cover := q.sum.Cover(present[i])
-			if sampled += float64(cover.Threshold); cover.Excess(peak.Fingerprint) > 0 {
-				under += float64(cover.Threshold)
-			}
-		}
-		totals = append(totals, uint64((float64(peak.Excess)+float64(q.floor)*under/max(sampled, 1))/overshoot))
-	}
-	return kth(totals, q.k)
-}
-
-// slack returns the excess at which a fingerprint's upper bound reaches tau.
-// It is 0 if the thresholds alone reach it.
-func (q *Query) slack(tau uint64) uint64 { return tau - min(tau, q.floor) }
-
-// near returns the excess from which a fingerprint is worth knowing about.
-func (q *Query) near() uint64 {
-	return share(max(1, cmp.Or(q.slack(q.deepTau), q.slack(q.tau), q.floor/4)), nearShare)
-}
-
-// peaksAbove returns the unopened peaks whose excess over the present branches
-// is at least cut, the highest first, and whether those are all. No round can learn
-// more from an absent branch, so its ceilings widen bounds but make nothing survive.
-func (q *Query) peaksAbove(cut uint64) (found []proof.Peak, all bool) {
-	for _, peak := range q.allPeaks() {
-		if peak.Excess < max(1, cut) {
-			break
-		} else if q.list == nil || !q.list.Opened(peak.Fingerprint) {
-			found = append(found, peak)
-		}
-	}
-	return found, q.below < cut
-}
-
-// allPeaks returns the peaks near the cut, opened or not.
-func (q *Query) allPeaks() []proof.Peak {
-	if q.peaks != nil {
-		return q.peaks
-	}
-	peaks, below := q.sum.Peaks(q.near())
-	slices.SortFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
-	for _, b := range q.absent {
-		cover, rest := q.sum.Cover(b), peaks
-		for _, c := range cover.Ceilings {
-			if len(rest) == 0 {
-				break
-			} else if rest[0].Fingerprint > c.Fingerprint() {
-				continue
-			}
-			i, found := slices.BinarySearchFunc(rest, c.Fingerprint(), func(p proof.Peak, fp item.Fingerprint) int { return cmp.Compare(p.Fingerprint, fp) })
-			if rest = rest[i:]; found {
-				rest[0].Excess -= c.Level().Ceiling() - cover.Threshold
-			}
-		}
-	}
-	slices.SortStableFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(b.Excess, a.Excess) })
-	q.peaks, q.below = append([]proof.Peak{}, peaks...), below
-	return q.peaks
 }
 
 // A Standing is how far a proof has come.
@@ -332,8 +186,8 @@ type Result struct {
 	proof.Verdict
 	// Totals has about the sum of each branch's selected values, or 0.
 	Totals []float32
-	// OverBudget lists the branches whose share of the proof was too large to ask
-	// for, and Needed is a budget in seconds that would have been enough.
+	// OverBudget lists the branches whose part of the proof did not fit the budget. Some may have been
+	// asked for it even so, and lost. Needed is a budget in seconds that would have been enough.
 	OverBudget []int
 	Needed     float64
 	// Guess is for the view's next query. It is nil if no cheap proof was found.
@@ -346,19 +200,15 @@ type Result struct {
 func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
-	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: slices.Concat(q.absent, q.overBudget)}
-	verdict := q.sum.Judge(q.k, evidence)
-	if q.ventured != nil && !verdict.Exact() && len(q.absent) == 0 {
-		q.giveUp(q.ventured)
-		evidence.GivenUp = q.overBudget
-		verdict = q.sum.Judge(q.k, evidence)
-	}
-	q.result = Result{Verdict: verdict, Totals: q.totalsOf(q.reports), OverBudget: q.overBudget}
-	if len(evidence.GivenUp) > 0 {
+	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent}
+	q.result = Result{Verdict: q.sum.Judge(q.k, evidence), Totals: q.totalsOf(q.reports)}
+	if !q.result.Exact() {
+		q.result.OverBudget, q.result.Needed = q.overBudget()
+		evidence.GivenUp = slices.Concat(q.absent, q.result.OverBudget)
+		if len(q.result.OverBudget) > 0 {
+			q.result.Verdict = q.sum.Judge(q.k, evidence)
+		}
 		q.judgeAgain(evidence)
-	}
-	if len(q.overBudget) > 0 {
-		q.result.Needed = min(q.shortfall.seconds, math.MaxFloat32)
 	}
 	if q.GuessLater && q.count == 1 {
 		q.result.NextGuess = q.leaveGuess
@@ -367,21 +217,14 @@ func (q *Query) conclude() {
 	}
 }
 
-// leaveGuess returns the Result's Guess. A query that is over budget has still
-// found a better τ and names, and the next goes on from there.
+// leaveGuess returns the Result's Guess. A query that is over budget has still found a better τ
+// and names, and the next goes on from there, unless their thresholds would fill the links again.
 func (q *Query) leaveGuess() *Guess {
-	if q.listedAll || len(q.absent) == len(q.members) {
+	if q.listedAll || q.count < 2 && len(q.absent) == len(q.members) {
 		return nil
 	}
 	g, seconds := q.nextGuess()
-	if q.misled {
-		g.highestTau = q.expected
-	}
-	if len(q.overBudget) == 0 {
-		g.highestTau = 0
-	} else if seconds <= q.guessSeconds() || g.collapsed() {
-		g.failure = &failure{q.result.Needed, q.from}
-	} else {
+	if len(q.result.OverBudget) > 0 && seconds > q.guessSeconds() {
 		return nil
 	}
 	return g

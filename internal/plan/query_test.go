@@ -36,6 +36,7 @@ type desk struct {
 	Fleet
 	sites     []*site
 	link      func() Link
+	real      Link
 	views     []*view
 	catalogue *Catalogue
 	watcher   Watcher
@@ -123,6 +124,7 @@ func (d *desk) ask(t failer, v, k int, budget float64, absent ...int) (Result, *
 func (d *desk) askWith(t failer, v, k int, branches []Branch, options Options) (Result, *run) {
 	t.Helper()
 	r := d.run(NewQuery(d.Fleet, k, branches, options), v, branches)
+	r.limit(options.Budget, d.realLinks(branches))
 	result := r.finish(t, k)
 	d.views[v].learn(r, result)
 	return result, r
@@ -130,6 +132,14 @@ func (d *desk) askWith(t failer, v, k int, branches []Branch, options Options) (
 
 func (d *desk) tput(v, k int, branches []Branch, alpha float64) *TPUT {
 	return NewTPUT(d.Fleet, k, branches, Options{Selection: d.selection(v), Start: d.now, Alpha: alpha})
+}
+
+// realLinks returns the links as they are. Unless the desk has a real one, they are as the plan is told.
+func (d *desk) realLinks(branches []Branch) (links []Link) {
+	for _, b := range branches {
+		links = append(links, cmp.Or(d.real, b.Link))
+	}
+	return links
 }
 
 // survey reaches about the given share of the branches.
@@ -217,7 +227,7 @@ func (d *desk) reload(t failer) {
 // mislead falsifies all of the catalogue that is a hint and no bound.
 func (d *desk) mislead() {
 	c := *d.catalogue
-	c.listings, c.shared = slices.Clone(c.listings), d.rand.IntN(2)*1000
+	c.listings = slices.Clone(c.listings)
 	for b, old := range c.listings {
 		if old != nil {
 			l := *old

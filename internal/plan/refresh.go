@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -20,111 +18,94 @@ const refreshSeconds, behindSeconds = 0.5, 5
 type Refresh struct {
 	q     *Query
 	stale []bool
-	// near has the excess under each fingerprint whose keys have been asked for. For a name's it is the most that there can be.
-	near  map[item.Fingerprint]uint64
+	// asked has the fingerprints whose keys have been asked for, and found those that have come.
+	asked map[item.Fingerprint]bool
 	found map[item.ID]string
 	guess *Guess
 }
 
 // NewRefresh returns a job that asks the stale branches for reports. The options must have a Guess.
 func NewRefresh(fleet Fleet, branches []Branch, stale []bool, options Options) *Refresh {
-	q := NewQuery(fleet, options.Guess.K, branches, options)
-	q.from, q.expected = options.Guess, options.Guess.Tau
-	return &Refresh{q: q, stale: stale, near: map[item.Fingerprint]uint64{}, found: map[item.ID]string{}}
+	return &Refresh{q: NewQuery(fleet, options.Guess.K, branches, options), stale: stale, asked: map[item.Fingerprint]bool{}, found: map[item.ID]string{}}
 }
 
 // Next implements Job.
 func (r *Refresh) Next() *Round {
 	q := r.q
-	switch q.count {
-	case 0:
-		if q.Guess = q.withNewcomers(); !slices.Contains(r.stale, false) {
-			q.Guess = q.Guess.withWaiting(math.MaxInt)
-		}
-		q.names = q.Guess.names
-		spare := make([]float64, len(q.members))
-		for b, m := range q.members {
-			spare[b] = m.Link.Up * refreshSeconds
-		}
-		reports := q.newReportReads(spare, behindSeconds)
-		round := q.askAll("differences", func(b int, m *member) *Read {
-			if !r.stale[b] {
-				return nil
-			}
-			read := reports.read(b, m)
-			if read.Ask.Report != nil {
-				if read.Ask.Report.FallbackLeaders = 1; reports.isBehind(m) {
-					read.Ask.Leaders, read.Up = 1, read.Up+histogramBytes
-				}
-			}
-			return read
-		})
-		if q.begin(round) != nil {
-			return round
-		}
-		fallthrough
-	case 1:
-		if round := q.begin(r.identify()); round != nil {
-			return round
-		}
+	round := q.follow(r.askForDifferences, r.askForKeys)
+	if round == nil {
+		r.guess = r.guess.naming(r.found)
+		r.guess.Renamed = r.guess.names.Len() > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
 	}
-	r.learn()
-	return nil
+	return round
 }
 
-// learn adds the items that have been found to the guess.
-func (r *Refresh) learn() {
+func (r *Refresh) askForDifferences() *Round {
 	q := r.q
-	excess := func(id item.ID) uint64 { return r.near[id.Fingerprint(q.bits())] }
-	waiting := slices.Clip(r.guess.waiting)
-	for _, id := range slices.SortedFunc(maps.Keys(r.found), func(a, b item.ID) int { return cmp.Or(cmp.Compare(excess(b), excess(a)), a.Compare(b)) }) {
-		if excess(id) < share(q.slack(q.deepTau), pressingShare) {
-			waiting = append(waiting, entry{r.found[id], id})
-			delete(r.found, id)
-		}
+	q.startFrom(q.Guess)
+	spare := make([]float64, len(q.members))
+	for b, m := range q.members {
+		spare[b] = m.Link.Up * refreshSeconds
 	}
-	g := r.guess.naming(r.found)
-	g.waiting = waiting
-	g.Renamed = g.names.Len()+len(waiting) > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
-	r.guess = g
+	reads := q.newReportReads(spare, behindSeconds)
+	return q.askAll("differences", func(b int, _ *member) *Read {
+		switch {
+		case !r.stale[b]:
+			return nil
+		case reads.isBehind(b):
+			return withLeaders(reads.read(b), 1, 1) // for the histogram
+		}
+		return withLeaders(reads.read(b), 0, 1)
+	})
 }
 
-// identify revises the guess by the reports in hand, old and new, and orders the keys that it should have.
-func (r *Refresh) identify() *Round {
+// askForKeys revises the guess by the reports in hand, and orders the keys that it should have.
+func (r *Refresh) askForKeys() *Round {
 	q := r.q
+	// Nothing is proven here, so an old report may stand in for a new one.
+	reports, heard := make([]*report.Report, len(q.members)), 0
 	for b := range q.members {
-		// Nothing is proven here, so an old report may stand in for a new one.
-		if m := &q.members[b]; m.said == nil && !m.Absent && m.Last != nil {
-			m.said = &report.Reply{Report: m.Last, Reported: true}
-			defer func() { m.said = nil }()
-		} else if m.fresh() == nil || !m.said.Reported && !m.fresh().Complete() {
-			m.Absent, m.said = true, nil
+		m := &q.members[b]
+		if m.said != nil && m.said.Reported {
+			reports[b] = m.fresh()
+		} else if q.admits(b, m.Last) {
+			reports[b] = m.Last
+		}
+		m.Absent = m.Absent || reports[b] == nil
+		if reports[b] != nil {
+			heard++
 		}
 	}
-	q.assess()
+	r.guess = new(*q.Guess)
+	r.guess.Unsettled = false
+	// When a window has just moved, no old report is on it.
+	if 2*heard < len(q.members) {
+		return nil
+	}
+	q.assess(reports)
+	// Reports from before an item was named hide its total, and show it as a peak.
 	named := map[item.Fingerprint]bool{}
 	if len(q.lacking) > 0 {
-		// Reports from before an item was named hide its total, and show it as a peak.
 		q.deepTau = max(q.deepTau, q.Guess.Tau)
-		q.tau, q.peaks = q.deepTau, nil
+		q.tau = q.deepTau
 		for _, id := range q.names.IDs() {
 			named[id.Fingerprint(q.bits())] = true
 		}
 	}
 	r.guess, _ = q.nextGuess()
 	r.guess.Unsettled = false
-	near, _ := q.peaksAbove(q.near())
-	near = slices.DeleteFunc(near, func(p proof.Peak) bool { return named[p.Fingerprint] })
 	keys := q.newKeyOrders()
-	for _, peak := range r.guess.unknown(near, q.bits()) {
-		r.orderLargest(keys, peak)
+	for _, peak := range q.unnamedNear(r.guess) {
+		if !named[peak.Fingerprint] {
+			r.orderLargest(keys, peak)
+		}
 	}
 	keyless := q.keylessNames(share(q.deepTau, keyShare))
 	keys.fromHolders(keyless, math.MaxInt)
 	for _, id := range keyless {
-		r.near[id.Fingerprint(q.bits())] = math.MaxUint64
+		r.asked[id.Fingerprint(q.bits())] = true
 	}
-	round := &Round{Purpose: "keys", Reads: make([]*Read, len(q.members)), Paged: keys.most() > unpagedKeys}
+	round := &Round{Purpose: "keys", Reads: make([]*Read, len(q.members))}
 	keys.attach(round)
 	return round
 }
@@ -137,14 +118,14 @@ func (r *Refresh) orderLargest(keys *keyOrders, peak proof.Peak) {
 	}
 	fair := min(slices.Max(excess), 2*peak.Excess/uint64(len(excess))+slices.Max(excess)/4+1)
 	b := keys.fastest()[slices.IndexFunc(excess, func(e uint64) bool { return e >= fair })]
-	keys.add(b, peak.Fingerprint, r.q.sum.Cover(b).Threshold)
-	r.near[peak.Fingerprint] = peak.Excess
+	keys.orders[b].add(peak.Fingerprint, r.q.sum.Cover(b).Threshold)
+	r.asked[peak.Fingerprint] = true
 }
 
 // Accept implements Job.
 func (r *Refresh) Accept(b int, reply *report.Reply) error {
 	for id, key := range reply.Keys {
-		if r.near[id.Fingerprint(r.q.bits())] > 0 && len(r.found) < 4*len(r.near) {
+		if r.asked[id.Fingerprint(r.q.bits())] && len(r.found) < 4*len(r.asked) {
 			r.found[id] = key
 		}
 	}

@@ -20,89 +20,50 @@ const (
 	// trialSeconds is how long ceilings may take on data that looks flat. They cost
 	// a tenth of a full list, and often prove a small k after all.
 	trialSeconds = 20
+	// New reports are better than opening what survives thresholds that sum to over coarseAlpha of τ.
+	coarseAlpha = 0.8
 )
+
+// knowsEveryItem reports whether the first round has brought every item of every present branch, and some are not yet named.
+func (q *Query) knowsEveryItem() bool {
+	listed := false
+	for _, b := range q.present() {
+		m := &q.members[b]
+		if !m.listedAll() && (m.fresh() == nil || !m.fresh().Complete()) {
+			return false
+		}
+		listed = listed || m.listedAll()
+	}
+	return listed
+}
+
+// listedAll reports whether the member's leaders are all its items.
+func (m *member) listedAll() bool { return m.leaders() != nil && m.leaders().Rest == 0 }
+
+// nameTheListed does step 2 without a round. A branch that has listed all its items has given the value of any name.
+func (q *Query) nameTheListed() {
+	for _, b := range q.present() {
+		if m := &q.members[b]; m.listedAll() && (m.fresh() == nil || !m.fresh().Complete()) {
+			m.said = m.said.LeadersAlone()
+		}
+	}
+	candidates := q.candidates()
+	cut := share(kthOf(candidates, q.depth, candidate.proven), idleShare)
+	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.lower < cut })
+	q.names = proof.NewNames(idsOf(candidates[:min(len(candidates), maxNames(q.depth))]))
+	q.Guess = q.newGuess(q.names, q.Newcomers.latest())
+	for _, m := range q.members {
+		q.Guess.setThreshold(m.Number, threshold{set: true})
+	}
+	q.assess(q.bestReports())
+}
 
 // needsReports decides, after the first round, between step 2 and step 3.
 func (q *Query) needsReports() bool {
 	if q.Guess == nil || len(q.lacking) > 0 || q.slack(q.tau) == 0 {
 		return true
 	}
-	if q.survivors == 0 {
-		return false
-	}
-	// If the leaders are all that there is, only keys are lacking, and near links can send those.
-	if !slices.ContainsFunc(q.present(), func(b int) bool { return !q.members[b].listedAll() }) {
-		return true
-	}
-	// Reports without names, on a guess from an empty fleet, would leave no lower bound for a branch that then goes away.
-	if q.names.Len() == 0 && q.mostHaveLeaders() {
-		return true
-	}
-	// If it is names that were wrong, opening the survivors mends that for less than new reports, which
-	// carry all the names again. Only thresholds that are far too high are better lowered.
-	tau := q.likelyTau()
-	if float64(q.floor) <= slices.Max(alphas)*float64(tau) {
-		return false
-	}
-	survivors, all := q.peaksAbove(q.slack(tau))
-	reports := q.slowest(func(l Link, _ int) float64 {
-		return l.RTT/2 + l.Seconds(float64(q.names.Len()*item.IDBytes), float64(q.names.Len()*valueBytes))
-	})
-	return !all || q.slowest(q.openingCost(len(survivors), nil)) > reports
-}
-
-// nameTheListed saves a round where all thresholds are 0, and what survives is new items that their
-// holders have listed. No other branch has those, so they can be named at once. It reports whether they were.
-func (q *Query) nameTheListed() bool {
-	// With no names yet, new reports are better: see needsReports.
-	if q.names.Len() == 0 || q.floor > 0 || len(q.lacking) > 0 || q.survivors == 0 || q.survivors > spareNames(q.depth) {
-		return false
-	}
-	peaks, _ := q.peaksAbove(q.slack(q.tau))
-	listed, keys := map[item.Fingerprint]bool{}, map[item.ID]string{}
-	for _, peak := range peaks {
-		listed[peak.Fingerprint] = false
-	}
-	for _, b := range q.present() {
-		if m := &q.members[b]; m.listedAll() {
-			m.keepLeaders()
-			for _, e := range m.leaders().Entries {
-				if _, survives := listed[e.ID.Fingerprint(q.bits())]; survives {
-					listed[e.ID.Fingerprint(q.bits())], keys[e.ID] = true, q.key(e.ID)
-				}
-			}
-		}
-	}
-	guess, names := q.Guess, q.names
-	if !slices.ContainsFunc(peaks, func(p proof.Peak) bool { return !listed[p.Fingerprint] }) {
-		q.Guess = guess.naming(keys)
-		q.names = q.Guess.names
-		if q.assess(); len(q.lacking) == 0 && q.survivors == 0 {
-			return true
-		}
-	}
-	q.Guess, q.names = guess, names
-	q.assess()
-	return false
-}
-
-// keepLeaders makes the member's leaders its report.
-func (m *member) keepLeaders() {
-	m.said = m.said.LeadersAlone()
-}
-
-// listedAll reports whether the member's leaders are all its items.
-func (m *member) listedAll() bool { return m.leaders() != nil && m.leaders().Rest == 0 }
-
-// mostHaveLeaders reports whether over a tenth of the present branches have sent their leaders.
-func (q *Query) mostHaveLeaders() bool {
-	n, present := 0, q.present()
-	for _, b := range present {
-		if q.members[b].leaders() != nil {
-			n++
-		}
-	}
-	return n > len(present)/10
+	return q.survivors > q.fewSurvivors() && q.floor > share(q.likelyTau(usualLooseness), coarseAlpha)
 }
 
 func (q *Query) askForReports() *Round {
@@ -110,172 +71,78 @@ func (q *Query) askForReports() *Round {
 		return round
 	}
 	c := chooser{Query: q, curves: q.curves(q.present()), candidates: q.candidates(), items: q.items()}
-	choose := func() choice {
-		c.proven = kthOf(c.candidates, q.depth, func(c candidate) uint64 { return c.lower })
-		return c.choose()
-	}
-	choice := choose()
-	if q.spent+choice.seconds > q.Budget && q.depth > q.k {
+	choice := c.chooseToProve()
+	// The view may be kept for a larger k than the question can afford.
+	if !q.fits(choice.seconds) && q.depth > q.k {
 		q.depth = q.k
-		choice = choose()
+		choice = c.chooseToProve()
 	}
 
-	// When most counters would be sent as ceilings, there is no skew to exploit.
-	listing := q.listingCost(false)
-	flat := choice.ceilings > fleetCeilings || choice.fewest > c.items/2
-	closing := q.slowest(func(l Link, _ int) float64 { return l.Seconds(0, float64(q.k*keyBytes)) })
-	worthTrying := choice.ceilings <= fleetCeilings && q.spent+choice.seconds <= trialSeconds
-	// A list adds to a report on the same snapshot, so a branch whose first report was garbled must send another.
-	silent := slices.ContainsFunc(q.lacking, func(b int) bool { return q.members[b].fresh() == nil })
-	if flat && !worthTrying && !silent && q.spent+q.slowest(listing)+closing <= q.Budget {
+	// When most counters would be sent as ceilings, there is no skew to exploit, and a full list is the proof.
+	// But a list adds to a report on the same snapshot, so a branch whose first report was garbled must send another.
+	listing := q.listingCost(report.EntryBytes)
+	impossible := choice.ceilings > fleetCeilings || math.IsInf(choice.seconds, 1)
+	flat := choice.ceilings > fleetCeilings || choice.ceilings > c.items/2 && choice.seconds > trialSeconds
+	mayList := flat && !slices.ContainsFunc(q.lacking, func(b int) bool { return q.reports[b] == nil })
+	if mayList && q.fits(q.slowest(listing)) {
 		return q.askToListAll(false)
 	}
-	if choice.ceilings > fleetCeilings || q.spent+choice.seconds > q.Budget {
-		cost := listing
-		if s := (splitter{curves: c.curves, down: float64(len(choice.names) * choice.nameBytes)}); !flat && !math.IsInf(choice.seconds, 1) {
-			cost = func(_ Link, b int) float64 { return s.seconds(s.curves[b], choice.levels[b]) }
-			closing += q.slowest(q.dearestOpening(c, choice))
+	capped := false
+	if impossible || !q.fits(choice.seconds) {
+		reporting := func(_ Link, b int) float64 { return choice.secondsOf(c.curves[b], choice.levels[b]) }
+		if flat || impossible {
+			q.fallShort(listing, q.slowest(func(l Link, _ int) float64 { return l.Seconds(0, float64(q.k*keyBytes)) }))
+		} else {
+			q.fallShort(reporting, q.slowest(q.dearestOpening(c.curves, choice)))
 		}
-		q.shortfall = q.fallShort(cost, closing)
-		affordable, _ := splitter{curves: c.curves}.deepest(q.Budget - q.spent)
-		q.blameOutlier(q.shortfall, choice.alpha*choice.tau, func(b int) float64 { return float64(affordable[b].Ceiling()) })
-		// A cheap report still gives true bounds and keys, and may yet raise τ enough.
-		choice.names = choice.names[:min(len(choice.names), q.k+q.k/4+8)]
-		for b, curve := range c.curves {
-			if curve != nil {
-				choice.levels[b] = curve.levelLeaving(float32(q.k))
-			}
+		q.blameOutlier(choice.alpha*choice.tau, func(b int) float64 { return float64(q.affordable(c.curves[b]).Ceiling()) })
+		// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
+		misled := q.tau < q.expected/outsized
+		if mayList && !misled && q.mayFit(listing) {
+			return q.askToListAll(false)
 		}
+		capped = impossible || misled || !q.mayFit(reporting)
+		q.shortfall.cutDown = capped
 	}
 
-	ids, keys := choice.ids(), q.newKeyOrders()
-	likely := min(len(ids), q.k+2*q.k/5+4)
-	for likely < min(len(ids), 4*q.k+unpagedKeys/4) && choice.names[likely].low >= choice.tau {
+	keys := q.newKeyOrders()
+	likely := min(len(choice.names), q.k+2*q.k/5+4)
+	for likely < min(len(choice.names), 4*q.k+unpagedKeys/4) && choice.names[likely].low >= choice.tau {
 		likely++ // it ties with the k-th
 	}
-	keys.fromHolders(ids[:likely], unpagedKeys)
-	q.names = proof.NewNames(ids)
-	opening, entries := q.openingInstead(c.curves, &choice)
-	if opening {
-		// With no names there is no stranger to match, and those that the view adds later can be short.
-		q.names, choice.nameBytes = proof.NoNames, q.shortNameBytes(2*q.depth, c.items)
+	if capped {
+		choice.names = choice.names[:likely]
 	}
-	g := &Guess{K: q.depth, Tau: uint64(choice.tau), names: q.names, keys: map[item.ID]string{}, items: c.items, alpha: choice.aim}
-	if g.newcomers = q.Newcomers.latest(); q.Guess != nil {
-		g.keys = q.Guess.keys
-	}
-	g.setThresholds(q.members, c.curves, choice.split)
-	q.Guess = g
-	round := q.askToReport(c.curves, choice.split, choice.nameBytes)
-	if opening {
-		q.openWithReports(round, ids, entries)
-	}
+	keys.fromHolders(idsOf(choice.names[:likely]), unpagedKeys)
+	q.Guess = c.guess(choice, q.Newcomers.latest())
+	q.names = q.Guess.names
+	round := q.askToReport(c.curves, choice.split, capped)
 	keys.attach(round)
 	round.Alpha = choice.alpha
 	return round
 }
 
-// openingInstead reports whether the candidates are better opened than named, and if so splits the choice's
-// thresholds anew. A name is a whole id on every link, while an open fingerprint costs an id only at the branches
-// that hold its item. It also returns about how many entries a branch would list.
-//
-// Small questions have few names to send, and their next question is quickest if the branches already know them.
-func (q *Query) openingInstead(curves []*curve, ch *choice) (better bool, entries float64) {
-	// A report must come in one page, which a list under short fingerprints need not. A list under none is of every item.
-	if q.depth <= smallK || q.shortfall != nil || !q.mostHaveLeaders() || q.bits() < item.FingerprintBits || len(ch.names) == 0 {
-		return false, 0
-	}
-	var allowance uint64
-	for _, level := range ch.levels {
-		allowance += level.Ceiling()
-	}
-	n := float64(len(ch.names))
-	entries = q.heldOfNames() + n*q.items()/float64(len(q.members))/float64(int(1)<<q.bits())
-	// The coordinator does far more with an entry than with a name's value.
-	if entries*float64(len(q.members)) > fleetItems {
-		return false, 0
-	}
-	s := splitter{curves: curves, down: ceilingBytes(n, q.bits()), up: entries * (report.EntryBytes + valueBytes)}.split(allowance)
-	if better = s.seconds+q.slowest(roundTrip)/2 < ch.seconds; better {
-		ch.split = s
-	}
-	return better, entries
-}
-
-// heldOfNames estimates how many of the names a branch holds, by the few whose leaders went deepest.
-func (q *Query) heldOfNames() (held float64) {
-	const sample = 8
-	listers := slices.DeleteFunc(q.present(), func(b int) bool { return q.members[b].leaders() == nil })
-	listers = sortedBy(listers, func(b int) float64 { return -float64(len(q.members[b].leaders().Entries)) })
-	listers = listers[:min(len(listers), sample)]
-	for _, b := range listers {
-		// A list that is shorter than the names stands for one as long, if the branch has that many items.
-		entries := q.members[b].leaders().Entries
-		for _, e := range entries {
-			if _, named := q.names.Index(e.ID); named {
-				held += max(1, min(float64(q.names.Len()), q.size(b))/float64(len(entries)))
-			}
-		}
-	}
-	return held / float64(max(1, len(listers)))
-}
-
-// openWithReports adds to a round of reports a list under the fingerprints of some items.
-func (q *Query) openWithReports(round *Round, ids []item.ID, entries float64) {
-	fps := make([]item.Fingerprint, len(ids))
-	for i, id := range ids {
-		fps[i] = id.Fingerprint(q.bits())
-	}
-	opening := proof.NewOpening(fps)
-	q.newListWithoutKeys(len(fps))
-	q.list.Open(q.present(), opening)
-	list := report.NewListAsk(opening)
-	for _, b := range q.present() {
-		if round.Reads[b] == nil {
-			round.Reads[b] = newRead(&wire.Ask{}, 0, 0)
-		}
-		read := round.Reads[b]
-		read.AskForList(list)
-		read.Down, read.Up = read.Down+float64(list.Bytes()), read.Up+report.EntryBytes*min(entries, q.size(b))
-	}
-	q.listing = true
-}
-
-// candidates returns the items that might be named, the best first.
+// candidates returns the names and the leaders, the best first.
 func (q *Query) candidates() []candidate {
-	n := 2 * maxNames(q.depth)
-	if q.mostHaveLeaders() && len(q.lacking) > len(q.present())/2 {
-		return q.leadingCandidates(proof.NoNames, n)
-	}
-	return bestCandidates(append(q.leadingCandidates(q.names, n), q.namedCandidates()...), n)
-}
-
-// namedCandidates returns the names, with their totals.
-func (q *Query) namedCandidates() (all []candidate) {
-	// A present branch that has said nothing of its pinned snapshot must not count, since it may have less now.
-	stale := slices.DeleteFunc(slices.Clone(q.lacking), func(b int) bool { return q.members[b].fresh() != nil || q.reports[b] == nil })
-	for i, id := range q.names.IDs() {
-		lower, _ := q.sum.Named(i)
-		for _, b := range stale {
-			old, _ := q.reports[b].Of(id)
-			lower -= old
-		}
-		all = append(all, candidate{id: id, lower: lower, low: float64(lower), high: float64(lower), spread: q.spread(i)})
-	}
-	return all
-}
-
-// spread returns the share of some branches at which the i-th name is above the threshold.
-func (q *Query) spread(i int) float64 {
-	var above, asked float64
-	for b := 0; b < len(q.members); b += 1 + len(q.members)/32 {
-		if r := q.reports[b]; r != nil && r.Names == q.names {
-			if asked++; r.Values[i] > r.Threshold {
-				above++
-			}
+	all := q.leadingCandidates(2 * maxNames(q.depth))
+	// Where most branches have reported on a name, its sum is better than any estimate from the leaders.
+	reported := 0
+	for _, b := range q.present() {
+		if q.members[b].said.Reported {
+			reported++
 		}
 	}
-	return above / max(asked, 1)
+	if 2*reported >= len(q.present()) {
+		all = slices.DeleteFunc(all, func(c candidate) bool {
+			_, named := q.names.Index(c.id)
+			return named
+		})
+		for i, id := range q.names.IDs() {
+			lower, _ := q.sum.Named(i)
+			all = append(all, candidate{id: id, lower: lower, low: float64(lower), high: float64(lower), spread: 1})
+		}
+	}
+	return bestCandidates(all, 2*maxNames(q.depth))
 }
 
 // askTheLacking keeps the names and the reports in hand, and gives the few
@@ -285,46 +152,45 @@ func (q *Query) askTheLacking() *Round {
 	if q.Guess == nil || len(q.lacking) == 0 || len(q.lacking) > present/10 {
 		return nil
 	}
-	kept, tau := q.floor, kthOf(q.namedCandidates(), q.depth, func(c candidate) uint64 { return c.lower })
+	kept := q.floor
 	for _, b := range q.lacking {
-		if r := q.members[b].fresh(); r != nil {
+		if r := q.reports[b]; r != nil {
 			kept -= r.Threshold
 		}
 	}
-	if kept >= share(tau, 0.8) {
+	if kept >= share(q.deepTau, coarseAlpha) {
 		return nil
 	}
-	s := splitter{curves: q.curves(q.lacking), down: float64(q.names.Len() * item.IDBytes)}
-	split := s.split(share(tau-kept, min(0.2, max(0.02, 4*float64(len(q.lacking))/float64(present)))) - 1)
-	if split.seconds > min(q.Budget-q.spent, s.soonest(math.MaxUint64)+2) {
+	curves, part := q.curves(q.lacking), min(0.2, max(0.02, 4*float64(len(q.lacking))/float64(present)))
+	s := splitAllowance(curves, share(q.deepTau-kept, part)-1, float64(q.names.Len()*item.IDBytes), 0)
+	if s.seconds > q.guessSeconds() {
 		return nil
 	}
-	return q.askToReport(s.curves, split, item.IDBytes)
+	return q.askToReport(curves, s, false)
 }
 
-// askToReport asks the branches that have a curve. Each request carries all the
-// names, so that a branch can answer it whatever it has forgotten.
-func (q *Query) askToReport(curves []*curve, s split, width int) *Round {
-	renamer := report.NewRenamer(q.names)
+// askToReport asks the branches that have a curve. Each request carries all the names, as
+// whole ids, so that a branch can answer it whatever it has forgotten and whatever strangers it holds.
+//
+// A branch may send as many ceilings as its histogram shows. If it has sent none, or if they
+// are capped, it may send what it can afford, and raises its threshold if it has more.
+func (q *Query) askToReport(curves []*curve, s split, capped bool) *Round {
+	renaming := report.NewRenamer(q.names).Whole(item.IDBytes)
 	return q.askAll("reports", func(b int, m *member) *Read {
 		if curves[b] == nil {
 			return nil
 		}
-		// The view would keep a report without names in place of the leaders, so that one is replaced. And leaders have no other counters.
-		if m.listedAll() && q.also == 0 && !(m.said.Reported && m.fresh().Names.Len() == 0) {
-			m.keepLeaders()
-			return nil
-		}
-		level, most, renaming := s.levels[b], report.MaxCeilings, renamer.Whole(width)
-		if m.leaders() != nil {
-			most = min(most, m.leaders().Histogram.Above(level))
+		level, most := s.levels[b], q.affordableCeilings(m.Link)
+		expected := min(float64(curves[b].bytes[max(level, curves[b].lowest)]), ceilingBytes(most, q.bits()))
+		if m.leaders() != nil && !capped {
+			most, expected = float64(m.leaders().Histogram.Above(level)), float64(curves[b].bytes[level])
 		}
 		var base *report.Report
 		if m.fresh().IsBaseFor(m.Epoch) {
-			base = m.fresh()
+			base, most = m.fresh(), most+float64(len(m.fresh().Ceilings))
 		}
-		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+float64(curves[b].bytes[level]))
-		read.AskForReport(&wire.ReportAsk{View: q.View, Threshold: uint32(level), MostCeilings: uint32(most)}, base, renaming)
+		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+expected)
+		read.AskForReport(&wire.ReportAsk{View: q.View, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
 		return read
 	})
 }
@@ -336,34 +202,12 @@ func (q *Query) curves(branches []int) []*curve {
 		m, held := &q.members[b], q.reports[b]
 		var h *item.Histogram
 		if m.leaders() != nil {
-			if h = m.leaders().Histogram; !m.said.Reported {
-				held = nil
-			}
+			h = m.leaders().Histogram
+		}
+		if h != nil && !m.said.Reported {
+			held = nil
 		}
 		curves[b] = newCurve(m.Link, h, 1, held, q.bits())
 	}
 	return curves
-}
-
-// items returns about how many items all the branches have together.
-func (q *Query) items() (sum float64) {
-	present := q.present()
-	for _, b := range present {
-		sum += q.size(b)
-	}
-	return sum * float64(len(q.members)) / float64(max(1, len(present)))
-}
-
-// size returns about how many items branch b has.
-func (q *Query) size(b int) float64 {
-	if leaders := q.members[b].leaders(); leaders != nil {
-		return float64(leaders.Histogram.Above(0))
-	} else if l := q.Catalogue.listing(q.members[b].Number); l != nil && !q.Selection.Windowed() {
-		first, end := q.Catalogue.Under(q.Selection.Prefix)
-		return float64(l.Histogram.Above(0)) * float64(end-first+1) / float64(len(q.Catalogue.Keys())+1)
-	} else if r := q.reports[b]; r != nil {
-		// Most of a branch's items are below its threshold.
-		return float64(len(r.Values)+len(r.Ceilings)) * min(100, float64(r.Threshold+1))
-	}
-	return 0
 }

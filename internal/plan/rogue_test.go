@@ -203,6 +203,7 @@ func TestOneBranchCannotPutTheOthersOverBudget(t *testing.T) {
 			branches[0].Link.Up = 1e9
 			q := NewQuery(d.Fleet, 10, branches, d.options(0, 20))
 			r := d.run(q, 0, branches)
+			r.limit(20, d.realLinks(branches))
 			r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
 				lie(d.sites[0], ask, pages[0])
 				return pages
@@ -307,6 +308,7 @@ func (d *desk) wantOnlyTheRogueListed(t *testing.T, k int, lie func(ask *wire.As
 	branches := d.branches(0)
 	q := NewQuery(d.Fleet, k, branches, d.options(0, 20))
 	r := d.run(q, 0, branches)
+	r.limit(20, d.realLinks(branches))
 	r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
 		lie(ask, pages[0])
 		return pages
@@ -410,7 +412,7 @@ func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
 	}
 }
 
-// The rogue has thousands of survivors, whose keys are left for the last round. It lists four tied items under each.
+// The rogue has thousands of survivors. It lists four tied items under each, and gives no key for any.
 func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
 	sites := tabulate(4, 5000, "/%01000d", func(i, _ int) uint64 { return uint64(1_000_000 / (i + 1)) })
 	d := newDesk(sites, Link{RTT: .3, Up: 2e5, Down: 1e6, Share: 1})
@@ -419,7 +421,7 @@ func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
 	d.sites[0].add(ownCounts(3000, 1<<30))
 	flooded := false
 	d.wantOnlyTheRogueListed(t, 10, func(ask *wire.Ask, page *wire.Tell) {
-		if len(ask.List.GetUnder()) == 0 || ask.Keys != nil {
+		if len(ask.List.GetUnder()) == 0 {
 			return
 		}
 		ties := &wire.Entries{}
@@ -428,7 +430,7 @@ func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
 				ties.Ids, ties.Values = item.ID{Hi: uint64(p.At) << (64 - item.FingerprintBits), Lo: i}.Append(ties.Ids), append(ties.Values, 1<<30)
 			}
 		})
-		page.Listed, flooded = ties, len(ties.Values) > 10_000
+		page.Listed, page.Keys, flooded = ties, nil, len(ties.Values) > 10_000
 	})
 	if !flooded {
 		t.Error("the rogue had no chance to lie")

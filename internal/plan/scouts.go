@@ -203,7 +203,7 @@ func (s *scouts) estimate(climbers []climber) []uint64 {
 				values[n] += float64(r.Threshold)
 			}
 		}
-		estimates[i] = uint64(min(scale*report.CappedSum(values)/overshoot, item.MaxValue))
+		estimates[i] = uint64(min(scale*report.CappedSum(values)/usualLooseness, item.MaxValue))
 	}
 	return estimates
 }

@@ -3,14 +3,17 @@ package plan
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
 )
 
-// fewCeilings fit a packet with room to spare.
-const fewCeilings = 200
+const (
+	// fewCeilings fit a packet with room to spare.
+	fewCeilings = 200
+	// Ceilings that take up to evenSeconds hardly hold up a round.
+	evenSeconds = 0.1
+)
 
 // A curve is what each possible threshold would cost one branch.
 type curve struct {
@@ -41,175 +44,107 @@ func newCurve(link Link, h *item.Histogram, part float64, held *report.Report, b
 		if count > report.MaxCeilings/2 && level < heldLevel && level < item.Levels-1 {
 			return c
 		}
-		if c.lowest = level; count == 0 {
+		c.lowest, c.count[level] = level, float32(count)
+		switch {
+		case count == 0:
 			c.highest = level
-		} else if c.count[level] = float32(count); c.count[level] == c.count[level+1] {
+		case c.count[level] == c.count[level+1]:
 			c.bytes[level] = c.bytes[level+1]
-		} else {
+		default:
 			c.bytes[level] = float32(ceilingBytes(count-had, bits) + had/16)
 		}
 		if level == 0 {
 			return c
 		}
-		if had += float64(have[level]); h != nil {
+		had += float64(have[level])
+		if h != nil {
 			all += part * float64(h[level])
 		}
 	}
 }
 
-// levelLeaving returns the lowest threshold that leaves at most n ceilings.
-func (c *curve) levelLeaving(n float32) item.Level {
-	level := c.lowest
-	for c.count[level] > n {
-		level++
-	}
-	return level
-}
-
-// A split is one threshold for each branch.
+// A split is one threshold for each branch that has a curve.
 type split struct {
 	levels []item.Level
-	// seconds is when the last link would finish: infinite if no thresholds fit the allowance.
+	// down and up are the bytes that each branch moves whatever its threshold.
+	down, up float64
+	// seconds is when the last link would finish. It is infinite if no curve goes low enough, and the thresholds are then even.
 	seconds float64
 	// ceilings and bytes are for all branches together.
 	ceilings, bytes float64
 }
 
-// A splitter shares an allowance, the most that the thresholds may sum to,
-// among the branches. Curves are nil for the branches that take no part.
-type splitter struct {
-	curves []*curve
-	// down and up are the bytes that each branch moves whatever its threshold.
-	down, up float64
-}
-
-func (s splitter) seconds(c *curve, level item.Level) float64 {
+func (s split) secondsOf(c *curve, level item.Level) float64 {
 	return c.link.Seconds(s.down, s.up+float64(c.bytes[level]))
 }
 
-// A rule gives a branch's threshold for some x, knowing that it is from one level to another. It never rises with x.
-type rule func(c *curve, x float64, from, to item.Level) item.Level
-
-// A bracket is the lowest and the highest level that a branch may still be given.
-type bracket struct{ from, to item.Level }
-
-// brackets returns each branch's levels from its floor up. Floors may be nil.
-func (s splitter) brackets(floors []item.Level) []bracket {
-	all := make([]bracket, len(s.curves))
-	for b, c := range s.curves {
-		if c != nil && floors != nil {
-			all[b] = bracket{floors[b], c.highest}
-		} else if c != nil {
-			all[b] = bracket{c.lowest, c.highest}
-		}
-	}
-	return all
-}
-
-// follow returns the thresholds that a rule gives for x, and their sum.
-func (s splitter) follow(r rule, x float64, brackets []bracket) (levels []item.Level, sum uint64) {
-	levels = make([]item.Level, len(s.curves))
-	for b, within := range brackets {
-		if levels[b] = within.from; within.from < within.to {
-			levels[b] = r(s.curves[b], x, within.from, within.to)
-		}
-		sum += levels[b].Ceiling()
-	}
-	return levels, sum
-}
-
-// bisect returns about the least x from low to high, on a log scale, for which a rule's
-// thresholds are within the allowance. Each step narrows the brackets, so the later ones are cheap.
-func (s splitter) bisect(r rule, low, high float64, steps int, brackets []bracket, allowance uint64) float64 {
-	for range steps {
-		middle := math.Sqrt(low * high)
-		levels, sum := s.follow(r, middle, brackets)
-		if sum <= allowance {
-			high = middle
-			for b, level := range levels {
-				brackets[b].from = level
-			}
-		} else {
-			low = middle
-			for b, level := range levels {
-				brackets[b].to = level
-			}
-		}
-	}
-	return high
-}
-
-// inTime is the rule of the lowest threshold that a branch can report within limit seconds.
-func (s splitter) inTime(c *curve, limit float64, from, to item.Level) item.Level {
-	return from + item.Level(sort.Search(int(to-from), func(i int) bool { return s.seconds(c, from+item.Level(i)) <= limit }))
-}
-
-// deepest returns the lowest threshold that each branch can report within limit seconds, and their sum.
-func (s splitter) deepest(limit float64) (levels []item.Level, sum uint64) {
-	return s.follow(s.inTime, limit, s.brackets(nil))
-}
-
-// soonest returns the least time in which all links can report thresholds within the allowance.
-func (s splitter) soonest(allowance uint64) float64 {
-	base, least := 0.0, uint64(0)
-	for _, c := range s.curves {
+// splitAllowance returns the cheapest thresholds that sum to at most an allowance.
+func splitAllowance(curves []*curve, allowance uint64, down, up float64) split {
+	s := split{levels: make([]item.Level, len(curves)), down: down, up: up}
+	var least, branches uint64
+	few := true
+	for _, c := range curves {
 		if c != nil {
-			base, least = max(base, s.seconds(c, c.highest)), least+c.lowest.Ceiling()
+			least, branches, few = least+c.lowest.Ceiling(), branches+1, few && c.lowest == 0 && c.count[0] <= fewCeilings
 		}
 	}
 	if least > allowance {
-		return math.Inf(1)
+		even := item.LevelOf(min(allowance/branches+1, item.MaxValue)) - 1
+		s.levels, s.seconds = slices.Repeat([]item.Level{even}, len(curves)), math.Inf(1)
+		return s
 	}
-	after := func(c *curve, extra float64, from, to item.Level) item.Level {
-		return s.inTime(c, base+extra, from, to)
+	// With few items there are no thresholds at all. A branch's silence about an item then means that it has none.
+	if !few {
+		s.levels = cheapestLevels(curves, allowance)
 	}
-	return base + s.bisect(after, 1e-3, 1e9, 10, s.brackets(nil), allowance)
-}
-
-// split returns thresholds within the allowance with which all links finish
-// about as soon as they can. Among those it takes the cheapest, by setting one
-// price on each unit of threshold. A byte costs its time on its own link, which
-// other questions need too, and as much again as it would on a mean link.
-func (s splitter) split(allowance uint64) split {
-	// With no thresholds at all, a branch's silence about an item means that it has none.
-	if !slices.ContainsFunc(s.curves, func(c *curve) bool { return c != nil && (c.lowest > 0 || c.count[0] > fewCeilings) }) {
-		return s.describe(make([]item.Level, len(s.curves)))
-	}
-	floors, _ := s.deepest(s.soonest(allowance)*1.02 + 0.03)
-	var rates, links float64
-	for _, c := range s.curves {
+	for b, c := range curves {
 		if c != nil {
-			rates, links = rates+c.link.Up, links+1
+			level := s.levels[b]
+			s.seconds = max(s.seconds, s.secondsOf(c, level))
+			s.ceilings, s.bytes = s.ceilings+float64(c.count[level]), s.bytes+down+up+float64(c.bytes[level])
 		}
 	}
-	cheapest := func(c *curve, price float64, from, to item.Level) (best item.Level) {
-		least, weight := math.Inf(1), 1+rates/links/max(c.link.Up, 1)
-		for level := from; level <= to; level++ {
-			rent := price * float64(level.Ceiling())
-			if rent > least {
-				break
-			} else if cost := rent + weight*float64(c.bytes[level]); cost < least {
+	return s
+}
+
+// cheapestLevels sets one price on each unit of threshold, and lets each branch take the level at which that and its
+// ceilings cost the least. It looks for the lowest price at which the thresholds are within the allowance.
+//
+// Ceilings cost their time on their own link, and as much again as they would take on a mean one, since all reach the
+// coordinator. A round waits for its slowest link, so beyond evenSeconds that link's time counts as its square.
+func cheapestLevels(curves []*curve, allowance uint64) []item.Level {
+	// A branch's level is from[b] at the high price, and to[b] at the low one.
+	from, to := make([]item.Level, len(curves)), make([]item.Level, len(curves))
+	var rates, links float64
+	for b, c := range curves {
+		if c != nil {
+			from[b], to[b], rates, links = c.lowest, c.highest, rates+max(c.link.Up, 1), links+1
+		}
+	}
+	cheapest := func(b int, price float64) (best item.Level) {
+		least, c := math.Inf(1), curves[b]
+		for level := from[b]; level <= to[b] && price*float64(level.Ceiling()) < least; level++ {
+			own := float64(c.bytes[level]) / max(c.link.Up, 1)
+			if cost := price*float64(level.Ceiling()) + own*(1+own/evenSeconds) + float64(c.bytes[level])*links/rates; cost < least {
 				least, best = cost, level
 			}
 		}
 		return best
 	}
-	brackets := s.brackets(floors)
-	levels, sum := s.follow(cheapest, s.bisect(cheapest, 1e-18, 1e18, 13, brackets, allowance), brackets)
-	if sum > allowance {
-		return split{levels: levels, seconds: math.Inf(1)}
-	}
-	return s.describe(levels)
-}
-
-func (s splitter) describe(levels []item.Level) split {
-	result := split{levels: levels}
-	for b, c := range s.curves {
-		if c != nil {
-			level := result.levels[b]
-			result.seconds = max(result.seconds, s.seconds(c, level))
-			result.ceilings, result.bytes = result.ceilings+float64(c.count[level]), result.bytes+s.down+s.up+float64(c.bytes[level])
+	low, high := 1e-24, 1e18
+	for range 14 {
+		price, levels, sum := math.Sqrt(low*high), slices.Clone(from), uint64(0)
+		for b := range curves {
+			if from[b] < to[b] {
+				levels[b] = cheapest(b, price)
+			}
+			sum += levels[b].Ceiling()
+		}
+		if sum <= allowance {
+			high, from = price, levels
+		} else {
+			low, to = price, levels
 		}
 	}
-	return result
+	return from
 }

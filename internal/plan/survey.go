@@ -53,24 +53,11 @@ func NewSurvey(fleet Fleet, branches []Branch, counter int, catalogues []*Catalo
 
 // Next implements Job.
 func (s *Survey) Next() *Round {
-	switch s.count {
-	case 0:
-		if round := s.begin(s.askForLists()); round != nil {
-			return round
-		}
-		fallthrough
-	case 1:
-		if round := s.begin(s.askForKeys()); round != nil {
-			return round
-		}
-		fallthrough
-	case 2:
-		if round := s.begin(s.askForLostKeys()); round != nil {
-			return round
-		}
+	round := s.follow(s.askForLists, s.askForKeys, s.askForLostKeys)
+	if round == nil {
+		s.build()
 	}
-	s.build()
-	return nil
+	return round
 }
 
 func (s *Survey) askForLists() *Round {
@@ -86,7 +73,8 @@ func (s *Survey) askForLists() *Round {
 	copy(deep, slices.Concat(deep[from:], deep[:from]))
 	depths, depth := make([]int, len(order)), surveyDepth*math.Sqrt(float64(len(order)))
 	for i, b := range order {
-		if s.allowed[b] = listSeconds; i < len(deep) {
+		s.allowed[b] = listSeconds
+		if i < len(deep) {
 			s.allowed[b] = deepSeconds
 		}
 		depths[b] = min(max(listDepth(depth, i), s.own), 1+int(s.allowed[b]*s.members[b].Link.Up/report.EntryBytes), report.MaxLeaders)
@@ -110,23 +98,19 @@ func (s *Survey) askForKeys() *Round {
 	items, states, lists := s.groupLeaders()
 	round := &Round{Purpose: "keys", Reads: make([]*Read, len(s.members))}
 	for _, b := range s.byRate() {
-		m := &s.members[b]
-		var fps []item.Fingerprint
-		room, floor := s.keyRoom(b), uint64(0)
+		room, order := s.keyRoom(b), keyOrder{floor: math.MaxUint64}
 		slices.SortFunc(lists[b], func(a, b listed) int { return cmp.Compare(b.value, a.value) })
 		for rank, l := range lists[b] {
 			switch state, e := &states[l.item], &items[l.item]; {
 			case state.taken:
 			case state.known:
 				s.keys[e.id], state.taken = e.key, true
-			case len(fps) < room && (rank < s.own || state.holders > 1 && len(s.keys) < mostKeys-fleetItems):
-				m.owes, state.taken = append(m.owes, e.id), true
-				s.keys[e.id], fps, floor = "", append(fps, e.id.Fingerprint(s.bits())), l.value-1
+			case len(order.fps) < room && (rank < s.own || state.holders > 1 && len(s.keys) < mostKeys-fleetItems):
+				order.addHeld(e.id, l.value-1, s.bits())
+				state.taken = true
 			}
 		}
-		if len(fps) > 0 {
-			round.Reads[b], round.Paged = withKeys(nil, fps, floor), round.Paged || len(fps) > unpagedKeys
-		}
+		s.orderKeys(round, b, order)
 	}
 	return round
 }
@@ -149,19 +133,22 @@ func (s *Survey) askForLostKeys() *Round {
 	}
 	round := &Round{Purpose: "keys", Reads: make([]*Read, len(s.members))}
 	for _, b := range s.byRate() {
-		m, room, floor := &s.members[b], s.keyRoom(b), uint64(item.MaxValue)
-		var fps []item.Fingerprint
-		for i := 0; len(lost) > 0 && len(fps) < room && i < len(m.leaders().Entries); i++ {
+		m, room, order := &s.members[b], s.keyRoom(b), keyOrder{floor: math.MaxUint64}
+		for i := 0; len(lost) > 0 && len(order.fps) < room && i < len(m.leaders().Entries); i++ {
 			if e := m.leaders().Entries[i]; lost[e.ID] {
 				delete(lost, e.ID)
-				m.owes, fps, floor = append(m.owes, e.ID), append(fps, e.ID.Fingerprint(s.bits())), min(floor, e.Value-1)
+				order.addHeld(e.ID, e.Value-1, s.bits())
 			}
 		}
-		if len(fps) > 0 {
-			round.Reads[b], round.Paged = withKeys(nil, fps, floor), round.Paged || len(fps) > unpagedKeys
-		}
+		s.orderKeys(round, b, order)
 	}
 	return round
+}
+
+// An entry is an item with its key.
+type entry struct {
+	key string
+	id  item.ID
 }
 
 // An itemState is kept apart from its entry, so that those of millions of items fit a cache.
@@ -223,7 +210,8 @@ func (s *Survey) build() {
 		}
 	}
 	// Newcomers from before a survey of the whole fleet are on its lists.
-	if c.newcomers = s.newcomers; s.old != nil && len(s.present()) <= len(s.members)/2 {
+	c.newcomers = s.newcomers
+	if s.old != nil && len(s.present()) <= len(s.members)/2 {
 		c.newcomers = s.old.newcomers
 	}
 	c.sumUp()

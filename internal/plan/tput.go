@@ -41,10 +41,8 @@ func NewTPUT(fleet Fleet, k int, branches []Branch, options Options) *TPUT {
 
 // Next implements Job.
 func (p *TPUT) Next() *Round {
-	for steps := []func() *Round{p.askLeaders, p.askAbove, p.askSurvivors}; p.count < len(steps); {
-		if round := p.begin(steps[p.count]()); round != nil {
-			return round
-		}
+	if round := p.follow(p.askLeaders, p.askAbove, p.askSurvivors); round != nil {
+		return round
 	}
 	bounds, givenUp := make([]*proof.Bounds, len(p.members)), slices.Clone(p.result.OverBudget)
 	p.result.Totals = make([]float32, len(p.members))
@@ -116,7 +114,8 @@ func (p *TPUT) sift(subtotals []*proof.Subtotal) []*proof.Subtotal {
 func (p *TPUT) askSurvivors() *Round {
 	survivors := p.list.Subtotals()
 	tooLarge := p.Replies > 0 && float64(len(survivors)*len(p.members)*valueBytes) > p.Replies
-	if p.standing.Survivors = len(survivors); tooLarge || p.list.Dropped().Upper >= p.standing.Tau {
+	p.standing.Survivors = len(survivors)
+	if tooLarge || p.list.Dropped().Upper >= p.standing.Tau {
 		p.result.OverBudget = p.present()
 		return nil
 	}
@@ -143,7 +142,7 @@ func (p *TPUT) askSurvivors() *Round {
 
 // Accept implements Job.
 func (p *TPUT) Accept(b int, reply *report.Reply) error {
-	switch p.count {
+	switch p.step {
 	case 1:
 		return p.rounds.Accept(b, reply)
 	case 2:
@@ -154,13 +153,14 @@ func (p *TPUT) Accept(b int, reply *report.Reply) error {
 
 // Lose implements Job.
 func (p *TPUT) Lose(b int) {
-	if p.rounds.Lose(b); p.count == 2 {
+	p.rounds.Lose(b)
+	if p.step == 2 {
 		p.list.Abandon(b)
 	}
 }
 
 // Paused implements Job.
-func (p *TPUT) Paused(b int) bool { return p.count == 2 && p.list.Paused(b) }
+func (p *TPUT) Paused(b int) bool { return p.step == 2 && p.list.Paused(b) }
 
 // Standing returns the state of the proof as of the last call of Next.
 func (p *TPUT) Standing() Standing { return p.standing }

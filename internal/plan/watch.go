@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -120,21 +121,20 @@ func (w *Watcher) NewWatch(fleet Fleet, branches []Branch, tag uint32, tau uint6
 
 // Next implements Job.
 func (w *Watch) Next() *Round {
-	switch w.count {
-	case 0:
-		w.recruitScouts()
-		return w.begin(w.askAll("rising", func(_ int, m *member) *Read {
-			read := newRead(&wire.Ask{Rising: w.tag}, 0, 0)
-			w.askScout(m, read)
-			return read
-		}))
-	case 1:
-		if round := w.begin(w.askForKeys()); round != nil {
-			return round
-		}
+	round := w.follow(w.askWhatIsRising, w.askForKeys)
+	if round == nil {
+		w.publish()
 	}
-	w.publish()
-	return nil
+	return round
+}
+
+func (w *Watch) askWhatIsRising() *Round {
+	w.recruitScouts()
+	return w.askAll("rising", func(_ int, m *member) *Read {
+		read := newRead(&wire.Ask{Rising: w.tag}, 0, 0)
+		w.askScout(m, read)
+		return read
+	})
 }
 
 // Accept implements Job.
@@ -193,17 +193,16 @@ func (w *Watch) askForKeys() *Round {
 	}
 	unknown := slices.DeleteFunc(slices.Sorted(maps.Keys(w.changed)), func(fp item.Fingerprint) bool { return w.rises[fp].key != "" })
 	slices.SortStableFunc(unknown, func(a, b item.Fingerprint) int { return cmp.Compare(w.rises[b].rise, w.rises[a].rise) })
-	fps, floors := make([][]item.Fingerprint, len(w.members)), slices.Repeat([]item.Level{item.Levels}, len(w.members))
+	orders := slices.Repeat([]keyOrder{{floor: math.MaxUint64}}, len(w.members))
 	for _, fp := range unknown[:min(len(unknown), keysPerWatch)] {
 		h := holders[fp]
-		fps[h.b], floors[h.b] = append(fps[h.b], fp), min(floors[h.b], h.level-1)
+		orders[h.b].add(fp, (h.level - 1).Ceiling())
 	}
-	return w.askAll("keys", func(b int, _ *member) *Read {
-		if fps[b] == nil {
-			return nil
-		}
-		return withKeys(nil, fps[b], floors[b].Ceiling())
-	})
+	round := &Round{Purpose: "keys", Reads: make([]*Read, len(w.members))}
+	for b, order := range orders {
+		w.orderKeys(round, b, order)
+	}
+	return round
 }
 
 func (w *Watch) publish() {

@@ -45,9 +45,9 @@ func (q *Query) borrowed(b int) *report.Report {
 	return q.Lender.Reports[b]
 }
 
-// withLentTotals returns the n best of the candidates and the lender's names under
+// withLentTotals returns the best of the candidates and the lender's names under
 // the prefix. Those have the totals that its reports give, in place of estimates.
-func (q *Query) withLentTotals(candidates []candidate, n int) []candidate {
+func (q *Query) withLentTotals(candidates []candidate) []candidate {
 	names, reports := commonNames(q.Lender.Reports)
 	if 4*len(reports) < 3*len(q.members) {
 		return candidates
@@ -61,7 +61,8 @@ func (q *Query) withLentTotals(candidates []candidate, n int) []candidate {
 	totals, holders := make([]uint64, len(places)), make([]int, len(places))
 	for _, r := range reports {
 		for n, i := range places {
-			if totals[n] += r.Values[i]; r.Values[i] > 0 {
+			totals[n] += r.Values[i]
+			if r.Values[i] > 0 {
 				holders[n]++
 			}
 		}
@@ -75,17 +76,7 @@ func (q *Query) withLentTotals(candidates []candidate, n int) []candidate {
 		total, spread := float64(totals[n])*float64(len(q.members))/float64(len(reports)), float64(holders[n])/float64(len(reports))
 		candidates = append(candidates, candidate{id: names.IDs()[i], lower: totals[n], low: total, high: total, spread: spread, lent: true})
 	}
-	return bestCandidates(candidates, n)
-}
-
-// lentTau returns the k-th largest of the totals that a lender has given, and at least 1.
-func lentTau(candidates []candidate, k int) float64 {
-	return kthOf(candidates, k, func(c candidate) float64 {
-		if c.lent {
-			return c.low
-		}
-		return 0
-	})
+	return bestCandidates(candidates, 2*maxNames(q.depth))
 }
 
 // commonNames returns the names that most of the reports have, and those reports.
@@ -93,24 +84,11 @@ func commonNames(all []*report.Report) (names *proof.Names, reports []*report.Re
 	names, counts := proof.NoNames, map[*proof.Names]int{}
 	for _, r := range all {
 		if r != nil {
-			if counts[r.Names]++; counts[r.Names] > counts[names] {
+			counts[r.Names]++
+			if counts[r.Names] > counts[names] {
 				names = r.Names
 			}
 		}
 	}
 	return names, slices.DeleteFunc(slices.Clone(all), func(r *report.Report) bool { return r == nil || r.Names != names })
-}
-
-// readBorrowing asks for a report as a difference from the lender's. It returns nil if that cannot be done.
-func (r reportReads) readBorrowing(b int) *Read {
-	base := r.borrowed(b)
-	if base == nil {
-		return nil
-	}
-	// Only a new name can match a stranger, so the lender's may be shorter than the guess's if few are added.
-	renaming := r.renamer.From(base)
-	if renaming.Width() < r.nameBytes(renaming.Added(), r.Guess.items) {
-		return nil
-	}
-	return r.readFrom(b, source{base, base.Selection != r.Selection, renaming, float64(r.names.Len()-renaming.Added()) * incrementBytes})
 }

@@ -1,0 +1,199 @@
+package plan
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// The slack is τ less the sum of the thresholds. A fingerprint survives if its
+// excess reaches the slack, and it is near the cut from nearShare of the slack.
+const nearShare = 0.75
+
+// An assessment is what the replies so far add up to.
+type assessment struct {
+	// reports has the one that speaks for each branch, or nil.
+	reports   []*report.Report
+	sum       *proof.Sum
+	subtotals []*proof.Subtotal
+	// totals has the lower bounds of the names and the subtotals.
+	totals []uint64
+	// tau is the k-th largest of those, and deepTau the depth-th. Both are at least 1.
+	tau, deepTau uint64
+	// floor is the sum of the present branches' thresholds.
+	floor uint64
+	// lacking are the present branches that have not given the value of every name.
+	lacking, absent []int
+	// peaks has the present branches' excess under the fingerprints near the cut, the
+	// highest first, and below bounds it under all others. It is nil until it is needed.
+	peaks []proof.Peak
+	below uint64
+	// survivors is how many fingerprints stand between the reports and the proof.
+	survivors int
+}
+
+// assess brings the assessment up to date.
+func (q *Query) assess(reports []*report.Report) {
+	a := assessment{reports: reports, sum: q.sum}
+	for b, r := range reports {
+		if q.members[b].Absent {
+			a.absent = append(a.absent, b)
+			continue
+		}
+		if r != nil {
+			a.floor += r.Threshold
+		}
+		if r == nil || !gives(r, q.names) {
+			a.lacking = append(a.lacking, b)
+		}
+	}
+	if a.sum == nil || a.sum.Names() != q.names || !slices.Equal(reports, q.reports) {
+		a.sum = proof.Add(q.question, q.names, boundsOf(reports))
+	}
+	a.totals = make([]uint64, q.names.Len())
+	for i := range a.totals {
+		a.totals[i], _ = a.sum.Named(i)
+	}
+	if q.list != nil {
+		a.subtotals = slices.DeleteFunc(q.list.Subtotals(), func(t *proof.Subtotal) bool { return t.Entry().Value == 0 })
+	}
+	for _, t := range a.subtotals {
+		if i, named := q.names.Index(t.Entry().ID); named {
+			a.totals[i] = max(a.totals[i], t.Entry().Value)
+		} else {
+			a.totals = append(a.totals, t.Entry().Value)
+		}
+	}
+	a.tau, a.deepTau = kth(a.totals, q.k), kth(a.totals, q.depth)
+	q.assessment = a
+	if len(a.lacking) == 0 && !q.listedAll && q.slack(q.tau) > 0 {
+		survivors, _ := q.peaksAbove(q.slack(q.tau))
+		q.survivors = len(survivors)
+	}
+}
+
+// gives reports whether a report has the exact value of each name. With a threshold of 0, its silence is a value too.
+func gives(r *report.Report, names *proof.Names) bool {
+	loose := func(id item.ID) bool {
+		lower, upper := r.Of(id)
+		return lower < upper
+	}
+	return r.Names == names || r.Complete() || r.Threshold == 0 && !slices.ContainsFunc(names.IDs(), loose)
+}
+
+// slack returns the excess at which a fingerprint's upper bound reaches tau. It is 0 if the thresholds alone reach it.
+func (q *Query) slack(tau uint64) uint64 { return tau - min(tau, q.floor) }
+
+// near returns the excess from which a fingerprint is worth knowing about.
+func (q *Query) near() uint64 {
+	return share(max(1, cmp.Or(q.slack(q.deepTau), q.slack(q.tau), q.floor/4)), nearShare)
+}
+
+// peaksAbove returns the unopened peaks whose excess is at least cut, the highest first, and whether those are all.
+func (q *Query) peaksAbove(cut uint64) (found []proof.Peak, all bool) {
+	for _, peak := range q.nearPeaks() {
+		if peak.Excess < max(1, cut) {
+			break
+		}
+		if q.list == nil || !q.list.Opened(peak.Fingerprint) {
+			found = append(found, peak)
+		}
+	}
+	return found, q.below < cut
+}
+
+// nearPeaks returns the peaks near the cut, opened or not. No round can learn more from an
+// absent branch, so its ceilings are taken off: they widen bounds, but make nothing survive.
+func (q *Query) nearPeaks() []proof.Peak {
+	if q.peaks != nil {
+		return q.peaks
+	}
+	peaks, below := q.sum.Peaks(q.near())
+	slices.SortFunc(peaks, byFingerprint)
+	for _, b := range q.absent {
+		for i, excess := range excessUnder(q.sum.Cover(b), peaks) {
+			peaks[i].Excess -= excess
+		}
+	}
+	slices.SortStableFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(b.Excess, a.Excess) })
+	q.peaks, q.below = append([]proof.Peak{}, peaks...), below
+	return q.peaks
+}
+
+func byFingerprint(a, b proof.Peak) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) }
+
+// excessUnder yields the index of each peak that a cover has a ceiling for, and its excess there. The peaks are in order of fingerprint.
+func excessUnder(cover proof.Cover, peaks []proof.Peak) iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		rest := cover.Ceilings
+		for i := 0; i < len(peaks) && len(rest) > 0; i++ {
+			rest = rest[proof.Before(rest, peaks[i].Fingerprint):]
+			if len(rest) > 0 && rest[0].Fingerprint() == peaks[i].Fingerprint && !yield(i, rest[0].Level().Ceiling()-cover.Threshold) {
+				return
+			}
+		}
+	}
+}
+
+// likelyTau estimates what τ will be once the highest peaks have been opened, if a ceiling is
+// so many times its item's value. It takes each peak for one item, which is nearly always so, but proves nothing.
+func (q *Query) likelyTau(looseness float64) uint64 {
+	peaks, _ := q.peaksAbove(q.slack(q.tau))
+	peaks = peaks[:min(len(peaks), 2*q.k)]
+	slices.SortFunc(peaks, byFingerprint)
+	// A peak's ceilings add up to its excess and the thresholds of the branches that have them.
+	for _, b := range q.present() {
+		cover := q.sum.Cover(b)
+		for i := range excessUnder(cover, peaks) {
+			peaks[i].Excess += cover.Threshold
+		}
+	}
+	totals := slices.Clone(q.totals)
+	for _, peak := range peaks {
+		totals = append(totals, uint64(float64(peak.Excess)/looseness))
+	}
+	return kth(totals, q.k)
+}
+
+// keylessNames returns the named items that reach cut and lack a key.
+func (q *Query) keylessNames(cut uint64) (ids []item.ID) {
+	for i, id := range q.names.IDs() {
+		if lower, _ := q.sum.Named(i); lower >= cut && q.key(id) == "" {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// size returns about how many selected items branch b has.
+func (q *Query) size(b int) float64 {
+	m := &q.members[b]
+	if m.leaders() != nil {
+		return float64(m.leaders().Histogram.Above(0))
+	}
+	var reported float64
+	if r := q.reports[b]; r != nil && r.Threshold == 0 {
+		return float64(r.Held() + len(r.Ceilings))
+	} else if r != nil {
+		reported = float64(len(r.Values) + len(r.Ceilings))
+	}
+	if l := q.Catalogue.listing(m.Number); l != nil {
+		first, end := q.Catalogue.Under(q.Selection.Prefix)
+		return max(reported, float64(l.Histogram.Above(0))*float64(end-first+1)/float64(len(q.Catalogue.Keys())+1))
+	}
+	// Most of a branch's items are below its threshold.
+	return 10 * reported
+}
+
+// items returns about how many selected items all the branches have together.
+func (q *Query) items() (sum float64) {
+	present := q.present()
+	for _, b := range present {
+		sum += q.size(b)
+	}
+	return sum * float64(len(q.members)) / float64(max(1, len(present)))
+}

@@ -1,0 +1,165 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// What a step will take is only an estimate, and an estimate must not cost an exact answer.
+// So a step that looks too long for the budget is still tried, unless it looks hopeless. The
+// scheduler ends it if it really is too long. Only if the answer then turns out
+// inexact are the branches whose part looked too long listed as over budget.
+
+const (
+	// doubt is the factor by which an estimate may be too high.
+	doubt = 10
+	// A step that has been cut down may take this share of the budget.
+	cutDownShare = 0.25
+	// A branch's figure is out of line if it is more than outsized times the others'.
+	outsized = 4
+)
+
+// A shortfall is a step that did not seem to fit the budget.
+type shortfall struct {
+	// needed is a budget in seconds that would be enough.
+	needed float64
+	// blamed are the branches whose part did not fit. If outlier is set, that is the doing of one alone.
+	blamed  []int
+	outlier bool
+	// asked has the branches that were present when a round was first asked for that did not seem to fit.
+	asked []int
+	// cutDown means that step 2 was. What step 3 then seems to need says nothing of a query that has the time.
+	cutDown bool
+}
+
+// fits reports whether a step of so many seconds seems to fit what is left of the budget.
+func (q *Query) fits(seconds float64) bool {
+	return q.spent+seconds <= q.Budget && !math.IsInf(seconds, 1)
+}
+
+// mayFit reports whether a step is worth trying. One branch's doing is no reason to fill the links of the others in vain.
+func (q *Query) mayFit(c cost) bool {
+	if q.fits(q.slowest(c)) {
+		return true
+	}
+	s := q.shortfall
+	harmless := !s.outlier || !slices.ContainsFunc(q.present(), func(b int) bool { return b != s.blamed[0] && !q.fits(c(q.members[b].Link, b)) })
+	return harmless && q.slowest(c) <= doubt*q.Budget
+}
+
+// spend counts a round that has begun against the budget.
+func (q *Query) spend(round *Round) {
+	c := func(l Link, b int) float64 {
+		if read := round.Reads[b]; read != nil {
+			return l.Seconds(read.Down, read.Up)
+		}
+		return 0
+	}
+	seconds := q.slowest(c)
+	if !q.fits(seconds) {
+		q.fallShort(c, float64(3-q.count)*seconds)
+		if q.shortfall.asked == nil {
+			q.shortfall.asked = q.present()
+		}
+	}
+	q.spent += seconds
+}
+
+// fallShort notes a step that does not seem to fit, after which another might take then seconds.
+// The blame stays with a query's first shortfall, since any later one follows from that.
+func (q *Query) fallShort(c cost, then float64) {
+	most := q.slowest(c)
+	needed := min(max(1.5*(q.spent+most+then), q.Budget)+5, math.MaxFloat32)
+	if s := q.shortfall; s != nil {
+		if !s.cutDown {
+			s.needed = max(s.needed, needed)
+		}
+		return
+	}
+	q.shortfall = &shortfall{needed: needed}
+	for _, b := range q.present() {
+		if c(q.members[b].Link, b) >= min(most, q.Budget-q.spent) {
+			q.shortfall.blamed = append(q.shortfall.blamed, b)
+		}
+	}
+}
+
+// blameOutlier blames one present branch alone if its part is out of line, and takes over half of what the
+// others leave of a limit. Otherwise a branch that lies could have every slow link listed as over budget.
+func (q *Query) blameOutlier(limit float64, part func(b int) float64) {
+	present := q.present()
+	var sum, most float64
+	var outlier int
+	for _, b := range present {
+		p := part(b)
+		sum += p
+		if p > most {
+			most, outlier = p, b
+		}
+	}
+	if others := sum - most; others < limit && 2*most > limit-others && most*float64(len(present)-1) > outsized*others {
+		q.shortfall.blamed, q.shortfall.outlier = []int{outlier}, true
+	}
+}
+
+// affordableCeilings returns how many ceilings a link may carry in a step that has been cut down.
+func (q *Query) affordableCeilings(l Link) float64 {
+	return min(q.ceilingsIn(cutDownShare*q.Budget*l.Up), fleetCeilings/float64(len(q.members)))
+}
+
+// affordable returns the lowest threshold that leaves no more than those.
+func (q *Query) affordable(c *curve) item.Level {
+	level := c.lowest
+	for float64(c.count[level]) > q.affordableCeilings(c.link) {
+		level++
+	}
+	return level
+}
+
+// overBudget returns the Result's OverBudget and Needed, for a verdict that is not exact.
+func (q *Query) overBudget() (branches []int, needed float64) {
+	if q.shortfall == nil && len(q.absent) > 0 {
+		return nil, 0
+	}
+	// With nobody absent there is a shortfall, unless a branch has lied.
+	if q.shortfall == nil {
+		q.fallShort(q.listingCost(q.keySize()), 0)
+	}
+	s := q.shortfall
+	if lost := slices.DeleteFunc(s.asked, func(b int) bool { return !q.members[b].Absent }); len(lost) > 0 {
+		return lost, s.needed
+	}
+	return s.blamed, s.needed
+}
+
+// dearestOpening is about the most that step 3 could cost after a step 2 that has not been
+// run. Each survivor takes a whole slack out of what the unnamed items exceed
+// their thresholds by, and the histograms tell how much that is in all.
+func (q *Query) dearestOpening(curves []*curve, ch choice) cost {
+	named := proof.NewNames(idsOf(ch.names))
+	excess, slack := 0.0, float64(ch.proven)
+	for _, b := range q.present() {
+		c, threshold := curves[b], ch.levels[b].Ceiling()
+		slack -= float64(threshold)
+		for level := ch.levels[b]; level < c.highest; level++ {
+			excess += float64(c.count[level]) * float64((level+1).Ceiling()-level.Ceiling())
+		}
+		for i := 0; q.members[b].leaders() != nil && i < len(q.members[b].leaders().Entries); i++ {
+			e := q.members[b].leaders().Entries[i]
+			if _, found := named.Index(e.ID); found && e.Value > threshold {
+				excess -= float64(item.LevelOf(e.Value).Ceiling() - threshold)
+			}
+		}
+	}
+	n, keySize := min(max(excess, 0)/max(slack, 1), ch.ceilings), q.keySize()
+	// A survivor with m slacks of excess needs its key from (m-1)/m of its holders, and one more.
+	keys := n/4 + n/float64(len(q.present()))
+	return func(l Link, b int) float64 {
+		entries := min(n+n*q.size(b)/float64(int(1)<<q.bits()), q.size(b))
+		return l.Seconds(ceilingBytes(n, q.bits()), report.EntryBytes*entries+keySize*min(keys, float64(curves[b].count[ch.levels[b]])))
+	}
+}

@@ -1,0 +1,116 @@
+package plan
+
+import (
+	"math"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+const (
+	// worthBorrowing is how many bytes another view's base must save. The branch may have forgotten it, which costs a round.
+	worthBorrowing = 500
+	// A base's ceilings are worth carrying while its window and the question's have so much in common.
+	leastOverlap = 0.7
+)
+
+// reportReads makes the reads of a first round, which asks for reports as the guess says.
+type reportReads struct {
+	*Query
+	renamer *report.Renamer
+	// width is that of the names for a branch without a base.
+	width int
+	// spare has the bytes that each branch may spend on ceilings that the guess does not expect.
+	// Seconds is the most that one which is behind may spend on those that it does expect.
+	spare   []float64
+	seconds float64
+	// byCount means that the guess is from the counts of all time, so its thresholds are far too high for the window.
+	// Each branch is asked instead for as many ceilings as they would give, whatever threshold that takes.
+	byCount bool
+}
+
+func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
+	return reportReads{Query: q, renamer: report.NewRenamer(q.names), width: q.nameBytes(q.names.Len(), q.Guess.items), spare: spare, seconds: seconds}
+}
+
+// isBehind reports whether branch b has no base, or one with a far higher threshold than the guess gives it.
+func (r reportReads) isBehind(b int) bool {
+	m := &r.members[b]
+	return !m.Last.IsBaseFor(m.Epoch) || r.Guess.forBranch(m.Number).level+1 < item.LevelOf(m.Last.Threshold)
+}
+
+// read asks branch b for a difference from its own last report, or else from the lender's, or else from nothing.
+func (r reportReads) read(b int) *Read {
+	m, whole := &r.members[b], r.renamer.Whole(r.width)
+	if m.Last.IsBaseFor(m.Epoch) {
+		// New names are as long as the base's, which after a second round are whole ids. It may be cheaper to send all anew, and short.
+		renaming := r.renamer.From(m.Last)
+		if whole.Bytes()+m.Last.Names.Len()*valueBytes < renaming.Bytes() {
+			return r.readFrom(b, m.Last, whole, 0)
+		}
+		return r.readFrom(b, m.Last, renaming, m.Drift)
+	}
+	read := r.readFrom(b, nil, whole, 0)
+	if base := r.borrowed(b); base != nil {
+		// Only a new name can match a stranger, so the lender's may be shorter than the guess's if few are added.
+		renaming := r.renamer.From(base)
+		borrowing := r.readFrom(b, base, renaming, float64(r.names.Len()-renaming.Added())*incrementBytes)
+		if renaming.Width() >= r.nameBytes(renaming.Added(), r.Guess.items) && borrowing.Down+borrowing.Up+worthBorrowing < read.Down+read.Up {
+			return borrowing
+		}
+	}
+	return read
+}
+
+// readFrom takes a base, which may be nil. Drift, if not 0, estimates the bytes by which that has changed.
+func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming, drift float64) *Read {
+	m := &r.members[b]
+	planned, unlike := r.Guess.forBranch(m.Number), base != nil && r.isUnlike(base)
+	// The branch holds some ceilings already, and if it is behind it is to send more.
+	var held, wanted float64
+	if base != nil && !unlike {
+		held = float64(len(base.Ceilings))
+	}
+	if unlike || r.isBehind(b) {
+		wanted = min(float64(planned.ceilings), held+r.ceilingsIn(r.seconds*m.Link.Up))
+	}
+	// It raises its threshold only if its counters have outgrown that by a whole step, and the lowest steps are the largest.
+	threshold := float64(planned.level.Ceiling() + 1)
+	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
+	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.ceilingsIn(r.spare[b]) + 16
+	if r.byCount {
+		// Younger counts are noisier, and need lower thresholds.
+		planned.level, wanted = 0, 1.5*float64(planned.ceilings)+fewCeilings
+		most = wanted
+	}
+	up := float64(r.names.Len()*valueBytes) + ceilingBytes(held/16, r.bits())
+	if drift > 0 && base.Selection.Since == r.Selection.Since {
+		up = min(up, drift+float64(renaming.Bytes()))
+	}
+	// Without a histogram the ceilings were counted by a rule that knows no end to the items.
+	if r.Guess.items > 0 {
+		wanted = min(wanted, r.Guess.items/float64(len(r.members)))
+	}
+	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
+	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), UnlikeBase: unlike}
+	read.AskForReport(ask, base, renaming)
+	return read
+}
+
+// isUnlike reports whether a base is on other keys, or on a window that has since moved far.
+func (q *Query) isUnlike(base *report.Report) bool {
+	then := base.Selection
+	overlap := min(windowSeconds(q.Selection, base.Asked), windowSeconds(then, base.Asked)) / windowSeconds(then, base.Asked)
+	return then.Prefix != q.Selection.Prefix || overlap < leastOverlap
+}
+
+// windowSeconds returns how much of a selection's window has passed at some time, and at least 1.
+func windowSeconds(s item.Selection, at time.Time) float64 {
+	end := at.Unix()
+	if s.Until != 0 {
+		end = min(end, s.Until)
+	}
+	return float64(max(1, end-s.Since))
+}
