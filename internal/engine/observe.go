@@ -84,8 +84,8 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	}
 	f := schedule.Fleet{Roster: o.roster, Branches: o.rows}
 	f.Port.Packets, f.Port.Bytes = e.config.Fleet.Port()
-	e.locked(func(now time.Time) {
-		e.members, f.Port.Packets = members.All, min(f.Port.Packets, schedule.CallPackets*e.reviewPace(now))
+	e.locked(func(time.Time) {
+		e.members = members.All
 		e.scheduler.Observe(f)
 	})
 }
@@ -95,7 +95,7 @@ func row(m *fleet.Member) schedule.Branch {
 	s := &status.Stats
 	return schedule.Branch{
 		Name: m.Name, Nominal: float64(m.Kbps) * 1000 / 8, Generation: status.Generation,
-		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact, Miss: s.Miss,
+		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact,
 		Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 	}
 }

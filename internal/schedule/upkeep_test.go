@@ -19,6 +19,7 @@ func TestWatchesYieldToAListThatIsOverdue(t *testing.T) {
 		w.add(200*time.Millisecond, 1000, "west", 100)
 	}
 	w.run(20 * time.Second)
+	w.sites[0].queued = true
 	w.sites[0].lie = func(ask *wire.Ask, _ *wire.Tell) time.Duration {
 		return map[bool]time.Duration{true: 10 * time.Second}[ask.Paged]
 	}
@@ -28,7 +29,7 @@ func TestWatchesYieldToAListThatIsOverdue(t *testing.T) {
 		for _, c := range calls {
 			if c.Paged && c.Place == 0 {
 				list = c
-			} else if c.Reads.Reads[0].Ask.Rising != 0 && list != nil && w.now.After(list.Due) {
+			} else if c.Reads.Reads[0].Ask.Rising != 0 && list != nil && w.now.Sub(w.open[list]) > time.Second {
 				watches[fmt.Sprint(w.sites[c.Place].Name, map[bool]string{false: " during", true: " after"}[list.ended])]++
 			}
 		}
@@ -210,5 +211,64 @@ func TestAFamiliarAnswerDoesNotWaitForTheNextGuess(t *testing.T) {
 	w.run(10 * time.Second)
 	if answers != 1 || v.guess == old || v.guess == nil || len(w.jobs) > 0 || w.jobBytes != 0 {
 		t.Errorf("%d answers; the guess went from %p to %p; %d jobs hold %d bytes", answers, old, v.guess, len(w.jobs), w.jobBytes)
+	}
+}
+
+// A job keeps its members when the roster changes, so its next round may have a read for a branch
+// that has left. That branch has no rates any more, and the round must not be charged by them.
+func TestUpkeepGoesOnAfterABranchLeavesTheRosterInMidJob(t *testing.T) {
+	for _, leaves := range []bool{false, true} {
+		t.Run(fmt.Sprint("leaves=", leaves), func(t *testing.T) {
+			w := newWorld(Config{})
+			w.planning = 20 * time.Millisecond
+			for range 4 {
+				w.add(400*time.Millisecond, 512, "west", 100)
+			}
+			w.run(time.Minute)
+			isRefresh := func(j *job) bool { return j.view != nil && len(j.questions) == 0 }
+			for !slices.ContainsFunc(w.jobs, isRefresh) {
+				w.run(10 * time.Millisecond)
+			}
+			if leaves {
+				w.sites = w.sites[:3]
+				w.observe()
+			}
+			w.run(surveyLife + 10*time.Minute)
+			if age := w.now.Sub(w.standingView(0).read); age > 2*standingRefresh {
+				t.Errorf("the standing view was last refreshed %v ago; the allowance is %.3g s", age.Round(time.Second), w.allowance)
+			}
+			if age := w.now.Sub(w.counters[0].surveyed[0]); age > surveyLife {
+				t.Errorf("the last survey was %v ago", age.Round(time.Second))
+			}
+		})
+	}
+}
+
+// The fleet has four branches throughout, but each is replaced in turn by one with a new name.
+func TestBranchesThatHaveLeftTheRosterAreForgotten(t *testing.T) {
+	w := newWorld(Config{})
+	for range 4 {
+		w.add(200*time.Millisecond, 1000, "west", 300)
+	}
+	held := func() (reports int) {
+		for _, r := range w.standingView(0).reports {
+			if r.Report != nil {
+				reports++
+			}
+		}
+		return reports
+	}
+	for i := range 30 {
+		w.sites[i%4].Name, w.sites[i%4].Epoch = fmt.Sprintf("b%02d-%d", i%4, i), uint64(i+2)
+		w.observe()
+		w.await(t, &Question{K: 10})
+		w.run(15 * time.Minute)
+	}
+	if n := held(); n > 3*len(w.sites) {
+		t.Errorf("after seven hours a view of %d branches holds the reports of %d", len(w.sites), n)
+	}
+	w = w.restart(t, w.Unsaved(w.now, true))
+	if n := held(); n > 3*len(w.sites) {
+		t.Errorf("and after a restart those of %d", n)
 	}
 }

@@ -59,7 +59,13 @@ func (m *measurement) result(p *Phase) Result {
 		r.Problems = append(r.Problems, "the answers could not be checked: "+m.checkErr.Error())
 	}
 
-	slices.SortFunc(m.exchanges, func(a, b *exchange) int { return a.due.Compare(b.due) })
+	// A dashboard's panels are due together. Sorting them by view lets two runs be compared question by question.
+	slices.SortFunc(m.exchanges, func(a, b *exchange) int {
+		if !a.due.Equal(b.due) {
+			return a.due.Compare(b.due)
+		}
+		return cmp.Compare(operators.ViewName(a.question), operators.ViewName(b.question))
+	})
 	var tallies []*tally
 	byAsker := map[operators.Asker][]operators.Outcome{}
 	for _, e := range m.exchanges {
@@ -88,10 +94,12 @@ func (m *measurement) result(p *Phase) Result {
 		return cmp.Or(a.from.Compare(b.from), cmp.Compare(a.label, b.label), slices.Index(operators.Classes, a.name)-slices.Index(operators.Classes, b.name))
 	})
 	var all []operators.Outcome
+	var healthy ratio
 	for _, t := range tallies {
+		healthy = ratio{healthy.part + t.healthy.part, healthy.whole + t.healthy.whole}
 		r.Classes, all = append(r.Classes, t.class()), append(all, t.outcomes...)
 	}
-	r.All = operators.Summarize(all, m.start, m.end)
+	r.All, r.Healthy = operators.Summarize(all, m.start, m.end), healthy.share()
 	upset := p.KillCoordinator
 	if o := p.mix.Overload; o.Rate > 0 {
 		upset, r.Askers = max(upset, o.At+o.For), map[string]operators.Summary{}
