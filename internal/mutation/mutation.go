@@ -2,6 +2,11 @@
 // requires that some test fails. The break is an overlay, so no file is changed.
 //
 //	go test ./internal/proof -run EachMutation -mutate -v -timeout 0
+//
+// For the packages that exactness must not rest on, it shows the opposite: it draws
+// breaks at random from their source, and requires that no answer becomes wrong.
+//
+//	go test ./internal/plan ./internal/lab/sim -run NoMutant -mutants 1000 -v -timeout 0
 package mutation
 
 import (
@@ -80,10 +85,19 @@ func (m Mutation) overlay(t *testing.T) string {
 	if path := strconv.Quote(m.Import); m.Import != "" && !strings.Contains(text, path) {
 		text = strings.Replace(text, "import (", "import ("+path, 1)
 	}
-	broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{m.File: broken}})
+	return writeOverlay(t, map[string][]byte{m.File: []byte(text)})
+}
+
+// writeOverlay takes the new text of some files.
+func writeOverlay(t *testing.T, files map[string][]byte) string {
+	dir, paths := t.TempDir(), map[string]string{}
+	for name, text := range files {
+		paths[name] = filepath.Join(dir, strconv.Itoa(len(paths))+".go")
+		check(t, os.WriteFile(paths[name], text, 0o600))
+	}
+	replace, err := json.Marshal(map[string]any{"Replace": paths})
 	check(t, err)
-	check(t, os.WriteFile(broken, []byte(text), 0o600))
+	overlay := filepath.Join(dir, "overlay.json")
 	check(t, os.WriteFile(overlay, replace, 0o600))
 	return overlay
 }

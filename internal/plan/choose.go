@@ -13,18 +13,21 @@ import (
 )
 
 // α is the sum of the thresholds as a share of τ. A low α costs ceilings; a high one costs names, or another round.
-var alphas = []float64{0.3, 0.45, 0.6}
+var alphas = []float64{0.1, 0.3, 0.45, 0.6}
 
 const (
-	// A candidate is named if its estimate is likelyReach of what would make it survive. From
-	// possibleReach it is named as a precaution, while such names take up to precautionBytes.
-	likelyReach, possibleReach, precautionBytes = 0.9, 0.6, 2000
+	// A candidate is likely to survive if its estimate is likelyReach of what that takes, and from possibleReach it might.
+	likelyReach, possibleReach = 0.9, 0.6
+	// To save a round, a query sends up to roundBytes of names that are likely to be needed, and precautionBytes of others.
+	roundBytes, precautionBytes = 8000, 2000
+	// spareNames leaves room for a crowd that ties near the cut.
+	spareNames = 6000
 	// A stranger matches a short name at some branch once in 2^guessBits first rounds, which costs a second.
 	guessBits = 9
 )
 
 // maxNames bounds the items that are named for the top k.
-func maxNames(k int) int { return min(4*k+6000, report.MaxNames/2) }
+func maxNames(k int) int { return min(4*k+spareNames, report.MaxNames/2) }
 
 // nameBytes returns how long so many names must be among the fleet's items. After the first round they are whole
 // ids. A match with a stranger could then not be mended, and a rogue can cause one by claiming an id that is almost another's.
@@ -92,7 +95,8 @@ func (c chooser) try(alpha float64) choice {
 	if c.proven != 0 {
 		allowance = min(allowance, c.proven-1)
 	}
-	ch := choice{names: c.name(likeliest, float64(allowance)), tau: low, alpha: float64(allowance) / low, aim: alpha, proven: c.proven}
+	names, left := c.name(likeliest, float64(allowance))
+	ch := choice{names: names, tau: low, alpha: float64(allowance) / low, aim: alpha, proven: c.proven}
 	var down, up float64
 	width := c.nameBytes(len(ch.names), c.items)
 	for _, name := range ch.names {
@@ -103,16 +107,21 @@ func (c chooser) try(alpha float64) choice {
 		}
 	}
 	ch.split = splitAllowance(c.curves, allowance, down, up)
-	ch.wait = ch.seconds + c.hiddenSeconds(low-float64(allowance))
+	ch.wait = ch.seconds + c.closingSeconds(low-float64(allowance), left)
 	if c.Port > 0 {
 		ch.wait += ch.bytes / c.Port
 	}
 	return ch
 }
 
-// name returns the candidates that the proof needs, and those that might survive if they had no names.
-func (c chooser) name(tau, allowance float64) (names []candidate) {
-	precautions, tied := precautionBytes/c.nameBytes(2*c.depth, c.items), 0
+// name returns the candidates to name, the best first, and how many others are likely to survive.
+//
+// A name goes down every link, while a survivor costs an entry only at the branches that hold its item. So an item
+// that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
+func (c chooser) name(tau, allowance float64) (names []candidate, left int) {
+	width := c.nameBytes(2*c.depth, c.items)
+	named, tied := make([]bool, len(c.candidates)), 0
+	var likely, possible []int
 	for i, candidate := range c.candidates {
 		needed := c.proven != 0 && (candidate.lower > c.proven || candidate.lower == c.proven && tied < c.depth)
 		if candidate.lower == c.proven {
@@ -123,22 +132,33 @@ func (c chooser) name(tau, allowance float64) (names []candidate) {
 		reach := candidate.high * usualLooseness / max(1, tau-allowance*(1-candidate.spread/2))
 		switch {
 		case needed || i < c.depth+c.depth/8+8:
-		case len(names) >= maxNames(c.depth) || reach < possibleReach:
-			continue
-		case reach < likelyReach && !candidate.lent:
-			if precautions == 0 {
-				continue
-			}
-			precautions--
+			named[i] = true
+		case i >= maxNames(c.depth) || reach < possibleReach:
+		case candidate.lent || reach >= likelyReach && candidate.spread*report.EntryBytes > float64(width):
+			named[i] = true
+		case reach >= likelyReach:
+			likely = append(likely, i)
+		default:
+			possible = append(possible, i)
 		}
-		names = append(names, candidate)
 	}
-	return names
+	if len(likely)*width > roundBytes {
+		likely, possible, left = nil, nil, len(likely)
+	}
+	for _, i := range append(likely, possible[:min(len(possible), precautionBytes/width)]...) {
+		named[i] = true
+	}
+	for i, candidate := range c.candidates {
+		if named[i] {
+			names = append(names, candidate)
+		}
+	}
+	return names, left
 }
 
-// hiddenSeconds estimates the time to open the items that survive some slack by
-// their value at one branch, and are not among the candidates. The curves count them.
-func (c chooser) hiddenSeconds(slack float64) float64 {
+// closingSeconds estimates step 3, for so many candidates that are left to survive some slack. It adds
+// the items that survive by their value at one branch and are not among the candidates. The curves count those.
+func (c chooser) closingSeconds(slack float64, left int) float64 {
 	level := item.LevelOf(uint64(min(max(slack, 0)/usualLooseness, item.MaxValue)))
 	count := func(b int) float64 {
 		if c.curves[b] == nil {
@@ -151,12 +171,12 @@ func (c chooser) hiddenSeconds(slack float64) float64 {
 		all += count(b)
 	}
 	known := sort.Search(len(c.candidates), func(i int) bool { return c.candidates[i].high <= float64(level.Ceiling()) })
-	hidden := all - float64(known)
-	if hidden <= 0 {
+	survivors := max(0, all-float64(known)) + float64(left)
+	if survivors == 0 {
 		return 0
 	}
 	return c.slowest(func(l Link, b int) float64 {
-		return l.Seconds(ceilingBytes(hidden, c.bits()), report.EntryBytes*count(b)*hidden/all) - l.RTT
+		return l.Seconds(ceilingBytes(survivors, c.bits()), (report.EntryBytes+keyBytes)*count(b)*min(1, survivors/max(all, 1)))
 	})
 }
 

@@ -32,22 +32,17 @@ type closing struct {
 
 // askToClose fetches whatever still stands between the reports and the proof.
 func (q *Query) askToClose() *Round {
-	// With a round to spare, it opens only what is likely to survive once τ has risen.
 	if q.count == 1 {
-		likely, _ := q.opening(q.likelyTau(usualLooseness))
-		if !q.fits(q.slowest(likely.cost)) {
-			likely, _ = q.opening(math.MaxUint64)
-		}
-		return likely.ask()
+		return q.closeWithARoundToSpare().ask()
 	}
-	sure, enough := q.opening(q.tau)
+	sure, enough := q.opening(q.tau, true)
 	// A subtotal that was dropped without its key may yet win a tie, and no opening can bring it back.
 	if dropped := q.dropped(); dropped.Upper >= q.tau && dropped.Key == "" {
 		enough = false
 	}
 	// If lost branches have taken τ down with them, the answer is incomplete anyway.
 	if !enough && len(q.absent) > 0 && q.shortfall == nil {
-		best, _ := q.opening(math.MaxUint64)
+		best, _ := q.opening(math.MaxUint64, true)
 		return best.ask()
 	}
 	everything := closing{q.listingCost(q.keySize()), func() *Round { return q.askToListAll(true) }}
@@ -60,7 +55,7 @@ func (q *Query) askToClose() *Round {
 	q.cannotClose(sure.cost)
 	// The τ that has been proven is often far too low, since the wrong members of a crowd were named.
 	// What survives the τ that the ceilings suggest is then nearly always enough, and the verdict will tell.
-	likely, enough := q.opening(q.likelyTau(mostLooseness))
+	likely, enough := q.opening(q.likelyTau(mostLooseness), true)
 	if enough && q.slowest(likely.cost) < q.slowest(sure.cost) {
 		sure = likely
 	}
@@ -68,6 +63,24 @@ func (q *Query) askToClose() *Round {
 		return nil
 	}
 	return sure.ask()
+}
+
+// closeWithARoundToSpare opens only what is likely to survive once τ has risen, or if that is too much, the best few.
+// Keys are long, and most survivors lose. So if it pays, it leaves the last round to bring the winners' keys alone.
+func (q *Query) closeWithARoundToSpare() closing {
+	tau := q.likelyTau(usualLooseness)
+	keyed, _ := q.opening(tau, true)
+	if q.survivors <= 2*q.k {
+		return keyed
+	}
+	bare, _ := q.opening(tau, false)
+	switch {
+	case !q.fits(q.slowest(bare.cost)):
+		keyed, _ = q.opening(math.MaxUint64, true)
+	case q.slowest(bare.cost)+2*q.slowest(roundTrip) < q.slowest(keyed.cost):
+		return bare
+	}
+	return keyed
 }
 
 func (q *Query) dropped() proof.Row {
@@ -96,7 +109,7 @@ func (q *Query) cannotClose(c cost) {
 
 // opening plans to open what would survive if τ were tau, and at least the best few of
 // what survives now. It also reports whether that is enough for such a τ.
-func (q *Query) opening(tau uint64) (_ closing, enough bool) {
+func (q *Query) opening(tau uint64, withKeys bool) (_ closing, enough bool) {
 	var peaks []proof.Peak
 	slack := q.slack(tau)
 	enough = q.listedAll
@@ -111,7 +124,9 @@ func (q *Query) opening(tau uint64) (_ closing, enough bool) {
 		}
 	}
 	keys := q.newKeyOrders()
-	keys.forSurvivors(peaks, slack)
+	if withKeys {
+		keys.forSurvivors(peaks, slack)
+	}
 	keys.fromHolders(q.keylessNames(q.tau), math.MaxInt)
 	keys.fromListers()
 	// A name lacks the other counters where leaders, or a threshold of 0, stood in for a report on it. A list brings them.

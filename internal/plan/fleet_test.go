@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/mutation"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/proof/prooftest"
 	"github.com/fernway/treetop/internal/report"
@@ -256,61 +257,68 @@ func (r *run) toEnd(t failer) *run {
 func (r *run) finish(t failer, k int) Result {
 	t.Helper()
 	result := r.toEnd(t).job.(interface{ Result() Result }).Result()
+	// Package answer would refuse these.
+	q := result.Question()
+	if q == nil || q.Selection != r.selection || result.K() < k || !slices.EqualFunc(q.Branches, r.sites, func(name string, s *site) bool { return name == s.name }) ||
+		slices.ContainsFunc(result.Parts(), func(p proof.Part) bool { return !p.Missing && p.Source.Asked.Before(r.start) }) {
+		t.Fatalf("%s: the verdict is on %+v", r.story(), q)
+	}
+	err := r.refute(result.Verdict, k)
+	mutation.Judge(err)
+	if err != nil {
+		t.Fatalf("%s: %v", r.story(), err)
+	}
 	if want := len(r.lost) == 0 && len(result.OverBudget) == 0; result.Exact() != want {
 		t.Fatalf("%s: exact is %v with branches %v lost and %v over budget", r.story(), result.Exact(), r.lost, result.OverBudget)
 	}
-	totals := map[string]uint64{}
-	if len(result.Parts()) != len(r.sites) {
-		t.Fatalf("%s: the verdict has %d branches", r.story(), len(result.Parts()))
-	}
 	for b, part := range result.Parts() {
-		behind := part.Source
-		if part.Missing != (r.lost[b] || slices.Contains(result.OverBudget, b)) {
-			t.Fatalf("%s: branch %d has the part %+v", r.story(), b, part)
-		}
-		if !r.lost[b] && (behind == nil || int(behind.Snapshot.Seq) != r.pins[b]) {
-			t.Fatalf("%s: branch %d was pinned at %d, but is named by %v", r.story(), b, r.pins[b], behind)
-		}
-		if behind != nil {
-			for _, e := range r.sites[b].table(int(behind.Snapshot.Seq), r.selection.Prefix) {
-				totals[e.Key] += e.Value
-			}
+		if part.Missing != (r.lost[b] || slices.Contains(result.OverBudget, b)) || !r.lost[b] && int(part.Source.Snapshot.Seq) != r.pins[b] {
+			t.Fatalf("%s: branch %d was pinned at %d, and has the part %+v", r.story(), b, r.pins[b], part)
 		}
 	}
-	if _, bounded := result.Rest(); bounded == lacksASource(result) {
-		t.Fatalf("%s: bounded is %v with the parts %v", r.story(), bounded, result.Parts())
-	}
-	for _, k := range []int{k, 1 + r.rand.IntN(k)} {
-		top := result.Top(k)
-		if err := prooftest.Check(top, k, totals); err != nil || result.Exact() && !top.Exact() {
-			t.Fatalf("%s, top %d: %v", r.story(), k, err)
-		}
-	}
-	if q, ok := r.job.(*Query); ok {
-		r.checkAlso(t, result, q.Also)
+	if query, ok := r.job.(*Query); ok && q.Also != query.Also {
+		t.Fatalf("%s: the verdict has the counters %b", r.story(), q.Also)
 	}
 	return result
 }
 
-func lacksASource(result Result) bool {
-	return slices.ContainsFunc(result.Parts(), func(p proof.Part) bool { return p.Source == nil })
-}
-
-func (r *run) checkAlso(t failer, result Result, also item.CounterSet) {
-	for _, counter := range also.All() {
-		for i, row := range result.Rows() {
-			var total uint64
-			for b, part := range result.Parts() {
-				if behind := part.Source; behind != nil {
-					total += r.sites[b].other(int(behind.Snapshot.Seq), r.selection.Prefix, counter).Value(reporttest.Secret.ID([]byte(row.Key)))
-				}
-			}
-			got := result.Also(counter, i)
-			if got.Lower > total || got.Exact && (got.Lower != total || lacksASource(result)) || result.Exact() && !got.Exact {
-				t.Fatalf("%s: counter %d of %s is %d, not %+v", r.story(), counter, row.Key, total, got)
+// refute returns the first claim of a verdict that is false at the snapshots that it names, or nil.
+func (r *run) refute(v proof.Verdict, k int) error {
+	totals, unknown := map[string]uint64{}, false
+	for b, part := range v.Parts() {
+		if pin, pinned := r.pins[b]; !part.Missing && (!pinned || int(part.Source.Snapshot.Seq) != pin) || part.Missing && v.Exact() {
+			return fmt.Errorf("branch %d has the part %+v, and exact is %v", b, part, v.Exact())
+		}
+		unknown = unknown || part.Source == nil
+		if part.Source != nil {
+			for _, e := range r.sites[b].table(int(part.Source.Snapshot.Seq), r.selection.Prefix) {
+				totals[e.Key] += e.Value
 			}
 		}
 	}
+	if _, bounded := v.Rest(); bounded == unknown {
+		return fmt.Errorf("bounded is %v with the parts %v", bounded, v.Parts())
+	}
+	for _, k := range []int{k, 1 + r.rand.IntN(k)} {
+		top := v.Top(k)
+		if err := prooftest.Check(top, k, totals); err != nil || v.Exact() && !top.Exact() {
+			return fmt.Errorf("top %d: %v", k, err)
+		}
+	}
+	for _, counter := range v.Question().Also.All() {
+		for i, row := range v.Rows() {
+			var total uint64
+			for b, part := range v.Parts() {
+				if part.Source != nil {
+					total += r.sites[b].other(int(part.Source.Snapshot.Seq), r.selection.Prefix, counter).Value(reporttest.Secret.ID([]byte(row.Key)))
+				}
+			}
+			if got := v.Also(counter, i); got.Lower > total || got.Exact && (got.Lower != total || unknown) || v.Exact() && !got.Exact {
+				return fmt.Errorf("counter %d of %s is %d, not %+v", counter, row.Key, total, got)
+			}
+		}
+	}
+	return nil
 }
 
 // A world draws counts that are rich in ties, zeros, empty branches and huge totals.

@@ -15,13 +15,15 @@ import (
 const (
 	// A name is idle when its item is below this share of the slack.
 	idleShare = 0.4
+	// harmlessNames cost next to nothing while they are idle, and save a round if one of them jumps.
+	harmlessNames = 256
 	// manyNames take a slow link about a twentieth of a second.
 	manyNames = 64
 	// keyShare of τ is where a named item's key is fetched ahead of need.
 	keyShare = 0.6
-	// A view rests at the α that its plan aimed at, or at highAlpha if that is lower. Its
+	// A view rests at the α that its plan aimed at, or else at usualAlpha, and at most at highAlpha. Its
 	// thresholds are split anew when α has strayed from that by alphaDrift.
-	highAlpha, alphaDrift = 0.45, 0.1
+	usualAlpha, highAlpha, alphaDrift = 0.3, 0.45, 0.1
 )
 
 // A Guess is what a first round asks for: the names, and a threshold for each
@@ -236,7 +238,7 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 		}
 	}
 	// The thresholds that the branches have used may be higher than those that were planned.
-	alpha := min(cmp.Or(g.alpha, alphas[0]), highAlpha)
+	alpha := min(cmp.Or(g.alpha, usualAlpha), highAlpha)
 	planned, used := float64(q.plannedFloor(g))/float64(g.Tau), float64(q.floor)/float64(g.Tau)
 	if math.Abs(planned-alpha) < alphaDrift && used < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || used == 0 && most <= fewCeilings) {
 		return 0
@@ -261,7 +263,7 @@ func (q *Query) dropIdleNames(g *Guess, idle uint64) {
 			busy = append(busy, id)
 		}
 	}
-	if q.names.Len()-len(busy) > len(busy)/4+8 {
+	if q.names.Len()-len(busy) > len(busy)/4+harmlessNames {
 		fewer := q.newGuess(proof.NewNames(busy), 0)
 		g.names, g.keys = fewer.names, fewer.keys
 	}

@@ -217,6 +217,22 @@ func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
 	}
 }
 
+// Each branch has its own crowd, so a survivor's key must come from its one holder, however slow.
+func TestOnlyTheWinnersKeysAreFetchedIfThereIsARoundToSpare(t *testing.T) {
+	var sites []*site
+	for b := range 4 {
+		sites = append(sites, tabulate(1, 1000, fmt.Sprint("/", b, "/%0100d"), func(i, _ int) uint64 { return uint64(1e6 + i) })...)
+	}
+	d := newDesk(sites, slowLink)
+	first, _ := d.ask(t, 0, 10, 60)
+	g := *first.Guess
+	g.names, g.keys = proof.NewNames(slices.Clone(g.names.IDs()[:20])), nil
+	d.views[0].guess = &g
+	if _, run := d.ask(t, 0, 10, 60); run.story() != `*plan.Query ["differences" "survivors" "keys"]` {
+		t.Errorf("took %s", run.story())
+	}
+}
+
 func TestNamingManyItemsCopiesTheNamesOnlyAFewTimes(t *testing.T) {
 	g, keys := &Guess{K: 100, names: proof.NoNames}, map[item.ID]string{}
 	for i := range uint64(5000) {

@@ -293,91 +293,91 @@ func (d *desk) disturb(t failer, w *world, v int, pinned bool) {
 
 // TestQueriesAgreeWithBruteForce asks many questions in a row, and overlapping ones,
 // while counts rise and fall, branches are lost, and every cache is stale, partial, wrong or gone.
-func TestQueriesAgreeWithBruteForce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		w := drawWorld(t)
-		r := w.rand
-		d := newDesk(w.sites(rapid.SampledFrom([]int{1, 2, 5, 12, 24}).Draw(t, "branches")), plainLink)
-		d.rand, d.Port = r, pick(r, 0, 1e3, 1e8)
-		d.Bits = rapid.SampledFrom([]int{1, 3, 6, 8, 10, 16, 24, 24}).Draw(t, "bits")
-		// A short name is never shorter than a fingerprint.
-		if d.NameBytes = rapid.IntRange(0, 3).Draw(t, "name bytes"); d.NameBytes > 0 {
-			d.Bits = min(d.Bits, 8*d.NameBytes)
+func TestQueriesAgreeWithBruteForce(t *testing.T) { rapid.Check(t, askAtRandom) }
+
+func askAtRandom(t *rapid.T) {
+	w := drawWorld(t)
+	r := w.rand
+	d := newDesk(w.sites(rapid.SampledFrom([]int{1, 2, 5, 12, 24}).Draw(t, "branches")), plainLink)
+	d.rand, d.Port = r, pick(r, 0, 1e3, 1e8)
+	d.Bits = rapid.SampledFrom([]int{1, 3, 6, 8, 10, 16, 24, 24}).Draw(t, "bits")
+	// A short name is never shorter than a fingerprint.
+	if d.NameBytes = rapid.IntRange(0, 3).Draw(t, "name bytes"); d.NameBytes > 0 {
+		d.Bits = min(d.Bits, 8*d.NameBytes)
+	}
+	d.lossRate = rapid.SampledFrom([]float64{0, 0, .01, .2}).Draw(t, "loss")
+	inUse := rapid.SampledFrom([][]int{{0}, {0}, {1}, {0, 1, 2}, {0, 1, 2, 3}}).Draw(t, "views")
+	others := rapid.SampledFrom([][]item.CounterSet{{0}, {0}, {0b1110}, {0, 0b10, 0b1000_0110}}).Draw(t, "also")
+	type pending struct {
+		*run
+		finish func()
+	}
+	var underway []pending
+	var lessons []func()
+	for range rapid.IntRange(1, 50).Draw(t, "steps") {
+		v := pick(r, inUse...)
+		if d.also = others[0]; len(others) > 1 {
+			d.also = pick(r, others...)
 		}
-		d.lossRate = rapid.SampledFrom([]float64{0, 0, .01, .2}).Draw(t, "loss")
-		inUse := rapid.SampledFrom([][]int{{0}, {0}, {1}, {0, 1, 2}, {0, 1, 2, 3}}).Draw(t, "views")
-		others := rapid.SampledFrom([][]item.CounterSet{{0}, {0}, {0b1110}, {0, 0b10, 0b1000_0110}}).Draw(t, "also")
-		type pending struct {
-			*run
-			finish func()
+		if r.IntN(8) == 0 {
+			d.until = pick[int64](r, 0, 0, 2e9, 3e9)
 		}
-		var underway []pending
-		var lessons []func()
-		for range rapid.IntRange(1, 50).Draw(t, "steps") {
-			v := pick(r, inUse...)
-			if d.also = others[0]; len(others) > 1 {
-				d.also = pick(r, others...)
-			}
-			if r.IntN(8) == 0 {
-				d.until = pick[int64](r, 0, 0, 2e9, 3e9)
-			}
-			if d.link = func() Link { return anyLink(r) }; r.IntN(3) == 0 {
-				d.link = func() Link { return plainLink }
-			}
-			switch step := r.IntN(24); {
-			case step < 7:
-				k, options := pick(r, 1, 2, 5, 5, 5, 20, 400), d.options(v, pick(r, math.Inf(1), math.Inf(1), 2000, 20, 2))
-				options.Alpha, options.Depth = pick(r, 0, 0, 0, 1e-6, .99, 1, 5), pick(r, 0, 0, 10, 100)
-				if r.IntN(2) == 0 {
-					options.Lender = d.lender(r.IntN(v+1), v)
-				}
-				branches := d.branches(v)
-				p := pending{run: d.run(NewQuery(d.Fleet, k, branches, options), v, branches)}
-				p.finish = func() {
-					result := p.run.finish(t, k)
-					if len(result.OverBudget) > 0 && result.Needed <= options.Budget {
-						t.Fatalf("%s: over a budget of %v s, and %v s are needed", p.story(), options.Budget, result.Needed)
-					}
-					d.views[v].learn(p.run, result)
-					lessons = append(lessons, func() { d.views[v].learn(p.run, result) })
-				}
-				if r.IntN(3) > 0 {
-					p.finish()
-				} else {
-					underway = append(underway, p)
-				}
-			case step < 12 && len(underway) > 0:
-				if i := r.IntN(len(underway)); !underway[i].step(t) {
-					underway[i].finish()
-					underway = slices.Delete(underway, i, i+1)
-				}
-			case step == 12 && len(lessons) > 0:
-				pick(r, lessons...)() // late, or repeated
-			default:
-				d.disturb(t, w, v, len(underway) > 0)
-			}
+		if d.link = func() Link { return anyLink(r) }; r.IntN(3) == 0 {
+			d.link = func() Link { return plainLink }
 		}
-		for _, p := range underway {
-			p.finish()
+		switch step := r.IntN(24); {
+		case step < 7:
+			k, options := pick(r, 1, 2, 5, 5, 5, 20, 400), d.options(v, pick(r, math.Inf(1), math.Inf(1), 2000, 20, 2))
+			options.Alpha, options.Depth = pick(r, 0, 0, 0, 1e-6, .99, 1, 5), pick(r, 0, 0, 10, 100)
+			if r.IntN(2) == 0 {
+				options.Lender = d.lender(r.IntN(v+1), v)
+			}
+			branches := d.branches(v)
+			p := pending{run: d.run(NewQuery(d.Fleet, k, branches, options), v, branches)}
+			p.finish = func() {
+				result := p.run.finish(t, k)
+				if len(result.OverBudget) > 0 && result.Needed <= options.Budget {
+					t.Fatalf("%s: over a budget of %v s, and %v s are needed", p.story(), options.Budget, result.Needed)
+				}
+				d.views[v].learn(p.run, result)
+				lessons = append(lessons, func() { d.views[v].learn(p.run, result) })
+			}
+			if r.IntN(3) > 0 {
+				p.finish()
+			} else {
+				underway = append(underway, p)
+			}
+		case step < 12 && len(underway) > 0:
+			if i := r.IntN(len(underway)); !underway[i].step(t) {
+				underway[i].finish()
+				underway = slices.Delete(underway, i, i+1)
+			}
+		case step == 12 && len(lessons) > 0:
+			pick(r, lessons...)() // late, or repeated
+		default:
+			d.disturb(t, w, v, len(underway) > 0)
 		}
-	})
+	}
+	for _, p := range underway {
+		p.finish()
+	}
 }
 
-func TestTPUTAgreesWithBruteForce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		w := drawWorld(t)
-		d := newDesk(w.sites(rapid.IntRange(1, 20).Draw(t, "branches")), plainLink)
-		d.rand, d.lossRate = w.rand, rapid.SampledFrom([]float64{0, 0, .02, .3}).Draw(t, "loss")
-		k, v := rapid.IntRange(1, 50).Draw(t, "k"), pick(w.rand, 0, 0, 1)
-		branches := d.branches(v)
-		r := d.run(d.tput(v, k, branches, rapid.Float64Range(1e-9, 1).Draw(t, "alpha")), v, branches)
-		for r.step(t) {
-			for _, s := range d.sites {
-				s.add(w.counts(s.name))
-			}
+func TestTPUTAgreesWithBruteForce(t *testing.T) { rapid.Check(t, askByTPUT) }
+
+func askByTPUT(t *rapid.T) {
+	w := drawWorld(t)
+	d := newDesk(w.sites(rapid.IntRange(1, 20).Draw(t, "branches")), plainLink)
+	d.rand, d.lossRate = w.rand, rapid.SampledFrom([]float64{0, 0, .02, .3}).Draw(t, "loss")
+	k, v := rapid.IntRange(1, 50).Draw(t, "k"), pick(w.rand, 0, 0, 1)
+	branches := d.branches(v)
+	r := d.run(d.tput(v, k, branches, rapid.Float64Range(1e-9, 1).Draw(t, "alpha")), v, branches)
+	for r.step(t) {
+		for _, s := range d.sites {
+			s.add(w.counts(s.name))
 		}
-		if result := r.finish(t, k); len(result.OverBudget) > 0 {
-			t.Fatalf("a small question is over budget")
-		}
-	})
+	}
+	if result := r.finish(t, k); len(result.OverBudget) > 0 {
+		t.Fatalf("a small question is over budget")
+	}
 }

@@ -3,6 +3,7 @@ package plan
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -47,10 +48,10 @@ func (q *Query) nameTheListed() {
 			m.said = m.said.LeadersAlone()
 		}
 	}
-	candidates := q.candidates()
-	cut := share(kthOf(candidates, q.depth, candidate.proven), idleShare)
-	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.lower < cut })
-	q.names = proof.NewNames(idsOf(candidates[:min(len(candidates), maxNames(q.depth))]))
+	best := q.leadingCandidates(maxNames(q.depth))
+	idle := share(kthOf(best, q.depth, candidate.proven), idleShare)
+	busy := sort.Search(len(best), func(i int) bool { return best[i].lower < idle })
+	q.names = proof.NewNames(append(idsOf(best[:min(len(best), busy+harmlessNames)]), q.names.IDs()...))
 	q.Guess = q.newGuess(q.names, q.Newcomers.latest())
 	for _, m := range q.members {
 		q.Guess.setThreshold(m.Number, threshold{set: true})

@@ -412,7 +412,7 @@ func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
 	}
 }
 
-// The rogue has thousands of survivors. It lists four tied items under each, and gives no key for any.
+// The rogue has thousands of survivors, whose keys are left for the last round. It lists four tied items under each.
 func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
 	sites := tabulate(4, 5000, "/%01000d", func(i, _ int) uint64 { return uint64(1_000_000 / (i + 1)) })
 	d := newDesk(sites, Link{RTT: .3, Up: 2e5, Down: 1e6, Share: 1})
@@ -421,7 +421,7 @@ func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
 	d.sites[0].add(ownCounts(3000, 1<<30))
 	flooded := false
 	d.wantOnlyTheRogueListed(t, 10, func(ask *wire.Ask, page *wire.Tell) {
-		if len(ask.List.GetUnder()) == 0 {
+		if len(ask.List.GetUnder()) == 0 || ask.Keys != nil {
 			return
 		}
 		ties := &wire.Entries{}
@@ -430,7 +430,7 @@ func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
 				ties.Ids, ties.Values = item.ID{Hi: uint64(p.At) << (64 - item.FingerprintBits), Lo: i}.Append(ties.Ids), append(ties.Values, 1<<30)
 			}
 		})
-		page.Listed, page.Keys, flooded = ties, nil, len(ties.Values) > 10_000
+		page.Listed, flooded = ties, len(ties.Values) > 10_000
 	})
 	if !flooded {
 		t.Error("the rogue had no chance to lie")

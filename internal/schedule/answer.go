@@ -56,7 +56,10 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		return
 	}
 	for _, i := range result.OverBudget {
-		j.absences[i], j.missing = overBudget, j.missing+1
+		// A branch that was lost for some other reason than time keeps that reason.
+		if j.absences[i] == nil || j.absences[i].Reason == client.Late {
+			j.absences[i] = overBudget
+		}
 	}
 	o, err := newOutcome(now, j, explain)
 	if err != nil {

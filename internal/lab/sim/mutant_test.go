@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/mutation"
+)
+
+func TestNoMutantGivesAWrongAnswer(t *testing.T) {
+	mutation.CheckRandom(t, "TestAsAMutant", "plan", "schedule")
+}
+
+func TestTinyLimitsCostNoAnswer(t *testing.T) {
+	mutation.CheckWithTinyLimits(t, "TestPromises", "-fleets=100")
+}
+
+// TestAsAMutant is a trial's storm, of which only the answers are judged. That is done as it goes, since a mutant may not live to the end.
+func TestAsAMutant(t *testing.T) {
+	seed := mutation.Scenario(t)
+	*mostBranches = 12
+	tr := &trial{dice: rand.New(rand.NewPCG(seed, 1)), counts: map[string]int{}, hour: 20 * time.Second}
+	if err := tr.build(seed, Config{OwnBases: true}); err != nil {
+		t.Fatal(err)
+	}
+	defer tr.Close()
+	tr.end = tr.Now().Add(time.Minute)
+	tr.askAll()
+	tr.failBranches()
+	tr.upsetAll()
+	for tr.Now().Before(tr.end) {
+		tr.RunUntil(tr.Now().Add(5 * time.Second))
+		tr.breaches = nil
+		if err := tr.checkAnswers(t); err != nil {
+			tr.breachf("%v", err)
+		}
+		for _, breach := range tr.breaches {
+			mutation.Judge(errors.New(breach))
+		}
+		for range len(tr.cases) + len(tr.lookups) - len(tr.breaches) {
+			mutation.Judge(nil)
+		}
+		tr.cases, tr.lookups = nil, nil
+	}
+}
