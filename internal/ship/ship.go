@@ -62,7 +62,7 @@ type Config struct {
 	FromEnd bool
 	// SkipFiles and CountFiles settle doubts, by the ids that the shipper reported. Other ids do nothing.
 	SkipFiles, CountFiles []string
-	// Once stops at the end of the log instead of following it.
+	// Once stops at the end of the log instead of following it. Such a run is not a feed, so its branch does not expect it again.
 	Once bool
 
 	Client     *client.Client
@@ -75,18 +75,20 @@ type shipper struct {
 	metrics
 	source *source
 	ledger *ledger
+	feed   feed
 	parser *parser
 	rules  uint32 // the position of the parser's rules in the ledger
 
-	started     bool      // the ledger has been checked against the branch
-	settled     bool      // the branch held batch ledger.Last when last heard from
-	idle        bool      // and that batch is empty
-	epoch       string    // of the branch that was last told of Name
-	delivered   time.Time // when it was last heard from
-	warned      map[string]time.Time
-	doubts      map[doubtKey]datedDoubt
-	total       tally
-	knowsStatus bool // a cache status has been seen, or its absence reported
+	started   bool      // the ledger has been checked against the branch
+	settled   bool      // the branch held batch ledger.Last when last heard from
+	idle      bool      // and that batch is empty
+	epoch     string    // of the branch that was last told of Name
+	delivered time.Time // when it was last heard from
+	warned    map[string]time.Time
+	doubts    map[doubtKey]datedDoubt
+	total     tally
+
+	warnedOfFormat bool
 }
 
 // A refusal is an error that only a person can cure.
@@ -94,7 +96,7 @@ type refusal struct{ error }
 
 // Run ships the log until ctx ends. It waits out a branch that is down and a
 // log that cannot be read, and fails only for what needs a person.
-func Run(ctx context.Context, config Config) error {
+func Run(ctx context.Context, config Config) (err error) {
 	s, err := newShipper(config)
 	if err != nil {
 		return err
@@ -105,12 +107,18 @@ func Run(ctx context.Context, config Config) error {
 			s.Logger.Info("stopped", "lines", s.total.counted, "ignored_lines", s.total.ignored, "bad_lines", s.total.bad)
 		}
 	}()
+	if !s.Once {
+		stop := s.keepReporting(ctx)
+		defer func() { stop(err) }()
+	}
 	for {
 		err := s.poll(ctx)
 		switch {
 		case ctx.Err() != nil && !s.Once:
 			return nil
-		case err == nil && !s.Once, errors.Is(err, errRotating), errors.Is(err, errFewerCounters):
+		case err == nil && !s.Once:
+			s.feed.note(nil)
+		case errors.Is(err, errRotating), errors.Is(err, errFewerCounters):
 		case s.Once, client.Permanent(err), errors.As(err, new(refusal)), errors.As(err, new(ledgerError)):
 			return err
 		default:
@@ -380,15 +388,16 @@ func (s *shipper) note(f *file, t tally) {
 		s.warn("skipped lines that could not be understood", "file", f.path, "bad_lines", s.total.bad, "good_lines", s.total.counted,
 			"why", t.whyBad, "sample", string(t.firstBad[:min(len(t.firstBad), sampleBytes)]))
 	}
-	if t.counted > 0 && !s.knowsStatus {
-		if s.knowsStatus = true; t.withStatus == 0 {
-			s.warn("these lines have no cache status, so none counts as a hit and no bytes as saved; see 'treetop ship --help'", "file", f.path)
-		}
+	if len(t.uncounted) > 0 && !s.warnedOfFormat {
+		s.warnedOfFormat = true
+		s.Logger.Warn("some lines have no cache status or no size, so answers will say that these counters are not counted; see 'treetop ship --help'",
+			"counters", t.uncounted, "file", f.path)
 	}
 }
 
 func (s *shipper) failed(err error) {
 	s.failures.Inc()
+	s.feed.note(err)
 	s.warn("cannot ship everything; will keep trying", "error", err)
 }
 
