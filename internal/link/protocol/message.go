@@ -80,8 +80,8 @@ type outgoing struct {
 	// stopped means that the receiver has no more use for the message.
 	stopped bool
 	// leftAt is when data last left, and arrived whether any piece is known to have arrived.
-	leftAt  time.Duration
-	arrived bool
+	queuedAt, leftAt time.Duration
+	arrived          bool
 }
 
 func newOutgoing(h header, body []byte, loss float64) *outgoing {
