@@ -20,9 +20,9 @@ const (
 	upkeepShare, upkeepBurst = 0.02, 8
 	// upkeepBudget is how long a proof in the background may be expected to take.
 	upkeepBudget = 10 * time.Second
-	// mostRefreshes is how many views are worked on at once. There is also a watch for each counter, and one survey.
+	// mostRefreshes is how many views are worked on at once. There is also a watch and a survey for each counter.
 	mostRefreshes  = 4
-	mostUpkeepJobs = mostRefreshes + item.MaxCounters + 1
+	mostUpkeepJobs = mostRefreshes + 2*item.MaxCounters
 
 	// Each watch asks the next of so many parts of the fleet.
 	watchTurns, watchEvery = 4, time.Second
@@ -56,9 +56,6 @@ type upkeep struct {
 	// watching counts the watches under way. The last began at watched, and turn counts them.
 	watching, turn int
 	watched        time.Time
-	// The counters take turns to be surveyed.
-	surveying  bool
-	surveyTurn int
 }
 
 // A counter is what all views of one counter share.
@@ -71,6 +68,7 @@ type counter struct {
 	// surveyed has when each branch last was, by its number.
 	surveyed   []time.Time
 	nextSurvey time.Time
+	surveying  bool
 	unsaved    bool
 	// outlined has when each was last asked for a full outline. Its listing has one if it was surveyed then.
 	outlined []time.Time
@@ -168,7 +166,9 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 		s.expire(now)
 		s.watch(now)
 		// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
-		s.survey(now)
+		for i := range s.counters {
+			s.survey(now, i)
+		}
 		s.refreshViews(now)
 	}
 	s.wakeBy(s.next)
@@ -253,16 +253,9 @@ func (s *Scheduler) startUpkeepJob(now time.Time, selection item.Selection, also
 }
 
 // survey renews a counter's catalogue for the branches whose listings are out of date, once there are enough of them.
-func (s *Scheduler) survey(now time.Time) {
-	if s.surveying || s.allowance <= 0 {
-		return
-	}
-	for s.surveyTurn++; !s.counters[s.surveyTurn%len(s.counters)].inUse; {
-		s.surveyTurn++
-	}
-	i := s.surveyTurn % len(s.counters)
+func (s *Scheduler) survey(now time.Time, i int) {
 	c := &s.counters[i]
-	if now.Before(c.nextSurvey) {
+	if !c.inUse || c.surveying || now.Before(c.nextSurvey) || s.allowance <= 0 && c.catalogue != nil {
 		return
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
@@ -296,7 +289,11 @@ func (s *Scheduler) survey(now time.Time) {
 		}
 	}
 	// Full outlines are too large for the allowance, and keep to outlineEvery instead.
-	j.patient, j.free, s.surveying = true, slices.Contains(full, true), true
+	j.patient, j.free, c.surveying = true, slices.Contains(full, true), true
+	// Without a catalogue each first-time question costs several times as much, so the first survey does not yield to them.
+	if c.catalogue == nil {
+		j.class = Ordinary
+	}
 	j.make = func() plan.Job {
 		var catalogues []*plan.Catalogue
 		for _, c := range s.counters {
@@ -313,7 +310,7 @@ func (s *Scheduler) survey(now time.Time) {
 				c.surveyed[b.number] = j.start
 			}
 		}
-		c.catalogueBytes, c.nextSurvey, s.surveying = c.catalogue.Bytes(), now.Add(surveyPause*now.Sub(j.start)), false
+		c.catalogueBytes, c.nextSurvey, c.surveying = c.catalogue.Bytes(), now.Add(surveyPause*now.Sub(j.start)), false
 	}
 }
 
