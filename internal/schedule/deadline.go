@@ -16,7 +16,7 @@ import (
 //   - the branch has been silent since the request really left; or
 //   - most branches have answered, and this one has been working on it for too long,
 //     or its link has slowed, or an earlier call to it has stalled in one of those ways; or
-//   - the answer is incomplete anyway, and this is one of its last few branches.
+//   - this is one of the last few branches, and the answer is incomplete anyway, or nobody has asked for it.
 //
 // Whatever happens, a round ends at its job's deadline, which is set on arrival and never moves.
 const (
@@ -89,7 +89,7 @@ func (s *Scheduler) review(now time.Time, r *round) {
 
 func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
 	j, spare := r.job, 0
-	if (j.missing > 0 || j.hasty) && !j.patient && !r.paged {
+	if j.isUpkeep() || j.missing > 0 && j.class != Exempt && !r.paged {
 		spare = r.asked / stragglers
 	}
 	mostAnswered := r.open-len(r.paused) <= r.asked/2

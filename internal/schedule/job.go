@@ -58,8 +58,8 @@ type job struct {
 	// It is expected to take at most budget. Before waitUntil no branch is given up, and at deadline every branch is.
 	budget              time.Duration
 	waitUntil, deadline time.Time
-	// A patient job waits even for its last few branches, and a hasty one never does.
-	patient, hasty bool
+	// brief means that it is upkeep whose first round is quick to plan, and whose reads may travel together.
+	brief bool
 	// familiar means that it starts from a guess that has served before.
 	familiar bool
 	// free means that it is not charged to the allowance of upkeep.
@@ -76,6 +76,8 @@ type job struct {
 	bytes, need int
 	held        []int
 }
+
+func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
 
 // lose leaves a member out of the rest of the job.
 func (j *job) lose(member int, absence *Absence) {
@@ -106,7 +108,7 @@ func (s *Scheduler) start(now time.Time, j *job) {
 
 // link returns a member's link as the job is to see it.
 func (s *Scheduler) link(j *job, b *branch) plan.Link {
-	if j.patient || !j.waitUntil.IsZero() {
+	if j.class == Exempt || !j.waitUntil.IsZero() {
 		return b.Link
 	}
 	return s.usualLink(b)
@@ -127,7 +129,7 @@ func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch
 	j.selection, j.also, j.where, j.k = q.Selection, q.others(), whereOf(q), q.K
 	j.familiar = q.Key != "" || q.learns() && s.guideFor(q) != nil
 	if q.TPUT {
-		j.class, j.patient, j.budget, j.deadline = Exempt, true, yardstickBudget, now.Add(yardstickBudget*3/2)
+		j.class, j.budget, j.deadline = Exempt, yardstickBudget, now.Add(yardstickBudget*3/2)
 	} else if j.familiar && tierOf(q.K) == 0 && j.asker.load[Urgent].read(now) < urgentShare {
 		j.class = Urgent
 	}
@@ -282,7 +284,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 		if !j.started || j.planning || j.planned != nil || j.round != nil {
 			continue
 		}
-		quick, t := j.plan == nil && (j.class == Urgent || j.hasty), together[j.class]
+		quick, t := j.plan == nil && (j.class == Urgent || j.brief), together[j.class]
 		if t == nil || !quick {
 			if !quick && s.computing[j.class] >= s.width(j.class) {
 				continue

@@ -72,7 +72,7 @@ func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.call
 // at the branch, and short, since the reply to a call is of no use until it is whole.
 func (p part) mayShare() bool {
 	j := p.round.job
-	return !j.pinned[p.member] && !p.round.paged && (j.hasty || p.read.Down+p.read.Up <= packetBytes)
+	return !j.pinned[p.member] && !p.round.paged && (j.brief || p.read.Down+p.read.Up <= packetBytes)
 }
 
 // board returns a read, with the other jobs' reads of its branch and class that can travel with it.

@@ -156,7 +156,7 @@ func (s *Scheduler) fairTime(now time.Time, j *job) time.Duration {
 	own, queued := j.cost.seconds(), map[*asker]float64{}
 	for _, other := range s.jobs {
 		switch {
-		case other == j || other.class != j.class:
+		case other == j || other.class != j.class || other.isUpkeep():
 		case other.asker == j.asker:
 			own += min(other.cost.seconds(), j.cost.seconds())
 		default:
@@ -172,7 +172,7 @@ func (s *Scheduler) fairTime(now time.Time, j *job) time.Duration {
 	return all
 }
 
-// A backlog adds up the costs of jobs. Jobs with the same Where need the same links.
+// A backlog adds up the costs of urgent and ordinary questions. Jobs with the same Where need the same links.
 // For any other, a job's links count by the part of the fleet that they are.
 type backlog struct {
 	all     float64
@@ -180,8 +180,7 @@ type backlog struct {
 }
 
 func (b *backlog) add(j *job) {
-	// The other classes get only what these leave.
-	if j.class > Ordinary {
+	if j.class > Ordinary || j.isUpkeep() {
 		return
 	}
 	if b.byWhere == nil {
@@ -222,7 +221,7 @@ func (s *Scheduler) admits(now time.Time, j *job) bool {
 }
 
 // isLasting reports whether the job may hold its pins for longer than another can wait for one.
-func (j *job) isLasting() bool { return len(j.questions) > 0 && j.budget > defaultBudget }
+func (j *job) isLasting() bool { return !j.isUpkeep() && j.budget > defaultBudget }
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
 func (s *Scheduler) startJobs(now time.Time) {
@@ -238,7 +237,7 @@ func (s *Scheduler) startJobs(now time.Time) {
 	slices.SortStableFunc(s.jobs, (*job).compare)
 	pins := 0
 	for _, j := range s.jobs {
-		if j.started && len(j.questions) > 0 {
+		if j.started && !j.isUpkeep() {
 			pins++
 		}
 	}

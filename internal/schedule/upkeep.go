@@ -220,7 +220,7 @@ func (s *Scheduler) watch(now time.Time) {
 			tau = guess.Tau
 		}
 		j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, members, upkeepBudget)
-		j.hasty, j.free, s.watching = true, true, s.watching+1
+		j.brief, j.free, s.watching = true, true, s.watching+1
 		j.make = func() plan.Job { return c.watcher.NewWatch(s.planFleet(), s.planBranches(j), c.tag, tau) }
 		j.finish = func(time.Time) {
 			c.newcomers, c.watcherBytes, s.watching = j.plan.(*plan.Watch).Newcomers(), c.watcher.Bytes(), s.watching-1
@@ -289,7 +289,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 		}
 	}
 	// Full outlines are too large for the allowance, and keep to outlineEvery instead.
-	j.patient, j.free, c.surveying = true, slices.Contains(full, true), true
+	j.free, c.surveying = slices.Contains(full, true), true
 	// Without a catalogue each first-time question costs several times as much, so the first survey does not yield to them.
 	if c.catalogue == nil {
 		j.class = Ordinary
@@ -388,7 +388,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 		stale[i] = due || catchUp && lacksBase(b)
 	}
 	from := v.guess
-	j.hasty = true
+	j.brief = true
 	j.make = func() plan.Job {
 		branches, options := s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Also: j.also}
 		s.recall(j, v, branches, &options)
