@@ -36,12 +36,14 @@ generate:
 	go generate ./...
 
 # Static Linux binaries, Debian packages, the notices of the code that they contain, and checksums.
-dist: build
+# The commit is part of the version, and apt upgrades only to a higher one, so it is stamped whatever GOFLAGS says.
+dist:
+	go build -buildvcs=true -o bin/treetop ./cmd/treetop
 	rm -rf dist && mkdir dist
 	deploy/package/notices > dist/NOTICES
 	gzip -9nc CHANGELOG.md > dist/changelog.gz
 	for arch in $(ARCHES); do \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -ldflags '-s -w' -o dist/treetop-linux-$$arch ./cmd/treetop && \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -buildvcs=true -trimpath -ldflags '-s -w' -o dist/treetop-linux-$$arch ./cmd/treetop && \
 		ARCH=$$arch VERSION=$$(bin/treetop --version | cut -d' ' -f3) $(NFPM) package -f deploy/package/nfpm.yaml -p deb -t dist || exit 1; \
 	done
 	rm dist/changelog.gz

@@ -19,5 +19,9 @@ Then came Debian's own log rotation, an upgrade in place, and a purge. Last, pod
 The units ran as they were written, and the port got its whole buffer of 32 MB. One thing failed. **`varnishncsa` gives up if Varnish takes five seconds to start**, and Debian's unit
 does not start it again. The shipper then follows an empty log, which looks just like a closed shop. Our drop-in now restarts it.
 
+Then the whole recipe, on four such machines with one emulated core each: a coordinator with HTTPS and tokens, and three branches with one cache each, joined by one command.
+**The first exact answer over all three came 57 s after the coordinator's `apt install` began.** A script typed the commands, and the caches were installed beforehand.
+A shipper that was then stopped showed as `not_fed` within a minute, while the two idle shops raised nothing. With UDP dropped by nftables, `treetop doctor` said so.
+
 A review had said that Debian lacks the group and the log file that the Varnish shipper names. Debian 12's `varnish` package has both: the group `varnish`, and
 `/var/log/varnish/varnishncsa.log` once `varnishncsa` has started. Neither exists before the package is installed, so the guide now says to do that first.

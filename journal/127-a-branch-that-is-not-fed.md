@@ -21,7 +21,7 @@ makes counts old, and it needs no pass over compressed files.
 
 **The names are on disk**, since the likeliest way to lose a shipper is a reboot. The times are not, so a restart of the branch clears the warning for a minute.
 
-**It adds little to the links.** The feeds ride on a reply that is sent anyway, every 15 s or when the verdict changes. That is about 15 bytes for a shipper with nothing to complain of.
+**It adds little to the links.** The feeds ride on a reply that is sent anyway, every 15 s or when the verdict changes. That is about 15 bytes, by count and not by measurement, for a shipper with nothing to complain of.
 
 We did not make a run of bad lines a reason to warn. A port scan at a closed shop is such a run.
 

@@ -26,6 +26,20 @@ func (n node) awaitSummary(query, want string) (answer *client.Answer) {
 	return answer
 }
 
+// branchAtOneAddress starts a branch with the first few default counters, where a running shipper will find it again.
+func (r *rig) branchAtOneAddress(name string, counters int) (b node) {
+	r.eventually(func() error {
+		config := r.branchConfig(name)
+		config.Counters, config.HTTP.Addr = item.DefaultCounters()[:counters], strings.Replace(r.addrs[0], "7170", "7171", 1)
+		opened, err := branch.Open(config)
+		if err == nil {
+			b = r.run(opened.URL(), opened.Run)
+		}
+		return err
+	})
+	return b
+}
+
 // shipTo starts a shipper with the default settings, and returns its log.
 func (r *rig) shipTo(url string) *os.File {
 	log := must(os.Create(r.path("access.log")))(r)
@@ -41,20 +55,7 @@ func (r *rig) shipTo(url string) *os.File {
 // Lines that are written after a branch has gained a counter count in it, however soon they come.
 func TestTheFirstLinesAfterACounterIsAddedCountInIt(t *testing.T) {
 	r := newRig(t, 1, "b1")
-	c, addr := r.coordinator(0), strings.Replace(r.addrs[0], "7170", "7171", 1)
-	start := func(counters int) (b node) {
-		r.eventually(func() error {
-			config := r.branchConfig("b1")
-			config.Counters, config.HTTP.Addr = item.DefaultCounters()[:counters], addr
-			opened, err := branch.Open(config)
-			if err == nil {
-				b = r.run(opened.URL(), opened.Run)
-			}
-			return err
-		})
-		return b
-	}
-	b := start(2)
+	c, b := r.coordinator(0), r.branchAtOneAddress("b1", 2)
 	log, lines := r.shipTo(b.url), 0
 	miss := func(n int) {
 		var text string
@@ -67,7 +68,7 @@ func TestTheFirstLinesAfterACounterIsAddedCountInIt(t *testing.T) {
 	}
 	miss(1)
 	b.stop()
-	start(4)
+	r.branchAtOneAddress("b1", 4)
 	miss(500)
 	c.awaitSummary("by=misses", "exact /a=500")
 }
