@@ -79,3 +79,28 @@ func TestALedgerOfVersion1GoesOn(t *testing.T) {
 		}
 	}
 }
+
+// Version 2 cut heads and tails within a line. Such a tail must still fit its file, and must not be sought in others.
+func TestALedgerOfVersion2GoesOn(t *testing.T) {
+	w := newWorld(t)
+	w.beHostile("", strings.Repeat("a", 3*headBytes))
+	w.writeLines("/old", 3)
+	w.expectAll()
+	w.rename("", ".1")
+	w.reopen()
+	w.writeLines("/a", 3)
+	w.expectAll()
+	l := w.ship.ledger
+	l.Version = 2
+	for _, c := range l.cursors {
+		c.Head, c.Tail = c.Head[:headBytes], c.Tail[len(c.Tail)-tailBytes:]
+	}
+	w.must(l.commit(nil, l.cursors...))
+	w.stop()
+
+	w.writeLines("/a", 3)
+	w.rename("", ".1")
+	w.reopen()
+	w.writeLines("/new", 3)
+	w.expectAll()
+}
