@@ -203,6 +203,7 @@ func TestOneBranchCannotPutTheOthersOverBudget(t *testing.T) {
 			branches[0].Link.Up = 1e9
 			q := NewQuery(d.Fleet, 10, branches, d.options(0, 20))
 			r := d.run(q, 0, branches)
+			r.limit(20, d.realLinks(branches))
 			r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
 				lie(d.sites[0], ask, pages[0])
 				return pages
@@ -307,6 +308,7 @@ func (d *desk) wantOnlyTheRogueListed(t *testing.T, k int, lie func(ask *wire.As
 	branches := d.branches(0)
 	q := NewQuery(d.Fleet, k, branches, d.options(0, 20))
 	r := d.run(q, 0, branches)
+	r.limit(20, d.realLinks(branches))
 	r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
 		lie(ask, pages[0])
 		return pages
