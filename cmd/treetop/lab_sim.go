@@ -25,7 +25,7 @@ the plans and both halves of the protocol are the real ones. Links, stores and p
 seed gives the same run. See 'treetop lab bench --help' for the phases and for how to read the table.
 
 A coordinator's work is counted, priced by --costs, and queued for its --cores. The default fleet needs
-5 GB of memory to load, and up to 25 GB with dashboards. Try --counters 20000 --rate 20.`,
+5 GB of memory to load, and levels off at 10 to 13 GB. Dashboards' windows add about 12 GB.`,
 		Example: `  # Two minutes to learn the catalogue, and then an hour of the operators' mix.
   treetop lab sim idle,for=2m load,for=1h
 

@@ -53,7 +53,7 @@ func (f figure) verdict() string {
 		return ""
 	case math.IsNaN(f.value):
 		return "NOT MEASURED"
-	case f.is == "≤" && f.value <= f.target, f.is == "≥" && f.value >= f.target:
+	case f.is == "≤" && f.value <= f.target && !math.IsInf(f.value, 0), f.is == "≥" && f.value >= f.target:
 		return "met"
 	case f.waits != nil && float64(operators.Quantile(f.waits, .99)) <= f.target:
 		return "OPEN: too few for a p99"

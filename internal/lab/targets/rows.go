@@ -40,7 +40,7 @@ var fleets = []fleet{
 		{"rush", "the same, with a rush every two minutes", load("operators=400,rushes=%v,for=%v", 2*time.Minute, 4*time.Minute), judgeRush},
 		{"panels", "four dashboards of 16 panels, polled every 30 s, beside 40 operators", load(fourDashboards+",for=%v", 9*time.Minute), judgePanels},
 		{"faults", "400 operators, with 1% of the branches failing", load("operators=400,rushes=0s,faults=0.01,for=%v", 11*time.Minute), judgeFaults},
-		{"overload", "400 operators, and two scripts that ask ten times what the links can carry",
+		{"overload", "400 operators, and two scripts that ask about ten times what the links can carry",
 			load("operators=400,rushes=0s,overload=40,overload-at=1m,overload-for=1m,for=150s"), judgeOverload},
 	}},
 	hardFleet("compound"),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -42,6 +43,7 @@ func TestVerdicts(t *testing.T) {
 		{worst(result(1), "a", named("a")).atMost(2), "MISSED"},
 		{tail(result(0), "b").atMost(2), "NOT MEASURED"},
 		{worst(result(0), "b", named("b")).atMost(2), "NOT MEASURED"},
+		{measure("no slower", math.Inf(1)).atMost(math.Inf(1)), "MISSED"},
 		{exact(operators.Summary{}), "NOT MEASURED"},
 		{exact(operators.Summary{Questions: 1000, Useful: 999}), "met"},
 		{exact(operators.Summary{Questions: 1000, Useful: 998}), "MISSED"},
