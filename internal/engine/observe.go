@@ -95,7 +95,7 @@ func row(m *fleet.Member) schedule.Branch {
 	s := &status.Stats
 	return schedule.Branch{
 		Name: m.Name, Nominal: float64(m.Kbps) * 1000 / 8, Generation: status.Generation,
-		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact,
+		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact, Slowed: s.Slowed,
 		Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/schedule"
 )
@@ -62,7 +63,7 @@ type process struct {
 	started   time.Duration
 	wasReady  bool
 	cores     cores
-	pacer     portPacer
+	links     *protocol.Fleet
 	// backlogs is by a job's pin.
 	backlogs map[uint64]*backlog
 	// members and rows have the branches of that version of the roster as last observed, by place.
@@ -100,7 +101,9 @@ func (c *coordinator) start() {
 	p.scheduler = schedule.New(schedule.Config{
 		Secret: f.secret, Counters: counters, Hour: f.config.Hour, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(), Progress: p.progress,
 	})
-	p.cores, p.pacer, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, newPortPacer(), map[uint64]*backlog{}
+	p.cores, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, map[uint64]*backlog{}
+	// The operator has told the coordinator what its port carries.
+	p.links = protocol.NewFleet(link.DefaultShare, f.config.Port.PacketsPerSecond, f.config.Port.Kbps)
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
 		var file bytes.Buffer
 		if err := errors.Join(c.files[name](&file), p.scheduler.Load(f.time(), name, file.Bytes())); err != nil {
@@ -123,25 +126,13 @@ func (c *coordinator) start() {
 	p.every(time.Minute, func() {
 		maps.DeleteFunc(p.backlogs, func(_ uint64, b *backlog) bool { return f.now-b.heard > backlogLife })
 	})
-	// A few connections at a time, since real ones do not beat together.
-	turn := 0
-	p.every(beatEvery/200, func() {
-		for i := turn; i < len(c.peers); i += 200 {
-			if conn := c.peers[i].conn; conn != nil {
-				conn.beat()
-			}
-		}
-		turn = (turn + 1) % 200
-	})
 }
 
 func (c *coordinator) kill() {
 	p := c.process
 	c.process = nil
 	for _, peer := range c.peers {
-		if peer.conn != nil {
-			peer.conn.end()
-		}
+		peer.conn = nil
 		peer.review()
 	}
 	for _, a := range slices.Concat(p.askers, p.answered) {
@@ -204,8 +195,7 @@ func (p *process) advance() {
 	}
 	for _, c := range actions.Resume {
 		if call := p.calls[c]; call != nil {
-			call.wanted = true
-			f.after(0, func() { p.do(call.deliver) })
+			f.after(0, func() { p.do(call.resume) })
 		}
 	}
 	for _, c := range actions.Cancel {
@@ -246,7 +236,7 @@ func (p *process) advance() {
 
 func (p *process) send(c *schedule.Call) {
 	conn := p.members[c.Place].conn
-	if conn == nil || conn.silent || len(conn.calls) >= link.MaxCalls {
+	if conn == nil || conn.caller.Silent() {
 		p.fleet.after(0, func() {
 			p.do(func() {
 				p.scheduler.Replied(p.fleet.time(), c, c.Failed(notConnected))
@@ -296,7 +286,8 @@ func (p *process) observe() {
 	for _, b := range f.roster {
 		p.members, p.rows = append(p.members, p.peers[b.Index]), append(p.rows, p.peers[b.Index].row())
 	}
-	port := p.pacer.capacity
+	var port schedule.Port
+	port.Packets, port.Bytes = p.links.Port(f.now)
 	p.scheduler.Observe(schedule.Fleet{Roster: p.roster, Branches: p.rows, Port: port})
 	p.noteUsage()
 }
@@ -317,7 +308,7 @@ func (p *process) observeChanges() {
 
 // answering returns the epoch of the process that can be asked, or 0 if there is none.
 func (p *peer) answering() uint64 {
-	if p.conn == nil || p.conn.silent {
+	if p.conn == nil || p.conn.caller.Silent() {
 		return 0
 	}
 	return p.conn.epoch
@@ -332,8 +323,9 @@ func (p *peer) row() schedule.Branch {
 		row.Link = plan.Link{RTT: nominalRTT, Up: rate, Down: rate, Share: link.DefaultShare}
 		return row
 	}
-	row.Link = p.conn.stats()
-	row.Slowed = row.Link.RTT > 1.2 || row.Link.Up < 6000
+	s := p.conn.caller.Stats(b.fleet.now)
+	row.Slowed = s.Slowed
+	row.Link = plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share}
 	return row
 }
 
@@ -346,14 +338,8 @@ func (p *process) noteUsage() {
 }
 
 func (p *process) progress(scheduled *schedule.Call) (progress schedule.Progress) {
-	c, now := p.calls[scheduled], p.fleet.now
-	if c == nil {
-		return progress
-	}
-	heard, _ := c.lastSigns()
-	progress.Silence = now - max(heard, c.started)
-	if c.arrived > 0 && c.queued == 0 {
-		progress.Work = now - c.arrived
+	if c := p.calls[scheduled]; c != nil && c.sent != nil {
+		progress = schedule.Progress(c.sent.Progress(p.fleet.now))
 	}
 	return progress
 }
