@@ -27,6 +27,7 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [17](17-breaking-the-store.md) | Breaking the store on purpose, to see what its tests miss. |
 | [18](18-a-branch-at-full-size.md) | A branch at full size: one budget of memory, and the time of each kind of read. |
 | [19](19-first-reads-and-one-core.md) | First reads of windows, hundreds of prefixes, and long work that yields its core. |
+| [100](100-a-full-disk-a-second-pause-and-two-clocks.md) | A full disk, a second pause and two clocks: three faults that whole lives had missed. |
 
 | | The links |
 | --- | --- |

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -34,7 +35,7 @@ type pin struct {
 // A pinSet holds the pins of one connection. They end with it, so no question
 // can outlive a restart and read another snapshot under the same number.
 type pinSet struct {
-	take  func() snapshot
+	take  func(store.Heard) snapshot
 	gauge prometheus.Gauge
 
 	mu   sync.Mutex
@@ -42,7 +43,7 @@ type pinSet struct {
 }
 
 // acquire returns the pin of each read. It returns nil if one is gone, or there is no room for them.
-func (s *pinSet) acquire(reads *wire.Reads) (pins []*pin) {
+func (s *pinSet) acquire(reads *wire.Reads, heard store.Heard) (pins []*pin) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !reads.Take {
@@ -63,7 +64,7 @@ func (s *pinSet) acquire(reads *wire.Reads) (pins []*pin) {
 			return nil
 		}
 	}
-	snap, sharers := s.take(), new(len(reads.Reads))
+	snap, sharers := s.take(heard), new(len(reads.Reads))
 	for _, read := range reads.Reads {
 		if old := s.pins[read.Pin]; old != nil {
 			s.drop(old)

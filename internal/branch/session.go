@@ -44,7 +44,8 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	if err := proto.Unmarshal(body, request); err != nil {
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
-	r := &replier{node: s.node, knownSeq: request.KnownSeq, clocks: s.node.hearTime(request), transmit: send}
+	r := &replier{node: s.node, knownSeq: request.KnownSeq, transmit: send}
+	r.heard, r.clocks = s.node.hearTime(request)
 	var err error
 	if reads := request.GetReads(); reads != nil {
 		err = s.serveReads(r, reads)
@@ -72,19 +73,19 @@ func (n *Node) refusal(err error) *wire.Refusal {
 	return refusal
 }
 
-// hearTime tells the store what a request says of the time. It returns the
+// hearTime tells the store what a request says of the time. It also returns the
 // branch's clocks if they need a correction.
-func (n *Node) hearTime(request *wire.Request) *wire.Clocks {
+func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 	var correction *store.Correction
 	if c := request.Correction; c != nil {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
-	clocks, wallAgrees := n.store.HearTime(time.UnixMilli(request.SentAtMillis), correction)
+	heard := n.store.HearTime(time.UnixMilli(request.SentAtMillis), correction)
 	// A coordinator that is too old to tell the time sends no corrections either.
-	if wallAgrees || request.SentAtMillis == 0 {
-		return nil
+	if heard.WallAgrees || request.SentAtMillis == 0 {
+		return heard, nil
 	}
-	return &wire.Clocks{UptimeMillis: clocks.Uptime.Elapsed.Milliseconds(), TimeMillis: clocks.Wall.UnixMilli()}
+	return heard, &wire.Clocks{UptimeMillis: heard.Uptime.Elapsed.Milliseconds(), TimeMillis: heard.Wall.UnixMilli()}
 }
 
 // serveReads serves one round of each of some questions, all from one snapshot.
@@ -93,7 +94,7 @@ func (s *session) serveReads(r *replier, reads *wire.Reads) error {
 		return fmt.Errorf("it cannot serve these %d reads together", n)
 	}
 	began := time.Now()
-	pins := s.pins.acquire(reads)
+	pins := s.pins.acquire(reads, r.heard)
 	if pins == nil {
 		return errPinLost
 	}
@@ -188,7 +189,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			err = errors.New("it does not know this request: upgrade the branch")
 		}
 	}
-	snap := n.standing.pin()
+	snap := n.standing.pin(r.heard)
 	defer snap.Close()
 	r.describe(snap)
 	if hello := request.GetHello(); hello != nil {
@@ -224,6 +225,7 @@ func (n *Node) lookUp(snap snapshot, selection item.Selection, key []byte) (valu
 type replier struct {
 	node     *Node
 	knownSeq uint64
+	heard    store.Heard
 	clocks   *wire.Clocks
 	transmit func([]byte) error
 	snapshot *wire.Snapshot

@@ -182,7 +182,7 @@ func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
 	n := start(t)
 	post(t, n, "", oneUpdate)
 	pins, reads := &n.newSession().(*session).pins, taking(&wire.Read{Pin: 1}).GetReads()
-	held := pins.acquire(reads)
+	held := pins.acquire(reads, store.Heard{})
 	pins.dropAll()
 	table, err := held[0].Select(item.Selection{})
 	if err != nil || table.Total() != 1 || table.Err() != nil {
@@ -319,7 +319,7 @@ func TestWhatCannotBeSavedIsNotConfirmed(t *testing.T) {
 	check(t, n.standing.owe(debtOf(0, 5)))
 	check(t, os.Mkdir(n.standing.path+".new", 0o700))
 	err := n.standing.acceptLoss(debtOf(0, 5))
-	snap := n.standing.pin()
+	snap := n.standing.pin(store.Heard{})
 	defer snap.Close()
 	if err == nil || !snap.Behind() || snap.generation != 0 {
 		t.Errorf("without a new generation, accepting gave %v; behind: %t, in generation %d", err, snap.Behind(), snap.generation)

@@ -61,10 +61,10 @@ func formatGeneration(generation uint64) string {
 	return fmt.Sprintf("%s%08x\n", line, crc32.ChecksumIEEE([]byte(line)))
 }
 
-func (s *standing) pin() snapshot {
+func (s *standing) pin(heard store.Heard) snapshot {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return snapshot{s.store.Pin(), s.generation}
+	return snapshot{s.store.PinFor(heard), s.generation}
 }
 
 // owe records a debt, unless it was written off in a later generation.

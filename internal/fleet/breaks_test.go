@@ -88,7 +88,7 @@ var defects = []defect{
 	{"the generation is not saved", "branch/standing.go", "replaceFile(s.path, formatGeneration(generation))", "error(nil)"},
 	{"a generation that was not saved is used", "branch/standing.go", "\tif err := replaceFile(", "\ts.generation = generation\n\tif err := replaceFile("},
 	{"the generation's checksum is not checked", "branch/standing.go", " || string(text) != formatGeneration(s.generation)", ""},
-	{"a snapshot has no generation", "branch/standing.go", "snapshot{s.store.Pin(), s.generation}", "snapshot{s.store.Pin(), 0}"},
+	{"a snapshot has no generation", "branch/standing.go", "snapshot{s.store.PinFor(heard), s.generation}", "snapshot{s.store.PinFor(heard), 0}"},
 
 	{"a mark may grow without limit", "roster/ledger.go", "mark.Progress.Bytes() > MaxProgressBytes", "false"},
 	{"large marks share a record", "roster/record.go", "mark.Progress.Bytes() > largeMarkBytes", "false"},

@@ -14,6 +14,10 @@ import (
 // mergeWidth is how many key files become one when there are too many.
 const mergeWidth = 8
 
+// mostUnsaved is how many baselines may be waiting for their files. A checkpoint frees no room
+// until it has written them all, so this bounds the room that a branch needs after a full disk.
+const mostUnsaved = 2
+
 // An owner says whose counters a folder holds.
 type owner struct {
 	Branch string `json:"branch"`
@@ -101,8 +105,8 @@ func (s *Store) backlog() int64 {
 func (s *Store) checkpointDue() bool { return s.backlog() > 0 || s.committer.changes > 0 }
 
 // paceCheckpoints begins a checkpoint if one is due, and keeps batches from
-// running so far ahead that memory and the log would grow without bound. They
-// are held while the checkpoint is at work, and refused while it is failing.
+// running so far ahead that memory, the log or the next checkpoint would grow
+// without bound. They are held while the checkpoint is at work, and refused while it is failing.
 func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	c := &s.committer
 	if c.checkpointed == nil && s.checkpointDue() {
@@ -113,7 +117,7 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	h := &s.history
 	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
 	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
-	if !outrun && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && c.changes < hourlyBaselines {
+	if !outrun && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && len(s.unsaved) < mostUnsaved {
 		return false, nil
 	}
 	if s.checkpointErr != nil {

@@ -75,8 +75,6 @@ type hearing struct {
 	newest agreement
 	// measuredAt is the uptime at which its offset was measured, and not just found to be near enough.
 	measuredAt int64
-	// confirmed is set while the last coordinator to speak agreed with newest.
-	confirmed bool
 	// due asks the committer for a group. It was last set at the uptime askedAt.
 	due     bool
 	askedAt int64
@@ -98,11 +96,18 @@ func (s *Store) follows(l *ledger, r ClockReading) bool {
 	return t.Boot == r.Uptime.Boot && (r.uptimeMicros()+t.OffsetMicros)/microsPerSecond >= latest-3*s.tolerance()
 }
 
-// HearTime tells the store when a coordinator sent a request, by that
-// coordinator's clock, and passes on its correction if there is one. A snapshot
-// serves recent windows only if the last coordinator to speak was right.
-// It returns the machine's clocks, and whether its wall clock is right.
-func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgrees bool) {
+// Heard is what the store made of the time in one request.
+type Heard struct {
+	ClockReading
+	// WallAgrees is set if the machine's wall clock is right.
+	WallAgrees bool
+	// agreed is zero unless a second clock agreed with the request's.
+	agreed agreement
+}
+
+// HearTime tells the store when a coordinator sent a request, by that coordinator's clock,
+// and passes on its correction if there is one. The request's snapshot is then taken with PinFor.
+func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	s.mu.Lock()
 	r, l, h := s.readClocks(), s.ledger, &s.hearing
 	up, boot := r.uptimeMicros(), r.Uptime.Boot
@@ -124,7 +129,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgr
 	}
 	// The wall clock is the more precise, since a request takes time to arrive.
 	// An old coordinator tells no time, which must not pass for 1970.
-	wallAgrees = sent.UnixMicro() != 0 && s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
+	wallAgrees := sent.UnixMicro() != 0 && s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
 	if agreed {
 		wallAgrees = wallAgrees && s.agree(r.wallOffset(), offset)
 	} else {
@@ -133,8 +138,10 @@ func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgr
 	if wallAgrees {
 		offset, h.measuredAt = r.wallOffset(), up
 	}
-	if h.confirmed = wallAgrees || agreed && s.agree(up+offset, sent.UnixMicro()); h.confirmed {
+	heard := Heard{ClockReading: r, WallAgrees: wallAgrees}
+	if wallAgrees || agreed && s.agree(up+offset, sent.UnixMicro()) {
 		h.newest = agreement{boot, up, offset}
+		heard.agreed = h.newest
 	}
 
 	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMicros, l.Timeline.OffsetMicros))
@@ -154,7 +161,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) (_ ClockReading, wallAgr
 		case <-time.After(agreementPatience):
 		}
 	}
-	return r, wallAgrees
+	return heard
 }
 
 // logTime commits a group that has only the timeline's events, if HearTime has asked for one.
@@ -216,11 +223,10 @@ func (s *Store) now() (_ time.Time, known bool) {
 	return time.UnixMicro(r.uptimeMicros() + t.OffsetMicros), true
 }
 
-// confirmed reports whether the last coordinator to speak agreed with the
-// published timeline. The caller holds s.mu.
-func (s *Store) confirmed() bool {
-	t, h := s.ledger.Timeline, s.hearing
-	return h.confirmed && h.newest.boot == t.Boot && s.agree(h.newest.offsetMicros, t.OffsetMicros)
+// confirms reports whether an agreement bears out the published timeline. The caller holds s.mu.
+func (s *Store) confirms(a agreement) bool {
+	t := s.ledger.Timeline
+	return a.boot == t.Boot && s.agree(a.offsetMicros, t.OffsetMicros)
 }
 
 // boundaryPatience is how long a pin waits for the last sync of the step before.

@@ -26,6 +26,8 @@ type machine struct {
 	driftPPM      int64
 	opts          Options
 	s             *Store
+	// heard is from the last request since the program started.
+	heard Heard
 }
 
 func newMachine(t *testing.T) *machine {
@@ -47,7 +49,7 @@ func (m *machine) restart() {
 	if m.s != nil {
 		m.s.Close()
 	}
-	m.s = must(Open(m.opts))
+	m.s, m.heard = must(Open(m.opts)), Heard{}
 }
 
 // reboot switches the machine off for so many seconds.
@@ -71,10 +73,19 @@ func (m *machine) pause(seconds int64) {
 // meet has a coordinator poll the branch twice. Its clock, and the fleet's, is off by so many seconds.
 func (m *machine) meet(off int64) {
 	now := time.Unix(m.Load()+off, 0)
-	if heard, wallAgrees := m.s.HearTime(now, nil); !wallAgrees {
-		m.s.HearTime(now, &Correction{heard.Uptime.Elapsed, now})
+	m.hear(now)
+	if !m.heard.WallAgrees {
+		m.heard = m.s.HearTime(now, &Correction{m.heard.Uptime.Elapsed, now})
 	}
 	settle(m.s)
+}
+
+// hear is one request without a correction.
+func (m *machine) hear(sent time.Time) { m.heard = m.s.HearTime(sent, nil) }
+
+// value reads "/a" for the last coordinator that was heard.
+func (m *machine) value(since, until int64) (uint64, error) {
+	return valueAt(m.s.PinFor(m.heard), "/a", since, until)
 }
 
 // add sends a batch so many hours after the first midnight, and a few minutes.
@@ -87,12 +98,16 @@ func (m *machine) add(hours int64, v uint64) {
 // want checks a window in hours. An end of 0 is open.
 func (m *machine) want(since, until int64, want uint64) {
 	m.Helper()
-	wantValue(m.T, m.s, "/a", at(since), min(until, 1)*at(until), want)
+	got, err := m.value(at(since), min(until, 1)*at(until))
+	if got != want || err != nil {
+		m.Fatalf("hours %d to %d have %d (%v), want %d", since, until, got, err, want)
+	}
 }
 
 func (m *machine) wantUnknown(since int64) {
 	m.Helper()
-	wantRefusal(m.T, m.s, at(since), 0, ErrTimeUnknown)
+	_, err := m.value(at(since), 0)
+	wantError(m.T, err, ErrTimeUnknown)
 }
 
 func startMachine(t *testing.T, wallError int64) *machine {
@@ -201,24 +216,24 @@ func TestABootThatNeverMetACoordinatorLosesOnlyItsOwnHours(t *testing.T) {
 
 func TestOneWrongCoordinatorMovesNothing(t *testing.T) {
 	m := startMachine(t, 0)
-	m.s.HearTime(m.trueTime().Add(5*time.Hour), nil)
+	m.hear(m.trueTime().Add(5 * time.Hour))
 	m.add(0, 1)
 	m.wantUnknown(0)
 	m.meet(0)
 	m.add(1, 2)
 	// Not even if the wall clock has made the same mistake.
 	m.wallError.Store(5 * hour)
-	m.s.HearTime(m.opts.Now(), nil)
+	m.hear(m.opts.Now())
 	m.wantUnknown(2)
 	m.add(2, 4)
-	m.s.HearTime(m.trueTime(), nil)
+	m.hear(m.trueTime())
 	m.want(1, 2, 2)
 	m.want(2, 0, 4)
 
 	// Nor can the two take a new boot back to before what is known.
 	m.wallError.Store(-27 * year)
 	m.reboot(hour)
-	m.s.HearTime(m.opts.Now(), nil)
+	m.hear(m.opts.Now())
 	m.add(4, 8)
 	m.meet(0)
 	m.want(1, 2, 2)
@@ -230,7 +245,7 @@ func TestACoordinatorTooOldToTellTheTimeAgreesWithNoClock(t *testing.T) {
 	m := newMachine(t)
 	m.wallError.Store(10 - m.Load())
 	m.reboot(0)
-	if _, wallAgrees := m.s.HearTime(time.UnixMilli(0), nil); wallAgrees || m.s.ledger.Timeline.Known {
+	if m.s.HearTime(time.UnixMilli(0), nil).WallAgrees || m.s.ledger.Timeline.Known {
 		t.Errorf("the branch believes that it is 1970: %+v", m.s.ledger.Timeline)
 	}
 }
@@ -242,13 +257,77 @@ func TestAPauseThatStopsUptimeCostsItsOwnHours(t *testing.T) {
 	m.meet(0)
 	m.pause(5 * hour)
 	m.add(7, 2)
-	m.s.HearTime(m.trueTime(), nil)
+	m.hear(m.trueTime())
 	m.wantUnknown(4) // before the correction
 	m.meet(0)
 	m.wantUnknown(4)
 	m.add(8, 4)
 	m.want(0, 1, 1)
 	m.want(8, 0, 4)
+}
+
+// A virtual machine is paused for a minute now and then, as by a nightly backup.
+func TestASecondPauseCostsOnlyItsOwnEdges(t *testing.T) {
+	for _, apart := range []int64{6, 24} {
+		m := startMachine(t, 0)
+		m.meet(0)
+		// live sends 1 a few seconds before and after each hour, and has the branch polled around them.
+		live := func(from, to int64) {
+			for h := from; h < to; h++ {
+				for _, second := range []int64{-5, 5} {
+					m.Store(at(h) + second)
+					mustSend(t, m.s, "", 0, one("/a", 1))
+					m.meet(0)
+				}
+				m.Add(600)
+				m.meet(0)
+			}
+		}
+		pauseAfter := func(h int64) {
+			m.Store(at(h) + 1800)
+			m.meet(0)
+			m.pause(60)
+			m.wallError.Store(0)
+			m.meet(0)
+		}
+		live(1, 21)
+		pauseAfter(20)
+		live(21, 21+apart)
+		m.want(22, 24, 4)
+		pauseAfter(20 + apart)
+		live(21+apart, 23+apart)
+		for h := int64(21); h <= 20+apart; h++ {
+			m.want(h, 22+apart, uint64(2*(22+apart-h)))
+		}
+	}
+}
+
+// The whole fleet is an hour slow, and is put right in two steps. Neither is a pause.
+func TestAStepForwardThatUndoesOneBackPutsTheTimesBetweenInDoubt(t *testing.T) {
+	m := startMachine(t, 0)
+	m.meet(0)
+	for h, wrong := range []int64{0, -hour, -hour, -hour, -hour / 12, 0} {
+		m.wallError.Store(wrong)
+		m.add(int64(h), 1)
+		m.Add(100)
+		m.meet(wrong)
+	}
+	m.wantUnknown(2)
+}
+
+func TestACoordinatorIsJudgedByItsOwnClock(t *testing.T) {
+	m := startMachine(t, 0)
+	m.meet(0)
+	m.add(0, 1)
+	m.add(1, 1)
+	right := m.s.HearTime(m.trueTime(), nil)
+	m.hear(m.trueTime().Add(10 * time.Minute))
+	wrong := m.heard
+	m.heard = right
+	m.want(1, 0, 1)
+	m.hear(m.trueTime())
+	m.heard = wrong
+	m.wantUnknown(2)
 }
 
 func TestDriftCountsAfterDaysWithoutACoordinator(t *testing.T) {
@@ -340,7 +419,7 @@ func TestCorrectionsApplyInTheOrderInWhichTheyWereMeasured(t *testing.T) {
 	}
 	// A request that finds the timeline near enough does not make an earlier measurement stale.
 	m.Add(100)
-	m.s.HearTime(m.trueTime(), nil)
+	m.hear(m.trueTime())
 	correct(5*time.Second, 20*time.Second)
 	correct(50*time.Second, 0)
 }

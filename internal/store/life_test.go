@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,9 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
 )
 
 var (
@@ -30,8 +30,8 @@ const day = hoursPerDay * hour
 const edgeError = 60
 
 // TestWholeLives follows branches through opening hours, outages, clock faults,
-// lost disks and changed settings. Every window must be right or refused, none may
-// be refused without a cause, and the folder, the keys and the memory must stay bounded.
+// lost and full disks, and changed settings. Every window must be right in every counter or
+// refused, none may be refused without a cause, and the folder, the keys and the memory must stay bounded.
 func TestWholeLives(t *testing.T) {
 	var mu sync.Mutex
 	counts := map[string]int{}
@@ -65,24 +65,36 @@ func TestWholeLives(t *testing.T) {
 }
 
 var faults = []string{"outage", "outage", "restart", "reboot", "reboot", "boot with a wrong clock", "clock step", "clock step",
-	"suspend", "pause", "wrong coordinator", "backup", "backup", "restore", "wipe", "retention"}
+	"suspend", "pause", "wrong coordinator", "backup", "backup", "restore", "wipe", "retention", "full disk", "new counter"}
 
 func (l *life) noteMost(what string, n int) { l.counts["most "+what] = max(l.counts["most "+what], n) }
 
-// A sent batch adds its value to "/hot", and to a key of its own.
+// A sent batch adds the same to "/hot" and to a key of its own.
 type sent struct {
 	key   string
 	value uint64
+	// counters is how many the branch had when the batch last arrived.
+	counters int
 	// first is when it first arrived, and last when it was last replayed.
 	first, last int64
 }
 
+func (b sent) increment(counter int) uint64 {
+	if counter >= b.counters {
+		return 0
+	}
+	return b.value << counter
+}
+
 type life struct {
 	*machine
+	fs  *smallFS
 	rng *rand.Rand
 	// The shop is open so many hours a day, and may switch the machine off at night.
 	opens, hoursOpen int64
 	offAtNight       bool
+	// A virtual machine may be paused once a day, as for a backup. The next time is after nextPause.
+	nextPause int64
 	// One step in faultEvery has a fault.
 	faultEvery int
 	faults     []string
@@ -101,7 +113,9 @@ type life struct {
 	// coordinator. No window that starts after calmSince may be refused.
 	doubtful, contacted    bool
 	calmSince, lastContact int64
-	counts                 map[string]int
+	// A pause costs only the edges in its span.
+	pauses [][2]int64
+	counts map[string]int
 }
 
 func newLife(t *testing.T, seed uint64) *life {
@@ -112,7 +126,9 @@ func newLife(t *testing.T, seed uint64) *life {
 	}
 	l.driftPPM = pick[int64](rng, 0, -50, 20, 50)
 	l.opts.limits, l.opts.Retention = defaultLimits, l.someRetention()*pick[time.Duration](rng, 0, 1, 1)
-	l.opts.Hour = time.Hour
+	l.opts.Hour, l.opts.limits.retry = time.Hour, time.Millisecond
+	l.nextPause = pick(rng, l.Load(), math.MaxInt64)
+	l.newDisk()
 	l.lastContact = l.Load()
 	if rng.IntN(3) == 0 {
 		l.wrongWall()
@@ -120,6 +136,11 @@ func newLife(t *testing.T, seed uint64) *life {
 	}
 	l.reboot(0)
 	return l
+}
+
+func (l *life) newDisk() {
+	l.fs = newSmallFS()
+	l.opts.FS = l.fs
 }
 
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
@@ -188,19 +209,44 @@ func (l *life) step() {
 	if l.rng.IntN(l.faultEvery) == 0 {
 		l.fault()
 	}
-	b := sent{fmt.Sprint("/once/", l.Load()), 1 + l.rng.Uint64N(1000), l.Load(), l.Load()}
-	l.deliver(b)
+	if l.Load() > l.nextPause {
+		l.nextPause = l.Load() + day - 3*hour
+		l.pauseFor(1000)
+	}
+	l.deliver(l.newBatch())
 	l.pass(0)
 	if l.contact() {
+		// Another coordinator, whose clock is wrong, may speak before the first one's request is served.
+		if l.rng.IntN(4) == 0 {
+			l.s.HearTime(l.wrongTime(), nil)
+		}
 		l.askWindows(true)
 		l.askAll()
 		l.checkSize()
 	}
 }
 
+func (l *life) wrongTime() time.Time {
+	return l.trueTime().Add(time.Duration(l.someError()) * time.Second)
+}
+
+func (l *life) newBatch() sent {
+	return sent{key: fmt.Sprint("/once/", l.Load()), value: 1 + l.rng.Uint64N(1000), first: l.Load()}
+}
+
 func (l *life) deliver(b sent) {
-	b.last = l.Load()
-	_, err := send(l.s, "p", uint64(len(l.disk)+1), one("/hot", b.value), one(b.key, b.value))
+	b.last, b.counters = l.Load(), len(l.opts.Counters)
+	var increments []uint64
+	for counter := range b.counters {
+		increments = append(increments, b.increment(counter))
+	}
+	batch := l.s.NewBatch("p", uint64(len(l.disk)+1))
+	wantError(l.T, errors.Join(batch.Add([]byte("/hot"), increments), batch.Add([]byte(b.key), increments)), nil)
+	_, err := l.s.Apply(l.Context(), batch)
+	if errors.Is(err, ErrDisk) && l.fs.mostFiles.Load() == 0 {
+		l.counts["batches refused by a full disk"]++
+		return
+	}
 	if l.opts.KeyLimit > 0 && errors.Is(err, ErrFull) && l.mostKeys+2 > l.opts.KeyLimit {
 		l.counts["batches refused at the key limit"]++
 		return
@@ -232,18 +278,15 @@ func (l *life) fault() {
 		l.pass(someTime)
 		l.wallError.Add(-someTime - 1000)
 		l.wallRight, l.doubtful = max(l.wallRight, l.Load()+hour), l.doubtful || !l.contacted
-	case "pause": // a virtual machine's, which stops uptime too
-		if l.contact() {
-			l.pause(someTime + 1000)
-			l.wallRight, l.doubtful = l.Load()+hour, true
-			l.deliver(sent{fmt.Sprint("/paused/", l.Load()), 1, l.Load(), l.Load()})
-			l.s.HearTime(l.trueTime(), nil)
-			l.askWindows(false)
-			l.pass(0)
-			l.contact()
-		}
+	case "pause":
+		l.pauseFor(someTime + 1000)
+	case "full disk":
+		l.fillDisk()
+	case "new counter":
+		l.opts.Counters = item.DefaultCounters()[:min(len(l.opts.Counters)+1, 4)]
+		l.restart()
 	case "wrong coordinator":
-		l.s.HearTime(l.trueTime().Add(time.Duration(l.someError())*time.Second), nil)
+		l.hear(l.wrongTime())
 		l.askWindows(false)
 	case "backup":
 		var archive bytes.Buffer
@@ -267,11 +310,54 @@ func (l *life) fault() {
 	l.pass(0)
 }
 
+// pauseFor pauses a virtual machine, which stops uptime too. It meets a coordinator just before and after.
+func (l *life) pauseFor(seconds int64) {
+	if !l.contact() {
+		return
+	}
+	began := l.Load()
+	l.pause(seconds)
+	l.wallRight = l.Load() + hour
+	l.deliver(l.newBatch())
+	l.hear(l.trueTime())
+	l.askWindows(false)
+	l.pass(0)
+	l.contact()
+	l.pauses = append(l.pauses, [2]int64{began - 2*edgeError, l.Load() + 2*edgeError})
+}
+
+func (l *life) inPause(edge int64) bool {
+	return slices.ContainsFunc(l.pauses, func(span [2]int64) bool { return span[0] <= edge && edge <= span[1] })
+}
+
+// fillDisk lets no checkpoint through for some hours. With little more room than it had before, the branch must then recover.
+func (l *life) fillDisk() {
+	settle(l.s)
+	enough := l.fs.files() + 12
+	l.fs.mostFiles.Store(0)
+	for range 1 + l.rng.IntN(40) {
+		l.pass(step)
+		l.deliver(l.newBatch())
+	}
+	l.fs.mostFiles.Store(enough)
+	for deadline := time.Now().Add(time.Minute); l.s.Health().DiskError != nil; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			l.Fatalf("with room for %d files it says: %v", enough, l.s.Health().DiskError)
+		}
+	}
+	for range 3 {
+		l.pass(step)
+		l.deliver(l.newBatch())
+	}
+	l.fs.mostFiles.Store(math.MaxInt64)
+}
+
 // loseDisk goes back to the backup, or to nothing, and then replays the rest or accepts its loss.
 func (l *life) loseDisk(off int64) {
 	l.closeAndWeigh()
 	// A replay needs room for all its keys.
-	l.opts.FS, l.opts.KeyLimit = vfs.NewMem(), 0
+	l.opts.KeyLimit = 0
+	l.newDisk()
 	if l.backup != nil {
 		_, err := Restore(l.opts.FS, l.opts.Dir, bytes.NewReader(l.backup))
 		wantError(l.T, err, nil)
@@ -294,24 +380,43 @@ func (l *life) loseDisk(off int64) {
 	wantError(l.T, l.s.AcceptLoss(), nil)
 }
 
-// askWindows asks about the last hours and the last midnights.
-func (l *life) askWindows(mustAnswer bool) {
-	p := l.s.Pin()
-	defer p.Close()
-	for _, kept := range []struct{ step, count int64 }{{l.hour(), hourlyBaselines}, {hoursPerDay * l.hour(), dailyBaselines}} {
+// A question is a window, and whether it is one that branches keep.
+type question struct {
+	item.Selection
+	kept bool
+}
+
+// someQuestions are about the last steps, hours and midnights, and what a coordinator makes of "last".
+func (l *life) someQuestions() []question {
+	last := time.Duration(1+l.rng.Int64N(3*l.hour())) * time.Second
+	questions := []question{{item.Selection{Since: window.At(l.trueTime(), l.hour()).Floor(l.trueTime().Add(-last))}, true}}
+	step := window.Step(l.hour())
+	for _, kept := range []struct{ step, count int64 }{{step, window.StepHours * l.hour() / step}, {l.hour(), hourlyBaselines}, {hoursPerDay * l.hour(), dailyBaselines}} {
 		// Some are from further back than is kept.
 		back := l.rng.Int64N(pick(l.rng, 4, kept.count, 2*kept.count))
 		sel := item.Selection{Since: (l.Load()/kept.step - back) * kept.step}
 		if l.rng.IntN(2) == 0 {
 			sel.Until = sel.Since + (1+l.rng.Int64N(back+2))*kept.step
 		}
-		owed := mustAnswer && sel.Since > l.calmSince && back < kept.count &&
+		questions = append(questions, question{sel, back < kept.count})
+	}
+	return questions
+}
+
+// askWindows asks for the last coordinator that was heard.
+func (l *life) askWindows(mustAnswer bool) {
+	p := l.s.PinFor(l.heard)
+	defer p.Close()
+	for _, q := range l.someQuestions() {
+		sel := q.Selection
+		owed := mustAnswer && q.kept && sel.Since > l.calmSince && !l.inPause(sel.Since) && !l.inPause(sel.Until) &&
 			(l.opts.Retention == 0 || sel.Since >= OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention))
 		table, err := p.Select(sel)
 		switch {
 		case err == nil:
 			l.counts["windows right"]++
 			l.checkWindow(sel, table)
+			l.checkValues(p, sel)
 		case owed || !errors.Is(err, ErrWindowLost) && !errors.Is(err, ErrWindowNotKept) && !errors.Is(err, ErrTimeUnknown):
 			l.Fatalf("at %d, %+v is refused without a cause since %d: %v\n%+v", l.Load(), sel, l.calmSince, err, p.ledger)
 		case errors.Is(err, ErrTimeUnknown):
@@ -340,24 +445,35 @@ func (l *life) checkWindow(sel item.Selection, table *Table) {
 	if i := slices.IndexFunc(l.lost, func(t int64) bool { return within(t, edgeError) }); i >= 0 {
 		l.Fatalf("%+v is answered without the batch of %d", sel, l.lost[i])
 	}
-	// Reading a baseline is most of a step's cost.
-	if l.rng.IntN(4) == 0 {
-		l.checkValues(table)
-	}
 }
 
-func (l *life) checkValues(table *Table) {
-	var sum uint64
-	covered := l.disk[table.SinceSeq():table.Seq()]
-	for _, b := range covered {
-		sum += b.value
+// checkValues now and then ranks by one counter, and reads the others beside it as "also" does.
+func (l *life) checkValues(p *Snapshot, sel item.Selection) {
+	if l.rng.IntN(6) > 0 { // reading baselines is most of a step's cost
+		return
 	}
-	if got := table.Value(testSecret.ID([]byte("/hot"))); got != sum || table.Total() != float64(2*sum) {
-		l.Fatalf("batches %d to %d add up to %d and %v, want %d and twice that (%v)", table.SinceSeq()+1, table.Seq(), got, table.Total(), sum, table.Err())
-	}
-	if len(covered) > 0 {
+	hot, rankedBy := testSecret.ID([]byte("/hot")), l.rng.IntN(len(l.opts.Counters))
+	for sel.Counter = range l.opts.Counters {
+		table := must(p.Select(sel))
+		covered := l.disk[table.SinceSeq():table.Seq()]
+		var sum, got uint64
+		for _, b := range covered {
+			sum += b.increment(sel.Counter)
+		}
+		for id, value := range table.Under([]item.Fingerprint{hot.Fingerprint(item.FingerprintBits)}, item.FingerprintBits) {
+			if id == hot {
+				got = value
+			}
+		}
+		if got != sum || table.Value(hot) != sum || sel.Counter == rankedBy && table.Total() != float64(2*sum) {
+			l.Fatalf("%+v: batches %d to %d add up to %d and %v, want %d and twice that (%v)", sel, table.SinceSeq()+1, table.Seq(), got, table.Total(), sum, table.Err())
+		}
+		if sel.Counter > 0 || len(covered) == 0 {
+			continue
+		}
 		b := pick(l.rng, covered[0], pick(l.rng, covered...))
-		if key, _ := table.Key(testSecret.ID([]byte(b.key))); key != b.key {
+		key, _ := table.Key(testSecret.ID([]byte(b.key)))
+		if key != b.key {
 			l.Fatalf("%s is forgotten too soon (%v)", b.key, table.Err())
 		}
 	}
@@ -365,7 +481,7 @@ func (l *life) checkValues(table *Table) {
 
 // askAll asks without a window, which must always be answered.
 func (l *life) askAll() {
-	p := l.s.Pin()
+	p := l.s.PinFor(l.heard)
 	defer p.Close()
 	table, err := p.Select(item.Selection{})
 	if err != nil || p.Behind() || table.Seq() != uint64(len(l.disk)) || l.opts.Retention == 0 && table.SinceSeq() != 0 {
@@ -374,11 +490,10 @@ func (l *life) askAll() {
 	l.counts["questions without a window"]++
 	// The retention's start moves on at an edge, which the branch may pass a little sooner or later.
 	past := (l.Load() - int64(l.opts.Retention/time.Second)) % l.hour()
-	if start := OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && past > edgeError && past < l.hour()-edgeError {
+	if start := OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && !l.inPause(start) && past > edgeError && past < l.hour()-edgeError {
 		l.checkWindow(item.Selection{Since: start}, table)
-	} else if l.rng.IntN(4) == 0 {
-		l.checkValues(table)
 	}
+	l.checkValues(p, item.Selection{})
 }
 
 func (l *life) checkSize() {
@@ -396,7 +511,7 @@ func (l *life) checkSize() {
 	}
 	// After a fault or a change of the retention, there may be no baseline near its start.
 	oldest := l.Load() - retention - 2*day
-	if oldest-day < l.calmSince {
+	if oldest-day < l.calmSince || len(l.pauses) > 0 && oldest-day < l.pauses[len(l.pauses)-1][1] {
 		oldest -= 120 * day
 	}
 	recent := len(l.disk)

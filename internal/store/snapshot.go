@@ -142,7 +142,7 @@ type Snapshot struct {
 	ledger     *ledger
 	takenAt    time.Time
 	known      bool // takenAt is by a known timeline
-	confirmed  bool // a coordinator has just agreed with the timeline, so its provisional times hold
+	confirmed  bool // the asker has agreed with the timeline, so its provisional times hold
 	doubted    bool
 	slots      uint32
 	generation uint64
@@ -156,8 +156,17 @@ type Snapshot struct {
 
 // Pin returns the present state, which holds every acknowledged batch. The
 // caller closes it. If the rows that change meanwhile outgrow the undo log, it
-// fails with ErrSnapshotLost.
+// fails with ErrSnapshotLost. Its times rest on the last agreement of two clocks.
 func (s *Store) Pin() *Snapshot {
+	s.mu.RLock()
+	last := Heard{agreed: s.hearing.newest}
+	s.mu.RUnlock()
+	return s.PinFor(last)
+}
+
+// PinFor is Pin for a coordinator's request. The snapshot serves recent windows only if
+// the time in that request was right, whatever other coordinators have said meanwhile.
+func (s *Store) PinFor(heard Heard) *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, known := s.now()
@@ -170,7 +179,7 @@ func (s *Store) Pin() *Snapshot {
 		s.mu.Lock()
 	}
 	p := s.pinLocked(now, false)
-	p.known, p.confirmed = known, known && s.confirmed()
+	p.known, p.confirmed = known, known && s.confirms(heard.agreed)
 	return p
 }
 

@@ -24,7 +24,11 @@ func one(key string, v uint64) line { return line{key, [2]uint64{v, v}} }
 
 // valueOf reads a key's first counter in a window of a fresh snapshot.
 func valueOf(s *Store, key string, since, until int64) (uint64, error) {
-	p := s.Pin()
+	return valueAt(s.Pin(), key, since, until)
+}
+
+// valueAt is valueOf for a given snapshot, which it closes.
+func valueAt(p *Snapshot, key string, since, until int64) (uint64, error) {
 	defer p.Close()
 	table, err := p.Select(item.Selection{Since: since, Until: until})
 	if err != nil {

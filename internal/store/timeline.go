@@ -66,6 +66,9 @@ type timeline struct {
 	// aged only up to Contradicted, which is when that happened by the slower of the two.
 	Settles      int64 `json:"settles,omitempty"`
 	Contradicted int64 `json:"contradicted,omitempty"`
+	// SetBackUntil is a day after the last contradiction that set the time back. Until then a step
+	// forward may be undoing that one. Otherwise it is taken for a pause since the last agreement.
+	SetBackUntil int64 `json:"set_back_until,omitempty"`
 }
 
 // A clockChange gives the timeline a new offset.
@@ -151,6 +154,8 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 	if change := c.OffsetMicros - t.OffsetMicros; abs(change) > microsPerSecond*tolerance {
 		step = change / microsPerSecond
 	}
+	// A pause puts in doubt only the times since the last agreement. Any other step may be undoing an earlier one.
+	paused := step > 0 && t.Agreed >= t.SetBackUntil
 	for m, latest := range l.moments() {
 		switch {
 		case !m.provisional:
@@ -158,8 +163,8 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 			if m.unix += step; c.Agreed != 0 {
 				m.allowForDrift(latest, c.Agreed, tolerance)
 			}
+		case paused && m.unix < t.Agreed:
 		case latest == (step > 0):
-			// Uptime stood still or strayed, at some time since the last agreement.
 			m.unix += step
 		}
 	}
@@ -167,23 +172,27 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 		return
 	}
 
-	contradicted, contradictedAt := t.Known && step != 0, now
-	if contradicted && step > 0 {
-		contradictedAt -= step
-	}
+	setForward, setBack := t.Known && step > 0, t.Known && step < 0
 	for m, latest := range l.moments() {
 		if m.unix <= now+tolerance {
 			continue
 		}
 		// A time in the future was wrong by an unknown amount.
-		if contradicted = contradicted || !m.provisional; latest {
+		setBack = setBack || !m.provisional
+		if latest {
 			*m = moment{now, true}
 		} else {
 			*m = moment{}
 		}
 	}
-	if contradicted {
-		t.Settles, t.Contradicted = now+hoursPerDay*c.Hour, contradictedAt
+	if setForward || setBack {
+		t.Settles, t.Contradicted = now+hoursPerDay*c.Hour, now
+	}
+	if setForward {
+		t.Contradicted -= step
+	}
+	if setBack {
+		t.SetBackUntil = t.Settles
 	}
 	t.Known, t.Agreed = true, c.Agreed
 	finalBefore := c.Agreed
