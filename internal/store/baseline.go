@@ -1,14 +1,13 @@
 package store
 
 // Baselines. The first batch of each step, which is five minutes, is preceded by a baseline:
-// a copy of every counter. It stands for each instant between the batch before it and that
+// a record of every counter. It stands for each instant between the batch before it and that
 // one, so steps in which the branch was idle or off need nothing, not even a
 // timer. Baselines cut the sequence of batches, so no clock can lose a batch or
 // count it twice. A wrong one only puts a cut where no window has its edge.
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -35,8 +34,7 @@ type baseline struct {
 	// The file has so many slots and counters.
 	Slots    uint32 `json:"slots"`
 	Counters int    `json:"counters"`
-	// If Base is 0 the file holds the counters. Formats 1 and 2 also had files with the
-	// increase since the baseline at Base, which are smaller but take longer to read.
+	// Base is the Seq of the baseline on which the file builds, or 0 if it is whole. See copies.go.
 	Base uint64 `json:"base,omitempty"`
 }
 
@@ -63,13 +61,12 @@ func (l *ledger) baselineAt(seq uint64) (baseline, bool) {
 	return l.Baselines[i], true
 }
 
-// chain yields the baselines whose files add up to the one at seq.
-func (l *ledger) chain(seq uint64) iter.Seq[baseline] {
-	return func(yield func(baseline) bool) {
-		for b, _ := l.baselineAt(seq); b.Seq > 0 && yield(b); {
-			b, _ = l.baselineAt(b.Base)
-		}
+// newestBaseline returns the one at seq 0 if there is none.
+func (l *ledger) newestBaseline() baseline {
+	if len(l.Baselines) == 0 {
+		return baseline{}
 	}
+	return l.Baselines[len(l.Baselines)-1]
 }
 
 // cutBeforeBatch makes a baseline if the next batch may be of another step than the last.
@@ -89,6 +86,11 @@ func (g *group) cut(slots uint32) {
 		return
 	}
 	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Step: g.stepSeconds(), Slots: slots, Counters: len(g.opts.Counters)}
+	// Midnights are kept for months, and are whole so that they keep no other file.
+	if g.allowance.Load() > 0 && !b.covers(hoursPerDay*g.hourSeconds()) {
+		newest := l.newestBaseline()
+		b.Base = cmp.Or(newest.Base, newest.Seq)
+	}
 	g.addEvent(event{Baseline: &b})
 }
 
@@ -154,145 +156,4 @@ func (g *group) retire(horizon uint64) {
 	if len(r.Drop) > 0 || horizon != l.Horizon {
 		g.addEvent(event{Retire: &r})
 	}
-}
-
-// A baselineReader reads the counters at a baseline.
-type baselineReader struct {
-	chunks  int
-	pin     *Snapshot      // if the baseline has no file yet
-	files   []baselineFile // otherwise its own, and those that it builds on
-	buf     []byte
-	scratch *column
-}
-
-type baselineFile struct {
-	*blockFile
-	counters int
-}
-
-// openBaseline opens one of the snapshot's baselines. Its files are kept for as
-// long as an open snapshot lists it. At seq 0 every counter is 0, and there is no file.
-func (p *Snapshot) openBaseline(seq uint64) (*baselineReader, error) {
-	s := p.store
-	b, found := p.ledger.baselineAt(seq)
-	if seq == 0 {
-		return &baselineReader{}, nil
-	} else if !found {
-		return nil, ErrWindowNotKept
-	}
-	r := &baselineReader{chunks: blocksFor(int(b.Slots), chunkSlots)}
-	s.filesMu.RLock()
-	defer s.filesMu.RUnlock()
-	err := p.write(func() {
-		if pin := s.unsaved[seq]; pin != nil {
-			r.pin = pin.duplicateLocked()
-		}
-	})
-	for b := range p.ledger.chain(seq) {
-		if err != nil || r.pin != nil {
-			break
-		}
-		var f *blockFile
-		if f, err = s.folder.openBlocks(fileName(baselineKind, b.Seq)); err == nil {
-			r.files = append(r.files, baselineFile{f, b.Counters})
-		}
-	}
-	if err != nil {
-		r.close()
-		return nil, err
-	}
-	return r, nil
-}
-
-func (r *baselineReader) close() {
-	if r.pin != nil {
-		r.pin.Close()
-	}
-	for _, f := range r.files {
-		f.close()
-	}
-}
-
-func (r *baselineReader) column(chunk, counter int, values *column) error {
-	if r.pin != nil {
-		return r.pin.column(chunk, counter, values)
-	}
-	clear(values[:])
-	for _, f := range r.files {
-		// What an older file lacks, be it slots or counters, was 0 then.
-		if block := chunk*f.counters + counter; counter < f.counters && block < f.blocks() {
-			if err := values.add(f.blockFile, block, &r.buf); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// pick fills values with a counter of some rising slots. It reads each of their chunks once, and calls pace before.
-func (r *baselineReader) pick(slots []uint32, counter int, values []uint64, pace func()) (err error) {
-	clear(values[:len(slots)])
-	for len(slots) > 0 && int(slots[0]/chunkSlots) < r.chunks && err == nil {
-		pace()
-		chunk := int(slots[0] / chunkSlots)
-		n, _ := slices.BinarySearch(slots, uint32(chunk+1)*chunkSlots)
-		if file := r.packedFile(counter); file != nil {
-			err = pickFromBlock(file.blockFile, chunk*file.counters+counter, &r.buf, slots[:n], values)
-		} else {
-			if r.scratch == nil {
-				r.scratch = new(column)
-			}
-			err = r.column(chunk, counter, r.scratch)
-			for i, slot := range slots[:n] {
-				values[i] = r.scratch[slot%chunkSlots]
-			}
-		}
-		slots, values = slots[n:], values[n:]
-	}
-	return err
-}
-
-// packedFile returns the baseline's file if that has all of a counter as memory holds it, or else nil.
-func (r *baselineReader) packedFile(counter int) *baselineFile {
-	if len(r.files) != 1 || r.files[0].format < packedFormat || counter >= r.files[0].counters {
-		return nil
-	}
-	return &r.files[0]
-}
-
-// columnLess is column, less that of an earlier baseline. Base is scratch.
-func (r *baselineReader) columnLess(earlier *baselineReader, chunk, counter int, values, base *column) error {
-	err := r.column(chunk, counter, values)
-	if err == nil && chunk < earlier.chunks {
-		err = earlier.column(chunk, counter, base)
-		values.subtract(base)
-	}
-	return err
-}
-
-// saveBaseline writes the file of the baseline at which p is pinned.
-func (p *Snapshot) saveBaseline() error {
-	b, _ := p.ledger.baselineAt(p.Seq())
-	previous, err := p.openBaseline(b.Base)
-	if err != nil {
-		return err
-	}
-	defer previous.close()
-	return p.store.folder.writeBlocks(fileName(baselineKind, p.Seq()), func(w *blockWriter) error { return p.writeColumns(w, b.Counters, previous) })
-}
-
-// writeColumns writes so many counters of each chunk, less its value at a baseline.
-func (p *Snapshot) writeColumns(w *blockWriter, counters int, less *baselineReader) error {
-	pinned, values, base := &baselineReader{pin: p}, new(column), new(column)
-	var block []byte
-	for chunk := range blocksFor(int(p.slots), chunkSlots) {
-		p.store.pace.background()
-		for counter := range counters {
-			if err := cmp.Or(pinned.columnLess(less, chunk, counter, values, base), w.err); err != nil {
-				return err
-			}
-			block = w.add(values.append(block))
-		}
-	}
-	return nil
 }

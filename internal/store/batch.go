@@ -27,17 +27,14 @@ type Batch struct {
 	producer string
 	number   uint64
 
-	// packed holds each update's key with its length, and then a varint for each counter.
+	// packed holds each update's key with its length, and then a varint for each counter. It is scratch.
 	packed []byte
 	count  int
 	ids    []item.ID // of the first updates
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum      uint64
 	unpaired item.CounterSet
-
-	// A large batch has packed outside the heap, and a claim on the store's budget.
-	claim claim
-	spent bool
+	spent    bool
 }
 
 type update struct {
@@ -56,7 +53,7 @@ type Receipt struct {
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
 // producer "" is anonymous: its batches have no number, and always apply.
 func (s *Store) NewBatch(producer string, number uint64) *Batch {
-	return &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number, claim: claim{account: &s.largeBatchBytes}}
+	return &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number}
 }
 
 // Add appends increments for a key, one for each counter. It copies both.
@@ -103,19 +100,12 @@ func (b *Batch) makeRoom(more int) {
 		b.packed = append(scratch[byte](size)[:0], old...)
 		freeScratch(&old)
 	}
-	if need > b.claim.bytes+largeBytes {
-		b.store.grow(&b.claim, b.claim.bytes+largeBytes)
-	}
 }
 
 // Discard frees a batch that will not be passed to Apply.
 func (b *Batch) Discard() {
 	freeScratch(&b.packed)
-	if b.spent = true; b.claim.bytes > 0 {
-		b.store.mu.Lock()
-		b.store.endClaim(&b.claim)
-		b.store.mu.Unlock()
-	}
+	b.spent = true
 }
 
 // roomFor grows a slice by doubling. Append grows a long one by quarters, and so

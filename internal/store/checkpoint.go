@@ -36,6 +36,8 @@ type state struct {
 	Slots    uint32        `json:"slots"`
 	KeyFiles []keyFileInfo `json:"key_files"`
 	Ledger   *ledger       `json:"ledger"`
+	// Allowance is Store.allowance.
+	Allowance int64 `json:"allowance,omitempty"`
 }
 
 // files lists what the state needs besides itself and the log.
@@ -218,7 +220,7 @@ func (cp *checkpoint) run() {
 }
 
 // plan chooses the key files to merge: those of which a third is forgotten, and
-// the smallest if there are too many.
+// some of like size if there are too many.
 func (cp *checkpoint) plan() {
 	var live [256]int
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
@@ -234,9 +236,13 @@ func (cp *checkpoint) plan() {
 	cp.mu.RUnlock()
 
 	files := slices.SortedStableFunc(slices.Values(cp.keyFiles), func(a, b *keyFile) int { return cmp.Compare(live[a.Home], live[b.Home]) })
-	for i, k := range files {
+	var crowd []*keyFile
+	if len(files) >= cp.opts.limits.keyFiles {
+		crowd = mostAlike(files, &live)
+	}
+	for _, k := range files {
 		worn := 3*live[k.Home] <= 2*k.Keys && len(cp.merging) < mergeWidth
-		if worn || live[k.Home] == 0 || len(files) >= cp.opts.limits.keyFiles && i < mergeWidth {
+		if worn || live[k.Home] == 0 || slices.Contains(crowd, k) {
 			cp.merging = append(cp.merging, k)
 			cp.merged.Keys += live[k.Home]
 			cp.homes[k.Home] = cp.merged.Home
@@ -251,6 +257,23 @@ func (cp *checkpoint) plan() {
 			cp.state.KeyFiles = append(cp.state.KeyFiles, info)
 		}
 	}
+}
+
+// mostAlike returns the mergeWidth neighbours, among files in order of size, that multiply their largest the most.
+// A key is then seldom merged. Taking the smallest would copy one file again and again for a trickle of new keys.
+func mostAlike(files []*keyFile, live *[256]int) (best []*keyFile) {
+	width, mostGrowth := min(mergeWidth, len(files)), 0.0
+	for end := width; end <= len(files); end++ {
+		keys := 0
+		for _, k := range files[end-width : end] {
+			keys += live[k.Home]
+		}
+		growth := float64(keys+1) / float64(live[files[end-1].Home]+1)
+		if growth > mostGrowth {
+			best, mostGrowth = files[end-width:end], growth
+		}
+	}
+	return best
 }
 
 func (cp *checkpoint) frozenInfo() keyFileInfo {
@@ -268,7 +291,9 @@ func (cp *checkpoint) write() error {
 		pin.closeLocked()
 		cp.mu.Unlock()
 	}
-	if err := cp.folder.writeBlocks(fileName(valuesKind, cp.state.Number), cp.writeValues); err != nil {
+	cp.state.Allowance = cp.allowance.Load()
+	_, _, err := cp.pin.saveCopy(fileName(valuesKind, cp.state.Number), len(cp.state.Counters), cp.state.Ledger.newestBaseline().Seq, cp.writeFreeSlots)
+	if err != nil {
 		return err
 	}
 	var added []*keyFile
@@ -276,8 +301,6 @@ func (cp *checkpoint) write() error {
 		if info.Keys == 0 {
 			return nil
 		}
-		cp.reserveForWriting(writingBytesPerKey * info.Keys)
-		defer cp.reserveForWriting(0)
 		k, err := cp.pin.writeKeyFile(info, source())
 		if err == nil {
 			added = append(added, k)
@@ -285,7 +308,7 @@ func (cp *checkpoint) write() error {
 		return err
 	}
 	order := scratch[uint16](cp.frozen.len())
-	err := add(cp.frozenInfo(), func() keySource { return cp.frozen.sorted(order, cp.opts.limits.sortKeys, cp.pace.background) })
+	err = add(cp.frozenInfo(), func() keySource { return cp.frozen.sorted(order, cp.opts.limits.sortKeys, cp.pace.background) })
 	freeScratch(&order)
 	if err == nil {
 		err = add(cp.merged, cp.mergedKeys)
@@ -303,22 +326,22 @@ func (cp *checkpoint) write() error {
 	return nil
 }
 
-// writeValues writes every counter, and then every slot's home.
-func (cp *checkpoint) writeValues(w *blockWriter) error {
-	if err := cp.pin.writeColumns(w, len(cp.state.Counters), &baselineReader{}); err != nil {
-		return err
-	}
+// writeFreeSlots writes a column for each chunk, with a 1 for each slot that has no key.
+func (cp *checkpoint) writeFreeSlots(w *blockWriter) {
 	var block []byte
+	isFree := new(column)
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
 		cp.pace.background()
+		clear(isFree[:])
 		cp.mu.RLock()
-		for _, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
-			block = append(block, cp.homes[home])
+		for i, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
+			if cp.homes[home] == 0 {
+				isFree[i] = 1
+			}
 		}
 		cp.mu.RUnlock()
-		block = w.add(block)
+		block = w.add(isFree.append(block))
 	}
-	return nil
 }
 
 // mergedKeys returns the keys of the merging files that are not forgotten.

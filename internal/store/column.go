@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"github.com/fernway/treetop/internal/item"
@@ -10,20 +11,23 @@ import (
 // A column is one counter of one chunk of slots.
 type column [chunkSlots]uint64
 
-// In files and in memory alike, a column is packed: each run of packSlots values
-// takes as many bits each as the largest of them needs. Unlike varints, that is
-// read without a branch that depends on the values, and from any slot.
+// In a file a column is packed: each run of packSlots values takes as many bits each as the
+// largest of them needs. Unlike varints, that is read from any slot, and without a branch that
+// depends on the values. A sparse run has a mask of the values that are not 0, and only those.
 const (
 	packSlots = 16
 	// packRoom is how far beyond its start the packing or unpacking of a run may reach.
 	packRoom = 128 + 8
 	// Two values of up to pairBits fit one word, at whatever bit of a byte they start.
 	pairBits = 28
+	// sparseRun is added to the width in the first byte of a sparse run.
+	sparseRun = 0x80
+	chunkRuns = chunkSlots / packSlots
 )
 
 type run = [packSlots]uint64
 
-func packedBytes(width uint) int { return int(width) * packSlots / 8 }
+func packedBytes(values int, width uint) int { return (values*int(width) + 7) / 8 }
 
 func widthOf(v *run) uint {
 	all := v[0] | v[1] | v[2] | v[3] | v[4] | v[5] | v[6] | v[7] | v[8] | v[9] | v[10] | v[11] | v[12] | v[13] | v[14] | v[15]
@@ -81,67 +85,119 @@ func (c *column) subtract(other *column) {
 	}
 }
 
-// append encodes the column as a block of a file: each run after a byte with its
-// width, up to the last that is not all zeros.
+// append encodes the column as a block of a file: each run in the shorter of its two forms, up to the last that is not all zeros.
 func (c *column) append(b []byte) []byte {
 	end := len(b)
-	for i := range chunkSlots / packSlots {
-		width := widthOf(c.run(i))
-		b = append(roomFor(b, 1+packRoom), byte(width))
-		pack(b[len(b):cap(b)], c.run(i), width)
-		if b = b[:len(b)+packedBytes(width)]; width > 0 {
-			end = len(b)
+	for i := range chunkRuns {
+		b = roomFor(b, 3+packRoom)
+		values, width := c.run(i), widthOf(c.run(i))
+		if width == 0 {
+			b = append(b, 0)
+			continue
 		}
+		var nonzero run
+		var mask uint16
+		n := 0
+		for j, v := range values {
+			bit := (v | -v) >> 63
+			nonzero[n%packSlots], mask, n = v, mask|uint16(bit)<<j, n+int(bit)
+		}
+		if 2+packedBytes(n, width) < packedBytes(packSlots, width) {
+			b, values = binary.LittleEndian.AppendUint16(append(b, byte(width)|sparseRun), mask), &nonzero
+		} else {
+			b, n = append(b, byte(width)), packSlots
+		}
+		pack(b[len(b):cap(b)], values, width)
+		b = b[:len(b)+packedBytes(n, width)]
+		end = len(b)
 	}
 	return b[:end]
 }
 
-// add adds the column in a block of a file to c.
-func (c *column) add(f *blockFile, block int, buf *[]byte) error {
-	b, err := f.read(block, buf)
-	if err != nil {
-		return err
-	}
-	decode := c.addPacked
-	if f.format < packedFormat {
-		decode = c.addVarints
-	}
-	if !decode(b) {
-		return f.malformed(block)
-	}
-	return nil
+// A packedColumn is a block of a file, with the place of each run in it.
+type packedColumn struct {
+	data []byte // has packRoom beyond the block
+	runs [chunkRuns]packedRun
 }
 
-func (c *column) addPacked(b []byte) (ok bool) {
-	return eachRun(b, func(i int, run []byte, width uint) { unpack(run, c.run(i), width) })
+type packedRun struct {
+	at    uint32 // where its values start in data
+	mask  uint16 // which values it has
+	width uint8
 }
 
-// eachRun passes on the runs of a block, which must have packRoom of capacity after it.
-func eachRun(b []byte, f func(i int, run []byte, width uint)) (ok bool) {
-	at := 0
-	for i := range chunkSlots / packSlots {
-		var width uint
-		if at < len(b) {
-			width, at = uint(b[at]), at+1
+// parse finds the runs of a block, which must have packRoom of capacity after it.
+func (c *packedColumn) parse(b []byte) (ok bool) {
+	c.data = b[:cap(b)]
+	at, i := 0, 0
+	for ; at < len(b) && i < chunkRuns; i++ {
+		first, mask := b[at], uint16(math.MaxUint16)
+		at++
+		if first&sparseRun != 0 {
+			mask, at = binary.LittleEndian.Uint16(c.data[at:]), at+2
 		}
-		if width > valueBits || at+packedBytes(width) > len(b) {
+		width := first &^ sparseRun
+		if width > valueBits {
 			return false
 		}
-		f(i, b[at:cap(b)], width)
-		at += packedBytes(width)
+		c.runs[i] = packedRun{uint32(at), mask, width}
+		at += packedBytes(bits.OnesCount16(mask), uint(width))
 	}
+	clear(c.runs[i:])
 	return at == len(b)
 }
 
-// pickFromBlock fills values with those of some rising slots, from the packed column of their chunk.
-func pickFromBlock(f *blockFile, block int, buf *[]byte, slots []uint32, values []uint64) error {
-	b, err := f.read(block, buf)
-	if err == nil && !eachRun(b, func(i int, packed []byte, width uint) {
-		for ; len(slots) > 0 && int(slots[0]%chunkSlots/packSlots) == i; slots, values = slots[1:], values[1:] {
-			values[0] = readBits(packed, slots[0]%packSlots*uint32(width), uint32(width))
+// at returns the value at a place in the chunk.
+func (c *packedColumn) at(i uint32) uint64 {
+	r, bit := c.runs[i/packSlots], uint16(1)<<(i%packSlots)
+	if r.mask&bit == 0 {
+		return 0
+	}
+	return readBits(c.data[r.at:], uint32(bits.OnesCount16(r.mask&(bit-1)))*uint32(r.width), uint32(r.width))
+}
+
+func (c *packedColumn) addTo(values *column) {
+	for i, r := range &c.runs {
+		data, out, width := c.data[r.at:], values.run(i), uint32(r.width)
+		switch {
+		case width == 0:
+		case r.mask == math.MaxUint16:
+			unpack(data, out, uint(width))
+		default:
+			for mask, bit := r.mask, uint32(0); mask != 0; mask, bit = mask&(mask-1), bit+width {
+				out[bits.TrailingZeros16(mask)%packSlots] += readBits(data, bit, width)
+			}
 		}
-	}) {
-		err = f.malformed(block)
+	}
+}
+
+// A columnReader reads columns from the blocks of files.
+type columnReader struct {
+	buf    []byte
+	packed packedColumn
+}
+
+// add adds the column in a block to values.
+func (r *columnReader) add(f *blockFile, block int, values *column) error {
+	if f.format >= packedFormat {
+		err := r.parse(f, block)
+		if err == nil {
+			r.packed.addTo(values)
+		}
+		return err
+	}
+	b, err := f.read(block, &r.buf)
+	if err == nil && !values.addVarints(b) {
+		return f.malformed(block)
+	}
+	return err
+}
+
+// parse reads a block of a packed format into r.packed.
+func (r *columnReader) parse(f *blockFile, block int) error {
+	b, err := f.read(block, &r.buf)
+	if err == nil && !r.packed.parse(b) {
+		return f.malformed(block)
 	}
 	return err
 }
@@ -160,103 +216,4 @@ func (c *column) addVarints(b []byte) (ok bool) {
 		}
 	}
 	return i == chunkSlots && len(d.rest) == 0 && !d.bad
-}
-
-// A packedColumn is one counter of many chunks, outside the heap. Slots beyond them are 0.
-type packedColumn struct {
-	// directory has a word for each four runs: where the first starts in data, above a byte for each width.
-	directory []uint64
-	data      []byte
-}
-
-const directorySlots = 4 * packSlots
-
-func newPackedColumn(chunks int) packedColumn {
-	slots := chunks * chunkSlots
-	c := packedColumn{allocate[uint64](slots / directorySlots)[:0], allocate[byte](slots*valueBits/8 + packRoom)[:0]}
-	useHugePages(c.data)
-	return c
-}
-
-func (c *packedColumn) bytes() int { return 8*len(c.directory) + len(c.data) }
-
-func (c *packedColumn) free() {
-	free(&c.directory)
-	free(&c.data)
-}
-
-// trim gives back the rest of the last huge page.
-func (c *packedColumn) trim() { discard(c.data[len(c.data):cap(c.data)]) }
-
-// addRun notes that run i of a chunk has been written at the end of data.
-func (c *packedColumn) addRun(i int, width uint) {
-	if i%4 == 0 {
-		c.directory = append(c.directory, uint64(len(c.data))<<32)
-	}
-	c.directory[len(c.directory)-1] |= uint64(width) << (uint(i) % 4 * 8)
-	c.data = c.data[:len(c.data)+packedBytes(width)]
-}
-
-func (c *packedColumn) appendChunk(values *column) {
-	for i := range chunkSlots / packSlots {
-		width := widthOf(values.run(i))
-		pack(c.data[len(c.data):cap(c.data)], values.run(i), width)
-		c.addRun(i, width)
-	}
-}
-
-// appendBlock is appendChunk for the column in a block of a file, which it need not unpack.
-func (c *packedColumn) appendBlock(f *blockFile, block int, buf *[]byte) error {
-	b, err := f.read(block, buf)
-	if err == nil && !eachRun(b, func(i int, run []byte, width uint) {
-		copy(c.data[len(c.data):cap(c.data)], run[:packedBytes(width)])
-		c.addRun(i, width)
-	}) {
-		err = f.malformed(block)
-	}
-	return err
-}
-
-// chunk fills values with the chunk that starts at a slot.
-func (c *packedColumn) chunk(first uint32, values *column) {
-	clear(values[:])
-	if int(first/directorySlots) >= len(c.directory) {
-		return
-	}
-	data := c.data[:cap(c.data)]
-	for i, word := range c.directory[first/directorySlots:][:chunkSlots/directorySlots] {
-		at := int(word >> 32)
-		for j := range 4 {
-			width := uint(uint8(word >> (8 * j)))
-			unpack(data[at:], values.run(4*i+j), width)
-			at += packedBytes(width)
-		}
-	}
-}
-
-// locate returns the bit of data at which a slot's value starts, and its width.
-func (c *packedColumn) locate(slot uint32) (bit, width uint32) {
-	if int(slot/directorySlots) >= len(c.directory) {
-		return 0, 0
-	}
-	word, shift := c.directory[slot/directorySlots], slot/packSlots%4*8
-	// Multiplying puts in each byte the sum of the widths before it, which is at most 3 × valueBits.
-	before := uint32(word) * 0x01010100 >> shift & 0xff
-	width = uint32(word) >> shift & 0xff
-	return uint32(word>>32)*8 + before*packSlots + slot%packSlots*width, width
-}
-
-func (c *packedColumn) read(bit, width uint32) uint64 { return readBits(c.data, bit, width) }
-
-func (c *packedColumn) at(slot uint32) uint64 { return c.read(c.locate(slot)) }
-
-// gather is at for up to readSlots scattered slots, in two loops that each wait for many cache lines at once.
-func (c *packedColumn) gather(slots []uint32, values []uint64) {
-	var bits, widths [readSlots]uint32
-	for i, slot := range slots {
-		bits[i], widths[i] = c.locate(slot)
-	}
-	for i := range slots {
-		values[i] = c.read(bits[i], widths[i])
-	}
 }

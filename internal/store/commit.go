@@ -63,8 +63,9 @@ type committer struct {
 	changes int
 	// checkpointed is closed when the checkpoint under way ends; nil if none is.
 	checkpointed chan struct{}
-	warmed       time.Time
-	warned       bool
+	// sinceUpkeep counts the updates since upkeep was last asked for.
+	sinceUpkeep int
+	warned      bool
 }
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
@@ -75,11 +76,6 @@ func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 	if err := b.check(); err != nil {
 		b.Discard()
 		return Receipt{}, err
-	}
-	if b.claim.bytes > 0 {
-		s.mu.Lock()
-		b.claim.complete = true
-		s.mu.Unlock()
 	}
 	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addBatch(b) }})
 }
@@ -239,19 +235,13 @@ func (s *Store) write(g *group) error {
 		s.growIndex(newKeys)
 	}
 	s.mu.Lock()
-	s.dropLagging(g.updates, time.Unix(g.now, 0))
 	s.ledger = s.ledger.clone()
 	for _, entry := range g.entries {
 		if err := s.apply(entry); err != nil {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
 		}
 	}
-	if g.updates > 0 {
-		s.shrinkHeap() // it must see the undo log at its largest
-		s.shedHistory()
-	}
-	s.keepToBudget()
-	s.startCatchingUp()
+	s.shedHistory()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
 	s.mu.Unlock()
@@ -264,30 +254,17 @@ func (s *Store) write(g *group) error {
 		s.opts.Logger.Warn("the branch is nearing its key limit; set a retention for the fleet", "keys", s.rows.keys, "limit", s.opts.KeyLimit)
 	}
 	c.warned = near
-	if s.rows.slots() >= warmSlots && time.Since(c.warmed) > warmEvery {
-		c.warmed = time.Now()
-		s.workers.Go(s.warm)
-	}
+	s.askForUpkeep(g.updates)
 	return nil
 }
 
-// growIndex makes room for more keys. Readers go on with the old index meanwhile,
-// unless the budget has no room for two, as in a bulk load.
+// growIndex makes room for more keys. Readers go on with the old index meanwhile.
 func (s *Store) growIndex(more int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	size := 4 * s.rows.indexCells(more)
-	if size > s.spare() {
-		s.rows.rebuildIndex(more)
-		return
-	}
-	s.indexingBytes = size
-	s.keepToBudget()
-	s.mu.Unlock()
 	index := s.rows.largerIndex(more, s.pace.step)
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	free(&s.rows.index)
-	s.rows.index, s.indexingBytes = index, 0
+	s.rows.index = index
 }
 
 func (s *Store) logFailed(doubts map[string]uint64, cause error) error {

@@ -14,7 +14,7 @@ import (
 // and then files until it has read all that there are, and gives up on any that is retired.
 func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
 	p, s := t.snapshot, t.snapshot.store
-	if !t.ready() || !t.ok(t.tally.increase().load(p)) {
+	if !t.ready() {
 		return
 	}
 	w := &directoryWalk{Table: t, dirs: dirs, each: each, met: allocate[uint64](int(p.slots/64 + 1))}
@@ -29,6 +29,7 @@ func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID
 		files := slices.DeleteFunc(slices.Clone(s.keyFiles), func(file *keyFile) bool { return read[file] })
 		s.filesMu.RUnlock()
 		if len(files) == 0 {
+			w.emit()
 			return
 		}
 		read[files[0]] = true
@@ -46,11 +47,14 @@ type directoryWalk struct {
 	// Of the step in hand.
 	slots  []uint32
 	places []int
-	g      gathered
+
+	// Of the steps since the last items were passed on.
+	g       gathered
+	gPlaces []int
 }
 
 func (w *directoryWalk) readMemory(fresh *freshKeys) error {
-	for i, more := 0, true; more; w.emit() {
+	for i, more := 0, true; more; w.endStep() {
 		err := w.snapshot.read(func() {
 			if more = slices.Contains(w.snapshot.store.keysInMemory(), fresh); more {
 				for ; i < fresh.len() && len(w.slots) < readSlots; i++ {
@@ -86,7 +90,7 @@ func (w *directoryWalk) readFile(file *keyFile) (err error) {
 		}
 		return err == nil && c.rank < file.Keys
 	}
-	for more := true; more; w.emit() {
+	for more := true; more; w.endStep() {
 		more = step()
 	}
 	return err
@@ -97,24 +101,33 @@ func (w *directoryWalk) readFile(file *keyFile) (err error) {
 func (w *directoryWalk) take(home uint8) {
 	p, n := w.snapshot, 0
 	for i, slot := range w.slots {
-		if slot < p.slots && p.store.rows.home[slot] == home && w.met[slot/64]>>(slot%64)&1 == 0 && (w.tally.filter == nil || w.tally.filter.has(slot)) {
+		if slot < p.slots && p.store.rows.home[slot] == home && w.met[slot/64]>>(slot%64)&1 == 0 && w.tally.filter.has(slot) {
 			w.met[slot/64] |= 1 << (slot % 64)
 			w.slots[n], w.places[n], n = slot, w.places[i], n+1
 		}
 	}
-	w.slots, w.places = w.slots[:n], w.places[:n]
-	w.gather(w.slots, &w.g)
+	w.gather(&w.g, w.slots[:n])
+	w.slots, w.places, w.gPlaces = w.slots[:0], w.places[:0], append(w.gPlaces, w.places[:n]...)
 }
 
-// emit passes on the step's items, and ends it.
+func (w *directoryWalk) endStep() {
+	if len(w.g.slots) >= w.gatherSlots() {
+		w.emit()
+	}
+	w.Pace(readSlots)
+}
+
+// emit passes on the items that have been gathered.
 func (w *directoryWalk) emit() {
-	for i, value := range w.g.values[:len(w.slots)] {
-		if value > 0 {
-			w.each(w.places[i], w.g.ids[i], value)
+	if w.inWindow(&w.g) {
+		for i, value := range w.g.values {
+			if value > 0 {
+				w.each(w.gPlaces[i], w.g.ids[i], value)
+			}
 		}
 	}
-	w.slots, w.places = w.slots[:0], w.places[:0]
-	w.Pace(readSlots)
+	w.g.empty()
+	w.gPlaces = w.gPlaces[:0]
 }
 
 // A directoryCursor reads a key file's slots by rank, with their directories.

@@ -138,8 +138,8 @@ func (s *Store) applyUpdates(d *decoder) error {
 			}
 			values[c] = generation<<valueBits | (old + increment)
 			r.largest = max(r.largest, old+increment)
-			for _, t := range s.tallies.following[c] {
-				t.follow(r, slot, old, old+increment)
+			if increment > 0 {
+				s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
 			}
 		}
 	}

@@ -39,15 +39,23 @@ type filter struct {
 	covers [256]uint8
 }
 
-func (f *filter) has(slot uint32) bool { return f.covers[f.classes[slot]] == 1 }
+// has reports whether a slot passes the filter, which may be nil.
+func (f *filter) has(slot uint32) bool { return f == nil || f.covers[f.classes[slot]] == 1 }
 
-// members fills a bitmap with those of the slots from first to end, and returns how many they are.
-func (f *filter) members(first, end uint32, bitmap []uint64) (n int) {
-	for i := range blocksFor(int(end-first), 64) {
-		bitmap[i] = choose(f.classes[first+uint32(64*i):end], &f.covers)
-		n += bits.OnesCount64(bitmap[i])
+// members appends those of the slots from first to end that pass the filter, which may be nil.
+func (f *filter) members(slots []uint32, first, end uint32) []uint32 {
+	if f == nil {
+		for slot := first; slot < end; slot++ {
+			slots = append(slots, slot)
+		}
+		return slots
 	}
-	return n
+	for ; first < end; first += 64 {
+		for word := choose(f.classes[first:end], &f.covers); word != 0; word &= word - 1 {
+			slots = append(slots, first+uint32(bits.TrailingZeros64(word)))
+		}
+	}
+	return slots
 }
 
 // choose returns a bit for each of the first 64 bytes, from a table of zeros and ones.
@@ -78,15 +86,6 @@ func (ps *prefixes) use(prefix string) *filter {
 func (f *filter) release() {
 	if f.users--; f.users == 0 {
 		f.waiting = without(f.waiting, f)
-	}
-}
-
-// freeIfUnused gives back the classes' memory, unless a tally or a load needs them.
-func (ps *prefixes) freeIfUnused() {
-	if !slices.ContainsFunc(ps.classified, func(f *filter) bool { return f.users > 0 }) && ps.loading.TryLock() {
-		free(&ps.classes)
-		ps.classified = nil
-		ps.loading.Unlock()
 	}
 }
 

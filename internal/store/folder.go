@@ -17,7 +17,8 @@ import (
 const (
 	oldestFormat  = 1
 	packedFormat  = 3 // the first whose columns are packed
-	formatVersion = 3
+	basedFormat   = 4 // the first whose files of counters name their base
+	formatVersion = 4
 )
 
 // The files of a data folder. All but the first two are numbered.

@@ -79,9 +79,6 @@ func (h mergeHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (h *mergeHeap) Push(in any)       { *h = append(*h, in.(*mergeInput)) }
 func (h *mergeHeap) Pop() any          { *h = (*h)[:len(*h)-1]; return nil }
 
-// writingBytesPerKey is what sorting and writing keys takes, beside their text.
-const writingBytesPerKey = 2 + 4
-
 // writeKeyFile writes the info.Keys keys of a source, and opens the result.
 // p is only a way to the slots' ids.
 func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, error) {

@@ -3,7 +3,7 @@ package store
 import "reflect"
 
 // A store's memory may follow its keys, and not its age. A key has a row of 33 bytes, its part of
-// the index and of the loaded baselines, and its text until the next checkpoint.
+// the index and of the tallies, and its text until the next checkpoint.
 const fixedBytes, bytesPerKey = 128 << 10, 80
 
 // closeAndWeigh closes the store, and checks all the memory that it held: the arrays outside
@@ -16,9 +16,6 @@ func (l *life) closeAndWeigh() {
 	settle(s)
 	s.mu.RLock()
 	size := int(s.rows.slots())*(1+8*(2+s.rows.counters)) + 4*len(s.rows.index) + s.fresh.bytes()
-	for _, inc := range s.tallies.increases {
-		size += inc.bytes()
-	}
 	s.mu.RUnlock()
 	s.Close()
 	size += reachable(reflect.ValueOf(s), map[uintptr]bool{})

@@ -46,7 +46,7 @@ func newMetrics(s *Store) *metrics {
 	gauge("keys", "Keys held.", func() int { return s.rows.keys })
 	gauge("key_limit", "Keys beyond which new ones are refused.", func() int { return s.opts.KeyLimit })
 	gauge("seq", "Batches applied.", func() int { return int(s.ledger.Seq) })
-	gauge("baselines", "Hourly and daily copies of the counters that are kept for windows.", func() int { return len(s.ledger.Baselines) })
+	gauge("baselines", "Records of the counters at the edges of windows.", func() int { return len(s.ledger.Baselines) })
 	gauge("snapshots", "Snapshots pinned.", func() int { return len(s.history.pins) })
 	gauge("cache_bytes", "Memory kept for recent selections and windows.", s.tallies.bytes)
 	flag("behind", "1 while acknowledged batches are missing.", func() bool { return s.doubted || s.ledger.behind() })

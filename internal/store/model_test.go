@@ -23,8 +23,8 @@ var testSecret = item.Secret{1, 2, 3}
 // tinyLimits make a few hundred keys go through every checkpoint and merge, and evict tallies by their number.
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
-	undoEntries: 1 << 20, checkpointUndo: 200, headSlots: 600, headRoom: 4, tallies: 6, knownSlots: 400, deferredSlots: 30, classes: 5, spareBytes: 2 << 20,
-	roomPatience: time.Millisecond, retry: time.Millisecond,
+	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, classes: 5,
+	retry: time.Millisecond,
 }
 
 const (
@@ -244,6 +244,9 @@ func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 	sel := item.Selection{Counter: rng.IntN(2), Prefix: []string{"", "", "/a", "/b/1", "/", "/z", "!"}[rng.IntN(7)]}
 	if thisHour := p.TakenAt().Unix() / hour * hour; rng.IntN(2) == 0 {
 		sel.Since = thisHour - rng.Int64N(hours)*hour
+		if rng.IntN(3) == 0 {
+			sel.Since = (p.TakenAt().Unix()/step - rng.Int64N(12*min(hours, 2)-11)) * step
+		}
 		if rng.IntN(2) == 0 {
 			sel.Until = sel.Since + (1+rng.Int64N(hours))*hour
 		}
@@ -268,10 +271,10 @@ func TestAgainstModel(t *testing.T) {
 				keys, size = 20_000, 300
 				opts.limits.headSlots = 4000
 			}
-			// Only these runs spend the budget, so that caches are evicted by size and old snapshots are lost.
+			// Only in these runs are caches evicted by size, and old snapshots lost.
 			tight := run >= 12
 			if tight {
-				opts.limits.spareBytes = 24 << 10
+				opts.limits.cacheBytes, opts.limits.undoEntries, opts.limits.changes = 8<<10, 300, pageChanges
 			}
 			s := mustOpen(t, opts)
 			var pins []*Snapshot

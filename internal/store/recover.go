@@ -1,7 +1,7 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -91,10 +91,12 @@ func (s *Store) recover() (*segment, error) {
 	s.ledger, s.loggedCounters = s.saved.Ledger.clone(), len(s.saved.Counters)
 	s.rows = newRows(len(s.opts.Counters))
 	s.history.width = 2 + len(s.opts.Counters)
-	if err := s.loadValues(); err != nil {
+	s.allowance.Store(s.saved.Allowance)
+	free, err := s.loadValues()
+	if err != nil {
 		return nil, err
 	}
-	if err := s.loadIDs(); err != nil {
+	if err := s.loadIDs(free); err != nil {
 		return nil, err
 	}
 	for _, name := range baselineFiles(nil, s.ledger) {
@@ -108,48 +110,65 @@ func (s *Store) recover() (*segment, error) {
 	return s.replay()
 }
 
-func (s *Store) loadValues() error {
-	if s.saved.Number == 0 {
-		return nil
+// loadValues loads the checkpoint's counters, and returns which of its slots are free.
+func (s *Store) loadValues() (free []bool, _ error) {
+	st, r := s.saved, s.rows
+	if st.Number == 0 {
+		return nil, nil
 	}
-	file, err := s.folder.openBlocks(fileName(valuesKind, s.saved.Number))
+	counters := len(st.Counters)
+	saved, err := s.folder.openCopy(fileName(valuesKind, st.Number), baseline{Slots: st.Slots, Counters: counters}, st.Ledger)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer file.close()
-	r, chunks, counters := s.rows, blocksFor(int(s.saved.Slots), chunkSlots), len(s.saved.Counters)
-	values := new(column)
-	var buf []byte
-	for chunk := range chunks {
+	defer saved.close()
+	file, values := saved.files[0].blockFile, new(column)
+	for chunk := range saved.chunks {
 		first := uint32(chunk * chunkSlots)
-		n := min(chunkSlots, s.saved.Slots-first)
+		n := min(chunkSlots, st.Slots-first)
 		for counter := range counters {
-			clear(values[:])
-			if err := values.add(file, chunk*counters+counter, &buf); err != nil {
-				return err
+			if err := saved.column(chunk, counter, values); err != nil {
+				return nil, err
 			}
 			for i, v := range values[:n] {
 				r.row(first + uint32(i))[2+counter] = v
 				r.largest = max(r.largest, v)
 			}
 		}
-		block := chunks*counters + chunk
-		homes, err := file.read(block, &buf)
-		if err != nil {
-			return err
+		if r.largest > item.MaxValue {
+			return nil, file.malformed(chunk * counters)
 		}
-		if len(homes) != int(n) || r.largest > item.MaxValue {
-			return file.malformed(block)
+		if err := saved.freeSlots(file, saved.chunks*counters+chunk, values); err != nil {
+			return nil, err
 		}
-		r.home = append(r.home, homes...)
+		for _, v := range values[:n] {
+			free = append(free, v == 1)
+		}
 	}
-	return nil
+	r.home = r.home[:st.Slots]
+	return free, nil
 }
 
-func (s *Store) loadIDs() error {
+// freeSlots reads a block of a values file that says which slots are free. Formats 1 to 3 have a byte for each slot, which is 0 if it is.
+func (r *columnReader) freeSlots(f *blockFile, block int, isFree *column) error {
+	clear(isFree[:])
+	if f.format >= basedFormat {
+		return r.add(f, block, isFree)
+	}
+	homes, err := f.read(block, &r.buf)
+	for i, home := range homes[:min(len(homes), chunkSlots)] {
+		if home == 0 {
+			isFree[i] = 1
+		}
+	}
+	return err
+}
+
+// loadIDs gives each slot that is not free the id that it has in the newest key file to name it.
+func (s *Store) loadIDs(free []bool) error {
 	r := s.rows
 	var buf []byte
-	for _, info := range s.saved.KeyFiles {
+	for _, info := range slices.SortedFunc(slices.Values(s.saved.KeyFiles), func(a, b keyFileInfo) int { return cmp.Compare(a.Number, b.Number) }) {
 		k, err := s.folder.openKeyFile(info)
 		if err != nil {
 			return err
@@ -157,10 +176,9 @@ func (s *Store) loadIDs() error {
 		s.keyFiles = append(s.keyFiles, k)
 		for i := range k.firstSlots {
 			err := k.eachBinding(i, &buf, func(slot uint32, _ int, id item.ID) {
-				if slot < r.slots() && r.home[slot] == k.Home {
+				if slot < r.slots() && !free[slot] {
 					row := r.row(slot)
-					row[0], row[1] = id.Hi, id.Lo
-					r.keys++
+					row[0], row[1], r.home[slot] = id.Hi, id.Lo, k.Home
 				}
 			})
 			if err != nil {
@@ -168,8 +186,12 @@ func (s *Store) loadIDs() error {
 			}
 		}
 	}
-	if want := len(r.home) - bytes.Count(r.home, []byte{0}); r.keys != want {
-		return s.folder.damage(stateName, headerBytes, "its key files hold %d of %d keys", r.keys, want)
+	for slot, home := range r.home {
+		if home != 0 {
+			r.keys++
+		} else if !free[slot] {
+			return s.folder.damage(stateName, headerBytes, "its key files lack the key of slot %d", slot)
+		}
 	}
 	r.rebuildIndex(0)
 	return nil

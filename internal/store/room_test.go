@@ -106,8 +106,10 @@ func TestABranchRecoversFromANightWithAFullDisk(t *testing.T) {
 			wantError(t, s.Health().DiskError, nil)
 		}
 
+		// Every key changes once more, so that the night's baselines are each as large as a whole copy.
 		used, _ = fs.sizes()
 		fs.mostBytes.Store(used + oneCopy/2)
+		mustSend(t, s, "", 0, everyKey(20_000)...)
 		for range 6 * 12 {
 			_ = nextStep() // it may refuse these
 		}
@@ -119,4 +121,81 @@ func TestABranchRecoversFromANightWithAFullDisk(t *testing.T) {
 			wantError(t, s.Health().DiskError, nil)
 		}
 	})
+}
+
+// writtenIn returns how many whole copies of the counters a store writes in so many steps, each with one batch.
+func writtenIn(t *testing.T, steps int, batch func() []line) float64 {
+	c, fs := newClock(), newSmallFS()
+	opts := testOptions(fs, c)
+	opts.limits = defaultLimits
+	s := mustOpen(t, opts)
+	mustSend(t, s, "", 0, everyKey(100_000)...)
+	c.Store(at(1))
+	mustSend(t, s, "", 0, one("/0", 1))
+	settle(s)
+	_, oneCopy := fs.sizes()
+	fs.written.Store(0)
+	for range steps {
+		c.Add(step)
+		mustSend(t, s, "", 0, append(batch(), one("/check", 1))...)
+		settle(s)
+	}
+	wantValue(t, reopen(t, s), "/check", c.Load()-3*step, 0, 4)
+	return float64(fs.written.Load()) / float64(oneCopy)
+}
+
+func TestAQuietHourWritesNextToNothing(t *testing.T) {
+	if copies := writtenIn(t, 12, func() []line { return nil }); copies > 0.2 {
+		t.Errorf("twelve updates of one key wrote %.1f copies of every counter", copies)
+	}
+}
+
+// With a twentieth of the keys changed in each step, an increase since the first hour would soon be as large as a whole copy.
+func TestIncreasesDoNotGrowWithoutEnd(t *testing.T) {
+	const steps = 48
+	copies := writtenIn(t, steps, func() (lines []line) {
+		for range 5000 {
+			lines = append(lines, line{fmt.Sprint("/", rand.IntN(100_000)), [2]uint64{1, rand.Uint64N(1 << 24)}})
+		}
+		return lines
+	})
+	if copies > steps/2 {
+		t.Errorf("%d steps wrote %.1f copies of every counter", steps, copies)
+	}
+}
+
+func TestATrickleOfNewKeysDoesNotCopyOneFileAgainAndAgain(t *testing.T) {
+	var live [256]int
+	var files []*keyFile
+	for home, keys := range []int{1, 1, 1, 1, 1, 1, 1, 500, 900, 950, 950, 1000, 1000, 1000, 1000, 1000} {
+		live[home], files = keys, append(files, &keyFile{keyFileInfo: keyFileInfo{Home: uint8(home)}})
+	}
+	if got := mostAlike(files, &live); got[0].Home != 8 || len(got) != mergeWidth {
+		t.Errorf("it merges %d files from number %d on", len(got), got[0].Home)
+	}
+}
+
+func TestADamagedBaselineStopsNoCheckpointAndSpoilsNoLaterWindow(t *testing.T) {
+	c, fs := newClock(), vfs.NewMem()
+	opts := testOptions(fs, c)
+	opts.limits = defaultLimits
+	s := mustOpen(t, opts)
+	mustSend(t, s, "", 0, everyKey(1000)...)
+	for n := range 5 {
+		c.Add(step)
+		mustSend(t, s, "", 0, one("/a", 1))
+		settle(s)
+		if n == 0 {
+			file := must(fs.OpenReadWrite(s.folder.path(fileName(baselineKind, 1)), vfs.WriteCategoryUnspecified))
+			must(file.WriteAt([]byte("damage"), 100))
+			file.Close()
+		}
+	}
+	if health := s.Health(); health.Damage == nil || health.DiskError != nil || s.ledger.newestBaseline().Base == 0 {
+		t.Errorf("it says %+v, and its newest baseline is %+v", health, s.ledger.newestBaseline())
+	}
+	s = reopen(t, s)
+	for n := range int64(4) {
+		wantValue(t, s, "/a", c.Load()/step*step-n*step, 0, uint64(n+1))
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -34,7 +33,9 @@ type scanned struct {
 }
 
 func newScanned(t *testing.T) *scanned {
-	return &scanned{T: t, Store: mustOpen(t, testOptions(vfs.NewMem(), newClock()))}
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits.changes = defaultLimits.changes
+	return &scanned{T: t, Store: mustOpen(t, opts)}
 }
 
 func (s *scanned) rise(keys int) {
@@ -75,65 +76,27 @@ func TestOneScanServesAQuestionAndItsRepeatsWhileValuesOutgrowTheirHead(t *testi
 	}
 	s.wantTop(10)
 	s.wantTop(100)
-	if scans := testutil.ToFloat64(s.metrics.scans); scans != 1 {
+	if scans := s.scans(); scans != 1 {
 		t.Errorf("%v scans", scans)
 	}
 	s.wantTop(400)
 	s.checkAll()
 }
 
-// The sample is of the snapshot's slots, and the scan is of all that there are.
-func TestASampleThatMisleadsLeavesNoHead(t *testing.T) {
-	s := newScanned(t)
-	s.rise(1)
-	table := must(s.Pin().Select(item.Selection{}))
-	s.rise(2 * tinyLimits.headSlots)
-	table.Total()
-	s.wantTop(10)
-}
-
-func TestACountThatFailedHalfwayStartsAgain(t *testing.T) {
-	s := newScanned(t)
-	s.rise(chunkSlots + 100)
-	tally := must(s.Pin().Select(item.Selection{})).tally
-	sc := &scan{tally: tally, rows: s.rows, summary: &tally.summary}
-	sc.read(0)
-	tally.counted = chunkSlots
-	s.wantTop(200)
-	s.checkAll()
-}
-
-func TestHeadsThatHaveGrownLargeAreNotKept(t *testing.T) {
+func TestHeadsStaySmallWhileValuesGrow(t *testing.T) {
 	s := newScanned(t)
 	s.rise(3000)
 	tally := must(s.Pin().Select(item.Selection{})).tally
 	for range 12 {
 		s.rise(3000)
-		s.wantTop(200)
+		s.wantTop(10)
 	}
 	for range 40 {
 		s.rise(3000)
 	}
-	for _, h := range tally.heads {
-		if len(h.slots) > 2*leastDepth {
-			t.Errorf("a head that nobody has read while it overflowed has %d slots", len(h.slots))
-		}
-	}
-}
-
-func TestAHeadThatOverflowsWhileItIsMergedIsNotRaised(t *testing.T) {
-	s := newScanned(t)
-	s.rise(3000)
-	tally := must(s.Pin().Select(item.Selection{})).tally
-	s.wantTop(200)
-	for _, h := range tally.heads {
-		h.merging = true
-	}
-	for range 3 {
-		s.rise(3000)
-	}
-	if len(tally.heads) > 0 {
-		t.Errorf("%d heads lack the slots that a reader is merging", len(tally.heads))
+	s.catchUp()
+	if size := tally.headBytes.Load(); size == 0 || size > 4*4*leastDepth {
+		t.Errorf("heads that nobody has read while they overflowed take %d bytes", size)
 	}
 }
 

@@ -39,12 +39,6 @@ const (
 
 func (h *history) nextPosition() uint64 { return h.made + 1 }
 
-// bytes is about what the undo log takes.
-func (h *history) bytes() int { return int(h.made-h.dropped) * h.entryBytes() }
-
-// entryBytes allows for the map, and for the garbage that a larger heap lets pile up.
-func (h *history) entryBytes() int { return (8*h.width + 28) * 5 / 4 }
-
 func (h *history) entry(position uint64) []uint64 {
 	page := h.pages[(position-1)/pageEntries-h.dropped/pageEntries]
 	return page[int((position-1)%pageEntries)*h.width:][:h.width]
@@ -115,17 +109,9 @@ func (h *history) trim() {
 }
 
 // shedHistory bounds the undo log: an old snapshot is lost sooner than an update is refused.
-// One that holds an eighth of the budget goes as soon as that is spent, and one that holds
-// half when a window needs the other half. It is called only as updates arrive.
 func (s *Store) shedHistory() {
 	h := &s.history
-	costly := func(p *Snapshot) bool {
-		entries := int(h.nextPosition() - p.position)
-		bytes := entries * h.entryBytes()
-		return entries > s.opts.limits.undoEntries || bytes > s.budget()/8 && s.spare() < 0 ||
-			bytes > s.budget()/2 && (s.loadingBytes > 0 || s.tallies.readingIncrease())
-	}
-	for i := 0; i < len(h.pins) && costly(h.pins[i]); {
+	for i := 0; i < len(h.pins) && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.undoEntries); {
 		if h.pins[i].internal {
 			i++
 			continue
@@ -146,8 +132,9 @@ type Snapshot struct {
 	doubted    bool
 	slots      uint32
 	generation uint64
-	position   uint64 // of the first undo entry made after it
-	internal   bool   // a checkpoint or a baseline depends on it
+	position   uint64                   // of the first undo entry made after it
+	changed    [item.MaxCounters]uint64 // where each counter's log of changes ended
+	internal   bool                     // a checkpoint or a baseline depends on it
 
 	// Guarded by store.mu.
 	closed bool
@@ -189,6 +176,9 @@ func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 		store: s, ledger: s.ledger, takenAt: now, doubted: s.doubted,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
 	}
+	for counter := range s.changes {
+		p.changed[counter] = s.changes[counter].end
+	}
 	h.pins, h.pinned = append(h.pins, p), true
 	return p
 }
@@ -210,7 +200,7 @@ func (p *Snapshot) closeLocked() {
 	h.pins = slices.Delete(h.pins, i, i+1)
 	h.trim()
 	for _, t := range p.held {
-		t.letGo()
+		t.holders--
 	}
 	p.held = nil
 }
@@ -304,29 +294,15 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 	return stamped & item.MaxValue
 }
 
-// load is value for many slots, but leaves stamps on. The caller holds store.mu.
+// load is value for many slots. The caller holds store.mu.
 func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
 	p.store.rows.load(slots, counter, values)
-	if generations := p.store.history.generation - p.generation; generations > 0 {
-		for i, slot := range slots {
-			if p.mayHaveChanged(values[i], generations) {
-				values[i] = p.value(slot, counter)
-			}
+	generations := p.store.history.generation - p.generation
+	for i, slot := range slots {
+		if p.mayHaveChanged(values[i], generations) {
+			values[i] = p.value(slot, counter)
 		}
-	}
-}
-
-// eachChanged calls f once for each slot that has changed since the snapshot.
-// The caller holds store.mu.
-func (p *Snapshot) eachChanged(counter int, f func(slot uint32, then uint64)) {
-	h := &p.store.history
-	for position, end := p.position, h.nextPosition(); position < end; position++ {
-		if entry := h.entry(position); entry[1] < p.position && uint32(entry[0]) < p.slots {
-			f(uint32(entry[0]), entry[2+counter]&item.MaxValue)
-		}
-	}
-	for slot := p.slots; slot < p.store.rows.slots(); slot++ {
-		f(slot, 0)
+		values[i] &= item.MaxValue
 	}
 }
 

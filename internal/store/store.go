@@ -15,14 +15,15 @@
 //   - A slot that has not moved since the oldest baseline is 0 in every window, so
 //     it can pass to a new key without being reset (forget.go).
 //
-// Beside the rows, all memory comes out of one budget (spare.go), windows that do not
-// fit it read their baselines piecemeal (sparse.go), and long work lets short reads pass (pace.go).
+// Baselines stay on disk too, mostly as the increase since an earlier one (copies.go), so a window
+// takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
+// brought up to date from a log of recent changes. Long work lets short reads pass (pace.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
 // on what it stands for (timeline.go, clock.go).
 //
-// One goroutine writes the log and changes the rows (commit.go), and another
-// writes checkpoints (checkpoint.go).
+// One goroutine writes the log and changes the rows (commit.go), another writes
+// checkpoints (checkpoint.go), and a third gets ready for the next questions (upkeep.go).
 package store
 
 import (
@@ -84,23 +85,22 @@ type limits struct {
 	invertSlots    int // whose ranks in a new key file are found in one pass
 	undoEntries    int // since a snapshot, before it is lost
 	checkpointUndo int // since a checkpoint began, before batches wait for it
+	changes        int // of one counter that are kept for tallies to catch up with
 	headSlots      int // a longer result is streamed from the index
-	headRoom       int // how many more slots than it has may rise into a head between reads
+	gatherSlots    int // for which a long read of a window goes to the baselines at once
+	knownSlots     int // whose values in the baselines a span remembers
 	tallies        int
-	knownSlots     int           // of a sparse increase, and as many deferred
-	deferredSlots  int           // before a sparse increase catches up
+	cacheBytes     int           // of all tallies and spans
 	classes        int           // prefixes at once; at most 255
-	spareBytes     int           // see spare.go
-	roomPatience   time.Duration // of a claim, which then overdraws the budget
 	retry          time.Duration // after a failed checkpoint
 }
 
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
-	undoEntries: 1 << 20, checkpointUndo: 1 << 18,
-	headSlots: 1 << 18, headRoom: 1024, tallies: 512, knownSlots: 1 << 15, deferredSlots: 256, classes: 255, spareBytes: 34 << 20,
-	roomPatience: 5 * time.Second, retry: time.Second,
+	undoEntries: 3 << 17, checkpointUndo: 1 << 18, changes: 1 << 17,
+	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20, classes: 255,
+	retry: time.Second,
 }
 
 func (o *Options) complete() error {
@@ -150,14 +150,12 @@ type Store struct {
 	stop      chan struct{}
 	closeOnce sync.Once
 	pace      pacer
+	upkeepDue chan struct{}
 
-	// Locks are taken in this order: a tally's build lock; an increase's; scanTurn, loadTurn
-	// or that of the prefixes; filesMu; mu.
+	// Locks are taken in this order: a tally's; scanTurn or that of the prefixes; filesMu; mu.
 
 	// scanTurn is held to scan. Scans at once would all end late, and each would need its own memory.
 	scanTurn sync.Mutex
-	// loadTurn is held to load an increase.
-	loadTurn chan struct{}
 
 	// filesMu is held to read files, and held for writing to retire them.
 	// Updates never wait for it.
@@ -167,8 +165,8 @@ type Store struct {
 
 	// forgotten is the last horizon that forget has dealt with.
 	forgotten atomic.Uint64
-	// shrinking counts the collections under way that give the heap's idle memory back.
-	shrinking atomic.Int32
+	// allowance is how many more bytes baselines may take as increases, before one is whole again.
+	allowance atomic.Int64
 
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
 	// every few thousand rows. Only the committer changes the ledger, the rows'
@@ -181,16 +179,11 @@ type Store struct {
 	fresh    *freshKeys // bound since the last checkpoint began
 	frozen   *freshKeys // being written by a checkpoint, or nil
 	history  history
+	changes  [item.MaxCounters]changeLog
 	hearing  hearing
 	boundary boundary
 	tallies  tallies
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
-	// largeBatchBytes is what large batches hold, from their filling to their end.
-	largeBatchBytes int
-	// What is taken by the increase being loaded, the key file being written and the index being built.
-	loadingBytes, writingBytes, indexingBytes int
-	heapMark                                  int      // the most of the budget that has been in the heap since that last shrank
-	claims                                    []*claim // oldest first
 	// doubted is set while evidence of a loss could not be written down.
 	doubted               bool
 	logErr, checkpointErr error
@@ -213,8 +206,8 @@ func Open(opts Options) (*Store, error) {
 		}
 	}
 	s.warm()
-	s.committer.warmed = time.Now()
 	s.workers.Go(s.commitLoop)
+	s.workers.Go(s.upkeepLoop)
 	return s, nil
 }
 
@@ -228,14 +221,15 @@ func newStore(opts Options) *Store {
 	var epoch [8]byte
 	rand.Read(epoch[:])
 	s := &Store{
-		opts:     opts,
-		folder:   folder{opts.FS, opts.Dir},
-		epoch:    binary.BigEndian.Uint64(epoch[:]) | 1, // 0 means "no epoch" to callers
-		stop:     make(chan struct{}),
-		unsaved:  map[uint64]*Snapshot{},
-		pace:     pacer{began: time.Now()},
-		loadTurn: make(chan struct{}, 1),
+		opts:      opts,
+		folder:    folder{opts.FS, opts.Dir},
+		epoch:     binary.BigEndian.Uint64(epoch[:]) | 1, // 0 means "no epoch" to callers
+		stop:      make(chan struct{}),
+		unsaved:   map[uint64]*Snapshot{},
+		pace:      pacer{began: time.Now()},
+		upkeepDue: make(chan struct{}, 1),
 	}
+	s.tallies.all, s.tallies.spans = map[tallyKey]*tally{}, map[spanKey]*span{}
 	s.queue.wake = make(chan struct{}, 1)
 	s.committer.heard = map[string]bool{}
 	s.metrics = newMetrics(s)
@@ -262,9 +256,6 @@ func (s *Store) release() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	for _, inc := range s.tallies.increases {
-		inc.unload()
-	}
 	free(&s.tallies.prefixes.classes)
 	s.rows.free()
 	s.fresh.free()

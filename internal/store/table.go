@@ -45,6 +45,15 @@ func (t *Table) Pace(rows int) {
 // Select returns a table of the snapshot. It reads nothing until the table is
 // used. It fails with ErrWindowNotKept or ErrWindowLost.
 func (p *Snapshot) Select(sel item.Selection) (*Table, error) {
+	t, err := p.table(sel)
+	if err == nil && t.tally != nil && sel.Since != 0 && sel.Until == 0 {
+		t.tally.mayMove.Store(&sel)
+	}
+	return t, err
+}
+
+// table is Select for the store's own reads.
+func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	s := p.store
 	if sel.Counter < 0 || sel.Counter >= len(s.opts.Counters) {
 		return nil, fmt.Errorf("the branch has %d counters, so none is number %d; give every node the same list", len(s.opts.Counters), sel.Counter)
@@ -57,15 +66,11 @@ func (p *Snapshot) Select(sel item.Selection) (*Table, error) {
 	if since == until {
 		return t, nil
 	}
-	key := tallyKey{sel.Counter, sel.Prefix, since, until}
+	key := tallyKey{spanKey{sel.Counter, since, until}, sel.Prefix}
 	if until == p.Seq() {
 		key.untilSeq = 0
 	}
-	err = p.write(func() {
-		if t.tally = s.tallies.hold(p, key); sel.Prefix == "" && !sel.Windowed() {
-			s.tallies.standing[sel.Counter] = key
-		}
-	})
+	err = p.write(func() { t.tally = s.tallies.hold(p, key) })
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +85,7 @@ func (t *Table) Close() {
 	_ = p.write(func() { // a closed snapshot holds nothing
 		if i := slices.Index(p.held, t.tally); i >= 0 {
 			p.held = slices.Delete(p.held, i, i+1)
-			t.tally.letGo()
+			t.tally.holders--
 		}
 	})
 	t.tally = nil
@@ -111,55 +116,22 @@ func (t *Table) ok(err error) bool {
 	return false
 }
 
-// ready brings the tally up to the snapshot, loads its filter, and reports whether there is
-// anything to read.
+// ready loads the table's filter, and reports whether there is anything to read.
 func (t *Table) ready() bool {
 	if t.tally == nil {
 		return false
 	}
-	t.loadOnce.Do(func() {
-		p := t.snapshot
-		_ = t.ok(t.tally.increase().catchUp(p, p.store.pace.step)) && t.ok(t.tally.filter.load(p))
-	})
+	t.loadOnce.Do(func() { t.ok(t.tally.filter.load(t.snapshot)) })
 	return t.err.Load() == nil
-}
-
-// read is Snapshot.read for an f that needs the increases of some slots; see increase.withValues.
-func (t *Table) read(f func() (lacking []uint32)) error {
-	return t.tally.increase().withValues(t.snapshot, t.snapshot.read, f)
-}
-
-// value returns a slot's value in the table. The caller holds Store.mu.
-func (t *Table) value(slot uint32) uint64 {
-	if slot >= t.snapshot.slots {
-		return 0
-	}
-	return t.tally.selected(slot, t.snapshot.value(slot, t.tally.counter))
 }
 
 func (t *Table) summarize() *summary {
 	t.summaryOnce.Do(func() {
-		if !t.ready() {
-			return
+		if t.ready() {
+			var err error
+			t.summary, err = t.tally.summaryAt(t.snapshot)
+			t.ok(err)
 		}
-		p, tally := t.snapshot, t.tally
-		tally.build.Lock()
-		defer tally.build.Unlock()
-		_ = t.ok(tally.count(p)) && t.ok(t.read(func() (lacking []uint32) {
-			t.summary = tally.summary
-			p.eachChanged(tally.counter, func(slot uint32, then uint64) {
-				if tally.ended != nil || !tally.counts(slot) {
-					return
-				}
-				if tally.before.lacking(slot) != nil {
-					lacking = append(lacking, slot)
-					return
-				}
-				t.summary.move(tally.selected(slot, p.store.rows.value(slot, tally.counter)), tally.selected(slot, then))
-			})
-			t.summary.levels[0] = 0
-			return lacking
-		}))
 	})
 	return &t.summary
 }
@@ -177,18 +149,21 @@ func (t *Table) Histogram() *item.Histogram {
 }
 
 // Value returns an item's value.
-func (t *Table) Value(id item.ID) (value uint64) {
-	if t.ready() {
-		t.ok(t.read(func() (lacking []uint32) {
-			if slot, found := t.snapshot.store.rows.find(id); found {
-				if lacking = t.tally.increase().lacking(slot); lacking == nil {
-					value = t.value(slot)
-				}
-			}
-			return lacking
-		}))
+func (t *Table) Value(id item.ID) uint64 {
+	if !t.ready() {
+		return 0
 	}
-	return value
+	var g gathered
+	t.ok(t.snapshot.read(func() {
+		slot, found := t.snapshot.store.rows.find(id)
+		if found && t.tally.filter.has(slot) {
+			t.gather(&g, []uint32{slot})
+		}
+	}))
+	if len(g.slots) == 0 || !t.inWindow(&g) {
+		return 0
+	}
+	return g.values[0]
 }
 
 // Key returns the key of an item that is in the table.
@@ -210,60 +185,73 @@ type valued struct {
 // no lock while the consumer runs.
 func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
+		levels := &t.summarize().levels
 		if !t.ready() {
 			return
 		}
-		slots, listed, err := t.candidates(threshold)
+		slots, listed, err := t.tally.candidates(t.snapshot, levels, threshold)
 		if !t.ok(err) {
 			return
 		}
 		if !listed {
-			_ = t.ok(t.tally.increase().load(t.snapshot)) && (&walker{Table: t, threshold: threshold}).walk(0, math.MaxUint64, yield)
+			w := &walker{Table: t, threshold: threshold, yield: yield}
+			_ = w.walk(0, math.MaxUint64) && w.emit()
 			return
 		}
-		if !t.ok(t.tally.increase().prepare(t.snapshot, slots)) {
-			return
-		}
-		var g gathered
-		for chunk := range slices.Chunk(slots, readSlots) {
+		t.eachValue(slots, func(_ uint32, id item.ID, value uint64) bool { return value <= threshold || yield(id, value) })
+	}
+}
+
+// eachValue calls f for some slots that pass the filter, until it returns false.
+func (t *Table) eachValue(slots []uint32, f func(slot uint32, id item.ID, value uint64) bool) {
+	var g gathered
+	for part := range slices.Chunk(slots, t.gatherSlots()) {
+		g.empty()
+		for chunk := range slices.Chunk(part, readSlots) {
 			t.Pace(len(chunk))
-			if !t.ok(t.snapshot.read(func() { t.gather(chunk, &g) })) {
+			t.ok(t.snapshot.read(func() { t.gather(&g, chunk) }))
+		}
+		if !t.inWindow(&g) {
+			return
+		}
+		for i, slot := range g.slots {
+			if !f(slot, g.ids[i], g.values[i]) {
 				return
 			}
-			for i, value := range g.values[:len(chunk)] {
-				if value > threshold && !yield(g.ids[i], value) {
-					return
-				}
-			}
 		}
 	}
 }
 
-func (t *Table) candidates(threshold uint64) ([]uint32, bool, error) {
-	t.tally.build.Lock()
-	defer t.tally.build.Unlock()
-	if err := t.tally.count(t.snapshot); err != nil {
-		return nil, false, err
-	}
-	return t.tally.candidates(t.snapshot, threshold)
-}
-
+// gathered has the ids of some slots, and their counters until inWindow turns those into values.
 type gathered struct {
-	ids    [readSlots]item.ID
-	values [readSlots]uint64
+	slots  []uint32
+	ids    []item.ID
+	values []uint64
 }
 
-// gather reads the ids and values of slots that pass the filter. The caller
-// holds Store.mu.
-func (t *Table) gather(slots []uint32, g *gathered) {
-	p, r := t.snapshot, t.snapshot.store.rows
-	p.load(slots, t.tally.counter, g.values[:])
-	t.tally.inWindow(slots, g.values[:])
-	words, width := r.words, 2+r.counters
-	for i, slot := range slots {
-		row := words[int(slot)*width:][:2]
-		g.ids[i] = item.ID{Hi: row[0], Lo: row[1]}
+func (g *gathered) empty() { g.slots, g.ids, g.values = g.slots[:0], g.ids[:0], g.values[:0] }
+
+// gather adds the rows of some slots that pass the filter. The caller holds Store.mu.
+func (t *Table) gather(g *gathered, slots []uint32) {
+	n, r := len(g.slots), t.snapshot.store.rows
+	g.slots, g.values, g.ids = append(g.slots, slots...), slices.Grow(g.values, len(slots))[:n+len(slots)], slices.Grow(g.ids, len(slots))
+	t.snapshot.load(slots, t.tally.counter, g.values[n:])
+	for _, slot := range slots {
+		g.ids = append(g.ids, r.id(slot))
 	}
+}
+
+// gatherSlots is how many slots to gather for each call of inWindow. A call may read all of a baseline, so a window has few.
+func (t *Table) gatherSlots() int {
+	if t.tally.span.readsBaselines() {
+		return t.snapshot.store.opts.limits.gatherSlots
+	}
+	return readSlots
+}
+
+// inWindow turns gathered counters into the table's values. It reports whether nothing has failed.
+func (t *Table) inWindow(g *gathered) bool {
+	return t.Err() == nil && t.ok(t.tally.span.inWindow(t.snapshot, g.slots, g.values))
 }
 
 // Under yields the items that have one of some rising fingerprints of so many bits, in id order.
@@ -272,21 +260,23 @@ func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint6
 		if !t.ready() {
 			return
 		}
-		w, span := walker{Table: t}, uint64(math.MaxUint64)>>bits
-		if span > t.step()/prefetchUpdates {
-			for i := 0; i < len(fps) && w.walk(uint64(fps[i])<<(64-bits), span, yield); {
-				i++
+		w, width := &walker{Table: t, yield: yield}, uint64(math.MaxUint64)>>bits
+		more := true
+		if width > t.step()/prefetchUpdates {
+			for _, fp := range fps {
+				more = more && w.walk(uint64(fp)<<(64-bits), width)
 			}
-			return
+		} else {
+			for run := range slices.Chunk(fps, prefetchUpdates) {
+				var starts [prefetchUpdates]uint64
+				for i, fp := range run {
+					starts[i] = uint64(fp) << (64 - bits)
+				}
+				more = more && w.visit(starts[:len(run)], width)
+			}
 		}
-		for run := range slices.Chunk(fps, prefetchUpdates) {
-			var starts [prefetchUpdates]uint64
-			for i, fp := range run {
-				starts[i] = uint64(fp) << (64 - bits)
-			}
-			if !w.visit(starts[:len(run)], span, yield) {
-				return
-			}
+		if more {
+			w.emit()
 		}
 	}
 }
@@ -294,51 +284,63 @@ func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint6
 // step is a range of id.Hi that has at most about 256 items.
 func (t *Table) step() uint64 { return math.MaxUint64 >> bits.Len32(t.snapshot.slots/256) }
 
-// A walker finds the items above a threshold by ranges of ids, in the index. A
-// range is start ≤ id.Hi ≤ start+span. Its methods report whether to go on.
+// A walker finds the items above a threshold by rising ranges of ids, in the index.
+// A range is start ≤ id.Hi ≤ start+width. Its methods report whether to go on.
 type walker struct {
 	*Table
 	threshold uint64
-	slots     []uint32
-	items     []valued
+	yield     func(item.ID, uint64) bool
 	g         gathered
+	ends      []int // of each visit's slots in g
+
+	slots []uint32
+	items []valued
 }
 
-// walk yields the items of a range, a step at a time.
-func (w *walker) walk(start, span uint64, yield func(item.ID, uint64) bool) bool {
-	for step := w.step(); span > step; start, span = start+step+1, span-step-1 {
-		if !w.visit([]uint64{start}, step, yield) {
+// walk visits a range, a step at a time.
+func (w *walker) walk(start, width uint64) bool {
+	for step := w.step(); width > step; start, width = start+step+1, width-step-1 {
+		if !w.visit([]uint64{start}, step) {
 			return false
 		}
 	}
-	return w.visit([]uint64{start}, span, yield)
+	return w.visit([]uint64{start}, width)
 }
 
-// visit yields the items of a few narrow ranges, which it reads under one hold of the lock.
-func (w *walker) visit(starts []uint64, span uint64, yield func(item.ID, uint64) bool) bool {
+// visit gathers a few narrow ranges under one hold of the lock.
+func (w *walker) visit(starts []uint64, width uint64) bool {
+	p := w.snapshot
 	w.Pace(max(len(starts), len(w.slots)))
-	w.items = w.items[:0]
-	err := w.read(func() []uint32 {
-		w.slots = w.snapshot.store.rows.within(w.slots[:0], starts, span)
-		w.slots = slices.DeleteFunc(w.slots, func(slot uint32) bool {
-			return slot >= w.snapshot.slots || w.tally.filter != nil && !w.tally.filter.has(slot)
-		})
-		if lacking := w.tally.increase().lacking(w.slots...); lacking != nil {
-			return lacking
-		}
-		for chunk := range slices.Chunk(w.slots, readSlots) {
-			w.gather(chunk, &w.g)
-			for i, value := range w.g.values[:len(chunk)] {
-				if value > w.threshold {
-					w.items = append(w.items, valued{w.g.ids[i], value})
-				}
-			}
-		}
-		return nil
+	err := p.read(func() {
+		w.slots = p.store.rows.within(w.slots[:0], starts, width)
+		w.slots = slices.DeleteFunc(w.slots, func(slot uint32) bool { return slot >= p.slots || !w.tally.filter.has(slot) })
+		w.gather(&w.g, w.slots)
 	})
-	if !w.ok(err) {
+	if len(w.slots) > 0 {
+		w.ends = append(w.ends, len(w.g.slots))
+	}
+	return w.ok(err) && (len(w.g.slots) < w.gatherSlots() || w.emit())
+}
+
+// emit yields the items that have been gathered.
+func (w *walker) emit() bool {
+	if !w.inWindow(&w.g) {
 		return false
 	}
-	slices.SortFunc(w.items, func(a, b valued) int { return a.id.Compare(b.id) })
-	return !slices.ContainsFunc(w.items, func(it valued) bool { return !yield(it.id, it.value) })
+	i := 0
+	for _, end := range w.ends {
+		for w.items = w.items[:0]; i < end; i++ {
+			if w.g.values[i] > w.threshold {
+				w.items = append(w.items, valued{w.g.ids[i], w.g.values[i]})
+			}
+		}
+		w.Pace(len(w.items))
+		slices.SortFunc(w.items, func(a, b valued) int { return a.id.Compare(b.id) })
+		if slices.ContainsFunc(w.items, func(it valued) bool { return !w.yield(it.id, it.value) }) {
+			return false
+		}
+	}
+	w.g.empty()
+	w.ends = w.ends[:0]
+	return true
 }

@@ -1,48 +1,48 @@
 package store
 
+// A tally is what the store remembers about a selection, so that asking again needs no scan: the histogram
+// and the sum of its values, and lists of the largest (head.go). It describes one position in its
+// counter's log of changes. A scan makes it at a snapshot's position, and the log takes it on to a
+// later snapshot's. If the log no longer reaches back far enough, it is scanned again.
+//
+// So updates do no work for any selection, and losing a tally costs time and never an answer.
+
 import (
-	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
 )
 
-// tallyIdle is how long a tally follows updates after its last question.
-const tallyIdle = 2 * time.Hour
-
-// A tallyKey is a selection with its times turned into baselines, named by seq.
+// A tallyKey is a selection with its times turned into baselines.
 type tallyKey struct {
-	counter  int
-	prefix   string
-	sinceSeq uint64
-	untilSeq uint64 // 0 if the window is still open
+	spanKey
+	prefix string
 }
 
-// A tally is what the store remembers about a selection that was asked about
-// lately, kept current as updates apply so that asking again needs no scan. It
-// describes the live rows; a Table takes out what came after its snapshot.
-// Tallies are a cache. Their fields are guarded by Store.mu.
 type tally struct {
 	tallyKey
+	span   *span
 	filter *filter // nil: every key
-	// A window that has ended has its values in ended. One that is open has what came before it in before.
-	ended, before *increase
-	holders       int // open tables
-	usedAt        time.Time
+	// Guarded by Store.mu.
+	holders int // open tables
+	usedAt  time.Time
 
-	// build is held to count the tally or to change its heads' slots.
-	build sync.Mutex
-	// summary covers the slots below counted, which ends at allSlots.
-	counted uint32
-	summary summary
-	heads   []*head
+	// mayMove is the open window that was last asked for, until upkeep has made ready the one that follows it.
+	mayMove   atomic.Pointer[item.Selection]
+	headBytes atomic.Int64
+
+	mu       sync.Mutex // guards the rest
+	position uint64
+	summary  summary
+	// heads is empty until there has been a scan. The first is the deep one.
+	heads []*head
+	// listed is how many items the last read of the largest needed.
+	listed int
 }
-
-const allSlots = math.MaxUint32
 
 type summary struct {
 	levels item.Histogram // entry 0 is meaningless
@@ -66,191 +66,253 @@ func (s *summary) addToSum(v uint64) {
 	s.sumHi += carry
 }
 
-// selected turns a slot's counter into its value in the selection.
-func (t *tally) selected(slot uint32, counter uint64) uint64 {
-	if t.filter != nil && !t.filter.has(slot) {
+// unlock notes what the heads now take, and lets go of t.mu.
+func (t *tally) unlock() {
+	size := 0
+	for _, h := range t.heads {
+		size += 4 * (cap(h.slots) + cap(h.risen))
+	}
+	t.headBytes.Store(int64(size))
+	t.mu.Unlock()
+}
+
+func (t *tally) scanned() bool { return len(t.heads) > 0 }
+
+// positionOf returns a snapshot's position. A window that has ended is the same at all of them.
+func (t *tally) positionOf(p *Snapshot) uint64 {
+	if t.ended() {
 		return 0
 	}
-	if t.ended != nil {
-		return t.ended.at(slot)
-	}
-	if t.before != nil {
-		return counter - t.before.at(slot)
-	}
-	return counter
+	return p.changed[t.counter]
 }
 
-// counts reports whether the summary covers a slot.
-func (t *tally) counts(slot uint32) bool {
-	return slot < t.counted && (t.filter == nil || t.filter.has(slot))
+// summaryAt returns the summary of a snapshot. If the tally has gone beyond that, it takes the later changes out of a copy.
+func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
+	t.mu.Lock()
+	defer t.unlock()
+	if err := t.reach(p); err != nil {
+		return summary{}, err
+	}
+	position := t.positionOf(p)
+	later, err := t.span.changes(p, position, t.position)
+	switch {
+	case err != nil:
+	case later.first > position:
+		err = t.scan(p)
+		sum = t.summary
+	default:
+		sum = t.summary
+		err = later.each(p, t.filter, position, func(_ uint32, from, to uint64) { sum.move(to, from) })
+	}
+	if err != nil {
+		return summary{}, err
+	}
+	sum.levels[0] = 0
+	return sum, nil
 }
 
-// follow notes that a slot's counter has risen.
-func (t *tally) follow(r *rows, slot uint32, from, to uint64) {
-	if !t.counts(slot) {
-		return
+// reach takes the tally to a snapshot's position, unless it is there or beyond. The caller holds t.mu.
+func (t *tally) reach(p *Snapshot) error {
+	err := t.catchUp(p)
+	if err == nil && !t.scanned() {
+		err = t.scan(p)
 	}
-	if t.before == nil {
-		t.rise(r, slot, from, to)
-	} else if base, ok := t.before.lookUp(slot); ok {
-		t.rise(r, slot, from-base, to-base)
-	} else {
-		t.before.deferUpdate(slot, from)
-	}
+	return err
 }
 
-// rise notes that a slot's value in the selection has risen.
-func (t *tally) rise(r *rows, slot uint32, from, to uint64) {
-	t.summary.move(from, to)
-	for i := len(t.heads) - 1; i >= 0; i-- {
-		if h := t.heads[i]; from <= h.floor && h.floor < to {
-			if h.risen = append(h.risen, slot); len(h.risen) > h.room {
-				t.raise(r, i)
+// catchUp is reach without a scan: if the log lacks some changes, it leaves the tally unscanned.
+// The tallies of a window all need the same pass over its baseline, so it takes along those that are not busy.
+func (t *tally) catchUp(p *Snapshot) error {
+	position := t.positionOf(p)
+	if !t.scanned() || t.position > position {
+		return nil
+	}
+	behind, oldest := []*tally{t}, t.position
+	if t.position < position && t.readsBaselines() {
+		var others []*tally
+		_ = p.read(func() { others = without(slices.Clone(t.span.tallies), t) }) // the next read meets any failure
+		for _, other := range others {
+			if !other.mu.TryLock() {
+				continue
+			}
+			if other.scanned() && other.position < position {
+				defer other.unlock()
+				behind, oldest = append(behind, other), min(oldest, other.position)
+			} else {
+				other.unlock()
 			}
 		}
 	}
+	changes, err := t.span.changes(p, oldest, position)
+	if err != nil {
+		return err
+	}
+	for _, t := range behind {
+		if t.position < changes.first {
+			t.heads = nil
+			continue
+		}
+		if err := changes.each(p, t.filter, t.position, t.rise); err != nil {
+			t.heads = nil
+			return err
+		}
+		t.position = position
+	}
+	if !t.scanned() {
+		return nil
+	}
+	return t.trimHeads(p)
 }
 
-// live reads the live values of up to readSlots slots that pass the filter. The caller holds Store.mu.
-func (t *tally) live(r *rows, slots []uint32, values []uint64) {
-	if t.ended == nil {
-		r.load(slots, t.counter, values)
-	}
-	t.inWindow(slots, values)
-}
-
-// inWindow turns the counters of up to readSlots slots into their values in the window.
-func (t *tally) inWindow(slots []uint32, values []uint64) {
-	if t.ended != nil {
-		t.ended.gather(slots, values)
-		return
-	}
-	var base [readSlots]uint64
-	if t.before != nil {
-		t.before.gather(slots, base[:])
-	}
-	for i := range slots {
-		values[i] = values[i]&item.MaxValue - base[i]
+// rise notes that a slot's value has risen.
+func (t *tally) rise(slot uint32, from, to uint64) {
+	t.summary.move(from, to)
+	for _, h := range t.heads {
+		if from <= h.floor && h.floor < to {
+			h.risen = append(h.risen, slot)
+		}
 	}
 }
 
-// increase returns what the window needs in memory, or nil.
-func (t *tally) increase() *increase { return cmp.Or(t.ended, t.before) }
+// spanChanges is a part of a log of changes, from the position first on, with each slot's fixed amount if there are any.
+type spanChanges struct {
+	first uint64
+	pages [][]change
+	fixed []uint64
+}
 
-// tallies holds the store's tallies, and the parts that they share.
+// changes returns as many of the changes between two positions as the log still has.
+func (sp *span) changes(p *Snapshot, from, to uint64) (c spanChanges, err error) {
+	err = p.read(func() {
+		log := &p.store.changes[sp.counter]
+		c.first = min(max(from, log.first), to)
+		c.pages = log.between(c.first, to)
+	})
+	if err != nil || !sp.readsBaselines() {
+		return c, err
+	}
+	slots := make([]uint32, 0, to-c.first)
+	for _, page := range c.pages {
+		for i := range page {
+			slots = append(slots, page[i].slot)
+		}
+	}
+	c.fixed, err = sp.fetch(p, slots)
+	return c, err
+}
+
+// each calls do with the values in the window before and after each change that passes a filter, from a position on.
+func (c spanChanges) each(p *Snapshot, f *filter, position uint64, do func(slot uint32, from, to uint64)) (err error) {
+	n, skipped := 0, int(position-c.first)
+	for pages := range slices.Chunk(c.pages, chunkSlots/pageChanges) {
+		p.store.pace.step()
+		err = p.read(func() {
+			for _, page := range pages {
+				for i := max(skipped-n, 0); i < len(page); i++ {
+					if !f.has(page[i].slot) {
+						continue
+					}
+					var fixed uint64
+					if c.fixed != nil {
+						fixed = c.fixed[n+i]
+					}
+					do(page[i].slot, page[i].from-fixed, page[i].to-fixed)
+				}
+				n += len(page)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+const (
+	// tallyIdle is how long a tally is kept after its last question.
+	tallyIdle = 2 * time.Hour
+	// spanIdle is that for all the tallies of a window that is still open. Keeping those up to
+	// date means reading a baseline, and a dashboard leaves some behind every five minutes.
+	spanIdle = 6 * time.Minute
+)
+
+// tallies holds the store's tallies, and the parts that they share. It is guarded by Store.mu.
 type tallies struct {
-	all       map[tallyKey]*tally
-	following [item.MaxCounters][]*tally
-	// standing has each counter's selection with no prefix and no window. It is read every few
-	// seconds, so it is not dropped to make room. With a retention, its increase is unloaded like any other.
-	standing  [item.MaxCounters]tallyKey
-	prefixes  prefixes
-	increases []*increase
+	all      map[tallyKey]*tally
+	spans    map[spanKey]*span
+	prefixes prefixes
 }
 
 // hold returns the tally for a key, and keeps it until its table or the snapshot closes.
-// The caller holds Store.mu.
 func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
 	t := ts.all[key]
 	if t == nil {
-		t = &tally{tallyKey: key}
-		if key.prefix != "" {
-			t.filter = ts.prefixes.use(key.prefix)
-		}
-		if key.untilSeq != 0 {
-			t.ended = ts.increase(increaseKey{key.counter, key.sinceSeq, key.untilSeq})
-		} else if key.sinceSeq != 0 {
-			t.before = ts.increase(increaseKey{key.counter, 0, key.sinceSeq})
-		}
-		if ts.all == nil {
-			ts.all = map[tallyKey]*tally{}
-		}
-		ts.all[key] = t
+		t = ts.add(key)
+		defer ts.evict(&p.store.opts.limits, p.takenAt)
 	}
-	if t.usedAt = p.takenAt; t.filter != nil {
+	t.usedAt, t.span.usedAt = p.takenAt, p.takenAt
+	if t.filter != nil {
 		t.filter.usedAt = p.takenAt
 	}
 	p.held = append(p.held, t)
 	t.holders++
-	if inc := t.increase(); inc != nil {
-		inc.holders, inc.usedAt = inc.holders+1, p.takenAt
-	}
 	return t
 }
 
-// letGo undoes one hold.
-func (t *tally) letGo() {
-	t.holders--
-	if inc := t.increase(); inc != nil {
-		inc.holders--
+func (ts *tallies) add(key tallyKey) *tally {
+	if ts.spans[key.spanKey] == nil {
+		ts.spans[key.spanKey] = &span{spanKey: key.spanKey}
 	}
+	t := &tally{tallyKey: key, span: ts.spans[key.spanKey]}
+	if key.prefix != "" {
+		t.filter = ts.prefixes.use(key.prefix)
+	}
+	ts.all[key], t.span.tallies = t, append(t.span.tallies, t)
+	return t
 }
 
-func (ts *tallies) increase(key increaseKey) *increase {
-	i := slices.IndexFunc(ts.increases, func(inc *increase) bool { return inc.increaseKey == key })
-	if i < 0 {
-		i, ts.increases = len(ts.increases), append(ts.increases, &increase{increaseKey: key, loading: make(chan struct{}, 1), sparse: sparse{zeroFrom: allSlots}})
+// drop returns the bytes that it frees.
+func (ts *tallies) drop(t *tally) int {
+	delete(ts.all, t.tallyKey)
+	if t.filter != nil {
+		t.filter.release()
 	}
-	ts.increases[i].users++
-	return ts.increases[i]
+	size := int(t.headBytes.Load())
+	t.span.tallies = without(t.span.tallies, t)
+	if len(t.span.tallies) == 0 {
+		delete(ts.spans, t.spanKey)
+		size += t.span.bytes()
+	}
+	return size
 }
 
 // bytes returns the memory that dropping tallies can free.
-func (ts *tallies) bytes() int {
-	size := ts.headBytes()
-	for _, inc := range ts.increases {
-		size += inc.bytes()
-	}
-	return size
-}
-
-// headBytes allows for the garbage that a larger heap lets pile up.
-func (ts *tallies) headBytes() (size int) {
-	for _, t := range ts.all {
-		for _, h := range t.heads {
-			size += 5 * (cap(h.slots) + cap(h.risen))
+func (ts *tallies) bytes() (size int) {
+	for _, sp := range ts.spans {
+		size += sp.bytes()
+		for _, t := range sp.tallies {
+			size += int(t.headBytes.Load())
 		}
 	}
 	return size
 }
 
-// readingIncrease reports whether an open table holds an increase that could go once it closes.
-func (ts *tallies) readingIncrease() bool {
-	return slices.ContainsFunc(ts.increases, func(inc *increase) bool { return inc.loaded && inc.holders > 0 })
-}
-
-// unload makes the least recently used increases sparse until there is room, and returns those
-// that are then too many.
-func (ts *tallies) unload(room int) (surplus []*increase) {
-	slices.SortStableFunc(ts.increases, func(a, b *increase) int { return a.usedAt.Compare(b.usedAt) })
-	for _, inc := range ts.increases {
-		if inc.holders == 0 && inc.loaded && ts.bytes() > room {
-			inc.unload()
-		}
-		if inc.holders == 0 && !inc.loaded {
-			surplus = append(surplus, inc)
-		}
-	}
-	return surplus[:max(0, len(surplus)-mostSparse)]
-}
-
-// evict unloads increases to make room. Then it drops idle tallies, and the least recently used while
-// the rest are over a limit. It is called whenever something was built. The caller holds Store.mu.
-func (ts *tallies) evict(most, room int, now time.Time) {
-	surplus := ts.unload(room)
+// evict drops the idle tallies, and then the least recently used while the rest are over a limit.
+func (ts *tallies) evict(limits *limits, now time.Time) {
 	var unheld []*tally
 	for _, t := range ts.all {
-		if t.holders == 0 && t.tallyKey != ts.standing[t.counter] {
+		switch {
+		case t.holders > 0:
+		case now.Sub(t.usedAt) > tallyIdle, t.sinceSeq != 0 && !t.ended() && now.Sub(t.span.usedAt) > spanIdle:
+			ts.drop(t)
+		default:
 			unheld = append(unheld, t)
 		}
 	}
-	slices.SortFunc(unheld, func(a, b *tally) int { return a.usedAt.Compare(b.usedAt) })
 	size := ts.bytes()
-	for _, t := range unheld {
-		if len(ts.all) > most || size > room || now.Sub(t.usedAt) > tallyIdle || slices.Contains(surplus, t.increase()) {
-			ts.drop(t)
-			size = ts.bytes()
-		}
+	for len(unheld) > 0 && (len(ts.all) > limits.tallies || size > limits.cacheBytes) {
+		oldest := slices.MinFunc(unheld, func(a, b *tally) int { return a.usedAt.Compare(b.usedAt) })
+		unheld, size = without(unheld, oldest), size-ts.drop(oldest)
 	}
 }
 
@@ -274,20 +336,6 @@ func (ts *tallies) dropOldestFilter() (oldest *filter) {
 		}
 	}
 	return oldest
-}
-
-func (ts *tallies) drop(t *tally) {
-	delete(ts.all, t.tallyKey)
-	ts.following[t.counter] = without(ts.following[t.counter], t)
-	if t.filter != nil {
-		t.filter.release()
-	}
-	if inc := t.increase(); inc != nil {
-		if inc.users--; inc.users == 0 {
-			ts.increases = without(ts.increases, inc)
-			inc.unload()
-		}
-	}
 }
 
 func without[T comparable](list []T, x T) []T {

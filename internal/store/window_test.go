@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -41,8 +40,8 @@ func TestBaselinesKept(t *testing.T) {
 		}
 	}
 	for _, b := range s.ledger.Baselines {
-		if chain := slices.Collect(s.ledger.chain(b.Seq)); len(chain) > 1 {
-			t.Errorf("the baseline at %d is the sum of %d files", b.Seq, len(chain))
+		if base, _ := s.ledger.baselineAt(b.Base); base.Base != 0 {
+			t.Errorf("the baseline at %d is the sum of more than two files", b.Seq)
 		}
 	}
 	wantRefusal(t, s, at(24), 0, ErrWindowNotKept)

@@ -1,0 +1,218 @@
+package store
+
+// Copies of the counters. A baseline's file and a checkpoint's values file each hold every counter of
+// every slot, either whole or as the increase since a baseline, which is their base. Counters that
+// have not changed take no room in an increase, so what is written follows what has changed.
+//
+// A baseline builds on the newest whole one, so reading it never takes more than two files. Those
+// increases grow from step to step. Once they have taken as many bytes as the whole one did, the
+// next baseline is whole again. A checkpoint's values build on the newest baseline of either kind.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+)
+
+// A copyReader reads a copy of the counters. The zero value reads zeros.
+type copyReader struct {
+	chunks int
+	pin    *Snapshot  // if it is a baseline that has no file yet
+	files  []copyFile // otherwise its own, and those that it builds on
+	columnReader
+	scratch *column
+}
+
+// A copyFile has so many chunks and counters. Any others were 0 when it was written.
+type copyFile struct {
+	*blockFile
+	chunks, counters int
+}
+
+// block returns the number of a column's block, if the file has it.
+func (f copyFile) block(chunk, counter int) (block int, found bool) {
+	return chunk*f.counters + counter, chunk < f.chunks && counter < f.counters
+}
+
+// openCopy opens a file that has the slots and counters of b, and the baselines of l that it builds on.
+func (f folder) openCopy(name string, b baseline, l *ledger) (_ *copyReader, err error) {
+	r := &copyReader{chunks: blocksFor(int(b.Slots), chunkSlots)}
+	defer func() {
+		if err != nil {
+			r.close()
+		}
+	}()
+	for {
+		file, err := f.openBlocks(name)
+		if err != nil {
+			return nil, err
+		}
+		r.files = append(r.files, copyFile{file, blocksFor(int(b.Slots), chunkSlots), b.Counters})
+		base, last := b.Base, file.blocks()-1
+		if file.format >= basedFormat {
+			text, err := file.read(last, &r.buf)
+			if err != nil {
+				return nil, err
+			}
+			base, _ = binary.Uvarint(text)
+		}
+		if base == 0 {
+			return r, nil
+		}
+		var found bool
+		b, found = l.baselineAt(base)
+		if !found {
+			return nil, file.malformed(last)
+		}
+		name = fileName(baselineKind, base)
+	}
+}
+
+// openBaseline opens one of the snapshot's baselines. Its files are kept for as
+// long as an open snapshot lists it. At seq 0 every counter is 0, and there is no file.
+func (p *Snapshot) openBaseline(seq uint64) (r *copyReader, err error) {
+	if seq == 0 {
+		return &copyReader{}, nil
+	}
+	b, found := p.ledger.baselineAt(seq)
+	if !found {
+		return nil, ErrWindowNotKept
+	}
+	s := p.store
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	err = p.write(func() {
+		if pin := s.unsaved[seq]; pin != nil {
+			r = &copyReader{chunks: blocksFor(int(b.Slots), chunkSlots), pin: pin.duplicateLocked()}
+		}
+	})
+	if r != nil || err != nil {
+		return r, err
+	}
+	return s.folder.openCopy(fileName(baselineKind, seq), b, p.ledger)
+}
+
+func (r *copyReader) close() {
+	if r.pin != nil {
+		r.pin.Close()
+	}
+	for _, f := range r.files {
+		f.close()
+	}
+}
+
+// column fills values with a counter of one chunk.
+func (r *copyReader) column(chunk, counter int, values *column) error {
+	if r.pin != nil {
+		return r.pin.column(chunk, counter, values)
+	}
+	clear(values[:])
+	for _, f := range r.files {
+		block, found := f.block(chunk, counter)
+		if !found {
+			continue
+		}
+		if err := r.add(f.blockFile, block, values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pick fills values with a counter of some slots, which are all in one chunk.
+func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
+	chunk, values := int(slots[0]/chunkSlots), values[:len(slots)]
+	clear(values)
+	switch {
+	case chunk >= r.chunks:
+		return nil
+	case r.pin != nil:
+		return r.pin.read(func() { r.pin.load(slots, counter, values) })
+	// Picking one value costs about as much as unpacking four. The last file is the oldest.
+	case len(slots) > chunkSlots/4 || r.files[len(r.files)-1].format < packedFormat:
+		if r.scratch == nil {
+			r.scratch = new(column)
+		}
+		err := r.column(chunk, counter, r.scratch)
+		for i, slot := range slots {
+			values[i] = r.scratch[slot%chunkSlots]
+		}
+		return err
+	}
+	for _, f := range r.files {
+		block, found := f.block(chunk, counter)
+		if !found {
+			continue
+		}
+		if err := r.parse(f.blockFile, block); err != nil {
+			return err
+		}
+		for i, slot := range slots {
+			values[i] += r.packed.at(slot % chunkSlots)
+		}
+	}
+	return nil
+}
+
+// saveBaseline writes the file of the baseline at which p is pinned.
+func (p *Snapshot) saveBaseline() error {
+	b, _ := p.ledger.baselineAt(p.Seq())
+	size, base, err := p.saveCopy(fileName(baselineKind, b.Seq), b.Counters, b.Base, func(*blockWriter) {})
+	switch allowance := &p.store.allowance; {
+	case err != nil:
+	case base != 0:
+		allowance.Add(-size)
+	case b.Base == 0:
+		allowance.Store(size)
+	default: // its base could not be read, and the next must not build on that
+		allowance.Store(0)
+	}
+	return err
+}
+
+// An unreadableBase is a failure to read the baseline on which a file was to build.
+type unreadableBase struct{ error }
+
+// saveCopy writes a file with so many of the snapshot's counters, then any blocks from more, and then the seq of its base.
+// It returns the file's size and base. If it cannot read the base it writes the counters whole, so that damage does not spread.
+func (p *Snapshot) saveCopy(name string, counters int, base uint64, more func(*blockWriter)) (size int64, _ uint64, err error) {
+	err = p.store.folder.writeBlocks(name, func(w *blockWriter) error {
+		if err := p.writeColumns(w, counters, base); err != nil {
+			return err
+		}
+		more(w)
+		w.add(binary.AppendUvarint(nil, base))
+		size = w.offset
+		return nil
+	})
+	if unreadable, ok := errors.AsType[unreadableBase](err); ok {
+		p.store.noteDamage(unreadable.error)
+		return p.saveCopy(name, counters, 0, more)
+	}
+	return size, base, err
+}
+
+// writeColumns writes so many counters of each chunk, less their values at a baseline.
+func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64) error {
+	r, err := p.openBaseline(base)
+	if err != nil {
+		return unreadableBase{err}
+	}
+	defer r.close()
+	values, less := new(column), new(column)
+	var block []byte
+	for chunk := range blocksFor(int(p.slots), chunkSlots) {
+		p.store.pace.background()
+		for counter := range counters {
+			if err := cmp.Or(p.column(chunk, counter, values), w.err); err != nil {
+				return err
+			}
+			if err := r.column(chunk, counter, less); err != nil {
+				return unreadableBase{err}
+			}
+			values.subtract(less)
+			block = w.add(values.append(block))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package store
+
+// A baseline of one counter takes up to three bytes a slot, and dashboards ask about dozens. So they stay
+// in their files, and in the kernel's cache if that has room. Reading a counter of any number of slots
+// costs at most one pass over the files, and the few slots that each question needs are remembered.
+
+import (
+	"cmp"
+	"sync"
+	"time"
+)
+
+// A spanKey is one counter over a window, whose edges are baselines named by seq.
+type spanKey struct {
+	counter  int
+	sinceSeq uint64
+	untilSeq uint64 // 0 if the window is still open
+}
+
+// readsBaselines reports whether the values are anything but the rows' counters.
+func (k spanKey) readsBaselines() bool { return k.sinceSeq != 0 || k.ended() }
+
+func (k spanKey) ended() bool { return k.untilSeq != 0 }
+
+// A span is what the tallies of one spanKey share. In it a slot has a fixed amount, which the
+// baselines give: its value if the window has ended, and otherwise its counter at the start.
+type span struct {
+	spanKey
+	// Guarded by Store.mu.
+	tallies []*tally
+	usedAt  time.Time
+
+	mu sync.Mutex
+	// known has the fixed amounts of the slots that short reads have needed.
+	known map[uint32]uint64
+}
+
+// value returns the value of a slot that has a counter and a fixed amount.
+func (k spanKey) value(counter, fixed uint64) uint64 {
+	if k.ended() {
+		return fixed
+	}
+	return counter - fixed
+}
+
+// bytes allows for the map's spare room.
+func (sp *span) bytes() int {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return 32 * len(sp.known)
+}
+
+// inWindow turns the counters of some slots into their values in the window.
+func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64) error {
+	if !sp.readsBaselines() {
+		return nil
+	}
+	var unknown []uint32
+	var places []int
+	sp.mu.Lock()
+	for i, slot := range slots {
+		fixed, found := sp.known[slot]
+		if found {
+			values[i] = sp.value(values[i], fixed)
+		} else {
+			unknown, places = append(unknown, slot), append(places, i)
+		}
+	}
+	sp.mu.Unlock()
+	fixed, err := sp.fetch(p, unknown)
+	if err != nil {
+		return err
+	}
+	for i, place := range places {
+		values[place] = sp.value(values[place], fixed[i])
+	}
+	if most := p.store.opts.limits.knownSlots; len(slots) <= most/4 {
+		sp.remember(unknown, fixed, most)
+	}
+	return nil
+}
+
+// remember adds to the known slots, and starts afresh when they are too many.
+func (sp *span) remember(slots []uint32, fixed []uint64, most int) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if sp.known == nil || len(sp.known)+len(slots) > most {
+		sp.known = map[uint32]uint64{}
+	}
+	for i, slot := range slots {
+		sp.known[slot] = fixed[i]
+	}
+}
+
+// fetch returns the fixed amounts of some slots, which may repeat. It reads each of their chunks once.
+func (k spanKey) fetch(p *Snapshot, slots []uint32) ([]uint64, error) {
+	if len(slots) == 0 {
+		return nil, nil
+	}
+	r, err := k.open(p)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	fixed := make([]uint64, len(slots))
+	var some []uint32
+	var amounts []uint64
+	for _, places := range byChunk(slots) {
+		p.store.pace.step()
+		some, amounts = some[:0], amounts[:0]
+		for _, place := range places {
+			some, amounts = append(some, slots[place]), append(amounts, 0)
+		}
+		if err := r.read(some, amounts); err != nil {
+			return nil, err
+		}
+		for i, place := range places {
+			fixed[place] = amounts[i]
+		}
+	}
+	return fixed, nil
+}
+
+// byChunk returns the places of some slots in their list, grouped by the slots' chunks.
+func byChunk(slots []uint32) (groups [][]int32) {
+	var counts []int
+	for _, slot := range slots {
+		chunk := int(slot / chunkSlots)
+		if chunk >= len(counts) {
+			counts = append(counts, make([]int, chunk+1-len(counts))...)
+		}
+		counts[chunk]++
+	}
+	places := make([]int32, len(slots))
+	for chunk, n := range counts {
+		if n > 0 {
+			counts[chunk] = len(groups) // from here on, the chunk's group
+			groups, places = append(groups, places[:0:n]), places[n:]
+		}
+	}
+	for place, slot := range slots {
+		group := &groups[counts[slot/chunkSlots]]
+		*group = append(*group, int32(place))
+	}
+	return groups
+}
+
+// A spanReader reads fixed amounts, as one baseline less an earlier one. For an open window those are its start and seq 0.
+type spanReader struct {
+	counter        int
+	later, earlier *copyReader
+	less           []uint64
+}
+
+func (k spanKey) open(p *Snapshot) (r *spanReader, err error) {
+	later, earlier := k.sinceSeq, uint64(0)
+	if k.ended() {
+		later, earlier = k.untilSeq, k.sinceSeq
+	}
+	r = &spanReader{counter: k.counter}
+	r.later, err = p.openBaseline(later)
+	if err != nil {
+		return nil, err
+	}
+	r.earlier, err = p.openBaseline(earlier)
+	if err != nil {
+		r.later.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *spanReader) close() {
+	r.later.close()
+	r.earlier.close()
+}
+
+// read fills fixed with the amounts of some slots, which are all in one chunk.
+func (r *spanReader) read(slots []uint32, fixed []uint64) error {
+	if r.earlier.chunks == 0 {
+		return r.later.pick(slots, r.counter, fixed)
+	}
+	r.less = roomFor(r.less[:0], len(slots))[:len(slots)]
+	err := cmp.Or(r.later.pick(slots, r.counter, fixed), r.earlier.pick(slots, r.counter, r.less))
+	for i, v := range r.less {
+		fixed[i] -= v
+	}
+	return err
+}

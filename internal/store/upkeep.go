@@ -1,0 +1,136 @@
+package store
+
+// Upkeep is the work that makes the next question quick. No answer depends on it, and any
+// failure that it meets will be met again by whoever really asks.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
+)
+
+const (
+	// A store of at least warmSlots scans for the questions that it expects, and looks
+	// for those once in warmEvery. A smaller one scans in a few milliseconds when it is asked.
+	warmSlots = 1 << 18
+	warmEvery = 10 * time.Second
+	// slideNotice is how long before a step the windows that will then be asked for are scanned.
+	slideNotice = time.Minute
+)
+
+func (s *Store) upkeepLoop() {
+	ticker := time.NewTicker(warmEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-s.upkeepDue:
+			s.catchUp()
+		case <-ticker.C:
+			s.warm()
+		}
+	}
+}
+
+// askForUpkeep counts some updates, and has the tallies catch up once in so many that a read has little left
+// to do. That is before the logs of changes are full, and a small store keeps them shorter still.
+func (s *Store) askForUpkeep(updates int) {
+	c := &s.committer
+	c.sinceUpkeep += updates
+	if c.sinceUpkeep < min(max(int(s.rows.slots())/32, pageChanges), s.opts.limits.changes/2) {
+		return
+	}
+	c.sinceUpkeep = 0
+	select {
+	case s.upkeepDue <- struct{}{}:
+	default:
+	}
+}
+
+// catchUp brings the tallies up to date, and drops the changes that neither they nor a snapshot need.
+func (s *Store) catchUp() {
+	s.mu.Lock()
+	now, _ := s.now()
+	s.tallies.evict(&s.opts.limits, now)
+	p, tallies := s.pinLocked(now, false), slices.Collect(maps.Values(s.tallies.all))
+	s.mu.Unlock()
+	defer p.Close()
+	for _, t := range tallies {
+		t.mu.Lock()
+		_ = t.catchUp(p)
+		t.unlock()
+	}
+	_ = p.write(func() {
+		for counter, position := range s.history.pins[0].changed {
+			s.changes[counter].dropBefore(position)
+		}
+	})
+}
+
+// warm scans all keys by the counters that are kept ready, and the windows that dashboards are about to move to.
+func (s *Store) warm() {
+	s.mu.RLock()
+	large := s.rows.slots() >= warmSlots
+	s.mu.RUnlock()
+	if !large {
+		return
+	}
+	p := s.Pin()
+	defer p.Close()
+	for counter := range min(item.ReadyCounters, len(s.opts.Counters)) {
+		p.rehearse(item.Selection{Counter: counter}, 0)
+	}
+	p.slide()
+}
+
+// slide scans, shortly before a step, the selections that the open windows in use will then turn into.
+// The baselines at which those start exist already. A window that stays put has one scanned in vain.
+func (p *Snapshot) slide() {
+	s := p.store
+	step := s.stepSeconds()
+	next := time.Unix((p.takenAt.Unix()/step+1)*step, 0)
+	if next.Sub(p.takenAt) > slideNotice {
+		return
+	}
+	var tallies []*tally
+	_ = p.read(func() {
+		tallies = slices.DeleteFunc(slices.Collect(maps.Values(s.tallies.all)), func(t *tally) bool { return p.takenAt.Sub(t.usedAt) > 2*slideNotice })
+	})
+	grid := window.At(next, s.hourSeconds())
+	for _, t := range tallies {
+		asked := t.mayMove.Swap(nil)
+		if asked == nil {
+			continue
+		}
+		t.mu.Lock()
+		scanned, listed := t.scanned(), t.listed
+		t.mu.Unlock()
+		// A window that starts further back than the steps go moves only with the hour.
+		sel, move := *asked, step
+		if !grid.Allows(time.Unix(sel.Since+step, 0)) {
+			move = s.hourSeconds()
+		}
+		if scanned && next.Unix()%move == 0 {
+			sel.Since += move
+			p.rehearse(sel, listed)
+		}
+	}
+}
+
+// rehearse reads the summary of a selection and, unless n is 0, about n of its largest items.
+func (p *Snapshot) rehearse(sel item.Selection, n int) {
+	t, err := p.table(sel)
+	if err != nil {
+		return
+	}
+	defer t.Close()
+	levels := t.Histogram()
+	if n > 0 {
+		for range t.Above(levels.Leaving(n+n/3, 0).Ceiling()) {
+		}
+	}
+}
