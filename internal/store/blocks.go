@@ -123,6 +123,38 @@ func (b *blockFile) read(block int, buf *[]byte) ([]byte, error) {
 	return b.folder.readSealed(b.file, b.name, b.offsets[block], *buf)
 }
 
+// aheadBytes of blocks are read at once by a reader that will need most of them.
+const aheadBytes = 128 << 10
+
+// A blockBuffer reads the blocks of one file, and keeps those that came with the last.
+type blockBuffer struct {
+	*blockFile
+	ahead      bool
+	first, end int // the blocks in buf
+	buf        []byte
+}
+
+// get returns a block, with packRoom of capacity after it. It is valid until the next call.
+func (b *blockBuffer) get(block int) ([]byte, error) {
+	if !b.ahead || block < 0 || block >= b.blocks() {
+		return b.read(block, &b.buf)
+	}
+	if block < b.first || block >= b.end {
+		end := block + 1
+		for end < b.blocks() && b.offsets[end+1]-b.offsets[block] <= aheadBytes {
+			end++
+		}
+		size := int(b.offsets[end] - b.offsets[block])
+		b.buf, b.first, b.end = slices.Grow(b.buf[:0], size+packRoom)[:size], 0, 0
+		if n, _ := b.file.ReadAt(b.buf, b.offsets[block]); n < size {
+			return b.read(block, &b.buf) // the fault may lie in a later block
+		}
+		b.first, b.end = block, end
+	}
+	start := b.offsets[b.first]
+	return b.folder.unseal(b.name, b.offsets[block], b.buf[b.offsets[block]-start:b.offsets[block+1]-start])
+}
+
 func (b *blockFile) verify() (err error) {
 	var buf []byte
 	for block := 0; block < b.blocks() && err == nil; block++ {

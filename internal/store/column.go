@@ -171,32 +171,27 @@ func (c *packedColumn) addTo(values *column) {
 	}
 }
 
-// A columnReader reads columns from the blocks of files.
-type columnReader struct {
-	buf    []byte
-	packed packedColumn
-}
-
-// add adds the column in a block to values.
-func (r *columnReader) add(f *blockFile, block int, values *column) error {
-	if f.format >= packedFormat {
-		err := r.parse(f, block)
-		if err == nil {
-			r.packed.addTo(values)
-		}
-		return err
-	}
-	b, err := f.read(block, &r.buf)
-	if err == nil && !values.addVarints(b) {
+// read parses a block of a packed format.
+func (c *packedColumn) read(f *blockBuffer, block int) error {
+	b, err := f.get(block)
+	if err == nil && !c.parse(b) {
 		return f.malformed(block)
 	}
 	return err
 }
 
-// parse reads a block of a packed format into r.packed.
-func (r *columnReader) parse(f *blockFile, block int) error {
-	b, err := f.read(block, &r.buf)
-	if err == nil && !r.packed.parse(b) {
+// add adds the column in a block of a file to c.
+func (c *column) add(f *blockBuffer, block int) error {
+	if f.format >= packedFormat {
+		var packed packedColumn
+		err := packed.read(f, block)
+		if err == nil {
+			packed.addTo(c)
+		}
+		return err
+	}
+	b, err := f.get(block)
+	if err == nil && !c.addVarints(b) {
 		return f.malformed(block)
 	}
 	return err

@@ -10,10 +10,10 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-func fileOf(block []byte) *blockFile {
+func fileOf(block []byte) *blockBuffer {
 	f := folder{vfs.NewMem(), ""}
 	must(0, f.writeBlocks("column", func(w *blockWriter) error { w.add(block); return nil }))
-	return must(f.openBlocks("column"))
+	return &blockBuffer{blockFile: must(f.openBlocks("column"))}
 }
 
 func TestAColumnOfAnyWidthAndDensitySurvivesItsFile(t *testing.T) {
@@ -28,14 +28,15 @@ func TestAColumnOfAnyWidthAndDensitySurvivesItsFile(t *testing.T) {
 			}
 		}
 	}
-	r := new(columnReader)
 	for i := range chunks {
 		want, got := &chunks[i], new(column)
-		if err := r.add(fileOf(want.append(nil)), 0, got); err != nil || *got != *want {
+		file, packed := fileOf(want.append(nil)), new(packedColumn)
+		wantError(t, packed.read(file, 0), nil)
+		if err := got.add(file, 0); err != nil || *got != *want {
 			t.Errorf("the file has another column %d (%v)", i, err)
 		}
 		for slot := range uint32(chunkSlots) {
-			if got := r.packed.at(slot); got != want[slot] {
+			if got := packed.at(slot); got != want[slot] {
 				t.Fatalf("slot %d of chunk %d is %d, want %d", slot, i, got, want[slot])
 			}
 		}
@@ -52,7 +53,7 @@ func TestAMalformedColumnIsDamage(t *testing.T) {
 		"a run that is too wide":   append([]byte{valueBits + 1}, make([]byte, packedBytes(packSlots, valueBits+1))...),
 		"a run too many":           slices.Repeat([]byte{0}, chunkRuns+1),
 	} {
-		if new(columnReader).add(fileOf(block), 0, new(column)) == nil {
+		if new(column).add(fileOf(block), 0) == nil {
 			t.Errorf("%s was read", what)
 		}
 	}

@@ -16,22 +16,33 @@ import (
 
 // A copyReader reads a copy of the counters. The zero value reads zeros.
 type copyReader struct {
-	chunks int
-	pin    *Snapshot  // if it is a baseline that has no file yet
-	files  []copyFile // otherwise its own, and those that it builds on
-	columnReader
+	chunks  int
+	pin     *Snapshot   // if it is a baseline that has no file yet
+	files   []*copyFile // otherwise its own, and those that it builds on
+	packed  packedColumn
 	scratch *column
 }
 
 // A copyFile has so many chunks and counters. Any others were 0 when it was written.
 type copyFile struct {
-	*blockFile
+	blockBuffer
 	chunks, counters int
 }
 
 // block returns the number of a column's block, if the file has it.
-func (f copyFile) block(chunk, counter int) (block int, found bool) {
-	return chunk*f.counters + counter, chunk < f.chunks && counter < f.counters
+func (f *copyFile) block(chunk, counter int) (block int, found bool) {
+	block = counter*f.chunks + chunk
+	if f.format < basedFormat {
+		block = chunk*f.counters + counter
+	}
+	return block, chunk < f.chunks && counter < f.counters
+}
+
+// readAhead prepares for a pass over most chunks of a counter. In older formats those are not adjacent.
+func (r *copyReader) readAhead() {
+	for _, f := range r.files {
+		f.ahead = f.format >= basedFormat
+	}
 }
 
 // openCopy opens a file that has the slots and counters of b, and the baselines of l that it builds on.
@@ -47,10 +58,10 @@ func (f folder) openCopy(name string, b baseline, l *ledger) (_ *copyReader, err
 		if err != nil {
 			return nil, err
 		}
-		r.files = append(r.files, copyFile{file, blocksFor(int(b.Slots), chunkSlots), b.Counters})
+		r.files = append(r.files, &copyFile{blockBuffer{blockFile: file}, blocksFor(int(b.Slots), chunkSlots), b.Counters})
 		base, last := b.Base, file.blocks()-1
 		if file.format >= basedFormat {
-			text, err := file.read(last, &r.buf)
+			text, err := file.read(last, new([]byte))
 			if err != nil {
 				return nil, err
 			}
@@ -112,7 +123,7 @@ func (r *copyReader) column(chunk, counter int, values *column) error {
 		if !found {
 			continue
 		}
-		if err := r.add(f.blockFile, block, values); err != nil {
+		if err := values.add(&f.blockBuffer, block); err != nil {
 			return err
 		}
 	}
@@ -144,7 +155,7 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 		if !found {
 			continue
 		}
-		if err := r.parse(f.blockFile, block); err != nil {
+		if err := r.packed.read(&f.blockBuffer, block); err != nil {
 			return err
 		}
 		for i, slot := range slots {
@@ -192,7 +203,7 @@ func (p *Snapshot) saveCopy(name string, counters int, base uint64, more func(*b
 	return size, base, err
 }
 
-// writeColumns writes so many counters of each chunk, less their values at a baseline.
+// writeColumns writes every chunk of so many counters, less their values at a baseline.
 func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64) error {
 	r, err := p.openBaseline(base)
 	if err != nil {
@@ -201,9 +212,10 @@ func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64) error
 	defer r.close()
 	values, less := new(column), new(column)
 	var block []byte
-	for chunk := range blocksFor(int(p.slots), chunkSlots) {
-		p.store.pace.background()
-		for counter := range counters {
+	r.readAhead()
+	for counter := range counters {
+		for chunk := range blocksFor(int(p.slots), chunkSlots) {
+			p.store.pace.background()
 			if err := cmp.Or(p.column(chunk, counter, values), w.err); err != nil {
 				return err
 			}

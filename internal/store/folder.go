@@ -55,12 +55,12 @@ func seal(name string, offset int64, b []byte) []byte {
 }
 
 // unseal checks and removes what seal added.
-func unseal(name string, offset int64, b []byte) ([]byte, bool) {
+func (f folder) unseal(name string, offset int64, b []byte) ([]byte, error) {
 	n := len(b) - 4
-	if n < 0 {
-		return nil, false
+	if n < 0 || binary.LittleEndian.Uint32(b[n:]) != checksum(name, offset, b[:n]) {
+		return nil, f.damage(name, offset, "the checksum of %d bytes does not match", len(b))
 	}
-	return b[:n], binary.LittleEndian.Uint32(b[n:]) == checksum(name, offset, b[:n])
+	return b[:n], nil
 }
 
 const (
@@ -174,9 +174,5 @@ func (f folder) readSealed(file vfs.File, name string, offset int64, buf []byte)
 		}
 		return nil, fmt.Errorf("reading %s at offset %d: %w", f.path(name), offset, err)
 	}
-	b, ok := unseal(name, offset, buf)
-	if !ok {
-		return nil, f.damage(name, offset, "the checksum of %d bytes does not match", len(buf))
-	}
-	return b, nil
+	return f.unseal(name, offset, buf)
 }

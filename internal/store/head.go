@@ -11,7 +11,7 @@ import (
 const (
 	// A tally's deep head has about one item in deepShare, and at least leastDepth, whatever
 	// was asked. So the question's next round, and the next question, need no scan.
-	deepShare, leastDepth = 64, 256
+	deepShare, leastDepth = 128, 256
 	// shortHeads is how many other heads a tally keeps, for the thresholds that are in use.
 	shortHeads = 3
 )

@@ -122,7 +122,8 @@ func (s *Store) loadValues() (free []bool, _ error) {
 		return nil, err
 	}
 	defer saved.close()
-	file, values := saved.files[0].blockFile, new(column)
+	file, values := &saved.files[0].blockBuffer, new(column)
+	free = make([]bool, 0, st.Slots)
 	for chunk := range saved.chunks {
 		first := uint32(chunk * chunkSlots)
 		n := min(chunkSlots, st.Slots-first)
@@ -136,9 +137,9 @@ func (s *Store) loadValues() (free []bool, _ error) {
 			}
 		}
 		if r.largest > item.MaxValue {
-			return nil, file.malformed(chunk * counters)
+			return nil, file.malformed(0)
 		}
-		if err := saved.freeSlots(file, saved.chunks*counters+chunk, values); err != nil {
+		if err := readFreeSlots(file, saved.chunks*counters+chunk, values); err != nil {
 			return nil, err
 		}
 		for _, v := range values[:n] {
@@ -149,13 +150,13 @@ func (s *Store) loadValues() (free []bool, _ error) {
 	return free, nil
 }
 
-// freeSlots reads a block of a values file that says which slots are free. Formats 1 to 3 have a byte for each slot, which is 0 if it is.
-func (r *columnReader) freeSlots(f *blockFile, block int, isFree *column) error {
+// readFreeSlots reads a block of a values file that says which slots are free. Formats 1 to 3 have a byte for each slot, which is 0 if it is.
+func readFreeSlots(f *blockBuffer, block int, isFree *column) error {
 	clear(isFree[:])
 	if f.format >= basedFormat {
-		return r.add(f, block, isFree)
+		return isFree.add(f, block)
 	}
-	homes, err := f.read(block, &r.buf)
+	homes, err := f.get(block)
 	for i, home := range homes[:min(len(homes), chunkSlots)] {
 		if home == 0 {
 			isFree[i] = 1

@@ -107,9 +107,9 @@ func TestABranchRecoversFromANightWithAFullDisk(t *testing.T) {
 		}
 
 		// Every key changes once more, so that the night's baselines are each as large as a whole copy.
+		mustSend(t, s, "", 0, everyKey(20_000)...)
 		used, _ = fs.sizes()
 		fs.mostBytes.Store(used + oneCopy/2)
-		mustSend(t, s, "", 0, everyKey(20_000)...)
 		for range 6 * 12 {
 			_ = nextStep() // it may refuse these
 		}

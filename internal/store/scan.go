@@ -18,6 +18,7 @@ func (t *tally) scan(p *Snapshot) error {
 		return err
 	}
 	defer baselines.close()
+	baselines.readAhead()
 
 	// No deep head can turn out deeper than this.
 	sc := &scan{depth: min(max(int(p.slots)/deepShare, 2*t.listed, leastDepth), limits.headSlots)}

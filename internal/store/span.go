@@ -102,10 +102,13 @@ func (k spanKey) fetch(p *Snapshot, slots []uint32) ([]uint64, error) {
 		return nil, err
 	}
 	defer r.close()
-	fixed := make([]uint64, len(slots))
+	fixed, groups := make([]uint64, len(slots)), byChunk(slots)
+	if 3*len(groups) > r.later.chunks {
+		r.readAhead()
+	}
 	var some []uint32
 	var amounts []uint64
-	for _, places := range byChunk(slots) {
+	for _, places := range groups {
 		p.store.pace.step()
 		some, amounts = some[:0], amounts[:0]
 		for _, place := range places {
@@ -173,6 +176,11 @@ func (k spanKey) open(p *Snapshot) (r *spanReader, err error) {
 func (r *spanReader) close() {
 	r.later.close()
 	r.earlier.close()
+}
+
+func (r *spanReader) readAhead() {
+	r.later.readAhead()
+	r.earlier.readAhead()
 }
 
 // read fills fixed with the amounts of some slots, which are all in one chunk.

@@ -66,7 +66,7 @@ func newWindowed(t *testing.T) *windowed {
 	w := &windowed{clock: newClock(), rng: rand.New(rand.NewPCG(1, 2))}
 	opts := testOptions(readsFS{newDisk(nil), &w.reads}, w.clock)
 	opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 1<<20, 1<<20, 1<<20
-	opts.limits.tallies = 20
+	opts.limits.tallies, opts.limits.knownSlots = 20, 4000
 	w.scanned = &scanned{T: t, Store: mustOpen(t, opts)}
 	for range 4 {
 		w.clock.Add(hour)

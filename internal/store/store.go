@@ -99,7 +99,7 @@ var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 3 << 17, checkpointUndo: 1 << 18, changes: 1 << 17,
-	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20, classes: 255,
+	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 16 << 20, classes: 255,
 	retry: time.Second,
 }
 

@@ -124,11 +124,11 @@ func (t *tally) reach(p *Snapshot) error {
 // The tallies of a window all need the same pass over its baseline, so it takes along those that are not busy.
 func (t *tally) catchUp(p *Snapshot) error {
 	position := t.positionOf(p)
-	if !t.scanned() || t.position > position {
+	if !t.scanned() || t.position >= position {
 		return nil
 	}
 	behind, oldest := []*tally{t}, t.position
-	if t.position < position && t.readsBaselines() {
+	if t.readsBaselines() {
 		var others []*tally
 		_ = p.read(func() { others = without(slices.Clone(t.span.tallies), t) }) // the next read meets any failure
 		for _, other := range others {
@@ -157,11 +157,11 @@ func (t *tally) catchUp(p *Snapshot) error {
 			return err
 		}
 		t.position = position
+		if err := t.trimHeads(p); err != nil {
+			return err
+		}
 	}
-	if !t.scanned() {
-		return nil
-	}
-	return t.trimHeads(p)
+	return nil
 }
 
 // rise notes that a slot's value has risen.

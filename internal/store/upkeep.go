@@ -36,12 +36,16 @@ func (s *Store) upkeepLoop() {
 	}
 }
 
-// askForUpkeep counts some updates, and has the tallies catch up once in so many that a read has little left
-// to do. That is before the logs of changes are full, and a small store keeps them shorter still.
+// catchUpEvery is how many updates bring on catchUp. A small store scans quickly, and keeps few changes. The caller may read the rows.
+func (s *Store) catchUpEvery() int {
+	return min(max(int(s.rows.slots())/64, pageChanges), s.opts.limits.changes/4)
+}
+
+// askForUpkeep counts the updates of a group.
 func (s *Store) askForUpkeep(updates int) {
 	c := &s.committer
 	c.sinceUpkeep += updates
-	if c.sinceUpkeep < min(max(int(s.rows.slots())/32, pageChanges), s.opts.limits.changes/2) {
+	if c.sinceUpkeep < s.catchUpEvery() {
 		return
 	}
 	c.sinceUpkeep = 0
@@ -51,22 +55,29 @@ func (s *Store) askForUpkeep(updates int) {
 	}
 }
 
-// catchUp brings the tallies up to date, and drops the changes that neither they nor a snapshot need.
+// catchUp brings up to date the tallies that would soon fall out of the logs of changes. Those that
+// are read often do not need it. Then it drops the changes that no tally and no snapshot needs.
 func (s *Store) catchUp() {
 	s.mu.Lock()
 	now, _ := s.now()
 	s.tallies.evict(&s.opts.limits, now)
-	p, tallies := s.pinLocked(now, false), slices.Collect(maps.Values(s.tallies.all))
+	p, tallies, longestLag := s.pinLocked(now, false), slices.Collect(maps.Values(s.tallies.all)), 2*uint64(s.catchUpEvery())
 	s.mu.Unlock()
 	defer p.Close()
+	needed := p.changed
 	for _, t := range tallies {
 		t.mu.Lock()
-		_ = t.catchUp(p)
+		if t.position+longestLag <= t.positionOf(p) {
+			_ = t.catchUp(p)
+		}
+		if t.scanned() && !t.ended() {
+			needed[t.counter] = min(needed[t.counter], t.position)
+		}
 		t.unlock()
 	}
 	_ = p.write(func() {
-		for counter, position := range s.history.pins[0].changed {
-			s.changes[counter].dropBefore(position)
+		for counter, oldest := range s.history.pins[0].changed {
+			s.changes[counter].dropBefore(min(oldest, needed[counter]))
 		}
 	})
 }
