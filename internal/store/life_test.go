@@ -340,10 +340,18 @@ func (l *life) fillDisk() {
 		l.deliver(l.newBatch())
 	}
 	l.fs.mostFiles.Store(enough)
-	for deadline := time.Now().Add(time.Minute); l.s.Health().DiskError != nil; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			l.Fatalf("with room for %d files it says: %v", enough, l.s.Health().DiskError)
-		}
+	// Health would not do to wait on, since it is clear while a write has failed and the checkpoint has yet to say so.
+	settled := make(chan struct{})
+	go func() {
+		defer close(settled)
+		settle(l.s)
+	}()
+	select {
+	case <-settled:
+	case <-time.After(time.Minute):
+	}
+	if err := l.s.Health().DiskError; err != nil {
+		l.Fatalf("with room for %d files it says: %v", enough, err)
 	}
 	for range 3 {
 		l.pass(step)
