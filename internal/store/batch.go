@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
@@ -27,15 +28,22 @@ type Batch struct {
 	producer string
 	number   uint64
 
-	// packed holds each update's key with its length, and then a varint for each counter. It is scratch.
-	packed []byte
-	count  int
-	ids    []item.ID // of the first updates
+	batchBuffers
+	count int
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum      uint64
 	unpaired item.CounterSet
 	spent    bool
 }
+
+type batchBuffers struct {
+	// packed holds each update's key with its length, and then a varint for each counter. It is scratch.
+	packed []byte
+	ids    []item.ID // of the first updates
+}
+
+// usedBuffers spares the collector most of a busy branch's garbage.
+var usedBuffers sync.Pool
 
 type update struct {
 	id         item.ID
@@ -53,7 +61,11 @@ type Receipt struct {
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
 // producer "" is anonymous: its batches have no number, and always apply.
 func (s *Store) NewBatch(producer string, number uint64) *Batch {
-	return &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number}
+	b := &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number}
+	if old, ok := usedBuffers.Get().(*batchBuffers); ok {
+		b.batchBuffers = *old
+	}
+	return b
 }
 
 // Add appends increments for a key, one for each counter. It copies both.
@@ -104,8 +116,12 @@ func (b *Batch) makeRoom(more int) {
 
 // Discard frees a batch that will not be passed to Apply.
 func (b *Batch) Discard() {
-	freeScratch(&b.packed)
-	b.spent = true
+	if isLarge[byte](cap(b.packed)) {
+		free(&b.packed)
+	} else if b.packed != nil {
+		usedBuffers.Put(&batchBuffers{b.packed[:0], b.ids[:0]})
+	}
+	b.batchBuffers, b.spent = batchBuffers{}, true
 }
 
 // roomFor grows a slice by doubling. Append grows a long one by quarters, and so

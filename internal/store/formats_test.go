@@ -1,0 +1,44 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// These folders were written by dc36fe0 and 4c62676, with a retention of two hours. Each took 18 batches,
+// and has freed slots and given them to new keys. They go on here until all of their files have expired.
+func TestFoldersThatHaveForgottenKeysOpen(t *testing.T) {
+	for _, dir := range []string{"testdata/format1-retention", "testdata/format3"} {
+		rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
+		batch := func(n int) (lines []line) {
+			for i := range 20 {
+				lines = append(lines, line{fmt.Sprintf("/%c/%d", 'a'+i%3, 5*n+i*i/4), [2]uint64{uint64(i % 4), 1 << (i + n%18)}})
+			}
+			c.Store(at(0) + int64(n)*hour/3 + 10)
+			m.add(c.Load(), lines)
+			return lines
+		}
+		for n := range 18 {
+			batch(n)
+		}
+		opts := testOptions(newDisk(readImage(dir)), c)
+		opts.Retention = 2 * time.Hour
+		s := mustOpen(t, opts)
+		for n := 18; n < 32; n++ {
+			p, thisHour := s.Pin(), c.Load()/hour*hour
+			for _, sel := range []item.Selection{{}, {Counter: 1, Prefix: "/b"}, {Since: thisHour - hour}, {Counter: 1, Since: thisHour - hour, Until: thisHour}} {
+				if err := m.check(rng, p, sel); err != nil {
+					t.Fatalf("%s after %d batches: %v", dir, n, err)
+				}
+			}
+			p.Close()
+			mustSend(t, s, "p", uint64(n+1), batch(n)...)
+			settle(s)
+			s = reopen(t, s)
+		}
+	}
+}
