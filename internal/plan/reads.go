@@ -117,7 +117,7 @@ func (r reportReads) readFrom(b int, from source) *Read {
 		wanted = min(wanted, r.likely*float64(planned.ceilings))
 	}
 	read := newRead(&wire.Ask{}, float64(from.renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
-	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: from.wider}
+	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), UnlikeBase: from.wider}
 	read.AskForReport(ask, from.base, from.renaming)
 	return read
 }

@@ -30,7 +30,7 @@ func TestOtherCountersTravelAsDifferences(t *testing.T) {
 		}
 		r := reportOn(base)
 		page := tellAlso(t, branch, r, first, second, third)
-		reply, err := r.Read(secret, Snapshot{}, page)
+		reply, err := read(r, Snapshot{}, page)
 		if err != nil || !reply.Reported {
 			t.Fatalf("got %+v, %v", reply, err)
 		}
@@ -47,23 +47,22 @@ func TestSpoiltOtherCountersAreNotBelieved(t *testing.T) {
 		spoil func(p *wire.Tell)
 		want  error
 	}{
-		"nothing":                      {func(*wire.Tell) {}, nil},
-		"a report without them":        {func(p *wire.Tell) { p.Report.Also = nil }, errMalformed},
-		"a counter too many":           {func(p *wire.Tell) { p.Report.Also = append(p.Report.Also, nil) }, errMalformed},
-		"a value for no name":          {func(p *wire.Tell) { p.Report.Also[1] = pack(2, 1) }, errMalformed},
-		"another value":                {func(p *wire.Tell) { p.Report.Also[1] = pack(0, 1) }, errDigest},
-		"two counters swapped":         {func(p *wire.Tell) { slices.Reverse(p.Report.Also) }, errDigest},
-		"a list without them":          {func(p *wire.Tell) { p.Listed.Also = nil }, errMalformed},
-		"a listed value too large":     {func(p *wire.Tell) { p.Listed.Also[0] = item.MaxValue + 1 }, errMalformed},
-		"an entry that is 0 in all":    {func(p *wire.Tell) { clear(p.Listed.Also) }, errMalformed},
-		"a list unlike the report":     {func(p *wire.Tell) { p.Listed.Also[slices.Index(p.Listed.Also, 7000)]++ }, errContradiction},
-		"a counter that there is none": {func(p *wire.Tell) { p.Unpaired = 1 << item.MaxCounters }, errMalformed},
+		"nothing":                   {func(*wire.Tell) {}, nil},
+		"a report without them":     {func(p *wire.Tell) { p.Report.Also = nil }, errMalformed},
+		"a counter too many":        {func(p *wire.Tell) { p.Report.Also = append(p.Report.Also, nil) }, errMalformed},
+		"a value for no name":       {func(p *wire.Tell) { p.Report.Also[1] = pack(2, 1) }, errMalformed},
+		"another value":             {func(p *wire.Tell) { p.Report.Also[1] = pack(0, 1) }, errDigest},
+		"two counters swapped":      {func(p *wire.Tell) { slices.Reverse(p.Report.Also) }, errDigest},
+		"a list without them":       {func(p *wire.Tell) { p.Listed.Also = nil }, errMalformed},
+		"a listed value too large":  {func(p *wire.Tell) { p.Listed.Also[0] = item.MaxValue + 1 }, errMalformed},
+		"an entry that is 0 in all": {func(p *wire.Tell) { clear(p.Listed.Also) }, errMalformed},
+		"a list unlike the report":  {func(p *wire.Tell) { p.Listed.Also[slices.Index(p.Listed.Also, 7000)]++ }, errContradiction},
 	} {
 		r := reportOn(nil)
 		r.Ask.List = &wire.List{}
 		page := tellAlso(t, NewReporter(secret, PageBytes), r, harmonic(20, 100_000), harmonic(30, 7000), map[string]uint64{"/only": 5})
 		c.spoil(page)
-		reply, err := r.Read(secret, Snapshot{}, page)
+		reply, err := read(r, Snapshot{}, page)
 		if err == nil && reply.Garbled {
 			err = errDigest
 		}

@@ -31,9 +31,9 @@ type Batch struct {
 	batchBuffers
 	count int
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
-	sum      uint64
-	unpaired item.CounterSet
-	spent    bool
+	sum     uint64
+	unnamed item.CounterSet
+	spent   bool
 }
 
 type batchBuffers struct {
