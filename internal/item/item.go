@@ -95,7 +95,12 @@ type Selection struct {
 	Counter int
 	// Prefix keeps only the keys that start with it.
 	Prefix string
-	// Since and Until bound a time window, in Unix seconds on whole hours.
+	// Filter keeps only some of those.
+	Filter Filter
+	// Depth, unless it is 0, makes the items groups of the keys that are kept: see Matcher.Group.
+	// A group's key is its text, and its value the sum of its keys' values.
+	Depth int
+	// Since and Until bound a time window, in Unix seconds.
 	// Zero leaves that end open.
 	Since, Until int64
 }

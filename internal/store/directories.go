@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"sort"
 
 	"github.com/fernway/treetop/internal/item"
@@ -9,9 +8,6 @@ import (
 
 // ByDirectory calls each for every item, in no order, with the place of its key's directory.
 // It reads few of the keys, since those in a file are sorted. It holds no lock while each runs.
-//
-// Checkpoints go on meanwhile, and move keys only to new files. So it reads the keys in memory,
-// and then files until it has read all that there are, and gives up on any that is retired.
 func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
 	p, s := t.snapshot, t.snapshot.store
 	if !t.ready() {
@@ -19,22 +15,15 @@ func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID
 	}
 	w := &directoryWalk{Table: t, dirs: dirs, each: each, met: allocate[uint64](int(p.slots/64 + 1))}
 	defer free(&w.met)
-	var inMemory []*freshKeys
-	t.ok(p.read(func() { inMemory = s.keysInMemory() }))
-	for _, fresh := range inMemory {
-		t.ok(w.readMemory(fresh))
+	if t.ok(s.eachKeyInMemory(p.read, w.readMemory, w.endStep)) && t.ok(s.eachKeyFile(w.openFile, w.endStep)) {
+		w.emit()
 	}
-	for read := map[*keyFile]bool{}; t.Err() == nil; {
-		s.filesMu.RLock()
-		files := slices.DeleteFunc(slices.Clone(s.keyFiles), func(file *keyFile) bool { return read[file] })
-		s.filesMu.RUnlock()
-		if len(files) == 0 {
-			w.emit()
-			return
+	t.eachGroup(func(group valued) {
+		key, found := t.Key(group.id)
+		if found {
+			each(dirs.Of(key), group.id, group.value)
 		}
-		read[files[0]] = true
-		t.ok(w.readFile(files[0]))
-	}
+	})
 }
 
 // A directoryWalk is the state of ByDirectory. It works in steps of at most readSlots slots.
@@ -53,47 +42,28 @@ type directoryWalk struct {
 	gPlaces []int
 }
 
-func (w *directoryWalk) readMemory(fresh *freshKeys) error {
-	for i, more := 0, true; more; w.endStep() {
-		err := w.snapshot.read(func() {
-			if more = slices.Contains(w.snapshot.store.keysInMemory(), fresh); more {
-				for ; i < fresh.len() && len(w.slots) < readSlots; i++ {
-					w.slots, w.places = append(w.slots, fresh.slot(i)), append(w.places, w.dirs.Of(string(fresh.key(i))))
-				}
-				more = i < fresh.len()
-				w.take(fresh.home)
-			}
-		})
-		if err != nil {
-			return err
-		}
+func (w *directoryWalk) readMemory(fresh *freshKeys, first, end int) {
+	for i := first; i < end; i++ {
+		w.slots, w.places = append(w.slots, fresh.slot(i)), append(w.places, w.dirs.Of(string(fresh.key(i))))
 	}
-	return nil
+	w.take(fresh.home)
 }
 
-func (w *directoryWalk) readFile(file *keyFile) (err error) {
-	s, c := w.snapshot.store, directoryCursor{keys: keyCursor{file: file}, dirs: w.dirs}
-	step := func() (more bool) {
-		s.filesMu.RLock()
-		defer s.filesMu.RUnlock()
-		if !slices.Contains(s.keyFiles, file) {
-			return false
+func (w *directoryWalk) openFile(file *keyFile) func() (more bool, err error) {
+	c := directoryCursor{keys: keyCursor{file: file}, dirs: w.dirs}
+	return func() (bool, error) {
+		slots, err := c.next()
+		if err != nil {
+			return false, err
 		}
-		var slots []uint32
-		if slots, err = c.next(); err == nil {
-			err = w.snapshot.read(func() {
-				for _, slot := range slots {
-					w.slots, w.places = append(w.slots, slot), append(w.places, c.dir)
-				}
-				w.take(file.Home)
-			})
-		}
-		return err == nil && c.rank < file.Keys
+		err = w.snapshot.read(func() {
+			for _, slot := range slots {
+				w.slots, w.places = append(w.slots, slot), append(w.places, c.dir)
+			}
+			w.take(file.Home)
+		})
+		return c.rank < file.Keys, err
 	}
-	for more := true; more; w.endStep() {
-		more = step()
-	}
-	return err
 }
 
 // take keeps those of the step's slots that are selected, new to the walk and have a home, and reads
@@ -101,7 +71,7 @@ func (w *directoryWalk) readFile(file *keyFile) (err error) {
 func (w *directoryWalk) take(home uint8) {
 	p, n := w.snapshot, 0
 	for i, slot := range w.slots {
-		if slot < p.slots && p.store.rows.home[slot] == home && w.met[slot/64]>>(slot%64)&1 == 0 && w.tally.filter.has(slot) {
+		if slot < p.slots && p.store.rows.home[slot] == home && w.met[slot/64]>>(slot%64)&1 == 0 && w.tally.isItem(slot) {
 			w.met[slot/64] |= 1 << (slot % 64)
 			w.slots[n], w.places[n], n = slot, w.places[i], n+1
 		}

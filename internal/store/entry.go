@@ -156,6 +156,9 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 	s.rows.bind(slot, id, s.fresh.home)
 	s.fresh.add(slot, key)
 	s.tallies.prefixes.admit(slot, key)
+	for _, sv := range s.tallies.sieves {
+		sv.admit(slot, key, s.opts.Secret)
+	}
 }
 
 func (s *Store) applyEvent(e *event) error {

@@ -20,6 +20,8 @@ var (
 	ErrWindowNotKept = errors.New("the branch does not keep that window")
 	ErrWindowLost    = errors.New("the window overlaps a loss of data at the branch, or its replay")
 	ErrTimeUnknown   = errors.New("the branch's clock was, or is, in doubt")
+	ErrTooManyGroups = errors.New("the selection has over a million groups; give a longer prefix or a smaller depth")
+	ErrGroupOverflow = errors.New("a group's total at the branch reaches 2^50; give a greater depth or a shorter window")
 	ErrSnapshotLost  = errors.New("the snapshot is no longer pinned")
 	ErrClosed        = errors.New("the store is closed")
 )

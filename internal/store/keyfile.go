@@ -240,7 +240,7 @@ func (k *keyFile) keyOf(slot uint32) ([]byte, error) {
 	c := keyCursor{file: k}
 	i := max(sort.Search(len(k.firstSlots), func(i int) bool { return k.firstSlots[i] > slot })-1, 0)
 	found := -1
-	err := k.eachBinding(i, &c.buf, func(other uint32, rank int, _ item.ID) {
+	err := k.eachBinding(i, &c.blocks.buf, func(other uint32, rank int, _ item.ID) {
 		if other == slot {
 			found = rank
 		}
@@ -256,17 +256,18 @@ func (k *keyFile) keyOf(slot uint32) ([]byte, error) {
 
 // A keyCursor reads keys by rank, fastest in rising order.
 type keyCursor struct {
-	file     *keyFile
-	buf, key []byte
-	block    decoder
-	next     int // the rank of the key after c.key; 0 before the first read
+	file   *keyFile
+	blocks blockBuffer
+	key    []byte
+	block  decoder
+	next   int // the rank of the key after c.key; 0 before the first read
 }
 
 func (c *keyCursor) at(rank int) (_ []byte, err error) {
 	block := rank / keysPerBlock
 	if c.next == 0 || rank < c.next-1 || block != (c.next-1)/keysPerBlock {
-		c.next = 0
-		if c.block.rest, err = c.file.read(block, &c.buf); err != nil {
+		c.next, c.blocks.blockFile = 0, c.file.blockFile
+		if c.block.rest, err = c.blocks.get(block); err != nil {
 			return nil, err
 		}
 		c.next, c.key = block*keysPerBlock, c.key[:0]

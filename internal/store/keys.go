@@ -146,16 +146,62 @@ func (s *Store) keysInMemory() []*freshKeys {
 	return []*freshKeys{s.frozen, s.fresh}
 }
 
-// key returns the key of an id that has a value at the snapshot.
-func (p *Snapshot) key(id item.ID) (key string, err error) {
+// A walk over all keys goes in steps, and calls between with no lock held. Checkpoints go on meanwhile, and move keys
+// only to new files. So it calls eachKeyInMemory and then eachKeyFile, and may meet a key more than once.
+
+// eachKeyInMemory calls step under a lock for a few of the keys in memory at a time. It gives up on those that move to a file.
+func (s *Store) eachKeyInMemory(lock func(func()) error, step func(fresh *freshKeys, first, end int), between func()) error {
+	var inMemory []*freshKeys
+	err := lock(func() { inMemory = s.keysInMemory() })
+	for _, fresh := range inMemory {
+		for first, more := 0, true; more && err == nil; first += readSlots {
+			err = lock(func() {
+				more = slices.Contains(s.keysInMemory(), fresh) && first < fresh.len()
+				if more {
+					step(fresh, first, min(first+readSlots, fresh.len()))
+				}
+			})
+			between()
+		}
+	}
+	return err
+}
+
+// eachKeyFile reads files until it has read all that there are, and gives up on any that is retired.
+// For each it gets a function from open, and calls that under filesMu for as long as it has more to do.
+func (s *Store) eachKeyFile(open func(*keyFile) (step func() (more bool, err error)), between func()) (err error) {
+	for read := map[*keyFile]bool{}; err == nil; {
+		s.filesMu.RLock()
+		files := slices.DeleteFunc(slices.Clone(s.keyFiles), func(file *keyFile) bool { return read[file] })
+		s.filesMu.RUnlock()
+		if len(files) == 0 {
+			break
+		}
+		file, step := files[0], open(files[0])
+		read[file] = true
+		for more := true; more && err == nil; between() {
+			s.filesMu.RLock()
+			more = slices.Contains(s.keyFiles, file)
+			if more {
+				more, err = step()
+			}
+			s.filesMu.RUnlock()
+		}
+	}
+	return err
+}
+
+// key returns the key of the slot that choose finds in the rows.
+func (p *Snapshot) key(choose func(*rows) uint32) (key string, err error) {
 	s := p.store
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
 	var slot uint32
 	var home uint8
+	var id item.ID
 	err = p.read(func() {
-		slot, _ = s.rows.find(id)
-		home = s.rows.home[slot]
+		slot = choose(s.rows)
+		home, id = s.rows.home[slot], s.rows.id(slot)
 		for _, f := range s.keysInMemory() {
 			if f.home == home {
 				key = string(f.keyOf(slot))

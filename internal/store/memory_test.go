@@ -79,7 +79,7 @@ func TestTheLeastRecentlyUsedTallyMakesRoomUnlessItIsBeingRead(t *testing.T) {
 	var kept []string
 	_ = s.whileOpen(func() {
 		for key := range s.tallies.all {
-			kept = append(kept, key.prefix)
+			kept = append(kept, key.keys.prefix)
 		}
 	})
 	slices.Sort(kept)

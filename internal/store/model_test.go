@@ -23,7 +23,7 @@ var testSecret = item.Secret{1, 2, 3}
 // tinyLimits make a few hundred keys go through every checkpoint and merge, and evict tallies by their number.
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
-	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, classes: 5,
+	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, classes: 5,
 	retry: time.Millisecond,
 }
 
@@ -134,12 +134,36 @@ func (m *model) before(t int64, seq uint64) uint64 {
 	return uint64(n)
 }
 
+// keeps and itemOf are the twins of item.Matcher.
+func keeps(sel item.Selection, key string) bool {
+	kept := strings.HasPrefix(key, sel.Prefix)
+	for _, text := range sel.Filter.Contains.List() {
+		kept = kept && strings.Contains(key, text)
+	}
+	for _, text := range sel.Filter.Exclude.List() {
+		kept = kept && !strings.Contains(key, text)
+	}
+	ends := sel.Filter.Suffix == ""
+	for _, text := range sel.Filter.Suffix.List() {
+		ends = ends || strings.HasSuffix(key, text)
+	}
+	return kept && ends
+}
+
+func itemOf(sel item.Selection, key string) string {
+	if sel.Depth == 0 {
+		return key
+	}
+	parts := strings.SplitAfter(key[len(sel.Prefix):], "/")
+	return sel.Prefix + strings.Join(parts[:min(sel.Depth, len(parts))], "")
+}
+
 func (m *model) sums(sel item.Selection, since, until uint64) map[string]uint64 {
 	sums := map[string]uint64{}
 	for _, batch := range m.batches[since:until] {
 		for _, l := range batch {
-			if v := l.values[sel.Counter]; v > 0 && strings.HasPrefix(l.key, sel.Prefix) {
-				sums[l.key] += v
+			if v := l.values[sel.Counter]; v > 0 && keeps(sel, l.key) {
+				sums[itemOf(sel, l.key)] += v
 			}
 		}
 	}
@@ -242,6 +266,12 @@ func (m *model) check(rng *rand.Rand, p *Snapshot, sel item.Selection) error {
 // randomSelection picks one whose window, if it has one, is within so many hours.
 func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 	sel := item.Selection{Counter: rng.IntN(2), Prefix: []string{"", "", "/a", "/b/1", "/", "/z", "!"}[rng.IntN(7)]}
+	if rng.IntN(4) == 0 {
+		sel.Filter = pick(rng, item.Filter{Contains: item.NewTexts("1")}, item.Filter{Exclude: item.NewTexts("/a", "2"), Suffix: item.NewTexts("é", "7")})
+	}
+	if rng.IntN(4) == 0 {
+		sel.Depth = 1 + rng.IntN(4)
+	}
 	if thisHour := p.TakenAt().Unix() / hour * hour; rng.IntN(2) == 0 {
 		sel.Since = thisHour - rng.Int64N(hours)*hour
 		if rng.IntN(3) == 0 {

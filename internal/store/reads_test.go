@@ -125,6 +125,10 @@ func BenchmarkReads(b *testing.B) {
 		{"four hours, every key by a prefix", item.Selection{Counter: 1, Since: at(3), Prefix: "/assets"}},
 		{"past hours, every key by a prefix", item.Selection{Counter: 1, Since: at(3), Until: at(6), Prefix: "/assets/s"}},
 		{"past hours, a fifth of the keys", item.Selection{Counter: 1, Since: at(4), Until: at(6), Prefix: "/assets/site-4"}},
+		{"contains (≤ 1 s)", item.Selection{Counter: 1, Filter: item.Filter{Contains: item.NewTexts("abc")}}},
+		{"exclude and suffix, six hours (≤ 1 s)", item.Selection{Counter: 1, Since: at(1), Filter: item.Filter{Exclude: item.NewTexts("ff0", "site-3"), Suffix: item.NewTexts("0", "a1")}}},
+		{"five groups (≤ 1 s)", item.Selection{Counter: 1, Depth: 3}},
+		{"a depth that groups nothing (≤ 1 s)", item.Selection{Counter: 1, Depth: 4}},
 	} {
 		small, large := view(s.Selection, 300, 500), view(s.Selection, 4000, 5000)
 		cpu := cpuTime()

@@ -23,10 +23,11 @@ func (t *tally) scan(p *Snapshot) error {
 	// No deep head can turn out deeper than this.
 	sc := &scan{depth: min(max(int(p.slots)/deepShare, 2*t.listed, leastDepth), limits.headSlots)}
 	slots, values, fixed := make([]uint32, 0, chunkSlots), new(column), new(column)
+	var groups []uint32
 	for first := uint32(0); first < p.slots; first += chunkSlots {
 		s.pace.read()
 		err := p.read(func() {
-			slots = t.filter.members(slots[:0], first, min(first+chunkSlots, p.slots))
+			slots, groups = t.members(slots[:0], groups[:0], first, min(first+chunkSlots, p.slots))
 			if !t.ended() {
 				p.load(slots, t.counter, values[:])
 			}
@@ -40,6 +41,7 @@ func (t *tally) scan(p *Snapshot) error {
 		if err != nil {
 			return err
 		}
+		slots = sc.addGrouped(slots, groups, values[:])
 		sc.add(slots, values[:len(slots)])
 	}
 
@@ -57,6 +59,20 @@ func (t *tally) scan(p *Snapshot) error {
 	return err
 }
 
+// members appends the slots from first to end that are selected and, if there is a depth, their groups. The caller holds Store.mu.
+func (t *tally) members(slots, groups []uint32, first, end uint32) (_, _ []uint32) {
+	if t.sieve == nil {
+		return t.filter.members(slots, first, end), groups
+	}
+	slots = t.sieve.appendKept(slots, first, end)
+	if t.keys.depth > 0 {
+		for _, slot := range slots {
+			groups = append(groups, t.sieve.groupOf(slot))
+		}
+	}
+	return slots, groups
+}
+
 // A scan adds up values, and keeps those above a floor. It raises the floor whenever they are too many.
 type scan struct {
 	summary summary
@@ -68,6 +84,23 @@ type scan struct {
 type slotValue struct {
 	slot  uint32
 	value uint64
+}
+
+// addGrouped adds the slots that are in groups to those, and leaves the others at the start of slots and values.
+func (sc *scan) addGrouped(slots, groups []uint32, values []uint64) []uint32 {
+	if len(groups) == 0 {
+		return slots
+	}
+	left := 0
+	for i, group := range groups {
+		if group > 0 {
+			sc.summary.groups.add(group, values[i])
+		} else {
+			slots[left], values[left] = slots[i], values[i]
+			left++
+		}
+	}
+	return slots[:left]
 }
 
 // add takes in the values of one chunk, whose sum fits 64 bits.

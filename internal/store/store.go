@@ -17,7 +17,8 @@
 //
 // Baselines stay on disk too, mostly as the increase since an earlier one (copies.go), so a window
 // takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
-// brought up to date from a log of recent changes. Long work lets short reads pass (pace.go).
+// brought up to date from a log of recent changes. Which slots it has is known from prefixes
+// (filter.go), or from one pass over the keys (sieve.go). Long work lets short reads pass (pace.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
 // on what it stands for (timeline.go, clock.go).
@@ -90,7 +91,8 @@ type limits struct {
 	gatherSlots    int // for which a long read of a window goes to the baselines at once
 	knownSlots     int // whose values in the baselines a span remembers
 	tallies        int
-	cacheBytes     int           // of all tallies and spans
+	cacheBytes     int           // of all tallies, spans and sieves
+	groups         int           // that one sieve loads
 	classes        int           // prefixes at once; at most 255
 	retry          time.Duration // after a failed checkpoint
 }
@@ -99,7 +101,7 @@ var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 3 << 17, checkpointUndo: 1 << 18, changes: 1 << 17,
-	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 16 << 20, classes: 255,
+	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 24 << 20, groups: 1 << 20, classes: 255,
 	retry: time.Second,
 }
 
@@ -152,7 +154,7 @@ type Store struct {
 	pace      pacer
 	upkeepDue chan struct{}
 
-	// Locks are taken in this order: a tally's; scanTurn or that of the prefixes; filesMu; mu.
+	// Locks are taken in this order: a tally's; scanTurn or that of the prefixes or of a sieve; filesMu; mu.
 
 	// scanTurn is held to scan. Scans at once would all end late, and each would need its own memory.
 	scanTurn sync.Mutex
@@ -229,7 +231,7 @@ func newStore(opts Options) *Store {
 		pace:      pacer{began: time.Now()},
 		upkeepDue: make(chan struct{}, 1),
 	}
-	s.tallies.all, s.tallies.spans = map[tallyKey]*tally{}, map[spanKey]*span{}
+	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[keysKey]*sieve{}}
 	s.queue.wake = make(chan struct{}, 1)
 	s.committer.heard = map[string]bool{}
 	s.metrics = newMetrics(s)

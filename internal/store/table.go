@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -58,6 +59,9 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if sel.Counter < 0 || sel.Counter >= item.MaxCounters {
 		return nil, fmt.Errorf("no fleet has a counter number %d", sel.Counter)
 	}
+	if err := sel.Check(); err != nil {
+		return nil, err
+	}
 	since, until, err := p.window(sel)
 	if err != nil {
 		return nil, err
@@ -67,7 +71,7 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if since == until || sel.Counter >= len(s.opts.Counters) {
 		return t, nil
 	}
-	key := tallyKey{spanKey{sel.Counter, since, until}, sel.Prefix}
+	key := tallyKey{spanKey{sel.Counter, since, until}, keysKey{sel.Prefix, sel.Filter, sel.Depth}}
 	if until == p.Seq() {
 		key.untilSeq = 0
 	}
@@ -117,12 +121,14 @@ func (t *Table) ok(err error) bool {
 	return false
 }
 
-// ready loads the table's filter, and reports whether there is anything to read.
+// ready finds the table's slots, and reports whether there is anything to read.
 func (t *Table) ready() bool {
 	if t.tally == nil {
 		return false
 	}
-	t.loadOnce.Do(func() { t.ok(t.tally.filter.load(t.snapshot)) })
+	t.loadOnce.Do(func() {
+		t.ok(cmp.Or(t.tally.filter.load(t.snapshot), t.tally.sieve.load(t.snapshot, t.tally.keys.prefix)))
+	})
 	return t.err.Load() == nil
 }
 
@@ -140,12 +146,17 @@ func (t *Table) summarize() *summary {
 // Total returns the sum of the values.
 func (t *Table) Total() float64 {
 	s := t.summarize()
-	return float64(s.sumHi)*(1<<64) + float64(s.sumLo)
+	all := summary{sumHi: s.sumHi, sumLo: s.sumLo}
+	for _, sum := range s.groups {
+		all.addToSum(sum)
+	}
+	return float64(all.sumHi)*(1<<64) + float64(all.sumLo)
 }
 
 // Histogram counts the items by level.
 func (t *Table) Histogram() *item.Histogram {
 	levels := t.summarize().levels
+	t.eachGroup(func(group valued) { levels[item.LevelOf(group.value)]++ })
 	return &levels
 }
 
@@ -154,10 +165,13 @@ func (t *Table) Value(id item.ID) uint64 {
 	if !t.ready() {
 		return 0
 	}
+	if number := t.group(id); number > 0 {
+		return t.summarize().groups.of(number)
+	}
 	var g gathered
 	t.ok(t.snapshot.read(func() {
 		slot, found := t.snapshot.store.rows.find(id)
-		if found && t.tally.filter.has(slot) {
+		if found && t.tally.isItem(slot) {
 			t.gather(&g, []uint32{slot})
 		}
 	}))
@@ -173,7 +187,14 @@ func (t *Table) Key(id item.ID) (string, bool) {
 		return "", false
 	}
 	t.Pace(keyCost)
-	key, err := t.snapshot.key(id)
+	if number := t.group(id); number > 0 {
+		key, err := t.groupKey(number)
+		return key, t.ok(err)
+	}
+	key, err := t.snapshot.key(func(r *rows) uint32 {
+		slot, _ := r.find(id)
+		return slot
+	})
 	return key, t.ok(err)
 }
 
@@ -182,9 +203,15 @@ type valued struct {
 	value uint64
 }
 
+func byID(a, b valued) int { return a.id.Compare(b.id) }
+
 // Above yields the items whose value is above threshold, in id order. It holds
 // no lock while the consumer runs.
 func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
+	return t.withGroups(t.keysAbove(threshold), func(group valued) bool { return group.value > threshold })
+}
+
+func (t *Table) keysAbove(threshold uint64) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
 		levels := &t.summarize().levels
 		if !t.ready() {
@@ -203,7 +230,7 @@ func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 	}
 }
 
-// eachValue calls f for some slots that pass the filter, until it returns false.
+// eachValue calls f for some slots that are items, until it returns false.
 func (t *Table) eachValue(slots []uint32, f func(slot uint32, id item.ID, value uint64) bool) {
 	var g gathered
 	for part := range slices.Chunk(slots, t.gatherSlots()) {
@@ -232,7 +259,7 @@ type gathered struct {
 
 func (g *gathered) empty() { g.slots, g.ids, g.values = g.slots[:0], g.ids[:0], g.values[:0] }
 
-// gather adds the rows of some slots that pass the filter. The caller holds Store.mu.
+// gather adds the rows of some slots that are items. The caller holds Store.mu.
 func (t *Table) gather(g *gathered, slots []uint32) {
 	n, r := len(g.slots), t.snapshot.store.rows
 	g.slots, g.values, g.ids = append(g.slots, slots...), slices.Grow(g.values, len(slots))[:n+len(slots)], slices.Grow(g.ids, len(slots))
@@ -257,6 +284,13 @@ func (t *Table) inWindow(g *gathered) bool {
 
 // Under yields the items that have one of some rising fingerprints of so many bits, in id order.
 func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
+	return t.withGroups(t.keysUnder(fps, bits), func(group valued) bool {
+		_, found := slices.BinarySearch(fps, group.id.Fingerprint(bits))
+		return found
+	})
+}
+
+func (t *Table) keysUnder(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
 		if !t.ready() {
 			return
@@ -314,7 +348,7 @@ func (w *walker) visit(starts []uint64, width uint64) bool {
 	w.Pace(max(len(starts), len(w.slots)))
 	err := p.read(func() {
 		w.slots = p.store.rows.within(w.slots[:0], starts, width)
-		w.slots = slices.DeleteFunc(w.slots, func(slot uint32) bool { return slot >= p.slots || !w.tally.filter.has(slot) })
+		w.slots = slices.DeleteFunc(w.slots, func(slot uint32) bool { return slot >= p.slots || !w.tally.isItem(slot) })
 		w.gather(&w.g, w.slots)
 	})
 	if len(w.slots) > 0 {
@@ -336,7 +370,7 @@ func (w *walker) emit() bool {
 			}
 		}
 		w.Pace(len(w.items))
-		slices.SortFunc(w.items, func(a, b valued) int { return a.id.Compare(b.id) })
+		slices.SortFunc(w.items, byID)
 		if slices.ContainsFunc(w.items, func(it valued) bool { return !w.yield(it.id, it.value) }) {
 			return false
 		}

@@ -20,13 +20,15 @@ import (
 // A tallyKey is a selection with its times turned into baselines.
 type tallyKey struct {
 	spanKey
-	prefix string
+	keys keysKey
 }
 
 type tally struct {
 	tallyKey
-	span   *span
-	filter *filter // nil: every key
+	span *span
+	// It has a filter if it has only a prefix, a sieve if it has more, and neither if it has every key.
+	filter *filter
+	sieve  *sieve
 	// Guarded by Store.mu.
 	holders int // open tables
 	usedAt  time.Time
@@ -44,7 +46,9 @@ type tally struct {
 	listed int
 }
 
+// A summary describes the slots that are items by themselves, and has the sums of any groups.
 type summary struct {
+	groups groupSums
 	levels item.Histogram // entry 0 is meaningless
 	// The sum of the values, which can pass 64 bits.
 	sumHi, sumLo uint64
@@ -66,15 +70,19 @@ func (s *summary) addToSum(v uint64) {
 	s.sumHi += carry
 }
 
-// unlock notes what the heads now take, and lets go of t.mu.
+// unlock notes what the tally now takes, and lets go of t.mu.
 func (t *tally) unlock() {
-	size := 0
+	size := 8 * cap(t.summary.groups)
 	for _, h := range t.heads {
 		size += 4 * (cap(h.slots) + cap(h.risen))
 	}
 	t.headBytes.Store(int64(size))
 	t.mu.Unlock()
 }
+
+// keeps reports whether a slot is selected, and isItem whether it is also in no group. The caller holds Store.mu.
+func (t *tally) keeps(slot uint32) bool  { return t.filter.has(slot) && t.sieve.has(slot) }
+func (t *tally) isItem(slot uint32) bool { return t.keeps(slot) && t.sieve.groupOf(slot) == 0 }
 
 func (t *tally) scanned() bool { return len(t.heads) > 0 }
 
@@ -95,15 +103,24 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 	}
 	position := t.positionOf(p)
 	later, err := t.span.changes(p, position, t.position)
-	switch {
-	case err != nil:
-	case later.first > position:
-		err = t.scan(p)
-		sum = t.summary
-	default:
-		sum = t.summary
-		err = later.each(p, t.filter, position, func(_ uint32, from, to uint64) { sum.move(to, from) })
+	if err == nil && later.first > position {
+		later, err = spanChanges{first: position}, t.scan(p)
 	}
+	if err != nil {
+		return summary{}, err
+	}
+	if t.summary.groups.overflow() {
+		return summary{}, ErrGroupOverflow
+	}
+	sum = t.summary
+	sum.groups = slices.Clone(sum.groups)
+	err = later.each(p, t, position, func(slot uint32, from, to uint64) {
+		if group := t.sieve.groupOf(slot); group > 0 {
+			sum.groups[group-1] -= to - from
+		} else {
+			sum.move(to, from)
+		}
+	})
 	if err != nil {
 		return summary{}, err
 	}
@@ -152,7 +169,7 @@ func (t *tally) catchUp(p *Snapshot) error {
 			t.heads = nil
 			continue
 		}
-		if err := changes.each(p, t.filter, t.position, t.rise); err != nil {
+		if err := changes.each(p, t, t.position, t.rise); err != nil {
 			t.heads = nil
 			return err
 		}
@@ -164,8 +181,12 @@ func (t *tally) catchUp(p *Snapshot) error {
 	return nil
 }
 
-// rise notes that a slot's value has risen.
+// rise notes that a slot's value has risen. The caller holds Store.mu.
 func (t *tally) rise(slot uint32, from, to uint64) {
+	if group := t.sieve.groupOf(slot); group > 0 {
+		t.summary.groups.add(group, to-from)
+		return
+	}
 	t.summary.move(from, to)
 	for _, h := range t.heads {
 		if from <= h.floor && h.floor < to {
@@ -201,15 +222,15 @@ func (sp *span) changes(p *Snapshot, from, to uint64) (c spanChanges, err error)
 	return c, err
 }
 
-// each calls do with the values in the window before and after each change that passes a filter, from a position on.
-func (c spanChanges) each(p *Snapshot, f *filter, position uint64, do func(slot uint32, from, to uint64)) (err error) {
+// each calls do with the values in the window before and after each change that a tally keeps, from a position on.
+func (c spanChanges) each(p *Snapshot, t *tally, position uint64, do func(slot uint32, from, to uint64)) (err error) {
 	n, skipped := 0, int(position-c.first)
 	for pages := range slices.Chunk(c.pages, chunkSlots/pageChanges) {
 		p.store.pace.step()
 		err = p.read(func() {
 			for _, page := range pages {
 				for i := max(skipped-n, 0); i < len(page); i++ {
-					if !f.has(page[i].slot) {
+					if !t.keeps(page[i].slot) {
 						continue
 					}
 					var fixed uint64
@@ -240,6 +261,7 @@ const (
 type tallies struct {
 	all      map[tallyKey]*tally
 	spans    map[spanKey]*span
+	sieves   map[keysKey]*sieve
 	prefixes prefixes
 }
 
@@ -264,8 +286,16 @@ func (ts *tallies) add(key tallyKey) *tally {
 		ts.spans[key.spanKey] = &span{spanKey: key.spanKey}
 	}
 	t := &tally{tallyKey: key, span: ts.spans[key.spanKey]}
-	if key.prefix != "" {
-		t.filter = ts.prefixes.use(key.prefix)
+	switch keys := key.keys; {
+	case keys != keysKey{prefix: keys.prefix}:
+		if ts.sieves[keys] == nil {
+			sel := item.Selection{Prefix: keys.prefix, Filter: keys.filter, Depth: keys.depth}
+			ts.sieves[keys] = &sieve{matcher: sel.Matcher(), numbers: map[item.ID]uint32{}}
+		}
+		t.sieve = ts.sieves[keys]
+		t.sieve.users++
+	case keys.prefix != "":
+		t.filter = ts.prefixes.use(keys.prefix)
 	}
 	ts.all[key], t.span.tallies = t, append(t.span.tallies, t)
 	return t
@@ -278,6 +308,9 @@ func (ts *tallies) drop(t *tally) int {
 		t.filter.release()
 	}
 	size := int(t.headBytes.Load())
+	if t.sieve != nil {
+		size += ts.releaseSieve(t.keys)
+	}
 	t.span.tallies = without(t.span.tallies, t)
 	if len(t.span.tallies) == 0 {
 		delete(ts.spans, t.spanKey)
@@ -286,8 +319,22 @@ func (ts *tallies) drop(t *tally) int {
 	return size
 }
 
+// releaseSieve returns the bytes that it frees.
+func (ts *tallies) releaseSieve(keys keysKey) int {
+	sv := ts.sieves[keys]
+	sv.users--
+	if sv.users > 0 {
+		return 0
+	}
+	delete(ts.sieves, keys)
+	return sv.bytes()
+}
+
 // bytes returns the memory that dropping tallies can free.
 func (ts *tallies) bytes() (size int) {
+	for _, sv := range ts.sieves {
+		size += sv.bytes()
+	}
 	for _, sp := range ts.spans {
 		size += sp.bytes()
 		for _, t := range sp.tallies {

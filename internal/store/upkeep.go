@@ -31,6 +31,7 @@ func (s *Store) upkeepLoop() {
 		case <-s.upkeepDue:
 			s.catchUp()
 		case <-ticker.C:
+			s.evict()
 			s.warm()
 		}
 	}
@@ -55,13 +56,19 @@ func (s *Store) askForUpkeep(updates int) {
 	}
 }
 
+func (s *Store) evict() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, _ := s.now()
+	s.tallies.evict(&s.opts.limits, now)
+}
+
 // catchUp brings up to date the tallies that would soon fall out of the logs of changes. Those that
 // are read often do not need it. Then it drops the changes that no tally and no snapshot needs.
 func (s *Store) catchUp() {
+	s.evict()
 	s.mu.Lock()
-	now, _ := s.now()
-	s.tallies.evict(&s.opts.limits, now)
-	p, tallies, longestLag := s.pinLocked(now, false), slices.Collect(maps.Values(s.tallies.all)), 2*uint64(s.catchUpEvery())
+	p, tallies, longestLag := s.pinLocked(s.opts.Now(), false), slices.Collect(maps.Values(s.tallies.all)), 2*uint64(s.catchUpEvery())
 	s.mu.Unlock()
 	defer p.Close()
 	needed := p.changed

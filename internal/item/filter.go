@@ -1,0 +1,107 @@
+package item
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// These limits are part of the public interface. A filter travels to every branch with each question.
+const (
+	MaxDepth       = 16
+	MaxFilterTexts = 16
+	MaxFilterBytes = 1024
+)
+
+// Texts is a set of texts as one string, so that it can be compared. They are sorted, with a zero byte between each two.
+type Texts string
+
+// NewTexts returns the set of some texts. They must pass CheckKey.
+func NewTexts(texts ...string) Texts {
+	return Texts(strings.Join(slices.Compact(slices.Sorted(slices.Values(texts))), "\x00"))
+}
+
+// List returns the texts in order.
+func (t Texts) List() []string {
+	if t == "" {
+		return nil
+	}
+	return strings.Split(string(t), "\x00")
+}
+
+// A Filter keeps the keys that have every one of Contains, none of Exclude, and one of Suffix if that has any.
+// It looks at the whole key, prefix included. The zero Filter keeps all keys.
+type Filter struct {
+	Contains, Exclude, Suffix Texts
+}
+
+// NewFilter returns a filter, or says what is wrong with its texts.
+func NewFilter(contains, exclude, suffix []string) (Filter, error) {
+	texts, size := slices.Concat(contains, exclude, suffix), 0
+	for _, text := range texts {
+		size += len(text)
+	}
+	if len(texts) > MaxFilterTexts || size > MaxFilterBytes {
+		return Filter{}, fmt.Errorf("contains, exclude and suffix may have %d texts of %d bytes in all, not %d of %d", MaxFilterTexts, MaxFilterBytes, len(texts), size)
+	}
+	for _, text := range texts {
+		if CheckKey([]byte(text)) != nil {
+			return Filter{}, fmt.Errorf("each contains, exclude and suffix must be UTF-8 text that is not empty and has no control characters, not %.40q", text)
+		}
+	}
+	return Filter{NewTexts(contains...), NewTexts(exclude...), NewTexts(suffix...)}, nil
+}
+
+// Check says why a selection that came from outside cannot be served, or returns nil.
+func (s Selection) Check() error {
+	if s.Depth < 0 || s.Depth > MaxDepth {
+		return fmt.Errorf("depth must be 1 to %d, not %d", MaxDepth, s.Depth)
+	}
+	_, err := NewFilter(s.Filter.Contains.List(), s.Filter.Exclude.List(), s.Filter.Suffix.List())
+	return err
+}
+
+// A Matcher finds the items to which keys belong in a selection.
+type Matcher struct {
+	prefix                    []byte
+	contains, exclude, suffix [][]byte
+	depth                     int
+}
+
+// Matcher returns the matcher of the selection's Prefix, Filter and Depth.
+func (s Selection) Matcher() *Matcher {
+	split := func(t Texts) (list [][]byte) {
+		for _, text := range t.List() {
+			list = append(list, []byte(text))
+		}
+		return list
+	}
+	return &Matcher{[]byte(s.Prefix), split(s.Filter.Contains), split(s.Filter.Exclude), split(s.Filter.Suffix), s.Depth}
+}
+
+// Keeps reports whether a key has the prefix and passes the filter.
+func (m *Matcher) Keeps(key []byte) bool {
+	has := func(text []byte) bool { return bytes.Contains(key, text) }
+	lacks := func(text []byte) bool { return !has(text) }
+	ends := func(text []byte) bool { return bytes.HasSuffix(key, text) }
+	return bytes.HasPrefix(key, m.prefix) && (len(m.suffix) == 0 || slices.ContainsFunc(m.suffix, ends)) &&
+		!slices.ContainsFunc(m.contains, lacks) && !slices.ContainsFunc(m.exclude, has)
+}
+
+// Group returns a kept key's text up to and including the depth's slash after the prefix. It returns nil if the
+// selection has no depth or the key has fewer slashes. The key is then an item by itself, and no group has its text.
+func (m *Matcher) Group(key []byte) []byte {
+	if m.depth == 0 {
+		return nil
+	}
+	end := len(m.prefix)
+	for range m.depth {
+		slash := bytes.IndexByte(key[end:], '/')
+		if slash < 0 {
+			return nil
+		}
+		end += slash + 1
+	}
+	return key[:end]
+}

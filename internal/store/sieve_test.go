@@ -1,0 +1,125 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// someText is made of so few letters that keys have any number of slashes, end in one, and are each other's groups.
+func someText(rng *rand.Rand, most int) string {
+	var text strings.Builder
+	for range 1 + rng.IntN(most) {
+		text.WriteString(pick(rng, "/", "/", "a", "b", "é"))
+	}
+	return text.String()
+}
+
+// A few selections are asked about again and again, at new snapshots and old ones,
+// while keys move from memory to files, are forgotten, and pass their slots on.
+func TestFiltersAndDepthsAgainstModel(t *testing.T) {
+	for seed := range uint64(6) {
+		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
+		opts := testOptions(vfs.NewMem(), c)
+		opts.Retention, opts.limits.tallies = time.Duration(seed%2)*2*time.Hour, 40
+		s := mustOpen(t, opts)
+		texts := func() (texts []string) {
+			for range rng.IntN(5) / 2 * rng.IntN(2) {
+				texts = append(texts, someText(rng, 3))
+			}
+			return texts
+		}
+		var selections [4]item.Selection
+		old := s.Pin()
+		for step := range 80 {
+			var lines []line
+			for range 25 {
+				lines = append(lines, one(someText(rng, 9), 1+rng.Uint64N(100)))
+			}
+			c.Add(rng.Int64N(hour / 4))
+			mustSend(t, s, "", 0, lines...)
+			m.add(c.Load(), lines)
+			if step%8 == 0 {
+				selections[step/8%4] = item.Selection{Prefix: pick(rng, "", "", "/", "a", "/b/"), Filter: must(item.NewFilter(texts(), texts(), texts())), Depth: rng.IntN(4)}
+			}
+			p := s.Pin()
+			for _, sel := range selections {
+				if rng.IntN(2) == 0 {
+					sel.Since = c.Load() / hour * hour
+				}
+				wantError(t, m.check(rng, p, sel), nil)
+				wantError(t, m.check(rng, old, sel), nil)
+			}
+			old.Close()
+			old = p
+		}
+	}
+}
+
+func TestGroupsMayOutnumberTwoBytes(t *testing.T) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits = defaultLimits
+	s := &scanned{T: t, Store: mustOpen(t, opts)}
+	for _, groups := range []int{250, 260, 1<<16 + 10} {
+		var lines []line
+		for i := range groups {
+			lines = append(lines, one(fmt.Sprint(i, "/", groups), uint64(1+i)))
+		}
+		mustSend(t, s.Store, "", 0, lines...)
+		s.add(midnight, lines)
+		wantError(t, s.checkFamiliar(s.Pin(), item.Selection{Depth: 1}, 300), nil)
+	}
+	if s.scans() != 1 {
+		t.Errorf("%d scans", s.scans())
+	}
+}
+
+func TestAGroupKeepsItsKeyWhenSomeOfItsMembersAreForgotten(t *testing.T) {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Retention = time.Hour
+	s := mustOpen(t, opts)
+	mustSend(t, s, "", 0, one("/a/stays", 1), one("/a/then", 1))
+	for h := range 6 {
+		p := s.Pin()
+		key, _ := must(p.Select(item.Selection{Depth: 2})).Key(testSecret.ID([]byte("/a/")))
+		if key != "/a/" {
+			t.Fatalf("in hour %d its key is %q", h, key)
+		}
+		p.Close()
+		c.Add(hour)
+		mustSend(t, s, "", 0, one("/a/stays", 1), one(fmt.Sprint("/b/", h), 1))
+		settle(s)
+	}
+}
+
+func TestGroupsThatCannotBeServedAreRefused(t *testing.T) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits.groups = 300
+	s := mustOpen(t, opts)
+	lines := []line{one("/huge/a", item.MaxValue), one("/huge/b", 1)}
+	for i := range 400 {
+		lines = append(lines, one(fmt.Sprint("/many/", i, "/"), 1))
+	}
+	mustSend(t, s, "", 0, lines...)
+	settle(s)
+	for sel, want := range map[item.Selection]error{
+		{Prefix: "/huge", Depth: 1}: ErrGroupOverflow, {Prefix: "/huge", Depth: 2}: nil,
+		{Prefix: "/many", Depth: 2}: ErrTooManyGroups, {Prefix: "/many", Depth: 1}: nil,
+	} {
+		table := must(s.Pin().Select(sel))
+		table.Histogram()
+		wantError(t, table.Err(), want)
+	}
+	for _, sel := range []item.Selection{{Depth: item.MaxDepth + 1}, {Depth: -1}, {Filter: item.Filter{Suffix: "a\x00"}}} {
+		if _, err := s.Pin().Select(sel); err == nil {
+			t.Errorf("%+v is served", sel)
+		}
+	}
+}
