@@ -14,6 +14,10 @@ import (
 // mergeWidth is how many key files become one when there are too many.
 const mergeWidth = 8
 
+// mostUnsaved is how many baselines may be waiting for their files. A checkpoint frees no room
+// until it has written them all, so this bounds the room that a branch needs after a full disk.
+const mostUnsaved = 2
+
 // An owner says whose counters a folder holds.
 type owner struct {
 	Branch string `json:"branch"`
@@ -32,6 +36,8 @@ type state struct {
 	Slots    uint32        `json:"slots"`
 	KeyFiles []keyFileInfo `json:"key_files"`
 	Ledger   *ledger       `json:"ledger"`
+	// Allowance is Store.allowance.
+	Allowance int64 `json:"allowance,omitempty"`
 }
 
 // files lists what the state needs besides itself and the log.
@@ -101,8 +107,8 @@ func (s *Store) backlog() int64 {
 func (s *Store) checkpointDue() bool { return s.backlog() > 0 || s.committer.changes > 0 }
 
 // paceCheckpoints begins a checkpoint if one is due, and keeps batches from
-// running so far ahead that memory and the log would grow without bound. They
-// are held while the checkpoint is at work, and refused while it is failing.
+// running so far ahead that memory, the log or the next checkpoint would grow
+// without bound. They are held while the checkpoint is at work, and refused while it is failing.
 func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	c := &s.committer
 	if c.checkpointed == nil && s.checkpointDue() {
@@ -113,7 +119,7 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	h := &s.history
 	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
 	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
-	if !outrun && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && c.changes < hourlyBaselines {
+	if !outrun && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && len(s.unsaved) < mostUnsaved {
 		return false, nil
 	}
 	if s.checkpointErr != nil {
@@ -214,7 +220,7 @@ func (cp *checkpoint) run() {
 }
 
 // plan chooses the key files to merge: those of which a third is forgotten, and
-// the smallest if there are too many.
+// some of like size if there are too many.
 func (cp *checkpoint) plan() {
 	var live [256]int
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
@@ -230,9 +236,13 @@ func (cp *checkpoint) plan() {
 	cp.mu.RUnlock()
 
 	files := slices.SortedStableFunc(slices.Values(cp.keyFiles), func(a, b *keyFile) int { return cmp.Compare(live[a.Home], live[b.Home]) })
-	for i, k := range files {
+	var crowd []*keyFile
+	if len(files) >= cp.opts.limits.keyFiles {
+		crowd = mostAlike(files, &live)
+	}
+	for _, k := range files {
 		worn := 3*live[k.Home] <= 2*k.Keys && len(cp.merging) < mergeWidth
-		if worn || live[k.Home] == 0 || len(files) >= cp.opts.limits.keyFiles && i < mergeWidth {
+		if worn || live[k.Home] == 0 || slices.Contains(crowd, k) {
 			cp.merging = append(cp.merging, k)
 			cp.merged.Keys += live[k.Home]
 			cp.homes[k.Home] = cp.merged.Home
@@ -247,6 +257,23 @@ func (cp *checkpoint) plan() {
 			cp.state.KeyFiles = append(cp.state.KeyFiles, info)
 		}
 	}
+}
+
+// mostAlike returns the mergeWidth neighbours, among files in order of size, that multiply their largest the most.
+// A key is then seldom merged. Taking the smallest would copy one file again and again for a trickle of new keys.
+func mostAlike(files []*keyFile, live *[256]int) (best []*keyFile) {
+	width, mostGrowth := min(mergeWidth, len(files)), 0.0
+	for end := width; end <= len(files); end++ {
+		keys := 0
+		for _, k := range files[end-width : end] {
+			keys += live[k.Home]
+		}
+		growth := float64(keys+1) / float64(live[files[end-1].Home]+1)
+		if growth > mostGrowth {
+			best, mostGrowth = files[end-width:end], growth
+		}
+	}
+	return best
 }
 
 func (cp *checkpoint) frozenInfo() keyFileInfo {
@@ -264,7 +291,9 @@ func (cp *checkpoint) write() error {
 		pin.closeLocked()
 		cp.mu.Unlock()
 	}
-	if err := cp.folder.writeBlocks(fileName(valuesKind, cp.state.Number), cp.writeValues); err != nil {
+	cp.state.Allowance = cp.allowance.Load()
+	_, _, err := cp.pin.saveCopy(fileName(valuesKind, cp.state.Number), len(cp.state.Counters), cp.state.Ledger.newestBaseline().Seq, cp.writeFreeSlots)
+	if err != nil {
 		return err
 	}
 	var added []*keyFile
@@ -272,8 +301,6 @@ func (cp *checkpoint) write() error {
 		if info.Keys == 0 {
 			return nil
 		}
-		cp.reserveForWriting(writingBytesPerKey * info.Keys)
-		defer cp.reserveForWriting(0)
 		k, err := cp.pin.writeKeyFile(info, source())
 		if err == nil {
 			added = append(added, k)
@@ -281,7 +308,7 @@ func (cp *checkpoint) write() error {
 		return err
 	}
 	order := scratch[uint16](cp.frozen.len())
-	err := add(cp.frozenInfo(), func() keySource { return cp.frozen.sorted(order, cp.opts.limits.sortKeys, cp.pace.background) })
+	err = add(cp.frozenInfo(), func() keySource { return cp.frozen.sorted(order, cp.opts.limits.sortKeys, cp.pace.background) })
 	freeScratch(&order)
 	if err == nil {
 		err = add(cp.merged, cp.mergedKeys)
@@ -299,22 +326,22 @@ func (cp *checkpoint) write() error {
 	return nil
 }
 
-// writeValues writes every counter, and then every slot's home.
-func (cp *checkpoint) writeValues(w *blockWriter) error {
-	if err := cp.pin.writeColumns(w, len(cp.state.Counters), &baselineReader{}); err != nil {
-		return err
-	}
+// writeFreeSlots writes a column for each chunk, with a 1 for each slot that has no key.
+func (cp *checkpoint) writeFreeSlots(w *blockWriter) {
 	var block []byte
+	isFree := new(column)
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
 		cp.pace.background()
+		clear(isFree[:])
 		cp.mu.RLock()
-		for _, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
-			block = append(block, cp.homes[home])
+		for i, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
+			if cp.homes[home] == 0 {
+				isFree[i] = 1
+			}
 		}
 		cp.mu.RUnlock()
-		block = w.add(block)
+		block = w.add(isFree.append(block))
 	}
-	return nil
 }
 
 // mergedKeys returns the keys of the merging files that are not forgotten.

@@ -138,8 +138,8 @@ func (s *Store) applyUpdates(d *decoder) error {
 			}
 			values[c] = generation<<valueBits | (old + increment)
 			r.largest = max(r.largest, old+increment)
-			for _, t := range s.tallies.following[c] {
-				t.follow(r, slot, old, old+increment)
+			if increment > 0 {
+				s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
 			}
 		}
 	}
@@ -156,6 +156,9 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 	s.rows.bind(slot, id, s.fresh.home)
 	s.fresh.add(slot, key)
 	s.tallies.prefixes.admit(slot, key)
+	for _, sv := range s.tallies.sieves {
+		sv.admit(slot, key, s.opts.Secret)
+	}
 }
 
 func (s *Store) applyEvent(e *event) error {
