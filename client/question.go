@@ -19,6 +19,11 @@ type Question struct {
 	Sources []string
 	// Prefix keeps only the keys that start with it.
 	Prefix string
+	// Contains, Exclude and Suffix keep only the keys that have every one of Contains, none of Exclude, and one of Suffix if that has any.
+	Contains, Exclude, Suffix []string
+	// Depth, from 1 to 16, ranks groups of those keys. A key's group is its text up to and
+	// including so many slashes after Prefix, or the whole key if it has fewer.
+	Depth int
 	// Where keeps only some branches. Each entry is LABEL=VALUE. Values of one
 	// label are alternatives, and different labels must all match.
 	Where []string
@@ -77,6 +82,8 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 	set(v, "k", strconv.Itoa(q.K), q.K != 0)
 	v["also"], v["sources"] = q.Also, q.Sources
 	set(v, "prefix", q.Prefix, q.Prefix != "")
+	v["contains"], v["exclude"], v["suffix"] = q.Contains, q.Exclude, q.Suffix
+	set(v, "depth", strconv.Itoa(q.Depth), q.Depth != 0)
 	set(v, "max_age", q.MaxAge.String(), q.MaxAge != 0)
 	set(v, "explain", "true", q.Explain)
 	set(v, "tag", q.Tag, q.Tag != "")

@@ -93,6 +93,8 @@ func TestAskingCommands(t *testing.T) {
 		{"item /a --where region=lost -o csv", exitIncomplete, "b1,,incomplete,late", "may be higher"},
 		{"item /a --by hits", exitUsage, "", "counters: requests"},
 		{"item", exitUsage, "", "1 arg"},
+		{"top --depth 2 --contains a --contains b --exclude c --suffix .js --suffix .css", 0, "containing a and b, without c, ending in .js or .css, grouped at depth 2", ""},
+		{"top --depth 0", exitUsage, "", "from 1 to 16"},
 		{"top --last 7d", 0, "Top 100", ""},
 		{"top --last 0s", exitUsage, "", "more than 0"},
 		{"top --sources region -o csv", exitUsage, "", "choose table or json"},

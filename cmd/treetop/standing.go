@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -67,7 +68,8 @@ func printStandingQuestions(out io.Writer, output outputFormat, list []client.St
 // describeQuery returns as much of a question as a table's title and columns need. The coordinator has checked the query.
 func describeQuery(query string) client.Question {
 	v, _ := url.ParseQuery(query)
-	q := client.Question{Also: v["also"], Prefix: v.Get("prefix"), Where: v["where"]}
+	q := client.Question{Also: v["also"], Prefix: v.Get("prefix"), Contains: v["contains"], Exclude: v["exclude"], Suffix: v["suffix"], Where: v["where"]}
+	q.Depth, _ = strconv.Atoi(v.Get("depth"))
 	q.Last, _ = window.ParseLast(v.Get("last"))
 	q.Since, _ = time.Parse(time.RFC3339, v.Get("since"))
 	return q

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/item"
 )
 
 const (
@@ -55,6 +56,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
   treetop top --since yesterday --until today --output csv > yesterday.csv
   treetop top --by bytes_missed --also requests,misses,bytes_saved
   treetop top -k 10 --prefix /video/ --sources region,name
+  treetop top --depth 2 --suffix .mp4 --suffix .ts --exclude /preview/
   treetop top -k 20 --last 15m --watch
   treetop top --server https://a.example:7070 --server https://b.example:7070 --explain`,
 		Args: cobra.NoArgs,
@@ -66,6 +68,10 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	flags.StringSliceVar(&q.Also, "also", nil, "more `counters` to show for each key, with the hit ratios that they give")
 	flags.StringSliceVar(&q.Sources, "sources", nil, "also show which values of these `labels` carry the most, such as region, or name for branches")
 	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `text`")
+	flags.StringArrayVar(&q.Contains, "contains", nil, "only keys that have this `text`; repeat it for more that they must have")
+	flags.StringArrayVar(&q.Exclude, "exclude", nil, "leave out keys that have this `text`; repeatable")
+	flags.StringArrayVar(&q.Suffix, "suffix", nil, "only keys that end with this `text`; repeat it for alternatives")
+	flags.IntVar(&q.Depth, "depth", 0, "rank hosts or directories: group keys up to the `N`th / after the prefix, 1 to 16")
 	t.window.register(cmd)
 	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
 	flags.DurationVar(&q.MaxAge, "max-age", 0, "accept snapshots up to this old")
@@ -83,6 +89,8 @@ func (t *topCommand) run(cmd *cobra.Command) error {
 	switch q := t.question; {
 	case q.K < 1 || q.K > largestK:
 		return usagef("-k must be from 1 to %d, not %d", largestK, q.K)
+	case cmd.Flags().Changed("depth") && (q.Depth < 1 || q.Depth > item.MaxDepth):
+		return usagef("--depth must be from 1 to %d, not %d", item.MaxDepth, q.Depth)
 	case len(q.Sources) > 0 && t.output == outputCSV:
 		return usagef("--sources does not fit in the rows of CSV: choose table or json")
 	case q.Wait < 0 || q.MaxAge < 0 || t.every <= 0:

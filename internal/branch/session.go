@@ -72,6 +72,8 @@ func (n *Node) refusal(err error) *wire.Refusal {
 		refusal.Code = wire.Refusal_BEHIND
 	case errors.Is(err, store.ErrWindowNotKept):
 		refusal.Code = wire.Refusal_WINDOW_NOT_KEPT
+	case errors.Is(err, store.ErrTooManyGroups), errors.Is(err, store.ErrGroupOverflow):
+		refusal.Code = wire.Refusal_TOO_LARGE
 	default:
 		n.log.Error("cannot answer a coordinator", "error", err)
 	}

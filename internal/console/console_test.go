@@ -39,15 +39,17 @@ func TestAskingByKeyboard(t *testing.T) {
 	b.see("#rounds", "2. Ceilings 0.83 s")
 
 	b.press("/")
-	b.press("/a b" + kb.Tab + "region=r00, region=r,1" + kb.Tab + "2020-01-04T09:17:00Z" + kb.Enter)
+	b.press("/a b")
+	b.do(chromedp.Focus(chromedp.CSS("[name=where]")))
+	b.press("region=r00, region=r,1" + kb.Tab + "2020-01-04T09:17:00Z" + kb.Enter)
 	b.see("#ranking-scope", "Keys under /a b · region=r00, region=r,1 · since ")
 	q := p.questions()[1].URL.Query()
 	if q.Get("prefix") != "/a b" || !slices.Equal(q["where"], []string{"region=r00", "region=r,1"}) || q.Get("since") != "2020-01-04T00:00:00Z" {
 		t.Errorf("asked %v", q)
 	}
 
-	// Past three fields and three buttons, the whole table is one stop.
-	b.press(strings.Repeat(kb.Tab, 7) + strings.Repeat(kb.ArrowDown, 5) + kb.Enter)
+	// Past eight fields and three buttons, the whole table is one stop.
+	b.press(strings.Repeat(kb.Tab, 12) + strings.Repeat(kb.ArrowDown, 5) + kb.Enter)
 	b.see("#item-key", hostileKeys[3])
 	b.see("#item-body", "By region r00 50 branches")
 	b.see("#item-body", "By branch b0000 r00 270.0 GB")

@@ -5,16 +5,17 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 )
 
 func TestTheOverviewShowsARecentAnswerUntilTheFreshOneArrives(t *testing.T) {
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("slow")
-	b.open(p.url)
+	b.open(p.url + "?view=overview&contains=earlier")
 	b.see("#panels", "Top objects 4 min old, updating… exact")
 	b.see("#summary", "Requests 60 million Bytes saved 60.00 TB Misses 6 million Hit ratio ≈ 90% Branches up 2,337 of 2,400 3 have warnings")
 	close(p.release)
-	b.await(`document.querySelector("#panels").innerText.match(/as of/g)?.length`, "3")
+	b.await(`document.querySelector("#panels").innerText.match(/as of/g)?.length`, "4")
 	b.see("#panels", "Requests by region r00")
 	b.see("#panels", "Standing questions hot 12 s old exact")
 	b.photograph("overview")
@@ -29,6 +30,7 @@ func TestTheOverviewShowsARecentAnswerUntilTheFreshOneArrives(t *testing.T) {
 	b.see("#item-key", "/video/training/module-0.mp4")
 	b.see("#ranking-title", "Top 100 by misses")
 	b.see("#ranking", "Requests Hit ratio")
+	b.see("#ranking-scope", "All keys · all branches · since")
 }
 
 func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {
@@ -88,4 +90,25 @@ func TestOtherCountersSourcesAndHistory(t *testing.T) {
 	b.see("#item-body .history", "Days start at midnight UTC")
 	b.do(chromedp.EmulateViewport(390, 800))
 	b.photograph("item-phone")
+}
+
+func TestAClickOnADirectoryGoesOneLevelDown(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	b.open(p.url + "?k=9&depth=2&contains=a+b")
+	b.see("#ranking tbody tr", "/d0/")
+	b.do(chromedp.Focus(chromedp.CSS("[name=suffix]")))
+	b.press(".mp4 .ts" + kb.Enter)
+	b.see("#ranking-scope", "All keys · containing a b · ending in .mp4 or .ts · grouped at depth 2")
+	b.click("#ranking tbody a")
+	b.see("#ranking-scope", "Keys under /d0/ · containing a b · ending in .mp4 or .ts · grouped at depth 1")
+	b.see("#ranking tbody tr", "/d0/d0/")
+	b.photograph("directories")
+
+	// A key with fewer slashes is listed as itself, and opens as one.
+	b.click("#ranking tbody tr:nth-child(2) a")
+	b.see("#item-key", "/d0/index.html")
+	b.press(kb.Escape)
+	b.await(`location.search.includes("key=")`, "false")
+	b.click("#up")
+	b.see("#ranking-scope", "Keys under / ·")
 }

@@ -177,6 +177,11 @@ func (p *pretend) top(r *http.Request) any {
 		if i >= 2 && i-2 < len(hostileKeys) {
 			item.Key = hostileKeys[i-2]
 		}
+		if parent := cmp.Or(q.Get("prefix"), "/"); q.Has("depth") && i == 1 {
+			item.Key = parent + "index.html"
+		} else if q.Has("depth") {
+			item.Key = fmt.Sprintf("%sd%d/", parent, i)
+		}
 		item.Also = map[string]client.Bounds{}
 		for _, counter := range q["also"] {
 			n := client.Count(float64(item.Lower) * unit[a.By] / unit[counter])

@@ -98,8 +98,8 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if got, want := b.call("verdict.js", `(a, of) => m.coverageNotes(a, of).join(" ")`, now, a, a.Branches), strings.Join(display.CoverageNotes(a.Coverage, a.Branches, now), " "); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
 		}
-		prefix := []string{"", "/img/"}[random.IntN(2)]
-		if got, want := b.call("verdict.js", "m.whyEmpty", now, map[string]string{"prefix": prefix}, a), display.WhyEmpty(client.Question{Prefix: prefix}, &a); got != want {
+		prefix, suffix := []string{"", "/img/"}[random.IntN(2)], []string{".js"}[random.IntN(2):]
+		if got, want := b.call("verdict.js", "m.whyEmpty", now, map[string]any{"prefix": prefix, "suffix": suffix}, a), display.WhyEmpty(client.Question{Prefix: prefix, Suffix: suffix}, &a); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
 		}
 		if got, want := "INCOMPLETE: "+b.call("verdict.js", "m.doubts", now, a), display.Verdict(&a, now); got != want {

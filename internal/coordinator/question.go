@@ -64,6 +64,7 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 	for _, name := range query.All("also") {
 		q.Also = q.Also.With(n.findCounter(query, "also", name))
 	}
+	q.Selection.Filter, q.Selection.Depth = readFilter(query), int(query.Uint("depth", 0, 1, item.MaxDepth))
 	q.sources = n.readSources(query)
 	q.plan, q.Alpha, q.Cold = query.Text("plan"), query.Fraction("alpha"), query.Bool("cold")
 	switch {
@@ -75,6 +76,14 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 		query.Failf("plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, q.plan)
 	}
 	return q, query.Err()
+}
+
+func readFilter(query *httpapi.Query) item.Filter {
+	filter, err := item.NewFilter(query.All("contains"), query.All("exclude"), query.All("suffix"))
+	if err != nil {
+		query.Failf("%v", err)
+	}
+	return filter
 }
 
 // top has the engine answer a question, and adds what the answer's batches have really counted.

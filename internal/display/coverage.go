@@ -70,6 +70,8 @@ func WhyEmpty(q client.Question, a *client.Answer) string {
 		window = " in this window"
 	}
 	switch {
+	case len(a.Missing) == a.Branches && a.Branches > 0 && a.Missing[0].Detail != "":
+		return fmt.Sprintf("No keys are listed, because no branch answered (%s: %s).", a.Missing[0].Branch, a.Missing[0].Detail)
 	case len(a.Missing) == a.Branches:
 		return "No keys are listed, because no branch answered."
 	case a.PartlyCounted[a.By].Never > 0:
@@ -78,6 +80,8 @@ func WhyEmpty(q client.Question, a *client.Answer) string {
 			s += " A log without a cache status counts only requests: rank by those, or add the status to the log's format."
 		}
 		return s
+	case len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0:
+		return fmt.Sprintf("No key that passes the filters has any %s%s. They look at the whole key, and tell capitals from small letters.", a.By, window)
 	case q.Prefix != "":
 		return fmt.Sprintf("No key that starts with %s has any %s%s. A key from a log with hosts starts with its host, as in shop.example/img/.", q.Prefix, a.By, window)
 	case window != "":

@@ -107,6 +107,17 @@ func (p Page) scope(q client.Question, since, until *time.Time) string {
 	if q.Prefix != "" {
 		s += fmt.Sprintf(", keys under %s", q.Prefix)
 	}
+	for _, part := range []struct {
+		start, between string
+		texts          []string
+	}{{", containing ", " and ", q.Contains}, {", without ", " or ", q.Exclude}, {", ending in ", " or ", q.Suffix}} {
+		if len(part.texts) > 0 {
+			s += part.start + strings.Join(part.texts, part.between)
+		}
+	}
+	if q.Depth > 0 {
+		s += fmt.Sprintf(", grouped at depth %d", q.Depth)
+	}
 	if len(q.Where) > 0 {
 		s += ", where " + strings.Join(q.Where, ", ")
 	}

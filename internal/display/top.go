@@ -59,7 +59,11 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	}
 	s += "\n"
 	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 && len(rows) == len(a.Items) {
-		s += fmt.Sprintf("No other key has more than %s.\n", amount(a.By, *a.UnlistedUpper, up))
+		kind := "key"
+		if q.Depth > 0 {
+			kind = "group"
+		}
+		s += fmt.Sprintf("No other %s has more than %s.\n", kind, amount(a.By, *a.UnlistedUpper, up))
 	}
 	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, Verdict(a, p.Now))
 }

@@ -258,6 +258,8 @@ func refused(refusal *wire.Refusal) *Absence {
 		absence.Reason = client.Restarted
 	case wire.Refusal_BEHIND:
 		absence.Reason = client.Behind
+	case wire.Refusal_TOO_LARGE:
+		absence.Reason = client.OverBudget
 	case wire.Refusal_WINDOW_NOT_KEPT:
 		absence.NotKept = true
 	}

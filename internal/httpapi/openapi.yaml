@@ -36,6 +36,16 @@ paths:
           schema: {type: array, items: {type: string}}
         - {name: k, in: query, description: How many keys., schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - {name: prefix, in: query, description: Only keys that start with this., schema: {type: string}}
+        - name: contains
+          in: query
+          description: Only keys that have every one of these. With `exclude` and `suffix` there may be 16 texts, of 1,024 bytes in all.
+          schema: {type: array, items: {type: string, minLength: 1}}
+        - {name: exclude, in: query, description: Only keys that have none of these., schema: {type: array, items: {type: string, minLength: 1}}}
+        - {name: suffix, in: query, description: Only keys that end with one of these., schema: {type: array, items: {type: string, minLength: 1}}}
+        - name: depth
+          in: query
+          description: Rank groups. A key's group is its text up to and including the Nth `/` after `prefix`, or the whole key if it has fewer. Filters apply to keys, before grouping.
+          schema: {type: integer, minimum: 1, maximum: 16}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"

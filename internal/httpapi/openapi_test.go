@@ -212,6 +212,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/item?key=/a&wait=30s"+window, 200)
 	a.get("coordinator", "/v1/item?key=/nothing", 200)
 	a.get("coordinator", "/v1/top?sources=region&sources=name&also=misses", 200)
+	a.get("coordinator", "/v1/top?depth=1&contains=a&exclude=b&suffix=a&suffix=c", 200)
 	a.get("coordinator", "/v1/history?key=/a&period=day&points=2", 200)
 	a.await("/v1/standing", `"age_seconds"`)
 	a.get("coordinator", "/v1/standing/hot", 200)

@@ -1,7 +1,6 @@
 package proof
 
 import (
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -48,9 +47,7 @@ func (q *Question) Admits(b int, bounds *Bounds) bool {
 	if bounds == nil || bounds.Branch != q.Branches[b] || bounds.Bits != q.Bits || q.Generations != nil && bounds.Generation < q.Generations[b] {
 		return false
 	}
-	narrowed := bounds.Selection
-	narrowed.Prefix = q.Selection.Prefix
-	return narrowed == q.Selection && strings.HasPrefix(q.Selection.Prefix, bounds.Selection.Prefix)
+	return bounds.Selection.Includes(q.Selection)
 }
 
 // A Part is one branch's part in a verdict.

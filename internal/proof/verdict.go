@@ -66,7 +66,7 @@ type Verdict struct {
 type Evidence struct {
 	// List holds what the branches have listed. It may be nil.
 	List *List
-	// Key returns an item's key, or "". A key is ignored unless it hashes to its id and has the question's prefix.
+	// Key returns an item's key, or "". A key is ignored unless it hashes to its id and fits the question's selection.
 	Key func(item.ID) string
 	// GivenUp has the places of branches that are to count as missing, whatever they have said.
 	GivenUp []int
@@ -93,7 +93,7 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 	v.complete = !slices.ContainsFunc(v.parts, func(p Part) bool { return p.Missing })
 	keyed := func(id item.ID, key string) string {
 		key = cmp.Or(key, e.Key(id))
-		if key == "" || !strings.HasPrefix(key, s.question.Selection.Prefix) || s.question.Secret.ID([]byte(key)) != id {
+		if key == "" || !s.question.Selection.MayHave(key) || s.question.Secret.ID([]byte(key)) != id {
 			return ""
 		}
 		return key

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/answer"
@@ -221,7 +220,11 @@ func (v *view) report(number int) *report.Report {
 // recall adds to a job's branches and options what the guide and the other views know.
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
-	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
+	options.View, options.Guess = j.view.tag, guide.guess
+	// These can be searched only by prefix, and know nothing of groups.
+	if j.selection.PrefixOnly() {
+		options.Newcomers, options.Catalogue = c.newcomers, c.catalogue
+	}
 	covering, lacking := s.covering(j), false
 	for i := range branches {
 		b := &branches[i]
@@ -242,10 +245,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 // covering returns the views whose reports may bound a job's values, with the longest prefixes first.
 func (s *Scheduler) covering(j *job) (views []*view) {
 	for _, v := range s.all {
-		narrowed := v.selection
-		narrowed.Prefix = j.selection.Prefix
-		wider := v.key.Where == "" && strings.HasPrefix(j.selection.Prefix, v.selection.Prefix)
-		if v.reports != nil && narrowed == j.selection && (wider || v.selection == j.selection) {
+		if v.reports != nil && v.selection.Includes(j.selection) && (v.key.Where == "" || v.selection == j.selection) {
 			views = append(views, v)
 		}
 	}
@@ -274,7 +274,7 @@ func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 	var best *view
 	most := 0
 	for _, w := range covering {
-		if !w.thin && (w.key.Where == "" || w == j.view) {
+		if !w.thin && w.selection.Filter == j.selection.Filter && (w.key.Where == "" || w == j.view) {
 			if n := w.guess.KeysUnder(j.selection.Prefix); n > most {
 				best, most = w, n
 			}

@@ -8,10 +8,11 @@ import (
 )
 
 // The protocol versions that this build speaks. Adding a field that old nodes
-// may ignore needs no new version; changing what a field means does.
+// may ignore needs no new version; changing what a field means does. A branch of
+// protocol 2 would ignore a selection's filter and depth, and answer another question.
 const (
-	OldestProtocol = 2
-	NewestProtocol = 2
+	OldestProtocol = 3
+	NewestProtocol = 3
 )
 
 // NewHello describes a node of this build with the given settings.

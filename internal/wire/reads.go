@@ -11,10 +11,16 @@ const (
 
 // NewSelection returns a selection as it travels.
 func NewSelection(s item.Selection) *Selection {
-	return &Selection{Counter: uint32(s.Counter), Prefix: []byte(s.Prefix), Since: s.Since, Until: s.Until}
+	return &Selection{
+		Counter: uint32(s.Counter), Prefix: []byte(s.Prefix), Since: s.Since, Until: s.Until,
+		Contains: []byte(s.Filter.Contains), Exclude: []byte(s.Filter.Exclude), Suffix: []byte(s.Filter.Suffix), Depth: uint32(s.Depth),
+	}
 }
 
 // Item is the inverse of NewSelection.
 func (s *Selection) Item() item.Selection {
-	return item.Selection{Counter: int(s.GetCounter()), Prefix: string(s.GetPrefix()), Since: s.GetSince(), Until: s.GetUntil()}
+	return item.Selection{
+		Counter: int(s.GetCounter()), Prefix: string(s.GetPrefix()), Since: s.GetSince(), Until: s.GetUntil(), Depth: int(s.GetDepth()),
+		Filter: item.Filter{Contains: item.Texts(s.GetContains()), Exclude: item.Texts(s.GetExclude()), Suffix: item.Texts(s.GetSuffix())},
+	}
 }

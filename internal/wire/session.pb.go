@@ -88,6 +88,8 @@ const (
 	Refusal_BEHIND Refusal_Code = 2
 	// The branch does not keep that window.
 	Refusal_WINDOW_NOT_KEPT Refusal_Code = 3
+	// The selection has more groups than the branch will hold, or one that is too large.
+	Refusal_TOO_LARGE Refusal_Code = 4
 )
 
 // Enum value maps for Refusal_Code.
@@ -97,12 +99,14 @@ var (
 		1: "PIN_LOST",
 		2: "BEHIND",
 		3: "WINDOW_NOT_KEPT",
+		4: "TOO_LARGE",
 	}
 	Refusal_Code_value = map[string]int32{
 		"FAILED":          0,
 		"PIN_LOST":        1,
 		"BEHIND":          2,
 		"WINDOW_NOT_KEPT": 3,
+		"TOO_LARGE":       4,
 	}
 )
 
@@ -1016,11 +1020,16 @@ func (x *Read) GetAsk() *Ask {
 
 // Selection is item.Selection.
 type Selection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counter       uint32                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	Prefix        []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Since         int64                  `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64                  `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Counter uint32                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	Prefix  []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Since   int64                  `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until   int64                  `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	// Each has its texts in order, with a zero byte between each two.
+	Contains      []byte `protobuf:"bytes,5,opt,name=contains,proto3" json:"contains,omitempty"`
+	Exclude       []byte `protobuf:"bytes,6,opt,name=exclude,proto3" json:"exclude,omitempty"`
+	Suffix        []byte `protobuf:"bytes,7,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	Depth         uint32 `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1088,34 @@ func (x *Selection) GetSince() int64 {
 func (x *Selection) GetUntil() int64 {
 	if x != nil {
 		return x.Until
+	}
+	return 0
+}
+
+func (x *Selection) GetContains() []byte {
+	if x != nil {
+		return x.Contains
+	}
+	return nil
+}
+
+func (x *Selection) GetExclude() []byte {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *Selection) GetSuffix() []byte {
+	if x != nil {
+		return x.Suffix
+	}
+	return nil
+}
+
+func (x *Selection) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
 	}
 	return 0
 }
@@ -1281,26 +1318,31 @@ const file_session_proto_rawDesc = "" +
 	"\x03pin\x18\x01 \x01(\x04R\x03pin\x12#\n" +
 	"\rlease_seconds\x18\x02 \x01(\rR\fleaseSeconds\x125\n" +
 	"\tselection\x18\x03 \x01(\v2\x17.treetop.wire.SelectionR\tselection\x12#\n" +
-	"\x03ask\x18\x04 \x01(\v2\x11.treetop.wire.AskR\x03ask\"i\n" +
+	"\x03ask\x18\x04 \x01(\v2\x11.treetop.wire.AskR\x03ask\"\xcd\x01\n" +
 	"\tSelection\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\rR\acounter\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x03R\x05until\"`\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\x12\x1a\n" +
+	"\bcontains\x18\x05 \x01(\fR\bcontains\x12\x18\n" +
+	"\aexclude\x18\x06 \x01(\fR\aexclude\x12\x16\n" +
+	"\x06suffix\x18\a \x01(\fR\x06suffix\x12\x14\n" +
+	"\x05depth\x18\b \x01(\rR\x05depth\"`\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12&\n" +
-	"\x0ftaken_at_millis\x18\x04 \x01(\x03R\rtakenAtMillisJ\x04\b\x03\x10\x04\"\x94\x01\n" +
+	"\x0ftaken_at_millis\x18\x04 \x01(\x03R\rtakenAtMillisJ\x04\b\x03\x10\x04\"\xa3\x01\n" +
 	"\aRefusal\x12.\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1a.treetop.wire.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"A\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"P\n" +
 	"\x04Code\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\f\n" +
 	"\bPIN_LOST\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x13\n" +
-	"\x0fWINDOW_NOT_KEPT\x10\x03*_\n" +
+	"\x0fWINDOW_NOT_KEPT\x10\x03\x12\r\n" +
+	"\tTOO_LARGE\x10\x04*_\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_DISK\x10\x01\x12\x17\n" +

@@ -20,6 +20,8 @@ const standardPanels = [
   { title: "Top objects", by: "bytes_saved", also: ["requests", "misses"] },
   { title: "Top misses", by: "misses", also: ["requests"] },
   { title: "Most requested", by: "requests", also: ["misses"] },
+  // A key starts with its host or with a slash, so the second slash ends a top directory.
+  { title: "Top directories", by: "bytes_saved", also: ["requests", "misses"], depth: "2" },
 ];
 
 // choosePanels leaves out what a fleet does not count. One with counters of its own gets the first two.
@@ -96,9 +98,12 @@ function status({ answer, asOf, updating, error }) {
   return [el("span.note", when), answer.status === "exact" ? el("span.tag.up", "exact") : el("span.tag", "incomplete")];
 }
 
+// linkTo returns the address of a panel's question in full, with nothing left of any question that was asked before.
+const linkTo = (question) => ({ ...Object.fromEntries(Object.keys(address.read()).map((name) => [name, ""])), ...question, view: "top", k: "" });
+
 function drawPanel(panel) {
   const { title, question, answer, error, card } = panel;
-  const changes = { ...question, view: "top", period: "", k: "" };
+  const changes = linkTo(question);
   const heading = set(el("a", title), { href: address.link(changes), onclick: (event) => address.follow(event, changes) });
   card.ariaBusy = String(!answer && !error);
   fill(card,
@@ -135,7 +140,7 @@ function health(branches) {
 }
 
 function drawSummary({ panels, label, sources, branches }) {
-  const byCounter = new Map(panels.map((panel) => [panel.question.by, panel]));
+  const byCounter = new Map(panels.filter((panel) => !panel.question.depth).map((panel) => [panel.question.by, panel]));
   const [requests, misses] = [byCounter.get("requests"), byCounter.get("misses")];
   fill(byId("summary"),
     [...byCounter].sort(([a], [b]) => (b === "requests") - (a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
@@ -155,7 +160,7 @@ function drawSummary({ panels, label, sources, branches }) {
   sources.shows = answer;
   fill(sources,
     el("header", el("h2", `${sentence(words(question.by))} by ${label === "name" ? "branch" : label}`)),
-    answer ? sourceTable({ ...question, period: "", k: "" }, answer, label) : el("p.empty", error ? "No answer." : "Waiting for the branches…"));
+    answer ? sourceTable(linkTo(question), answer, label) : el("p.empty", error ? "No answer." : "Waiting for the branches…"));
 }
 
 function drawStanding(card, questions) {

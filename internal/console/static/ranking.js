@@ -46,7 +46,10 @@ function figureColumns({ also }, answer, brief) {
   ].flat().filter(Boolean);
 }
 
-// drawRanking fills a table. Its rows link to the address with some changes, and with their keys open.
+// isGroup reports whether an item stands for all the keys that start with its text.
+const isGroup = ({ prefix = "", depth }, key) => depth > 0 && key.slice(prefix.length).split("/").length > depth;
+
+// drawRanking fills a table. Each row links to the address with some changes, and with its key open or one level down in its group.
 function drawRanking(table, more, question, answer, { brief, changes }) {
   const { items, unlisted_upper: rest } = answer;
   const columns = figureColumns(question, answer, brief);
@@ -59,7 +62,7 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
   // Unbounded bars need room in which to fade out.
   const scale = Math.max(...items.map((item) => Number(item.upper ?? 1.15 * item.lower)), Number(rest));
   const row = (item) => {
-    const target = { ...changes, key: item.key };
+    const target = isGroup(question, item.key) ? { ...changes, prefix: item.key, depth: "1", key: "" } : { ...changes, key: item.key };
     return set(el("tr",
       el("td.number.soft.rank", String(item.rank)),
       el("td.name", keyLink(item.key, address.link(target), item === items[0])),
@@ -70,11 +73,11 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
   const body = paged(el("tbody"), more, items, row, rowsPerPage);
   if (items.length === 0) return fill(table, fill(body, el("tr", el("td.empty", whyEmpty(question, answer)))));
 
-  const head = el("thead", el("tr", el("th.number", "#"), el("th", "Key"), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
+  const head = el("thead", el("tr", el("th.number", "#"), el("th", question.depth ? "Directory or key" : "Key"), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
   const restBar = bar(0, rest, scale);
   restBar.classList.add("rest");
   const foot = !brief && rest !== "0" && el("tfoot", el("tr.soft",
-    el("td.rank"), el("td.name", "Any other key"), el("td.plot", restBar), columns.map((column) => cell(column, column.rest?.(rest)))));
+    el("td.rank"), el("td.name", question.depth ? "Any other" : "Any other key"), el("td.plot", restBar), columns.map((column) => cell(column, column.rest?.(rest)))));
   return fill(table, head, body, foot);
 }
 
@@ -89,9 +92,14 @@ export function showRanking(question, answer) {
   fill(byId("ranking-title"), `Top ${grouped(answer.k)} by ${words(answer.by)}`);
   fill(byId("ranking-scope"), [
     question.prefix ? `Keys under ${question.prefix}` : "All keys",
+    question.contains.length > 0 && `containing ${question.contains.join(" and ")}`,
+    question.exclude.length > 0 && `without ${question.exclude.join(" or ")}`,
+    question.suffix.length > 0 && `ending in ${question.suffix.join(" or ")}`,
+    question.depth && `grouped at depth ${question.depth}`,
     question.where.join(", ") || "all branches",
     windowUsed(answer, question),
-  ].join(" · "));
+  ].filter(Boolean).join(" · "));
+  set(byId("up"), { hidden: !question.depth || !question.prefix, onclick: () => address.go({ prefix: question.prefix.replace(/[^/]*\/?$/, "") }) });
   drawRanking(byId("ranking"), byId("ranking-more"), question, answer, {});
 }
 

@@ -11,7 +11,8 @@ import { coverageNotes, doubts } from "./verdict.js";
 import { resolve } from "./window.js";
 
 const form = byId("question");
-const fields = ["k", "by", "prefix", "last", "since", "until", "wait"];
+const fields = ["k", "by", "prefix", "depth", "last", "since", "until", "wait"];
+const filters = ["contains", "exclude", "suffix"];
 
 // The question last put, kept so that opening a row or the fleet does not ask it again.
 let current;
@@ -44,6 +45,7 @@ function fillForm(fleet, question) {
   fill(form.elements.also, [...choices].map(([value, text]) => option(value, text)));
   form.elements.also.value = question.also.join();
   for (const name of fields) form.elements[name].value = question[name];
+  for (const name of filters) form.elements[name].value = question[name].join(" ");
   form.elements.where.value = question.where.join(", ");
 }
 
@@ -58,8 +60,12 @@ function submit(changes) {
 form.onsubmit = (event) => {
   event.preventDefault();
   const text = (name) => (name === "prefix" ? form.elements[name].value : form.elements[name].value.trim());
+  // Spaces part a filter's texts. One that came in a link may hold a space, and stays whole until it is edited.
+  const given = address.read();
+  const texts = (name) => (form.elements[name].value === given[name].join(" ") ? given[name] : text(name).split(" "));
+  const values = [...fields.map((name) => [name, text(name)]), ...filters.map((name) => [name, texts(name)])];
   // A comma ends a value only if another label follows, so a value may hold one.
-  submit({ ...Object.fromEntries(fields.map((name) => [name, text(name)])), also: text("also").split(","), where: text("where").split(/\s*,\s*(?=[^,]*=|$)/) });
+  submit({ ...Object.fromEntries(values), also: text("also").split(","), where: text("where").split(/\s*,\s*(?=[^,]*=|$)/) });
 };
 
 // ask sets asking.scope, which an item's question shares, before it first waits.

@@ -53,10 +53,13 @@ const cacheCounters = ["bytes_saved", "misses", "bytes_missed"];
 
 // whyEmpty says why an answer lists no keys, and what to try.
 export function whyEmpty(question, { by, since, until, missing, branches, partly_counted = {} }) {
-  if (missing.length === branches) return "No keys are listed, because no branch answered.";
+  if (missing.length === branches) return `No keys are listed, because no branch answered${missing[0]?.detail ? ` (${missing[0].branch}: ${missing[0].detail})` : ""}.`;
   if (Object.hasOwn(partly_counted, by) && partly_counted[by].never > 0) {
     const advice = cacheCounters.includes(by) ? " A log without a cache status counts only requests: rank by those, or add the status to the log's format." : "";
     return `No key has any ${by}, which some branches do not count.${advice}`;
+  }
+  if (["contains", "exclude", "suffix"].some((name) => question[name]?.length > 0)) {
+    return `No key that passes the filters has any ${by}${since || until ? " in this window" : ""}. They look at the whole key, and tell capitals from small letters.`;
   }
   if (question.prefix) return `No key that starts with ${question.prefix} has any ${by}${since || until ? " in this window" : ""}. A key from a log with hosts starts with its host, as in shop.example/img/.`;
   if (since || until) return `No key has any ${by} in this window. Try a longer one.`;
