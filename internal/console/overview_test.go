@@ -38,6 +38,7 @@ func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {
 	p.mood.Store("uncounted")
 	b.open(p.url + "?period=all")
 	b.see("#summary", "Misses unknown Hit ratio unknown")
+	b.see("#overview-notes", "A shipper has stopped or is far behind at 1 of 2,400 branches (b0009)")
 	b.see("#overview-notes", "misses was not counted at 3 of 2,400 branches")
 	b.see("#panels > :nth-child(2)", "No key has any misses, which some branches do not count. A log without a cache status")
 	b.see("#panels tbody tr", "2.400 TB unknown")

@@ -138,6 +138,7 @@ func (p *pretend) top(r *http.Request) any {
 	case "uncounted":
 		never := client.PartialCount{Branches: 3, Never: 3, Examples: []string{"b0001", "b0002", "b0003"}}
 		a.PartlyCounted = map[string]client.PartialCount{"misses": never}
+		a.NotFed = []string{"b0009"}
 		if a.By == "misses" {
 			k, a.AllTraffic = 0, 0
 		}

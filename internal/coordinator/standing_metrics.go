@@ -21,6 +21,7 @@ var (
 	ageDesc      = standingDesc("age_seconds", "How long ago the answer's snapshots were asked for.")
 	exactDesc    = standingDesc("exact", "1 if the answer is exact, and 0 if it is incomplete.")
 	missingDesc  = standingDesc("missing_branches", "Branches that are missing from the answer.")
+	notFedDesc   = standingDesc("not_fed_branches", "Branches whose shipper has stopped or is far behind, so that their counts are old.")
 	unlistedDesc = standingDesc("unlisted_upper", "The most that a key which is not listed can have. +Inf means unbounded.")
 	trafficDesc  = standingDesc("traffic", "The sum over every selected key, to about seven digits.")
 	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
@@ -35,7 +36,7 @@ var (
 
 // mostSeries returns how many series a question can have in one scrape.
 func mostSeries(q *question) int {
-	const ofQuestion, ofKey = 6, 4
+	const ofQuestion, ofKey = 7, 4
 	counters := q.Also.With(q.Selection.Counter).Len()
 	return ofQuestion + counters + q.K*(ofKey+2*counters)
 }
@@ -69,6 +70,7 @@ func (s *standingQuestion) collect(metrics chan<- prometheus.Metric) {
 	gauge(ageDesc, time.Since(state.asked).Seconds())
 	gauge(exactDesc, oneIf(a.Status == client.Exact))
 	gauge(missingDesc, float64(len(a.Missing)))
+	gauge(notFedDesc, float64(len(a.NotFed)))
 	gauge(unlistedDesc, atMost(a.UnlistedUpper))
 	gauge(trafficDesc, a.AllTraffic)
 	for counter, partial := range a.PartlyCounted {

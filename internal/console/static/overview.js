@@ -151,7 +151,7 @@ function drawSummary({ panels, label, sources, branches }) {
   const worst = answers.filter((a) => a.status !== "exact").sort((a, b) => b.missing.length - a.missing.length)[0];
   // Several panels have the same counter, and one sentence on each is enough.
   const merged = (field) => Object.assign({}, ...answers.map((a) => a[field]));
-  const notes = coverageNotes({ partly_counted: merged("partly_counted"), counted_since: merged("counted_since") }, answers[0]?.branches);
+  const notes = coverageNotes({ partly_counted: merged("partly_counted"), counted_since: merged("counted_since"), not_fed: answers[0]?.not_fed }, answers[0]?.branches);
   fill(byId("overview-notes"), worst && banner("incomplete", "Incomplete", doubts(worst, new Date())), caveat(notes));
   fill(byId("overview-window"), answers[0] && sentence(windowUsed(answers[0], panels[0].question)));
 
