@@ -138,6 +138,7 @@ func (p *pretend) top(r *http.Request) any {
 	case "uncounted":
 		never := client.PartialCount{Branches: 3, Never: 3, Examples: []string{"b0001", "b0002", "b0003"}}
 		a.PartlyCounted = map[string]client.PartialCount{"misses": never}
+		a.NotFed = []string{"b0009"}
 		if a.By == "misses" {
 			k, a.AllTraffic = 0, 0
 		}
@@ -176,6 +177,11 @@ func (p *pretend) top(r *http.Request) any {
 		}
 		if i >= 2 && i-2 < len(hostileKeys) {
 			item.Key = hostileKeys[i-2]
+		}
+		if parent := cmp.Or(q.Get("prefix"), "/"); q.Has("depth") && i == 1 {
+			item.Key = parent + "index.html"
+		} else if q.Has("depth") {
+			item.Key = fmt.Sprintf("%sd%d/", parent, i)
 		}
 		item.Also = map[string]client.Bounds{}
 		for _, counter := range q["also"] {
