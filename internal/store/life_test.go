@@ -65,7 +65,7 @@ func TestWholeLives(t *testing.T) {
 }
 
 var faults = []string{"outage", "outage", "restart", "reboot", "reboot", "boot with a wrong clock", "clock step", "clock step",
-	"suspend", "pause", "wrong coordinator", "backup", "backup", "restore", "wipe", "retention", "full disk", "new counter"}
+	"suspend", "pause", "wrong coordinator", "backup", "backup", "restore", "wipe", "retention", "full disk", "new counter", "log format"}
 
 func (l *life) noteMost(what string, n int) { l.counts["most "+what] = max(l.counts["most "+what], n) }
 
@@ -73,7 +73,7 @@ func (l *life) noteMost(what string, n int) { l.counts["most "+what] = max(l.cou
 type sent struct {
 	key   string
 	value uint64
-	// counters is how many the branch had when the batch last arrived.
+	// counters is how many it named when it last arrived.
 	counters int
 	// first is when it first arrived, and last when it was last replayed.
 	first, last int64
@@ -93,6 +93,8 @@ type life struct {
 	// The shop is open so many hours a day, and may switch the machine off at night.
 	opens, hoursOpen int64
 	offAtNight       bool
+	// Batches leave out the misses while the cache's log has no status.
+	noStatus bool
 	// A virtual machine may be paused once a day, as for a backup. The next time is after nextPause.
 	nextPause int64
 	// One step in faultEvery has a fault.
@@ -236,12 +238,16 @@ func (l *life) newBatch() sent {
 
 func (l *life) deliver(b sent) {
 	b.last, b.counters = l.Load(), len(l.opts.Counters)
+	if l.noStatus {
+		b.counters = 2
+	}
 	var increments []uint64
-	for counter := range b.counters {
+	for counter := range l.opts.Counters {
 		increments = append(increments, b.increment(counter))
 	}
 	batch := l.s.NewBatch("p", uint64(len(l.disk)+1))
 	wantError(l.T, errors.Join(batch.Add([]byte("/hot"), increments), batch.Add([]byte(b.key), increments)), nil)
+	batch.Names(1<<b.counters - 1)
 	_, err := l.s.Apply(l.Context(), batch)
 	if errors.Is(err, ErrDisk) && l.fs.mostFiles.Load() == 0 {
 		l.counts["batches refused by a full disk"]++
@@ -282,6 +288,8 @@ func (l *life) fault() {
 		l.pauseFor(someTime + 1000)
 	case "full disk":
 		l.fillDisk()
+	case "log format":
+		l.noStatus = !l.noStatus
 	case "new counter":
 		l.opts.Counters = item.DefaultCounters()[:min(len(l.opts.Counters)+1, 4)]
 		l.restart()
@@ -502,6 +510,35 @@ func (l *life) askAll() {
 		l.checkWindow(item.Selection{Since: start}, table)
 	}
 	l.checkValues(p, item.Selection{})
+	l.checkCoverage(p.Coverage(), table)
+}
+
+// checkCoverage demands that the branch claims no more than it has counted and kept, and in calm times no less.
+func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
+	for _, b := range l.disk[:all.SinceSeq()] {
+		if b.last > coverage.KeptSince+edgeError {
+			l.Fatalf("it says that it keeps all since %d, but lacks the batch of %d\n%+v", coverage.KeptSince, b.last, l.s.ledger)
+		}
+	}
+	for counter := range item.DefaultCounters() {
+		var want item.Gap
+		for i, b := range l.disk {
+			if batch := (item.Span{uint64(i + 1), uint64(i + 1)}); counter >= b.counters {
+				want.LeftOut, want.Since = want.LeftOut.Join(batch), 0
+			} else if want.LeftOut[1] == uint64(i) && i > 0 {
+				want.Since = b.last
+			}
+		}
+		got := coverage.Gap(counter)
+		early := got.Since != 0 && (want.Since == 0 || got.Since < want.Since-edgeError)
+		vague := want.Since > l.calmSince && !l.inPause(want.Since) && abs(got.Since-want.Since) > edgeError
+		if got.LeftOut[1] != want.LeftOut[1] || want.LeftOut[1] > 0 && got.LeftOut[0] != want.LeftOut[0] || early || vague {
+			l.Fatalf("counter %d has the gap %+v, want %+v\n%+v", counter, got, want, l.s.ledger)
+		}
+		if want.Since != 0 {
+			l.counts["counters with a start"]++
+		}
+	}
 }
 
 func (l *life) checkSize() {

@@ -193,10 +193,10 @@ func (f *sifting) step() (more bool, err error) {
 			continue
 		}
 		found := sifted{slot: f.slots[f.rank%slotsPerBlock]}
-		if text := f.matcher.Group(key); text != nil {
-			if !bytes.Equal(text, lastGroup) {
-				f.groups, lastGroup = append(f.groups, s.opts.Secret.ID(text)), append(lastGroup[:0], text...)
-			}
+		if lastGroup != nil && bytes.HasPrefix(key, lastGroup) {
+			found.group = len(f.groups)
+		} else if text := f.matcher.Group(key); text != nil {
+			f.groups, lastGroup = append(f.groups, s.opts.Secret.ID(text)), append(lastGroup[:0], text...)
 			found.group = len(f.groups)
 		}
 		f.found = append(f.found, found)
