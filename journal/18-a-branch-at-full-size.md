@@ -8,7 +8,7 @@ GOMAXPROCS=2 go test ./internal/store -run '^$' -bench Reads -benchtime 1x   # t
 go test ./internal/store -run '^$' -bench Memory -benchtime 1x               # a real process, and the kernel's record of its peak
 ```
 
-*[19](19-first-reads-and-one-core.md) has the present times, and [the last section](#memory-again) the present memory.*
+*[101](101-what-a-step-writes.md) and [102](102-windows-without-memory.md) have the present figures. The budget that is described here is gone.*
 
 Each figure is from one run on 32 shared cores, at a load of 20 to 70. The load was higher for the first runs, so first-time reads are given in CPU time.
 
@@ -34,7 +34,7 @@ The rows and their index are 195 MB, and the program with its least heap 40. Tha
 
 **Every part had a limit, and nobody had added them up.** Baselines could have 72 MiB, heads and filters 24, bases 16, new keys 48 and the undo log
 over 70. Lowering each would have starved a quiet branch's caches for a load that is not happening. So the store has
-[one budget](../internal/store/spare.go) of 36 MiB. Updates take what they need, and the caches have the rest. The bases keep their own 16 MiB,
+one budget of 36 MiB. Updates take what they need, and the caches have the rest. The bases keep their own 16 MiB,
 since losing one costs a round trip, and losing a cache only some CPU.
 
 **A large batch was in memory five times:** as parsed, as a map of its new keys, as an entry of the log, as keys waiting for a file, and as the garbage

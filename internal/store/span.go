@@ -80,6 +80,12 @@ func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64) error {
 	return nil
 }
 
+func (sp *span) forgetKnown() {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	sp.known = nil
+}
+
 // remember adds to the known slots, and starts afresh when they are too many.
 func (sp *span) remember(slots []uint32, fixed []uint64, most int) {
 	sp.mu.Lock()

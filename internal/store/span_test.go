@@ -176,17 +176,16 @@ func TestAWindowIsKeptUpToDateUntilItIsIdle(t *testing.T) {
 		}
 		p := w.Pin()
 		held := must(p.Select(sel))
-		w.clock.Add(int64(spanIdle/time.Second) + 1)
-		flow()
-		if len(w.tallies.spans) != 1 {
-			t.Fatal("it is dropped under an open table")
+		held.Total()
+		w.clock.Add(int64(windowIdle/time.Second) + 1)
+		for range 5 {
+			w.send(slices.Repeat([]line{one("/1", 1)}, tinyLimits.changes/4))
+			synctest.Wait()
+		}
+		if size := w.tallies.bytes(); size > 0 {
+			t.Errorf("an idle window takes %d bytes", size)
 		}
 		wantError(t, checkTable(w.rng, held, w.sums(sel, held.SinceSeq(), held.Seq())), nil)
-		p.Close()
-		flow()
-		if len(w.tallies.spans) != 0 {
-			t.Error("it is kept")
-		}
 	})
 }
 

@@ -80,9 +80,10 @@ func (t *tally) unlock() {
 	t.mu.Unlock()
 }
 
-// keeps reports whether a slot is selected, and isItem whether it is also in no group. The caller holds Store.mu.
-func (t *tally) keeps(slot uint32) bool  { return t.filter.has(slot) && t.sieve.has(slot) }
-func (t *tally) isItem(slot uint32) bool { return t.keeps(slot) && t.sieve.groupOf(slot) == 0 }
+// isItem reports whether a slot is selected and in no group. The caller holds Store.mu.
+func (t *tally) isItem(slot uint32) bool {
+	return t.filter.has(slot) && t.sieve.has(slot) && t.sieve.groupOf(slot) == 0
+}
 
 func (t *tally) scanned() bool { return len(t.heads) > 0 }
 
@@ -225,17 +226,15 @@ func (sp *span) changes(p *Snapshot, from, to uint64) (c spanChanges, err error)
 // each calls do with the values in the window before and after each change that a tally keeps, from a position on.
 func (c spanChanges) each(p *Snapshot, t *tally, position uint64, do func(slot uint32, from, to uint64)) (err error) {
 	n, skipped := 0, int(position-c.first)
+	var places [pageChanges]uint8
 	for pages := range slices.Chunk(c.pages, chunkSlots/pageChanges) {
 		p.store.pace.step()
 		err = p.read(func() {
 			for _, page := range pages {
-				for i := max(skipped-n, 0); i < len(page); i++ {
-					if !t.keeps(page[i].slot) {
-						continue
-					}
+				for _, i := range t.kept(page, max(skipped-n, 0), &places) {
 					var fixed uint64
 					if c.fixed != nil {
-						fixed = c.fixed[n+i]
+						fixed = c.fixed[n+int(i)]
 					}
 					do(page[i].slot, page[i].from-fixed, page[i].to-fixed)
 				}
@@ -249,13 +248,22 @@ func (c spanChanges) each(p *Snapshot, t *tally, position uint64, do func(slot u
 	return nil
 }
 
-const (
-	// tallyIdle is how long a tally is kept after its last question.
-	tallyIdle = 2 * time.Hour
-	// spanIdle is that for all the tallies of a window that is still open. Keeping those up to
-	// date means reading a baseline, and a dashboard leaves some behind every five minutes.
-	spanIdle = 6 * time.Minute
-)
+// kept returns the places of a page's changes that the tally keeps, from first on. The caller holds Store.mu.
+func (t *tally) kept(page []change, first int, places *[pageChanges]uint8) []uint8 {
+	n, f := 0, t.filter
+	for i := first; i < len(page); i++ {
+		places[n] = uint8(i)
+		if f != nil {
+			n += int(f.covers[f.classes[page[i].slot]]) // without a branch, many classes are fetched at once
+		} else if t.sieve.has(page[i].slot) {
+			n++
+		}
+	}
+	return places[:n]
+}
+
+// tallyIdle is how long a tally is kept after its last question.
+const tallyIdle = 2 * time.Hour
 
 // tallies holds the store's tallies, and the parts that they share. It is guarded by Store.mu.
 type tallies struct {
@@ -350,7 +358,7 @@ func (ts *tallies) evict(limits *limits, now time.Time) {
 	for _, t := range ts.all {
 		switch {
 		case t.holders > 0:
-		case now.Sub(t.usedAt) > tallyIdle, t.sinceSeq != 0 && !t.ended() && now.Sub(t.span.usedAt) > spanIdle:
+		case now.Sub(t.usedAt) > tallyIdle:
 			ts.drop(t)
 		default:
 			unheld = append(unheld, t)

@@ -19,6 +19,9 @@ const (
 	warmEvery = 10 * time.Second
 	// slideNotice is how long before a step the windows that will then be asked for are scanned.
 	slideNotice = time.Minute
+	// An open window is kept up to date for windowIdle after its last question. By then its passes over
+	// a baseline have cost as much as a scan, and a dashboard leaves some behind every five minutes.
+	windowIdle = 3 * time.Minute
 )
 
 func (s *Store) upkeepLoop() {
@@ -68,16 +71,33 @@ func (s *Store) evict() {
 func (s *Store) catchUp() {
 	s.evict()
 	s.mu.Lock()
-	p, tallies, longestLag := s.pinLocked(s.opts.Now(), false), slices.Collect(maps.Values(s.tallies.all)), 2*uint64(s.catchUpEvery())
+	now, _ := s.now()
+	p, longestLag := s.pinLocked(now, false), 2*uint64(s.catchUpEvery())
+	var tallies, idle []*tally
+	for _, t := range s.tallies.all {
+		switch {
+		case t.ended():
+		case t.readsBaselines() && now.Sub(t.span.usedAt) > windowIdle:
+			idle = append(idle, t)
+		default:
+			tallies = append(tallies, t)
+		}
+	}
 	s.mu.Unlock()
 	defer p.Close()
+	for _, t := range idle {
+		t.mu.Lock()
+		t.heads, t.summary = nil, summary{}
+		t.unlock()
+		t.span.forgetKnown()
+	}
 	needed := p.changed
 	for _, t := range tallies {
 		t.mu.Lock()
 		if t.position+longestLag <= t.positionOf(p) {
 			_ = t.catchUp(p)
 		}
-		if t.scanned() && !t.ended() {
+		if t.scanned() {
 			needed[t.counter] = min(needed[t.counter], t.position)
 		}
 		t.unlock()
@@ -116,7 +136,7 @@ func (p *Snapshot) slide() {
 	}
 	var tallies []*tally
 	_ = p.read(func() {
-		tallies = slices.DeleteFunc(slices.Collect(maps.Values(s.tallies.all)), func(t *tally) bool { return p.takenAt.Sub(t.usedAt) > 2*slideNotice })
+		tallies = slices.DeleteFunc(slices.Collect(maps.Values(s.tallies.all)), func(t *tally) bool { return p.takenAt.Sub(t.usedAt) > windowIdle })
 	})
 	grid := window.At(next, s.hourSeconds())
 	for _, t := range tallies {
