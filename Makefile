@@ -2,6 +2,7 @@
 
 FUZZTIME ?= 30s
 ARCHES := amd64 arm64
+NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 .PHONY: build demo test lint fuzz generate dist clean
 
@@ -19,26 +20,34 @@ test: lint
 	TREETOP_TEST_ALL=1 go test -race -count=1 -timeout 30m ./...
 
 lint:
-	@files=$$(gofmt -l client cmd internal) && test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
+	@files=$$(gofmt -l client cmd deploy internal) && test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
 
 # Each fuzz target in turn. `make test` runs only their seed inputs.
+# Go would otherwise spend up to a minute shrinking each new input, which leaves a slow target no time to search.
 fuzz:
 	@grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9_]*' client cmd internal | while IFS=: read -r file line; do \
-		(set -x; go test -run '^$$' -fuzz "^$${line#func }\$$" -fuzztime $(FUZZTIME) "./$${file%/*}") || exit 1; \
+		(set -x; go test -run '^$$' -fuzz "^$${line#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1x "./$${file%/*}") || exit 1; \
 	done
 
 # Needs protoc (Debian: protobuf-compiler). What it makes is checked in.
 generate:
 	go generate ./...
 
-# Static Linux binaries and their checksums.
+# Static Linux binaries, Debian packages, the notices of the code that they contain, and checksums.
+# The commit is part of the version, and apt upgrades only to a higher one, so it is stamped whatever GOFLAGS says.
 dist:
+	go build -buildvcs=true -o bin/treetop ./cmd/treetop
+	rm -rf dist && mkdir dist
+	deploy/package/notices > dist/NOTICES
+	gzip -9nc CHANGELOG.md > dist/changelog.gz
 	for arch in $(ARCHES); do \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o dist/treetop-linux-$$arch ./cmd/treetop || exit 1; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -buildvcs=true -trimpath -ldflags '-s -w' -o dist/treetop-linux-$$arch ./cmd/treetop && \
+		ARCH=$$arch VERSION=$$(bin/treetop --version | cut -d' ' -f3) $(NFPM) package -f deploy/package/nfpm.yaml -p deb -t dist || exit 1; \
 	done
-	cd dist && sha256sum treetop-* > SHA256SUMS
+	rm dist/changelog.gz
+	cd dist && sha256sum treetop* NOTICES > SHA256SUMS
 
 clean:
 	rm -rf bin dist

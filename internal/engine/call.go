@@ -26,7 +26,6 @@ type call struct {
 
 	mu        sync.Mutex // comes after the engine's
 	sent      *fleet.Call
-	started   time.Time
 	cancelled bool
 }
 
@@ -64,7 +63,6 @@ func (e *Engine) start(calls []*call) {
 		c.mu.Lock()
 		if !c.cancelled {
 			request := link.Request{Class: classes[c.Class], Paged: c.Paged, MaxReply: c.MostBytes}
-			c.started = time.Now()
 			c.sent = c.member.Call(c.Reads, request, func(r fleet.Reply) {
 				if r.Len() <= smallReply {
 					e.smallReplies.push(reply{c, r})
@@ -133,13 +131,7 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 // progress is called under the engine's lock. A call that has not started, or whose reply is being read, waits for this end alone.
 func (e *Engine) progress(scheduled *schedule.Call) (p schedule.Progress) {
 	if c := e.calls[scheduled]; c != nil {
-		c.ifSent(func(sent *fleet.Call) {
-			signs := sent.Progress()
-			p.Silence = min(time.Since(c.started), time.Since(signs.Heard))
-			if signs.Received == 0 && time.Since(signs.Worked) < time.Second {
-				p.Work = time.Since(c.started)
-			}
-		})
+		c.ifSent(func(sent *fleet.Call) { p = schedule.Progress(sent.Progress()) })
 	}
 	return p
 }

@@ -27,12 +27,13 @@ var layers = [][]string{
 	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
 	{"internal/lab/fault"},
 	{"internal/lab/netmodel"},
+	{"internal/doctor"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
-	{"client", "internal/pki", "internal/proof", "internal/wire"},
+	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/anonymous", "internal/item", "internal/mutation", "internal/peeraddr", "internal/uptime", "internal/window"},
 }
 
@@ -47,7 +48,7 @@ var bans = []struct {
 		"internal/roster", "internal/store", "internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/wire", "internal/item"},
 }, {
 	why:    "what decides and what proves touches no socket or disk",
-	from:   []string{"internal/schedule", "internal/answer", "internal/plan", "internal/report", "internal/proof", "internal/item"},
+	from:   []string{"internal/schedule", "internal/answer", "internal/plan", "internal/report", "internal/proof", "internal/item", "internal/link/protocol"},
 	banned: []string{"net", "os", "syscall"},
 }, {
 	why:    "the models must also run on a virtual clock",
