@@ -2,19 +2,14 @@ package plan
 
 import (
 	"math"
-	"time"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
 
-const (
-	// worthBorrowing is how many bytes another view's base must save. The branch may have forgotten it, which costs a round.
-	worthBorrowing = 500
-	// A base's ceilings are worth carrying while its window and the question's have so much in common.
-	leastOverlap = 0.7
-)
+// worthBorrowing is how many bytes another view's base must save. The branch may have forgotten it, which costs a round.
+const worthBorrowing = 500
 
 // reportReads makes the reads of a first round, which asks for reports as the guess says.
 type reportReads struct {
@@ -67,13 +62,13 @@ func (r reportReads) read(b int) *Read {
 // readFrom takes a base, which may be nil. Drift, if not 0, estimates the bytes by which that has changed.
 func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming, drift float64) *Read {
 	m := &r.members[b]
-	planned, unlike := r.Guess.forBranch(m.Number), base != nil && r.isUnlike(base)
+	planned, wider := r.Guess.forBranch(m.Number), base != nil && base.Selection.Prefix != r.Selection.Prefix
 	// The branch holds some ceilings already, and if it is behind it is to send more.
 	var held, wanted float64
-	if base != nil && !unlike {
+	if base != nil && !wider {
 		held = float64(len(base.Ceilings))
 	}
-	if unlike || r.isBehind(b) {
+	if wider || r.isBehind(b) {
 		wanted = min(float64(planned.ceilings), held+r.ceilingsIn(r.seconds*m.Link.Up))
 	}
 	// It raises its threshold only if its counters have outgrown that by a whole step, and the lowest steps are the largest.
@@ -94,23 +89,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		wanted = min(wanted, r.Guess.items/float64(len(r.members)))
 	}
 	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
-	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), UnlikeBase: unlike}
+	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider}
 	read.AskForReport(ask, base, renaming)
 	return read
-}
-
-// isUnlike reports whether a base is on other keys, or on a window that has since moved far.
-func (q *Query) isUnlike(base *report.Report) bool {
-	then := base.Selection
-	overlap := min(windowSeconds(q.Selection, base.Asked), windowSeconds(then, base.Asked)) / windowSeconds(then, base.Asked)
-	return then.Prefix != q.Selection.Prefix || overlap < leastOverlap
-}
-
-// windowSeconds returns how much of a selection's window has passed at some time, and at least 1.
-func windowSeconds(s item.Selection, at time.Time) float64 {
-	end := at.Unix()
-	if s.Until != 0 {
-		end = min(end, s.Until)
-	}
-	return float64(max(1, end-s.Since))
 }

@@ -67,6 +67,9 @@ func (q *Query) askForDifferences(spare []float64) *Round {
 		case q.Guess.Tau == 1:
 			// The guess knows of fewer than k items, and the branch may have more than it has shown.
 			leaders = depths[b]
+		case m.Last.IsBaseFor(m.Epoch) && m.Last.Selection != q.Selection:
+			// The window has moved, so it is no surprise if the total has halved, and no cause for leaders.
+			depths[b] = 1
 		case reads.isBehind(b):
 			leaders = 1 // for the histogram
 		}

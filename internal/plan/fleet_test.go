@@ -127,10 +127,9 @@ type run struct {
 	rogue   func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell
 	refused error
 
-	// If it has links, a branch is lost when its reply to a later round would come after the deadline. Those are late.
+	// If it has links, a branch is lost when its reply to a later round would come after the deadline.
 	links             []Link
 	seconds, deadline float64
-	late              map[int]bool
 
 	pins   map[int]int
 	lost   map[int]bool
@@ -150,7 +149,7 @@ func newRun(job Job, sites []*site, branches []Branch, seed uint64) *run {
 
 // limit gives the job its budget in real time, and half as much again, as the scheduler does.
 func (r *run) limit(budget float64, links []Link) {
-	r.links, r.deadline, r.late = links, 1.5*budget, map[int]bool{}
+	r.links, r.deadline = links, 1.5*budget
 }
 
 // step runs one round, delivering pages in any order that the job allows.
@@ -200,7 +199,7 @@ func (r *run) step(t failer) bool {
 			end := began + r.links[b].Seconds(float64(proto.Size(read.Ask)), float64(up))
 			r.seconds = max(r.seconds, min(end, r.deadline))
 			if end > r.deadline && len(r.rounds) > 1 {
-				told, r.late[b] = nil, true
+				told = nil
 			}
 		}
 		waiting, pages[b] = append(waiting, b), told
@@ -226,7 +225,7 @@ func (r *run) step(t failer) bool {
 func (r *run) deliver(t failer, b int, read *Read, tell *wire.Tell, number int) bool {
 	reply, err := read.Read(reporttest.Secret, report.Page{
 		Branch: r.sites[b].name, Read: &wire.Read{Selection: wire.NewSelection(r.selection), Ask: read.Ask},
-		Snapshot: report.Snapshot{Epoch: r.sites[b].epoch, Seq: uint64(r.pins[b])}, Asked: r.start, Number: number, Tell: tell,
+		Snapshot: report.Snapshot{Epoch: r.sites[b].epoch, Seq: uint64(r.pins[b]), TakenAtMillis: r.start.UnixMilli()}, Asked: r.start, Number: number, Tell: tell,
 	})
 	if err == nil {
 		err = r.job.Accept(b, reply)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -99,6 +100,15 @@ func (g *Guess) movedTo(since int64, seconds float64) *Guess {
 		moved.branches[i], owed = t, wanted-float64(t.level.Ceiling())
 	}
 	return &moved
+}
+
+// windowSeconds returns how much of a selection's window has passed at some time, and at least 1.
+func windowSeconds(s item.Selection, at time.Time) float64 {
+	end := at.Unix()
+	if s.Until != 0 {
+		end = min(end, s.Until)
+	}
+	return float64(max(1, end-s.Since))
 }
 
 // Covers reports whether g is meant to prove the top k. It may be nil.

@@ -286,3 +286,41 @@ func TestSurvivorsThatOneBranchHoldsCostTheOthersNoEntries(t *testing.T) {
 		t.Errorf("%s expects %.0f bytes of the holder, and %.0f of another", run.story(), last.Reads[0].Up, last.Reads[1].Up)
 	}
 }
+
+// The window loses half of its length, and every count about half of its value.
+func TestAWindowThatMovesStaysFamiliar(t *testing.T) {
+	d := skewedDesk()
+	d.since = d.now.Unix() - 600
+	d.ask(t, 1, 10, 20)
+	d.settle(t, 1)
+	r := rand.New(rand.NewPCG(1, 2))
+	for _, s := range d.sites {
+		window := map[string]uint64{}
+		for _, e := range s.table(s.seq(), "") {
+			window[e.Key] = uint64(float64(e.Value) * (0.45 + 0.1*r.Float64()))
+		}
+		s.history = append(s.history, window)
+	}
+	before, reports := d.views[1].guess, slices.Clone(d.views[1].reports)
+	d.since += 300
+	if _, round := d.wantOneRound(t, 1, 10); round.Purpose != "differences" || mostDown(round) > 2*readBytes {
+		t.Errorf("its round of %s sent %.0f bytes", round.Purpose, mostDown(round))
+	}
+	// A report on the last window is a base, but bounds nothing.
+	d.views[1].guess, d.views[1].reports = before, reports
+	if result, _ := d.ask(t, 1, 10, 20, 3); result.Parts()[3].Source != nil {
+		t.Errorf("the missing branch is bounded by %+v", result.Parts()[3].Source)
+	}
+}
+
+func TestAQuestionThatAddsCountersOrLowersKStartsFromItsView(t *testing.T) {
+	d := skewedDesk()
+	d.ask(t, 0, 100, 20)
+	d.settle(t, 0)
+	d.also = 0b110
+	for _, k := range []int{100, 10} {
+		if _, round := d.wantOneRound(t, 0, k); round.Purpose != "differences" || mostDown(round) > 2*readBytes {
+			t.Errorf("for the top %d, its round of %s sent %.0f bytes", k, round.Purpose, mostDown(round))
+		}
+	}
+}

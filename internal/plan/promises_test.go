@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -369,3 +370,46 @@ func TestTPUTIsOverBudgetIfItsLastRoundWouldNotFitInMemory(t *testing.T) {
 		}
 	}
 }
+
+// A question whose proof takes a quarter of its budget must stay exact when the links, and the
+// catalogue's counts of items, are thought to be up to ten times what they are, or a tenth.
+func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
+	const budget = 20
+	tried, slow := 0, 0
+	for seed := range uint64(*estimateTrials) {
+		ask := func(doubt float64) (Result, *run) {
+			r := rand.New(rand.NewPCG(seed, 1))
+			w := &world{rand: r, keys: pick(r, 300, 1500), private: pick(r, 0, 700), value: valueLaws[seed%uint64(len(valueLaws))]}
+			real := Link{RTT: .5, Up: pick(r, 4e3, 16e3), Down: 16e3, Share: 1}
+			d, k, surveyed := newDesk(w.sites(pick(r, 3, 12)), real), pick(r, 1, 10, 100), r.IntN(2) == 0
+			if surveyed {
+				d.survey(t, 1)
+			}
+			// All links may be misjudged alike, or each in its own way.
+			alike, common := r.IntN(2) == 0, math.Pow(doubt, pick(r, -1.0, 1))
+			factor := func() float64 { return map[bool]float64{true: common, false: math.Pow(doubt, 2*r.Float64()-1)}[alike] }
+			d.real, d.link = real, func() Link { return Link{RTT: real.RTT, Up: real.Up * factor(), Down: real.Down * factor(), Share: 1} }
+			for b := 0; surveyed && b < len(d.sites); b++ {
+				h, by := d.catalogue.listings[b].Histogram, math.Pow(doubt, 2*r.Float64()-1)
+				for level, n := range h {
+					h[level] = uint32(math.Ceil(float64(n) * by))
+				}
+			}
+			return d.ask(t, 0, k, budget)
+		}
+		if result, right := ask(1); result.Exact() && right.seconds <= budget/4 {
+			result, wrong := ask(doubt)
+			tried++
+			if !result.Exact() {
+				t.Errorf("seed %d: %s takes %.1f s, but with wrong estimates %s is inexact after %.1f s", seed, right.story(), right.seconds, wrong.story(), wrong.seconds)
+			} else if wrong.job.(*Query).shortfall != nil {
+				slow++
+			}
+		}
+	}
+	if slow < tried/10 {
+		t.Errorf("only %d of %d questions looked too long, so little was tested", slow, tried)
+	}
+}
+
+var estimateTrials = flag.Int("estimate-trials", 64, "how many questions to ask with wrong estimates")

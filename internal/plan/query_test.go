@@ -50,9 +50,9 @@ type desk struct {
 	totals map[int]float64
 	// also has the other counters of its next jobs.
 	also item.CounterSet
-	// now is when its next job starts, and until the end of that job's window. The sites' counts are the same in any window.
-	now   time.Time
-	until int64
+	// now is when its next job starts, and since and until are that job's window. The sites' counts are the same in any window.
+	now          time.Time
+	since, until int64
 }
 
 func newDesk(sites []*site, link Link) *desk {
@@ -87,7 +87,7 @@ func (d *desk) branches(v int) []Branch {
 }
 
 func (d *desk) selection(v int) item.Selection {
-	return item.Selection{Prefix: prefixes[v], Until: d.until}
+	return item.Selection{Prefix: prefixes[v], Since: d.since, Until: d.until}
 }
 
 func (d *desk) options(v int, budget float64) Options {
@@ -144,8 +144,8 @@ func (d *desk) realLinks(branches []Branch) (links []Link) {
 
 // survey reaches about the given share of the branches.
 func (d *desk) survey(t failer, share float64) {
-	defer func(until int64) { d.until = until }(d.until)
-	d.until = 0
+	defer func(since, until int64) { d.since, d.until = since, until }(d.since, d.until)
+	d.since, d.until = 0, 0
 	branches := d.branches(0)
 	for b := range branches {
 		branches[b].Absent = d.rand.Float64() >= share
@@ -320,7 +320,7 @@ func askAtRandom(t *rapid.T) {
 			d.also = pick(r, others...)
 		}
 		if r.IntN(8) == 0 {
-			d.until = pick[int64](r, 0, 0, 2e9, 3e9)
+			d.since, d.until = pick(r, 0, 0, d.now.Unix()-r.Int64N(100)), pick[int64](r, 0, 0, 0, 2e9)
 		}
 		if d.link = func() Link { return anyLink(r) }; r.IntN(3) == 0 {
 			d.link = func() Link { return plainLink }

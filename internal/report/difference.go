@@ -22,10 +22,10 @@ var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten
 
 // carry returns the base's values for n new names, and its ceilings for all
 // other items. The caller may change the values, but not the ceilings. Most ceilings
-// of an unlike base are out of place, and would cost more to remove than the rest to send.
-func carry(base *Report, unlike bool, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
+// of a wider base are for other keys, and would cost more to remove than the rest to send.
+func carry(base *Report, wider bool, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
 	values = make([]uint64, n)
-	if match.CopyValues(values, base.Values); unlike {
+	if match.CopyValues(values, base.Values); wider {
 		return values, nil
 	}
 	return values, base.Beyond(match).Ceilings
@@ -67,11 +67,11 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 
 // difference returns the message that turns base into r, and loosens r's ceilings
 // where that makes it shorter. It assumes nothing about how the two are related.
-func difference(base *Report, unlike bool, r *Report, counters item.CounterSet) *wire.Difference {
+func difference(base *Report, wider bool, r *Report, counters item.CounterSet) *wire.Difference {
 	var changed []wire.Pair
 	var also [][]byte
 	match := base.names.match(r.names)
-	values, carried := carry(base, unlike, match, r.names.Len())
+	values, carried := carry(base, wider, match, r.names.Len())
 	signed := hasFallen(values, r.Values)
 	for counter, old := range carryAlso(base, match, counters, r.names.Len()) {
 		if old != nil {
@@ -164,7 +164,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		return nil, errMalformed
 	}
 	threshold := item.Level(ask.Threshold + d.Raised)
-	values, ceilings := carry(base, ask.UnlikeBase, match, r.names.Len())
+	values, ceilings := carry(base, ask.WiderBase, match, r.names.Len())
 	counters := item.CounterSet(r.Ask.Also)
 	matched, err := r.increment(values, d.Increments, d.Signed)
 	if err != nil || len(d.Also) != counters.Len() {

@@ -129,13 +129,13 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	made, matched := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
 	also, alsoMatched := o.lookUp(names)
 	made.Also = also
-	d = difference(base, ask.UnlikeBase, made, o.counters)
+	d = difference(base, ask.WiderBase, made, o.counters)
 	made.seal(matched + alsoMatched)
 	d.Digest, d.Raised = made.digest, uint32(item.LevelOf(made.Threshold))-ask.Threshold
 	if ask.View != 0 {
 		bases.keep(ask.View, made)
 	}
-	return made, d, base == nothing || ask.UnlikeBase || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
+	return made, d, base == nothing || ask.WiderBase || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
 }
 
 // makeReport returns a report with the lowest threshold, from least up, that

@@ -360,9 +360,8 @@ type ReportAsk struct {
 	MostCeilings uint32 `protobuf:"varint,7,opt,name=most_ceilings,json=mostCeilings,proto3" json:"most_ceilings,omitempty"`
 	// The branch sends this many leaders if it cannot make the report, or if its total is far from the base's.
 	FallbackLeaders uint32 `protobuf:"varint,8,opt,name=fallback_leaders,json=fallbackLeaders,proto3" json:"fallback_leaders,omitempty"`
-	// The base is a report on more keys, or on a window that has since moved far. Only its names
-	// and their values are carried, and its total says nothing.
-	UnlikeBase    bool `protobuf:"varint,9,opt,name=unlike_base,json=unlikeBase,proto3" json:"unlike_base,omitempty"`
+	// The base is a report on more keys. Only its names and their values are carried, and its total says nothing.
+	WiderBase     bool `protobuf:"varint,9,opt,name=wider_base,json=widerBase,proto3" json:"wider_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,9 +452,9 @@ func (x *ReportAsk) GetFallbackLeaders() uint32 {
 	return 0
 }
 
-func (x *ReportAsk) GetUnlikeBase() bool {
+func (x *ReportAsk) GetWiderBase() bool {
 	if x != nil {
-		return x.UnlikeBase
+		return x.WiderBase
 	}
 	return false
 }
@@ -922,7 +921,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\x87\x02\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\x85\x02\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -932,9 +931,9 @@ const file_ask_proto_rawDesc = "" +
 	"name_bytes\x18\x05 \x01(\rR\tnameBytes\x12\x1c\n" +
 	"\tthreshold\x18\x06 \x01(\rR\tthreshold\x12#\n" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
-	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1f\n" +
-	"\vunlike_base\x18\t \x01(\bR\n" +
-	"unlikeBase\"\xbd\x02\n" +
+	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
+	"\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\"\xbd\x02\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
