@@ -20,13 +20,16 @@ import (
 )
 
 var (
-	mutants    = flag.Int("mutants", 0, "run so many random mutants, which takes about a second each")
+	mutants    = flag.Int("mutants", 0, "run so many random mutants, which takes about a third of a second each")
 	mutantSeed = flag.Uint64("mutant-seed", 1, "the seed from which they are drawn")
 )
 
 const (
 	// The mutants share so many of the judge's scenarios.
 	scenarios = 24
+	// So many mutants of package proof show first that the judge can fail.
+	controls  = 60
+	gaveWrong = "mutants gave a wrong answer"
 	// A mutant may loop or allocate without end.
 	mutantTime, mutantKB = 10 * time.Second, 4 << 20
 )
@@ -60,6 +63,13 @@ func CheckRandom(t *testing.T, judge string, packages ...string) {
 		t.Skip("run with -mutants=1000")
 	}
 	random := rand.New(rand.NewPCG(*mutantSeed, 0))
+	control := &runner{binary: newSource(t, false, []string{"proof"}).build(t), judge: judge, counts: map[string]int{}}
+	ofProof := control.draw(t, random, controls)
+	inParallel(controls, func(i int) { control.try(ofProof[i]) })
+	t.Logf("%d of %d mutants of the proof itself gave a wrong answer", control.counts[gaveWrong], controls)
+	if control.counts[gaveWrong] == 0 {
+		t.Error("the judge cannot fail")
+	}
 	for _, tiny := range []bool{false, true} {
 		source := newSource(t, tiny, packages)
 		r := &runner{binary: source.build(t), judge: judge, counts: map[string]int{}}
@@ -140,7 +150,7 @@ func (r *runner) try(m mutant) []byte {
 	wrong := wrongLine.Find(output)
 	switch {
 	case wrong != nil:
-		r.count("mutants gave a wrong answer", 1)
+		r.count(gaveWrong, 1)
 	case !struck:
 		r.count("mutants never struck", 1)
 	case err != nil:

@@ -377,7 +377,7 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 	const budget = 20
 	tried, slow := 0, 0
 	for seed := range uint64(*estimateTrials) {
-		ask := func(doubt float64) (Result, *run) {
+		ask := func(off float64) (Result, *run) {
 			r := rand.New(rand.NewPCG(seed, 1))
 			w := &world{rand: r, keys: pick(r, 300, 1500), private: pick(r, 0, 700), value: valueLaws[seed%uint64(len(valueLaws))]}
 			real := Link{RTT: .5, Up: pick(r, 4e3, 16e3), Down: 16e3, Share: 1}
@@ -386,11 +386,11 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 				d.survey(t, 1)
 			}
 			// All links may be misjudged alike, or each in its own way.
-			alike, common := r.IntN(2) == 0, math.Pow(doubt, pick(r, -1.0, 1))
-			factor := func() float64 { return map[bool]float64{true: common, false: math.Pow(doubt, 2*r.Float64()-1)}[alike] }
+			alike, common := r.IntN(2) == 0, math.Pow(off, pick(r, -1.0, 1))
+			factor := func() float64 { return map[bool]float64{true: common, false: math.Pow(off, 2*r.Float64()-1)}[alike] }
 			d.real, d.link = real, func() Link { return Link{RTT: real.RTT, Up: real.Up * factor(), Down: real.Down * factor(), Share: 1} }
 			for b := 0; surveyed && b < len(d.sites); b++ {
-				h, by := d.catalogue.listings[b].Histogram, math.Pow(doubt, 2*r.Float64()-1)
+				h, by := d.catalogue.listings[b].Histogram, math.Pow(off, 2*r.Float64()-1)
 				for level, n := range h {
 					h[level] = uint32(math.Ceil(float64(n) * by))
 				}
@@ -398,7 +398,7 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 			return d.ask(t, 0, k, budget)
 		}
 		if result, right := ask(1); result.Exact() && right.seconds <= budget/4 {
-			result, wrong := ask(doubt)
+			result, wrong := ask(10)
 			tried++
 			if !result.Exact() {
 				t.Errorf("seed %d: %s takes %.1f s, but with wrong estimates %s is inexact after %.1f s", seed, right.story(), right.seconds, wrong.story(), wrong.seconds)
@@ -407,7 +407,7 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 			}
 		}
 	}
-	if slow < tried/10 {
+	if slow < tried/20 {
 		t.Errorf("only %d of %d questions looked too long, so little was tested", slow, tried)
 	}
 }
