@@ -37,7 +37,7 @@ const (
 // tinyLimits replaces the constants that bound the sizes of things, so that small tests reach them.
 var tinyLimits = map[string]map[string]string{
 	"proof":  {"MaxPeaks": "1 << 5"},
-	"report": {"MaxLeaders": "1 << 9", "MaxCeilings": "1 << 9", "ArchivedCeilings": "4", "basesBytes": "16 << 10", "basesPerView": "3"},
+	"report": {"MaxLeaders": "1200", "MaxCeilings": "1 << 9", "ArchivedCeilings": "4", "basesBytes": "16 << 10", "basesPerView": "3"},
 	"plan":   {"fleetCeilings": "2000", "spareNames": "3", "tiedSubtotals": "2", "unpagedEntries": "4", "unpagedKeys": "2", "mostKeys": "300", "fleetItems": "200"},
 }
 

@@ -11,7 +11,7 @@ import (
 func TestNoMutantGivesAWrongAnswer(t *testing.T) { mutation.CheckRandom(t, "TestAsAMutant", "plan") }
 
 func TestTinyLimitsCostNoAnswer(t *testing.T) {
-	mutation.CheckWithTinyLimits(t, "TestQueriesAgree|TestTPUTAgrees|SeveralSetsOfBooks", "-rapid.checks=1000", "-rapid.nofailfile")
+	mutation.CheckWithTinyLimits(t, "TestQueriesAgree|TestTPUTAgrees|SeveralSetsOfBooks", "-rapid.checks=1000", "-rapid.nofailfile", "-rapid.shrinktime=1s")
 }
 
 // TestAsAMutant goes on to the next fleet whenever a query fails, for only a wrong answer counts.

@@ -78,34 +78,10 @@ func (q *Query) askForReports() *Round {
 		q.depth = q.k
 		choice = c.chooseToProve()
 	}
-
-	// When most counters would be sent as ceilings, there is no skew to exploit, and a full list is the proof.
-	// But a list adds to a report on the same snapshot, so a branch whose first report was garbled must send another.
-	listing := q.listingCost(report.EntryBytes)
-	impossible := choice.ceilings > fleetCeilings || math.IsInf(choice.seconds, 1)
-	flat := choice.ceilings > fleetCeilings || choice.ceilings > c.items/2 && choice.seconds > trialSeconds
-	mayList := flat && !slices.ContainsFunc(q.lacking, func(b int) bool { return q.reports[b] == nil })
-	if mayList && q.fits(q.slowest(listing)) {
+	listAll, capped := q.weigh(c, choice)
+	if listAll {
 		return q.askToListAll(false)
 	}
-	capped := false
-	if impossible || !q.fits(choice.seconds) {
-		reporting := func(_ Link, b int) float64 { return choice.secondsOf(c.curves[b], choice.levels[b]) }
-		if flat || impossible {
-			q.fallShort(listing, q.slowest(func(l Link, _ int) float64 { return l.Seconds(0, float64(q.k*keyBytes)) }))
-		} else {
-			q.fallShort(reporting, q.slowest(q.dearestOpening(c.curves, choice)))
-		}
-		q.blameOutlier(choice.alpha*choice.tau, func(b int) float64 { return float64(q.affordable(c.curves[b]).Ceiling()) })
-		// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
-		misled := q.tau < q.expected/outsized
-		if mayList && !misled && q.mayFit(listing) {
-			return q.askToListAll(false)
-		}
-		capped = impossible || misled || !q.mayFit(reporting)
-		q.shortfall.cutDown = capped
-	}
-
 	keys := q.newKeyOrders()
 	likely := min(len(choice.names), q.k+2*q.k/5+4)
 	for likely < min(len(choice.names), 4*q.k+unpagedKeys/4) && choice.names[likely].low >= choice.tau {
@@ -121,6 +97,35 @@ func (q *Query) askForReports() *Round {
 	keys.attach(round)
 	round.Alpha = choice.alpha
 	return round
+}
+
+// weigh decides whether step 2 can be as chosen. If not, either a full list takes its place, or the ceilings are capped.
+func (q *Query) weigh(c chooser, choice choice) (listAll, capped bool) {
+	listing := q.listingCost(report.EntryBytes)
+	reporting := func(_ Link, b int) float64 { return choice.secondsOf(c.curves[b], choice.levels[b]) }
+	impossible := choice.ceilings > fleetCeilings || math.IsInf(choice.seconds, 1)
+	// When most counters would be sent as ceilings, there is no skew to exploit.
+	flat := choice.ceilings > fleetCeilings || choice.ceilings > c.items/2 && choice.seconds > trialSeconds
+	// A list adds to a report on the same snapshot, so a branch whose first report was garbled must send another.
+	mayList := flat && !slices.ContainsFunc(q.lacking, func(b int) bool { return q.reports[b] == nil })
+	switch {
+	case (mayList || impossible) && q.fits(q.slowest(listing)):
+		return mayList, true
+	case !impossible && q.fits(choice.seconds):
+		return false, false
+	case flat || impossible:
+		q.fallShort(listing, q.slowest(func(l Link, _ int) float64 { return l.Seconds(0, float64(q.k*keyBytes)) }))
+	default:
+		q.fallShort(reporting, q.slowest(q.dearestOpening(c.curves, choice)))
+	}
+	q.blameOutlier(choice.alpha*choice.tau, func(b int) float64 { return float64(q.affordable(c.curves[b]).Ceiling()) })
+	// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
+	misled := q.tau < q.expected/outsized
+	if mayList && !misled && q.mayFit(listing) {
+		return true, false
+	}
+	q.shortfall.cutDown = impossible || misled || !q.mayFit(reporting)
+	return false, q.shortfall.cutDown
 }
 
 // candidates returns the names and the leaders, the best first.

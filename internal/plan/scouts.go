@@ -64,7 +64,7 @@ type climber struct {
 // recruitScouts brings the watch's scouts to their number. A first report is long, so a scout
 // stays for as long as its link can bear it. New ones are the fastest of the other branches.
 func (w *Watch) recruitScouts() {
-	depthFor := func(m *member) int { return int(min(m.Link.Up*scoutSeconds, deepestScout)) }
+	depthFor := func(m *member) int { return int(min(m.Link.Up*scoutSeconds, deepestScout, report.MaxCeilings)) }
 	present := w.present()
 	lacking := min((len(present)+scoutShare-1)/scoutShare, scoutsPerWatch)
 	for _, b := range present {

@@ -109,7 +109,7 @@ func PackFingerprints(fps []item.Fingerprint) []byte {
 }
 
 func unpackFingerprints(packed []byte, bits int) (fps []item.Fingerprint, err error) {
-	if wire.Count(packed) > 2*proof.MaxPeaks {
+	if wire.Count(packed) > MaxFingerprints {
 		return nil, errMalformed
 	}
 	err = wire.Unpack(packed, 1<<bits, func(p wire.Pair) { fps = append(fps, item.Fingerprint(p.At)) })

@@ -21,6 +21,8 @@ const (
 	MaxLeaders  = 1 << 17
 	MaxNames    = 1 << 16
 	MaxCeilings = 4 << 20
+	// MaxFingerprints has room for all the peaks, names and tied subtotals that a query can have.
+	MaxFingerprints = 1 << 20
 )
 
 // A Snapshot names one state of a branch.

@@ -13,8 +13,9 @@ func TestNoMutantGivesAWrongAnswer(t *testing.T) {
 	mutation.CheckRandom(t, "TestAsAMutant", "plan", "schedule")
 }
 
+// With tiny limits a proof may be a list of every key, for which the worst links have no time and the least memory has no room.
 func TestTinyLimitsCostNoAnswer(t *testing.T) {
-	mutation.CheckWithTinyLimits(t, "TestPromises", "-fleets=100")
+	mutation.CheckWithTinyLimits(t, "TestPromises", "-fleets=100", "-last-may-be-incomplete")
 }
 
 // TestAsAMutant is a trial's storm, of which only the answers are judged. That is done as it goes, since a mutant may not live to the end.

@@ -30,6 +30,7 @@ var (
 	leastFaults  = flag.Int("faults", 0, "and until so many faults have been inflicted")
 	firstSeed    = flag.Uint64("seed", 1, "the seed of the first fleet")
 	leastFleets  = flag.Uint64("fleets", 12, "how many fleets to draw at least")
+	lenient      = flag.Bool("last-may-be-incomplete", false, "let a fleet's last answer be incomplete, though every fault is mended")
 	mostBranches = flag.Int("branches", 40, "the most branches in a fleet")
 )
 
@@ -423,7 +424,7 @@ func (tr *trial) calm() {
 				tr.counts["last questions that needed a longer wait"]++
 				return
 			}
-			if answered = true; a.Status != client.Exact {
+			if answered = true; a.Status != client.Exact && !*lenient {
 				tr.breachf("with every fault mended, an answer lacks %+v", a.Missing)
 			}
 			tr.eachSession(c, func(s *session) {
