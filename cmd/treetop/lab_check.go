@@ -9,11 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/lab/check"
+	"github.com/fernway/treetop/internal/lab/launch"
 )
 
 func newLabCheckCommand() *cobra.Command {
 	var (
-		config      = check.Config{Fleet: check.DefaultFleet(rand.Uint64N(1e9))}
+		config      = check.Config{Fleet: launch.Spec{Branches: 12, Seed: rand.Uint64N(1e9), Loss: launch.ReferenceLoss}}
 		kinds       []string
 		save, judge string
 		show        int
@@ -30,7 +31,7 @@ Give --dir to keep the nodes' logs.`,
   treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000
   treetop lab check --only wipe,roll-back --dir /tmp/fleet --save run.json.gz
   treetop lab check --rogue
-  treetop lab check --crowds --links reference
+  treetop lab check --links 20000kbps/40ms --hour 12s
   treetop lab check --judge run.json.gz --show 50`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -71,9 +72,10 @@ Give --dir to keep the nodes' logs.`,
 	flags.IntVar(&config.Faults, "faults", 60, "go on until there have been this many faults")
 	flags.IntVar(&config.Answers, "answers", 1000, "and this many answers")
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from (default: all of ", check.Kinds(), ")"))
+	flags.DurationVar(&config.Hour, "hour", check.ShortHour, "the length of the fleet's hour; 12s has twelve steps, as a real one does")
 	flags.BoolVar(&config.Forgetful, "forgetful", false, "give the fleet a retention, so that branches forget idle keys")
 	flags.BoolVar(&config.Rogue, "rogue", false, "have one branch taken over: it changes any field of its replies at random")
-	flags.BoolVar(&config.Crowds, "crowds", false, "also ask many questions at once, at times more than a coordinator admits")
+	flags.BoolVar(&config.Crowds, "crowds", true, "also ask many questions at once, as dashboards do, and at times more than a coordinator admits")
 	flags.StringVar(&save, "save", "check.json.gz", "where to write the record")
 	flags.StringVar(&judge, "judge", "", "judge this saved record again, and start no fleet")
 	flags.IntVar(&show, "show", 3, "how many violations of each promise to print")

@@ -38,10 +38,11 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 		if q.By = counters[view%2]; view >= 2 {
 			*q = r.view(r.random("view", view))
 		}
+		q.Since, q.Until, q.Last, q.Widen = time.Time{}, time.Time{}, 0, false
 		if view%3 == 2 {
-			q.Since, q.Until = now().Truncate(20*hour), time.Time{}
-		} else {
-			q.Since, q.Until = time.Time{}, time.Time{}
+			q.Since = r.calendar.floor(now(), 20*r.calendar.Hour)
+		} else if view == 4 || view == 7 {
+			q.Last = time.Duration(view-3) * r.calendar.step()
 		}
 		q.K = oneOf(rng, 1, 5, 20, 20, 50, 50)
 	} else {
@@ -49,6 +50,12 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 		q.K = oneOf(rng, 1, 2, 3, 5, 10, 10, 30, 100, 100, 1+rng.IntN(300), oneOf(rng, 1000, 10000))
 		q.Plan, q.Alpha = oneOf(rng, "", "adaptive", "tput"), oneOf(rng, 0, 0, 0.05, 0.5, 0.95)
 		q.Cold = rng.IntN(3) == 0
+	}
+	if q.Plan != "tput" && rng.IntN(3) == 0 {
+		q.Also = someCounters(rng)
+	}
+	if rng.IntN(8) == 0 {
+		q.Sources = []string{"name"}
 	}
 	q.Explain = rng.IntN(4) > 0
 	q.Wait = oneOf(rng, 0, 0, 0, 0, 0, 0, 100*time.Millisecond, oneOf(rng, 3*time.Second, 3*time.Second, 45*time.Second))
@@ -59,7 +66,7 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 		x.Key = r.traffic.keys[oneOf(rng, r.traffic.shared.skewed(rng), r.traffic.huge.first, r.traffic.odd.at(rng.IntN(100)), rng.IntN(len(r.traffic.keys)))]
 	}
 	// A coordinator whose clock is wrong may fairly refuse a window, and a refusal is not failed over.
-	if len(r.fleet.Coordinators) > 1 && q.Since.IsZero() && q.Until.IsZero() && rng.IntN(4) == 0 {
+	if len(r.fleet.Coordinators) > 1 && !x.windowed() && rng.IntN(4) == 0 {
 		x.Coordinator = anyCoordinator
 	}
 	return x
@@ -67,7 +74,7 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 
 // view makes up a counter, a prefix, some branches and a window.
 func (r *run) view(rng *rand.Rand) client.Question {
-	q := client.Question{By: counters[rng.IntN(2)]}
+	q := client.Question{By: counters[oneOf(rng, rng.IntN(firstCounters), rng.IntN(len(counters)))]}
 	if rng.IntN(3) > 0 {
 		q.Prefix = oneOf(rng, prefixes...)
 	}
@@ -81,18 +88,31 @@ func (r *run) view(rng *rand.Rand) client.Question {
 		}
 	}
 	// Some windows begin before the oldest mark that a branch keeps, and some end in the future.
+	c := r.calendar
 	ago := oneOf(rng, 0, 1, 2, rng.IntN(10), rng.IntN(60))
 	if r.Forgetful {
-		ago = min(ago, int(retention/hour)*2/3)
+		ago = min(ago, retainedHours*2/3)
 	}
-	switch rng.IntN(12) {
+	steps := int(stepHours * c.Hour / c.step())
+	switch rng.IntN(16) {
 	case 0, 1:
-		q.Since = hoursAgo(ago)
+		q.Since = c.hoursAgo(ago)
 	case 2, 3:
-		q.Since = hoursAgo(ago)
-		q.Until = q.Since.Add(time.Duration(1+rng.IntN(ago+1)) * hour)
+		q.Since = c.hoursAgo(ago)
+		q.Until = q.Since.Add(time.Duration(1+rng.IntN(ago+1)) * c.Hour)
 	case 4:
-		q.Until = hoursAgo(ago)
+		q.Until = c.hoursAgo(ago)
+	case 5:
+		q.Since = c.stepsAgo(rng.IntN(steps))
+	case 6:
+		back := rng.IntN(steps)
+		q.Since = c.stepsAgo(back)
+		q.Until = q.Since.Add(time.Duration(1+rng.IntN(back+1)) * c.step())
+	case 7, 8:
+		q.Last = time.Millisecond + upTo(rng, oneOf(rng, c.Hour, c.Hour, stepHours*c.Hour, 10*c.Hour)).Truncate(time.Millisecond)
+	case 9:
+		q.Since, q.Widen = now().Add(-upTo(rng, 4*c.Hour)), true
+		q.Until = oneOf(rng, time.Time{}, q.Since.Add(time.Millisecond+upTo(rng, 2*c.Hour)))
 	}
 	return q
 }
@@ -103,6 +123,7 @@ func (r *run) ask(ctx context.Context, x *Exchange) int {
 	limited, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var err error
+	r.fitCounters(x)
 	x.Sent = now()
 	if c := r.clientFor(x); x.Key != "" {
 		x.Item, err = c.Item(limited, x.Key, x.Question)

@@ -31,12 +31,6 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch"
 )
 
-// hour is short, so that a run crosses many windows' edges and outlives the oldest.
-const hour = 2 * time.Second
-
-// retention is that of a forgetful fleet. No asker names an older hour to one.
-const retention = 30 * hour
-
 // patience is how long anything may take that no fault is holding up. It is
 // there to end a run that is stuck, not to judge speed.
 const patience = 2 * time.Minute
@@ -49,6 +43,8 @@ type Config struct {
 	Faults, Answers int
 	// Kinds are the faults to draw from. Nil means all.
 	Kinds []Kind
+	// Hour is the length of the fleet's hour. 0: ShortHour.
+	Hour time.Duration
 	// Forgetful gives the fleet a retention, so that branches forget keys.
 	Forgetful bool
 	// Rogue makes the last branch one that has been taken over, for the whole run.
@@ -58,9 +54,9 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// DefaultFleet has links that are short and wide, so that many questions fit
+// QuickFleet has links that are short and wide, so that many questions fit
 // between two faults, and enough branches for totals to pass 2^53.
-func DefaultFleet(seed uint64) launch.Spec {
+func QuickFleet(seed uint64) launch.Spec {
 	return launch.Spec{Branches: 12, Seed: seed, Links: "20000kbps/40ms", Loss: 0.005}
 }
 
@@ -69,23 +65,35 @@ func (c Config) Validate() error {
 	if c.Fleet.Branches < 4 || len(c.Fleet.Run) > 0 || len(c.Fleet.CoordinatorsAt) > 0 {
 		return errors.New("the check needs at least 4 branches, and a whole fleet on loopback: leave out --run and --coordinators-at")
 	}
+	if c.Hour != 0 && (c.Hour < ShortHour || c.Hour%time.Second != 0) {
+		return fmt.Errorf("--hour must be whole seconds, and at least %v", ShortHour)
+	}
 	if used, _ := os.ReadDir(c.Fleet.Dir); len(used) > 0 {
 		return errors.New("the check must see every batch that the fleet has ever had: give an empty --dir")
 	}
 	return c.Fleet.Validate()
 }
 
+// draws reports whether the run is to have faults of some kind.
+func (c Config) draws(kind Kind) bool { return c.Kinds == nil || slices.Contains(c.Kinds, kind) }
+
 // A run is a fleet under test, and the record so far.
 type run struct {
 	Config
-	fleet   *launch.Fleet
-	traffic *traffic
-	http    *http.Client
+	calendar Calendar
+	fleet    *launch.Fleet
+	traffic  *traffic
+	http     *http.Client
 	// clients has one for each coordinator, and one for anyCoordinator. Those for crowds do not wait for a busy one.
 	clients, crowdClients map[int]*client.Client
 	sites                 []*site
 	// rogue is one of the sites, or nil.
 	rogue *site
+	// coordinatorsBusy is held by whoever is doing something to a coordinator, so that the others are always sound.
+	coordinators     []*server
+	coordinatorsBusy sync.Mutex
+	// storming is set while faults may be made.
+	storming atomic.Bool
 	// abort ends the run when the lab itself fails, which says nothing of the promises.
 	abort context.CancelCauseFunc
 
@@ -100,10 +108,13 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	spec := config.Fleet
-	settings := []string{"--hour", hour.String()}
+	spec, calendar := config.Fleet, Calendar{cmp.Or(config.Hour, ShortHour)}
+	settings := []string{"--hour", calendar.Hour.String(), counterFlag(counters[:firstCounters])}
 	if config.Forgetful {
-		settings = append(settings, "--retention", retention.String())
+		settings = append(settings, "--retention", calendar.retention().String())
+	}
+	if !config.draws(addCounters) {
+		settings = append(settings, counterFlag(counters[firstCounters:]))
 	}
 	spec.BranchArgs, spec.CoordinatorArgs = slices.Concat(spec.BranchArgs, settings), slices.Concat(spec.CoordinatorArgs, settings)
 	fleet, err := launch.Start(ctx, spec)
@@ -115,10 +126,10 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &run{
-		Config: config, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
+		Config: config, calendar: calendar, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
 		http:    &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}},
 		clients: map[int]*client.Client{}, crowdClients: map[int]*client.Client{},
-		record: &Record{Seed: spec.Seed, Forgetful: config.Forgetful, Coordinators: len(fleet.Coordinators)},
+		record: &Record{Seed: spec.Seed, Calendar: calendar, Forgetful: config.Forgetful, Coordinators: len(fleet.Coordinators)},
 	}
 	r.Logger = cmp.Or(r.Logger, slog.New(slog.DiscardHandler))
 	defer r.http.CloseIdleConnections()
@@ -138,6 +149,13 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	for _, b := range fleet.Branches {
 		r.record.Branches = append(r.record.Branches, b.Name)
 		r.sites = append(r.sites, &site{run: r, Branch: b})
+		if !r.draws(addCounters) {
+			r.traffic.added[b.Index] = Progress{1, 1, 1}
+		}
+	}
+	r.record.Added = r.traffic.added
+	for i, c := range fleet.Coordinators {
+		r.coordinators = append(r.coordinators, &server{run: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
 	}
 
 	r.eachSite(func(s *site) { s.open(ctx) })
@@ -175,6 +193,10 @@ func (r *run) storm(ctx context.Context) {
 	var faults, askers sync.WaitGroup
 	// A flap or a region's outage is one fault here, and many in the record.
 	var strikes atomic.Int64
+	r.storming.Store(true)
+	if r.draws(addCounters) {
+		faults.Go(func() { r.addCounters(ctx, r.random("counters", 0)) })
+	}
 	for i, worker := range r.troublemakers() {
 		faults.Go(func() { worker.run(ctx, r.random("faults", i), over, &strikes) })
 	}
@@ -184,6 +206,7 @@ func (r *run) storm(ctx context.Context) {
 	}
 	if r.Crowds {
 		askers.Go(func() { r.keepCrowding(asking, r.random("crowds", 0)) })
+		askers.Go(func() { r.keepRefreshing(asking, r.random("dashboard", 0)) })
 	}
 	for tick := 1; sleep(ctx, time.Second) && r.sound(); tick++ {
 		r.mu.Lock()
@@ -197,19 +220,21 @@ func (r *run) storm(ctx context.Context) {
 		}
 	}
 	close(over)
+	r.storming.Store(false)
 	faults.Wait()
 	stopAsking()
 	askers.Wait()
 }
 
 // recover reports whether every coordinator comes to give exact answers again:
-// by both plans, and for a window that begins now.
+// by both plans, and for windows that begin now.
 func (r *run) recover(ctx context.Context) bool {
 	for c := range r.fleet.Coordinators {
 		for _, question := range []func() client.Question{
 			func() client.Question { return client.Question{Where: r.honest()} },
 			func() client.Question { return client.Question{Where: r.honest(), Plan: "tput", Wait: patience / 2} },
-			func() client.Question { return client.Question{Where: r.steady(), Since: hoursAgo(1)} },
+			func() client.Question { return client.Question{Where: r.steady(), Since: r.calendar.hoursAgo(1)} },
+			func() client.Question { return client.Question{Where: r.steady(), Last: r.calendar.step()} },
 		} {
 			if !r.awaitExact(ctx, c, question) {
 				return false
@@ -326,9 +351,6 @@ func (r *run) call(ctx context.Context, method, url, contentType, body string) (
 
 // now leaves out the monotonic reading, so that a saved record is judged just as a fresh one.
 func now() time.Time { return time.Now().Round(0) }
-
-// hoursAgo is the start of the fleet's present hour, or of one before it.
-func hoursAgo(n int) time.Time { return now().Truncate(hour).Add(-time.Duration(n) * hour) }
 
 // sleep reports whether it slept to the end.
 func sleep(ctx context.Context, d time.Duration) bool {

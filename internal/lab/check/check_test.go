@@ -17,7 +17,7 @@ var seed = flag.Uint64("seed", rand.Uint64N(1e9), "the seed of the traffic and t
 
 // TestFleetKeepsItsPromises is the short run.
 func TestFleetKeepsItsPromises(t *testing.T) {
-	config := Config{Fleet: DefaultFleet(*seed), Faults: 42, Answers: 300}
+	config := Config{Fleet: QuickFleet(*seed), Faults: 42, Answers: 300}
 	config.Fleet.Binary = launchtest.Binary(t)
 	if _, err := exec.LookPath("etcd"); err == nil || os.Getenv("TREETOP_TEST_ALL") == "1" {
 		config.Fleet.Coordinators = 2
@@ -45,7 +45,7 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 	}
 	defer os.RemoveAll(dir)
 	// These need luck, or crowds, to come up in so short a run; TestJudge has them for sure.
-	rare := []Promise{Certain, StaysBounded, Behind, RefusesSoon}
+	rare := []Promise{Certain, StaysBounded, NewestReport, AcceptedLoss, Behind, RefusesSoon}
 	for _, promise := range promises {
 		if verdict.Tests[promise] == 0 && !slices.Contains(rare, promise) {
 			t.Errorf("the run never put %q to the test", promise)

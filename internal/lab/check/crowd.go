@@ -50,6 +50,26 @@ func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
+// panels is how many questions a dashboard asks at one instant.
+const panels = 12
+
+// keepRefreshing asks a dashboard's questions again and again. Most are about the last few steps, with other counters.
+func (r *run) keepRefreshing(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, upTo(rng, 4*time.Second)) {
+		var asking sync.WaitGroup
+		coordinator := rng.IntN(len(r.fleet.Coordinators))
+		for i := range panels {
+			panel := r.random("panel", i)
+			q := client.Question{
+				By: oneOf(panel, counters[:]...), K: oneOf(panel, 5, 20), Prefix: oneOf(panel, "", "/shared/", "/own/", "/rising/"),
+				Last: oneOf(panel, 0, r.calendar.step(), r.calendar.Hour, 3*r.calendar.Hour), Also: oneOf(panel, nil, someCounters(panel)), Explain: true,
+			}
+			asking.Go(func() { r.ask(ctx, &Exchange{Coordinator: coordinator, Question: q, InCrowd: true}) })
+		}
+		asking.Wait()
+	}
+}
+
 // seldom draws from more views than a coordinator keeps whole. So one that comes up again has lost some of its reports, or all.
 func (r *run) seldom(rng *rand.Rand) *Exchange {
 	view := r.random("seldom", rng.IntN(flood))

@@ -43,6 +43,9 @@ const (
 	wrongClock Kind = "wrong-clock" // a start with a clock that is off
 	relabel    Kind = "relabel"     // a new roster moves every branch to another region
 
+	// addCounters is recorded as a kill of each node.
+	addCounters Kind = "add-counters" // every node in turn is restarted with more counters; a run without it has them from the start
+
 	// acceptLoss is no fault but an administrator's cure. It is recorded as one
 	// because it, too, changes what a branch can be held to.
 	acceptLoss Kind = "accept-loss"
@@ -54,7 +57,7 @@ func Kinds() []Kind {
 	for _, kind := range fault.Kinds() {
 		kinds = append(kinds, Kind(kind))
 	}
-	return append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel)
+	return append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, addCounters)
 }
 
 // silences reports whether a branch cannot answer anything while the fault has struck.
@@ -77,7 +80,7 @@ type troublemaker struct {
 func (r *run) troublemakers() []troublemaker {
 	var all []troublemaker
 	add := func(gap time.Duration, strike func(context.Context, *rand.Rand, Kind), deck ...Kind) {
-		deck = slices.DeleteFunc(deck, func(k Kind) bool { return r.Kinds != nil && !slices.Contains(r.Kinds, k) })
+		deck = slices.DeleteFunc(deck, func(k Kind) bool { return !r.draws(k) })
 		if len(deck) > 0 {
 			all = append(all, troublemaker{deck, gap, strike})
 		}
@@ -86,13 +89,10 @@ func (r *run) troublemakers() []troublemaker {
 		add(time.Second, r.strikeBranch, kill, pause, cutBoth, cutUp, cutDown, slow)
 		add(time.Second, r.strikeBranch, kill, wipe, rollBack, restore, twin, wrongClock)
 	}
-	// One troublemaker has all the coordinators, so that the others are always sound.
-	var coordinators []*server
-	for i, c := range r.fleet.Coordinators {
-		coordinators = append(coordinators, &server{run: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
-	}
-	add(24*time.Second/time.Duration(len(coordinators)), func(ctx context.Context, rng *rand.Rand, kind Kind) {
-		oneOf(rng, coordinators...).strike(ctx, rng, kind)
+	add(24*time.Second/time.Duration(len(r.coordinators)), func(ctx context.Context, rng *rand.Rand, kind Kind) {
+		r.coordinatorsBusy.Lock()
+		defer r.coordinatorsBusy.Unlock()
+		oneOf(rng, r.coordinators...).strike(ctx, rng, kind)
 	}, kill, kill, pause, wipe, rollBack, wrongClock)
 	if e := r.fleet.Etcd; e != nil {
 		etcd := &server{run: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
@@ -143,7 +143,8 @@ func outage(rng *rand.Rand) time.Duration {
 	return upTo(rng, oneOf(rng, 100*time.Millisecond, time.Second, 3*time.Second, 7*time.Second))
 }
 
-func wrongTime(rng *rand.Rand) time.Duration {
+func (r *run) wrongTime(rng *rand.Rand) time.Duration {
+	hour := r.calendar.Hour
 	return oneOf(rng, hour/3, 3*hour, 10*hour, 20*time.Minute) * oneOf[time.Duration](rng, 1, -1)
 }
 
@@ -221,7 +222,7 @@ func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 		// The clock stays wrong until the next start.
 		inflict(die, func() {
 			life := s.ownDisk()
-			life.Skew = wrongTime(rng)
+			life.Skew = s.wrongTime(rng)
 			s.start(ctx, life)
 		})
 	}
@@ -256,7 +257,7 @@ func (s *site) runTwin(ctx context.Context, rng *rand.Rand) {
 	s.inflict(ctx, node{branchPart, s.Index}, twin, time.Second+outage(rng), func() {
 		s.must(clone.RestoreData(s.saved("copy")))
 		life.Started = now()
-		s.must(clone.Start())
+		s.must(clone.Start(s.counterArgs()...))
 		s.greet(ctx, clone, &life)
 	}, func() { s.bury(ctx, clone, &life) })
 }
@@ -268,6 +269,25 @@ type server struct {
 	*launch.Process
 	dir     string
 	hasCopy bool
+	// added is set once the coordinator has been killed to be given the added counters.
+	added atomic.Bool
+}
+
+func (s *server) die(ctx context.Context) {
+	if err := s.Err(); err != nil {
+		s.stuck(ctx, err)
+	}
+	s.Kill()
+}
+
+func (s *server) start(ctx context.Context, after Kind, args ...string) {
+	if s.added.Load() {
+		args = append(args, counterFlag(counters[firstCounters:]))
+	}
+	s.must(s.Start(args...))
+	if err := s.WaitReady(ctx); err != nil {
+		s.stuck(ctx, fmt.Errorf("after a fault (%s): %w", after, err))
+	}
 }
 
 func (s *server) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
@@ -277,18 +297,8 @@ func (s *server) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 		s.hasCopy = true
 		sleep(ctx, time.Second)
 	}
-	die := func() {
-		if err := s.Err(); err != nil {
-			s.stuck(ctx, err)
-		}
-		s.Kill()
-	}
-	start := func(args ...string) {
-		s.must(s.Start(args...))
-		if err := s.WaitReady(ctx); err != nil {
-			s.stuck(ctx, fmt.Errorf("after a fault (%s): %w", kind, err))
-		}
-	}
+	die := func() { s.die(ctx) }
+	start := func(args ...string) { s.start(ctx, kind, args...) }
 	inflict := func(do, undo func()) { s.inflict(ctx, s.node, kind, outage(rng), do, undo) }
 	switch kind {
 	case kill:
@@ -300,7 +310,7 @@ func (s *server) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 	case rollBack:
 		inflict(die, func() { s.must(s.RestoreData(copyDir)); start() })
 	case wrongClock:
-		inflict(func() { die(); start(skewArgs(wrongTime(rng))...); sleep(ctx, 3*time.Second) }, func() { die(); start() })
+		inflict(func() { die(); start(skewArgs(s.wrongTime(rng))...); sleep(ctx, 3*time.Second) }, func() { die(); start() })
 	}
 }
 
@@ -318,6 +328,7 @@ func (r *run) relabel(ctx context.Context, rng *rand.Rand, kind Kind) {
 // administer accepts the losses that nothing can replay, and no others: those of
 // anonymous batches, at a branch whose numbered ones are all back.
 func (r *run) administer(ctx context.Context) {
+	rng := r.random("administrator", 0)
 	for c := 0; sleep(ctx, time.Second); c = (c + 1) % len(r.fleet.Coordinators) {
 		list, err := r.clients[c].Branches(ctx)
 		if err != nil {
@@ -329,15 +340,28 @@ func (r *run) administer(ctx context.Context) {
 				continue
 			}
 			if s := r.sites[i]; s.lostDisk && s.replaying.Load() == 0 {
-				f := &Fault{Part: branchPart, Index: i, Kind: acceptLoss, Began: now()}
-				status, _ := r.call(ctx, http.MethodPost, r.fleet.CoordinatorURLs[c]+"/v1/branches/"+b.Name+"/accept-loss", "application/json", "")
-				if f.Ended = now(); status/100 != 2 {
-					// It may still be on its way.
-					f.Ended = f.Ended.Add(markDelay)
-				}
-				r.write(func(record *Record) { record.Faults = append(record.Faults, f) })
+				s.acceptLoss(ctx, rng, c)
 			}
 			r.sites[i].busy.Unlock()
 		}
+	}
+}
+
+// acceptLoss has a coordinator accept the branch's loss. The branch is then often
+// cut off at once, while the coordinators' reports of it are still from before the loss.
+func (s *site) acceptLoss(ctx context.Context, rng *rand.Rand, coordinator int) {
+	f := &Fault{Part: branchPart, Index: s.Index, Kind: acceptLoss, Began: now()}
+	status, _ := s.call(ctx, http.MethodPost, s.fleet.CoordinatorURLs[coordinator]+"/v1/branches/"+s.Name+"/accept-loss", "application/json", "")
+	f.Ended = now()
+	if status/100 == 2 {
+		f.AcceptedBy = &coordinator
+	} else {
+		// It may still be on its way.
+		f.Ended = f.Ended.Add(markDelay)
+	}
+	s.write(func(record *Record) { record.Faults = append(record.Faults, f) })
+	if f.AcceptedBy != nil && s.storming.Load() && s.draws(cutBoth) && rng.IntN(3) > 0 {
+		cut := func(off bool) func() { return func() { s.Link.Cut(off, off) } }
+		s.inflict(ctx, node{branchPart, s.Index}, cutBoth, time.Second+upTo(rng, 5*time.Second), cut(true), cut(false))
 	}
 }

@@ -31,12 +31,9 @@ type history struct {
 	disk *history
 }
 
-// leap is a step back of a clock that is longer than the hourly marks reach. A
-// branch may then disown the hours that lie ahead of it, and mark them again.
-const leap = 48 * hour
-
-// era returns the first life whose mark of an hour still binds this one.
-func (h *history) era(hour time.Time) *history {
+// era returns the first life whose mark of an hour still binds this one. After its clock
+// has gone back by a leap, a branch may disown the hours that lie ahead of it, and mark them again.
+func (h *history) era(hour time.Time, leap time.Duration) *history {
 	for ; h != h.disk; h = h.parent {
 		if h.parent.Skew-h.Skew >= leap && hour.After(h.Started.Add(h.Skew)) {
 			break

@@ -23,18 +23,26 @@ const (
 	Exact         Promise = "exact"          // an exact answer is the true top k there
 	Bounds        Promise = "bounds"         // any answer's bounds hold there
 	Certain       Promise = "certain"        // a certain row is in the top k
+	Also          Promise = "also"           // the bounds hold for the other counters beside each row
+	Counted       Promise = "counted"        // an answer says which counters were left out
 	StaysBounded  Promise = "stays-bounded"  // a branch that was once counted has finite bounds
+	NewestReport  Promise = "newest-report"  // those are from its newest report
+	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss
 	MissingListed Promise = "missing-listed" // who was left out is listed
 	Fresh         Promise = "fresh"          // snapshots are no older than asked
 	Behind        Promise = "behind"         // a branch known to have lost batches is left out
 	Windows       Promise = "windows"        // a window holds the batches that arrived in it
+	Last          Promise = "last"           // last and widen give the nearest window that holds the one asked for
 	ThreeRounds   Promise = "three-rounds"   // a question takes at most three round trips
 	Available     Promise = "available"      // no question fails while a coordinator lives
 	RefusesSoon   Promise = "refuses-soon"   // a busy coordinator says so within a second
 	Recovers      Promise = "recovers"       // answers are exact again once faults end
 )
 
-var promises = []Promise{Durable, Once, OneSnapshot, Exact, Bounds, Certain, StaysBounded, MissingListed, Fresh, Behind, Windows, ThreeRounds, Available, RefusesSoon, Recovers}
+var promises = []Promise{
+	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
+	MissingListed, Fresh, Behind, Windows, Last, ThreeRounds, Available, RefusesSoon, Recovers,
+}
 
 // A Violation is evidence that a promise was broken.
 type Violation struct {
@@ -91,6 +99,7 @@ func Judge(record *Record) *Verdict {
 		batches: make([][producers][][]update, len(record.Branches)), faults: map[node][]*Fault{},
 		verdict: newVerdict(record),
 	}
+	copy(j.traffic.added, record.Added)
 	for i, key := range j.traffic.keys {
 		j.keys[key] = i
 	}
@@ -111,6 +120,8 @@ func Judge(record *Record) *Verdict {
 		j.freshness(byBranch[branch])
 		j.rollbacks(branch, byBranch[branch])
 		j.memory(branch, byBranch[branch])
+		j.newestReports(byBranch[branch])
+		j.acceptedLosses(branch, byBranch[branch])
 		j.windows(branch, byBranch[branch])
 		j.countedOnce(byBranch[branch])
 	})

@@ -19,14 +19,13 @@ func (j *judge) exchange(i int) []*reading {
 		if took := x.Received.Sub(x.Sent); x.Refused {
 			j.ofExchange(i, RefusesSoon, took <= refusalTime, "it was refused after %v", took)
 		} else {
-			j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.refusedByRogue(x), "%s", x.Failure)
+			j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.clockInDoubt(x) || j.refusedByRogue(x), "%s", x.Failure)
 		}
 	}
 	if x.Failure != "" {
 		return nil
 	}
 	missing := j.attendance(i)
-	j.windowUsed(i)
 	_, snapshots, _ := x.scope()
 	_, tainted := snapshots[j.Rogue]
 	snapshots = maps.Clone(snapshots)
@@ -38,6 +37,7 @@ func (j *judge) exchange(i int) []*reading {
 			readings = append(readings, r)
 		}
 	}
+	j.windowUsed(i, readings)
 	if len(readings) == len(snapshots) {
 		unbounded := false
 		for name := range missing {
@@ -47,22 +47,6 @@ func (j *judge) exchange(i int) []*reading {
 		j.figures(i, readings, unbounded, tainted)
 	}
 	return readings
-}
-
-// outOfReach reports whether a question was fairly refused, because an edge of
-// its window is older than the hourly baselines of some branch, by that branch's clock.
-func (j *judge) outOfReach(x *Exchange) bool {
-	if !strings.HasSuffix(x.Failure, "(HTTP 400)") {
-		return false
-	}
-	edge, kept := cmp.Or(x.Question.Since, x.Question.Until), leap
-	if j.Forgetful && !edge.IsZero() {
-		edge, kept = cmp.Or(x.Question.Since, x.Sent.Add(-retention)), retention+hour
-	}
-	asked := slices.Concat(selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1))
-	return !edge.IsZero() && slices.ContainsFunc(slices.Concat(j.lives...), func(h *history) bool {
-		return slices.Contains(asked, j.Branches[h.Branch]) && h.Started.Before(x.Received) && x.Received.Add(h.fastest).Sub(edge) > kept
-	})
 }
 
 // A question that is over this quickly cannot have outlived its lease or its connection.
@@ -102,25 +86,6 @@ func (j *judge) attendance(i int) map[string]bool {
 	return missing
 }
 
-// windowUsed checks that an answer is for the window asked, and never a shorter one.
-func (j *judge) windowUsed(i int) {
-	x := j.Exchanges[i]
-	since, until := x.window()
-	right := since.Equal(x.Question.Since)
-	if j.Forgetful && x.Question.Since.IsZero() {
-		start := since
-		if x.Question.Until.IsZero() && since.IsZero() {
-			start = x.keptSince()
-		}
-		// The coordinator names the start by its own clock, which is true unless it is under a fault.
-		right = !start.IsZero() && !start.After(x.Received.Add(-retention))
-		for c := range j.Coordinators {
-			right = right || j.troubled(node{coordinatorPart, c}, x.Sent, x.Received, wrongClock)
-		}
-	}
-	j.ofExchange(i, Windows, right && until.Equal(x.Question.Until), "it is answered for the window from %v to %v", since, until)
-}
-
 // read works out which batches a named snapshot stands for.
 func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
 	r := &reading{Exchange: j.Exchanges[i], Snapshot: snapshot, exchange: i, starts: []Progress{{}}}
@@ -137,7 +102,7 @@ func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
 	}
 	if j.Forgetful && r.since.IsZero() {
 		// Each branch answers from where the retention started when it took its snapshot.
-		r.since, r.SinceSeq = snapshot.TakenAt.Add(-retention).Truncate(hour), cmp.Or(r.SinceSeq, new(uint64))
+		r.since, r.SinceSeq = j.floor(snapshot.TakenAt.Add(-j.retention()), j.Hour), cmp.Or(r.SinceSeq, new(uint64))
 		origin := r.life
 		for origin.parent != nil {
 			origin = origin.parent
@@ -202,8 +167,9 @@ func (j *judge) figures(i int, readings []*reading, unbounded, tainted bool) {
 		case tainted:
 			findings = j.taintedFigures(x, spans, unbounded)
 		default:
-			findings = j.topFigures(x, spans, unbounded)
+			findings = slices.Concat(j.topFigures(x, spans, unbounded), j.otherFigures(x, spans, unbounded))
 		}
+		findings = append(findings, j.coverage(j.Exchanges[i], readings, spans, tainted))
 		if !slices.ContainsFunc(findings, func(f finding) bool { return f.broken != "" }) {
 			break
 		}
@@ -224,22 +190,37 @@ func (j *judge) count(totals []uint64, s span, counter int) {
 	}
 }
 
-func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding {
-	q, answer, keys := x.Question, x.Answer, j.traffic.keys
-	totals := make([]uint64, len(keys))
+// items returns the totals of one counter for every item that a question is about.
+func (j *judge) items(q client.Question, spans []span, counter int) map[string]uint64 {
+	totals := make([]uint64, len(j.traffic.keys))
 	for _, s := range spans {
-		j.count(totals, s, slices.Index(counters[:], q.By))
+		j.count(totals, s, counter)
 	}
-	var ranking []int
+	items := map[string]uint64{}
+	for i, key := range j.traffic.keys {
+		if name, selected := itemOf(q, key); selected {
+			items[name] += totals[i]
+		}
+	}
+	return items
+}
+
+// itemOf returns the item that a key counts for, if the question is about that key.
+func itemOf(q client.Question, key string) (item string, selected bool) {
+	return key, strings.HasPrefix(key, q.Prefix)
+}
+
+func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding {
+	q, answer := x.Question, x.Answer
+	totals := j.items(q, spans, slices.Index(counters[:], q.By))
+	var ranking []string
 	var all float64
 	for key, total := range totals {
-		if total > 0 && strings.HasPrefix(keys[key], q.Prefix) {
+		if total > 0 {
 			ranking, all = append(ranking, key), all+float64(total)
 		}
 	}
-	slices.SortFunc(ranking, func(a, b int) int {
-		return cmp.Or(cmp.Compare(totals[b], totals[a]), strings.Compare(keys[a], keys[b]))
-	})
+	slices.SortFunc(ranking, func(a, b string) int { return cmp.Or(cmp.Compare(totals[b], totals[a]), strings.Compare(a, b)) })
 	top := ranking[:min(q.K, len(ranking))]
 
 	findings := []finding{{promise: Bounds}}
@@ -270,18 +251,18 @@ func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding 
 		return !unbounded && uint64(*upper) >= total
 	}
 
-	listed, inTop := make([]bool, len(keys)), make([]bool, len(keys))
+	listed, inTop := map[string]bool{}, map[string]bool{}
 	for _, key := range top {
 		inTop[key] = true
 	}
 	for row, it := range answer.Items {
-		key, known := j.keys[it.Key]
-		if !known || listed[key] || !strings.HasPrefix(it.Key, q.Prefix) || it.Rank != row+1 || row >= q.K || row > 0 && it.Lower > answer.Items[row-1].Lower {
+		key := it.Key
+		total, known := totals[key]
+		if !known || listed[key] || it.Rank != row+1 || row >= q.K || row > 0 && it.Lower > answer.Items[row-1].Lower {
 			broken(Bounds, "row %d, %.60q with rank %d, does not belong there", row+1, it.Key, it.Rank)
 			continue
 		}
 		listed[key] = true
-		total := totals[key]
 		if uint64(it.Lower) > total || !holds(it.Upper, total) {
 			broken(Bounds, "%.60q is given as %d to %s, and is %d (some branch has no snapshot: %t)", it.Key, it.Lower, show(it.Upper), total, unbounded)
 		}
@@ -294,14 +275,14 @@ func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding 
 				broken(Bounds, "%.60q has a total in an incomplete answer", it.Key)
 			}
 		case row < len(top) && key != top[row]:
-			broken(Exact, "number %d is %.60q with %d, not %.60q with %d", row+1, keys[top[row]], totals[top[row]], it.Key, total)
+			broken(Exact, "number %d is %.60q with %d, not %.60q with %d", row+1, top[row], totals[top[row]], it.Key, total)
 		case it.Total == nil || it.Upper == nil || uint64(*it.Total) != total || it.Lower != *it.Total || *it.Upper != *it.Total:
 			broken(Exact, "%.60q is given as %s (%d to %s), and is %d", it.Key, show(it.Total), it.Lower, show(it.Upper), total)
 		}
 	}
 	name, most := "", uint64(0)
-	if at := slices.IndexFunc(ranking, func(key int) bool { return !listed[key] }); at >= 0 {
-		name, most = keys[ranking[at]], totals[ranking[at]]
+	if at := slices.IndexFunc(ranking, func(key string) bool { return !listed[key] }); at >= 0 {
+		name, most = ranking[at], totals[ranking[at]]
 	}
 	if !holds(answer.UnlistedUpper, most) {
 		broken(Bounds, "unlisted_upper is %s, and the unlisted %.60q is %d (some branch has no snapshot: %t)", show(answer.UnlistedUpper), name, most, unbounded)
@@ -317,6 +298,9 @@ func (j *judge) itemFigures(x *Exchange, spans []span) []finding {
 		return []finding{{Bounds, "it has totals, though incomplete"}}
 	}
 	for c, counter := range counters {
+		if _, given := sums[counter]; !given && c >= firstCounters && !x.Added {
+			continue
+		}
 		held := map[string]client.Count{}
 		for _, holder := range x.Item.Holders {
 			held[holder.Branch] = holder.Values[counter]

@@ -27,7 +27,7 @@ func at(seconds float64) time.Time {
 }
 
 func newStory() story {
-	s := story{&Record{Seed: 1, Branches: []string{"b0", "b1"}, Coordinators: 1}}
+	s := story{&Record{Seed: 1, Calendar: Calendar{ShortHour}, Branches: []string{"b0", "b1"}, Coordinators: 1}}
 	post := func(t float64, epoch string, producer int, number, seq uint64) Post {
 		p := Post{Producer: producer, Number: number, Sent: at(t), Received: at(t + 0.1)}
 		if seq > 0 {
@@ -224,10 +224,11 @@ func TestJudge(t *testing.T) {
 }
 
 func TestOnlyALeapBackFreesTheHoursAhead(t *testing.T) {
+	leap := Calendar{ShortHour}.leap()
 	right := newHistory(&Life{Origin: fromNothing, Started: at(0)}, nil)
 	ahead := newHistory(&Life{Origin: fromOwnDisk, Started: at(20), Skew: 2 * leap}, right)
 	back := newHistory(&Life{Origin: fromOwnDisk, Started: at(40)}, ahead)
-	if ahead.era(at(10)) != right || ahead.era(at(50)) != right || back.era(at(10)) != right || back.era(at(50)) != back {
+	if ahead.era(at(10), leap) != right || ahead.era(at(50), leap) != right || back.era(at(10), leap) != right || back.era(at(50), leap) != back {
 		t.Error("an hour is held to the wrong life's mark")
 	}
 }

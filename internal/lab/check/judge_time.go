@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -124,14 +125,15 @@ func (j *judge) remembers(earlier, later *Exchange) bool {
 	})
 }
 
+// remembering reports whether a question uses, and adds to, what its coordinator remembers of all time.
+func remembering(x *Exchange) bool {
+	q := x.Question
+	return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0 && x.Answer.Since == nil && x.Answer.Until == nil
+}
+
 // memory checks that a branch that a coordinator has once counted stays bounded
 // there while it is missing, also across the coordinator's restarts.
 func (j *judge) memory(branch int, readings []*reading) {
-	// Only these questions use, and add to, what is remembered of every key.
-	remembering := func(x *Exchange) bool {
-		q := x.Question
-		return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0 && x.Answer.Since == nil && x.Answer.Until == nil
-	}
 	var witnesses []*reading
 	for _, r := range readings {
 		q, asked := r.Question, node{coordinatorPart, r.Coordinator}
@@ -150,6 +152,55 @@ func (j *judge) memory(branch int, readings []*reading) {
 					j.ofExchange(i, StaysBounded, bounded, "%s has no snapshot, though exchange %d counted it %v earlier", name, w.exchange, x.Sent.Sub(w.Received))
 				}
 				break
+			}
+		}
+	}
+}
+
+// settleTime is how long after an answer its coordinator may take to file the reports.
+const settleTime = time.Second
+
+// newestReports checks that a missing branch is not taken back to a snapshot from
+// before the one at which its coordinator last counted it for the same question.
+func (j *judge) newestReports(readings []*reading) {
+	asked := func(r *reading) string {
+		q := r.Question
+		return fmt.Sprint(r.Coordinator, q.By, q.K, q.Prefix, q.Where, r.Answer.RosterVersion)
+	}
+	witnesses := map[string][]*reading{}
+	for _, r := range readings {
+		if remembering(r.Exchange) && !r.missing && r.Answer.Status == client.Exact {
+			witnesses[asked(r)] = append(witnesses[asked(r)], r)
+		}
+	}
+	for _, r := range readings {
+		if !remembering(r.Exchange) || !r.missing {
+			continue
+		}
+		for _, w := range slices.Backward(witnesses[asked(r)]) {
+			if !w.Received.Add(settleTime).Before(r.oldest()) {
+				continue
+			}
+			if !j.troubled(node{coordinatorPart, r.Coordinator}, w.oldest(), r.Received) {
+				older := r.life == w.life && r.Seq < w.Seq || r.life.Ended.Before(w.life.Started)
+				j.ofReading(r, NewestReport, !older, "exchange %d had counted it at seq %d of epoch %s, %v earlier", w.exchange, w.Seq, w.Epoch, r.Sent.Sub(w.Received))
+			}
+			break
+		}
+	}
+}
+
+// acceptedLosses checks that once a coordinator knows of an accepted loss, it
+// bounds the branch by no snapshot of a process that had died by then.
+func (j *judge) acceptedLosses(branch int, readings []*reading) {
+	for _, f := range j.faults[node{branchPart, branch}] {
+		if f.AcceptedBy == nil {
+			continue
+		}
+		accepting := &Exchange{Coordinator: *f.AcceptedBy, Sent: f.Began, Received: f.Ended}
+		for _, r := range readings {
+			if r.missing && j.remembers(accepting, r.Exchange) {
+				j.ofReading(r, AcceptedLoss, r.life.Ended.After(f.Began), "it is from before a loss that was accepted %v earlier", r.Sent.Sub(f.Ended))
 			}
 		}
 	}
@@ -207,7 +258,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 		// Once a batch has arrived after an edge, that edge is at the same seq in
 		// every window: otherwise a batch would count in two of them, or in none.
 		agree := func(hour time.Time, seq uint64) {
-			e := edge{r.life.era(hour), hour.Unix()}
+			e := edge{r.life.era(hour, j.leap()), hour.Unix()}
 			if edges[e] == nil {
 				edges[e] = r
 			}

@@ -95,7 +95,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			config := Config{Fleet: DefaultFleet(*seed), Faults: 40, Answers: 1000, Kinds: bug.faults}
+			config := Config{Fleet: QuickFleet(*seed), Faults: 40, Answers: 1000, Kinds: bug.faults}
 			if bug.breaks == RefusesSoon {
 				config.Crowds, config.Answers = true, 4000
 			}

@@ -154,7 +154,7 @@ func (s *site) post(ctx context.Context, url string, post Post) Post {
 	if post.Producer != anonymous {
 		url += fmt.Sprintf("?producer=%s&batch=%d", producerName(post.Producer), post.Number)
 	}
-	contentType, body := s.traffic.encode(s.traffic.batch(s.Index, post.Producer, post.Number), post.Number%4 == 3)
+	contentType, body := s.traffic.encode(s.Index, post.Producer, post.Number)
 	post.Sent = now()
 	status, reply := s.call(ctx, http.MethodPost, url, contentType, body)
 	post.Status, post.Received = status, now()
@@ -170,18 +170,30 @@ func (s *site) post(ctx context.Context, url string, post Post) Post {
 	return post
 }
 
-func (t *traffic) encode(batch []update, asJSON bool) (contentType, body string) {
-	if asJSON {
+// encode writes a batch with just the counters that it names. Every fourth is in JSON.
+func (t *traffic) encode(branch, producer int, number uint64) (contentType, body string) {
+	batch, names := t.batch(branch, producer, number), t.names(branch, producer, number)
+	if number%4 == 3 {
 		var updates []map[string]any
 		for _, u := range batch {
-			updates = append(updates, map[string]any{"key": t.keys[u.key], counters[0]: u.values[0], counters[1]: u.values[1]})
+			fields := map[string]any{"key": t.keys[u.key]}
+			for _, c := range names {
+				fields[counters[c]] = u.values[c]
+			}
+			updates = append(updates, fields)
 		}
 		text, _ := json.Marshal(map[string]any{"updates": updates}) // strings and numbers cannot fail
 		return "application/json", string(text)
 	}
-	text := fmt.Appendf(nil, "key\t%s\t%s\n", counters[0], counters[1])
-	for _, u := range batch {
-		text = fmt.Appendf(text, "%s\t%d\t%d\n", t.keys[u.key], u.values[0], u.values[1])
+	text := []byte("key")
+	for _, c := range names {
+		text = fmt.Appendf(text, "\t%s", counters[c])
 	}
-	return "text/tab-separated-values", string(text)
+	for _, u := range batch {
+		text = fmt.Appendf(text, "\n%s", t.keys[u.key])
+		for _, c := range names {
+			text = fmt.Appendf(text, "\t%d", u.values[c])
+		}
+	}
+	return "text/tab-separated-values", string(text) + "\n"
 }

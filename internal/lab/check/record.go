@@ -16,12 +16,15 @@ import (
 // done to the fleet meanwhile. Every time in it is read from the check's own clock.
 type Record struct {
 	// Seed fixes the content of every batch, so the record holds only their numbers.
-	Seed         uint64
+	Seed uint64
+	Calendar
 	Forgetful    bool
 	Branches     []string
 	Coordinators int
 	// Rogue names the branch whose replies were changed at random, if there was one.
 	Rogue string `json:",omitempty"`
+	// Added has, by branch, each producer's first batch that may name the added counters. It is 0 if the branch never got them.
+	Added []Progress
 
 	// Lives are in order of starting, so a parent comes before its children.
 	Lives     []*Life
@@ -88,7 +91,9 @@ type Exchange struct {
 	Coordinator int
 	Question    client.Question
 	// Key is set in a question about one item.
-	Key            string `json:",omitempty"`
+	Key string `json:",omitempty"`
+	// Added means that the coordinator was known to have the added counters.
+	Added          bool `json:",omitempty"`
 	Sent, Received time.Time
 	// A question InCrowd is not asked again if the coordinator is busy. Its Failure is then marked Refused.
 	InCrowd bool `json:",omitempty"`
@@ -101,6 +106,11 @@ type Exchange struct {
 
 // oldest is the moment before which every acknowledged batch must be in the answer.
 func (x *Exchange) oldest() time.Time { return x.Sent.Add(-x.Question.MaxAge) }
+
+// windowed reports whether the question has a window.
+func (x *Exchange) windowed() bool {
+	return !x.Question.Since.IsZero() || !x.Question.Until.IsZero() || x.Question.Last != 0
+}
 
 // scope returns what both kinds of answer say about branches.
 func (x *Exchange) scope() (client.Status, map[string]client.Snapshot, []client.Missing) {
@@ -119,13 +129,16 @@ func (x *Exchange) window() (since, until time.Time) {
 	return *cmp.Or(x.Answer.Since, from), *cmp.Or(x.Answer.Until, to)
 }
 
-// keptSince returns where the answer says that the retention starts, or the zero time.
-func (x *Exchange) keptSince() time.Time {
+// coverage returns what the answer says of how much was counted.
+func (x *Exchange) coverage() client.Coverage {
 	if x.Item != nil {
-		return *cmp.Or(x.Item.KeptSince, new(time.Time))
+		return x.Item.Coverage
 	}
-	return *cmp.Or(x.Answer.KeptSince, new(time.Time))
+	return x.Answer.Coverage
 }
+
+// keptSince returns where the answer says that the retention starts, or the zero time.
+func (x *Exchange) keptSince() time.Time { return *cmp.Or(x.coverage().KeptSince, new(time.Time)) }
 
 // A Part is a kind of node.
 type Part string
@@ -144,6 +157,8 @@ type Fault struct {
 	Kind  Kind
 	// The node may be affected from Began to Ended, and surely is from Struck to Lifted.
 	Began, Struck, Lifted, Ended time.Time
+	// AcceptedBy is the coordinator that has confirmed an accepted loss, if one has.
+	AcceptedBy *int `json:",omitempty"`
 }
 
 func (f *Fault) overlaps(from, to time.Time) bool { return f.Began.Before(to) && f.Ended.After(from) }

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -69,23 +70,20 @@ func (j *judge) refusedByRogue(x *Exchange) bool {
 // item, but may take nothing away: every upper bound, and so every exact total,
 // must be at least what the honest branches have.
 func (j *judge) taintedFigures(x *Exchange, spans []span, unbounded bool) []finding {
-	totals := make([]uint64, len(j.traffic.keys))
-	for _, s := range spans {
-		j.count(totals, s, slices.Index(counters[:], x.Question.By))
-	}
+	totals := j.items(x.Question, spans, slices.Index(counters[:], x.Question.By))
 	uppers := map[string]*client.Count{}
 	for _, it := range x.Answer.Items {
 		if uppers[it.Key] = it.Upper; x.Answer.Status == client.Exact && (it.Total == nil || it.Upper == nil || *it.Total != *it.Upper) {
 			return []finding{{Exact, fmt.Sprintf("%.60q has the total %s, and the upper bound %s", it.Key, show(it.Total), show(it.Upper))}}
 		}
 	}
-	for i, key := range j.traffic.keys {
+	for _, key := range slices.Sorted(maps.Keys(totals)) {
 		upper, listed := uppers[key]
 		if !listed {
 			upper = x.Answer.UnlistedUpper
 		}
-		if upper != nil && strings.HasPrefix(key, x.Question.Prefix) && (unbounded || uint64(*upper) < totals[i]) {
-			return []finding{{Bounds, fmt.Sprintf("%.60q is given as at most %d, and the honest branches have %d (some branch has no snapshot: %t)", key, *upper, totals[i], unbounded)}}
+		if upper != nil && (unbounded || uint64(*upper) < totals[key]) {
+			return []finding{{Bounds, fmt.Sprintf("%.60q is given as at most %d, and the honest branches have %d (some branch has no snapshot: %t)", key, *upper, totals[key], unbounded)}}
 		}
 	}
 	return []finding{{promise: Bounds}}

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type site struct {
 	copy, backup Life
 	// lostDisk is set once the branch has been given a disk other than its own.
 	lostDisk bool
+	// added is set once the branch has been restarted with the added counters.
+	added bool
 
 	// acked is the highest batch of each producer that was ever acknowledged.
 	acked [named]atomic.Uint64
@@ -58,7 +61,7 @@ func (s *site) open(ctx context.Context) {
 func (s *site) start(ctx context.Context, life Life, args ...string) {
 	s.lostDisk = s.lostDisk || life.Origin != fromOwnDisk
 	life.Started = now()
-	s.must(s.Start(append(skewArgs(life.Skew), args...)...))
+	s.must(s.Start(slices.Concat(skewArgs(life.Skew), s.counterArgs(), args)...))
 	s.adopt(ctx, &life)
 }
 

@@ -52,12 +52,10 @@ func (p Progress) atMost(other Progress) Progress {
 func takesAnonymous(branch int) bool  { return branch%4 == 1 }
 func takesWrongClock(branch int) bool { return branch%4 == 2 }
 
-var counters = [2]string{"requests", "bytes_saved"}
-
-// An update adds to both counters of the key with that index.
+// An update adds to the counters of the key with that index.
 type update struct {
 	key    int
-	values [2]uint64
+	values values
 }
 
 // A family is a run of keys with one prefix and one way of being hard to rank.
@@ -71,10 +69,12 @@ func (f family) skewed(rng *rand.Rand) int {
 }
 
 // traffic makes the batches of a run. A batch depends only on the seed, the
-// branch, the producer and its number, so it can be replayed and recounted.
+// branch, the producer, its number and added, so it can be replayed and recounted.
 type traffic struct {
 	seed uint64
 	keys []string
+	// added is as in Record.
+	added []Progress
 
 	shared family   // one catalogue, popular everywhere
 	own    []family // seen at one branch only
@@ -91,7 +91,7 @@ type traffic struct {
 var prefixes = []string{"/shared/", "/shared/1", "/own/", "/own/1", "/flat/", "/wide/", "/wide/", "/tied/", "/zero/", "/huge/", "/rising/", "/odd/", "/odd/é", "/none/", "/"}
 
 func newTraffic(seed uint64, branches int) *traffic {
-	t := &traffic{seed: seed}
+	t := &traffic{seed: seed, added: make([]Progress, branches)}
 	add := func(prefix string, size int) family {
 		f := family{len(t.keys), size}
 		for i := range size {
@@ -118,14 +118,14 @@ func (t *traffic) batch(branch, producer int, number uint64) []update {
 	case greeter:
 		return []update{{key: t.zero.at(0)}}
 	case anonymous:
-		return []update{{t.shared.at(branch), [2]uint64{1, 1000}}}
+		return []update{{t.shared.at(branch), values{1, 1000}}}
 	}
 	rng := rand.New(rand.NewPCG(t.seed, uint64(branch)<<40|uint64(producer)<<32|number))
 	weight := uint64(1) << (branch * 7 % 10) // branches differ in size by 500 times
 	var batch []update
 	hit := func(key int, requests uint64) {
 		size := uint64(100) << (uint64(key) * 2654435761 >> 7 % 12)
-		batch = append(batch, update{key, [2]uint64{requests, requests * size}})
+		batch = append(batch, update{key, values{requests, requests * size}})
 	}
 
 	draws := 1 + rng.IntN(4)
@@ -135,39 +135,39 @@ func (t *traffic) batch(branch, producer int, number uint64) []update {
 	for range draws {
 		hit(t.shared.skewed(rng), 1+rng.Uint64N(weight))
 		hit(t.own[branch].skewed(rng), 1+rng.Uint64N(8))
-		batch = append(batch, update{t.flat.at(rng.IntN(t.flat.size)), [2]uint64{1, 1000 + rng.Uint64N(3)}})
+		batch = append(batch, update{t.flat.at(rng.IntN(t.flat.size)), values{1, 1000 + rng.Uint64N(3)}})
 	}
 	if number == 1 && producer == 0 {
 		for i := range t.tied.size {
 			// Each branch holds a different third of them.
 			if (i+branch)%3 == 0 {
-				batch = append(batch, update{t.tied.at(i), [2]uint64{7, 7}})
+				batch = append(batch, update{t.tied.at(i), values{7, 7}})
 			}
 		}
 		for i := range t.huge.size {
-			batch = append(batch, update{t.huge.at(i), [2]uint64{1, 1<<50 - 1<<30}})
+			batch = append(batch, update{t.huge.at(i), values{1, 1<<50 - 1<<30}})
 		}
 		for i := range t.odd.size {
-			batch = append(batch, update{t.odd.at(i), [2]uint64{3, 3}})
+			batch = append(batch, update{t.odd.at(i), values{3, 3}})
 		}
 	}
 	if number == 1 && producer == 1 {
 		for i := range t.wide.size {
 			if (i+branch)%2 == 0 {
-				batch = append(batch, update{t.wide.at(i), [2]uint64{1, 100 + rng.Uint64N(2)}})
+				batch = append(batch, update{t.wide.at(i), values{1, 100 + rng.Uint64N(2)}})
 			}
 		}
 	}
 	switch rng.IntN(8) {
 	case 0:
-		batch = append(batch, update{t.tied.at(rng.IntN(t.tied.size)), [2]uint64{1, 0}})
+		batch = append(batch, update{t.tied.at(rng.IntN(t.tied.size)), values{1, 0}})
 	case 1:
 		i := rng.IntN(t.zero.size)
-		batch = append(batch, update{t.zero.at(i), [2]uint64{uint64(i % 2), 0}})
+		batch = append(batch, update{t.zero.at(i), values{uint64(i % 2), 0}})
 	case 2:
-		batch = append(batch, update{t.huge.at(rng.IntN(t.huge.size)), [2]uint64{0, 1}})
+		batch = append(batch, update{t.huge.at(rng.IntN(t.huge.size)), values{0, 1}})
 	case 3:
-		batch = append(batch, update{t.odd.at(rng.IntN(t.odd.size)), [2]uint64{1, 0}})
+		batch = append(batch, update{t.odd.at(rng.IntN(t.odd.size)), values{1, 0}})
 	case 4, 5:
 		hit(t.buried.at(rng.IntN(t.buried.size)), 4)
 	case 6:
@@ -179,5 +179,5 @@ func (t *traffic) batch(branch, producer int, number uint64) []update {
 			hit(t.rising.at(rng.IntN(t.rising.size)), 500*number)
 		}
 	}
-	return batch
+	return withAddedCounters(batch, t.names(branch, producer, number))
 }

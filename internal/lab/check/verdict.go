@@ -63,10 +63,21 @@ func newVerdict(record *Record) *Verdict {
 			if _, bounded := snapshots[m.Branch]; bounded {
 				kind += " but bounded"
 			}
+			if m.Reason == client.Late && record.leftAlone(m.Branch, x) {
+				kind = "late though left alone"
+			}
 			v.Seen["missing"][kind]++
 		}
 	}
 	return v
+}
+
+// leftAlone reports whether no fault was done to a branch or any coordinator during a question with no wait, or shortly before it.
+func (r *Record) leftAlone(branch string, x *Exchange) bool {
+	return x.Question.Wait == 0 && branch != r.Rogue && !slices.ContainsFunc(r.Faults, func(f *Fault) bool {
+		concerned := f.Part == coordinatorPart || f.Part == branchPart && r.Branches[f.Index] == branch
+		return concerned && f.overlaps(x.oldest().Add(-10*time.Second), x.Received)
+	})
 }
 
 // Broken counts the violations of each promise.
@@ -119,7 +130,9 @@ func (x *Exchange) class() string {
 	switch q := x.Question; {
 	case x.Item != nil:
 		return "item"
-	case !q.Since.IsZero() || !q.Until.IsZero():
+	case q.Last != 0:
+		return "last"
+	case x.windowed():
 		return "window"
 	case q.Plan == "tput":
 		return "tput"
@@ -171,6 +184,9 @@ func (x *Exchange) String() string {
 	add("where", q.Where, q.Where != nil)
 	add("since", q.Since.Format(time.TimeOnly), !q.Since.IsZero())
 	add("until", q.Until.Format(time.TimeOnly), !q.Until.IsZero())
+	add("last", q.Last, q.Last != 0)
+	add("widen", q.Widen, q.Widen)
+	add("also", q.Also, q.Also != nil)
 	add("wait", q.Wait, q.Wait != 0)
 	add("max_age", q.MaxAge, q.MaxAge != 0)
 	add("plan", q.Plan, q.Plan != "")

@@ -1,0 +1,53 @@
+package check
+
+import "time"
+
+// ShortHour lets a run cross many windows' edges, and outlive the oldest. It has two steps.
+const ShortHour = 2 * time.Second
+
+const (
+	// Branches keep every step for stepHours, and every hour for keptHours.
+	stepHours, keptHours = 2, 48
+	// retainedHours is the retention of a forgetful fleet. No asker names an older hour to one.
+	retainedHours = 30
+)
+
+// A Calendar gives the times at which a fleet's windows can start and end.
+type Calendar struct{ Hour time.Duration }
+
+// step stands for five minutes. It is the fewest whole seconds that divide the hour into twelve parts or fewer.
+func (c Calendar) step() time.Duration {
+	step := time.Second
+	for c.Hour%step != 0 || c.Hour/step > 12 {
+		step += time.Second
+	}
+	return step
+}
+
+func (c Calendar) retention() time.Duration { return retainedHours * c.Hour }
+
+// leap is as far back as the hourly marks reach.
+func (c Calendar) leap() time.Duration { return keptHours * c.Hour }
+
+// floor rounds down to a multiple of unit in Unix time.
+func (Calendar) floor(t time.Time, unit time.Duration) time.Time {
+	return time.Unix(0, t.UnixNano()-t.UnixNano()%int64(unit))
+}
+
+// hoursAgo is the start of the fleet's present hour, or of one before it.
+func (c Calendar) hoursAgo(n int) time.Time {
+	return c.floor(now(), c.Hour).Add(-time.Duration(n) * c.Hour)
+}
+
+// stepsAgo is the start of the fleet's present step, or of one before it.
+func (c Calendar) stepsAgo(n int) time.Time {
+	return c.floor(now(), c.step()).Add(-time.Duration(n) * c.step())
+}
+
+// spacing returns the most that lies between the edges that are kept around a time of some age, up to a day's.
+func (c Calendar) spacing(age time.Duration) time.Duration {
+	if age+c.step() <= stepHours*c.Hour {
+		return c.step()
+	}
+	return c.Hour
+}

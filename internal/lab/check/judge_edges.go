@@ -1,0 +1,119 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// windowUsed checks that an answer is for the window asked, and never a shorter one.
+func (j *judge) windowUsed(i int, readings []*reading) {
+	x := j.Exchanges[i]
+	q := x.Question
+	since, until := x.window()
+	// A coordinator names times by its own clock, which is true unless it is under a fault.
+	clockIsRight := true
+	for c := range j.Coordinators {
+		asked := x.Coordinator == c || x.Coordinator == anyCoordinator
+		clockIsRight = clockIsRight && !(asked && j.troubled(node{coordinatorPart, c}, x.Sent, x.Received, wrongClock))
+	}
+	const format = "it is answered for the window from %v to %v"
+	switch {
+	case q.Last != 0 && clockIsRight:
+		j.ofExchange(i, Last, until.IsZero() && j.startsLast(x, since, 0, j.spacing(q.Last)), format, since, until)
+	case q.Last != 0:
+		// The coordinator's clock is held to the branches', which it reads at some time during the question.
+		if j.mostKnowTheTime(x, readings) {
+			doubt := min(max(j.Hour/10, time.Second), 30*time.Second) + x.Received.Sub(x.oldest())
+			j.ofExchange(i, Last, until.IsZero() && j.startsLast(x, since, doubt, j.spacing(q.Last)), format+", on a wrong clock", since, until)
+		}
+	case q.Widen:
+		// near reports whether an edge has moved no further than to the next that is kept.
+		near := func(asked, used time.Time) bool {
+			return !clockIsRight || used.Sub(asked).Abs() < j.spacing(x.Received.Sub(asked))
+		}
+		right := !since.After(q.Since) && near(q.Since, since) && !until.Before(q.Until) && (until.IsZero() && q.Until.IsZero() || near(q.Until, until))
+		j.ofExchange(i, Last, right, format, since, until)
+	case j.Forgetful && q.Since.IsZero():
+		start := since
+		if q.Until.IsZero() && since.IsZero() {
+			start = x.keptSince()
+		}
+		right := !clockIsRight || !start.IsZero() && !start.After(x.Received.Add(-j.retention()))
+		j.ofExchange(i, Windows, right && until.Equal(q.Until), format+", with all kept since %v", since, until, x.keptSince())
+	default:
+		j.ofExchange(i, Windows, since.Equal(q.Since) && until.Equal(q.Until), format, since, until)
+	}
+}
+
+// startsLast reports whether since is the newest multiple of unit that was at least the question's
+// Last ago, at some time during the question, by a clock that is off by no more than doubt.
+func (j *judge) startsLast(x *Exchange, since time.Time, doubt, unit time.Duration) bool {
+	earliest, latest := j.floor(x.Sent.Add(-x.Question.Last-doubt), unit), x.Received.Add(doubt-x.Question.Last)
+	return since.Equal(j.floor(since, j.step())) && !since.Before(earliest) && !since.After(latest)
+}
+
+// mostKnowTheTime reports whether most of the branches that answered have never had a wrong clock.
+func (j *judge) mostKnowTheTime(x *Exchange, readings []*reading) bool {
+	lead := 0
+	if _, snapshots, _ := x.scope(); len(snapshots) > len(readings) {
+		lead-- // the rogue
+	}
+	for _, r := range readings {
+		switch {
+		case r.missing:
+		case r.life.slowest == 0 && r.life.fastest == 0:
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// askedLives lists the processes that a question may have reached.
+func (j *judge) askedLives(x *Exchange) []*history {
+	asked := slices.Concat(selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1))
+	return slices.DeleteFunc(slices.Concat(j.lives...), func(h *history) bool {
+		return !slices.Contains(asked, j.Branches[h.Branch]) || !h.Started.Before(x.Received)
+	})
+}
+
+// outOfReach reports whether a question was fairly refused, because an edge of
+// its window is older than the baselines of some branch, by that branch's clock.
+func (j *judge) outOfReach(x *Exchange) bool {
+	if !strings.HasSuffix(x.Failure, "(HTTP 400)") || !x.windowed() {
+		return false
+	}
+	q := x.Question
+	edges := []time.Time{q.Since, q.Until}
+	switch {
+	case q.Last != 0:
+		edges = []time.Time{j.floor(x.Sent.Add(-q.Last), j.spacing(q.Last)), j.floor(x.Sent.Add(-q.Last), j.step())}
+	case q.Widen:
+		edges = []time.Time{j.floor(q.Since, j.Hour), j.floor(q.Since, j.step()), j.floor(cmp.Or(q.Until, q.Since), j.step()).Add(j.step())}
+	case j.Forgetful:
+		edges[0] = cmp.Or(q.Since, x.Sent.Add(-j.retention()))
+	}
+	for i, edge := range edges {
+		kept := j.leap()
+		if j.Forgetful {
+			kept = j.retention() + j.Hour
+		}
+		if startOfRetention := i == 0 && q.Since.IsZero() && q.Last == 0; !startOfRetention && !edge.Equal(j.floor(edge, j.Hour)) {
+			kept = stepHours * j.Hour
+		}
+		if !edge.IsZero() && slices.ContainsFunc(j.askedLives(x), func(h *history) bool { return x.Received.Add(h.fastest).Sub(edge) > kept }) {
+			return true
+		}
+	}
+	return false
+}
+
+// clockInDoubt reports whether a question with last was fairly refused, because a branch may have contradicted the coordinator's clock.
+func (j *judge) clockInDoubt(x *Exchange) bool {
+	return x.Question.Last != 0 && strings.Contains(x.Failure, "cannot tell what time it is") && slices.ContainsFunc(j.askedLives(x), func(h *history) bool {
+		return h.slowest != 0 || h.fastest != 0 || j.Branches[h.Branch] == j.Rogue
+	})
+}
