@@ -115,6 +115,20 @@ func TestJudge(t *testing.T) {
 		s.Exchanges = []*Exchange{answered(100, "c", Progress{3, 2}, Progress{3, 2}, "d", start, Progress{2, 1})}
 		s.Exchanges[0].Answer.KeptSince = new(at(40))
 	}
+	// withMisses asks for the misses too, which no batch has named, and owns to that.
+	withMisses := func(s story) *client.Answer {
+		x := s.Exchanges[0]
+		x.Question.Also = []string{"misses"}
+		for i := range x.Answer.Items {
+			x.Answer.Items[i].Also = map[string]client.Bounds{"misses": {Upper: new(client.Count)}}
+		}
+		x.Answer.PartlyCounted = map[string]client.PartialCount{"misses": {Branches: 2, Never: 2}}
+		return x.Answer
+	}
+	last := func(s story, d time.Duration) {
+		s.Exchanges[1].Question.Since, s.Exchanges[1].Question.Last = time.Time{}, d
+	}
+	wrongCoordinator := &Fault{Part: coordinatorPart, Kind: wrongClock, Began: at(11), Ended: at(13)}
 	for _, test := range []struct {
 		lie    string
 		breaks Promise // "" if the promises allow it
@@ -149,6 +163,19 @@ func TestJudge(t *testing.T) {
 			x.Question.K, x.Answer.Items = 1, x.Answer.Items[1:2]
 			x.Answer.Items[0].Rank, x.Answer.UnlistedUpper = 1, nil
 		}},
+		{"another counter that was never counted", "", func(s story) { withMisses(s) }},
+		{"another counter is off by one", Also, func(s story) {
+			withMisses(s).Items[0].Also["misses"] = client.Bounds{Lower: 1, Upper: new(client.Count(1))}
+		}},
+		{"another counter is open in an exact answer", Also, func(s story) { withMisses(s).Items[0].Also["misses"] = client.Bounds{} }},
+		{"a ratio of what was not counted", Also, func(s story) { withMisses(s).Items[0].HitRatio = new(1.0) }},
+		{"a counter that was left out passes for whole", Counted, func(s story) { withMisses(s).PartlyCounted = nil }},
+		{"a counter is dated before a batch left it out", Counted, func(s story) { withMisses(s).CountedSince = map[string]time.Time{"misses": at(0)} }},
+		{"a whole counter is put in doubt", Counted, func(s story) { withMisses(s).PartlyCounted["requests"] = client.PartialCount{Branches: 1} }},
+		{"a missing branch goes back to an older report", NewestReport, func(s story) { s.Exchanges[2].Question.K = s.Exchanges[3].Question.K }},
+		{"a report from before an accepted loss", AcceptedLoss, func(s story) {
+			s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: acceptLoss, Began: at(32), Ended: at(32.1), AcceptedBy: new(0)})
+		}},
 		{"a branch that was counted is forgotten", StaysBounded, func(s story) {
 			s.Exchanges[0].Question.K = 100
 			delete(s.Exchanges[3].Answer.Snapshots, "b0")
@@ -173,6 +200,14 @@ func TestJudge(t *testing.T) {
 		}},
 		{"a window is cut short", Windows, func(s story) { since(s.Exchanges[1], at(0)) }},
 		{"another window than was asked", Windows, func(s story) { s.Exchanges[1].Question.Since = at(0) }},
+		{"last starts at the step before", "", func(s story) { last(s, 1600*time.Millisecond) }},
+		{"last is cut short", Last, func(s story) { last(s, 3*time.Second) }},
+		{"last starts a step too early", Last, func(s story) { last(s, time.Second) }},
+		{"last is counted back from a wrong clock", Last, func(s story) {
+			last(s, 10*time.Second)
+			s.Faults = append(s.Faults, wrongCoordinator)
+		}},
+		{"widen moves an edge inwards", Last, func(s story) { s.Exchanges[1].Question.Since, s.Exchanges[1].Question.Widen = at(9.5), true }},
 		{"a window starts early", Windows, func(s story) { since(s.Exchanges[2], at(10)) }},
 		{"a window runs over", Windows, func(s story) { until(s.Exchanges[2], at(10)) }},
 		{"a batch is in two windows after a clock's leap", Windows, func(s story) {

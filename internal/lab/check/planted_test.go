@@ -45,6 +45,31 @@ var plantedBugs = []struct {
 	{"calls every bounded row certain", Certain, []Kind{kill, pause, cutBoth}, []edit{
 		{"proof/verdict.go", "(row.beats(v.rival) ||", "(true ||"},
 	}},
+	{"bounds another counter without the missing branches", Also, []Kind{kill, cutBoth}, []edit{
+		{"answer/answer.go", "countIf(amount.Exact, amount.Lower)", "countIf(true, amount.Lower)"},
+	}},
+	{"gives a ratio of a counter that was left out", Also, []Kind{kill}, []edit{
+		{"coordinator/coverage.go", "!partly && b.Upper != nil", "(partly || !partly) && b.Upper != nil"},
+	}},
+	{"takes a counter that a batch leaves out for 0", Counted, []Kind{kill}, []edit{
+		{"store/counters.go", "b.unnamed = ^named", "b.unnamed = 0"},
+	}},
+	{"takes an added counter to have been counted all along", Counted, []Kind{kill, addCounters}, []edit{
+		{"store/counters.go", "s.ledger.Counted[c].LeftOut = item.Span{1, s.ledger.Seq}", ""},
+	}},
+	{"dates a counter by the first branch to count it", Counted, []Kind{kill, addCounters}, []edit{
+		{"coordinator/coverage.go", "\ts.Branches++\n", "s.Branches++\nif s.since != 0 && gap.Since != 0 {\ns.since = min(s.since, gap.Since)\ngap.Since = s.since\n}\n"},
+	}},
+	{"bounds a branch by its neighbour's report", OneSnapshot, []Kind{kill, cutBoth}, []edit{
+		{"proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
+		{"schedule/views.go", "bestBound(covering, b.Number)", "bestBound(covering, b.Number^1)"},
+	}},
+	{"keeps a branch's first report", NewestReport, []Kind{kill, cutBoth}, []edit{
+		{"schedule/views.go", "old.Report == nil || pin >= old.pin", "old.Report == nil"},
+	}},
+	{"bounds a branch by a report from before its loss was accepted", AcceptedLoss, []Kind{wipe, cutBoth}, []edit{
+		{"proof/question.go", "bounds.Generation < q.Generations[b]", "false"},
+	}},
 	{"forgets its views when it restarts", StaysBounded, []Kind{kill, cutBoth}, []edit{
 		{"engine/files.go", "return e.scheduler.Load(time.Now(), filepath.Base(path), body)", "return nil"},
 	}},
@@ -69,6 +94,15 @@ var plantedBugs = []struct {
 	}},
 	{"begins each hour late", Windows, []Kind{kill}, []edit{
 		{"store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
+	}},
+	{"takes a step for the hour that it is in", Windows, []Kind{kill}, []edit{
+		{"store/window.go", "\tif t%step == 0 {\n", "t -= t % p.store.hourSeconds()\nif t%step == 0 {\n"},
+	}},
+	{"rounds the start of last up", Last, []Kind{kill}, []edit{
+		{"coordinator/window.go", "max(grid.Floor(from), 0)", "min(grid.Ceil(from), now.Unix())"},
+	}},
+	{"counts last back from a wrong clock", Last, []Kind{wrongClock}, []edit{
+		{"coordinator/window.go", "if len(others) <= agreeing {", "if len(others)+agreeing >= 0 {"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
 		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Class: classes[c.Class]}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
