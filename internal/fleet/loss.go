@@ -56,5 +56,7 @@ func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]ui
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s.observe(reply, before)
+	// The generation has risen, so no later question may use the branch's earlier reports.
+	b.change(b.absence, b.epoch)
 	return debt.Progress, nil
 }

@@ -258,8 +258,15 @@ func TestAcceptingALoss(t *testing.T) {
 		}
 		reply.Standing.Generation = generation
 	})
+	member := &r.Members().All[0]
+	member.Status()
+	changes := r.Changes()
 	if lost, err := r.AcceptLoss(t.Context(), first); err != nil || !maps.Equal(lost, map[string]uint64{"p": 9}) {
 		t.Errorf("got %v, %v", lost, err)
 	}
 	r.wantMark(4, roster.Progress{"p": 5})
+	// The very next question must know that the branch's earlier reports no longer hold.
+	if r.Changes() == changes || !member.Changed() {
+		t.Error("the new generation is not counted as a change")
+	}
 }

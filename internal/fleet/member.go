@@ -61,14 +61,14 @@ func (f *Fleet) Members() *Members {
 	return f.members
 }
 
-// Changes counts the changes to the roster, and to the Absence or Epoch of any member. The members
-// concerned are Changed by the time that the count rises. Silence and its end are counted within sweepEvery.
+// Changes counts the changes to the roster, to the Absence or Epoch of any member, and the losses accepted here. The
+// members concerned are Changed by the time that the count rises. Silence and its end are counted within sweepEvery.
 func (f *Fleet) Changes() uint64 {
 	f.Members()
 	return f.changes.Load()
 }
 
-// Changed reports whether the member's Absence or Epoch has changed since Status was last called.
+// Changed reports whether the member has had such a change since Status was last called.
 func (m *Member) Changed() bool { return m.branch.changed.Load() }
 
 // Status returns how the member stands now.
