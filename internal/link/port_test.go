@@ -41,7 +41,7 @@ func TestAFullPortGetsNoMoreCopiesAndSlowsNoLink(t *testing.T) {
 				}
 				socket := bed.openFleet(links, random)
 				defer connectFleet(t, plainSocket{socket}, links)()
-				time.Sleep(30 * time.Second)
+				time.Sleep(10 * time.Second)
 				// wave returns the bytes that it put on the median link, in the way of its large messages. A few carry trains too.
 				wave := func() float64 {
 					costs := make([]float64, len(links))
@@ -94,7 +94,7 @@ func TestAPortWithALongQueueSlowsNoLink(t *testing.T) {
 				}
 				socket := bed.openFleet(links, random)
 				defer connectFleet(t, plainSocket{socket}, links)()
-				time.Sleep(30 * time.Second)
+				time.Sleep(10 * time.Second)
 				socket.limit(netmodel.PortShape{Kbps: kbps, Queue: 1_000_000})
 				for range 2 {
 					bookedWave(t, links, size.request, size.reply)
