@@ -31,7 +31,7 @@ Give --dir to keep the nodes' logs.`,
   treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000
   treetop lab check --only wipe,roll-back --dir /tmp/fleet --save run.json.gz
   treetop lab check --rogue
-  treetop lab check --links 20000kbps/40ms --hour 12s
+  treetop lab check --crowds --links 20000kbps/40ms --hour 12s
   treetop lab check --judge run.json.gz --show 50`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -75,7 +75,7 @@ Give --dir to keep the nodes' logs.`,
 	flags.DurationVar(&config.Hour, "hour", check.ShortHour, "the length of the fleet's hour; 12s has twelve steps, as a real one does")
 	flags.BoolVar(&config.Forgetful, "forgetful", false, "give the fleet a retention, so that branches forget idle keys")
 	flags.BoolVar(&config.Rogue, "rogue", false, "have one branch taken over: it changes any field of its replies at random")
-	flags.BoolVar(&config.Crowds, "crowds", true, "also ask many questions at once, as dashboards do, and at times more than a coordinator admits")
+	flags.BoolVar(&config.Crowds, "crowds", false, "besides a dashboard's bursts, ask many questions at once, at times more than a coordinator admits")
 	flags.StringVar(&save, "save", "check.json.gz", "where to write the record")
 	flags.StringVar(&judge, "judge", "", "judge this saved record again, and start no fleet")
 	flags.IntVar(&show, "show", 3, "how many violations of each promise to print")

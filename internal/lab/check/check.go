@@ -49,7 +49,7 @@ type Config struct {
 	Forgetful bool
 	// Rogue makes the last branch one that has been taken over, for the whole run.
 	Rogue bool
-	// Crowds adds questions that come many at once, and at times more than a coordinator admits.
+	// Crowds adds larger bursts of questions than the dashboard's, and at times more than a coordinator admits.
 	Crowds bool
 	Logger *slog.Logger
 }
@@ -206,8 +206,8 @@ func (r *run) storm(ctx context.Context) {
 	}
 	if r.Crowds {
 		askers.Go(func() { r.keepCrowding(asking, r.random("crowds", 0)) })
-		askers.Go(func() { r.keepRefreshing(asking, r.random("dashboard", 0)) })
 	}
+	askers.Go(func() { r.keepRefreshing(asking, r.random("dashboard", 0)) })
 	for tick := 1; sleep(ctx, time.Second) && r.sound(); tick++ {
 		r.mu.Lock()
 		struck, answers := int(strikes.Load()), r.answers

@@ -12,7 +12,7 @@ import (
 )
 
 // The ordinary askers each wait for one answer at a time, so their questions
-// seldom meet. Only a crowd makes questions share rounds and messages, or be refused.
+// seldom meet. Only a crowd or a dashboard makes questions share rounds and messages, or be refused.
 const (
 	// A small crowd asks a few views at one moment. A flood has more questions than a branch has pins.
 	largestCrowd, flood = 40, 400

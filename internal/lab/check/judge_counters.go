@@ -121,7 +121,7 @@ func (j *judge) coverage(x *Exchange, readings []*reading, spans []span, tainted
 			// The time is in whole seconds, by the branch's clock.
 			later := s
 			later.start = s.start.atLeast(j.times[s.branch].sentBefore(since.Add(time.Second - r.life.slowest)))
-			later.start[greeter], later.start[anonymous] = s.end[greeter], s.end[anonymous]
+			later.start[anonymous] = s.end[anonymous]
 			if dated && j.leavesOut(later, c) {
 				return finding{Counted, fmt.Sprintf("%s is said to be counted since %v, but a later batch at %s left it out", counter, since, j.Branches[s.branch])}
 			}
@@ -134,11 +134,11 @@ func (j *judge) coverage(x *Exchange, readings []*reading, spans []span, tainted
 	return finding{promise: Counted}
 }
 
-// holdsBatch reports whether a span has a batch whose counters match.
+// holdsBatch reports whether a span has a batch whose counters match. The greeting counts nothing, and so leaves nothing out.
 func (j *judge) holdsBatch(s span, match func(names []int) bool) bool {
 	for p := range producers {
 		for n := s.start[p] + 1; n <= min(s.end[p], maxBatches); n++ {
-			if match(j.traffic.names(s.branch, p, n)) {
+			if p != greeter && match(j.traffic.names(s.branch, p, n)) {
 				return true
 			}
 		}
@@ -171,5 +171,5 @@ func (j *judge) mayLeaveOut(s span, c int) bool {
 	for p := range named {
 		next[p]++
 	}
-	return !next.covers(from) || s.start[greeter] == 0 || takesAnonymous(s.branch) || takesPatchy(s.branch)
+	return !next.covers(from) || takesAnonymous(s.branch) || takesPatchy(s.branch)
 }

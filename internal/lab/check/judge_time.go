@@ -148,7 +148,9 @@ func (j *judge) memory(branch int, readings []*reading) {
 		}
 		for _, w := range slices.Backward(witnesses) {
 			if w.Coordinator == x.Coordinator && w.Question.By == x.Question.By && w.Received.Add(2*markDelay).Before(x.oldest()) {
-				if _, bounded := x.Answer.Snapshots[name]; !j.troubled(node{coordinatorPart, x.Coordinator}, w.Sent, x.Received, wipe, rollBack) {
+				// An accepted loss voids the branch's earlier reports.
+				void := j.troubled(node{branchPart, branch}, w.oldest(), x.Received, acceptLoss)
+				if _, bounded := x.Answer.Snapshots[name]; !void && !j.troubled(node{coordinatorPart, x.Coordinator}, w.Sent, x.Received, wipe, rollBack) {
 					j.ofExchange(i, StaysBounded, bounded, "%s has no snapshot, though exchange %d counted it %v earlier", name, w.exchange, x.Sent.Sub(w.Received))
 				}
 				break
