@@ -12,7 +12,7 @@ import (
 )
 
 // The ordinary askers each wait for one answer at a time, so their questions
-// seldom meet. Only a crowd makes questions share rounds and messages, or be refused.
+// seldom meet. Only a crowd or a dashboard makes questions share rounds and messages, or be refused.
 const (
 	// A small crowd asks a few views at one moment. A flood has more questions than a branch has pins.
 	largestCrowd, flood = 40, 400
@@ -47,6 +47,26 @@ func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
 				}
 			})
 		}
+	}
+}
+
+// panels is how many questions a dashboard asks at one instant.
+const panels = 12
+
+// keepRefreshing asks a dashboard's questions again and again. Most are about the last few steps, with other counters.
+func (r *run) keepRefreshing(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, upTo(rng, 4*time.Second)) {
+		var asking sync.WaitGroup
+		coordinator := rng.IntN(len(r.fleet.Coordinators))
+		for i := range panels {
+			panel := r.random("panel", i)
+			q := client.Question{
+				By: oneOf(panel, counters[:]...), K: oneOf(panel, 5, 20), Prefix: oneOf(panel, "", "/shared/", "/own/", "/rising/"),
+				Last: oneOf(panel, 0, r.calendar.step(), r.calendar.Hour, 3*r.calendar.Hour), Also: oneOf(panel, nil, someCounters(panel)), Explain: true,
+			}
+			asking.Go(func() { r.ask(ctx, &Exchange{Coordinator: coordinator, Question: q, InCrowd: true}) })
+		}
+		asking.Wait()
 	}
 }
 
