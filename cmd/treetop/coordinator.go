@@ -84,6 +84,14 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
 	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560, and 0.5 for each branch)")
+	signIn := &f.http.SignIn
+	flags.StringVar(&signIn.Issuer, "oidc-issuer", "", "the `URL` of the OpenID Connect provider through which people sign in to the console")
+	flags.StringVar(&signIn.ClientID, "oidc-client-id", "", "the `ID` under which the provider knows Treetop")
+	flags.StringVar(&signIn.ClientSecret, "oidc-client-secret", "", "its `SECRET`; TREETOP_OIDC_CLIENT_SECRET keeps it out of the process list")
+	flags.StringSliceVar(&signIn.Allow, "oidc-allow", nil, "the `GROUPS` and email addresses that may ask, or * for all who can sign in")
+	flags.StringSliceVar(&signIn.Scopes, "oidc-scopes", []string{"email", "profile"}, "the `SCOPES` to ask for besides openid; some providers need groups too")
+	flags.StringVar(&signIn.RedirectURL, "oidc-redirect-url", "", "the `URL` of /auth/callback as browsers see it, if a proxy stands between")
+	cmd.MarkFlagsRequiredTogether("oidc-issuer", "oidc-client-id", "oidc-allow")
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return cmd
 }

@@ -4,14 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/httpapi"
 )
 
 func newTokenCommand() *cobra.Command {
-	var file string
+	var file, out string
+	var life time.Duration
 	var names []string
 	cmd := &cobra.Command{
 		Use:   "token NAME",
@@ -24,20 +27,30 @@ The rights are separate, and none implies another:
   admin   the roster, accept-loss, revocations, backups, /debug/ and the measuring parameters
 
 The token is shown only this once. To withdraw it, delete its line. Nodes need no restart.`,
-		Example: "  treetop token --tokens tokens --rights ask dashboards\n  treetop token --tokens tokens --rights ask,admin maria",
+		Example: "  treetop token --tokens tokens --rights ask dashboards\n  treetop token --tokens tokens --rights ask,admin --expires-in 2160h --out maria.token maria",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			rights, err := httpapi.ParseRights(names)
 			if err != nil {
 				return usagef("--rights: %v", err)
 			}
+			token := httpapi.Token{Name: args[0], Rights: rights}
+			if life < 0 {
+				return usagef("--expires-in must be a duration such as 720h, not %v", life)
+			}
+			if life > 0 {
+				token.Expires = time.Now().Add(life)
+			}
 			_, missing := os.Stat(file)
-			secret, err := httpapi.AddToken(file, args[0], rights...)
+			secret, err := httpapi.AddToken(file, token)
 			if err != nil {
 				return err
 			}
 			if missing != nil {
 				cmd.PrintErrf("%s is a new file: the token works only at nodes that have it as --tokens.\n", file)
+			}
+			if out != "" {
+				return writePrivate(out, secret+"\n")
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
 			return err
@@ -45,6 +58,21 @@ The token is shown only this once. To withdraw it, delete its line. Nodes need n
 	}
 	cmd.Flags().StringVar(&file, "tokens", "", "the `FILE` to add it to, made if it does not exist (required)")
 	cmd.Flags().StringSliceVar(&names, "rights", nil, "any of ask, ingest and admin (required)")
+	cmd.Flags().DurationVar(&life, "expires-in", 0, "how long the token works, such as 720h (default: until its line is deleted)")
+	cmd.Flags().StringVar(&out, "out", "", "write the token to this `FILE`, which only you can read, instead of printing it")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("tokens"), cmd.MarkFlagRequired("rights")))
 	return cmd
+}
+
+// writePrivate replaces a file with one that only its owner can read.
+func writePrivate(path, text string) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup()
+	if _, err := file.WriteString(text); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }

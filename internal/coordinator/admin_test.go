@@ -216,7 +216,7 @@ func TestEachRouteNeedsItsRight(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	tokens := map[httpapi.Right]string{}
 	for _, right := range []httpapi.Right{httpapi.Ask, httpapi.Ingest, httpapi.Admin} {
-		tokens[right] = must(httpapi.AddToken(r.path("tokens"), string(right), right))(t)
+		tokens[right] = must(httpapi.AddToken(r.path("tokens"), httpapi.Token{Name: string(right), Rights: []httpapi.Right{right}}))(t)
 	}
 	config := r.coordinatorConfig(0)
 	config.HTTP.Tokens = r.path("tokens")

@@ -98,6 +98,7 @@ func Open(config Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
+	config.HTTP.SignIn.Key = func() []byte { return config.Identity.Key("console sessions") }
 	if n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry); err != nil {
 		return nil, err
 	}

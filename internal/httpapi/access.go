@@ -1,12 +1,15 @@
 package httpapi
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Right is what a token may do. None implies another.
@@ -20,50 +23,68 @@ const (
 	Admin  Right = "admin"
 )
 
+// A caller is who sent a request, as far as it proves.
+type caller struct {
+	// name is that of a token or a person, or empty for a stranger.
+	name   string
+	rights []Right
+	// why says what a stranger should change.
+	why string
+}
+
+type callerKey struct{}
+
+func callerOf(r *http.Request) caller { return r.Context().Value(callerKey{}).(caller) }
+
+// identify looks a token up by its hash, so the time taken says nothing of any real one.
+func (s *Server) identify(r *http.Request) caller {
+	if s.tokens == nil {
+		return caller{}
+	}
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if scheme == "" && s.signIn != nil {
+		if name, ok := s.signIn.person(r); ok {
+			return caller{name: name, rights: []Right{Ask}}
+		}
+	}
+	token, known := s.tokens.get()[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
+	switch {
+	case !known || !strings.EqualFold(scheme, "Bearer"):
+		return caller{why: "this node needs a valid token, as --token or 'Authorization: Bearer TOKEN'; 'treetop token' makes one"}
+	case !token.Expires.IsZero() && time.Now().After(token.Expires):
+		return caller{why: fmt.Sprintf("the token %q expired at %s; 'treetop token' makes a new one", token.Name, token.Expires.Format(time.RFC3339))}
+	}
+	return caller{name: token.Name, rights: token.Rights}
+}
+
 // Authorize says why a request may not use a right, or returns nil.
 func (s *Server) Authorize(r *http.Request, right Right) error {
-	if s.tokens == nil {
+	who := callerOf(r)
+	switch {
+	case s.tokens == nil:
 		return checkLocal(r, right)
-	}
-	if right == Public {
+	case right == Public:
 		return nil
-	}
-	token, ok := s.token(r)
-	if !ok {
-		return Problemf(http.StatusUnauthorized, "this node needs a valid token, as --token or 'Authorization: Bearer TOKEN'; 'treetop token' makes one")
-	}
-	if !slices.Contains(token.rights, right) {
-		return Problemf(http.StatusForbidden, "the token %q lacks the right %q", token.name, right)
+	case who.name == "":
+		return Problemf(http.StatusUnauthorized, "%s", who.why)
+	case !slices.Contains(who.rights, right):
+		return Problemf(http.StatusForbidden, "%q lacks the right %q: use a token that has it", who.name, right)
 	}
 	return nil
 }
 
 // Caller names who sent a request, for the log.
 func (s *Server) Caller(r *http.Request) string {
-	if s.tokens != nil {
-		if token, ok := s.token(r); ok {
-			return token.name + " at " + r.RemoteAddr
-		}
+	if name := callerOf(r).name; name != "" {
+		return name + " at " + r.RemoteAddr
 	}
 	return r.RemoteAddr
 }
 
-// Asker names whom a request counts against when there is too little for all: its token, or else its address.
+// Asker names whom a request counts against when there is too little for all: its token or person, or else its address.
 func (s *Server) Asker(r *http.Request) string {
-	if s.tokens != nil {
-		if token, ok := s.token(r); ok {
-			return token.name
-		}
-	}
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return host
-}
-
-// token looks a secret up by its hash, so the time taken says nothing of any real one.
-func (s *Server) token(r *http.Request) (token, bool) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	token, ok := s.tokens.get()[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
-	return token, ok && strings.EqualFold(scheme, "Bearer")
+	return cmp.Or(callerOf(r).name, host)
 }
 
 var sameOrigin http.CrossOriginProtection
@@ -79,6 +100,11 @@ func checkLocal(r *http.Request, right Right) error {
 	if right == Public && r.Header.Get("Sec-Fetch-Dest") == "document" {
 		return nil
 	}
+	return checkOrigin(r)
+}
+
+// checkOrigin refuses a request that a page of another origin has caused.
+func checkOrigin(r *http.Request) error {
 	// The standard check lets every GET pass, but a question costs 2,400 links something.
 	unsafe := *r
 	unsafe.Method = http.MethodPost

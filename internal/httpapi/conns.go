@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -130,8 +132,8 @@ type conn struct {
 	closing  sync.Once
 	closed   chan struct{}
 	// served is set once a request has reached its handler, and so the handshake is over.
-	served               atomic.Bool
-	hasCore, hasDeadline atomic.Bool
+	served                      atomic.Bool
+	heard, hasCore, hasDeadline atomic.Bool
 
 	cost   int // 0 unless it is open and anonymous
 	source *source
@@ -193,6 +195,15 @@ func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n == 0 {
 		return n, err
+	}
+	// A TLS record never starts with a letter, and an HTTP method always does.
+	first := !c.heard.Swap(true)
+	if first && c.listener.cores != nil && 'A' <= p[0] && p[0] <= 'Z' {
+		refusePlainHTTP(c)
+		// Closing with a body unread would reset the connection, and could lose the reply.
+		_ = c.CloseWrite()
+		_, _ = io.Copy(io.Discard, c.Conn) // until the handshake's deadline at most
+		return 0, errors.New("the client sent plain HTTP")
 	}
 	c.recharge(func(old int) int { return old + n*byteCost })
 	if c.listener.cores != nil && !c.served.Load() && !c.awaitCore() {

@@ -67,7 +67,7 @@ func simulate(t *testing.T, withTLS bool, test func(*testing.T, *pipeNet)) {
 		}
 		n := &pipeNet{t: t, registry: prometheus.NewRegistry(), incoming: make(chan net.Conn), closed: make(chan struct{})}
 		var err error
-		n.token, err = AddToken(config.Tokens, "honest", Ask)
+		n.token, err = AddToken(config.Tokens, Token{Name: "honest", Rights: []Right{Ask}})
 		check(t, err)
 		n.Server, err = Listen(config, slog.New(slog.NewTextHandler(&n.logged, nil)), n.registry)
 		check(t, err)

@@ -50,7 +50,7 @@ func operations(document *openapi3.T) (all []string) {
 
 func TestEveryRouteIsDocumented(t *testing.T) {
 	route := regexp.MustCompile(`\.(?:Handle|Mount)\("([A-Z]+ /[^"]*)"`)
-	forPeople := regexp.MustCompile(` /(\{\$\}|static/|debug/)`)
+	forPeople := regexp.MustCompile(` /(\{\$\}|static/|debug/|auth/)`)
 	var served []string
 	for _, node := range []string{"branch", "coordinator"} {
 		own, _ := filepath.Glob("../" + node + "/*.go")

@@ -2,9 +2,11 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"net/netip"
@@ -115,6 +117,16 @@ func writeProblem(w http.ResponseWriter, problem *client.Problem) {
 	writeBody(w, problem.Status, problemType, body)
 }
 
+// refusePlainHTTP answers a caller who has left the s out of https. The standard library's reply is not a problem, so clients show only its status.
+func refusePlainHTTP(w io.Writer) {
+	body, _ := json.Marshal(Problemf(http.StatusBadRequest, "this node speaks only HTTPS: change http:// to https:// in its URL")) // as above
+	reply := http.Response{
+		StatusCode: http.StatusBadRequest, ProtoMajor: 1, ProtoMinor: 1, Close: true,
+		Header: http.Header{"Content-Type": {problemType}}, ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
+	}
+	_ = reply.Write(w) // nobody is left to tell
+}
+
 // fail tells the caller of a handler's error.
 func (s *Server) fail(w *replyWriter, r *http.Request, right Right, err error) {
 	problem, public := errors.AsType[*client.Problem](err)
@@ -133,6 +145,7 @@ func (s *Server) fail(w *replyWriter, r *http.Request, right Right, err error) {
 		s.log.Error("a request failed", "route", r.Pattern, "error", err)
 		problem = Problemf(http.StatusInternalServerError, "the node failed: its log says why")
 	}
+	w.why = problem.Detail
 	writeProblem(w, problem)
 }
 
@@ -143,6 +156,8 @@ type replyWriter struct {
 	request  *http.Request
 	status   int
 	replaced bool
+	// why is what a refused caller was told.
+	why string
 }
 
 func (w *replyWriter) WriteHeader(status int) {

@@ -36,6 +36,10 @@ type Config struct {
 	// TLSCert and TLSKey are PEM files, and Tokens is a file that AddToken wrote.
 	// All three are read again when they change.
 	TLSCert, TLSKey, Tokens string
+	// AuditLog, if set, is the file in which to record refusals, questions and administrators' acts.
+	AuditLog string
+	// SignIn is in use if it has an issuer, and then needs Tokens.
+	SignIn SignInConfig
 }
 
 // A Handler serves a request or says why not. The caller sees the detail of a
@@ -47,12 +51,15 @@ type Server struct {
 	listener *listener
 	mux      *http.ServeMux
 	log      *slog.Logger
-	// certificate and tokens are nil when not in use.
+	// These four are nil when not in use.
 	certificate *watched[*tls.Certificate]
 	tokens      *watched[tokenSet]
-	debugPages  []debugPage
-	requests    *prometheus.CounterVec
-	seconds     *prometheus.HistogramVec
+	signIn      *signIn
+	audit       *auditLog
+
+	debugPages []debugPage
+	requests   *prometheus.CounterVec
+	seconds    *prometheus.HistogramVec
 }
 
 // Listen opens the address, with /healthz, /metrics and /debug/ in place.
@@ -79,6 +86,14 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 			return nil, fmt.Errorf("--tokens: %w", err)
 		}
 	}
+	if config.SignIn.Issuer != "" && s.tokens == nil {
+		return nil, errors.New("--oidc-issuer needs --tokens too, for administrators and programs; the file may be empty")
+	}
+	if config.AuditLog != "" {
+		if s.audit, err = openAuditLog(config.AuditLog, log); err != nil {
+			return nil, fmt.Errorf("--audit-log: %w", err)
+		}
+	}
 	tcp, err := net.ListenTCP("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -98,6 +113,9 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 	s.Mount("GET /metrics", Ask, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 	s.Handle("GET /openapi.yaml", Public, serveOpenAPI)
 	s.mountDebug()
+	if config.SignIn.Issuer != "" {
+		s.mountSignIn(config.SignIn)
+	}
 	return s, nil
 }
 
@@ -117,15 +135,19 @@ func (s *Server) URL() string {
 // Handle adds a route, in the syntax of http.ServeMux, for callers that have the right.
 func (s *Server) Handle(pattern string, right Right, handler Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		started := time.Now()
+		started, reply := time.Now(), w.(*replyWriter)
+		// This runs for a reply that is cut short, too.
+		defer func() { s.auditReply(r, right, reply, time.Since(started)) }()
 		err := s.Authorize(r, right)
+		if err == nil && right != Public {
+			trust(w, r)
+		}
+		if err == nil && right == Admin {
+			err = s.auditAct(r)
+		}
 		if err == nil {
-			if right != Public {
-				trust(w, r)
-			}
 			err = handler(w, r)
 		}
-		reply := w.(*replyWriter)
 		if err != nil {
 			s.fail(reply, r, right, err)
 		}
@@ -154,10 +176,11 @@ func (s *Server) Mount(pattern string, right Right, handler http.Handler) {
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	c := connOf(r)
 	c.beginRequest()
+	who := s.identify(r)
 	if s.tokens != nil {
-		_, valid := s.token(r)
-		c.setAnonymous(!valid)
+		c.setAnonymous(who.name == "")
 	}
+	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, who))
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("X-Frame-Options", "DENY")
 	s.mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r}, r)

@@ -171,14 +171,14 @@ func TestRightsAreSeparateAndFilesAreReread(t *testing.T) {
 	config := Config{TLSCert: filepath.Join(dir, "cert"), TLSKey: filepath.Join(dir, "key"), Tokens: filepath.Join(dir, "tokens")}
 	c, tokens := writeCertificate(t, config), map[Right]string{}
 	for _, right := range []Right{Ask, Ingest, Admin} {
-		secret, err := AddToken(config.Tokens, string(right), right)
+		secret, err := AddToken(config.Tokens, Token{Name: string(right), Rights: []Right{right}})
 		check(t, err)
 		tokens[right] = secret
 	}
 	if text, _ := os.ReadFile(config.Tokens); strings.Contains(string(text), tokens[Ask]) {
 		t.Error("the file holds a token in the clear")
 	}
-	if _, err := AddToken(config.Tokens, "ask", Admin); err == nil {
+	if _, err := AddToken(config.Tokens, Token{Name: "ask", Rights: []Right{Admin}}); err == nil {
 		t.Error("two tokens share a name")
 	}
 	s := serve(t, t.Context(), config, nil)
@@ -201,7 +201,7 @@ func TestRightsAreSeparateAndFilesAreReread(t *testing.T) {
 	}
 
 	check(t, os.Remove(config.Tokens))
-	fresh, err := AddToken(config.Tokens, "fresh", Ask)
+	fresh, err := AddToken(config.Tokens, Token{Name: "fresh", Rights: []Right{Ask}})
 	check(t, err)
 	eventually(t, "only the new token works", func() bool { return status("/rightask", fresh) == 200 && status("/rightask", tokens[Ask]) == 401 })
 	c = writeCertificate(t, config)
@@ -228,5 +228,17 @@ func TestStoppingLetsRequestsFinish(t *testing.T) {
 	}})
 	if got, _ := call(t, http.DefaultClient, "GET", s.URL()+"/slow"); got != 200 {
 		t.Errorf("got %d", got)
+	}
+}
+
+func TestPlainHTTPToATLSPortIsToldWhatToChange(t *testing.T) {
+	dir := t.TempDir()
+	config := Config{TLSCert: filepath.Join(dir, "cert"), TLSKey: filepath.Join(dir, "key")}
+	writeCertificate(t, config)
+	url := strings.Replace(serve(t, t.Context(), config, nil).URL(), "https", "http", 1)
+	for _, method := range []string{"GET", "POST", "DELETE"} {
+		if status, problem := call(t, http.DefaultClient, method, url+"/v1/top"); status != 400 || !strings.Contains(problem.Detail, "change http:// to https://") {
+			t.Errorf("%s: got %d %q", method, status, problem.Detail)
+		}
 	}
 }

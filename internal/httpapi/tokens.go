@@ -10,20 +10,24 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"time"
 )
 
-const tokensHeader = "# NAME RIGHTS SHA-256. Delete a line to withdraw its token; nodes notice within a second.\n"
+const tokensHeader = "# NAME RIGHTS SHA-256 [EXPIRY]. Delete a line to withdraw its token; nodes notice within a second.\n"
 
 var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
 
-type token struct {
-	name   string
-	rights []Right
+// A Token is one line of a tokens file, without its secret.
+type Token struct {
+	Name   string
+	Rights []Right
+	// Expires is zero for a token that lasts until its line is deleted.
+	Expires time.Time
 }
 
 // A tokenSet is keyed by the SHA-256 of each secret. A secret is 130 random
 // bits, so it needs no salt, and the file is of no use to one who reads it.
-type tokenSet map[[sha256.Size]byte]token
+type tokenSet map[[sha256.Size]byte]Token
 
 func parseTokens(files [][]byte) (tokenSet, error) {
 	tokens := tokenSet{}
@@ -32,8 +36,8 @@ func parseTokens(files [][]byte) (tokenSet, error) {
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
-		if len(fields) != 3 {
-			return nil, fmt.Errorf("line %d: want NAME RIGHTS SHA-256, as 'treetop token' writes", i+1)
+		if len(fields) != 3 && len(fields) != 4 {
+			return nil, fmt.Errorf("line %d: want NAME RIGHTS SHA-256 [EXPIRY], as 'treetop token' writes", i+1)
 		}
 		rights, err := ParseRights(strings.Split(fields[1], ","))
 		if err != nil {
@@ -43,7 +47,14 @@ func parseTokens(files [][]byte) (tokenSet, error) {
 		if err != nil || len(hash) != sha256.Size {
 			return nil, fmt.Errorf("line %d: the third field must be the token's SHA-256 in hexadecimal", i+1)
 		}
-		tokens[[sha256.Size]byte(hash)] = token{fields[0], rights}
+		token := Token{Name: fields[0], Rights: rights}
+		if len(fields) == 4 {
+			token.Expires, err = time.Parse(time.RFC3339, fields[3])
+			if err != nil {
+				return nil, fmt.Errorf("line %d: the expiry must be a time such as 2027-06-30T00:00:00Z", i+1)
+			}
+		}
+		tokens[[sha256.Size]byte(hash)] = token
 	}
 	return tokens, nil
 }
@@ -62,12 +73,13 @@ func ParseRights(names []string) ([]Right, error) {
 	return rights, nil
 }
 
-// AddToken makes a token, appends its hash to the file at path, and returns it.
-func AddToken(path, name string, rights ...Right) (secret string, err error) {
+// AddToken makes a token's secret, appends its hash to the file at path, and returns it. Only its owner can read a new file.
+func AddToken(path string, token Token) (secret string, err error) {
+	name := token.Name
 	if !tokenName.MatchString(name) {
 		return "", fmt.Errorf("%q cannot name a token: use letters, digits and . _ @ -", name)
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o644)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return "", err
 	}
@@ -80,8 +92,8 @@ func AddToken(path, name string, rights ...Right) (secret string, err error) {
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}
-	for _, token := range tokens {
-		if token.name == name {
+	for _, other := range tokens {
+		if other.Name == name {
 			return "", fmt.Errorf("%s already has a token named %q: choose another name, or delete its line", path, name)
 		}
 	}
@@ -91,12 +103,16 @@ func AddToken(path, name string, rights ...Right) (secret string, err error) {
 	} else if old[len(old)-1] != '\n' {
 		lead = "\n"
 	}
-	names := make([]string, len(rights))
-	for i, right := range rights {
+	names := make([]string, len(token.Rights))
+	for i, right := range token.Rights {
 		names[i] = string(right)
 	}
 	secret = "treetop_" + rand.Text()
-	if _, err := fmt.Fprintf(file, "%s%s %s %x\n", lead, name, strings.Join(names, ","), sha256.Sum256([]byte(secret))); err != nil {
+	line := fmt.Sprintf("%s %s %x", name, strings.Join(names, ","), sha256.Sum256([]byte(secret)))
+	if !token.Expires.IsZero() {
+		line += " " + token.Expires.UTC().Format(time.RFC3339)
+	}
+	if _, err := fmt.Fprintln(file, lead+line); err != nil {
 		return "", err
 	}
 	return secret, file.Sync()

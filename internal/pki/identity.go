@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -130,6 +131,13 @@ func (id *Identity) ClientTLS() (*tls.Config, error) {
 		RootCAs:              id.roots,
 		ServerName:           serverName,
 	}, nil
+}
+
+// Key returns a secret for one purpose that only the holders of the present bundle can compute.
+func (id *Identity) Key(purpose string) []byte {
+	mac := hmac.New(sha256.New, id.latest().key.Seed())
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
 }
 
 // DeriveKey returns a key for one purpose that only this identity's holder can

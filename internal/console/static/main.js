@@ -3,6 +3,7 @@ import * as address from "./address.js";
 import { askForToken, get } from "./api.js";
 import { byId, fill } from "./dom.js";
 import { showFleet } from "./fleet.js";
+import { offerSignIn } from "./session.js";
 import { showTop } from "./top.js";
 
 function setTheme(theme) {
@@ -51,4 +52,5 @@ addEventListener("keydown", (event) => {
   document.querySelector("main > section:not([hidden]) [aria-keyshortcuts]")?.select();
 });
 setTheme(localStorage.getItem("theme"));
+offerSignIn();
 show();

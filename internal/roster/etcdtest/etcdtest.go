@@ -2,6 +2,7 @@
 package etcdtest
 
 import (
+	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -9,21 +10,33 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.uber.org/zap"
 )
 
 // A Server is a one-member etcd on loopback, which ends with its test.
 type Server struct {
 	URL string
+	// CertFile and KeyFile are set for a secure etcd. The one certificate is its authority's, its own and its clients'.
+	CertFile, KeyFile string
 
+	client    *http.Client
 	t         testing.TB
 	peer, dir string
 	process   *exec.Cmd
 }
 
 // Start runs etcd. If none is installed it skips the test, or fails it under TREETOP_TEST_ALL=1.
-func Start(t testing.TB) *Server {
+func Start(t testing.TB) *Server { return start(t, false) }
+
+// StartSecure is Start for an etcd that speaks only TLS, and only to clients that show the server's CertFile.
+func StartSecure(t testing.TB) *Server { return start(t, true) }
+
+func start(t testing.TB, secure bool) *Server {
 	t.Helper()
 	if _, err := exec.LookPath("etcd"); err != nil {
 		if os.Getenv("TREETOP_TEST_ALL") == "1" {
@@ -31,10 +44,28 @@ func Start(t testing.TB) *Server {
 		}
 		t.Skip("etcd is not installed; 'make test' installs it")
 	}
-	s := &Server{t: t, URL: freeURL(t), peer: freeURL(t), dir: t.TempDir()}
+	s := &Server{t: t, URL: freeURL(t), peer: freeURL(t), dir: t.TempDir(), client: http.DefaultClient}
+	if secure {
+		s.secure()
+	}
 	t.Cleanup(s.Kill)
 	s.Restart()
 	return s
+}
+
+func (s *Server) secure() {
+	host := strings.TrimPrefix(s.URL, "http://")
+	s.URL = "https://" + host
+	files, err := transport.SelfCert(zap.NewNop(), s.dir, []string{host}, 1, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.CertFile, s.KeyFile = files.CertFile, files.KeyFile
+	config, err := transport.TLSInfo{CertFile: s.CertFile, KeyFile: s.KeyFile, TrustedCAFile: s.CertFile}.ClientConfig()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.client = &http.Client{Transport: &http.Transport{TLSClientConfig: config}}
 }
 
 func freeURL(t testing.TB) string {
@@ -79,13 +110,16 @@ func (s *Server) Restart() {
 		"--listen-client-urls", s.URL, "--advertise-client-urls", s.URL,
 		"--listen-peer-urls", s.peer, "--initial-advertise-peer-urls", s.peer, "--initial-cluster", "test="+s.peer,
 		"--heartbeat-interval", "20", "--election-timeout", "200")
+	if s.CertFile != "" {
+		process.Args = append(process.Args, "--cert-file", s.CertFile, "--key-file", s.KeyFile, "--trusted-ca-file", s.CertFile, "--client-cert-auth")
+	}
 	process.Stderr = log
 	if err := process.Start(); err != nil {
 		s.t.Fatal(err)
 	}
 	s.process = process
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if reply, err := http.Get(s.URL + "/health"); err == nil {
+		if reply, err := s.client.Get(s.URL + "/health"); err == nil {
 			if reply.Body.Close(); reply.StatusCode == http.StatusOK {
 				return
 			}

@@ -1,0 +1,242 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/gorilla/securecookie"
+	"golang.org/x/oauth2"
+)
+
+const (
+	// A session lasts a working day, and a person has attemptLife to finish signing in.
+	sessionLife = 8 * time.Hour
+	attemptLife = 10 * time.Minute
+	// providerTimeout bounds each request to the provider.
+	providerTimeout = 10 * time.Second
+
+	sessionCookie = "treetop_session"
+	attemptCookie = "treetop_sign_in"
+	callbackPath  = "/auth/callback"
+)
+
+// SignInConfig lets people sign in through an OpenID Connect provider. That gives them the right to ask, and no other.
+type SignInConfig struct {
+	Issuer, ClientID, ClientSecret string
+	// RedirectURL is the address of /auth/callback as browsers see it. Empty means the one that each browser used.
+	RedirectURL string
+	// Scopes are asked for besides "openid".
+	Scopes []string
+	// Allow lists groups and verified email addresses. "*" allows whomever the provider vouches for.
+	Allow []string
+	// Key returns the secret that signs cookies. Coordinators with the same one share their sessions.
+	Key func() []byte
+}
+
+// A signIn runs the authorization code flow with PKCE. All its state is in
+// signed cookies, so it survives a restart, and strangers cannot fill memory.
+type signIn struct {
+	SignInConfig
+	server *Server
+	// provider is discovered at first use, so that a coordinator can start while it is down.
+	provider atomic.Pointer[oidc.Provider]
+}
+
+// A session is who has signed in. It lasts only while Allow still has the entry that let them in.
+type session struct{ Name, AllowedAs string }
+
+// An attempt ties the provider's reply to the browser that began to sign in. Query is the console's own.
+type attempt struct{ State, Nonce, Verifier, Query string }
+
+func (s *Server) mountSignIn(config SignInConfig) {
+	s.signIn = &signIn{SignInConfig: config, server: s}
+	s.Handle("GET /auth/sign-in", Public, s.signIn.begin)
+	s.Handle("GET "+callbackPath, Public, s.signIn.finish)
+	s.Handle("POST /auth/sign-out", Public, s.signIn.end)
+	s.Handle("GET /auth/session", Public, func(w http.ResponseWriter, r *http.Request) error {
+		name, _ := s.signIn.person(r)
+		return WriteJSON(w, map[string]string{"name": name})
+	})
+}
+
+// begin sends the browser to the provider.
+func (in *signIn) begin(w http.ResponseWriter, r *http.Request) error {
+	provider, err := in.discover(r.Context())
+	if err != nil {
+		return err
+	}
+	a := attempt{State: rand.Text(), Nonce: rand.Text(), Verifier: oauth2.GenerateVerifier(), Query: r.URL.RawQuery}
+	if err := in.setCookie(w, r, attemptCookie, a, attemptLife); err != nil {
+		return Problemf(http.StatusRequestURITooLong, "this link is too long to sign in from: sign in from the console's first page, and then open it")
+	}
+	target := in.client(provider, r).AuthCodeURL(a.State, oidc.Nonce(a.Nonce), oauth2.S256ChallengeOption(a.Verifier))
+	http.Redirect(w, r, target, http.StatusSeeOther)
+	return nil
+}
+
+// finish takes the provider's reply, starts a session, and sends the browser back to the console.
+func (in *signIn) finish(w http.ResponseWriter, r *http.Request) error {
+	var a attempt
+	reply := r.URL.Query()
+	if !in.readCookie(r, attemptCookie, &a, attemptLife) || reply.Get("state") != a.State {
+		return Problemf(http.StatusUnauthorized, "this sign-in has expired, or began in another browser: open the console and sign in again")
+	}
+	clearCookie(w, attemptCookie)
+	if reply.Has("error") {
+		return Problemf(http.StatusUnauthorized, "the provider refused the sign-in: %s", cmp.Or(reply.Get("error_description"), reply.Get("error")))
+	}
+	provider, err := in.discover(r.Context())
+	if err != nil {
+		return err
+	}
+	person, err := in.redeem(provider, r, a)
+	if err != nil {
+		return Problemf(http.StatusUnauthorized, "the provider's reply is not valid: %v; if signing in again does not help, check the coordinator's --oidc flags", err)
+	}
+	name, titles := person.titles()
+	allowed := slices.IndexFunc(titles, func(title string) bool { return slices.Contains(in.Allow, title) })
+	if allowed < 0 {
+		return Problemf(http.StatusForbidden, "%s may not use Treetop: an administrator can add a group or a verified address of theirs to --oidc-allow", name)
+	}
+	if err := in.setCookie(w, r, sessionCookie, session{name, titles[allowed]}, sessionLife); err != nil {
+		return err
+	}
+	in.server.Audit("sign-in", "who", name, "from", r.RemoteAddr, "allowed_as", titles[allowed])
+	http.Redirect(w, r, "/?"+a.Query, http.StatusSeeOther)
+	return nil
+}
+
+func (in *signIn) end(w http.ResponseWriter, r *http.Request) error {
+	if err := checkOrigin(r); err != nil {
+		return err
+	}
+	clearCookie(w, sessionCookie)
+	return WriteJSON(w, map[string]string{"name": ""})
+}
+
+// claims are what an ID token says of a person.
+type claims struct {
+	Subject       string   `json:"sub"`
+	Email         string   `json:"email"`
+	EmailVerified bool     `json:"email_verified"`
+	Groups        []string `json:"groups"`
+}
+
+// titles returns the person's name, and all by which Allow may list them. Anyone can claim an address that is not verified.
+func (c claims) titles() (name string, titles []string) {
+	// A provider may let people name groups, so none may pass for an address.
+	titles = slices.DeleteFunc(append(c.Groups, "*"), func(group string) bool { return strings.Contains(group, "@") })
+	if !c.EmailVerified || c.Email == "" {
+		return c.Subject, titles
+	}
+	return c.Email, append(titles, c.Email)
+}
+
+// redeem exchanges the code in the provider's reply for an ID token, and checks that.
+func (in *signIn) redeem(provider *oidc.Provider, r *http.Request, a attempt) (person claims, err error) {
+	ctx := withProviderClient(r.Context())
+	tokens, err := in.client(provider, r).Exchange(ctx, r.URL.Query().Get("code"), oauth2.VerifierOption(a.Verifier))
+	if err != nil {
+		return person, err
+	}
+	text, _ := tokens.Extra("id_token").(string)
+	id, err := provider.Verifier(&oidc.Config{ClientID: in.ClientID}).Verify(ctx, text)
+	if err != nil {
+		return person, err
+	}
+	if id.Nonce != a.Nonce {
+		return person, errors.New("its ID token is for another sign-in")
+	}
+	if err := id.Claims(&person); err != nil {
+		return person, err
+	}
+	if person.Email != "" && person.Groups != nil || provider.UserInfoEndpoint() == "" {
+		return person, nil
+	}
+	// The standard lets a provider leave these claims out of the ID token.
+	info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
+	if err != nil {
+		return person, err
+	}
+	if info.Subject != id.Subject {
+		return person, errors.New("it describes another person than its ID token")
+	}
+	return person, info.Claims(&person)
+}
+
+func withProviderClient(ctx context.Context) context.Context {
+	return oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout})
+}
+
+func (in *signIn) discover(ctx context.Context) (*oidc.Provider, error) {
+	provider := in.provider.Load()
+	if provider != nil {
+		return provider, nil
+	}
+	provider, err := oidc.NewProvider(withProviderClient(ctx), in.Issuer)
+	if err != nil {
+		return nil, Problemf(http.StatusBadGateway, "the coordinator cannot use the provider at --oidc-issuer: %.200s", err)
+	}
+	in.provider.Store(provider)
+	return provider, nil
+}
+
+func (in *signIn) client(provider *oidc.Provider, r *http.Request) *oauth2.Config {
+	return &oauth2.Config{
+		ClientID: in.ClientID, ClientSecret: in.ClientSecret, Endpoint: provider.Endpoint(),
+		RedirectURL: in.callbackURL(r), Scopes: append([]string{oidc.ScopeOpenID}, in.Scopes...),
+	}
+}
+
+// callbackURL may trust the request's Host, since the provider takes only the addresses that are registered with it.
+func (in *signIn) callbackURL(r *http.Request) string {
+	own := url.URL{Scheme: "https", Host: r.Host, Path: callbackPath}
+	if r.TLS == nil {
+		own.Scheme = "http"
+	}
+	return cmp.Or(in.RedirectURL, own.String())
+}
+
+// person returns who has signed in. A request that another site's page has caused is nobody's.
+func (in *signIn) person(r *http.Request) (name string, ok bool) {
+	var s session
+	if !in.readCookie(r, sessionCookie, &s, sessionLife) || !slices.Contains(in.Allow, s.AllowedAs) || checkOrigin(r) != nil {
+		return "", false
+	}
+	return s.Name, true
+}
+
+func (in *signIn) codec(life time.Duration) *securecookie.SecureCookie {
+	return securecookie.New(in.Key(), nil).SetSerializer(securecookie.JSONEncoder{}).MaxAge(int(life.Seconds()))
+}
+
+func (in *signIn) setCookie(w http.ResponseWriter, r *http.Request, name string, value any, life time.Duration) error {
+	text, err := in.codec(life).Encode(name, value)
+	if err != nil {
+		return fmt.Errorf("sign a cookie: %w", err)
+	}
+	http.SetCookie(w, &http.Cookie{
+		Name: name, Value: text, Path: "/", MaxAge: int(life.Seconds()),
+		HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: strings.HasPrefix(in.callbackURL(r), "https:"),
+	})
+	return nil
+}
+
+func (in *signIn) readCookie(r *http.Request, name string, value any, life time.Duration) bool {
+	cookie, err := r.Cookie(name)
+	return err == nil && in.codec(life).Decode(name, cookie.Value, value) == nil
+}
+
+func clearCookie(w http.ResponseWriter, name string) {
+	http.SetCookie(w, &http.Cookie{Name: name, Path: "/", MaxAge: -1})
+}
