@@ -33,10 +33,8 @@ so it needs no open port, and goes on counting while none can be reached.`,
     curl --data-binary @- -H 'Content-Type: text/tab-separated-values' http://127.0.0.1:7071/v1/updates`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			for i, addr := range coordinators {
-				if _, port, err := net.SplitHostPort(addr); err != nil || port == "" || port[0] == '/' || slices.Contains(coordinators[:i], addr) {
-					return usagef("--coordinator must be HOST:PORT, each given once, not %q", addr)
-				}
+			if err := checkCoordinators(coordinators); err != nil {
+				return err
 			}
 			if err := f.prepare(cmd); err != nil {
 				return err
@@ -60,4 +58,14 @@ so it needs no open port, and goes on counting while none can be reached.`,
 	f.register(cmd, "127.0.0.1:7071")
 	cobra.CheckErr(cmd.MarkFlagRequired("coordinator"))
 	return cmd
+}
+
+func checkCoordinators(addrs []string) error {
+	for i, addr := range addrs {
+		_, port, err := net.SplitHostPort(addr)
+		if err != nil || port == "" || port[0] == '/' || slices.Contains(addrs[:i], addr) {
+			return usagef("--coordinator must be HOST:PORT, each given once, not %q", addr)
+		}
+	}
+	return nil
 }

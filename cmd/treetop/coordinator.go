@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -16,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -45,6 +47,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 				return usagef("--alpha must be above 0 and at most 1, not %v", config.Alpha)
 			case !(config.LinkShare > 0 && config.LinkShare <= 1):
 				return usagef("--link-share must be above 0 and at most 1, not %v", config.LinkShare)
+			case config.CertificateLifetime < 2*time.Second || config.CertificateLifetime > pki.MaxRenewedLifetime:
+				return usagef("--certificate-lifetime must be from 2s to %v", pki.MaxRenewedLifetime)
 			case memoryMiB != 0 && (memoryMiB < schedule.LeastMemory>>20 || memoryMiB > 1<<30):
 				return usagef("--memory must be at least %d MiB, not %d", schedule.LeastMemory>>20, memoryMiB)
 			}
@@ -84,6 +88,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
 	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560, and 0.5 for each branch)")
+	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.RenewedLifetime, "how long the certificates that it signs for branches are valid, to test a fleet")
+	cobra.CheckErr(flags.MarkHidden("certificate-lifetime"))
 	signIn := &f.http.SignIn
 	flags.StringVar(&signIn.Issuer, "oidc-issuer", "", "the `URL` of the OpenID Connect provider through which people sign in to the console")
 	flags.StringVar(&signIn.ClientID, "oidc-client-id", "", "the `ID` under which the provider knows Treetop")

@@ -61,7 +61,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 	root.AddCommand(newShipCommand())
 
 	// Looking after a fleet.
-	root.AddCommand(newPKICommand(), newTokenCommand(), newRosterCommand(), newAcceptLossCommand(), newRevokeCommand())
+	root.AddCommand(newPKICommand(), newInviteCommand(), newJoinCommand(), newTokenCommand(), newRosterCommand(), newAcceptLossCommand(), newRevokeCommand())
 
 	// Looking after a data folder.
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newVerifyCommand())

@@ -39,7 +39,7 @@ func (f *nodeFlags) register(cmd *cobra.Command, listen string) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&f.dir, "data", "", "the node's data `DIR`, made if it does not exist (required)")
-	flags.StringVar(&f.identityFile, "identity", "", "the node's .pem `FILE` from 'treetop pki'; renewed in place (required)")
+	flags.StringVar(&f.identityFile, "identity", "", "the node's .pem `FILE` from 'treetop pki' or 'treetop join'; renewed in place (required)")
 	flags.StringVar(&f.http.Addr, "listen", listen, "the `HOST:PORT` for HTTP; off loopback it needs the next three")
 	flags.StringVar(&f.http.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS; renewed in place")
 	flags.StringVar(&f.http.TLSKey, "tls-key", "", "the PEM `FILE` of its key")

@@ -21,12 +21,12 @@ func newPKICommand() *cobra.Command {
 		Long: `Create a fleet's authority, and issue and renew its nodes' identities.
 
 Each node needs one .pem file, its bundle. Keep bundles private. Keep ` + pki.AuthorityFile + ` off every
-node, and back it up: without it no branch can be added and no certificate renewed.`,
+node, and back it up: without it the coordinators' certificate can be neither renewed nor revoked.`,
 		Example: "  treetop pki init --dir pki\n  treetop pki issue --dir pki b0000 b0001",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newPKIInitCommand(), newPKIIssueCommand(), newPKIRenewCommand(), newPKIListCommand())
+	cmd.AddCommand(newPKIInitCommand(), newPKIIssueCommand(), newPKIRenewCommand(), newPKIRotateCommand(), newPKIListCommand())
 	return cmd
 }
 
@@ -99,8 +99,8 @@ func (is *issuance) run(cmd *cobra.Command, names []string, check func(authority
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), path)
-		if replaced != nil && time.Now().Before(replaced.NotAfter) {
-			cmd.PrintErrf("The earlier certificate of %s, %s, has not been revoked by this, and expires on %s.\n", name, pki.Serial(replaced), replaced.NotAfter.Format(time.DateOnly))
+		if replaced != nil {
+			cmd.PrintErrf("The earlier certificate of %s, %s, has not been revoked by this.\n", name, pki.Serial(replaced))
 		}
 	}
 	return nil
@@ -128,9 +128,10 @@ func newPKIRenewCommand() *cobra.Command {
 		Short: "Replace the bundles of branches, or of the coordinators, with fresh ones",
 		Long: `Replace the bundles of branches, or of the coordinators, with fresh ones.
 
+Branches renew their own certificates, so this is routine only for the coordinators.
+
 Copy each new bundle over the node's old one. The node uses it from its next handshake on, with no
-restart. The old certificate stays valid until it expires or is revoked, and stays in
-'treetop pki list' as "replaced".`,
+restart. This does not revoke the old certificate, which stays in 'treetop pki list' as "replaced".`,
 		Example: "  treetop pki renew --dir pki coordinator b0000",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, names []string) error {
@@ -152,6 +153,37 @@ restart. The old certificate stays valid until it expires or is revoked, and sta
 	return cmd
 }
 
+func newPKIRotateCommand() *cobra.Command {
+	var dir string
+	var stolen bool
+	cmd := &cobra.Command{
+		Use:   "rotate",
+		Short: "Replace the authority, and revoke the coordinators' certificate",
+		Long: `Replace the authority, and revoke the coordinators' certificate. No counts are lost.
+
+Copy the new coordinator.pem over the old one at every coordinator, all at once. They need no restart.
+Each branch then renews its certificate, at once or when it is next online, and from there on
+refuses every earlier coordinator.pem. Back up the new ` + pki.AuthorityFile + `: the old one is of no more use.
+
+If coordinator.pem or ` + pki.AuthorityFile + ` was stolen, the thief can have made certificates for branches.
+With --stolen, only those are renewed that this folder or a used invitation has on record.`,
+		Example: "  treetop pki rotate --dir pki\n  treetop pki rotate --dir pki --stolen",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			authority, err := pki.Rotate(dir, stolen)
+			if err != nil {
+				return err
+			}
+			cmd.PrintErrf("Nothing changes until the coordinators have this file. Copy it to all of them, and back up the new %s.\n", pki.AuthorityFile)
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), authority.Path(pki.Coordinator))
+			return err
+		},
+	}
+	pkiDirFlag(cmd, &dir)
+	cmd.Flags().BoolVar(&stolen, "stolen", false, "shut out the certificates that a thief may have made")
+	return cmd
+}
+
 func newPKIListCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
@@ -160,8 +192,8 @@ func newPKIListCommand() *cobra.Command {
 		Long: `Show the serial number and expiry of each certificate, soonest first.
 
 A certificate is "current" if its bundle is in the folder. One whose bundle has been replaced or
-deleted is "replaced", and is listed until it expires, since a copy of it still works. Revocations
-are kept by the coordinators, and do not show here.`,
+deleted is "replaced", and stays listed, since a copy of it may have renewed itself. Renewals and
+revocations do not show here, nor do the branches that 'treetop invite' lists.`,
 		Example: "  treetop pki list --dir pki",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -176,9 +208,7 @@ are kept by the coordinators, and do not show here.`,
 				if !cert.Current {
 					bundle = "replaced"
 				}
-				if cert.Current || left > 0 {
-					fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%s\n", cert.Subject.CommonName, pki.Serial(cert.Certificate), cert.NotAfter.Format(time.DateOnly), left.Hours()/24, bundle)
-				}
+				fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%s\n", cert.Subject.CommonName, pki.Serial(cert.Certificate), cert.NotAfter.Format(time.DateOnly), left.Hours()/24, bundle)
 			}
 			return errors.Join(table.Flush(), unreadable)
 		},

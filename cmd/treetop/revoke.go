@@ -19,12 +19,11 @@ func newRevokeCommand() *cobra.Command {
 		Use:   "revoke SERIAL...",
 		Short: "Bar branches' certificates for good",
 		Long: `Bar branches' certificates for good, without a restart. That holds at the coordinator that
-is asked, and at all that share its etcd. A coordinator's certificate cannot be revoked.
+is asked, and at all that share its etcd. A serial number stays the same through renewals. For a
+coordinator's certificate, see 'treetop pki rotate'.
 
-'treetop pki list' shows every serial number, and 'treetop branches --output json' the one that each
-branch last connected with. A coordinator recognizes only the latter, and forgets them when it
-restarts: for any other, give --dir. To keep the branch in service, first replace its identity
-file with a new one: it is cut off, and dials again with that.`,
+'treetop invite' shows the serial numbers of the branches that have joined, and 'treetop pki list'
+those that were issued by hand. For one of the latter, give --dir.`,
 		Example: `  treetop revoke --dir pki 5d1f0c9a7be2460183aa90cc21e7f3b4 --reason "the machine was stolen"`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, serials []string) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
@@ -135,6 +136,10 @@ func (n *Node) Run(ctx context.Context) error {
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators,
 			NewHandler: n.newSession, Logger: n.log, Registerer: n.config.Registry,
 		})
+	})
+	group.Go(func() error {
+		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, n.log)
+		return nil
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
 	return errors.Join(group.Wait(), n.store.Close())

@@ -81,6 +81,7 @@ func (n *Node) setRoster(ctx context.Context, next *roster.Roster, edit client.R
 		return change, err
 	}
 	n.fleet.Enforce()
+	n.http.Audit("roster", "who", source, "version", change.Version, "added", change.Added, "changed", change.Changed, "removed", change.Removed)
 	n.log.Info("the roster is set", "by", source, "roster_version", change.Version, "branches", change.Branches,
 		"added", len(change.Added), "changed", len(change.Changed), "removed", change.Removed)
 	return change, nil
@@ -143,7 +144,7 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 		return httpapi.Problemf(http.StatusBadRequest, "nothing was revoked: %v", err)
 	case holder == pki.Coordinator:
 		return httpapi.Problemf(http.StatusConflict,
-			"nothing was revoked: %s is a coordinator's certificate, and branches check no revocations. If its key is stolen, only a new authority shuts the thief out", request.Serial)
+			"nothing was revoked: %s is a coordinator's certificate, which only the authority can revoke: run 'treetop pki rotate --stolen'", request.Serial)
 	case holder == "" && !request.Force && !n.ledger.Revoked(request.Serial):
 		return httpapi.Problemf(http.StatusNotFound,
 			"nothing was revoked: this coordinator knows of no branch with the certificate %s. Check the number, or give the authority's folder as --dir (over HTTP, the certificate)", request.Serial)
@@ -165,6 +166,11 @@ func (n *Node) holder(request client.RevocationRequest) (string, error) {
 		return n.config.Identity.Holder(request.Certificate, request.Serial)
 	case request.Serial == pki.Serial(n.config.Identity.Certificate()):
 		return pki.Coordinator, nil
+	}
+	for name, invitation := range n.ledger.Invitations() {
+		if invitation.Serial == request.Serial {
+			return name, nil
+		}
 	}
 	branch, _ := n.findBranch(func(b client.Branch) bool { return b.Serial == request.Serial })
 	return branch.Name, nil

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
@@ -48,6 +49,8 @@ type Config struct {
 	// Plan, Alpha and LinkShare take the engine's and the link's defaults when zero.
 	Plan             string
 	Alpha, LinkShare float64
+	// CertificateLifetime is that of the certificates that it signs for branches; 0 means pki.RenewedLifetime.
+	CertificateLifetime time.Duration
 	// Memory and LimitMemory are as in engine.Config.
 	Memory      int
 	LimitMemory func(bytes int)
@@ -68,6 +71,7 @@ type Node struct {
 	ledger        *roster.Ledger
 	fleet         *fleet.Fleet
 	engine        *engine.Engine
+	desk          *enrol.Desk
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// held counts the questions that are waiting for the node to be ready.
@@ -105,9 +109,14 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
+	n.desk = &enrol.Desk{
+		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
+		Lifetime: cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
+		Settings: enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},
+	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
-		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Share: config.LinkShare,
+		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.desk.Answer, Share: config.LinkShare,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})

@@ -41,6 +41,8 @@ type Config struct {
 	Ledger *roster.Ledger
 	// Hello holds the settings that every branch must share.
 	Hello *wire.Hello
+	// Applications answers the requests of branches for certificates. It may be nil.
+	Applications link.ApplicationHandler
 	// Share is the part of each link to take; 0 means link.DefaultShare.
 	Share float64
 	// Now is the wall clock, by which branches are told the time; nil means time.Now.
@@ -103,7 +105,8 @@ func New(config Config) (*Fleet, error) {
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
-		Outdated: func(name string, why error) { f.branch(name).turnAway(why) },
+		Applications: config.Applications,
+		Outdated:     func(name string, why error) { f.branch(name).turnAway(why) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen for branches: %w", err)
@@ -186,9 +189,11 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 	case !listed:
 		return 0, fmt.Errorf("%s is not on the roster: add it with 'treetop roster'", name)
 	case f.ledger.Revoked(pki.Serial(cert)):
-		err = errors.New("the branch's certificate is revoked: give it a new one from 'treetop pki issue'")
+		err = errors.New("the branch's certificate is revoked: let it join again with 'treetop invite'")
 	case time.Now().After(cert.NotAfter):
-		err = errors.New("the branch's certificate has expired: give it a new one from 'treetop pki issue'")
+		err = errors.New("the branch's certificate has expired: if it does not renew itself, its log says why")
+	case f.config.Identity.Superseded(cert):
+		err = errors.New("the branch's certificate is from a former authority: if it does not renew itself, its log says why")
 	default:
 		return entry.Kbps, nil
 	}
@@ -204,7 +209,7 @@ func (f *Fleet) Enforce() {
 	f.mu.Lock()
 	branches := f.all
 	f.mu.Unlock()
-	rules, now := f.ledger.Rules(), time.Now()
+	rules, now := f.ledger.Rules(f.config.Identity.Authority()), time.Now()
 	for _, b := range branches {
 		for _, s := range b.review(rules, now) {
 			if _, err := f.admit(b.name, s.conn.Certificate()); err != nil {

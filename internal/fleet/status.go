@@ -96,7 +96,7 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 		warn(warnFull, "it is near its limit of keys, and will then refuse new ones: set --retention on every node")
 	}
 	if known.troubles&uint32(wire.Trouble_TROUBLE_CERTIFICATE) != 0 {
-		warn(warnCertificate, "its certificate expires soon, or its renewal cannot be read: replace its identity file with one from 'treetop pki issue'")
+		warn(warnCertificate, "its certificate expires soon, or its identity file cannot be read or written: its log says why it has not renewed itself")
 	}
 	return d
 }

@@ -24,7 +24,7 @@ func ExportExpiry(registry prometheus.Registerer, use string, notAfter func() ti
 func WarnOfExpiry(ctx context.Context, log *slog.Logger, use string, notAfter func() time.Time) {
 	for {
 		if end := notAfter(); time.Until(end) < ExpiryNotice {
-			log.Warn("a certificate is near or past its end: replace its file; no restart is needed", "use", use, "expires", end)
+			log.Warn("a certificate is near or past its end: unless it is a branch's, which renews itself, replace its file; no restart is needed", "use", use, "expires", end)
 		}
 		select {
 		case <-ctx.Done():

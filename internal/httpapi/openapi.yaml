@@ -206,6 +206,43 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/invitations:
+    get:
+      tags: [coordinator]
+      operationId: invitations
+      summary: The latest invitation of each branch
+      description: Needs `admin`.
+      responses:
+        "200":
+          description: The invitations, without their secrets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [invitations]
+                properties:
+                  invitations: {type: array, items: {$ref: "#/components/schemas/Invitation"}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [coordinator]
+      operationId: invite
+      summary: Let one machine join as a branch
+      description: Needs `admin`. It withdraws the branch's open invitation, if there is one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [branch]
+              properties:
+                branch: {type: string}
+                expires_in: {type: string, default: 24h, description: At most 2160h.}
+      responses:
+        "200": {description: The invitation is stored., content: {application/json: {schema: {$ref: "#/components/schemas/Invitation"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/revocations:
     get:
       tags: [coordinator]
@@ -633,6 +670,18 @@ components:
             properties:
               code: {type: string, description: Stable across versions.}
               advice: {type: string}
+
+    Invitation:
+      type: object
+      required: [branch, state, expires, on_roster]
+      properties:
+        branch: {type: string}
+        state: {type: string, enum: [open, used, expired]}
+        expires: {type: string, format: date-time}
+        on_roster: {type: boolean}
+        serial: {type: string, description: That of the identity that last joined under this name.}
+        text: {type: string, description: The secret for `treetop join`. It is given only when the invitation is made.}
+        port: {type: string, description: The coordinator's UDP port. It comes with `text`.}
 
     Revocation:
       type: object

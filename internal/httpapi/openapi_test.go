@@ -248,6 +248,8 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/item?key=/a", 200)
 	a.get("coordinator", "/v1/branches", 200)
 	a.get("coordinator", "/v1/fleet", 200)
+	a.call("coordinator", "POST", "/v1/invitations", "application/json", `{"branch": "stranger", "expires_in": "1h"}`, 200)
+	a.get("coordinator", "/v1/invitations", 200)
 	a.get("coordinator", "/v1/revocations", 200)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123"}`, 404)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123", "reason": "a test", "force": true}`, 200)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -172,7 +173,9 @@ func (d *dialer) lost(why error) (needed chan struct{}) {
 // A session is an admitted connection, and the certificate that made it.
 type session struct {
 	*server
-	serial string
+	cert *x509.Certificate
+	// renewed is closed when the branch has another.
+	renewed <-chan struct{}
 }
 
 func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
@@ -182,7 +185,8 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	}
 	user := d.uplink.user(time.Now(), addr)
 	d.uplink.makeRoom(ctx, user)
-	serial, began := pki.Serial(d.config.Identity.Certificate()), time.Now()
+	renewed := d.config.Identity.Changed()
+	cert, began := d.config.Identity.Certificate(), time.Now()
 	q, err := d.transport.Dial(ctx, routeTo(remote), d.tls, quicConfig())
 	if err != nil {
 		d.uplink.add(time.Now(), user, handshakeBytes, 0)
@@ -207,7 +211,7 @@ func (d *dialer) connect(ctx context.Context, addr string) (session, error) {
 	})
 	select {
 	case <-s.admitted:
-		return session{s, serial}, nil
+		return session{s, cert, renewed}, nil
 	case <-s.ctx.Done():
 	case <-q.Context().Done():
 		now := s.enter()
@@ -227,11 +231,18 @@ func (d *dialer) hold(ctx context.Context, addr string, s session, log *slog.Log
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
 		case <-time.After(renewalEvery):
+		case <-s.renewed:
+			s.renewed = d.config.Identity.Changed()
+		}
+		if d.config.Identity.Superseded(s.cert) {
+			// This coordinator may be a thief's.
+			s.close(codeClosed, "the branch has moved to the fleet's new authority")
+			continue
 		}
 		s.mu.Lock()
 		worn := s.codec.used() > maxPackets/2
 		s.mu.Unlock()
-		if !worn && pki.Serial(d.config.Identity.Certificate()) == s.serial {
+		if !worn && d.config.Identity.Certificate().Equal(s.cert) {
 			continue
 		}
 		renewed, err := d.connect(ctx, addr)
@@ -239,7 +250,7 @@ func (d *dialer) hold(ctx context.Context, addr string, s session, log *slog.Log
 			log.Warn("could not renew the connection; keeping the old one", "error", err)
 			continue
 		}
-		log.Info("renewed the connection", "serial", renewed.serial)
+		log.Info("renewed the connection", "expires", renewed.cert.NotAfter)
 		s.close(codeClosed, "the branch has renewed its connection")
 		s = renewed
 	}

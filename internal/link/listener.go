@@ -39,9 +39,11 @@ type ListenConfig struct {
 	// over any 20 s, each way; 0 means DefaultShare.
 	Share float64
 	// Outdated, if set, is told of a branch that Admit took but that speaks an older protocol.
-	Outdated   func(name string, why error)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Outdated func(name string, why error)
+	// Applications, if set, answers the requests of branches for certificates.
+	Applications ApplicationHandler
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // A Listener accepts the connections of branches.
@@ -87,6 +89,9 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 		return nil, err
 	}
 	tls.NextProtos = protocols
+	if config.Applications != nil {
+		tls.GetConfigForClient = offerApplications(config.Identity)
+	}
 
 	// With the same key after a restart, a coordinator can tell branches at once
 	// that their connections are gone. Coordinators share an identity, and must
@@ -108,7 +113,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treetop_link_loss_ratio", Help: "The estimated part of packets to branches that is lost.",
 	}, func() float64 { return l.loss.odds().loss })
-	if l.quic, err = l.transport.Listen(tls, quicConfig()); err != nil {
+	if l.quic, err = l.transport.Listen(tls, withApplicationStream(quicConfig())); err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -127,6 +132,10 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 }
 
 func (l *Listener) admit(q *quicConn) {
+	if q.ConnectionState().TLS.NegotiatedProtocol == applicationProtocol {
+		l.answerApplication(q)
+		return
+	}
 	cert := q.ConnectionState().TLS.PeerCertificates[0]
 	kbps, err := l.config.Admit(cert.Subject.CommonName, cert)
 	if err == nil {

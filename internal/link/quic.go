@@ -7,7 +7,7 @@ import (
 	"github.com/quic-go/quic-go"
 )
 
-// This is the only file that imports QUIC. A QUIC connection lasts only for the
+// Only this file and apply.go import QUIC. A QUIC connection lasts only for the
 // handshake: it proves both identities and the branch's address, agrees on the
 // protocol and the keys, and carries a refusal.
 

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/lab/netmodel"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
-	{"internal/fleet", "internal/schedule"},
+	{"internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/pki", "internal/proof", "internal/wire"},

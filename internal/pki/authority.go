@@ -4,9 +4,20 @@
 // certificate, and the fleet's id secret. A coordinator's certificate is valid
 // only for a TLS server and a branch's only for a TLS client, under the one name
 // that it was issued for, so neither can pass for another node.
+//
+// The authority's key stays off every node. It signs the coordinators' certificate,
+// and an issuer that the coordinators hold. The issuer can sign only for branches,
+// which lets them join and renew (issuer.go, application.go). A renewal keeps the
+// key and the serial number, so it is safe to repeat, and cannot outrun a revocation.
+//
+// A rotation makes a new authority, signed by the old one. Coordinators present that
+// signature, so a branch can follow it (verify.go). The branch then renews, and
+// from there on trusts only the new authority, which revokes the coordinators' old
+// certificate. The id secret stays the same, because every data folder depends on it.
 package pki
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -67,27 +78,15 @@ func Init(dir string) (*Authority, error) {
 	if all, _ := List(dir); len(all) > 0 {
 		return nil, fmt.Errorf("%s already holds a fleet's certificates: use its %s to issue bundles, or choose another folder", dir, AuthorityFile)
 	}
-	public, key, err := ed25519.GenerateKey(rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Treetop fleet " + rand.Text()[:8]},
-		NotBefore:             time.Now().Add(-backdating),
-		NotAfter:              time.Now().Add(authorityLifetime),
-		KeyUsage:              x509.KeyUsageCertSign,
-		IsCA:                  true,
-		MaxPathLenZero:        true,
-		BasicConstraintsValid: true,
-	}
-	cert, err := sign(template, template, public, key)
+	key, template := newKey(), authorityTemplate()
+	cert, err := sign(template, template, key.Public().(ed25519.PublicKey), key)
 	if err != nil {
 		return nil, err
 	}
 	var secret item.Secret
 	rand.Read(secret[:])
 	a := &Authority{dir, bundle{cert: cert, key: key, authority: cert, secret: secret}}
-	err = a.write(filepath.Join(dir, AuthorityFile), os.Link)
+	err = save(filepath.Join(dir, AuthorityFile), a.encode(), os.Link, true)
 	if errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("%s already holds a fleet's authority: use it to issue bundles, or choose another folder", dir)
 	}
@@ -115,21 +114,61 @@ func Open(dir string) (*Authority, error) {
 	return &Authority{dir, b}, nil
 }
 
+// Rotate replaces the authority in dir with a successor, and writes a new bundle for the coordinators.
+// With stolen, they will renew only those earlier certificates that are on record: see Identity.CheckRenewal.
+func Rotate(dir string, stolen bool) (*Authority, error) {
+	old, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	a := &Authority{dir, bundle{secret: old.secret, former: old.authorities(), vouched: old.vouched}}
+	a.cert, a.key, err = old.certify(authorityTemplate())
+	if err != nil {
+		return nil, err
+	}
+	a.authority = a.cert
+	if stolen {
+		issued, err := List(dir)
+		if err != nil {
+			return nil, err
+		}
+		a.vouched = nil
+		for _, cert := range issued {
+			a.vouched = append(a.vouched, fingerprint(cert.Certificate)...)
+		}
+		for i := range a.former {
+			a.former[i].stolen = true
+		}
+	}
+	if err := save(filepath.Join(dir, AuthorityFile), a.encode(), os.Rename, true); err != nil {
+		return nil, err
+	}
+	_, err = a.IssueCoordinator(DefaultLifetime)
+	return a, err
+}
+
 // Issue writes a new bundle for a branch and returns its path. An earlier
-// certificate of that name stays valid until it expires or is revoked.
+// certificate of that name stays valid, and renews itself, until it is revoked.
 func (a *Authority) Issue(name string, lifetime time.Duration) (string, error) {
 	if err := CheckName(name); err != nil {
 		return "", err
 	}
-	return a.issue(name, lifetime, &x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	return a.issue(branchTemplate(name, lifetime), bundle{})
 }
 
 // IssueCoordinator writes a new bundle for the coordinators and returns its path.
-func (a *Authority) IssueCoordinator(lifetime time.Duration) (string, error) {
-	return a.issue(Coordinator, lifetime, &x509.Certificate{
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
-		DNSNames:    []string{serverName},
-	})
+func (a *Authority) IssueCoordinator(lifetime time.Duration) (path string, err error) {
+	// The issuer outlasts every certificate that it signs. Its usage binds them too, so none can be a coordinator's.
+	issuer := branchTemplate(a.cert.Subject.CommonName+" issuer", lifetime+MaxRenewedLifetime)
+	issuer.KeyUsage, issuer.BasicConstraintsValid, issuer.IsCA, issuer.MaxPathLenZero = x509.KeyUsageCertSign, true, true, true
+	b := bundle{former: a.former, vouched: a.vouched}
+	b.issuer, b.issuerKey, err = a.certify(issuer)
+	if err != nil {
+		return "", err
+	}
+	template := newTemplate(Coordinator, lifetime)
+	template.ExtKeyUsage, template.DNSNames = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, []string{serverName}
+	return a.issue(template, b)
 }
 
 // NotAfter returns when the authority expires. No certificate outlives it.
@@ -138,26 +177,51 @@ func (a *Authority) NotAfter() time.Time { return a.cert.NotAfter }
 // Path returns where the bundle of the named node is, or would be.
 func (a *Authority) Path(name string) string { return filepath.Join(a.dir, name+".pem") }
 
-func (a *Authority) issue(name string, lifetime time.Duration, template *x509.Certificate) (string, error) {
-	public, key, err := ed25519.GenerateKey(rand.Reader)
+// issue completes a node's bundle with a new key and certificate, and writes it.
+func (a *Authority) issue(template *x509.Certificate, b bundle) (path string, err error) {
+	b.authority, b.secret = a.cert, a.secret
+	b.cert, b.key, err = a.certify(template)
 	if err != nil {
 		return "", err
 	}
-	template.Subject = pkix.Name{CommonName: name}
-	template.KeyUsage = x509.KeyUsageDigitalSignature
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
-	if template.NotAfter.After(a.cert.NotAfter) {
+	if err := a.record(b.cert); err != nil {
+		return "", err
+	}
+	// It can be issued again, so thousands need not wait for the disk.
+	path = a.Path(template.Subject.CommonName)
+	return path, save(path, b.encode(), os.Rename, false)
+}
+
+// certify makes a key, and signs a certificate for it.
+func (a *Authority) certify(template *x509.Certificate) (*x509.Certificate, ed25519.PrivateKey, error) {
+	if !template.IsCA && template.NotAfter.After(a.cert.NotAfter) {
 		template.NotAfter = a.cert.NotAfter
 	}
-	cert, err := sign(template, a.cert, public, a.key)
-	if err != nil {
-		return "", err
-	}
-	if err := a.record(cert); err != nil {
-		return "", err
-	}
-	b := bundle{cert: cert, key: key, authority: a.cert, secret: a.secret}
-	return a.Path(name), b.write(a.Path(name), os.Rename)
+	key := newKey()
+	cert, err := sign(template, a.cert, key.Public().(ed25519.PublicKey), a.key)
+	return cert, key, err
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's randomness cannot fail
+	return key
+}
+
+func newTemplate(name string, lifetime time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{Subject: pkix.Name{CommonName: name}, NotBefore: now.Add(-backdating), NotAfter: now.Add(lifetime), KeyUsage: x509.KeyUsageDigitalSignature}
+}
+
+func branchTemplate(name string, lifetime time.Duration) *x509.Certificate {
+	template := newTemplate(name, lifetime)
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	return template
+}
+
+func authorityTemplate() *x509.Certificate {
+	template := newTemplate("Treetop fleet "+rand.Text()[:12], authorityLifetime)
+	template.KeyUsage, template.BasicConstraintsValid, template.IsCA = x509.KeyUsageCertSign, true, true
+	return template
 }
 
 func sign(template, parent *x509.Certificate, public ed25519.PublicKey, signer ed25519.PrivateKey) (*x509.Certificate, error) {
@@ -169,4 +233,7 @@ func sign(template, parent *x509.Certificate, public ed25519.PublicKey, signer e
 }
 
 // Serial returns a certificate's serial number as commands print it and revocations name it.
-func Serial(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
+// A coordinator puts the number in the subject, where it can stay the same through renewals.
+func Serial(cert *x509.Certificate) string {
+	return cmp.Or(cert.Subject.SerialNumber, cert.SerialNumber.Text(16))
+}

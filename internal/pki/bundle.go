@@ -8,19 +8,46 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 )
 
-// A bundle is stored as four PEM blocks: the holder's certificate, the
-// authority's, the holder's key (PKCS #8) and the fleet's id secret.
+// A bundle is stored in PEM. Its first four blocks are the holder's certificate, the
+// authority's, the holder's key (PKCS #8) and the fleet's id secret. The others are optional.
 type bundle struct {
 	cert, authority *x509.Certificate
 	key             ed25519.PrivateKey
 	secret          item.Secret
+
+	// In a coordinator's bundle, issuer and issuerKey sign the certificates of branches.
+	// In a branch's, issuer has signed cert, or is nil if the authority has.
+	issuer    *x509.Certificate
+	issuerKey ed25519.PrivateKey
+	// former are the fleet's earlier authorities, newest first. Each has signed the one before it in the list.
+	former []formerAuthority
+	// vouched holds the fingerprints of the branches' bundles that had been issued by hand when a key was last declared stolen.
+	vouched []byte
 }
 
-var blockTypes = [...]string{"CERTIFICATE", "CERTIFICATE", "PRIVATE KEY", "TREETOP ID SECRET"}
+type formerAuthority struct {
+	*x509.Certificate
+	// stolen means that a thief may have made certificates under it.
+	stolen bool
+}
+
+const (
+	certificateBlock = "CERTIFICATE"
+	keyBlock         = "PRIVATE KEY"
+	secretBlock      = "TREETOP ID SECRET"
+	issuerBlock      = "TREETOP ISSUER"
+	issuerKeyBlock   = "TREETOP ISSUER KEY"
+	formerBlock      = "TREETOP FORMER AUTHORITY"
+	stolenBlock      = "TREETOP STOLEN AUTHORITY"
+	vouchedBlock     = "TREETOP VOUCHED BRANCHES"
+)
+
+var requiredBlocks = [...]string{certificateBlock, certificateBlock, keyBlock, secretBlock}
 
 func readBundle(path string) (bundle, error) {
 	text, err := os.ReadFile(path)
@@ -35,10 +62,11 @@ func readBundle(path string) (bundle, error) {
 }
 
 func parseBundle(text []byte) (b bundle, err error) {
-	var blocks [len(blockTypes)][]byte
-	for i, want := range blockTypes {
+	var blocks [len(requiredBlocks)][]byte
+	for i, want := range requiredBlocks {
 		var block *pem.Block
-		if block, text = pem.Decode(text); block == nil || block.Type != want {
+		block, text = pem.Decode(text)
+		if block == nil || block.Type != want {
 			return b, fmt.Errorf("block %d should be a %s", i+1, want)
 		}
 		blocks[i] = block.Bytes
@@ -49,50 +77,118 @@ func parseBundle(text []byte) (b bundle, err error) {
 	if b.authority, err = x509.ParseCertificate(blocks[1]); err != nil {
 		return b, err
 	}
-	if err = b.cert.CheckSignatureFrom(b.authority); err != nil {
+	if b.key, err = parseKey(blocks[2]); err != nil {
 		return b, err
-	}
-	key, err := x509.ParsePKCS8PrivateKey(blocks[2])
-	if err != nil {
-		return b, err
-	}
-	b.key, _ = key.(ed25519.PrivateKey)
-	if b.key == nil || !b.key.Public().(ed25519.PublicKey).Equal(b.cert.PublicKey) {
-		return b, errors.New("the key does not belong to the certificate")
 	}
 	if len(blocks[3]) != len(b.secret) {
 		return b, errors.New("the id secret has the wrong length")
 	}
 	b.secret = item.Secret(blocks[3])
-	return b, nil
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if err := b.addOptional(block); err != nil {
+			return b, fmt.Errorf("%s: %w", block.Type, err)
+		}
+	}
+	return b, b.check()
 }
 
-// write saves the bundle under a temporary name and then publishes it, so that
+// addOptional passes over a block that it does not know, which may be a newer version's.
+func (b *bundle) addOptional(block *pem.Block) (err error) {
+	switch block.Type {
+	case issuerBlock:
+		b.issuer, err = x509.ParseCertificate(block.Bytes)
+	case issuerKeyBlock:
+		b.issuerKey, err = parseKey(block.Bytes)
+	case formerBlock, stolenBlock:
+		former := formerAuthority{stolen: block.Type == stolenBlock}
+		former.Certificate, err = x509.ParseCertificate(block.Bytes)
+		b.former = append(b.former, former)
+	case vouchedBlock:
+		b.vouched = block.Bytes
+	}
+	return err
+}
+
+// check says why the parts of a bundle do not belong together, or returns nil.
+func (b bundle) check() error {
+	switch {
+	case !owns(b.key, b.cert):
+		return errors.New("the key does not belong to the certificate")
+	case b.issuerKey != nil && (b.issuer == nil || !owns(b.issuerKey, b.issuer)):
+		return errors.New("the issuer's key does not belong to its certificate")
+	case b.cert.Equal(b.authority):
+		return nil
+	case b.issuer != nil && !b.isCoordinator():
+		return errors.Join(b.cert.CheckSignatureFrom(b.issuer), b.issuer.CheckSignatureFrom(b.authority))
+	}
+	return b.cert.CheckSignatureFrom(b.authority)
+}
+
+func (b bundle) isCoordinator() bool {
+	return slices.Contains(b.cert.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+}
+
+func owns(key ed25519.PrivateKey, cert *x509.Certificate) bool {
+	return key.Public().(ed25519.PublicKey).Equal(cert.PublicKey)
+}
+
+func parseKey(der []byte) (ed25519.PrivateKey, error) {
+	parsed, err := x509.ParsePKCS8PrivateKey(der)
+	key, ok := parsed.(ed25519.PrivateKey)
+	if err == nil && !ok {
+		err = errors.New("the key is not an Ed25519 key")
+	}
+	return key, err
+}
+
+func marshalKey(key ed25519.PrivateKey) []byte {
+	der, _ := x509.MarshalPKCS8PrivateKey(key) // it fails only for a kind of key that it does not know
+	return der
+}
+
+func (b bundle) encode() (text []byte) {
+	add := func(kind string, content []byte) {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: content})...)
+	}
+	for i, content := range [][]byte{b.cert.Raw, b.authority.Raw, marshalKey(b.key), b.secret[:]} {
+		add(requiredBlocks[i], content)
+	}
+	if b.issuer != nil {
+		add(issuerBlock, b.issuer.Raw)
+	}
+	if b.issuerKey != nil {
+		add(issuerKeyBlock, marshalKey(b.issuerKey))
+	}
+	for _, former := range b.former {
+		if former.stolen {
+			add(stolenBlock, former.Raw)
+		} else {
+			add(formerBlock, former.Raw)
+		}
+	}
+	if b.vouched != nil {
+		add(vouchedBlock, b.vouched)
+	}
+	return text
+}
+
+// save writes a private file under a temporary name and then publishes it, so that
 // a running node never reads half of one. Publishing with os.Link refuses to
-// replace a file; os.Rename replaces it.
-func (b bundle) write(path string, publish func(from, to string) error) error {
-	key, err := x509.MarshalPKCS8PrivateKey(b.key)
-	if err != nil {
-		return err
-	}
-	var text []byte
-	for i, block := range [][]byte{b.cert.Raw, b.authority.Raw, key, b.secret[:]} {
-		text = append(text, pem.EncodeToMemory(&pem.Block{Type: blockTypes[i], Bytes: block})...)
-	}
+// replace a file; os.Rename replaces it. A durable file survives a power cut.
+func save(path string, text []byte, publish func(from, to string) error, durable bool) error {
 	f, err := os.CreateTemp(filepath.Dir(path), ".bundle-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(f.Name())
 	_, err = f.Write(text)
-	// A node's bundle can be issued again. The authority's cannot, so it is synced.
-	if err == nil && b.cert.IsCA {
+	if err == nil && durable {
 		err = f.Sync()
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
-	if err := publish(f.Name(), path); err != nil || !b.cert.IsCA {
+	if err := publish(f.Name(), path); err != nil || !durable {
 		return err
 	}
 	dir, err := os.Open(filepath.Dir(path))

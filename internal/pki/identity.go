@@ -4,12 +4,9 @@ import (
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,13 +18,15 @@ import (
 // for concurrent use.
 type Identity struct {
 	path  string
-	first bundle // gives the name, authority and secret, which a renewal cannot change
-	roots *x509.CertPool
+	first bundle // gives the name and secret, which neither a renewal nor a rotation can change
+	// superseded has a signal once a branch has met a coordinator with a newer authority.
+	superseded chan struct{}
 
 	mu      sync.Mutex
-	file    os.FileInfo // of the file that current came from, if that is still in place
+	file    os.FileInfo // of the file as it was last read, if that is still in place
 	current bundle
-	refusal error // why the file in place was not accepted
+	changed chan struct{} // is closed and replaced when current is
+	trouble error         // why the file does not hold current
 }
 
 // Load reads a node's bundle. An expired one loads, so that a branch goes on
@@ -40,18 +39,15 @@ func Load(path string) (*Identity, error) {
 	if b.cert.IsCA {
 		return nil, fmt.Errorf("%s is the fleet's authority, which no node should hold: use a .pem bundle from 'treetop pki'", path)
 	}
-	roots := x509.NewCertPool()
-	roots.AddCert(b.authority)
-	return &Identity{path: path, first: b, current: b, roots: roots}, nil
+	id := &Identity{path: path, first: b, current: b, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
+	return id, nil
 }
 
 // Name returns the branch's name, or Coordinator.
 func (id *Identity) Name() string { return id.first.cert.Subject.CommonName }
 
 // IsCoordinator reports whether this is a coordinator's identity and not a branch's.
-func (id *Identity) IsCoordinator() bool {
-	return slices.Contains(id.first.cert.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-}
+func (id *Identity) IsCoordinator() bool { return id.first.isCoordinator() }
 
 // Secret returns the fleet's id secret.
 func (id *Identity) Secret() item.Secret { return id.first.secret }
@@ -62,13 +58,29 @@ func (id *Identity) Certificate() *x509.Certificate { return id.latest().cert }
 // NotAfter returns when that certificate expires.
 func (id *Identity) NotAfter() time.Time { return id.Certificate().NotAfter }
 
-// RenewalError says why the file as it now stands is not in use, or returns nil.
+// Lifetime returns for how long that certificate was issued.
+func (id *Identity) Lifetime() time.Duration {
+	cert := id.Certificate()
+	return cert.NotAfter.Sub(cert.NotBefore) - backdating
+}
+
+// Changed returns a channel that is closed once the identity has taken up another certificate.
+func (id *Identity) Changed() <-chan struct{} {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.changed
+}
+
+// NewAuthority returns a channel that has a signal when a branch has met a coordinator with a newer authority, and should renew.
+func (id *Identity) NewAuthority() <-chan struct{} { return id.superseded }
+
+// RenewalError says why the file does not hold the bundle that is in use, or returns nil.
 // The identity meanwhile keeps the last good certificate.
 func (id *Identity) RenewalError() error {
 	id.latest()
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	return id.refusal
+	return id.trouble
 }
 
 func (id *Identity) latest() bundle {
@@ -76,7 +88,7 @@ func (id *Identity) latest() bundle {
 	defer id.mu.Unlock()
 	file, err := os.Stat(id.path)
 	if err != nil {
-		id.file, id.refusal = nil, err
+		id.file, id.trouble = nil, err
 		return id.current
 	}
 	if old := id.file; old != nil && os.SameFile(old, file) && old.ModTime().Equal(file.ModTime()) && old.Size() == file.Size() {
@@ -85,52 +97,44 @@ func (id *Identity) latest() bundle {
 	b, err := readBundle(id.path)
 	switch {
 	case err != nil:
-	case !b.authority.Equal(id.first.authority) || b.secret != id.first.secret:
+	case b.secret != id.first.secret:
 		err = fmt.Errorf("%s now belongs to another fleet: put back this fleet's bundle", id.path)
 	case b.cert.Subject.CommonName != id.Name():
 		err = fmt.Errorf("%s now names %q: put back the bundle of %q", id.path, b.cert.Subject.CommonName, id.Name())
 	default:
-		id.current = b
+		id.use(b)
 	}
 	// A refused file is read again each time: mending its mode would change nothing compared above.
-	if id.file, id.refusal = file, err; err != nil {
+	id.file, id.trouble = file, err
+	if err != nil {
 		id.file = nil
 	}
 	return id.current
 }
 
-func (id *Identity) keyPair() *tls.Certificate {
-	b := id.latest()
-	return &tls.Certificate{Certificate: [][]byte{b.cert.Raw}, PrivateKey: b.key, Leaf: b.cert}
+// use makes a bundle the current one. The caller holds mu.
+func (id *Identity) use(b bundle) {
+	if !b.cert.Equal(id.current.cert) {
+		close(id.changed)
+		id.changed = make(chan struct{})
+	}
+	id.current = b
 }
 
-// ServerTLS returns a coordinator's configuration, which accepts only this fleet's branches.
-func (id *Identity) ServerTLS() (*tls.Config, error) {
-	if !id.IsCoordinator() {
-		return nil, fmt.Errorf("%s is the identity of branch %q: a coordinator needs %s.pem", id.path, id.Name(), Coordinator)
+// replace takes up a renewed bundle and saves it. If the file cannot be written the bundle is used
+// all the same, and RenewalError says so: after a restart, the file's certificate is renewed again.
+func (id *Identity) replace(old, renewed bundle) error {
+	id.latest()
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	if !id.current.cert.Equal(old.cert) {
+		return fmt.Errorf("%s was replaced during the renewal", id.path)
 	}
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.keyPair(), nil },
-		ClientAuth:     tls.RequireAndVerifyClientCert,
-		ClientCAs:      id.roots,
-		// A resumed session would carry on under the certificate that a renewal replaced.
-		SessionTicketsDisabled: true,
-	}, nil
-}
-
-// ClientTLS returns a branch's configuration, which accepts only this fleet's
-// coordinators, at whatever address.
-func (id *Identity) ClientTLS() (*tls.Config, error) {
-	if id.IsCoordinator() {
-		return nil, errors.New(id.path + " is a coordinator's identity: a branch needs its own, from 'treetop pki issue'")
+	id.use(renewed)
+	if err := save(id.path, renewed.encode(), os.Rename, true); err != nil {
+		id.trouble = fmt.Errorf("the renewed certificate is only in memory: let the branch write to the folder of %s: %w", id.path, err)
 	}
-	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.keyPair(), nil },
-		RootCAs:              id.roots,
-		ServerName:           serverName,
-	}, nil
+	return nil
 }
 
 // Key returns a secret for one purpose that only the holders of the present bundle can compute.

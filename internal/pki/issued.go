@@ -94,13 +94,14 @@ func ParseSerial(text string) (string, error) {
 }
 
 // Holder returns the name in a certificate, given in DER, once it has checked
-// that this fleet's authority issued it to a node under that serial number.
+// that one of this fleet's authorities issued it to a node under that serial number.
 func (id *Identity) Holder(der []byte, serial string) (string, error) {
 	cert, err := x509.ParseCertificate(der)
+	signed := func(authority formerAuthority) bool { return cert.CheckSignatureFrom(authority.Certificate) == nil }
 	switch {
 	case err != nil:
 		return "", err
-	case cert.IsCA || cert.CheckSignatureFrom(id.first.authority) != nil:
+	case cert.IsCA || !slices.ContainsFunc(id.latest().authorities(), signed):
 		return "", errors.New("the certificate is not that of a node of this fleet")
 	case Serial(cert) != serial:
 		return "", fmt.Errorf("the certificate's serial number is %s, not %s", Serial(cert), serial)

@@ -111,6 +111,9 @@ func (l *Ledger) mend() {
 	for branch, mark := range l.all.Marks {
 		l.touch(markKey(branch, mark))
 	}
+	for branch := range l.all.Invitations {
+		l.touch(invitationKey(branch))
+	}
 }
 
 func (l *Ledger) follow(ctx context.Context) {
@@ -139,7 +142,7 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // absorb merges a stored record into memory.
 func (l *Ledger) absorb(key string, value []byte) error {
-	if key != rosterKey && key != revocationsKey && key != hintsKey && !strings.HasPrefix(key, marksKey) {
+	if key != rosterKey && key != revocationsKey && key != hintsKey && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
 		return nil // a newer version's, or not a ledger's at all
 	}
 	stored, err := decodeRecord(key, value)
@@ -208,13 +211,19 @@ func (l *Ledger) flush(ctx context.Context) (rest time.Duration) {
 func (l *Ledger) takeDirty() map[string]*record {
 	l.mu.Lock()
 	records := make(map[string]*record, len(l.dirty))
+	var invitations map[string]Invitation
 	for key := range l.dirty {
-		switch key {
-		case rosterKey:
+		switch {
+		case key == rosterKey:
 			records[key] = &record{Roster: l.all.Roster}
-		case revocationsKey:
+		case key == revocationsKey:
 			records[key] = &record{Revocations: maps.Clone(l.all.Revocations)}
-		case hintsKey:
+		case strings.HasPrefix(key, invitationsKey):
+			records[key] = &record{Invitations: map[string]Invitation{}}
+			if invitations == nil {
+				invitations = maps.Clone(l.all.Invitations)
+			}
+		case key == hintsKey:
 			records[key] = &record{Hints: maps.Clone(l.all.Hints)}
 		default:
 			records[key] = &record{Marks: map[string]Mark{}}
@@ -227,6 +236,11 @@ func (l *Ledger) takeDirty() map[string]*record {
 	for branch, mark := range marks {
 		if r := records[markKey(branch, mark)]; r != nil {
 			r.Marks[branch] = mark
+		}
+	}
+	for branch, invitation := range invitations {
+		if r := records[invitationKey(branch)]; r != nil {
+			r.Invitations[branch] = invitation
 		}
 	}
 	return records
@@ -327,18 +341,19 @@ func (l *Ledger) Revoked(serial string) bool {
 	return ok
 }
 
-// Rules stand for a roster and some revocations. While a ledger's are equal, it admits the same certificates.
+// Rules stand for an authority, a roster and some revocations. While a ledger's are equal, it admits the same certificates.
 type Rules struct {
-	roster *Roster
+	authority string
+	roster    *Roster
 	// No revocation is ever dropped.
 	revocations int
 }
 
-// Rules returns the present ones.
-func (l *Ledger) Rules() Rules {
+// Rules returns the present ones, under the named authority.
+func (l *Ledger) Rules(authority string) Rules {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return Rules{l.roster, len(l.all.Revocations)}
+	return Rules{authority, l.roster, len(l.all.Revocations)}
 }
 
 // Revocations lists the barred certificates by serial number.

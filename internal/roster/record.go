@@ -22,6 +22,7 @@ const (
 	rosterKey      = "roster"
 	revocationsKey = "revocations"
 	hintsKey       = "hints"
+	invitationsKey = "invitations/"      // followed by a shard's number
 	marksKey       = "marks/"            // followed by a shard's number
 	largeMarkKey   = marksKey + "large/" // followed by a branch's name
 )
@@ -77,6 +78,7 @@ type hint struct {
 type record struct {
 	Roster      *storedRoster                `json:"roster,omitempty"`
 	Revocations map[string]client.Revocation `json:"revocations,omitempty"`
+	Invitations map[string]Invitation        `json:"invitations,omitempty"`
 	Hints       map[string]hint              `json:"hints,omitempty"`
 	Marks       map[string]Mark              `json:"marks,omitempty"`
 }
@@ -145,6 +147,7 @@ func (r *record) merge(other record) {
 		}
 		return a
 	})
+	r.Invitations = mergeMaps(r.Invitations, other.Invitations, Invitation.merge)
 	r.Marks = mergeMaps(r.Marks, other.Marks, Mark.Merge)
 	r.Hints = mergeMaps(r.Hints, other.Hints, func(a, b hint) hint {
 		if b.Shared >= a.Shared {

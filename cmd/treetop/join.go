@@ -1,0 +1,184 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/enrol"
+	"github.com/fernway/treetop/internal/item"
+)
+
+// packagedBranch is where the package's units look for things.
+var packagedBranch = branchService{user: "treetop", identity: "/var/lib/treetop/identity/branch.pem", settings: "/etc/treetop/branch.env"}
+
+var shipperName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]*$`)
+
+func newJoinCommand() *cobra.Command {
+	var coordinators, shippers []string
+	var identity string
+	var timeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "join INVITATION",
+		Short: "Make this machine a branch, with an invitation from 'treetop invite'",
+		Long: `Make this machine a branch, with an invitation from 'treetop invite'.
+
+The branch's key is made here and never leaves. A coordinator signs its certificate, which the
+branch renews by itself from then on. If this command is interrupted, run it again.
+
+Run as root where the package is installed, it also writes the fleet's settings to
+` + packagedBranch.settings + ` and starts the services. With --identity it writes only that file.`,
+		Example: "  treetop join --coordinator hq.example:7070 --ship nginx leeds:SECRET:PIN\n  treetop join --coordinator hq.example:7070 --identity leeds.pem leeds:SECRET:PIN",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			invitation, err := enrol.ParseInvitation(args[0])
+			if err := errors.Join(err, checkCoordinators(coordinators)); err != nil {
+				return usageError{err}
+			}
+			if i := slices.IndexFunc(shippers, func(name string) bool { return !shipperName.MatchString(name) }); i >= 0 {
+				return usagef("--ship must name a cache, such as nginx, varnish or squid, not %q", shippers[i])
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			defer cancel()
+			if identity != "" {
+				return joinAlone(ctx, cmd, invitation, coordinators, identity)
+			}
+			if err := packagedBranch.join(ctx, invitation, coordinators, shippers); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "This machine has joined as %s, and its services are started.\n", invitation.Branch)
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` of a coordinator's --listen-branches; name each one (required)")
+	flags.StringSliceVar(&shippers, "ship", nil, "also start the shipper for this `CACHE`: nginx, varnish or squid")
+	flags.StringVar(&identity, "identity", "", "write the identity to this `FILE`, and start nothing")
+	flags.DurationVar(&timeout, "timeout", time.Minute, "how long to keep trying")
+	cmd.MarkFlagsMutuallyExclusive("identity", "ship")
+	cobra.CheckErr(cmd.MarkFlagRequired("coordinator"))
+	return cmd
+}
+
+func joinAlone(ctx context.Context, cmd *cobra.Command, invitation enrol.Invitation, coordinators []string, identity string) error {
+	if err := os.MkdirAll(filepath.Dir(identity), 0o700); err != nil {
+		return err
+	}
+	return enrol.Join(ctx, invitation, coordinators, identity, func(fleet enrol.Settings) error {
+		settings, err := branchSettings(identity, coordinators, fleet)
+		if err != nil {
+			return err
+		}
+		cmd.PrintErrf("This machine has joined as %s. Run 'treetop branch --data DIR' with these settings:\n", invitation.Branch)
+		_, err = fmt.Fprint(cmd.OutOrStdout(), withSettings("", settings))
+		return err
+	})
+}
+
+// branchSettings returns the environment that a branch of the fleet needs. An empty value stands for the default.
+func branchSettings(identity string, coordinators []string, fleet enrol.Settings) (map[string]string, error) {
+	settings := map[string]string{
+		"TREETOP_IDENTITY": identity, "TREETOP_COORDINATOR": strings.Join(coordinators, ","),
+		"TREETOP_COUNTERS": "", "TREETOP_HOUR": "", "TREETOP_RETENTION": "",
+	}
+	if slices.ContainsFunc(fleet.Counters, func(name string) bool { return !counterName.MatchString(name) }) {
+		return nil, fmt.Errorf("the coordinator's counters %q are not valid names", fleet.Counters)
+	}
+	if !slices.Equal(fleet.Counters, item.DefaultCounters()) {
+		settings["TREETOP_COUNTERS"] = strings.Join(fleet.Counters, ",")
+	}
+	if fleet.Hour != time.Hour {
+		settings["TREETOP_HOUR"] = fleet.Hour.String()
+	}
+	if fleet.Retention != 0 {
+		settings["TREETOP_RETENTION"] = fleet.Retention.String()
+	}
+	return settings, nil
+}
+
+// withSettings returns an environment file with the settings in place of any of the same names.
+func withSettings(old string, settings map[string]string) string {
+	var text strings.Builder
+	for line := range strings.Lines(old) {
+		name, _, _ := strings.Cut(line, "=")
+		if _, replaced := settings[strings.TrimSpace(name)]; !replaced {
+			fmt.Fprintln(&text, strings.TrimSuffix(line, "\n"))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if settings[name] != "" {
+			fmt.Fprintf(&text, "%s=%s\n", name, settings[name])
+		}
+	}
+	return text.String()
+}
+
+// A branchService is a branch that systemd runs as a user, with an identity file and an environment file.
+type branchService struct{ user, identity, settings string }
+
+func (s branchService) join(ctx context.Context, invitation enrol.Invitation, coordinators, shippers []string) error {
+	const advice = "install the package and run this as root, or give --identity FILE"
+	owner, err := user.Lookup(s.user)
+	if err == nil {
+		_, err = exec.LookPath("systemctl")
+	}
+	folder := filepath.Dir(s.identity)
+	if err == nil {
+		err = errors.Join(os.MkdirAll(filepath.Dir(folder), 0o755), os.MkdirAll(folder, 0o700), giveTo(owner, folder))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, advice)
+	}
+	return enrol.Join(ctx, invitation, coordinators, s.identity, func(fleet enrol.Settings) error {
+		settings, err := branchSettings(s.identity, coordinators, fleet)
+		if err != nil {
+			return err
+		}
+		old, err := os.ReadFile(s.settings)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		err = errors.Join(giveTo(owner, s.identity), renameio.WriteFile(s.settings, []byte(withSettings(string(old), settings)), 0o600))
+		if err != nil {
+			return err
+		}
+		return startUnits(shippers)
+	})
+}
+
+func giveTo(owner *user.User, path string) error {
+	uid, uidErr := strconv.Atoi(owner.Uid)
+	gid, gidErr := strconv.Atoi(owner.Gid)
+	if err := errors.Join(uidErr, gidErr); err != nil {
+		return err
+	}
+	return os.Lchown(path, uid, gid)
+}
+
+func startUnits(shippers []string) error {
+	units := []string{"treetop-branch"}
+	for _, name := range shippers {
+		units = append(units, "treetop-ship@"+name)
+	}
+	for _, verb := range []string{"enable", "restart"} {
+		out, err := exec.Command("systemctl", append([]string{verb}, units...)...).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("systemctl %s: %w; mend that, and run this again\n%s", verb, err, out)
+		}
+	}
+	return nil
+}

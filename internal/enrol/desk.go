@@ -1,0 +1,96 @@
+package enrol
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
+)
+
+// An Auditor records events, as httpapi.Server does.
+type Auditor interface {
+	Audit(event string, details ...any)
+	AuditStranger(from, request, why string)
+}
+
+// A Desk is a coordinator's side of enrolment. Every field is required.
+type Desk struct {
+	Identity *pki.Identity
+	Ledger   *roster.Ledger
+	// Ready reports whether the ledger has been loaded. Until then it lacks the revocations.
+	Ready func() bool
+	Audit Auditor
+	// Lifetime is that of the certificates that it signs.
+	Lifetime time.Duration
+	Settings Settings
+}
+
+// Invite makes an invitation for a branch, in place of any that has not been used.
+func (d *Desk) Invite(ctx context.Context, branch string, expires time.Time) (Invitation, error) {
+	in := Invitation{Branch: branch, Secret: rand.Text(), Pin: d.Identity.Pin()}
+	return in, d.Ledger.Invite(ctx, branch, hash(in.Secret), expires)
+}
+
+// Answer is a link.ApplicationHandler.
+func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (_ []byte, granted bool) {
+	var asked request
+	_ = json.Unmarshal(body, &asked) // a malformed request is taken for a renewal, which rests on the chain alone
+	event, name, serial := "renewal", chain[0].Subject.CommonName, pki.Serial(chain[0])
+	if asked.Secret != "" {
+		event, name, serial = "join", asked.Branch, pki.KeySerial(chain[0])
+	}
+	var answer reply
+	// The signature comes first. If the authority is rotated in between, the checks are then the stricter ones.
+	grant, err := d.Identity.Certify(chain[0], name, serial, d.Lifetime)
+	if err == nil {
+		err = d.check(ctx, chain, asked, name, serial)
+	}
+	switch {
+	case err == nil:
+		answer.Grant, answer.Settings = grant, d.Settings
+		d.Audit.Audit(event, "who", name, "from", from, "serial", serial)
+	case errors.As(err, new(refusal)):
+		answer.Refused = err.Error()
+		d.Audit.AuditStranger(from, event+" of "+name, err.Error())
+	default:
+		answer.Later = err.Error()
+	}
+	encoded, _ := json.Marshal(answer) // it holds only strings, bytes and numbers
+	return encoded, err == nil
+}
+
+func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked request, name, serial string) error {
+	switch {
+	case !d.Ready():
+		return errors.New("the coordinator has not caught up with its store")
+	case d.Ledger.Revoked(serial):
+		return refusal{errors.New("its certificate is revoked")}
+	case asked.Secret != "":
+		return d.redeem(ctx, name, asked.Secret, serial)
+	}
+	if err := d.Identity.CheckRenewal(chain, d.Ledger.Invitation(name).Serial); err != nil {
+		return refusal{err}
+	}
+	if _, listed := d.Ledger.Roster().Find(name); !listed {
+		return fmt.Errorf("%s is not on the roster: add it with 'treetop roster'", name)
+	}
+	return nil
+}
+
+func (d *Desk) redeem(ctx context.Context, name, secret, serial string) error {
+	err := d.Ledger.Redeem(ctx, name, hash(secret), serial)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, roster.ErrNotInvited), errors.Is(err, roster.ErrInvitationUsed), errors.Is(err, roster.ErrInvitationExpired):
+		return refusal{err}
+	}
+	// The store's own error is not for strangers.
+	return errors.New("the coordinator cannot write to its store: mend etcd or its disk")
+}

@@ -1,0 +1,268 @@
+package enrol_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// brief is the lifetime of certificates where a test waits for renewals.
+const brief = 4 * time.Second
+
+// only changes a join command to name one coordinator.
+func (b *bed) only(n *node, join string) string {
+	return strings.Replace(join, addrs(b.hq...), n.addr, 1)
+}
+
+func TestAnInvitationWorksOnce(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	withdrawn, join := b.invite("leeds"), b.invite("leeds")
+	b.wantFailure(withdrawn+" --identity x.pem", "a newer one has replaced it")
+	b.wantFailure(b.invite("--expires-in 1ms york")+" --identity x.pem", "has expired")
+	b.wantFailure(strings.Replace(join, "leeds:", "york:", 1)+" --identity x.pem", "not known")
+	b.wantFailure(join[:len(join)-1]+" --identity x.pem", "not a whole invitation")
+
+	// Another fleet's coordinator is never shown the secret.
+	b.run("pki init --dir other")
+	b.copy("stranger.pem", "other/coordinator.pem")
+	b.wantFailure(b.only(b.coordinator("stranger", ""), join)+" --identity x.pem", "not the one in the invitation")
+
+	var winners atomic.Int32
+	var racing sync.WaitGroup
+	for i := range 8 {
+		racing.Go(func() {
+			err := b.try(fmt.Sprintf("%s --identity racer%d.pem", b.only(b.hq[i%2], join), i))
+			if err == nil {
+				winners.Add(1)
+				_ = os.Rename(b.path(fmt.Sprintf("racer%d.pem", i)), b.path("leeds.pem"))
+			} else if !strings.Contains(err.Error(), "used by another machine") {
+				t.Error(err)
+			}
+		})
+	}
+	racing.Wait()
+	if winners.Load() != 1 {
+		t.Fatalf("%d machines joined with one invitation", winners.Load())
+	}
+	first := b.branch("leeds")
+	b.startLoad(first).finish()
+
+	// Joining again revokes the earlier identity, at both coordinators.
+	join = b.invite("leeds")
+	b.run(join + " --identity replacement.pem")
+	for _, hq := range b.hq {
+		first.awaitLog("coordinator=" + hq.addr + ` error="closed by the other end: the branch's certificate is revoked`)
+	}
+
+	// Nobody joins while etcd is down, and an invitation stays used when etcd comes back empty.
+	b.etcd.Kill()
+	b.wantFailure(join+" --identity x.pem --timeout 1s", "no coordinator has decided")
+	b.etcd.Wipe()
+	b.etcd.Restart()
+	b.wantFailure(join+" --identity x.pem", "used by another machine")
+
+	audit := b.read("audit.log")
+	secret := strings.Split(join[strings.LastIndex(join, " "):], ":")[1]
+	if !strings.Contains(audit, `"event":"join","who":"leeds"`) || !strings.Contains(audit, "used by another machine") || strings.Contains(audit, secret) {
+		t.Errorf("the audit log must have the join and the refusals, and no secret:\n%s", audit)
+	}
+}
+
+func TestJoiningSurvivesCrashes(t *testing.T) {
+	names := []string{"b0", "b1", "b2", "b3", "b4", "b5"}
+	b := newBed(t, pki.RenewedLifetime, names...)
+	joins := map[string]string{}
+	for _, name := range names {
+		joins[name] = b.invite(name) + " --identity " + name + ".pem"
+	}
+	var branches []*node
+	midway := 0
+	for i, name := range names {
+		// Each attempt lives a little longer, so the kills fall all through a join. Every other branch also has its coordinator killed.
+		for after := time.Millisecond; ; after += time.Millisecond + after/20 {
+			started := len(must(filepath.Glob(b.path(name+".pem.joining-*")))) > 0
+			var crashing sync.WaitGroup
+			if i%2 == 1 && started && rand.N(4) == 0 {
+				crashing.Go(func() {
+					time.Sleep(rand.N(after))
+					b.hq[0].crash()
+				})
+			}
+			joined := b.interrupt(joins[name], after)
+			crashing.Wait()
+			if started && !joined {
+				midway++
+			}
+			// A kill can also fall between the last step and the exit.
+			if joined || b.read(name+".pem") != "" && len(must(filepath.Glob(b.path(name+".pem.joining-*")))) == 0 {
+				break
+			}
+			if after > 30*time.Second {
+				t.Fatal(b.try(joins[name]))
+			}
+		}
+		branches = append(branches, b.branch(name))
+	}
+	t.Logf("%d joins were killed midway, and the coordinators granted %d", midway, strings.Count(b.read("audit.log"), `"event":"join"`))
+	b.startLoad(branches...).finish()
+}
+
+// A join whose reply is lost has used its invitation, and must work again all the same.
+func TestAJoinThatDiesAfterUsingItsInvitation(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	join := b.invite("leeds") + " --identity leeds.pem"
+	b.check(os.Mkdir(b.path("leeds.pem"), 0o700))
+	b.wantFailure(b.only(b.hq[0], join)+" --timeout 3s", "leeds.pem")
+	if list := must(b.api[0].Invitations(t.Context())); list.Invitations[0].State != "used" {
+		t.Fatalf("the first attempt did not get far enough: %+v", list)
+	}
+	b.hq[0].kill()
+	b.check(os.Remove(b.path("leeds.pem")))
+	b.run(b.only(b.hq[1], join))
+	b.hq[0].start()
+	b.startLoad(b.branch("leeds")).finish()
+}
+
+func (b *bed) awaitRenewal(name string) {
+	b.Helper()
+	old := b.identity(name).Certificate()
+	b.eventually(func() error {
+		if b.identity(name).Certificate().Equal(old) {
+			return fmt.Errorf("%s has not renewed", name)
+		}
+		return nil
+	})
+}
+
+func TestCertificatesRenewThemselves(t *testing.T) {
+	b := newBed(t, brief, "leeds", "york", "truro")
+	b.join("leeds")
+	b.join("york")
+	// Truro's was issued by hand, and has expired.
+	b.copy("truro.pem", must(filepath.Rel(b.dir, must(must(pki.Open(b.path("pki"))).Issue("truro", -6*24*time.Hour)))))
+	leeds, york := b.branch("leeds"), b.branch("york")
+	serial := pki.Serial(b.identity("leeds").Certificate())
+	load := b.startLoad(leeds, york, b.branch("truro"))
+	load.awaitExact()
+
+	// York is away for several lifetimes. The others are killed around the moments at which Leeds renews.
+	york.kill()
+	for round := range 6 {
+		time.Sleep(time.Until(b.identity("leeds").NotAfter()) - brief/2 + 100*time.Millisecond + rand.N(300*time.Millisecond))
+		[]*node{leeds, b.hq[0], b.hq[1]}[round%3].crash()
+		b.awaitRenewal("leeds")
+	}
+	if time.Until(b.identity("york").NotAfter()) > 0 {
+		t.Fatal("York's certificate has not expired")
+	}
+	york.start()
+	load.awaitExact()
+
+	b.etcd.Kill()
+	b.awaitRenewal("leeds")
+	b.awaitRenewal("leeds")
+	b.etcd.Restart()
+	load.finish()
+
+	// The serial number from before all those renewals still revokes it, and it cannot renew its way out.
+	b.run("revoke --server http://" + b.hq[1].addr + " " + serial)
+	leeds.awaitLog("refuses the branch: its certificate is revoked")
+}
+
+// forge makes a branch's identity with a stolen coordinator.pem, as a thief's own coordinator would.
+func (b *bed) forge(thief *node, name, file string) {
+	b.eventually(func() error {
+		out, err := b.command("invite --server http://" + thief.addr + " " + name).Output()
+		if err != nil {
+			return err
+		}
+		return b.try(strings.TrimPrefix(string(out), "treetop ") + " --identity " + file + ".pem")
+	})
+}
+
+func (b *bed) awaitState(at *node, name string, want client.State) {
+	b.Helper()
+	api := must(client.New(client.Config{Servers: []string{"http://" + at.addr}}))
+	defer api.Close()
+	b.eventually(func() error {
+		fleet, err := api.Branches(b.Context())
+		if err != nil {
+			return err
+		}
+		for _, branch := range fleet.Branches {
+			if branch.Name == name && branch.State == want {
+				return nil
+			}
+		}
+		return errors.New(name + " is not " + string(want) + " at " + at.name)
+	})
+}
+
+func TestRotatingShutsOutAThiefAndLosesNothing(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds", "york", "truro")
+	b.join("leeds")
+	b.join("york")
+	b.run("pki issue --dir pki truro")
+	b.copy("truro.pem", "pki/truro.pem")
+
+	// A thief has coordinator.pem. Leeds is led to dial the thief, who also forges an identity for York.
+	b.copy("thief.pem", "pki/coordinator.pem")
+	thief := b.coordinator("thief", "")
+	b.forge(thief, "york", "forged")
+	leeds, york, truro := b.branch("leeds", thief), b.branch("york"), b.branch("truro")
+	load := b.startLoad(leeds, york, truro)
+	load.awaitExact()
+	b.awaitState(thief, "leeds", client.StateUp)
+
+	// York is away through two rotations. The first reaches the coordinators one by one, with no restart.
+	york.kill()
+	forged := b.branch("forged")
+	forged.awaitLog("msg=connected")
+	for after := time.Millisecond; !b.interrupt("pki rotate --dir pki --stolen", after); {
+		after += after / 2
+	}
+	b.copy("hq0.pem", "pki/coordinator.pem")
+	b.awaitState(thief, "leeds", client.StateDown)
+	forged.awaitLog("from a stolen authority")
+	b.copy("hq1.pem", "pki/coordinator.pem")
+	for _, hq := range b.hq {
+		b.awaitState(hq, "york", client.StateDown)
+		b.awaitState(hq, "truro", client.StateUp)
+	}
+
+	// The second is routine, and nodes are killed all through it.
+	b.run("pki rotate --dir pki")
+	for _, hq := range b.hq {
+		b.copy(hq.name+".pem", "pki/coordinator.pem")
+		for _, n := range []*node{leeds, truro, hq, leeds, truro} {
+			time.Sleep(rand.N(400 * time.Millisecond))
+			n.crash()
+		}
+	}
+	york.start()
+	load.finish()
+
+	want := b.identity("hq0").Authority()
+	for name, moved := range map[string]bool{"leeds": true, "york": true, "truro": true, "forged": false} {
+		if got := b.identity(name).Authority(); (got == want) != moved {
+			t.Errorf("%s is under %s, and the coordinators under %s", name, got, want)
+		}
+	}
+	b.awaitState(thief, "leeds", client.StateDown)
+}
+
+func TestEtcdRefusesACoordinatorWithoutItsCertificate(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	b.copy("bare.pem", "pki/coordinator.pem")
+	b.coordinator("bare", "--etcd "+b.etcd.URL+" --etcd-ca "+b.etcd.CertFile).awaitLog("cannot answer before catching up with etcd")
+}

@@ -1,0 +1,111 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// A branch that needs a certificate cannot open a link, so it applies for one: a
+// request and a reply on a QUIC stream, at the same port under a protocol of its own.
+
+const (
+	applicationProtocol = "treetop-apply/1"
+	// maxApplication bounds a request, and a reply.
+	maxApplication     = 4 << 10
+	applicationTimeout = 20 * time.Second
+)
+
+// An ApplicationHandler answers a request from the holder of the key of chain's first certificate.
+// Nothing else about chain has been verified. It reports whether the request was granted.
+type ApplicationHandler func(ctx context.Context, from string, chain []*x509.Certificate, request []byte) (reply []byte, granted bool)
+
+// offerApplications returns a GetConfigForClient that lets an applicant in, for that protocol alone.
+func offerApplications(identity *pki.Identity) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	config := identity.ApplicationTLS()
+	config.NextProtos = []string{applicationProtocol}
+	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, applicationProtocol) {
+			return config, nil
+		}
+		return nil, nil
+	}
+}
+
+func withApplicationStream(config *quic.Config) *quic.Config {
+	config.MaxIncomingStreams, config.InitialStreamReceiveWindow, config.MaxStreamReceiveWindow = 1, maxApplication, maxApplication
+	return config
+}
+
+// answerApplication keeps the handshake's slot unless the request is granted, so the limits on strangers hold here too.
+func (l *Listener) answerApplication(q *quic.Conn) {
+	defer q.CloseWithError(codeClosed, "")
+	ctx, cancel := context.WithTimeout(l.ctx, applicationTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "") })()
+	stream, err := q.AcceptStream(ctx)
+	if err != nil {
+		return
+	}
+	request, err := io.ReadAll(io.LimitReader(stream, maxApplication))
+	if err != nil {
+		return
+	}
+	reply, granted := l.config.Applications(ctx, q.RemoteAddr().String(), q.ConnectionState().TLS.PeerCertificates, request)
+	_, _ = stream.Write(reply) // a branch that misses it applies again
+	_ = stream.Close()
+	// The branch closes the connection once it has the reply.
+	<-q.Context().Done()
+	if granted {
+		slotOf(q).free()
+	}
+}
+
+// Apply sends one request to the coordinator at a UDP address, and returns its reply.
+func Apply(ctx context.Context, addr string, config *tls.Config, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, applicationTimeout)
+	defer cancel()
+	config.NextProtos = []string{applicationProtocol}
+	socket, err := net.ListenPacket("udp", ":0")
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
+	remote, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return nil, err
+	}
+	q, err := quic.Dial(ctx, smallSocket{socket}, remote, config, quicConfig())
+	refusal, refused := errors.AsType[*quic.TransportError](err)
+	if refused && refusal.ErrorCode == alertNoProtocol {
+		return nil, errors.New("the coordinator is too old to sign certificates: upgrade it")
+	} else if err != nil {
+		return nil, err
+	}
+	defer q.CloseWithError(codeClosed, "")
+	defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "") })()
+	stream, err := q.OpenStream()
+	if err != nil {
+		return nil, err
+	}
+	_, err = stream.Write(request)
+	if err := errors.Join(err, stream.Close()); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(stream, maxApplication))
+}
+
+// A smallSocket keeps the system's buffers. QUIC would otherwise ask for megabytes, and complain of not getting them.
+type smallSocket struct{ net.PacketConn }
+
+func (smallSocket) SetReadBuffer(int) error  { return nil }
+func (smallSocket) SetWriteBuffer(int) error { return nil }

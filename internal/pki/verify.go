@@ -1,0 +1,127 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// errSuperseded ends a branch's handshake with a coordinator that has a newer authority.
+var errSuperseded = errors.New("the fleet has a new authority, and this branch is renewing its certificate under it")
+
+// ServerTLS returns a coordinator's configuration, which accepts only the branches of the fleet's present authority.
+func (id *Identity) ServerTLS() (*tls.Config, error) {
+	if !id.IsCoordinator() {
+		return nil, fmt.Errorf("%s is the identity of branch %q: a coordinator needs %s.pem", id.path, id.Name(), Coordinator)
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.keyPair(), nil },
+		// ClientCAs could not follow a rotation, so VerifyConnection takes its place.
+		ClientAuth: tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyBranch(state.PeerCertificates, id.latest().authority, time.Now())
+		},
+		// A resumed session would carry on under the certificate that a renewal replaced.
+		SessionTicketsDisabled: true,
+	}, nil
+}
+
+// ClientTLS returns a branch's configuration, which accepts only the coordinators of its own authority, at whatever address.
+func (id *Identity) ClientTLS() (*tls.Config, error) {
+	if id.IsCoordinator() {
+		return nil, errors.New(id.path + " is a coordinator's identity: a branch needs its own, from 'treetop join' or 'treetop pki issue'")
+	}
+	return clientTLS(id.keyPair, func(chain []*x509.Certificate) error {
+		ours := id.latest().authority
+		theirs, err := verifyCoordinator(chain, ours)
+		if err != nil || theirs.Equal(ours) {
+			return err
+		}
+		select {
+		case id.superseded <- struct{}{}:
+		default:
+		}
+		return errSuperseded
+	}), nil
+}
+
+func clientTLS(keyPair func() *tls.Certificate, verify func(chain []*x509.Certificate) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return keyPair(), nil },
+		ServerName:           serverName,
+		// RootCAs could not follow a rotation, so VerifyConnection takes its place.
+		InsecureSkipVerify: true,
+		VerifyConnection:   func(state tls.ConnectionState) error { return verify(state.PeerCertificates) },
+	}
+}
+
+// keyPair returns what a handshake presents. A coordinator adds each authority that has a predecessor,
+// so that a branch can follow the signatures from its own authority to the present one.
+func (id *Identity) keyPair() *tls.Certificate { return id.latest().keyPair() }
+
+func (b bundle) keyPair() *tls.Certificate {
+	pair := &tls.Certificate{Certificate: [][]byte{b.cert.Raw}, PrivateKey: b.key, Leaf: b.cert}
+	if b.isCoordinator() {
+		for _, authority := range b.authorities()[:len(b.former)] {
+			pair.Certificate = append(pair.Certificate, authority.Raw)
+		}
+	} else if b.issuer != nil {
+		pair.Certificate = append(pair.Certificate, b.issuer.Raw)
+	}
+	return pair
+}
+
+// authorities returns the present authority, and then the former ones.
+func (b bundle) authorities() []formerAuthority {
+	return append([]formerAuthority{{Certificate: b.authority}}, b.former...)
+}
+
+// verifyCoordinator checks a coordinator's chain, and returns its authority: the trusted one, or a successor of that.
+func verifyCoordinator(chain []*x509.Certificate, trusted *x509.Certificate) (*x509.Certificate, error) {
+	path, err := verify(chain, trusted, x509.VerifyOptions{DNSName: serverName})
+	if err != nil {
+		return nil, fmt.Errorf("the coordinator's certificate is not valid under this branch's authority: %w", err)
+	}
+	return path[1], nil
+}
+
+func verifyBranch(chain []*x509.Certificate, authority *x509.Certificate, at time.Time) error {
+	// More than an issuer would only be work that a stranger has set.
+	_, err := verify(chain[:min(len(chain), 2)], authority, x509.VerifyOptions{CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	return err
+}
+
+// verify returns the path from a node's certificate, which is the first of chain, to the authority.
+func verify(chain []*x509.Certificate, authority *x509.Certificate, options x509.VerifyOptions) ([]*x509.Certificate, error) {
+	if len(chain) == 0 || chain[0].IsCA {
+		return nil, errors.New("the certificate is not a node's")
+	}
+	// The authorities of early releases forbid issuers and successors. Whether such a limit
+	// binds a trusted authority is for the verifier to choose (RFC 5937).
+	anchor := *authority
+	anchor.MaxPathLen = -1
+	options.Roots, options.Intermediates = x509.NewCertPool(), x509.NewCertPool()
+	options.Roots.AddCert(&anchor)
+	for _, cert := range chain[1:] {
+		options.Intermediates.AddCert(cert)
+	}
+	paths, err := chain[0].Verify(options)
+	if err != nil {
+		return nil, err
+	}
+	return paths[0], nil
+}
+
+// Authority returns the name of the present authority, which a rotation changes.
+func (id *Identity) Authority() string { return id.latest().authority.Subject.CommonName }
+
+// Superseded reports whether a certificate that was verified earlier is from before a rotation.
+// An issuer's name starts with its authority's, which is random, so no earlier certificate can have it.
+func (id *Identity) Superseded(cert *x509.Certificate) bool {
+	return !strings.HasPrefix(cert.Issuer.CommonName, id.Authority())
+}

@@ -1,0 +1,112 @@
+package roster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// The reasons for which an invitation is refused.
+var (
+	ErrNotInvited        = errors.New("the invitation is not known, or a newer one has replaced it")
+	ErrInvitationUsed    = errors.New("the invitation has been used by another machine")
+	ErrInvitationExpired = errors.New("the invitation has expired")
+)
+
+// An Invitation is a branch's latest.
+type Invitation struct {
+	// Version rises with each change.
+	Version int64 `json:"version"`
+	// Hash is that of its secret.
+	Hash    []byte    `json:"hash"`
+	Expires time.Time `json:"expires"`
+	Used    bool      `json:"used,omitempty"`
+	// Serial is that of the identity that used this invitation, or until then an earlier one.
+	Serial string `json:"serial,omitempty"`
+}
+
+// merge picks the later. Two share a version only if the store once lost one of them.
+func (a Invitation) merge(b Invitation) Invitation {
+	if cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Serial, b.Serial), bytes.Compare(a.Hash, b.Hash)) < 0 {
+		return b
+	}
+	return a
+}
+
+func invitationKey(branch string) string {
+	return fmt.Sprintf("%s%02d", invitationsKey, crc32.ChecksumIEEE([]byte(branch))%markShards)
+}
+
+// Invitation returns a branch's, which is the zero value if it never had one.
+func (l *Ledger) Invitation(branch string) Invitation {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.all.Invitations[branch]
+}
+
+// Invitations returns every branch's.
+func (l *Ledger) Invitations() map[string]Invitation {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return maps.Clone(l.all.Invitations)
+}
+
+// Invite stores a branch's invitation, in place of any earlier one.
+func (l *Ledger) Invite(ctx context.Context, branch string, hash []byte, expires time.Time) error {
+	return l.changeInvitation(ctx, branch, func(old Invitation) (Invitation, error) {
+		return Invitation{Version: old.Version + 1, Hash: hash, Expires: expires, Serial: old.Serial}, nil
+	})
+}
+
+// errRevokeFirst stops a change that would forget a serial number that still works.
+var errRevokeFirst = errors.New("the branch's earlier identity is not revoked")
+
+// Redeem uses up an invitation for the identity with a serial number, and revokes any that joined under that name before.
+// Only one identity can succeed, whichever coordinators are asked. That one may repeat it, in case it missed the reply.
+func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial string) error {
+	for {
+		var earlier string
+		err := l.changeInvitation(ctx, branch, func(in Invitation) (Invitation, error) {
+			earlier = in.Serial
+			switch {
+			case !bytes.Equal(in.Hash, hash):
+				return in, ErrNotInvited
+			case in.Used && in.Serial != serial:
+				return in, ErrInvitationUsed
+			case time.Now().After(in.Expires):
+				return in, ErrInvitationExpired
+			case in.Used:
+				return in, nil
+			case earlier != "" && earlier != serial && !l.Revoked(earlier):
+				return in, errRevokeFirst
+			}
+			in.Version, in.Used, in.Serial = in.Version+1, true, serial
+			return in, nil
+		})
+		if !errors.Is(err, errRevokeFirst) {
+			return err
+		}
+		_, err = l.Revoke(ctx, client.Revocation{Serial: earlier, Branch: branch, Reason: "the branch joined again", At: time.Now().UTC()})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// changeInvitation reads and writes the store in one atomic step, since memory may lag behind another coordinator.
+func (l *Ledger) changeInvitation(ctx context.Context, branch string, change func(Invitation) (Invitation, error)) error {
+	known := l.Invitation(branch)
+	_, err := l.commit(ctx, invitationKey(branch), func(stored *record) error {
+		changed, err := change(stored.Invitations[branch].merge(known))
+		stored.merge(record{Invitations: map[string]Invitation{branch: changed}})
+		return err
+	})
+	return err
+}
