@@ -113,3 +113,9 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [91](91-familiar-questions-that-miss.md) | Why familiar questions still missed: scouts, short names, and a branch that returns. Every kind of traffic against the targets. |
 | [93](93-waking-less-and-booking-the-port.md) | Waking fewer threads, and why familiar questions waited at the port with 16,000 branches. |
 | [92](92-first-questions-while-branches-fail.md) | First-time questions while branches fail, and on the hardest traffic: timing the last branches, and opening candidates instead of naming them. |
+
+| | Rolling out |
+| --- | --- |
+| [130](130-joining-and-renewing.md) | Joining and renewing: who signs, over which port, and why a renewal keeps its key. |
+| [131](131-one-way-to-revoke-a-coordinator.md) | Revoking a coordinator is rotating the authority. |
+| [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. |

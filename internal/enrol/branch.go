@@ -17,8 +17,10 @@ import (
 const (
 	// After a failure a branch waits about a quarter of the time that it has been trying, within these limits.
 	minPause, maxPause = 250 * time.Millisecond, 30 * time.Second
+	// While its certificate still works, it waits a hundredth of the time that is left, up to this. An attempt costs 20 KB.
+	maxIdlePause = time.Hour
 	// lookEvery is how often a branch looks at the clock, which may have been set, and at its file, which may have been replaced.
-	lookEvery = time.Hour
+	lookEvery = time.Minute
 )
 
 // Join gets a branch its first certificate, and writes its bundle to path. It tries each coordinator in turn until one decides or ctx ends.
@@ -53,7 +55,9 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 		if strangers == len(coordinators) {
 			return errors.Join(failures...)
 		}
-		if !sleep(ctx, pause(began)) {
+		select {
+		case <-time.After(pause(began)):
+		case <-ctx.Done():
 			return fmt.Errorf("no coordinator has decided; see that UDP gets through to them, and run this again:\n%w", errors.Join(failures...))
 		}
 	}
@@ -61,55 +65,68 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 
 // KeepRenewed renews a branch's certificate until ctx ends: when half of its life has passed, and when the fleet has a new authority.
 func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, log *slog.Logger) {
-	// least keeps a branch whose clock is far ahead from renewing without end.
-	for least := time.Duration(0); ctx.Err() == nil; {
-		changed, rotated := identity.Changed(), false
+	r := renewer{identity: identity, coordinators: coordinators, log: log, complaints: map[string]string{}}
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-changed:
 		case <-identity.NewAuthority():
-			rotated = true
-		case <-time.After(min(max(untilDue(identity), least), lookEvery)):
-		}
-		if rotated || untilDue(identity) <= 0 {
-			renewUntilDone(ctx, identity, coordinators, rotated, log)
-			least = identity.Lifetime() / 4
+			r.try(ctx, true)
+		case <-time.After(min(r.untilDue(), lookEvery)):
+			if r.untilDue() <= 0 {
+				r.try(ctx, false)
+			}
 		}
 	}
 }
 
-func untilDue(identity *pki.Identity) time.Duration {
-	return time.Until(identity.NotAfter()) - identity.Lifetime()/2
+type renewer struct {
+	identity     *pki.Identity
+	coordinators []string
+	log          *slog.Logger
+	// earliest is the time before which it does not try again. failing is when the present failures began, or zero.
+	earliest, failing time.Time
+	// complaints holds the error that was last logged for each coordinator.
+	complaints map[string]string
 }
 
-// renewUntilDone returns once the branch has another certificate, which an operator may also have given it.
-func renewUntilDone(ctx context.Context, identity *pki.Identity, coordinators []string, rotated bool, log *slog.Logger) {
-	old, complaints := identity.Certificate(), map[string]string{}
-	for began := time.Now(); identity.Certificate().Equal(old) && sleep(ctx, pause(began)); {
-		for _, i := range rand.Perm(len(coordinators)) {
-			addr := coordinators[i]
-			_, err := apply(ctx, addr, identity.Renewal(), request{})
-			if err != nil {
-				if ctx.Err() == nil && complaints[addr] != err.Error() {
-					log.Warn("cannot renew the certificate; will keep trying", "expires", old.NotAfter, "error", err)
-				}
-				complaints[addr] = err.Error()
-				continue
+func (r *renewer) untilDue() time.Duration {
+	return max(time.Until(r.identity.NotAfter())-r.identity.Lifetime()/2, time.Until(r.earliest))
+}
+
+// try asks the coordinators in turn until one renews the certificate. After a rotation that must be one with the new authority.
+func (r *renewer) try(ctx context.Context, rotated bool) {
+	old := r.identity.Certificate()
+	for _, i := range rand.Perm(len(r.coordinators)) {
+		addr := r.coordinators[i]
+		_, err := apply(ctx, addr, r.identity.Renewal(), request{})
+		if err != nil {
+			if ctx.Err() == nil && r.complaints[addr] != err.Error() {
+				r.log.Warn("cannot renew the certificate; will keep trying", "expires", old.NotAfter, "error", err)
 			}
-			log.Info("renewed the certificate", "expires", identity.NotAfter(), "authority", identity.Authority())
-			if err := identity.RenewalError(); err != nil {
-				log.Error("cannot save the certificate", "error", err)
-			}
-			// In the middle of a rotation, only some coordinators have the new authority.
-			if !rotated || identity.Superseded(old) {
-				break
-			}
+			r.complaints[addr] = err.Error()
+		} else if !rotated || r.identity.Superseded(old) {
+			r.succeeded()
+			return
 		}
 	}
+	if r.failing.IsZero() {
+		r.failing = time.Now()
+	}
+	r.earliest = time.Now().Add(max(pause(r.failing), min(time.Until(old.NotAfter)/100, maxIdlePause)))
+}
+
+func (r *renewer) succeeded() {
+	r.log.Info("renewed the certificate", "expires", r.identity.NotAfter(), "authority", r.identity.Authority())
+	if err := r.identity.RenewalError(); err != nil {
+		r.log.Error("cannot save the certificate", "error", err)
+	}
+	// A branch whose clock is far ahead would find the new certificate due at once.
+	r.earliest, r.failing = time.Now().Add(min(r.identity.Lifetime()/4, maxIdlePause)), time.Time{}
+	clear(r.complaints)
 	// A dial that was under way may have asked for the renewal that has just been made.
 	select {
-	case <-identity.NewAuthority():
+	case <-r.identity.NewAuthority():
 	default:
 	}
 }
@@ -140,13 +157,4 @@ func apply(ctx context.Context, addr string, application *pki.Application, asked
 func pause(began time.Time) time.Duration {
 	mean := min(max(time.Since(began)/4, minPause), maxPause)
 	return mean/2 + rand.N(mean)
-}
-
-// sleep reports whether ctx has lasted.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
