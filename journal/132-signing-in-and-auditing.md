@@ -5,7 +5,7 @@ the console must work while etcd is down. The provider's ID token as the cookie 
 The price is that one session cannot be ended before its eight hours. So a session can only ask.
 
 **The provider in the test** is `oidc-provider`, which is certified, and installs from a lock file in seconds. A provider written in Go would have brought its
-dependencies into a module of ours, and minutes of compiling. Chromium goes through its real pages. It keeps to the standard in leaving the address and the groups out of the
+dependencies into a module of ours. Chromium goes through its real pages. It keeps to the standard in leaving the address and the groups out of the
 ID token, so the coordinator also asks for the person's details. We have tried no commercial provider.
 
 **The audit log is written where requests are authorized,** so a new route is covered without anyone remembering it. It leaves out the four routes that consoles poll, and

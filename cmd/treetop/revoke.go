@@ -74,7 +74,7 @@ func revocationRequests(request client.RevocationRequest, serials []string, dir 
 		}
 		request.Certificate = nil
 		if i := slices.IndexFunc(issued, func(cert pki.Issued) bool { return pki.Serial(cert.Certificate) == request.Serial }); i >= 0 {
-			request.Certificate = issued[i].Raw
+			request.Certificate = issued[i].Original
 		}
 		requests = append(requests, request)
 	}

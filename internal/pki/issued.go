@@ -46,6 +46,8 @@ type Issued struct {
 	*x509.Certificate
 	// Current means that a bundle in the folder holds it.
 	Current bool
+	// Original is the certificate in DER as the authority signed it. A bundle may hold a renewal of that.
+	Original []byte
 }
 
 // List returns the certificates of a folder's bundles and of its IssuedFile, the
@@ -55,11 +57,19 @@ func List(dir string) (all []Issued, unreadable error) {
 	if err != nil {
 		return nil, err
 	}
-	seen := map[string]bool{}
+	index := map[string]int{} // in all, by serial number
 	add := func(cert *x509.Certificate, current bool, err error) {
-		if unreadable = errors.Join(unreadable, err); err == nil && !seen[Serial(cert)] {
-			seen[Serial(cert)] = true
-			all = append(all, Issued{cert, current})
+		if err != nil {
+			unreadable = errors.Join(unreadable, err)
+			return
+		}
+		serial := Serial(cert)
+		if _, seen := index[serial]; !seen {
+			index[serial] = len(all)
+			all = append(all, Issued{Certificate: cert, Current: current})
+		}
+		if cert.Subject.SerialNumber == "" {
+			all[index[serial]].Original = cert.Raw
 		}
 	}
 	for _, file := range files {

@@ -189,3 +189,16 @@ func TestRotation(t *testing.T) {
 		})
 	}
 }
+
+func TestABundleThatRenewedInTheAuthoritysFolderCanBeRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		b := branch(must(Init(dir)), "b0", day)
+		coordinator := copyOf(t, must(Rotate(dir, false)).Path(Coordinator))
+		must(0, renew(b, coordinator, ""))
+		listed := must(List(dir))[0]
+		if name, err := coordinator.Holder(listed.Original, Serial(b.Certificate())); name != "b0" || !listed.Equal(b.Certificate()) {
+			t.Errorf("its holder is %q, %v", name, err)
+		}
+	})
+}
