@@ -19,14 +19,14 @@ The coordinators' certificate is still renewed by hand. A key on a coordinator t
 
 ## Measured
 
-Real coordinators on etcd, on a busy machine, with a harness that was not kept. Two to four runs of each join, and one of each crowd.
+Real coordinators on etcd, on a busy machine, with a harness that was not kept. Two to four runs of each join, and two of each crowd.
 
 | | |
 | --- | --- |
 | one join over a round trip of 600 ms | 1.2 s, 20 KB |
 | the same, losing 10% or 30% of packets each way | 1.2 to 1.4 s, or 3.3 to 4.9 s |
-| 2,400 invitations, one after another | 8.8 s |
-| 2,400 joins at once, on loopback from one address | the last after 7.8 s |
+| 2,400 invitations, one after another | 9 to 10 s |
+| 2,400 joins at once, on loopback from one address | the last after 5.4 and 7.8 s |
 
 **A wrong first step** was to retry a failed renewal every 30 s. A fleet whose coordinators cannot sign yet would have spent 5 Kb/s of every link on that, for a year.
 A branch whose certificate still works now waits up to an hour.

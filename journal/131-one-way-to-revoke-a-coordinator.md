@@ -7,7 +7,7 @@ refuse an older one. But all coordinators share one certificate, and whoever can
 The old authority signs the new one, coordinators show that in every handshake, and a branch that sees it renews and forgets the old one. Nobody polls, and
 etcd plays no part. The id secret stays, so no folder changes.
 
-The price is that every branch needs a new certificate and a new handshake. 2,400 renewals at once took 4.7 s on loopback, in one run. Answers are incomplete
+The price is that every branch needs a new certificate and a new handshake. 2,400 renewals at once took 3.0 and 4.7 s on loopback, in two runs. Answers are incomplete
 meanwhile, as when a coordinator restarts. Admitting both authorities for a while would avoid that, with one more phase for an operator to forget to end.
 
 **What we nearly missed.** A coordinator can now sign for branches, so its thief can too, and would simply renew those forgeries under the new authority. After
