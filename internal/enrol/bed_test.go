@@ -1,7 +1,6 @@
 package enrol_test
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -263,8 +262,11 @@ func (l *load) send(n *node) {
 func (l *load) ask(api *client.Client) error {
 	before := l.counts()
 	answer, err := api.Top(l.bed.Context(), client.Question{By: "requests"})
-	if err != nil || len(answer.Missing) > 0 {
-		return cmp.Or(err, errors.New("the answer is not exact"))
+	if err != nil {
+		return err
+	}
+	if answer.Status != client.Exact {
+		return fmt.Errorf("the answer is not exact: %+v", answer.Missing)
 	}
 	totals := map[string]uint64{}
 	for _, item := range answer.Items {
