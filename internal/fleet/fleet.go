@@ -105,8 +105,8 @@ func New(config Config) (*Fleet, error) {
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
+		Outdated:     func(name string, why error) { f.branch(name).turnAway(warnSettings, why) },
 		Applications: config.Applications,
-		Outdated:     func(name string, why error) { f.branch(name).turnAway(why) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen for branches: %w", err)
@@ -197,7 +197,7 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 	default:
 		return entry.Kbps, nil
 	}
-	f.branch(name).turnAway(err)
+	f.branch(name).turnAway(warnRefused, err)
 	return 0, err
 }
 

@@ -22,10 +22,10 @@ var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten
 
 // carry returns the base's values for n new names, and its ceilings for all
 // other items. The caller may change the values, but not the ceilings. Most ceilings
-// of a wider base are for other keys, and would cost more to remove than the rest to send.
-func carry(base *Report, wider bool, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
+// of an unlike base are out of place, and would cost more to remove than the rest to send.
+func carry(base *Report, unlike bool, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
 	values = make([]uint64, n)
-	if match.CopyValues(values, base.Values); wider {
+	if match.CopyValues(values, base.Values); unlike {
 		return values, nil
 	}
 	return values, base.Beyond(match).Ceilings
@@ -67,14 +67,15 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 
 // difference returns the message that turns base into r, and loosens r's ceilings
 // where that makes it shorter. It assumes nothing about how the two are related.
-func difference(base *Report, wider bool, r *Report, counters item.CounterSet) *wire.Difference {
+func difference(base *Report, unlike bool, r *Report, counters item.CounterSet) *wire.Difference {
 	var changed []wire.Pair
 	var also [][]byte
 	match := base.names.match(r.names)
-	values, carried := carry(base, wider, match, r.names.Len())
+	values, carried := carry(base, unlike, match, r.names.Len())
+	signed := hasFallen(values, r.Values)
 	for counter, old := range carryAlso(base, match, counters, r.names.Len()) {
 		if old != nil {
-			also = append(also, packIncrements(old, r.Also[counter]))
+			also = append(also, packIncrements(old, r.Also[counter], signed))
 		}
 	}
 	shift, threshold, now := bestShift(carried, r.Ceilings), item.LevelOf(r.Threshold), r.Ceilings
@@ -105,26 +106,46 @@ func difference(base *Report, wider bool, r *Report, counters item.CounterSet) *
 	}
 	addBelow(1 << r.Bits)
 	return &wire.Difference{
-		FromNothing: base == nothing, Shift: shift, Increments: packIncrements(values, r.Values), Also: also, Changed: wire.Pack(changed),
+		FromNothing: base == nothing, Shift: shift, Signed: signed,
+		Increments: packIncrements(values, r.Values, signed), Also: also, Changed: wire.Pack(changed),
 		Added: wire.PackFunc(len(added), func(i int) wire.Pair {
 			return wire.Pair{At: uint32(added[i].Fingerprint()), N: uint64(added[i].Level() - threshold - 1)}
 		}),
 	}
 }
 
-func packIncrements(old, now []uint64) []byte {
+func hasFallen(old, now []uint64) bool {
+	for i := range old {
+		if now[i] < old[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// packIncrements works modulo 2^50. If signed, it folds the upper half of that range into the odd numbers, so that a small fall is short.
+func packIncrements(old, now []uint64, signed bool) []byte {
 	var increments []wire.Pair
 	for i := range old {
-		if now[i] != old[i] {
-			increments = append(increments, wire.Pair{At: uint32(i), N: (now[i] - old[i]) & item.MaxValue})
+		n := (now[i] - old[i]) & item.MaxValue
+		if signed {
+			n = (n<<1 ^ -(n / (item.MaxValue/2 + 1))) & item.MaxValue
+		}
+		if n != 0 {
+			increments = append(increments, wire.Pair{At: uint32(i), N: n})
 		}
 	}
 	return wire.Pack(increments)
 }
 
 // increment adds what packIncrements made to the values of the request's names, and returns their part of the seal.
-func (r *Request) increment(values []uint64, packed []byte) (matched uint64, err error) {
-	err = wire.Unpack(packed, len(values), func(p wire.Pair) { values[p.At] = (values[p.At] + p.N) & item.MaxValue })
+func (r *Request) increment(values []uint64, packed []byte, signed bool) (matched uint64, err error) {
+	err = wire.Unpack(packed, len(values), func(p wire.Pair) {
+		if signed {
+			p.N = p.N>>1 ^ -(p.N & 1)
+		}
+		values[p.At] = (values[p.At] + p.N) & item.MaxValue
+	})
 	for i, id := range r.names.IDs() {
 		matched += id.Lo * min(values[i], 1)
 	}
@@ -143,15 +164,15 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		return nil, errMalformed
 	}
 	threshold := item.Level(ask.Threshold + d.Raised)
-	values, ceilings := carry(base, ask.WiderBase, match, r.names.Len())
+	values, ceilings := carry(base, ask.UnlikeBase, match, r.names.Len())
 	counters := item.CounterSet(r.Ask.Also)
-	matched, err := r.increment(values, d.Increments)
+	matched, err := r.increment(values, d.Increments, d.Signed)
 	if err != nil || len(d.Also) != counters.Len() {
 		return nil, errMalformed
 	}
 	also := carryAlso(base, match, counters, len(values))
 	for place, counter := range counters.All() {
-		more, err := r.increment(also[counter], d.Also[place])
+		more, err := r.increment(also[counter], d.Also[place], d.Signed)
 		if matched += more; err != nil {
 			return nil, errMalformed
 		}

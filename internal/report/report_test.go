@@ -39,11 +39,16 @@ func tell(t testing.TB, branch *Reporter, table Table, ask *wire.Ask) (pages []*
 	return pages
 }
 
+// read has a request read what an unnamed branch has told.
+func read(r *Request, snapshot Snapshot, tell *wire.Tell) (*Reply, error) {
+	return r.Read(secret, Page{Read: &wire.Read{Ask: r.Ask}, Snapshot: snapshot, Tell: tell})
+}
+
 // exchange sends a request to an honest branch, and reads the pages of its reply.
 func exchange(t testing.TB, branch *Reporter, table Table, r *Request) (replies []*Reply) {
 	t.Helper()
 	for _, page := range tell(t, branch, table, r.Ask) {
-		reply, err := r.Read(secret, Snapshot{Epoch: 1, Seq: 7}, page)
+		reply, err := read(r, Snapshot{Epoch: 1, Seq: 7}, page)
 		if err != nil {
 			t.Fatalf("an honest reply is refused: %v", err)
 		}
@@ -157,7 +162,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 			r, ask := &Request{Ask: w.ask()}, &wire.ReportAsk{
 				View: 1, Threshold: pick[uint32](w.Rand, 0, 1, 8, 12, 40, item.Levels-1), MostCeilings: pick[uint32](w.Rand, 0, 3, 30, 1000), FallbackLeaders: 2,
-				WiderBase: w.IntN(4) == 0,
+				UnlikeBase: w.IntN(4) == 0,
 			}
 			r.AskForReport(ask, base, renaming)
 			reply := exchange(t, branch, w.table, r)[0]
@@ -350,13 +355,15 @@ func TestAListHasAllThatWasAskedForAndNoMore(t *testing.T) {
 		}
 		branch, r := NewReporter(secret, 64), &Request{Ask: w.ask()}
 		listed, keyed, floor := some(), some(), w.counts[pick(w.Rand, w.keys...)]
-		r.Ask.Paged, r.Ask.List = w.IntN(2) == 0, &wire.List{Under: PackFingerprints(listed)}
+		r.Ask.Paged = w.IntN(2) == 0
+		r.AskForList(NewListAsk(proof.NewOpening(listed)))
 		wanted := func(e proof.Entry) bool { return slices.Contains(listed, e.ID.Fingerprint(w.bits)) }
 		if len(listed) > 0 {
 			r.AskForKeys(keyed, floor)
 		} else {
-			first := exchange(t, branch, w.table, &Request{Ask: &wire.Ask{Leaders: 3}})[0].Leaders.Entries
-			keyed, r.Ask.List = nil, &wire.List{Above: floor, SkipLeaders: 3}
+			r.Earlier = exchange(t, branch, w.table, &Request{Ask: &wire.Ask{Leaders: 3}})[0]
+			first := r.Earlier.Leaders.Entries
+			keyed, r.Ask.List = nil, &wire.List{Above: floor, SkipLeaders: uint32(len(first))}
 			wanted = func(e proof.Entry) bool {
 				return e.Value > floor && !slices.ContainsFunc(first, func(l proof.Entry) bool { return l.ID == e.ID })
 			}
@@ -413,7 +420,7 @@ func TestCountersThatGrowTogetherCostAlmostNothing(t *testing.T) {
 	for scale := uint64(1 << 20); scale < 1<<25; scale *= 2 {
 		r := reportOn(base)
 		page := tell(t, branch, reporttest.NewTable(harmonic(500, scale)), r.Ask)[0]
-		reply, err := r.Read(secret, Snapshot{}, page)
+		reply, err := read(r, Snapshot{}, page)
 		if err != nil || !reply.Reported || base != nil && len(page.Report.Changed)+len(page.Report.Added) > 8 {
 			t.Fatalf("at %d: %v, %v", scale, page.Report, err)
 		}

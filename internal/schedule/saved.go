@@ -38,10 +38,13 @@ type File struct {
 // A header starts each file.
 type header struct {
 	// View is nil in the file of a counter's catalogue.
-	View    *viewKey
-	Counter int
-	K, Asks int
-	Asked   time.Time
+	View *viewKey
+	// Selection and Slides are those of a view.
+	Selection item.Selection
+	Slides    bool
+	Counter   int
+	K, Asks   int
+	Asked     time.Time
 	// Surveyed and Outlined are those of a catalogue's counter.
 	Surveyed, Outlined []time.Time
 	// Branches has the name of each number.
@@ -85,14 +88,14 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		}
 		// The standing views and the catalogues bound every view that has no window.
 		var reports []*report.Report
-		for i := 0; (v.regular() || v.key.Windowed()) && i < len(v.reports); i++ {
+		for i := 0; (v.regular() || v.selection.Windowed()) && i < len(v.reports); i++ {
 			reports = append(reports, v.reports[i].Report)
 		}
 		guess := v.guess
 		if v.unsaved, v.gained, v.saved = false, false, now; guess != nil {
 			v.savedK = guess.K
 		}
-		add(header{View: new(v.key), K: v.k, Asks: v.asks, Asked: v.asked}, func(w io.Writer) error { return plan.WriteView(w, guess, reports) })
+		add(header{View: new(v.key), Selection: v.selection, Slides: v.slides, K: v.k, Asks: v.asks, Asked: v.asked}, func(w io.Writer) error { return plan.WriteView(w, guess, reports) })
 	}
 	for i := range s.counters {
 		if c := &s.counters[i]; c.unsaved && !stopping {
@@ -134,6 +137,7 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 		return err
 	}
 	v := s.view(*h.View)
+	v.selection, v.slides = h.Selection, h.Slides
 	for number, r := range reports {
 		v.keep(number, r, 0, 0)
 	}
@@ -148,13 +152,10 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 
 // A Hint tells other coordinators of a view in use. It is coarse, so that it seldom changes.
 type Hint struct {
-	Counter      int
-	Prefix       []byte
-	Since, Until int64
-	Where        string
-	Also         item.CounterSet `json:",omitempty"`
-	K, Asks      int
-	Asked        int64
+	View    viewKey
+	Also    item.CounterSet `json:",omitempty"`
+	K, Asks int
+	Asked   int64
 }
 
 // mostHints is how many views a coordinator tells the others of.
@@ -164,21 +165,19 @@ const mostHints = 256
 func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint {
 	for _, h := range theirs {
 		asked := time.Unix(h.Asked, 0)
-		if h.Counter < 0 || h.Counter >= len(s.counters) || !h.Also.Within(len(s.counters)) || h.K < 1 || h.K > plan.MaxK || now.Sub(asked) > viewLife {
+		valid := h.View.Keys.Counter >= 0 && h.View.Keys.Counter < len(s.counters) && h.Also.Within(len(s.counters)) && h.K > 0 && h.K <= plan.MaxK && tierOf(h.K) == h.View.Tier
+		if !valid || now.Sub(asked) > viewLife || s.all[h.View] == nil && len(s.all) >= maxViews/2 {
 			continue
 		}
-		key := keyOf(&Question{K: h.K, Also: h.Also, Selection: item.Selection{Counter: h.Counter, Prefix: string(h.Prefix), Since: h.Since, Until: h.Until}})
-		if key.Where = h.Where; s.all[key] != nil || len(s.all) < maxViews/2 {
-			v := s.view(key)
-			v.k, v.asks, v.asked, v.hinted = max(v.k, h.K), max(v.asks, h.Asks), later(v.asked, asked), v.hinted || v.asks == 0
+		v := s.view(h.View)
+		if v.asks == 0 {
+			v.hinted, v.selection, v.also = true, h.View.at(now), h.Also
 		}
+		v.k, v.asks, v.asked = max(v.k, h.K), max(v.asks, min(h.Asks, mostAsks)), later(v.asked, asked)
 	}
 	ours, views := map[string]Hint{}, s.byWorth(now)
 	for _, v := range views[:min(len(views), mostHints)] {
-		h := Hint{
-			Counter: v.key.Counter, Prefix: []byte(v.key.Prefix), Since: v.key.Since, Until: v.key.Until, Where: v.key.Where,
-			Also: v.key.Also, K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix(),
-		}
+		h := Hint{View: v.key, Also: v.also, K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix()}
 		if v.asks > 0 && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
 			ours[v.key.name()], v.shared = h, h
 		}

@@ -2,12 +2,13 @@ package schedule
 
 import (
 	"cmp"
-	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
@@ -16,55 +17,13 @@ import (
 const (
 	// viewLife is how long a view stays in use after its last question.
 	viewLife = time.Hour + 5*time.Minute
-	// maxViews bounds what is remembered. Of those, mostReported keep some reports,
-	// since a branch keeps the bases of about that many, and mostWhole keep all.
-	maxViews, mostReported, mostWhole = 4096, 768, 48
+	// maxViews bounds how many are remembered.
+	maxViews = 4096
+	// A view's worth grows with the questions that it has served, up to mostAsks.
+	mostAsks = 32
 	// standingK is the k for which the unfiltered views are always ready.
 	standingK = 100
 )
-
-// tiers keeps views for very different k apart, so that one question for
-// thousands of items does not lengthen every later question for ten.
-var tiers = []int{150, 1500, plan.MaxK}
-
-func tierOf(k int) int {
-	tier, _ := slices.BinarySearch(tiers, k)
-	return tier
-}
-
-// A viewKey is what questions must have in common to build on one another.
-type viewKey struct {
-	item.Selection
-	// Where is in JSON with its values sorted, or empty for the whole roster.
-	Where string
-	Tier  int
-	// Also has the counters beside the selection's. The reports have them, so that they too travel as differences.
-	Also item.CounterSet
-}
-
-func keyOf(q *Question) viewKey {
-	key := viewKey{Selection: q.Selection, Tier: tierOf(q.K), Also: q.others()}
-	if len(q.Where) > 0 {
-		sorted := map[string][]string{}
-		for label, values := range q.Where {
-			sorted[label] = slices.Compact(slices.Sorted(slices.Values(values)))
-		}
-		text, _ := json.Marshal(sorted)
-		key.Where = string(text)
-	}
-	return key
-}
-
-func (key viewKey) where() (where map[string][]string) {
-	// What does not parse selects the whole roster, and so warms a view that nobody asks for.
-	_ = json.Unmarshal([]byte(key.Where), &where)
-	return where
-}
-
-// covers reports whether a branch's report on this view bounds its values on other.
-func (key viewKey) covers(other viewKey) bool {
-	return key.Counter == other.Counter && key.Since == other.Since && key.Until == other.Until && strings.HasPrefix(other.Prefix, key.Prefix)
-}
 
 // A view is what the coordinator remembers of one kind of question. All of it is a
 // cache. With its reports the next question moves only differences. They are most
@@ -72,6 +31,10 @@ func (key viewKey) covers(other viewKey) bool {
 type view struct {
 	key viewKey
 	tag uint32
+	// selection and also are those of its last question. Slides means that the window has moved with the time.
+	selection item.Selection
+	also      item.CounterSet
+	slides    bool
 
 	guess *plan.Guess
 	// guessed is the pin of the job that made the guess.
@@ -81,9 +44,9 @@ type view struct {
 	// thin means that some have been dropped, and none has come since.
 	thin bool
 	// recent is the newest outcome, for max_age.
-	recent *Outcome
-	// reportBytes and otherBytes are as of the end of its last job.
-	reportBytes, otherBytes int
+	recent *answer.Outcome
+	// bytes is its memory as of the end of its last job.
+	bytes int
 
 	// k is the largest that was asked for, asks counts the questions served, and asked is the time of the last.
 	k, asks int
@@ -125,44 +88,131 @@ type views struct {
 
 func (s *Scheduler) view(key viewKey) *view {
 	if s.all[key] == nil {
-		s.all[key] = &view{key: key, tag: s.newTag()}
+		s.all[key] = &view{key: key, tag: s.newTag(), selection: key.Keys}
 	}
 	return s.all[key]
 }
 
-// viewFor returns a question's view.
-func (s *Scheduler) viewFor(now time.Time, q *Question) *view {
-	if len(s.all) >= maxViews {
-		s.evict(now, 0)
+// viewFor returns the view of a question that is starting, whose guide may be nil.
+func (s *Scheduler) viewFor(now time.Time, q *Question, guide *view) *view {
+	key := s.keyOf(q)
+	v := s.all[key]
+	switch {
+	case v != nil:
+		v.slides = v.slides || v.selection != q.Selection
+	case guide != nil && guide.key.Tier == key.Tier && !guide.slides:
+		// The window stands still, and so has aged.
+		v = guide
+		s.unlist(v)
+		v.key, s.all[key] = key, v
+	default:
+		s.limitViews(now)
+		v = s.view(key)
 	}
-	v := s.view(keyOf(q))
-	v.k = max(v.k, q.K)
+	v.selection, v.also, v.k = q.Selection, q.others(), max(v.k, q.K)
 	return v
 }
 
-// count notes that so many questions are being served. Those that are refused
-// do not count, so that a flood of them displaces no view.
-func (v *view) count(now time.Time, questions int) { v.asks, v.asked = v.asks+questions, now }
-
-// guideFor returns the view that makes q familiar: its own, or else one that is kept
-// for a larger k, or with other counters beside. It may be nil.
-func (s *Scheduler) guideFor(q *Question) *view {
-	if q.view == nil || q.view.guess.Covers(q.K) {
-		return q.view
+func (s *Scheduler) limitViews(now time.Time) {
+	if len(s.all) < maxViews {
+		return
 	}
-	for key := q.view.key; key.Tier < len(tiers); key.Tier++ {
-		for also := range 1 << s.config.Counters {
-			if key.Also = item.CounterSet(also); s.all[key] != nil && s.all[key].guess.Covers(q.K) {
-				return s.all[key]
+	idle := s.idleViews(now)
+	for _, v := range idle[len(idle)*7/8:] {
+		s.forget(v)
+	}
+}
+
+// count notes that so many questions are being served.
+func (v *view) count(now time.Time, questions int) {
+	v.asks, v.asked = min(v.asks+questions, mostAsks), now
+}
+
+// recentFor returns an earlier outcome that is fresh enough for a question, or nil.
+func (s *Scheduler) recentFor(now time.Time, q *Question) *answer.Outcome {
+	v := s.all[s.keyOf(q)]
+	if !q.learns() || v == nil || v.recent == nil || !q.accepts(v.recent, s.Roster) {
+		return nil
+	}
+	v.count(now, 1)
+	return v.recent
+}
+
+// guideFor returns the view that makes q familiar, or nil. It has a guess for the same keys and branches, at this k or a larger
+// one. Its window is the same, or else is the one that has slid to q's. It is q's own view unless another is better.
+func (s *Scheduler) guideFor(q *Question) (guide *view) {
+	key := s.keyOf(q)
+	if v := s.all[key]; v != nil && v.selection == q.Selection && v.guess.Covers(q.K) {
+		return v
+	}
+	least := math.MaxInt
+	for _, v := range s.all {
+		if v.key.Keys != key.Keys || v.key.Where != key.Where || !v.guess.Covers(q.K) {
+			continue
+		}
+		distance := v.key.Tier
+		if v.selection != q.Selection {
+			if v.key.Since != key.Since || v.key.Until != key.Until {
+				continue
+			}
+			distance += len(tiers)
+		}
+		if distance < least || distance == least && v.tag < guide.tag {
+			guide, least = v, distance
+		}
+	}
+	return guide
+}
+
+// idleViews returns the views that no job is using, by falling worth for each byte. The standing views are never among them.
+func (s *Scheduler) idleViews(now time.Time) []*view {
+	busy := map[*view]bool{}
+	for _, j := range s.jobs {
+		busy[j.view] = true
+	}
+	views := s.sortedViews(func(v *view) float64 { return v.worth(now) / float64(max(v.bytes, 1)) })
+	return slices.DeleteFunc(views, func(v *view) bool { return busy[v] || v.standing })
+}
+
+func (s *Scheduler) forget(v *view) {
+	s.unlist(v)
+	v.guess, v.reports, v.recent = nil, nil, nil
+}
+
+// unlist takes a view from under its key, and has its file removed.
+func (s *Scheduler) unlist(v *view) {
+	delete(s.all, v.key)
+	if !v.saved.IsZero() {
+		s.forgotten, v.saved = append(s.forgotten, v.key), time.Time{}
+	}
+}
+
+// expire forgets the views that are out of use, and the reports of branches that left the roster as long ago.
+func (s *Scheduler) expire(now time.Time) {
+	for _, v := range s.all {
+		if !v.standing && now.Sub(v.asked) > viewLife && !slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v }) {
+			s.forget(v)
+		}
+	}
+	for _, b := range s.branches {
+		if b.Absence != offRoster {
+			continue
+		}
+		b.left = cmp.Or(b.left, now)
+		if now.Sub(b.left) <= viewLife {
+			continue
+		}
+		for _, v := range s.all {
+			if b.number < len(v.reports) && v.reports[b.number].Report != nil {
+				v.reports[b.number], v.unsaved = kept{}, true
 			}
 		}
 	}
-	return nil
 }
 
-// report returns the view's report of a branch, or nil. A snapshot from before the window says nothing about it.
+// report returns the view's report of a branch, or nil. It may be on an earlier window.
 func (v *view) report(number int) *report.Report {
-	if number < len(v.reports) && v.reports[number].Report != nil && v.reports[number].Snapshot.TakenAtMillis >= 1000*v.key.Since {
+	if number < len(v.reports) {
 		return v.reports[number].Report
 	}
 	return nil
@@ -171,52 +221,67 @@ func (v *view) report(number int) *report.Report {
 // recall adds to a job's branches and options what the guide and the other views know.
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
-	options.View, options.Guess, options.Newcomers = j.view.tag, guide.guess, c.newcomers
-	if j.selection.Windowed() {
-		options.AllTime = c.catalogue
-	} else {
-		options.Catalogue = c.catalogue
-	}
-	var wider []*view
+	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
+	covering, lacking := s.covering(j), false
 	for i := range branches {
 		b := &branches[i]
 		if b.Number < len(c.totals) {
 			b.Total = c.totals[b.Number]
 		}
-		if b.Last = guide.report(b.Number); b.Last != nil {
+		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
+		if guide.report(b.Number) != nil {
 			b.Drift = guide.reports[b.Number].drift(j.start)
-			continue
-		} else if b.Last = j.view.report(b.Number); b.Last != nil {
-			continue
 		}
-		if wider == nil {
-			wider = s.widerThan(j.view)
-		}
-		for _, w := range wider {
-			if b.Other = w.report(b.Number); b.Other != nil {
-				b.Wider = w.key.Prefix != j.selection.Prefix
-				break
-			}
-		}
+		b.Other, lacking = bestBound(covering, b.Number), lacking || b.Last == nil
 	}
-	if wider != nil || !guide.guess.Covers(j.k) {
-		options.Lender = s.lenderFor(j)
+	if lacking || !guide.guess.Covers(j.k) {
+		options.Lender = lenderFor(j, covering)
 	}
 }
 
+// covering returns the views whose reports may bound a job's values, with the longest prefixes first.
+func (s *Scheduler) covering(j *job) (views []*view) {
+	for _, v := range s.all {
+		narrowed := v.selection
+		narrowed.Prefix = j.selection.Prefix
+		wider := v.key.Where == "" && strings.HasPrefix(j.selection.Prefix, v.selection.Prefix)
+		if v.reports != nil && narrowed == j.selection && (wider || v.selection == j.selection) {
+			views = append(views, v)
+		}
+	}
+	slices.SortFunc(views, func(a, b *view) int {
+		return cmp.Or(len(b.selection.Prefix)-len(a.selection.Prefix), b.read.Compare(a.read), cmp.Compare(a.tag, b.tag))
+	})
+	return views
+}
+
+// bestBound returns a branch's newest report among those with the longest prefix, or nil.
+func bestBound(covering []*view, number int) (best *report.Report) {
+	for _, v := range covering {
+		if best != nil && len(v.selection.Prefix) < len(best.Selection.Prefix) {
+			break
+		}
+		r := v.report(number)
+		if r != nil && r.Selection == v.selection && (best == nil || r.Asked.After(best.Asked)) {
+			best = r
+		}
+	}
+	return best
+}
+
 // lenderFor returns the view that has named the most of a job's keys, among its own and those of the whole roster.
-func (s *Scheduler) lenderFor(j *job) (lender plan.Lender) {
+func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 	var best *view
 	most := 0
-	for _, w := range s.widerThan(j.view) {
-		if w.reports != nil && !w.thin && (w.key.Where == "" || w == j.view) {
+	for _, w := range covering {
+		if !w.thin && (w.key.Where == "" || w == j.view) {
 			if n := w.guess.KeysUnder(j.selection.Prefix); n > most {
 				best, most = w, n
 			}
 		}
 	}
 	if best != nil {
-		lender = plan.Lender{Guess: best.guess, Wider: best.key.Prefix != j.selection.Prefix}
+		lender = plan.Lender{Guess: best.guess}
 		for _, b := range j.members {
 			lender.Reports = append(lender.Reports, best.report(b.number))
 		}
@@ -224,26 +289,12 @@ func (s *Scheduler) lenderFor(j *job) (lender plan.Lender) {
 	return lender
 }
 
-// widerThan returns a few of the views whose reports bound those of v, the tightest first. It ends with v.
-func (s *Scheduler) widerThan(v *view) (wider []*view) {
-	for _, w := range s.all {
-		if w != v && w.key.covers(v.key) && w.reports != nil && (w.key.Where == "" || w.key.Prefix == v.key.Prefix) {
-			wider = append(wider, w)
-		}
-	}
-	slices.SortFunc(wider, func(a, b *view) int {
-		return cmp.Or(len(b.key.Prefix)-len(a.key.Prefix), b.read.Compare(a.read), cmp.Compare(a.tag, b.tag))
-	})
-	return append(wider, v)
-}
-
 // keep takes a report that came in the job with that pin, even if it came late.
 // difference is the size of the reply, or 0 if it had no base.
 func (v *view) keep(number int, r *report.Report, pin uint64, difference int) {
 	v.reports = append(v.reports, make([]kept, max(0, number+1-len(v.reports)))...)
-	// Leaders alone are kept only for want of anything better.
 	old := v.reports[number]
-	if old.Report == nil || pin >= old.pin && (r.IsBaseFor(r.Snapshot.Epoch) || !old.IsBaseFor(r.Snapshot.Epoch)) {
+	if old.Report == nil || pin >= old.pin {
 		k := kept{Report: r, pin: pin}
 		if old.Report != nil {
 			k.bytes, k.seconds = float32(difference), float32(r.Snapshot.TakenAtMillis-old.Snapshot.TakenAtMillis)/1000
@@ -262,31 +313,36 @@ func (v *view) learn(j *job, from, guess *plan.Guess) {
 }
 
 func (v *view) measure() {
-	v.reportBytes, v.otherBytes = 24*cap(v.reports), 1<<10
+	v.bytes = 1<<10 + 24*cap(v.reports)
 	for _, r := range v.reports {
 		if r.Report != nil {
-			v.reportBytes += r.Bytes()
+			v.bytes += r.Bytes()
 		}
 	}
 	if v.recent != nil {
-		v.reportBytes += v.recent.bytes()
+		v.bytes += v.recent.Bytes()
 	}
 	if v.guess != nil {
-		v.otherBytes += v.guess.Bytes()
+		v.bytes += v.guess.Bytes()
 	}
 }
 
 // regular views have been asked for again, and so probably will be.
 func (v *view) regular() bool { return v.standing || v.asks > 1 }
 
-// byWorth returns the views from the most valuable to the least: by how many
-// questions each has had, discounted by the time since the last.
-func (s *Scheduler) byWorth(now time.Time) []*view {
-	worth := func(v *view) float64 {
-		if v.standing {
-			return 1e18
-		}
-		return float64(v.asks) / (now.Sub(v.asked).Minutes() + 5)
+// worth is the questions that the view has had, discounted by the time since the last.
+func (v *view) worth(now time.Time) float64 {
+	if v.standing {
+		return math.MaxFloat32
 	}
-	return slices.SortedFunc(maps.Values(s.all), func(a, b *view) int { return cmp.Or(cmp.Compare(worth(b), worth(a)), cmp.Compare(a.tag, b.tag)) })
+	return float64(v.asks) / (now.Sub(v.asked).Minutes() + 5)
+}
+
+func (s *Scheduler) byWorth(now time.Time) []*view {
+	return s.sortedViews(func(v *view) float64 { return v.worth(now) })
+}
+
+// sortedViews returns all views, by some figure falling.
+func (s *Scheduler) sortedViews(figure func(*view) float64) []*view {
+	return slices.SortedFunc(maps.Values(s.all), func(a, b *view) int { return cmp.Or(cmp.Compare(figure(b), figure(a)), cmp.Compare(a.tag, b.tag)) })
 }
