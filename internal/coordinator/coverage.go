@@ -24,13 +24,15 @@ type part struct {
 	takenAt       time.Time
 	// missing means that the snapshot is an earlier question's.
 	missing bool
+	// traffic is the sum over the selected keys. An answer about one key does not have it.
+	traffic float64
 }
 
 // partsOfTop returns an answer's parts, in order of branch.
 func partsOfTop(a *engine.Answer) []part {
 	parts, missing := make([]part, 0, a.Branches), namesOf(a.Missing)
 	for name, s := range a.Snapshots() {
-		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name]})
+		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name], float64(s.Total)})
 	}
 	return parts
 }
@@ -60,8 +62,12 @@ func namesOf(missing []client.Missing) map[string]bool {
 // coverage says how much of some counters the parts of an answer about a selection have really counted.
 func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
 	var sums [item.MaxCounters]gapSum
+	var coverage client.Coverage
 	keptSince := n.oldestKept()
 	for _, p := range parts {
+		if n.fleet.NotFed(p.branch) {
+			coverage.NotFed = append(coverage.NotFed, p.branch)
+		}
 		known := n.fleet.Coverage(p.branch)
 		if known != nil && p.sinceSeq > 0 {
 			keptSince = max(keptSince, known.KeptSince)
@@ -71,7 +77,6 @@ func (n *Node) coverage(selection item.Selection, counters item.CounterSet, part
 		}
 	}
 
-	var coverage client.Coverage
 	// A question without a window is not turned into one from the start of the retention. A branch
 	// that cannot place that edge, or has had a replay since, would have to refuse it for weeks,
 	// and each midnight would part it from the reports that bound missing branches.
@@ -134,15 +139,18 @@ func addRatios(a *client.Answer) {
 			continue
 		}
 		totals := map[string]uint64{}
-		take := func(counter string, b client.Bounds) {
+		for counter, b := range boundsOf(a.By, *it) {
 			if _, partly := a.PartlyCounted[counter]; !partly && b.Upper != nil && *b.Upper == b.Lower {
 				totals[counter] = uint64(b.Lower)
 			}
 		}
-		take(a.By, client.Bounds{Lower: it.Lower, Upper: it.Upper})
-		for counter, bounds := range it.Also {
-			take(counter, bounds)
-		}
 		it.HitRatio, it.ByteHitRatio = item.HitRatio.Of(totals), item.ByteHitRatio.Of(totals)
 	}
+}
+
+// boundsOf returns the bounds of every counter that an item has, the one that it is ranked by included.
+func boundsOf(by string, it client.Item) map[string]client.Bounds {
+	bounds := map[string]client.Bounds{by: {Lower: it.Lower, Upper: it.Upper}}
+	maps.Copy(bounds, it.Also)
+	return bounds
 }

@@ -9,10 +9,13 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,7 +34,9 @@ type world struct {
 	ship   *shipper     // nil while it is down
 	writer *os.File
 	lines  int
-	want   map[string]uint64 // bytes written for each key
+	// before and after are what a web client has put around each line.
+	before, after string
+	want          map[string]uint64 // bytes written for each key
 
 	applied   []applied
 	epoch     int
@@ -41,9 +46,13 @@ type world struct {
 	// true, the shipper crashes there.
 	during func() bool
 	crash  context.CancelFunc
+
+	full    atomic.Bool // every batch gets 507
+	mu      sync.Mutex
+	reports []url.Values // of the shipper as a feed
 }
 
-type applied struct{ producer, body string }
+type applied struct{ producer, body, partial string }
 
 func newWorld(t *testing.T) *world {
 	dir := t.TempDir()
@@ -67,7 +76,20 @@ func (w *world) must(err error) {
 	}
 }
 
+func (w *world) takeReports() (reports []url.Values) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	reports, w.reports = w.reports, nil
+	return reports
+}
+
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPut {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.reports = append(w.reports, r.URL.Query())
+		return &http.Response{StatusCode: 200, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	}
 	reply := func(status int, format string, args ...any) (*http.Response, error) {
 		if w.during() {
 			w.crash()
@@ -92,6 +114,8 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	switch {
 	case r.Method == http.MethodGet:
 		return reply(200, `{"expected_batch":%d}`, expected)
+	case w.full.Load():
+		return reply(507, `{"detail":"no room"}`)
 	case number > expected:
 		w.confessed = w.confessed || strings.Contains(producer, ".lost-")
 		return reply(409, `{"expected_batch":%d}`, expected)
@@ -100,7 +124,7 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		if w.refuse != "" && strings.Contains(string(body), w.refuse) {
 			return reply(400, `{}`)
 		}
-		w.applied = append(w.applied, applied{producer, string(body)})
+		w.applied = append(w.applied, applied{producer, string(body), r.Header.Get(client.PartialHeader)})
 	}
 	return reply(200, `{"epoch":"%d","duplicate":%t}`, w.epoch, number < expected)
 }
@@ -164,7 +188,7 @@ func (w *world) expectLogged(text string) {
 func (w *world) line(key string, size uint64, padding int) string {
 	w.lines++
 	w.want[key] += size
-	return fmt.Sprintf("%d %s %d %s\n", w.lines, key, size, strings.Repeat("x", padding))
+	return fmt.Sprintf("%s%d %s %d %s%s\n", w.before, w.lines, key, size, strings.Repeat("x", padding), w.after)
 }
 
 func (w *world) write(text string) {
