@@ -246,6 +246,10 @@ func (d *dialer) hold(ctx context.Context, addr string, s session, log *slog.Log
 			continue
 		}
 		renewed, err := d.connect(ctx, addr)
+		if err != nil && s.ctx.Err() != nil {
+			// If the old connection was replaced, that was by this attempt and not by another address.
+			return err
+		}
 		if err != nil {
 			log.Warn("could not renew the connection; keeping the old one", "error", err)
 			continue
