@@ -32,3 +32,5 @@ Real coordinators on etcd, on a busy machine, with a harness that was not kept. 
 A branch whose certificate still works now waits up to an hour.
 
 `go test ./internal/enrol` kills joins at every stage, and branches and coordinators as they renew certificates of four seconds.
+On two overloaded cores it failed about one run in three, and the fault was the link's. A coordinator had replaced a branch's connection with its renewed one, and died before
+the branch heard of the new. The branch took "replaced" to mean that another address led to the same coordinator, and never dialled that one again.

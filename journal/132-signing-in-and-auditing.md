@@ -8,5 +8,5 @@ The price is that one session cannot be ended before its eight hours. So a sessi
 dependencies into a module of ours. Chromium goes through its real pages. It keeps to the standard in leaving the address and the groups out of the
 ID token, so the coordinator also asks for the person's details. We have tried no commercial provider.
 
-**The audit log is written where requests are authorized,** so a new route is covered without anyone remembering it. It leaves out the four routes that consoles poll, and
+**The audit log is written where requests are authorized,** so a new route is covered without anyone remembering it. It leaves out the routes that consoles poll, and
 holds strangers to one entry a second: otherwise anyone could fill the disk. A node that cannot write it goes on serving. Stopping would let a full disk take away every answer.
