@@ -107,7 +107,7 @@ func Open(config Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
-	config.HTTP.SignIn.Key = func() []byte { return config.Identity.Key("console sessions") }
+	config.HTTP.SignIn.Key = func() ([32]byte, error) { return config.Identity.DeriveKey("console sessions") }
 	if n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry); err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ type SignInConfig struct {
 	// Allow lists groups and verified email addresses. "*" allows whomever the provider vouches for.
 	Allow []string
 	// Key returns the secret that signs cookies. Coordinators with the same one share their sessions.
-	Key func() []byte
+	Key func() ([32]byte, error)
 }
 
 // A signIn runs the authorization code flow with PKCE. All its state is in
@@ -217,7 +217,11 @@ func (in *signIn) person(r *http.Request) (name string, ok bool) {
 }
 
 func (in *signIn) codec(life time.Duration) *securecookie.SecureCookie {
-	return securecookie.New(in.Key(), nil).SetSerializer(securecookie.JSONEncoder{}).MaxAge(int(life.Seconds()))
+	key, err := in.Key()
+	if err != nil {
+		return securecookie.New(nil, nil) // with no key it signs and accepts nothing
+	}
+	return securecookie.New(key[:], nil).SetSerializer(securecookie.JSONEncoder{}).MaxAge(int(life.Seconds()))
 }
 
 func (in *signIn) setCookie(w http.ResponseWriter, r *http.Request, name string, value any, life time.Duration) error {

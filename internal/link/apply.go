@@ -12,6 +12,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -48,10 +49,10 @@ func withApplicationStream(config *quic.Config) *quic.Config {
 
 // answerApplication keeps the handshake's slot unless the request is granted, so the limits on strangers hold here too.
 func (l *Listener) answerApplication(q *quic.Conn) {
-	defer q.CloseWithError(codeClosed, "")
+	defer q.CloseWithError(protocol.CodeClosed, "")
 	ctx, cancel := context.WithTimeout(l.ctx, applicationTimeout)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "") })()
+	defer context.AfterFunc(ctx, func() { q.CloseWithError(protocol.CodeClosed, "") })()
 	stream, err := q.AcceptStream(ctx)
 	if err != nil {
 		return
@@ -91,8 +92,8 @@ func Apply(ctx context.Context, addr string, config *tls.Config, request []byte)
 	} else if err != nil {
 		return nil, err
 	}
-	defer q.CloseWithError(codeClosed, "")
-	defer context.AfterFunc(ctx, func() { q.CloseWithError(codeClosed, "") })()
+	defer q.CloseWithError(protocol.CodeClosed, "")
+	defer context.AfterFunc(ctx, func() { q.CloseWithError(protocol.CodeClosed, "") })()
 	stream, err := q.OpenStream()
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package pki
 
 import (
 	"crypto/hkdf"
-	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
@@ -137,17 +136,9 @@ func (id *Identity) replace(old, renewed bundle) error {
 	return nil
 }
 
-// Key returns a secret for one purpose that only the holders of the present bundle can compute.
-func (id *Identity) Key(purpose string) []byte {
-	mac := hmac.New(sha256.New, id.latest().key.Seed())
-	mac.Write([]byte(purpose))
-	return mac.Sum(nil)
-}
-
-// DeriveKey returns a key for one purpose that only this identity's holder can
-// compute, and that is the same after a restart with the same bundle.
+// DeriveKey returns a key for one purpose that only the holders of the present bundle can compute.
 func (id *Identity) DeriveKey(purpose string) ([32]byte, error) {
-	key, err := hkdf.Key(sha256.New, id.first.key.Seed(), nil, purpose, 32)
+	key, err := hkdf.Key(sha256.New, id.latest().key.Seed(), nil, purpose, 32)
 	if err != nil {
 		return [32]byte{}, err
 	}
