@@ -122,3 +122,9 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [107](107-filters-and-groups-at-the-coordinator.md) | Filters and groups at the coordinator: what such a question may borrow, and what it costs. |
 | [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. |
 | [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. |
+
+| | Rolling out |
+| --- | --- |
+| [130](130-joining-and-renewing.md) | Joining and renewing: who signs, over which port, and why a renewal keeps its key. |
+| [131](131-one-way-to-revoke-a-coordinator.md) | Revoking a coordinator is rotating the authority. |
+| [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. |

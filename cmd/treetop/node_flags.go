@@ -38,11 +38,12 @@ func (f *nodeFlags) register(cmd *cobra.Command, listen string) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&f.dir, "data", "", "the node's data `DIR`, made if it does not exist (required)")
-	flags.StringVar(&f.identityFile, "identity", "", "the node's .pem `FILE` from 'treetop pki'; renewed in place (required)")
+	flags.StringVar(&f.identityFile, "identity", "", "the node's .pem `FILE` from 'treetop pki' or 'treetop join'; renewed in place (required)")
 	flags.StringVar(&f.http.Addr, "listen", listen, "the `HOST:PORT` for HTTP; off loopback it needs the next three")
 	flags.StringVar(&f.http.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS; renewed in place")
 	flags.StringVar(&f.http.TLSKey, "tls-key", "", "the PEM `FILE` of its key")
 	flags.StringVar(&f.http.Tokens, "tokens", "", "the `FILE` that 'treetop token' writes; changes need no restart")
+	flags.StringVar(&f.http.AuditLog, "audit-log", "", "the `FILE` in which to record refusals, questions and administrators' acts")
 	flags.StringSliceVar(&f.counters, "counters", item.DefaultCounters(), "the `NAMES` of up to 8 counters; the same on every node, where new ones may be added at the end")
 	flags.DurationVar(&f.hour, "hour", time.Hour, "the step on which windows start and end; the same on every node")
 	flags.DurationVar(&f.retention, "retention", 0, "forget keys unchanged for this long, such as 840h; the same on every node (default: forget nothing)")

@@ -50,7 +50,7 @@ func operations(document *openapi3.T) (all []string) {
 
 func TestEveryRouteIsDocumented(t *testing.T) {
 	route := regexp.MustCompile(`\.(?:Handle|Mount)\("([A-Z]+ /[^"]*)"`)
-	forPeople := regexp.MustCompile(` /(\{\$\}|static/|debug/)`)
+	forPeople := regexp.MustCompile(` /(\{\$\}|static/|debug/|auth/)`)
 	var served []string
 	for _, node := range []string{"branch", "coordinator"} {
 		own, _ := filepath.Glob("../" + node + "/*.go")
@@ -263,6 +263,8 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/item?key=/a", 200)
 	a.get("coordinator", "/v1/branches", 200)
 	a.get("coordinator", "/v1/fleet", 200)
+	a.call("coordinator", "POST", "/v1/invitations", "application/json", `{"branch": "stranger", "expires_in": "1h"}`, 200)
+	a.get("coordinator", "/v1/invitations", 200)
 	a.get("coordinator", "/v1/revocations", 200)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123"}`, 404)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123", "reason": "a test", "force": true}`, 200)

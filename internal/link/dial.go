@@ -161,6 +161,10 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		if ended == nil {
 			continue
 		}
+		if err != nil {
+			// If the old connection was replaced, that was by the attempt that failed, and not by another address.
+			ended = err
+		}
 		current = nil
 		if needed := d.lost(ended); needed != nil {
 			log.Warn("another address leads to the same coordinator; keeping this one in reserve")
@@ -272,6 +276,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	}
 	select {
 	case <-s.admitted:
+		go closeOnRotation(s, t.config.Identity)
 		return s, nil
 	case <-s.ctx.Done():
 	case <-ctx.Done():
@@ -282,6 +287,21 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		s.leave(now)
 	}
 	return nil, context.Cause(s.ctx)
+}
+
+// closeOnRotation ends a connection as soon as the branch has a newer authority than the one that it was made under.
+// It waits neither for calls nor for a new connection, because the coordinator may be a thief's.
+func closeOnRotation(s *server, identity *pki.Identity) {
+	for s.ctx.Err() == nil {
+		changed := identity.Changed()
+		if identity.Superseded(s.ours) {
+			s.close(protocol.CodeClosed, "the branch has moved to the fleet's new authority")
+		}
+		select {
+		case <-changed:
+		case <-s.ctx.Done():
+		}
+	}
 }
 
 // unlessRevived has a handshake given up, before the coordinator admits it, if a connection that had gone quiet speaks again.

@@ -32,9 +32,11 @@ type ListenConfig struct {
 	// each way in a second; 0 means 100,000 packets and 1 Gb/s.
 	PortPackets, PortKbps int
 	// Outdated, if set, is told of a branch that Admit took but that speaks an older protocol.
-	Outdated   func(name string, why error)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Outdated func(name string, why error)
+	// Applications, if set, answers the requests of branches for certificates.
+	Applications ApplicationHandler
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // A Listener accepts the connections of branches.
@@ -78,6 +80,9 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 		return nil, err
 	}
 	tls.NextProtos = protocols
+	if config.Applications != nil {
+		tls.GetConfigForClient = offerApplications(config.Identity)
+	}
 
 	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), mux: newMux(socket, time.Now(), nil)}
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
@@ -85,7 +90,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	l.registerMetrics()
 	l.handshakes = newHandshakeLimit(config.Registerer)
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
-	if l.quic, err = l.transport.Listen(tls, quicConfig()); err != nil {
+	if l.quic, err = l.transport.Listen(tls, withApplicationStream(quicConfig())); err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -104,6 +109,10 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 }
 
 func (l *Listener) admit(q *quicConn) {
+	if q.ConnectionState().TLS.NegotiatedProtocol == applicationProtocol {
+		l.answerApplication(q)
+		return
+	}
 	cert := q.ConnectionState().TLS.PeerCertificates[0]
 	kbps, err := l.config.Admit(cert.Subject.CommonName, cert)
 	if err == nil {

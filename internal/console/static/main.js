@@ -4,6 +4,7 @@ import { askForToken, get } from "./api.js";
 import { byId, fill } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { showOverview } from "./overview.js";
+import { offerSignIn } from "./session.js";
 import { showTop } from "./top.js";
 
 function setTheme(theme) {
@@ -52,4 +53,5 @@ addEventListener("keydown", (event) => {
   document.querySelector("main > section:not([hidden]) [aria-keyshortcuts]")?.select();
 });
 setTheme(localStorage.getItem("theme"));
+offerSignIn();
 show();

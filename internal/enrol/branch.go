@@ -1,0 +1,160 @@
+package enrol
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+const (
+	// After a failure a branch waits about a quarter of the time that it has been trying, within these limits.
+	minPause, maxPause = 250 * time.Millisecond, 30 * time.Second
+	// While its certificate still works, it waits a hundredth of the time that is left, up to this. An attempt costs 20 KB.
+	maxIdlePause = time.Hour
+	// lookEvery is how often a branch looks at the clock, which may have been set, and at its file, which may have been replaced.
+	lookEvery = time.Minute
+)
+
+// Join gets a branch its first certificate, and writes its bundle to path. It tries each coordinator in turn until one decides or ctx ends.
+// Then it calls finish. Until that has succeeded, Join can be run again with the same invitation.
+func Join(ctx context.Context, in Invitation, coordinators []string, path string, finish func(Settings) error) error {
+	keyPath := fmt.Sprintf("%s.joining-%x", path, hash(in.Secret)[:4])
+	failures := make([]error, len(coordinators))
+	for began := time.Now(); ; {
+		strangers := 0
+		for i, addr := range coordinators {
+			application, err := pki.FirstApplication(path, keyPath, in.Pin)
+			if err != nil {
+				return err
+			}
+			settings, err := apply(ctx, addr, application, request{Branch: in.Branch, Secret: in.Secret})
+			switch {
+			case err == nil:
+				if err := finish(settings); err != nil {
+					return err
+				}
+				return os.Remove(keyPath)
+			case errors.As(err, new(refusal)):
+				return errors.Join(err, os.Remove(keyPath))
+			case errors.Is(err, pki.ErrWrongFleet):
+				strangers++
+				err = fmt.Errorf("%s: %w", addr, pki.ErrWrongFleet)
+			}
+			if ctx.Err() == nil || failures[i] == nil {
+				failures[i] = err
+			}
+		}
+		if strangers == len(coordinators) {
+			return errors.Join(failures...)
+		}
+		select {
+		case <-time.After(pause(began)):
+		case <-ctx.Done():
+			return fmt.Errorf("no coordinator has decided; see that UDP gets through to them, and run this again:\n%w", errors.Join(failures...))
+		}
+	}
+}
+
+// KeepRenewed renews a branch's certificate until ctx ends: when half of its life has passed, and when the fleet has a new authority.
+func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, log *slog.Logger) {
+	r := renewer{identity: identity, coordinators: coordinators, log: log, complaints: map[string]string{}}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-identity.NewAuthority():
+			r.try(ctx, true)
+		case <-time.After(min(r.untilDue(), lookEvery)):
+			if r.untilDue() <= 0 {
+				r.try(ctx, false)
+			}
+		}
+	}
+}
+
+type renewer struct {
+	identity     *pki.Identity
+	coordinators []string
+	log          *slog.Logger
+	// earliest is the time before which it does not try again. failing is when the present failures began, or zero.
+	earliest, failing time.Time
+	// complaints holds the error that was last logged for each coordinator.
+	complaints map[string]string
+}
+
+func (r *renewer) untilDue() time.Duration {
+	return max(time.Until(r.identity.NotAfter())-r.identity.Lifetime()/2, time.Until(r.earliest))
+}
+
+// try asks the coordinators in turn until one renews the certificate. After a rotation that must be one with the new authority.
+func (r *renewer) try(ctx context.Context, rotated bool) {
+	old := r.identity.Certificate()
+	for _, i := range rand.Perm(len(r.coordinators)) {
+		addr := r.coordinators[i]
+		_, err := apply(ctx, addr, r.identity.Renewal(), request{})
+		if err != nil {
+			if ctx.Err() == nil && r.complaints[addr] != err.Error() {
+				r.log.Warn("cannot renew the certificate; will keep trying", "expires", old.NotAfter, "error", err)
+			}
+			r.complaints[addr] = err.Error()
+		} else if !rotated || r.identity.Superseded(old) {
+			r.succeeded()
+			return
+		}
+	}
+	if r.failing.IsZero() {
+		r.failing = time.Now()
+	}
+	r.earliest = time.Now().Add(max(pause(r.failing), min(time.Until(old.NotAfter)/100, maxIdlePause)))
+}
+
+func (r *renewer) succeeded() {
+	r.log.Info("renewed the certificate", "expires", r.identity.NotAfter(), "authority", r.identity.Authority())
+	if err := r.identity.RenewalError(); err != nil {
+		r.log.Error("cannot save the certificate", "error", err)
+	}
+	// A branch whose clock is far ahead would find the new certificate due at once.
+	r.earliest, r.failing = time.Now().Add(min(r.identity.Lifetime()/4, maxIdlePause)), time.Time{}
+	clear(r.complaints)
+	// A dial that was under way may have asked for the renewal that has just been made.
+	select {
+	case <-r.identity.NewAuthority():
+	default:
+	}
+}
+
+func apply(ctx context.Context, addr string, application *pki.Application, asked request) (Settings, error) {
+	body, _ := json.Marshal(asked) // it holds only strings
+	body, err := link.Apply(ctx, addr, application.TLS, body)
+	var answer reply
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
+	}
+	switch {
+	case err != nil:
+	case answer.Refused != "":
+		return Settings{}, refusal{fmt.Errorf("%s refuses the branch: %s. It needs a new invitation from 'treetop invite'", addr, answer.Refused)}
+	case answer.Later != "":
+		err = errors.New(answer.Later)
+	default:
+		err = application.Accept(answer.Grant)
+	}
+	if err != nil {
+		return Settings{}, fmt.Errorf("%s: %w", addr, err)
+	}
+	return answer.Settings, nil
+}
+
+// pause is random, so that a fleet's branches do not all come at once.
+func pause(began time.Time) time.Duration {
+	mean := min(max(time.Since(began)/4, minPause), maxPause)
+	return mean/2 + rand.N(mean)
+}
