@@ -54,6 +54,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	if err := proto.Unmarshal(body, request); err != nil {
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
+	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
 	r := &replier{node: s.node, feeds: &s.feeds, knownSeq: request.KnownSeq, transmit: send}
 	r.heard, r.clocks = s.node.hearTime(request)
 	var err error
@@ -77,6 +78,8 @@ func (n *Node) refusal(err error) *wire.Refusal {
 		refusal.Code = wire.Refusal_BEHIND
 	case errors.Is(err, store.ErrWindowNotKept):
 		refusal.Code = wire.Refusal_WINDOW_NOT_KEPT
+	case errors.Is(err, store.ErrTooManyGroups), errors.Is(err, store.ErrGroupOverflow):
+		refusal.Code = wire.Refusal_TOO_LARGE
 	default:
 		n.log.Error("cannot answer a coordinator", "error", err)
 	}
