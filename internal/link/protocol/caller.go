@@ -59,7 +59,7 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, kbps int) *Caller
 	c := &Caller{fleet: fleet, roster: roster, testAt: fleet.testTurn(now), upFellAt: longAgo, lastSign: now, owesBeat: true}
 	c.down = newBelief(roster, Never)
 	c.init(now, config, c, &c.down, fleet.share)
-	c.reported, c.upBucket = report{rate: roster, coordinators: 1}, c.bucket
+	c.reported, c.upBucket = report{rate: roster, assured: maxRate, coordinators: 1}, c.bucket
 	return c
 }
 
@@ -87,14 +87,18 @@ func (c *Caller) find(id uint64) *Call {
 // Stats returns what is known of the link now.
 func (c *Caller) Stats(now time.Duration) Stats {
 	c.refill(now)
-	c.upBucket.update(now, c.part(), c.peerRate)
+	c.refillUp(now)
 	// A large message's bytes are this part of those on the wire.
 	useful := float64(maxShard) / (maxShard + usualOverhead) * blockShards / float64(blockShards+parityFor(blockShards, c.path.loss()))
 	return Stats{
 		RTT: c.path.rtt(), Up: paceGain * useful * c.peerRate, Down: paceGain * useful * c.down.rate,
 		UpCredit: useful * c.upBucket.credit(c.peerRate), DownCredit: useful * c.bucket.credit(c.down.rate),
-		Share: refillPart * c.part(), Silent: c.Silent(), Slowed: c.slowed(now),
+		Share: min(c.upBucket.refill/c.peerRate, c.bucket.refill/c.down.rate), Silent: c.Silent(), Slowed: c.slowed(now),
 	}
+}
+
+func (c *Caller) refillUp(now time.Duration) {
+	c.upBucket.update(now, c.part(), min(c.peerRate, c.reported.assured))
 }
 
 func (c *Caller) slowed(now time.Duration) bool {
@@ -130,7 +134,7 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 	case piece:
 		c.lastSign = now
 		if f.flags.class() != Exempt {
-			c.upBucket.update(now, c.part(), c.peerRate)
+			c.refillUp(now)
 			c.upBucket.level = max(c.upBucket.level-float64(wire), 0)
 		}
 		if call := c.find(f.call); call != nil {
@@ -153,6 +157,7 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 			c.down.rate, c.down.ceiling, c.down.usual, c.down.testAt = rate, rate, rate, Never
 			c.recharge(now, bit(lowered)*c.gauge.burst)
 		}
+		c.down.assured = f.assured
 		c.bucket.borrow(max(f.handshakes-c.reported.handshakes, 0))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
 		c.reported, c.peerRate, c.coordinators = f, min(f.rate, max(c.roster, slowestRate)), f.coordinators

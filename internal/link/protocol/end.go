@@ -71,6 +71,8 @@ type End struct {
 	// The last tracked packet takes the link until trackedUntil. held means that the next has had to wait for an acknowledgement.
 	trackedUntil time.Duration
 	held         bool
+	// resting means that the share has held all messages back, and no long one has gone since.
+	resting bool
 	// Parity from a low bucket is paid for until parityUntil.
 	parityUntil time.Duration
 
@@ -106,7 +108,7 @@ func (e *End) init(now time.Duration, config Config, r role, b *belief, share fl
 	e.refill(now)
 }
 
-func (e *End) refill(now time.Duration) { e.bucket.update(now, e.part(), e.gauge.rate) }
+func (e *End) refill(now time.Duration) { e.bucket.update(now, e.part(), e.gauge.shareRate()) }
 
 // part returns this connection's part of the link.
 func (e *End) part() float64 { return e.share / float64(e.coordinators) }
@@ -263,7 +265,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		if s.bulk && s.pace == pace {
 			offered, bulkLost = offered.plus(sample{delivered, airtime(s.wire, pace), 0}), bulkLost || !arrived
 		}
-		e.gauge.burst += delivered
+		e.gauge.burst, e.gauge.testLosses = e.gauge.burst+delivered, e.gauge.testLosses+bit(!arrived)
 		e.noteLosses(now, a, !arrived)
 		if !arrived {
 			e.lose(s)
@@ -393,17 +395,19 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 		}
 		return !m.pending()
 	})
+	e.resting = e.resting && len(e.queue) > 0
 	if len(e.queue) == 0 || e.windowIsFull() {
 		return nil, Never
 	}
 	at = Never
 	for _, m := range e.queue {
-		ready := e.bucket.readyAt(m)
+		ready := e.bucket.readyAt(m, e.resting)
 		at = min(at, ready)
 		if ready <= now && (winner == nil || m.rank() < winner.rank()) {
 			winner = m
 		}
 	}
+	e.resting = winner == nil || e.resting && winner.shards() == 1
 	return winner, at
 }
 

@@ -88,8 +88,8 @@ type beat struct {
 
 // A report is what only the branch can know.
 type report struct {
-	// rate is that of the way up, in bytes a second. usual is what it has when nothing is wrong, or 0 until that is known.
-	rate, usual float64
+	// These are as in the belief about the way up.
+	rate, usual, assured float64
 	// slowed means that the way up delivers far less than usual.
 	slowed       bool
 	coordinators int
@@ -189,7 +189,7 @@ func (t beat) appendTo(b []byte) []byte {
 }
 
 func (r report) appendTo(b []byte) []byte {
-	return appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), bit(r.slowed), r.coordinators, r.handshakes)
+	return appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), int(r.assured), bit(r.slowed), r.coordinators, r.handshakes)
 }
 
 func (g grant) appendTo(b []byte) []byte {
@@ -292,7 +292,7 @@ func decode(encoded []byte) (f frame, err error) {
 			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(longestHold), congested: r.bool(), slowed: r.bool(),
 		}
 	case kindReport:
-		f = report{r.rate(), float64(r.limited(0, maxRate)), r.bool(), r.limited(1, maxCoordinators), r.count()}
+		f = report{r.rate(), float64(r.limited(0, maxRate)), r.rate(), r.bool(), r.limited(1, maxCoordinators), r.count()}
 	case kindGrant:
 		f = grant{r.call(), r.count()}
 	case kindClose:

@@ -18,6 +18,7 @@ func eachLink(t *testing.T, wrongRates bool, test func(t *testing.T, shape netmo
 		rates = append(rates, []struct{ down, up, roster int }{
 			{512, 128, 512}, {2000, 250, 2000}, {1000, 500, 1000}, // slower from the branch
 			{128, 128, 1024}, {256, 256, 512}, {512, 512, 2048}, {1000, 128, 8000}, // the roster is too high
+			{190, 128, 190}, {288, 128, 288}, // by so little that a bucket can hide it
 			{128, 128, 16}, {128, 128, 64}, {2000, 2000, 250}, // or too low
 		}...)
 	}
@@ -76,7 +77,8 @@ func TestTheSlowerWaysRateIsKnownSoonAfterConnecting(t *testing.T) {
 		for _, rate := range []float64{r.callers[0].peerRate, r.callers[0].down.rate} {
 			// A roster that says too little is obeyed, unless it says less than any link has.
 			want := float64(min(shape.UpKbps, max(roster, 128)))
-			if part := rate / BytesPerKbit / want; part < 0.8 || part > 1 {
+			// A test cannot outlast the largest buckets, and then the share is taken of less than the rate.
+			if assured := min(rate, r.site.up.assured); rate < 0.8*want*BytesPerKbit || assured > want*BytesPerKbit || rate > 2.5*want*BytesPerKbit {
 				t.Errorf("%v Kb/s are thought to be %.0f", want, rate/BytesPerKbit)
 			}
 		}
@@ -100,7 +102,7 @@ func TestALinkWithARightRosterDropsNothing(t *testing.T) {
 	})
 }
 
-// The link carries two small calls a second, and for a throttled one a reply of 0.4 s now and then.
+// The link carries two small calls a second, and in some cases a reply of 0.4 s now and then. Its queue takes some seconds to drain.
 func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 	for _, test := range []struct {
 		kind   fault.Kind
@@ -138,8 +140,8 @@ func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 			noticed := until(slowed)
 			r.shape = healthy
 			cleared := until(func() bool { return !slowed() && min(c.peerRate, c.down.rate) == c.roster })
-			if t.Logf("noticed after %v, and cleared after %v", noticed, cleared); before != Never || noticed > test.within || cleared > 10*time.Second {
-				t.Errorf("want it noticed within %v and not before, and cleared within 10 s", test.within)
+			if t.Logf("noticed after %v, and cleared after %v", noticed, cleared); before != Never || noticed > test.within || cleared > 15*time.Second {
+				t.Errorf("want it noticed within %v and not before, and cleared within 15 s", test.within)
 			}
 		})
 	}

@@ -37,7 +37,7 @@ const (
 
 	// The first test goes at the roster's rate, or at fastestTest. It has a second of that rate, and firstTestTime
 	// of the part beyond slowestRate, so that a link of that rate carries it within its share. It stops at firstTestBytes.
-	fastestTest, firstTestTime, firstTestBytes = 4000 * BytesPerKbit, 6 * time.Second, 3 * largestBucket
+	fastestTest, firstTestTime, firstTestBytes = 4000 * BytesPerKbit, 4 * time.Second, 3 * largestBucket
 	// A later test goes at testGain times the rate or more, and queues for testQueue if the rate is right.
 	testGain, testQueue = 4, 400 * time.Millisecond
 	// The wait for a test starts at firstHold after a fall, and doubles with each
@@ -49,6 +49,8 @@ const (
 type belief struct {
 	// rate ≤ ceiling. usual is the rate when nothing is wrong, or 0 until it has been measured.
 	rate, ceiling, usual float64
+	// assured is what a short first test has proved, even if the link has the largest bucket. The share is a share of no more.
+	assured float64
 	// depth is how many bytes the link may pass ahead of the rate. If doubted, the next test ignores that.
 	depth   int
 	doubted bool
@@ -61,8 +63,10 @@ type belief struct {
 }
 
 func newBelief(roster float64, testAt time.Duration) belief {
-	return belief{rate: roster, ceiling: max(roster, slowestRate), depth: largestBucket, fellAt: longAgo, fallsSince: longAgo, testAt: testAt, hold: firstHold}
+	return belief{rate: roster, assured: maxRate, ceiling: max(roster, slowestRate), depth: largestBucket, fellAt: longAgo, fallsSince: longAgo, testAt: testAt, hold: firstHold}
 }
+
+func (b *belief) shareRate() float64 { return min(b.rate, b.assured) }
 
 func (b *belief) slowed() bool { return b.rate < b.usual/slowedBy }
 
@@ -79,7 +83,7 @@ func (b *belief) excuse(now time.Duration) bool {
 	if b.before <= b.rate || now-b.fellAt > 2*troubleLasts || now-b.fallsSince > ShareWindow {
 		return false
 	}
-	b.set(now, b.before, true)
+	b.rate, b.before = b.before, 0
 	return true
 }
 
@@ -98,7 +102,11 @@ func (b *belief) set(now time.Duration, rate float64, tested bool) {
 	if tested && rate >= keptUp*b.usual {
 		rate = max(rate, b.usual)
 	}
-	b.rate, b.usual, b.doubted = rate, max(b.usual, rate), false
+	b.rate, b.doubted = rate, false
+	if !tested && b.usual == 0 {
+		return // the first test is still to come
+	}
+	b.usual = max(b.usual, rate)
 	switch {
 	case rate == b.ceiling:
 		b.testAt = Never
@@ -155,9 +163,9 @@ type gauge struct {
 	samples []sample
 	// burst is the bytes that the link has lately delivered beyond the share of the slowest link.
 	burst int
-	// A test goes at testPace, and has testLeft bytes of padding still to send.
-	testPace float64
-	testLeft int
+	// A test goes at testPace, and has testLeft bytes of padding still to send. It has lost testLosses since the link last kept up.
+	testPace             float64
+	testLeft, testLosses int
 }
 
 // pace returns the rate at which packets leave.
@@ -211,7 +219,7 @@ func (g *gauge) conclude(now time.Duration, pace float64) (mistaken int) {
 	return mistaken
 }
 
-func (g *gauge) forget() { g.behind, g.lagging, g.samples = 0, 0, nil }
+func (g *gauge) forget() { g.behind, g.lagging, g.samples, g.testLosses = 0, 0, nil, 0 }
 
 // credit takes bytes that arrived without a sample of their own.
 func (g *gauge) credit(bytes int) {
@@ -229,32 +237,50 @@ func (g *gauge) rest(idle time.Duration, part float64) {
 // startTest begins a test if one is due. A long one waits until the share has room, unless it is the first.
 func (g *gauge) startTest(now time.Duration, share *bucket) {
 	depth := float64(bit(!g.doubted) * g.depth)
-	if now < g.testAt || g.tester != nil || g.usual > 0 && depth > 0 && share.level-share.debt < min(depth, share.size) {
+	if now < g.testAt || g.tester != nil || g.rate == g.ceiling && g.usual > 0 || g.usual > 0 && depth > 0 && share.level-share.debt < min(depth, share.size) {
 		return
 	}
 	g.forget()
-	g.tester, g.testPace = g, max(g.ceiling, testGain*g.rate)
+	g.tester, g.testPace = g, max(min(g.ceiling, fastestTest), testGain*g.rate)
 	g.testLeft = int((depth+testQueue.Seconds()*g.rate)/(1-g.rate/g.testPace)) + maxWire
-	if g.rate == g.ceiling {
-		g.testPace = min(g.rate, fastestTest)
-		g.testLeft = min(int(g.testPace+firstTestTime.Seconds()*(g.testPace-slowestRate)), firstTestBytes)
+	if g.testsRoster() {
+		g.testPace, g.testLeft = g.firstTest()
 	}
+}
+
+// testsRoster reports whether the next test is the first, of a link that the roster does not call too slow.
+func (b *belief) testsRoster() bool { return b.usual == 0 && max(b.rate, b.before) == b.ceiling }
+
+func (b *belief) firstTest() (pace float64, bytes int) {
+	pace = min(b.ceiling, fastestTest)
+	return pace, min(int(pace+firstTestTime.Seconds()*(pace-slowestRate)), firstTestBytes)
 }
 
 // endTest judges a test whose packets have all arrived or been lost. It returns what observe would.
 func (g *gauge) endTest(now time.Duration) (mistaken int) {
-	mistaken = g.conclude(now, g.testPace)
-	switch {
+	if g.behind >= g.limit()/2 {
+		mistaken = g.conclude(now, g.testPace)
+	}
+	switch sum := total(g.samples); {
 	case g.tester != g:
-	case g.behind >= g.limit()/behindAcks:
+	case g.testsRoster():
+		// A faster link would show any error in the first burst that used its share.
+		if _, bytes := g.firstTest(); bytes < firstTestBytes {
+			g.assured = max(g.rate*(1-largestBucket/float64(bytes)), slowestRate)
+		}
+		g.set(now, g.rate, true)
+	case g.testLosses > 1:
+		g.set(now, g.rate, true)
+	case g.behind > maxWire:
 		// So few samples cannot lower the rate.
-		sum := total(g.samples)
 		sum.took -= sum.idle
 		g.set(now, max(g.rate, headroom*sum.rate()), true)
 	case g.rate < keptUp*g.usual:
 		g.set(now, g.usual, true)
 	default:
-		g.set(now, g.ceiling, true)
+		// The link is faster than it has ever been seen to be, but the test does not say by how much.
+		g.usual = max(g.usual, g.rate)
+		g.set(now, max(2*g.rate, slowestRate), false)
 	}
 	g.stopTest()
 	return mistaken

@@ -200,7 +200,7 @@ func (s *Server) report(now time.Duration) report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
-	return report{up.rate, up.usual, up.slowed() || s.path.lossy(now), s.coordinators, s.handshakes / step * step}
+	return report{up.rate, up.usual, up.assured, up.slowed() || s.path.lossy(now), s.coordinators, s.handshakes / step * step}
 }
 
 // statusAt returns when a status is due: regularly while a reply is being made, and

@@ -7,6 +7,8 @@ import "time"
 // With half of a link, that is 2.2 s of the link at once and then 0.37 of its rate. The rest is for handshakes.
 const (
 	burstPart, refillPart = 0.22, 0.74
+	// Once the bucket has run low, a long message waits for spurtPart of it. Its packets then go back to back, and show whether the link keeps up.
+	spurtPart = 0.15
 	// Parity goes freely while the bucket is fuller than lowPart. Below that only
 	// urgent messages get any, and it takes at most parityPart of what the bucket gains.
 	lowPart, parityPart = 0.3, 0.15
@@ -16,7 +18,7 @@ const (
 var floors = [...]float64{Urgent: 0, Ordinary: 0.1, Background: 0.6}
 
 // pageFloor is that of Ordinary pages, so that a long transfer leaves a burst for messages.
-const pageFloor = 0.45
+const pageFloor = 0.35
 
 // A bucket counts wire bytes.
 type bucket struct {
@@ -45,8 +47,8 @@ func (b *bucket) borrow(bytes int) {
 	b.level, b.debt = b.level-paid, min(b.debt+float64(bytes)-paid, b.size/burstPart)
 }
 
-// readyAt returns when the next packet of a message may go.
-func (b *bucket) readyAt(m *outgoing) time.Duration {
+// readyAt returns when the next packet of a message may go. If resting, it must begin a spurt.
+func (b *bucket) readyAt(m *outgoing, resting bool) time.Duration {
 	class := m.flags.class()
 	if class == Exempt {
 		return b.at
@@ -55,7 +57,11 @@ func (b *bucket) readyAt(m *outgoing) time.Duration {
 	if class == Ordinary && m.paged {
 		floor = pageFloor
 	}
-	short := min(floor*b.size+float64(m.wire()), b.size) - b.level
+	needs := float64(m.wire())
+	if resting && (m.paged || m.shards() > 1) {
+		needs = max(needs, min(float64(m.dataLeft()+bit(m.paged)*MaxMessage), spurtPart*b.size))
+	}
+	short := min(floor*b.size+needs, b.size) - b.level
 	if short <= 0 {
 		return b.at
 	}
