@@ -52,13 +52,13 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 		SilenceUsage:  true,
 	}
 	// Running a node.
-	root.AddCommand(newBranchCommand(), newCoordinatorCommand())
+	root.AddCommand(newBranchCommand(), newCoordinatorCommand(), newDoctorCommand())
 
 	// Asking.
 	root.AddCommand(newTopCommand(), newItemCommand(), newHistoryCommand(), newStandingCommand(), newBranchesCommand())
 
 	// Getting counts in.
-	root.AddCommand(newShipCommand())
+	root.AddCommand(newShipCommand(), newRetireFeedCommand())
 
 	// Looking after a fleet.
 	root.AddCommand(newPKICommand(), newTokenCommand(), newRosterCommand(), newAcceptLossCommand(), newRevokeCommand())
@@ -88,7 +88,9 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	case errors.Is(err, errIncomplete):
 		return exitIncomplete
 	case !started || errors.As(err, new(usageError)):
-		root.PrintErrf("treetop: %s\nSee '%s --help'.\n", display.SafeLines(err.Error()), cmd.CommandPath())
+		// Cobra indents its suggestions with tabs, which would be shown as escapes.
+		text := strings.ReplaceAll(strings.TrimRight(err.Error(), "\n"), "\n\t", "\n  ")
+		root.PrintErrf("treetop: %s\nSee '%s --help'.\n", display.SafeLines(text), cmd.CommandPath())
 		return exitUsage
 	default:
 		root.PrintErrf("treetop: %s\n", display.SafeLines(err.Error()))
@@ -98,10 +100,12 @@ func execute(ctx context.Context, root *cobra.Command) int {
 
 // readEnvironment fills each flag that the command line left out from its
 // TREETOP_* variable. A flag that can be repeated takes a list with commas.
-func readEnvironment(flags *pflag.FlagSet) (err error) {
+func readEnvironment(flags *pflag.FlagSet) error { return readVariables(flags, os.Getenv) }
+
+func readVariables(flags *pflag.FlagSet, getenv func(string) string) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		name := "TREETOP_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		text := os.Getenv(name)
+		text := getenv(name)
 		if text == "" || f.Changed {
 			return
 		}

@@ -32,16 +32,21 @@ type session struct {
 	pins pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
+	feeds    feedTeller
 }
 
 func (n *Node) newSession() link.Handler {
+	n.sessions.Add(1)
 	s := &session{node: n, pins: pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
 	s.counters.Store(int64(len(n.config.Counters)))
 	return s
 }
 
 // Close implements link.Handler.
-func (s *session) Close() { s.pins.dropAll() }
+func (s *session) Close() {
+	s.pins.dropAll()
+	s.node.sessions.Add(-1)
+}
 
 // Serve implements link.Handler.
 func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
@@ -49,7 +54,8 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	if err := proto.Unmarshal(body, request); err != nil {
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
-	r := &replier{node: s.node, knownSeq: request.KnownSeq, clocks: s.node.hearTime(request), transmit: send}
+	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
+	r := &replier{node: s.node, feeds: &s.feeds, knownSeq: request.KnownSeq, clocks: s.node.hearTime(request), transmit: send}
 	var err error
 	if reads := request.GetReads(); reads != nil {
 		err = s.serveReads(r, reads)
@@ -227,6 +233,7 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, key []byte) (v
 // standing, even if it is a refusal: that is how a coordinator learns of both.
 type replier struct {
 	node     *Node
+	feeds    *feedTeller
 	knownSeq uint64
 	clocks   *wire.Clocks
 	transmit func([]byte) error
@@ -245,6 +252,9 @@ func (r *replier) describe(snap snapshot) {
 }
 
 func (r *replier) send(reply *wire.Reply) error {
+	if r.standing != nil {
+		r.standing.Feeds = r.feeds.tell(r.node.feeds)
+	}
 	reply.Snapshot, reply.Standing, r.snapshot, r.standing = r.snapshot, r.standing, nil, nil
 	body, err := proto.Marshal(reply)
 	if err == nil {
