@@ -28,8 +28,8 @@ const (
 	keptUp                  = 0.9
 	behindBytes, behindTime = 5 * maxWire, 100 * time.Millisecond
 	behindAcks              = 5
-	// The new rate is taken from the last keptSamples.
-	keptSamples = 10
+	// The new rate is taken from the last keptSamples. A test, whose result lasts, goes on until it has that many.
+	keptSamples = 8
 	// The rate becomes headroom of what was delivered.
 	headroom = 0.93
 	// A link has slowed if it has less than 1/slowedBy of its usual rate.
@@ -117,7 +117,7 @@ func (b *belief) set(now time.Duration, rate float64, tested bool) {
 	case !tested:
 		b.hold = firstHold
 		b.postpone(now)
-	case rate == b.usual:
+	case rate == b.usual && rate > keptUp*keptUp*slowestRate:
 		b.testAt = now + longestHold
 	default:
 		b.postpone(now)
@@ -194,7 +194,7 @@ func (g *gauge) observe(now time.Duration, s sample, pace float64, coordinators 
 	}
 	g.lagging += s.bytes
 	g.samples = append(g.samples[max(len(g.samples)+1-keptSamples, 0):], s)
-	if g.behind < g.limit()-1 {
+	if g.behind < g.limit()-1 || g.tester == g && len(g.samples) < keptSamples {
 		return 0
 	}
 	return g.conclude(now, pace)
@@ -205,9 +205,12 @@ func (g *gauge) conclude(now time.Duration, pace float64) (mistaken int) {
 	if len(g.samples) < 3 {
 		return 0
 	}
-	// The fastest sample may have been helped by the link's bucket, and the slowest spoiled by a host's stall.
-	slices.SortFunc(g.samples, func(a, b sample) int { return cmp.Compare(a.rate(), b.rate()) })
-	sum := total(g.samples[1 : len(g.samples)-1])
+	// The first two samples may have been helped by the link's bucket, and one that outlasts all the rest is of a host's stall.
+	samples := g.samples[min(2, len(g.samples)-2):]
+	sum, longest := total(samples), slices.MaxFunc(samples, func(a, b sample) int { return cmp.Compare(a.took, b.took) })
+	if 3*longest.took > 2*sum.took {
+		sum = sum.plus(sample{-longest.bytes, -longest.took, -longest.idle})
+	}
 	if sum.shortfall(pace) <= 0 {
 		g.forget()
 		return 0
