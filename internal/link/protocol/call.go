@@ -65,7 +65,7 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 	}
 	f := flags(min(request.Class, Background))<<classShift | flags(bit(request.Paged))*flagPaged
 	c.calls, c.nextCall = append(c.calls, call), c.nextCall+1
-	call.request = c.send(header{call: call.id, flags: f}, request.Body, false)
+	call.request = c.send(now, header{call: call.id, flags: f}, request.Body, false)
 	call.request.awaited = true
 	return call
 }

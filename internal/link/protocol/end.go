@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
 	"slices"
@@ -225,7 +226,7 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 			e.waitingSince = p.flight[i].at
 		}
 		if e.gauge.tester == &e.gauge && e.gauge.testLeft <= 0 && a.newest >= e.lastPadding {
-			e.recharge(now, e.gauge.endTest(now))
+			e.recharge(now, e.gauge.endTest(now, p.latestRTT-p.usual.get()))
 		}
 	}
 	// If nothing has reached the other end for a while, the pieces that should have are lost.
@@ -305,12 +306,12 @@ func (e *End) excuse(now time.Duration) {
 }
 
 // send queues a message.
-func (e *End) send(h header, body []byte, paged bool) *outgoing {
+func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
 	m := newOutgoing(h, body, e.path.loss())
 	if paged || h.flags.class() == Background {
 		m.parity = 0 // nobody would notice a repair
 	}
-	m.paged, m.awaited = paged, m.awaited || paged
+	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
 	e.enqueue(m)
 	return m
 }
@@ -399,33 +400,39 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 	if len(e.queue) == 0 || e.windowIsFull() {
 		return nil, Never
 	}
-	at = Never
-	for _, m := range e.queue {
-		ready := e.bucket.readyAt(m, e.resting)
-		at = min(at, ready)
-		if ready <= now && (winner == nil || m.rank() < winner.rank()) {
-			winner = m
-		}
+	// A later message must not take the tokens that the first is waiting for, but an Exempt one needs none.
+	winner = slices.MinFunc(e.queue, e.compare)
+	at = e.bucket.readyAt(winner, e.resting)
+	if at <= now {
+		e.resting = e.resting && winner.brief()
+		return winner, now
 	}
-	e.resting = winner == nil || e.resting && winner.shards() == 1
-	return winner, at
+	e.resting = true
+	if i := slices.IndexFunc(e.queue, func(m *outgoing) bool { return m.flags.class() == Exempt }); i >= 0 {
+		return e.queue[i], now
+	}
+	return nil, at
 }
 
-// rank orders messages: by class, then those with least left to send, and then pages in turn.
-func (m *outgoing) rank() int {
-	within := m.dataLeft()
-	if m.paged {
-		within = 2*MaxMessage - bit(len(m.repairs) > 0)
-	} else if within == 0 {
-		within = maxShard + 1 // parity lets a message of one packet pass
+// compare orders messages: brief ones first, then by class, then pages after other messages, and then by turn.
+func (e *End) compare(a, b *outgoing) int {
+	return cmp.Or(bit(b.brief())-bit(a.brief()), cmp.Compare(a.flags.class(), b.flags.class()), bit(a.paged)-bit(b.paged), cmp.Compare(e.turn(a), e.turn(b)))
+}
+
+// turn is when a message would be through if it had the share to itself. So a short message passes a long one, but not for ever.
+func (e *End) turn(m *outgoing) time.Duration {
+	switch {
+	case m.paged:
+		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
+	case m.dataLeft() == 0:
+		return m.leftAt + airtime(maxShard+1, e.bucket.refill) // parity lets a message of one packet pass
 	}
-	return int(m.flags.class())*4*MaxMessage + within
+	return m.queuedAt + airtime(m.size, e.bucket.refill)
 }
 
 // affordsParity reports whether the share can spare a message's parity. A repair costs a round trip, but an empty bucket costs more.
 func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
-	class := m.flags.class()
-	return class == Exempt || e.bucket.level > lowPart*e.bucket.size || class == Urgent && e.parityUntil < now+time.Second
+	return m.flags.class() == Exempt || e.bucket.level > lowPart*e.bucket.size || m.brief() && e.parityUntil < now+parityBurst
 }
 
 func (e *End) sendPiece(now time.Duration, m *outgoing) {

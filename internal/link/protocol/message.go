@@ -79,9 +79,9 @@ type outgoing struct {
 	spare []int8
 	// stopped means that the receiver has no more use for the message.
 	stopped bool
-	// leftAt is when data last left, and arrived whether any piece is known to have arrived.
-	leftAt  time.Duration
-	arrived bool
+	// queuedAt is when the message was made, leftAt when data last left, and arrived whether any piece is known to have arrived.
+	queuedAt, leftAt time.Duration
+	arrived          bool
 }
 
 func newOutgoing(h header, body []byte, loss float64) *outgoing {
@@ -94,6 +94,9 @@ func newOutgoing(h header, body []byte, loss float64) *outgoing {
 func (m *outgoing) pending() bool {
 	return !m.stopped && (m.next.block < m.blocks() || len(m.repairs) > 0)
 }
+
+// brief reports whether the message is Urgent and has at most two packets, as those of a familiar question do.
+func (m *outgoing) brief() bool { return m.flags.class() == Urgent && !m.paged && m.size <= 2*maxShard }
 
 // wire returns about how long each of its packets is.
 func (m *outgoing) wire() int { return m.shard + usualOverhead }

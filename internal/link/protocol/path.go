@@ -85,8 +85,8 @@ func newPath(rtt time.Duration) path {
 
 func (p *path) rtt() time.Duration { return p.recent.get() }
 
-// loss returns the chance that a packet is lost. The first two losses are put down to chance.
-func (p *path) loss() float64 { return max((p.lost-2)/(p.packets+lossHorizon/4), minLoss) }
+// loss returns the chance that a packet is lost. One loss is put down to chance.
+func (p *path) loss() float64 { return max((p.lost-1)/(p.packets+lossHorizon/4), minLoss) }
 
 // countLosses believes the losses since it was last called, unless something other than chance explains them.
 func (p *path) countLosses(explained bool) {

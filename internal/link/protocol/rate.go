@@ -194,7 +194,7 @@ func (g *gauge) observe(now time.Duration, s sample, pace float64, coordinators 
 	}
 	g.lagging += s.bytes
 	g.samples = append(g.samples[max(len(g.samples)+1-keptSamples, 0):], s)
-	if g.behind < g.limit()-1 || g.tester == g && len(g.samples) < keptSamples {
+	if g.behind < g.limit()-1 || g.testLeft > 0 && len(g.samples) < keptSamples {
 		return 0
 	}
 	return g.conclude(now, pace)
@@ -245,7 +245,7 @@ func (g *gauge) startTest(now time.Duration, share *bucket) {
 	}
 	g.forget()
 	g.tester, g.testPace = g, max(min(g.ceiling, fastestTest), testGain*g.rate)
-	g.testLeft = int((depth+testQueue.Seconds()*g.rate)/(1-g.rate/g.testPace)) + maxWire
+	g.testLeft = int((depth+testQueue.Seconds()*g.rate)/(1-g.rate/g.testPace)) + 2*maxWire
 	if g.testsRoster() {
 		g.testPace, g.testLeft = g.firstTest()
 	}
@@ -259,8 +259,8 @@ func (b *belief) firstTest() (pace float64, bytes int) {
 	return pace, min(int(pace+firstTestTime.Seconds()*(pace-slowestRate)), firstTestBytes)
 }
 
-// endTest judges a test whose packets have all arrived or been lost. It returns what observe would.
-func (g *gauge) endTest(now time.Duration) (mistaken int) {
+// endTest judges a test whose packets have all arrived or been lost, the last after so long in a queue. It returns what observe would.
+func (g *gauge) endTest(now, queued time.Duration) (mistaken int) {
 	if g.behind >= g.limit()/2 {
 		mistaken = g.conclude(now, g.testPace)
 	}
@@ -278,6 +278,8 @@ func (g *gauge) endTest(now time.Duration) (mistaken int) {
 		// So few samples cannot lower the rate.
 		sum.took -= sum.idle
 		g.set(now, max(g.rate, headroom*sum.rate()), true)
+	case queued > testQueue/2:
+		g.set(now, g.rate, true)
 	case g.rate < keptUp*g.usual:
 		g.set(now, g.usual, true)
 	default:

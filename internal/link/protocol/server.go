@@ -334,5 +334,5 @@ func (j *Job) queue(now time.Duration, f flags, message []byte) {
 		j.server.lastSign = max(j.server.lastSign, now-j.server.statusEvery()+ackDelay)
 	}
 	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
-	j.sent, j.unread = append(j.sent, j.server.send(h, message, j.Paged)), j.unread+max(len(message), maxShard)
+	j.sent, j.unread = append(j.sent, j.server.send(now, h, message, j.Paged)), j.unread+max(len(message), maxShard)
 }

@@ -9,13 +9,13 @@ const (
 	burstPart, refillPart = 0.22, 0.74
 	// Once the bucket has run low, a long message waits for spurtPart of it. Its packets then go back to back, and show whether the link keeps up.
 	spurtPart = 0.15
-	// Parity goes freely while the bucket is fuller than lowPart. Below that only
-	// urgent messages get any, and it takes at most parityPart of what the bucket gains.
-	lowPart, parityPart = 0.3, 0.15
+	// Parity goes freely while the bucket is fuller than lowPart. Below that only brief messages
+	// get any, and it takes at most parityPart of what the bucket gains, over parityBurst.
+	lowPart, parityPart, parityBurst = 0.3, 0.15, 3 * time.Second
 )
 
-// floors has the part of the bucket that each class leaves to those before it.
-var floors = [...]float64{Urgent: 0, Ordinary: 0.1, Background: 0.6}
+// floors has the part of the bucket that each class leaves to those before it. All but brief messages also leave one packet.
+var floors = [...]float64{Urgent: 0, Ordinary: 0.07, Background: 0.6}
 
 // pageFloor is that of Ordinary pages, so that a long transfer leaves a burst for messages.
 const pageFloor = 0.35
@@ -43,9 +43,12 @@ func (b *bucket) spend(bytes int) { b.level = max(b.level-float64(bytes), -b.siz
 
 // borrow spends bytes that Urgent's reserve must not pay for. The debt is limited to what the share allows in a window.
 func (b *bucket) borrow(bytes int) {
-	paid := min(float64(bytes), max(b.level-floors[Ordinary]*b.size, 0))
+	paid := min(float64(bytes), max(b.level-b.reserve(), 0))
 	b.level, b.debt = b.level-paid, min(b.debt+float64(bytes)-paid, b.size/burstPart)
 }
+
+// reserve returns what Ordinary messages leave.
+func (b *bucket) reserve() float64 { return floors[Ordinary]*b.size + maxWire }
 
 // readyAt returns when the next packet of a message may go. If resting, it must begin a spurt.
 func (b *bucket) readyAt(m *outgoing, resting bool) time.Duration {
@@ -58,10 +61,10 @@ func (b *bucket) readyAt(m *outgoing, resting bool) time.Duration {
 		floor = pageFloor
 	}
 	needs := float64(m.wire())
-	if resting && (m.paged || m.shards() > 1) {
+	if resting && !m.brief() {
 		needs = max(needs, min(float64(m.dataLeft()+bit(m.paged)*MaxMessage), spurtPart*b.size))
 	}
-	short := min(floor*b.size+needs, b.size) - b.level
+	short := min(floor*b.size+float64(bit(!m.brief())*maxWire)+needs, b.size) - b.level
 	if short <= 0 {
 		return b.at
 	}
@@ -70,7 +73,7 @@ func (b *bucket) readyAt(m *outgoing, resting bool) time.Duration {
 
 // credit returns how many bytes of an Ordinary message may go at a rate, while the bucket also refills.
 func (b *bucket) credit(rate float64) float64 {
-	return max(b.level-b.debt-floors[Ordinary]*b.size, 0) / (1 - min(b.refill/rate, refillPart))
+	return max(b.level-b.debt-b.reserve(), 0) / (1 - min(b.refill/rate, refillPart))
 }
 
 // Packets leave a little slower than the link's rate, and never more than one full packet
