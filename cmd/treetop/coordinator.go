@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -44,6 +45,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 				return usagef("--plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, config.Plan)
 			case !(config.Alpha > 0 && config.Alpha <= 1):
 				return usagef("--alpha must be above 0 and at most 1, not %v", config.Alpha)
+			case config.PortPackets < 1 || config.PortKbps < 1:
+				return usagef("--port-pps and --port-kbps must be at least 1")
 			case !(config.LinkShare > 0 && config.LinkShare <= 1):
 				return usagef("--link-share must be above 0 and at most 1, not %v", config.LinkShare)
 			case config.StandingEvery < time.Second:
@@ -88,6 +91,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.StringVar(&config.Plan, "plan", engine.Adaptive, "adaptive, or tput: the published algorithm, as a yardstick")
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
+	flags.IntVar(&config.PortPackets, "port-pps", protocol.DefaultPortPackets, "the packets a second, each way, that this host's own line carries")
+	flags.IntVar(&config.PortKbps, "port-kbps", protocol.DefaultPortBytes/protocol.BytesPerKbit, "the Kb/s, each way, that this host's own line carries")
 	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560, and 0.5 for each branch)")
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return cmd

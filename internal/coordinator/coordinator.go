@@ -51,6 +51,8 @@ type Config struct {
 	// Plan, Alpha and LinkShare take the engine's and the link's defaults when zero.
 	Plan             string
 	Alpha, LinkShare float64
+	// PortPackets and PortKbps are as in link.ListenConfig.
+	PortPackets, PortKbps int
 	// Memory and LimitMemory are as in engine.Config.
 	Memory      int
 	LimitMemory func(bytes int)
@@ -116,6 +118,7 @@ func Open(config Config) (_ *Node, err error) {
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
 		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Share: config.LinkShare,
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})

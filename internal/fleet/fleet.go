@@ -43,6 +43,8 @@ type Config struct {
 	Hello *wire.Hello
 	// Share is the part of each link to take; 0 means link.DefaultShare.
 	Share float64
+	// PortPackets and PortKbps are as in link.ListenConfig.
+	PortPackets, PortKbps int
 	// Now is the wall clock, by which branches are told the time; nil means time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -103,6 +105,7 @@ func New(config Config) (*Fleet, error) {
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps,
 		Outdated: func(name string, why error) { f.branch(name).turnAway(warnSettings, why) },
 	})
 	if err != nil {
@@ -117,7 +120,7 @@ func New(config Config) (*Fleet, error) {
 // Addr returns the address that branches dial, with its port chosen.
 func (f *Fleet) Addr() string { return f.listener.Addr().String() }
 
-// Port returns how much the coordinator's own port is thought to carry each way: see link.Listener.Port.
+// Port returns how much the coordinator's own port carries each way: see link.Listener.Port.
 func (f *Fleet) Port() (packetsPerSecond, bytesPerSecond float64) { return f.listener.Port() }
 
 // Close frees the address of a fleet that may not have been run.

@@ -155,6 +155,10 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			continue
 		}
 		ended := d.hold(ctx, current)
+		if ended != nil && err != nil {
+			// If the coordinator has replaced the connection, that was by the one that failed, and not by another address.
+			ended = err
+		}
 		if time.Since(began) > settledAfter && err == nil {
 			outage = time.Now()
 		}

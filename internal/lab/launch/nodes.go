@@ -127,6 +127,13 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	c.Dir = f.dataDir(name)
 	args := []string{"treetop", "coordinator", "--data", c.Dir, "--identity", f.identity(pki.Coordinator),
 		"--roster", f.Roster, "--listen", listen, "--listen-branches", listen}
+	// The host cannot see what the emulated port drops, so it is told, as an operator would tell it of a thin line.
+	if f.port.PacketsPerSecond > 0 {
+		args = append(args, "--port-pps", fmt.Sprint(f.port.PacketsPerSecond))
+	}
+	if f.port.Kbps > 0 {
+		args = append(args, "--port-kbps", fmt.Sprint(f.port.Kbps))
+	}
 	if f.etcdURL != "" {
 		args = append(args, "--etcd", f.etcdURL)
 	}

@@ -186,6 +186,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	if site.dialled > 0 {
 		for _, payer := range site.servers {
 			payer.bucket.borrow(site.dialled / s.coordinators)
+			payer.gauge.burst += site.dialled / s.coordinators
 			payer.handshakes += site.dialled / s.coordinators
 		}
 		site.dialled = 0
