@@ -155,15 +155,15 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			continue
 		}
 		ended := d.hold(ctx, current)
+		if ended != nil && err != nil {
+			// If the coordinator has replaced the connection, that was by the one that failed, and not by another address.
+			ended = err
+		}
 		if time.Since(began) > settledAfter && err == nil {
 			outage = time.Now()
 		}
 		if ended == nil {
 			continue
-		}
-		if err != nil {
-			// If the old connection was replaced, that was by the attempt that failed, and not by another address.
-			ended = err
 		}
 		current = nil
 		if needed := d.lost(ended); needed != nil {

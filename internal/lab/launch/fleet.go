@@ -52,6 +52,7 @@ type Fleet struct {
 	Access Access
 
 	spec          Spec
+	port          netmodel.PortShape
 	coordinatorAt []string
 	etcdURL       string
 	addresses     *addressBook
@@ -92,7 +93,7 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 	}
 	// Each host numbers its links from 0, so with one seed all hosts would lose the same packets.
 	losses := spec.Seed + uint64(max(slices.Index(l.branchHere, true), 0))<<32
-	f := &Fleet{Sites: l.sites, Emulator: emulator.New(losses), spec: spec, addresses: addresses, parent: newParent(nil), disks: newDisks()}
+	f := &Fleet{Sites: l.sites, Emulator: emulator.New(losses), spec: spec, port: l.port, addresses: addresses, parent: newParent(nil), disks: newDisks()}
 	intercept := f.disks.intercept
 	if spec.DirectDisks {
 		intercept = nil

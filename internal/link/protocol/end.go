@@ -72,6 +72,8 @@ type End struct {
 	// The last tracked packet takes the link until trackedUntil. held means that the next has had to wait for an acknowledgement.
 	trackedUntil time.Duration
 	held         bool
+	// resting means that the share has held all messages back, and no long one has gone since.
+	resting bool
 	// Parity from a low bucket is paid for until parityUntil.
 	parityUntil time.Duration
 
@@ -107,7 +109,7 @@ func (e *End) init(now time.Duration, config Config, r role, b *belief, share fl
 	e.refill(now)
 }
 
-func (e *End) refill(now time.Duration) { e.bucket.update(now, e.part(), e.gauge.rate) }
+func (e *End) refill(now time.Duration) { e.bucket.update(now, e.part(), e.gauge.shareRate()) }
 
 // part returns this connection's part of the link.
 func (e *End) part() float64 { return e.share / float64(e.coordinators) }
@@ -224,7 +226,7 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 			e.waitingSince = p.flight[i].at
 		}
 		if e.gauge.tester == &e.gauge && e.gauge.testLeft <= 0 && a.newest >= e.lastPadding {
-			e.recharge(now, e.gauge.endTest(now))
+			e.recharge(now, e.gauge.endTest(now, p.latestRTT-p.usual.get()))
 		}
 	}
 	// If nothing has reached the other end for a while, the pieces that should have are lost.
@@ -264,7 +266,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		if s.bulk && s.pace == pace {
 			offered, bulkLost = offered.plus(sample{delivered, airtime(s.wire, pace), 0}), bulkLost || !arrived
 		}
-		e.gauge.burst += delivered
+		e.gauge.burst, e.gauge.testLosses = e.gauge.burst+delivered, e.gauge.testLosses+bit(!arrived)
 		e.noteLosses(now, a, !arrived)
 		if !arrived {
 			e.lose(s)
@@ -394,31 +396,34 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 		}
 		return !m.pending()
 	})
+	e.resting = e.resting && len(e.queue) > 0
 	if len(e.queue) == 0 || e.windowIsFull() {
 		return nil, Never
 	}
 	// A later message must not take the tokens that the first is waiting for, but an Exempt one needs none.
-	first := slices.MinFunc(e.queue, e.compare)
-	at = e.bucket.readyAt(first)
+	winner = slices.MinFunc(e.queue, e.compare)
+	at = e.bucket.readyAt(winner, e.resting)
 	if at <= now {
-		return first, at
+		e.resting = e.resting && winner.brief()
+		return winner, now
 	}
+	e.resting = true
 	if i := slices.IndexFunc(e.queue, func(m *outgoing) bool { return m.flags.class() == Exempt }); i >= 0 {
 		return e.queue[i], now
 	}
 	return nil, at
 }
 
-// compare orders messages by class, and then by turn. Pages follow the other messages of their class, repairs first.
+// compare orders messages: brief ones first, then by class, then pages after other messages, and then by turn.
 func (e *End) compare(a, b *outgoing) int {
-	return cmp.Or(cmp.Compare(a.flags.class(), b.flags.class()), bit(a.paged)-bit(b.paged), cmp.Compare(e.turn(a), e.turn(b)))
+	return cmp.Or(bit(b.brief())-bit(a.brief()), cmp.Compare(a.flags.class(), b.flags.class()), bit(a.paged)-bit(b.paged), cmp.Compare(e.turn(a), e.turn(b)))
 }
 
 // turn is when a message would be through if it had the share to itself. So a short message passes a long one, but not for ever.
 func (e *End) turn(m *outgoing) time.Duration {
 	switch {
 	case m.paged:
-		return -time.Duration(bit(len(m.repairs) > 0))
+		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
 	case m.dataLeft() == 0:
 		return m.leftAt + airtime(maxShard+1, e.bucket.refill) // parity lets a message of one packet pass
 	}
@@ -427,8 +432,7 @@ func (e *End) turn(m *outgoing) time.Duration {
 
 // affordsParity reports whether the share can spare a message's parity. A repair costs a round trip, but an empty bucket costs more.
 func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
-	class := m.flags.class()
-	return class == Exempt || e.bucket.level > lowPart*e.bucket.size || class == Urgent && e.parityUntil < now+time.Second
+	return m.flags.class() == Exempt || e.bucket.level > lowPart*e.bucket.size || m.brief() && e.parityUntil < now+parityBurst
 }
 
 func (e *End) sendPiece(now time.Duration, m *outgoing) {

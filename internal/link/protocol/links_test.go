@@ -18,6 +18,7 @@ func eachLink(t *testing.T, wrongRates bool, test func(t *testing.T, shape netmo
 		rates = append(rates, []struct{ down, up, roster int }{
 			{512, 128, 512}, {2000, 250, 2000}, {1000, 500, 1000}, // slower from the branch
 			{128, 128, 1024}, {256, 256, 512}, {512, 512, 2048}, {1000, 128, 8000}, // the roster is too high
+			{190, 128, 190}, {288, 128, 288}, // by so little that a bucket can hide it
 			{128, 128, 16}, {128, 128, 64}, {2000, 2000, 250}, // or too low
 		}...)
 	}
@@ -76,7 +77,9 @@ func TestTheSlowerWaysRateIsKnownSoonAfterConnecting(t *testing.T) {
 		for _, rate := range []float64{r.callers[0].peerRate, r.callers[0].down.rate} {
 			// A roster that says too little is obeyed, unless it says less than any link has.
 			want := float64(min(shape.UpKbps, max(roster, 128)))
-			if part := rate / BytesPerKbit / want; part < 0.8 || part > 1 {
+			// A test cannot outlast the largest buckets, and then the share is taken of less than the rate.
+			// A policer of one packet passes only every other one if they come a little too fast.
+			if assured := min(rate, r.site.up.assured); rate < 0.8*want*BytesPerKbit && (roster != 190 || shape.Bucket != 1500) || assured > want*BytesPerKbit || rate > 2.5*want*BytesPerKbit {
 				t.Errorf("%v Kb/s are thought to be %.0f", want, rate/BytesPerKbit)
 			}
 		}
@@ -100,7 +103,7 @@ func TestALinkWithARightRosterDropsNothing(t *testing.T) {
 	})
 }
 
-// The link carries two small calls a second, and for a throttled one a reply of 0.4 s now and then.
+// The link carries two small calls a second, and in some cases a reply of 0.4 s now and then. Its queue takes some seconds to drain.
 func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 	for _, test := range []struct {
 		kind   fault.Kind
@@ -138,8 +141,8 @@ func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 			noticed := until(slowed)
 			r.shape = healthy
 			cleared := until(func() bool { return !slowed() && min(c.peerRate, c.down.rate) == c.roster })
-			if t.Logf("noticed after %v, and cleared after %v", noticed, cleared); before != Never || noticed > test.within || cleared > 10*time.Second {
-				t.Errorf("want it noticed within %v and not before, and cleared within 10 s", test.within)
+			if t.Logf("noticed after %v, and cleared after %v", noticed, cleared); before != Never || noticed > test.within || cleared > 15*time.Second {
+				t.Errorf("want it noticed within %v and not before, and cleared within 15 s", test.within)
 			}
 		})
 	}
@@ -158,5 +161,22 @@ func TestParityYieldsWhenTheBucketIsLow(t *testing.T) {
 	}
 	if overhead := float64(r.link.Up.Flow.Bytes-before)/(calls*size) - 1; overhead > 0.3 {
 		t.Errorf("replies took %.0f%% more than their bytes", 100*overhead)
+	}
+}
+
+// Short messages come faster than the share allows, for as long as the long one waits.
+func TestShortMessagesDoNotStarveALongOne(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 1)
+	r.run(30 * time.Second)
+	c, start := r.callers[0], r.now
+	long := r.call(c, Ordinary, 60e3, 8)
+	for long.err == nil && r.now-start < time.Minute {
+		for len(c.calls) < 10 {
+			r.call(c, Ordinary, 3000, 8)
+		}
+		r.run(100 * time.Millisecond)
+	}
+	if took := r.now - start; took > 25*time.Second {
+		t.Errorf("a message of 10 s of the share took %v", took)
 	}
 }

@@ -186,6 +186,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	if site.dialled > 0 {
 		for _, payer := range site.servers {
 			payer.bucket.borrow(site.dialled / s.coordinators)
+			payer.gauge.burst += site.dialled / s.coordinators
 			payer.handshakes += site.dialled / s.coordinators
 		}
 		site.dialled = 0
@@ -200,7 +201,7 @@ func (s *Server) report(now time.Duration) report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
-	return report{up.rate, up.usual, up.slowed() || s.path.lossy(now), s.coordinators, s.handshakes / step * step}
+	return report{up.rate, up.usual, up.assured, up.slowed() || s.path.lossy(now), s.coordinators, s.handshakes / step * step}
 }
 
 // statusAt returns when a status is due: regularly while a reply is being made, and

@@ -7,16 +7,18 @@ import "time"
 // With half of a link, that is 2.2 s of the link at once and then 0.37 of its rate. The rest is for handshakes.
 const (
 	burstPart, refillPart = 0.22, 0.74
-	// Parity goes freely while the bucket is fuller than lowPart. Below that only
-	// urgent messages get any, and it takes at most parityPart of what the bucket gains.
-	lowPart, parityPart = 0.3, 0.15
+	// Once the bucket has run low, a long message waits for spurtPart of it. Its packets then go back to back, and show whether the link keeps up.
+	spurtPart = 0.15
+	// Parity goes freely while the bucket is fuller than lowPart. Below that only brief messages
+	// get any, and it takes at most parityPart of what the bucket gains, over parityBurst.
+	lowPart, parityPart, parityBurst = 0.3, 0.15, 3 * time.Second
 )
 
-// floors has the part of the bucket that each class leaves to those before it.
-var floors = [...]float64{Urgent: 0, Ordinary: 0.1, Background: 0.6}
+// floors has the part of the bucket that each class leaves to those before it. All but brief messages also leave one packet.
+var floors = [...]float64{Urgent: 0, Ordinary: 0.07, Background: 0.6}
 
 // pageFloor is that of Ordinary pages, so that a long transfer leaves a burst for messages.
-const pageFloor = 0.45
+const pageFloor = 0.35
 
 // A bucket counts wire bytes.
 type bucket struct {
@@ -41,12 +43,15 @@ func (b *bucket) spend(bytes int) { b.level = max(b.level-float64(bytes), -b.siz
 
 // borrow spends bytes that Urgent's reserve must not pay for. The debt is limited to what the share allows in a window.
 func (b *bucket) borrow(bytes int) {
-	paid := min(float64(bytes), max(b.level-floors[Ordinary]*b.size, 0))
+	paid := min(float64(bytes), max(b.level-b.reserve(), 0))
 	b.level, b.debt = b.level-paid, min(b.debt+float64(bytes)-paid, b.size/burstPart)
 }
 
-// readyAt returns when the next packet of a message may go.
-func (b *bucket) readyAt(m *outgoing) time.Duration {
+// reserve returns what Ordinary messages leave.
+func (b *bucket) reserve() float64 { return floors[Ordinary]*b.size + maxWire }
+
+// readyAt returns when the next packet of a message may go. If resting, it must begin a spurt.
+func (b *bucket) readyAt(m *outgoing, resting bool) time.Duration {
 	class := m.flags.class()
 	if class == Exempt {
 		return b.at
@@ -55,7 +60,11 @@ func (b *bucket) readyAt(m *outgoing) time.Duration {
 	if class == Ordinary && m.paged {
 		floor = pageFloor
 	}
-	short := min(floor*b.size+float64(m.wire()), b.size) - b.level
+	needs := float64(m.wire())
+	if resting && !m.brief() {
+		needs = max(needs, min(float64(m.dataLeft()+bit(m.paged)*MaxMessage), spurtPart*b.size))
+	}
+	short := min(floor*b.size+float64(bit(!m.brief())*maxWire)+needs, b.size) - b.level
 	if short <= 0 {
 		return b.at
 	}
@@ -64,7 +73,7 @@ func (b *bucket) readyAt(m *outgoing) time.Duration {
 
 // credit returns how many bytes of an Ordinary message may go at a rate, while the bucket also refills.
 func (b *bucket) credit(rate float64) float64 {
-	return max(b.level-b.debt-floors[Ordinary]*b.size, 0) / (1 - min(b.refill/rate, refillPart))
+	return max(b.level-b.debt-b.reserve(), 0) / (1 - min(b.refill/rate, refillPart))
 }
 
 // Packets leave a little slower than the link's rate, and never more than one full packet
