@@ -162,6 +162,10 @@ func TestABranchThatWithholdsAKeyIsListedAsMissing(t *testing.T) {
 			if part.Tell != nil {
 				part.Tell.Keys = nil
 			}
+			// A survey would otherwise learn the key from its leaders.
+			if leaders := part.GetTell().GetLeaders(); leaders != nil {
+				leaders.Keys = nil
+			}
 		}
 	})
 	c.await("b1", client.StateUp)
