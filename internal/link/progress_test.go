@@ -103,6 +103,24 @@ func TestACutEitherWayIsSilenceOfEveryCall(t *testing.T) {
 	}
 }
 
+// The branch is still heard, and says that nothing has come, so the request is sent again and again.
+func TestRepairsDoNotEndTheSilenceOfABranchThatCannotHear(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(func(ctx context.Context, request []byte, send func([]byte) error) error {
+			<-ctx.Done()
+			return nil
+		})
+		c.Call(t.Context(), familiar())
+		time.Sleep(2 * time.Second)
+		bed.down.set(slowest.losing(1))
+		call := c.Call(t.Context(), familiar())
+		time.Sleep(8 * time.Second)
+		if p := call.Progress(); p.Silence < 7*time.Second {
+			t.Errorf("8 s after the cut, the call shows %+v", p)
+		}
+	})
+}
+
 func TestAPageThatWaitsForItsCallerIsNotSilence(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		call := bed.connect(supply).Call(t.Context(), Request{Body: order(80, 100, 16e3), Paged: true})

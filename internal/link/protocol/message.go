@@ -79,7 +79,7 @@ type outgoing struct {
 	spare []int8
 	// stopped means that the receiver has no more use for the message.
 	stopped bool
-	// queuedAt is when the message was made, leftAt when data last left, and arrived whether any piece is known to have arrived.
+	// queuedAt is when the message was made, leftAt when new data last left, and arrived whether any piece is known to have arrived.
 	queuedAt, leftAt time.Duration
 	arrived          bool
 }
@@ -120,7 +120,7 @@ func (m *outgoing) take(now time.Duration) (position, piece) {
 	at := m.next
 	if m.atParity() {
 		m.spare[at.block]++
-	} else {
+	} else if len(m.repairs) == 0 {
 		m.leftAt = now
 	}
 	if len(m.repairs) > 0 {
