@@ -27,7 +27,7 @@ const (
 
 // One call to each branch may linger after its round has given it up: for lingerTime, if its reply is at most lingerBytes.
 // That reply is the base of the branch's next report. Until it comes, the call is evidence for later rounds.
-const lingerTime, lingerBytes = time.Minute, 32 << 10
+const lingerTime, lingerBytes = 10 * time.Minute, 32 << 10
 
 // A Call carries the reads of some jobs to one branch, in one message.
 type Call struct {
@@ -49,8 +49,9 @@ type Call struct {
 	paged  int
 	listed float64
 	paused bool
-	// abandoned is when it began to linger.
-	abandoned time.Time
+	sent   time.Time
+	// overdue means that a round waited for it until its deadline.
+	overdue bool
 }
 
 // A part is one member's read in one round.
@@ -95,13 +96,13 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	r, member := parts[0].round, parts[0].member
 	b := r.job.members[member]
 	c := &Call{
-		Place: b.place, Class: r.job.class, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts,
+		Place: b.place, Class: r.job.class, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts, sent: now,
 		Reads: &wire.Reads{Take: !r.job.pinned[member], OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	for _, p := range parts {
 		j := p.round.job
 		// The branch keeps its pin while the others are waited for.
-		lease := max(0, j.deadline.Sub(now)) + 4*leastRound
+		lease := max(0, j.deadline.Sub(now)) + 3*j.leastRound() + leastBudget
 		read := &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: wire.NewSelection(j.selection), Ask: p.read.Ask}
 		c.Reads.Reads, c.MostBytes = append(c.Reads.Reads, read), c.MostBytes+p.read.MostBytes()
 		p.round.calls[p.member] = c
@@ -129,6 +130,9 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	}
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()
+		if parts[0].Reply != nil && now.Sub(c.sent) > mostWork/2 {
+			c.branch.caughtUp = now
+		}
 	} else if !c.wanted() {
 		s.cancel(c)
 	}
@@ -140,7 +144,7 @@ func (c *Call) wanted() bool {
 }
 
 // abandon follows a round that has stopped waiting for a call.
-func (s *Scheduler) abandon(now time.Time, c *Call) {
+func (s *Scheduler) abandon(c *Call) {
 	if c.ended || c.wanted() {
 		return
 	}
@@ -152,14 +156,15 @@ func (s *Scheduler) abandon(now time.Time, c *Call) {
 		s.cancel(c)
 		return
 	}
-	c.abandoned, c.branch.lingering, s.lingering = now, c, append(s.lingering, c)
+	c.branch.lingering = c
 }
 
 // endLingering cancels the calls that have lingered long enough.
 func (s *Scheduler) endLingering(now time.Time) {
-	for len(s.lingering) > 0 && (s.lingering[0].ended || now.Sub(s.lingering[0].abandoned) > lingerTime) {
-		s.cancel(s.lingering[0])
-		s.lingering = s.lingering[1:]
+	for _, b := range s.branches {
+		if c := b.lingering; c != nil && now.Sub(c.sent) > lingerTime {
+			s.cancel(c)
+		}
 	}
 }
 

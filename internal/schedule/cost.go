@@ -65,7 +65,7 @@ type price struct{ bytes, port, cores float64 }
 const (
 	// A question costs as much as if it had baseRows more than its k.
 	baseRows = 50
-	// Each job that ends moves the price of its kind by priceGain of the difference.
+	// Each job on the whole fleet moves the price of its kind by priceGain of the difference.
 	priceGain = 0.125
 )
 
@@ -78,22 +78,25 @@ func (s *Scheduler) price(k kind) price {
 	return cmp.Or(s.prices[k], first)
 }
 
-// estimate returns the cost that is reserved for a job that has not been planned.
-func (s *Scheduler) estimate(j *job) cost {
+// reserve sets the cost of a job that has not been planned.
+func (s *Scheduler) reserve(j *job) {
+	j.slowest = slices.MaxFunc(j.members, func(a, b *branch) int { return cmp.Compare(a.byteSeconds, b.byteSeconds) })
+	j.byteSeconds = min(j.slowest.byteSeconds, s.byteSeconds)
 	p, n := s.price(kind{j.familiar, tierOf(j.k)}), float64(len(j.members))
-	return cost{p.bytes * float64(j.k+baseRows) * s.byteSeconds, n / float64(len(s.roster)), p.port * n, p.cores * n}
+	j.reserved = cost{p.bytes * float64(j.k+baseRows) * j.byteSeconds, n / float64(len(s.roster)), p.port * n, p.cores * n}
+	j.cost = j.reserved
 }
 
-// learnPrice follows a question's job that has ended.
+// learnPrice follows a question's job that has ended. A job on few branches says little about the cost for each.
 func (s *Scheduler) learnPrice(j *job) {
-	if j.class > Ordinary || j.k == 0 || s.byteSeconds == 0 {
+	if j.class > Ordinary || j.k == 0 || j.byteSeconds == 0 {
 		return
 	}
-	k, n := kind{j.familiar, tierOf(j.k)}, float64(len(j.members))
+	k, n, gain := kind{j.familiar, tierOf(j.k)}, float64(len(j.members)), priceGain*j.spent.breadth
 	p := s.price(k)
-	p.bytes += priceGain * (j.spent.links/s.byteSeconds/float64(j.k+baseRows) - p.bytes)
-	p.port += priceGain * (j.spent.port/n - p.port)
-	p.cores += priceGain * (j.spent.cores/n - p.cores)
+	p.bytes += gain * (j.spent.links/j.byteSeconds/float64(j.k+baseRows) - p.bytes)
+	p.port += gain * (j.spent.port/n - p.port)
+	p.cores += gain * (j.spent.cores/n - p.cores)
 	s.prices[k] = p
 }
 
@@ -102,12 +105,7 @@ func (s *Scheduler) spend(now time.Time, j *job, used cost) {
 	before := j.spent.seconds()
 	j.spent = j.spent.plus(used)
 	j.cost, s.reordered = j.reserved.minus(j.spent), true
-	if j.class > Ordinary {
-		return
-	}
-	more := j.spent.seconds() - before
-	j.asker.load[j.class].add(now, more)
-	if j.class == Urgent && more > 0 {
-		s.urgentLoad.add(now, more*j.spent.common()/j.spent.seconds())
+	if j.class <= Ordinary {
+		j.asker.load[j.class].add(now, j.spent.seconds()-before)
 	}
 }

@@ -15,8 +15,9 @@ import (
 //
 //   - the branch has been silent since the request really left; or
 //   - most branches have answered, and this one has been working on it for too long,
-//     or its link has slowed, or an earlier call to it has stalled in one of those ways; or
-//   - this is one of the last few branches, and the answer is incomplete anyway, or nobody has asked for it.
+//     or its link has slowed, or an earlier call to it has stalled; or
+//   - this is one of the last few branches, and either nobody has asked for the answer,
+//     or it is incomplete anyway and the reply is not arriving.
 //
 // Whatever happens, a round ends at its job's deadline, which is set on arrival and never moves.
 const (
@@ -24,12 +25,10 @@ const (
 	leastGrace = 250 * time.Millisecond
 	// A branch is silent after two of its round trips and silenceMargin. That covers several repairs, or a host that stalls.
 	silenceMargin = 1500 * time.Millisecond
-	// mostWork is how long a branch may say that it is still making a reply.
+	// mostWork is how long a branch may say that it is still making a reply, without ending another that it was slow over.
 	mostWork = 5 * time.Second
 	// The last few branches are one in stragglers.
 	stragglers = 50
-	// leastRound is the time that a round gets if it starts near its job's deadline, or after it.
-	leastRound = 5 * time.Second
 	// Long lists are merged in step, so the others stand still behind the slowest. Once laggingAfter
 	// of the round's time has gone, they go on without one that has been too slow to end by the deadline.
 	laggingAfter = 2.0 / 3
@@ -47,6 +46,10 @@ type Progress struct {
 }
 
 var tooLate = &Absence{Reason: client.Late, Detail: "it was silent, or far behind the other branches; ask with a wait to include it"}
+
+// leastRound is the time that a round gets if it starts near its job's deadline, or after it. So one branch
+// that has used up the wait costs the others nothing.
+func (j *job) leastRound() time.Duration { return min(j.budget, defaultBudget) }
 
 // endRounds ends the rounds that have nothing left to wait for.
 func (s *Scheduler) endRounds(now time.Time) {
@@ -74,13 +77,17 @@ func (s *Scheduler) endRounds(now time.Time) {
 
 // review gives up on a round's open calls if they are not worth waiting for, unless someone has asked to wait.
 func (s *Scheduler) review(now time.Time, r *round) {
-	j, gone := r.job, now.Sub(r.start).Seconds()/r.deadline.Sub(r.start).Seconds()
+	j, gone := r.job, now.Sub(r.merging).Seconds()/r.deadline.Sub(r.merging).Seconds()
 	worthWaiting := s.isWorthWaiting(now, r)
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
 		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
 	case len(r.paused) > 0 && gone > laggingAfter:
+		open := r.open
 		s.giveUp(now, r, func(c *Call) bool { return c != nil && !c.paused && c.listed < gone })
+		if r.open < open {
+			r.merging = now
+		}
 	case !worthWaiting && j.cost.seconds() > 0:
 		// The job is only waiting, and takes nothing from the others.
 		j.cost, s.reordered = cost{breadth: j.cost.breadth}, true
@@ -97,10 +104,11 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
 		if !r.awaited[member] || c != nil && c.paused {
 			continue
 		}
-		if c == nil || !s.isSilent(now, c) && !(mostAnswered && s.isFailing(now, c)) {
-			spare--
+		if c != nil && (s.isSilent(now, c) || mostAnswered && s.isFailing(now, c)) {
+			continue
 		}
-		if spare < 0 {
+		spare--
+		if spare < 0 || !j.isUpkeep() && s.isArriving(c) {
 			return true
 		}
 	}
@@ -113,12 +121,24 @@ func (s *Scheduler) isSilent(now time.Time, c *Call) bool {
 	return silence > seconds(2*s.usualLink(c.branch).RTT)+silenceMargin
 }
 
-func (s *Scheduler) isOverworked(c *Call) bool { return s.config.Progress(c).Work > mostWork }
+// isArriving reports whether nothing holds a call up but its link. A nil call has not left yet.
+func (s *Scheduler) isArriving(c *Call) bool {
+	if c == nil {
+		return true
+	}
+	p := s.config.Progress(c)
+	return p.Work == 0 && p.Silence < seconds(s.usualLink(c.branch).RTT)+leastGrace
+}
+
+// isOverworked allows for a branch that is working through a queue of our reads.
+func (s *Scheduler) isOverworked(now time.Time, c *Call) bool {
+	return min(s.config.Progress(c).Work, now.Sub(c.branch.caughtUp)) > mostWork
+}
 
 func (s *Scheduler) isFailing(now time.Time, c *Call) bool {
-	b := c.branch
-	stalledEarlier := b.lingering != nil && (s.isSilent(now, b.lingering) || s.isOverworked(b.lingering))
-	return s.isOverworked(c) || b.Slowed || stalledEarlier
+	earlier := c.branch.lingering
+	stalled := earlier != nil && (earlier.overdue || s.isSilent(now, earlier) || s.isOverworked(now, earlier))
+	return stalled || c.branch.Slowed || s.isOverworked(now, c)
 }
 
 func anyCall(*Call) bool { return true }
@@ -135,7 +155,8 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		c := r.calls[member]
 		s.settle(now, r, member, tooLate)
 		if c != nil {
-			s.abandon(now, c)
+			c.overdue = !now.Before(r.deadline) && !r.job.isUpkeep()
+			s.abandon(c)
 		}
 	}
 }

@@ -44,10 +44,14 @@ type branch struct {
 	Branch
 	number, place int
 
+	// One byte takes byteSeconds of its link's share. That is 0 while it is absent or has slowed.
+	byteSeconds float64
 	// left is when it was first seen to be off the roster, or zero.
 	left time.Time
 	// lingering is the call that a round has given up, and that is still open. It may be nil.
 	lingering *Call
+	// caughtUp is when it last ended a call that had been open for long.
+	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
 	sharing []part
 	// held is the memory that jobs hold for its replies.
@@ -85,9 +89,8 @@ func (s *Scheduler) Observe(f Fleet) {
 	byteSeconds := make([]float64, 0, len(s.roster))
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
-		if l := b.Link; b.Absence == nil && !b.Slowed {
-			farthest, shares = max(farthest, l.RTT), shares+l.Share
-			byteSeconds = append(byteSeconds, 1/max(min(l.Up, l.Down)*l.Share, 1))
+		if b.byteSeconds > 0 {
+			farthest, shares, byteSeconds = max(farthest, b.Link.RTT), shares+b.Link.Share, append(byteSeconds, b.byteSeconds)
 		}
 	}
 	if up := len(byteSeconds); up > 0 {
@@ -103,7 +106,10 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	if seen.Epoch != 0 && seen.Epoch != b.Epoch && b.lingering != nil {
 		s.cancel(b.lingering)
 	}
-	b.Branch, b.place, b.left = *seen, place, time.Time{}
+	b.Branch, b.place, b.left, b.byteSeconds = *seen, place, time.Time{}, 0
+	if l := b.Link; b.Absence == nil && !b.Slowed {
+		b.byteSeconds = 1 / max(min(l.Up, l.Down)*l.Share, 1)
+	}
 }
 
 func (f *fleet) branchNamed(name string) *branch {

@@ -17,6 +17,8 @@ import (
 const (
 	// defaultBudget is how long a question without a wait may be expected to take.
 	defaultBudget = 20 * time.Second
+	// leastBudget is that of a question with a very short wait.
+	leastBudget = 5 * time.Second
 	// yardstickBudget is the same for TPUT, which is measured however long it takes.
 	yardstickBudget = 10 * time.Minute
 )
@@ -52,6 +54,9 @@ type job struct {
 	turn  time.Time
 	// reserved is its cost as it was admitted, spent what it has used, and cost what it is still expected to.
 	reserved, spent, cost cost
+	// slowest is the member with the slowest link, of whose share one byte takes byteSeconds.
+	slowest     *branch
+	byteSeconds float64
 
 	// It joined the queue at arrived. Start is before any of its snapshots was pinned.
 	arrived, start time.Time
@@ -74,7 +79,9 @@ type job struct {
 	rounds []client.Round
 	// bytes is the memory that is held for its replies, and held has each member's part of that. Its planned round will need more.
 	bytes, need int
-	held        []int
+	// crowds means that with that round some branch would hold half of what one may.
+	crowds bool
+	held   []int
 }
 
 func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
@@ -127,17 +134,17 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch) *job {
 	j := newJob(now, s.askerNamed(now, q.Asker), Ordinary, members, defaultBudget)
 	j.selection, j.also, j.where, j.k = q.Selection, q.others(), whereOf(q), q.K
+	j.roster = s.Roster
 	j.familiar = q.Key != "" || q.learns() && s.guideFor(q) != nil
 	if q.TPUT {
 		j.class, j.budget, j.deadline = Exempt, yardstickBudget, now.Add(yardstickBudget*3/2)
-	} else if j.familiar && tierOf(q.K) == 0 && j.asker.load[Urgent].read(now) < urgentShare {
+	} else if j.familiar && tierOf(q.K) == 0 && s.mayBeUrgent(now, j.asker) {
 		j.class = Urgent
 	}
 	if q.Wait > 0 {
-		j.budget, j.waitUntil, j.deadline = max(q.Wait, leastRound), now.Add(q.Wait), now.Add(q.Wait)
+		j.budget, j.waitUntil, j.deadline = max(q.Wait, leastBudget), now.Add(q.Wait), now.Add(q.Wait)
 	}
-	j.reserved = s.estimate(j)
-	j.cost = j.reserved
+	s.reserve(j)
 	s.takeTurn(now, j)
 	j.questions = []*Question{q}
 	return j
@@ -157,7 +164,7 @@ func (j *job) canServe(other *job) bool {
 		return false
 	}
 	alike := j.k == other.k || j.familiar && other.familiar && tierOf(j.k) == tierOf(other.k)
-	return alike && (!j.started || q.MaxAge > 0 && q.arrived.Sub(j.start) <= q.MaxAge && q.K <= j.k)
+	return alike && (!j.started || q.MaxAge > 0 && q.arrived.Sub(j.start) <= q.MaxAge && q.K <= j.k && q.Wait == 0 && j.roster == other.roster)
 }
 
 // startQuestions starts a job that has waited its turn. The roster and the views may have changed meanwhile.
@@ -318,7 +325,7 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		}
 		j.planning, j.planned = false, t.rounds[i]
 		if j.planned != nil {
-			j.need = j.roundBytes()
+			s.measureRound(j)
 			continue
 		}
 		if len(j.questions) > 0 {

@@ -64,11 +64,15 @@ func readBytes(l plan.Link, read *plan.Read, paged bool) int {
 
 var noMemory = &Absence{Reason: client.OverBudget, Detail: "its reply needs more of the coordinator's memory than there is for it"}
 
-// hold sets aside memory for a member's replies, and reports whether there is any. All jobs together
-// keep within the limit. One branch has an eighth of it, or twice its part of a small fleet's, and always room for a list.
+// branchLimit returns how much one branch's replies may hold: an eighth, or twice its part of a small fleet's, and always room for a list.
+func (s *Scheduler) branchLimit() int {
+	return max(s.jobLimit()/8, 2*s.jobLimit()/max(len(s.roster), 1), leastJobBytes/2)
+}
+
+// hold sets aside memory for a member's replies, and reports whether there is any.
 func (s *Scheduler) hold(j *job, member, bytes int) bool {
-	b, limit := j.members[member], s.jobLimit()
-	if s.jobBytes+bytes > limit || b.held+bytes > max(limit/8, 2*limit/max(len(s.roster), 1), leastJobBytes/2) {
+	b := j.members[member]
+	if s.jobBytes+bytes > s.jobLimit() || b.held+bytes > s.branchLimit() {
 		return false
 	}
 	s.jobBytes, j.bytes, j.held[member], b.held = s.jobBytes+bytes, j.bytes+bytes, j.held[member]+bytes, b.held+bytes
@@ -83,21 +87,36 @@ func (s *Scheduler) release(j *job) {
 	s.jobBytes, j.asker.bytes = s.jobBytes-j.bytes, j.asker.bytes-j.bytes
 }
 
-// roundBytes estimates the memory that the job's planned round will take.
-func (j *job) roundBytes() (bytes int) {
+// measureRound estimates the memory that the job's planned round will take.
+func (s *Scheduler) measureRound(j *job) {
+	j.need, j.crowds = 0, false
 	for i, read := range j.planned.Reads {
 		if read != nil {
-			bytes += readBytes(j.members[i].Link, read, j.planned.Paged)
+			b := j.members[i]
+			bytes := readBytes(b.Link, read, j.planned.Paged)
+			j.need, j.crowds = j.need+bytes, j.crowds || b.held+bytes > s.branchLimit()/2
 		}
 	}
-	return bytes
 }
 
-// hasMemory reports whether a job's planned round may start, and if so makes room for it.
-// An asker may hold as much as it leaves free. Beyond that its jobs go one at a time, so that each can finish.
+// hasMemory reports whether a job's planned round may start, and if so makes room for it. Until its deadline it waits if:
+//
+//   - all jobs but the largest would hold more than half of the memory, so that the largest can always finish; or
+//   - it does not fit, and a job that is under way will give some back; or
+//   - its asker would hold more than it leaves free, and has an earlier job.
 func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
-	free := s.memory() - s.jobBytes - j.need
-	if j.asker.bytes+j.need > free && now.Before(j.deadline) && s.shouldYield(j) {
+	total, own, limit := s.jobBytes+j.need, j.bytes+j.need, s.jobLimit()
+	largest, underWay, earlier := own, false, false
+	for _, other := range s.jobs {
+		if other != j && other.bytes > 0 {
+			largest, underWay = max(largest, other.bytes), underWay || other.planned == nil
+			earlier = earlier || other.asker == j.asker && other.class == j.class && other.bytes >= j.bytes && (other.bytes > j.bytes || other.pin < j.pin)
+		}
+	}
+	spare := s.memory()/2 - (total - largest)
+	greedy := j.crowds || j.asker.bytes+j.need-largest > spare
+	waits := spare < 0 || total > limit && own <= limit && (underWay || own < largest) || greedy && earlier
+	if waits && now.Before(j.deadline) {
 		s.wakeBy(j.deadline)
 		return false
 	}
@@ -105,18 +124,8 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	return true
 }
 
-// shouldYield reports whether a job that needs much memory does better to wait for another. That is one of its asker's that
-// is ahead of it, or, if the round would not fit at all and so lose healthy branches, any that will give some back.
-func (s *Scheduler) shouldYield(j *job) bool {
-	fits, fitsAlone := s.jobBytes+j.need <= s.jobLimit(), j.bytes+j.need <= s.jobLimit()
-	return slices.ContainsFunc(s.jobs, func(other *job) bool {
-		ahead := other.asker == j.asker && other.class == j.class && cmp.Or(other.deadline.Compare(j.deadline), cmp.Compare(other.pin, j.pin)) < 0
-		return other.bytes > 0 && ahead || other.bytes > 0 && other.planned == nil && !fits && fitsAlone
-	})
-}
-
-// makeRoom evicts from the views until so many more bytes fit, least worth first. Outsized reports are coarsened.
-// Then views lose the reports that are cheap to send again, then all reports, and then their guesses.
+// makeRoom evicts from the views until so many more bytes fit. Outsized reports are coarsened. Then the view that
+// is worth least for each byte loses the reports that are cheap to send again, or else the rest. Guesses go last.
 func (s *Scheduler) makeRoom(now time.Time, more int) {
 	excess := s.cacheBytes() + s.jobBytes + more - s.memory()
 	if excess <= 0 {
@@ -124,17 +133,21 @@ func (s *Scheduler) makeRoom(now time.Time, more int) {
 	}
 	// Some room to spare keeps this from being done for every round.
 	excess += s.memory() / 16
-	views := s.idleViews(now)
 	for _, v := range s.all {
 		excess -= v.shrink(v.coarsenLargest)
 	}
-	steps := []func(*view){s.thin, func(v *view) { v.reports, v.recent = nil, nil }, s.forget}
-	for _, step := range steps {
-		for _, v := range slices.Backward(views) {
-			if excess <= 0 {
-				return
-			}
-			excess -= v.shrink(func() { step(v) })
+	views := s.idleViews(now)
+	reported := slices.DeleteFunc(slices.Clone(views), func(v *view) bool { return v.reports == nil })
+	for excess > 0 && len(reported) > 0 {
+		v := slices.MinFunc(reported, func(a, b *view) int { return cmp.Compare(a.density(now), b.density(now)) })
+		excess -= v.shrink(func() { s.thin(v) })
+		if v.reports == nil {
+			reported = without(reported, v)
+		}
+	}
+	for _, v := range slices.Backward(views) {
+		if excess > 0 {
+			excess -= v.shrink(func() { s.forget(v) })
 		}
 	}
 }
@@ -162,7 +175,11 @@ func (v *view) coarsenLargest() {
 const thinSlack = 0.15
 
 // thin drops the reports of the branches that could send a whole new one in that time. Those are most of a view's bytes.
+// A view that is thin already loses them all.
 func (s *Scheduler) thin(v *view) {
+	if v.thin {
+		v.reports, v.recent = nil, nil
+	}
 	for number, r := range v.reports {
 		if b := s.branches[number]; r.Report != nil && b.Absence == nil && b.Link.RTT+float64(r.Bytes())/b.Link.Up < s.farthest+thinSlack {
 			v.reports[number] = kept{}

@@ -8,8 +8,9 @@ import (
 )
 
 // All links meet at the coordinator's port. A round that left at once would overflow
-// the port's queue, and so would the replies. So calls leave one after another, in the
-// queue's order, and each is followed by a pause for as long as it and its reply take the port.
+// the port's queue. So calls leave one after another, in the queue's order, and each is followed by a pause
+// for as long as it and its reply take the port. That holds the replies to the port's rate over a
+// round, but not at each moment: the farthest branches are asked first, and so replies overlap.
 const (
 	// portBurst is how far the calls that leave together may run ahead of the port.
 	portBurst = 5 * time.Millisecond

@@ -34,9 +34,8 @@ const (
 	// start the next waits gatherFactor times as long as one call to each branch takes the port.
 	gatherFactor = 3
 	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
+	// One asker may hold three times as many as it leaves free.
 	mostPins = wire.MaxPins - mostUpkeepJobs
-	// Jobs with a long wait may hold lastingPins, and one asker three times as many of those as it leaves free.
-	lastingPins = mostPins * 7 / 8
 )
 
 // ErrBusy means that the coordinator cannot answer a question within its budget.
@@ -53,8 +52,6 @@ type queue struct {
 	askers map[string]*asker
 	// upkeeper owns the jobs of upkeep.
 	upkeeper asker
-	// urgentLoad is that of all askers together.
-	urgentLoad average
 }
 
 // An asker is a token or an address.
@@ -101,10 +98,15 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 	}
 }
 
-// merge has j serve the question of a new job too. If j has not started, it takes the better place of the two.
+// merge has j serve the question of a new job too. If j has not started, it takes the better place of the two, and the longer wait.
 func (s *Scheduler) merge(j, new *job) {
-	if !j.started && new.compare(j) < 0 {
-		j.class, j.turn = new.class, new.turn
+	if !j.started {
+		if !j.waitUntil.IsZero() {
+			j.waitUntil, j.deadline = new.waitUntil, new.deadline
+		}
+		if new.compare(j) < 0 {
+			j.asker, j.class, j.turn, s.reordered = new.asker, new.class, new.turn, true
+		}
 	}
 	q := new.questions[0]
 	j.questions, j.k, q.job = append(j.questions, q), max(j.k, q.K), j
@@ -142,9 +144,20 @@ func (j *job) compare(other *job) int {
 	return cmp.Or(cmp.Compare(j.class, other.class), j.turn.Compare(other.turn))
 }
 
+// mayBeUrgent reports whether an asker's urgent jobs, past and queued, leave it room for another.
+func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
+	queued := 0.0
+	for _, j := range s.jobs {
+		if j.asker == a && j.class == Urgent {
+			queued += j.cost.common()
+		}
+	}
+	return a.load[Urgent].read(now) < urgentShare && queued < startBacklog
+}
+
 // takeTurn sets a job's turn by its present cost. No turn is later than the end of the budget.
 func (s *Scheduler) takeTurn(now time.Time, j *job) {
-	j.turn, s.reordered = earlier(now.Add(s.fairTime(now, j)), j.arrived.Add(j.budget)), true
+	j.turn, s.reordered = j.arrived.Add(min(s.fairTime(now, j), j.budget)), true
 }
 
 // fairTime returns how long a job would take under even sharing within its class. Each
@@ -172,56 +185,41 @@ func (s *Scheduler) fairTime(now time.Time, j *job) time.Duration {
 	return all
 }
 
-// A backlog adds up the costs of urgent and ordinary questions. Jobs with the same Where need the same links.
+// A backlog adds up the costs of urgent and ordinary questions. Jobs with the same slowest link wait for each other in full.
 // For any other, a job's links count by the part of the fleet that they are.
 type backlog struct {
-	all     float64
-	byWhere map[string]float64
+	all    float64
+	byLink map[*branch]float64
 }
 
 func (b *backlog) add(j *job) {
 	if j.class > Ordinary || j.isUpkeep() {
 		return
 	}
-	if b.byWhere == nil {
-		b.byWhere = map[string]float64{}
+	if b.byLink == nil {
+		b.byLink = map[*branch]float64{}
 	}
 	common := j.cost.common()
 	b.all += common
-	b.byWhere[j.where] += j.cost.seconds() - common
+	b.byLink[j.slowest] += j.cost.seconds() - common
 }
 
-func (b *backlog) of(j *job) float64 { return b.all + b.byWhere[j.where] }
+func (b *backlog) of(j *job) float64 { return b.all + b.byLink[j.slowest] }
 
 // admits reports whether a new job is expected to end within its budget.
 func (s *Scheduler) admits(now time.Time, j *job) bool {
 	var ahead backlog
-	lasting, own := 0, 0
 	for _, other := range s.jobs {
 		if other.compare(j) <= 0 {
 			ahead.add(other)
 		}
-		if other.isLasting() {
-			lasting++
-			if other.asker == j.asker {
-				own++
-			}
-		}
-	}
-	if j.isLasting() && own >= 3*(lastingPins-lasting) {
-		return false
 	}
 	// Whether it is too large even on its own is for its plan to find out.
 	if ahead.of(j) < startBacklog {
 		return true
 	}
-	// Urgent jobs will pass it for as long as it waits.
-	free := max(1-s.urgentLoad.read(now), 0.1)
-	return max(ahead.of(j)+j.cost.seconds(), s.fairTime(now, j).Seconds()) <= free*j.budget.Seconds()
+	return max(ahead.of(j)+j.cost.seconds(), s.fairTime(now, j).Seconds()) <= j.budget.Seconds()
 }
-
-// isLasting reports whether the job may hold its pins for longer than another can wait for one.
-func (j *job) isLasting() bool { return !j.isUpkeep() && j.budget > defaultBudget }
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
 func (s *Scheduler) startJobs(now time.Time) {
@@ -235,24 +233,29 @@ func (s *Scheduler) startJobs(now time.Time) {
 	}
 	s.reordered = false
 	slices.SortStableFunc(s.jobs, (*job).compare)
-	pins := 0
+	freePins, pins := mostPins, map[*asker]int{}
 	for _, j := range s.jobs {
 		if j.started && !j.isUpkeep() {
-			pins++
+			freePins--
+			pins[j.asker]++
 		}
 	}
 	var ahead backlog
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
 		near := ahead.of(j) < startBacklog || !now.Before(j.deadline)
-		if !j.started && near && pins < mostPins && !(gathering && j.class == Urgent) {
+		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.class == Urgent) {
 			s.startQuestions(now, j)
-			pins++
+			freePins--
+			pins[j.asker]++
 			if j.class == Urgent {
 				called += len(j.members)
 			}
 		}
-		ahead.add(j)
+		// One that is waiting for memory keeps no link busy.
+		if j.planned == nil {
+			ahead.add(j)
+		}
 	}
 	if pause := gatherFactor * float64(min(called, len(s.roster))) * s.Port.seconds(0, 0); pause > 0 {
 		s.gathered = now.Add(seconds(pause))

@@ -30,6 +30,8 @@ type round struct {
 	// heard is when the last reply came, not counting those of the last few branches.
 	// reviewed is when the open calls were last looked at.
 	heard, reviewed time.Time
+	// merging is when its lists last went on without a lagging one, or else its start.
+	merging time.Time
 
 	// links has the seconds that each member's read takes of its link: as planned, until its reply is whole.
 	// port has those that the calls have taken of the port.
@@ -52,7 +54,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned, n := j.planned, len(j.members)
 	r := &round{
 		job: j, paged: planned.Paged, reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
-		start: now, heard: now, deadline: later(j.deadline, now.Add(leastRound)),
+		start: now, heard: now, merging: now, deadline: later(j.deadline, now.Add(j.leastRound())),
 	}
 	j.planned, j.round = nil, r
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
@@ -85,7 +87,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	expected.links = slowest(slices.Clone(r.links))
 	j.cost = j.reserved.minus(j.spent).atLeast(expected)
 	// A transfer that only a long wait allows would hold up every other question for as long.
-	if j.class <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
+	if j.class <= Ordinary && j.budget > defaultBudget && expected.seconds() > defaultBudget.Seconds() {
 		j.class = Background
 	}
 	s.takeTurn(now, j)
@@ -126,7 +128,9 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		return
 	}
 	if got.Absence == nil {
-		r.links[p.member] = linkSeconds(s.usualLink(c.branch), p.read.Down, float64(c.paged+got.Bytes))
+		// Reads that share a call share its headers.
+		n := float64(len(c.parts))
+		r.links[p.member] = linkSeconds(s.usualLink(c.branch), n*p.read.Down, n*float64(c.paged+got.Bytes)) / n
 	}
 	s.settle(now, r, p.member, got.Absence)
 }

@@ -170,7 +170,7 @@ func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint 
 			continue
 		}
 		v := s.view(h.View)
-		if v.asks == 0 {
+		if v.asks == 0 || v.hinted {
 			v.hinted, v.selection, v.also = true, h.View.at(now), h.Also
 		}
 		v.k, v.asks, v.asked = max(v.k, h.K), max(v.asks, min(h.Asks, mostAsks)), later(v.asked, asked)

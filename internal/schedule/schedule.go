@@ -116,8 +116,6 @@ type Scheduler struct {
 	jobBytes int
 	// computing counts the tasks under way for each class.
 	computing [classes]int
-	// lingering has the calls that nobody waits for, oldest first.
-	lingering []*Call
 	// resumed is when the process last ran again after standing still.
 	resumed time.Time
 	// wake is what the last Actions asked for, and out what the next will be.
@@ -146,9 +144,8 @@ func (s *Scheduler) Advance(now time.Time) Actions {
 	if !s.wake.IsZero() && now.Sub(s.wake) > stallAfter {
 		s.resumed = now
 	}
-	s.wake = now.Add(time.Second)
-	s.endLingering(now)
 	s.startUpkeep(now)
+	s.wake = s.next
 	s.startRounds(now)
 	s.endRounds(now)
 	s.startJobs(now)

@@ -156,22 +156,23 @@ func (s *Scheduler) measureGrowth(j *job) {
 }
 
 func (s *Scheduler) startUpkeep(now time.Time) {
+	if now.Before(s.next) {
+		return
+	}
+	s.allowance = min(s.allowance+upkeepShare*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
+	s.next = now.Add(upkeepEvery)
+	s.endLingering(now)
 	if s.config.NoUpkeep || len(s.roster) == 0 {
 		return
 	}
-	if !now.Before(s.next) {
-		s.allowance = min(s.allowance+upkeepShare*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
-		s.next = now.Add(upkeepEvery)
-		s.chooseCounters(now)
-		s.expire(now)
-		s.watch(now)
-		// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
-		for i := range s.counters {
-			s.survey(now, i)
-		}
-		s.refreshViews(now)
+	s.chooseCounters(now)
+	s.expire(now)
+	s.watch(now)
+	// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
+	for i := range s.counters {
+		s.survey(now, i)
 	}
-	s.wakeBy(s.next)
+	s.refreshViews(now)
 }
 
 // chooseCounters has upkeep done for the first few counters, and for any other while questions rank by it.
@@ -320,7 +321,8 @@ var notAsked = &Absence{Reason: client.Late, Detail: "it was not asked"}
 func (s *Scheduler) refreshViews(now time.Time) {
 	busy, refreshing := map[*view]bool{}, 0
 	for _, j := range s.jobs {
-		if busy[j.view] = true; j.view != nil && j.class == Background {
+		busy[j.view] = true
+		if j.view != nil && j.asker == &s.upkeeper {
 			refreshing++
 		}
 	}

@@ -52,7 +52,7 @@ type view struct {
 	asked   time.Time
 	// standing views are in use whether anyone asks or not.
 	standing bool
-	// hinted means that another coordinator has been asked for it.
+	// hinted means that only other coordinators have been asked for it.
 	hinted bool
 
 	freshness
@@ -99,7 +99,7 @@ func (s *Scheduler) viewFor(now time.Time, q *Question, guide *view) *view {
 	switch {
 	case v != nil:
 		v.slides = v.slides || v.selection != q.Selection
-	case guide != nil && guide.key.Tier == key.Tier && !guide.slides:
+	case guide != nil && guide.key.Tier == key.Tier && guide.selection == q.Selection && !guide.slides:
 		// The window stands still, and so has aged.
 		v = guide
 		s.unlist(v)
@@ -124,7 +124,7 @@ func (s *Scheduler) limitViews(now time.Time) {
 
 // count notes that so many questions are being served.
 func (v *view) count(now time.Time, questions int) {
-	v.asks, v.asked = min(v.asks+questions, mostAsks), now
+	v.asks, v.asked, v.hinted = min(v.asks+questions, mostAsks), now, false
 }
 
 // recentFor returns an earlier outcome that is fresh enough for a question, or nil.
@@ -151,7 +151,7 @@ func (s *Scheduler) guideFor(q *Question) (guide *view) {
 		}
 		distance := v.key.Tier
 		if v.selection != q.Selection {
-			if v.key.Since != key.Since || v.key.Until != key.Until {
+			if v.key.at(q.arrived) != q.Selection {
 				continue
 			}
 			distance += len(tiers)
@@ -169,7 +169,7 @@ func (s *Scheduler) idleViews(now time.Time) []*view {
 	for _, j := range s.jobs {
 		busy[j.view] = true
 	}
-	views := s.sortedViews(func(v *view) float64 { return v.worth(now) / float64(max(v.bytes, 1)) })
+	views := s.sortedViews(func(v *view) float64 { return v.density(now) })
 	return slices.DeleteFunc(views, func(v *view) bool { return busy[v] || v.standing })
 }
 
@@ -337,6 +337,9 @@ func (v *view) worth(now time.Time) float64 {
 	}
 	return float64(v.asks) / (now.Sub(v.asked).Minutes() + 5)
 }
+
+// density is its worth for each byte.
+func (v *view) density(now time.Time) float64 { return v.worth(now) / float64(max(v.bytes, 1)) }
 
 func (s *Scheduler) byWorth(now time.Time) []*view {
 	return s.sortedViews(func(v *view) float64 { return v.worth(now) })
