@@ -128,3 +128,8 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [130](130-joining-and-renewing.md) | Joining and renewing: who signs, over which port, and why a renewal keeps its key. |
 | [131](131-one-way-to-revoke-a-coordinator.md) | Revoking a coordinator is rotating the authority. |
 | [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. |
+
+| | Auditing the tests |
+| --- | --- |
+| [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. |
+| [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. |

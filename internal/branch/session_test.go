@@ -260,15 +260,20 @@ func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
 	}
 }
 
+// A branch whose batches leave out some counters must also say which, and since when.
 func TestAPollIsAFewDozenBytes(t *testing.T) {
-	n := start(t)
-	for _, producer := range []string{"idle-1", "idle-2", "nginx-1"} {
-		post(t, n, "?batch=1&producer="+producer, oneUpdate)
-	}
-	request := &wire.Request{KnownSeq: 2}
-	reply := ask(t, n.newSession(), request)
-	if size := proto.Size(request) + proto.Size(reply); size > 40 || len(reply.Standing.Progress) != 1 {
-		t.Errorf("%d bytes: %v", size, reply)
+	const everyCounter = "key\trequests\tbytes_saved\tmisses\tbytes_missed\n/a\t1\t0\t0\t0\n"
+	for update, most := range map[string]int{everyCounter: 32, oneUpdate: 38} {
+		n := start(t)
+		for _, producer := range []string{"idle-1", "idle-2", "nginx-1"} {
+			post(t, n, "?batch=1&producer="+producer, update)
+		}
+		s, request := n.newSession(), &wire.Request{KnownSeq: 2}
+		ask(t, s, request) // only the first reply has the feeds
+		reply := ask(t, s, request)
+		if size := proto.Size(request) + proto.Size(reply); size > most || len(reply.Standing.Progress) != 1 {
+			t.Errorf("%d bytes, want at most %d: %v", size, most, reply)
+		}
 	}
 }
 

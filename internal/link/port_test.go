@@ -199,6 +199,9 @@ func TestAFewBadLinksDoNotHoldUpTheRest(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		check()
+		if slices.ContainsFunc(servers, func(s *server) bool { return s.ctx.Err() != nil }) {
+			t.Fatal("the rogue's pieces were malformed, and so tested nothing")
+		}
 		for second := range 120 {
 			s := quiet
 			if second%20 < 2 {

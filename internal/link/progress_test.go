@@ -57,6 +57,35 @@ func TestAWaitForTheShareIsNeitherSilenceNorWork(t *testing.T) {
 	}
 }
 
+func TestAWaitBehindManyShortCallsIsNeitherSilenceNorWork(t *testing.T) {
+	for way, request := range map[string][]byte{"down": order(3500, 1, 8), "up": order(8, 1, 3500)} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			var last *Call
+			for range 60 {
+				last = c.Call(t.Context(), Request{Body: request})
+			}
+			if took, most := follow(t, c, last); took < 9*time.Second || most.Silence > time.Second || most.Work > 0 {
+				t.Errorf("%s: the call took %v, and showed %+v", way, took, most)
+			}
+		})
+	}
+}
+
+func TestASlowLinkDoesNotPassForWork(t *testing.T) {
+	for way, request := range map[string][]byte{"down": order(3500, 1, 8), "up": order(8, 1, 3500)} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			bed.set(shape{kbps: 8, delay: 300 * time.Millisecond})
+			call := c.Call(t.Context(), Request{Body: request})
+			time.Sleep(3 * time.Second)
+			if p := call.Progress(); len(call.inbox) > 0 || p.Work > 0 {
+				t.Errorf("a slow way %s held nothing up, or shows %+v", way, p)
+			}
+		})
+	}
+}
+
 func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
 	bloated := slowest
 	bloated.queue = 10 * time.Second

@@ -164,6 +164,22 @@ func TestQuestionsThatComeTogetherDoNotOverloadThePort(t *testing.T) {
 	}
 }
 
+// They have waited for the coordinator to be ready, and so come all at once and may not be refused.
+func TestAdmittedQuestionsLoseNoBranchAtANarrowPort(t *testing.T) {
+	const questions = 12
+	w := rogueWorld(Config{NoUpkeep: true}, 300)
+	w.port = Port{Packets: 10_000, Bytes: 100_000}
+	w.observe()
+	served := w.served()
+	for range questions {
+		w.Ask(w.now, &Question{K: 30, Cold: true, Admitted: true})
+	}
+	w.run(time.Minute)
+	if served[""] != questions {
+		t.Errorf("%d answers of %d were exact", served[""], questions)
+	}
+}
+
 // Data without skew is answered by listing everything, and no wait helps a list for which there is no memory.
 func TestTheDefaultMemoryHoldsTheLongListsOfALargeFleet(t *testing.T) {
 	for _, branches := range []int{2400, 16384} {

@@ -465,7 +465,7 @@ func (l *life) checkWindow(sel item.Selection, table *Table) {
 
 // checkValues now and then ranks by one counter, and reads the others beside it as "also" does.
 func (l *life) checkValues(p *Snapshot, sel item.Selection) {
-	if l.rng.IntN(6) > 0 { // reading baselines is most of a step's cost
+	if l.rng.IntN(4) > 0 { // reading baselines is most of a step's cost
 		return
 	}
 	hot, rankedBy := testSecret.ID([]byte("/hot")), l.rng.IntN(len(l.opts.Counters))
@@ -556,8 +556,12 @@ func (l *life) checkSize() {
 	}
 	// After a fault or a change of the retention, there may be no baseline near its start.
 	oldest := l.Load() - retention - 2*day
-	if oldest-day < l.calmSince || len(l.pauses) > 0 && oldest-day < l.pauses[len(l.pauses)-1][1] {
+	if oldest-day < l.calmSince {
 		oldest -= 120 * day
+	}
+	// A pause may cost the baseline of a midnight. Those that come every night do not stop the forgetting.
+	if len(l.pauses) > 0 {
+		oldest -= 3 * day
 	}
 	recent := len(l.disk)
 	for _, b := range l.disk {

@@ -28,8 +28,8 @@ func TestTheWindowAgainstASetOfArrivals(t *testing.T) {
 }
 
 func TestAPacketIsTakenOnlyOnce(t *testing.T) {
-	c := unconnected(nil)
-	for _, packetType := range []byte{Untracked, Tracked} {
+	for _, packetType := range []byte{Untracked, Tracked, Awaited} {
+		c := unconnected(nil)
 		if p := packetOf(packetType, 5, padding(1)); !c.Receive(0, p) || c.Receive(0, p) {
 			t.Errorf("a packet of type %d must be taken once", packetType)
 		}

@@ -53,6 +53,30 @@ func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
 	}
 }
 
+// A fast link carries a great many packets, so they are counted too. The branch says that it has lost all that it is sent.
+func TestABranchOnAFastLinkCannotDrawAFloodOfPackets(t *testing.T) {
+	for name, frame := range map[string]func(i int) frame{
+		"grants":  func(i int) frame { return piece{header: header{page: i % 50}, size: 1, data: []byte{0}} },
+		"repairs": func(int) frame { return status{} },
+		"tests": func(i int) frame {
+			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, assured: maxRate, slowed: i%2 == 0, coordinators: 1}
+		},
+	} {
+		drawn := 0
+		c := NewCaller(0, Config{RTT: time.Second, HeaderBytes: IPv4Bytes, Send: func(Packet) { drawn++ }}, NewFleet(0.5, 0, 0), 64_000)
+		c.Call(0, Request{Body: make([]byte, 80), Paged: true, Deliver: func([]byte, error) {}})
+		for i := range 1000 {
+			now := time.Duration(i) * time.Millisecond
+			body := appendFrame(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil), frame(i))
+			c.Receive(now, Packet{Tracked, uint32(i + 1), body})
+			c.Advance(now)
+		}
+		if drawn > 300 || c.err != nil {
+			t.Errorf("%s: 1,000 packets in a second drew %d, or an end: %v", name, drawn, c.err)
+		}
+	}
+}
+
 // Loss is learned for each link alone, and not while it may be the port's.
 func TestOnlyALinksOwnLossBringsItMoreParity(t *testing.T) {
 	for troubled, wantMore := range map[int64]bool{0: true, 50: false} {
@@ -101,5 +125,19 @@ func TestASecondReplyToAnUnpagedCallIsIgnored(t *testing.T) {
 	}
 	if !slices.Equal(got, []string{"first<nil>"}) {
 		t.Errorf("the deliveries are %q", got)
+	}
+}
+
+func TestRepliesThatAreReadOrRefusedHoldNoMemory(t *testing.T) {
+	for _, paged := range []bool{false, true} {
+		for limit, want := range map[int]error{5: nil, 4: ErrTooLong} {
+			var got []error
+			c := unconnected(nil)
+			c.Call(0, Request{Paged: paged, MaxReply: limit, Deliver: func(_ []byte, err error) { got = append(got, err) }})
+			must(0, c.receive(0, piece{size: 5, data: []byte("hello")}, 0))
+			if len(got) != 1 || !errors.Is(got[0], want) || c.unread != 0 {
+				t.Errorf("paged %v, with a limit of %d: got %v, and %d bytes are still counted as unread", paged, limit, got, c.unread)
+			}
+		}
 	}
 }
