@@ -8,7 +8,7 @@ moved to make a test pass looks, in a diff of 30,000 lines, just like one that i
 ## How we looked
 
 Every function in every test file was compared with its namesake at `4c62676`, wherever in the package it had moved, and so were the transcripts and the lists of mutations.
-Sixty tests had gone. For each change we asked whether the behaviour is still promised. If so, the old limit or workload was put back and run.
+Fifty-eight tests had gone or been renamed. For each change we asked whether the behaviour is still promised. If so, the old limit or workload was put back and run.
 
 A plain `git diff` was no use for this: it shows a test that has moved as one deleted and one new.
 
