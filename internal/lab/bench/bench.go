@@ -85,6 +85,8 @@ type testbed interface {
 	sleepUntil(ctx context.Context, t time.Time) bool
 	// send asks now, and does not wait. It has done called once, perhaps on another goroutine.
 	send(ctx context.Context, a operators.Ask, limit time.Duration, done func(*client.Answer, error))
+	// sendHistory is send for one key's history.
+	sendHistory(ctx context.Context, operator int, q client.HistoryQuestion, limit time.Duration, done func(*client.History, error))
 	// awaitReplies returns when every such call has been made.
 	awaitReplies()
 	// mend ends the present faults, unless they are those of next, and waits for the fleet to be whole.
@@ -275,15 +277,19 @@ func (r *Reading) moveOutages(by time.Duration) {
 
 // check returns the oracle's verdict on each exchange that has an answer.
 func (b *bench) check(ctx context.Context, exchanges []*exchange) (map[*exchange]oracle.Verdict, error) {
-	answered := slices.DeleteFunc(slices.Clone(exchanges), func(e *exchange) bool { return e.err != nil })
 	var cases []oracle.Case
-	for _, e := range answered {
-		cases = append(cases, e.checked)
+	var owners []*exchange
+	for _, e := range exchanges {
+		for _, c := range e.cases {
+			cases, owners = append(cases, c), append(owners, e)
+		}
 	}
 	list, err := b.oracle.Check(ctx, cases)
 	verdicts := map[*exchange]oracle.Verdict{}
 	for i, v := range list {
-		verdicts[answered[i]] = v
+		if len(verdicts[owners[i]].Faults) == 0 {
+			verdicts[owners[i]] = v
+		}
 	}
 	return verdicts, err
 }

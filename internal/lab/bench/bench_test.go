@@ -214,3 +214,25 @@ func TestALongSimulationIsReportedByTheHour(t *testing.T) {
 		}
 	}
 }
+
+func TestAnalystsAreAnsweredAndChecked(t *testing.T) {
+	phases := mustParse(t, "load,operators=1,analysts=40,first=0.5,speed=100,incidents=0s,rushes=0s,dashboards=0,questions=120,wait=1m")
+	setup := smallSetup(t)
+	setup.Hour = 12 * time.Second
+	live := mustRun(t, Config{Setup: setup, Phases: phases})
+	simulated, err := Simulate(t.Context(), Config{Out: t.Output(), Phases: phases, Setup: Setup{
+		Fleet:   launch.Spec{Branches: 5, Seed: 2, Links: "2000kbps/200ms"},
+		Traffic: workload.Spec{Shape: "drifting", Counters: 1000, Age: time.Hour, Rate: 20, Interval: time.Second},
+		Hour:    12 * time.Second,
+	}}, Simulation{Cores: 8, Costs: sim.DefaultCosts, Workers: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range []Result{live.Phases[0], simulated.Phases[0]} {
+		for _, class := range []string{operators.FamiliarFiltered, operators.FamiliarGrouped, operators.FirstTimeWidened, operators.KeyHistory} {
+			if c := r.Class(class); c.Questions == 0 || c.Exact != 1 || r.Checked != r.All.Questions {
+				t.Errorf("%s: %+v; %d of %d answers were checked", class, c.Summary, r.Checked, r.All.Questions)
+			}
+		}
+	}
+}

@@ -91,6 +91,15 @@ func (f *liveFleet) send(ctx context.Context, a operators.Ask, limit time.Durati
 	})
 }
 
+func (f *liveFleet) sendHistory(ctx context.Context, operator int, q client.HistoryQuestion, limit time.Duration, done func(*client.History, error)) {
+	f.underway.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		clients := f.clients[operators.Staff]
+		done(clients[operator%len(clients)].History(ctx, q))
+	})
+}
+
 func (f *liveFleet) awaitReplies() { f.underway.Wait() }
 
 func (f *liveFleet) mend(ctx context.Context, next Conditions) error {

@@ -44,6 +44,7 @@ var kinds = []kind{
 	{"load", "the operators' mix: each asks every 1 to 5 minutes, many ask together in an incident or a rush, and dashboards poll", func(p *Phase, f *pflag.FlagSet) {
 		m := &p.mix
 		f.IntVar(&m.Operators, "operators", m.Operators, "how many operators")
+		f.IntVar(&m.Analysts, "analysts", 0, "how many more people ask about filters, groups, widened windows and histories")
 		f.Float64Var(&m.Speed, "speed", m.Speed, "how many times faster than that they ask")
 		f.Float64Var(&m.First, "first", m.First, "the share of questions that are first-time; with 0, only those that open 20 views")
 		f.Float64Var(&m.Large, "large", m.Large, "the share of questions with a k from 200 to 1,000")

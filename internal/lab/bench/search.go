@@ -48,7 +48,7 @@ func limitOf(class string) float64 {
 		return 15
 	case name == operators.FirstTimeLarge, name == operators.FirstTimePanel:
 		return 10
-	case name == operators.FirstTimeSmall, name == operators.FamiliarLarge:
+	case strings.HasPrefix(name, "first-time"), name == operators.KeyHistory, name == operators.FamiliarLarge:
 		return 3
 	}
 	return slowFamiliar

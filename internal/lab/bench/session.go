@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/oracle"
+	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -31,8 +33,8 @@ type exchange struct {
 	due, sent, done time.Time
 	answer          *client.Answer
 	err             error
-	// checked is what the oracle needs of an exchange that has an answer. The answer keeps no snapshots of its own.
-	checked oracle.Case
+	// cases are what the oracle needs of an exchange that has an answer. The answer keeps no snapshots of its own.
+	cases []oracle.Case
 	// wire is the fleet's traffic during a question that was asked on its own.
 	wire *Wire
 }
@@ -83,28 +85,59 @@ func (s *session) send(a operators.Ask, class string, due time.Time) *exchange {
 	s.mu.Unlock()
 
 	q.Explain, q.Wait = true, s.wait
+	if s.bench.report.Fleet.Hosts == 0 {
+		q.Sources = nil // which the HTTP interface adds, and a simulation has none
+	}
 	a.Question = q
+	if q.Widen {
+		a.Question.Last, a.Question.Since, a.Question.Until = 0, sent.Add(-q.Last), sent
+	}
 	e := &exchange{class: class, question: q, asker: a.Asker, inRush: a.InRush, due: due, sent: sent}
 	s.bench.send(s.ctx, a, s.limit, func(answer *client.Answer, err error) {
 		e.answer, e.err, e.done = answer, err, s.bench.now()
 		s.record(e)
 		if err == nil {
-			e.checked = s.bench.oracle.Compact(s.caseOf(e))
-			e.answer = e.checked.Answer
+			e.cases = []oracle.Case{s.bench.oracle.Compact(s.caseOf(e))}
+			e.answer = e.cases[0].Answer
 		}
 	})
 	return e
 }
 
+// sendHistory is send for the history of a key. The point with the most branches missing stands for its answer.
+func (s *session) sendHistory(a operators.Ask, due time.Time) {
+	o := s.bench.oracle
+	shelf := o.Workload.Branches[0].Shelves[0]
+	key := string(o.Workload.AppendKey(nil, workload.NewItem(shelf.Catalogue, (a.HistoryOf-1)%shelf.Len)))
+	e := &exchange{class: operators.KeyHistory, question: client.Question{By: "the history of " + key}, inRush: a.InRush, due: due, sent: s.bench.now()}
+	q := client.HistoryQuestion{Key: key, Points: operators.HistoryPoints, Wait: s.wait}
+	s.bench.sendHistory(s.ctx, a.Operator, q, s.limit, func(history *client.History, err error) {
+		e.err, e.done = err, s.bench.now()
+		if err == nil {
+			e.cases = o.Cases(oracle.History{
+				Key: key, Period: s.bench.Hour, Points: q.Points, Branches: s.bench.selection.of(e.question), Sent: e.sent, Answered: e.done, Answer: history,
+			})
+			worst := slices.MaxFunc(e.cases, func(a, b oracle.Case) int { return len(a.Answer.Missing) - len(b.Answer.Missing) })
+			e.answer = &client.Answer{Status: history.Status, Rounds: 1, Missing: worst.Answer.Missing}
+		}
+		s.record(e)
+	})
+}
+
 func (s *session) caseOf(e *exchange) oracle.Case {
 	q := e.question
 	c := oracle.Case{
-		By: q.By, K: q.K, Also: q.Also, Prefix: q.Prefix, Branches: s.bench.selection.of(q),
+		By: q.By, K: q.K, Also: q.Also, Selection: oracle.SelectionOf(q), Branches: s.bench.selection.of(q),
 		Since: q.Since, Until: q.Until, Fresh: e.sent.Add(-q.MaxAge), Answer: e.answer,
 	}
-	if q.Last > 0 {
-		step := time.Duration(window.Step(int64(s.bench.Hour/time.Second))) * time.Second
+	step := time.Duration(window.Step(int64(s.bench.Hour/time.Second))) * time.Second
+	if q.Widen {
+		c.Since, c.Until = oracle.Widen(e.sent.Add(-q.Last), e.sent, step)
+	} else if q.Last > 0 {
 		c.Sliding = &oracle.Sliding{Last: q.Last, Step: step, Sent: e.sent, Answered: e.done}
+	}
+	if len(q.Sources) > 0 {
+		c.Sources = map[string][]string{"region": regionsOf(s.bench.sites)}
 	}
 	return c
 }
@@ -134,7 +167,13 @@ func (s *session) makeFamiliar(q client.Question) {
 // askOnSchedule asks each question when it is due, whether or not earlier ones have been answered.
 func (s *session) askOnSchedule() {
 	for _, a := range s.bench.team.Schedule(s.mix) {
-		if due := s.start.Add(a.At); s.bench.sleepUntil(s.ctx, due) {
+		due := s.start.Add(a.At)
+		if !s.bench.sleepUntil(s.ctx, due) {
+			break
+		}
+		if a.HistoryOf > 0 {
+			s.sendHistory(a, due)
+		} else {
 			a.Question = s.inWindow(a.Question)
 			s.send(a, byHistory, due)
 		}

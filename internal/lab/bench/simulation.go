@@ -156,11 +156,24 @@ func (s *simulatedFleet) sleepUntil(ctx context.Context, t time.Time) bool {
 func (s *simulatedFleet) send(_ context.Context, a operators.Ask, limit time.Duration, done func(*client.Answer, error)) {
 	s.underway++
 	s.fleet.Ask(a.Operator, a.Asker.String(), a.Question, limit, func(answer *client.Answer, err error) {
-		if s.underway--; errors.Is(err, schedule.ErrBusy) {
-			err = errRefused
-		}
-		done(answer, err)
+		done(answer, s.replied(err))
 	})
+}
+
+func (s *simulatedFleet) sendHistory(_ context.Context, operator int, q client.HistoryQuestion, limit time.Duration, done func(*client.History, error)) {
+	s.underway++
+	s.fleet.AskHistory(operator, operators.Staff.String(), q, limit, func(history *client.History, err error) {
+		done(history, s.replied(err))
+	})
+}
+
+// replied notes that a question has its reply, and returns the error that a real client would have.
+func (s *simulatedFleet) replied(err error) error {
+	s.underway--
+	if errors.Is(err, schedule.ErrBusy) {
+		return errRefused
+	}
+	return err
 }
 
 func (s *simulatedFleet) awaitReplies() { s.fleet.RunWhile(func() bool { return s.underway > 0 }) }

@@ -1,6 +1,7 @@
 package operators
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -24,22 +25,48 @@ const (
 	// All panels are small.
 	FamiliarPanel  = "familiar panel"
 	FirstTimePanel = "first-time panel"
+	// So are the analysts' questions. One with both a filter and a depth is grouped.
+	FamiliarFiltered  = "familiar, filtered"
+	FirstTimeFiltered = "first-time, filtered"
+	FamiliarGrouped   = "familiar, grouped"
+	FirstTimeGrouped  = "first-time, grouped"
+	FamiliarWidened   = "familiar, widened"
+	FirstTimeWidened  = "first-time, widened"
+	KeyHistory        = "history"
 )
 
 // Classes is the order in which classes are reported.
-var Classes = []string{FamiliarSmall, FamiliarLarge, FirstTimeSmall, FirstTimeLarge, FamiliarPanel, FirstTimePanel}
+var Classes = []string{
+	FamiliarSmall, FamiliarLarge, FirstTimeSmall, FirstTimeLarge, FamiliarPanel, FirstTimePanel,
+	FamiliarFiltered, FirstTimeFiltered, FamiliarGrouped, FirstTimeGrouped, FamiliarWidened, FirstTimeWidened, KeyHistory,
+}
 
-// ViewName names a question's counter, prefix, branches and window. A sliding window keeps its name as it moves.
+// ViewName names a question's counter, keys, branches and window. A sliding window keeps its name as it moves.
 func ViewName(q client.Question) string {
 	name := q.By
 	if q.Prefix != "" {
 		name += " under " + q.Prefix
+	}
+	if len(q.Contains) > 0 {
+		name += fmt.Sprintf(" with %q", q.Contains)
+	}
+	if len(q.Exclude) > 0 {
+		name += fmt.Sprintf(" without %q", q.Exclude)
+	}
+	if len(q.Suffix) > 0 {
+		name += fmt.Sprintf(" ending in %q", q.Suffix)
+	}
+	if q.Depth > 0 {
+		name += fmt.Sprint(" at depth ", q.Depth)
 	}
 	if len(q.Where) > 0 {
 		name += " in " + strings.ReplaceAll(strings.Join(slices.Sorted(slices.Values(q.Where)), ","), "region=", "")
 	}
 	if q.Last > 0 {
 		name += " last " + q.Last.String()
+	}
+	if q.Widen {
+		name += " widened"
 	}
 	if !q.Since.IsZero() {
 		name += " since " + q.Since.UTC().Format(time.DateTime)
@@ -87,15 +114,21 @@ func (h *History) Familiar(q client.Question, now time.Time) bool {
 
 // Class returns the class of a question that is asked now.
 func (h *History) Class(q client.Question, now time.Time) string {
-	switch familiar, small := h.Familiar(q, now), q.K <= LargestSmall; {
-	case familiar && small:
-		return FamiliarSmall
-	case familiar:
-		return FamiliarLarge
-	case small:
-		return FirstTimeSmall
+	familiar, firstTime := FamiliarSmall, FirstTimeSmall
+	switch {
+	case q.Depth > 0:
+		familiar, firstTime = FamiliarGrouped, FirstTimeGrouped
+	case len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0:
+		familiar, firstTime = FamiliarFiltered, FirstTimeFiltered
+	case q.Widen:
+		familiar, firstTime = FamiliarWidened, FirstTimeWidened
+	case q.K > LargestSmall:
+		familiar, firstTime = FamiliarLarge, FirstTimeLarge
 	}
-	return FirstTimeLarge
+	if h.Familiar(q, now) {
+		return familiar
+	}
+	return firstTime
 }
 
 // PanelClass is Class for a question that a dashboard sends.

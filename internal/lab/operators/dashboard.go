@@ -85,7 +85,7 @@ func (t *Team) addDashboard() {
 			}
 		}
 		if r.IntN(2) == 0 {
-			q.Also = slices.DeleteFunc(slices.Clone(pick(r, alsoSets)), func(counter string) bool { return counter == q.By })
+			q.Also = others(pick(r, alsoSets), q.By)
 		}
 		d.panels, taken = append(d.panels, q), append(taken, ViewName(q))
 	}

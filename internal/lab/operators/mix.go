@@ -21,6 +21,8 @@ type Mix struct {
 	// Operators each ask every 1 to 5 minutes, or Speed times as often.
 	Operators int
 	Speed     float64
+	// Analysts ask as often, and about filters, groups, widened windows and histories.
+	Analysts int
 	// First is the share of questions that are meant to be first-time, and Large
 	// the share that are large. However low First is, operators open standingViews views.
 	First, Large float64
@@ -92,6 +94,8 @@ func (m Mix) Validate() error {
 	switch {
 	case m.Operators < 1 || !(m.Speed > 0 && m.Speed <= 1e6):
 		return errors.New("operators and speed must be above 0")
+	case m.Analysts < 0:
+		return errors.New("analysts must be 0 or more")
 	case !(0 <= m.First && m.First <= 1 && 0 <= m.Large && m.Large <= 1):
 		return errors.New("first and large are shares from 0 to 1")
 	case m.Incidents != 0 && m.Incidents < time.Second:
@@ -114,7 +118,10 @@ type Ask struct {
 	At       time.Duration
 	Operator int
 	Asker    Asker
+	// With Widen, the Question's Last stands for a since and an until: that long ago, and now.
 	Question client.Question
+	// HistoryOf, if above 0, asks instead for the history of the key with that place in popularity.
+	HistoryOf int
 	// Panel means that a dashboard sends it. InRush means that it is due during a rush, whoever sends it.
 	Panel, InRush bool
 	// ofRush means that the rush itself brings it.
@@ -139,6 +146,7 @@ type Team struct {
 	// Dashboards draw from their own stream, so the operators ask the same with them or without.
 	panelRandom *rand.Rand
 	dashboards  []dashboard
+	analysts    analysts
 }
 
 // NewTeam returns operators who ask about these prefixes, the widest first, and
@@ -147,6 +155,7 @@ func NewTeam(seed uint64, prefixes, regions []string) *Team {
 	return &Team{
 		random: rand.New(rand.NewPCG(seed, 0xd0)), panelRandom: rand.New(rand.NewPCG(seed, 0xda)), largest: map[string]int{},
 		prefixes: prefixes, regions: slices.Compact(slices.Sorted(slices.Values(regions))),
+		analysts: analysts{random: rand.New(rand.NewPCG(seed, 0xa0)), prefixes: prefixes},
 	}
 }
 
@@ -159,7 +168,7 @@ func (t *Team) Schedule(m Mix) []Ask {
 		switch {
 		case a.ofRush:
 			schedule[i].Question = t.question(rush, t.elapsed+a.At, false)
-		case !a.Panel:
+		case a.Question.By == "" && a.HistoryOf == 0:
 			schedule[i].Question = t.question(m, t.elapsed+a.At, a.Asker != Staff)
 		}
 	}
@@ -170,23 +179,21 @@ func (t *Team) Schedule(m Mix) []Ask {
 	return schedule
 }
 
-// times draws who asks when. Only panels have their questions yet.
+// times draws who asks when. Only panels and analysts have their questions yet.
 func (t *Team) times(m Mix) (schedule []Ask) {
 	between := func(least, most time.Duration) time.Duration {
 		return least + time.Duration(t.random.Float64()*float64(most-least))
 	}
-	sped := func(d time.Duration) time.Duration { return time.Duration(float64(d) / m.Speed) }
 	end := m.Duration
 	if m.Questions > 0 {
-		end = time.Duration(m.Questions/m.Operators+1) * sped(5*time.Minute)
+		end = time.Duration(m.Questions/m.Operators+1) * m.sped(5*time.Minute)
 	}
 	for operator := range m.Operators {
-		// Starting an hour back makes the rate steady from the first second.
-		for at := -sped(time.Hour); at < end; at += sped(between(time.Minute, 5*time.Minute)) {
+		for _, at := range turns(t.random, m, end) {
 			schedule = append(schedule, Ask{At: at, Operator: operator})
 		}
 	}
-	if gap := sped(m.Incidents); gap > 0 {
+	if gap := m.sped(m.Incidents); gap > 0 {
 		for at := between(0, gap); at < end; at += between(gap/2, gap*3/2) {
 			for range incidentQuestions {
 				schedule = append(schedule, Ask{At: between(at, at+incidentSpan), Operator: t.random.IntN(m.Operators)})
@@ -201,6 +208,7 @@ func (t *Team) times(m Mix) (schedule []Ask) {
 		schedule = append(schedule, Ask{At: at, Operator: t.random.IntN(m.Operators), Asker: asker})
 	}
 	schedule = append(schedule, t.polls(m, end)...)
+	schedule = append(schedule, t.analysts.schedule(m, t.elapsed, end)...)
 	if gap := m.Rushes; gap > 0 {
 		// The first comes early, so that a schedule which is as long as the gap has one.
 		for at := between(gap/4, gap/2); at+rushSpan <= end; at += between(gap/2, gap*3/2) {
@@ -212,22 +220,40 @@ func (t *Team) times(m Mix) (schedule []Ask) {
 			}
 		}
 	}
-	schedule = slices.DeleteFunc(schedule, func(a Ask) bool { return a.At < 0 || a.At >= end })
-	slices.SortStableFunc(schedule, func(a, b Ask) int { return cmp.Compare(a.At, b.At) })
+	schedule = slices.DeleteFunc(schedule, func(a Ask) bool { return a.At >= end })
+	sortByTime(schedule)
 	return schedule[:cmp.Or(m.Questions, len(schedule))]
+}
+
+// turns draws when one person asks, from 0 until end. Starting an hour back makes the rate steady from the first second.
+func turns(r *rand.Rand, m Mix, end time.Duration) (times []time.Duration) {
+	for at := -m.sped(time.Hour); at < end; at += m.sped(time.Minute + time.Duration(r.Float64()*float64(4*time.Minute))) {
+		if at >= 0 {
+			times = append(times, at)
+		}
+	}
+	return times
+}
+
+func (m Mix) sped(d time.Duration) time.Duration { return time.Duration(float64(d) / m.Speed) }
+
+func sortByTime(schedule []Ask) {
+	slices.SortStableFunc(schedule, func(a, b Ask) int { return cmp.Compare(a.At, b.At) })
+}
+
+// recalled drops the questions that are too old to repeat.
+func recalled(asks []Ask, now time.Duration) []Ask {
+	for len(asks) > 0 && asks[0].At < now-recall {
+		asks = asks[1:]
+	}
+	return asks
 }
 
 // question either opens a view or repeats a recent question, any one as likely
 // as another. So views that are asked about often are asked about more, and their
 // popularity comes to follow Zipf's law. Nobody returns to the views of an overload.
 func (t *Team) question(m Mix, now time.Duration, overload bool) client.Question {
-	forget := func(asks []Ask) []Ask {
-		for len(asks) > 0 && asks[0].At < now-recall {
-			asks = asks[1:]
-		}
-		return asks
-	}
-	t.recent, t.recentLarge = forget(t.recent), forget(t.recentLarge)
+	t.recent, t.recentLarge = recalled(t.recent, now), recalled(t.recentLarge, now)
 	large := t.random.Float64() < m.Large
 	ks, recent := smallK, t.recent
 	if large {

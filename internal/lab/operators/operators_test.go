@@ -239,3 +239,26 @@ func TestSummary(t *testing.T) {
 		t.Errorf("got  %+v\nwant %+v", got, want)
 	}
 }
+
+func TestAnalystsChangeNothingThatOperatorsAsk(t *testing.T) {
+	m := Reference
+	m.Duration, m.Rushes = time.Hour, 0
+	without := schedule(t, 5, m)
+	m.Analysts = 40
+	with := schedule(t, 5, m)
+	count := map[string]int{}
+	var plain []Ask
+	for i, class := range classes(with) {
+		switch {
+		case with[i].HistoryOf > 0:
+			count[KeyHistory]++
+		case slices.Index(Classes, class) > slices.Index(Classes, FirstTimePanel):
+			count[class]++
+		default:
+			plain = append(plain, with[i])
+		}
+	}
+	if !reflect.DeepEqual(plain, without) || len(count) != 7 {
+		t.Errorf("%d plain questions became %d, and the analysts asked %v", len(without), len(plain), count)
+	}
+}

@@ -19,10 +19,10 @@ type Span struct{ Since, Seq uint64 }
 
 func (s Span) empty() bool { return s.Seq <= s.Since }
 
-// A Search asks for the keys under a prefix that reach a floor at some branch.
+// A Search asks for the keys that a selection ranks by themselves, and that reach a floor at some branch.
 type Search struct {
-	Counter int
-	Prefix  string
+	Counter   int
+	Selection Selection
 	// Spans has an entry for each of the ledger's branches. So has Floors: one
 	// floor for each of the branch's shelves, or none to skip the branch.
 	Spans  []Span
@@ -52,6 +52,7 @@ type Ledger interface {
 	// if it returns more than maxGathered.
 	Search(context.Context, []Search) ([][]workload.Item, error)
 	Tally(context.Context, []Tally) ([]Totals, error)
+	Count(context.Context, []Census) ([][]Count, error)
 }
 
 // maxGathered bounds the memory that a flat workload, or a wild answer, can take.
@@ -161,7 +162,7 @@ func (c *counts) search(searches []Search, open []int, i int) map[int][]workload
 	var lengths []int
 	var endsPrefix [256]bool
 	for _, n := range open {
-		prefix := searches[n].Prefix
+		prefix := searches[n].Selection.Prefix
 		byPrefix[prefix], lengths = append(byPrefix[prefix], n), append(lengths, len(prefix))
 		if prefix != "" {
 			endsPrefix[prefix[len(prefix)-1]] = true
@@ -190,7 +191,8 @@ func (c *counts) search(searches []Search, open []int, i int) map[int][]workload
 					continue
 				}
 				for _, n := range byPrefix[string(key[:length])] {
-					if s.values[it.Rank()][searches[n].Counter] >= searches[n].Floors[i][shelf] {
+					search := &searches[n]
+					if s.values[it.Rank()][search.Counter] >= search.Floors[i][shelf] && (search.Selection.plain() || search.Selection.ranksAlone(string(key))) {
 						found[n] = append(found[n], it)
 					}
 				}
@@ -203,11 +205,6 @@ func (c *counts) search(searches []Search, open []int, i int) map[int][]workload
 // Tally implements Ledger. It replays each branch once, and stops at the ends
 // of every span: to subtract the values at its start and to add those at its end.
 func (r *Replayer) Tally(ctx context.Context, tallies []Tally) ([]Totals, error) {
-	type stop struct {
-		seq        uint64
-		tally, row int
-		sign       uint64
-	}
 	parts := make([][]Totals, r.Workers)
 	for worker := range parts {
 		for _, t := range tallies {
@@ -219,21 +216,15 @@ func (r *Replayer) Tally(ctx context.Context, tallies []Tally) ([]Totals, error)
 		}
 	}
 	err := r.eachBranch(ctx, func(worker, i int, c *counts) {
-		var stops []stop
-		first := ^uint64(0)
-		for n, t := range tallies {
-			for row, spans := range t.Spans {
-				if s := spans[i]; !s.empty() && len(t.Items) > 0 {
-					stops = append(stops, stop{s.Since, n, row, minus}, stop{s.Seq, n, row, 1})
-					first = min(first, s.Since)
-				}
+		first, stops := stopsAt(i, len(tallies), func(n int) [][]Span {
+			if len(tallies[n].Items) == 0 {
+				return nil
 			}
-		}
-		stops = slices.DeleteFunc(stops, func(s stop) bool { return s.seq == first })
-		slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(a.seq, b.seq) })
+			return tallies[n].Spans
+		})
 		for _, s := range stops {
 			c.seek(Span{first, s.seq})
-			c.addTo(parts[worker][s.tally][s.row], tallies[s.tally], s.sign)
+			c.addTo(parts[worker][s.request][s.row], tallies[s.request], s.sign)
 		}
 	})
 	var totals []Totals
@@ -241,6 +232,29 @@ func (r *Replayer) Tally(ctx context.Context, tallies []Tally) ([]Totals, error)
 		totals = addTotals(totals, part)
 	}
 	return totals, err
+}
+
+// A stop is an end of the span in one row of a request.
+type stop struct {
+	seq          uint64
+	request, row int
+	sign         uint64
+}
+
+// stopsAt returns where a replay of the ledger's ith branch starts, and its stops in order.
+func stopsAt(i, requests int, spansOf func(request int) [][]Span) (first uint64, stops []stop) {
+	first = math.MaxUint64
+	for n := range requests {
+		for row, spans := range spansOf(n) {
+			if s := spans[i]; !s.empty() {
+				stops = append(stops, stop{s.Since, n, row, minus}, stop{s.Seq, n, row, 1})
+				first = min(first, s.Since)
+			}
+		}
+	}
+	stops = slices.DeleteFunc(stops, func(s stop) bool { return s.seq == first })
+	slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(a.seq, b.seq) })
+	return first, stops
 }
 
 // addTotals adds part to sum, which may be nil, and returns the result.

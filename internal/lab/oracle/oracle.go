@@ -15,6 +15,9 @@
 //  3. Sum these rivals, and the listed keys, at each answer's own snapshots.
 //     Sum the listed keys' other counters too, where the question had also.
 //
+// A group is too many keys for that, so a fourth replay adds up all the groups
+// of a question that has a depth. It also gives each branch's traffic, for sources.
+//
 // The replays run in Ledgers, each of which knows some of the branches and may
 // be on another host.
 package oracle
@@ -27,7 +30,6 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -39,10 +41,12 @@ import (
 
 // A Case is a question and the answer that it got.
 type Case struct {
-	By     string
-	K      int
-	Also   []string
-	Prefix string
+	By   string
+	K    int
+	Also []string
+	Selection
+	// Sources has, for each label that was asked for, its value at every branch of the workload.
+	Sources map[string][]string
 	// Branches are the workload's branches that the question selects, rising.
 	Branches []int
 	// Since and Until are zero where the window is open.
@@ -56,6 +60,7 @@ type Case struct {
 
 	// snapshots takes the place of the answer's own in a case that has been made compact.
 	snapshots *snapshots
+	point     *point
 }
 
 // A Sliding window starts on the newest multiple of Step that is at least Last
@@ -67,12 +72,20 @@ type Sliding struct {
 
 // start returns the start that an answer gives, if the window may start there, and otherwise one where it may.
 func (s Sliding) start(given *time.Time) time.Time {
-	floor := func(t time.Time) time.Time { return time.Unix(0, t.UnixNano()-t.UnixNano()%int64(s.Step)) }
-	earliest, latest := floor(s.Sent.Add(-s.Last-windowSlack)), floor(s.Answered.Add(-s.Last+windowSlack))
-	if given == nil || given.Before(earliest) || given.After(latest) || !given.Equal(floor(*given)) {
+	earliest, latest := floor(s.Sent.Add(-s.Last-windowSlack), s.Step), floor(s.Answered.Add(-s.Last+windowSlack), s.Step)
+	if given == nil || given.Before(earliest) || given.After(latest) || !given.Equal(floor(*given, s.Step)) {
 		return earliest
 	}
 	return *given
+}
+
+// Widen returns the window of a question with widen: its ends move outwards to multiples of step.
+func Widen(since, until time.Time, step time.Duration) (time.Time, time.Time) {
+	return floor(since, step), floor(until.Add(step-1), step)
+}
+
+func floor(t time.Time, step time.Duration) time.Time {
+	return time.Unix(0, t.UnixNano()-t.UnixNano()%int64(step))
 }
 
 // Compact returns a case that is checked alike, but keeps only the spans of the answer's snapshots.
@@ -118,6 +131,8 @@ type trial struct {
 	*Verdict
 	// No key whose total is below cut can contradict the answer.
 	cut uint64
+	// counts is by counter, and is nil unless the question has a depth or sources.
+	counts map[string]Count
 }
 
 // noCut is the cut of an answer that claims nothing about unlisted keys.
@@ -125,11 +140,11 @@ const noCut = math.MaxUint64
 
 // A docket is trials of one question with cuts within a factor of two.
 type docket struct {
-	trials   []*trial
-	counter  int
-	prefix   string
-	cut      uint64
-	envelope []Span
+	trials    []*trial
+	counter   int
+	selection Selection
+	cut       uint64
+	envelope  []Span
 	// items are the keys to sum, rising.
 	items []workload.Item
 	// also means that the trials asked for counter beside the one that they rank by.
@@ -142,57 +157,92 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 	trials := make([]*trial, len(cases))
 	for i, c := range cases {
 		trials[i] = &trial{Case: o.Compact(c), Verdict: &verdicts[i]}
-		trials[i].checkForm()
+		trials[i].checkScope()
+		if c.point == nil {
+			trials[i].checkRows()
+		}
 	}
 	if err := o.checkSnapshots(ctx, trials); err != nil {
 		return nil, err
 	}
 	// A trial that has failed may name any snapshot at all, so it is not replayed.
-	dockets := o.group(slices.DeleteFunc(trials, func(t *trial) bool { return len(t.Faults) > 0 }))
-	if len(dockets) == 0 {
-		return verdicts, nil
+	var rankings, points []*trial
+	for _, t := range trials {
+		switch {
+		case len(t.Faults) > 0:
+		case t.point != nil:
+			points = append(points, t)
+		default:
+			rankings = append(rankings, t)
+		}
 	}
-	if err := o.gather(ctx, dockets); err != nil {
+	if err := o.checkRankings(ctx, rankings); err != nil {
 		return nil, err
+	}
+	if err := o.checkPoints(ctx, points); err != nil {
+		return nil, err
+	}
+	return verdicts, nil
+}
+
+func (o Oracle) checkRankings(ctx context.Context, trials []*trial) error {
+	if len(trials) == 0 {
+		return nil
+	}
+	if err := o.count(ctx, trials); err != nil {
+		return err
+	}
+	dockets := o.group(trials)
+	if err := o.gather(ctx, dockets); err != nil {
+		return err
 	}
 	envelopes, err := o.sum(ctx, dockets, func(d *docket) [][]Span { return [][]Span{d.envelope} })
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, d := range dockets {
 		d.keepRivals(o.Workload, envelopes[i][0])
 		dockets = append(dockets, d.others(o.Workload)...)
 	}
-	totals, err := o.sum(ctx, dockets, func(d *docket) (spans [][]Span) {
-		for _, t := range d.trials {
-			spans = append(spans, t.snapshots.spans)
-		}
-		return spans
-	})
+	totals, err := o.sum(ctx, dockets, (*docket).spans)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, d := range dockets {
-		keys := make([]string, len(d.items))
+		keys, counter := make([]string, len(d.items)), workload.CounterNames[d.counter]
 		for j, it := range d.items {
 			keys[j] = string(o.Workload.AppendKey(nil, it))
 		}
 		for j, t := range d.trials {
+			truth := make(map[string]uint64, len(keys))
+			for n, key := range keys {
+				truth[key] = totals[i][j][n]
+			}
+			maps.Copy(truth, t.counts[counter].Groups)
 			if d.also {
-				t.checkAlso(workload.CounterNames[d.counter], keys, totals[i][j])
+				t.checkAlso(counter, truth)
 			} else {
-				t.checkFigures(keys, totals[i][j])
+				t.checkFigures(truth)
+				t.checkSources()
 			}
 		}
 	}
-	return verdicts, nil
+	return nil
+}
+
+// spans returns those of each trial.
+func (d *docket) spans() (spans [][]Span) {
+	for _, t := range d.trials {
+		spans = append(spans, t.snapshots.spans)
+	}
+	return spans
 }
 
 func (o Oracle) group(trials []*trial) []*docket {
 	type question struct {
-		by, prefix, branches string
-		since, until         int64
-		cutBits              int
+		by, selection, branches string
+		since, until            int64
+		cutBits                 int
 	}
 	var dockets []*docket
 	byQuestion := map[question]*docket{}
@@ -201,10 +251,10 @@ func (o Oracle) group(trials []*trial) []*docket {
 		for _, b := range t.Branches {
 			branches = append(strconv.AppendInt(branches, int64(b), 36), ' ')
 		}
-		q := question{t.By, t.Prefix, string(branches), t.Since.Unix(), t.Until.Unix(), bits.Len64(t.cut)}
+		q := question{t.By, t.Selection.String(), string(branches), t.Since.Unix(), t.Until.Unix(), bits.Len64(t.cut)}
 		d := byQuestion[q]
 		if d == nil {
-			d = &docket{counter: slices.Index(workload.CounterNames[:], t.By), prefix: t.Prefix, cut: noCut, envelope: make([]Span, len(t.snapshots.spans))}
+			d = &docket{counter: slices.Index(workload.CounterNames[:], t.By), selection: t.Selection, cut: noCut, envelope: make([]Span, len(t.snapshots.spans))}
 			byQuestion[q], dockets = d, append(dockets, d)
 		}
 		d.trials, d.cut = append(d.trials, t), min(d.cut, t.cut)
@@ -252,7 +302,7 @@ func (o Oracle) gather(ctx context.Context, dockets []*docket) error {
 	err := o.each(ctx, func(ctx context.Context, l Ledger) error {
 		searches := make([]Search, len(dockets))
 		for i, d := range dockets {
-			searches[i] = Search{d.counter, d.prefix, pick(d.envelope, l.Branches()), pick(floors[i], l.Branches())}
+			searches[i] = Search{d.counter, d.selection, pick(d.envelope, l.Branches()), pick(floors[i], l.Branches())}
 		}
 		results, err := l.Search(ctx, searches)
 		for i, items := range results {
@@ -281,7 +331,7 @@ func (d *docket) keepRivals(w *workload.Workload, envelope []uint64) {
 	}
 	for _, t := range d.trials {
 		for _, row := range t.Answer.Items {
-			if it, ok := w.Item(row.Key); ok && strings.HasPrefix(row.Key, d.prefix) {
+			if it, ok := w.Item(row.Key); ok && d.selection.ranksAlone(row.Key) {
 				keep[it] = true
 			}
 		}
@@ -292,7 +342,7 @@ func (d *docket) keepRivals(w *workload.Workload, envelope []uint64) {
 // others returns a docket of the listed items for each counter that some trials asked for with also.
 func (d *docket) others(w *workload.Workload) (dockets []*docket) {
 	for counter, name := range workload.CounterNames {
-		other := &docket{counter: counter, prefix: d.prefix, also: true}
+		other := &docket{counter: counter, selection: d.selection, also: true}
 		other.trials = slices.DeleteFunc(slices.Clone(d.trials), func(t *trial) bool { return !slices.Contains(t.Also, name) })
 		if len(other.trials) > 0 {
 			other.keepRivals(w, nil)
@@ -304,6 +354,9 @@ func (d *docket) others(w *workload.Workload) (dockets []*docket) {
 
 // sum returns the totals of each docket's items over each of its sets of spans.
 func (o Oracle) sum(ctx context.Context, dockets []*docket, spansOf func(*docket) [][]Span) ([]Totals, error) {
+	if len(dockets) == 0 {
+		return nil, nil
+	}
 	var mu sync.Mutex
 	var totals []Totals
 	err := o.each(ctx, func(ctx context.Context, l Ledger) error {

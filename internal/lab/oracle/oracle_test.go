@@ -64,8 +64,8 @@ func answer(w *workload.Workload, c Case, since, seq uint64) (Case, client.Item)
 	}
 	totals := map[string]client.Count{}
 	for it, total := range byItem {
-		if key := string(w.AppendKey(nil, it)); total > 0 && strings.HasPrefix(key, c.Prefix) {
-			totals[key] = total
+		if key := string(w.AppendKey(nil, it)); total > 0 && c.Keeps(key) {
+			totals[cmp.Or(c.Group(key), key)] += total
 		}
 	}
 	keys := slices.SortedFunc(maps.Keys(totals), func(x, y string) int { return cmp.Or(cmp.Compare(totals[y], totals[x]), cmp.Compare(x, y)) })
@@ -109,7 +109,7 @@ func TestAgreesWithBruteForce(t *testing.T) {
 		for range 24 {
 			c := Case{
 				By: workload.CounterNames[r.IntN(len(workload.CounterNames))], K: []int{1, 20, 25, 10_000}[r.IntN(4)],
-				Prefix: []string{"", "", "/img/", "/video/3/"}[r.IntN(4)], Branches: everyNth([]int{1, 1, 7}[r.IntN(3)]),
+				Selection: Selection{Prefix: []string{"", "", "/img/", "/video/3/"}[r.IntN(4)]}, Branches: everyNth([]int{1, 1, 7}[r.IntN(3)]),
 			}
 			c, next := answer(o.Workload, c, []uint64{0, 0, 9}[r.IntN(3)], 10+r.Uint64N(40))
 			cases, wrong = append(cases, c), append(wrong, false)
@@ -194,7 +194,7 @@ func TestCatchesPlantedErrors(t *testing.T) {
 			delete(a.Snapshots, "b0000")
 		}},
 	} {
-		c, next := answer(o.Workload, Case{By: "requests", K: 40, Prefix: "/img/", Branches: everyNth(1)}, 4, 30)
+		c, next := answer(o.Workload, Case{By: "requests", K: 40, Selection: Selection{Prefix: "/img/"}, Branches: everyNth(1)}, 4, 30)
 		plant.change(c.Answer, next)
 		verdicts, err := o.Check(t.Context(), []Case{c})
 		if err != nil {

@@ -22,6 +22,7 @@ func Serve(mux *http.ServeMux, l Ledger) {
 	handle(mux, "acknowledged", l.Acknowledged)
 	handle(mux, "search", l.Search)
 	handle(mux, "tally", l.Tally)
+	handle(mux, "count", l.Count)
 }
 
 func handle[In, Out any](mux *http.ServeMux, name string, method func(context.Context, In) (Out, error)) {
@@ -85,6 +86,11 @@ func (r *Remote) Search(ctx context.Context, searches []Search) ([][]workload.It
 // Tally implements Ledger.
 func (r *Remote) Tally(ctx context.Context, tallies []Tally) ([]Totals, error) {
 	return call[[]Totals](ctx, r.url, "tally", tallies)
+}
+
+// Count implements Ledger.
+func (r *Remote) Count(ctx context.Context, censuses []Census) ([][]Count, error) {
+	return call[[][]Count](ctx, r.url, "count", censuses)
 }
 
 // hostPatience is how long a host that has lost power may take to serve again.

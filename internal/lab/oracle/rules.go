@@ -11,27 +11,32 @@ import (
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
-// checkForm holds an answer against the rules that need no counts, and works out its cut.
-func (t *trial) checkForm() {
+// checkScope holds an answer's status, window and branches against its question.
+func (t *trial) checkScope() {
 	a := t.Answer
-	exact := a.Status == client.Exact
-	if !slices.Contains(workload.CounterNames[:], t.By) {
-		t.faultf("the workload has no counter %q", t.By)
+	for _, fault := range t.snapshots.Faults {
+		t.faultf("%s", fault)
 	}
-	if !exact && a.Status != client.Incomplete || exact != (len(a.Missing) == 0) {
+	if exact := a.Status == client.Exact; !exact && a.Status != client.Incomplete || exact != (len(a.Missing) == 0) {
 		t.faultf("the status is %q with %d branches missing", a.Status, len(a.Missing))
 	}
 	if a.Rounds > 3 && len(a.Missing) == 0 {
 		t.faultf("it took %d rounds", a.Rounds)
 	}
-	if len(a.Items) > t.K {
-		t.faultf("it lists %d items for k = %d", len(a.Items), t.K)
-	}
 	if !isEnd(a.Since, t.Since) || !isEnd(a.Until, t.Until) {
 		t.faultf("its window, %v to %v, is not the one asked for", a.Since, a.Until)
 	}
-	for _, fault := range t.snapshots.Faults {
-		t.faultf("%s", fault)
+}
+
+// checkRows holds an answer's rows against the rules that need no counts, and works out its cut.
+func (t *trial) checkRows() {
+	a := t.Answer
+	exact := a.Status == client.Exact
+	if !slices.Contains(workload.CounterNames[:], t.By) {
+		t.faultf("the workload has no counter %q", t.By)
+	}
+	if len(a.Items) > t.K {
+		t.faultf("it lists %d items for k = %d", len(a.Items), t.K)
 	}
 	bounded := t.snapshots.bounded
 	if !bounded && a.UnlistedUpper != nil || exact && a.UnlistedUpper == nil {
@@ -52,6 +57,8 @@ func (t *trial) checkForm() {
 			t.faultf("row %d, %q, is misnumbered, repeated or out of order", i+1, row.Key)
 		case !strings.HasPrefix(row.Key, t.Prefix):
 			t.faultf("%q does not start with %q", row.Key, t.Prefix)
+		case t.Group(row.Key) != row.Key && !t.ranksAlone(row.Key):
+			t.faultf("%q is neither a group nor a key that the selection ranks", row.Key)
 		case exact && (row.Total == nil || row.Upper == nil || *row.Total != row.Lower || *row.Upper != row.Lower || !row.Certain):
 			t.faultf("in an exact answer, %q must be certain, with its total equal to its bounds", row.Key)
 		case !exact && row.Total != nil:
@@ -188,17 +195,17 @@ func (o Oracle) checkSnapshots(ctx context.Context, trials []*trial) error {
 	return nil
 }
 
-// checkFigures holds an answer against true totals. The keys include all that
+// checkFigures holds an answer against true totals. They include all that
 // are listed and exist, and all that reach the answer's cut.
-func (t *trial) checkFigures(keys []string, totals []uint64) {
+func (t *trial) checkFigures(truth map[string]uint64) {
 	type entry struct {
 		key   string
 		total uint64
 	}
 	var ranking []entry
-	for i, key := range keys {
-		if totals[i] > 0 {
-			ranking = append(ranking, entry{key, totals[i]})
+	for key, total := range truth {
+		if total > 0 {
+			ranking = append(ranking, entry{key, total})
 		}
 	}
 	slices.SortFunc(ranking, func(a, b entry) int { return cmp.Or(cmp.Compare(b.total, a.total), cmp.Compare(a.key, b.key)) })
@@ -239,14 +246,10 @@ func (t *trial) checkFigures(keys []string, totals []uint64) {
 }
 
 // checkAlso holds the listed items' bounds on another counter against its true totals.
-func (t *trial) checkAlso(counter string, keys []string, totals []uint64) {
-	byKey := make(map[string]uint64, len(keys))
-	for i, key := range keys {
-		byKey[key] = totals[i]
-	}
+func (t *trial) checkAlso(counter string, truth map[string]uint64) {
 	for _, row := range t.Answer.Items {
 		bounds, given := row.Also[counter]
-		switch total := byKey[row.Key]; {
+		switch total := truth[row.Key]; {
 		case !given:
 			t.faultf("%q lacks its %s", row.Key, counter)
 		case total < uint64(bounds.Lower) || bounds.Upper != nil && total > uint64(*bounds.Upper):

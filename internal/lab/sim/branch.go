@@ -35,8 +35,8 @@ type branch struct {
 	epoch    uint64
 	site     *protocol.Site
 	reporter *report.Reporter
-	// selected has the prefixes that the process has read from its disk. It belongs to the branch's work in the pool.
-	selected map[string]bool
+	// selected has the selections of keys that the process has read from its disk. It belongs to the branch's work in the pool.
+	selected map[item.Selection]bool
 	// peers has one for each coordinator.
 	peers []*peer
 	// held has what waits for a paused process or a hung disk.
@@ -49,7 +49,7 @@ type branch struct {
 }
 
 func (b *branch) start() {
-	b.epoch, b.held, b.selected = b.fleet.random.Uint64()|1, nil, map[string]bool{"": true}
+	b.epoch, b.held, b.selected = b.fleet.random.Uint64()|1, nil, map[item.Selection]bool{{}: true}
 	b.site = new(protocol.Site)
 	b.forgetBases()
 }
@@ -87,13 +87,14 @@ func (b *branch) seqAt(t time.Time) uint64 {
 	return traffic.LoadBatches + uint64((max(live, 0)+interval-1)/interval)
 }
 
-// needsDisk reports whether a real store would have read its disk for a reply: for a window, for a new prefix or for keys.
-func needsDisk(selected map[string]bool, reads *wire.Reads, keys int, hung bool) bool {
+// needsDisk reports whether a real store would have read its disk for a reply: for a window, for a new selection or for keys.
+func needsDisk(selected map[item.Selection]bool, reads *wire.Reads, keys int, hung bool) bool {
 	needs := keys > 0
 	for _, read := range reads.Reads {
 		selection := read.Selection.Item()
-		if needs = needs || selection.Windowed() || !selected[selection.Prefix]; !hung {
-			selected[selection.Prefix] = true
+		needs = needs || selection.Windowed() || !selected[keysOf(selection)]
+		if !hung {
+			selected[keysOf(selection)] = true
 		}
 	}
 	return needs
@@ -206,8 +207,7 @@ func (s *session) renew(now time.Time, reads *wire.Reads) {
 // read calls send with each page of the reply to one read, of the snapshot that ends at seq.
 func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) error {
 	b, selection := s.branch, read.Selection.Item()
-	dir, ok := b.fleet.library.numbers[selection.Prefix]
-	if !ok {
+	if _, ok := b.fleet.library.numbers[selection.Prefix]; !ok {
 		return fmt.Errorf("the traffic has no directory %q", selection.Prefix)
 	}
 	c := b.countsOf(selection, seq)
@@ -218,17 +218,17 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 	if key := read.Ask.GetLookup(); key != nil {
 		values := make([]uint64, counters)
 		for counter := range values {
-			values[counter] = c.table(now, 0, counter).Value(b.fleet.secret.ID(key))
+			values[counter] = c.table(now, item.Selection{}, counter).Value(b.fleet.secret.ID(key))
 		}
 		return tell(&wire.Tell{Values: values})
 	}
-	t := c.table(now, dir, selection.Counter)
+	t := c.table(now, selection, selection.Counter)
 	t.keysRead = 0
 	var also []report.Table
 	for _, counter := range item.CounterSet(read.Ask.Also).All() {
-		also = append(also, c.table(now, dir, counter))
+		also = append(also, grouped{c.table(now, selection, counter)})
 	}
-	err := reporter.Answer(t, read.Ask, tell, also...)
+	err := reporter.Answer(grouped{t}, read.Ask, tell, also...)
 	s.keysRead += t.keysRead
 	return err
 }

@@ -91,7 +91,7 @@ func (r *recorder) answer(b *testing.B, round *plan.Round) [][][]byte {
 		}
 		c := r.counts[i]
 		c.seek(c.workload.Branches[i].LoadBatches + r.elapsed)
-		err := r.reporters[i].Answer(c.table(time.Time{}, 0, 1), round.Reads[i].Ask, func(tell *wire.Tell) error {
+		err := r.reporters[i].Answer(c.table(time.Time{}, item.Selection{}, 1), round.Reads[i].Ask, func(tell *wire.Tell) error {
 			page, err := proto.Marshal(tell)
 			pages[i] = append(pages[i], page)
 			return err

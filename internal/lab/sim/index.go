@@ -78,6 +78,7 @@ type index struct {
 type library struct {
 	*directories
 	workload *workload.Workload
+	secret   item.Secret
 	// indexes is by catalogue. Each is made when it is first needed.
 	indexes map[uint32]func() *index
 	// windows is how many windows each branch keeps counts for.
@@ -105,7 +106,7 @@ func newLibrary(w *workload.Workload, secret item.Secret, d *directories) *libra
 			return x
 		})
 	}
-	return &library{d, w, all, min(max(windowMemory/bytes, fewestWindows), mostWindows)}
+	return &library{d, w, secret, all, min(max(windowMemory/bytes, fewestWindows), mostWindows)}
 }
 
 // orderOf returns the places of some ids in order of id, and where each value of Hi >> shift starts among them.

@@ -293,7 +293,7 @@ func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Questio
 			tr.counts["answers"]++
 			tr.counts[fmt.Sprintf("answers: %s, in %d rounds", a.Status, a.Rounds)]++
 			tr.cases = append(tr.cases, oracle.Case{
-				By: q.By, K: q.K, Prefix: q.Prefix, Since: q.Since, Until: q.Until, Fresh: sent.Add(-q.MaxAge), Answer: a,
+				By: q.By, K: q.K, Selection: oracle.SelectionOf(q), Since: q.Since, Until: q.Until, Fresh: sent.Add(-q.MaxAge), Answer: a,
 				Branches: slices.DeleteFunc(slices.Clone(tr.rosters[a.RosterVersion]), func(b int) bool { return !operators.Covers(q, tr.branches[b].Region) }),
 			})
 			if answered != nil {

@@ -109,12 +109,12 @@ func New(config Config) (*Fleet, error) {
 		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() {
 			b.counts = []*counts{f.library.newCounts(i, 0)}
 			b.counts[0].seek(b.seqAt(origin.Add(Start)))
-			b.counts[0].table(origin, 0, 0)
+			b.counts[0].table(origin, item.Selection{}, 0)
 		}))
 	}
 	for i, w := range loading {
 		w.wait()
-		f.loaded += int64(f.branches[i].counts[0].table(origin, 0, 0).histogram.Above(0))
+		f.loaded += int64(f.branches[i].counts[0].table(origin, item.Selection{}, 0).histogram.Above(0))
 	}
 	f.publish(f.branches, 1)
 	for i := range max(config.Coordinators, 1) {
@@ -210,9 +210,11 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 			done(nil, err)
 			return
 		}
+		grid := window.At(f.time(), f.hourSeconds())
 		if q.Last > 0 {
-			hour := int64(cmp.Or(f.config.Hour, time.Hour) / time.Second)
-			q.Since = time.Unix(window.At(f.time(), hour).Floor(f.time().Add(-q.Last)), 0).UTC()
+			q.Since = time.Unix(grid.Floor(f.time().Add(-q.Last)), 0).UTC()
+		} else if q.Widen {
+			q.Since, q.Until = time.Unix(grid.Floor(q.Since), 0).UTC(), time.Unix(grid.Ceil(q.Until), 0).UTC()
 		}
 		p, question := coordinators[tried].process, scheduled(q, asker)
 		if p == nil {
@@ -239,6 +241,45 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 	try(0, ErrDown)
 }
 
+func (f *Fleet) hourSeconds() int64 { return int64(cmp.Or(f.config.Hour, time.Hour) / time.Second) }
+
+// AskHistory asks the first coordinator from at that is ready for one key's counters in each of the last hours. It has done called once, within limit.
+func (f *Fleet) AskHistory(at int, asker string, q client.HistoryQuestion, limit time.Duration, done func(*client.History, error)) {
+	first := at % len(f.coordinators)
+	order := slices.Concat(f.coordinators[first:], f.coordinators[:first])
+	ready := slices.IndexFunc(order, (*coordinator).ready)
+	if ready < 0 {
+		done(nil, ErrDown)
+		return
+	}
+	history := &client.History{Status: client.Exact, Key: q.Key, Points: make([]client.Point, q.Points)}
+	hour, left := f.hourSeconds(), q.Points
+	var failure error
+	for i := range q.Points {
+		since := time.Unix((f.time().Unix()/hour+int64(i+1-q.Points))*hour, 0)
+		until := since.Add(time.Duration(hour) * time.Second)
+		question := scheduled(client.Question{By: workload.CounterNames[0], Where: q.Where, Wait: q.Wait, Since: since, Until: until}, asker)
+		question.Key = q.Key
+		terms := question.Terms(f.time())
+		order[ready].process.ask(question, f.now+limit, func(outcome *answer.Outcome, err error) {
+			var a *client.ItemAnswer
+			if err == nil {
+				a, err = outcome.Item(terms, workload.CounterNames[:])
+			}
+			if err == nil {
+				history.Points[i] = client.Point{Status: a.Status, Since: since, Until: until, Lower: a.Lower, Totals: a.Totals, Missing: a.Missing, Snapshots: a.Snapshots}
+				if a.Status != client.Exact {
+					history.Status = a.Status
+				}
+			}
+			failure, left = cmp.Or(failure, err), left-1
+			if left == 0 {
+				done(history, failure)
+			}
+		})
+	}
+}
+
 func windowEnd(t time.Time) *time.Time {
 	if t.IsZero() {
 		return nil
@@ -252,6 +293,8 @@ func scheduled(q client.Question, asker string) *schedule.Question {
 		Selection: item.Selection{Counter: slices.Index(workload.CounterNames[:], q.By), Prefix: q.Prefix, Since: max(0, q.Since.Unix()), Until: max(0, q.Until.Unix())},
 		K:         q.K, Wait: q.Wait, MaxAge: q.MaxAge, TPUT: q.Plan == "tput", Alpha: q.Alpha, Cold: q.Cold, Explain: q.Explain, Asker: asker,
 	}
+	s.Selection.Depth = q.Depth
+	s.Selection.Filter = item.Filter{Contains: item.NewTexts(q.Contains...), Exclude: item.NewTexts(q.Exclude...), Suffix: item.NewTexts(q.Suffix...)}
 	for _, name := range q.Also {
 		s.Also = s.Also.With(slices.Index(workload.CounterNames[:], name))
 	}

@@ -53,6 +53,7 @@ type counts struct {
 	// tables has those that have been read, which are kept up to date.
 	tables []*table
 	rows   []workload.Update
+	text   []byte
 }
 
 func (l *library) newCounts(branch int, since uint64) *counts {
@@ -133,12 +134,22 @@ func (c *counts) apply(batch, sign uint64) {
 	}
 }
 
-// table returns a counter of the keys in a directory, for a read at the given time. It follows the counts when they seek.
-func (c *counts) table(now time.Time, dir uint16, counter int) *table {
-	i := slices.IndexFunc(c.tables, func(t *table) bool { return t.first == dir && t.counter == counter })
+// keysOf returns the part of a selection that is about keys.
+func keysOf(s item.Selection) item.Selection {
+	return item.Selection{Prefix: s.Prefix, Filter: s.Filter, Depth: s.Depth}
+}
+
+// table returns a counter of a selection's keys, for a read at the given time. It follows the counts when they seek.
+func (c *counts) table(now time.Time, selection item.Selection, counter int) *table {
+	keys := keysOf(selection)
+	i := slices.IndexFunc(c.tables, func(t *table) bool { return t.counter == counter && t.keys == keys })
 	if i < 0 {
-		t := &table{counts: c, counter: counter, first: dir, width: c.end[dir] - dir}
-		t.scan(0, func(s slot, value uint64) { t.change(s, 0, value) })
+		dir := c.numbers[keys.Prefix]
+		t := &table{counts: c, keys: keys, counter: counter, first: dir, width: c.end[dir] - dir}
+		if keys != (item.Selection{Prefix: keys.Prefix}) {
+			t.matcher = keys.Matcher()
+		}
+		t.scanDirectories(0, func(s slot, value uint64) { t.change(s, 0, value) })
 		i, c.tables = len(c.tables), append(c.tables, t)
 	}
 	t := c.tables[i]
@@ -147,14 +158,18 @@ func (c *counts) table(now time.Time, dir uint16, counter int) *table {
 	return t
 }
 
-// A table is a report.Table.
+// A table is a report.Table, but for its groups, which type grouped adds.
 type table struct {
-	// It has the keys of so many directories from first.
+	keys item.Selection
+	// Its keys are in so many directories from first. If matcher is not nil, they must pass that too.
 	first, width uint16
-	counter      int
-	counts       *counts
-	read         time.Time
-	total        uint64
+	matcher      *item.Matcher
+	// groups is in order of their text.
+	groups  []group
+	counter int
+	counts  *counts
+	read    time.Time
+	total   uint64
 	// keysRead counts the calls of Key.
 	keysRead int
 	// heads is in order of use, the most recent last.
@@ -175,6 +190,15 @@ func (t *table) selects(dir uint16) bool { return dir-t.first < t.width }
 
 // scan calls f with each of the table's items whose value is above floor.
 func (t *table) scan(floor uint64, f func(slot, uint64)) {
+	t.scanDirectories(floor, func(s slot, value uint64) {
+		if alone, _ := t.match(s); alone {
+			f(s, value)
+		}
+	})
+}
+
+// scanDirectories is scan without the matcher.
+func (t *table) scanDirectories(floor uint64, f func(slot, uint64)) {
 	for i, s := range t.counts.shelves {
 		for rank, dir := range s.dirs[:len(s.values)] {
 			if !t.selects(dir) {
@@ -188,19 +212,30 @@ func (t *table) scan(floor uint64, f func(slot, uint64)) {
 }
 
 func (t *table) change(s slot, old, value uint64) {
-	t.total += value - old
-	was, is := item.LevelOf(old), item.LevelOf(value)
-	if was == is {
+	alone, text := t.match(s)
+	if text != nil {
+		g := t.group(text)
+		t.move(g.value, g.value+value-old)
+		g.value += value - old
+	}
+	if !alone || !t.move(old, value) {
 		return // every floor is the ceiling of a level
 	}
-	t.histogram[was]--
-	t.histogram[is]++
-	t.histogram[0] = 0
 	for _, h := range t.heads {
 		if old <= h.floor && h.floor < value {
 			h.slots = append(h.slots, s)
 		}
 	}
+}
+
+// move accounts for a change in one item's value, and reports whether its level has changed.
+func (t *table) move(old, value uint64) bool {
+	was, is := item.LevelOf(old), item.LevelOf(value)
+	t.total += value - old
+	t.histogram[was]--
+	t.histogram[is]++
+	t.histogram[0] = 0
+	return was != is
 }
 
 // head returns, in order of id, some slots that include all whose values are above threshold.
@@ -280,7 +315,10 @@ func (t *table) appendBetween(slots []slot, first, last uint64) []slot {
 	for i := range c.shelves {
 		s := &c.shelves[i]
 		for _, rank := range s.near(first, last) {
-			if int(rank) < len(s.values) && s.ids[rank].Hi-first <= last-first && t.selects(s.dirs[rank]) {
+			if int(rank) >= len(s.values) || s.ids[rank].Hi-first > last-first || !t.selects(s.dirs[rank]) {
+				continue
+			}
+			if alone, _ := t.match(slotAt(i, int(rank))); alone {
 				slots = append(slots, slotAt(i, int(rank)))
 			}
 		}

@@ -40,6 +40,8 @@ var fleets = []fleet{
 		{"rush", "the same, with a rush every two minutes", load("operators=400,rushes=%v,for=%v", 2*time.Minute, 4*time.Minute), judgeRush},
 		{"panels", "four dashboards of 16 panels, polled every 30 s, beside 40 operators", load(fourDashboards+",for=%v", 9*time.Minute), judgePanels},
 		{"faults", "400 operators, with 1% of the branches failing", load("operators=400,rushes=0s,faults=0.01,for=%v", 11*time.Minute), judgeFaults},
+		{"analysts", "200 operators, and 200 analysts who ask about filters, groups, widened windows and histories",
+			load("operators=200,analysts=200,rushes=0s,for=%v", 6*time.Minute), judgeAnalysts},
 		{"overload", "400 operators, and two scripts that ask about ten times what the links can carry",
 			load("operators=400,rushes=0s,overload=40,overload-at=1m,overload-for=1m,for=150s"), judgeOverload},
 	}},
@@ -88,11 +90,14 @@ func Help() string {
 	return help.String()
 }
 
+// familiarWait is the p99, in seconds, of a small familiar question on ordinary traffic.
+const familiarWait = 0.91
+
 func judgeOrdinary(results []bench.Result) []figure {
 	r := results[0]
 	return append([]figure{
 		exact(r.All),
-		tail(r, operators.FamiliarSmall).atMost(0.91),
+		tail(r, operators.FamiliarSmall).atMost(familiarWait),
 		tail(r, operators.FirstTimeSmall).atMost(2.6),
 		worst(r, "large", named(operators.FamiliarLarge, operators.FirstTimeLarge)).atMost(6.1),
 		tail(r, operators.FamiliarPanel),
@@ -134,6 +139,19 @@ func judgeFaults(results []bench.Result) []figure {
 		certain(r, "panels' rows", panel),
 		measure("healthy branches included, %", 100*r.Healthy).atLeast(99.9),
 	}, costs(r)...)
+}
+
+// judgeAnalysts holds a familiar question of any kind to the wait of a plain one.
+func judgeAnalysts(results []bench.Result) []figure {
+	r := results[0]
+	figures := []figure{exact(r.All)}
+	for _, class := range []string{operators.FamiliarSmall, operators.FamiliarFiltered, operators.FamiliarGrouped, operators.FamiliarWidened} {
+		figures = append(figures, tail(r, class).atMost(familiarWait))
+	}
+	for _, class := range []string{operators.FirstTimeSmall, operators.FirstTimeFiltered, operators.FirstTimeGrouped, operators.FirstTimeWidened, operators.KeyHistory} {
+		figures = append(figures, tail(r, class))
+	}
+	return append(figures, costs(r)...)
 }
 
 // judgeOverload takes "only the excess is refused" to mean that answers do not become fewer, and "no asker crowds out

@@ -1,0 +1,217 @@
+package oracle
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// A Selection says which keys a question is about, and how they are grouped. The fields are those of client.Question.
+type Selection struct {
+	Prefix                    string
+	Contains, Exclude, Suffix []string
+	Depth                     int
+}
+
+// SelectionOf returns a question's selection.
+func SelectionOf(q client.Question) Selection {
+	return Selection{q.Prefix, q.Contains, q.Exclude, q.Suffix, q.Depth}
+}
+
+func (s Selection) String() string {
+	return fmt.Sprintf("%q %q %q %q %d", s.Prefix, s.Contains, s.Exclude, s.Suffix, s.Depth)
+}
+
+// plain reports whether the prefix is all that there is to the selection.
+func (s Selection) plain() bool {
+	return len(s.Contains)+len(s.Exclude)+len(s.Suffix)+s.Depth == 0
+}
+
+// Keeps reports whether a key has the prefix and passes the filters.
+func (s Selection) Keeps(key string) bool {
+	if !strings.HasPrefix(key, s.Prefix) {
+		return false
+	}
+	for _, text := range s.Contains {
+		if !strings.Contains(key, text) {
+			return false
+		}
+	}
+	for _, text := range s.Exclude {
+		if strings.Contains(key, text) {
+			return false
+		}
+	}
+	return len(s.Suffix) == 0 || slices.ContainsFunc(s.Suffix, func(text string) bool { return strings.HasSuffix(key, text) })
+}
+
+// Group returns the group of a key that is kept, or "" if the key is ranked by itself.
+func (s Selection) Group(key string) string {
+	slashes := 0
+	for i := len(s.Prefix); i < len(key) && slashes < s.Depth; i++ {
+		if key[i] != '/' {
+			continue
+		}
+		slashes++
+		if slashes == s.Depth {
+			return key[:i+1]
+		}
+	}
+	return ""
+}
+
+// ranksAlone reports whether a key is kept and is in no group.
+func (s Selection) ranksAlone(key string) bool { return s.Keeps(key) && s.Group(key) == "" }
+
+// A Census asks for the sums of all of a selection's keys, by group and by branch.
+type Census struct {
+	Counter   int
+	Selection Selection
+	// Each row of Spans has an entry for each of the ledger's branches.
+	Spans [][]Span
+}
+
+// A Count answers one row of a Census.
+type Count struct {
+	// Groups leaves out the keys that are ranked by themselves.
+	Groups map[string]uint64
+	// Traffic has an entry for each of the ledger's branches.
+	Traffic []uint64
+}
+
+// Count implements Ledger. It replays each branch once, keeps running sums for each census, and
+// stops at the ends of every span: to subtract the sums at its start and to add those at its end.
+func (r *Replayer) Count(ctx context.Context, censuses []Census) ([][]Count, error) {
+	var mu sync.Mutex
+	results := make([][]Count, len(censuses))
+	for n, census := range censuses {
+		for range census.Spans {
+			results[n] = append(results[n], Count{map[string]uint64{}, make([]uint64, len(r.branches))})
+		}
+	}
+	err := r.eachBranch(ctx, func(_, i int, c *counts) {
+		seq, stops := stopsAt(i, len(censuses), func(n int) [][]Span { return censuses[n].Spans })
+		// The keys that are in no group are summed under "".
+		sums := make([]map[string]uint64, len(censuses))
+		for n := range sums {
+			sums[n] = map[string]uint64{}
+		}
+		for _, s := range stops {
+			for ; seq < s.seq; seq++ {
+				c.rows = r.workload.AppendBatch(c.rows[:0], c.branch, seq+1)
+				addToSums(sums, censuses, r.workload, c.rows)
+			}
+			result := results[s.request][s.row]
+			mu.Lock()
+			for group, sum := range sums[s.request] {
+				result.Traffic[i] += s.sign * sum
+				if group != "" {
+					result.Groups[group] += s.sign * sum
+				}
+			}
+			mu.Unlock()
+		}
+	})
+	return results, err
+}
+
+func addToSums(sums []map[string]uint64, censuses []Census, w *workload.Workload, rows []workload.Update) {
+	var text []byte
+	for _, u := range rows {
+		text = w.AppendKey(text[:0], u.Item)
+		key := string(text)
+		for n := range censuses {
+			if c := &censuses[n]; c.Selection.Keeps(key) {
+				sums[n][c.Selection.Group(key)] += u.Values[c.Counter]
+			}
+		}
+	}
+}
+
+// count gives each trial that has groups or sources its Count for each counter, over the whole fleet.
+// Trials of one selection and counter share a census, whatever their windows.
+func (o Oracle) count(ctx context.Context, trials []*trial) error {
+	type question struct{ counter, selection string }
+	byQuestion := map[question][]*trial{}
+	for _, t := range trials {
+		if t.Depth == 0 && t.Sources == nil {
+			continue
+		}
+		t.counts = map[string]Count{}
+		for _, counter := range append([]string{t.By}, t.Also...) {
+			if _, done := t.counts[counter]; !done {
+				t.counts[counter] = Count{map[string]uint64{}, make([]uint64, len(o.Workload.Branches))}
+				q := question{counter, t.Selection.String()}
+				byQuestion[q] = append(byQuestion[q], t)
+			}
+		}
+	}
+	questions := slices.Collect(maps.Keys(byQuestion))
+	if len(questions) == 0 {
+		return nil
+	}
+	var mu sync.Mutex
+	return o.each(ctx, func(ctx context.Context, l Ledger) error {
+		censuses := make([]Census, len(questions))
+		for n, q := range questions {
+			censuses[n] = Census{Counter: slices.Index(workload.CounterNames[:], q.counter), Selection: byQuestion[q][0].Selection}
+			for _, t := range byQuestion[q] {
+				censuses[n].Spans = append(censuses[n].Spans, pick(t.snapshots.spans, l.Branches()))
+			}
+		}
+		results, err := l.Count(ctx, censuses)
+		mu.Lock()
+		defer mu.Unlock()
+		for n, rows := range results {
+			for row, part := range rows {
+				whole := byQuestion[questions[n]][row].counts[questions[n].counter]
+				for group, sum := range part.Groups {
+					whole.Groups[group] += sum
+				}
+				for i, b := range l.Branches() {
+					whole.Traffic[b] = part.Traffic[i]
+				}
+			}
+		}
+		return err
+	})
+}
+
+// sourceDigits is how near to the truth a source's traffic must be, as a share of it.
+const sourceDigits = 1e-6
+
+// checkSources holds each source against the traffic of those of its branches that are not missing.
+func (t *trial) checkSources() {
+	for label, values := range t.Sources {
+		want := map[string]client.Source{}
+		for _, b := range t.Branches {
+			s := want[values[b]]
+			s.Branches++
+			if t.snapshots.missing[b] {
+				s.Missing++
+			} else {
+				s.Traffic += float64(t.counts[t.By].Traffic[b])
+			}
+			want[values[b]] = s
+		}
+		given := t.Answer.Sources[label]
+		if len(given) != len(want) || !slices.IsSortedFunc(given, func(a, b client.Source) int { return cmp.Compare(b.Traffic, a.Traffic) }) {
+			t.faultf("it must have %d sources by %s, with the most first", len(want), label)
+		}
+		for _, got := range given {
+			s, known := want[got.Value]
+			delete(want, got.Value)
+			if !known || got.Branches != s.Branches || got.Missing != s.Missing || math.Abs(got.Traffic-s.Traffic) > sourceDigits*s.Traffic {
+				t.faultf("the source %+v has %d branches, %d of them missing, and a traffic of %g", got, s.Branches, s.Missing, s.Traffic)
+			}
+		}
+	}
+}
