@@ -16,8 +16,8 @@ import (
 //   - the branch has been silent since the request really left; or
 //   - most branches have answered, and this one has been working on it for too long,
 //     or its link has slowed, or an earlier call to it has stalled; or
-//   - this is one of the last few branches, and either nobody has asked for the answer,
-//     or it is incomplete anyway and the reply is not arriving.
+//   - the answer is incomplete anyway, or nobody has asked for it, and this is
+//     one of the last few branches and has had the time that its link should need.
 //
 // Whatever happens, a round ends at its job's deadline, which is set on arrival and never moves.
 const (
@@ -108,7 +108,7 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
 			continue
 		}
 		spare--
-		if spare < 0 || !j.isUpkeep() && s.isArriving(c) {
+		if spare < 0 || c == nil || now.Sub(c.sent) < seconds(r.takes[member])+leastGrace {
 			return true
 		}
 	}
@@ -119,15 +119,6 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
 func (s *Scheduler) isSilent(now time.Time, c *Call) bool {
 	silence := min(s.config.Progress(c).Silence, now.Sub(s.resumed))
 	return silence > seconds(2*s.usualLink(c.branch).RTT)+silenceMargin
-}
-
-// isArriving reports whether nothing holds a call up but its link. A nil call has not left yet.
-func (s *Scheduler) isArriving(c *Call) bool {
-	if c == nil {
-		return true
-	}
-	p := s.config.Progress(c)
-	return p.Work == 0 && p.Silence < seconds(s.usualLink(c.branch).RTT)+leastGrace
 }
 
 // isOverworked allows for a branch that is working through a queue of our reads.

@@ -33,6 +33,8 @@ type round struct {
 	// merging is when its lists last went on without a lagging one, or else its start.
 	merging time.Time
 
+	// takes has the seconds that each member's exchange should take on an idle link.
+	takes []float64
 	// links has the seconds that each member's read takes of its link: as planned, until its reply is whole.
 	// port has those that the calls have taken of the port.
 	links []float64
@@ -60,6 +62,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
 	expected, takes := cost{}, make([]float64, n)
+	r.takes = takes
 	for member, read := range r.reads {
 		if read == nil {
 			continue
@@ -156,7 +159,7 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	j, used := r.job, cost{links: slowest(r.links), port: r.port}
 	r.describe().Seconds, j.round = now.Sub(r.start).Seconds(), nil
 	// A call that lingers keeps the round alive.
-	r.reads, r.unsent, r.links = nil, nil, nil
+	r.reads, r.unsent, r.takes, r.links = nil, nil, nil, nil
 	s.spend(now, j, used)
 	if j.asker == &s.upkeeper && !j.free {
 		s.allowance -= used.links * j.cost.breadth * s.share
