@@ -62,7 +62,7 @@ type Answer struct {
 	// AgeSeconds is how long before the question arrived its snapshots were
 	// asked for. It is 0 unless max_age let an earlier answer serve.
 	AgeSeconds float64 `json:"age_seconds"`
-	// AllTraffic is the sum over every selected key, to about seven digits.
+	// AllTraffic is the sum over every selected key, to about seven digits. It may lack that of missing branches.
 	AllTraffic float64 `json:"all_traffic"`
 	// Sources has, for each label of Question.Sources, where that traffic is, with the most first.
 	Sources map[string][]Source `json:"sources,omitempty"`
@@ -84,6 +84,8 @@ type Coverage struct {
 	PartlyCounted map[string]PartialCount `json:"partly_counted,omitempty"`
 	// CountedSince has those of them that the branches count again, or at last, with the time since which all do.
 	CountedSince map[string]time.Time `json:"counted_since,omitempty"`
+	// LateStart is set if some branches were not counting yet when the window began.
+	LateStart *LateStart `json:"late_start,omitempty"`
 	// KeptSince is set if the fleet has a retention and the question has no window. The answer
 	// then covers all that each branch keeps, which is at least every batch since that time.
 	KeptSince *time.Time `json:"kept_since,omitempty"`
@@ -100,6 +102,18 @@ type PartialCount struct {
 	Unknown int `json:"unknown"`
 	// Examples names the first few.
 	Examples []string `json:"examples"`
+}
+
+// A LateStart tells of the branches that had taken no batch before an answer's window. Without a Since, those are
+// the ones that have taken none at all. They add 0 for the time before their first batch, whatever traffic they had.
+type LateStart struct {
+	Branches int `json:"branches"`
+	// Never is how many of them had taken none by the window's end either.
+	Never int `json:"never"`
+	// Examples names the first few.
+	Examples []string `json:"examples"`
+	// NothingCounted means that this goes for every branch that the answer has a snapshot of, so its zeros say nothing.
+	NothingCounted bool `json:"nothing_counted,omitempty"`
 }
 
 // A Source is the branches that have one value of a label.
@@ -130,6 +144,15 @@ type Item struct {
 	// exactly, and neither is PartlyCounted.
 	HitRatio     *float64 `json:"hit_ratio,omitempty"`
 	ByteHitRatio *float64 `json:"byte_hit_ratio,omitempty"`
+	// Answered is only in an incomplete answer to a question with Also, and only if all its values are known.
+	Answered *Answered `json:"answered,omitempty"`
+}
+
+// Answered has an item's exact counters over just the branches that are not missing, and the ratios that those give.
+type Answered struct {
+	Values       map[string]Count `json:"values"`
+	HitRatio     *float64         `json:"hit_ratio,omitempty"`
+	ByteHitRatio *float64         `json:"byte_hit_ratio,omitempty"`
 }
 
 // Bounds enclose a total. In an exact answer they are equal.
@@ -222,6 +245,9 @@ type ItemAnswer struct {
 	// it in exact answers only.
 	Lower  map[string]Count `json:"lower"`
 	Totals map[string]Count `json:"totals,omitempty"`
+	// HitRatio and ByteHitRatio are those of Lower, unless one of their counters is PartlyCounted.
+	HitRatio     *float64 `json:"hit_ratio,omitempty"`
+	ByteHitRatio *float64 `json:"byte_hit_ratio,omitempty"`
 	// Holders lists the branches at which some counter is above 0, by name.
 	Holders   []Holder            `json:"holders"`
 	Snapshots map[string]Snapshot `json:"snapshots"`

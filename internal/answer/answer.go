@@ -121,6 +121,9 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 			}
 			it.Also[counters[counter]] = bounds
 		}
+		if q.Also != 0 {
+			it.Answered = answered(&verdict, i, q.Also.With(q.Selection.Counter), counters)
+		}
 		a.Items = append(a.Items, it)
 	}
 	for _, total := range o.Totals {
@@ -133,6 +136,19 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 		a.Explain = new(o.Explanation)
 	}
 	return Ranking{a, o.snapshots(names, parts)}, nil
+}
+
+// answered returns some counters of the i-th row over the branches that are not missing, or nil unless all are known.
+func answered(verdict *proof.Verdict, i int, wanted item.CounterSet, counters []string) *client.Answered {
+	values := map[string]client.Count{}
+	for _, counter := range wanted.All() {
+		total, known := verdict.Answered(counter, i)
+		if !known {
+			return nil
+		}
+		values[counters[counter]] = client.Count(total)
+	}
+	return &client.Answered{Values: values}
 }
 
 func countIf(known bool, n uint64) *client.Count {
@@ -246,9 +262,22 @@ func (o *Outcome) uncounted(parts []proof.Part) float64 {
 			unknown++
 		} else if p.Missing {
 			size := cmp.Or(totals[b], counted/float64(len(parts)))
-			unseen += min(most, size*o.Growth*max(0, o.Start.Sub(time.UnixMilli(p.Source.Snapshot.TakenAtMillis)).Seconds()))
+			unseen += min(most, size*o.grownSince(p.Source))
 		}
 	}
 	unseen += counted * unknown / max(1, float64(len(parts))-unknown)
 	return unseen / (counted + unseen)
+}
+
+// grownSince guesses by what part a branch's selected values have grown since a snapshot.
+// A window starts from nothing, so it grows at least in step with its length, until it ends.
+func (o *Outcome) grownSince(s *proof.Source) float64 {
+	taken, end, growth := time.UnixMilli(s.Snapshot.TakenAtMillis), o.Start, o.Growth
+	if until := time.Unix(s.Selection.Until, 0); s.Selection.Until != 0 && until.Before(end) {
+		end = until
+	}
+	if s.Selection.Since != 0 {
+		growth = max(growth, 1/max(1, taken.Sub(time.Unix(s.Selection.Since, 0)).Seconds()))
+	}
+	return growth * max(0, end.Sub(taken).Seconds())
 }

@@ -37,6 +37,7 @@ func newOutcome(n int, change func(b int, s *proof.Source)) *Outcome {
 	for b, entry := range o.Roster.Entries {
 		source := proof.Source{Branch: entry.Name, Snapshot: proof.Snapshot{Epoch: 1, Seq: uint64(b), TakenAtMillis: now.UnixMilli()}, Asked: now}
 		change(b, &source)
+		q.Selection = source.Selection
 		q.Branches, all = append(q.Branches, entry.Name), append(all, &proof.Bounds{Source: source, Names: names, Values: []uint64{1}, Bits: q.Bits})
 	}
 	o.Verdict = proof.Add(q, names, all).Judge(2, proof.Evidence{Key: func(item.ID) string { return "/a" }})
@@ -140,6 +141,29 @@ func TestOneBranchIsASmallPartOfTheUncountedShare(t *testing.T) {
 		}
 		if got := *a.UncountedEstimate; got < 0.04 || got > 0.1 {
 			t.Errorf("%s: the share is %.3g, want 0.05 to 0.09", name, got)
+		}
+	}
+}
+
+func TestTheUncountedShareOfAWindow(t *testing.T) {
+	since := now.Add(-15 * time.Minute)
+	for until, want := range map[int64]float64{0: 0.04, since.Unix() + 60: 0, since.Unix() + 360: 0.025} {
+		// One branch in twenty was last heard from three minutes into the window. The fleet's counts of all time hardly grow.
+		selection := item.Selection{Since: since.Unix(), Until: until}
+		o := newOutcome(20, func(b int, s *proof.Source) {
+			s.Selection = selection
+			if b == 1 {
+				s.Asked, s.Snapshot.TakenAtMillis = time.Time{}, since.Add(3*time.Minute).UnixMilli()
+			}
+		})
+		o.Growth, o.Totals = 1e-6, slices.Repeat([]float32{100}, 20)
+		o.Totals[1] = map[int64]float32{0: 20, since.Unix() + 60: 100, since.Unix() + 360: 50}[until]
+		a, err := o.Top(Question{Selection: selection, K: 1, Arrived: now}, counters)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := *a.UncountedEstimate; math.Abs(got-want) > 1e-3 {
+			t.Errorf("until %d: the share is %.3g, want %.3g", until, got, want)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	everyCounter = item.CounterSet(math.MaxUint8)
-	// maxExamples is how many branches a client.PartialCount names.
+	// maxExamples is how many branches a client.PartialCount or a client.LateStart names.
 	maxExamples = 5
 )
 
@@ -62,7 +62,7 @@ func namesOf(missing []client.Missing) map[string]bool {
 // coverage says how much of some counters the parts of an answer about a selection have really counted.
 func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
 	var sums [item.MaxCounters]gapSum
-	var coverage client.Coverage
+	coverage := client.Coverage{LateStart: lateStart(selection, parts)}
 	keptSince := n.oldestKept()
 	for _, p := range parts {
 		if n.fleet.NotFed(p.branch) {
@@ -131,21 +131,56 @@ func (s *gapSum) add(p part, known *item.Coverage, counter int) {
 	}
 }
 
-// addRatios gives each item the ratios whose two counters are exact, and were counted in every batch.
+// lateStart describes the parts that had no batch before the selection's window, or returns nil if there are none.
+func lateStart(selection item.Selection, parts []part) *client.LateStart {
+	var late client.LateStart
+	for _, p := range parts {
+		if p.seq == 0 {
+			late.Never++
+		} else if selection.Since == 0 || p.sinceSeq > 0 {
+			continue
+		}
+		late.Branches++
+		if len(late.Examples) < maxExamples {
+			late.Examples = append(late.Examples, p.branch)
+		}
+	}
+	if late.Branches == 0 {
+		return nil
+	}
+	late.NothingCounted = late.Never == len(parts)
+	return &late
+}
+
+// addRatios gives each item the ratios of its exact counters, and those over the branches that answered.
 func addRatios(a *client.Answer) {
 	for i := range a.Items {
 		it := &a.Items[i]
 		if it.Also == nil {
 			continue
 		}
-		totals := map[string]uint64{}
+		exact := map[string]client.Count{}
 		for counter, b := range boundsOf(a.By, *it) {
-			if _, partly := a.PartlyCounted[counter]; !partly && b.Upper != nil && *b.Upper == b.Lower {
-				totals[counter] = uint64(b.Lower)
+			if b.Upper != nil && *b.Upper == b.Lower {
+				exact[counter] = b.Lower
 			}
 		}
-		it.HitRatio, it.ByteHitRatio = item.HitRatio.Of(totals), item.ByteHitRatio.Of(totals)
+		it.HitRatio, it.ByteHitRatio = ratios(exact, a.Coverage)
+		if it.Answered != nil {
+			it.Answered.HitRatio, it.Answered.ByteHitRatio = ratios(it.Answered.Values, a.Coverage)
+		}
 	}
+}
+
+// ratios returns each ratio whose two counters are among some values, and were counted in every batch.
+func ratios(values map[string]client.Count, coverage client.Coverage) (hitRatio, byteHitRatio *float64) {
+	whole := map[string]uint64{}
+	for counter, n := range values {
+		if _, partly := coverage.PartlyCounted[counter]; !partly {
+			whole[counter] = uint64(n)
+		}
+	}
+	return item.HitRatio.Of(whole), item.ByteHitRatio.Of(whole)
 }
 
 // boundsOf returns the bounds of every counter that an item has, the one that it is ranked by included.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,31 +42,30 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	if err := n.holdUntilReady(r.Context(), &q.Question); err != nil {
 		return err
 	}
-	answers, err := n.itemInPeriods(r.Context(), q, period.hours*n.hourSeconds(), int64(count))
+
+	history := client.History{Status: client.Exact, Key: q.Key, Period: name, Points: make([]client.Point, count)}
+	err := n.itemInPeriods(r.Context(), q, period.hours*n.hourSeconds(), int64(count), func(i int64, a *client.ItemAnswer) {
+		history.Points[i] = client.Point{Status: a.Status, Since: *a.Since, Until: *a.Until, Lower: a.Lower, Totals: a.Totals, Missing: a.Missing, Coverage: a.Coverage}
+		if withSnapshots {
+			history.Points[i].Snapshots = a.Snapshots
+		}
+		if i == int64(count)-1 {
+			history.Branches = a.Branches()
+		}
+	})
 	if err != nil {
 		return err
 	}
-
-	history := client.History{Status: client.Exact, Key: q.Key, Period: name, Points: []client.Point{}}
-	for _, a := range answers {
-		if a == nil {
-			continue
-		}
-		point := client.Point{Status: a.Status, Since: *a.Since, Until: *a.Until, Lower: a.Lower, Totals: a.Totals, Missing: a.Missing, Coverage: a.Coverage}
-		if withSnapshots {
-			point.Snapshots = a.Snapshots
-		}
-		if a.Status != client.Exact {
-			history.Status = a.Status
-		}
-		history.Branches, history.Points = a.Branches(), append(history.Points, point)
+	history.Points = slices.DeleteFunc(history.Points, func(p client.Point) bool { return p.Status == "" })
+	if slices.ContainsFunc(history.Points, func(p client.Point) bool { return p.Status != client.Exact }) {
+		history.Status = client.Incomplete
 	}
 	return httpapi.WriteJSON(w, history)
 }
 
-// itemInPeriods returns the answers for the last count periods of so many seconds, with nil for one that the fleet does not keep.
-func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count int64) ([]*client.ItemAnswer, error) {
-	answers := make([]*client.ItemAnswer, count)
+// itemInPeriods asks about each of the last count periods of so many seconds that the fleet keeps, which the present one must be.
+// It hands on each answer as it comes, on any goroutine, since together their holders would take tens of megabytes in a large fleet.
+func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count int64, take func(i int64, a *client.ItemAnswer)) error {
 	first := (n.config.Now().Unix()/seconds - count + 1) * seconds
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range count {
@@ -76,13 +76,15 @@ func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count in
 			continue
 		}
 		one.Selection.Since = max(one.Selection.Since, n.oldestKept())
-		group.Go(func() (err error) {
-			answers[i], err = n.item(ctx, &one)
-			if errors.Is(err, schedule.ErrWindow) && !present {
+		group.Go(func() error {
+			answer, err := n.item(ctx, &one)
+			if err == nil {
+				take(i, answer)
+			} else if errors.Is(err, schedule.ErrWindow) && !present {
 				return nil
 			}
 			return explain(err)
 		})
 	}
-	return answers, group.Wait()
+	return group.Wait()
 }

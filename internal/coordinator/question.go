@@ -153,6 +153,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Coverage = n.coverage(q.Selection, everyCounter, covered)
+	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
 	return answer, nil
 }
 
@@ -181,7 +182,9 @@ func (n *Node) readCounter(query *httpapi.Query) int {
 // findCounter returns the position of the counter that a parameter names.
 func (n *Node) findCounter(query *httpapi.Query, parameter, name string) int {
 	counter := slices.Index(n.config.Counters, name)
-	if counter < 0 {
+	if counter < 0 && parameter == "also" && strings.Contains(name, ",") {
+		query.Failf("also takes one counter: repeat it for more, as in also=requests&also=misses")
+	} else if counter < 0 {
 		query.Failf("%s must be one of %s, not %q", parameter, strings.Join(n.config.Counters, ", "), name)
 	}
 	return max(counter, 0)

@@ -39,9 +39,9 @@ type standingQuestion struct {
 
 // A standingState is what the askings of a standing question have come to. It never changes.
 type standingState struct {
-	// answer is the newest, or nil. Its snapshots were asked for at asked.
-	answer *engine.Answer
-	asked  time.Time
+	// answer is the newest, or nil. Its snapshots were asked for at asked, when the fleet's time was clock.
+	answer       *engine.Answer
+	asked, clock time.Time
 	// failure says why the last asking gave no answer, or is nil.
 	failure error
 }
@@ -116,20 +116,21 @@ func (n *Node) askStanding(ctx context.Context) {
 
 // refresh asks a standing question once. If that fails, the last answer stays and grows older.
 func (n *Node) refresh(ctx context.Context, s *standingQuestion) {
-	old, asked := s.state.Load(), time.Now()
+	old, asked, clock := s.state.Load(), time.Now(), n.config.Now()
 	q, err := n.readStanding(s)
 	var answer *engine.Answer
 	if err == nil {
 		answer, err = n.top(ctx, q)
 	}
 	if err == nil {
-		s.state.Store(&standingState{answer: answer, asked: asked.Add(-seconds(answer.AgeSeconds))})
+		age := seconds(answer.AgeSeconds)
+		s.state.Store(&standingState{answer: answer, asked: asked.Add(-age), clock: clock.Add(-age)})
 		return
 	}
 	if old.failure == nil && ctx.Err() == nil {
 		n.log.Warn("a standing question has no new answer", "question", s.name, "error", err)
 	}
-	s.state.Store(&standingState{answer: old.answer, asked: old.asked, failure: err})
+	s.state.Store(&standingState{answer: old.answer, asked: old.asked, clock: old.clock, failure: err})
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"math"
 	"math/big"
 	"net/http"
@@ -24,19 +25,21 @@ var (
 	notFedDesc   = standingDesc("not_fed_branches", "Branches whose shipper has stopped or is far behind, so that their counts are old.")
 	unlistedDesc = standingDesc("unlisted_upper", "The most that a key which is not listed can have. +Inf means unbounded.")
 	trafficDesc  = standingDesc("traffic", "The sum over every selected key, to about seven digits.")
+	windowDesc   = standingDesc("window_seconds", "How long the answer's window is, if it has a start. That of last=15m is 15 to 20 minutes.")
+	lateDesc     = standingDesc("late_start_branches", "Branches that were not counting yet when the window began.")
 	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
 
 	rankDesc         = standingDesc("rank", "A listed key's place, from 1.", "key")
 	certainDesc      = standingDesc("certain", "1 if the key is proven to be in the top k.", "key")
-	hitRatioDesc     = standingDesc("hit_ratio", "The share of the key's requests that were not misses, where that is known.", "key")
-	byteHitRatioDesc = standingDesc("byte_hit_ratio", "The share of the key's bytes that were saved, where that is known.", "key")
+	hitRatioDesc     = standingDesc("hit_ratio", "The share of the key's requests that were not misses, at the branches that answered.", "key")
+	byteHitRatioDesc = standingDesc("byte_hit_ratio", "The share of the key's bytes that were saved, at the branches that answered.", "key")
 	lowerDesc        = standingDesc("lower", "The least that the key has of a counter. In an exact answer it is the total.", "key", "counter")
 	upperDesc        = standingDesc("upper", "The most that the key has of a counter. +Inf means unbounded.", "key", "counter")
 )
 
 // mostSeries returns how many series a question can have in one scrape.
 func mostSeries(q *question) int {
-	const ofQuestion, ofKey = 7, 4
+	const ofQuestion, ofKey = 9, 4
 	counters := q.Also.With(q.Selection.Counter).Len()
 	return ofQuestion + counters + q.K*(ofKey+2*counters)
 }
@@ -73,17 +76,29 @@ func (s *standingQuestion) collect(metrics chan<- prometheus.Metric) {
 	gauge(notFedDesc, float64(len(a.NotFed)))
 	gauge(unlistedDesc, atMost(a.UnlistedUpper))
 	gauge(trafficDesc, a.AllTraffic)
+	gauge(lateDesc, float64(cmp.Or(a.LateStart, &client.LateStart{}).Branches))
+	if a.Since != nil {
+		end := state.clock
+		if a.Until != nil && a.Until.Before(end) {
+			end = *a.Until
+		}
+		gauge(windowDesc, end.Sub(*a.Since).Seconds())
+	}
 	for counter, partial := range a.PartlyCounted {
 		gauge(partlyDesc, float64(partial.Branches), counter)
 	}
 	for _, it := range a.Items {
 		gauge(rankDesc, float64(it.Rank), it.Key)
 		gauge(certainDesc, oneIf(it.Certain), it.Key)
-		if it.HitRatio != nil {
-			gauge(hitRatioDesc, *it.HitRatio, it.Key)
+		ratios := cmp.Or(it.Answered, &client.Answered{})
+		if a.Status == client.Exact {
+			ratios = &client.Answered{HitRatio: it.HitRatio, ByteHitRatio: it.ByteHitRatio}
 		}
-		if it.ByteHitRatio != nil {
-			gauge(byteHitRatioDesc, *it.ByteHitRatio, it.Key)
+		if ratios.HitRatio != nil {
+			gauge(hitRatioDesc, *ratios.HitRatio, it.Key)
+		}
+		if ratios.ByteHitRatio != nil {
+			gauge(byteHitRatioDesc, *ratios.ByteHitRatio, it.Key)
 		}
 		for counter, b := range boundsOf(a.By, it) {
 			gauge(lowerDesc, toFloat(b.Lower, big.ToNegativeInf), it.Key, counter)

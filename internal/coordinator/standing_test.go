@@ -101,6 +101,14 @@ func TestPrometheusScrapesStandingQuestions(t *testing.T) {
 	await(`treetop_standing_up`, "question", "hot=1 nowhere=0")
 	await(`treetop_standing_exact and treetop_standing_age_seconds > 0`, "question", "hot=1")
 	await(guideExample(t, "promql"), "key", odd+"=0")
+	await(`treetop_standing_window_seconds >= bool 900 and treetop_standing_window_seconds <= 1200`, "question", "hot=1")
+	await(`treetop_standing_late_start_branches`, "question", "hot=2")
+
+	// The alert goes on while a branch is missing that nothing bounds.
+	must(c.api.SetRoster(t.Context(), rosterOf("a1", "b1", "d1"), client.RosterEdit{}))(t)
+	await(`(`+guideExample(t, "promql")+`) and on (question) treetop_standing_exact == 0`, "key", odd+"=0")
+	must(c.api.SetRoster(t.Context(), rosterOf("a1", "b1"), client.RosterEdit{Remove: true}))(t)
+	await(`treetop_standing_exact`, "question", "hot=1")
 
 	// A key that leaves the list takes its series along.
 	b.post(allCounters + "/c\t20\t0\t0\t0\n")

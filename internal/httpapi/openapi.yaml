@@ -561,7 +561,7 @@ components:
     widen:
       name: widen
       in: query
-      description: Take any `since` and `until`, and move them outwards to the nearest times that branches keep. Beyond 48 hours ago those are midnights UTC.
+      description: Take any `since` and `until`, and move them outwards to the nearest times that branches keep. Beyond 48 hours ago those are midnights UTC. A time before all that they keep is still refused.
       schema: {type: boolean, default: false}
     wait:
       name: wait
@@ -602,6 +602,17 @@ components:
       type: object
       description: Those of `partly_counted` that the branches count again, or at last, with the time since which all do.
       additionalProperties: {type: string, format: date-time}
+    LateStart:
+      type: object
+      description: |
+        The branches that had taken no batch before the window began, or without `since`, that have taken none at all.
+        They add 0 for the time before their first batch, whatever traffic they had. `status` is unaffected.
+      required: [branches, never, examples]
+      properties:
+        branches: {type: integer}
+        never: {type: integer, description: "How many of them had taken none by the window's end either."}
+        examples: {type: array, items: {type: string}, description: The first few of them.}
+        nothing_counted: {type: boolean, description: "That goes for every branch in `snapshots`, so the answer's zeros say nothing."}
     PartlyCounted:
       type: object
       description: |
@@ -670,6 +681,14 @@ components:
                     upper: {$ref: "#/components/schemas/Bound"}
               hit_ratio: {type: number, minimum: 0, maximum: 1, description: "1 − misses / requests, if the item has both exactly and neither is in `partly_counted`."}
               byte_hit_ratio: {type: number, minimum: 0, maximum: 1, description: "bytes_saved / (bytes_saved + bytes_missed), on the same terms."}
+              answered:
+                type: object
+                description: In an incomplete answer with `also`, the item's exact counters over just the branches that are not missing, if all are known, and their ratios.
+                required: [values]
+                properties:
+                  values: {$ref: "#/components/schemas/Counts"}
+                  hit_ratio: {type: number, minimum: 0, maximum: 1}
+                  byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
         unlisted_upper: {$ref: "#/components/schemas/Bound"}
         snapshots: {$ref: "#/components/schemas/Snapshots"}
         missing: {$ref: "#/components/schemas/Missing"}
@@ -678,11 +697,12 @@ components:
         until: {type: string, format: date-time}
         partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
+        late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
-        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits."}
+        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches."}
         sources:
           type: object
           description: By label, if the question had `sources`. The values with the most traffic come first.
@@ -708,6 +728,8 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         lower: {$ref: "#/components/schemas/Counts"}
         totals: {description: In exact answers only., allOf: [{$ref: "#/components/schemas/Counts"}]}
+        hit_ratio: {type: number, minimum: 0, maximum: 1, description: "That of `lower`, unless one of its counters is in `partly_counted`."}
+        byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
         holders:
           type: array
           description: The branches at which some counter is above 0.
@@ -725,6 +747,7 @@ components:
         until: {type: string, format: date-time}
         partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
+        late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
 
     History:
@@ -751,6 +774,8 @@ components:
               snapshots: {$ref: "#/components/schemas/Snapshots"}
               partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
               counted_since: {$ref: "#/components/schemas/CountedSince"}
+              late_start: {$ref: "#/components/schemas/LateStart"}
+              not_fed: {$ref: "#/components/schemas/NotFed"}
 
     Snapshots:
       type: object

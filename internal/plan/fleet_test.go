@@ -317,6 +317,23 @@ func (r *run) refute(v proof.Verdict, k int) error {
 			}
 		}
 	}
+	for _, counter := range v.Question().Also.With(r.selection.Counter).All() {
+		for i, row := range v.Rows() {
+			var total uint64
+			for b, part := range v.Parts() {
+				switch id := reporttest.Secret.ID([]byte(row.Key)); {
+				case part.Missing:
+				case counter == r.selection.Counter:
+					total += r.sites[b].table(int(part.Source.Snapshot.Seq), r.selection.Prefix).Value(id)
+				default:
+					total += r.sites[b].other(int(part.Source.Snapshot.Seq), r.selection.Prefix, counter).Value(id)
+				}
+			}
+			if got, known := v.Answered(counter, i); known && got != total {
+				return fmt.Errorf("counter %d of %s is %d at the branches that answered, not %d", counter, row.Key, total, got)
+			}
+		}
+	}
 	return nil
 }
 

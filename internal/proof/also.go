@@ -33,8 +33,10 @@ type Amount struct {
 	Exact bool
 }
 
-// also returns another counter of each row. A branch gives its value in its bounds, or by a list that has had that counter.
-func (s *Sum) also(counter int, rows []Row, list *List) []Amount {
+// amounts returns one counter of each row, summed over the branches that count. A
+// branch gives its value in its bounds, or by a list that has had that counter.
+func (s *Sum) amounts(counter int, rows []Row, list *List, counts func(b int) bool) []Amount {
+	ranked := counter == s.question.Selection.Counter
 	ids := make([]item.ID, len(rows))
 	for i, row := range rows {
 		ids[i] = s.question.Secret.ID([]byte(row.Key))
@@ -43,16 +45,23 @@ func (s *Sum) also(counter int, rows []Row, list *List) []Amount {
 	// An item with a subtotal takes from the bounds only the values of branches that are not in the list.
 	all, unlisted, listsWhole := newNamed(names), newNamed(names), true
 	for b, bounds := range s.branches {
+		r := list.readers[b]
+		if !counts(b) {
+			listsWhole = listsWhole && !r.heard
+			continue
+		}
 		// An item that it does not name counts as one unknown value.
 		column := &Bounds{Names: NoNames, Cover: Cover{Threshold: 1}, Bits: item.FingerprintBits}
-		if bounds != nil && bounds.Also.Of(counter) != nil {
+		if bounds != nil && ranked {
+			column.Names, column.Values = bounds.Names, bounds.Values
+		} else if bounds != nil && bounds.Also.Of(counter) != nil {
 			column.Names, column.Values = bounds.Names, bounds.Also[counter]
 		}
 		all.add(column)
-		switch r := list.readers[b]; {
+		switch {
 		case !r.heard:
 			unlisted.add(column)
-		case r.finished < list.passes || r.lacks.Has(counter):
+		case r.finished < list.passes || !ranked && r.lacks.Has(counter):
 			listsWhole = false
 		}
 	}
@@ -61,7 +70,11 @@ func (s *Sum) also(counter int, rows []Row, list *List) []Amount {
 		i, _ := names.Index(id)
 		amounts[row] = Amount{all.exact[i], all.unknown[i] == 0}
 		if t := list.open[id]; t != nil && !amounts[row].Exact && list.floor == 0 {
-			amounts[row] = Amount{max(all.exact[i], t.alsoOf(counter)+unlisted.exact[i]), listsWhole && unlisted.unknown[i] == 0}
+			listed := t.alsoOf(counter)
+			if ranked {
+				listed = t.entry.Value
+			}
+			amounts[row] = Amount{max(all.exact[i], listed+unlisted.exact[i]), listsWhole && unlisted.unknown[i] == 0}
 		}
 	}
 	return amounts

@@ -49,6 +49,8 @@ type Verdict struct {
 	rows  []Row
 	// also has, for each of the question's other counters by its position, an amount for each row.
 	also [item.MaxCounters][]Amount
+	// answered is like also, but over the branches that are not missing, and with the ranked counter too. Only an incomplete verdict has it.
+	answered [item.MaxCounters][]Amount
 	// rival could rank higher than any other item that is not in rows.
 	rival Row
 	// strongest bounds the k+1 items that could rank highest, listed or not, in that order. Only an incomplete verdict has it.
@@ -135,7 +137,12 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 	v = v.Top(k)
 	v.rival = stronger(v.rival, s.closedRival(list, v.rival.Upper))
 	for _, counter := range s.question.Also.All() {
-		v.also[counter] = s.also(counter, v.rows, list)
+		v.also[counter] = s.amounts(counter, v.rows, list, func(int) bool { return true })
+	}
+	if !v.complete && s.question.Also != 0 {
+		for _, counter := range s.question.Also.With(s.question.Selection.Counter).All() {
+			v.answered[counter] = s.amounts(counter, v.rows, list, func(b int) bool { return !v.parts[b].Missing })
+		}
 	}
 	return v
 }
@@ -270,6 +277,15 @@ func (v Verdict) Also(counter, i int) Amount {
 	amount := v.also[counter][i]
 	amount.Exact = amount.Exact && v.bounded
 	return amount
+}
+
+// Answered returns the i-th row's total in one of the question's counters over just the branches that are
+// not missing, if that is known. It is only for an incomplete verdict on a question with other counters.
+func (v Verdict) Answered(counter, i int) (total uint64, known bool) {
+	if v.answered[counter] == nil || !v.answered[counter][i].Exact {
+		return 0, false
+	}
+	return v.answered[counter][i].Lower, true
 }
 
 // Rows returns at most k items, in falling order of their lower bounds.

@@ -87,7 +87,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: err})
 		return
 	}
-	if recent := s.recentFor(now, q); recent != nil {
+	if recent := s.recentFor(now, q, members); recent != nil {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
 		return
 	}

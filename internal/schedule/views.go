@@ -127,10 +127,13 @@ func (v *view) count(now time.Time, questions int) {
 	v.asks, v.asked = min(v.asks+questions, mostAsks), now
 }
 
-// recentFor returns an earlier outcome that is fresh enough for a question, or nil.
-func (s *Scheduler) recentFor(now time.Time, q *Question) *answer.Outcome {
+// recentFor returns an earlier outcome that is fresh enough for a question, or nil. None from before an accepted loss is.
+func (s *Scheduler) recentFor(now time.Time, q *Question, members []*branch) *answer.Outcome {
 	v := s.all[s.keyOf(q)]
 	if !q.learns() || v == nil || v.recent == nil || !q.accepts(v.recent, s.Roster) {
+		return nil
+	}
+	if !slices.EqualFunc(members, v.recent.Verdict.Question().Generations, func(b *branch, then uint64) bool { return b.Generation == then }) {
 		return nil
 	}
 	v.count(now, 1)
