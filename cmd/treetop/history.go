@@ -65,11 +65,11 @@ func (h *historyCommand) run(cmd *cobra.Command, key string) error {
 	case outputCSV:
 		err = display.CSV(out, display.HistoryRows(history))
 	}
-	if err != nil || history.Status == client.Exact {
-		return err
-	}
 	if h.output != outputTable {
 		cmd.PrintErrln(display.Safe(display.HistoryVerdict(history)))
+	}
+	if err != nil || history.Status == client.Exact {
+		return err
 	}
 	return errIncomplete
 }

@@ -51,8 +51,8 @@ func TestAskingByKeyboard(t *testing.T) {
 	// Past eight fields and three buttons, the whole table is one stop.
 	b.press(strings.Repeat(kb.Tab, 12) + strings.Repeat(kb.ArrowDown, 5) + kb.Enter)
 	b.see("#item-key", hostileKeys[3])
-	b.see("#item-body", "By region r00 50 branches")
-	b.see("#item-body", "By branch b0000 r00 270.0 GB")
+	b.see("#item-body", "Bytes saved by region r00 50 branches")
+	b.see("#item-body", "Bytes saved by branch b0000 r00 270.0 GB")
 	b.see("#item-body .history", "The tallest is")
 	b.photograph("item")
 	shared := b.eval("location.href")
@@ -101,7 +101,7 @@ func TestAnIncompleteAnswerCannotPassForExact(t *testing.T) {
 	b.do(chromedp.EmulateViewport(390, 800))
 	b.photograph("phone")
 	b.await("document.documentElement.scrollWidth <= innerWidth", "true")
-	b.await(`document.querySelector("#ranking .name").clientWidth > 0.7 * innerWidth`, "true")
+	b.await(`document.querySelector("#ranking td.name").clientWidth > 0.7 * innerWidth`, "true")
 	b.await(`getComputedStyle(document.querySelector("#ranking .figure"), "::before").content`, "At least")
 	b.eval(`document.querySelector("#ranking-title").scrollIntoView()`)
 	b.photograph("phone-rows")
@@ -216,6 +216,6 @@ func (b tab) arriveFromElsewhere(p *pretend, path, selector string) {
 func TestAnotherSiteCannotMakeTheBrowserAsk(t *testing.T) {
 	p, b := startPretend(t, ""), openTab(t)
 	b.arriveFromElsewhere(p, "/?k=7&wait=1h", "#verdict")
-	b.click("#question button")
+	b.click("#question button.primary")
 	b.see("#ranking-title", "Top 7")
 }

@@ -13,7 +13,7 @@ func TestTheOverviewShowsARecentAnswerUntilTheFreshOneArrives(t *testing.T) {
 	p.mood.Store("slow")
 	b.open(p.url + "?view=overview&contains=earlier")
 	b.see("#panels", "Top objects 4 min old, updating… exact")
-	b.see("#summary", "Requests 60 million Bytes saved 60.00 TB Misses 6 million Hit ratio ≈ 90% Branches up 2,337 of 2,400 3 have warnings")
+	b.see("#summary", "Requests 60 million Bytes saved 60.00 TB Misses 6 million Hit ratio 90.0% Branches up 2,337 of 2,400 3 have warnings")
 	close(p.release)
 	b.await(`document.querySelector("#panels").innerText.match(/as of/g)?.length`, "4")
 	b.see("#panels", "Requests by region r00")
@@ -41,7 +41,8 @@ func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {
 	b.see("#overview-notes", "A shipper has stopped or is far behind at 1 of 2,400 branches (b0009)")
 	b.see("#overview-notes", "misses was not counted at 3 of 2,400 branches")
 	b.see("#panels > :nth-child(2)", "No key has any misses, which some branches do not count. A log without a cache status")
-	b.see("#panels tbody tr", "2.400 TB unknown")
+	b.see("#panels tbody tr", "2.400 TB")
+	b.await(`document.querySelector("#panels").innerText.match(/Hit ratio/)`, "null")
 	b.photograph("overview-uncounted")
 
 	p.mood.Store("bounded")
@@ -49,6 +50,8 @@ func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {
 	b.open(p.url)
 	b.see("#overview-notes", "62 of 2,400 branches are missing")
 	b.see("#summary", "Requests ≥ 60 million")
+	b.see("#summary", "Hit ratio ≈ 90.0%")
+	b.await(`document.querySelector("#overview-notes").innerText.match(/proven|certain/)`, "null")
 	b.see("#panels", "incomplete # Key At least At most")
 	b.photograph("overview-incomplete-dark")
 	b.do(chromedp.EmulateViewport(390, 1100))
@@ -65,7 +68,7 @@ func TestAnotherSiteCannotOpenTheOverview(t *testing.T) {
 	p, b := startPretend(t, ""), openTab(t)
 	b.arriveFromElsewhere(p, "/", "#overview-notes")
 	b.click("#overview-notes button")
-	b.see("#summary", "Hit ratio ≈ 90%")
+	b.see("#summary", "Hit ratio 90.0%")
 }
 
 func TestOtherCountersSourcesAndHistory(t *testing.T) {
@@ -85,6 +88,7 @@ func TestOtherCountersSourcesAndHistory(t *testing.T) {
 
 	b.click("#ranking tbody a")
 	b.await(`document.querySelectorAll(".column").length + " with " + document.querySelectorAll(".column.unsure").length`, "24 with 2")
+	b.await(`document.querySelector(".column.before").ariaLabel`, ": unknown")
 	b.do(chromedp.Focus(chromedp.CSS(".column")))
 	b.see(".reading", ": unknown")
 	b.click("#item-body button[value=day]")
@@ -112,4 +116,56 @@ func TestAClickOnADirectoryGoesOneLevelDown(t *testing.T) {
 	b.await(`location.search.includes("key=")`, "false")
 	b.click("#up")
 	b.see("#ranking-scope", "Keys under / ·")
+}
+
+func TestTheOverviewsHitRatioNeedsTheSameBatchesInBothAnswers(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	for mood, want := range map[string]string{"": "90.0%", "drifted": "≈ 90.0%", "apart": "unknown"} {
+		p.mood.Store(mood)
+		b.open(p.url)
+		b.see("#summary", "Hit ratio "+want)
+	}
+	// The fleet keeps three days.
+	b.await(`[...document.querySelectorAll("#period option:not([hidden])")].map((o) => o.value)`, "15m,1h,24h,all")
+}
+
+func TestTheOverviewOfALogWithoutACacheStatus(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("statusless")
+	b.open(p.url)
+	b.see("#panels > :nth-child(4)", "Directory or key Requests 1 /d0/")
+	b.see("#overview-notes", "bytes_saved and misses were not counted at 2,400 of 2,400 branches")
+	b.await(`[1, 3].map((n) => document.querySelector("#panels").children[n - 1].offsetTop).reduce((empty, full) => full < empty)`, "true")
+}
+
+func TestAnUnboundedAnswerIsStillOfUse(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("unbounded")
+	b.open(p.url)
+	b.see("#panels", "# Key Bytes saved Hit ratio 1")
+	b.see("#panels tbody tr", "≥ 2.400 TB ≈ 80.00%")
+	b.see("#overview-notes", "A ratio with ≈ is over the branches that answered.")
+
+	// However many figures there are, the start of a key can be seen.
+	b.open(p.url + "?k=6&also=requests&also=misses&also=bytes_missed")
+	b.see("#ranking tbody tr", "≈ 80.00%")
+	for _, width := range []int64{1360, 1010, 700} {
+		b.do(chromedp.EmulateViewport(width, 800))
+		b.await(`document.querySelector("#ranking tr:nth-child(6) a > span").clientWidth > 100 && document.documentElement.scrollWidth <= innerWidth`, "true")
+	}
+}
+
+func TestOnAPhoneTheAnswerStartsOnTheFirstScreen(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	b.do(chromedp.EmulateViewport(390, 700))
+	b.open(p.url + "?k=5&suffix=.mp4&last=1h")
+	b.see("#ranking", "module")
+	b.await(`document.querySelector("#ranking").getBoundingClientRect().top < innerHeight`, "true")
+	const shown = `["suffix", "since"].map((name) => document.getElementsByName(name)[0].checkVisibility())`
+	b.await(shown, "true,false")
+	b.click("#more-fields")
+	b.await(shown, "true,true")
+	b.do(chromedp.Focus(chromedp.CSS("[name=since]")))
+	b.press("3h" + kb.Enter)
+	b.await("location.search", "suffix=.mp4&since=3h")
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -73,7 +74,7 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 		},
 		"branches": func(*http.Request) any { return client.Branches{Branches: p.branches} },
 		"fleet": func(*http.Request) any {
-			return client.Fleet{Counters: []string{"requests", "bytes_saved", "misses"}, HourSeconds: 3600, StepSeconds: 300, Labels: map[string][]string{"region": {"r00", "r01"}}}
+			return client.Fleet{Counters: []string{"requests", "bytes_saved", "misses"}, HourSeconds: 3600, StepSeconds: 300, RetentionSeconds: 3 * 86400, Labels: map[string][]string{"region": {"r00", "r01"}}}
 		},
 	} {
 		mux.HandleFunc("/v1/"+path, func(w http.ResponseWriter, r *http.Request) {
@@ -127,14 +128,33 @@ func (p *pretend) top(r *http.Request) any {
 		a.Since = new(time.Now().Add(-last).Truncate(time.Hour))
 	}
 	// There are a million bytes saved to a request, and ten requests to a miss.
-	unit := map[string]float64{"bytes_saved": 1, "requests": 1e6, "misses": 1e7}
+	unit := map[string]float64{"bytes_saved": 1, "requests": 1e6, "misses": 1e7, "bytes_missed": 10}
 	a.AllTraffic /= unit[a.By]
 	var gap client.Count
 	mood := cmp.Or(q.Get("prefix"), p.mood.Load().(string))
 	if mood == "slow" && q.Has("max_age") {
 		mood, a.AgeSeconds = "", 240
 	}
+	a.Snapshots = map[string]client.Snapshot{}
+	for _, b := range p.branches {
+		// In these moods the misses are from a moment after the requests, and from long after.
+		later := map[string]uint64{"drifted": 1, "apart": 100}[mood]
+		if a.By != "misses" {
+			later = 0
+		}
+		a.Snapshots[b.Name] = client.Snapshot{Seq: 1000 + later}
+	}
 	switch mood {
+	case "statusless":
+		a.PartlyCounted = map[string]client.PartialCount{}
+		for _, counter := range append(q["also"], a.By) {
+			if counter != "requests" {
+				a.PartlyCounted[counter] = client.PartialCount{Branches: 2400, Never: 2400, Examples: []string{"b0000"}}
+			}
+		}
+		if a.By != "requests" {
+			k, a.AllTraffic = 0, 0
+		}
 	case "uncounted":
 		never := client.PartialCount{Branches: 3, Never: 3, Examples: []string{"b0001", "b0002", "b0003"}}
 		a.PartlyCounted = map[string]client.PartialCount{"misses": never}
@@ -191,16 +211,21 @@ func (p *pretend) top(r *http.Request) any {
 			}
 			item.Also[counter] = client.Bounds{Lower: n, Upper: &n}
 		}
-		if q.Has("also") && mood != "uncounted" {
+		if q.Has("also") && mood == "unbounded" {
+			item.Answered = &client.Answered{HitRatio: new(0.8)}
+		} else if q.Has("also") && mood != "uncounted" && mood != "statusless" {
 			item.HitRatio = new(0.9)
 		}
 		a.Items = append(a.Items, item)
+	}
+	for _, m := range a.Missing {
+		a.Sources["name"][slices.IndexFunc(a.Sources["name"], func(s client.Source) bool { return s.Value == m.Branch })].Missing = 1
 	}
 	return a
 }
 
 func (p *pretend) item(r *http.Request) any {
-	a := client.ItemAnswer{Status: client.Exact, Key: r.FormValue("key"), Lower: map[string]client.Count{}, Snapshots: map[string]client.Snapshot{}, Missing: []client.Missing{}}
+	a := client.ItemAnswer{Status: client.Exact, Key: r.FormValue("key"), Lower: map[string]client.Count{"misses": 0}, Snapshots: map[string]client.Snapshot{}, Missing: []client.Missing{}}
 	for i, b := range p.branches {
 		n := client.Count(90000 / (i + 1))
 		a.Snapshots[b.Name] = client.Snapshot{}
@@ -222,7 +247,7 @@ func (p *pretend) sources(traffic float64) map[string][]client.Source {
 	return sources
 }
 
-// history has a point that was not counted, and one that lacks a branch.
+// history has a point that was partly counted, one from before any counting, and one that lacks a branch.
 func (p *pretend) history(r *http.Request) any {
 	h := client.History{Status: client.Incomplete, Period: client.Period(r.FormValue("period"))}
 	length := map[client.Period]time.Duration{client.Hour: time.Hour, client.Day: 24 * time.Hour}[h.Period]
@@ -234,6 +259,8 @@ func (p *pretend) history(r *http.Request) any {
 		switch i {
 		case 0:
 			point.Lower["bytes_saved"], point.PartlyCounted = 0, map[string]client.PartialCount{"bytes_saved": {}}
+		case 1:
+			point.Lower["bytes_saved"], point.LateStart = 0, &client.LateStart{Branches: 2400, Never: 2400, NothingCounted: true}
 		case 9:
 			point.Status, point.Missing = client.Incomplete, []client.Missing{{Branch: "b0007", Reason: client.Behind}}
 		}

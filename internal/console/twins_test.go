@@ -84,12 +84,15 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 			a.Missing = append(a.Missing, m)
 		}
 		a.PartlyCounted, a.CountedSince = map[string]client.PartialCount{}, map[string]time.Time{}
-		for _, counter := range []string{"bytes_saved", "misses"}[random.IntN(3):] {
+		for _, counter := range []string{"bytes_missed", "bytes_saved", "misses"}[random.IntN(4):] {
 			n := 1 + random.IntN(3)
 			a.PartlyCounted[counter] = client.PartialCount{Branches: n, Never: random.IntN(n + 1), Unknown: random.IntN(n + 1), Examples: []string{"b0"}}
 			if random.IntN(2) == 0 {
 				a.CountedSince[counter] = time.Date(2020, 3, 4, 9, 0, random.IntN(2), 0, time.UTC)
 			}
+		}
+		if random.IntN(2) == 0 {
+			a.LateStart = &client.LateStart{Branches: 2, Never: random.IntN(3), Examples: []string{"b5"}, NothingCounted: random.IntN(3) == 0}
 		}
 		a.NotFed = []string{"b7", "b8", "b9", "b10"}[random.IntN(5):]
 		if random.IntN(2) == 0 {
@@ -106,6 +109,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if got, want := "INCOMPLETE: "+b.call("verdict.js", "m.doubts", now, a), display.Verdict(&a, now); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
 		}
+		a.AgeSeconds = float64(random.IntN(100))
 		also := []string{"misses"}[random.IntN(2):]
 		for i := range a.Items {
 			a.Items[i].Also, a.Items[i].HitRatio = map[string]client.Bounds{"misses": {Lower: 7, Upper: a.UnlistedUpper}}, new(random.Float64()/2+0.1)

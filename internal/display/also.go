@@ -13,14 +13,33 @@ type column struct {
 	cell  func(client.Item) string
 }
 
-var ratios = []struct {
+// A ratio has its value for an item, and that over just the branches that answered. Either may be nil.
+type ratio struct {
 	name     string
-	counters [2]string
 	of       func(client.Item) *float64
-}{
-	{"hit_ratio", [2]string{"requests", "misses"}, func(it client.Item) *float64 { return it.HitRatio }},
-	{"byte_hit_ratio", [2]string{"bytes_saved", "bytes_missed"}, func(it client.Item) *float64 { return it.ByteHitRatio }},
+	answered func(client.Answered) *float64
 }
+
+var ratios = []ratio{
+	{"hit_ratio", func(it client.Item) *float64 { return it.HitRatio }, func(a client.Answered) *float64 { return a.HitRatio }},
+	{"byte_hit_ratio", func(it client.Item) *float64 { return it.ByteHitRatio }, func(a client.Answered) *float64 { return a.ByteHitRatio }},
+}
+
+// text writes an item's ratio, or else that over the branches that answered, which is marked.
+func (r ratio) text(it client.Item) string {
+	switch {
+	case r.of(it) != nil:
+		return share(*r.of(it), 1)
+	case it.Answered != nil && r.answered(*it.Answered) != nil:
+		return about + share(*r.answered(*it.Answered), 1)
+	}
+	return unknown
+}
+
+const (
+	about     = "≈ "
+	aboutNote = "A ratio with ≈ is over the branches that answered."
+)
 
 // alsoColumns returns a column for each of the other counters, and for each ratio that some item has.
 func alsoColumns(q client.Question, a *client.Answer) (columns []column) {
@@ -33,13 +52,8 @@ func alsoColumns(q client.Question, a *client.Answer) (columns []column) {
 		}})
 	}
 	for _, r := range ratios {
-		if slices.ContainsFunc(a.Items, func(it client.Item) bool { return r.of(it) != nil }) {
-			columns = append(columns, column{strings.ToUpper(r.name), func(it client.Item) string {
-				if r.of(it) == nil {
-					return "-"
-				}
-				return share(*r.of(it), 1)
-			}})
+		if slices.ContainsFunc(a.Items, func(it client.Item) bool { return r.text(it) != unknown }) {
+			columns = append(columns, column{strings.ToUpper(r.name), r.text})
 		}
 	}
 	return columns

@@ -19,7 +19,7 @@ func exactly(n client.Count) client.Bounds { return client.Bounds{Lower: n, Uppe
 func figure(counter string, b client.Bounds, coverage client.Coverage) string {
 	_, partly := coverage.PartlyCounted[counter]
 	switch {
-	case partly && b.Lower == 0:
+	case partly && b.Lower == 0, nothingCounted(coverage):
 		return unknown
 	case partly || b.Upper == nil || *b.Upper > b.Lower:
 		return "≥ " + amount(counter, b.Lower, down)
@@ -27,36 +27,58 @@ func figure(counter string, b client.Bounds, coverage client.Coverage) string {
 	return amount(counter, b.Lower, nearest)
 }
 
-// CoverageNotes returns a sentence for each counter that some batches left out, and one for branches that are not fed,
-// in an answer over so many branches.
+// CoverageNotes returns some sentences on what was not counted, in an answer over so many branches.
+// Counters of which the same is to be said share one.
 func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []string) {
+	who := func(n int, examples []string) string {
+		names := strings.Join(examples, ", ")
+		if n > len(examples) {
+			names += ", …"
+		}
+		return fmt.Sprintf("%s of %s (%s)", grouped(n), counted(of, "branch", "branches"), names)
+	}
+	var endings []string
+	subjects := map[string][]string{}
 	for _, counter := range slices.Sorted(maps.Keys(coverage.PartlyCounted)) {
 		partial := coverage.PartlyCounted[counter]
-		examples := strings.Join(partial.Examples, ", ")
-		if partial.Branches > len(partial.Examples) {
-			examples += ", …"
-		}
-		who := fmt.Sprintf("%s of %s (%s)", grouped(partial.Branches), counted(of, "branch", "branches"), examples)
 		since, dated := coverage.CountedSince[counter]
-		note := fmt.Sprintf("%s was only partly counted at %s.", counter, who)
+		how := "only partly counted"
 		switch {
 		case partial.Unknown == partial.Branches:
-			note = fmt.Sprintf("It is not known how much of %s was counted at %s.", counter, who)
+			how = "not known to be counted"
 		case dated:
-			note = fmt.Sprintf("%s has been counted in full only since %s at %s.", counter, moment(since, now), who)
+			how = "counted in full only since " + moment(since, now)
 		case partial.Never == partial.Branches:
-			note = fmt.Sprintf("%s was not counted at %s.", counter, who)
+			how = "not counted"
 		}
-		notes = append(notes, note)
+		ending := fmt.Sprintf("%s at %s.", how, who(partial.Branches, partial.Examples))
+		if subjects[ending] == nil {
+			endings = append(endings, ending)
+		}
+		subjects[ending] = append(subjects[ending], counter)
+	}
+	for _, ending := range endings {
+		counters := subjects[ending]
+		last := len(counters) - 1
+		subject := counters[last] + " was "
+		if last > 0 {
+			subject = strings.Join(counters[:last], ", ") + " and " + counters[last] + " were "
+		}
+		notes = append(notes, subject+ending)
+	}
+	if late := coverage.LateStart; late != nil && late.Never == late.Branches {
+		notes = append(notes, fmt.Sprintf("Counting had not begun at %s.", who(late.Branches, late.Examples)))
+	} else if late != nil {
+		notes = append(notes, fmt.Sprintf("Counting began only after the window's start at %s.", who(late.Branches, late.Examples)))
 	}
 	if n := len(coverage.NotFed); n > 0 {
-		examples := strings.Join(coverage.NotFed[:min(n, namedMissing)], ", ")
-		if n > namedMissing {
-			examples += ", …"
-		}
-		notes = append(notes, fmt.Sprintf("A shipper has stopped or is far behind at %s of %s (%s), so the counts from there are old.", grouped(n), counted(of, "branch", "branches"), examples))
+		notes = append(notes, fmt.Sprintf("A shipper has stopped or is far behind at %s, so the counts from there are old.", who(n, coverage.NotFed[:min(n, namedMissing)])))
 	}
 	return notes
+}
+
+func nothingCounted(coverage client.Coverage) bool {
+	return coverage.LateStart != nil && coverage.LateStart.NothingCounted
 }
 
 func (p Page) coverageNotes(coverage client.Coverage, of int) (s string) {
@@ -82,6 +104,10 @@ func WhyEmpty(q client.Question, a *client.Answer) string {
 		return fmt.Sprintf("No keys are listed, because no branch answered (%s: %s).", a.Missing[0].Branch, a.Missing[0].Detail)
 	case len(a.Missing) == a.Branches:
 		return "No keys are listed, because no branch answered."
+	case nothingCounted(a.Coverage) && a.Until != nil:
+		return "No branch had begun to count by the end of this window."
+	case nothingCounted(a.Coverage):
+		return "No branch has counted anything yet. Feed each one its cache's log, with 'treetop ship'."
 	case a.PartlyCounted[a.By].Never > 0:
 		s := fmt.Sprintf("No key has any %s, which some branches do not count.", a.By)
 		if slices.Contains([]string{"bytes_saved", "misses", "bytes_missed"}, a.By) {

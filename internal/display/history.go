@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -54,11 +55,14 @@ func (p Page) History(where []string, by string, h *client.History) string {
 
 // HistoryVerdict says how far a history can be trusted.
 func HistoryVerdict(h *client.History) string {
-	var incomplete int
+	var incomplete, late int
 	partly := map[string]bool{}
 	for _, point := range h.Points {
 		if point.Status != client.Exact {
 			incomplete++
+		}
+		if point.LateStart != nil {
+			late++
 		}
 		for counter := range point.PartlyCounted {
 			partly[counter] = true
@@ -71,17 +75,29 @@ func HistoryVerdict(h *client.History) string {
 	if len(partly) > 0 {
 		s += fmt.Sprintf(" Not counted in full in some %ss: %s.", h.Period, strings.Join(slices.Sorted(maps.Keys(partly)), ", "))
 	}
+	if late > 0 {
+		s += fmt.Sprintf(" Some branches were not counting yet in %d of %d %ss.", late, len(h.Points), h.Period)
+	}
+	if last := len(h.Points) - 1; last >= 0 {
+		for _, note := range CoverageNotes(client.Coverage{NotFed: h.Points[last].NotFed}, h.Branches, time.Time{}) {
+			s += " " + note
+		}
+	}
 	return s + fmt.Sprintf(" The last %s is still under way.", h.Period)
 }
 
-// HistoryRows returns a history for CSV, header first. The counts of an incomplete row are lower bounds.
+// HistoryRows returns a history for CSV, header first. The counts of an incomplete row are lower bounds, and those from before any counting are empty.
 func HistoryRows(h *client.History) [][]string {
 	counters := HistoryCounters(h)
 	rows := [][]string{slices.Concat([]string{"since", "until"}, counters, []string{"status", "missing", "partly_counted"})}
 	for _, point := range h.Points {
 		row := []string{stamp(&point.Since), stamp(&point.Until)}
 		for _, counter := range counters {
-			row = append(row, decimal(new(point.Lower[counter])))
+			cell := decimal(new(point.Lower[counter]))
+			if nothingCounted(point.Coverage) {
+				cell = ""
+			}
+			row = append(row, cell)
 		}
 		rows = append(rows, append(row, string(point.Status), strconv.Itoa(len(point.Missing)), partlyCounted(point.Coverage)))
 	}

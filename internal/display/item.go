@@ -61,6 +61,13 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		}
 		totals = append(totals, []string{total, counter})
 	}
+	for _, r := range ratios {
+		if value := r.of(client.Item{HitRatio: a.HitRatio, ByteHitRatio: a.ByteHitRatio}); value != nil && a.Status == client.Exact {
+			totals = append(totals, []string{share(*value, 1), r.name})
+		} else if value != nil {
+			totals = append(totals, []string{about + share(*value, 1), r.name})
+		}
+	}
 	s := p.paragraph(bold, title) + "\n" + p.table("r", []string{heading, "COUNTER"}, totals)
 
 	breakdown := func(heading string, list []source, name func(source) string) string {
@@ -86,7 +93,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		})
 	}
 	if len(a.Holders) == 0 {
-		s += "\nNo branch that answered has counted this key.\n"
+		s += "\n" + p.paragraph(plain, "No branch that answered has counted this key. A key has no scheme, and from a log with hosts it starts with its host, as in shop.example/img/a.png.")
 	} else {
 		branches := sources(a.Holders, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
 		s += breakdown("branch", branches, func(b source) string { return b.name })

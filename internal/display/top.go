@@ -24,7 +24,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	for _, item := range a.Items[:min(limit, len(a.Items))] {
 		rank, part := strconv.Itoa(item.Rank), share(float64(item.Lower), a.AllTraffic)
 		if a.Status == client.Exact {
-			rows = append(rows, []string{rank, amount(a.By, item.Lower, nearest), part, item.Key})
+			rows = append(rows, []string{rank, figure(a.By, exactly(item.Lower), a.Coverage), part, item.Key})
 			continue
 		}
 		upper, certain := "unbounded", "no"
@@ -37,10 +37,12 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		rows = append(rows, []string{rank, amount(a.By, item.Lower, down), upper, part, certain, item.Key})
 	}
 
+	marked := false
 	for _, c := range alsoColumns(q, a) {
 		align, header = align+"r", slices.Insert(header, len(header)-1, c.title)
 		for i, row := range rows {
-			rows[i] = slices.Insert(row, len(row)-1, c.cell(a.Items[i]))
+			cell := c.cell(a.Items[i])
+			rows[i], marked = slices.Insert(row, len(row)-1, cell), marked || strings.HasPrefix(cell, about)
 		}
 	}
 
@@ -64,6 +66,9 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 			kind = "group"
 		}
 		s += fmt.Sprintf("No other %s has more than %s.\n", kind, amount(a.By, *a.UnlistedUpper, up))
+	}
+	if marked {
+		s += p.paragraph(plain, aboutNote)
 	}
 	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, Verdict(a, p.Now))
 }
@@ -107,15 +112,17 @@ func (p Page) Progress(q client.Progress) string {
 // TopRows returns an answer for CSV, header first. Every row carries the
 // status, so that it survives sorting and pasting, and an incomplete answer
 // without items is one row of nothing else. The counters of also come last, and then the ratios.
+// An answer that max_age or a standing question has kept is dated by when it was first asked.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
+	askedAt = askedAt.Add(-time.Duration(a.AgeSeconds * float64(time.Second)))
 	rows := [][]string{{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted"}}
-	about := []string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt), partlyCounted(a.Coverage)}
+	common := []string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt), partlyCounted(a.Coverage)}
 	for _, item := range a.Items {
 		row := []string{strconv.Itoa(item.Rank), item.Key, decimal(item.Total), decimal(&item.Lower), decimal(item.Upper), strconv.FormatBool(item.Certain)}
-		rows = append(rows, append(row, about...))
+		rows = append(rows, append(row, common...))
 	}
 	if len(a.Items) == 0 && a.Status != client.Exact {
-		rows = append(rows, append(make([]string, 6), about...))
+		rows = append(rows, append(make([]string, 6), common...))
 	}
 	return withAlso(rows, a.Items, also)
 }

@@ -27,6 +27,9 @@ func Verdict(a *client.Answer, now time.Time) string {
 	if a.UncountedEstimate != nil && *a.UncountedEstimate > 0 {
 		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
 	}
+	if a.AgeSeconds > 0 {
+		s += fmt.Sprintf(" That was %s ago.", age(a.AgeSeconds))
+	}
 	if a.WaitNeededSeconds > 0 {
 		// Half as much again, since links change and an unused wait costs nothing. No coordinator takes over an hour.
 		wait := min(10*math.Ceil(1.5*a.WaitNeededSeconds/10), 3600)

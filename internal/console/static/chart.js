@@ -1,7 +1,7 @@
 // One key's history, as a column for each hour or day.
 import { get } from "./api.js";
 import { arrowKeys, banner, el, fill, percent, set, styled } from "./dom.js";
-import { amount, figure, moment, safe, words } from "./format.js";
+import { amount, counted, figure, isPartly, moment, safe, words } from "./format.js";
 
 const periods = { hour: "By hour", day: "By day" };
 const points = { hour: "24", day: "14" };
@@ -29,19 +29,21 @@ export function historySection(key, { by, where, wait }, signal) {
 
 function chart({ points, period }, by) {
   const largest = points.reduce((most, p) => (BigInt(p.lower[by]) > most ? BigInt(p.lower[by]) : most), 0n);
-  const whole = (p) => p.status === "exact" && !Object.hasOwn(p.partly_counted ?? {}, by);
+  const whole = (p) => p.status === "exact" && !isPartly(by, p);
+  const before = (p) => p.status === "exact" && p.late_start?.nothing_counted;
   // Hatching needs room above the tallest column.
   const scale = Number(largest) * (points.every(whole) ? 1 : 1.15);
   const describe = (p) => {
     const value = figure(by, { lower: p.lower[by], upper: p.status === "exact" ? p.lower[by] : null }, p);
     const missing = p.missing.length > 0 ? `, with ${p.missing.length} missing` : "";
-    return `From ${moment(p.since)}: ${value}${missing}${p === points.at(-1) ? ", so far" : ""}`;
+    const late = p.late_start && !before(p) ? `, with ${counted(p.late_start.branches, "branch", "branches")} not counting at its start` : "";
+    return `From ${moment(p.since)}: ${value}${missing}${late}${p === points.at(-1) ? ", so far" : ""}`;
   };
   const reading = el("p.reading", describe(points.at(-1)));
   const column = (p) => {
     const point = () => fill(reading, describe(p));
     const known = p.lower[by] !== "0" && styled(el("div.known"), { height: percent(p.lower[by], scale) });
-    return set(el(whole(p) ? "div.column" : "div.column.unsure", known), {
+    return set(el(before(p) ? "div.column.before" : whole(p) ? "div.column" : "div.column.unsure", known), {
       role: "img", ariaLabel: safe(describe(p)), tabIndex: p === points.at(-1) ? 0 : -1, onpointerenter: point, onfocus: point,
     });
   };
@@ -50,6 +52,7 @@ function chart({ points, period }, by) {
   const notes = [
     largest > 0n ? `The tallest is ${amount(by, largest)}.` : "Nothing was counted.",
     period === "day" && "Days start at midnight UTC.",
+    points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or did not count it all, so there may be more.",
   ];
   return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", "now")), el("p.note", notes.filter(Boolean).join(" "))];

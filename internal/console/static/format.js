@@ -17,11 +17,13 @@ export const sentence = (text) => text.replace(/^./, (first) => first.toUpperCas
 // amount writes a counter's value. Pass "down" for a lower bound and "up" for an upper one.
 export const amount = (counter, n, rounding) => (counter.includes("bytes") ? size(n, rounding) : grouped(n));
 
+export const isPartly = (counter, { partly_counted = {} }) => Object.hasOwn(partly_counted, counter);
+
 // figure writes a counter's bounds beside a key. Of a counter that was only partly counted, the
 // sum is no more than a lower bound on the traffic, and 0 says nothing at all.
-export function figure(counter, { lower, upper }, { partly_counted }) {
-  const partly = Object.hasOwn(partly_counted ?? {}, counter);
-  if (partly && BigInt(lower) === 0n) return "unknown";
+export function figure(counter, { lower, upper }, coverage) {
+  const partly = isPartly(counter, coverage);
+  if (partly && BigInt(lower) === 0n || coverage.late_start?.nothing_counted) return "unknown";
   return partly || upper !== lower ? `≥ ${amount(counter, lower, "down")}` : amount(counter, lower);
 }
 
@@ -49,6 +51,11 @@ export function share(part, whole) {
   const ratio = Math.min(1, Number(part) / Number(whole));
   return ratio > 0 && ratio < 0.0001 ? "<0.01%" : `${(100 * ratio).toFixed(2)}%`;
 }
+
+export const ratios = [
+  { title: "Hit ratio", field: "hit_ratio", counters: ["requests", "misses"] },
+  { title: "Byte hit ratio", field: "byte_hit_ratio", counters: ["bytes_saved", "bytes_missed"] },
+];
 
 export function age(seconds) {
   if (seconds < 90) return `${Math.max(0, seconds).toFixed(0)} s`;
@@ -81,11 +88,11 @@ export function windowUsed({ kept_since, since = kept_since, until }, question) 
 // csv gives the same file as `treetop top --output csv`.
 export function csv(answer, also, askedAt) {
   const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
-  const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt), Object.keys(answer.partly_counted ?? {}).sort().join(" ")];
-  const ratios = also.length > 0 ? ["hit_ratio", "byte_hit_ratio"] : [];
-  const more = [...also.flatMap((counter) => [`${counter}_lower`, `${counter}_upper`]), ...ratios];
+  const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt - 1000 * answer.age_seconds), Object.keys(answer.partly_counted ?? {}).sort().join(" ")];
+  const fields = also.length > 0 ? ratios.map((ratio) => ratio.field) : [];
+  const more = [...also.flatMap((counter) => [`${counter}_lower`, `${counter}_upper`]), ...fields];
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
-    ...also.flatMap((counter) => [item.also[counter].lower, item.also[counter].upper]), ...ratios.map((ratio) => item[ratio])]);
+    ...also.flatMap((counter) => [item.also[counter].lower, item.also[counter].upper]), ...fields.map((field) => item[field])]);
   if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
   rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", ...more]);
   const cell = (value) => {

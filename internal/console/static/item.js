@@ -3,7 +3,7 @@ import * as address from "./address.js";
 import { get } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, paged, tally } from "./dom.js";
-import { amount, counted, figure, share, windowUsed, words } from "./format.js";
+import { counted, figure, ratios, sentence, share, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
 import { coverageNotes, whoIsMissing } from "./verdict.js";
 
@@ -15,19 +15,19 @@ byId("item-close").onclick = () => dialog.close();
 dialog.onclick = (event) => event.target === dialog && event.offsetX < 0 && dialog.close();
 dialog.onclose = () => !dialog.open && address.read().key && address.go({ key: "" });
 
-export async function showItem(key, question, scope, signal) {
+export async function showItem(fleet, key, question, scope, signal) {
   if (!key) return dialog.close();
   fill(byId("item-key"), key);
   fill(byId("item-body"), banner("waiting", "Asking", "Waiting for the branches…"));
   if (!dialog.open) dialog.showModal();
   try {
-    fill(byId("item-body"), describe(await get("item", { key, ...scope }, signal), question, signal));
+    fill(byId("item-body"), describe(await get("item", { key, ...scope }, signal), question, fleet, signal));
   } catch (error) {
     if (!signal.aborted) fill(byId("item-body"), banner("problem", "No answer", error.message));
   }
 }
 
-function describe(answer, question, signal) {
+function describe(answer, question, { counters }, signal) {
   const { holders, missing, lower } = answer;
   const exact = answer.status === "exact";
   const covered = new Set([...Object.keys(answer.snapshots), ...missing.map((m) => m.branch)]).size;
@@ -40,7 +40,9 @@ function describe(answer, question, signal) {
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, at fresh snapshots.`)
       : banner("incomplete", "Incomplete", `${whoIsMissing(missing, covered)} Their counts are left out, so the true totals may be higher.`),
     caveat(coverageNotes(answer, covered)),
-    el("div.tallies", Object.entries(lower).map(([counter, n]) => tally(words(counter), figure(counter, { lower: n, upper: exact ? n : null }, answer)))),
+    el("div.tallies",
+      counters.map((counter) => tally(sentence(words(counter)), figure(counter, { lower: lower[counter], upper: exact ? lower[counter] : null }, answer))),
+      ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, `${exact ? "" : "≈ "}${share(answer[field], 1)}`))),
     historySection(answer.key, question, signal),
     group && breakdown(group, answer, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
     holders.length > 0 && breakdown("branch", answer, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
@@ -48,13 +50,14 @@ function describe(answer, question, signal) {
 }
 
 // breakdown ranks the sums of the holders that share a name.
-function breakdown(heading, { holders, lower }, by, nameOf, remark) {
+function breakdown(heading, answer, by, nameOf, remark) {
+  const { holders, lower } = answer;
   const sources = [...Map.groupBy(holders, nameOf)]
     .map(([name, members]) => ({ name, members, sum: members.reduce((sum, h) => sum + BigInt(h.values[by] ?? 0), 0n) }))
     .sort((a, b) => Number(b.sum - a.sum));
   const row = ({ name, members, sum }) => el("tr",
     el("td", name), el("td.soft", remark(members)), el("td.plot", bar(sum, sum, sources[0].sum)),
-    el("td.number", amount(by, sum)), el("td.number.soft", share(sum, lower[by])));
+    el("td.number", figure(by, { lower: sum, upper: sum }, answer)), el("td.number.soft", share(sum, lower[by])));
   const more = el("footer", el("button.quiet"));
-  return el("section", el("h3", `By ${heading}`), el("table", paged(el("tbody"), more, sources, row, 100, rowsPerPage)), more);
+  return el("section", el("h3", `${sentence(words(by))} by ${heading}`), el("table", paged(el("tbody"), more, sources, row, 100, rowsPerPage)), more);
 }

@@ -2,10 +2,10 @@
 import * as address from "./address.js";
 import { get } from "./api.js";
 import { banner, byId, caveat, el, fill, set, tally } from "./dom.js";
-import { age, counted, grouped, sentence, trafficFigure, windowUsed, words } from "./format.js";
-import { rankingTable } from "./ranking.js";
+import { age, counted, grouped, isPartly, sentence, trafficFigure, windowUsed, words } from "./format.js";
+import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
-import { coverageNotes, doubts } from "./verdict.js";
+import { coverageNotes, whoIsMissing } from "./verdict.js";
 
 const rows = "8";
 const refreshMillis = 30_000;
@@ -13,15 +13,15 @@ const refreshMillis = 30_000;
 const recent = "10m";
 // Later askings accept one this old, so that all the open consoles share their answers.
 const shared = "25s";
-// Two answers make a ratio only if their snapshots are this close.
-const sameMomentMillis = 30_000;
+// Two answers make a ratio at a branch only if they differ there in at most this part of their batches.
+const mostDifference = 0.01;
 
 const standardPanels = [
   { title: "Top objects", by: "bytes_saved", also: ["requests", "misses"] },
   { title: "Top misses", by: "misses", also: ["requests"] },
   { title: "Most requested", by: "requests", also: ["misses"] },
   // A key starts with its host or with a slash, so the second slash ends a top directory.
-  { title: "Top directories", by: "bytes_saved", also: ["requests", "misses"], depth: "2" },
+  { title: "Top directories", by: "bytes_saved", also: ["requests", "misses"], depth: "2", otherwise: "requests" },
 ];
 
 // choosePanels leaves out what a fleet does not count. One with counters of its own gets the first two.
@@ -38,6 +38,7 @@ period.onchange = () => {
 
 export function showOverview(fleet, state, signal) {
   document.title = "Overview · Treetop";
+  for (const option of period.options) option.hidden = fleet.retention_seconds > 0 && 3600 * option.dataset.hours > fleet.retention_seconds;
   period.value = state.period;
   if (!period.value) period.value = "1h";
   if ("fromElsewhere" in document.body.dataset) {
@@ -48,48 +49,53 @@ export function showOverview(fleet, state, signal) {
   }
   const label = groupLabel(fleet);
   const last = period.value === "all" ? "" : period.value;
-  const panels = choosePanels(fleet).map(({ title, ...question }) => ({ title, question: { ...question, k: rows, last, where: [] }, card: el("section.card") }));
+  const panels = choosePanels(fleet).map(({ title, otherwise, ...question }) => ({ title, otherwise, question: { ...question, k: rows, last, where: [] }, card: el("section.card") }));
   const page = { label, panels, sources: el("section.card"), standing: set(el("section.card"), { hidden: true }) };
   fill(byId("panels"), panels.map((panel) => panel.card), page.sources, page.standing);
-  for (const panel of panels) {
-    drawPanel(panel);
-    keepAsking(panel, page, signal);
-  }
+  panels.forEach(drawPanel);
   drawSummary(page);
-  keepFresh(signal, async () => {
-    const [{ branches }, { questions }] = await Promise.all([get("branches", {}, signal), get("standing", {}, signal)]).catch(() => [{}, { questions: [] }]);
-    if (signal.aborted) return;
-    page.branches = branches;
-    drawStanding(page.standing, questions);
-    drawSummary(page);
-  });
+  // The questions leave together, so they share their calls to each branch, and mostly their snapshots.
+  keepFresh(signal, (first) => Promise.all([askOfFleet(page, signal), ...panels.map(async (panel) => {
+    await ask(panel, page, first ? recent : shared, signal);
+    if (panel.updating) await ask(panel, page, "", signal);
+  })]));
 }
 
-// keepFresh calls refresh now, and then every so often while the page can be seen.
+// keepFresh calls refresh now, and then every so often. While the page cannot be seen, it waits until it can.
 async function keepFresh(signal, refresh) {
   for (let first = true; !signal.aborted; first = false) {
-    if (first || !document.hidden) await refresh(first);
+    await refresh(first);
     await new Promise((wake) => setTimeout(wake, refreshMillis));
+    if (document.hidden) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
   }
 }
 
-function keepAsking(panel, page, signal) {
-  const ask = async (max_age, provisional) => {
-    const askedAt = Date.now();
-    try {
-      const answer = await get("top", { ...panel.question, sources: page.label, max_age }, signal);
-      set(panel, { answer, asOf: new Date(askedAt - 1000 * answer.age_seconds), error: null, updating: provisional && answer.age_seconds > 0 });
-    } catch (error) {
-      set(panel, { error, updating: false });
+async function askOfFleet(page, signal) {
+  const [{ branches }, { questions }] = await Promise.all([get("branches", {}, signal), get("standing", {}, signal)]).catch(() => [{}, { questions: [] }]);
+  if (signal.aborted) return;
+  page.branches = branches;
+  drawStanding(page.standing, questions);
+  drawSummary(page);
+}
+
+async function ask(panel, page, max_age, signal) {
+  const { question, otherwise } = panel;
+  const askedAt = Date.now();
+  const sources = !question.depth && ["requests", "misses"].includes(question.by) ? [page.label, "name"] : page.label;
+  try {
+    const answer = await get("top", { ...question, sources, max_age }, signal);
+    // A log without a cache status still has directories.
+    if (answer.items.length === 0 && isPartly(question.by, answer) && question.also.includes(otherwise)) {
+      set(panel, { otherwise: null, question: { ...question, by: otherwise } });
+      return ask(panel, page, max_age, signal);
     }
-    if (signal.aborted) return;
-    drawPanel(panel);
-    drawSummary(page);
-  };
-  keepFresh(signal, async (first) => {
-    await ask(first ? recent : shared, first);
-    if (panel.updating) await ask("", false);
-  });
+    set(panel, { answer, asOf: new Date(askedAt - 1000 * answer.age_seconds), error: null, updating: max_age === recent && answer.age_seconds > 0 });
+  } catch (error) {
+    set(panel, { error, updating: false });
+  }
+  if (signal.aborted) return;
+  drawPanel(panel);
+  drawSummary(page);
 }
 
 function status({ answer, asOf, updating, error }) {
@@ -105,6 +111,7 @@ function drawPanel(panel) {
   const { title, question, answer, error, card } = panel;
   const changes = linkTo(question);
   const heading = set(el("a", title), { href: address.link(changes), onclick: (event) => address.follow(event, changes) });
+  card.classList.toggle("nothing", answer?.items.length === 0);
   card.ariaBusy = String(!answer && !error);
   fill(card,
     el("header", el("h2", heading), status(panel)),
@@ -117,16 +124,20 @@ function traffic({ answer, error }) {
   return trafficFigure(answer.all_traffic, answer.status === "exact", answer);
 }
 
-// hitRatio compares two answers, each at its own snapshots, so it is only approximate. It is unknown
-// unless both counted everything in one window, and is of the branches that answered both.
-function hitRatio(requests, misses, label) {
-  if (!requests.answer || !misses.answer || Math.abs(requests.asOf - misses.asOf) > sameMomentMillis) return requests.error || misses.error ? "unknown" : "…";
+// hitRatio divides the totals of two answers, each at its own snapshots. It takes only the branches at which both
+// have nearly the same batches, and those must have most of the traffic. It is marked unless both have just the same of every branch.
+function hitRatio(requests, misses) {
+  if (!requests.answer || !misses.answer) return requests.error || misses.error ? "unknown" : "…";
   const [a, b] = [requests.answer, misses.answer];
-  const absent = ({ missing }) => missing.map((m) => m.branch).join();
-  const partly = ({ by, partly_counted = {} }) => Object.hasOwn(partly_counted, by);
-  const [all, missed] = [a, b].map(({ sources }) => answered(sources[label]));
-  if (partly(a) || partly(b) || a.since !== b.since || absent(a) !== absent(b) || all === 0 || missed > all) return "unknown";
-  return `≈ ${(100 * (1 - missed / all)).toFixed(0)}%`;
+  const missedAt = new Map(b.sources.name.filter((source) => source.missing === 0).map((source) => [source.value, source.traffic]));
+  let [all, missed, same] = [0, 0, 0];
+  for (const { value: branch, missing, traffic } of a.sources.name) {
+    const [x, y] = [a.snapshots[branch], b.snapshots[branch]];
+    if (missing > 0 || !missedAt.has(branch) || x.since_seq !== y.since_seq || Math.abs(x.seq - y.seq) > mostDifference * (x.seq - (x.since_seq ?? 0))) continue;
+    [all, missed, same] = [all + traffic, missed + missedAt.get(branch), same + (x.seq === y.seq)];
+  }
+  if (isPartly("requests", a) || isPartly("misses", b) || missed > all || all <= answered(a.sources.name) / 2) return requests.updating || misses.updating ? "…" : "unknown";
+  return `${same === a.branches ? "" : "≈ "}${(100 * (1 - missed / all)).toFixed(1)}%`;
 }
 
 function health(branches) {
@@ -144,15 +155,16 @@ function drawSummary({ panels, label, sources, branches }) {
   const [requests, misses] = [byCounter.get("requests"), byCounter.get("misses")];
   fill(byId("summary"),
     [...byCounter].sort(([a], [b]) => (b === "requests") - (a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
-    requests && misses && tally("Hit ratio", hitRatio(requests, misses, label)),
+    requests && misses && tally("Hit ratio", hitRatio(requests, misses)),
     health(branches));
 
   const answers = panels.map((panel) => panel.answer).filter(Boolean);
+  // The lists differ in how far they are proven, so the banner speaks only of who is missing.
   const worst = answers.filter((a) => a.status !== "exact").sort((a, b) => b.missing.length - a.missing.length)[0];
   // Several panels have the same counter, and one sentence on each is enough.
   const merged = (field) => Object.assign({}, ...answers.map((a) => a[field]));
-  const notes = coverageNotes({ partly_counted: merged("partly_counted"), counted_since: merged("counted_since"), not_fed: answers[0]?.not_fed }, answers[0]?.branches);
-  fill(byId("overview-notes"), worst && banner("incomplete", "Incomplete", doubts(worst, new Date())), caveat(notes));
+  const notes = coverageNotes({ ...answers[0], partly_counted: merged("partly_counted"), counted_since: merged("counted_since") }, answers[0]?.branches);
+  fill(byId("overview-notes"), worst && banner("incomplete", "Incomplete", whoIsMissing(worst.missing, worst.branches, new Date()), " The true figures may be higher, and their order may differ.", ratioNote(...answers)), caveat(notes));
   fill(byId("overview-window"), answers[0] && sentence(windowUsed(answers[0], panels[0].question)));
 
   const { question, answer, error } = requests ?? panels[0];

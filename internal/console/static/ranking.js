@@ -1,7 +1,7 @@
 // The ranked bars. Solid is what a key is known to have; hatched is what it may have.
 import * as address from "./address.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, styled } from "./dom.js";
-import { amount, figure, grouped, safe, sentence, share, windowUsed, words } from "./format.js";
+import { amount, figure, grouped, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
 
 const rowsPerPage = 200;
@@ -21,30 +21,37 @@ function keyLink(key, href, first) {
   return set(el("a.key", parts), { href, title: safe(key), ariaLabel: safe(key), tabIndex: first ? 0 : -1 });
 }
 
-const ratios = [
-  { title: "Hit ratio", field: "hit_ratio", counters: ["requests", "misses"] },
-  { title: "Byte hit ratio", field: "byte_hit_ratio", counters: ["bytes_saved", "bytes_missed"] },
-];
+// ratioOf returns an item's ratio, or else that over the branches that answered, which is marked. It may have neither.
+function ratioOf(item, field) {
+  if (item[field] !== undefined) return share(item[field], 1);
+  const answered = item.answered?.[field];
+  return answered !== undefined && set(el("span", `≈ ${share(answered, 1)}`), { title: "Over the branches that answered" });
+}
 
-// figureColumns returns the columns after the key and its bar. A brief table keeps only the bounds and the ratios.
+// figureColumns returns the columns after the key and its bar. A brief table keeps only the bounds and the ratios, and no column that says the same in every row.
 function figureColumns({ also }, answer, brief) {
   const { by } = answer;
   const exact = answer.status === "exact";
+  const bounds = !exact && !(brief && answer.unlisted_upper === null);
   const soft = (text) => el("span.soft", text);
   const atMost = (upper) => (upper === null ? soft("unbounded") : amount(by, upper, "up"));
   const others = [...new Set(also)].filter((counter) => counter !== by);
   const asked = [by, ...others];
+  const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(item, field)));
   return [
-    exact && { title: brief ? sentence(words(by)) : "Total", of: (item) => amount(by, item.lower), rest: (upper) => `≤ ${atMost(upper)}` },
-    !exact && { title: "At least", of: (item) => amount(by, item.lower, "down") },
-    !exact && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
+    !bounds && { title: sentence(words(by)), of: (item) => figure(by, item, answer), rest: (upper) => `≤ ${atMost(upper)}` },
+    bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
+    bounds && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
     !brief && { title: "Share", of: (item) => soft(share(item.lower, answer.all_traffic)) },
     !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, item.also[counter], answer) })),
-    ratios.filter((r) => r.counters.every((counter) => asked.includes(counter)))
-      .map(({ title, field }) => ({ title, of: (item) => (item[field] === undefined ? soft("unknown") : share(item[field], 1)) })),
-    !exact && { title: `In top ${grouped(answer.k)}`, of: (item) => (item.certain ? soft("certain") : el("span.tag", "unsure")) },
+    ratios.filter(shown).map(({ title, field }) => ({ title, of: (item) => ratioOf(item, field) || soft("unknown") })),
+    bounds && { title: `In top ${grouped(answer.k)}`, of: (item) => (item.certain ? soft("certain") : el("span.tag", "unsure")) },
   ].flat().filter(Boolean);
 }
+
+// ratioNote explains the mark on some answers' ratios, or is empty.
+export const ratioNote = (...answers) => (answers.some((a) => a.items.some((item) => ratios.some(({ field }) => ratioOf(item, field) instanceof Node)))
+  ? " A ratio with ≈ is over the branches that answered." : "");
 
 // isGroup reports whether an item stands for all the keys that start with its text.
 const isGroup = ({ prefix = "", depth }, key) => depth > 0 && key.slice(prefix.length).split("/").length > depth;
@@ -73,7 +80,7 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
   const body = paged(el("tbody"), more, items, row, rowsPerPage);
   if (items.length === 0) return fill(table, fill(body, el("tr", el("td.empty", whyEmpty(question, answer)))));
 
-  const head = el("thead", el("tr", el("th.number", "#"), el("th", question.depth ? "Directory or key" : "Key"), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
+  const head = el("thead", el("tr", el("th.number", "#"), el("th.name", question.depth ? "Directory or key" : "Key"), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
   const restBar = bar(0, rest, scale);
   restBar.classList.add("rest");
   const foot = !brief && rest !== "0" && el("tfoot", el("tr.soft",

@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { banner, byId, caveat, el, fill, option, set } from "./dom.js";
 import { age, counted, csv, grouped, size, words } from "./format.js";
 import { showItem } from "./item.js";
-import { showRanking } from "./ranking.js";
+import { ratioNote, showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
 import { groupLabel, showSources } from "./sources.js";
 import { coverageNotes, doubts } from "./verdict.js";
@@ -27,14 +27,14 @@ export function showTop(fleet, state, signal) {
     fillForm(fleet, question);
     if ("fromElsewhere" in document.body.dataset) {
       fill(byId("verdict"), banner("waiting", "Shared question", "This link came from another site. Look it over, then press Ask."));
-      form.querySelector("button").focus();
+      form.querySelector("button.primary").focus();
       return;
     }
     current?.cancel.abort();
     current = { id, cancel: new AbortController() };
     ask(fleet, question, current);
   }
-  showItem(current.scope ? key : "", question, current.scope, signal);
+  showItem(fleet, current.scope ? key : "", question, current.scope, signal);
 }
 
 function fillForm(fleet, question) {
@@ -67,6 +67,11 @@ form.onsubmit = (event) => {
   // A comma ends a value only if another label follows, so a value may hold one.
   submit({ ...Object.fromEntries(values), also: text("also").split(","), where: text("where").split(/\s*,\s*(?=[^,]*=|$)/) });
 };
+
+// A window starts either since a time or so long ago, so writing one clears the other.
+form.elements.since.oninput = () => (form.elements.last.value = "");
+form.elements.last.oninput = () => (form.elements.since.value = "");
+byId("more-fields").onclick = ({ currentTarget: button }) => (button.ariaExpanded = String(button.ariaExpanded !== "true"));
 
 // ask sets asking.scope, which an item's question shares, before it first waits.
 async function ask(fleet, question, asking) {
@@ -111,7 +116,7 @@ async function followProgress(tag, signal) {
 function showAnswer(question, answer, askedAt) {
   const verdict = answer.status === "exact"
     ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, as of ${askedAt.toLocaleTimeString("en-GB")}.`)
-    : banner("incomplete", "Incomplete", doubts(answer, new Date()));
+    : banner("incomplete", "Incomplete", doubts(answer, new Date()), ratioNote(answer));
   if (answer.wait_needed_seconds) {
     const wait = Math.min(10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10), 3600);
     verdict.append(set(el("button", `Wait up to ${age(wait)} for the proof`), { onclick: () => submit({ wait: `${wait}s` }) }));

@@ -38,27 +38,30 @@ export function doubts(answer, now) {
   return `${whoIsMissing(answer.missing, answer.branches, now)} ${outlook(answer)}${estimate}`;
 }
 
-// coverageNotes has a sentence for each counter that some of an answer's batches left out, and one for branches that are not fed.
-export function coverageNotes({ partly_counted = {}, counted_since = {}, not_fed = [] }, of) {
-  const notes = Object.keys(partly_counted).sort().map((counter) => {
-    const { branches, never, unknown, examples } = partly_counted[counter];
-    const who = `${grouped(branches)} of ${counted(of, "branch", "branches")} (${examples.join(", ")}${branches > examples.length ? ", …" : ""})`;
-    if (unknown === branches) return `It is not known how much of ${counter} was counted at ${who}.`;
-    if (Object.hasOwn(counted_since, counter)) return `${counter} has been counted in full only since ${moment(counted_since[counter])} at ${who}.`;
-    return `${counter} was ${never === branches ? "not" : "only partly"} counted at ${who}.`;
-  });
-  if (not_fed.length > 0) {
-    const examples = not_fed.slice(0, namedMissing).join(", ") + (not_fed.length > namedMissing ? ", …" : "");
-    notes.push(`A shipper has stopped or is far behind at ${grouped(not_fed.length)} of ${counted(of, "branch", "branches")} (${examples}), so the counts from there are old.`);
-  }
+// coverageNotes has some sentences on what was not counted. Counters of which the same is to be said share one.
+export function coverageNotes({ partly_counted = {}, counted_since = {}, late_start: late, not_fed = [] }, of) {
+  const who = (n, examples) => `${grouped(n)} of ${counted(of, "branch", "branches")} (${examples.join(", ")}${n > examples.length ? ", …" : ""})`;
+  const how = (counter, { branches, never, unknown }) => {
+    if (unknown === branches) return "not known to be counted";
+    if (Object.hasOwn(counted_since, counter)) return `counted in full only since ${moment(counted_since[counter])}`;
+    return never === branches ? "not counted" : "only partly counted";
+  };
+  const endingOf = (counter, partial = partly_counted[counter]) => `${how(counter, partial)} at ${who(partial.branches, partial.examples)}.`;
+  const notes = [...Map.groupBy(Object.keys(partly_counted).sort(), (counter) => endingOf(counter))].map(([ending, counters]) =>
+    (counters.length > 1 ? `${counters.slice(0, -1).join(", ")} and ${counters.at(-1)} were ${ending}` : `${counters[0]} was ${ending}`));
+  if (late) notes.push(`Counting ${late.never === late.branches ? "had not begun" : "began only after the window's start"} at ${who(late.branches, late.examples)}.`);
+  if (not_fed.length > 0) notes.push(`A shipper has stopped or is far behind at ${who(not_fed.length, not_fed.slice(0, namedMissing))}, so the counts from there are old.`);
   return notes;
 }
 
 const cacheCounters = ["bytes_saved", "misses", "bytes_missed"];
 
 // whyEmpty says why an answer lists no keys, and what to try.
-export function whyEmpty(question, { by, since, until, missing, branches, partly_counted = {} }) {
+export function whyEmpty(question, { by, since, until, missing, branches, late_start, partly_counted = {} }) {
   if (missing.length === branches) return `No keys are listed, because no branch answered${missing[0]?.detail ? ` (${missing[0].branch}: ${missing[0].detail})` : ""}.`;
+  if (late_start?.nothing_counted) {
+    return until ? "No branch had begun to count by the end of this window." : "No branch has counted anything yet. Feed each one its cache's log, with 'treetop ship'.";
+  }
   if (Object.hasOwn(partly_counted, by) && partly_counted[by].never > 0) {
     const advice = cacheCounters.includes(by) ? " A log without a cache status counts only requests: rank by those, or add the status to the log's format." : "";
     return `No key has any ${by}, which some branches do not count.${advice}`;
