@@ -170,3 +170,29 @@ func TestAKeyOutsideThePrefixIsNotListed(t *testing.T) {
 		t.Errorf("got %v", rows)
 	}
 }
+
+func TestTotalsOverTheBranchesThatAnswered(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose func(*hearing)
+		// want has both counters of "/p/x" and then of "/p/a", with 0 for one that is not known.
+		want []uint64
+	}{
+		"none is missing":      {func(*hearing) {}, []uint64{0, 0, 0, 0}},
+		"one never answered":   {func(h *hearing) { h.bounds[1], h.pages[1] = nil, nil }, []uint64{50, 3, 10, 1}},
+		"one has not listed":   {func(h *hearing) { h.pages[1] = nil }, []uint64{50, 3, 10, 1}},
+		"one listed, and left": {func(h *hearing) { h.e.GivenUp = []int{1} }, []uint64{0, 0, 10, 1}},
+	} {
+		h := newHearing()
+		c.lose(h)
+		v, got := h.judge(), []uint64{}
+		for row := range v.Rows() {
+			for counter := range 2 {
+				total, _ := v.Answered(counter, row)
+				got = append(got, total)
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
