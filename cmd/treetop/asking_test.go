@@ -78,6 +78,8 @@ func TestAskingCommands(t *testing.T) {
 	}{
 		{"top -k 7", 0, "Top 7 by bytes_saved", ""},
 		{"top --since 2020-01-04T09:17:00Z -o json", 0, `"since": "2020-01-04T08:00:00Z"`, ""},
+		{"top --since 2020-01-04T09:17:00Z --widen -o json", 0, `"since": "2020-01-04T08:00:00Z"`, ""},
+		{"top --since 2020-01-04T09:17:00Z --widen=false -o json", 0, `"since": "2020-01-04T09:17:00Z"`, ""},
 		{"top --where region=lost", exitIncomplete, "INCOMPLETE", ""},
 		{"top --where region=lost --output json", exitIncomplete, `"status": "incomplete"`, "b1 (late)"},
 		{"top --where region=lost --output csv", exitIncomplete, "1,/a,,5,,false,incomplete", "b1 (late)"},

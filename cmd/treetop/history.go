@@ -66,10 +66,13 @@ func (h *historyCommand) run(cmd *cobra.Command, key string) error {
 		err = display.CSV(out, display.HistoryRows(history))
 	}
 	if h.output != outputTable {
-		cmd.PrintErrln(display.Safe(display.HistoryVerdict(history)))
+		printCoverage(cmd, history.Points[len(history.Points)-1].Coverage, history.Branches)
 	}
 	if err != nil || history.Status == client.Exact {
 		return err
+	}
+	if h.output != outputTable {
+		cmd.PrintErrln(display.Safe(display.HistoryVerdict(history)))
 	}
 	return errIncomplete
 }

@@ -10,15 +10,17 @@ import (
 	"github.com/fernway/treetop/internal/window"
 )
 
-// windowFlags are --since, --until and --last, as the operator wrote them.
+// windowFlags are --since, --until, --last and --widen, as the operator wrote them.
 type windowFlags struct {
 	since, until, last string
+	widen              bool
 }
 
 func (f *windowFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.since, "since", "", "count from this `time`: today, yesterday, 3h, 7d, 09:00, 2027-01-04 or '2027-01-04 09:00'")
 	cmd.Flags().StringVar(&f.until, "until", "", "count up to this `time`; a day means the midnight at which it begins")
 	cmd.Flags().StringVar(&f.last, "last", "", "count at least this `long` up to now, such as 15m or 7d, by the coordinator's clock")
+	cmd.Flags().BoolVar(&f.widen, "widen", true, "move --since and --until outwards to times that branches keep; with --widen=false, other times are refused")
 	completeFlag(cmd, "last", cobra.FixedCompletions([]string{"5m", "15m", "1h", "24h", "7d"}, cobra.ShellCompDirectiveNoFileComp))
 	for _, name := range []string{"since", "until"} {
 		completeFlag(cmd, name, cobra.FixedCompletions([]string{"today", "yesterday", "3h", "24h", "7d"}, cobra.ShellCompDirectiveNoFileComp))
@@ -39,11 +41,17 @@ func (f *windowFlags) apply(ctx context.Context, c *client.Client, q *client.Que
 	if f.since == "" && f.until == "" {
 		return nil
 	}
-	// By the coordinator's clock, a step that is nearly two hours old may already be older.
-	q.Widen = true
 	if _, _, err := window.Resolve(f.since, f.until, now, 1); err != nil {
 		return usageError{err} // A mistake is a mistake even when no server answers.
 	}
+	if !f.widen {
+		// An open end is no time, and so stays zero.
+		q.Since, _ = window.Parse(f.since, now)
+		q.Until, _ = window.Parse(f.until, now)
+		return nil
+	}
+	// By the coordinator's clock, a step that is nearly two hours old may already be older.
+	q.Widen = true
 	fleet, err := c.Fleet(ctx)
 	if err != nil {
 		return err

@@ -207,7 +207,7 @@ func (o *Outcome) missing(names []string, parts []proof.Part) []client.Missing {
 }
 
 // Item answers a question with a Key. A branch is missing unless it has looked up that key, in that window, recently enough.
-func (o *Outcome) Item(q Question, counters []string) (*client.ItemAnswer, error) {
+func (o *Outcome) Item(q Question, secret item.Secret, counters []string) (*client.ItemAnswer, error) {
 	places, err := o.Roster.Select(q.Where)
 	if err != nil {
 		return nil, err
@@ -219,11 +219,12 @@ func (o *Outcome) Item(q Question, counters []string) (*client.ItemAnswer, error
 	for _, counter := range counters {
 		a.Lower[counter] = 0
 	}
+	id := secret.ID([]byte(q.Key))
 	names, parts := make([]string, len(places)), make([]proof.Part, len(places))
 	for b, reply := range o.Lookups {
 		entry := o.Roster.Entries[places[b]]
 		names[b] = entry.Name
-		if reply == nil || reply.Branch != entry.Name || reply.Selection != q.Selection || reply.LookedUp() != q.Key ||
+		if reply == nil || reply.Branch != entry.Name || reply.Selection != q.Selection || !reply.LookedUp(id) ||
 			len(reply.Values) != len(counters) || q.isTooOld(reply.Asked) {
 			parts[b].Missing = true
 			continue

@@ -89,14 +89,14 @@ func TestALookupCountsOnlyTheRepliesThatAreToIt(t *testing.T) {
 	for name, spoil := range map[string]func(*report.Page){
 		"":               func(*report.Page) {},
 		"another branch": func(p *report.Page) { p.Branch = "b00" },
-		"another key":    func(p *report.Page) { p.Read.Ask.Lookup = []byte("/b") },
+		"another key":    func(p *report.Page) { p.Read.Ask.Lookup = reporttest.Secret.ID([]byte("/b")).Append(nil) },
 		"another window": func(p *report.Page) { p.Read.Selection = &wire.Selection{Since: 300} },
 		"an old pin":     func(p *report.Page) { p.Asked = time.Time{} },
 		"fewer counters": func(p *report.Page) { p.Tell.Values = p.Tell.Values[:1] },
 	} {
 		o := &Outcome{Roster: newRoster(2)}
 		for b, entry := range o.Roster.Entries {
-			page := report.Page{Branch: entry.Name, Asked: now, Read: &wire.Read{Ask: &wire.Ask{Lookup: []byte("/a")}}, Tell: &wire.Tell{Values: []uint64{5, 1}}}
+			page := report.Page{Branch: entry.Name, Asked: now, Read: &wire.Read{Ask: &wire.Ask{Lookup: reporttest.Secret.ID([]byte("/a")).Append(nil)}}, Tell: &wire.Tell{Values: []uint64{5, 1}}}
 			if b == 1 {
 				spoil(&page)
 			}
@@ -106,7 +106,7 @@ func TestALookupCountsOnlyTheRepliesThatAreToIt(t *testing.T) {
 			}
 			o.Lookups = append(o.Lookups, reply)
 		}
-		a, err := o.Item(Question{Key: "/a", Arrived: now}, counters)
+		a, err := o.Item(Question{Key: "/a", Arrived: now}, reporttest.Secret, counters)
 		if exact := name == ""; err != nil || (a.Status == client.Exact) != exact || (a.Lower["requests"] == 10) != exact {
 			t.Errorf("%q: got %+v, %v", name, a, err)
 		}

@@ -174,8 +174,8 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		}
 		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
 	}
-	if key := read.Ask.GetLookup(); key != nil {
-		values, err := s.lookUp(p.snapshot, selection, key)
+	if id := read.Ask.GetLookup(); id != nil {
+		values, err := s.lookUp(p.snapshot, selection, id)
 		if err != nil {
 			return err
 		}
@@ -217,14 +217,16 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 }
 
 // lookUp returns each of the coordinator's counters of a key, in the selection's window.
-func (s *session) lookUp(snap snapshot, selection item.Selection, key []byte) (values []uint64, err error) {
-	id := s.node.config.Identity.Secret().ID(key)
+func (s *session) lookUp(snap snapshot, selection item.Selection, id []byte) (values []uint64, err error) {
+	if len(id) != item.IDBytes {
+		return nil, errors.New("the lookup has no id")
+	}
 	for selection.Counter = range int(s.counters.Load()) {
 		table, err := snap.Select(selection)
 		if err != nil {
 			return nil, err
 		}
-		values, err = append(values, table.Value(id)), table.Err()
+		values, err = append(values, table.Value(item.ReadID(id))), table.Err()
 		if table.Close(); err != nil {
 			return nil, err
 		}

@@ -34,6 +34,7 @@ func (p Page) History(where []string, by string, h *client.History) string {
 		largest = max(largest, point.Lower[by])
 	}
 	var rows [][]string
+	seen := false
 	for _, point := range h.Points {
 		row := []string{moment(point.Since, p.Now)}
 		for _, counter := range counters {
@@ -41,7 +42,7 @@ func (p Page) History(where []string, by string, h *client.History) string {
 			if point.Status == client.Exact {
 				bounds = exactly(bounds.Lower)
 			}
-			row = append(row, figure(counter, bounds, point.Coverage))
+			row, seen = append(row, figure(counter, bounds, point.Coverage)), seen || bounds.Lower > 0
 		}
 		var bar string
 		if n := point.Lower[by]; n > 0 {
@@ -50,7 +51,11 @@ func (p Page) History(where []string, by string, h *client.History) string {
 		rows = append(rows, append(row, bar))
 	}
 	header := strings.Split(strings.ToUpper("from\t"+strings.Join(counters, "\t")+"\t"), "\t")
-	return p.paragraph(bold, title) + "\n" + p.table("l"+strings.Repeat("r", len(counters)), header, rows) + "\n" + p.paragraph(style, HistoryVerdict(h))
+	s := p.paragraph(bold, title) + "\n" + p.table("l"+strings.Repeat("r", len(counters)), header, rows) + "\n"
+	if !seen {
+		s += p.paragraph(plain, noSuchKey)
+	}
+	return s + p.paragraph(style, HistoryVerdict(h))
 }
 
 // HistoryVerdict says how far a history can be trusted.

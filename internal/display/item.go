@@ -11,6 +11,8 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
+const noSuchKey = "No branch that answered has counted this key. A key has no scheme, and from a log with hosts it starts with its host, as in shop.example/img/a.png."
+
 // ItemVerdict says whether an item's totals are whole, and if not who is missing.
 func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
 	if a.Status == client.Exact {
@@ -93,7 +95,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		})
 	}
 	if len(a.Holders) == 0 {
-		s += "\n" + p.paragraph(plain, "No branch that answered has counted this key. A key has no scheme, and from a log with hosts it starts with its host, as in shop.example/img/a.png.")
+		s += "\n" + p.paragraph(plain, noSuchKey)
 	} else {
 		branches := sources(a.Holders, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
 		s += breakdown("branch", branches, func(b source) string { return b.name })

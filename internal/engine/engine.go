@@ -269,7 +269,7 @@ func (e *Engine) Item(ctx context.Context, q *schedule.Question) (*client.ItemAn
 	if err != nil {
 		return nil, err
 	}
-	return outcome.Item(terms, e.config.Counters)
+	return outcome.Item(terms, e.config.Secret, e.config.Counters)
 }
 
 // Underway describes the questions that are waiting for their answers.

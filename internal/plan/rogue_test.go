@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -515,5 +516,12 @@ func TestABranchThatWithholdsKeysCannotKeepThemOutOfTheCatalogue(t *testing.T) {
 	}
 	if r.toEnd(t); !slices.Contains(survey.Catalogue().Keys(), "all") {
 		t.Errorf("%s has the keys %q", r.story(), survey.Catalogue().Keys())
+	}
+}
+
+func TestALookupIsShortWhateverItsKey(t *testing.T) {
+	round := NewLookup(Fleet{}, strings.Repeat("/a", item.MaxKeyBytes/2), 4, []Branch{{Name: "b0"}}).Next()
+	if size := proto.Size(round.Reads[0].Ask); size > 2*item.IDBytes {
+		t.Errorf("it takes %d bytes", size)
 	}
 }

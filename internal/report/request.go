@@ -174,8 +174,10 @@ func (reply *Reply) Given(secret item.Secret) (entries []proof.Entry) {
 	return entries
 }
 
-// LookedUp returns the key whose counters are the reply's Values, or "".
-func (reply *Reply) LookedUp() string { return string(reply.ask.GetLookup()) }
+// LookedUp reports whether the reply's Values are the counters of the item with an id.
+func (reply *Reply) LookedUp(id item.ID) bool {
+	return slices.Equal(reply.ask.GetLookup(), id.Append(nil))
+}
 
 // After returns what a branch has said about one snapshot, apart from its lists: the
 // reply's report, leaders and outline, or else the earlier ones. Earlier may be nil.

@@ -36,7 +36,7 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 		return rounded
 	}
 	if sinceText != "" {
-		t, err := parse(sinceText, now)
+		t, err := Parse(sinceText, now)
 		if err != nil {
 			return since, until, err
 		}
@@ -46,7 +46,7 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 		since = round(t, false)
 	}
 	if untilText != "" {
-		t, err := parse(untilText, now)
+		t, err := Parse(untilText, now)
 		if err != nil {
 			return since, until, err
 		}
@@ -80,7 +80,8 @@ func ParseLast(text string) (time.Duration, error) {
 	return d, nil
 }
 
-func parse(text string, now time.Time) (time.Time, error) {
+// Parse reads one time in the time zone of now, and does not round it.
+func Parse(text string, now time.Time) (time.Time, error) {
 	switch text {
 	case "now":
 		return now, nil

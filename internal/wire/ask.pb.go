@@ -39,7 +39,7 @@ type Ask struct {
 	SpareBits uint32 `protobuf:"varint,7,opt,name=spare_bits,json=spareBits,proto3" json:"spare_bits,omitempty"`
 	// The reply may have several pages.
 	Paged bool `protobuf:"varint,8,opt,name=paged,proto3" json:"paged,omitempty"`
-	// Send every counter of this key as values, and nothing else.
+	// Send every counter of the key with this id as values, and nothing else.
 	Lookup []byte `protobuf:"bytes,9,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	// If not 0, send the items that have risen out of step since the last ask with this number.
 	Rising  uint32      `protobuf:"varint,10,opt,name=rising,proto3" json:"rising,omitempty"`

@@ -215,10 +215,10 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 		send(&wire.Part{SinceSeq: c.since, Ahead: seq - c.seq, Tell: tell})
 		return nil
 	}
-	if key := read.Ask.GetLookup(); key != nil {
+	if id := read.Ask.GetLookup(); id != nil {
 		values := make([]uint64, counters)
 		for counter := range values {
-			values[counter] = c.table(now, 0, counter).Value(b.fleet.secret.ID(key))
+			values[counter] = c.table(now, 0, counter).Value(item.ReadID(id))
 		}
 		return tell(&wire.Tell{Values: values})
 	}

@@ -317,7 +317,7 @@ func (tr *trial) lookUp(operator int, q client.Question) {
 	p.ask(question, tr.now+longestWait, func(outcome *answer.Outcome, err error) {
 		var a *client.ItemAnswer
 		if err == nil {
-			a, err = outcome.Item(terms, workload.CounterNames[:])
+			a, err = outcome.Item(terms, p.fleet.secret, workload.CounterNames[:])
 		}
 		if tr.underway--; err == nil {
 			tr.lookups = append(tr.lookups, lookup{it, a})
