@@ -55,7 +55,7 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 		q.Also = someCounters(rng)
 	}
 	if rng.IntN(8) == 0 {
-		q.Sources = []string{"name"}
+		q.Sources = oneOf(rng, []string{"name"}, []string{"name", "region"})
 	}
 	q.Explain = rng.IntN(4) > 0
 	q.Wait = oneOf(rng, 0, 0, 0, 0, 0, 0, 100*time.Millisecond, oneOf(rng, 3*time.Second, 3*time.Second, 45*time.Second))
@@ -63,7 +63,14 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 	case 0, 1:
 		q.MaxAge = oneOf(rng, 300*time.Millisecond, 3*time.Second)
 	case 2:
-		x.Key = r.traffic.keys[oneOf(rng, r.traffic.shared.skewed(rng), r.traffic.huge.first, r.traffic.odd.at(rng.IntN(100)), rng.IntN(len(r.traffic.keys)))]
+		x.Key = r.traffic.someKey(rng)
+	}
+	if rng.IntN(30) == 0 {
+		x.Key, x.Period, x.Points = r.traffic.someKey(rng), client.Hour, oneOf(rng, 1, 3, 6, 1+rng.IntN(keptHours))
+		if rng.IntN(3) == 0 {
+			x.Period, x.Points = client.Day, 1+rng.IntN(4)
+		}
+		x.Question = client.Question{By: q.By, K: q.K, Where: q.Where, Wait: q.Wait}
 	}
 	// A coordinator whose clock is wrong may fairly refuse a window, and a refusal is not failed over.
 	if len(r.fleet.Coordinators) > 1 && !x.windowed() && rng.IntN(4) == 0 {
@@ -114,7 +121,28 @@ func (r *run) view(rng *rand.Rand) client.Question {
 		q.Since, q.Widen = now().Add(-upTo(rng, 4*c.Hour)), true
 		q.Until = oneOf(rng, time.Time{}, q.Since.Add(time.Millisecond+upTo(rng, 2*c.Hour)))
 	}
+	narrow(rng, &q)
 	return q
+}
+
+// narrow gives one question in six a filter, one in six a depth, and one in twelve both.
+func narrow(rng *rand.Rand, q *client.Question) {
+	texts := func(from ...string) (some []string) {
+		for range oneOf(rng, 0, 0, 1, 1, 2, 3) {
+			some = append(some, oneOf(rng, from...))
+		}
+		return some
+	}
+	kind := rng.IntN(12)
+	if kind < 3 {
+		q.Contains = texts("1", "/", "e", "/a/", "own", "d/1", "é", "%00&", "A")
+		q.Exclude = texts("/huge/", "/wide/", "1", "0/", "/b", " ", "\u0301")
+		q.Suffix = texts("1", "12", "0", "/", ".js", ".mp4", "é", "a")
+	}
+	if 2 <= kind && kind < 5 {
+		q.Prefix = oneOf(rng, q.Prefix, q.Prefix, "", "/own", "/tree/", "/tree/a", "/tree/a/")
+		q.Depth = oneOf(rng, 1, 1, 2, 2, 3, 4, 16)
+	}
 }
 
 // ask puts a question and records it. It returns the exchange's index, or -1 if
@@ -125,14 +153,19 @@ func (r *run) ask(ctx context.Context, x *Exchange) int {
 	var err error
 	r.fitCounters(x)
 	x.Sent = now()
-	if c := r.clientFor(x); x.Key != "" {
-		x.Item, err = c.Item(limited, x.Key, x.Question)
-	} else {
-		x.Answer, err = c.Top(limited, x.Question)
+	switch c, q := r.clientFor(x), x.Question; {
+	case x.Standing != "":
+		err = r.readStanding(limited, x)
+	case x.Points > 0:
+		x.History, err = c.History(limited, client.HistoryQuestion{Key: x.Key, Period: x.Period, Points: x.Points, Where: q.Where, Wait: q.Wait})
+	case x.Key != "":
+		x.Item, err = c.Item(limited, x.Key, q)
+	default:
+		x.Answer, err = c.Top(limited, q)
 	}
 	x.Received = now()
 	if err != nil {
-		x.Answer, x.Item, x.Failure, x.Refused = nil, nil, err.Error(), errors.Is(err, errRefused)
+		x.Answer, x.Item, x.History, x.Failure, x.Refused = nil, nil, nil, err.Error(), errors.Is(err, errRefused)
 		if ctx.Err() != nil {
 			return -1
 		}
@@ -189,7 +222,7 @@ func (r *run) timeRounds(ctx context.Context) {
 	for _, s := range r.sites {
 		s.Link.Set(trialLink)
 	}
-	if !r.awaitExact(ctx, 0, func() client.Question { return client.Question{Where: r.honest(), Wait: patience / 2} }) {
+	if !r.awaitExact(ctx, 0, func() *Exchange { return topTen(client.Question{Where: r.honest(), Wait: patience / 2}) }) {
 		return
 	}
 	var trials sync.WaitGroup
@@ -200,6 +233,8 @@ func (r *run) timeRounds(ctx context.Context) {
 		{Prefix: "/tied/", Cold: true},
 		{Prefix: "/rising/", Cold: true, Alpha: 0.95},
 		{Prefix: "/odd/é", Plan: "tput"},
+		{Prefix: "/tree/", Depth: 2, Exclude: []string{".js"}, Also: counters[:firstCounters]},
+		{Contains: []string{"7"}, Also: counters[:firstCounters]},
 	} {
 		q.By, q.K, q.Where, q.Wait = counters[(i+1)%2], 5, r.honest(), patience/2
 		trials.Go(func() {

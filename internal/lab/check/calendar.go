@@ -6,8 +6,8 @@ import "time"
 const ShortHour = 2 * time.Second
 
 const (
-	// Branches keep every step for stepHours, and every hour for keptHours.
-	stepHours, keptHours = 2, 48
+	// Branches keep every step for stepHours, every hour for keptHours, and every day for keptDays.
+	stepHours, keptHours, keptDays = 2, 48, 35
 	// retainedHours is the retention of a forgetful fleet. No asker names an older hour to one.
 	retainedHours = 30
 )

@@ -117,6 +117,12 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		settings = append(settings, counterFlag(counters[firstCounters:]))
 	}
 	spec.BranchArgs, spec.CoordinatorArgs = slices.Concat(spec.BranchArgs, settings), slices.Concat(spec.CoordinatorArgs, settings)
+	standing, err := writeStanding()
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(standing)
+	spec.CoordinatorArgs = append(spec.CoordinatorArgs, "--standing", standing, "--standing-every", standingEvery.String())
 	fleet, err := launch.Start(ctx, spec)
 	if err != nil {
 		return nil, err
@@ -208,6 +214,7 @@ func (r *run) storm(ctx context.Context) {
 		askers.Go(func() { r.keepCrowding(asking, r.random("crowds", 0)) })
 	}
 	askers.Go(func() { r.keepRefreshing(asking, r.random("dashboard", 0)) })
+	askers.Go(func() { r.keepScraping(asking, r.random("scraper", 0)) })
 	for tick := 1; sleep(ctx, time.Second) && r.sound(); tick++ {
 		r.mu.Lock()
 		struck, answers := int(strikes.Load()), r.answers
@@ -227,15 +234,22 @@ func (r *run) storm(ctx context.Context) {
 }
 
 // recover reports whether every coordinator comes to give exact answers again:
-// by both plans, and for windows that begin now.
+// by both plans, for groups, for windows that begin now, and to a standing question.
 func (r *run) recover(ctx context.Context) bool {
+	questions := []func() *Exchange{
+		func() *Exchange { return topTen(client.Question{Where: r.honest()}) },
+		func() *Exchange { return topTen(client.Question{Where: r.honest(), Plan: "tput", Wait: patience / 2}) },
+		func() *Exchange {
+			return topTen(client.Question{Where: r.honest(), Prefix: "/tree/", Depth: 2, Suffix: []string{".js"}})
+		},
+		func() *Exchange { return topTen(client.Question{Where: r.steady(), Since: r.calendar.hoursAgo(1)}) },
+		func() *Exchange { return topTen(client.Question{Where: r.steady(), Last: r.calendar.step()}) },
+	}
+	if r.rogue == nil {
+		questions = append(questions, func() *Exchange { return standingQuestions[0].at(0) })
+	}
 	for c := range r.fleet.Coordinators {
-		for _, question := range []func() client.Question{
-			func() client.Question { return client.Question{Where: r.honest()} },
-			func() client.Question { return client.Question{Where: r.honest(), Plan: "tput", Wait: patience / 2} },
-			func() client.Question { return client.Question{Where: r.steady(), Since: r.calendar.hoursAgo(1)} },
-			func() client.Question { return client.Question{Where: r.steady(), Last: r.calendar.step()} },
-		} {
+		for _, question := range questions {
 			if !r.awaitExact(ctx, c, question) {
 				return false
 			}
@@ -264,10 +278,15 @@ func (r *run) honest() (where []string) {
 	return where
 }
 
-func (r *run) awaitExact(ctx context.Context, coordinator int, question func() client.Question) bool {
+func topTen(q client.Question) *Exchange {
+	q.By, q.K = counters[1], 10
+	return &Exchange{Question: q}
+}
+
+func (r *run) awaitExact(ctx context.Context, coordinator int, question func() *Exchange) bool {
 	for deadline := time.Now().Add(patience); ; {
-		x := &Exchange{Coordinator: coordinator, Question: question()}
-		x.Question.By, x.Question.K = counters[1], 10
+		x := question()
+		x.Coordinator = coordinator
 		i := r.ask(ctx, x)
 		switch {
 		case x.Answer != nil && x.Answer.Status == client.Exact:

@@ -64,6 +64,7 @@ func (r *run) keepRefreshing(ctx context.Context, rng *rand.Rand) {
 				By: oneOf(panel, counters[:]...), K: oneOf(panel, 5, 20), Prefix: oneOf(panel, "", "/shared/", "/own/", "/rising/"),
 				Last: oneOf(panel, 0, r.calendar.step(), r.calendar.Hour, 3*r.calendar.Hour), Also: oneOf(panel, nil, someCounters(panel)), Explain: true,
 			}
+			narrow(panel, &q)
 			asking.Go(func() { r.ask(ctx, &Exchange{Coordinator: coordinator, Question: q, InCrowd: true}) })
 		}
 		asking.Wait()

@@ -33,6 +33,8 @@ const (
 	Behind        Promise = "behind"         // a branch known to have lost batches is left out
 	Windows       Promise = "windows"        // a window holds the batches that arrived in it
 	Last          Promise = "last"           // last and widen give the nearest window that holds the one asked for
+	Histories     Promise = "history"        // a history has the periods that were asked for
+	Scraped       Promise = "scraped"        // a standing question's series say what its answer does
 	ThreeRounds   Promise = "three-rounds"   // a question takes at most three round trips
 	Available     Promise = "available"      // no question fails while a coordinator lives
 	RefusesSoon   Promise = "refuses-soon"   // a busy coordinator says so within a second
@@ -41,7 +43,7 @@ const (
 
 var promises = []Promise{
 	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
-	MissingListed, Fresh, Behind, Windows, Last, ThreeRounds, Available, RefusesSoon, Recovers,
+	MissingListed, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Recovers,
 }
 
 // A Violation is evidence that a promise was broken.
@@ -93,6 +95,8 @@ type reading struct {
 
 // Judge holds a record against every promise.
 func Judge(record *Record) *Verdict {
+	record = new(*record)
+	record.Exchanges = unfold(record.Exchanges)
 	j := &judge{
 		Record: record, traffic: newTraffic(record.Seed, len(record.Branches)), keys: map[string]int{},
 		lives: make([][]*history, len(record.Branches)), times: make([]timetable, len(record.Branches)),

@@ -19,11 +19,18 @@ func (j *judge) exchange(i int) []*reading {
 		if took := x.Received.Sub(x.Sent); x.Refused {
 			j.ofExchange(i, RefusesSoon, took <= refusalTime, "it was refused after %v", took)
 		} else {
-			j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.clockInDoubt(x) || j.refusedByRogue(x), "%s", x.Failure)
+			j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.clockInDoubt(x) || j.refusedByRogue(x) || j.notAskedYet(x), "%s", x.Failure)
 		}
 	}
 	if x.Failure != "" {
 		return nil
+	}
+	if x.History != nil {
+		j.periods(i)
+		return nil
+	}
+	if x.Scraped != nil {
+		j.scrape(i)
 	}
 	missing := j.attendance(i)
 	_, snapshots, _ := x.scope()
@@ -163,7 +170,7 @@ func (j *judge) figures(i int, readings []*reading, unbounded, tainted bool) {
 		}
 		switch x := j.Exchanges[i]; {
 		case x.Item != nil:
-			findings = j.itemFigures(x, spans)
+			findings = j.itemFigures(x, spans, tainted)
 		case tainted:
 			findings = j.taintedFigures(x, spans, unbounded)
 		default:
@@ -207,7 +214,19 @@ func (j *judge) items(q client.Question, spans []span, counter int) map[string]u
 
 // itemOf returns the item that a key counts for, if the question is about that key.
 func itemOf(q client.Question, key string) (item string, selected bool) {
-	return key, strings.HasPrefix(key, q.Prefix)
+	in := func(text string) bool { return strings.Contains(key, text) }
+	rest, selected := strings.CutPrefix(key, q.Prefix)
+	if !selected || slices.ContainsFunc(q.Exclude, in) || slices.ContainsFunc(q.Contains, func(text string) bool { return !in(text) }) {
+		return "", false
+	}
+	if len(q.Suffix) > 0 && !slices.ContainsFunc(q.Suffix, func(text string) bool { return strings.HasSuffix(key, text) }) {
+		return "", false
+	}
+	if q.Depth == 0 {
+		return key, true
+	}
+	parts := strings.SplitAfter(rest, "/")
+	return q.Prefix + strings.Join(parts[:min(q.Depth, len(parts))], ""), true
 }
 
 func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding {
@@ -290,7 +309,8 @@ func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding 
 	return findings
 }
 
-func (j *judge) itemFigures(x *Exchange, spans []span) []finding {
+// itemFigures recounts one key. A point of a history has no holders, so what the rogue has added to it is not known.
+func (j *judge) itemFigures(x *Exchange, spans []span, tainted bool) []finding {
 	promise, sums := Bounds, x.Item.Lower
 	if x.Item.Status == client.Exact {
 		promise, sums = Exact, x.Item.Totals
@@ -310,11 +330,12 @@ func (j *judge) itemFigures(x *Exchange, spans []span) []finding {
 			totals := make([]uint64, len(j.traffic.keys))
 			j.count(totals, s, c)
 			name, value := j.Branches[s.branch], client.Count(totals[j.keys[x.Key]])
-			if sum += value; held[name] != value {
+			sum += value
+			if held[name] != value && x.Points == 0 {
 				return []finding{{promise, fmt.Sprintf("%s at %s is given as %d, and is %d", counter, name, held[name], value)}}
 			}
 		}
-		if sums[counter] != sum {
+		if sums[counter] < sum || sums[counter] > sum && !(tainted && x.Points > 0) {
 			return []finding{{promise, fmt.Sprintf("%s is given as %d, and is %d", counter, sums[counter], sum)}}
 		}
 	}

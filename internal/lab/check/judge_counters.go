@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -17,7 +18,12 @@ func (j *judge) otherFigures(x *Exchange, spans []span, unbounded bool) []findin
 		findings = append(findings, finding{Also, j.alsoFlaw(x, spans, unbounded)})
 	}
 	if x.Question.Sources != nil {
-		findings = append(findings, finding{Bounds, j.sourcesFlaw(x, spans)})
+		// The sources must go by the roster that chose the branches.
+		f := finding{promise: Bounds}
+		if one, other := j.sourcesFlaw(x, spans, 0), j.sourcesFlaw(x, spans, 1); one != "" && other != "" {
+			f.broken = fmt.Sprintf("by one roster %s, and by the other %s", one, other)
+		}
+		findings = append(findings, f)
 	}
 	return findings
 }
@@ -67,21 +73,40 @@ func (j *judge) alsoFlaw(x *Exchange, spans []span, unbounded bool) string {
 	return ""
 }
 
-// sourcesFlaw returns the first branch whose traffic is given wrongly, or "".
-func (j *judge) sourcesFlaw(x *Exchange, spans []span) string {
-	given := map[string]float64{}
-	for _, source := range x.Answer.Sources["name"] {
-		given[source.Value] = source.Traffic
-	}
+// sourcesFlaw returns the first source that is given wrongly by one of the two rosters, or "".
+func (j *judge) sourcesFlaw(x *Exchange, spans []span, shift int) string {
+	traffic := map[string]float64{}
 	for _, s := range spans {
-		name, sum := j.Branches[s.branch], 0.0
-		if !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return m.Branch == name }) {
-			for total := range maps.Values(j.items(x.Question, []span{s}, slices.Index(counters[:], x.Question.By))) {
-				sum += float64(total)
-			}
+		for total := range maps.Values(j.items(x.Question, []span{s}, slices.Index(counters[:], x.Question.By))) {
+			traffic[j.Branches[s.branch]] += float64(total)
 		}
-		if math.Abs(given[name]-sum) > 1e-5*sum {
-			return fmt.Sprintf("the source %s is given as %g, and is %g", name, given[name], sum)
+	}
+	for _, label := range x.Question.Sources {
+		want := map[string]client.Source{}
+		for _, name := range selected(j.Branches, x.Question.Where, shift) {
+			value := name
+			if label == "region" {
+				value = region(slices.Index(j.Branches, name), len(j.Branches), shift)
+			}
+			s := want[value]
+			s.Branches++
+			if slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return m.Branch == name }) {
+				s.Missing++
+			} else {
+				s.Traffic += traffic[name]
+			}
+			want[value] = s
+		}
+		given := x.Answer.Sources[label]
+		if len(given) != len(want) || !slices.IsSortedFunc(given, func(a, b client.Source) int { return cmp.Compare(b.Traffic, a.Traffic) }) {
+			return fmt.Sprintf("there are %d sources by %s, with the most first, not %v", len(want), label, given)
+		}
+		for _, got := range given {
+			s := want[got.Value]
+			delete(want, got.Value)
+			if got.Branches != s.Branches || got.Missing != s.Missing || math.Abs(got.Traffic-s.Traffic) > 1e-5*s.Traffic {
+				return fmt.Sprintf("the source %+v is %+v", got, s)
+			}
 		}
 	}
 	return ""

@@ -12,12 +12,7 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 	x := j.Exchanges[i]
 	q := x.Question
 	since, until := x.window()
-	// A coordinator names times by its own clock, which is true unless it is under a fault.
-	clockIsRight := true
-	for c := range j.Coordinators {
-		asked := x.Coordinator == c || x.Coordinator == anyCoordinator
-		clockIsRight = clockIsRight && !(asked && j.troubled(node{coordinatorPart, c}, x.Sent, x.Received, wrongClock))
-	}
+	clockIsRight := j.clockIsRight(x)
 	const format = "it is answered for the window from %v to %v"
 	switch {
 	case q.Last != 0 && clockIsRight:
@@ -45,6 +40,17 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 	default:
 		j.ofExchange(i, Windows, since.Equal(q.Since) && until.Equal(q.Until), format, since, until)
 	}
+}
+
+// clockIsRight reports whether a question's coordinator knew the time. It does unless it is under a fault.
+func (j *judge) clockIsRight(x *Exchange) bool {
+	for c := range j.Coordinators {
+		asked := x.Coordinator == c || x.Coordinator == anyCoordinator
+		if asked && j.troubled(node{coordinatorPart, c}, x.Sent, x.Received, wrongClock) {
+			return false
+		}
+	}
+	return true
 }
 
 // startsLast reports whether since is the newest multiple of unit that was at least the question's
@@ -89,6 +95,8 @@ func (j *judge) outOfReach(x *Exchange) bool {
 	q := x.Question
 	edges := []time.Time{q.Since, q.Until}
 	switch {
+	case x.Points > 0:
+		edges = []time.Time{j.floor(x.Sent, j.Hour)}
 	case q.Last != 0:
 		edges = []time.Time{j.floor(x.Sent.Add(-q.Last), j.spacing(q.Last)), j.floor(x.Sent.Add(-q.Last), j.step())}
 	case q.Widen:
@@ -104,16 +112,21 @@ func (j *judge) outOfReach(x *Exchange) bool {
 		if startOfRetention := i == 0 && q.Since.IsZero() && q.Last == 0; !startOfRetention && !edge.Equal(j.floor(edge, j.Hour)) {
 			kept = stepHours * j.Hour
 		}
-		if !edge.IsZero() && slices.ContainsFunc(j.askedLives(x), func(h *history) bool { return x.Received.Add(h.fastest).Sub(edge) > kept }) {
+		if !edge.IsZero() && j.olderThan(x, edge, kept) {
 			return true
 		}
 	}
 	return false
 }
 
-// clockInDoubt reports whether a question with last was fairly refused, because a branch may have contradicted the coordinator's clock.
+// olderThan reports whether an edge has some age, by the clock of a branch that a question may have reached.
+func (j *judge) olderThan(x *Exchange, edge time.Time, age time.Duration) bool {
+	return slices.ContainsFunc(j.askedLives(x), func(h *history) bool { return x.Received.Add(h.fastest).Sub(edge) > age })
+}
+
+// clockInDoubt reports whether a question with last, or a history, was fairly refused, because a branch may have contradicted the coordinator's clock.
 func (j *judge) clockInDoubt(x *Exchange) bool {
-	return x.Question.Last != 0 && strings.Contains(x.Failure, "cannot tell what time it is") && slices.ContainsFunc(j.askedLives(x), func(h *history) bool {
+	return (x.Question.Last != 0 || x.Points > 0) && strings.Contains(x.Failure, "cannot tell what time it is") && slices.ContainsFunc(j.askedLives(x), func(h *history) bool {
 		return h.slowest != 0 || h.fastest != 0 || j.Branches[h.Branch] == j.Rogue
 	})
 }

@@ -131,19 +131,22 @@ func remembering(x *Exchange) bool {
 	return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0 && x.Answer.Since == nil && x.Answer.Until == nil
 }
 
+func filtered(q client.Question) bool { return len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0 }
+
 // memory checks that a branch that a coordinator has once counted stays bounded
 // there while it is missing, also across the coordinator's restarts.
 func (j *judge) memory(branch int, readings []*reading) {
 	var witnesses []*reading
 	for _, r := range readings {
 		q, asked := r.Question, node{coordinatorPart, r.Coordinator}
-		if !r.missing && remembering(r.Exchange) && q.Prefix == "" && q.Where == nil && q.K <= 100 && !j.troubled(asked, r.oldest(), r.Received.Add(2*markDelay)) {
+		if !r.missing && remembering(r.Exchange) && q.Prefix == "" && !filtered(q) && q.Depth == 0 && q.Where == nil && q.K <= 100 && !j.troubled(asked, r.oldest(), r.Received.Add(2*markDelay)) {
 			witnesses = append(witnesses, r)
 		}
 	}
 	name := j.Branches[branch]
 	for i, x := range j.Exchanges {
-		if !remembering(x) || !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return m.Branch == name }) {
+		// The reports of keys say nothing of groups.
+		if !remembering(x) || x.Question.Depth > 0 || !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return m.Branch == name }) {
 			continue
 		}
 		for _, w := range slices.Backward(witnesses) {
@@ -167,7 +170,7 @@ const settleTime = time.Second
 func (j *judge) newestReports(readings []*reading) {
 	asked := func(r *reading) string {
 		q := r.Question
-		return fmt.Sprint(r.Coordinator, q.By, q.K, q.Prefix, q.Where, r.Answer.RosterVersion)
+		return fmt.Sprint(r.Coordinator, q.By, q.K, q.Prefix, q.Contains, q.Exclude, q.Suffix, q.Depth, q.Where, r.Answer.RosterVersion)
 	}
 	witnesses := map[string][]*reading{}
 	for _, r := range readings {

@@ -86,12 +86,17 @@ type Post struct {
 // anyCoordinator stands for a client that was given all of them, and fails over.
 const anyCoordinator = -1
 
-// An Exchange is one question and what came of it: Answer, Item or Failure.
+// An Exchange is one question and what came of it: Answer, Item, History or Failure.
 type Exchange struct {
 	Coordinator int
 	Question    client.Question
 	// Key is set in a question about one item.
 	Key string `json:",omitempty"`
+	// Points, if above 0, asks for that item's history over so many of Period.
+	Points int           `json:",omitempty"`
+	Period client.Period `json:",omitempty"`
+	// Standing names the standing question whose newest answer is read, in place of asking.
+	Standing string `json:",omitempty"`
 	// Added means that the coordinator was known to have the added counters.
 	Added          bool `json:",omitempty"`
 	Sent, Received time.Time
@@ -101,7 +106,12 @@ type Exchange struct {
 
 	Answer  *client.Answer     `json:",omitempty"`
 	Item    *client.ItemAnswer `json:",omitempty"`
+	History *client.History    `json:",omitempty"`
 	Failure string             `json:",omitempty"`
+	// Scraped has the values that Prometheus would get for a standing Answer, by series. It may be nil.
+	Scraped map[string]string `json:",omitempty"`
+	// read is when a standing answer was read, once unfold has moved Sent.
+	read time.Time
 }
 
 // oldest is the moment before which every acknowledged batch must be in the answer.
@@ -109,7 +119,7 @@ func (x *Exchange) oldest() time.Time { return x.Sent.Add(-x.Question.MaxAge) }
 
 // windowed reports whether the question has a window.
 func (x *Exchange) windowed() bool {
-	return !x.Question.Since.IsZero() || !x.Question.Until.IsZero() || x.Question.Last != 0
+	return !x.Question.Since.IsZero() || !x.Question.Until.IsZero() || x.Question.Last != 0 || x.Points > 0
 }
 
 // scope returns what both kinds of answer say about branches.

@@ -60,10 +60,14 @@ func (s *site) takeOver(ctx context.Context, over <-chan struct{}) {
 
 // refusedByRogue reports whether a question was about the rogue alone, and was refused. It may say that it keeps no such window.
 func (j *judge) refusedByRogue(x *Exchange) bool {
+	return strings.HasSuffix(x.Failure, "(HTTP 400)") && j.aboutRogueAlone(x)
+}
+
+func (j *judge) aboutRogueAlone(x *Exchange) bool {
 	alone := func(shift int) bool {
 		return slices.Equal(selected(j.Branches, x.Question.Where, shift), []string{j.Rogue})
 	}
-	return strings.HasSuffix(x.Failure, "(HTTP 400)") && (alone(0) || alone(1))
+	return alone(0) || alone(1)
 }
 
 // taintedFigures judges a list that counts the rogue. It may add any amount to any

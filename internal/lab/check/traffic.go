@@ -86,6 +86,7 @@ type traffic struct {
 	huge   family   // near a branch's limit, so that totals pass 2^53
 	rising family   // each is unknown until it suddenly leads
 	odd    family   // awkward text
+	tree   family   // deep directories, some of which are keys too
 }
 
 var prefixes = []string{"/shared/", "/shared/1", "/own/", "/own/1", "/flat/", "/wide/", "/wide/", "/tied/", "/zero/", "/huge/", "/rising/", "/odd/", "/odd/é", "/none/", "/"}
@@ -110,7 +111,23 @@ func newTraffic(seed uint64, branches int) *traffic {
 	for _, name := range odd {
 		t.keys = append(t.keys, "/odd/"+name)
 	}
+	t.tree.first = len(t.keys)
+	t.addTree("/tree/", 3)
+	t.tree.size = len(t.keys) - t.tree.first
 	return t
+}
+
+func (t *traffic) addTree(dir string, depth int) {
+	t.keys = append(t.keys, dir, dir+"a", dir+"1.mp4", dir+"2.js")
+	if depth > 0 {
+		for _, name := range []string{"a/", "ab/", "b/", "é/", "/"} {
+			t.addTree(dir+name, depth-1)
+		}
+	}
+}
+
+func (t *traffic) someKey(rng *rand.Rand) string {
+	return t.keys[oneOf(rng, t.shared.skewed(rng), t.huge.first, t.odd.at(rng.IntN(100)), rng.IntN(len(t.keys)))]
 }
 
 func (t *traffic) batch(branch, producer int, number uint64) []update {
@@ -178,6 +195,9 @@ func (t *traffic) batch(branch, producer int, number uint64) []update {
 		if rng.IntN(30) == 0 {
 			hit(t.rising.at(rng.IntN(t.rising.size)), 500*number)
 		}
+	}
+	for range (draws + 1) / 2 {
+		hit(t.tree.at(rng.IntN(t.tree.size)), 1+rng.Uint64N(4))
 	}
 	return withAddedCounters(batch, t.names(branch, producer, number))
 }

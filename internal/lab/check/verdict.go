@@ -22,7 +22,7 @@ type Verdict struct {
 	Seen map[string]map[string]int
 }
 
-var topics = []string{"batches", "faults", "answers", "questions", "rounds", "openings", "sharing", "missing"}
+var topics = []string{"batches", "faults", "answers", "questions", "selections", "rounds", "openings", "sharing", "missing"}
 
 func newVerdict(record *Record) *Verdict {
 	v := &Verdict{Tests: map[Promise]int{}, Seen: map[string]map[string]int{}}
@@ -46,7 +46,13 @@ func newVerdict(record *Record) *Verdict {
 			continue
 		}
 		v.Seen["questions"][x.class()]++
+		if x.History != nil {
+			continue
+		}
 		status, snapshots, missing := x.scope()
+		if x.Answer != nil {
+			v.Seen["selections"][x.selection()]++
+		}
 		v.Seen["answers"][string(status)]++
 		if x.Answer != nil {
 			v.Seen["rounds"][fmt.Sprint("in ", x.Answer.Rounds)]++
@@ -128,6 +134,12 @@ func (p Post) outcome() string {
 
 func (x *Exchange) class() string {
 	switch q := x.Question; {
+	case x.History != nil:
+		return "history"
+	case x.Points > 0:
+		return "history's points"
+	case x.Standing != "":
+		return "standing"
 	case x.Item != nil:
 		return "item"
 	case q.Last != 0:
@@ -140,6 +152,18 @@ func (x *Exchange) class() string {
 		return "familiar"
 	}
 	return "first-time"
+}
+
+func (x *Exchange) selection() string {
+	switch q := x.Question; {
+	case q.Depth > 0 && filtered(q):
+		return "filtered and grouped"
+	case q.Depth > 0:
+		return "grouped"
+	case filtered(q):
+		return "filtered"
+	}
+	return "plain"
 }
 
 func (x *Exchange) sharing() string {
@@ -180,7 +204,13 @@ func (x *Exchange) String() string {
 		}
 	}
 	add("key", x.Key, x.Key != "")
+	add("points", fmt.Sprint(x.Points, " ", x.Period), x.Points > 0)
+	add("standing", x.Standing, x.Standing != "")
 	add("prefix", q.Prefix, q.Prefix != "")
+	add("contains", q.Contains, q.Contains != nil)
+	add("exclude", q.Exclude, q.Exclude != nil)
+	add("suffix", q.Suffix, q.Suffix != nil)
+	add("depth", q.Depth, q.Depth != 0)
 	add("where", q.Where, q.Where != nil)
 	add("since", q.Since.Format(time.TimeOnly), !q.Since.IsZero())
 	add("until", q.Until.Format(time.TimeOnly), !q.Until.IsZero())
