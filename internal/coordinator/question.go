@@ -108,7 +108,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	addRatios(answer.Answer)
 	answer.Sources = map[string][]client.Source{}
 	for _, label := range q.sources {
-		answer.Sources[label] = sources(n.ledger.Roster(), label, covered, answer.Missing)
+		answer.Sources[label] = sources(answer.Roster, label, covered, answer.Missing)
 	}
 	return answer, nil
 }

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/roster"
 )
 
 // nameLabel stands for a branch's own name wherever a label can.
@@ -29,13 +29,13 @@ func (n *Node) readSources(query *httpapi.Query) []string {
 }
 
 // sources adds up the traffic of the branches that answered, for each value of a label, with the largest first.
-func sources(entries *roster.Roster, label string, parts []part, missing []client.Missing) []client.Source {
+func sources(roster *answer.Roster, label string, parts []part, missing []client.Missing) []client.Source {
 	sums := map[string]client.Source{}
 	add := func(branch string, missing int, traffic float64) {
 		value := branch
 		if label != nameLabel {
-			entry, _ := entries.Find(branch)
-			value = entry.Labels[label]
+			place, _ := slices.BinarySearchFunc(roster.Entries, branch, func(e answer.Entry, name string) int { return cmp.Compare(e.Name, name) })
+			value = roster.Entries[place].Labels[label]
 		}
 		sum := sums[value]
 		sums[value] = client.Source{Value: value, Branches: sum.Branches + 1, Missing: sum.Missing + missing, Traffic: sum.Traffic + traffic}

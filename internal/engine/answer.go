@@ -16,6 +16,8 @@ import (
 // large fleet's answer, and through a map and reflection they would take ten times as long to write.
 type Answer struct {
 	*client.Answer
+	// Roster is the one that chose its branches.
+	Roster    *answer.Roster
 	snapshots answer.Snapshots
 }
 

@@ -259,7 +259,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}
 	e.metrics.answered(q.Kind(outcome), a.Answer, wait)
-	return &Answer{a.Answer, a.Snapshots}, nil
+	return &Answer{a.Answer, outcome.Roster, a.Snapshots}, nil
 }
 
 // Item returns every counter of the question's Key, in one round.

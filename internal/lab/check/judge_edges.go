@@ -35,10 +35,28 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 		if q.Until.IsZero() && since.IsZero() {
 			start = x.keptSince()
 		}
-		right := !clockIsRight || !start.IsZero() && !start.After(x.Received.Add(-j.retention()))
+		// A branch whose clock is ahead forgets sooner, and kept_since must own to that. The rogue may say anything.
+		var ahead time.Duration
+		_, snapshots, _ := x.scope()
+		_, tainted := snapshots[j.Rogue]
+		if !x.windowed() {
+			for _, r := range readings {
+				ahead = max(ahead, r.life.fastest)
+				j.keepsSince(r, start)
+			}
+		}
+		right := !clockIsRight || !start.IsZero() && (!start.After(x.Received.Add(ahead-j.retention())) || tainted && !x.windowed())
 		j.ofExchange(i, Windows, right && until.Equal(q.Until), format+", with all kept since %v", since, until, x.keptSince())
 	default:
 		j.ofExchange(i, Windows, since.Equal(q.Since) && until.Equal(q.Until), format, since, until)
+	}
+}
+
+// keepsSince checks that a snapshot leaves out no batch that was first sent after the answer's kept_since.
+func (j *judge) keepsSince(r *reading, keptSince time.Time) {
+	before, start := j.times[r.life.Branch].sentBefore(keptSince.Add(-r.life.slowest)), floor(r.starts)
+	for p := range named {
+		j.ofReading(r, Windows, start[p] <= before[p], "it starts after batch %d of producer %d, but only %d were sent before kept_since", start[p], p, before[p])
 	}
 }
 

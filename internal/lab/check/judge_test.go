@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -128,6 +129,24 @@ func TestJudge(t *testing.T) {
 	last := func(s story, d time.Duration) {
 		s.Exchanges[1].Question.Since, s.Exchanges[1].Question.Last = time.Time{}, d
 	}
+	// history asks about a key that nobody has counted, in the hour from 10.
+	history := func(s story) *Exchange {
+		zeros := map[string]client.Count{"requests": 0, "bytes_saved": 0}
+		point := client.Point{Status: client.Exact, Since: at(10), Until: at(12), Lower: zeros, Totals: zeros, Snapshots: s.Exchanges[1].Answer.Snapshots}
+		x := &Exchange{Key: "/zero/0", Points: 1, Sent: at(11.5), Received: at(11.6), History: &client.History{Status: client.Exact, Points: []client.Point{point}}}
+		s.Exchanges = append(s.Exchanges, x)
+		return x
+	}
+	// standing reads at 14 the answer that was found at 3.
+	standing := func(s story, age float64) *Exchange {
+		x := answered(14, "a", none, first, "b", none, first)
+		x.Standing, x.Answer.AgeSeconds, x.Scraped = "all", age, map[string]string{"treetop_standing_age_seconds{": fmt.Sprint(age)}
+		for series, value := range seriesOf(x.Answer) {
+			x.Scraped[series] = fmt.Sprint(value)
+		}
+		s.Exchanges = append(s.Exchanges, x)
+		return x
+	}
 	wrongCoordinator := &Fault{Part: coordinatorPart, Kind: wrongClock, Began: at(11), Ended: at(13)}
 	for _, test := range []struct {
 		lie    string
@@ -217,6 +236,33 @@ func TestJudge(t *testing.T) {
 		}},
 		{"a replay has left the retention", "", func(s story) { retained(s, first) }},
 		{"a replay never leaves the retention", Windows, func(s story) { retained(s, none) }},
+		{"kept_since is later than the retention", Windows, func(s story) {
+			retained(s, first)
+			s.Exchanges[0].Answer.KeptSince = new(at(42))
+		}},
+		{"kept_since is later, for a clock that was ahead", "", func(s story) {
+			retained(s, first)
+			s.Exchanges[0].Answer.KeptSince, s.Lives[0].Skew = new(at(42)), 2*time.Second
+		}},
+		{"kept_since is before a batch that is forgotten", Windows, func(s story) {
+			retained(s, first)
+			s.Exchanges[0].Answer.KeptSince = new(at(10))
+		}},
+		{"a filter is ignored", Exact, func(s story) { s.Exchanges[0].Question.Exclude = []string{"/tree/"} }},
+		{"a filter that keeps every key", "", func(s story) { s.Exchanges[0].Question.Contains = []string{"/"} }},
+		{"a depth is ignored", Exact, func(s story) { s.Exchanges[0].Question.Depth = 3 }},
+		{"a history", "", func(s story) { history(s) }},
+		{"a history lacks a period", Histories, func(s story) { history(s).Points++ }},
+		{"a history ends in the past", Histories, func(s story) {
+			x := history(s)
+			x.Sent, x.Received = at(12.1), at(12.2)
+		}},
+		{"a history hides an incomplete point", Histories, func(s story) { history(s).History.Points[0].Status = client.Incomplete }},
+		{"a point is off by one", Exact, func(s story) { history(s).History.Points[0].Totals["requests"]++ }},
+		{"a standing answer", "", func(s story) { standing(s, 11) }},
+		{"a standing answer is older than it says", Fresh, func(s story) { standing(s, 1) }},
+		{"a scrape has another bound", Scraped, func(s story) { standing(s, 11).Scraped["treetop_standing_unlisted_upper{"] = "0" }},
+		{"a scrape has a key that has left", Scraped, func(s story) { standing(s, 11).Scraped[`treetop_standing_rank{key="/old",`] = "1" }},
 		{"a prompt refusal", "", func(s story) { refused(s, refusalTime) }},
 		{"a slow refusal", RefusesSoon, func(s story) { refused(s, refusalTime+time.Millisecond) }},
 		{"four rounds owned to", ThreeRounds, func(s story) { s.Exchanges[1].Answer.Rounds = 4 }},

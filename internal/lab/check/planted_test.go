@@ -104,6 +104,39 @@ var plantedBugs = []struct {
 	{"counts last back from a wrong clock", Last, []Kind{wrongClock}, []edit{
 		{"coordinator/window.go", "if len(others) <= agreeing {", "if len(others)+agreeing >= 0 {"},
 	}},
+	{"wants any one of contains", Exact, []Kind{pause}, []edit{
+		{"item/filter.go", "!slices.ContainsFunc(m.contains, lacks)", "(len(m.contains) == 0 || slices.ContainsFunc(m.contains, has) || lacks(nil))"},
+	}},
+	{"looks for exclude only after the prefix", Exact, []Kind{pause}, []edit{
+		{"item/filter.go", "slices.ContainsFunc(m.exclude, has)", "slices.ContainsFunc(m.exclude, func(text []byte) bool { return bytes.Contains(key[len(m.prefix):], text) })"},
+	}},
+	{"finds a suffix anywhere", Exact, []Kind{pause}, []edit{
+		{"item/filter.go", "bytes.HasSuffix(key, text)", "bytes.Contains(key, text)"},
+	}},
+	{"counts the depth from the start of the key", Exact, []Kind{pause}, []edit{
+		{"item/filter.go", "end := len(m.prefix)", "end := 0"},
+	}},
+	{"bounds a missing branch's groups by its keys", Bounds, []Kind{kill, cutBoth}, []edit{
+		{"item/includes.go", "if s.Depth != 0 || other.Depth != 0 {", "other.Depth *= min(s.Depth, 1)\nif s.Depth != 0 {"},
+	}},
+	{"widens the end of a window inwards", Last, []Kind{kill}, []edit{
+		{"coordinator/window.go", "until = grid.Ceil(to)", "until = grid.Floor(to)"},
+	}},
+	{"counts a missing branch's old traffic in its source", Bounds, []Kind{kill, cutBoth}, []edit{
+		{"coordinator/sources.go", "if !p.missing {", "if true {"},
+	}},
+	{"ends a history with the last whole period", Histories, []Kind{kill}, []edit{
+		{"coordinator/history.go", "- count + 1) * seconds", "- count) * seconds"},
+	}},
+	{"gives every point of a history the counts since its start", Windows, []Kind{kill}, []edit{
+		{"coordinator/history.go", "answers[i], err = n.item(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nif answers[i], err = n.item(ctx, &one); err == nil {\nanswers[i].Until = windowEnd(until)\n}"},
+	}},
+	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
+		{"coordinator/standing.go", "asked: asked.Add(", "asked: asked.Add(time.Since(asked)).Add("},
+	}},
+	{"rounds a scraped bound to the nearest float", Scraped, []Kind{kill}, []edit{
+		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},
+	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
 		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Class: classes[c.Class]}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
 	}},
