@@ -133,3 +133,8 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | --- | --- |
 | [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. |
 | [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. |
+
+| | Real links, rushes and dashboards |
+| --- | --- |
+| [140](140-one-queue-and-evidence.md) | One queue in place of a door and bookings, and evidence in place of due times. |
+| [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. |
