@@ -264,7 +264,7 @@ func (f *Fleet) AskHistory(at int, asker string, q client.HistoryQuestion, limit
 		order[ready].process.ask(question, f.now+limit, func(outcome *answer.Outcome, err error) {
 			var a *client.ItemAnswer
 			if err == nil {
-				a, err = outcome.Item(terms, workload.CounterNames[:])
+				a, err = outcome.Item(terms, f.secret, workload.CounterNames[:])
 			}
 			if err == nil {
 				history.Points[i] = client.Point{Status: a.Status, Since: since, Until: until, Lower: a.Lower, Totals: a.Totals, Missing: a.Missing, Snapshots: a.Snapshots}
