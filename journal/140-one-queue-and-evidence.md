@@ -23,7 +23,7 @@ anyway does not wait for its last fiftieth. We tried three forms of that rule, o
 | --- | --- | --- |
 | after a grace, whatever they are doing | 0.89, 1.8 s | all here; but a healthy link that is much slower than the rest is left out of every answer |
 | unless their reply is arriving | 1.99, 14 s, and some refused | all |
-| **after a grace, and the time that their link should need** | FLC | all |
+| **after a grace, and the time that their link should need** | 0.94, 1.9 s | all |
 
 The third uses an estimate, but only to wait longer.
 

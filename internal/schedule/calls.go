@@ -27,7 +27,7 @@ const (
 
 // One call to each branch may linger after its round has given it up: for lingerTime, if its reply is at most lingerBytes.
 // That reply is the base of the branch's next report. Until it comes, the call is evidence for later rounds.
-const lingerTime, lingerBytes = 10 * time.Minute, 32 << 10
+const lingerTime, lingerBytes = time.Minute, 32 << 10
 
 // A Call carries the reads of some jobs to one branch, in one message.
 type Call struct {
@@ -50,8 +50,6 @@ type Call struct {
 	listed float64
 	paused bool
 	sent   time.Time
-	// overdue means that a round waited for it until its deadline.
-	overdue bool
 }
 
 // A part is one member's read in one round.
@@ -130,7 +128,8 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	}
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()
-		if parts[0].Reply != nil && now.Sub(c.sent) > mostWork/2 {
+		c.branch.overdue = false
+		if now.Sub(c.sent) > mostWork/2 {
 			c.branch.caughtUp = now
 		}
 	} else if !c.wanted() {

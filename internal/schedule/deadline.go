@@ -108,7 +108,7 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
 			continue
 		}
 		spare--
-		if spare < 0 || c == nil || now.Sub(c.sent) < seconds(r.takes[member])+leastGrace {
+		if spare < 0 || c == nil || now.Sub(c.sent) < c.branch.healthyTime(r.reads[member])+leastGrace {
 			return true
 		}
 	}
@@ -128,8 +128,8 @@ func (s *Scheduler) isOverworked(now time.Time, c *Call) bool {
 
 func (s *Scheduler) isFailing(now time.Time, c *Call) bool {
 	earlier := c.branch.lingering
-	stalled := earlier != nil && (earlier.overdue || s.isSilent(now, earlier) || s.isOverworked(now, earlier))
-	return stalled || c.branch.Slowed || s.isOverworked(now, c)
+	stalled := earlier != nil && (s.isSilent(now, earlier) || s.isOverworked(now, earlier))
+	return stalled || c.branch.overdue || c.branch.Slowed || s.isOverworked(now, c)
 }
 
 func anyCall(*Call) bool { return true }
@@ -146,7 +146,7 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		c := r.calls[member]
 		s.settle(now, r, member, tooLate)
 		if c != nil {
-			c.overdue = !now.Before(r.deadline) && !r.job.isUpkeep()
+			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && now.Sub(c.sent) >= defaultBudget
 			s.abandon(c)
 		}
 	}

@@ -50,6 +50,8 @@ type branch struct {
 	left time.Time
 	// lingering is the call that a round has given up, and that is still open. It may be nil.
 	lingering *Call
+	// overdue means that a question has waited for it in vain, and that it has ended no call since.
+	overdue bool
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
@@ -61,14 +63,22 @@ type branch struct {
 // isLagging reports whether upkeep should expect little of the branch for now.
 func (b *branch) isLagging() bool { return b.Slowed || b.lingering != nil }
 
+// longestTrip is the round trip of the farthest links that Treetop is made for, in seconds.
+const longestTrip = 0.6
+
+// healthyTime returns how long a read should take if nothing is wrong with the branch's link.
+func (b *branch) healthyTime(read *plan.Read) time.Duration {
+	return seconds(min(b.Link.RTT, longestTrip) + read.Down/max(b.Link.Down, b.Nominal) + read.Up/max(b.Link.Up, b.Nominal))
+}
+
 type fleet struct {
 	Fleet
 	// branches is by number, and roster by place.
 	branches, roster []*branch
 	numbers          map[string]int
-	// These describe the links that are up and have not slowed. The longest round trip is farthest,
-	// and the mean share is share. One byte takes byteSeconds of the slowest links' share.
-	farthest, share, byteSeconds float64
+	// These describe the links that are up and have not slowed. Their mean
+	// share is share, and one byte takes byteSeconds of the slowest links' share.
+	share, byteSeconds float64
 }
 
 var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}
@@ -85,16 +95,16 @@ func (s *Scheduler) Observe(f Fleet) {
 		}
 	}
 	s.Fleet = Fleet{Roster: f.Roster, Port: f.Port}
-	var farthest, shares float64
+	var shares float64
 	byteSeconds := make([]float64, 0, len(s.roster))
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
 		if b.byteSeconds > 0 {
-			farthest, shares, byteSeconds = max(farthest, b.Link.RTT), shares+b.Link.Share, append(byteSeconds, b.byteSeconds)
+			shares, byteSeconds = shares+b.Link.Share, append(byteSeconds, b.byteSeconds)
 		}
 	}
 	if up := len(byteSeconds); up > 0 {
-		s.farthest, s.share, s.byteSeconds = farthest, shares/float64(up), slowest(byteSeconds)
+		s.share, s.byteSeconds = shares/float64(up), slowest(byteSeconds)
 	}
 }
 
@@ -126,7 +136,7 @@ func (f *fleet) branchNamed(name string) *branch {
 func (f *fleet) usualLink(b *branch) plan.Link {
 	l := b.Link
 	if b.Slowed || l.Share < f.share/8 {
-		l.RTT, l.Up, l.Down = min(l.RTT, max(f.farthest, l.RTT/4)), max(l.Up, b.Nominal), max(l.Down, b.Nominal)
+		l.RTT, l.Up, l.Down = min(l.RTT, longestTrip), max(l.Up, b.Nominal), max(l.Down, b.Nominal)
 		l.Share, l.UpCredit, l.DownCredit = max(l.Share, f.share), math.Inf(1), math.Inf(1)
 	}
 	return l

@@ -48,7 +48,9 @@ func (w *world) put(q Question) *Question {
 	return &q
 }
 
-func in(label string, values ...string) map[string][]string { return map[string][]string{label: values} }
+func in(label string, values ...string) map[string][]string {
+	return map[string][]string{label: values}
+}
 
 func under(prefix ...any) item.Selection { return item.Selection{Prefix: fmt.Sprint(prefix...)} }
 
@@ -362,3 +364,94 @@ func TestAFloodOfSlowPlansDoesNotHoldUpAnotherAsker(t *testing.T) {
 	}
 }
 
+// With upkeep, the call that lingers is a watch's, and the question's own is cancelled.
+func TestABranchThatOnlyGivesSignsStallsNoQuestionBesideUpkeep(t *testing.T) {
+	w := rogueWorld(Config{}, 100)
+	w.run(time.Minute)
+	w.await(t, &Question{K: 3})
+	w.sites[0].queued, w.sites[0].delay = true, time.Hour
+	w.run(time.Minute)
+	for i := range 4 {
+		if _, wait := w.await(t, &Question{K: 3}); i > 0 && wait > 6*time.Second {
+			t.Errorf("question %d waits %v", i+1, wait)
+		}
+	}
+}
+
+func TestAQuestionThatGetsNoPinIsRefusedOrAnsweredInTime(t *testing.T) {
+	for _, askers := range []int{1, 5} {
+		w := newWorld(Config{NoUpkeep: true})
+		for i := range 4 {
+			w.add(200*time.Millisecond, 2000, []string{"west", "east"}[i%2], 20)
+		}
+		w.sites[0].silent = true
+		all := w.record()
+		for i := range 200 * askers {
+			w.put(Question{Selection: under("/", i), K: 3, Asker: fmt.Sprint(i / 200), Wait: 2 * time.Minute})
+			if i%200 == 199 {
+				w.run(5 * time.Second)
+			}
+		}
+		asker := map[int]string{1: "0", 5: "another"}[askers]
+		q := w.put(Question{K: 3, Where: in("region", "east"), Asker: asker})
+		w.run(time.Minute)
+		if g, ended := all[q]; !ended || g.wait > 30*time.Second {
+			t.Errorf("a minute later, beside the waits of %d askers, a question of %q without a wait, on healthy branches: ended %v, %v", askers, asker, ended, g)
+		}
+	}
+}
+
+func TestATinyWaitJumpsNoQueue(t *testing.T) {
+	for _, wait := range []time.Duration{0, time.Millisecond} {
+		w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
+		w.planning = 5 * time.Millisecond
+		all := w.record()
+		for range 20 {
+			w.put(Question{K: 600, Cold: true, Asker: "greedy", Wait: wait})
+		}
+		w.run(100 * time.Millisecond)
+		q := w.put(Question{K: 100, Cold: true, Asker: "modest"})
+		w.run(2 * time.Minute)
+		inexact := 0
+		for _, g := range all {
+			if g.err == nil && !g.exact() {
+				inexact++
+			}
+		}
+		if inexact > 0 {
+			t.Errorf("wait=%v: %d answers lack healthy branches; the modest asker's is %v", wait, inexact, all[q])
+		}
+	}
+}
+
+func TestOneAskersShortWaitIsNoEvidenceAgainstABranch(t *testing.T) {
+	w := rogueWorld(Config{NoUpkeep: true}, 100)
+	w.await(t, &Question{K: 3})
+	all := w.record()
+	w.sites[0].queued, w.sites[0].delay = true, 8*time.Second // behind our other calls
+	w.put(Question{Selection: under("/1/"), K: 3, Wait: time.Second, Asker: "hasty"})
+	w.run(5500 * time.Millisecond)
+	w.sites[0].delay = 600 * time.Millisecond
+	q := w.put(Question{K: 3, Asker: "another"})
+	if w.run(time.Minute); !all[q].exact() {
+		t.Error(all[q])
+	}
+}
+
+// A job that only waits for a silent branch keeps its memory.
+func TestAFewWaitsHoldUpNoSmallQuestion(t *testing.T) {
+	for _, askers := range []int{1, 3, 6} {
+		w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
+		w.await(t, &Question{K: 3, Where: in("name", "b05")})
+		w.sites[0].silent = true
+		all := w.record()
+		for i := range 60 {
+			w.put(Question{K: 300 >> (i / 10), Cold: true, Asker: fmt.Sprint(i % askers), Wait: 10 * time.Minute})
+			w.run(time.Second)
+		}
+		q := w.put(Question{K: 30, Cold: true, Asker: "modest", Where: in("name", "b05", "b06", "b07", "b08", "b09", "b10")})
+		if w.run(80 * time.Second); !all[q].exact() || all[q].wait > 2*time.Second {
+			t.Errorf("%d askers: %v, while jobs hold %d KB of %d", askers, all[q], w.jobBytes>>10, w.memory()>>10)
+		}
+	}
+}

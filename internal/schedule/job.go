@@ -142,7 +142,8 @@ func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch
 		j.class = Urgent
 	}
 	if q.Wait > 0 {
-		j.budget, j.waitUntil, j.deadline = max(q.Wait, leastBudget), now.Add(q.Wait), now.Add(q.Wait)
+		j.budget = max(q.Wait, leastBudget)
+		j.waitUntil, j.deadline = now.Add(q.Wait), now.Add(j.budget)
 	}
 	s.reserve(j)
 	s.takeTurn(now, j)

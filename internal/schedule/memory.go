@@ -99,9 +99,9 @@ func (s *Scheduler) measureRound(j *job) {
 	}
 }
 
-// hasMemory reports whether a job's planned round may start, and if so makes room for it. Until its deadline it waits if:
+// hasMemory reports whether a job's planned round may start, and if so makes room for it. Until its last turn it waits if:
 //
-//   - all jobs but the largest would hold more than half of the memory, so that the largest can always finish; or
+//   - all jobs but the largest would hold more than half of the memory, which it may need to finish, and this one is not small; or
 //   - it does not fit, and a job that is under way will give some back; or
 //   - its asker would hold more than it leaves free, and has an earlier job.
 func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
@@ -115,9 +115,10 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	}
 	spare := s.memory()/2 - (total - largest)
 	greedy := j.crowds || j.asker.bytes+j.need-largest > spare
-	waits := spare < 0 || total > limit && own <= limit && (underWay || own < largest) || greedy && earlier
-	if waits && now.Before(j.deadline) {
-		s.wakeBy(j.deadline)
+	small := own < (limit-total)/8
+	waits := spare < 0 && !small || total > limit && own <= limit && (underWay || own < largest) || greedy && earlier
+	if waits && now.Before(j.lastTurn()) {
+		s.wakeBy(j.lastTurn())
 		return false
 	}
 	s.makeRoom(now, j.need)
@@ -170,7 +171,7 @@ func (v *view) coarsenLargest() {
 	}
 }
 
-// thinSlack is how much later than the farthest branch a thin view's question may be answered. Few reports
+// thinSlack is how much later than the longest round trip a thin view's question may be answered. Few reports
 // are then worth keeping, and so all views keep those. Without any, a question waits twice as much longer.
 const thinSlack = 0.15
 
@@ -181,7 +182,7 @@ func (s *Scheduler) thin(v *view) {
 		v.reports, v.recent = nil, nil
 	}
 	for number, r := range v.reports {
-		if b := s.branches[number]; r.Report != nil && b.Absence == nil && b.Link.RTT+float64(r.Bytes())/b.Link.Up < s.farthest+thinSlack {
+		if b := s.branches[number]; r.Report != nil && b.Absence == nil && b.Link.RTT+float64(r.Bytes())/b.Link.Up < longestTrip+thinSlack {
 			v.reports[number] = kept{}
 		}
 	}

@@ -34,8 +34,9 @@ const (
 	// start the next waits gatherFactor times as long as one call to each branch takes the port.
 	gatherFactor = 3
 	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
-	// One asker may hold three times as many as it leaves free.
 	mostPins = wire.MaxPins - mostUpkeepJobs
+	// Jobs with a long wait may hold lastingPins of those. Of either kind, one asker may hold three times as many as it leaves free.
+	lastingPins = mostPins * 7 / 8
 )
 
 // ErrBusy means that the coordinator cannot answer a question within its budget.
@@ -209,10 +210,20 @@ func (b *backlog) of(j *job) float64 { return b.all + b.byLink[j.slowest] }
 // admits reports whether a new job is expected to end within its budget.
 func (s *Scheduler) admits(now time.Time, j *job) bool {
 	var ahead backlog
+	freePins, own := lastingPins, 0
 	for _, other := range s.jobs {
 		if other.compare(j) <= 0 {
 			ahead.add(other)
 		}
+		if other.isLasting() {
+			freePins--
+			if other.asker == j.asker {
+				own++
+			}
+		}
+	}
+	if j.isLasting() && own >= 3*freePins {
+		return false
 	}
 	// Whether it is too large even on its own is for its plan to find out.
 	if ahead.of(j) < startBacklog {
@@ -220,6 +231,12 @@ func (s *Scheduler) admits(now time.Time, j *job) bool {
 	}
 	return max(ahead.of(j)+j.cost.seconds(), s.fairTime(now, j).Seconds()) <= j.budget.Seconds()
 }
+
+// isLasting reports whether the job may hold its pins for longer than another can wait for one.
+func (j *job) isLasting() bool { return !j.isUpkeep() && j.budget > defaultBudget }
+
+// lastTurn is when a job stops waiting for the links or for memory. A short wait does not bring that forward.
+func (j *job) lastTurn() time.Time { return later(j.deadline, j.arrived.Add(defaultBudget)) }
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
 func (s *Scheduler) startJobs(now time.Time) {
@@ -234,20 +251,24 @@ func (s *Scheduler) startJobs(now time.Time) {
 	s.reordered = false
 	slices.SortStableFunc(s.jobs, (*job).compare)
 	freePins, pins := mostPins, map[*asker]int{}
+	pin := func(j *job) {
+		freePins--
+		if !j.isLasting() {
+			pins[j.asker]++
+		}
+	}
 	for _, j := range s.jobs {
 		if j.started && !j.isUpkeep() {
-			freePins--
-			pins[j.asker]++
+			pin(j)
 		}
 	}
 	var ahead backlog
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
-		near := ahead.of(j) < startBacklog || !now.Before(j.deadline)
+		near := ahead.of(j) < startBacklog || !now.Before(j.lastTurn())
 		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.class == Urgent) {
 			s.startQuestions(now, j)
-			freePins--
-			pins[j.asker]++
+			pin(j)
 			if j.class == Urgent {
 				called += len(j.members)
 			}

@@ -33,8 +33,6 @@ type round struct {
 	// merging is when its lists last went on without a lagging one, or else its start.
 	merging time.Time
 
-	// takes has the seconds that each member's exchange should take on an idle link.
-	takes []float64
 	// links has the seconds that each member's read takes of its link: as planned, until its reply is whole.
 	// port has those that the calls have taken of the port.
 	links []float64
@@ -62,7 +60,6 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
 	expected, takes := cost{}, make([]float64, n)
-	r.takes = takes
 	for member, read := range r.reads {
 		if read == nil {
 			continue
@@ -90,7 +87,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	expected.links = slowest(slices.Clone(r.links))
 	j.cost = j.reserved.minus(j.spent).atLeast(expected)
 	// A transfer that only a long wait allows would hold up every other question for as long.
-	if j.class <= Ordinary && j.budget > defaultBudget && expected.seconds() > defaultBudget.Seconds() {
+	if j.class <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
 		j.class = Background
 	}
 	s.takeTurn(now, j)
@@ -159,7 +156,7 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	j, used := r.job, cost{links: slowest(r.links), port: r.port}
 	r.describe().Seconds, j.round = now.Sub(r.start).Seconds(), nil
 	// A call that lingers keeps the round alive.
-	r.reads, r.unsent, r.takes, r.links = nil, nil, nil, nil
+	r.reads, r.unsent, r.links = nil, nil, nil
 	s.spend(now, j, used)
 	if j.asker == &s.upkeeper && !j.free {
 		s.allowance -= used.links * j.cost.breadth * s.share
