@@ -29,3 +29,11 @@ func TestThePackagesFilesExist(t *testing.T) {
 		}
 	}
 }
+
+// Go ends a program that panics or runs out of memory with status 2, just as a mistake in its flags does.
+func TestTheUnitsRestartWhateverTheStatus(t *testing.T) {
+	common := read(t, "systemd/treetop-.service.d/common.conf")
+	if !strings.Contains(common, "\nRestart=always\n") || strings.Contains(common, "RestartPreventExitStatus") {
+		t.Errorf("a node that crashes may stay down:\n%s", common)
+	}
+}

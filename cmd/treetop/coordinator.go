@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -57,10 +58,13 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 			case memoryMiB != 0 && (memoryMiB < schedule.LeastMemory>>20 || memoryMiB > 1<<30):
 				return usagef("--memory must be at least %d MiB, not %d", schedule.LeastMemory>>20, memoryMiB)
 			}
-			if err := f.prepare(cmd); err != nil {
+			if err := f.http.SignIn.Check(); err != nil {
+				return usageError{err}
+			}
+			if config.EtcdTLS, err = etcdSecurity(config.Etcd, etcdFiles); err != nil {
 				return err
 			}
-			if config.EtcdTLS, err = etcdSecurity(etcdFiles); err != nil {
+			if err := f.prepare(cmd); err != nil {
 				return err
 			}
 			config.Dir, config.Identity, config.HTTP = f.dir, f.identity, f.http
@@ -111,9 +115,15 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	return cmd
 }
 
-func etcdSecurity(files transport.TLSInfo) (*tls.Config, error) {
+func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {
 	if files.TrustedCAFile == "" && files.Empty() {
 		return nil, nil
+	}
+	for _, url := range urls {
+		// etcd's client would ignore the files, and say nothing.
+		if strings.HasPrefix(strings.ToLower(url), "http://") {
+			return nil, usagef("--etcd %s would be used without TLS: with --etcd-ca or --etcd-cert, give https:// URLs", url)
+		}
 	}
 	config, err := files.ClientConfig()
 	if err != nil {

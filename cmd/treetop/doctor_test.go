@@ -67,6 +67,10 @@ func TestTheDoctor(t *testing.T) {
 	expectDoctor(t, "top", exitUsage, "a branch, a coordinator or ship")
 	expectDoctor(t, branch, exitFailure, "ok identity", "PROBLEM udp .* refuses UDP", "PROBLEM running")
 	expectDoctor(t, branch+" --identity pki/coordinator.pem", exitFailure, "PROBLEM identity")
+	bundle, _ := os.ReadFile("pki/coordinator.pem")
+	earlyRelease, _, _ := strings.Cut(string(bundle), "-----BEGIN TREETOP ISSUER")
+	write("early.pem", earlyRelease)
+	expectDoctor(t, coordinator+" --identity early.pem", exitFailure, "WARNING identity no branch can join", "pki renew")
 	expectDoctor(t, shipper, exitFailure, "PROBLEM branch", "PROBLEM log there is no file")
 
 	// A socket that never replies is what a firewall that drops packets looks like.

@@ -38,7 +38,7 @@ func newJoinCommand() *cobra.Command {
 		Long: `Make this machine a branch, with an invitation from 'treetop invite'.
 
 The branch's key is made here and never leaves. A coordinator signs its certificate, which the
-branch renews by itself from then on. If this command is interrupted, run it again.
+branch renews by itself from then on. The same machine can safely run this command again.
 
 Run as root where the package is installed, it also writes the fleet's settings to
 ` + packagedBranch.settings + ` and starts the services. With --identity it writes only that file.`,
@@ -60,7 +60,7 @@ Run as root where the package is installed, it also writes the fleet's settings 
 			if err := packagedBranch.join(ctx, invitation, coordinators, shippers); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "This machine has joined as %s, and its services are started.\n", invitation.Branch)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "This machine has joined as %s, and its services are started. 'treetop doctor' checks them.\n", invitation.Branch)
 			return err
 		},
 	}
@@ -78,19 +78,21 @@ func joinAlone(ctx context.Context, cmd *cobra.Command, invitation enrol.Invitat
 	if err := os.MkdirAll(filepath.Dir(identity), 0o700); err != nil {
 		return err
 	}
-	return enrol.Join(ctx, invitation, coordinators, identity, func(fleet enrol.Settings) error {
-		settings, err := branchSettings(identity, coordinators, fleet)
-		if err != nil {
-			return err
-		}
-		cmd.PrintErrf("This machine has joined as %s. Run 'treetop branch --data DIR' with these settings:\n", invitation.Branch)
-		_, err = fmt.Fprint(cmd.OutOrStdout(), withSettings("", settings))
+	settings, err := join(ctx, invitation, coordinators, identity)
+	if err != nil {
 		return err
-	})
+	}
+	cmd.PrintErrf("This machine has joined as %s. Run 'treetop branch --data DIR' with these settings:\n", invitation.Branch)
+	_, err = fmt.Fprint(cmd.OutOrStdout(), withSettings("", settings))
+	return err
 }
 
-// branchSettings returns the environment that a branch of the fleet needs. An empty value stands for the default.
-func branchSettings(identity string, coordinators []string, fleet enrol.Settings) (map[string]string, error) {
+// join writes the identity, and returns the environment that a branch of the fleet needs. An empty value stands for the default.
+func join(ctx context.Context, invitation enrol.Invitation, coordinators []string, identity string) (map[string]string, error) {
+	fleet, err := enrol.Join(ctx, invitation, coordinators, identity)
+	if err != nil {
+		return nil, err
+	}
 	settings := map[string]string{
 		"TREETOP_IDENTITY": identity, "TREETOP_COORDINATOR": strings.Join(coordinators, ","),
 		"TREETOP_COUNTERS": "", "TREETOP_HOUR": "", "TREETOP_RETENTION": "",
@@ -143,21 +145,19 @@ func (s branchService) join(ctx context.Context, invitation enrol.Invitation, co
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, advice)
 	}
-	return enrol.Join(ctx, invitation, coordinators, s.identity, func(fleet enrol.Settings) error {
-		settings, err := branchSettings(s.identity, coordinators, fleet)
-		if err != nil {
-			return err
-		}
-		old, err := os.ReadFile(s.settings)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		err = errors.Join(giveTo(owner, s.identity), renameio.WriteFile(s.settings, []byte(withSettings(string(old), settings)), 0o600))
-		if err != nil {
-			return err
-		}
-		return startUnits(shippers)
-	})
+	settings, err := join(ctx, invitation, coordinators, s.identity)
+	if err != nil {
+		return err
+	}
+	old, err := os.ReadFile(s.settings)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err = errors.Join(giveTo(owner, s.identity), renameio.WriteFile(s.settings, []byte(withSettings(string(old), settings)), 0o600))
+	if err != nil {
+		return err
+	}
+	return startUnits(shippers)
 }
 
 func giveTo(owner *user.User, path string) error {

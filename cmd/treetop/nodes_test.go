@@ -140,9 +140,24 @@ func TestNodeFlagsAreChecked(t *testing.T) {
 		coordinator + "--memory 100":         "at least 256 MiB",
 		coordinator + "--link-share 2":       "--link-share",
 		"token --tokens t --rights root bob": "not a right",
+
+		coordinator + "--etcd https://a:2379,http://b:2379 --etcd-ca ca":                     "http://b:2379 would be used without TLS",
+		coordinator + "--oidc-issuer http://login.example --oidc-client-id t --oidc-allow *": "must start with https://",
 	} {
 		if code, _, stderr := runAsking(t.Context(), strings.Fields(line)...); code != exitUsage || !strings.Contains(stderr, want) {
 			t.Errorf("treetop %s: exit %d, %s", line, code, stderr)
+		}
+	}
+}
+
+func TestATokenThatCannotBeSavedIsNotAdded(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, c := range []struct {
+		out  string
+		want int
+	}{{"no/such/folder", exitFailure}, {"maria.token", 0}} {
+		if code, _, stderr := runAsking(t.Context(), "token", "--tokens", "tokens", "--rights", "ask", "--out", c.out, "maria"); code != c.want {
+			t.Errorf("with --out %s: exit %d, %s", c.out, code, stderr)
 		}
 	}
 }

@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -41,19 +43,22 @@ The token is shown only this once. To withdraw it, delete its line. Nodes need n
 			if life > 0 {
 				token.Expires = time.Now().Add(life)
 			}
-			_, missing := os.Stat(file)
-			secret, err := httpapi.AddToken(file, token)
-			if err != nil {
+			add := func(w io.Writer) error {
+				_, missing := os.Stat(file)
+				secret, err := httpapi.AddToken(file, token)
+				if err != nil {
+					return err
+				}
+				if missing != nil {
+					cmd.PrintErrf("%s is a new file: the token works only at nodes that have it as --tokens.\n", file)
+				}
+				_, err = fmt.Fprintln(w, secret)
 				return err
 			}
-			if missing != nil {
-				cmd.PrintErrf("%s is a new file: the token works only at nodes that have it as --tokens.\n", file)
-			}
 			if out != "" {
-				return writePrivate(out, secret+"\n")
+				return writePrivate(out, add)
 			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
-			return err
+			return add(cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().StringVar(&file, "tokens", "", "the `FILE` to add it to, made if it does not exist (required)")
@@ -64,14 +69,14 @@ The token is shown only this once. To withdraw it, delete its line. Nodes need n
 	return cmd
 }
 
-// writePrivate replaces a file with one that only its owner can read.
-func writePrivate(path, text string) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600))
+// writePrivate replaces a file with one that only its owner can read. It does not call write unless it can make the file.
+func writePrivate(path string, write func(io.Writer) error) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return err
 	}
 	defer file.Cleanup()
-	if _, err := file.WriteString(text); err != nil {
+	if err := write(file); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()

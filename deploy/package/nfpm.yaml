@@ -11,7 +11,7 @@ description: |-
   Treetop ranks the objects that a fleet of content caches serves, without
   shipping the counts over the caches' slow links. This package has the branch,
   the coordinator, the log shipper and the command line.
-depends: [systemd]
+depends: [systemd, procps] # procps has the kill that reloads a coordinator
 recommends: [ca-certificates, logrotate]
 umask: 0o022
 contents:

@@ -149,6 +149,10 @@ func (n *Node) Run(ctx context.Context) error {
 		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, n.log)
 		return nil
 	})
+	group.Go(func() error {
+		n.config.Identity.LogChanges(ctx, n.log)
+		return nil
+	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
 	return errors.Join(group.Wait(), n.store.Close())
 }

@@ -228,6 +228,10 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		return n.work(working)
 	})
+	group.Go(func() error {
+		n.config.Identity.LogChanges(ctx, n.log)
+		return nil
+	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
 	return group.Wait()
 }

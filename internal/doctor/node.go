@@ -29,6 +29,8 @@ func checkIdentity(path string, ofCoordinator bool) Finding {
 		return c.fail(err.Error(), "Give --identity the node's own .pem file. A branch gets one from 'treetop join'.")
 	case identity.IsCoordinator() != ofCoordinator:
 		return c.fail(fmt.Sprintf("%s is the identity of %s", path, identity.Name()), "Give coordinator.pem to coordinators, and each branch the file with its own name.")
+	case ofCoordinator && identity.CanIssue() != nil:
+		return c.warn("no branch can join or renew its certificate", identity.CanIssue().Error())
 	case ofCoordinator:
 		return checkDates(c, identity.Certificate(), "Replace it with one from 'treetop pki renew'.")
 	}

@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,26 +25,21 @@ const (
 )
 
 // Join gets a branch its first certificate, and writes its bundle to path. It tries each coordinator in turn until one decides or ctx ends.
-// Then it calls finish. Until that has succeeded, Join can be run again with the same invitation.
-func Join(ctx context.Context, in Invitation, coordinators []string, path string, finish func(Settings) error) error {
-	keyPath := fmt.Sprintf("%s.joining-%x", path, hash(in.Secret)[:4])
+// The same machine can always run it again with the same invitation.
+func Join(ctx context.Context, in Invitation, coordinators []string, path string) (Settings, error) {
+	joining := pki.Joining{Name: in.Branch, Path: path, Pin: in.Pin, Invitation: hex.EncodeToString(hash(in.Secret)[:4])}
 	failures := make([]error, len(coordinators))
 	for began := time.Now(); ; {
 		strangers := 0
 		for i, addr := range coordinators {
-			application, err := pki.FirstApplication(path, keyPath, in.Pin)
+			application, err := joining.Application()
 			if err != nil {
-				return err
+				return Settings{}, err
 			}
 			settings, err := apply(ctx, addr, application, request{Branch: in.Branch, Secret: in.Secret})
 			switch {
-			case err == nil:
-				if err := finish(settings); err != nil {
-					return err
-				}
-				return os.Remove(keyPath)
-			case errors.As(err, new(refusal)):
-				return errors.Join(err, os.Remove(keyPath))
+			case err == nil, errors.As(err, new(refusal)):
+				return settings, errors.Join(err, os.RemoveAll(joining.KeyPath()))
 			case errors.Is(err, pki.ErrWrongFleet):
 				strangers++
 				err = fmt.Errorf("%s: %w", addr, pki.ErrWrongFleet)
@@ -53,12 +49,12 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 			}
 		}
 		if strangers == len(coordinators) {
-			return errors.Join(failures...)
+			return Settings{}, errors.Join(failures...)
 		}
 		select {
 		case <-time.After(pause(began)):
 		case <-ctx.Done():
-			return fmt.Errorf("no coordinator has decided; see that UDP gets through to them, and run this again:\n%w", errors.Join(failures...))
+			return Settings{}, fmt.Errorf("no coordinator has decided; see that UDP gets through to them, and run this again:\n%w", errors.Join(failures...))
 		}
 	}
 }
@@ -117,10 +113,6 @@ func (r *renewer) try(ctx context.Context, rotated bool) {
 }
 
 func (r *renewer) succeeded() {
-	r.log.Info("renewed the certificate", "expires", r.identity.NotAfter(), "authority", r.identity.Authority())
-	if err := r.identity.RenewalError(); err != nil {
-		r.log.Error("cannot save the certificate", "error", err)
-	}
 	// A branch whose clock is far ahead would find the new certificate due at once.
 	r.earliest, r.failing = time.Now().Add(min(r.identity.Lifetime()/4, maxIdlePause)), time.Time{}
 	clear(r.complaints)

@@ -7,7 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
@@ -19,7 +22,7 @@ type Auditor interface {
 	AuditStranger(from, request, why string)
 }
 
-// A Desk is a coordinator's side of enrolment. Every field is required.
+// A Desk is a coordinator's side of enrolment. Every exported field is required.
 type Desk struct {
 	Identity *pki.Identity
 	Ledger   *roster.Ledger
@@ -29,7 +32,13 @@ type Desk struct {
 	// Lifetime is that of the certificates that it signs.
 	Lifetime time.Duration
 	Settings Settings
+
+	// granted has a *rate.Sometimes for each serial number and kind of application that has been granted.
+	granted sync.Map
 }
+
+// repeatsWithin is how long after a grant the same application counts as a repeat.
+const repeatsWithin = time.Minute
 
 // Invite makes an invitation for a branch, in place of any that has not been used.
 func (d *Desk) Invite(ctx context.Context, branch string, expires time.Time) (Invitation, error) {
@@ -37,7 +46,8 @@ func (d *Desk) Invite(ctx context.Context, branch string, expires time.Time) (In
 	return in, d.Ledger.Invite(ctx, branch, hash(in.Secret), expires)
 }
 
-// Answer is a link.ApplicationHandler.
+// Answer is a link.ApplicationHandler. A repeat is answered, but is neither audited nor reported as granted, so
+// it is limited as a stranger's application is. Otherwise one branch could fill the disk, and take the processor.
 func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (_ []byte, granted bool) {
 	var asked request
 	_ = json.Unmarshal(body, &asked) // a malformed request is taken for a renewal, which rests on the chain alone
@@ -54,7 +64,11 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 	switch {
 	case err == nil:
 		answer.Grant, answer.Settings = grant, d.Settings
-		d.Audit.Audit(event, "who", name, "from", from, "serial", serial)
+		sometimes, _ := d.granted.LoadOrStore(event+serial, &rate.Sometimes{Interval: repeatsWithin})
+		sometimes.(*rate.Sometimes).Do(func() {
+			granted = true
+			d.Audit.Audit(event, "who", name, "from", from, "serial", serial)
+		})
 	case errors.As(err, new(refusal)):
 		answer.Refused = err.Error()
 		d.Audit.AuditStranger(from, event+" of "+name, err.Error())
@@ -62,7 +76,7 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 		answer.Later = err.Error()
 	}
 	encoded, _ := json.Marshal(answer) // it holds only strings, bytes and numbers
-	return encoded, err == nil
+	return encoded, granted
 }
 
 func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked request, name, serial string) error {

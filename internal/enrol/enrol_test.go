@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -103,8 +104,7 @@ func TestJoiningSurvivesCrashes(t *testing.T) {
 			if started && !joined {
 				midway++
 			}
-			// A kill can also fall between the last step and the exit.
-			if joined || b.read(name+".pem") != "" && len(must(filepath.Glob(b.path(name+".pem.joining-*")))) == 0 {
+			if joined {
 				break
 			}
 			if after > 30*time.Second {
@@ -131,6 +131,68 @@ func TestAJoinThatDiesAfterUsingItsInvitation(t *testing.T) {
 	b.run(b.only(b.hq[1], join))
 	b.hq[0].start()
 	b.startLoad(b.branch("leeds")).finish()
+}
+
+// An operator who never saw the reply runs the command again, perhaps much later. That must not look like a theft.
+func TestAJoinThatHasSucceededCanBeRepeated(t *testing.T) {
+	b := newBed(t, brief, "leeds")
+	join := b.invite("--expires-in 20s leeds") + " --identity leeds.pem"
+	expired := time.After(20 * time.Second)
+	b.run(join)
+	serial := pki.Serial(b.identity("leeds").Certificate())
+	load := b.startLoad(b.branch("leeds"))
+	b.run(join)
+	b.awaitRenewal("leeds")
+	<-expired
+	b.run(join)
+	load.finish()
+	if got, audit := pki.Serial(b.identity("leeds").Certificate()), b.read("audit.log"); got != serial || strings.Contains(audit, "refusal") {
+		t.Errorf("the serial number went from %s to %s, and the audit log has:\n%s", serial, got, audit)
+	}
+
+	// A new invitation always gives a new key, since the old one may have been stolen.
+	b.join("leeds")
+	if pki.Serial(b.identity("leeds").Certificate()) == serial {
+		t.Error("a new invitation kept the old key")
+	}
+}
+
+// One line pasted at the wrong shop would cost that shop its key, and revoke the other's.
+func TestJoiningKeepsAnotherNodesIdentity(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds", "york")
+	b.join("leeds")
+	join := b.invite("york")
+	for _, file := range []string{"leeds.pem", "hq0.pem", "pki/authority.key"} {
+		before := b.read(file)
+		b.wantFailure(join+" --identity "+file, "and this invitation is for york")
+		if b.read(file) != before {
+			t.Errorf("%s was replaced", file)
+		}
+	}
+	b.run(join + " --identity york.pem")
+}
+
+func TestOneBranchCannotFillTheAuditLog(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	b.join("leeds")
+	identity, began := b.identity("leeds"), time.Now()
+	for range 100 {
+		must(link.Apply(t.Context(), b.hq[0].addr, identity.Renewal().TLS, []byte("{}")))
+	}
+	if n := strings.Count(b.read("audit.log"), `"event":"renewal"`); n == 0 || n > 1+int(time.Since(began).Minutes()) {
+		t.Errorf("100 renewals left %d entries", n)
+	}
+}
+
+// After a theft, an operator must not believe that a coordinator has the new authority when it has not.
+func TestACoordinatorSaysWhetherItTookItsNewFile(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	b.run("pki init --dir other")
+	b.copy("hq0.pem", "other/coordinator.pem")
+	b.hq[0].awaitLog("now belongs to another fleet")
+	b.run("pki rotate --dir pki --stolen")
+	b.copy("hq0.pem", "pki/coordinator.pem")
+	b.hq[0].awaitLog(b.identity("hq0").Authority())
 }
 
 func (b *bed) awaitRenewal(name string) {
@@ -264,5 +326,8 @@ func TestRotatingShutsOutAThiefAndLosesNothing(t *testing.T) {
 func TestEtcdRefusesACoordinatorWithoutItsCertificate(t *testing.T) {
 	b := newBed(t, pki.RenewedLifetime, "leeds")
 	b.copy("bare.pem", "pki/coordinator.pem")
+	b.copy("wary.pem", "pki/coordinator.pem")
+	wary := b.coordinator("wary", "--etcd "+b.etcd.URL)
 	b.coordinator("bare", "--etcd "+b.etcd.URL+" --etcd-ca "+b.etcd.CertFile).awaitLog("cannot answer before catching up with etcd")
+	wary.awaitLog("certificate signed by unknown authority")
 }

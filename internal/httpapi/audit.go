@@ -23,7 +23,7 @@ const (
 )
 
 // polled are the routes that consoles and monitors call every few seconds. Only their refusals are recorded.
-var polled = []string{"GET /metrics", "GET /v1/fleet", "GET /v1/branches", "GET /v1/questions", "GET /v1/standing"}
+var polled = []string{"GET /metrics", "GET /metrics/standing", "GET /v1/fleet", "GET /v1/branches", "GET /v1/questions", "GET /v1/standing"}
 
 // An auditLog records who did what, as one line of JSON for each event.
 type auditLog struct {

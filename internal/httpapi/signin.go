@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/gorilla/securecookie"
@@ -41,6 +43,15 @@ type SignInConfig struct {
 	Allow []string
 	// Key returns the secret that signs cookies. Coordinators with the same one share their sessions.
 	Key func() ([32]byte, error)
+}
+
+// Check refuses a provider that anyone on the network could stand in for.
+func (c SignInConfig) Check() error {
+	issuer, err := url.Parse(c.Issuer)
+	if c.Issuer == "" || err == nil && issuer.Host != "" && (issuer.Scheme == "https" || isLoopbackName(issuer.Host)) {
+		return nil
+	}
+	return fmt.Errorf("--oidc-issuer must start with https://, not be %q", c.Issuer)
 }
 
 // A signIn runs the authorization code flow with PKCE. All its state is in
@@ -103,15 +114,14 @@ func (in *signIn) finish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return Problemf(http.StatusUnauthorized, "the provider's reply is not valid: %v; if signing in again does not help, check the coordinator's --oidc flags", err)
 	}
-	name, titles := person.titles()
-	allowed := slices.IndexFunc(titles, func(title string) bool { return slices.Contains(in.Allow, title) })
+	name, allowed := cmp.Or(person.address, person.subject), slices.IndexFunc(in.Allow, person.matches)
 	if allowed < 0 {
 		return Problemf(http.StatusForbidden, "%s may not use Treetop: an administrator can add a group or a verified address of theirs to --oidc-allow", name)
 	}
-	if err := in.setCookie(w, r, sessionCookie, session{name, titles[allowed]}, sessionLife); err != nil {
+	if err := in.setCookie(w, r, sessionCookie, session{name, in.Allow[allowed]}, sessionLife); err != nil {
 		return err
 	}
-	in.server.Audit("sign-in", "who", name, "from", r.RemoteAddr, "allowed_as", titles[allowed])
+	in.server.Audit("sign-in", "who", name, "from", r.RemoteAddr, "allowed_as", in.Allow[allowed])
 	http.Redirect(w, r, "/?"+a.Query, http.StatusSeeOther)
 	return nil
 }
@@ -124,26 +134,57 @@ func (in *signIn) end(w http.ResponseWriter, r *http.Request) error {
 	return WriteJSON(w, map[string]string{"name": ""})
 }
 
-// claims are what an ID token says of a person.
-type claims struct {
-	Subject       string   `json:"sub"`
-	Email         string   `json:"email"`
-	EmailVerified bool     `json:"email_verified"`
-	Groups        []string `json:"groups"`
+// A profile is what the provider says of a person.
+type profile struct {
+	subject string
+	// address is in lower case. It is empty unless it is verified, since anyone can claim one that is not.
+	address string
+	groups  []string
 }
 
-// titles returns the person's name, and all by which Allow may list them. Anyone can claim an address that is not verified.
-func (c claims) titles() (name string, titles []string) {
-	// A provider may let people name groups, so none may pass for an address.
-	titles = slices.DeleteFunc(append(c.Groups, "*"), func(group string) bool { return strings.Contains(group, "@") })
-	if !c.EmailVerified || c.Email == "" {
-		return c.Subject, titles
+// UnmarshalJSON adds the claims of an ID token, or of the user info. An address counts only if the same claims verify it.
+func (p *profile) UnmarshalJSON(text []byte) error {
+	var claims struct {
+		Email string `json:"email"`
+		// Some providers quote the first, and do not put a single group in a list.
+		Verified any `json:"email_verified"`
+		Groups   any `json:"groups"`
 	}
-	return c.Email, append(titles, c.Email)
+	if err := json.Unmarshal(text, &claims); err != nil {
+		return err
+	}
+	if claims.Verified == true || claims.Verified == "true" {
+		p.address = cmp.Or(p.address, lowerASCII(claims.Email))
+	}
+	groups, _ := claims.Groups.([]any)
+	for _, group := range append(groups, claims.Groups) {
+		if name, ok := group.(string); ok {
+			p.groups = append(p.groups, name)
+		}
+	}
+	return nil
+}
+
+// matches reports whether an entry of Allow covers the person. A provider may let people name groups, so none may pass for an address.
+func (p *profile) matches(entry string) bool {
+	if strings.Contains(entry, "@") {
+		return lowerASCII(entry) == p.address
+	}
+	return entry == "*" || slices.Contains(p.groups, entry)
+}
+
+// lowerASCII leaves other letters alone. Some, such as the Kelvin sign, would turn into a letter of another's address.
+func lowerASCII(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII {
+			return r
+		}
+		return unicode.ToLower(r)
+	}, text)
 }
 
 // redeem exchanges the code in the provider's reply for an ID token, and checks that.
-func (in *signIn) redeem(provider *oidc.Provider, r *http.Request, a attempt) (person claims, err error) {
+func (in *signIn) redeem(provider *oidc.Provider, r *http.Request, a attempt) (person profile, err error) {
 	ctx := withProviderClient(r.Context())
 	tokens, err := in.client(provider, r).Exchange(ctx, r.URL.Query().Get("code"), oauth2.VerifierOption(a.Verifier))
 	if err != nil {
@@ -157,10 +198,11 @@ func (in *signIn) redeem(provider *oidc.Provider, r *http.Request, a attempt) (p
 	if id.Nonce != a.Nonce {
 		return person, errors.New("its ID token is for another sign-in")
 	}
+	person.subject = id.Subject
 	if err := id.Claims(&person); err != nil {
 		return person, err
 	}
-	if person.Email != "" && person.Groups != nil || provider.UserInfoEndpoint() == "" {
+	if person.address != "" && person.groups != nil || provider.UserInfoEndpoint() == "" {
 		return person, nil
 	}
 	// The standard lets a provider leave these claims out of the ID token.

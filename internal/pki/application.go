@@ -24,13 +24,13 @@ type Application struct {
 	TLS *tls.Config
 	// authority is the coordinator's, once the handshake has verified it.
 	authority *x509.Certificate
-	key       ed25519.PrivateKey
+	own       bundle
 	keep      func(bundle) error
 }
 
 // newApplication presents own's certificate, and verifies the coordinator under the authority that trust picks.
 func newApplication(own bundle, trust func(chain []*x509.Certificate) (*x509.Certificate, error), keep func(bundle) error) *Application {
-	a := &Application{key: own.key, keep: keep}
+	a := &Application{own: own, keep: keep}
 	a.TLS = clientTLS(own.keyPair, func(chain []*x509.Certificate) error {
 		trusted, err := trust(chain)
 		if err == nil {
@@ -54,10 +54,31 @@ func (id *Identity) Renewal() *Application {
 	})
 }
 
-// FirstApplication returns the application of a branch that has only an invitation's pin. Accept writes its bundle to path.
-// The key is made in keyPath unless it is there already, so a branch that is interrupted applies again with the same key.
-func FirstApplication(path, keyPath, authorityPin string) (*Application, error) {
-	key, err := keepKey(keyPath)
+// A Joining is a branch that has only an invitation.
+type Joining struct {
+	// Path is where its bundle goes. Pin is that of the fleet's authority.
+	Name, Path, Pin string
+	// Invitation tells this invitation from any other, and is no secret.
+	Invitation string
+}
+
+// KeyPath is where the branch's key is kept until it is in the bundle.
+func (j Joining) KeyPath() string { return j.Path + ".joining-" + j.Invitation }
+
+// Application returns an application whose Accept writes the bundle. One invitation always applies with
+// the same key, so a join can be repeated whether or not it got to the end. It never replaces another node's bundle.
+func (j Joining) Application() (*Application, error) {
+	// A file that is missing or damaged is what joining mends.
+	old, err := readBundle(j.Path)
+	switch {
+	case err != nil:
+	case old.cert.Subject.CommonName != j.Name:
+		return nil, fmt.Errorf("%s is the identity of %q, and this invitation is for %s. If the machine is really to change its name, first move that file and its data folder away",
+			j.Path, old.cert.Subject.CommonName, j.Name)
+	case old.invitation == j.Invitation:
+		return newIdentity(j.Path, old).Renewal(), nil
+	}
+	key, err := keepKey(j.KeyPath())
 	if err != nil {
 		return nil, err
 	}
@@ -67,13 +88,14 @@ func FirstApplication(path, keyPath, authorityPin string) (*Application, error) 
 		return nil, err
 	}
 	trust := func(chain []*x509.Certificate) (*x509.Certificate, error) {
-		i := slices.IndexFunc(chain, func(cert *x509.Certificate) bool { return pin(cert) == authorityPin })
+		i := slices.IndexFunc(chain, func(cert *x509.Certificate) bool { return pin(cert) == j.Pin })
 		if i < 0 {
 			return nil, ErrWrongFleet
 		}
 		return chain[i], nil
 	}
-	return newApplication(bundle{cert: cert, key: key}, trust, func(first bundle) error { return save(path, first.encode(), os.Rename, true) }), nil
+	keep := func(first bundle) error { return save(j.Path, first.encode(), os.Rename, true) }
+	return newApplication(bundle{cert: cert, key: key, invitation: j.Invitation}, trust, keep), nil
 }
 
 func keepKey(path string) (ed25519.PrivateKey, error) {
@@ -99,7 +121,7 @@ func (a *Application) Accept(grant Grant) error {
 	if certErr != nil || issuerErr != nil || len(grant.Secret) != len(item.Secret{}) {
 		return errors.New("the coordinator's reply is malformed")
 	}
-	b := bundle{cert: cert, issuer: issuer, authority: a.authority, key: a.key, secret: item.Secret(grant.Secret)}
+	b := bundle{cert: cert, issuer: issuer, authority: a.authority, key: a.own.key, invitation: a.own.invitation, secret: item.Secret(grant.Secret)}
 	if err := errors.Join(b.check(), verifyBranch([]*x509.Certificate{cert, issuer}, a.authority, time.Now())); err != nil {
 		return fmt.Errorf("the new certificate is not valid: %w", err)
 	}

@@ -28,6 +28,8 @@ type bundle struct {
 	former []formerAuthority
 	// vouched holds the fingerprints of the branches' bundles that had been issued by hand when a key was last declared stolen.
 	vouched []byte
+	// invitation names the one that a branch joined with. It is no secret.
+	invitation string
 }
 
 type formerAuthority struct {
@@ -45,6 +47,7 @@ const (
 	formerBlock      = "TREETOP FORMER AUTHORITY"
 	stolenBlock      = "TREETOP STOLEN AUTHORITY"
 	vouchedBlock     = "TREETOP VOUCHED BRANCHES"
+	invitationBlock  = "TREETOP INVITATION"
 )
 
 var requiredBlocks = [...]string{certificateBlock, certificateBlock, keyBlock, secretBlock}
@@ -105,6 +108,8 @@ func (b *bundle) addOptional(block *pem.Block) (err error) {
 		b.former = append(b.former, former)
 	case vouchedBlock:
 		b.vouched = block.Bytes
+	case invitationBlock:
+		b.invitation = string(block.Bytes)
 	}
 	return err
 }
@@ -168,6 +173,9 @@ func (b bundle) encode() (text []byte) {
 	}
 	if b.vouched != nil {
 		add(vouchedBlock, b.vouched)
+	}
+	if b.invitation != "" {
+		add(invitationBlock, []byte(b.invitation))
 	}
 	return text
 }

@@ -1,10 +1,12 @@
 package pki
 
 import (
+	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -38,8 +40,11 @@ func Load(path string) (*Identity, error) {
 	if b.cert.IsCA {
 		return nil, fmt.Errorf("%s is the fleet's authority, which no node should hold: use a .pem bundle from 'treetop pki'", path)
 	}
-	id := &Identity{path: path, first: b, current: b, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
-	return id, nil
+	return newIdentity(path, b), nil
+}
+
+func newIdentity(path string, b bundle) *Identity {
+	return &Identity{path: path, first: b, current: b, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
 }
 
 // Name returns the branch's name, or Coordinator.
@@ -80,6 +85,30 @@ func (id *Identity) RenewalError() error {
 	id.mu.Lock()
 	defer id.mu.Unlock()
 	return id.trouble
+}
+
+// LogChanges logs, until ctx ends, each new certificate that the identity takes up and each new RenewalError.
+// A node that cannot use a new file goes on with the old, which after a theft must not pass unnoticed.
+func (id *Identity) LogChanges(ctx context.Context, log *slog.Logger) {
+	logged, complaint := id.first.cert, ""
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		b, err := id.latest(), id.RenewalError()
+		if !b.cert.Equal(logged) {
+			logged = b.cert
+			log.Info("using a new certificate", "expires", b.cert.NotAfter, "authority", b.authority.Subject.CommonName)
+		}
+		if err == nil {
+			complaint = ""
+		} else if err.Error() != complaint {
+			complaint = err.Error()
+			log.Error("the identity file is not the one in use", "error", err, "authority_in_use", b.authority.Subject.CommonName)
+		}
+	}
 }
 
 func (id *Identity) latest() bundle {

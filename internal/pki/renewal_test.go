@@ -44,7 +44,7 @@ func renew(branch, coordinator *Identity, joined string) error {
 // join makes a branch's identity at a coordinator, with a serial number of the caller's choice or else the true one.
 func join(t *testing.T, coordinator *Identity, name, serial string) *Identity {
 	path := filepath.Join(t.TempDir(), "branch.pem")
-	application := must(FirstApplication(path, path+".key", coordinator.Pin()))
+	application := must(Joining{Name: name, Path: path, Pin: coordinator.Pin(), Invitation: "1"}.Application())
 	must(handshake(coordinator.ApplicationTLS(), application.TLS))
 	blank := must(application.TLS.GetClientCertificate(nil)).Leaf
 	must(0, application.Accept(must(coordinator.Certify(blank, name, cmp.Or(serial, KeySerial(blank)), RenewedLifetime))))

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // etcdHistory is the least history that compaction leaves to etcd's other users.
@@ -41,13 +43,23 @@ func OpenEtcd(endpoints []string, prefix string, security *tls.Config) (Store, e
 		TLS:                  security,
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: 5 * time.Second,
-		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second})},
+		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second}), grpc.WithChainUnaryInterceptor(keepCause)},
 		Logger:               zap.NewNop(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("etcd: %w", err)
 	}
 	return &etcdStore{client: client, prefix: prefix}, nil
+}
+
+// keepCause keeps gRPC's reason for a call that timed out, such as a certificate that it does not trust.
+// etcd's client replaces an error that has a gRPC status with the context's own, which says nothing.
+func keepCause(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	err := call(ctx, method, request, reply, conn, options...)
+	if status.Code(err) == codes.DeadlineExceeded {
+		return errors.New(status.Convert(err).Message())
+	}
+	return err
 }
 
 func (s *etcdStore) Load(ctx context.Context) (map[string][]byte, error) {

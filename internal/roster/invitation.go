@@ -80,10 +80,10 @@ func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial 
 				return in, ErrNotInvited
 			case in.Used && in.Serial != serial:
 				return in, ErrInvitationUsed
-			case time.Now().After(in.Expires):
-				return in, ErrInvitationExpired
 			case in.Used:
 				return in, nil
+			case time.Now().After(in.Expires):
+				return in, ErrInvitationExpired
 			case earlier != "" && earlier != serial && !l.Revoked(earlier):
 				return in, errRevokeFirst
 			}

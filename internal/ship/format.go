@@ -45,8 +45,10 @@ const (
 	// cacheDash is the status of a request that the cache had no part in, such as a redirect. A dash alone in
 	// quotes is not one: that is how nginx logs a header that was not sent, as in the last field of its stock format.
 	cacheDash = `(?:(?i:\w*cache\w*|u?cs)="?)?(?P<cache>-)"?`
+	// ncsaStart ends with the time. Before that comes a user name, which is the client's to choose.
+	ncsaStart = `^\S+ \S+ (?:[^"\\]|\\.)*\] `
 	// ncsa is the common or combined format, then any other fields. The last of those may be the cache status.
-	ncsa = `^\S+ \S+ [^"]*\] "(?P<method>\S+) (?P<url>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" (?P<status>\d{3}) (?P<bytes>\d+|-)` +
+	ncsa = ncsaStart + `"(?P<method>\S+) (?P<url>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" (?P<status>\d{3}) (?P<bytes>\d+|-)` +
 		`(?: ` + quoted + ` ` + quoted + `)?(?: (?:` + quoted + `|[^ "]+(?:` + quoted + `)?))*?` +
 		`(?: (?:\w+=)?"?(?P<cache>` + cacheWords + `)"?| ` + cacheDash + `)?$`
 	squid = `^[\d.]+ +\d+ \S+ (?P<cache>\w+)/(?P<status>\d+) (?P<bytes>\d+) (?P<method>\S+) (?P<url>\S+) `
@@ -57,6 +59,8 @@ const (
 
 var (
 	patterns = map[string]string{"nginx": ncsa, "varnish": ncsa, "squid": squid}
+	// unserved is a line of ncsa with an error or no status. Its request may be anything, as a port scan's is.
+	unserved = regexp.MustCompile(ncsaStart + quoted + ` (?:[045]\d\d|-) `)
 	// jsonAliases are nginx's and other usual names for some fields, in order of preference.
 	jsonAliases = map[string][]string{
 		"url":    {"request_uri", "url", "uri"},
@@ -246,7 +250,9 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 
 func (p *parser) splitPattern(line []byte) error {
 	at := p.pattern.FindSubmatchIndex(line)
-	if at == nil {
+	if at == nil && p.pattern.String() == ncsa && unserved.Match(line) {
+		return errNoObject
+	} else if at == nil {
 		return errors.New("the line does not fit the format")
 	}
 	clear(p.fields)

@@ -42,6 +42,8 @@ const (
 	// warnEvery is how often each kind of warning may be logged.
 	warnEvery   = time.Minute
 	sampleBytes = 300
+	// After mostBadInARow bad lines of the live file with none counted between, the shipper no longer reports that it has caught up.
+	mostBadInARow = 100
 )
 
 // A Config says what to ship, and where.
@@ -87,6 +89,7 @@ type shipper struct {
 	warned    map[string]time.Time
 	doubts    map[doubtKey]datedDoubt
 	total     tally
+	bad       tally // the live file's bad lines since the last that counted
 
 	warnedOfFormat bool
 }
@@ -117,7 +120,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		case ctx.Err() != nil && !s.Once:
 			return nil
 		case err == nil && !s.Once:
-			s.feed.note(nil)
+			s.feed.note(s.formatError())
 		case errors.Is(err, errRotating), errors.Is(err, errFewerCounters):
 		case s.Once, client.Permanent(err), errors.As(err, new(refusal)), errors.As(err, new(ledgerError)):
 			return err
@@ -384,6 +387,11 @@ func (s *shipper) note(f *file, t tally) {
 	s.badLines.Add(float64(t.bad))
 	s.ignoredLines.Add(float64(t.ignored))
 	s.total.counted, s.total.ignored, s.total.bad = s.total.counted+t.counted, s.total.ignored+t.ignored, s.total.bad+t.bad
+	if f.live && t.counted > 0 {
+		s.bad = tally{}
+	} else if f.live {
+		s.bad = tally{bad: s.bad.bad + t.bad, whyBad: cmp.Or(t.whyBad, s.bad.whyBad)}
+	}
 	if t.bad > 0 {
 		s.warn("skipped lines that could not be understood", "file", f.path, "bad_lines", s.total.bad, "good_lines", s.total.counted,
 			"why", t.whyBad, "sample", string(t.firstBad[:min(len(t.firstBad), sampleBytes)]))
@@ -393,6 +401,14 @@ func (s *shipper) note(f *file, t tally) {
 		s.Logger.Warn("some lines have no cache status or no size, so answers will say that these counters are not counted; see 'treetop ship --help'",
 			"counters", t.uncounted, "file", f.path)
 	}
+}
+
+// formatError says that the log's lines are all being skipped, as after a change to its format, or returns nil.
+func (s *shipper) formatError() error {
+	if s.bad.bad < mostBadInARow {
+		return nil
+	}
+	return fmt.Errorf("its last %d lines could not be understood: %w", s.bad.bad, s.bad.whyBad)
 }
 
 func (s *shipper) failed(err error) {
