@@ -22,12 +22,14 @@ type Identity struct {
 	first bundle // gives the name and secret, which neither a renewal nor a rotation can change
 	// superseded has a signal once a branch has met a coordinator with a newer authority.
 	superseded chan struct{}
+	publish    func(from, to string) error // as for save
 
 	mu      sync.Mutex
 	file    os.FileInfo // of the file as it was last read, if that is still in place
 	current bundle
 	changed chan struct{} // is closed and replaced when current is
 	trouble error         // why the file does not hold current
+	unsaved bool          // current is a renewal that has yet to replace that file
 }
 
 // Load reads a node's bundle. An expired one loads, so that a branch goes on
@@ -44,7 +46,7 @@ func Load(path string) (*Identity, error) {
 }
 
 func newIdentity(path string, b bundle) *Identity {
-	return &Identity{path: path, first: b, current: b, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
+	return &Identity{path: path, first: b, current: b, publish: os.Rename, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
 }
 
 // Name returns the branch's name, or Coordinator.
@@ -120,6 +122,9 @@ func (id *Identity) latest() bundle {
 		return id.current
 	}
 	if old := id.file; old != nil && os.SameFile(old, file) && old.ModTime().Equal(file.ModTime()) && old.Size() == file.Size() {
+		if id.unsaved && save(id.path, id.current.encode(), id.publish, true) == nil {
+			id.unsaved, id.trouble = false, nil
+		}
 		return id.current
 	}
 	b, err := readBundle(id.path)
@@ -133,7 +138,7 @@ func (id *Identity) latest() bundle {
 		id.use(b)
 	}
 	// A refused file is read again each time: mending its mode would change nothing compared above.
-	id.file, id.trouble = file, err
+	id.file, id.trouble, id.unsaved = file, err, false
 	if err != nil {
 		id.file = nil
 	}
@@ -150,7 +155,7 @@ func (id *Identity) use(b bundle) {
 }
 
 // replace takes up a renewed bundle and saves it. If the file cannot be written the bundle is used
-// all the same, and RenewalError says so: after a restart, the file's certificate is renewed again.
+// all the same, and latest keeps trying. After a restart meanwhile, the file's certificate is renewed again.
 func (id *Identity) replace(old, renewed bundle) error {
 	id.latest()
 	id.mu.Lock()
@@ -159,7 +164,8 @@ func (id *Identity) replace(old, renewed bundle) error {
 		return fmt.Errorf("%s was replaced during the renewal", id.path)
 	}
 	id.use(renewed)
-	if err := save(id.path, renewed.encode(), os.Rename, true); err != nil {
+	if err := save(id.path, renewed.encode(), id.publish, true); err != nil {
+		id.unsaved = true
 		id.trouble = fmt.Errorf("the renewed certificate is only in memory: let the branch write to the folder of %s: %w", id.path, err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,6 +128,23 @@ func TestARenewalThatCannotBeSavedIsUsedAndReported(t *testing.T) {
 		wantError(t, "renewing", errors.Join(renew(b, coordinator, ""), connect(b, coordinator)), "")
 		if b.RenewalError() == nil {
 			t.Error("nothing is reported")
+		}
+	})
+}
+
+// A branch that restarted with the old file would trust a stolen authority again.
+func TestARenewalIsSavedOnceTheDiskHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		b := join(t, copyOf(t, must(Init(dir)).Path(Coordinator)), "b0", "")
+		coordinator := copyOf(t, must(Rotate(dir, true)).Path(Coordinator))
+		b.publish = func(_, _ string) error { return syscall.ENOSPC }
+		must(0, renew(b, coordinator, Serial(b.Certificate())))
+		wantError(t, "with a full disk", b.RenewalError(), "only in memory")
+		b.publish = os.Rename
+		wantError(t, "with room", b.RenewalError(), "")
+		if saved := must(Load(b.path)); saved.Authority() != coordinator.Authority() {
+			t.Error("the file still has the stolen authority")
 		}
 	})
 }
