@@ -23,7 +23,7 @@ makes counts old, and it needs no pass over compressed files.
 
 **It adds little to the links.** The feeds ride on a reply that is sent anyway, every 15 s or when the verdict changes. That is about 15 bytes, by count and not by measurement, for a shipper with nothing to complain of.
 
-We did not make a run of bad lines a reason to warn. A port scan at a closed shop is such a run.
+We did not make a run of bad lines a reason to warn. A port scan at a closed shop is such a run. ([Entry 128](128-breaking-the-roll-out.md) changed that.)
 
 ## The doctor
 

@@ -128,3 +128,4 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [130](130-joining-and-renewing.md) | Joining and renewing: who signs, over which port, and why a renewal keeps its key. |
 | [131](131-one-way-to-revoke-a-coordinator.md) | Revoking a coordinator is rotating the authority. |
 | [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. |
+| [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. |

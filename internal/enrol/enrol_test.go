@@ -1,11 +1,14 @@
 package enrol_test
 
 import (
+	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -115,6 +119,60 @@ func TestJoiningSurvivesCrashes(t *testing.T) {
 	}
 	t.Logf("%d joins were killed midway, and the coordinators granted %d", midway, strings.Count(b.read("audit.log"), `"event":"join"`))
 	b.startLoad(branches...).finish()
+}
+
+var crowd = flag.Int("crowd", 60, "how many invitations TestRacingCrowdsThroughCrashes makes")
+
+// Two machines race for each invitation, at different coordinators, while those and etcd are killed.
+func TestRacingCrowdsThroughCrashes(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	var invitations []enrol.Invitation
+	for i := range *crowd {
+		invitations = append(invitations, must(enrol.ParseInvitation(must(b.api[i%2].Invite(t.Context(), fmt.Sprint("b", i), time.Hour)).Text)))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // for a hang
+	defer cancel()
+	// Each fault falls while a third of the crowd is applying.
+	faults := []func(){b.hq[0].crash, func() { b.etcd.Kill(); b.etcd.Restart() }, b.hq[1].crash}
+	winners := make([]atomic.Int32, *crowd)
+	serials := make([]atomic.Value, *crowd)
+	for third, fault := range faults {
+		var racing sync.WaitGroup
+		decided := make(chan struct{}, 2**crowd)
+		for i := third; i < *crowd; i += len(faults) {
+			for _, hq := range b.hq {
+				racing.Go(func() {
+					name := fmt.Sprint("b", i, "-at-", hq.name)
+					_, err := enrol.Join(ctx, invitations[i], []string{hq.addr}, b.path(name+".pem"))
+					decided <- struct{}{}
+					if err == nil {
+						winners[i].Add(1)
+						serials[i].Store(pki.Serial(b.identity(name).Certificate()))
+					} else if !strings.Contains(err.Error(), "used by another machine") {
+						t.Error(err)
+					}
+				})
+			}
+		}
+		<-decided
+		fault()
+		racing.Wait()
+	}
+	for _, api := range b.api {
+		b.eventually(func() error {
+			list, err := api.Invitations(t.Context())
+			if err != nil || len(list.Invitations) != *crowd {
+				return fmt.Errorf("the list is not whole: %v", err)
+			}
+			for _, in := range list.Invitations {
+				i := must(strconv.Atoi(in.Branch[1:]))
+				if winners[i].Load() != 1 || in.Serial != serials[i].Load() {
+					return fmt.Errorf("%d machines joined with %+v, the last as %v", winners[i].Load(), in, serials[i].Load())
+				}
+			}
+			return nil
+		})
+	}
 }
 
 // A join whose reply is lost has used its invitation, and must work again all the same.
