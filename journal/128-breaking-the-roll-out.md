@@ -40,7 +40,7 @@ not counted anyway. They are now understood as errors, so what remains in a run 
 | Trial | Outcome |
 | --- | --- |
 | The guide's own commands, from `apt install` to an exact answer over nginx, Varnish and Squid | 58 s, typed by a script, with the caches installed beforehand |
-| Steady traffic through panics, two forced log rotations, a power cut, full disks, a stopped shipper and `rotate --stolen` | The counts equalled the logs' whole lines: 20,315, 9,778 and 22,630 |
+| Steady traffic through panics, two forced log rotations, a power cut, full disks, a stopped shipper and `rotate --stolen` | The counts equalled the logs' whole lines in the right format: 20,315, 9,778 and 22,630 |
 | A full disk, a changed format and a stopped shipper, one at each branch | All three were `not_fed` within 72 s, and cleared by themselves once mended |
 | A stolen branch, a restore, a fourth branch, a coordinator and a branch in containers | As the guide says |
 | From `dc36fe0`, set up by its own guide, to the package; then a rotation and a reboot | Nothing lost |

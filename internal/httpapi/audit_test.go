@@ -48,7 +48,7 @@ func TestTheAuditLogHasRefusalsQuestionsAndActs(t *testing.T) {
 	}
 	s, err := Listen(config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	check(t, err)
-	for pattern, right := range map[string]Right{"/ask": Ask, "/ingest": Ingest, "/admin": Admin} {
+	for pattern, right := range map[string]Right{"/ask": Ask, "/ingest": Ingest, "/admin": Admin, "GET /metrics/standing": Ask} {
 		s.Handle(pattern, right, func(w http.ResponseWriter, r *http.Request) error {
 			_, err := io.Copy(w, r.Body)
 			return err
@@ -71,6 +71,7 @@ func TestTheAuditLogHasRefusalsQuestionsAndActs(t *testing.T) {
 	send("maria", "/ask?k=5", "", 200)
 	send("maria", "/admin", "a\nreason", 200)
 	send("maria", "/metrics", "", 200)
+	send("maria", "/metrics/standing", "", 200)
 	send("cache", "/ingest", "", 200)
 	send("cache", "/ask", "", 403)
 	send("leaver", "/ask", "", 401)
