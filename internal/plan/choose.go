@@ -74,6 +74,12 @@ func (c chooser) chooseToProve() choice {
 
 func (c chooser) choose() choice {
 	tries := alphas
+	if off("alphas30") {
+		tries = []float64{0.3}
+	}
+	if off("alphas45") {
+		tries = []float64{0.45}
+	}
 	if c.Alpha != 0 {
 		tries = []float64{c.Alpha}
 	}
@@ -108,7 +114,7 @@ func (c chooser) try(alpha float64) choice {
 	}
 	ch.split = splitAllowance(c.curves, allowance, down, up)
 	ch.wait = ch.seconds + c.closingSeconds(low-float64(allowance), left)
-	if c.Port > 0 {
+	if c.Port > 0 && !off("port") {
 		ch.wait += ch.bytes / c.Port
 	}
 	return ch
@@ -142,7 +148,10 @@ func (c chooser) name(tau, allowance float64) (names []candidate, left int) {
 			possible = append(possible, i)
 		}
 	}
-	if len(likely)*width > roundBytes {
+	if off("precaution") {
+		possible = nil
+	}
+	if len(likely)*width > roundBytes && !off("roundbytes") {
 		likely, possible, left = nil, nil, len(likely)
 	}
 	for _, i := range append(likely, possible[:min(len(possible), precautionBytes/width)]...) {
@@ -172,7 +181,7 @@ func (c chooser) closingSeconds(slack float64, left int) float64 {
 	}
 	known := sort.Search(len(c.candidates), func(i int) bool { return c.candidates[i].high <= float64(level.Ceiling()) })
 	survivors := max(0, all-float64(known)) + float64(left)
-	if survivors == 0 {
+	if survivors == 0 || off("closingcost") {
 		return 0
 	}
 	return c.slowest(func(l Link, b int) float64 {

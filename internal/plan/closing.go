@@ -32,7 +32,7 @@ type closing struct {
 
 // askToClose fetches whatever still stands between the reports and the proof.
 func (q *Query) askToClose() *Round {
-	if q.count == 1 {
+	if q.count == 1 && !off("spareround") {
 		return q.closeWithARoundToSpare().ask()
 	}
 	sure, enough := q.opening(q.tau, true)
@@ -56,7 +56,7 @@ func (q *Query) askToClose() *Round {
 	// The τ that has been proven is often far too low, since the wrong members of a crowd were named.
 	// What survives the τ that the ceilings suggest is then nearly always enough, and the verdict will tell.
 	likely, enough := q.opening(q.likelyTau(mostLooseness), true)
-	if enough && q.slowest(likely.cost) < q.slowest(sure.cost) {
+	if !off("likely") && enough && q.slowest(likely.cost) < q.slowest(sure.cost) {
 		sure = likely
 	}
 	if !q.mayFit(sure.cost) {
@@ -70,7 +70,7 @@ func (q *Query) askToClose() *Round {
 func (q *Query) closeWithARoundToSpare() closing {
 	tau := q.likelyTau(usualLooseness)
 	keyed, _ := q.opening(tau, true)
-	if q.survivors <= 2*q.k {
+	if q.survivors <= 2*q.k || off("barekeys") {
 		return keyed
 	}
 	bare, _ := q.opening(tau, false)

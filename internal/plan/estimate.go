@@ -95,6 +95,9 @@ func (c candidate) proven() uint64 { return c.lower }
 // one branch holds alone is not taken for one that all do.
 func (o observed) candidate(id item.ID) candidate {
 	hidden, doubt := float64(max(0, o.hidden-o.most)), 1/math.Sqrt(float64(o.holders))
+	if off("estimator") {
+		hidden = 0
+	}
 	c := candidate{id: id, lower: o.lower, low: float64(o.lower) + hidden*(1-doubt/2), high: float64(o.lower) + hidden*(1+1.5*doubt)}
 	if o.holders > 1 {
 		c.spread = min(1, float64(o.spread))

@@ -49,7 +49,12 @@ func (q *Query) askFirst() *Round {
 	if !reads.byCount {
 		q.expected = q.Guess.Tau
 	}
-	round := q.askAll("guess", func(b int, _ *member) *Read { return withLeaders(reads.read(b), 1+depths[b]/16, depths[b]) })
+	round := q.askAll("guess", func(b int, _ *member) *Read {
+		if off("guessleaders") {
+			return withLeaders(reads.read(b), 1, depths[b])
+		}
+		return withLeaders(reads.read(b), 1+depths[b]/16, depths[b])
+	})
 	round.Alpha = q.Guess.alpha
 	return round
 }
@@ -61,10 +66,10 @@ func (q *Query) askForDifferences(spare []float64) *Round {
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reads.read(b), 0
 		switch {
-		case noThresholds && m.Last != nil && m.Last.Complete():
+		case !off("relist") && noThresholds && m.Last != nil && m.Last.Complete():
 			// All its items had names. If it has a new one, it lists them all, with the new keys.
 			read.Ask.LeaderKeys, depths[b] = fewKeys, max(depths[b], min(2*m.Last.Held(), listedItems))
-		case q.Guess.Tau == 1:
+		case !off("tauone") && q.Guess.Tau == 1:
 			// The guess knows of fewer than k items, and the branch may have more than it has shown.
 			leaders = depths[b]
 		case m.Last.IsBaseFor(m.Epoch) && m.Last.Selection != q.Selection:
@@ -91,8 +96,11 @@ func withLeaders(read *Read, n, fallback int) *Read {
 // askForLeaders is a first round without a guess. Under a narrow selection the
 // branches list all their items, with the keys of the largest, and that is often the last round too.
 func (q *Query) askForLeaders(found search, spare []float64) *Round {
+	if off("fairsizes") {
+		found.fairSizes = found.sizes
+	}
 	depths, keys, keySize := q.leaderDepths(found.sizes, spare), make([]int, len(q.members)), q.Catalogue.keySize()
-	if found.sizes != nil && q.listingSeconds(found.fairSizes) <= listAllSeconds {
+	if !off("narrow") && found.sizes != nil && q.listingSeconds(found.fairSizes) <= listAllSeconds {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
 		fastest := q.byRate()
 		for i, b := range fastest {
@@ -136,7 +144,7 @@ func (q *Query) leaderDepths(sizes, spare []float64) []int {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		needed := max(min(q.depth+1, leastLeaders), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
 		wanted, room := max(listDepth(depth, i), q.depth/2), int(spare[b]/report.EntryBytes)
-		if items > 0 {
+		if items > 0 && !off("sizeleaders") {
 			// Under a prefix, a few branches may have nearly all the items.
 			needed = max(needed, int(float64(q.depth)*min(1.25, 4*sizes[b]/items)))
 		}
@@ -153,7 +161,7 @@ func (q *Query) listingSeconds(sizes []float64) float64 {
 // guessFrom plans a round of reports from the catalogue's candidates and the lender's names.
 // It returns nil if there are too few of those, or if listing all items would be quicker.
 func (q *Query) guessFrom(found search) *Guess {
-	if found.sizes == nil || !found.complete && q.listingSeconds(found.sizes) <= listAllSeconds/3 {
+	if off("catalogue") || off("bycount") && q.Selection.Windowed() || found.sizes == nil || !off("narrow") && !found.complete && q.listingSeconds(found.sizes) <= listAllSeconds/3 {
 		return nil
 	}
 	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: found.candidates}

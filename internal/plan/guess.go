@@ -85,7 +85,7 @@ func (q *Query) startFrom(g *Guess) {
 // movedTo returns g for a window that may since have lost its oldest part. The winners
 // mostly stay, but all totals have fallen with the window's length, and the thresholds must fall too.
 func (g *Guess) movedTo(since int64, seconds float64) *Guess {
-	if since == g.since || seconds >= g.seconds {
+	if off("moved") || since == g.since || seconds >= g.seconds {
 		return g
 	}
 	moved, kept := *g, seconds/g.seconds
@@ -198,8 +198,8 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 		}
 	}
 	g = g.naming(learned)
-	g.Renamed = g.names.Len() > q.names.Len()+manyNames
-	g.Unsettled = len(q.lacking) == 0 && (len(q.unnamedNear(g)) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0)
+	g.Renamed = !off("renamed") && g.names.Len() > q.names.Len()+manyNames
+	g.Unsettled = !off("unsettled") && len(q.lacking) == 0 && (len(q.unnamedNear(g)) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0)
 	return g, seconds
 }
 
@@ -250,12 +250,14 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 	// The thresholds that the branches have used may be higher than those that were planned.
 	alpha := min(cmp.Or(g.alpha, usualAlpha), highAlpha)
 	planned, used := float64(q.plannedFloor(g))/float64(g.Tau), float64(q.floor)/float64(g.Tau)
-	if math.Abs(planned-alpha) < alphaDrift && used < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || used == 0 && most <= fewCeilings) {
+	if off("retune") || math.Abs(planned-alpha) < alphaDrift && used < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || used == 0 && most <= fewCeilings) {
 		return 0
 	}
 	g.alpha = alpha
 	// A rise is limited, so that nothing that was short of near can survive it.
-	alpha = min(alpha, 1-(1+nearShare)/2*float64(q.slack(g.Tau))/float64(g.Tau))
+	if !off("riselimit") {
+		alpha = min(alpha, 1-(1+nearShare)/2*float64(q.slack(g.Tau))/float64(g.Tau))
+	}
 	curves := q.curves(known)
 	s := splitAllowance(curves, share(g.Tau, alpha)-1, 0, 0)
 	if s.ceilings > fleetCeilings || math.IsInf(s.seconds, 1) {
@@ -273,7 +275,7 @@ func (q *Query) dropIdleNames(g *Guess, idle uint64) {
 			busy = append(busy, id)
 		}
 	}
-	if q.names.Len()-len(busy) > len(busy)/4+harmlessNames {
+	if !off("idle") && q.names.Len()-len(busy) > len(busy)/4+harmlessNames {
 		fewer := q.newGuess(proof.NewNames(busy), 0)
 		g.names, g.keys = fewer.names, fewer.keys
 	}

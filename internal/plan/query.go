@@ -76,6 +76,12 @@ type Query struct {
 func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
 	q := &Query{rounds: newRounds(fleet, branches), Options: options, k: k, depth: max(k, options.Depth), names: proof.NoNames}
 	q.also = options.Also
+	if off("lender") {
+		q.Lender = Lender{}
+	}
+	if off("newcomers") {
+		q.Newcomers = nil
+	}
 	q.question = q.newQuestion(options.Selection, options.Start)
 	return q
 }

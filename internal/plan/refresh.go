@@ -35,7 +35,7 @@ func (r *Refresh) Next() *Round {
 	round := q.follow(r.askForDifferences, r.askForKeys)
 	if round == nil {
 		r.guess = r.guess.naming(r.found)
-		r.guess.Renamed = r.guess.names.Len() > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
+		r.guess.Renamed = !off("renamed") && r.guess.names.Len() > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
 	}
 	return round
 }
@@ -96,7 +96,7 @@ func (r *Refresh) askForKeys() *Round {
 	r.guess.Unsettled = false
 	keys := q.newKeyOrders()
 	for _, peak := range q.unnamedNear(r.guess) {
-		if !named[peak.Fingerprint] {
+		if !off("refreshnames") && !named[peak.Fingerprint] {
 			r.orderLargest(keys, peak)
 		}
 	}

@@ -64,7 +64,7 @@ func (q *Query) needsReports() bool {
 	if q.Guess == nil || len(q.lacking) > 0 || q.slack(q.tau) == 0 {
 		return true
 	}
-	return q.survivors > q.fewSurvivors() && q.floor > share(q.likelyTau(usualLooseness), coarseAlpha)
+	return !off("coarse") && q.survivors > q.fewSurvivors() && q.floor > share(q.likelyTau(usualLooseness), coarseAlpha)
 }
 
 func (q *Query) askForReports() *Round {
@@ -90,7 +90,9 @@ func (q *Query) askForReports() *Round {
 	if capped {
 		choice.names = choice.names[:likely]
 	}
-	keys.fromHolders(idsOf(choice.names[:likely]), unpagedKeys)
+	if !off("earlykeys") {
+		keys.fromHolders(idsOf(choice.names[:likely]), unpagedKeys)
+	}
 	q.Guess = c.guess(choice, q.Newcomers.latest())
 	q.names = q.Guess.names
 	round := q.askToReport(c.curves, choice.split, capped)
@@ -155,7 +157,7 @@ func (q *Query) candidates() []candidate {
 // branches without one a little of the slack. It returns nil if there is not enough.
 func (q *Query) askTheLacking() *Round {
 	present := len(q.present())
-	if q.Guess == nil || len(q.lacking) == 0 || len(q.lacking) > present/10 {
+	if off("lacking") || q.Guess == nil || len(q.lacking) == 0 || len(q.lacking) > present/10 {
 		return nil
 	}
 	kept := q.floor

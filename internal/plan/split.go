@@ -94,7 +94,7 @@ func splitAllowance(curves []*curve, allowance uint64, down, up float64) split {
 		return s
 	}
 	// With few items there are no thresholds at all. A branch's silence about an item then means that it has none.
-	if !few {
+	if !few || off("few") {
 		s.levels = cheapestLevels(curves, allowance)
 	}
 	for b, c := range curves {

@@ -70,7 +70,9 @@ func (s *Survey) askForLists() *Round {
 	// Each counter has its longest lists on other links. Any number of the first counters are spread about evenly.
 	deep := order[:len(order)/10]
 	from := int(bits.Reverse8(uint8(s.counter))) * len(deep) / 256
-	copy(deep, slices.Concat(deep[from:], deep[:from]))
+	if !off("rotate") {
+		copy(deep, slices.Concat(deep[from:], deep[:from]))
+	}
 	depths, depth := make([]int, len(order)), surveyDepth*math.Sqrt(float64(len(order)))
 	for i, b := range order {
 		s.allowed[b] = listSeconds

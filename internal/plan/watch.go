@@ -61,7 +61,7 @@ func (n *Newcomers) latest() uint64 {
 func (n *Newcomers) since(version uint64, prefix string, members []member, tau uint64, most int) map[item.ID]string {
 	var found []newcomer
 	var numbers map[int]bool
-	if len(members) < n.branches {
+	if len(members) < n.branches && !off("regionalnew") {
 		numbers = make(map[int]bool, len(members))
 		for b := range members {
 			numbers[members[b].Number] = true
