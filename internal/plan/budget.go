@@ -113,11 +113,7 @@ func (q *Query) affordableCeilings(l Link) float64 {
 
 // affordable returns the lowest threshold that leaves no more than those.
 func (q *Query) affordable(c *curve) item.Level {
-	level := c.lowest
-	for float64(c.count[level]) > q.affordableCeilings(c.link) {
-		level++
-	}
-	return level
+	return c.leaving(q.affordableCeilings(c.link))
 }
 
 // overBudget returns the Result's OverBudget and Needed, for a verdict that is not exact.
@@ -145,7 +141,7 @@ func (q *Query) dearestOpening(curves []*curve, ch choice) cost {
 	for _, b := range q.present() {
 		c, threshold := curves[b], ch.levels[b].Ceiling()
 		slack -= float64(threshold)
-		for level := ch.levels[b]; level < c.highest; level++ {
+		for level := ch.levels[b]; c.count[level] > 0 && level < item.Levels-1; level++ {
 			excess += float64(c.count[level]) * float64((level+1).Ceiling()-level.Ceiling())
 		}
 		for i := 0; q.members[b].leaders() != nil && i < len(q.members[b].leaders().Entries); i++ {

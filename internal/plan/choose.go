@@ -3,17 +3,11 @@ package plan
 import (
 	"cmp"
 	"math"
-	"slices"
-	"sort"
-	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 )
-
-// α is the sum of the thresholds as a share of τ. A low α costs ceilings; a high one costs names, or another round.
-var alphas = []float64{0.1, 0.3, 0.45, 0.6}
 
 const (
 	// A candidate is likely to survive if its estimate is likelyReach of what that takes, and from possibleReach it might.
@@ -42,19 +36,14 @@ func (r *rounds) nameBytes(names int, items float64) int {
 // A choice is names and thresholds for a round of reports.
 type choice struct {
 	split
-	// names has the best candidate first.
+	// names has the best candidate first, and tau is what the k-th largest total is likely to be.
 	names []candidate
-	// tau is what the k-th largest total is likely to be, and alpha the thresholds' allowance as a share of it.
-	tau, alpha float64
-	// aim is the α that was tried. Alpha is lower if no more could be proven.
-	aim float64
+	tau   float64
 	// proven is the chooser's.
 	proven uint64
-	// wait estimates the seconds to the answer.
-	wait float64
 }
 
-// A chooser picks the α, and with it the names, with which the answer comes soonest.
+// A chooser makes a choice.
 type chooser struct {
 	*Query
 	curves     []*curve
@@ -73,51 +62,12 @@ func (c chooser) chooseToProve() choice {
 }
 
 func (c chooser) choose() choice {
-	tries := alphas
-	if off("alphas30") {
-		tries = []float64{0.3}
-	}
-	if off("alphas45") {
-		tries = []float64{0.45}
-	}
-	if c.Alpha != 0 {
-		tries = []float64{c.Alpha}
-	}
-	choices := make([]choice, len(tries))
-	var wg sync.WaitGroup
-	for i, alpha := range tries {
-		wg.Go(func() { choices[i] = c.try(alpha) })
-	}
-	wg.Wait()
-	return slices.MinFunc(choices, func(a, b choice) int { return cmp.Compare(a.wait, b.wait) })
-}
-
-// try works out the choice for one α.
-func (c chooser) try(alpha float64) choice {
 	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
 	low := max(float64(c.proven), kthOf(c.candidates, c.depth, func(c candidate) float64 { return c.low }))
 	likeliest := max(low, math.Sqrt(low*kthOf(c.candidates, c.depth, func(c candidate) float64 { return c.high })))
-	allowance := uint64(min(max(alpha*low, 1), 1<<63)) - 1
-	if c.proven != 0 {
-		allowance = min(allowance, c.proven-1)
-	}
-	names, left := c.name(likeliest, float64(allowance))
-	ch := choice{names: names, tau: low, alpha: float64(allowance) / low, aim: alpha, proven: c.proven}
-	var down, up float64
-	width := c.nameBytes(len(ch.names), c.items)
-	for _, name := range ch.names {
-		if name.lent {
-			up += incrementBytes
-		} else {
-			down, up = down+float64(width), up+valueBytes*max(name.spread, 0.1)
-		}
-	}
-	ch.split = splitAllowance(c.curves, allowance, down, up)
-	ch.wait = ch.seconds + c.closingSeconds(low-float64(allowance), left)
-	if c.Port > 0 && !off("port") {
-		ch.wait += ch.bytes / c.Port
-	}
-	return ch
+	s := c.split(c.curves, low, cmp.Or(c.proven, math.MaxUint64))
+	names, _ := c.name(likeliest, float64(s.floor))
+	return choice{s, names, low, c.proven}
 }
 
 // name returns the candidates to name, the best first, and how many others are likely to survive.
@@ -128,6 +78,7 @@ func (c chooser) name(tau, allowance float64) (names []candidate, left int) {
 	width := c.nameBytes(2*c.depth, c.items)
 	named, tied := make([]bool, len(c.candidates)), 0
 	var likely, possible []int
+	c.proven = kthOf(c.candidates, c.depth, candidate.proven)
 	for i, candidate := range c.candidates {
 		needed := c.proven != 0 && (candidate.lower > c.proven || candidate.lower == c.proven && tied < c.depth)
 		if candidate.lower == c.proven {
@@ -165,35 +116,11 @@ func (c chooser) name(tau, allowance float64) (names []candidate, left int) {
 	return names, left
 }
 
-// closingSeconds estimates step 3, for so many candidates that are left to survive some slack. It adds
-// the items that survive by their value at one branch and are not among the candidates. The curves count those.
-func (c chooser) closingSeconds(slack float64, left int) float64 {
-	level := item.LevelOf(uint64(min(max(slack, 0)/usualLooseness, item.MaxValue)))
-	count := func(b int) float64 {
-		if c.curves[b] == nil {
-			return 0
-		}
-		return float64(c.curves[b].count[level])
-	}
-	var all float64
-	for b := range c.curves {
-		all += count(b)
-	}
-	known := sort.Search(len(c.candidates), func(i int) bool { return c.candidates[i].high <= float64(level.Ceiling()) })
-	survivors := max(0, all-float64(known)) + float64(left)
-	if survivors == 0 || off("closingcost") {
-		return 0
-	}
-	return c.slowest(func(l Link, b int) float64 {
-		return l.Seconds(ceilingBytes(survivors, c.bits()), (report.EntryBytes+keyBytes)*count(b)*min(1, survivors/max(all, 1)))
-	})
-}
-
 // guess returns a choice as a guess that has been offered that version of the newcomers.
 func (c chooser) guess(ch choice, newcomers uint64) *Guess {
 	g := c.newGuess(proof.NewNames(idsOf(ch.names)), newcomers)
-	g.Tau, g.items, g.alpha = uint64(ch.tau), c.items, ch.aim
-	g.setThresholds(c.members, c.curves, ch.split)
+	g.Tau, g.items, g.alpha = uint64(ch.tau), c.items, float64(ch.floor)/ch.tau
+	g.setThresholds(c.members, ch.split)
 	return g
 }
 

@@ -178,11 +178,11 @@ func (q *Query) guessFrom(found search) *Guess {
 			if held != nil && (held.Selection != q.Selection || q.Selection.Windowed()) {
 				held = nil
 			}
-			c.curves[b], c.items = newCurve(q.members[b].Link, l.Histogram, found.parts[b], held, q.bits()), c.items+found.sizes[b]
+			c.curves[b], c.items = newCurve(q.members[b].Link, l.Histogram, found.parts[b], held), c.items+found.sizes[b]
 		}
 	}
 	choice := c.choose()
-	if choice.wait > q.guessSeconds() || choice.ceilings > fleetCeilings {
+	if q.slowest(q.reporting(choice.split, len(choice.names))) > q.guessSeconds() || choice.ceilings > fleetCeilings {
 		return nil
 	}
 	return c.guess(choice, q.Catalogue.newcomers)

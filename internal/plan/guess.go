@@ -22,9 +22,8 @@ const (
 	manyNames = 64
 	// keyShare of τ is where a named item's key is fetched ahead of need.
 	keyShare = 0.6
-	// A view rests at the α that its plan aimed at, or else at usualAlpha, and at most at highAlpha. Its
-	// thresholds are split anew when α has strayed from that by alphaDrift.
-	usualAlpha, highAlpha, alphaDrift = 0.3, 0.45, 0.1
+	// A view's thresholds are split anew when α has strayed by alphaDrift since the last time.
+	alphaDrift = 0.1
 )
 
 // A Guess is what a first round asks for: the names, and a threshold for each
@@ -140,11 +139,11 @@ func (g *Guess) forBranch(number int) threshold {
 }
 
 // setThresholds takes a split's thresholds for the members that have curves.
-func (g *Guess) setThresholds(members []member, curves []*curve, s split) {
+func (g *Guess) setThresholds(members []member, s split) {
 	g.branches = slices.Clone(g.branches)
-	for b, c := range curves {
+	for b, c := range s.curves {
 		if c != nil {
-			g.setThreshold(members[b].Number, threshold{uint32(c.count[max(s.levels[b], c.lowest)]), s.levels[b], true})
+			g.setThreshold(members[b].Number, threshold{uint32(s.count(b)), s.levels[b], true})
 		}
 	}
 }
@@ -248,23 +247,22 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 		}
 	}
 	// The thresholds that the branches have used may be higher than those that were planned.
-	alpha := min(cmp.Or(g.alpha, usualAlpha), highAlpha)
 	planned, used := float64(q.plannedFloor(g))/float64(g.Tau), float64(q.floor)/float64(g.Tau)
-	if off("retune") || math.Abs(planned-alpha) < alphaDrift && used < alpha+2*alphaDrift || planned == 0 && (g.Tau == 1 || used == 0 && most <= fewCeilings) {
+	if off("retune") || planned > 0 && math.Abs(planned-g.alpha) < alphaDrift && used < g.alpha+alphaDrift || planned == 0 && (g.Tau == 1 || used == 0 && most <= fewCeilings) {
 		return 0
 	}
-	g.alpha = alpha
 	// A rise is limited, so that nothing that was short of near can survive it.
-	if !off("riselimit") {
-		alpha = min(alpha, 1-(1+nearShare)/2*float64(q.slack(g.Tau))/float64(g.Tau))
+	limit := share(g.Tau, 1-(1+nearShare)/2*float64(q.slack(g.Tau))/float64(g.Tau))
+	if off("riselimit") {
+		limit = g.Tau
 	}
-	curves := q.curves(known)
-	s := splitAllowance(curves, share(g.Tau, alpha)-1, 0, 0)
-	if s.ceilings > fleetCeilings || math.IsInf(s.seconds, 1) {
+	s := q.split(q.curves(known), float64(g.Tau), limit)
+	if s.ceilings > fleetCeilings || s.impossible {
 		return math.Inf(1)
 	}
-	g.setThresholds(q.members, curves, s)
-	return s.seconds
+	g.alpha = float64(s.floor) / float64(g.Tau)
+	g.setThresholds(q.members, s)
+	return q.slowest(q.reporting(s, 0))
 }
 
 // dropIdleNames takes from g the names whose totals are below some figure, once they are so many as to be worth a change.

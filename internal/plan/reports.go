@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"slices"
 	"sort"
 
@@ -74,7 +73,7 @@ func (q *Query) askForReports() *Round {
 	c := chooser{Query: q, curves: q.curves(q.present()), candidates: q.candidates(), items: q.items()}
 	choice := c.chooseToProve()
 	// The view may be kept for a larger k than the question can afford.
-	if !q.fits(choice.seconds) && q.depth > q.k {
+	if !q.fits(q.slowest(q.reporting(choice.split, len(choice.names)))) && q.depth > q.k {
 		q.depth = q.k
 		choice = c.chooseToProve()
 	}
@@ -97,30 +96,31 @@ func (q *Query) askForReports() *Round {
 	q.names = q.Guess.names
 	round := q.askToReport(c.curves, choice.split, capped)
 	keys.attach(round)
-	round.Alpha = choice.alpha
+	round.Alpha = q.Guess.alpha
 	return round
 }
 
 // weigh decides whether step 2 can be as chosen. If not, either a full list takes its place, or the ceilings are capped.
 func (q *Query) weigh(c chooser, choice choice) (listAll, capped bool) {
 	listing := q.listingCost(report.EntryBytes)
-	reporting := func(_ Link, b int) float64 { return choice.secondsOf(c.curves[b], choice.levels[b]) }
-	impossible := choice.ceilings > fleetCeilings || math.IsInf(choice.seconds, 1)
+	reporting := q.reporting(choice.split, len(choice.names))
+	seconds := q.slowest(reporting)
+	impossible := choice.ceilings > fleetCeilings || choice.impossible
 	// When most counters would be sent as ceilings, there is no skew to exploit.
-	flat := choice.ceilings > fleetCeilings || choice.ceilings > c.items/2 && choice.seconds > trialSeconds
+	flat := choice.ceilings > fleetCeilings || choice.ceilings > c.items/2 && seconds > trialSeconds
 	// A list adds to a report on the same snapshot, so a branch whose first report was garbled must send another.
 	mayList := flat && !slices.ContainsFunc(q.lacking, func(b int) bool { return q.reports[b] == nil })
 	switch {
 	case (mayList || impossible) && q.fits(q.slowest(listing)):
 		return mayList, true
-	case !impossible && q.fits(choice.seconds):
+	case !impossible && q.fits(seconds):
 		return false, false
 	case flat || impossible:
 		q.fallShort(listing, q.slowest(func(l Link, _ int) float64 { return l.Seconds(0, float64(q.k*keyBytes)) }))
 	default:
 		q.fallShort(reporting, q.slowest(q.dearestOpening(c.curves, choice)))
 	}
-	q.blameOutlier(choice.alpha*choice.tau, func(b int) float64 { return float64(q.affordable(c.curves[b]).Ceiling()) })
+	q.blameOutlier(highAlpha*choice.tau, func(b int) float64 { return float64(q.affordable(c.curves[b]).Ceiling()) })
 	// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
 	misled := q.tau < q.expected/outsized
 	if mayList && !misled && q.mayFit(listing) {
@@ -170,8 +170,8 @@ func (q *Query) askTheLacking() *Round {
 		return nil
 	}
 	curves, part := q.curves(q.lacking), min(0.2, max(0.02, 4*float64(len(q.lacking))/float64(present)))
-	s := splitAllowance(curves, share(q.deepTau-kept, part)-1, float64(q.names.Len()*item.IDBytes), 0)
-	if s.seconds > q.guessSeconds() {
+	s := q.split(curves, float64(q.deepTau), share(q.deepTau-kept, part))
+	if q.slowest(q.reporting(s, q.names.Len())) > q.guessSeconds() {
 		return nil
 	}
 	return q.askToReport(curves, s, false)
@@ -189,9 +189,9 @@ func (q *Query) askToReport(curves []*curve, s split, capped bool) *Round {
 			return nil
 		}
 		level, most := s.levels[b], q.affordableCeilings(m.Link)
-		expected := min(float64(curves[b].bytes[max(level, curves[b].lowest)]), ceilingBytes(most, q.bits()))
+		expected := min(q.newCeilingBytes(s, b), ceilingBytes(most, q.bits()))
 		if m.leaders() != nil && !capped {
-			most, expected = float64(m.leaders().Histogram.Above(level)), float64(curves[b].bytes[level])
+			most, expected = float64(m.leaders().Histogram.Above(level)), q.newCeilingBytes(s, b)
 		}
 		var base *report.Report
 		if m.fresh().IsBaseFor(m.Epoch) {
@@ -215,7 +215,7 @@ func (q *Query) curves(branches []int) []*curve {
 		if h != nil && !m.said.Reported {
 			held = nil
 		}
-		curves[b] = newCurve(m.Link, h, 1, held, q.bits())
+		curves[b] = newCurve(m.Link, h, 1, held)
 	}
 	return curves
 }

@@ -3,148 +3,150 @@ package plan
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
 )
 
-const (
-	// fewCeilings fit a packet with room to spare.
-	fewCeilings = 200
-	// Ceilings that take up to evenSeconds hardly hold up a round.
-	evenSeconds = 0.1
+// The thresholds sum to a share of τ, which is called α. A low α costs ceilings, and a high one costs names or survivors.
+//
+// A round waits for its slowest link, and so do the questions behind it. So every link gets
+// the same time for its ceilings, and takes the lowest threshold that this allows. The time is the
+// shortest at which the thresholds are low enough. The longer it is, the higher α may be.
+var (
+	// α is lowAlpha if ceilings take no time, and nears highAlpha. At midSeconds it is half way.
+	lowAlpha, highAlpha, midSeconds = par("lo", 0.2), par("hi", 0.6), par("mid", 0.3)
+	capQ = par("capq", 0.5)
 )
 
-// A curve is what each possible threshold would cost one branch.
+// fewCeilings fit a packet with room to spare.
+const fewCeilings = 200
+
+// A curve has the number of ceilings that each threshold would give one branch.
 type curve struct {
 	link Link
-	// Levels from lowest to highest may be chosen. At highest there are no ceilings.
-	lowest, highest item.Level
-	// count and bytes are by level, and never rise with it. Ceilings that the
-	// coordinator already holds take almost no bytes.
-	count, bytes [item.Levels]float32
+	// count is by level, and never rises with it. Below lowest there are more than a report can have.
+	count  [item.Levels]float32
+	lowest item.Level
 }
 
 // newCurve draws on a histogram, of which the selection is some part, on the
 // report that the coordinator holds, or on both.
-func newCurve(link Link, h *item.Histogram, part float64, held *report.Report, bits int) *curve {
+func newCurve(link Link, h *item.Histogram, part float64, held *report.Report) *curve {
 	c, have, heldLevel := &curve{link: link}, &item.Histogram{}, item.Level(item.Levels)
 	if held != nil {
 		have, heldLevel = held.Levels(), item.LevelOf(held.Threshold)
 	}
 	var all, had float64
-	for level := item.Level(item.Levels - 1); ; level-- {
-		count := had
+	for i := range item.Levels {
+		level, count := item.Level(item.Levels-1-i), had
 		if level < heldLevel && h != nil {
 			count = max(all, had)
 		} else if level < heldLevel && held != nil {
 			// Nothing is known below a report's threshold. Suppose the least skew that is worth a plan.
 			count = (had + 1) * math.Pow(float64(held.Threshold+1)/float64(level.Ceiling()+1), 2)
 		}
-		if count > report.MaxCeilings/2 && level < heldLevel && level < item.Levels-1 {
-			return c
-		}
-		c.lowest, c.count[level] = level, float32(count)
-		switch {
-		case count == 0:
-			c.highest = level
-		case c.count[level] == c.count[level+1]:
-			c.bytes[level] = c.bytes[level+1]
-		default:
-			c.bytes[level] = float32(ceilingBytes(count-had, bits) + had/16)
-		}
-		if level == 0 {
-			return c
+		c.count[level] = float32(count)
+		if count <= report.MaxCeilings/2 || level >= heldLevel || i == 0 {
+			c.lowest = level
 		}
 		had += float64(have[level])
 		if h != nil {
 			all += part * float64(h[level])
 		}
 	}
+	return c
+}
+
+// leaving returns the lowest threshold that gives at most so many ceilings.
+func (c *curve) leaving(ceilings float64) item.Level {
+	return max(c.lowest, item.Level(sort.Search(item.Levels-1, func(level int) bool { return float64(c.count[level]) <= ceilings })))
 }
 
 // A split is one threshold for each branch that has a curve.
 type split struct {
+	curves []*curve
 	levels []item.Level
-	// down and up are the bytes that each branch moves whatever its threshold.
-	down, up float64
-	// seconds is when the last link would finish. It is infinite if no curve goes low enough, and the thresholds are then even.
-	seconds float64
-	// ceilings and bytes are for all branches together.
-	ceilings, bytes float64
+	// floor is the sum of the thresholds, and ceilings what they leave at all branches together.
+	floor    uint64
+	ceilings float64
+	// impossible means that no curve goes low enough. The thresholds are then even.
+	impossible bool
 }
 
-func (s split) secondsOf(c *curve, level item.Level) float64 {
-	return c.link.Seconds(s.down, s.up+float64(c.bytes[level]))
-}
-
-// splitAllowance returns the cheapest thresholds that sum to at most an allowance.
-func splitAllowance(curves []*curve, allowance uint64, down, up float64) split {
-	s := split{levels: make([]item.Level, len(curves)), down: down, up: up}
-	var least, branches uint64
+// split returns thresholds for a proof of about tau, which sum to less than limit.
+func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
+	var rates []float64
 	few := true
 	for _, c := range curves {
 		if c != nil {
-			least, branches, few = least+c.lowest.Ceiling(), branches+1, few && c.lowest == 0 && c.count[0] <= fewCeilings
+			rates, few = append(rates, max(c.link.Up, 1)), few && c.count[0] <= fewCeilings
 		}
 	}
-	if least > allowance {
-		even := item.LevelOf(min(allowance/branches+1, item.MaxValue)) - 1
-		s.levels, s.seconds = slices.Repeat([]item.Level{even}, len(curves)), math.Inf(1)
-		return s
+	// All ceilings also reach the coordinator, so no link counts as faster than the median.
+	median := kth(rates, 1+int(float64(len(rates))*(1-capQ)))
+	within := func(seconds float64) (s split, low bool) {
+		s = newSplit(curves, func(c *curve) item.Level { return c.leaving(q.ceilingsIn(seconds * min(max(c.link.Up, 1), median))) })
+		alpha := lowAlpha + (highAlpha-lowAlpha)*seconds/(seconds+midSeconds)
+		if q.Alpha != 0 {
+			alpha = q.Alpha
+		}
+		return s, s.floor < limit && float64(s.floor) < alpha*tau
+	}
+	short, long := 1e-9, 1e9
+	best, possible := within(long)
+	if !possible {
+		even := item.LevelOf(min(min(limit-1, uint64(highAlpha*tau))/uint64(max(1, len(rates)))+1, item.MaxValue)) - 1
+		best = newSplit(curves, func(*curve) item.Level { return even })
+		best.impossible = true
 	}
 	// With few items there are no thresholds at all. A branch's silence about an item then means that it has none.
-	if !few || off("few") {
-		s.levels = cheapestLevels(curves, allowance)
+	for i := 0; i < 12 && possible && !(few && !off("few")); i++ {
+		seconds := math.Sqrt(short * long)
+		if s, low := within(seconds); low {
+			best, long = s, seconds
+		} else {
+			short = seconds
+		}
 	}
+	return best
+}
+
+func newSplit(curves []*curve, level func(*curve) item.Level) split {
+	s := split{curves: slices.Clip(curves), levels: make([]item.Level, len(curves))}
 	for b, c := range curves {
 		if c != nil {
-			level := s.levels[b]
-			s.seconds = max(s.seconds, s.secondsOf(c, level))
-			s.ceilings, s.bytes = s.ceilings+float64(c.count[level]), s.bytes+down+up+float64(c.bytes[level])
+			s.levels[b] = level(c)
+			s.floor, s.ceilings = s.floor+s.levels[b].Ceiling(), s.ceilings+s.count(b)
 		}
 	}
 	return s
 }
 
-// cheapestLevels sets one price on each unit of threshold, and lets each branch take the level at which that and its
-// ceilings cost the least. It looks for the lowest price at which the thresholds are within the allowance.
-//
-// Ceilings cost their time on their own link, and as much again as they would take on a mean one, since all reach the
-// coordinator. A round waits for its slowest link, so beyond evenSeconds that link's time counts as its square.
-func cheapestLevels(curves []*curve, allowance uint64) []item.Level {
-	// A branch's level is from[b] at the high price, and to[b] at the low one.
-	from, to := make([]item.Level, len(curves)), make([]item.Level, len(curves))
-	var rates, links float64
-	for b, c := range curves {
-		if c != nil {
-			from[b], to[b], rates, links = c.lowest, c.highest, rates+max(c.link.Up, 1), links+1
-		}
+// count returns about how many ceilings branch b has.
+func (s split) count(b int) float64 {
+	if c := s.curves[b]; c != nil {
+		return float64(c.count[max(s.levels[b], c.lowest)])
 	}
-	cheapest := func(b int, price float64) (best item.Level) {
-		least, c := math.Inf(1), curves[b]
-		for level := from[b]; level <= to[b] && price*float64(level.Ceiling()) < least; level++ {
-			own := float64(c.bytes[level]) / max(c.link.Up, 1)
-			if cost := price*float64(level.Ceiling()) + own*(1+own/evenSeconds) + float64(c.bytes[level])*links/rates; cost < least {
-				least, best = cost, level
-			}
+	return 0
+}
+
+// reporting returns the cost of a round that brings a split's ceilings and the values of so many names.
+func (q *Query) reporting(s split, names int) cost {
+	return func(l Link, b int) float64 {
+		if s.impossible {
+			return math.Inf(1)
 		}
-		return best
+		return l.Seconds(float64(names*q.nameBytes(names, 0)), float64(names*valueBytes)+q.newCeilingBytes(s, b))
 	}
-	low, high := 1e-24, 1e18
-	for range 14 {
-		price, levels, sum := math.Sqrt(low*high), slices.Clone(from), uint64(0)
-		for b := range curves {
-			if from[b] < to[b] {
-				levels[b] = cheapest(b, price)
-			}
-			sum += levels[b].Ceiling()
-		}
-		if sum <= allowance {
-			high, from = price, levels
-		} else {
-			low, to = price, levels
-		}
+}
+
+// newCeilingBytes estimates the ceilings that a split gives branch b, beyond those that it has sent.
+func (q *Query) newCeilingBytes(s split, b int) float64 {
+	var held float64
+	if r := q.members[b].fresh(); r != nil {
+		held = float64(len(r.Ceilings))
 	}
-	return from
+	return ceilingBytes(max(s.count(b)-held, held/16), q.bits())
 }
