@@ -94,7 +94,6 @@ func ReadCatalogue(r io.Reader, secret item.Secret, numbers []int) (*Catalogue, 
 		c.listings = grown(c.listings, numbers[number])
 		c.listings[numbers[number]] = l
 	}
-	c.sumUp()
 	return c, nil
 }
 

@@ -20,8 +20,8 @@ type assessment struct {
 	reports   []*report.Report
 	sum       *proof.Sum
 	subtotals []*proof.Subtotal
-	// totals has the lower bounds of the names and the subtotals.
-	totals []uint64
+	// known has the names and the subtotals, with their lower bounds.
+	known []candidate
 	// tau is the k-th largest of those, and deepTau the depth-th. Both are at least 1.
 	tau, deepTau uint64
 	// floor is the sum of the present branches' thresholds.
@@ -47,28 +47,30 @@ func (q *Query) assess(reports []*report.Report) {
 		if r != nil {
 			a.floor += r.Threshold
 		}
-		if r == nil || !gives(r, q.names) {
+		if r == nil || !q.givesEveryName(r) {
 			a.lacking = append(a.lacking, b)
 		}
 	}
 	if a.sum == nil || a.sum.Names() != q.names || !slices.Equal(reports, q.reports) {
 		a.sum = proof.Add(q.question, q.names, boundsOf(reports))
 	}
-	a.totals = make([]uint64, q.names.Len())
-	for i := range a.totals {
-		a.totals[i], _ = a.sum.Named(i)
+	for i, id := range q.names.IDs() {
+		lower, _ := a.sum.Named(i)
+		a.known = append(a.known, knownCandidate(id, lower))
 	}
 	if q.list != nil {
 		a.subtotals = slices.DeleteFunc(q.list.Subtotals(), func(t *proof.Subtotal) bool { return t.Entry().Value == 0 })
 	}
 	for _, t := range a.subtotals {
-		if i, named := q.names.Index(t.Entry().ID); named {
-			a.totals[i] = max(a.totals[i], t.Entry().Value)
+		e := t.Entry()
+		i, named := q.names.Index(e.ID)
+		if named {
+			a.known[i] = knownCandidate(e.ID, max(a.known[i].lower, e.Value))
 		} else {
-			a.totals = append(a.totals, t.Entry().Value)
+			a.known = append(a.known, knownCandidate(e.ID, e.Value))
 		}
 	}
-	a.tau, a.deepTau = kth(a.totals, q.k), kth(a.totals, q.depth)
+	a.tau, a.deepTau = kthOf(a.known, q.k, candidate.proven), kthOf(a.known, q.depth, candidate.proven)
 	q.assessment = a
 	if len(a.lacking) == 0 && !q.listedAll && q.slack(q.tau) > 0 {
 		survivors, _ := q.peaksAbove(q.slack(q.tau))
@@ -76,13 +78,10 @@ func (q *Query) assess(reports []*report.Report) {
 	}
 }
 
-// gives reports whether a report has the exact value of each name. With a threshold of 0, its silence is a value too.
-func gives(r *report.Report, names *proof.Names) bool {
-	loose := func(id item.ID) bool {
-		lower, upper := r.Of(id)
-		return lower < upper
-	}
-	return r.Names == names || r.Complete() || r.Threshold == 0 && !slices.ContainsFunc(names.IDs(), loose)
+// givesEveryName reports whether a report has the exact values of the names. If it names all that its branch has,
+// its silence is a value too, though not in the other counters.
+func (q *Query) givesEveryName(r *report.Report) bool {
+	return r.Names == q.names || r.Complete() && q.also == 0
 }
 
 // slack returns the excess at which a fingerprint's upper bound reaches tau. It is 0 if the thresholds alone reach it.
@@ -139,9 +138,9 @@ func excessUnder(cover proof.Cover, peaks []proof.Peak) iter.Seq2[int, uint64] {
 	}
 }
 
-// likelyTau estimates what τ will be once the highest peaks have been opened, if a ceiling is
-// so many times its item's value. It takes each peak for one item, which is nearly always so, but proves nothing.
-func (q *Query) likelyTau(looseness float64) uint64 {
+// likelyTau estimates what τ will be once the highest peaks have been opened. It takes
+// each peak for one item, which is nearly always so, but proves nothing.
+func (q *Query) likelyTau() uint64 {
 	peaks, _ := q.peaksAbove(q.slack(q.tau))
 	peaks = peaks[:min(len(peaks), 2*q.k)]
 	slices.SortFunc(peaks, byFingerprint)
@@ -152,11 +151,11 @@ func (q *Query) likelyTau(looseness float64) uint64 {
 			peaks[i].Excess += cover.Threshold
 		}
 	}
-	totals := slices.Clone(q.totals)
+	likely := slices.Clone(q.known)
 	for _, peak := range peaks {
-		totals = append(totals, uint64(float64(peak.Excess)/looseness))
+		likely = append(likely, candidate{lower: uint64(float64(peak.Excess) / mostLooseness)})
 	}
-	return kth(totals, q.k)
+	return kthOf(likely, q.k, candidate.proven)
 }
 
 // keylessNames returns the named items that reach cut and lack a key.

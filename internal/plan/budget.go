@@ -3,10 +3,6 @@ package plan
 import (
 	"math"
 	"slices"
-
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/proof"
-	"github.com/fernway/treetop/internal/report"
 )
 
 // What a step will take is only an estimate, and an estimate must not cost an exact answer.
@@ -88,7 +84,7 @@ func (q *Query) fallShort(c cost, then float64) {
 	}
 }
 
-// blameOutlier blames one present branch alone if its part is out of line, and takes over half of what the
+// blameOutlier blames one present branch alone if its part is out of line, and takes over three quarters of what the
 // others leave of a limit. Otherwise a branch that lies could have every slow link listed as over budget.
 func (q *Query) blameOutlier(limit float64, part func(b int) float64) {
 	present := q.present()
@@ -101,7 +97,8 @@ func (q *Query) blameOutlier(limit float64, part func(b int) float64) {
 			most, outlier = p, b
 		}
 	}
-	if others := sum - most; others < limit && 2*most > limit-others && most*float64(len(present)-1) > outsized*others {
+	others := sum - most
+	if others < limit && most > 0.75*(limit-others) && most*float64(len(present)-1) > outsized*others {
 		q.shortfall.blamed, q.shortfall.outlier = []int{outlier}, true
 	}
 }
@@ -109,11 +106,6 @@ func (q *Query) blameOutlier(limit float64, part func(b int) float64) {
 // affordableCeilings returns how many ceilings a link may carry in a step that has been cut down.
 func (q *Query) affordableCeilings(l Link) float64 {
 	return min(q.ceilingsIn(cutDownShare*q.Budget*l.Up), fleetCeilings/float64(len(q.members)))
-}
-
-// affordable returns the lowest threshold that leaves no more than those.
-func (q *Query) affordable(c *curve) item.Level {
-	return c.leaving(q.affordableCeilings(c.link))
 }
 
 // overBudget returns the Result's OverBudget and Needed, for a verdict that is not exact.
@@ -130,32 +122,4 @@ func (q *Query) overBudget() (branches []int, needed float64) {
 		return lost, s.needed
 	}
 	return s.blamed, s.needed
-}
-
-// dearestOpening is about the most that step 3 could cost after a step 2 that has not been
-// run. Each survivor takes a whole slack out of what the unnamed items exceed
-// their thresholds by, and the histograms tell how much that is in all.
-func (q *Query) dearestOpening(curves []*curve, ch choice) cost {
-	named := proof.NewNames(idsOf(ch.names))
-	excess, slack := 0.0, float64(ch.proven)
-	for _, b := range q.present() {
-		c, threshold := curves[b], ch.levels[b].Ceiling()
-		slack -= float64(threshold)
-		for level := ch.levels[b]; c.count[level] > 0 && level < item.Levels-1; level++ {
-			excess += float64(c.count[level]) * float64((level+1).Ceiling()-level.Ceiling())
-		}
-		for i := 0; q.members[b].leaders() != nil && i < len(q.members[b].leaders().Entries); i++ {
-			e := q.members[b].leaders().Entries[i]
-			if _, found := named.Index(e.ID); found && e.Value > threshold {
-				excess -= float64(item.LevelOf(e.Value).Ceiling() - threshold)
-			}
-		}
-	}
-	n, keySize := min(max(excess, 0)/max(slack, 1), ch.ceilings), q.keySize()
-	// A survivor with m slacks of excess needs its key from (m-1)/m of its holders, and one more.
-	keys := n/4 + n/float64(len(q.present()))
-	return func(l Link, b int) float64 {
-		entries := min(n+n*q.size(b)/float64(int(1)<<q.bits()), q.size(b))
-		return l.Seconds(ceilingBytes(n, q.bits()), report.EntryBytes*entries+keySize*min(keys, float64(curves[b].count[ch.levels[b]])))
-	}
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// A candidate is likely to survive if its estimate is likelyReach of what that takes, and from possibleReach it might.
 	likelyReach, possibleReach = 0.9, 0.6
-	// To save a round, a query sends up to roundBytes of names that are likely to be needed, and precautionBytes of others.
-	roundBytes, precautionBytes = 8000, 2000
+	// To save a round, a query sends up to roundBytes of names.
+	roundBytes = 8000
 	// spareNames leaves room for a crowd that ties near the cut.
 	spareNames = 6000
 	// A stranger matches a short name at some branch once in 2^guessBits first rounds, which costs a second.
@@ -37,90 +37,67 @@ func (r *rounds) nameBytes(names int, items float64) int {
 type choice struct {
 	split
 	// names has the best candidate first, and tau is what the k-th largest total is likely to be.
-	names []candidate
+	names []item.ID
 	tau   float64
-	// proven is the chooser's.
-	proven uint64
+	// lent counts the names that the branches have already, in the lender's reports.
+	lent int
 }
 
-// A chooser makes a choice.
-type chooser struct {
-	*Query
-	curves     []*curve
-	candidates []candidate
-	// items is about how many the branches have together.
-	items float64
-	// proven, if not 0, is the k-th largest lower bound among the candidates.
-	// Those k are then named and the thresholds sum to less, whatever the estimates say.
-	proven uint64
-}
-
-// chooseToProve returns a choice after which step 3 is sure to end the query.
-func (c chooser) chooseToProve() choice {
-	c.proven = kthOf(c.candidates, c.depth, candidate.proven)
-	return c.choose()
-}
-
-func (c chooser) choose() choice {
-	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
-	low := max(float64(c.proven), kthOf(c.candidates, c.depth, func(c candidate) float64 { return c.low }))
-	likeliest := max(low, math.Sqrt(low*kthOf(c.candidates, c.depth, func(c candidate) float64 { return c.high })))
-	s := c.split(c.curves, low, cmp.Or(c.proven, math.MaxUint64))
-	names, _ := c.name(likeliest, float64(s.floor))
-	return choice{s, names, low, c.proven}
-}
-
-// name returns the candidates to name, the best first, and how many others are likely to survive.
+// choose makes a choice from some candidates, which have the best first. It always names the k with the largest
+// lower bounds. If it must be sure, the thresholds sum to less than the k-th of those, whatever the estimates say.
 //
 // A name goes down every link, while a survivor costs an entry only at the branches that hold its item. So an item
 // that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
-func (c chooser) name(tau, allowance float64) (names []candidate, left int) {
-	width := c.nameBytes(2*c.depth, c.items)
-	named, tied := make([]bool, len(c.candidates)), 0
-	var likely, possible []int
-	c.proven = kthOf(c.candidates, c.depth, candidate.proven)
-	for i, candidate := range c.candidates {
-		needed := c.proven != 0 && (candidate.lower > c.proven || candidate.lower == c.proven && tied < c.depth)
-		if candidate.lower == c.proven {
+func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choice {
+	proven, limit := kthOf(candidates, q.depth, candidate.proven), uint64(math.MaxUint64)
+	if sure {
+		limit = proven
+	}
+	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
+	low := kthOf(candidates, q.depth, func(c candidate) float64 { return c.low })
+	likeliest := math.Sqrt(low * kthOf(candidates, q.depth, func(c candidate) float64 { return c.high }))
+	ch := choice{split: q.split(curves, low, limit), tau: low}
+	width, tied := q.nameBytes(2*q.depth, ch.ceilings), 0
+	var savingARound []item.ID
+	for i, c := range candidates {
+		if c.lower == proven {
 			tied++
 		}
+		needed := c.lower > proven || c.lower == proven && tied <= q.depth || i < q.depth+q.depth/8+8
 		// Each branch at which an item is small adds its threshold to the item's bound. Slow
 		// links have high thresholds, so about half of their sum counts even for an item that all hold.
-		reach := candidate.high * usualLooseness / max(1, tau-allowance*(1-candidate.spread/2))
+		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.floor)*(1-c.spread/2))
 		switch {
-		case needed || i < c.depth+c.depth/8+8:
-			named[i] = true
-		case i >= maxNames(c.depth) || reach < possibleReach:
-		case candidate.lent || reach >= likelyReach && candidate.spread*report.EntryBytes > float64(width):
-			named[i] = true
+		case c.lent && (needed || reach >= possibleReach):
+			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
+		case needed || reach >= likelyReach && c.spread*report.EntryBytes > float64(width):
+			ch.names = append(ch.names, c.id)
 		case reach >= likelyReach:
-			likely = append(likely, i)
-		default:
-			possible = append(possible, i)
+			savingARound = append(savingARound, c.id)
 		}
 	}
-	if off("precaution") {
-		possible = nil
+	if len(savingARound)*width <= roundBytes {
+		ch.names = append(ch.names, savingARound...)
 	}
-	if len(likely)*width > roundBytes && !off("roundbytes") {
-		likely, possible, left = nil, nil, len(likely)
-	}
-	for _, i := range append(likely, possible[:min(len(possible), precautionBytes/width)]...) {
-		named[i] = true
-	}
-	for i, candidate := range c.candidates {
-		if named[i] {
-			names = append(names, candidate)
-		}
-	}
-	return names, left
+	return ch
 }
 
-// guess returns a choice as a guess that has been offered that version of the newcomers.
-func (c chooser) guess(ch choice, newcomers uint64) *Guess {
-	g := c.newGuess(proof.NewNames(idsOf(ch.names)), newcomers)
-	g.Tau, g.items, g.alpha = uint64(ch.tau), c.items, float64(ch.floor)/ch.tau
-	g.setThresholds(c.members, ch.split)
+// reporting returns the cost of a round that asks for a choice.
+func (q *Query) reporting(c choice) cost {
+	down := float64((len(c.names) - c.lent) * q.nameBytes(len(c.names), c.ceilings))
+	return func(l Link, b int) float64 {
+		if c.impossible {
+			return math.Inf(1)
+		}
+		return l.Seconds(down, float64(len(c.names)*valueBytes)+q.newCeilingBytes(c.split, b))
+	}
+}
+
+// guessOf returns a choice as a guess for branches with so many items, which has been offered that version of the newcomers.
+func (q *Query) guessOf(c choice, items float64, newcomers uint64) *Guess {
+	g := q.newGuess(proof.NewNames(c.names), newcomers)
+	g.Tau, g.items = uint64(c.tau), items
+	g.setThresholds(q.members, c.split)
 	return g
 }
 

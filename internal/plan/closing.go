@@ -31,9 +31,13 @@ type closing struct {
 }
 
 // askToClose fetches whatever still stands between the reports and the proof.
+//
+// The τ that has been proven is often far too low, since the wrong members of a crowd were named. What
+// survives the τ that the ceilings suggest is then far less, and nearly always enough. So that
+// is opened if there is a round to spare, or if the sure way does not fit the budget.
 func (q *Query) askToClose() *Round {
-	if q.count == 1 && !off("spareround") {
-		return q.closeWithARoundToSpare().ask()
+	if q.count == 1 {
+		return q.closeWithARoundToSpare()
 	}
 	sure, enough := q.opening(q.tau, true)
 	// A subtotal that was dropped without its key may yet win a tie, and no opening can bring it back.
@@ -42,8 +46,7 @@ func (q *Query) askToClose() *Round {
 	}
 	// If lost branches have taken τ down with them, the answer is incomplete anyway.
 	if !enough && len(q.absent) > 0 && q.shortfall == nil {
-		best, _ := q.opening(math.MaxUint64, true)
-		return best.ask()
+		return q.askForTheBest()
 	}
 	everything := closing{q.listingCost(q.keySize()), func() *Round { return q.askToListAll(true) }}
 	if !enough || q.survivors > unpagedEntries && q.slowest(everything.cost) < q.slowest(sure.cost) {
@@ -53,34 +56,35 @@ func (q *Query) askToClose() *Round {
 		return sure.ask()
 	}
 	q.cannotClose(sure.cost)
-	// The τ that has been proven is often far too low, since the wrong members of a crowd were named.
-	// What survives the τ that the ceilings suggest is then nearly always enough, and the verdict will tell.
-	likely, enough := q.opening(q.likelyTau(mostLooseness), true)
-	if !off("likely") && enough && q.slowest(likely.cost) < q.slowest(sure.cost) {
+	likely, enough := q.opening(q.likelyTau(), true)
+	if enough && q.slowest(likely.cost) < q.slowest(sure.cost) {
 		sure = likely
 	}
 	if !q.mayFit(sure.cost) {
-		return nil
+		return q.askForTheBest()
 	}
 	return sure.ask()
 }
 
-// closeWithARoundToSpare opens only what is likely to survive once τ has risen, or if that is too much, the best few.
-// Keys are long, and most survivors lose. So if it pays, it leaves the last round to bring the winners' keys alone.
-func (q *Query) closeWithARoundToSpare() closing {
-	tau := q.likelyTau(usualLooseness)
+// closeWithARoundToSpare opens what is likely to survive. Keys are long, and most
+// survivors lose. So if it pays, it leaves the last round to bring the winners' keys alone.
+func (q *Query) closeWithARoundToSpare() *Round {
+	tau := q.likelyTau()
 	keyed, _ := q.opening(tau, true)
-	if q.survivors <= 2*q.k || off("barekeys") {
-		return keyed
-	}
 	bare, _ := q.opening(tau, false)
 	switch {
 	case !q.fits(q.slowest(bare.cost)):
-		keyed, _ = q.opening(math.MaxUint64, true)
+		return q.askForTheBest()
 	case q.slowest(bare.cost)+2*q.slowest(roundTrip) < q.slowest(keyed.cost):
-		return bare
+		return bare.ask()
 	}
-	return keyed
+	return keyed.ask()
+}
+
+// askForTheBest opens only the few highest survivors, and fetches the keys of the rows.
+func (q *Query) askForTheBest() *Round {
+	best, _ := q.opening(math.MaxUint64, true)
+	return best.ask()
 }
 
 func (q *Query) dropped() proof.Row {
@@ -90,21 +94,23 @@ func (q *Query) dropped() proof.Row {
 	return q.list.Dropped()
 }
 
-// cannotClose notes a last step that does not seem to fit. One branch is to blame
-// if its ceilings make most of the survivors, or if its threshold leaves no slack.
+// cannotClose notes a last step that does not seem to fit. One branch is to blame if its threshold
+// leaves no slack, or if its ceilings make most of more survivors than any honest crowd is expected to.
 func (q *Query) cannotClose(c cost) {
 	q.fallShort(c, 0)
-	slack := q.slack(q.tau)
+	q.blameOutlier(float64(q.tau), func(b int) float64 { return float64(q.sum.Cover(b).Threshold) })
+	if q.survivors <= maxNames(q.depth) {
+		return
+	}
 	q.blameOutlier(float64(q.survivors), func(b int) (surviving float64) {
 		cover := q.sum.Cover(b)
 		for _, c := range cover.Ceilings {
-			if c.Level().Ceiling()-cover.Threshold >= slack {
+			if c.Level().Ceiling()-cover.Threshold >= q.slack(q.tau) {
 				surviving++
 			}
 		}
 		return surviving
 	})
-	q.blameOutlier(float64(q.tau), func(b int) float64 { return float64(q.sum.Cover(b).Threshold) })
 }
 
 // opening plans to open what would survive if τ were tau, and at least the best few of
@@ -127,35 +133,30 @@ func (q *Query) opening(tau uint64, withKeys bool) (_ closing, enough bool) {
 	if withKeys {
 		keys.forSurvivors(peaks, slack)
 	}
-	keys.fromHolders(q.keylessNames(q.tau), math.MaxInt)
-	keys.fromListers()
-	// A name lacks the other counters where leaders, or a threshold of 0, stood in for a report on it. A list brings them.
-	lacking := q.lackingAlso()
-	var fps []item.Fingerprint
-	for _, id := range lacking {
-		fps = append(fps, id.Fingerprint(q.bits()))
-	}
-	for _, peak := range peaks {
-		fps = append(fps, peak.Fingerprint)
-	}
-	entries := q.openedEntries(peaks, len(lacking))
+	keys.forNames(q.keylessNames(q.tau))
+	keys.forSubtotals()
+	entries := q.openedEntries(peaks)
 	return closing{
 		cost: func(l Link, b int) float64 {
-			return l.Seconds(ceilingBytes(float64(len(fps)), q.bits()), report.EntryBytes*entries[b]+keys.bytes(b))
+			return l.Seconds(ceilingBytes(float64(len(peaks)), q.bits()), report.EntryBytes*entries[b]+keys.bytes(b))
 		},
-		ask: func() *Round { return q.askToOpen(fps, lacking, entries, keys) },
+		ask: func() *Round { return q.attach(q.askToOpen(peaks, entries), keys.orders) },
 	}, enough
 }
 
-// askToOpen has every branch list its items under some fingerprints, if there are any, and adds the orders for keys.
-func (q *Query) askToOpen(fps []item.Fingerprint, expected []item.ID, entries []float64, keys *keyOrders) *Round {
-	round := &Round{Purpose: "keys", Reads: make([]*Read, len(q.members))}
-	if len(fps) > 0 {
+// askToOpen has every branch list its items under some peaks, if there are any.
+func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
+	round := q.keysRound()
+	if len(peaks) > 0 {
+		fps := make([]item.Fingerprint, len(peaks))
+		for i, peak := range peaks {
+			fps[i] = peak.Fingerprint
+		}
 		if q.list == nil {
 			q.list = proof.NewList(q.question, nil, q.sift)
 		}
 		opening := proof.NewOpening(fps)
-		q.list.Open(q.present(), opening, expected...)
+		q.list.Open(q.present(), opening)
 		list := report.NewListAsk(opening)
 		q.listing = true
 		round = q.askAll("survivors", func(b int, _ *member) *Read {
@@ -164,37 +165,31 @@ func (q *Query) askToOpen(fps []item.Fingerprint, expected []item.ID, entries []
 			return read
 		})
 	}
-	round.Paged = len(fps) > unpagedEntries || q.bits() < item.FingerprintBits
-	keys.attach(round)
+	round.Paged = len(peaks) > unpagedEntries || q.bits() < item.FingerprintBits
 	return round
 }
 
-// openedEntries estimates how many items each branch would list under some peaks, and for so many names.
-// A sample of the peaks shows which a branch has ceilings for. It may also hold those that many others have.
-func (q *Query) openedEntries(peaks []proof.Peak, names int) []float64 {
+// openedEntries estimates how many items each branch would list under some peaks. A sample of them shows for how
+// many it has a ceiling. Below its threshold it may also hold those that many others have.
+func (q *Query) openedEntries(peaks []proof.Peak) []float64 {
 	var sample []proof.Peak
 	for i := 0; i < len(peaks); i += 1 + len(peaks)/64 {
 		sample = append(sample, peaks[i])
 	}
 	slices.SortFunc(sample, byFingerprint)
-	present, entries, holders := q.present(), make([]float64, len(q.members)), make([]float64, len(sample))
+	present, entries, mean := q.present(), make([]float64, len(q.members)), 0.0
 	for _, b := range present {
-		for i := range excessUnder(q.sum.Cover(b), sample) {
-			entries[b]++
-			holders[i]++
+		for range excessUnder(q.sum.Cover(b), sample) {
+			entries[b] += float64(len(peaks)) / float64(len(sample))
 		}
+		mean += entries[b] / float64(len(present))
 	}
-	var common float64
-	for _, n := range holders {
-		common += min(1, 4*max(0, n-1)/float64(len(present)))
-	}
-	n := float64(len(peaks) + names)
-	for _, b := range present {
-		if n > 0 {
-			held := float64(len(peaks))*max(entries[b], common)/max(1, float64(len(sample))) + float64(names)
-			strangers := n * q.size(b) / float64(int(1)<<q.bits())
-			entries[b] = min(q.size(b), held+strangers)
-		}
+	// A peak that one branch holds says nothing of the others.
+	common := min(float64(len(peaks)), 4*(mean-float64(len(peaks))/float64(len(present))))
+	for i := 0; len(peaks) > 0 && i < len(present); i++ {
+		b := present[i]
+		strangers := float64(len(peaks)) * q.size(b) / float64(int(1)<<q.bits())
+		entries[b] = min(q.size(b), max(entries[b], common)+strangers)
 	}
 	return entries
 }
@@ -239,31 +234,4 @@ func (q *Query) askToListAll(wholeKeys bool) *Round {
 // listingCost is that of listing every item, at so many bytes each.
 func (q *Query) listingCost(each float64) cost {
 	return func(l Link, b int) float64 { return l.Seconds(0, each*q.size(b)) }
-}
-
-// lackingAlso returns the names that reach τ and are not open, and whose other counters some present branch has not given.
-func (q *Query) lackingAlso() (ids []item.ID) {
-	if q.also == 0 || q.listedAll {
-		return nil
-	}
-	given := map[*proof.Names]bool{}
-	for _, b := range q.present() {
-		if r := q.reports[b]; r != nil && r.Also != nil {
-			given[r.Names] = true
-		} else {
-			given[proof.NoNames] = true
-		}
-	}
-	for i, id := range q.names.IDs() {
-		if lower, _ := q.sum.Named(i); lower < q.tau || q.list != nil && q.list.Opened(id.Fingerprint(q.bits())) {
-			continue
-		}
-		for names := range given {
-			if _, named := names.Index(id); !named {
-				ids = append(ids, id)
-				break
-			}
-		}
-	}
-	return ids
 }

@@ -42,7 +42,7 @@ func (r reportReads) read(b int) *Read {
 	if m.Last.IsBaseFor(m.Epoch) {
 		// New names are as long as the base's, which after a second round are whole ids. It may be cheaper to send all anew, and short.
 		renaming := r.renamer.From(m.Last)
-		if !off("anew") && whole.Bytes()+m.Last.Names.Len()*valueBytes < renaming.Bytes() {
+		if whole.Bytes()+m.Last.Names.Len()*valueBytes < renaming.Bytes() {
 			return r.readFrom(b, m.Last, whole, 0)
 		}
 		return r.readFrom(b, m.Last, renaming, m.Drift)
@@ -81,7 +81,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		most = wanted
 	}
 	up := float64(r.names.Len()*valueBytes) + ceilingBytes(held/16, r.bits())
-	if !off("drift") && drift > 0 && base.Selection.Since == r.Selection.Since {
+	if drift > 0 && base.Selection.Since == r.Selection.Since {
 		up = min(up, drift+float64(renaming.Bytes()))
 	}
 	// Without a histogram the ceilings were counted by a rule that knows no end to the items.

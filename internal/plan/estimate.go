@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 )
 
@@ -68,13 +67,15 @@ type observed struct {
 	holders      int32
 }
 
-func (e *estimator) observe(o *observed, value uint64, weight float64) {
+// observe returns o with one more value, from a branch with so much traffic.
+func (e *estimator) observe(o observed, value uint64, weight float64) observed {
 	weight = min(weight, e.most)
 	own := float32(weight / max(e.weight, 1))
 	shown := min(1, max(e.shown[sizeClass(float64(value), weight)], own, 1e-6))
 	hidden := float32(value) * (1/shown - 1)
 	o.lower, o.hidden, o.most = o.lower+value, o.hidden+hidden, max(o.most, hidden)
 	o.spread, o.holders = o.spread+own/shown, o.holders+1
+	return o
 }
 
 // A candidate is an item that might be named.
@@ -89,15 +90,16 @@ type candidate struct {
 	lent bool
 }
 
+func knownCandidate(id item.ID, total uint64) candidate {
+	return candidate{id: id, lower: total, low: float64(total), high: float64(total), spread: 1}
+}
+
 func (c candidate) proven() uint64 { return c.lower }
 
 // candidate leaves out what the largest value stands for, so that an item which
 // one branch holds alone is not taken for one that all do.
 func (o observed) candidate(id item.ID) candidate {
 	hidden, doubt := float64(max(0, o.hidden-o.most)), 1/math.Sqrt(float64(o.holders))
-	if off("estimator") {
-		hidden = 0
-	}
 	c := candidate{id: id, lower: o.lower, low: float64(o.lower) + hidden*(1-doubt/2), high: float64(o.lower) + hidden*(1+1.5*doubt)}
 	if o.holders > 1 {
 		c.spread = min(1, float64(o.spread))
@@ -107,64 +109,70 @@ func (o observed) candidate(id item.ID) candidate {
 
 // leadingCandidates returns the n best of the present members' leaders.
 func (r *rounds) leadingCandidates(n int) []candidate {
-	var entries [][]proof.Entry
 	var lists []list
-	for _, b := range r.present() {
-		if m := &r.members[b]; m.leaders() != nil {
-			entries, lists = append(entries, m.leaders().Entries), append(lists, list{m.said.Total, float64(m.leaders().Rest)})
+	leading := slices.DeleteFunc(r.present(), func(b int) bool { return r.members[b].leaders() == nil })
+	for _, b := range leading {
+		lists = append(lists, list{r.members[b].said.Total, float64(r.members[b].leaders().Rest)})
+	}
+	e, seen := newEstimator(lists), map[item.ID]observed{}
+	for i, b := range leading {
+		for _, entry := range r.members[b].leaders().Entries {
+			seen[entry.ID] = e.observe(seen[entry.ID], entry.Value, lists[i].weight)
 		}
 	}
-	e, best := newEstimator(lists), shortlist{n: n}
-	var seen []observed
-	for g := range groups(entries) {
-		seen = append(seen[:0], make([]observed, len(g.ids))...)
-		for _, l := range g.listed {
-			e.observe(&seen[l.item], l.value, lists[l.list].weight)
-		}
-		for i, id := range g.ids {
-			best.add(seen[i].candidate(id))
-		}
+	best := shortlist{n: n}
+	for id, o := range seen {
+		best.add(o.candidate(id))
 	}
-	return bestCandidates(best.kept, n)
+	return best.sorted()
 }
 
-// A shortlist keeps at least the n candidates that might be the largest, of any number that it is given.
+// A shortlist keeps the n candidates that might be the largest, of any number that it is given.
 type shortlist struct {
 	n    int
 	kept []candidate
-	// cut is the least high that can still be among those, and left how many were kept when it was found.
-	cut  float64
-	left int
+	// last is the n-th as of the latest sort, once there have been so many.
+	last *candidate
 }
 
 func (s *shortlist) add(c candidate) {
-	if c.high >= s.cut {
+	if s.last == nil || byPromise(c, *s.last) < 0 {
 		s.kept = append(s.kept, c)
-		if len(s.kept) > 2*max(s.n, s.left) {
-			s.trim()
-		}
+	}
+	if len(s.kept) == 2*s.n {
+		s.sorted()
 	}
 }
 
-func (s *shortlist) trim() {
-	if len(s.kept) > s.n {
-		s.cut = kthOf(s.kept, s.n, func(c candidate) float64 { return c.high })
-		s.kept = slices.DeleteFunc(s.kept, func(c candidate) bool { return c.high < s.cut })
+// sorted returns them, the best first.
+func (s *shortlist) sorted() []candidate {
+	slices.SortFunc(s.kept, byPromise)
+	if len(s.kept) >= s.n {
+		s.kept, s.last = s.kept[:s.n], new(s.kept[s.n-1])
 	}
-	s.left = len(s.kept)
+	return s.kept
 }
 
-// bestCandidates returns the n that might be the largest, in that order.
-func bestCandidates(all []candidate, n int) []candidate {
-	s := shortlist{n: n, kept: all}
-	s.trim()
-	slices.SortFunc(s.kept, func(a, b candidate) int {
-		if a.high != b.high {
-			return cmp.Compare(b.high, a.high)
+func byPromise(a, b candidate) int {
+	if a.high != b.high {
+		return cmp.Compare(b.high, a.high)
+	}
+	return a.id.Compare(b.id)
+}
+
+// merged returns the n best of some estimates and some candidates whose totals are known. Those replace any estimate of theirs.
+func merged(estimates, known []candidate, n int) []candidate {
+	best, isKnown := shortlist{n: n}, map[item.ID]bool{}
+	for _, c := range known {
+		best.add(c)
+		isKnown[c.id] = true
+	}
+	for _, c := range estimates {
+		if !isKnown[c.id] {
+			best.add(c)
 		}
-		return a.id.Compare(b.id)
-	})
-	return s.kept[:min(len(s.kept), n)]
+	}
+	return best.sorted()
 }
 
 // kth returns the k-th largest of values, and at least 1. It sorts them.

@@ -32,46 +32,62 @@ func (q *Query) guessSeconds() float64 { return min(q.Budget/2, longestGuess) }
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {
 	spare := q.spareBytes()
-	if q.Guess.Covers(q.k) && q.Guess.names.Len() > 0 {
-		q.startFrom(q.Guess)
-		q.expected = q.Guess.Tau
+	familiar := q.Guess.Covers(q.k) && q.Guess.names.Len() > 0
+	if familiar && !q.isTooDeep() {
 		return q.askForDifferences(spare)
 	}
-	found := q.Catalogue.search(q.Selection.Prefix, q.members, 2*maxNames(q.depth))
-	q.Guess = q.guessFrom(found)
-	if q.Guess == nil {
-		return q.askForLeaders(found, spare)
+	found := q.Catalogue.search(q.Selection, q.members, maxNames(q.depth))
+	guess := q.guessFrom(found)
+	switch {
+	case guess != nil:
+		return q.askAsGuessed(guess, spare)
+	case familiar:
+		return q.askForDifferences(spare)
 	}
-	q.startFrom(q.Guess)
+	q.Guess = nil
+	return q.askForLeaders(found, spare)
+}
+
+// isTooDeep reports whether a small question would have to send a tenth of the branches many names of a large one's guess.
+func (q *Query) isTooDeep() bool {
+	if q.depth > smallK || q.Guess.best == nil || q.Selection.Windowed() {
+		return false
+	}
+	renamer, behind := report.NewRenamer(q.Guess.names), 0
+	for _, m := range q.members {
+		if !m.Last.IsBaseFor(m.Epoch) || renamer.From(m.Last).Added() > 4*manyNames {
+			behind++
+		}
+	}
+	return behind > len(q.members)/10
+}
+
+// askAsGuessed is the first round of a first-time question that is within the catalogue's reach.
+func (q *Query) askAsGuessed(g *Guess, spare []float64) *Round {
+	q.startFrom(g)
 	// A few leaders help to mend a guess that turns out poor, and their histograms price lower thresholds.
-	reads, depths := q.newReportReads(spare, q.guessSeconds()), q.leaderDepths(found.sizes, spare)
+	reads, depths := q.newReportReads(spare, q.guessSeconds()), q.leaderDepths(spare)
 	reads.byCount = q.Selection.Windowed()
 	if !reads.byCount {
 		q.expected = q.Guess.Tau
 	}
-	round := q.askAll("guess", func(b int, _ *member) *Read {
-		if off("guessleaders") {
-			return withLeaders(reads.read(b), 1, depths[b])
-		}
-		return withLeaders(reads.read(b), 1+depths[b]/16, depths[b])
-	})
+	round := q.askAll("guess", func(b int, _ *member) *Read { return withLeaders(reads.read(b), 1+depths[b]/16, depths[b]) })
 	round.Alpha = q.Guess.alpha
 	return round
 }
 
 // askForDifferences is the first round of a familiar question.
 func (q *Query) askForDifferences(spare []float64) *Round {
-	reads, depths := q.newReportReads(spare, q.guessSeconds()), q.leaderDepths(nil, spare)
+	q.startFrom(q.Guess)
+	q.expected = q.Guess.Tau
+	reads, depths := q.newReportReads(spare, q.guessSeconds()), q.leaderDepths(spare)
 	noThresholds := !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reads.read(b), 0
 		switch {
-		case !off("relist") && noThresholds && m.Last != nil && m.Last.Complete():
+		case noThresholds && m.Last != nil && m.Last.Complete():
 			// All its items had names. If it has a new one, it lists them all, with the new keys.
 			read.Ask.LeaderKeys, depths[b] = fewKeys, max(depths[b], min(2*m.Last.Held(), listedItems))
-		case !off("tauone") && q.Guess.Tau == 1:
-			// The guess knows of fewer than k items, and the branch may have more than it has shown.
-			leaders = depths[b]
 		case m.Last.IsBaseFor(m.Epoch) && m.Last.Selection != q.Selection:
 			// The window has moved, so it is no surprise if the total has halved, and no cause for leaders.
 			depths[b] = 1
@@ -96,17 +112,14 @@ func withLeaders(read *Read, n, fallback int) *Read {
 // askForLeaders is a first round without a guess. Under a narrow selection the
 // branches list all their items, with the keys of the largest, and that is often the last round too.
 func (q *Query) askForLeaders(found search, spare []float64) *Round {
-	if off("fairsizes") {
-		found.fairSizes = found.sizes
-	}
-	depths, keys, keySize := q.leaderDepths(found.sizes, spare), make([]int, len(q.members)), q.Catalogue.keySize()
-	if !off("narrow") && found.sizes != nil && q.listingSeconds(found.fairSizes) <= listAllSeconds {
+	depths, keys := q.leaderDepths(spare), make([]int, len(q.members))
+	if found.sizes != nil && q.listingSeconds(found.sizes) <= listAllSeconds {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
 		fastest := q.byRate()
 		for i, b := range fastest {
 			depths[b] = max(depths[b], int(min(listAllSeconds*q.members[b].Link.Up/report.EntryBytes, 4*found.sizes[b]+listedItems, report.MaxLeaders)))
-			part := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), int(fleetKeyBytes/keySize)/len(fastest))
-			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keySize))))
+			part := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), fleetKeyBytes/keyBytes/len(fastest))
+			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keyBytes))))
 		}
 	}
 	return q.askAll("leaders", func(b int, _ *member) *Read {
@@ -114,7 +127,7 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 		if found.sizes != nil {
 			expected = min(expected, 1.5*found.sizes[b]+8)
 		}
-		up := histogramBytes + expected*report.EntryBytes + min(float64(keys[b]), expected)*keySize
+		up := histogramBytes + expected*report.EntryBytes + min(float64(keys[b]), expected)*keyBytes
 		return newRead(&wire.Ask{Leaders: uint32(depths[b]), LeaderKeys: uint32(keys[b])}, 0, up)
 	})
 }
@@ -132,23 +145,14 @@ func (q *Query) spareBytes() []float64 {
 	return spare
 }
 
-// leaderDepths returns how many leaders each branch sends so that the top k can be estimated. Sizes may be nil.
-func (q *Query) leaderDepths(sizes, spare []float64) []int {
+// leaderDepths returns how many leaders each branch sends so that the top k can be estimated.
+func (q *Query) leaderDepths(spare []float64) []int {
 	depths, fastest := make([]int, len(q.members)), q.byRate()
-	depth := 4 * float64(q.depth) * math.Sqrt(float64(len(fastest)))
-	var items float64
-	for _, size := range sizes {
-		items += size
-	}
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		needed := max(min(q.depth+1, leastLeaders), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
-		wanted, room := max(listDepth(depth, i), q.depth/2), int(spare[b]/report.EntryBytes)
-		if items > 0 && !off("sizeleaders") {
-			// Under a prefix, a few branches may have nearly all the items.
-			needed = max(needed, int(float64(q.depth)*min(1.25, 4*sizes[b]/items)))
-		}
-		depths[b] = min(max(needed, min(wanted, room)), report.MaxLeaders)
+		wanted := max(listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i), q.depth/2)
+		depths[b] = min(max(needed, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
 	}
 	return depths
 }
@@ -161,29 +165,29 @@ func (q *Query) listingSeconds(sizes []float64) float64 {
 // guessFrom plans a round of reports from the catalogue's candidates and the lender's names.
 // It returns nil if there are too few of those, or if listing all items would be quicker.
 func (q *Query) guessFrom(found search) *Guess {
-	if off("catalogue") || off("bycount") && q.Selection.Windowed() || found.sizes == nil || !off("narrow") && !found.complete && q.listingSeconds(found.sizes) <= listAllSeconds/3 {
+	if found.sizes == nil || !found.complete && q.listingSeconds(found.sizes) <= listAllSeconds/3 {
 		return nil
 	}
-	c := chooser{Query: q, curves: make([]*curve, len(q.members)), candidates: found.candidates}
+	candidates := found.candidates
 	// The catalogue counts all time, so its estimates cannot be ranked beside a window's totals.
 	if !q.Selection.Windowed() {
-		c.candidates = q.withLentTotals(c.candidates)
+		candidates = merged(candidates, q.lentCandidates(), maxNames(q.depth))
 	}
-	if len(c.candidates) == 0 || len(c.candidates) < q.depth && !found.complete {
+	if q.Guess.Covers(q.k) {
+		candidates = merged(candidates, q.Guess.best, maxNames(q.depth))
+	}
+	if len(candidates) == 0 || len(candidates) < q.depth && !found.complete {
 		return nil
 	}
+	curves, items := make([]*curve, len(q.members)), 0.0
 	for _, b := range q.present() {
 		if l := q.Catalogue.listing(q.members[b].Number); l != nil {
-			held := q.borrowed(b)
-			if held != nil && (held.Selection != q.Selection || q.Selection.Windowed()) {
-				held = nil
-			}
-			c.curves[b], c.items = newCurve(q.members[b].Link, l.Histogram, found.parts[b], held), c.items+found.sizes[b]
+			curves[b], items = newCurve(q.members[b].Link, l.Histogram, found.parts[b], nil), items+found.sizes[b]
 		}
 	}
-	choice := c.choose()
-	if q.slowest(q.reporting(choice.split, len(choice.names))) > q.guessSeconds() || choice.ceilings > fleetCeilings {
+	choice := q.choose(curves, candidates, false)
+	if q.slowest(q.reporting(choice)) > q.guessSeconds() {
 		return nil
 	}
-	return c.guess(choice, q.Catalogue.newcomers)
+	return q.guessOf(choice, items, q.Catalogue.newcomers)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
 )
 
 // A view is kept so that its next proof closes in one round: whatever comes near
@@ -24,6 +25,10 @@ const (
 	keyShare = 0.6
 	// A view's thresholds are split anew when α has strayed by alphaDrift since the last time.
 	alphaDrift = 0.1
+	// A question for up to smallK items is small.
+	smallK = 150
+	// fewCeilings fit a packet with room to spare.
+	fewCeilings = 200
 )
 
 // A Guess is what a first round asks for: the names, and a threshold for each
@@ -40,6 +45,8 @@ type Guess struct {
 
 	names *proof.Names
 	keys  map[item.ID]string
+	// best has the largest items with their totals if K is large, so that a small question can do without the other names.
+	best []candidate
 	// items is about how many the branches have together. The more there are, the longer a name must be.
 	items float64
 	alpha float64
@@ -75,7 +82,7 @@ func (q *Query) newGuess(names *proof.Names, newcomers uint64) *Guess {
 func (q *Query) startFrom(g *Guess) {
 	g = g.movedTo(q.Selection.Since, windowSeconds(q.Selection, q.Start))
 	if n := q.Newcomers; n != nil && n.version != g.newcomers {
-		g = g.naming(n.since(g.newcomers, q.Selection.Prefix, q.members, g.Tau, 64+g.K/2))
+		g = g.naming(n.since(g.newcomers, q.Selection, g.Tau, 64+g.K/2))
 		g.newcomers = n.version
 	}
 	q.Guess, q.names = g, g.names
@@ -84,7 +91,7 @@ func (q *Query) startFrom(g *Guess) {
 // movedTo returns g for a window that may since have lost its oldest part. The winners
 // mostly stay, but all totals have fallen with the window's length, and the thresholds must fall too.
 func (g *Guess) movedTo(since int64, seconds float64) *Guess {
-	if off("moved") || since == g.since || seconds >= g.seconds {
+	if since == g.since || seconds >= g.seconds {
 		return g
 	}
 	moved, kept := *g, seconds/g.seconds
@@ -115,7 +122,7 @@ func (g *Guess) Covers(k int) bool { return g != nil && g.K >= k }
 
 // Bytes is roughly the memory that g holds, with the forms of its names that reports share.
 func (g *Guess) Bytes() int {
-	size := item.IDBytes*(3*g.names.Len()+cap(g.names.IDs())) + 8*len(g.branches)
+	size := item.IDBytes*(3*g.names.Len()+cap(g.names.IDs())) + 8*len(g.branches) + 64*cap(g.best)
 	for _, key := range g.keys {
 		size += 80 + len(key)
 	}
@@ -140,7 +147,7 @@ func (g *Guess) forBranch(number int) threshold {
 
 // setThresholds takes a split's thresholds for the members that have curves.
 func (g *Guess) setThresholds(members []member, s split) {
-	g.branches = slices.Clone(g.branches)
+	g.branches, g.alpha = slices.Clone(g.branches), float64(s.floor)/float64(g.Tau)
 	for b, c := range s.curves {
 		if c != nil {
 			g.setThreshold(members[b].Number, threshold{uint32(s.count(b)), s.levels[b], true})
@@ -187,6 +194,9 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 	if g.items == 0 {
 		g.items = q.items()
 	}
+	if g.K > smallK {
+		g.best = merged(nil, q.known, 2*smallK)
+	}
 	seconds = q.retune(g)
 	idle := share(max(1, g.Tau-min(g.Tau, q.plannedFloor(g))), idleShare)
 	q.dropIdleNames(g, idle)
@@ -197,8 +207,8 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 		}
 	}
 	g = g.naming(learned)
-	g.Renamed = !off("renamed") && g.names.Len() > q.names.Len()+manyNames
-	g.Unsettled = !off("unsettled") && len(q.lacking) == 0 && (len(q.unnamedNear(g)) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0)
+	g.Renamed = g.names.Len() > q.names.Len()+manyNames
+	g.Unsettled = len(q.lacking) == 0 && (len(q.unnamedNear(g)) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0)
 	return g, seconds
 }
 
@@ -229,40 +239,37 @@ func (q *Query) unnamedNear(g *Guess) []proof.Peak {
 
 // plannedFloor returns the sum of the thresholds that g gives to the branches that have reported.
 func (q *Query) plannedFloor(g *Guess) (sum uint64) {
-	for b, r := range q.reports {
-		if r != nil {
-			sum += g.forBranch(q.members[b].Number).level.Ceiling()
-		}
+	for _, b := range q.reported() {
+		sum += g.forBranch(q.members[b].Number).level.Ceiling()
 	}
 	return sum
 }
 
-// retune splits the thresholds anew if they have strayed from the view's α, and returns how long they would take.
-func (q *Query) retune(g *Guess) (seconds float64) {
-	var known []int
-	most := 0
+// reported returns the branches that some report speaks for.
+func (q *Query) reported() (branches []int) {
 	for b, r := range q.reports {
 		if r != nil {
-			known, most = append(known, b), max(most, len(r.Ceilings))
+			branches = append(branches, b)
 		}
 	}
+	return branches
+}
+
+// retune splits the thresholds anew if α has strayed since the last time, and returns how long the new ceilings would take.
+func (q *Query) retune(g *Guess) (seconds float64) {
 	// The thresholds that the branches have used may be higher than those that were planned.
 	planned, used := float64(q.plannedFloor(g))/float64(g.Tau), float64(q.floor)/float64(g.Tau)
-	if off("retune") || planned > 0 && math.Abs(planned-g.alpha) < alphaDrift && used < g.alpha+alphaDrift || planned == 0 && (g.Tau == 1 || used == 0 && most <= fewCeilings) {
+	steady := math.Abs(planned-g.alpha) < alphaDrift && used < g.alpha+alphaDrift && planned > g.alpha/2
+	// With few items there need be no thresholds at all.
+	few := used == 0 && !slices.ContainsFunc(q.reports, func(r *report.Report) bool { return r != nil && len(r.Ceilings) > fewCeilings })
+	if steady || planned == 0 && (few || g.Tau == 1) {
 		return 0
 	}
-	// A rise is limited, so that nothing that was short of near can survive it.
-	limit := share(g.Tau, 1-(1+nearShare)/2*float64(q.slack(g.Tau))/float64(g.Tau))
-	if off("riselimit") {
-		limit = g.Tau
+	s := q.split(q.curves(q.reported()), float64(g.Tau), g.Tau)
+	if !s.impossible {
+		g.setThresholds(q.members, s)
 	}
-	s := q.split(q.curves(known), float64(g.Tau), limit)
-	if s.ceilings > fleetCeilings || s.impossible {
-		return math.Inf(1)
-	}
-	g.alpha = float64(s.floor) / float64(g.Tau)
-	g.setThresholds(q.members, s)
-	return q.slowest(q.reporting(s, 0))
+	return q.slowest(q.reporting(choice{split: s}))
 }
 
 // dropIdleNames takes from g the names whose totals are below some figure, once they are so many as to be worth a change.
@@ -273,7 +280,7 @@ func (q *Query) dropIdleNames(g *Guess, idle uint64) {
 			busy = append(busy, id)
 		}
 	}
-	if !off("idle") && q.names.Len()-len(busy) > len(busy)/4+harmlessNames {
+	if q.names.Len()-len(busy) > len(busy)/4+harmlessNames {
 		fewer := q.newGuess(proof.NewNames(busy), 0)
 		g.names, g.keys = fewer.names, fewer.keys
 	}

@@ -324,3 +324,25 @@ func TestAQuestionThatAddsCountersOrLowersKStartsFromItsView(t *testing.T) {
 		}
 	}
 }
+
+// The guess for the top 1,000 has outlived its reports.
+func TestASmallQuestionIsNotSentTheNamesOfALargeGuess(t *testing.T) {
+	d := skewedDesk()
+	d.survey(t, 1)
+	large, _ := d.ask(t, 0, 1000, 20)
+	clear(d.views[0].reports)
+	if _, round := d.wantOneRound(t, 0, 10); mostDown(round) > float64(large.Guess.names.Len()) {
+		t.Errorf("it sent %.0f bytes", mostDown(round))
+	}
+}
+
+// None of the winners of all time has been asked for in the window, so the guess proves no τ at all.
+func TestAGuessThatNamesNoWinnerIsMendedFromTheCeilings(t *testing.T) {
+	d := newDesk(tabulate(1, 60_000, "/0/old/%d", func(i, _ int) uint64 { return uint64(1e9 / (i + 1)) }), slowLink)
+	d.survey(t, 1)
+	window := tabulate(1, 60_000, "/0/new/%d", func(i, _ int) uint64 { return uint64(1e7 / (i + 1)) })[0].history[0]
+	d.sites[0].history, d.until = append(d.sites[0].history, window), 2e9
+	if result, run := d.ask(t, 1, 100, 20); !result.Exact() || run.seconds > 4 {
+		t.Errorf("%s would take %.0f s, and exact is %v", run.story(), run.seconds, result.Exact())
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 )
@@ -45,38 +44,25 @@ func (q *Query) borrowed(b int) *report.Report {
 	return q.Lender.Reports[b]
 }
 
-// withLentTotals returns the best of the candidates and the lender's names under
-// the prefix. Those have the totals that its reports give, in place of estimates.
-func (q *Query) withLentTotals(candidates []candidate) []candidate {
+// lentCandidates returns the lender's names that the question selects, with the totals that its reports give.
+func (q *Query) lentCandidates() (candidates []candidate) {
 	names, reports := commonNames(q.Lender.Reports)
 	if 4*len(reports) < 3*len(q.members) {
-		return candidates
+		return nil
 	}
-	var places []int
-	for i, id := range names.IDs() {
-		if q.key(id) != "" {
-			places = append(places, i)
-		}
-	}
-	totals, holders := make([]uint64, len(places)), make([]int, len(places))
+	totals, holders := make([]uint64, names.Len()), make([]uint64, names.Len())
 	for _, r := range reports {
-		for n, i := range places {
-			totals[n] += r.Values[i]
-			if r.Values[i] > 0 {
-				holders[n]++
-			}
+		for i, value := range r.Values {
+			totals[i], holders[i] = totals[i]+value, holders[i]+min(value, 1)
 		}
 	}
-	lent := make(map[item.ID]bool, len(places))
-	for _, i := range places {
-		lent[names.IDs()[i]] = true
+	for i, id := range names.IDs() {
+		if key := q.key(id); key != "" && q.Selection.MayHave(key) {
+			total, spread := float64(totals[i])*float64(len(q.members))/float64(len(reports)), float64(holders[i])/float64(len(reports))
+			candidates = append(candidates, candidate{id: id, lower: totals[i], low: total, high: total, spread: spread, lent: true})
+		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return lent[c.id] })
-	for n, i := range places {
-		total, spread := float64(totals[n])*float64(len(q.members))/float64(len(reports)), float64(holders[n])/float64(len(reports))
-		candidates = append(candidates, candidate{id: names.IDs()[i], lower: totals[n], low: total, high: total, spread: spread, lent: true})
-	}
-	return bestCandidates(candidates, 2*maxNames(q.depth))
+	return candidates
 }
 
 // commonNames returns the names that most of the reports have, and those reports.

@@ -65,7 +65,7 @@ func (q *Query) totalsOf(reports []*report.Report) []float32 {
 // that were borrowed from other views. Those are newer, but were made for a higher cut.
 func (q *Query) judgeAgain(evidence proof.Evidence) {
 	enough := certainRows(q.result.Verdict) + len(q.result.Rows())/doubtedRows
-	if off("judgeagain") || enough >= len(q.result.Rows()) {
+	if enough >= len(q.result.Rows()) {
 		return
 	}
 	sum, reports := q.sum, slices.Clone(q.reports)
@@ -73,7 +73,7 @@ func (q *Query) judgeAgain(evidence proof.Evidence) {
 		m := &q.members[b]
 		snapshot, total, listed := q.Catalogue.Surveyed(m.Number)
 		borrowed := reports[b] != nil && reports[b] == m.Other && m.Last == nil
-		if !off("relisting") && borrowed && listed && 0 < m.Total && m.Total <= outgrown*total && m.Other.Snapshot != snapshot {
+		if borrowed && listed && 0 < m.Total && m.Total <= outgrown*total && m.Other.Snapshot != snapshot {
 			if r := q.Catalogue.report(m.Number, q.Selection.Prefix); q.admits(b, r) {
 				reports[b] = r
 			}

@@ -103,9 +103,6 @@ func newOutlineAsk(widest []directory, bytes int) *report.OutlineAsk {
 // askForOutlines adds an outline to each read of the survey's first round, unless
 // the leaders go as deep. Slow links get a half, a quarter and so on, so that few sets of directories need be kept.
 func (s *Survey) askForOutlines(round *Round) {
-	if off("outlines") {
-		return
-	}
 	full := float64(fullOutline)
 	for _, all := range []float64{s.Port * portSeconds, s.Replies / float64(max(2, len(s.catalogues)))} {
 		if all > 0 {

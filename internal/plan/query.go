@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -76,12 +75,6 @@ type Query struct {
 func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
 	q := &Query{rounds: newRounds(fleet, branches), Options: options, k: k, depth: max(k, options.Depth), names: proof.NoNames}
 	q.also = options.Also
-	if off("lender") {
-		q.Lender = Lender{}
-	}
-	if off("newcomers") {
-		q.Newcomers = nil
-	}
 	q.question = q.newQuestion(options.Selection, options.Start)
 	return q
 }
@@ -163,14 +156,11 @@ func (q *Query) bestReports() []*report.Report {
 	return reports
 }
 
-// key returns the key of an item that the question is about, or "".
+// key returns the key of an item, or "".
 func (q *Query) key(id item.ID) string {
 	key := cmp.Or(q.keys[id], q.Guess.key(id), q.Lender.Guess.key(id))
 	if key == "" {
 		key = q.Catalogue.key(id)
-	}
-	if !strings.HasPrefix(key, q.Selection.Prefix) {
-		return ""
 	}
 	return key
 }

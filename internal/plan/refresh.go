@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -35,7 +34,7 @@ func (r *Refresh) Next() *Round {
 	round := q.follow(r.askForDifferences, r.askForKeys)
 	if round == nil {
 		r.guess = r.guess.naming(r.found)
-		r.guess.Renamed = !off("renamed") && r.guess.names.Len() > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
+		r.guess.Renamed = r.guess.names.Len() > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
 	}
 	return round
 }
@@ -96,30 +95,28 @@ func (r *Refresh) askForKeys() *Round {
 	r.guess.Unsettled = false
 	keys := q.newKeyOrders()
 	for _, peak := range q.unnamedNear(r.guess) {
-		if !off("refreshnames") && !named[peak.Fingerprint] {
-			r.orderLargest(keys, peak)
+		if !named[peak.Fingerprint] {
+			keys.orderLargest(peak)
 		}
 	}
-	keyless := q.keylessNames(share(q.deepTau, keyShare))
-	keys.fromHolders(keyless, math.MaxInt)
-	for _, id := range keyless {
-		r.asked[id.Fingerprint(q.bits())] = true
+	keys.forNames(q.keylessNames(share(q.deepTau, keyShare)))
+	for _, order := range keys.orders {
+		for _, fp := range order.fps {
+			r.asked[fp] = true
+		}
 	}
-	round := &Round{Purpose: "keys", Reads: make([]*Read, len(q.members))}
-	keys.attach(round)
-	return round
+	return q.attach(q.keysRound(), keys.orders)
 }
 
-// orderLargest asks for the keys under a peak at the fastest branch that has a fair part of it.
-func (r *Refresh) orderLargest(keys *keyOrders, peak proof.Peak) {
-	excess := make([]uint64, len(keys.fastest()))
-	for i, b := range keys.fastest() {
-		excess[i] = r.q.sum.Cover(b).Excess(peak.Fingerprint)
+// orderLargest asks for the keys under a peak at the branch that can first send them, of those that have a fair part of it.
+func (o *keyOrders) orderLargest(peak proof.Peak) {
+	excess, present := make([]uint64, len(o.members)), o.present()
+	for _, b := range present {
+		excess[b] = o.sum.Cover(b).Excess(peak.Fingerprint)
 	}
-	fair := min(slices.Max(excess), 2*peak.Excess/uint64(len(excess))+slices.Max(excess)/4+1)
-	b := keys.fastest()[slices.IndexFunc(excess, func(e uint64) bool { return e >= fair })]
-	keys.orders[b].add(peak.Fingerprint, r.q.sum.Cover(b).Threshold)
-	r.asked[peak.Fingerprint] = true
+	fair := min(slices.Max(excess), 2*peak.Excess/uint64(len(present))+slices.Max(excess)/4+1)
+	b := o.soonest(func(b int) bool { return excess[b] >= fair })
+	o.orders[b].add(peak.Fingerprint, o.sum.Cover(b).Threshold)
 }
 
 // Accept implements Job.

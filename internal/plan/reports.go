@@ -15,8 +15,6 @@ import (
 // best's lower bound.
 
 const (
-	// fleetCeilings bounds the ceilings of one query, at 4 bytes each.
-	fleetCeilings = 150e6
 	// trialSeconds is how long ceilings may take on data that looks flat. They cost
 	// a tenth of a full list, and often prove a small k after all.
 	trialSeconds = 20
@@ -24,7 +22,8 @@ const (
 	coarseAlpha = 0.8
 )
 
-// knowsEveryItem reports whether the first round has brought every item of every present branch, and some are not yet named.
+// knowsEveryItem reports whether the first round has brought every item of every present branch, and some
+// are not yet named. Leaders do not bring the other counters.
 func (q *Query) knowsEveryItem() bool {
 	listed := false
 	for _, b := range q.present() {
@@ -34,7 +33,7 @@ func (q *Query) knowsEveryItem() bool {
 		}
 		listed = listed || m.listedAll()
 	}
-	return listed
+	return listed && q.also == 0
 }
 
 // listedAll reports whether the member's leaders are all its items.
@@ -58,106 +57,90 @@ func (q *Query) nameTheListed() {
 	q.assess(q.bestReports())
 }
 
-// needsReports decides, after the first round, between step 2 and step 3.
+// needsReports decides, after the first round, between step 2 and step 3. If the wrong items were
+// named, τ is too low to plan step 2 by, but the ceilings show where the right ones are.
 func (q *Query) needsReports() bool {
-	if q.Guess == nil || len(q.lacking) > 0 || q.slack(q.tau) == 0 {
+	if q.Guess == nil || len(q.lacking) > 0 {
 		return true
 	}
-	return !off("coarse") && q.survivors > q.fewSurvivors() && q.floor > share(q.likelyTau(usualLooseness), coarseAlpha)
+	nearlyDone := q.slack(q.tau) > 0 && q.survivors <= q.fewSurvivors()
+	return !nearlyDone && q.floor >= share(q.likelyTau(), coarseAlpha)
 }
 
 func (q *Query) askForReports() *Round {
 	if round := q.askTheLacking(); round != nil {
 		return round
 	}
-	c := chooser{Query: q, curves: q.curves(q.present()), candidates: q.candidates(), items: q.items()}
-	choice := c.chooseToProve()
+	curves, candidates := q.curves(q.present()), q.candidates()
+	choice := q.choose(curves, candidates, true)
 	// The view may be kept for a larger k than the question can afford.
-	if !q.fits(q.slowest(q.reporting(choice.split, len(choice.names)))) && q.depth > q.k {
+	if !q.fits(q.slowest(q.reporting(choice))) && q.depth > q.k {
 		q.depth = q.k
-		choice = c.chooseToProve()
+		choice = q.choose(curves, candidates, true)
 	}
-	listAll, capped := q.weigh(c, choice)
+	listAll, capped := q.weigh(choice)
 	if listAll {
 		return q.askToListAll(false)
 	}
-	keys := q.newKeyOrders()
-	likely := min(len(choice.names), q.k+2*q.k/5+4)
-	for likely < min(len(choice.names), 4*q.k+unpagedKeys/4) && choice.names[likely].low >= choice.tau {
-		likely++ // it ties with the k-th
-	}
 	if capped {
-		choice.names = choice.names[:likely]
+		choice.names = choice.names[:min(len(choice.names), q.fewSurvivors())]
 	}
-	if !off("earlykeys") {
-		keys.fromHolders(idsOf(choice.names[:likely]), unpagedKeys)
-	}
-	q.Guess = c.guess(choice, q.Newcomers.latest())
+	q.Guess = q.guessOf(choice, q.items(), q.Newcomers.latest())
 	q.names = q.Guess.names
-	round := q.askToReport(c.curves, choice.split, capped)
-	keys.attach(round)
+	// The likely winners' keys come along. That often saves the last round, and gives rows to an answer whose last round fails.
+	keys := q.newKeyOrders()
+	keys.forNames(choice.names[:min(len(choice.names), 2*q.k+16, unpagedKeys)])
+	round := q.attach(q.askToReport(choice, capped), keys.orders)
 	round.Alpha = q.Guess.alpha
 	return round
 }
 
 // weigh decides whether step 2 can be as chosen. If not, either a full list takes its place, or the ceilings are capped.
-func (q *Query) weigh(c chooser, choice choice) (listAll, capped bool) {
-	listing := q.listingCost(report.EntryBytes)
-	reporting := q.reporting(choice.split, len(choice.names))
+func (q *Query) weigh(choice choice) (listAll, capped bool) {
+	listing, reporting := q.listingCost(report.EntryBytes), q.reporting(choice)
 	seconds := q.slowest(reporting)
-	impossible := choice.ceilings > fleetCeilings || choice.impossible
 	// When most counters would be sent as ceilings, there is no skew to exploit.
-	flat := choice.ceilings > fleetCeilings || choice.ceilings > c.items/2 && seconds > trialSeconds
+	flat := choice.impossible || choice.ceilings > q.items()/2 && seconds > trialSeconds
 	// A list adds to a report on the same snapshot, so a branch whose first report was garbled must send another.
 	mayList := flat && !slices.ContainsFunc(q.lacking, func(b int) bool { return q.reports[b] == nil })
 	switch {
-	case (mayList || impossible) && q.fits(q.slowest(listing)):
+	case (mayList || choice.impossible) && q.fits(q.slowest(listing)):
 		return mayList, true
-	case !impossible && q.fits(seconds):
+	case q.fits(seconds):
 		return false, false
-	case flat || impossible:
+	case flat:
 		q.fallShort(listing, q.slowest(func(l Link, _ int) float64 { return l.Seconds(0, float64(q.k*keyBytes)) }))
 	default:
-		q.fallShort(reporting, q.slowest(q.dearestOpening(c.curves, choice)))
+		// Nobody can tell yet how much will survive, but a list of everything would do.
+		q.fallShort(reporting, q.slowest(q.listingCost(q.keySize())))
 	}
-	q.blameOutlier(highAlpha*choice.tau, func(b int) float64 { return float64(q.affordable(c.curves[b]).Ceiling()) })
+	q.blameOutlier(choice.tau, func(b int) float64 {
+		return float64(choice.curves[b].leaving(q.affordableCeilings(q.members[b].Link)).Ceiling())
+	})
 	// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
 	misled := q.tau < q.expected/outsized
 	if mayList && !misled && q.mayFit(listing) {
 		return true, false
 	}
-	q.shortfall.cutDown = impossible || misled || !q.mayFit(reporting)
+	q.shortfall.cutDown = misled || !q.mayFit(reporting)
 	return false, q.shortfall.cutDown
 }
 
 // candidates returns the names and the leaders, the best first.
 func (q *Query) candidates() []candidate {
-	all := q.leadingCandidates(2 * maxNames(q.depth))
 	// Where most branches have reported on a name, its sum is better than any estimate from the leaders.
-	reported := 0
-	for _, b := range q.present() {
-		if q.members[b].said.Reported {
-			reported++
-		}
+	var known []candidate
+	if 2*len(q.lacking) <= len(q.present()) {
+		known = q.known
 	}
-	if 2*reported >= len(q.present()) {
-		all = slices.DeleteFunc(all, func(c candidate) bool {
-			_, named := q.names.Index(c.id)
-			return named
-		})
-		for i, id := range q.names.IDs() {
-			lower, _ := q.sum.Named(i)
-			all = append(all, candidate{id: id, lower: lower, low: float64(lower), high: float64(lower), spread: 1})
-		}
-	}
-	return bestCandidates(all, 2*maxNames(q.depth))
+	return merged(q.leadingCandidates(maxNames(q.depth)), known, maxNames(q.depth))
 }
 
 // askTheLacking keeps the names and the reports in hand, and gives the few
 // branches without one a little of the slack. It returns nil if there is not enough.
 func (q *Query) askTheLacking() *Round {
 	present := len(q.present())
-	if off("lacking") || q.Guess == nil || len(q.lacking) == 0 || len(q.lacking) > present/10 {
+	if q.Guess == nil || len(q.lacking) == 0 || len(q.lacking) > present/10 {
 		return nil
 	}
 	kept := q.floor
@@ -169,12 +152,12 @@ func (q *Query) askTheLacking() *Round {
 	if kept >= share(q.deepTau, coarseAlpha) {
 		return nil
 	}
-	curves, part := q.curves(q.lacking), min(0.2, max(0.02, 4*float64(len(q.lacking))/float64(present)))
-	s := q.split(curves, float64(q.deepTau), share(q.deepTau-kept, part))
-	if q.slowest(q.reporting(s, q.names.Len())) > q.guessSeconds() {
+	part := min(0.2, max(0.02, 4*float64(len(q.lacking))/float64(present)))
+	c := choice{split: q.split(q.curves(q.lacking), float64(q.deepTau), share(q.deepTau-kept, part)), names: q.names.IDs()}
+	if q.slowest(q.reporting(c)) > q.guessSeconds() {
 		return nil
 	}
-	return q.askToReport(curves, s, false)
+	return q.askToReport(c, false)
 }
 
 // askToReport asks the branches that have a curve. Each request carries all the names, as
@@ -182,16 +165,16 @@ func (q *Query) askTheLacking() *Round {
 //
 // A branch may send as many ceilings as its histogram shows. If it has sent none, or if they
 // are capped, it may send what it can afford, and raises its threshold if it has more.
-func (q *Query) askToReport(curves []*curve, s split, capped bool) *Round {
+func (q *Query) askToReport(c choice, capped bool) *Round {
 	renaming := report.NewRenamer(q.names).Whole(item.IDBytes)
 	return q.askAll("reports", func(b int, m *member) *Read {
-		if curves[b] == nil {
+		if c.curves[b] == nil {
 			return nil
 		}
-		level, most := s.levels[b], q.affordableCeilings(m.Link)
-		expected := min(q.newCeilingBytes(s, b), ceilingBytes(most, q.bits()))
+		level, most := c.levels[b], q.affordableCeilings(m.Link)
+		expected := min(q.newCeilingBytes(c.split, b), ceilingBytes(most, q.bits()))
 		if m.leaders() != nil && !capped {
-			most, expected = float64(m.leaders().Histogram.Above(level)), q.newCeilingBytes(s, b)
+			most, expected = float64(m.leaders().Histogram.Above(level)), q.newCeilingBytes(c.split, b)
 		}
 		var base *report.Report
 		if m.fresh().IsBaseFor(m.Epoch) {

@@ -224,7 +224,7 @@ func TestAFalseTotalBarelyMovesTheEstimates(t *testing.T) {
 		lists[0] = list{total, total}
 		e, o := newEstimator(lists), observed{}
 		for range 99 {
-			e.observe(&o, 10, 1000)
+			o = e.observe(o, 10, 1000)
 		}
 		return o.candidate(item.ID{}).high
 	}
@@ -256,7 +256,7 @@ func TestOneBranchCannotCrowdOutTheNewcomers(t *testing.T) {
 		r.toEnd(t)
 		newcomers = watch.Newcomers()
 	}
-	if offered := newcomers.since(0, "", make([]member, len(all)), tau, 64); offered[d.Secret.ID([]byte("crowd"))] == "" || len(d.watcher.rises) > 64 {
+	if offered := newcomers.since(0, item.Selection{}, tau, 64); offered[d.Secret.ID([]byte("crowd"))] == "" || len(d.watcher.rises) > 64 {
 		t.Errorf("%d newcomers are kept, and the true one is offered as %q", len(d.watcher.rises), offered[d.Secret.ID([]byte("crowd"))])
 	}
 }

@@ -67,9 +67,6 @@ func (w *Watch) recruitScouts() {
 	depthFor := func(m *member) int { return int(min(m.Link.Up*scoutSeconds, deepestScout, report.MaxCeilings)) }
 	present := w.present()
 	lacking := min((len(present)+scoutShare-1)/scoutShare, scoutsPerWatch)
-	if off("scouts") {
-		return
-	}
 	for _, b := range present {
 		m := &w.members[b]
 		if s := w.team[m.Number]; s != nil && lacking > 0 && s.depth <= outsized*depthFor(m) {

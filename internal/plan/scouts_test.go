@@ -25,7 +25,7 @@ func climbingDesk() *desk {
 }
 
 func (d *desk) offers(key string) bool {
-	return d.newcomers.since(0, "", nil, 1, 1000)[d.Secret.ID([]byte(key))] == key
+	return d.newcomers.since(0, item.Selection{}, 1, 1000)[d.Secret.ID([]byte(key))] == key
 }
 
 func TestAnItemThatClimbsFarDownEveryListIsNamedInTime(t *testing.T) {
@@ -89,15 +89,5 @@ func TestAScoutThatFailsOrSlowsIsReplacedAndOneThatForgetsGoesOn(t *testing.T) {
 	}
 	if d.watch(t, 1); d.watcher.team[0] != nil || d.watcher.team[1] != nil || len(d.watcher.team) != len(d.sites)/scoutShare || !d.offers("/shared/0") {
 		t.Errorf("the scouts are %v, and the newcomers %v", d.watcher.team, d.newcomers.list)
-	}
-}
-
-func TestAViewOfSomeBranchesPrefersTheNewcomersThatTheySaw(t *testing.T) {
-	n := &Newcomers{version: 1, branches: 100}
-	for b := range 100 {
-		n.list = append(n.list, newcomer{id: item.ID{Hi: uint64(b)}, key: fmt.Sprint("/", b), rise: uint64(1000 + b), version: 1, first: b})
-	}
-	if found := n.since(0, "", []member{{Branch: Branch{Number: 7}}}, 1, 1); found[item.ID{Hi: 7}] != "/7" {
-		t.Errorf("it is offered %v", found)
 	}
 }

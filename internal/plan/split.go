@@ -1,8 +1,8 @@
 package plan
 
 import (
+	"cmp"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/fernway/treetop/internal/item"
@@ -14,14 +14,12 @@ import (
 // A round waits for its slowest link, and so do the questions behind it. So every link gets
 // the same time for its ceilings, and takes the lowest threshold that this allows. The time is the
 // shortest at which the thresholds are low enough. The longer it is, the higher α may be.
-var (
+const (
 	// α is lowAlpha if ceilings take no time, and nears highAlpha. At midSeconds it is half way.
-	lowAlpha, highAlpha, midSeconds = par("lo", 0.2), par("hi", 0.6), par("mid", 0.3)
-	capQ = par("capq", 0.5)
+	lowAlpha, highAlpha, midSeconds = 0.2, 0.5, 0.25
+	// fleetCeilings bounds the ceilings of one query, at 4 bytes each.
+	fleetCeilings = 200e6
 )
-
-// fewCeilings fit a packet with room to spare.
-const fewCeilings = 200
 
 // A curve has the number of ceilings that each threshold would give one branch.
 type curve struct {
@@ -71,38 +69,28 @@ type split struct {
 	// floor is the sum of the thresholds, and ceilings what they leave at all branches together.
 	floor    uint64
 	ceilings float64
-	// impossible means that no curve goes low enough. The thresholds are then even.
+	// impossible means that no thresholds are low enough, unless they give more ceilings than there is room for.
 	impossible bool
 }
 
 // split returns thresholds for a proof of about tau, which sum to less than limit.
 func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	var rates []float64
-	few := true
 	for _, c := range curves {
 		if c != nil {
-			rates, few = append(rates, max(c.link.Up, 1)), few && c.count[0] <= fewCeilings
+			rates = append(rates, c.link.Up)
 		}
 	}
 	// All ceilings also reach the coordinator, so no link counts as faster than the median.
-	median := kth(rates, 1+int(float64(len(rates))*(1-capQ)))
+	median := kth(rates, 1+len(rates)/2)
 	within := func(seconds float64) (s split, low bool) {
 		s = newSplit(curves, func(c *curve) item.Level { return c.leaving(q.ceilingsIn(seconds * min(max(c.link.Up, 1), median))) })
-		alpha := lowAlpha + (highAlpha-lowAlpha)*seconds/(seconds+midSeconds)
-		if q.Alpha != 0 {
-			alpha = q.Alpha
-		}
+		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
 		return s, s.floor < limit && float64(s.floor) < alpha*tau
 	}
 	short, long := 1e-9, 1e9
 	best, possible := within(long)
-	if !possible {
-		even := item.LevelOf(min(min(limit-1, uint64(highAlpha*tau))/uint64(max(1, len(rates)))+1, item.MaxValue)) - 1
-		best = newSplit(curves, func(*curve) item.Level { return even })
-		best.impossible = true
-	}
-	// With few items there are no thresholds at all. A branch's silence about an item then means that it has none.
-	for i := 0; i < 12 && possible && !(few && !off("few")); i++ {
+	for i := 0; possible && i < 12; i++ {
 		seconds := math.Sqrt(short * long)
 		if s, low := within(seconds); low {
 			best, long = s, seconds
@@ -110,11 +98,12 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 			short = seconds
 		}
 	}
+	best.impossible = !possible || best.ceilings > fleetCeilings
 	return best
 }
 
 func newSplit(curves []*curve, level func(*curve) item.Level) split {
-	s := split{curves: slices.Clip(curves), levels: make([]item.Level, len(curves))}
+	s := split{curves: curves, levels: make([]item.Level, len(curves))}
 	for b, c := range curves {
 		if c != nil {
 			s.levels[b] = level(c)
@@ -127,19 +116,9 @@ func newSplit(curves []*curve, level func(*curve) item.Level) split {
 // count returns about how many ceilings branch b has.
 func (s split) count(b int) float64 {
 	if c := s.curves[b]; c != nil {
-		return float64(c.count[max(s.levels[b], c.lowest)])
+		return float64(c.count[s.levels[b]])
 	}
 	return 0
-}
-
-// reporting returns the cost of a round that brings a split's ceilings and the values of so many names.
-func (q *Query) reporting(s split, names int) cost {
-	return func(l Link, b int) float64 {
-		if s.impossible {
-			return math.Inf(1)
-		}
-		return l.Seconds(float64(names*q.nameBytes(names, 0)), float64(names*valueBytes)+q.newCeilingBytes(s, b))
-	}
 }
 
 // newCeilingBytes estimates the ceilings that a split gives branch b, beyond those that it has sent.

@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -18,6 +17,8 @@ const (
 	// The fastest tenth of the links may spend deepSeconds on their lists, and
 	// the others listSeconds. Each may spend keySeconds times as long on keys that are new.
 	deepSeconds, listSeconds, keySeconds = 4, 0.25, 4
+	// The first survey goes ahead of questions. It has no deep lists, and only firstKeySeconds for keys.
+	firstKeySeconds = 0.5
 	// Every branch lists ownItems if its link allows, and the fleet fleetItems.
 	// Those get keys whoever else holds them. Deeper items get one only if several branches list them.
 	ownItems, fleetItems = 300, 600_000
@@ -37,9 +38,9 @@ type Survey struct {
 	catalogues []*Catalogue
 	old        *Catalogue
 	newcomers  uint64
-	// own is how many items every branch lists, and allowed has the seconds that each may spend on its list.
+	// own is how many items every branch lists, and seconds has how long each may take over its list.
 	own     int
-	allowed []float64
+	seconds []float64
 	made    *Catalogue
 }
 
@@ -47,7 +48,7 @@ type Survey struct {
 func NewSurvey(fleet Fleet, branches []Branch, counter int, catalogues []*Catalogue, n *Newcomers) *Survey {
 	return &Survey{
 		rounds: newRounds(fleet, branches), counter: counter, catalogues: catalogues, old: catalogues[counter], newcomers: n.latest(),
-		own: min(ownItems, fleetItems/len(branches)), allowed: make([]float64, len(branches)),
+		own: min(ownItems, fleetItems/len(branches)), seconds: make([]float64, len(branches)),
 	}
 }
 
@@ -62,24 +63,17 @@ func (s *Survey) Next() *Round {
 
 func (s *Survey) askForLists() *Round {
 	// A branch has its place among the whole fleet, however few are surveyed.
-	order := make([]int, len(s.members))
+	order, depths := make([]int, len(s.members)), make([]int, len(s.members))
 	for b := range order {
 		order[b] = b
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(s.members[b].Link.Up, s.members[a].Link.Up) })
-	// Each counter has its longest lists on other links. Any number of the first counters are spread about evenly.
-	deep := order[:len(order)/10]
-	from := int(bits.Reverse8(uint8(s.counter))) * len(deep) / 256
-	if !off("rotate") {
-		copy(deep, slices.Concat(deep[from:], deep[:from]))
-	}
-	depths, depth := make([]int, len(order)), surveyDepth*math.Sqrt(float64(len(order)))
-	for i, b := range order {
-		s.allowed[b] = listSeconds
-		if i < len(deep) {
-			s.allowed[b] = deepSeconds
+	for i, b := range sortedBy(order, func(b int) float64 { return -s.members[b].Link.Up }) {
+		s.seconds[b] = listSeconds
+		if i < len(order)/10 && s.old != nil {
+			s.seconds[b] = deepSeconds
 		}
-		depths[b] = min(max(listDepth(depth, i), s.own), 1+int(s.allowed[b]*s.members[b].Link.Up/report.EntryBytes), report.MaxLeaders)
+		wanted := max(listDepth(surveyDepth*math.Sqrt(float64(len(order))), i), s.own)
+		depths[b] = min(wanted, 1+int(s.seconds[b]*s.members[b].Link.Up/report.EntryBytes), report.MaxLeaders)
 	}
 	// Fast links could bring more than there is memory for. Half is left for the keys.
 	listed := 0.0
@@ -97,91 +91,51 @@ func (s *Survey) askForLists() *Round {
 }
 
 func (s *Survey) askForKeys() *Round {
-	items, states, lists := s.groupLeaders()
-	round := &Round{Purpose: "keys", Reads: make([]*Read, len(s.members))}
-	for _, b := range s.byRate() {
-		room, order := s.keyRoom(b), keyOrder{floor: math.MaxUint64}
-		slices.SortFunc(lists[b], func(a, b listed) int { return cmp.Compare(b.value, a.value) })
-		for rank, l := range lists[b] {
-			switch state, e := &states[l.item], &items[l.item]; {
-			case state.taken:
-			case state.known:
-				s.keys[e.id], state.taken = e.key, true
-			case len(order.fps) < room && (rank < s.own || state.holders > 1 && len(s.keys) < mostKeys-fleetItems):
-				order.addHeld(e.id, l.value-1, s.bits())
-				state.taken = true
-			}
+	shared := map[item.ID]bool{}
+	for _, b := range s.present() {
+		for _, e := range s.members[b].leaders().Entries {
+			_, listed := shared[e.ID]
+			shared[e.ID] = listed
 		}
-		s.orderKeys(round, b, order)
 	}
-	return round
-}
-
-// keyRoom returns how many keys a branch may be asked for in one round.
-func (s *Survey) keyRoom(b int) int {
-	return int(min(keySeconds*s.allowed[b], deepSeconds) * s.members[b].Link.Up / keyBytes)
+	for id := range shared {
+		if key := s.knownKey(id); key != "" {
+			s.keys[id] = key
+		}
+	}
+	return s.askHolders(func(id item.ID, rank int) bool {
+		return s.keys[id] == "" && (rank < s.own || shared[id] && len(s.keys) < mostKeys-fleetItems)
+	})
 }
 
 // askForLostKeys orders again the keys that lost branches owed. Every survey asks the fastest
 // holder first, so one that always fails would keep the most popular keys out for good.
 func (s *Survey) askForLostKeys() *Round {
-	lost := map[item.ID]bool{}
-	for _, m := range s.members {
-		for _, id := range m.owes {
-			if s.keys[id] == "" {
-				lost[id] = true
-			}
-		}
-	}
-	round := &Round{Purpose: "keys", Reads: make([]*Read, len(s.members))}
+	return s.askHolders(func(id item.ID, _ int) bool {
+		key, asked := s.keys[id]
+		return asked && key == ""
+	})
+}
+
+// askHolders orders each key that is wanted from the fastest branch that has listed its item, and has time for it.
+func (s *Survey) askHolders(wanted func(id item.ID, rank int) bool) *Round {
+	round, ordered := s.keysRound(), map[item.ID]bool{}
 	for _, b := range s.byRate() {
-		m, room, order := &s.members[b], s.keyRoom(b), keyOrder{floor: math.MaxUint64}
-		for i := 0; len(lost) > 0 && len(order.fps) < room && i < len(m.leaders().Entries); i++ {
-			if e := m.leaders().Entries[i]; lost[e.ID] {
-				delete(lost, e.ID)
+		m, order, seconds := &s.members[b], keyOrder{}, min(keySeconds*s.seconds[b], deepSeconds)
+		if s.old == nil {
+			seconds = firstKeySeconds
+		}
+		entries := slices.Clone(m.leaders().Entries)
+		slices.SortStableFunc(entries, func(a, b proof.Entry) int { return cmp.Compare(b.Value, a.Value) })
+		for rank, e := range entries {
+			if float64(len(order.fps)*keyBytes) < seconds*m.Link.Up && !ordered[e.ID] && wanted(e.ID, rank) {
 				order.addHeld(e.ID, e.Value-1, s.bits())
+				ordered[e.ID] = true
 			}
 		}
 		s.orderKeys(round, b, order)
 	}
 	return round
-}
-
-// An entry is an item with its key.
-type entry struct {
-	key string
-	id  item.ID
-}
-
-// An itemState is kept apart from its entry, so that those of millions of items fit a cache.
-type itemState struct {
-	// holders counts up to 2. Known means that a catalogue has its key, and taken that it is among the survey's keys.
-	holders      uint8
-	known, taken bool
-}
-
-// groupLeaders returns each item on the lists once, with its key if a catalogue has it, and each member's list of those.
-func (s *Survey) groupLeaders() (items []entry, states []itemState, lists [][]listed) {
-	entries, total := make([][]proof.Entry, len(s.members)), 0
-	lists = make([][]listed, len(s.members))
-	for b := range s.members {
-		if leaders := s.members[b].leaders(); leaders != nil {
-			entries[b], lists[b], total = leaders.Entries, make([]listed, 0, len(leaders.Entries)), total+len(leaders.Entries)
-		}
-	}
-	items, states = make([]entry, 0, total), make([]itemState, 0, total)
-	for g := range groups(entries) {
-		first := int32(len(items))
-		for _, id := range g.ids {
-			key := s.knownKey(id)
-			items, states = append(items, entry{key, id}), append(states, itemState{known: key != ""})
-		}
-		for _, l := range g.listed {
-			l.item += first
-			lists[l.list], states[l.item].holders = append(lists[l.list], l), min(states[l.item].holders+1, 2)
-		}
-	}
-	return items, states, lists
 }
 
 func (s *Survey) knownKey(id item.ID) (key string) {
@@ -216,7 +170,6 @@ func (s *Survey) build() {
 	if s.old != nil && len(s.present()) <= len(s.members)/2 {
 		c.newcomers = s.old.newcomers
 	}
-	c.sumUp()
 	s.made = c
 }
 

@@ -3,9 +3,7 @@ package plan
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
-	"strings"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -33,8 +31,6 @@ type Newcomers struct {
 	version uint64
 	// list is in order of version.
 	list []newcomer
-	// branches is how many have told a watch of a total above 0.
-	branches int
 }
 
 // A newcomer is offered to the views again each time that it has risen by another level.
@@ -57,27 +53,15 @@ func (n *Newcomers) latest() uint64 {
 	return n.version
 }
 
-// since returns the most largest newcomers under prefix that might reach tau at the members, and have risen after a version.
-func (n *Newcomers) since(version uint64, prefix string, members []member, tau uint64, most int) map[item.ID]string {
+// since returns the most largest of a selection's newcomers that might reach tau, and have risen after a version.
+func (n *Newcomers) since(version uint64, selection item.Selection, tau uint64, most int) map[item.ID]string {
 	var found []newcomer
-	var numbers map[int]bool
-	if len(members) < n.branches && !off("regionalnew") {
-		numbers = make(map[int]bool, len(members))
-		for b := range members {
-			numbers[members[b].Number] = true
-		}
-	}
 	for _, c := range slices.Backward(n.list) {
-		if c.version <= version {
+		if c.version <= version || selection.Depth != 0 {
 			break
-		} else if !strings.HasPrefix(c.key, prefix) {
-			continue
 		}
-		// If one of the members saw it first, they may have all of its rise. Otherwise they have about their share.
-		if numbers != nil && !numbers[c.first] {
-			c.rise = share(c.rise, float64(len(members))/float64(n.branches))
-		}
-		if c.rise >= tau/risenShare || c.rise >= tau/risingShare && c.version+fewWatches > n.version {
+		large := c.rise >= tau/risenShare || c.rise >= tau/risingShare && c.version+fewWatches > n.version
+		if large && selection.MayHave(c.key) {
 			found = append(found, c)
 		}
 	}
@@ -193,25 +177,16 @@ func (w *Watch) askForKeys() *Round {
 	}
 	unknown := slices.DeleteFunc(slices.Sorted(maps.Keys(w.changed)), func(fp item.Fingerprint) bool { return w.rises[fp].key != "" })
 	slices.SortStableFunc(unknown, func(a, b item.Fingerprint) int { return cmp.Compare(w.rises[b].rise, w.rises[a].rise) })
-	orders := slices.Repeat([]keyOrder{{floor: math.MaxUint64}}, len(w.members))
+	orders := make([]keyOrder, len(w.members))
 	for _, fp := range unknown[:min(len(unknown), keysPerWatch)] {
 		h := holders[fp]
 		orders[h.b].add(fp, (h.level - 1).Ceiling())
 	}
-	round := &Round{Purpose: "keys", Reads: make([]*Read, len(w.members))}
-	for b, order := range orders {
-		w.orderKeys(round, b, order)
-	}
-	return round
+	return w.attach(w.keysRound(), orders)
 }
 
 func (w *Watch) publish() {
 	next := &Newcomers{version: w.newcomers.version + 1}
-	for _, total := range w.totals {
-		if total > 0 {
-			next.branches++
-		}
-	}
 	var offered []newcomer
 	for _, fp := range slices.Sorted(maps.Keys(w.changed)) {
 		if c := w.rises[fp]; c.key != "" {

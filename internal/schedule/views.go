@@ -220,11 +220,7 @@ func (v *view) report(number int) *report.Report {
 // recall adds to a job's branches and options what the guide and the other views know.
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
-	options.View, options.Guess = j.view.tag, guide.guess
-	// These can be searched only by prefix, and know nothing of groups.
-	if j.selection.PrefixOnly() {
-		options.Newcomers, options.Catalogue = c.newcomers, c.catalogue
-	}
+	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
 	covering, lacking := s.covering(j), false
 	for i := range branches {
 		b := &branches[i]
