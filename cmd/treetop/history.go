@@ -65,6 +65,9 @@ func (h *historyCommand) run(cmd *cobra.Command, key string) error {
 	case outputCSV:
 		err = display.CSV(out, display.HistoryRows(history))
 	}
+	if h.output != outputTable {
+		printCoverage(cmd, history.Points[len(history.Points)-1].Coverage, history.Branches)
+	}
 	if err != nil || history.Status == client.Exact {
 		return err
 	}
