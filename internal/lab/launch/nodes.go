@@ -128,11 +128,13 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	args := []string{"treetop", "coordinator", "--data", c.Dir, "--identity", f.identity(pki.Coordinator),
 		"--roster", f.Roster, "--listen", listen, "--listen-branches", listen}
 	// The host cannot see what the emulated port drops, so it is told, as an operator would tell it of a thin line.
+	// A --binary that is too old to know the flags ignores their variables.
+	var env []string
 	if f.port.PacketsPerSecond > 0 {
-		args = append(args, "--port-pps", fmt.Sprint(f.port.PacketsPerSecond))
+		env = append(env, fmt.Sprint("TREETOP_PORT_PPS=", f.port.PacketsPerSecond))
 	}
 	if f.port.Kbps > 0 {
-		args = append(args, "--port-kbps", fmt.Sprint(f.port.Kbps))
+		env = append(env, fmt.Sprint("TREETOP_PORT_KBPS=", f.port.Kbps))
 	}
 	if f.etcdURL != "" {
 		args = append(args, "--etcd", f.etcdURL)
@@ -144,7 +146,7 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 		}
 		args = append(args, guard...)
 	}
-	c.Process = f.addProcess(name, f.Binary, append(args, f.spec.CoordinatorArgs...), c.URL+"/readyz")
+	c.Process = f.addProcess(name, f.Binary, append(args, f.spec.CoordinatorArgs...), c.URL+"/readyz", env...)
 	f.Coordinators = append(f.Coordinators, c)
 	return nil
 }
