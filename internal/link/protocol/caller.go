@@ -25,12 +25,11 @@ const (
 type Caller struct {
 	End
 	fleet  *Fleet
-	roster float64
-	down   belief
+	down   way
 	testAt time.Duration // the link's turn for its first test
-	// reported is the branch's last report. upBucket follows the branch's own bucket, from the bytes that arrive.
-	reported report
-	upBucket bucket
+	// reported is the branch's last report. upAccount follows the branch's own account, from the bytes that arrive.
+	reported  report
+	upAccount account
 	// The way up last fell at upFellAt, and a beat last told the branch of congestion at excusedAt.
 	upFellAt, excusedAt time.Duration
 	troubled            bool
@@ -56,10 +55,10 @@ type Caller struct {
 func NewCaller(now time.Duration, config Config, fleet *Fleet, kbps int) *Caller {
 	fleet.links.Add(1)
 	roster := min(max(float64(kbps)*BytesPerKbit, minRate), maxRate)
-	c := &Caller{fleet: fleet, roster: roster, testAt: fleet.testTurn(now), upFellAt: longAgo, lastSign: now, owesBeat: true}
-	c.down = newBelief(roster, Never)
+	c := &Caller{fleet: fleet, testAt: fleet.testTurn(now), upFellAt: longAgo, lastSign: now, owesBeat: true}
+	c.down = newWay(roster, Never)
 	c.init(now, config, c, &c.down, fleet.share)
-	c.reported, c.upBucket = report{rate: roster, assured: maxRate, coordinators: 1}, c.bucket
+	c.reported, c.upAccount = report{rate: c.down.rate, coordinators: 1}, c.account
 	return c
 }
 
@@ -86,25 +85,21 @@ func (c *Caller) find(id uint64) *Call {
 
 // Stats returns what is known of the link now.
 func (c *Caller) Stats(now time.Duration) Stats {
-	c.refill(now)
-	c.refillUp(now)
 	// A large message's bytes are this part of those on the wire.
 	useful := float64(maxShard) / (maxShard + usualOverhead) * blockShards / float64(blockShards+parityFor(blockShards, c.path.loss()))
+	upRoom, _ := c.upAccount.room(now, tiers[ordinaryTier])
+	// More room is released while a burst lasts.
+	part := usualPart * c.part()
+	burst := useful / (1 - part)
 	return Stats{
-		RTT: c.path.rtt(), Up: paceGain * useful * c.peerRate, Down: paceGain * useful * c.down.rate,
-		UpCredit: useful * c.upBucket.credit(c.peerRate), DownCredit: useful * c.bucket.credit(c.down.rate),
-		Share: min(c.upBucket.refill/c.peerRate, c.bucket.refill/c.down.rate), Silent: c.Silent(), Slowed: c.slowed(now),
+		RTT: c.path.rtt(), Up: paceGain * useful * c.peerRate, Down: paceGain * useful * c.down.rate / float64(c.senders),
+		UpCredit: burst * upRoom * c.budget(c.peerRate), DownCredit: burst * c.credit(now, ordinaryTier),
+		Share: part, Silent: c.Silent(), Slowed: c.slowed(now),
 	}
 }
 
-func (c *Caller) refillUp(now time.Duration) {
-	c.upBucket.update(now, c.part(), min(c.peerRate, c.reported.assured))
-}
-
 func (c *Caller) slowed(now time.Duration) bool {
-	// Coordinators cannot pace themselves by each other, so on the way down a policer may drop packets that meet.
-	lossy := c.coordinators == 1 && c.path.lossy(now)
-	return (c.reported.slowed || c.path.delayed || lossy) && !c.fleet.congested()
+	return (c.reported.slowed || c.path.delayed || c.path.lossy(now)) && !c.fleet.congested()
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of
@@ -134,8 +129,7 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 	case piece:
 		c.lastSign = now
 		if f.flags.class() != Exempt {
-			c.refillUp(now)
-			c.upBucket.level = max(c.upBucket.level-float64(wire), 0)
+			c.upAccount.spend(now, float64(wire)/c.budget(c.peerRate))
 		}
 		if call := c.find(f.call); call != nil {
 			return call.receive(f)
@@ -150,17 +144,16 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 		if f.rate < keptUp*c.reported.rate {
 			c.upFellAt = now
 		}
-		if f.usual != c.reported.usual && f.usual > 0 {
+		fastest := max(c.down.roster, slowestRate)
+		if c.down.usual == 0 && f.usual > 0 {
 			// The roster may be right about the way down even so, but only a test by each coordinator could show it.
-			rate := min(max(f.usual, min(c.roster, slowestRate)), max(c.roster, slowestRate))
-			lowered := rate < c.down.rate
-			c.down.rate, c.down.ceiling, c.down.usual, c.down.testAt = rate, rate, rate, Never
-			c.recharge(now, bit(lowered)*c.gauge.burst)
+			c.down.usual = min(max(f.usual, min(c.down.roster, slowestRate)), fastest)
+			c.down.rate, c.down.before = c.down.usual, 0
 		}
-		c.down.assured = f.assured
-		c.bucket.borrow(max(f.handshakes-c.reported.handshakes, 0))
+		c.spend(now, max(f.handshakes-c.reported.handshakes, 0))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
-		c.reported, c.peerRate, c.coordinators = f, min(f.rate, max(c.roster, slowestRate)), f.coordinators
+		c.reported, c.peerRate, c.coordinators = f, min(f.rate, fastest), f.coordinators
+		c.senders = f.coordinators
 	case response:
 		c.Responded = Challenge(f)
 	}
@@ -171,10 +164,8 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 	c.setTroubled(c.probes > 0 || c.path.delay > longDelay/2 || now-max(c.down.fellAt, c.upFellAt, c.manyLostAt) < troubleLasts)
 	c.congested = c.fleet.congested()
 	if c.congested {
-		c.excuse(now)
+		c.down.excuse(now)
 		c.owesBeat = c.owesBeat || c.upFellAt >= c.excusedAt && now-c.upFellAt < troubleLasts
-	} else if c.slowed(now) {
-		c.down.doubt(now)
 	}
 	if len(c.grants) > 0 || c.owesBeat || c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes {
 		return now
@@ -228,5 +219,5 @@ func (c *Caller) beat(now time.Duration) beat {
 	for i, call := range c.calls {
 		open[i] = call.id
 	}
-	return beat{ledger{c.nextCall, open}, c.roster, c.share, c.path.rtt(), max(c.testAt-now, 0), c.congested, c.slowed(now)}
+	return beat{ledger{c.nextCall, open}, c.down.roster, c.share, c.path.rtt(), max(c.testAt-now, 0), c.congested}
 }

@@ -17,8 +17,8 @@ const (
 	allProbes, fastProbeEvery  = 26, 40 * time.Millisecond
 	unhurriedProbeEvery        = 500 * time.Millisecond
 
-	// signalPart is how much of the bucket's refill a repeated signal may take.
-	signalPart = 0.15
+	// signalPart is how much of the share a repeated signal may take.
+	signalPart = 0.11
 	// severalLosses within an acknowledgement's window are more than chance.
 	severalLosses = 3
 	closeCopies   = 2
@@ -62,27 +62,28 @@ type End struct {
 	share        float64
 	coordinators int
 	peerRate     float64
-	congested    bool // the coordinator's own port is in trouble
+	// senders pace themselves by this way of the link without knowing of each other.
+	senders   int
+	congested bool // the coordinator's own port is in trouble
 
-	path   path
-	gauge  gauge
-	bucket bucket
-	pacer  *pacer // a branch's connections share theirs
-	queue  []*outgoing
+	path    path
+	way     *way
+	lag     lag
+	test    test
+	account account
+	queue   []*outgoing
 	// The last tracked packet takes the link until trackedUntil. held means that the next has had to wait for an acknowledgement.
 	trackedUntil time.Duration
 	held         bool
-	// resting means that the share has held all messages back, and no long one has gone since.
-	resting bool
-	// Parity from a low bucket is paid for until parityUntil.
+	// Parity that the share could hardly spare is paid for until parityUntil.
 	parityUntil time.Duration
 
-	// tracked and untracked are the numbers last sent. A running test's last packet was lastPadding.
-	tracked, untracked, lastPadding uint32
-	received                        ack
-	receivedAt                      time.Duration // of received.newest
-	untrackedReceived               uint32
-	receivedBytes                   int64
+	// tracked and untracked are the numbers last sent.
+	tracked, untracked uint32
+	received           ack
+	receivedAt         time.Duration // of received.newest
+	untrackedReceived  uint32
+	receivedBytes      int64
 	// Packet acked was the last to be acknowledged, and the next acknowledgement is due at ackAt.
 	acked uint32
 	ackAt time.Duration
@@ -99,17 +100,29 @@ type End struct {
 	Repairs int
 }
 
-func (e *End) init(now time.Duration, config Config, r role, b *belief, share float64) {
+func (e *End) init(now time.Duration, config Config, r role, w *way, share float64) {
 	*e = End{
-		config: config, role: r, share: share, coordinators: 1, peerRate: b.rate, path: newPath(config.RTT), gauge: gauge{belief: b},
+		config: config, role: r, share: share, coordinators: 1, senders: 1, peerRate: w.rate, path: newPath(config.RTT), way: w, account: newAccount(now),
 		receivedAt: now, ackAt: Never, lastSent: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo, waitingSince: Never,
 	}
-	// Other connections may just have used the share, so the bucket starts with only enough for a greeting.
-	e.bucket.level, e.bucket.at, e.pacer = 2*maxWire, now, &pacer{now}
-	e.refill(now)
+	w.ends = append(w.ends, e)
 }
 
-func (e *End) refill(now time.Duration) { e.bucket.update(now, e.part(), e.gauge.shareRate()) }
+// budget returns the bytes that this connection may take in a window, of a way that has some
+// rate. A packet may go as long as there is any room, so the last ones must be allowed for.
+func (e *End) budget(rate float64) float64 {
+	return max(e.part()*rate*ShareWindow.Seconds()-2*maxWire, maxWire)
+}
+
+func (e *End) spend(now time.Duration, wire int) {
+	e.account.spend(now, float64(wire)/e.budget(e.way.rate))
+}
+
+// credit returns how many bytes a tier may send at once.
+func (e *End) credit(now time.Duration, tier int) float64 {
+	room, _ := e.account.room(now, tiers[tier])
+	return room * e.budget(e.way.rate)
+}
 
 // part returns this connection's part of the link.
 func (e *End) part() float64 { return e.share / float64(e.coordinators) }
@@ -141,7 +154,10 @@ func (e *End) Close(now time.Duration, code int, reason string) {
 func (e *End) Stop(why error) {
 	if e.err == nil {
 		e.err = why
-		e.gauge.stopTest()
+		e.way.ends = slices.DeleteFunc(e.way.ends, func(other *End) bool { return other == e })
+		if e.way.tester == e {
+			e.way.tester = nil
+		}
 		e.role.stop()
 	}
 }
@@ -162,7 +178,6 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	}
 	r, wire := reader{rest: p.Body}, len(p.Body)+SealBytes+e.config.HeaderBytes
 	e.lastHeard, e.receivedBytes = now, e.receivedBytes+int64(wire)
-	e.refill(now)
 	if a := r.ack(); a.newest > e.tracked {
 		r.err = errMalformed
 	} else if r.err == nil {
@@ -211,8 +226,8 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 	if len(p.flight) > 0 && a.newest >= p.flight[0].number {
 		settled := p.flight[:a.newest-p.flight[0].number+1]
 		newest := &settled[len(settled)-1]
-		lengths := airtime(newest.wire, e.gauge.rate) + airtime(wire, e.peerRate)
-		traffic := airtime(int(newest.ahead+e.receivedBytes), min(e.gauge.rate, e.peerRate, delayRate))
+		lengths := airtime(newest.wire, e.way.rate) + airtime(wire, e.peerRate)
+		traffic := airtime(int(newest.ahead+e.receivedBytes), min(e.way.rate, e.peerRate, delayRate))
 		p.timeTrip(now, max(now-newest.at-a.delay, 0), lengths, traffic)
 		e.settle(now, a, settled)
 		clear(settled)
@@ -225,15 +240,15 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 		if i := slices.IndexFunc(p.flight, func(s sentPacket) bool { return s.awaited }); i >= 0 {
 			e.waitingSince = p.flight[i].at
 		}
-		if e.gauge.tester == &e.gauge && e.gauge.testLeft <= 0 && a.newest >= e.lastPadding {
-			e.recharge(now, e.gauge.endTest(now, p.latestRTT-p.usual.get()))
+		if e.way.tester == e && e.test.left <= 0 && a.newest >= e.test.last {
+			e.finishTest(now)
 		}
 	}
 	// If nothing has reached the other end for a while, the pieces that should have are lost.
-	if a.delay < ackDelay+airtime(2*maxWire, e.gauge.rate) {
+	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) {
 		return
 	}
-	for i := 0; i < len(p.flight) && now-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.gauge.rate); i++ {
+	for i := 0; i < len(p.flight) && now-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.way.rate); i++ {
 		e.lose(&p.flight[i])
 	}
 }
@@ -255,7 +270,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	// If the packets left without a pause, their time on the link is known. If not, only their losses tell anything.
 	timed := sample{took: time.Duration(a.arrived-e.path.lastArrival) * timeUnit}
 	var offered sample
-	follow, bulkLost := true, false
+	follow := true
 	for i := range settled {
 		s := &settled[i]
 		arrived := a.has(s.number)
@@ -264,9 +279,11 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		delivered := int(float64(bit(arrived)*s.wire) / (1 - e.path.chance()))
 		timed, follow = timed.plus(sample{delivered, 0, s.idle}), follow && s.follows && s.pace == pace
 		if s.bulk && s.pace == pace {
-			offered, bulkLost = offered.plus(sample{delivered, airtime(s.wire, pace), 0}), bulkLost || !arrived
+			offered = offered.plus(sample{delivered, airtime(s.wire, pace), 0})
 		}
-		e.gauge.burst, e.gauge.testLosses = e.gauge.burst+delivered, e.gauge.testLosses+bit(!arrived)
+		if s.padding && e.way.tester == e {
+			e.test.arrived += delivered
+		}
 		e.noteLosses(now, a, !arrived)
 		if !arrived {
 			e.lose(s)
@@ -278,30 +295,12 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	}
 	e.path.lastArrival = a.arrived
 	switch {
+	case pace != e.pace():
 	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:
 		// Behind a long queue even small packets keep the link busy.
-		e.recharge(now, e.gauge.observe(now, timed, pace, e.coordinators))
-	case bulkLost:
-		e.recharge(now, e.gauge.observe(now, offered, pace, e.coordinators))
-	default:
-		e.gauge.credit(offered.bytes)
-	}
-}
-
-// recharge has the share pay, at the true rate, for bytes that were sent at a mistaken one, and for what the link's queue may still hold.
-func (e *End) recharge(now time.Duration, mistaken int) {
-	if mistaken == 0 {
-		return
-	}
-	e.refill(now)
-	e.bucket.level, e.bucket.debt = e.bucket.size, 0
-	e.bucket.borrow(mistaken + min(e.path.inFlight, int((e.path.latestRTT+e.path.rtt()).Seconds()*e.gauge.rate)))
-}
-
-// excuse takes back the latest falls in the rate, and what they have cost the share.
-func (e *End) excuse(now time.Duration) {
-	if e.gauge.excuse(now) {
-		e.bucket.debt = 0
+		e.observe(now, timed)
+	case offered.took > 0:
+		e.observe(now, offered)
 	}
 }
 
@@ -341,39 +340,34 @@ func (e *End) Advance(now time.Duration) time.Duration {
 
 // sendOne sends a packet and returns now, or else returns when one may be sent.
 func (e *End) sendOne(now time.Duration) time.Duration {
-	e.refill(now)
 	signalAt, probeAt := e.role.tick(now), e.probeAt()
-	if !e.congested {
-		e.gauge.startTest(now, &e.bucket)
-	}
+	e.startTest(now)
 	m, messageAt := e.choose(now)
-	if m == nil && e.gauge.testLeft > 0 && !e.windowIsFull() {
+	if m == nil && e.test.left > 0 && !e.windowIsFull() {
 		messageAt = now
 	}
 	wire := maxWire
 	if m != nil {
 		wire = m.wire()
 	}
-	smallAt := e.pacer.readyAt(smallWire, e.gauge.pace())
-	messageAt = max(messageAt, e.pacer.readyAt(wire, e.gauge.pace()))
+	smallAt := e.way.pacer.readyAt(smallWire, e.pace())
+	messageAt = max(messageAt, e.way.pacer.readyAt(wire, e.pace()))
 	switch {
 	case now >= max(probeAt, smallAt):
 		e.probe(now)
 	case now >= max(signalAt, smallAt):
 		f, lost := e.role.signal(now)
-		e.bucket.spend(e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f, nil))
+		e.spend(now, e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f, nil))
 	case now >= messageAt && m != nil:
 		e.sendPiece(now, m)
 	case now >= messageAt:
-		wire = e.transmit(now, sentPacket{awaited: true, bulk: true}, padding(maxShard), nil)
-		e.gauge.testLeft, e.lastPadding = e.gauge.testLeft-wire, e.tracked
-		e.bucket.borrow(wire)
+		e.transmit(now, sentPacket{awaited: true, padding: true}, padding(maxShard), nil)
 	case now >= max(e.ackAt, smallAt):
-		e.bucket.spend(e.write(now, Untracked, nil, nil))
+		e.spend(now, e.write(now, Untracked, nil, nil))
 	default:
 		next := min(messageAt, max(min(probeAt, signalAt, e.ackAt), smallAt))
-		if e.gauge.testAt > now {
-			next = min(next, e.gauge.testAt)
+		if e.way.testAt > now {
+			next = min(next, e.way.testAt)
 		}
 		return next
 	}
@@ -382,7 +376,7 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 
 // windowIsFull reports whether so much is in flight that the link must have slowed or stopped.
 func (e *End) windowIsFull() bool {
-	window := 1.25*e.gauge.pace()*(e.path.rtt()+ackDelay).Seconds() + 4*maxWire
+	window := 1.25*e.pace()*(e.path.rtt()+ackDelay).Seconds() + 4*maxWire
 	full := e.waitingSince != Never && float64(e.path.inFlight) > window
 	e.held = e.held || full
 	return full
@@ -396,27 +390,24 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 		}
 		return !m.pending()
 	})
-	e.resting = e.resting && len(e.queue) > 0
 	if len(e.queue) == 0 || e.windowIsFull() {
 		return nil, Never
 	}
-	// A later message must not take the tokens that the first is waiting for, but an Exempt one needs none.
+	// A later message must not take the room that the first is waiting for, but an Exempt one needs none.
 	winner = slices.MinFunc(e.queue, e.compare)
-	at = e.bucket.readyAt(winner, e.resting)
-	if at <= now {
-		e.resting = e.resting && winner.brief()
+	_, at = e.account.room(now, tiers[winner.tier()])
+	if at <= now || winner.flags.class() == Exempt {
 		return winner, now
 	}
-	e.resting = true
 	if i := slices.IndexFunc(e.queue, func(m *outgoing) bool { return m.flags.class() == Exempt }); i >= 0 {
 		return e.queue[i], now
 	}
 	return nil, at
 }
 
-// compare orders messages: brief ones first, then by class, then pages after other messages, and then by turn.
+// compare orders messages by tier, and then by turn.
 func (e *End) compare(a, b *outgoing) int {
-	return cmp.Or(bit(b.brief())-bit(a.brief()), cmp.Compare(a.flags.class(), b.flags.class()), bit(a.paged)-bit(b.paged), cmp.Compare(e.turn(a), e.turn(b)))
+	return cmp.Or(cmp.Compare(a.tier(), b.tier()), cmp.Compare(a.flags.class(), b.flags.class()), cmp.Compare(e.turn(a), e.turn(b)))
 }
 
 // turn is when a message would be through if it had the share to itself. So a short message passes a long one, but not for ever.
@@ -425,26 +416,29 @@ func (e *End) turn(m *outgoing) time.Duration {
 	case m.paged:
 		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
 	case m.dataLeft() == 0:
-		return m.leftAt + airtime(maxShard+1, e.bucket.refill) // parity lets a message of one packet pass
+		return m.leftAt + airtime(maxShard+1, e.refill()) // parity lets a message of one packet pass
 	}
-	return m.queuedAt + airtime(m.size, e.bucket.refill)
+	return m.queuedAt + airtime(m.size, usualPart*e.refill())
 }
 
-// affordsParity reports whether the share can spare a message's parity. A repair costs a round trip, but an empty bucket costs more.
+// refill returns the connection's share in bytes a second.
+func (e *End) refill() float64 { return e.part() * e.way.rate }
+
+// affordsParity reports whether the share can spare a message's parity. A repair costs a round trip, but running out costs more.
 func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
-	return m.flags.class() == Exempt || e.bucket.level > lowPart*e.bucket.size || m.brief() && e.parityUntil < now+parityBurst
+	return m.flags.class() == Exempt || e.credit(now, pageTier) > 0 || m.tier() == briefTier && e.parityUntil < now+parityBurst
 }
 
 func (e *End) sendPiece(now time.Duration, m *outgoing) {
-	if m.atParity() && e.bucket.level <= lowPart*e.bucket.size {
-		e.parityUntil = max(e.parityUntil, now) + airtime(m.wire(), parityPart*e.bucket.refill)
+	if m.atParity() && e.credit(now, pageTier) == 0 {
+		e.parityUntil = max(e.parityUntil, now) + airtime(m.wire(), parityPart*e.refill())
 	}
 	// The copies of a short message need no acknowledgement of their own.
 	awaited := m.awaited && (m.shards() > 1 || !m.atParity())
 	at, p := m.take(now)
 	wire := e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: at}, p, e.role.piggyback(now, maxShard-m.shard))
 	if m.flags.class() != Exempt {
-		e.bucket.spend(wire)
+		e.spend(now, wire)
 	}
 }
 
@@ -456,11 +450,11 @@ func (e *End) probeAt() time.Duration {
 	case e.probes == 0:
 		// The latest round trip allows for a queue, but may be of a pause that is over.
 		rtt := min(max(e.path.rtt(), e.path.latestRTT), e.path.rtt()+time.Second)
-		return max(e.waitingSince+rtt, e.lastAnswered, e.lastBulk) + ackDelay + jitter + airtime(maxWire, e.gauge.rate) + airtime(maxWire, e.peerRate)
+		return max(e.waitingSince+rtt, e.lastAnswered, e.lastBulk) + ackDelay + jitter + airtime(maxWire, e.way.rate) + airtime(maxWire, e.peerRate)
 	case e.probes <= slowProbes:
 		return e.lastProbe + max(slowProbeEvery, e.afford()/2)
 	case e.role.mayHurry() && !e.Silent():
-		return e.lastProbe + max(fastProbeEvery, airtime(8*smallWire, e.gauge.rate))
+		return e.lastProbe + max(fastProbeEvery, airtime(8*smallWire, e.way.rate))
 	}
 	return e.lastProbe + max(unhurriedProbeEvery, e.afford())
 }
@@ -475,12 +469,12 @@ func (e *End) probe(now time.Duration) {
 		}
 	}
 	e.probes, e.lastProbe = e.probes+1, now
-	e.bucket.spend(e.transmit(now, sentPacket{awaited: true}, f, nil))
+	e.spend(now, e.transmit(now, sentPacket{awaited: true}, f, nil))
 }
 
 // afford returns how often the share lets a signal be repeated.
 func (e *End) afford() time.Duration {
-	return airtime(smallWire, signalPart*refillPart*e.part()*min(e.gauge.rate, e.peerRate))
+	return airtime(smallWire, signalPart*e.part()*min(e.way.rate, e.peerRate))
 }
 
 // statusEvery is how often a branch shows that it is busy with some call.
@@ -488,18 +482,23 @@ func (e *End) statusEvery() time.Duration { return max(e.path.rtt()/2, 2*ackDela
 
 // transmit sends a tracked packet of one or two frames, and returns its wire bytes.
 func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) int {
-	s.pace, s.ahead = e.gauge.pace(), int64(e.path.inFlight)-e.receivedBytes
+	testing := e.test.left > 0 // whatever is sent during a test is part of it
+	s.bulk = s.bulk || testing
+	s.pace, s.ahead = e.pace(), int64(e.path.inFlight)-e.receivedBytes
 	if !e.held {
 		s.idle = max(now-e.trackedUntil, 0)
 	}
-	e.gauge.rest(s.idle, refillPart*e.part())
-	s.follows, e.held = s.idle < min(airtime(maxWire, e.bucket.refill)+timerGrain, time.Second), e.held && !s.bulk && len(e.queue) > 0
+	s.follows, e.held = s.idle < min(airtime(maxWire, e.refill())+timerGrain, time.Second), e.held && !s.bulk && len(e.queue) > 0
 	packetType := byte(Tracked)
+	s.awaited = s.awaited || testing
 	if s.awaited {
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
 	}
 	s.wire = e.write(now, packetType, first, second)
-	s.number, s.at, e.trackedUntil = e.tracked, now, e.pacer.freeAt
+	s.number, s.at, e.trackedUntil = e.tracked, now, e.way.pacer.freeAt
+	if testing {
+		e.test.left, e.test.last = e.test.left-s.wire, s.number
+	}
 	e.path.flight, e.path.inFlight = append(e.path.flight, s), e.path.inFlight+s.wire
 	return s.wire
 }
@@ -513,7 +512,7 @@ func (e *End) write(now time.Duration, packetType byte, first, second frame) int
 	p := e.build(now, buffer[:0], packetType, first, second)
 	wire := len(p.Body) + SealBytes + e.config.HeaderBytes
 	e.config.Send(p)
-	e.pacer.spend(now, wire, e.gauge.pace())
+	e.way.pacer.spend(now, wire, e.pace())
 	e.acked, e.ackAt = e.received.newest, Never
 	return wire
 }

@@ -79,7 +79,7 @@ func (f *Fleet) congested() bool {
 func (f *Fleet) testTurn(now time.Duration) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	each := max(airtime(firstTestBytes, testsPart*f.portBytes), airtime(firstTestBytes/maxWire, testsPart*f.portPackets))
+	each := max(airtime(longTest, testsPart*f.portBytes), airtime(longTest/maxWire, testsPart*f.portPackets))
 	at := min(max(f.testAt, now), now+each*time.Duration(f.links.Load()))
 	f.testAt = at + each
 	return at

@@ -82,14 +82,14 @@ type beat struct {
 	rtt    time.Duration
 	// testAfter is when it will be this branch's turn to test its rate.
 	testAfter time.Duration
-	// congested and slowed are the coordinator's verdicts on its own port and on this link.
-	congested, slowed bool
+	// congested means that the coordinator's own port is in trouble.
+	congested bool
 }
 
 // A report is what only the branch can know.
 type report struct {
 	// These are as in the belief about the way up.
-	rate, usual, assured float64
+	rate, usual float64
 	// slowed means that the way up delivers far less than usual.
 	slowed       bool
 	coordinators int
@@ -185,11 +185,11 @@ func (s status) appendTo(b []byte) []byte { return appendCalls(append(b, kindSta
 func (t beat) appendTo(b []byte) []byte {
 	b = appendCalls(appendNumbers(append(b, kindBeat), t.ledger.next), t.ledger.open)
 	return appendNumbers(b, int(t.roster), int(math.Round(t.share*shareParts)), int(t.rtt.Milliseconds()),
-		int(t.testAfter.Milliseconds()), bit(t.congested), bit(t.slowed))
+		int(t.testAfter.Milliseconds()), bit(t.congested))
 }
 
 func (r report) appendTo(b []byte) []byte {
-	return appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), int(r.assured), bit(r.slowed), r.coordinators, r.handshakes)
+	return appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), bit(r.slowed), r.coordinators, r.handshakes)
 }
 
 func (g grant) appendTo(b []byte) []byte {
@@ -289,10 +289,10 @@ func decode(encoded []byte) (f frame, err error) {
 	case kindBeat:
 		f = beat{
 			ledger: ledger{r.call(), r.calls()}, roster: r.rate(), share: float64(r.limited(1, shareParts)) / shareParts,
-			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(longestHold), congested: r.bool(), slowed: r.bool(),
+			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(time.Hour), congested: r.bool(),
 		}
 	case kindReport:
-		f = report{r.rate(), float64(r.limited(0, maxRate)), r.rate(), r.bool(), r.limited(1, maxCoordinators), r.count()}
+		f = report{r.rate(), float64(r.limited(0, maxRate)), r.bool(), r.limited(1, maxCoordinators), r.count()}
 	case kindGrant:
 		f = grant{r.call(), r.count()}
 	case kindClose:

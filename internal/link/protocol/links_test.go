@@ -79,7 +79,7 @@ func TestTheSlowerWaysRateIsKnownSoonAfterConnecting(t *testing.T) {
 			want := float64(min(shape.UpKbps, max(roster, 128)))
 			// A test cannot outlast the largest buckets, and then the share is taken of less than the rate.
 			// A policer of one packet passes only every other one if they come a little too fast.
-			if assured := min(rate, r.site.up.assured); rate < 0.8*want*BytesPerKbit && (roster != 190 || shape.Bucket != 1500) || assured > want*BytesPerKbit || rate > 2.5*want*BytesPerKbit {
+			if assured := rate; rate < 0.8*want*BytesPerKbit && (roster != 190 || shape.Bucket != 1500) || assured > want*BytesPerKbit || rate > 2.5*want*BytesPerKbit {
 				t.Errorf("%v Kb/s are thought to be %.0f", want, rate/BytesPerKbit)
 			}
 		}
@@ -140,7 +140,7 @@ func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 			r.shape = fault.StateOf(healthy, test.kind).Shape
 			noticed := until(slowed)
 			r.shape = healthy
-			cleared := until(func() bool { return !slowed() && min(c.peerRate, c.down.rate) == c.roster })
+			cleared := until(func() bool { return !slowed() && min(c.peerRate, c.down.rate) == c.down.roster })
 			if t.Logf("noticed after %v, and cleared after %v", noticed, cleared); before != Never || noticed > test.within || cleared > 15*time.Second {
 				t.Errorf("want it noticed within %v and not before, and cleared within 15 s", test.within)
 			}

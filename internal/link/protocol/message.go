@@ -95,8 +95,18 @@ func (m *outgoing) pending() bool {
 	return !m.stopped && (m.next.block < m.blocks() || len(m.repairs) > 0)
 }
 
-// brief reports whether the message is Urgent and has at most two packets, as those of a familiar question do.
-func (m *outgoing) brief() bool { return m.flags.class() == Urgent && !m.paged && m.size <= 2*maxShard }
+// tier returns how much of the share the message may use. It is brief if it is Urgent and has at most four packets, as those of a familiar question do.
+func (m *outgoing) tier() int {
+	switch class := m.flags.class(); {
+	case class == Background:
+		return backgroundTier
+	case m.paged:
+		return pageTier
+	case class != Urgent || m.size > 4*maxShard:
+		return ordinaryTier
+	}
+	return briefTier
+}
 
 // wire returns about how long each of its packets is.
 func (m *outgoing) wire() int { return m.shard + usualOverhead }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestTheWindowAgainstASetOfArrivals(t *testing.T) {
@@ -42,7 +43,7 @@ func TestTheLongestPacketsFit(t *testing.T) {
 	for i := range open {
 		open[i] = call / MaxCalls * uint64(i)
 	}
-	longest := beat{ledger{call, open}, maxRate, 1, IdleTimeout, longestHold, true, true}
+	longest := beat{ledger{call, open}, maxRate, 1, IdleTimeout, time.Hour, true}
 	for _, calls := range []int{0, MaxCalls} {
 		longest.ledger.open = open[:calls]
 		if size := len(appendFrame(nil, longest)); size > beatBytes+callBytes*calls {

@@ -15,16 +15,14 @@ const (
 	maxRemembered, maxHeld = 4 * MaxCalls, 4 * MaxMessage
 )
 
-// A Site is what a branch's connections have in common. They divide the share evenly, and
-// each has its own buckets. A new one starts empty, so the share holds as they come and go.
+// A Site is what a branch's connections have in common: the way up, whose share they divide evenly.
 // A site and all its servers must be used by one goroutine at a time. The zero value is ready.
 type Site struct {
-	roster  float64
-	up      belief
-	pacer   pacer
-	servers []*Server
+	up way
 	// The branch's dials have sent so many bytes that no connection has paid for.
 	dialled int
+	// handshakes is each connection's part, so far, of those that have been paid for.
+	handshakes int
 }
 
 // Dialled counts wire bytes that a handshake has sent. It is taken to draw as many, and the site's connections pay for both.
@@ -50,8 +48,9 @@ type Server struct {
 	held    int // bytes of requests that are being gathered or served
 
 	// reported is what the coordinator has been told, unless that was lost.
-	reported   report
-	handshakes int
+	reported report
+	// handshakesBefore is the site's count when this connection was admitted.
+	handshakesBefore int
 	// lastSign is when a piece or a status last left. lastStatus is of a status that listed some call, or Never.
 	lastSign, lastStatus time.Duration
 	challenged           *response
@@ -80,7 +79,7 @@ type Job struct {
 func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *Server {
 	s := &Server{site: site, serve: serve, lastSign: now, lastStatus: Never}
 	// Until the first beat gives the terms, the link is taken to be the slowest.
-	unknown := newBelief(slowestRate, Never)
+	unknown := newWay(slowestRate, Never)
 	s.init(now, config, s, &unknown, 0.5)
 	return s
 }
@@ -89,7 +88,6 @@ func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *
 func (s *Server) Admitted() bool { return s.admitted }
 
 func (s *Server) stop() {
-	s.site.servers = slices.DeleteFunc(s.site.servers, func(other *Server) bool { return other == s })
 	for _, j := range s.jobs {
 		j.end()
 	}
@@ -152,10 +150,10 @@ func (s *Server) gather(now time.Duration, p piece) error {
 func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
 	if !s.admitted {
-		if site.roster != b.roster && len(site.servers) == 0 {
-			site.roster, site.up = b.roster, newBelief(b.roster, now+b.testAfter)
+		if site.up.roster != b.roster && len(site.up.ends) == 0 {
+			site.up, s.account = newWay(b.roster, now+b.testAfter), account{}
 		}
-		s.admitted, s.gauge.belief, s.pacer, site.servers = true, &site.up, &site.pacer, append(site.servers, s)
+		s.admitted, s.way, s.handshakesBefore, site.up.ends = true, &site.up, site.handshakes, append(site.up.ends, &s.End)
 	}
 	s.share, s.peerRate, s.congested = b.share, max(site.up.usual, site.up.rate), b.congested
 	s.path.countLosses(b.congested)
@@ -164,9 +162,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 		s.path.recent, s.path.latestRTT = least{b.rtt, b.rtt, now}, b.rtt
 	}
 	if b.congested {
-		s.excuse(now)
-	} else if b.slowed {
-		site.up.doubt(now)
+		site.up.excuse(now)
 	}
 	s.ledger.merge(b.ledger)
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *Job) bool {
@@ -182,14 +178,10 @@ func (s *Server) tick(now time.Duration) time.Duration {
 		return Never
 	}
 	site := s.site
-	s.coordinators = min(len(site.servers), maxCoordinators)
+	s.coordinators = min(len(site.up.ends), maxCoordinators)
 	if site.dialled > 0 {
-		for _, payer := range site.servers {
-			payer.bucket.borrow(site.dialled / s.coordinators)
-			payer.gauge.burst += site.dialled / s.coordinators
-			payer.handshakes += site.dialled / s.coordinators
-		}
-		site.dialled = 0
+		site.up.charge(now, site.dialled)
+		site.handshakes, site.dialled = site.handshakes+site.dialled/s.coordinators, 0
 	}
 	if s.challenged != nil || s.report(now) != s.reported {
 		return now
@@ -201,7 +193,7 @@ func (s *Server) report(now time.Duration) report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
-	return report{up.rate, up.usual, up.assured, up.slowed() || s.path.lossy(now), s.coordinators, s.handshakes / step * step}
+	return report{up.rate, up.usual, up.slowed() || s.path.lossy(now), s.coordinators, (s.site.handshakes - s.handshakesBefore) / step * step}
 }
 
 // statusAt returns when a status is due: regularly while a reply is being made, and
@@ -283,7 +275,7 @@ func (j *Job) changed() {
 // HasRoom reports whether another page may be sent.
 func (j *Job) HasRoom() bool {
 	s := j.server
-	needed := int(2.5 * s.gauge.rate * s.path.rtt().Seconds())
+	needed := int(2.5 * s.way.rate * s.path.rtt().Seconds())
 	return j.unread < max(min(firstWindow+j.takenBytes, needed, maxWindow), firstWindow)
 }
 

@@ -2,78 +2,77 @@ package protocol
 
 import "time"
 
-// The share of each way of a link is a token bucket. It holds burstPart of what the share allows in a
-// window and gains refillPart of the share, so no window can take more than the sum of the two.
-// With half of a link, that is 2.2 s of the link at once and then 0.37 of its rate. The rest is for handshakes.
+// The share allows a budget of bytes in any ShareWindow. One rule keeps to it: a packet may go if every window that
+// is still open has room for it, beside what that window has carried and what must be kept for the rest of it.
+// Keeping something back stops one burst from taking the whole budget, and leaving nothing for 20 s.
+
+// A tier says how much of the budget some kind of packet may use.
+type tier struct {
+	// A window is full at limit. Of that, keep is held back at its start, and released evenly. So an idle link
+	// has limit-keep for a burst, a busy one always gets keep in a window, and a long transfer averages limit.
+	limit, keep float64
+}
+
+// Each tier leaves room for those before it. Signals and acknowledgements never wait, and live on what the first leaves.
 const (
-	burstPart, refillPart = 0.22, 0.74
-	// Once the bucket has run low, a long message waits for spurtPart of it. Its packets then go back to back, and show whether the link keeps up.
-	spurtPart = 0.15
-	// Parity goes freely while the bucket is fuller than lowPart. Below that only brief messages
-	// get any, and it takes at most parityPart of what the bucket gains, over parityBurst.
-	lowPart, parityPart, parityBurst = 0.3, 0.15, 3 * time.Second
+	briefTier = iota
+	ordinaryTier
+	pageTier
+	backgroundTier
 )
 
-// floors has the part of the bucket that each class leaves to those before it. All but brief messages also leave one packet.
-var floors = [...]float64{Urgent: 0, Ordinary: 0.07, Background: 0.6}
-
-// pageFloor is that of Ordinary pages, so that a long transfer leaves a burst for messages.
-const pageFloor = 0.35
-
-// A bucket counts wire bytes.
-type bucket struct {
-	// size is the most that it holds, and refill what it gains each second.
-	size, refill float64
-	// level may fall below zero, since signals and acknowledgements never wait for it.
-	level float64
-	// debt is bytes that crossed the link without tokens. Half of the refill repays it, so calls go on meanwhile.
-	debt float64
-	at   time.Duration
+var tiers = [...]tier{
+	briefTier: {0.98, 0.3}, ordinaryTier: {0.95, 0.72}, pageTier: {0.88, 0.68}, backgroundTier: {0.82, 0.72},
 }
 
-// update brings the bucket up to date, and then fits it to a share of a rate.
-func (b *bucket) update(now time.Duration, share, rate float64) {
-	gain := b.refill * (now - b.at).Seconds()
-	repaid := min(b.debt, max(gain/2, b.level+gain-b.size))
-	b.size, b.refill = max(burstPart*share*ShareWindow.Seconds()*rate, 2*maxWire), refillPart*share*rate
-	b.level, b.debt, b.at = min(b.level+gain-repaid, b.size), b.debt-repaid, now
+// Parity goes while pages could. After that only brief messages get any, and it takes at most parityPart of the share over parityBurst.
+const parityPart, parityBurst = 0.11, 3 * time.Second
+
+// usualPart is about how much of the share a long Ordinary transfer gets, once it has made its burst.
+const usualPart = 0.75
+
+// An account is what one connection has sent lately, in budgets.
+type account struct {
+	// spent[i] is of the second that ended i seconds before end.
+	spent [ShareWindow/time.Second + 1]float64
+	end   time.Duration
 }
 
-func (b *bucket) spend(bytes int) { b.level = max(b.level-float64(bytes), -b.size) }
-
-// borrow spends bytes that Urgent's reserve must not pay for. The debt is limited to what the share allows in a window.
-func (b *bucket) borrow(bytes int) {
-	paid := min(float64(bytes), max(b.level-b.reserve(), 0))
-	b.level, b.debt = b.level-paid, min(b.debt+float64(bytes)-paid, b.size/burstPart)
+// newAccount assumes that another connection has just made a burst, so that the share holds as they come and go.
+func newAccount(now time.Duration) account {
+	a := account{end: now}
+	a.spent[0] = tiers[ordinaryTier].limit - tiers[ordinaryTier].keep
+	return a
 }
 
-// reserve returns what Ordinary messages leave.
-func (b *bucket) reserve() float64 { return floors[Ordinary]*b.size + maxWire }
-
-// readyAt returns when the next packet of a message may go. If resting, it must begin a spurt.
-func (b *bucket) readyAt(m *outgoing, resting bool) time.Duration {
-	class := m.flags.class()
-	if class == Exempt {
-		return b.at
+func (a *account) spend(now time.Duration, budgets float64) {
+	if now >= a.end {
+		seconds := (now-a.end)/time.Second + 1
+		shift := min(int(seconds), len(a.spent))
+		copy(a.spent[shift:], a.spent[:])
+		clear(a.spent[:shift])
+		a.end += seconds * time.Second
 	}
-	floor := floors[class]
-	if class == Ordinary && m.paged {
-		floor = pageFloor
-	}
-	needs := float64(m.wire())
-	if resting && !m.brief() {
-		needs = max(needs, min(float64(m.dataLeft()+bit(m.paged)*MaxMessage), spurtPart*b.size))
-	}
-	short := min(floor*b.size+float64(bit(!m.brief())*maxWire)+needs, b.size) - b.level
-	if short <= 0 {
-		return b.at
-	}
-	return b.at + seconds((short+min(short, b.debt))/b.refill) + time.Microsecond
+	a.spent[0] += budgets
 }
 
-// credit returns how many bytes of an Ordinary message may go at a rate, while the bucket also refills.
-func (b *bucket) credit(rate float64) float64 {
-	return max(b.level-b.debt-b.reserve(), 0) / (1 - min(b.refill/rate, refillPart))
+// scale revalues what has been sent since some time, when the budget turns out to have been a different number of bytes.
+func (a *account) scale(since time.Duration, by float64) {
+	for i := 0; i < len(a.spent) && a.end-time.Duration(i)*time.Second > since; i++ {
+		a.spent[i] *= by
+	}
+}
+
+// room returns how many budgets a tier may send now, and when that is first above zero.
+func (a *account) room(now time.Duration, t tier) (room float64, at time.Duration) {
+	room, at = t.limit-t.keep, now
+	free, closes := t.limit, a.end+ShareWindow
+	for i := 0; i < len(a.spent) && closes > now; i, closes = i+1, closes-time.Second {
+		free -= a.spent[i]
+		room = min(room, free-t.keep*float64(closes-now)/float64(ShareWindow))
+		at = max(at, closes-time.Duration(max(free, 0)/t.keep*float64(ShareWindow)))
+	}
+	return max(room, 0), at
 }
 
 // Packets leave a little slower than the link's rate, and never more than one full packet

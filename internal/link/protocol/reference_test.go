@@ -1,0 +1,45 @@
+package protocol
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/launch"
+)
+
+var (
+	referenceLinks = flag.Int("links", 300, "how many of the lab's reference links to try")
+	referenceSeed  = flag.Uint64("seed", 1, "the seed of those links and of their load")
+)
+
+// Each link is asked for far more than its share, from some moment soon after connecting,
+// when its roster may not have been tested yet. The calls are all small, all large, or mixed.
+func TestEveryReferenceLinkKeepsItsShareFromTheStart(t *testing.T) {
+	spec := launch.Spec{Branches: *referenceLinks, Coordinators: 1, Seed: *referenceSeed, Loss: launch.ReferenceLoss}
+	most := 0.0
+	for i, site := range must(spec.Sites()) {
+		random := rand.New(rand.NewPCG(*referenceSeed, uint64(i)))
+		r := newRig(t, site.Shape, site.NominalKbps, 1+bit(i%4 == 0))
+		r.run(time.Duration(random.IntN(2) * random.IntN(int(10*time.Second))))
+		sizes := [][]int{{900}, {30e3}, {100, 900, 3000, 30e3}}[random.IntN(3)]
+		var open []*Call
+		for r.now < 50*time.Second {
+			open = slices.DeleteFunc(open, func(call *Call) bool { return call.err != nil })
+			for len(open) < 20 {
+				c, size := r.callers[random.IntN(len(r.callers))], sizes[random.IntN(len(sizes))]
+				class, up := Class(bit(size > 1000)), random.IntN(2)
+				open = append(open, r.call(c, class, 80+size*(1-up), 80+size*up))
+			}
+			r.run(100 * time.Millisecond)
+		}
+		used := r.busiest()
+		most = max(most, used)
+		if used > 0.5 {
+			t.Errorf("%d coordinators took %.1f%% of %s, with %d Kb/s in the roster and calls of %v bytes", len(r.callers), 100*used, site.Shape.Describe(), site.NominalKbps, sizes)
+		}
+	}
+	t.Logf("the busiest link carried %.1f%%", 100*most)
+}
