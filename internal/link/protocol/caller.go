@@ -91,8 +91,13 @@ func (c *Caller) Stats(now time.Duration) Stats {
 	// More room is released while a burst lasts.
 	part := usualPart * c.part()
 	burst := useful / (1 - part)
+	up, down := c.peerRate, c.down.rate
+	if c.reported.usual == 0 {
+		// What is planned now may be kept for long, and the roster is still the best guess.
+		up, down = c.down.roster, c.down.roster
+	}
 	return Stats{
-		RTT: c.path.rtt(), Up: paceGain * useful * c.peerRate, Down: paceGain * useful * c.down.rate / float64(c.senders),
+		RTT: c.path.rtt(), Up: paceGain * useful * up, Down: paceGain * useful * down / float64(c.senders),
 		UpCredit: burst * upRoom * c.budget(c.peerRate), DownCredit: burst * c.credit(now, ordinaryTier),
 		Share: part, Silent: c.Silent(), Slowed: c.slowed(now),
 	}

@@ -341,8 +341,11 @@ func (e *End) Advance(now time.Duration) time.Duration {
 // sendOne sends a packet and returns now, or else returns when one may be sent.
 func (e *End) sendOne(now time.Duration) time.Duration {
 	signalAt, probeAt := e.role.tick(now), e.probeAt()
-	e.startTest(now)
+	testWaits := e.startTest(now)
 	m, messageAt := e.choose(now)
+	if testWaits && m != nil && m.tier() != briefTier {
+		m, messageAt = nil, now+ackDelay
+	}
 	if m == nil && e.test.left > 0 && !e.windowIsFull() {
 		messageAt = now
 	}
@@ -495,7 +498,7 @@ func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) int
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
 	}
 	s.wire = e.write(now, packetType, first, second)
-	s.number, s.at, e.trackedUntil = e.tracked, now, e.way.pacer.freeAt
+	s.number, s.at, e.trackedUntil = e.tracked, now, max(e.trackedUntil, now)+airtime(s.wire, paceGain*s.pace)
 	if testing {
 		e.test.left, e.test.last = e.test.left-s.wire, s.number
 	}

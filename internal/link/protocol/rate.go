@@ -17,10 +17,11 @@ const (
 	slowestRate = 128 * BytesPerKbit
 
 	// A link keeps up if it delivers keptUp of what it is sent. An acknowledgement that shows it short of that by
-	// a packet, and by strikeTime, is a strike; a lesser one is part of a strike. After so many in a row it has fallen behind.
+	// a packet, and by strikeTime, is a strike; a lesser one is part of a strike. One that shows more takes strikes back.
+	// After so many strikes the link has fallen behind.
 	keptUp, strikeTime, strikes = 0.9, 20 * time.Millisecond, 5
-	// A test goes on for longer if it can, since its result lasts.
-	testStrikes = 8
+	// A test's result lasts, so it is taken over testSample if it can be.
+	testSample = time.Second
 	// The rate becomes headroom of what was delivered.
 	headroom = 0.93
 	// A link has slowed if it has less than 1/slowedBy of its usual rate.
@@ -116,8 +117,8 @@ func (s sample) plus(t sample) sample {
 // A lag is what the acknowledgements have shown since the link last kept up.
 type lag struct {
 	strikes float64
-	// The first two strikes may have been helped by the link's bucket, so the rate is taken from the rest.
-	first, rest sample
+	// sample is of the strikes after the first two, which may have been helped by the link's bucket.
+	sample
 }
 
 // A test is one that is under way.
@@ -142,18 +143,16 @@ func (e *End) pace() float64 {
 func (e *End) observe(now time.Duration, s sample) {
 	l, pace := &e.lag, e.pace()
 	short := keptUp*pace*(s.took-s.idle).Seconds() - float64(s.bytes)
-	switch {
-	case short <= 0:
-		e.lag = lag{}
-		return
-	case l.strikes < 2:
-		l.first = l.first.plus(s)
-	default:
-		l.rest = l.rest.plus(s)
+	l.sample = l.plus(s)
+	if l.strikes < 2 {
+		l.sample = sample{}
 	}
 	l.strikes += min(short/max(maxWire, strikeTime.Seconds()*pace), 1)
+	if l.strikes <= 0 {
+		e.lag = lag{}
+	}
 	e.test.struck = e.test.struck || l.strikes >= 1
-	if l.strikes >= testStrikes || l.strikes >= strikes && e.test.left <= 0 {
+	if l.strikes >= strikes && (e.way.tester != e || l.took >= testSample) {
 		e.fallBehind(now)
 	}
 }
@@ -161,8 +160,8 @@ func (e *End) observe(now time.Duration, s sample) {
 // fallBehind lowers the rate to what the link has delivered. If that is nothing, it halves the rate.
 func (e *End) fallBehind(now time.Duration) {
 	w, l, rate := e.way, e.lag, e.pace()/2
-	if l.rest.bytes > 0 {
-		rate = headroom * float64(l.rest.bytes) / l.rest.took.Seconds()
+	if l.bytes > 0 {
+		rate = headroom * float64(l.bytes) / l.took.Seconds()
 	}
 	rate, e.lag = max(rate, minRate), lag{}
 	// The link's queue may still hold some of what is in flight.
@@ -173,40 +172,42 @@ func (e *End) fallBehind(now time.Duration) {
 		return
 	}
 	w.fall(now, rate)
-	w.charge(now, l.first.bytes+l.rest.bytes+queued)
+	w.charge(now, 2*l.bytes+queued) // the first strikes will have had as many
 	w.planTest(now)
 }
 
-// startTest begins a test if one is due. A later one waits for room in the share, unless the link has slowed and so may never have any.
-func (e *End) startTest(now time.Duration) {
+// startTest begins a test if one is due, or reports that it is waiting for room in the
+// share. A link that has slowed to almost nothing may never have any, and does not wait.
+func (e *End) startTest(now time.Duration) (waits bool) {
 	w := e.way
 	if now < w.testAt || w.tester != nil || e.congested {
-		return
+		return false
 	}
 	pace, bytes := max(w.roster, longTestRate), longTest
 	switch {
 	case w.usual > 0:
 		pace, bytes = min(testGain*w.rate, w.usual), int(shortTest.Seconds()*w.rate)+2*maxWire
-		if e.credit(now, briefTier) < float64(bytes) && !w.slowed() {
-			return
+		if e.credit(now, briefTier) < float64(bytes) && !(w.slowed() && w.rate < slowestRate/2) {
+			return true
 		}
 	case w.roster >= slowestRate && w.roster < aboutSlowest:
 		pace, bytes = slowestRate, slowestRate
 	}
 	w.tester, e.test, e.lag = e, test{pace: min(pace, fastestTest), left: bytes}, lag{}
+	return false
 }
 
 // finishTest judges a test whose packets have all arrived or been lost.
 func (e *End) finishTest(now time.Duration) {
-	switch w := e.way; {
+	switch first := e.way.usual == 0; {
+	case !first && e.test.struck:
+		e.endTest(now, e.way.rate)
 	case e.lag.strikes >= 3:
 		e.fallBehind(now)
-	case w.usual == 0 && e.test.pace < fastestTest:
+	case first && e.test.pace < fastestTest:
 		e.endTest(now, e.test.pace)
-	case w.usual == 0 || !e.test.struck:
-		e.endTest(now, maxRate)
 	default:
-		e.endTest(now, w.rate)
+		e.endTest(now, maxRate)
 	}
 }
 
