@@ -345,7 +345,9 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 		counted := report.CappedSum(s.counters[v.selection.Counter].totals)
 		outgrown = counted > 2*v.counted || v.counted > 2*counted
 	}
-	anew := afford && (!v.guess.Covers(v.k) && (v.regular() || v.hinted) || outgrown)
+	// Without a catalogue a view costs several times as much, and the first is on its way.
+	c := &s.counters[v.selection.Counter]
+	anew := afford && (c.catalogue != nil || !c.surveying) && (!v.guess.Covers(v.k) && (v.regular() || v.hinted) || outgrown)
 	if !anew && v.guess == nil {
 		return false
 	}
@@ -379,7 +381,11 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 || !slices.ContainsFunc(members, present) {
 		return false
 	}
-	j := s.startUpkeepJob(now, v.selection, v.also, members, upkeepBudget)
+	budget := upkeepBudget
+	if anew {
+		budget = surveyBudget
+	}
+	j := s.startUpkeepJob(now, v.selection, v.also, members, budget)
 	j.view, j.k = v, v.k
 	if anew {
 		s.warm(j)
