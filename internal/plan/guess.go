@@ -265,7 +265,14 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 	if steady || planned == 0 && (few || g.Tau == 1) {
 		return 0
 	}
-	s := q.split(q.curves(q.reported()), float64(g.Tau), g.Tau)
+	curves := q.curves(q.reported())
+	// If the sum is to rise, no threshold need fall, which would cost its branch new ceilings.
+	for b, c := range curves {
+		if c != nil && used < g.alpha {
+			c.lowest = item.LevelOf(q.reports[b].Threshold)
+		}
+	}
+	s := q.split(curves, float64(g.Tau), g.Tau)
 	if !s.impossible {
 		g.setThresholds(q.members, s)
 	}

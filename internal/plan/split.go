@@ -24,7 +24,7 @@ const (
 // A curve has the number of ceilings that each threshold would give one branch.
 type curve struct {
 	link Link
-	// count is by level, and never rises with it. Below lowest there are more than a report can have.
+	// count is by level, and never rises with it. No level below lowest may be chosen.
 	count  [item.Levels]float32
 	lowest item.Level
 }

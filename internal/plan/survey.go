@@ -17,8 +17,6 @@ const (
 	// The fastest tenth of the links may spend deepSeconds on their lists, and
 	// the others listSeconds. Each may spend keySeconds times as long on keys that are new.
 	deepSeconds, listSeconds, keySeconds = 4, 0.25, 4
-	// The first survey goes ahead of questions. It has no deep lists, and only firstKeySeconds for keys.
-	firstKeySeconds = 0.5
 	// Every branch lists ownItems if its link allows, and the fleet fleetItems.
 	// Those get keys whoever else holds them. Deeper items get one only if several branches list them.
 	ownItems, fleetItems = 300, 600_000
@@ -69,7 +67,7 @@ func (s *Survey) askForLists() *Round {
 	}
 	for i, b := range sortedBy(order, func(b int) float64 { return -s.members[b].Link.Up }) {
 		s.seconds[b] = listSeconds
-		if i < len(order)/10 && s.old != nil {
+		if i < len(order)/10 {
 			s.seconds[b] = deepSeconds
 		}
 		wanted := max(listDepth(surveyDepth*math.Sqrt(float64(len(order))), i), s.own)
@@ -122,9 +120,6 @@ func (s *Survey) askHolders(wanted func(id item.ID, rank int) bool) *Round {
 	round, ordered := s.keysRound(), map[item.ID]bool{}
 	for _, b := range s.byRate() {
 		m, order, seconds := &s.members[b], keyOrder{}, min(keySeconds*s.seconds[b], deepSeconds)
-		if s.old == nil {
-			seconds = firstKeySeconds
-		}
 		entries := slices.Clone(m.leaders().Entries)
 		slices.SortStableFunc(entries, func(a, b proof.Entry) int { return cmp.Compare(b.Value, a.Value) })
 		for rank, e := range entries {

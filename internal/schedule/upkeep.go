@@ -291,10 +291,6 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	}
 	// Full outlines are too large for the allowance, and keep to outlineEvery instead.
 	j.free, c.surveying = slices.Contains(full, true), true
-	// Without a catalogue each first-time question costs several times as much, so the first survey does not yield to them.
-	if c.catalogue == nil {
-		j.class = Ordinary
-	}
 	j.make = func() plan.Job {
 		var catalogues []*plan.Catalogue
 		for _, c := range s.counters {
