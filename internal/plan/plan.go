@@ -113,6 +113,9 @@ func (l Link) Seconds(down, up float64) float64 {
 	return l.RTT + send(down, l.DownCredit, l.Down) + send(up, l.UpCredit, l.Up)
 }
 
+// branchRate is about how many bytes of reply a branch can make in a second, however fast its link.
+const branchRate = 2e6
+
 // Sizes on the wire in bytes, for estimates.
 const (
 	readBytes      = 40
@@ -157,6 +160,7 @@ type member struct {
 func newRounds(fleet Fleet, branches []Branch) rounds {
 	r := rounds{Fleet: fleet, members: make([]member, len(branches)), keys: map[item.ID]string{}}
 	for b, branch := range branches {
+		branch.Link.Up = min(branch.Link.Up, branchRate)
 		r.members[b].Branch = branch
 	}
 	return r
