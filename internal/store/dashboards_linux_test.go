@@ -1,8 +1,8 @@
 package store
 
-// A full-size branch, as a real process, under dashboards that stay open:
+// A full-size branch, as a real process, in real time:
 //
-//	go test ./internal/store -run '^$' -bench Dashboards -benchtime 1x -timeout 0 -for 2h
+//	go test ./internal/store -run '^$' -bench 'Dashboards|Operators|ClosedShop' -benchtime 1x -timeout 0 -for 2h
 
 import (
 	"errors"
@@ -21,13 +21,13 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/pki"
 )
 
 var (
-	benchFor     = flag.Duration("for", 15*time.Minute, "how long BenchmarkDashboards measures")
-	benchBatches = flag.Int("batches", 1, "how many batches it sends a second; a shipper sends one")
-	benchBinary  = flag.String("binary", "", "the treetop program that it runs (default: built from this tree)")
+	benchFor    = flag.Duration("for", 15*time.Minute, "how long the benchmarks in real time measure")
+	benchBinary = flag.String("binary", "", "the treetop program that they run (default: built from this tree)")
 )
 
 const (
@@ -49,6 +49,50 @@ func panel(dashboard, i int) client.Question {
 		q.Also = item.DefaultCounters()
 	}
 	return q
+}
+
+// polls returns the dashboards' questions. The dashboards take turns.
+func polls() (schedule []operators.Ask) {
+	for n := range int(*benchFor * dashboards / pollEvery) {
+		for i := range panels {
+			schedule = append(schedule, operators.Ask{At: time.Duration(n+1) * pollEvery / dashboards, Question: panel((n+1)%dashboards, i)})
+		}
+	}
+	return schedule
+}
+
+// operatorsMix returns the questions of the reference mix without its dashboards. Of
+// every ten views, three have a window, two have all counters, one has a depth and one a filter.
+func operatorsMix() []operators.Ask {
+	prefixes := []string{"/assets/"}
+	for _, digits := range []string{"", "/v3", "/v7", "/va", "/v3c", "/v71", "/va0", "/v3c2", "/v71e", "/va0b", "/v3c2f1", "/v71e04", "/va0b9d"} {
+		for site := range 5 {
+			prefixes = append(prefixes, fmt.Sprintf("/assets/site-%d%s", site, digits))
+		}
+	}
+	mix := operators.Reference
+	mix.Dashboards, mix.Duration = 0, *benchFor
+	schedule, views := operators.NewTeam(1, prefixes, []string{"any"}).Schedule(mix), map[string]int{}
+	for i := range schedule {
+		q := &schedule[i].Question
+		q.Where = nil
+		name := operators.ViewName(*q)
+		if _, seen := views[name]; !seen {
+			views[name] = len(views)
+		}
+		switch n := views[name]; n % 10 {
+		case 2, 5, 8:
+			q.Last = []time.Duration{5 * time.Minute, 15 * time.Minute, time.Hour, 2 * time.Hour}[n%4]
+		case 3, 6:
+			q.Also = item.DefaultCounters()
+		case 4:
+			q.Depth = 2
+		case 7:
+			q.Contains = []string{fmt.Sprintf("%02x", n/10)}
+		}
+		q.Wait = 20 * time.Second
+	}
+	return schedule
 }
 
 // writePast fills an empty folder with a day of traffic, and then with three hours of it step by step.
@@ -132,7 +176,17 @@ func (f *feed) check(q client.Question, answer *client.Answer, branch string) (c
 	return checked, nil
 }
 
-func BenchmarkDashboards(b *testing.B) {
+// BenchmarkDashboards has these targets: 400 MB, 10% of a core, and 8 GB written a day.
+func BenchmarkDashboards(b *testing.B) { inRealTime(b, polls(), updatesPerSecond, time.Second) }
+
+// BenchmarkOperators has these: 400 MB, and 5% of a core.
+func BenchmarkOperators(b *testing.B) { inRealTime(b, operatorsMix(), updatesPerSecond, time.Second) }
+
+// BenchmarkClosedShop should write next to nothing. The dashboards stay open, and something fetches one object a minute.
+func BenchmarkClosedShop(b *testing.B) { inRealTime(b, polls(), 1, time.Minute) }
+
+// inRealTime asks a branch the questions of a schedule, while it takes a batch of so many updates every so often.
+func inRealTime(b *testing.B, schedule []operators.Ask, updates int, every time.Duration) {
 	fleet := launchtest.Start(b, launch.Spec{Branches: 1, Links: launch.NoLinks, Binary: *benchBinary, Env: []string{"GOMAXPROCS=2"}})
 	branch, coordinator := gauged{fleet.Branches[0]}, must(fleet.Client())
 	f := &feed{traffic: traffic{*benchKeys}, url: branch.URL, ranks: map[string]int{}}
@@ -170,15 +224,6 @@ func BenchmarkDashboards(b *testing.B) {
 		}
 		checked.Add(int64(n))
 	}
-	var polls atomic.Int64
-	poll := func() {
-		dashboard := int(polls.Add(1) % dashboards)
-		var asking sync.WaitGroup
-		for i := range panels {
-			asking.Go(func() { ask(panel(dashboard, i)) })
-		}
-		asking.Wait()
-	}
 
 	process := must(procfs.NewProc(branch.PID()))
 	began, cpu, io := time.Now(), branch.Usage().CPU, must(process.IO())
@@ -187,26 +232,32 @@ func BenchmarkDashboards(b *testing.B) {
 		perDay := func(bytes uint64) float64 { return float64(bytes) / 1e9 * float64(24*time.Hour) / float64(elapsed) }
 		mu.Lock()
 		defer mu.Unlock()
-		report(fmt.Sprint("after ", elapsed.Round(time.Second)), "%.0f MB at most (≤ 400), %.0f now; %.1f%% of a core (≤ 10); %.1f GB a day (≤ 8), or %.1f in whole pages; %.1f GB on disk",
+		report(fmt.Sprint("after ", elapsed.Round(time.Second)), "%.0f MB at most, %.0f now; %.1f%% of a core; %.2f GB a day, or %.2f in whole pages; %.1f GB on disk",
 			float64(status.VmHWM)/1e6, float64(status.VmRSS)/1e6, 100*float64(branch.Usage().CPU-cpu)/float64(elapsed),
 			perDay(now.WChar-io.WChar), perDay(now.WriteBytes-io.WriteBytes), folderMB(branch.Dir, "")/1e3)
-		report("  the panels since the last line", "%s; so far %d not exact, and %d rows checked", spread(slices.Clone(waits)), inexact.Load(), checked.Load())
+		report("  the questions since the last line", "%s; so far %d not exact, and %d rows checked", spread(slices.Clone(waits)), inexact.Load(), checked.Load())
 		waits = nil
 	}
 
 	var work sync.WaitGroup
 	defer work.Wait()
-	batches, polling, lines := time.Tick(time.Second/time.Duration(*benchBatches)), time.Tick(pollEvery/dashboards), time.Tick(5*time.Minute)
+	batches, lines := time.Tick(every), time.Tick(5*time.Minute)
 	for end := time.After(*benchFor - time.Second); !b.Failed(); {
+		var due <-chan time.Time
+		if len(schedule) > 0 {
+			due = time.After(schedule[0].At - time.Since(began))
+		}
 		select {
 		case <-batches:
 			work.Go(func() {
-				if err := f.send(updatesPerSecond / *benchBatches); err != nil {
+				if err := f.send(updates); err != nil {
 					b.Error(err)
 				}
 			})
-		case <-polling:
-			work.Go(poll)
+		case <-due:
+			q := schedule[0].Question
+			schedule = schedule[1:]
+			work.Go(func() { ask(q) })
 		case <-lines:
 			summarize()
 		case <-end:
