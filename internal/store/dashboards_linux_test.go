@@ -146,7 +146,7 @@ func (f *feed) send(updates int) error {
 // check compares an answer's popular keys with what was sent, if its window has only the feed's batches. It returns how many it compared.
 func (f *feed) check(q client.Question, answer *client.Answer, branch string) (checked int, _ error) {
 	snapshot := answer.Snapshots[branch]
-	if *snapshot.SinceSeq < f.firstSeq {
+	if snapshot.SinceSeq == nil || *snapshot.SinceSeq < f.firstSeq {
 		return 0, nil
 	}
 	f.mu.Lock()

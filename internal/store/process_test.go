@@ -154,11 +154,14 @@ func TestKill(t *testing.T) {
 }
 
 // tsv returns the rows of a batch.
-func tsv(fill func(adder)) string {
-	body := []byte("key\t" + strings.Join(item.DefaultCounters(), "\t") + "\n")
+func tsv(fill func(adder)) string { return tsvOf(item.DefaultCounters(), fill) }
+
+// tsvOf is tsv for the first few counters.
+func tsvOf(counters []string, fill func(adder)) string {
+	body := []byte("key\t" + strings.Join(counters, "\t") + "\n")
 	fill(func(key []byte, values []uint64) error {
 		body = append(body, key...)
-		for _, v := range values {
+		for _, v := range values[:len(counters)] {
 			body = strconv.AppendUint(append(body, '\t'), v, 10)
 		}
 		body = append(body, '\n')
