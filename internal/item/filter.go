@@ -64,29 +64,31 @@ func (s Selection) Check() error {
 
 // A Matcher finds the items to which keys belong in a selection.
 type Matcher struct {
-	prefix                    []byte
-	contains, exclude, suffix [][]byte
-	depth                     int
+	prefix string
+	suffix []string
+	depth  int
+	// texts finds those of Contains and then those of Exclude. A kept key has just the ones in wanted.
+	texts  finder
+	wanted textSet
 }
 
-// Matcher returns the matcher of the selection's Prefix, Filter and Depth.
+// Matcher returns the matcher of the selection's Prefix, Filter and Depth. The selection must pass Check.
 func (s Selection) Matcher() *Matcher {
-	split := func(t Texts) (list [][]byte) {
-		for _, text := range t.List() {
-			list = append(list, []byte(text))
-		}
-		return list
+	contains := s.Filter.Contains.List()
+	return &Matcher{
+		prefix: s.Prefix, suffix: s.Filter.Suffix.List(), depth: s.Depth,
+		texts: newFinder(slices.Concat(contains, s.Filter.Exclude.List())), wanted: 1<<len(contains) - 1,
 	}
-	return &Matcher{[]byte(s.Prefix), split(s.Filter.Contains), split(s.Filter.Exclude), split(s.Filter.Suffix), s.Depth}
 }
+
+// Bytes returns about how much memory the matcher takes.
+func (m *Matcher) Bytes() int { return 8 * cap(m.texts) }
 
 // Keeps reports whether a key has the prefix and passes the filter.
 func (m *Matcher) Keeps(key []byte) bool {
-	has := func(text []byte) bool { return bytes.Contains(key, text) }
-	lacks := func(text []byte) bool { return !has(text) }
-	ends := func(text []byte) bool { return bytes.HasSuffix(key, text) }
-	return bytes.HasPrefix(key, m.prefix) && (len(m.suffix) == 0 || slices.ContainsFunc(m.suffix, ends)) &&
-		!slices.ContainsFunc(m.contains, lacks) && !slices.ContainsFunc(m.exclude, has)
+	ends := func(text string) bool { return len(key) >= len(text) && string(key[len(key)-len(text):]) == text }
+	return len(key) >= len(m.prefix) && string(key[:len(m.prefix)]) == m.prefix &&
+		(len(m.suffix) == 0 || slices.ContainsFunc(m.suffix, ends)) && m.texts.in(key) == m.wanted
 }
 
 // Group returns a kept key's text up to and including the depth's slash after the prefix. It returns nil if the

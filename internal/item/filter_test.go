@@ -1,6 +1,7 @@
 package item
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -32,6 +33,34 @@ func TestMatcher(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s: got %q, want %q", key, got, want)
+		}
+	}
+}
+
+// With so few letters, texts overlap, and start and end with each other.
+func TestAFinderAgreesWithContains(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	someText := func(most int) string {
+		text := make([]byte, 1+rng.IntN(most))
+		for i := range text {
+			text[i] = "aab\xff"[rng.IntN(4)]
+		}
+		return string(text)
+	}
+	for range 500 {
+		texts := make([]string, rng.IntN(MaxFilterTexts+1))
+		for i := range texts {
+			texts[i] = someText(7)
+		}
+		f := newFinder(texts)
+		for range 50 {
+			key := someText(30)
+			found := f.in([]byte(key))
+			for i, text := range texts {
+				if got := found>>i&1 == 1; got != strings.Contains(key, text) {
+					t.Fatalf("of %q, finding %q in %q gives %v", texts, text, key, got)
+				}
+			}
 		}
 	}
 }

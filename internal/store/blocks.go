@@ -99,7 +99,7 @@ func (b *blockFile) readIndex(trailerAt int64) error {
 	if err != nil {
 		return err
 	}
-	b.offsets = []int64{headerBytes}
+	b.offsets = append(make([]int64, 0, 2+len(index)/2), headerBytes) // most lengths take two bytes
 	for d := (decoder{rest: index}); len(d.rest) > 0; {
 		b.offsets = append(b.offsets, b.offsets[b.blocks()]+int64(min(d.uvarint(), uint64(indexAt)))+4)
 	}

@@ -27,7 +27,7 @@ const (
 
 type run = [packSlots]uint64
 
-func packedBytes(values int, width uint) int { return (values*int(width) + 7) / 8 }
+func packedBytes(values int, width uint) int { return int((uint(values)*width + 7) / 8) }
 
 func widthOf(v *run) uint {
 	all := v[0] | v[1] | v[2] | v[3] | v[4] | v[5] | v[6] | v[7] | v[8] | v[9] | v[10] | v[11] | v[12] | v[13] | v[14] | v[15]
@@ -131,17 +131,19 @@ func (c *packedColumn) parse(b []byte) (ok bool) {
 	c.data = b[:cap(b)]
 	at, i := 0, 0
 	for ; at < len(b) && i < chunkRuns; i++ {
-		first, mask := b[at], uint16(math.MaxUint16)
-		at++
-		if first&sparseRun != 0 {
-			mask, at = binary.LittleEndian.Uint16(c.data[at:]), at+2
-		}
-		width := first &^ sparseRun
+		width := b[at] &^ sparseRun
 		if width > valueBits {
 			return false
 		}
-		c.runs[i] = packedRun{uint32(at), mask, width}
-		at += packedBytes(bits.OnesCount16(mask), uint(width))
+		// Each run starts where the last ends, so a pass over a baseline takes as long as these additions do.
+		if b[at] == width {
+			c.runs[i] = packedRun{uint32(at + 1), math.MaxUint16, width}
+			at += 1 + packSlots/8*int(b[at])
+		} else {
+			mask := binary.LittleEndian.Uint16(c.data[at+1:])
+			c.runs[i] = packedRun{uint32(at + 3), mask, width}
+			at += 3 + packedBytes(bits.OnesCount16(mask), uint(width))
+		}
 	}
 	clear(c.runs[i:])
 	return at == len(b)

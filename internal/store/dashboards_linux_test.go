@@ -86,7 +86,7 @@ func operatorsMix() []operators.Ask {
 		case 3, 6:
 			q.Also = item.DefaultCounters()
 		case 4:
-			q.Depth = 2
+			q.Depth = 1 + n/10%3
 		case 7:
 			q.Contains = []string{fmt.Sprintf("%02x", n/10)}
 		}
@@ -213,9 +213,11 @@ func inRealTime(b *testing.B, schedule []operators.Ask, updates int, every time.
 		waits = append(waits, time.Since(began))
 		mu.Unlock()
 		if err != nil || answer.Status != client.Exact {
-			if inexact.Add(1) == 1 {
-				report("the first answer that is not exact", "%v, %+v", err, answer)
+			inexact.Add(1)
+			if answer != nil {
+				err = fmt.Errorf("%d rounds, without %+v", answer.Rounds, answer.Missing)
 			}
+			report("an answer that is not exact", "%+v: %v", q, err)
 			return
 		}
 		n, err := f.check(q, answer, branch.Name)

@@ -11,7 +11,7 @@ import (
 const (
 	// A tally's deep head has about one item in deepShare, and at least leastDepth, whatever
 	// was asked. So the question's next round, and the next question, need no scan.
-	deepShare, leastDepth = 128, 256
+	deepShare, leastDepth = 64, 256
 	// shortHeads is how many other heads a tally keeps, for the thresholds that are in use.
 	shortHeads = 3
 )
@@ -107,6 +107,7 @@ func (t *tally) trimHeads(p *Snapshot) error {
 func (t *tally) shorten(p *Snapshot, long *head, depth int) (*head, error) {
 	h := &head{floor: max(long.floor, t.summary.levels.Leaving(depth, 0).Ceiling()), depth: depth}
 	table := &Table{snapshot: p, tally: t}
+	table.Pace(longRead + 1) // no question needs most of these slots
 	table.eachValue(long.slots, func(slot uint32, _ item.ID, value uint64) bool {
 		if value > h.floor {
 			h.slots = append(h.slots, slot)

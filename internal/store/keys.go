@@ -191,16 +191,20 @@ func (s *Store) eachKeyFile(open func(*keyFile) (step func() (more bool, err err
 	return err
 }
 
-// key returns the key of the slot that choose finds in the rows.
-func (p *Snapshot) key(choose func(*rows) uint32) (key string, err error) {
+// key returns the key of the slot that choose finds in the rows, or "" if it finds none.
+func (p *Snapshot) key(choose func(*rows) (slot uint32, found bool)) (key string, err error) {
 	s := p.store
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
 	var slot uint32
+	var found bool
 	var home uint8
 	var id item.ID
 	err = p.read(func() {
-		slot = choose(s.rows)
+		slot, found = choose(s.rows)
+		if !found {
+			return
+		}
 		home, id = s.rows.home[slot], s.rows.id(slot)
 		for _, f := range s.keysInMemory() {
 			if f.home == home {
@@ -208,7 +212,7 @@ func (p *Snapshot) key(choose func(*rows) uint32) (key string, err error) {
 			}
 		}
 	})
-	if err != nil || key != "" {
+	if err != nil || !found || key != "" {
 		return key, err
 	}
 	for _, f := range s.keyFiles {

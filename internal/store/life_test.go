@@ -489,7 +489,7 @@ func (l *life) checkValues(p *Snapshot, sel item.Selection) {
 		}
 		b := pick(l.rng, covered[0], pick(l.rng, covered...))
 		key, _ := table.Key(testSecret.ID([]byte(b.key)))
-		if key != b.key {
+		if key != b.key || table.Value(testSecret.ID([]byte(key))) == 0 {
 			l.Fatalf("%s is forgotten too soon (%v)", b.key, table.Err())
 		}
 	}

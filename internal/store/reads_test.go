@@ -125,10 +125,6 @@ func BenchmarkReads(b *testing.B) {
 		{"four hours, every key by a prefix", item.Selection{Counter: 1, Since: at(3), Prefix: "/assets"}},
 		{"past hours, every key by a prefix", item.Selection{Counter: 1, Since: at(3), Until: at(6), Prefix: "/assets/s"}},
 		{"past hours, a fifth of the keys", item.Selection{Counter: 1, Since: at(4), Until: at(6), Prefix: "/assets/site-4"}},
-		{"contains (≤ 1 s)", item.Selection{Counter: 1, Filter: item.Filter{Contains: item.NewTexts("abc")}}},
-		{"exclude and suffix, six hours (≤ 1 s)", item.Selection{Counter: 1, Since: at(1), Filter: item.Filter{Exclude: item.NewTexts("ff0", "site-3"), Suffix: item.NewTexts("0", "a1")}}},
-		{"five groups (≤ 1 s)", item.Selection{Counter: 1, Depth: 3}},
-		{"a depth that groups nothing (≤ 1 s)", item.Selection{Counter: 1, Depth: 4}},
 	} {
 		small, large := view(s.Selection, 300, 500), view(s.Selection, 4000, 5000)
 		cpu := cpuTime()
@@ -249,6 +245,82 @@ func BenchmarkReads(b *testing.B) {
 		a.ask(familiar)
 		read(func(table *Table) { table.Key(leader[0].ID) })
 	})))
+}
+
+// inDirectories is a sink that files a traffic's keys three directories deeper, and keeps their length.
+// A depth of 4 then has 5,000 groups, 5 has 200,000, and 6 has a million.
+func inDirectories(apply sink) sink {
+	return func(fill func(adder)) error {
+		return apply(func(add adder) {
+			const site = len("/assets/site-0/")
+			fill(func(key []byte, values []uint64) error {
+				n := testSecret.ID(key).Lo
+				copy(key[site:], fmt.Sprintf("%03d/%02d/%d/", n%1000, n/1000%40, n/40_000%5))
+				return add(key, values)
+			})
+		})
+	}
+}
+
+// BenchmarkFirstReads times the branch's half of a first-time question of each kind, which may take 1 s.
+func BenchmarkFirstReads(b *testing.B) {
+	t, c := traffic{*benchKeys}, newClock()
+	a := asker{openSubject(b.TempDir(), c), reports.NewReporter(testSecret, reports.PageBytes)}
+	defer a.Close()
+	apply := inDirectories(a.apply)
+	t.pass(b, apply, 24, 1)
+	for range 4 {
+		c.Add(step)
+		t.pass(b, apply, 1.0/12, 0)
+		settle(a.Store)
+	}
+	a.warm()
+	defer repeating(100*time.Millisecond, func() { must(0, apply(t.requests(updatesPerSecond/10))) })()
+
+	// sixteen returns the most texts that a filter may have.
+	sixteen := func(format string) item.Texts {
+		var texts []string
+		for i := range item.MaxFilterTexts {
+			texts = append(texts, fmt.Sprintf(format, scramble(uint64(i))))
+		}
+		return item.NewTexts(texts...)
+	}
+	last := c.Load()/step*step - 3*step
+	for tag, s := range []struct {
+		what string
+		also bool
+		item.Selection
+	}{
+		{"also", true, item.Selection{}},
+		{"last=15m", false, item.Selection{Since: last}},
+		{"last=10m, also, every key by a prefix", true, item.Selection{Since: last + step, Prefix: "/assets/"}},
+		{"contains", false, item.Selection{Filter: item.Filter{Contains: item.NewTexts("abc")}}},
+		{"exclude", false, item.Selection{Filter: item.Filter{Exclude: item.NewTexts("/health")}}},
+		{"suffix", false, item.Selection{Filter: item.Filter{Suffix: item.NewTexts("a1")}}},
+		{"16 short texts to exclude", false, item.Selection{Filter: item.Filter{Exclude: sixteen("%x")}}},
+		{"16 long texts to exclude", false, item.Selection{Filter: item.Filter{Exclude: sixteen("%016[1]x%020[1]d%016[1]x")}}},
+		{"16 suffixes", false, item.Selection{Filter: item.Filter{Suffix: sixteen("%x")}}},
+		{"5 groups", false, item.Selection{Depth: 3}},
+		{"5 groups, also, last=5m", true, item.Selection{Depth: 2, Prefix: "/a", Since: last + 2*step}},
+		{"5,000 groups", false, item.Selection{Depth: 4}},
+		{"40 groups in one directory", true, item.Selection{Depth: 1, Prefix: "/assets/site-1/123/"}},
+		{"200,000 groups", false, item.Selection{Depth: 5}},
+		{"a million groups", false, item.Selection{Depth: 6}},
+		{"a depth that groups nothing", false, item.Selection{Depth: 7}},
+		{"5,000 groups, 16 texts, also, last=15m", true, item.Selection{Depth: 4, Since: last, Filter: item.Filter{Exclude: sixteen("%x")}}},
+	} {
+		s.Counter = 1
+		v := a.newView(1+tag, s.Selection, 300, 500)
+		if s.also {
+			v.also = 0b1101
+		}
+		first := a.ask(v)
+		time.Sleep(time.Second)
+		again := a.ask(v)
+		a.mu.RLock()
+		report(s.what, "%.0f ms, and %.1f a second later; the caches have %.0f MB", millis(first), millis(again), float64(a.tallies.bytes())/1e6)
+		a.mu.RUnlock()
+	}
 }
 
 // fromOutside returns the waits of some requests that another process makes through a pipe, from when

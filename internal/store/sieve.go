@@ -8,8 +8,6 @@ import (
 	"bytes"
 	"cmp"
 	"math/bits"
-	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/item"
@@ -22,26 +20,29 @@ type keysKey struct {
 	depth  int
 }
 
-// A sieve knows which slots a keysKey keeps, and their groups. Its fields but loading are guarded by Store.mu.
+// A sieve knows which slots a keysKey keeps, and their groups. It is guarded by Store.mu.
 type sieve struct {
 	matcher *item.Matcher
 	users   int // tallies
-	loading sync.Mutex
 	ready   bool
 
 	// kept has a bit for each slot. It is nil until loading begins.
 	kept []uint64
-	// planes has each slot's group, a byte in each plane from the lowest, and as many planes as the groups need.
-	planes [][]uint8
-	// Groups are numbered from 1, in the order of ids. A slot in group 0 is an item by itself.
-	ids     []item.ID
-	numbers map[item.ID]uint32
+	// Groups are numbered from 1, and a slot in group 0 is an item by itself. While few slots are in groups, those are
+	// in grouped. After that planes has every slot's group: a byte in each, from the lowest, and as many as the groups need.
+	grouped map[uint32]uint32
+	planes  [][]uint8
+	groups  groupIndex
 	// members has a slot that was in each group. Readers replace one that no longer is, atomically.
 	members []uint32
 }
 
-// bytes allows for the map's spare room.
-func (sv *sieve) bytes() int { return 8*len(sv.kept)*(1+8*len(sv.planes)) + 64*len(sv.ids) }
+// groupedBytes is what an entry of sieve.grouped takes, with the map's spare room.
+const groupedBytes = 16
+
+func (sv *sieve) bytes() int {
+	return sv.matcher.Bytes() + 8*len(sv.kept)*(1+8*len(sv.planes)) + groupedBytes*len(sv.grouped) + sv.groups.bytes() + 4*cap(sv.members)
+}
 
 // has reports whether a slot is kept by the sieve, which may be nil.
 func (sv *sieve) has(slot uint32) bool { return sv == nil || sv.kept[slot/64]>>(slot%64)&1 == 1 }
@@ -50,6 +51,9 @@ func (sv *sieve) has(slot uint32) bool { return sv == nil || sv.kept[slot/64]>>(
 func (sv *sieve) groupOf(slot uint32) (group uint32) {
 	if sv == nil {
 		return 0
+	}
+	if sv.planes == nil {
+		return sv.grouped[slot]
 	}
 	for i, plane := range sv.planes {
 		group |= uint32(plane[slot]) << (8 * i)
@@ -81,26 +85,40 @@ func (sv *sieve) cover(slot uint32) {
 
 // number returns the number of the group with an id, which may be new.
 func (sv *sieve) number(id item.ID) uint32 {
-	group, found := sv.numbers[id]
-	if found {
-		return group
-	}
-	sv.ids, sv.members = append(sv.ids, id), append(sv.members, 0)
-	group = uint32(len(sv.ids))
-	sv.numbers[id] = group
-	if group>>(8*len(sv.planes)) > 0 {
-		sv.planes = append(sv.planes, make([]uint8, 64*len(sv.kept)))
+	group := sv.groups.find(id)
+	if group == 0 {
+		group, sv.members = sv.groups.add(id), append(sv.members, 0)
 	}
 	return group
 }
 
 func (sv *sieve) keep(slot, group uint32) {
 	sv.kept[slot/64] |= 1 << (slot % 64)
-	for i, plane := range sv.planes {
-		plane[slot] = uint8(group >> (8 * i))
-	}
 	if group > 0 {
 		sv.members[group-1] = slot
+	}
+	switch {
+	case sv.planes != nil:
+		sv.setInPlanes(slot, group)
+	case group == 0:
+		delete(sv.grouped, slot)
+	default:
+		sv.grouped[slot] = group
+	}
+	if groupedBytes*len(sv.grouped) > 64*len(sv.kept) { // which is more than a plane
+		for slot, group := range sv.grouped {
+			sv.setInPlanes(slot, group)
+		}
+		sv.grouped = nil
+	}
+}
+
+func (sv *sieve) setInPlanes(slot, group uint32) {
+	for group>>(8*len(sv.planes)) > 0 {
+		sv.planes = append(sv.planes, make([]uint8, 64*len(sv.kept)))
+	}
+	for i, plane := range sv.planes {
+		plane[slot] = uint8(group >> (8 * i))
 	}
 }
 
@@ -126,12 +144,17 @@ func (sv *sieve) load(p *Snapshot, prefix string) error {
 	if sv == nil {
 		return nil
 	}
-	sv.loading.Lock()
-	defer sv.loading.Unlock()
 	s, ready := p.store, false
-	if err := p.read(func() { ready = sv.ready }); err != nil || ready {
+	check := func() { ready = sv.ready }
+	if err := p.read(check); err != nil || ready {
 		return err
 	}
+	s.siftTurn.Lock()
+	defer s.siftTurn.Unlock()
+	if err := p.read(check); err != nil || ready {
+		return err
+	}
+	s.evict()
 	if err := p.write(func() { sv.cover(s.rows.slots()) }); err != nil {
 		return err
 	}
@@ -159,13 +182,13 @@ type sifting struct {
 	buf       []byte
 
 	// Of the step in hand: the slots that are kept, and the ids of their groups. The keys of a group are adjacent.
-	found  []sifted
-	groups []item.ID
+	found []sifted
+	ids   []item.ID
 }
 
 type sifted struct {
 	slot  uint32
-	group int // how many of sifting.groups there are up to its own, or 0 if it has none
+	group int // how many of sifting.ids there are up to its own, or 0 if it has none
 }
 
 // step sifts the keys of one block of slots.
@@ -182,7 +205,7 @@ func (f *sifting) step() (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	f.found, f.groups = f.found[:0], f.groups[:0]
+	f.found, f.ids = f.found[:0], f.ids[:0]
 	var lastGroup []byte
 	for end := min(f.end, (f.rank/slotsPerBlock+1)*slotsPerBlock); f.rank < end; f.rank++ {
 		key, err := f.keys.at(f.rank)
@@ -194,17 +217,17 @@ func (f *sifting) step() (more bool, err error) {
 		}
 		found := sifted{slot: f.slots[f.rank%slotsPerBlock]}
 		if lastGroup != nil && bytes.HasPrefix(key, lastGroup) {
-			found.group = len(f.groups)
+			found.group = len(f.ids)
 		} else if text := f.matcher.Group(key); text != nil {
-			f.groups, lastGroup = append(f.groups, s.opts.Secret.ID(text)), append(lastGroup[:0], text...)
-			found.group = len(f.groups)
+			f.ids, lastGroup = append(f.ids, s.opts.Secret.ID(text)), append(lastGroup[:0], text...)
+			found.group = len(f.ids)
 		}
 		f.found = append(f.found, found)
 	}
 	var groups int
 	err = f.p.write(func() {
 		f.keepFound(s.rows.home, file.Home)
-		groups = len(f.ids)
+		groups = len(f.groups.ids)
 	})
 	if groups > s.opts.limits.groups {
 		return false, ErrTooManyGroups
@@ -215,6 +238,7 @@ func (f *sifting) step() (more bool, err error) {
 // keepFound keeps the step's slots whose keys are still those in the file.
 func (f *sifting) keepFound(homes []uint8, home uint8) {
 	last, number := 0, uint32(0)
+	f.groups.prefetch(f.ids)
 	for _, found := range f.found {
 		if int(found.slot) >= len(homes) || homes[found.slot] != home {
 			continue
@@ -222,7 +246,7 @@ func (f *sifting) keepFound(homes []uint8, home uint8) {
 		if found.group != last {
 			last, number = found.group, 0
 			if last > 0 {
-				number = f.number(f.groups[last-1])
+				number = f.number(f.ids[last-1])
 			}
 		}
 		f.keep(found.slot, number)
@@ -231,34 +255,12 @@ func (f *sifting) keepFound(homes []uint8, home uint8) {
 
 // memberOf returns a slot whose key is in a group. There is one while the group has a value at an open snapshot.
 // The caller holds Store.mu, if only for reading.
-func (sv *sieve) memberOf(r *rows, group uint32) uint32 {
+func (sv *sieve) memberOf(r *rows, group uint32) (slot uint32, found bool) {
 	isMember := func(slot uint32) bool { return sv.has(slot) && sv.groupOf(slot) == group && r.home[slot] != 0 }
-	slot := atomic.LoadUint32(&sv.members[group-1])
+	slot = atomic.LoadUint32(&sv.members[group-1])
 	for next := uint32(0); !isMember(slot) && next < r.slots(); next++ {
 		slot = next
 	}
 	atomic.StoreUint32(&sv.members[group-1], slot)
-	return slot
-}
-
-// groupSums has the value of each group, by its number less one. Groups beyond its end are 0.
-type groupSums []uint64
-
-// add stops at twice the largest value, so that no sum wraps around.
-func (sums *groupSums) add(group uint32, value uint64) {
-	if more := int(group) - len(*sums); more > 0 {
-		*sums = append(*sums, make([]uint64, more)...)
-	}
-	(*sums)[group-1] = min((*sums)[group-1]+value, 2*item.MaxValue)
-}
-
-func (sums groupSums) of(group uint32) uint64 {
-	if int(group) > len(sums) {
-		return 0
-	}
-	return sums[group-1]
-}
-
-func (sums groupSums) overflow() bool {
-	return slices.ContainsFunc(sums, func(sum uint64) bool { return sum > item.MaxValue })
+	return slot, isMember(slot)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -121,5 +122,55 @@ func TestGroupsThatCannotBeServedAreRefused(t *testing.T) {
 		if _, err := s.Pin().Select(sel); err == nil {
 			t.Errorf("%+v is served", sel)
 		}
+	}
+}
+
+// manyDirectories returns a store with 10,000 keys in 100 directories, each in a directory of its own.
+func manyDirectories(t *testing.T, cacheBytes int) *scanned {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits.cacheBytes = cacheBytes
+	s := &scanned{T: t, Store: mustOpen(t, opts)}
+	var lines []line
+	for i := range 10_000 {
+		lines = append(lines, one(fmt.Sprintf("/%d/%d/key", i%100, i), uint64(1+i)))
+	}
+	mustSend(t, s.Store, "", 0, lines...)
+	s.add(midnight, lines)
+	return s
+}
+
+func (s *scanned) askTwice(selections ...item.Selection) {
+	s.Helper()
+	for _, sel := range slices.Repeat(selections, 2) {
+		p := s.Pin()
+		wantError(s.T, s.checkFamiliar(p, sel, 10), nil)
+		p.Close()
+		s.evict()
+	}
+}
+
+func TestTheGroupsOfSmallDirectoriesTakeLittleRoom(t *testing.T) {
+	s := manyDirectories(t, 50_000)
+	var selections []item.Selection
+	for i := range 4 {
+		selections = append(selections, item.Selection{Prefix: fmt.Sprint("/", i, "/"), Depth: 1})
+	}
+	s.askTwice(selections...)
+	if s.scans() != len(selections) {
+		t.Errorf("%d scans", s.scans())
+	}
+}
+
+func TestASieveThatIsTooLargeToKeepPushesOutNothing(t *testing.T) {
+	s := manyDirectories(t, 50_000)
+	s.askTwice(item.Selection{})
+	p := s.Pin()
+	table := must(p.Select(item.Selection{Depth: 3}))
+	table.Total()
+	s.askTwice(item.Selection{})
+	p.Close()
+	s.askTwice(item.Selection{})
+	if size := s.tallies.bytes(); s.scans() != 2 || size > 50_000 {
+		t.Errorf("%d scans, and %d bytes are kept", s.scans(), size)
 	}
 }

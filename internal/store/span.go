@@ -51,7 +51,7 @@ func (sp *span) bytes() int {
 }
 
 // inWindow turns the counters of some slots into their values in the window.
-func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64) error {
+func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64, remember bool) error {
 	if !sp.readsBaselines() {
 		return nil
 	}
@@ -74,7 +74,7 @@ func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64) error {
 	for i, place := range places {
 		values[place] = sp.value(values[place], fixed[i])
 	}
-	if most := p.store.opts.limits.knownSlots; len(slots) <= most/4 {
+	if most := p.store.opts.limits.knownSlots; remember && len(slots) < most {
 		sp.remember(unknown, fixed, most)
 	}
 	return nil

@@ -154,10 +154,12 @@ type Store struct {
 	pace      pacer
 	upkeepDue chan struct{}
 
-	// Locks are taken in this order: a tally's; scanTurn or that of the prefixes or of a sieve; filesMu; mu.
+	// Locks are taken in this order: a tally's; scanTurn, siftTurn or that of the prefixes; filesMu; mu.
 
-	// scanTurn is held to scan. Scans at once would all end late, and each would need its own memory.
-	scanTurn sync.Mutex
+	// scanTurn is held to scan, and siftTurn to load a sieve. Several at once would all end late, and each would need its own memory.
+	scanTurn, siftTurn sync.Mutex
+	// scanRoom is the array that scans use in turn for their largest values.
+	scanRoom []slotValue
 
 	// filesMu is held to read files, and held for writing to retire them.
 	// Updates never wait for it.

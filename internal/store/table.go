@@ -30,7 +30,7 @@ type Table struct {
 }
 
 const (
-	// A table that has read longRead rows is not a familiar question's, and lets those pass.
+	// A table that has read longRead rows is not a familiar question's. It lets those pass, and its slots are not remembered.
 	longRead = 1 << 15
 	// keyCost is how many rows can be read in the time that a key takes.
 	keyCost = 256
@@ -181,21 +181,21 @@ func (t *Table) Value(id item.ID) uint64 {
 	return g.values[0]
 }
 
-// Key returns the key of an item that is in the table.
+// Key returns the key of an item that is in the table. It spares a window's baselines, and so may
+// also find a selected key whose value is 0.
 func (t *Table) Key(id item.ID) (string, bool) {
-	if t.Value(id) == 0 {
+	if !t.ready() {
 		return "", false
 	}
 	t.Pace(keyCost)
 	if number := t.group(id); number > 0 {
-		key, err := t.groupKey(number)
-		return key, t.ok(err)
+		return t.groupKey(number)
 	}
-	key, err := t.snapshot.key(func(r *rows) uint32 {
-		slot, _ := r.find(id)
-		return slot
+	key, err := t.snapshot.key(func(r *rows) (uint32, bool) {
+		slot, found := r.find(id)
+		return slot, found && slot < t.snapshot.slots && t.tally.isItem(slot)
 	})
-	return key, t.ok(err)
+	return key, t.ok(err) && key != ""
 }
 
 type valued struct {
@@ -279,7 +279,7 @@ func (t *Table) gatherSlots() int {
 
 // inWindow turns gathered counters into the table's values. It reports whether nothing has failed.
 func (t *Table) inWindow(g *gathered) bool {
-	return t.Err() == nil && t.ok(t.tally.span.inWindow(t.snapshot, g.slots, g.values))
+	return t.Err() == nil && t.ok(t.tally.span.inWindow(t.snapshot, g.slots, g.values, t.rowsRead.Load() <= longRead))
 }
 
 // Under yields the items that have one of some rising fingerprints of so many bits, in id order.

@@ -298,7 +298,7 @@ func (ts *tallies) add(key tallyKey) *tally {
 	case keys != keysKey{prefix: keys.prefix}:
 		if ts.sieves[keys] == nil {
 			sel := item.Selection{Prefix: keys.prefix, Filter: keys.filter, Depth: keys.depth}
-			ts.sieves[keys] = &sieve{matcher: sel.Matcher(), numbers: map[item.ID]uint32{}}
+			ts.sieves[keys] = &sieve{matcher: sel.Matcher(), grouped: map[uint32]uint32{}}
 		}
 		t.sieve = ts.sieves[keys]
 		t.sieve.users++
@@ -353,18 +353,28 @@ func (ts *tallies) bytes() (size int) {
 }
 
 // evict drops the idle tallies, and then the least recently used while the rest are over a limit.
+// A sieve that is over the limit by itself pushes out no others, and lasts only while it is read.
 func (ts *tallies) evict(limits *limits, now time.Time) {
+	tooLarge := func(sv *sieve) bool { return sv != nil && sv.bytes() > limits.cacheBytes }
 	var unheld []*tally
+	var uncounted int
 	for _, t := range ts.all {
 		switch {
+		case t.holders > 0 && tooLarge(t.sieve):
+			uncounted += int(t.headBytes.Load())
 		case t.holders > 0:
-		case now.Sub(t.usedAt) > tallyIdle:
+		case now.Sub(t.usedAt) > tallyIdle || tooLarge(t.sieve):
 			ts.drop(t)
 		default:
 			unheld = append(unheld, t)
 		}
 	}
-	size := ts.bytes()
+	for _, sv := range ts.sieves {
+		if tooLarge(sv) {
+			uncounted += sv.bytes()
+		}
+	}
+	size := ts.bytes() - uncounted
 	for len(unheld) > 0 && (len(ts.all) > limits.tallies || size > limits.cacheBytes) {
 		oldest := slices.MinFunc(unheld, func(a, b *tally) int { return a.usedAt.Compare(b.usedAt) })
 		unheld, size = without(unheld, oldest), size-ts.drop(oldest)

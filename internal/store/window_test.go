@@ -319,7 +319,7 @@ func TestPinnedSnapshotDelaysForgetting(t *testing.T) {
 	}
 	pass()
 	table, _ := p.Select(item.Selection{})
-	if key, _ := table.Key(testSecret.ID([]byte("/old"))); key != "/old" {
+	if key, _ := table.Key(testSecret.ID([]byte("/old"))); key != "/old" || table.Value(testSecret.ID([]byte(key))) == 0 {
 		t.Errorf("the snapshot lost its key: %v", table.Err())
 	}
 	p.Close()
