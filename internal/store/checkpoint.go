@@ -355,7 +355,7 @@ func (cp *checkpoint) mergedKeys() keySource {
 					return nil, 0, err
 				}
 				cp.mu.RLock()
-				live = slot < cp.rows.slots() && cp.rows.home[slot] == k.Home
+				live = cp.rows.isAt(slot, k.Home)
 				if cp.mu.RUnlock(); !live {
 					cp.pace.background()
 				}

@@ -157,7 +157,10 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 	s.fresh.add(slot, key)
 	s.tallies.prefixes.admit(slot, key)
 	for _, sv := range s.tallies.sieves {
-		sv.admit(slot, key, s.opts.Secret)
+		sv.admit(slot, key)
+	}
+	for _, tr := range s.tallies.trees {
+		tr.admit(slot, key)
 	}
 }
 

@@ -30,8 +30,8 @@ type head struct {
 
 func (h *head) outgrown() bool { return len(h.slots)+len(h.risen) > 2*h.depth }
 
-// depth returns how many items the deep head should have.
-func (t *tally) depth(limits *limits) int {
+// deepSlots returns how many items the deep head should have.
+func (t *tally) deepSlots(limits *limits) int {
 	return min(max(t.summary.levels.Above(0)/deepShare, 2*t.listed, leastDepth), limits.headSlots)
 }
 
@@ -49,7 +49,7 @@ func (t *tally) candidates(p *Snapshot, levels *item.Histogram, threshold uint64
 	t.mu.Lock()
 	defer t.unlock()
 	t.listed = needed
-	if err := t.reach(p); err != nil {
+	if err := t.advance(p); err != nil {
 		return nil, false, err
 	}
 	h := t.headFor(threshold)
@@ -95,7 +95,7 @@ func (t *tally) trimHeads(p *Snapshot) error {
 	}
 	err := deep.merge(p)
 	if err == nil {
-		deep, err = t.shorten(p, deep, t.depth(&p.store.opts.limits))
+		deep, err = t.shorten(p, deep, t.deepSlots(&p.store.opts.limits))
 	}
 	if err == nil {
 		t.heads[0] = deep

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -189,6 +190,83 @@ func (s *Store) eachKeyFile(open func(*keyFile) (step func() (more bool, err err
 		}
 	}
 	return err
+}
+
+// A keyReader learns something about the keys that have a prefix, in steps. It may meet a key more than once.
+type keyReader interface {
+	// begin is called first, under Store.mu. The reader must hear of the keys that are bound from then on in some other way.
+	begin(*rows)
+	// look is called for each key of a step, perhaps without a lock. It must not keep the key.
+	look(slot uint32, key []byte)
+	// learn ends a step, under Store.mu. Only the slots that are still at this home have the keys that look was given.
+	learn(r *rows, home uint8) error
+}
+
+// readKeysOnce gives a reader the keys that have a prefix and then sets ready, unless that is set. Store.mu guards it.
+func (p *Snapshot) readKeysOnce(ready *bool, prefix string, reader keyReader) error {
+	s, done := p.store, false
+	check := func() { done = *ready }
+	if err := p.read(check); err != nil || done {
+		return err
+	}
+	s.keysTurn.Lock()
+	defer s.keysTurn.Unlock()
+	if err := p.read(check); err != nil || done {
+		return err
+	}
+	s.evict()
+	if err := p.write(func() { reader.begin(s.rows) }); err != nil {
+		return err
+	}
+	var refusal error
+	err := s.eachKeyInMemory(p.write, func(fresh *freshKeys, first, end int) {
+		for i := first; i < end; i++ {
+			if key := fresh.key(i); hasPrefix(key, prefix) {
+				reader.look(fresh.slot(i), key)
+			}
+		}
+		refusal = cmp.Or(refusal, reader.learn(s.rows, fresh.home))
+	}, s.pace.read)
+	if err != nil || refusal != nil {
+		return cmp.Or(err, refusal)
+	}
+	err = s.eachKeyFile(func(file *keyFile) func() (bool, error) { return p.keySteps(file, prefix, reader) }, s.pace.read)
+	if err != nil {
+		return err
+	}
+	return p.write(func() { *ready = true })
+}
+
+// keySteps returns a function that gives a reader a file's keys with a prefix: at each call, those of one block of slots.
+func (p *Snapshot) keySteps(file *keyFile, prefix string, reader keyReader) func() (more bool, err error) {
+	keys := keyCursor{file: file, blocks: blockBuffer{ahead: true}}
+	var rank, end int // of the keys that are left; end is 0 before the first step
+	var slots []uint32
+	var buf []byte
+	return func() (more bool, err error) {
+		if end == 0 {
+			rank, end, err = file.ranksWithPrefix(prefix)
+		}
+		if err != nil || rank == end {
+			return false, err
+		}
+		slots, err = file.slotsAround(rank, slots, &buf)
+		if err != nil {
+			return false, err
+		}
+		first, stepEnd := rank, min(end, (rank/slotsPerBlock+1)*slotsPerBlock)
+		for i := first; i < stepEnd; i++ {
+			key, err := keys.at(i)
+			if err != nil {
+				return false, err
+			}
+			reader.look(slots[i%slotsPerBlock], key)
+		}
+		rank = stepEnd
+		var refusal error
+		err = p.write(func() { refusal = reader.learn(p.store.rows, file.Home) })
+		return rank < end, cmp.Or(err, refusal)
+	}
 }
 
 // key returns the key of the slot that choose finds in the rows, or "" if it finds none.

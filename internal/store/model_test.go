@@ -23,7 +23,7 @@ var testSecret = item.Secret{1, 2, 3}
 // tinyLimits make a few hundred keys go through every checkpoint and merge, and evict tallies by their number.
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
-	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, classes: 5,
+	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, keptDirectories: 200, classes: 5,
 	retry: time.Millisecond,
 }
 

@@ -57,6 +57,9 @@ func (r *rows) free() {
 
 func (r *rows) slots() uint32 { return uint32(len(r.home)) }
 
+// isAt reports whether a slot's key is the one that a home has for it.
+func (r *rows) isAt(slot uint32, home uint8) bool { return slot < r.slots() && r.home[slot] == home }
+
 func (r *rows) row(slot uint32) []uint64 {
 	at := int(slot) * (2 + r.counters)
 	return r.words[at : at+2+r.counters]

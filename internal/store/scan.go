@@ -47,7 +47,7 @@ func (t *tally) scan(p *Snapshot) error {
 	}
 
 	t.position, t.summary, t.heads = t.positionOf(p), sc.summary, nil
-	sc.depth = t.depth(limits)
+	sc.depth = t.deepSlots(limits)
 	sc.raiseFloor()
 	slots = make([]uint32, len(sc.above))
 	for i, it := range sc.above {
@@ -63,12 +63,13 @@ func (t *tally) scan(p *Snapshot) error {
 // members appends the slots from first to end that are selected and, if there is a depth, their groups. The caller holds Store.mu.
 func (t *tally) members(slots, groups []uint32, first, end uint32) (_, _ []uint32) {
 	if t.sieve == nil {
-		return t.filter.members(slots, first, end), groups
+		slots = t.filter.members(slots, first, end)
+	} else {
+		slots = t.sieve.appendKept(slots, first, end)
 	}
-	slots = t.sieve.appendKept(slots, first, end)
-	if t.keys.depth > 0 {
+	if t.tree != nil {
 		for _, slot := range slots {
-			groups = append(groups, t.sieve.groupOf(slot))
+			groups = append(groups, t.groupOf(slot))
 		}
 	}
 	return slots, groups

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,9 +127,10 @@ func TestGroupsThatCannotBeServedAreRefused(t *testing.T) {
 }
 
 // manyDirectories returns a store with 10,000 keys in 100 directories, each in a directory of its own.
-func manyDirectories(t *testing.T, cacheBytes int) *scanned {
-	opts := testOptions(vfs.NewMem(), newClock())
-	opts.limits.cacheBytes = cacheBytes
+func manyDirectories(t *testing.T, c *clock, cacheBytes int) (_ *scanned, keyReads *atomic.Int64) {
+	keyReads = new(atomic.Int64)
+	opts := testOptions(readsFS{vfs.NewMem(), keysKind, keyReads}, c)
+	opts.limits.cacheBytes, opts.limits.tallies, opts.limits.keptDirectories = cacheBytes, 20, 1000
 	s := &scanned{T: t, Store: mustOpen(t, opts)}
 	var lines []line
 	for i := range 10_000 {
@@ -136,12 +138,13 @@ func manyDirectories(t *testing.T, cacheBytes int) *scanned {
 	}
 	mustSend(t, s.Store, "", 0, lines...)
 	s.add(midnight, lines)
-	return s
+	settle(s.Store)
+	return s, keyReads
 }
 
-func (s *scanned) askTwice(selections ...item.Selection) {
+func (s *scanned) askInTurn(rounds int, selections ...item.Selection) {
 	s.Helper()
-	for _, sel := range slices.Repeat(selections, 2) {
+	for _, sel := range slices.Repeat(selections, rounds) {
 		p := s.Pin()
 		wantError(s.T, s.checkFamiliar(p, sel, 10), nil)
 		p.Close()
@@ -149,28 +152,72 @@ func (s *scanned) askTwice(selections ...item.Selection) {
 	}
 }
 
-func TestTheGroupsOfSmallDirectoriesTakeLittleRoom(t *testing.T) {
-	s := manyDirectories(t, 50_000)
-	var selections []item.Selection
-	for i := range 4 {
-		selections = append(selections, item.Selection{Prefix: fmt.Sprint("/", i, "/"), Depth: 1})
+func TestSelectionsWithADepthShareOneTree(t *testing.T) {
+	s, keyReads := manyDirectories(t, newClock(), 50_000)
+	s.askInTurn(1, item.Selection{Prefix: "/1"}, item.Selection{Depth: 2})
+	keyReads.Store(0)
+	s.askInTurn(1, item.Selection{Prefix: "/1", Depth: 1}, item.Selection{Counter: 1, Depth: 2})
+	if keyReads.Load() > 0 {
+		t.Error("the keys were read again for directories that are known")
 	}
-	s.askTwice(selections...)
-	if s.scans() != len(selections) {
-		t.Errorf("%d scans", s.scans())
+	s.askInTurn(2, item.Selection{Prefix: "/7/", Depth: 1}, item.Selection{Depth: 1}, item.Selection{Depth: 2})
+	if s.scans() != 6 || len(s.tallies.trees) != 1 {
+		t.Errorf("%d scans, and %d trees", s.scans(), len(s.tallies.trees))
 	}
 }
 
-func TestASieveThatIsTooLargeToKeepPushesOutNothing(t *testing.T) {
-	s := manyDirectories(t, 50_000)
-	s.askTwice(item.Selection{})
+func TestAnOvergrownTreePushesOutNothingAndIsNotKept(t *testing.T) {
+	c := newClock()
+	s, _ := manyDirectories(t, c, 50_000)
+	s.askInTurn(1, item.Selection{})
 	p := s.Pin()
-	table := must(p.Select(item.Selection{Depth: 3}))
-	table.Total()
-	s.askTwice(item.Selection{})
+	must(p.Select(item.Selection{Depth: 3})).Total()
+	s.askInTurn(2, item.Selection{})
 	p.Close()
-	s.askTwice(item.Selection{})
-	if size := s.tallies.bytes(); s.scans() != 2 || size > 50_000 {
-		t.Errorf("%d scans, and %d bytes are kept", s.scans(), size)
+	s.askInTurn(1, item.Selection{}, item.Selection{Depth: 3})
+	c.Add(int64(overgrownFor/time.Second) + 1)
+	s.askInTurn(2, item.Selection{})
+	if s.scans() != 2 || len(s.tallies.trees) > 0 {
+		t.Errorf("%d scans, and %d trees are kept", s.scans(), len(s.tallies.trees))
+	}
+}
+
+func TestNewKeysThatFillATreeSpoilNoTable(t *testing.T) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits.groups, opts.limits.keptDirectories = 20, 100
+	s, sel, rng := &scanned{T: t, Store: mustOpen(t, opts)}, item.Selection{Depth: 2}, rand.New(rand.NewPCG(1, 2))
+	send := func(directories int) {
+		var lines []line
+		for i := range directories {
+			lines = append(lines, one(fmt.Sprint("/", i, "/", directories), 1))
+		}
+		mustSend(t, s.Store, "", 0, lines...)
+		s.add(midnight, lines)
+	}
+	send(10)
+	old := s.Pin()
+	wantError(t, s.check(rng, old, sel), nil)
+	held := must(old.Select(sel))
+	send(600)
+	s.catchUp()
+	wantError(t, checkTable(rng, held, s.sums(sel, 0, 1)), nil)
+	table := must(s.Pin().Select(sel))
+	table.Total()
+	wantError(t, table.Err(), ErrTooManyGroups)
+	wantError(t, s.check(rng, s.Pin(), item.Selection{Depth: 1}), nil)
+	if n := len(held.tally.tree.ids); n > 30 {
+		t.Errorf("the full tree has grown to %d directories", n)
+	}
+}
+
+func TestARoundOfQuestionsThatIsTooLargeLosesOnlyItsLargest(t *testing.T) {
+	s, _ := manyDirectories(t, newClock(), 20_000)
+	selections := []item.Selection{{Prefix: "/11/"}, {Prefix: "/12/"}, {Prefix: "/13/"}, {Prefix: "/14/"}}
+	for _, text := range []string{"123", "456"} { // each takes over 10,000 bytes
+		selections = append(selections, item.Selection{Filter: item.Filter{Contains: item.NewTexts(text)}})
+	}
+	s.askInTurn(4, selections...)
+	if s.scans() > 4+2*4 {
+		t.Errorf("%d scans", s.scans())
 	}
 }

@@ -64,7 +64,7 @@ type windowed struct {
 
 func newWindowed(t *testing.T) *windowed {
 	w := &windowed{clock: newClock(), rng: rand.New(rand.NewPCG(1, 2))}
-	opts := testOptions(readsFS{newDisk(nil), &w.reads}, w.clock)
+	opts := testOptions(readsFS{newDisk(nil), baselineKind, &w.reads}, w.clock)
 	opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 1<<20, 1<<20, 1<<20
 	opts.limits.tallies, opts.limits.knownSlots = 20, 4000
 	w.scanned = &scanned{T: t, Store: mustOpen(t, opts)}
@@ -117,9 +117,10 @@ func TestEachWindowIsScannedOnlyOnce(t *testing.T) {
 	}
 }
 
-// readsFS counts the reads of baselines.
+// readsFS counts the reads of one kind of file.
 type readsFS struct {
 	vfs.FS
+	kind  string
 	reads *atomic.Int64
 }
 
@@ -130,7 +131,7 @@ type readsFile struct {
 
 func (fs readsFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(name, opts...)
-	if err != nil || !strings.Contains(name, baselineKind) {
+	if err != nil || !strings.Contains(name, fs.kind) {
 		return f, err
 	}
 	return readsFile{f, fs.reads}, nil

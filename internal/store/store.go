@@ -18,7 +18,8 @@
 // Baselines stay on disk too, mostly as the increase since an earlier one (copies.go), so a window
 // takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
 // brought up to date from a log of recent changes. Which slots it has is known from prefixes
-// (filter.go), or from one pass over the keys (sieve.go). Long work lets short reads pass (pace.go).
+// (filter.go), or from one pass over the keys (sieve.go), as are their groups (tree.go).
+// Long work lets short reads pass (pace.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
 // on what it stands for (timeline.go, clock.go).
@@ -77,32 +78,33 @@ type Options struct {
 
 // limits bound the store's memory and files. They affect cost, never an answer.
 type limits struct {
-	queueBytes     int   // batches waiting for the log
-	minLogBytes    int64 // a checkpoint is never due sooner
-	maxLogBytes    int64 // nor later
-	freshBytes     int   // new keys held in memory until a checkpoint
-	keyFiles       int
-	sortKeys       int // new keys that are sorted in one step; at most 1<<16
-	invertSlots    int // whose ranks in a new key file are found in one pass
-	undoEntries    int // since a snapshot, before it is lost
-	checkpointUndo int // since a checkpoint began, before batches wait for it
-	changes        int // of one counter that are kept for tallies to catch up with
-	headSlots      int // a longer result is streamed from the index
-	gatherSlots    int // for which a long read of a window goes to the baselines at once
-	knownSlots     int // whose values in the baselines a span remembers
-	tallies        int
-	cacheBytes     int           // of all tallies, spans and sieves
-	groups         int           // that one sieve loads
-	classes        int           // prefixes at once; at most 255
-	retry          time.Duration // after a failed checkpoint
+	queueBytes      int   // batches waiting for the log
+	minLogBytes     int64 // a checkpoint is never due sooner
+	maxLogBytes     int64 // nor later
+	freshBytes      int   // new keys held in memory until a checkpoint
+	keyFiles        int
+	sortKeys        int // new keys that are sorted in one step; at most 1<<16
+	invertSlots     int // whose ranks in a new key file are found in one pass
+	undoEntries     int // since a snapshot, before it is lost
+	checkpointUndo  int // since a checkpoint began, before batches wait for it
+	changes         int // of one counter that are kept for tallies to catch up with
+	headSlots       int // a longer result is streamed from the index
+	gatherSlots     int // for which a long read of a window goes to the baselines at once
+	knownSlots      int // whose values in the baselines a span remembers
+	tallies         int
+	cacheBytes      int           // of all tallies, spans and sieves
+	groups          int           // directories in a tree, beyond which it serves no question
+	keptDirectories int           // beyond which a tree is not kept
+	classes         int           // prefixes at once; at most 255
+	retry           time.Duration // after a failed checkpoint
 }
 
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 3 << 17, checkpointUndo: 1 << 18, changes: 1 << 17,
-	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 24 << 20, groups: 1 << 20, classes: 255,
-	retry: time.Second,
+	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
+	groups: 5 << 18, keptDirectories: 1 << 18, classes: 255, retry: time.Second,
 }
 
 func (o *Options) complete() error {
@@ -154,10 +156,10 @@ type Store struct {
 	pace      pacer
 	upkeepDue chan struct{}
 
-	// Locks are taken in this order: a tally's; scanTurn, siftTurn or that of the prefixes; filesMu; mu.
+	// Locks are taken in this order: a tally's; scanTurn, keysTurn or that of the prefixes; filesMu; mu.
 
-	// scanTurn is held to scan, and siftTurn to load a sieve. Several at once would all end late, and each would need its own memory.
-	scanTurn, siftTurn sync.Mutex
+	// scanTurn is held to scan, and keysTurn to read many keys. Several at once would all end late, and each would need its own memory.
+	scanTurn, keysTurn sync.Mutex
 	// scanRoom is the array that scans use in turn for their largest values.
 	scanRoom []slotValue
 
@@ -233,7 +235,7 @@ func newStore(opts Options) *Store {
 		pace:      pacer{began: time.Now()},
 		upkeepDue: make(chan struct{}, 1),
 	}
-	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[keysKey]*sieve{}}
+	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
 	s.queue.wake = make(chan struct{}, 1)
 	s.committer.heard = map[string]bool{}
 	s.metrics = newMetrics(s)
@@ -261,6 +263,9 @@ func (s *Store) release() error {
 	defer s.mu.Unlock()
 	s.closed = true
 	free(&s.tallies.prefixes.classes)
+	for _, tr := range s.tallies.trees {
+		tr.free()
+	}
 	s.rows.free()
 	s.fresh.free()
 	s.frozen.free()

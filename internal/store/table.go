@@ -71,7 +71,7 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if since == until || sel.Counter >= len(s.opts.Counters) {
 		return t, nil
 	}
-	key := tallyKey{spanKey{sel.Counter, since, until}, keysKey{sel.Prefix, sel.Filter, sel.Depth}}
+	key := tallyKey{spanKey: spanKey{sel.Counter, since, until}, keys: sieveKey{sel.Prefix, sel.Filter}, depth: sel.Depth}
 	if until == p.Seq() {
 		key.untilSeq = 0
 	}
@@ -127,7 +127,7 @@ func (t *Table) ready() bool {
 		return false
 	}
 	t.loadOnce.Do(func() {
-		t.ok(cmp.Or(t.tally.filter.load(t.snapshot), t.tally.sieve.load(t.snapshot, t.tally.keys.prefix)))
+		t.ok(cmp.Or(t.tally.filter.load(t.snapshot), t.tally.sieve.load(t.snapshot), t.tally.tree.load(t.snapshot, t.tally.reach)))
 	})
 	return t.err.Load() == nil
 }

@@ -8,6 +8,7 @@ package store
 // So updates do no work for any selection, and losing a tally costs time and never an answer.
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"sync"
@@ -20,15 +21,18 @@ import (
 // A tallyKey is a selection with its times turned into baselines.
 type tallyKey struct {
 	spanKey
-	keys keysKey
+	keys  sieveKey
+	depth int
+	tree  *tree // if it has a depth
 }
 
 type tally struct {
 	tallyKey
 	span *span
-	// It has a filter if it has only a prefix, a sieve if it has more, and neither if it has every key.
+	// It has a filter if it has only a prefix, a sieve if it has texts, and neither if it has every key.
 	filter *filter
 	sieve  *sieve
+	reach  *reach // if it has a tree
 	// Guarded by Store.mu.
 	holders int // open tables
 	usedAt  time.Time
@@ -82,7 +86,15 @@ func (t *tally) unlock() {
 
 // isItem reports whether a slot is selected and in no group. The caller holds Store.mu.
 func (t *tally) isItem(slot uint32) bool {
-	return t.filter.has(slot) && t.sieve.has(slot) && t.sieve.groupOf(slot) == 0
+	return t.filter.has(slot) && t.sieve.has(slot) && t.groupOf(slot) == 0
+}
+
+// groupOf returns the number of a selected slot's group, or 0 if it is an item by itself. The caller holds Store.mu.
+func (t *tally) groupOf(slot uint32) uint32 {
+	if t.tree == nil {
+		return 0
+	}
+	return t.tree.groupOf(slot, t.reach.level)
 }
 
 func (t *tally) scanned() bool { return len(t.heads) > 0 }
@@ -99,7 +111,7 @@ func (t *tally) positionOf(p *Snapshot) uint64 {
 func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 	t.mu.Lock()
 	defer t.unlock()
-	if err := t.reach(p); err != nil {
+	if err := t.advance(p); err != nil {
 		return summary{}, err
 	}
 	position := t.positionOf(p)
@@ -116,7 +128,7 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 	sum = t.summary
 	sum.groups = slices.Clone(sum.groups)
 	err = later.each(p, t, position, func(slot uint32, from, to uint64) {
-		if group := t.sieve.groupOf(slot); group > 0 {
+		if group := t.groupOf(slot); group > 0 {
 			sum.groups[group-1] -= to - from
 		} else {
 			sum.move(to, from)
@@ -129,8 +141,8 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 	return sum, nil
 }
 
-// reach takes the tally to a snapshot's position, unless it is there or beyond. The caller holds t.mu.
-func (t *tally) reach(p *Snapshot) error {
+// advance takes the tally to a snapshot's position, unless it is there or beyond. The caller holds t.mu.
+func (t *tally) advance(p *Snapshot) error {
 	err := t.catchUp(p)
 	if err == nil && !t.scanned() {
 		err = t.scan(p)
@@ -138,7 +150,7 @@ func (t *tally) reach(p *Snapshot) error {
 	return err
 }
 
-// catchUp is reach without a scan: if the log lacks some changes, it leaves the tally unscanned.
+// catchUp is advance without a scan: if the log lacks some changes, it leaves the tally unscanned.
 // The tallies of a window all need the same pass over its baseline, so it takes along those that are not busy.
 func (t *tally) catchUp(p *Snapshot) error {
 	position := t.positionOf(p)
@@ -184,7 +196,7 @@ func (t *tally) catchUp(p *Snapshot) error {
 
 // rise notes that a slot's value has risen. The caller holds Store.mu.
 func (t *tally) rise(slot uint32, from, to uint64) {
-	if group := t.sieve.groupOf(slot); group > 0 {
+	if group := t.groupOf(slot); group > 0 {
 		t.summary.groups.add(group, to-from)
 		return
 	}
@@ -269,12 +281,22 @@ const tallyIdle = 2 * time.Hour
 type tallies struct {
 	all      map[tallyKey]*tally
 	spans    map[spanKey]*span
-	sieves   map[keysKey]*sieve
+	sieves   map[sieveKey]*sieve
+	trees    []*tree // only the last serves new tables
 	prefixes prefixes
 }
 
 // hold returns the tally for a key, and keeps it until its table or the snapshot closes.
 func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
+	if key.depth > 0 {
+		if n := len(ts.trees); n == 0 || ts.trees[n-1].full() {
+			ts.trees = append(ts.trees, newTree(&p.store.opts))
+		}
+		key.tree = ts.trees[len(ts.trees)-1]
+		if !key.tree.overgrown() {
+			key.tree.smallAt = p.takenAt
+		}
+	}
 	t := ts.all[key]
 	if t == nil {
 		t = ts.add(key)
@@ -295,89 +317,87 @@ func (ts *tallies) add(key tallyKey) *tally {
 	}
 	t := &tally{tallyKey: key, span: ts.spans[key.spanKey]}
 	switch keys := key.keys; {
-	case keys != keysKey{prefix: keys.prefix}:
+	case keys.filter != item.Filter{}:
 		if ts.sieves[keys] == nil {
-			sel := item.Selection{Prefix: keys.prefix, Filter: keys.filter, Depth: keys.depth}
-			ts.sieves[keys] = &sieve{matcher: sel.Matcher(), grouped: map[uint32]uint32{}}
+			ts.sieves[keys] = &sieve{sieveKey: keys, matcher: item.Selection{Prefix: keys.prefix, Filter: keys.filter}.Matcher()}
 		}
 		t.sieve = ts.sieves[keys]
 		t.sieve.users++
 	case keys.prefix != "":
 		t.filter = ts.prefixes.use(keys.prefix)
 	}
+	if t.tree != nil {
+		t.reach = t.tree.reachFor(key.keys.prefix, key.depth)
+		t.tree.users++
+	}
 	ts.all[key], t.span.tallies = t, append(t.span.tallies, t)
 	return t
 }
 
-// drop returns the bytes that it frees.
-func (ts *tallies) drop(t *tally) int {
+func (ts *tallies) drop(t *tally) {
 	delete(ts.all, t.tallyKey)
 	if t.filter != nil {
 		t.filter.release()
 	}
-	size := int(t.headBytes.Load())
 	if t.sieve != nil {
-		size += ts.releaseSieve(t.keys)
+		t.sieve.users--
+		if t.sieve.users == 0 {
+			delete(ts.sieves, t.keys)
+		}
+	}
+	if t.tree != nil {
+		t.tree.users--
+		if t.tree.users == 0 {
+			ts.trees = without(ts.trees, t.tree)
+			t.tree.free()
+		}
 	}
 	t.span.tallies = without(t.span.tallies, t)
 	if len(t.span.tallies) == 0 {
 		delete(ts.spans, t.spanKey)
-		size += t.span.bytes()
+	}
+}
+
+// bytes returns the memory that a tally takes, with its part of what it shares. The caller holds Store.mu.
+func (t *tally) bytes() int {
+	size := int(t.headBytes.Load()) + t.span.bytes()/len(t.span.tallies)
+	if t.sieve != nil {
+		size += t.sieve.bytes() / t.sieve.users
 	}
 	return size
 }
 
-// releaseSieve returns the bytes that it frees.
-func (ts *tallies) releaseSieve(keys keysKey) int {
-	sv := ts.sieves[keys]
-	sv.users--
-	if sv.users > 0 {
-		return 0
-	}
-	delete(ts.sieves, keys)
-	return sv.bytes()
-}
-
-// bytes returns the memory that dropping tallies can free.
+// bytes returns what counts towards the limit. The tallies of an overgrown tree will soon go, and push out no others.
 func (ts *tallies) bytes() (size int) {
-	for _, sv := range ts.sieves {
-		size += sv.bytes()
-	}
-	for _, sp := range ts.spans {
-		size += sp.bytes()
-		for _, t := range sp.tallies {
-			size += int(t.headBytes.Load())
+	for _, t := range ts.all {
+		if t.tree == nil || !t.tree.overgrown() {
+			size += t.bytes()
 		}
 	}
 	return size
 }
 
-// evict drops the idle tallies, and then the least recently used while the rest are over a limit.
-// A sieve that is over the limit by itself pushes out no others, and lasts only while it is read.
+// tallyBytes is about what the smallest tally takes.
+const tallyBytes = 2 << 10
+
+// evict drops the tallies that are idle or whose trees have expired. While the rest are over a limit, it drops the one whose bytes times
+// its time unused are the most. Going by time alone, a round of questions that is a little too large would lose every one.
 func (ts *tallies) evict(limits *limits, now time.Time) {
-	tooLarge := func(sv *sieve) bool { return sv != nil && sv.bytes() > limits.cacheBytes }
 	var unheld []*tally
-	var uncounted int
 	for _, t := range ts.all {
 		switch {
-		case t.holders > 0 && tooLarge(t.sieve):
-			uncounted += int(t.headBytes.Load())
 		case t.holders > 0:
-		case now.Sub(t.usedAt) > tallyIdle || tooLarge(t.sieve):
+		case now.Sub(t.usedAt) > tallyIdle || t.tree != nil && t.tree.expired(now):
 			ts.drop(t)
 		default:
 			unheld = append(unheld, t)
 		}
 	}
-	for _, sv := range ts.sieves {
-		if tooLarge(sv) {
-			uncounted += sv.bytes()
-		}
-	}
-	size := ts.bytes() - uncounted
-	for len(unheld) > 0 && (len(ts.all) > limits.tallies || size > limits.cacheBytes) {
-		oldest := slices.MinFunc(unheld, func(a, b *tally) int { return a.usedAt.Compare(b.usedAt) })
-		unheld, size = without(unheld, oldest), size-ts.drop(oldest)
+	waste := func(t *tally) float64 { return float64(tallyBytes+t.bytes()) * (1 + now.Sub(t.usedAt).Seconds()) }
+	for len(unheld) > 0 && (len(ts.all) > limits.tallies || ts.bytes() > limits.cacheBytes) {
+		worst := slices.MaxFunc(unheld, func(a, b *tally) int { return cmp.Compare(waste(a), waste(b)) })
+		unheld = without(unheld, worst)
+		ts.drop(worst)
 	}
 }
 

@@ -1,0 +1,262 @@
+package store
+
+// Selections with a depth. A key's group is one of its directories: its text up to and including some slash.
+// A directory's level is how many slashes it has, so a selection's groups are all of one level.
+//
+// One tree serves all such selections. It has the directories that have been asked about and those above
+// them, and for each slot the deepest of them that its key is in. A slot's group is that directory or one above it.
+// The first question about a level under a prefix reads the keys with that prefix, and so makes the tree deeper there.
+// Nothing is ever taken out of a tree. Once it is overgrown it is dropped, and the next question starts another.
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+const (
+	// mostReaches bounds the work that a tree has with each new key.
+	mostReaches = 256
+	// overgrownFor leaves time for the later rounds of the question that made a tree overgrown.
+	overgrownFor = 30 * time.Second
+)
+
+// A tree is guarded by Store.mu.
+type tree struct {
+	secret  item.Secret
+	limits  *limits
+	users   int // tallies
+	reaches []*reach
+	// smallAt is when a table was last opened while the tree was not overgrown.
+	smallAt time.Time
+
+	// These are by a directory's number, and are only ever appended to. Number 0 is the empty text, at level 0.
+	ids         []item.ID
+	directories []directory
+	// index is a table like rows.index, with numbers in place of slots. It is at most half full.
+	index []uint32
+
+	// low and high have the two parts of each slot's directory. They are outside the heap,
+	// where high costs nothing until a number needs it.
+	low  []uint16
+	high []uint8
+
+	prefetched uint64
+}
+
+type directory struct {
+	parent uint32
+	// member is a slot that was in it. Readers replace one that no longer is, atomically.
+	member uint32
+	level  uint16
+}
+
+// A reach says that the tree goes down to a level under a prefix: for new keys at once, and for all once it is ready.
+type reach struct {
+	prefix  string
+	level   int
+	matcher *item.Matcher
+	ready   bool
+}
+
+func newTree(opts *Options) *tree {
+	return &tree{
+		secret: opts.Secret, limits: &opts.limits, ids: make([]item.ID, 1), directories: make([]directory, 1), index: make([]uint32, 4),
+		low: allocate[uint16](maxSlots), high: allocate[uint8](maxSlots),
+	}
+}
+
+func (tr *tree) free() {
+	free(&tr.low)
+	free(&tr.high)
+}
+
+func (tr *tree) overgrown() bool {
+	return len(tr.ids) > tr.limits.keptDirectories || len(tr.reaches) > mostReaches
+}
+
+// full reports whether the tree serves no new question.
+func (tr *tree) full() bool { return len(tr.ids) > tr.limits.groups }
+
+// expired reports whether to drop the tree's tallies.
+func (tr *tree) expired(now time.Time) bool {
+	return tr.full() || tr.overgrown() && now.Sub(tr.smallAt) > overgrownFor
+}
+
+// reachFor returns a reach that serves a selection.
+func (tr *tree) reachFor(prefix string, depth int) *reach {
+	level := strings.Count(prefix, "/") + depth
+	i := slices.IndexFunc(tr.reaches, func(r *reach) bool {
+		return r.level == level && (r.prefix == prefix || r.ready && strings.HasPrefix(prefix, r.prefix))
+	})
+	if i >= 0 {
+		return tr.reaches[i]
+	}
+	r := &reach{prefix: prefix, level: level, matcher: item.Selection{Prefix: prefix, Depth: depth}.Matcher()}
+	tr.reaches = append(tr.reaches, r)
+	return r
+}
+
+func (tr *tree) directoryOf(slot uint32) uint32 {
+	return uint32(tr.low[slot]) | uint32(tr.high[slot])<<16
+}
+
+func (tr *tree) put(slot, number uint32) {
+	tr.low[slot] = uint16(number)
+	if high := uint8(number >> 16); tr.high[slot] != high {
+		tr.high[slot] = high
+	}
+}
+
+// groupOf returns the number of a slot's directory at a level, or 0 if its key has fewer slashes.
+func (tr *tree) groupOf(slot uint32, level int) uint32 {
+	if tr.low == nil { // upkeep is still at work on a tally that has been dropped
+		return 0
+	}
+	number := tr.directoryOf(slot)
+	for int(tr.directories[number].level) > level {
+		number = tr.directories[number].parent
+	}
+	if int(tr.directories[number].level) < level {
+		return 0
+	}
+	return number
+}
+
+// find returns the number of the directory with an id, or 0.
+func (tr *tree) find(id item.ID) uint32 {
+	n, tag := len(tr.index), cellTag(id.Hi)
+	for i := firstCell(id.Hi, n); tr.index[i] != 0; i = nextCell(i, n) {
+		if cell := tr.index[i]; cell&^slotMask == tag && tr.ids[cell&slotMask-1] == id {
+			return cell&slotMask - 1
+		}
+	}
+	return 0
+}
+
+// number returns the number of a directory that a slot is in, and adds it and those above it if need be.
+func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
+	number := tr.find(id)
+	if number > 0 || len(text) == 0 {
+		return number
+	}
+	above := text[:bytes.LastIndexByte(text[:len(text)-1], '/')+1]
+	parent := tr.number(tr.secret.ID(above), above, slot)
+	if 2*len(tr.ids) >= len(tr.index) {
+		tr.index = make([]uint32, 4*len(tr.ids))
+		for i, id := range tr.ids[1:] {
+			insert(tr.index, id, uint32(1+i))
+		}
+	}
+	number = uint32(len(tr.ids))
+	insert(tr.index, id, number)
+	tr.ids = append(tr.ids, id)
+	tr.directories = append(tr.directories, directory{parent, slot, tr.directories[parent].level + 1})
+	return number
+}
+
+// deepen puts a slot in a directory, unless it is in a deeper one. A full tree is left as it is. Only
+// snapshots from before it was full can have tables in it, and to those the keys that it then misses are 0.
+func (tr *tree) deepen(slot uint32, id item.ID, text []byte, level int) {
+	if int(tr.directories[tr.directoryOf(slot)].level) < level && !tr.full() {
+		tr.put(slot, tr.number(id, text, slot))
+	}
+}
+
+// admit notes that a slot has been bound to a key.
+func (tr *tree) admit(slot uint32, key []byte) {
+	tr.put(slot, 0)
+	for _, r := range tr.reaches {
+		if !hasPrefix(key, r.prefix) {
+			continue
+		}
+		if text := r.matcher.Group(key); text != nil {
+			tr.deepen(slot, tr.secret.ID(text), text, r.level)
+		}
+	}
+}
+
+// memberOf returns a slot whose key is in a directory. There is one while the directory has a value at an open snapshot.
+// The caller holds Store.mu, if only for reading.
+func (tr *tree) memberOf(r *rows, number uint32) (slot uint32, found bool) {
+	d := &tr.directories[number]
+	isMember := func(slot uint32) bool { return tr.groupOf(slot, int(d.level)) == number && r.home[slot] != 0 }
+	slot = atomic.LoadUint32(&d.member)
+	for next := uint32(0); !isMember(slot) && next < r.slots(); next++ {
+		slot = next
+	}
+	atomic.StoreUint32(&d.member, slot)
+	return slot, isMember(slot)
+}
+
+// load makes a reach ready, unless it is or there is no tree.
+func (tr *tree) load(p *Snapshot, r *reach) error {
+	if tr == nil {
+		return nil
+	}
+	return p.readKeysOnce(&r.ready, r.prefix, &deepening{tree: tr, reach: r})
+}
+
+// A deepening is the keyReader of a reach.
+type deepening struct {
+	*tree
+	*reach
+	// Of the step in hand: the slots that are in groups, and those groups, whose keys are adjacent.
+	slots  []uint32
+	groups []foundGroup
+	texts  []byte
+}
+
+type foundGroup struct {
+	id    item.ID
+	text  []byte
+	first int // of its slots
+}
+
+func (d *deepening) begin(*rows) {}
+
+func (d *deepening) look(slot uint32, key []byte) {
+	if n := len(d.groups); n == 0 || !bytes.HasPrefix(key, d.groups[n-1].text) {
+		text := d.matcher.Group(key)
+		if text == nil {
+			return
+		}
+		d.texts = append(d.texts, text...)
+		d.groups = append(d.groups, foundGroup{d.secret.ID(text), d.texts[len(d.texts)-len(text):], len(d.slots)})
+	}
+	d.slots = append(d.slots, slot)
+}
+
+func (d *deepening) learn(r *rows, home uint8) error {
+	d.prefetch()
+	for _, group := range slices.Backward(d.groups) {
+		for _, slot := range d.slots[group.first:] {
+			if r.isAt(slot, home) {
+				d.deepen(slot, group.id, group.text, d.level)
+			}
+		}
+		d.slots = d.slots[:group.first]
+	}
+	d.groups, d.texts = d.groups[:0], d.texts[:0]
+	if d.full() {
+		return ErrTooManyGroups
+	}
+	return nil
+}
+
+// prefetch reads what finding the step's groups will need, in loops that wait for many cache lines at once.
+func (d *deepening) prefetch() {
+	var sum uint64
+	for _, group := range d.groups {
+		sum += uint64(d.index[firstCell(group.id.Hi, len(d.index))])
+	}
+	for _, group := range d.groups {
+		cell := d.index[firstCell(group.id.Hi, len(d.index))]
+		sum += d.ids[max(cell&slotMask, 1)-1].Hi
+	}
+	d.prefetched = sum // only to keep the reads
+}
