@@ -44,7 +44,7 @@ type directoryWalk struct {
 
 func (w *directoryWalk) readMemory(fresh *freshKeys, first, end int) {
 	for i := first; i < end; i++ {
-		w.slots, w.places = append(w.slots, fresh.slot(i)), append(w.places, w.dirs.Of(string(fresh.key(i))))
+		w.slots, w.places = append(w.slots, fresh.slots[i]), append(w.places, w.dirs.Of(string(fresh.key(i))))
 	}
 	w.take(fresh.home)
 }

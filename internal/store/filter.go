@@ -166,8 +166,8 @@ func (f *filter) classify(p *Snapshot, members []uint64) error {
 	}
 	return p.write(func() {
 		for _, fresh := range s.keysInMemory() {
-			for slot, key := range fresh.all {
-				if f.covers[f.classes[slot]] == 0 && hasPrefix(key, f.prefix) {
+			for i, slot := range fresh.slots {
+				if f.covers[f.classes[slot]] == 0 && hasPrefix(fresh.key(i), f.prefix) {
 					f.classes[slot] = f.class
 				}
 			}

@@ -5,36 +5,27 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 )
 
-// freshKeys holds keys that are in the log but not yet in a key file.
+// freshKeys holds keys that are in the log but not yet in a key file. Its arrays are outside the heap.
 type freshKeys struct {
 	home uint8 // which their file will keep
 	text []byte
-	ends []uint32 // of each key in text
-	// New keys mostly take consecutive slots. Each stretch of those has a word in
-	// stretches: the number of its first key, above that key's slot.
-	stretches []uint64
-	unordered bool // the slots do not rise throughout
-	nextSlot  uint32
+	// Each key has its end in text, and its slot.
+	ends, slots []uint32
 }
 
 func (f *freshKeys) add(slot uint32, key []byte) {
-	if f.len() == 0 || slot != f.nextSlot {
-		f.unordered = f.unordered || slot < f.nextSlot
-		extend(&f.stretches, uint64(f.len())<<32|uint64(slot))
-	}
-	f.nextSlot = slot + 1
 	extend(&f.text, key...)
 	extend(&f.ends, uint32(len(f.text)))
+	extend(&f.slots, slot)
 }
 
 func (f *freshKeys) len() int { return len(f.ends) }
 
-func (f *freshKeys) bytes() int { return len(f.text) + 4*len(f.ends) + 8*len(f.stretches) }
+func (f *freshKeys) bytes() int { return len(f.text) + 8*f.len() }
 
 func (f *freshKeys) key(i int) []byte {
 	if i == 0 {
@@ -43,41 +34,13 @@ func (f *freshKeys) key(i int) []byte {
 	return f.text[f.ends[i-1]:f.ends[i]]
 }
 
-// stretch returns the numbers of a stretch's keys, and its first slot.
-func (f *freshKeys) stretch(n int) (first, end int, slot uint32) {
-	if end = f.len(); n+1 < len(f.stretches) {
-		end = int(f.stretches[n+1] >> 32)
-	}
-	return int(f.stretches[n] >> 32), end, uint32(f.stretches[n])
-}
-
-func (f *freshKeys) slot(i int) uint32 {
-	first, _, slot := f.stretch(sort.Search(len(f.stretches), func(n int) bool { return int(f.stretches[n]>>32) > i }) - 1)
-	return slot + uint32(i-first)
-}
-
-// all yields each slot and its key.
-func (f *freshKeys) all(yield func(uint32, []byte) bool) {
-	for n := range f.stretches {
-		for i, end, slot := f.stretch(n); i < end; i, slot = i+1, slot+1 {
-			if !yield(slot, f.key(i)) {
-				return
-			}
-		}
-	}
-}
-
-// keyOf returns the key of a slot whose home is f.
+// keyOf returns the key of a slot whose home is f. The slots rise, unless some have been freed meanwhile.
 func (f *freshKeys) keyOf(slot uint32) []byte {
-	n := 0
-	if !f.unordered {
-		n = sort.Search(len(f.stretches), func(n int) bool { return uint32(f.stretches[n]) > slot }) - 1
+	i, found := slices.BinarySearch(f.slots, slot)
+	if !found {
+		i = slices.Index(f.slots, slot)
 	}
-	for ; ; n++ {
-		if first, end, firstSlot := f.stretch(n); slot-firstSlot < uint32(end-first) {
-			return f.key(first + int(slot-firstSlot))
-		}
-	}
+	return f.key(i)
 }
 
 // sorted returns the keys in order. It sorts a few at a time and merges those, so that it can
@@ -101,7 +64,7 @@ func (f *freshKeys) sorted(order []uint16, atOnce int, pace func()) keySource {
 			}
 			i := first + int(part[0])
 			part = part[1:]
-			return f.key(i), f.slot(i), nil
+			return f.key(i), f.slots[i], nil
 		})
 	}
 	return mergeKeys(sources)
@@ -134,7 +97,7 @@ func (f *freshKeys) sort(order []uint64, depth int) {
 func (f *freshKeys) free() {
 	if f != nil {
 		free(&f.text)
-		free(&f.stretches)
+		free(&f.slots)
 		free(&f.ends)
 	}
 }
@@ -222,7 +185,7 @@ func (p *Snapshot) readKeysOnce(ready *bool, prefix string, reader keyReader) er
 	err := s.eachKeyInMemory(p.write, func(fresh *freshKeys, first, end int) {
 		for i := first; i < end; i++ {
 			if key := fresh.key(i); hasPrefix(key, prefix) {
-				reader.look(fresh.slot(i), key)
+				reader.look(fresh.slots[i], key)
 			}
 		}
 		refusal = cmp.Or(refusal, reader.learn(s.rows, fresh.home))

@@ -21,8 +21,8 @@ func (t *tally) scan(p *Snapshot) error {
 	baselines.readAhead()
 
 	// No deep head can turn out deeper than this.
-	sc := &scan{depth: min(max(int(p.slots)/deepShare, 2*t.listed, leastDepth), limits.headSlots), above: s.scanRoom[:0]}
-	defer func() { s.scanRoom = sc.above }()
+	sc := &scan{depth: min(max(int(p.slots)/deepShare, 2*t.listed, leastDepth), limits.headSlots)}
+	sc.above = make([]slotValue, 0, min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
 	slots, values, fixed := make([]uint32, 0, chunkSlots), new(column), new(column)
 	var groups []uint32
 	for first := uint32(0); first < p.slots; first += chunkSlots {

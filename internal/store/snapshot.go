@@ -1,7 +1,6 @@
 package store
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -28,8 +27,6 @@ type history struct {
 	dropped uint64 // the first so many, which nobody reads any more
 	// newest has the low half of the position of each slot's last entry that is not dropped.
 	newest map[uint32]uint32
-	// mostSlots is the most that newest has held. A map does not shrink by itself.
-	mostSlots int
 }
 
 const (
@@ -91,20 +88,17 @@ func (h *history) save(slot uint32, values []uint64) {
 // trim drops the entries that no pin needs.
 func (h *history) trim() {
 	if len(h.pins) == 0 || h.pins[0].position == h.nextPosition() {
-		h.dropped, h.pages, h.newest, h.mostSlots = h.made, nil, nil, 0
+		h.dropped, h.pages, h.newest = h.made, nil, nil
 		return
 	}
-	h.mostSlots = max(h.mostSlots, len(h.newest))
 	for h.dropped+1 < h.pins[0].position {
 		if slot := uint32(h.entry(h.dropped + 1)[0]); h.last(slot) == h.dropped+1 {
 			delete(h.newest, slot)
 		}
-		if h.dropped++; h.dropped%pageEntries == 0 {
+		h.dropped++
+		if h.dropped%pageEntries == 0 {
 			h.pages = slices.Delete(h.pages, 0, 1)
 		}
-	}
-	if 2*len(h.newest) < h.mostSlots {
-		h.newest, h.mostSlots = maps.Collect(maps.All(h.newest)), len(h.newest)
 	}
 }
 

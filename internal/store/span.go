@@ -31,7 +31,7 @@ type span struct {
 	usedAt  time.Time
 
 	mu sync.Mutex
-	// known has the fixed amounts of the slots that short reads have needed.
+	// known has the fixed amounts of the slots that short reads have needed. It starts afresh when they are too many.
 	known map[uint32]uint64
 }
 
@@ -50,52 +50,55 @@ func (sp *span) bytes() int {
 	return 32 * len(sp.known)
 }
 
-// inWindow turns the counters of some slots into their values in the window.
-func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64, remember bool) error {
+// inWindow turns the counters of some slots into their values in the window. The slots of a short read are remembered.
+func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64, short bool) error {
 	if !sp.readsBaselines() {
 		return nil
 	}
+	fetch := sp.fetch
+	if short && len(slots) < p.store.opts.limits.knownSlots {
+		fetch = sp.recall
+	}
+	fixed, err := fetch(p, slots)
+	for i := range fixed {
+		values[i] = sp.value(values[i], fixed[i])
+	}
+	return err
+}
+
+// recall is fetch for slots that may be known, and will be afterwards.
+func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
+	fixed := make([]uint64, len(slots))
 	var unknown []uint32
 	var places []int
 	sp.mu.Lock()
 	for i, slot := range slots {
-		fixed, found := sp.known[slot]
-		if found {
-			values[i] = sp.value(values[i], fixed)
-		} else {
+		amount, found := sp.known[slot]
+		if !found {
 			unknown, places = append(unknown, slot), append(places, i)
 		}
+		fixed[i] = amount
 	}
 	sp.mu.Unlock()
-	fixed, err := sp.fetch(p, unknown)
+	fetched, err := sp.fetch(p, unknown)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if sp.known == nil || len(sp.known)+len(unknown) > p.store.opts.limits.knownSlots {
+		sp.known = map[uint32]uint64{}
 	}
 	for i, place := range places {
-		values[place] = sp.value(values[place], fixed[i])
+		fixed[place], sp.known[unknown[i]] = fetched[i], fetched[i]
 	}
-	if most := p.store.opts.limits.knownSlots; remember && len(slots) < most {
-		sp.remember(unknown, fixed, most)
-	}
-	return nil
+	return fixed, nil
 }
 
 func (sp *span) forgetKnown() {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
 	sp.known = nil
-}
-
-// remember adds to the known slots, and starts afresh when they are too many.
-func (sp *span) remember(slots []uint32, fixed []uint64, most int) {
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
-	if sp.known == nil || len(sp.known)+len(slots) > most {
-		sp.known = map[uint32]uint64{}
-	}
-	for i, slot := range slots {
-		sp.known[slot] = fixed[i]
-	}
 }
 
 // fetch returns the fixed amounts of some slots, which may repeat. It reads each of their chunks once.

@@ -160,8 +160,6 @@ type Store struct {
 
 	// scanTurn is held to scan, and keysTurn to read many keys. Several at once would all end late, and each would need its own memory.
 	scanTurn, keysTurn sync.Mutex
-	// scanRoom is the array that scans use in turn for their largest values.
-	scanRoom []slotValue
 
 	// filesMu is held to read files, and held for writing to retire them.
 	// Updates never wait for it.

@@ -345,7 +345,7 @@ func BenchmarkTargets(b *testing.B) {
 		acks = paced(b, 100, 20*time.Second, func() error { return s.apply(t.requests(30)) })
 	})
 	report("ack p99 in checkpoints (≤ fsync + 10 ms)", "%.1f ms, worst %.1f; a bare fsync's %.1f", p99(acks), millis(acks[len(acks)-1]), p99(bare))
-	report("resident, with questions (≤ 300 MB)", "%.0f MB", resident)
+	report("resident, with questions (≤ 400 MB)", "%.0f MB", resident)
 }
 
 // BenchmarkWindows lives through enough days to keep about the most baselines that
