@@ -229,6 +229,7 @@ func inRealTime(b *testing.B, schedule []operators.Ask, updates int, every time.
 
 	process := must(procfs.NewProc(branch.PID()))
 	began, cpu, io := time.Now(), branch.Usage().CPU, must(process.IO())
+	written := io.WChar
 	summarize := func() {
 		elapsed, now, status := time.Since(began), must(process.IO()), must(process.NewStatus())
 		perDay := func(bytes uint64) float64 { return float64(bytes) / 1e9 * float64(24*time.Hour) / float64(elapsed) }
@@ -237,8 +238,9 @@ func inRealTime(b *testing.B, schedule []operators.Ask, updates int, every time.
 		report(fmt.Sprint("after ", elapsed.Round(time.Second)), "%.0f MB at most, %.0f now; %.1f%% of a core; %.2f GB a day, or %.2f in whole pages; %.1f GB on disk",
 			float64(status.VmHWM)/1e6, float64(status.VmRSS)/1e6, 100*float64(branch.Usage().CPU-cpu)/float64(elapsed),
 			perDay(now.WChar-io.WChar), perDay(now.WriteBytes-io.WriteBytes), folderMB(branch.Dir, "")/1e3)
-		report("  the questions since the last line", "%s; so far %d not exact, and %d rows checked", spread(slices.Clone(waits)), inexact.Load(), checked.Load())
-		waits = nil
+		report("  since the last line", "%.2f MB written; waits: %s; so far %d not exact, and %d rows checked",
+			float64(now.WChar-written)/1e6, spread(slices.Clone(waits)), inexact.Load(), checked.Load())
+		waits, written = nil, now.WChar
 	}
 
 	var work sync.WaitGroup

@@ -55,7 +55,7 @@ func BenchmarkMemory(b *testing.B) {
 	t := traffic{*benchKeys}
 	start := func(b *testing.B, args ...string) (gauged, *launch.Fleet) {
 		fleet := launchtest.Start(b, launch.Spec{
-			Branches: 1, Coordinators: 2, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args,
+			Branches: 1, Coordinators: 2, Links: launch.NoLinks, Binary: *benchBinary, BranchArgs: args, CoordinatorArgs: args,
 			Env: []string{"GOMAXPROCS=2"}, // as a branch chooses for itself, where the launcher would give it every core
 		})
 		return gauged{fleet.Branches[0]}, fleet
@@ -74,7 +74,7 @@ func BenchmarkMemory(b *testing.B) {
 			if err != nil {
 				b.Error(err)
 			} else if len(answer.Missing) > 0 && missing.Add(1) == 1 {
-				report("  the branch was missing", "%s", answer.Missing[0].Detail)
+				report("  the branch was missing", "%+v: %s", q, answer.Missing[0].Detail)
 			}
 		}
 		g.measure("a bulk load, 10,000 keys a batch", func() { t.pass(b, g.apply, 24, 1) })
