@@ -15,9 +15,9 @@ import (
 // It is a guest on its cache's machine, and two let it ingest while it answers.
 const branchProcs = 2
 
-// branchGCPercent keeps garbage to half of the heap, which has the caches but not the rows.
+// branchGCPercent keeps garbage to a quarter of the heap, which has the caches but not the rows.
 // The heap is often only a few megabytes, so with much less a busy branch collects all the time.
-const branchGCPercent = 50
+const branchGCPercent = 25
 
 func newBranchCommand() *cobra.Command {
 	var f nodeFlags
