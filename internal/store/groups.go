@@ -10,14 +10,36 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
+// groupSums has the value of each group, by the number of its directory less one. Groups beyond its end are 0.
+type groupSums []uint64
+
+// add stops at twice the largest value, so that no sum wraps around.
+func (sums *groupSums) add(group uint32, value uint64) {
+	if more := int(group) - len(*sums); more > 0 {
+		*sums = append(*sums, make([]uint64, more)...)
+	}
+	(*sums)[group-1] = min((*sums)[group-1]+value, 2*item.MaxValue)
+}
+
+func (sums groupSums) of(group uint32) uint64 {
+	if int(group) > len(sums) {
+		return 0
+	}
+	return sums[group-1]
+}
+
+func (sums groupSums) overflow() bool {
+	return slices.ContainsFunc(sums, func(sum uint64) bool { return sum > item.MaxValue })
+}
+
 // eachGroup calls f for the groups whose values are not 0, in no order.
 func (t *Table) eachGroup(f func(valued)) {
-	if !t.ready() || t.tally.keys.depth == 0 {
+	if !t.ready() || t.tally.tree == nil {
 		return
 	}
 	sums := t.summarize().groups
 	var ids []item.ID
-	if !t.ok(t.snapshot.read(func() { ids = t.tally.sieve.ids })) { // it is only ever appended to
+	if !t.ok(t.snapshot.read(func() { ids = t.tally.tree.ids[1:] })) {
 		return
 	}
 	for i, sum := range sums {
@@ -58,18 +80,27 @@ func (t *Table) withGroups(keys iter.Seq2[item.ID, uint64], wanted func(valued) 
 
 // group returns the number of the group with an id, or 0 if there is none. The table is ready.
 func (t *Table) group(id item.ID) (number uint32) {
-	if t.tally.keys.depth > 0 {
-		t.ok(t.snapshot.read(func() { number = t.tally.sieve.numbers[id] }))
+	tr := t.tally.tree
+	if tr == nil {
+		return 0
 	}
+	t.ok(t.snapshot.read(func() {
+		number = tr.find(id)
+		if int(tr.directories[number].level) != t.tally.reach.level {
+			number = 0
+		}
+	}))
 	return number
 }
 
-// groupKey returns the text of a group whose value is not 0.
-func (t *Table) groupKey(number uint32) (string, error) {
-	sv := t.tally.sieve
-	key, err := t.snapshot.key(func(r *rows) uint32 { return sv.memberOf(r, number) })
-	if err != nil {
-		return "", err
+// groupKey returns the text of a group, unless its value is 0.
+func (t *Table) groupKey(number uint32) (string, bool) {
+	if t.summarize().groups.of(number) == 0 {
+		return "", false
 	}
-	return string(sv.matcher.Group([]byte(key))), nil
+	key, err := t.snapshot.key(func(r *rows) (uint32, bool) { return t.tally.tree.memberOf(r, number) })
+	if !t.ok(err) || key == "" {
+		return "", false
+	}
+	return string(t.tally.reach.matcher.Group([]byte(key))), true
 }
