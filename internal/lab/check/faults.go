@@ -43,6 +43,9 @@ const (
 	wrongClock Kind = "wrong-clock" // a start with a clock that is off
 	relabel    Kind = "relabel"     // a new roster moves every branch to another region
 
+	// blindStart is recorded as a cut and a kill.
+	blindStart Kind = "blind-start" // a coordinator restarts while a branch is cut off, and so knows it only from its own disk
+
 	// addCounters is recorded as a kill of each node.
 	addCounters Kind = "add-counters" // every node in turn is restarted with more counters; a run without it has them from the start
 
@@ -57,7 +60,7 @@ func Kinds() []Kind {
 	for _, kind := range fault.Kinds() {
 		kinds = append(kinds, Kind(kind))
 	}
-	return append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, addCounters)
+	return append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, blindStart, addCounters)
 }
 
 // silences reports whether a branch cannot answer anything while the fault has struck.
@@ -92,8 +95,12 @@ func (r *run) troublemakers() []troublemaker {
 	add(24*time.Second/time.Duration(len(r.coordinators)), func(ctx context.Context, rng *rand.Rand, kind Kind) {
 		r.coordinatorsBusy.Lock()
 		defer r.coordinatorsBusy.Unlock()
-		oneOf(rng, r.coordinators...).strike(ctx, rng, kind)
-	}, kill, kill, pause, wipe, rollBack, wrongClock)
+		if c := oneOf(rng, r.coordinators...); kind == blindStart {
+			c.startBlind(ctx, rng)
+		} else {
+			c.strike(ctx, rng, kind)
+		}
+	}, kill, kill, pause, wipe, rollBack, wrongClock, blindStart)
 	if e := r.fleet.Etcd; e != nil {
 		etcd := &server{run: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
 		add(30*time.Second, etcd.strike, kill, kill, pause, wipe, rollBack)
@@ -311,6 +318,25 @@ func (s *server) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 		inflict(die, func() { s.must(s.RestoreData(copyDir)); start() })
 	case wrongClock:
 		inflict(func() { die(); start(skewArgs(s.wrongTime(rng))...); sleep(ctx, 3*time.Second) }, func() { die(); start() })
+	}
+}
+
+// startBlind restarts a coordinator while a branch is cut off, and asks it before the branch returns.
+func (s *server) startBlind(ctx context.Context, rng *rand.Rand) {
+	for _, i := range rng.Perm(len(s.sites)) {
+		b := s.sites[i]
+		if !b.busy.TryLock() {
+			continue
+		}
+		defer b.busy.Unlock()
+		s.inflict(ctx, node{branchPart, i}, cutBoth, 0, func() {
+			b.Link.Cut(true, true)
+			s.inflict(ctx, s.node, kill, 0, func() { s.die(ctx) }, func() { s.start(ctx, blindStart) })
+			for _, by := range counters[:firstCounters] {
+				s.ask(ctx, &Exchange{Coordinator: s.index, Question: client.Question{By: by, K: 10, Prefix: oneOf(rng, "", "/own/")}})
+			}
+		}, func() { b.Link.Cut(false, false) })
+		return
 	}
 }
 

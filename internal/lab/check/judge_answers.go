@@ -45,6 +45,7 @@ func (j *judge) exchange(i int) []*reading {
 		}
 	}
 	j.windowUsed(i, readings)
+	j.lateStart(i)
 	if len(readings) == len(snapshots) {
 		unbounded := false
 		for name := range missing {
@@ -339,7 +340,11 @@ func (j *judge) itemFigures(x *Exchange, spans []span, tainted bool) []finding {
 			return []finding{{promise, fmt.Sprintf("%s is given as %d, and is %d", counter, sums[counter], sum)}}
 		}
 	}
-	return []finding{{promise: promise}}
+	// A point has no ratios, and the rogue can make them anything.
+	if x.Points > 0 || tainted {
+		return []finding{{promise: promise}}
+	}
+	return []finding{{promise: promise}, {Also, ratiosFlaw(x, sums, x.Item.HitRatio, x.Item.ByteHitRatio, true)}}
 }
 
 func show(count *client.Count) string {

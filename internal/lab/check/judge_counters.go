@@ -31,46 +31,88 @@ func (j *judge) otherFigures(x *Exchange, spans []span, unbounded bool) []findin
 // alsoFlaw returns the first thing that is wrong with an answer's other counters, or "".
 func (j *judge) alsoFlaw(x *Exchange, spans []span, unbounded bool) string {
 	q, exact := x.Question, x.Answer.Status == client.Exact
-	var totals [len(counters)]map[string]uint64
+	present := slices.DeleteFunc(slices.Clone(spans), func(s span) bool { return x.lacks(j.Branches[s.branch]) })
+	totals, presentTotals := map[string]map[string]uint64{}, map[string]map[string]uint64{}
 	for c, counter := range counters {
 		if counter == q.By || slices.Contains(q.Also, counter) {
-			totals[c] = j.items(q, spans, c)
+			totals[counter], presentTotals[counter] = j.items(q, spans, c), j.items(q, present, c)
 		}
-	}
-	// whole reports whether the answer has a counter, and says that every batch has counted it.
-	whole := func(c int) bool {
-		_, partly := x.Answer.PartlyCounted[counters[c]]
-		return totals[c] != nil && !partly
 	}
 	for _, it := range x.Answer.Items {
+		all, answered := map[string]client.Count{}, map[string]client.Count{}
+		for counter := range totals {
+			all[counter], answered[counter] = client.Count(totals[counter][it.Key]), client.Count(presentTotals[counter][it.Key])
+		}
 		for _, counter := range q.Also {
 			b, given := it.Also[counter]
-			total := client.Count(totals[slices.Index(counters[:], counter)][it.Key])
-			holds := b.Lower <= total && (b.Upper == nil || !unbounded && *b.Upper >= total)
+			holds := b.Lower <= all[counter] && (b.Upper == nil || !unbounded && *b.Upper >= all[counter])
 			if !given || !holds || exact && (b.Upper == nil || *b.Upper != b.Lower) {
-				return fmt.Sprintf("%s of %.60q is given as %d to %s, and is %d (some branch has no snapshot: %t)", counter, it.Key, b.Lower, show(b.Upper), total, unbounded)
+				return fmt.Sprintf("%s of %.60q is given as %d to %s, and is %d (some branch has no snapshot: %t)", counter, it.Key, b.Lower, show(b.Upper), all[counter], unbounded)
 			}
 		}
-		of := func(c int) float64 { return float64(totals[c][it.Key]) }
-		for _, ratio := range []struct {
-			name        string
-			given       *float64
-			known       bool
-			part, whole float64
-		}{
-			{"hit_ratio", it.HitRatio, whole(requests) && whole(misses), of(requests) - of(misses), of(requests)},
-			{"byte_hit_ratio", it.ByteHitRatio, whole(bytesSaved) && whole(bytesMissed), of(bytesSaved), of(bytesSaved) + of(bytesMissed)},
-		} {
-			known := ratio.known && ratio.whole > 0 && !unbounded
-			switch {
-			case ratio.given == nil && known && exact:
-				return fmt.Sprintf("%.60q has no %s", it.Key, ratio.name)
-			case ratio.given != nil && (!known || math.Abs(*ratio.given-ratio.part/ratio.whole) > 1e-9):
-				return fmt.Sprintf("%.60q has the %s %g, which is %g of %g (counted in full: %t)", it.Key, ratio.name, *ratio.given, ratio.part, ratio.whole, known)
+		if unbounded {
+			all = nil
+		}
+		flaw := ratiosFlaw(x, all, it.HitRatio, it.ByteHitRatio, exact)
+		if a := it.Answered; a != nil {
+			flaw = cmp.Or(flaw, ratiosFlaw(x, answered, a.HitRatio, a.ByteHitRatio, true))
+			if exact || !maps.Equal(a.Values, answered) {
+				flaw = fmt.Sprintf("is given as %v at the branches that answered, and is %v (the answer is exact: %t)", a.Values, answered, exact)
 			}
+		}
+		if flaw != "" {
+			return fmt.Sprintf("%.60q %s", it.Key, flaw)
 		}
 	}
 	return ""
+}
+
+// ratiosFlaw holds two ratios against an item's true totals. A ratio may be given only if both its counters are
+// among those, and the answer says that every batch has counted them. If required is set, it must then be given.
+func ratiosFlaw(x *Exchange, totals map[string]client.Count, hitRatio, byteHitRatio *float64, required bool) string {
+	whole := func(c int) bool {
+		_, partly := x.coverage().PartlyCounted[counters[c]]
+		_, has := totals[counters[c]]
+		return has && !partly
+	}
+	of := func(c int) float64 { return float64(totals[counters[c]]) }
+	for _, ratio := range []struct {
+		name        string
+		given       *float64
+		known       bool
+		part, whole float64
+	}{
+		{"hit_ratio", hitRatio, whole(requests) && whole(misses), of(requests) - of(misses), of(requests)},
+		{"byte_hit_ratio", byteHitRatio, whole(bytesSaved) && whole(bytesMissed), of(bytesSaved), of(bytesSaved) + of(bytesMissed)},
+	} {
+		known := ratio.known && ratio.whole > 0
+		switch {
+		case ratio.given == nil && known && required:
+			return "has no " + ratio.name
+		case ratio.given != nil && (!known || math.Abs(*ratio.given-ratio.part/ratio.whole) > 1e-9):
+			return fmt.Sprintf("has the %s %g, which is %g of %g (counted in full: %t)", ratio.name, *ratio.given, ratio.part, ratio.whole, known)
+		}
+	}
+	return ""
+}
+
+// lateStart checks that an answer owns to each branch whose snapshot has no batch from before the window.
+func (j *judge) lateStart(i int) {
+	x := j.Exchanges[i]
+	since, _ := x.window()
+	_, snapshots, _ := x.scope()
+	var late, never int
+	for _, s := range snapshots {
+		if s.Seq == 0 {
+			never++
+		}
+		if s.Seq == 0 || !since.IsZero() && s.SinceSeq != nil && *s.SinceSeq == 0 {
+			late++
+		}
+	}
+	said := cmp.Or(x.coverage().LateStart, new(client.LateStart))
+	right := said.Branches == late && said.Never == never && said.NothingCounted == (never > 0 && never == len(snapshots))
+	j.ofExchange(i, Counted, right, "its late_start is %+v, but of %d branches %d start late and %d never", *said, len(snapshots), late, never)
 }
 
 // sourcesFlaw returns the first source that is given wrongly by one of the two rosters, or "".
@@ -90,7 +132,7 @@ func (j *judge) sourcesFlaw(x *Exchange, spans []span, shift int) string {
 			}
 			s := want[value]
 			s.Branches++
-			if slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return m.Branch == name }) {
+			if x.lacks(name) {
 				s.Missing++
 			} else {
 				s.Traffic += traffic[name]

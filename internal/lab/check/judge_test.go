@@ -102,7 +102,11 @@ func TestJudge(t *testing.T) {
 		t.Fatalf("the honest story is condemned:\n%s", report(v))
 	}
 	none, first := Progress{}, Progress{1, 1}
-	wiped := func() *Exchange { return answered(33, "c", none, Progress{3, 2}, "d", none, none) }
+	wiped := func() *Exchange {
+		x := answered(33, "c", none, Progress{3, 2}, "d", none, none)
+		x.Answer.LateStart = &client.LateStart{Branches: 1, Never: 1}
+		return x
+	}
 	refused := func(s story, after time.Duration) {
 		s.Exchanges = append(s.Exchanges, &Exchange{Sent: at(5), Received: at(5).Add(after), InCrowd: true, Refused: true, Failure: errRefused.Error()})
 	}
@@ -190,6 +194,12 @@ func TestJudge(t *testing.T) {
 		{"a ratio of what was not counted", Also, func(s story) { withMisses(s).Items[0].HitRatio = new(1.0) }},
 		{"a counter that was left out passes for whole", Counted, func(s story) { withMisses(s).PartlyCounted = nil }},
 		{"a counter is dated before a batch left it out", Counted, func(s story) { withMisses(s).CountedSince = map[string]time.Time{"misses": at(0)} }},
+		{"the totals of the branches that answered, in an exact answer", Also, func(s story) { withMisses(s).Items[0].Answered = new(client.Answered) }},
+		{"a branch that started late is passed over", Counted, func(s story) { since(s.Exchanges[0], at(0)) }},
+		{"a branch that started late", "", func(s story) {
+			since(s.Exchanges[0], at(0))
+			s.Exchanges[0].Answer.LateStart = &client.LateStart{Branches: 2}
+		}},
 		{"a whole counter is put in doubt", Counted, func(s story) { withMisses(s).PartlyCounted["requests"] = client.PartialCount{Branches: 1} }},
 		{"a missing branch goes back to an older report", NewestReport, func(s story) { s.Exchanges[2].Question.K = s.Exchanges[3].Question.K }},
 		{"a report from before an accepted loss", AcceptedLoss, func(s story) {

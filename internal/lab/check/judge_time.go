@@ -146,7 +146,7 @@ func (j *judge) memory(branch int, readings []*reading) {
 	name := j.Branches[branch]
 	for i, x := range j.Exchanges {
 		// The reports of keys say nothing of groups.
-		if !remembering(x) || x.Question.Depth > 0 || !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return m.Branch == name }) {
+		if !remembering(x) || x.Question.Depth > 0 || !x.lacks(name) {
 			continue
 		}
 		for _, w := range slices.Backward(witnesses) {

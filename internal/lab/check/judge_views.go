@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -80,6 +81,9 @@ func (j *judge) notAskedYet(x *Exchange) bool {
 	return fresh && strings.Contains(x.Failure, "has no answer yet")
 }
 
+// clockSlack allows for the time between two readings of a clock, on a busy machine.
+const clockSlack = 250 * time.Millisecond
+
 // scrape checks that a standing question's series say just what its answer does.
 func (j *judge) scrape(i int) {
 	x := j.Exchanges[i]
@@ -90,6 +94,14 @@ func (j *judge) scrape(i int) {
 	j.ofExchange(i, Scraped, err == nil && younger >= 0 && younger <= x.Received.Sub(x.read), "its age is scraped as %g, and then given as %g", age, x.Answer.AgeSeconds)
 	delete(got, "treetop_standing_age_seconds{")
 	delete(got, "treetop_standing_up{")
+	if since := x.Answer.Since; since != nil {
+		// The window ended when the question was asked, which was at x.Sent or as much later as the reading took.
+		length, err := strconv.ParseFloat(got["treetop_standing_window_seconds{"], 64)
+		late := since.Add(seconds(length)).Sub(x.Sent)
+		right := err == nil && (!j.clockIsRight(x) || late > -clockSlack && late < x.Received.Sub(x.read)+clockSlack)
+		j.ofExchange(i, Scraped, right, "its window is scraped as %g s from %v, and it was asked at %v", length, since, x.Sent)
+		delete(got, "treetop_standing_window_seconds{")
+	}
 	for series, value := range want {
 		scraped, err := strconv.ParseFloat(got[series], 64)
 		j.ofExchange(i, Scraped, err == nil && scraped == value, "%.120s} is scraped as %q, and the answer has %g", series, got[series], value)
@@ -115,6 +127,7 @@ func seriesOf(a *client.Answer) map[string]float64 {
 	add("missing_branches", float64(len(a.Missing)))
 	add("not_fed_branches", float64(len(a.NotFed)))
 	add("unlisted_upper", outwards(a.UnlistedUpper, big.Above))
+	add("late_start_branches", float64(cmp.Or(a.LateStart, new(client.LateStart)).Branches))
 	add("traffic", a.AllTraffic)
 	for counter, partly := range a.PartlyCounted {
 		add("partly_counted_branches", float64(partly.Branches), "counter", counter)

@@ -49,7 +49,13 @@ var plantedBugs = []struct {
 		{"answer/answer.go", "countIf(amount.Exact, amount.Lower)", "countIf(true, amount.Lower)"},
 	}},
 	{"gives a ratio of a counter that was left out", Also, []Kind{kill}, []edit{
-		{"coordinator/coverage.go", "!partly && b.Upper != nil", "(partly || !partly) && b.Upper != nil"},
+		{"coordinator/coverage.go", "coverage.PartlyCounted[counter]; !partly", "coverage.PartlyCounted[counter]; partly || !partly"},
+	}},
+	{"adds a missing branch to the totals of those that answered", Also, []Kind{kill, cutBoth}, []edit{
+		{"answer/answer.go", "client.Count(total)", "client.Count(max(total, verdict.Also(counter, i).Lower))"},
+	}},
+	{"takes a branch to have been counting before its first batch", Counted, []Kind{wipe}, []edit{
+		{"coordinator/coverage.go", "selection.Since == 0 || p.sinceSeq > 0", "selection.Since >= 0"},
 	}},
 	{"takes a counter that a batch leaves out for 0", Counted, []Kind{kill}, []edit{
 		{"store/counters.go", "b.unnamed = ^named", "b.unnamed = 0"},
@@ -70,7 +76,7 @@ var plantedBugs = []struct {
 	{"bounds a branch by a report from before its loss was accepted", AcceptedLoss, []Kind{wipe, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Generation < q.Generations[b]", "false"},
 	}},
-	{"forgets its views when it restarts", StaysBounded, []Kind{kill, cutBoth}, []edit{
+	{"forgets its views when it restarts", StaysBounded, []Kind{pause, blindStart}, []edit{
 		{"engine/files.go", "return e.scheduler.Load(time.Now(), filepath.Base(path), body)", "return nil"},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
@@ -129,7 +135,7 @@ var plantedBugs = []struct {
 		{"coordinator/history.go", "- count + 1) * seconds", "- count) * seconds"},
 	}},
 	{"gives every point of a history the counts since its start", Windows, []Kind{kill}, []edit{
-		{"coordinator/history.go", "answers[i], err = n.item(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nif answers[i], err = n.item(ctx, &one); err == nil {\nanswers[i].Until = windowEnd(until)\n}"},
+		{"coordinator/history.go", "answer, err := n.item(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nanswer, err := n.item(ctx, &one)\nif err == nil {\nanswer.Until = windowEnd(until)\n}"},
 	}},
 	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
 		{"coordinator/standing.go", "asked: asked.Add(", "asked: asked.Add(time.Since(asked)).Add("},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -128,6 +129,12 @@ func (x *Exchange) scope() (client.Status, map[string]client.Snapshot, []client.
 		return x.Item.Status, x.Item.Snapshots, x.Item.Missing
 	}
 	return x.Answer.Status, x.Answer.Snapshots, x.Answer.Missing
+}
+
+// lacks reports whether the answer lists a branch as missing.
+func (x *Exchange) lacks(branch string) bool {
+	_, _, missing := x.scope()
+	return slices.ContainsFunc(missing, func(m client.Missing) bool { return m.Branch == branch })
 }
 
 // window returns the window that the answer says it used. A zero time is an open end.
