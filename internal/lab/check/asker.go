@@ -134,14 +134,16 @@ func narrow(rng *rand.Rand, q *client.Question) {
 		return some
 	}
 	kind := rng.IntN(12)
-	if kind < 3 {
-		q.Contains = texts("1", "/", "e", "/a/", "own", "d/1", "é", "%00&", "A")
-		q.Exclude = texts("/huge/", "/wide/", "1", "0/", "/b", " ", "\u0301")
-		q.Suffix = texts("1", "12", "0", "/", ".js", ".mp4", "é", "a")
-	}
 	if 2 <= kind && kind < 5 {
 		q.Prefix = oneOf(rng, q.Prefix, q.Prefix, "", "/own", "/tree/", "/tree/a", "/tree/a/")
 		q.Depth = oneOf(rng, 1, 1, 2, 2, 3, 4, 16)
+	}
+	if kind < 3 {
+		// Filters look at the whole key, so some texts start within the prefix.
+		across := q.Prefix + "1"
+		q.Contains = texts(across, "1", "/", "e", "/a/", "own", "d/1", "é", "%00&", "A")
+		q.Exclude = texts(across, "/1", "/2", "/huge/", "/wide/", "1", "0/", "/b", " ", "\u0301")
+		q.Suffix = texts(across, "1", "12", "0", "/", ".js", ".mp4", "é", "a")
 	}
 }
 
