@@ -52,7 +52,7 @@ var plantedBugs = []struct {
 		{"coordinator/coverage.go", "coverage.PartlyCounted[counter]; !partly", "coverage.PartlyCounted[counter]; partly || !partly"},
 	}},
 	{"adds a missing branch to the totals of those that answered", Also, []Kind{kill, cutBoth}, []edit{
-		{"answer/answer.go", "client.Count(total)", "client.Count(max(total, verdict.Also(counter, i).Lower))"},
+		{"answer/answer.go", "\t\ta.Items = append(a.Items, it)\n", "if it.Answered != nil {\nit.Answered.Values[a.By] = it.Lower\n}\na.Items = append(a.Items, it)\n"},
 	}},
 	{"takes a branch to have been counting before its first batch", Counted, []Kind{wipe}, []edit{
 		{"coordinator/coverage.go", "selection.Since == 0 || p.sinceSeq > 0", "selection.Since >= 0"},
