@@ -238,7 +238,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		if guide.report(b.Number) != nil {
 			b.Drift = guide.reports[b.Number].drift(j.start)
 		}
-		b.Other, lacking = bestBound(covering, b.Number), lacking || b.Last == nil
+		b.Other, lacking = bestBound(covering, b.Number, b.Generation), lacking || b.Last == nil
 	}
 	if lacking || !guide.guess.Covers(j.k) {
 		options.Lender = lenderFor(j, covering)
@@ -258,14 +258,14 @@ func (s *Scheduler) covering(j *job) (views []*view) {
 	return views
 }
 
-// bestBound returns a branch's newest report among those with the longest prefix, or nil.
-func bestBound(covering []*view, number int) (best *report.Report) {
+// bestBound returns a branch's newest report among those with the longest prefix, or nil. One from before an accepted loss bounds nothing.
+func bestBound(covering []*view, number int, generation uint64) (best *report.Report) {
 	for _, v := range covering {
 		if best != nil && len(v.selection.Prefix) < len(best.Selection.Prefix) {
 			break
 		}
 		r := v.report(number)
-		if r != nil && r.Selection == v.selection && (best == nil || r.Asked.After(best.Asked)) {
+		if r != nil && r.Selection == v.selection && r.Generation >= generation && (best == nil || r.Asked.After(best.Asked)) {
 			best = r
 		}
 	}
