@@ -1,11 +1,14 @@
 package enrol_test
 
 import (
+	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +16,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/enrol"
+	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -103,8 +108,7 @@ func TestJoiningSurvivesCrashes(t *testing.T) {
 			if started && !joined {
 				midway++
 			}
-			// A kill can also fall between the last step and the exit.
-			if joined || b.read(name+".pem") != "" && len(must(filepath.Glob(b.path(name+".pem.joining-*")))) == 0 {
+			if joined {
 				break
 			}
 			if after > 30*time.Second {
@@ -115,6 +119,60 @@ func TestJoiningSurvivesCrashes(t *testing.T) {
 	}
 	t.Logf("%d joins were killed midway, and the coordinators granted %d", midway, strings.Count(b.read("audit.log"), `"event":"join"`))
 	b.startLoad(branches...).finish()
+}
+
+var crowd = flag.Int("crowd", 60, "how many invitations TestRacingCrowdsThroughCrashes makes")
+
+// Two machines race for each invitation, at different coordinators, while those and etcd are killed.
+func TestRacingCrowdsThroughCrashes(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	var invitations []enrol.Invitation
+	for i := range *crowd {
+		invitations = append(invitations, must(enrol.ParseInvitation(must(b.api[i%2].Invite(t.Context(), fmt.Sprint("b", i), time.Hour)).Text)))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // for a hang
+	defer cancel()
+	// Each fault falls while a third of the crowd is applying.
+	faults := []func(){b.hq[0].crash, func() { b.etcd.Kill(); b.etcd.Restart() }, b.hq[1].crash}
+	winners := make([]atomic.Int32, *crowd)
+	serials := make([]atomic.Value, *crowd)
+	for third, fault := range faults {
+		var racing sync.WaitGroup
+		decided := make(chan struct{}, 2**crowd)
+		for i := third; i < *crowd; i += len(faults) {
+			for _, hq := range b.hq {
+				racing.Go(func() {
+					name := fmt.Sprint("b", i, "-at-", hq.name)
+					_, err := enrol.Join(ctx, invitations[i], []string{hq.addr}, b.path(name+".pem"))
+					decided <- struct{}{}
+					if err == nil {
+						winners[i].Add(1)
+						serials[i].Store(pki.Serial(b.identity(name).Certificate()))
+					} else if !strings.Contains(err.Error(), "used by another machine") {
+						t.Error(err)
+					}
+				})
+			}
+		}
+		<-decided
+		fault()
+		racing.Wait()
+	}
+	for _, api := range b.api {
+		b.eventually(func() error {
+			list, err := api.Invitations(t.Context())
+			if err != nil || len(list.Invitations) != *crowd {
+				return fmt.Errorf("the list is not whole: %v", err)
+			}
+			for _, in := range list.Invitations {
+				i := must(strconv.Atoi(in.Branch[1:]))
+				if winners[i].Load() != 1 || in.Serial != serials[i].Load() {
+					return fmt.Errorf("%d machines joined with %+v, the last as %v", winners[i].Load(), in, serials[i].Load())
+				}
+			}
+			return nil
+		})
+	}
 }
 
 // A join whose reply is lost has used its invitation, and must work again all the same.
@@ -131,6 +189,68 @@ func TestAJoinThatDiesAfterUsingItsInvitation(t *testing.T) {
 	b.run(b.only(b.hq[1], join))
 	b.hq[0].start()
 	b.startLoad(b.branch("leeds")).finish()
+}
+
+// An operator who never saw the reply runs the command again, perhaps much later. That must not look like a theft.
+func TestAJoinThatHasSucceededCanBeRepeated(t *testing.T) {
+	b := newBed(t, brief, "leeds")
+	join := b.invite("--expires-in 20s leeds") + " --identity leeds.pem"
+	expired := time.After(20 * time.Second)
+	b.run(join)
+	serial := pki.Serial(b.identity("leeds").Certificate())
+	load := b.startLoad(b.branch("leeds"))
+	b.run(join)
+	b.awaitRenewal("leeds")
+	<-expired
+	b.run(join)
+	load.finish()
+	if got, audit := pki.Serial(b.identity("leeds").Certificate()), b.read("audit.log"); got != serial || strings.Contains(audit, "refusal") {
+		t.Errorf("the serial number went from %s to %s, and the audit log has:\n%s", serial, got, audit)
+	}
+
+	// A new invitation always gives a new key, since the old one may have been stolen.
+	b.join("leeds")
+	if pki.Serial(b.identity("leeds").Certificate()) == serial {
+		t.Error("a new invitation kept the old key")
+	}
+}
+
+// One line pasted at the wrong shop would cost that shop its key, and revoke the other's.
+func TestJoiningKeepsAnotherNodesIdentity(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds", "york")
+	b.join("leeds")
+	join := b.invite("york")
+	for _, file := range []string{"leeds.pem", "hq0.pem", "pki/authority.key"} {
+		before := b.read(file)
+		b.wantFailure(join+" --identity "+file, "and this invitation is for york")
+		if b.read(file) != before {
+			t.Errorf("%s was replaced", file)
+		}
+	}
+	b.run(join + " --identity york.pem")
+}
+
+func TestOneBranchCannotFillTheAuditLog(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	b.join("leeds")
+	identity, began := b.identity("leeds"), time.Now()
+	for range 100 {
+		must(link.Apply(t.Context(), b.hq[0].addr, identity.Renewal().TLS, []byte("{}")))
+	}
+	if n := strings.Count(b.read("audit.log"), `"event":"renewal"`); n == 0 || n > 1+int(time.Since(began).Minutes()) {
+		t.Errorf("100 renewals left %d entries", n)
+	}
+}
+
+// After a theft, an operator must not believe that a coordinator has the new authority when it has not.
+func TestACoordinatorSaysWhetherItTookItsNewFile(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	b.run("pki init --dir other")
+	b.copy("hq0.pem", "other/coordinator.pem")
+	b.hq[0].awaitLog("now belongs to another fleet")
+	b.run("pki rotate --dir pki --stolen")
+	b.copy("hq0.pem", "pki/coordinator.pem")
+	b.hq[0].awaitLog(b.identity("hq0").Authority())
 }
 
 func (b *bed) awaitRenewal(name string) {
@@ -264,5 +384,8 @@ func TestRotatingShutsOutAThiefAndLosesNothing(t *testing.T) {
 func TestEtcdRefusesACoordinatorWithoutItsCertificate(t *testing.T) {
 	b := newBed(t, pki.RenewedLifetime, "leeds")
 	b.copy("bare.pem", "pki/coordinator.pem")
+	b.copy("wary.pem", "pki/coordinator.pem")
+	wary := b.coordinator("wary", "--etcd "+b.etcd.URL)
 	b.coordinator("bare", "--etcd "+b.etcd.URL+" --etcd-ca "+b.etcd.CertFile).awaitLog("cannot answer before catching up with etcd")
+	wary.awaitLog("certificate signed by unknown authority")
 }

@@ -1,10 +1,12 @@
 package pki
 
 import (
+	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -20,12 +22,14 @@ type Identity struct {
 	first bundle // gives the name and secret, which neither a renewal nor a rotation can change
 	// superseded has a signal once a branch has met a coordinator with a newer authority.
 	superseded chan struct{}
+	publish    func(from, to string) error // as for save
 
 	mu      sync.Mutex
 	file    os.FileInfo // of the file as it was last read, if that is still in place
 	current bundle
 	changed chan struct{} // is closed and replaced when current is
 	trouble error         // why the file does not hold current
+	unsaved bool          // current is a renewal that has yet to replace that file
 }
 
 // Load reads a node's bundle. An expired one loads, so that a branch goes on
@@ -38,8 +42,11 @@ func Load(path string) (*Identity, error) {
 	if b.cert.IsCA {
 		return nil, fmt.Errorf("%s is the fleet's authority, which no node should hold: use a .pem bundle from 'treetop pki'", path)
 	}
-	id := &Identity{path: path, first: b, current: b, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
-	return id, nil
+	return newIdentity(path, b), nil
+}
+
+func newIdentity(path string, b bundle) *Identity {
+	return &Identity{path: path, first: b, current: b, publish: os.Rename, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
 }
 
 // Name returns the branch's name, or Coordinator.
@@ -82,6 +89,30 @@ func (id *Identity) RenewalError() error {
 	return id.trouble
 }
 
+// LogChanges logs, until ctx ends, each new certificate that the identity takes up and each new RenewalError.
+// A node that cannot use a new file goes on with the old, which after a theft must not pass unnoticed.
+func (id *Identity) LogChanges(ctx context.Context, log *slog.Logger) {
+	logged, complaint := id.first.cert, ""
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		b, err := id.latest(), id.RenewalError()
+		if !b.cert.Equal(logged) {
+			logged = b.cert
+			log.Info("using a new certificate", "expires", b.cert.NotAfter, "authority", b.authority.Subject.CommonName)
+		}
+		if err == nil {
+			complaint = ""
+		} else if err.Error() != complaint {
+			complaint = err.Error()
+			log.Error("the identity file is not the one in use", "error", err, "authority_in_use", b.authority.Subject.CommonName)
+		}
+	}
+}
+
 func (id *Identity) latest() bundle {
 	id.mu.Lock()
 	defer id.mu.Unlock()
@@ -91,6 +122,9 @@ func (id *Identity) latest() bundle {
 		return id.current
 	}
 	if old := id.file; old != nil && os.SameFile(old, file) && old.ModTime().Equal(file.ModTime()) && old.Size() == file.Size() {
+		if id.unsaved && save(id.path, id.current.encode(), id.publish, true) == nil {
+			id.unsaved, id.trouble = false, nil
+		}
 		return id.current
 	}
 	b, err := readBundle(id.path)
@@ -104,7 +138,7 @@ func (id *Identity) latest() bundle {
 		id.use(b)
 	}
 	// A refused file is read again each time: mending its mode would change nothing compared above.
-	id.file, id.trouble = file, err
+	id.file, id.trouble, id.unsaved = file, err, false
 	if err != nil {
 		id.file = nil
 	}
@@ -121,7 +155,7 @@ func (id *Identity) use(b bundle) {
 }
 
 // replace takes up a renewed bundle and saves it. If the file cannot be written the bundle is used
-// all the same, and RenewalError says so: after a restart, the file's certificate is renewed again.
+// all the same, and latest keeps trying. After a restart meanwhile, the file's certificate is renewed again.
 func (id *Identity) replace(old, renewed bundle) error {
 	id.latest()
 	id.mu.Lock()
@@ -130,7 +164,8 @@ func (id *Identity) replace(old, renewed bundle) error {
 		return fmt.Errorf("%s was replaced during the renewal", id.path)
 	}
 	id.use(renewed)
-	if err := save(id.path, renewed.encode(), os.Rename, true); err != nil {
+	if err := save(id.path, renewed.encode(), id.publish, true); err != nil {
+		id.unsaved = true
 		id.trouble = fmt.Errorf("the renewed certificate is only in memory: let the branch write to the folder of %s: %w", id.path, err)
 	}
 	return nil
