@@ -462,3 +462,26 @@ func TestAPolicedLinkIsNotOverrated(t *testing.T) {
 		}
 	}
 }
+
+// The share is promised whenever the load begins.
+func TestASlowUplinkKeepsItsShareWheneverItIsFirstAsked(t *testing.T) {
+	for _, kbps := range []int{128, 512, 2000} {
+		for wait := time.Duration(0); wait <= 6*time.Second; wait += time.Second {
+			simulate(t, shape{kbps: kbps, delay: 300 * time.Millisecond}, func(t *testing.T, bed *testbed) {
+				bed.up.set(shape{kbps: kbps / 4, delay: 300 * time.Millisecond})
+				start, l := time.Now(), bed.listen(1)
+				bed.dial(1, func() Handler { return serveFunc(supply) })
+				c := bed.accept(l)
+				time.Sleep(wait)
+				for range 40 {
+					c.Call(t.Context(), Request{Body: order(3000, 1, 12*kbps)})
+					time.Sleep(500 * time.Millisecond)
+				}
+				time.Sleep(time.Minute)
+				if used := float64(bed.up.busiest(start, shareWindow)) / (float64(kbps/4) * bytesPerKbit * shareWindow.Seconds()); used > 0.5 {
+					t.Errorf("%d Kb/s, asked after %v: %.1f%% of the way up was used", kbps, wait, 100*used)
+				}
+			})
+		}
+	}
+}

@@ -134,7 +134,7 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 	case piece:
 		c.lastSign = now
 		if f.flags.class() != Exempt {
-			c.upAccount.spend(now, float64(wire)/c.budget(c.peerRate))
+			c.upAccount.at(now).spent += float64(wire) / c.budget(c.peerRate)
 		}
 		if call := c.find(f.call); call != nil {
 			return call.receive(f)
@@ -155,7 +155,7 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 			c.down.usual = min(max(f.usual, min(c.down.roster, slowestRate)), fastest)
 			c.down.rate, c.down.before = c.down.usual, 0
 		}
-		c.spend(now, max(f.handshakes-c.reported.handshakes, 0))
+		c.down.charge(now, max(f.handshakes-c.reported.handshakes, 0))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
 		c.reported, c.peerRate, c.coordinators = f, min(f.rate, fastest), f.coordinators
 		c.senders = f.coordinators

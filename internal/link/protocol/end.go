@@ -115,7 +115,7 @@ func (e *End) budget(rate float64) float64 {
 }
 
 func (e *End) spend(now time.Duration, wire int) {
-	e.account.spend(now, float64(wire)/e.budget(e.way.rate))
+	e.account.at(now).spent += float64(wire) / e.budget(e.way.rate)
 }
 
 // credit returns how many bytes a tier may send at once.
@@ -281,7 +281,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		if s.bulk && s.pace == pace {
 			offered = offered.plus(sample{delivered, airtime(s.wire, pace), 0})
 		}
-		if s.padding && e.way.tester == e {
+		if s.tested && e.way.tester == e {
 			e.test.arrived += delivered
 		}
 		e.noteLosses(now, a, !arrived)
@@ -309,6 +309,9 @@ func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoi
 	m := newOutgoing(h, body, e.path.loss())
 	if paged || h.flags.class() == Background {
 		m.parity = 0 // nobody would notice a repair
+	}
+	if e.way.usual == 0 && e.way.testAt < Never && len(body) > longTest/8 {
+		e.way.testAt = now // the link's rate is needed, and the message will do for padding
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
 	e.enqueue(m)
@@ -360,11 +363,11 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 		e.probe(now)
 	case now >= max(signalAt, smallAt):
 		f, lost := e.role.signal(now)
-		e.spend(now, e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f, nil))
+		e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f, nil)
 	case now >= messageAt && m != nil:
 		e.sendPiece(now, m)
 	case now >= messageAt:
-		e.transmit(now, sentPacket{awaited: true, padding: true}, padding(maxShard), nil)
+		e.transmit(now, sentPacket{awaited: true}, padding(maxShard), nil)
 	case now >= max(e.ackAt, smallAt):
 		e.spend(now, e.write(now, Untracked, nil, nil))
 	default:
@@ -399,7 +402,7 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 	// A later message must not take the room that the first is waiting for, but an Exempt one needs none.
 	winner = slices.MinFunc(e.queue, e.compare)
 	_, at = e.account.room(now, tiers[winner.tier()])
-	if at <= now || winner.flags.class() == Exempt {
+	if at <= now || e.test.left > 0 || winner.flags.class() == Exempt {
 		return winner, now
 	}
 	if i := slices.IndexFunc(e.queue, func(m *outgoing) bool { return m.flags.class() == Exempt }); i >= 0 {
@@ -439,10 +442,7 @@ func (e *End) sendPiece(now time.Duration, m *outgoing) {
 	// The copies of a short message need no acknowledgement of their own.
 	awaited := m.awaited && (m.shards() > 1 || !m.atParity())
 	at, p := m.take(now)
-	wire := e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: at}, p, e.role.piggyback(now, maxShard-m.shard))
-	if m.flags.class() != Exempt {
-		e.spend(now, wire)
-	}
+	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: at}, p, e.role.piggyback(now, maxShard-m.shard))
 }
 
 // probeAt returns when to probe the other end.
@@ -472,7 +472,7 @@ func (e *End) probe(now time.Duration) {
 		}
 	}
 	e.probes, e.lastProbe = e.probes+1, now
-	e.spend(now, e.transmit(now, sentPacket{awaited: true}, f, nil))
+	e.transmit(now, sentPacket{awaited: true}, f, nil)
 }
 
 // afford returns how often the share lets a signal be repeated.
@@ -483,27 +483,28 @@ func (e *End) afford() time.Duration {
 // statusEvery is how often a branch shows that it is busy with some call.
 func (e *End) statusEvery() time.Duration { return max(e.path.rtt()/2, 2*ackDelay, e.afford()) }
 
-// transmit sends a tracked packet of one or two frames, and returns its wire bytes.
-func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) int {
-	testing := e.test.left > 0 // whatever is sent during a test is part of it
-	s.bulk = s.bulk || testing
+// transmit sends a tracked packet of one or two frames.
+func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) {
+	if e.test.left > 0 {
+		s.tested, s.bulk, s.awaited = true, true, true // whatever is sent during a test is part of it
+	}
 	s.pace, s.ahead = e.pace(), int64(e.path.inFlight)-e.receivedBytes
 	if !e.held {
 		s.idle = max(now-e.trackedUntil, 0)
 	}
 	s.follows, e.held = s.idle < min(airtime(maxWire, e.refill())+timerGrain, time.Second), e.held && !s.bulk && len(e.queue) > 0
 	packetType := byte(Tracked)
-	s.awaited = s.awaited || testing
 	if s.awaited {
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
 	}
 	s.wire = e.write(now, packetType, first, second)
 	s.number, s.at, e.trackedUntil = e.tracked, now, max(e.trackedUntil, now)+airtime(s.wire, paceGain*s.pace)
-	if testing {
+	if s.tested {
 		e.test.left, e.test.last = e.test.left-s.wire, s.number
+	} else if s.message == nil || s.message.flags.class() != Exempt {
+		e.spend(now, s.wire)
 	}
 	e.path.flight, e.path.inFlight = append(e.path.flight, s), e.path.inFlight+s.wire
-	return s.wire
 }
 
 var bodies = sync.Pool{New: func() any { return new([MaxBody]byte) }}

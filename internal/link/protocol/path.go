@@ -46,7 +46,9 @@ type sentPacket struct {
 	follows bool
 	idle    time.Duration
 	// bulk means that it is part of a test, or of a message of several packets.
-	bulk, padding bool
+	bulk bool
+	// tested means that the test will pay for it.
+	tested bool
 	// ahead is the bytes that were in flight before it, less all that had been received by then.
 	ahead int64
 

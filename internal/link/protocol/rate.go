@@ -64,7 +64,7 @@ func newWay(roster float64, testAt time.Duration) way {
 // charge has the connections pay for bytes that are none of their calls'.
 func (w *way) charge(now time.Duration, bytes int) {
 	for _, e := range w.ends {
-		e.spend(now, bytes/len(w.ends))
+		e.account.at(now).lost += float64(bytes/len(w.ends)) / e.budget(w.rate)
 	}
 }
 

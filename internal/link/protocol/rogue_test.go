@@ -59,7 +59,7 @@ func TestABranchOnAFastLinkCannotDrawAFloodOfPackets(t *testing.T) {
 		"grants":  func(i int) frame { return piece{header: header{page: i % 50}, size: 1, data: []byte{0}} },
 		"repairs": func(int) frame { return status{} },
 		"tests": func(i int) frame {
-			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, assured: maxRate, slowed: i%2 == 0, coordinators: 1}
+			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, slowed: i%2 == 0, coordinators: 1}
 		},
 	} {
 		drawn := 0

@@ -33,44 +33,53 @@ const usualPart = 0.75
 
 // An account is what one connection has sent lately, in budgets.
 type account struct {
-	// spent[i] is of the second that ended i seconds before end.
-	spent [ShareWindow/time.Second + 1]float64
+	// slots[i] is of the second that ended i seconds before end.
+	slots [ShareWindow/time.Second + 1]usage
 	end   time.Duration
 }
+
+// Most bytes are spent when the account has room for them. Those that could not wait, such as a test's, are lost to it
+// instead: its windows are then that much smaller. So calls go on more slowly, where a burst of their own would stop them.
+type usage struct{ spent, lost float64 }
 
 // newAccount assumes that another connection has just made a burst, so that the share holds as they come and go.
 func newAccount(now time.Duration) account {
 	a := account{end: now}
-	a.spent[0] = tiers[ordinaryTier].limit - tiers[ordinaryTier].keep
+	a.at(now).lost = tiers[ordinaryTier].limit - tiers[ordinaryTier].keep
 	return a
 }
 
-func (a *account) spend(now time.Duration, budgets float64) {
+// at returns the present second's usage.
+func (a *account) at(now time.Duration) *usage {
 	if now >= a.end {
 		seconds := (now-a.end)/time.Second + 1
-		shift := min(int(seconds), len(a.spent))
-		copy(a.spent[shift:], a.spent[:])
-		clear(a.spent[:shift])
+		shift := min(int(seconds), len(a.slots))
+		copy(a.slots[shift:], a.slots[:])
+		clear(a.slots[:shift])
 		a.end += seconds * time.Second
 	}
-	a.spent[0] += budgets
+	return &a.slots[0]
 }
 
 // scale revalues what has been sent since some time, when the budget turns out to have been a different number of bytes.
 func (a *account) scale(since time.Duration, by float64) {
-	for i := 0; i < len(a.spent) && a.end-time.Duration(i)*time.Second > since; i++ {
-		a.spent[i] *= by
+	for i := 0; i < len(a.slots) && a.end-time.Duration(i)*time.Second > since; i++ {
+		a.slots[i] = usage{by * a.slots[i].spent, by * a.slots[i].lost}
 	}
 }
 
 // room returns how many budgets a tier may send now, and when that is first above zero.
 func (a *account) room(now time.Duration, t tier) (room float64, at time.Duration) {
 	room, at = t.limit-t.keep, now
-	free, closes := t.limit, a.end+ShareWindow
-	for i := 0; i < len(a.spent) && closes > now; i, closes = i+1, closes-time.Second {
-		free -= a.spent[i]
-		room = min(room, free-t.keep*float64(closes-now)/float64(ShareWindow))
-		at = max(at, closes-time.Duration(max(free, 0)/t.keep*float64(ShareWindow)))
+	size, spent, closes := t.limit, 0.0, a.end+ShareWindow
+	for i := 0; i < len(a.slots) && closes > now; i, closes = i+1, closes-time.Second {
+		size, spent = size-a.slots[i].lost, spent+a.slots[i].spent
+		if spent >= size {
+			return 0, max(at, closes)
+		}
+		release := t.keep / t.limit * size / ShareWindow.Seconds()
+		room = min(room, size-spent-release*(closes-now).Seconds())
+		at = max(at, closes-seconds((size-spent)/release))
 	}
 	return max(room, 0), at
 }
