@@ -40,8 +40,8 @@ func (q *Question) Kind(o *answer.Outcome) string {
 }
 
 // accepts reports whether an outcome from before the question arrived can serve it.
-func (q *Question) accepts(o *answer.Outcome, roster *answer.Roster) bool {
-	return q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge && o.Roster == roster && o.Verdict.Question().Selection == q.Selection &&
+func (q *Question) accepts(o *answer.Outcome) bool {
+	return q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge && o.Verdict.Question().Selection == q.Selection &&
 		o.Verdict.K() >= q.K && q.others()&^o.Verdict.Question().Also == 0 && (o.Verdict.Exact() || q.Wait == 0 && o.Needed == 0)
 }
 
@@ -70,7 +70,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	if v := j.view; v != nil {
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
 		if v.recent == nil || v.recent.Start.Before(o.Start) {
-			v.recent = o
+			v.recent, v.recentEra = o, j.era
 		}
 	}
 	s.answer(j, o, nil)

@@ -128,7 +128,8 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	}
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()
-		c.branch.overdue = false
+		// A watch is so short that it proves little.
+		c.branch.overdue = c.branch.overdue && c.parts[0].read.Ask.Rising != 0
 		if now.Sub(c.sent) > mostWork/2 {
 			c.branch.caughtUp = now
 		}

@@ -14,25 +14,25 @@ import (
 type cost struct {
 	// links is for the slowest of its links, at the share of them that can be kept up. They are the part breadth of the fleet.
 	links, breadth float64
-	port, cores    float64
+	port           float64
 }
 
 // seconds returns the time that the work takes of the resource that is scarcest for it.
-func (c cost) seconds() float64 { return max(c.links, c.port, c.cores) }
+func (c cost) seconds() float64 { return max(c.links, c.port) }
 
 // common returns the time by which it holds up work on other branches.
-func (c cost) common() float64 { return max(c.links*c.breadth, c.port, c.cores) }
+func (c cost) common() float64 { return max(c.links*c.breadth, c.port) }
 
 func (c cost) plus(d cost) cost {
-	return cost{c.links + d.links, c.breadth, c.port + d.port, c.cores + d.cores}
+	return cost{c.links + d.links, c.breadth, c.port + d.port}
 }
 
 func (c cost) minus(d cost) cost {
-	return cost{max(0, c.links-d.links), c.breadth, max(0, c.port-d.port), max(0, c.cores-d.cores)}
+	return cost{max(0, c.links-d.links), c.breadth, max(0, c.port-d.port)}
 }
 
 func (c cost) atLeast(d cost) cost {
-	return cost{max(c.links, d.links), c.breadth, max(c.port, d.port), max(c.cores, d.cores)}
+	return cost{max(c.links, d.links), c.breadth, max(c.port, d.port)}
 }
 
 // wireBytes estimates a message with its headers, and its copies or parity.
@@ -59,8 +59,8 @@ type kind struct {
 }
 
 // A price is the usual cost of a kind of question. It has bytes on a slow link for
-// each row, and seconds of the port and of the cores for each branch.
-type price struct{ bytes, port, cores float64 }
+// each row, and seconds of the port for each branch.
+type price struct{ bytes, port float64 }
 
 const (
 	// A question costs as much as if it had baseRows more than its k.
@@ -83,7 +83,7 @@ func (s *Scheduler) reserve(j *job) {
 	j.slowest = slices.MaxFunc(j.members, func(a, b *branch) int { return cmp.Compare(a.byteSeconds, b.byteSeconds) })
 	j.byteSeconds = min(j.slowest.byteSeconds, s.byteSeconds)
 	p, n := s.price(kind{j.familiar, tierOf(j.k)}), float64(len(j.members))
-	j.reserved = cost{p.bytes * float64(j.k+baseRows) * j.byteSeconds, n / float64(len(s.roster)), p.port * n, p.cores * n}
+	j.reserved = cost{p.bytes * float64(j.k+baseRows) * j.byteSeconds, n / float64(len(s.roster)), p.port * n}
 	j.cost = j.reserved
 }
 
@@ -96,7 +96,6 @@ func (s *Scheduler) learnPrice(j *job) {
 	p := s.price(k)
 	p.bytes += gain * (j.spent.links/j.byteSeconds/float64(j.k+baseRows) - p.bytes)
 	p.port += gain * (j.spent.port/n - p.port)
-	p.cores += gain * (j.spent.cores/n - p.cores)
 	s.prices[k] = p
 }
 

@@ -50,7 +50,7 @@ type branch struct {
 	left time.Time
 	// lingering is the call that a round has given up, and that is still open. It may be nil.
 	lingering *Call
-	// overdue means that a question has waited for it in vain, and that it has ended no call since.
+	// overdue means that a question has waited for it in vain, and that it has answered nothing but watches since.
 	overdue bool
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
@@ -76,6 +76,8 @@ type fleet struct {
 	// branches is by number, and roster by place.
 	branches, roster []*branch
 	numbers          map[string]int
+	// era rises when the roster changes or a loss is accepted. No question is served by a job of an earlier one.
+	era int
 	// These describe the links that are up and have not slowed. Their mean
 	// share is share, and one byte takes byteSeconds of the slowest links' share.
 	share, byteSeconds float64
@@ -86,6 +88,7 @@ var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken 
 // Observe replaces what is known of the fleet. Call it about once a second, and when the roster has changed.
 func (s *Scheduler) Observe(f Fleet) {
 	if f.Roster != s.Roster {
+		s.era++
 		for _, b := range s.roster {
 			b.Absence = offRoster
 		}
@@ -115,6 +118,9 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	// A new process is not to blame for the call that the last one left open.
 	if seen.Epoch != 0 && seen.Epoch != b.Epoch && b.lingering != nil {
 		s.cancel(b.lingering)
+	}
+	if seen.Generation != b.Generation {
+		s.era++
 	}
 	b.Branch, b.place, b.left, b.byteSeconds = *seen, place, time.Time{}, 0
 	if l := b.Link; b.Absence == nil && !b.Slowed {

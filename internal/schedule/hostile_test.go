@@ -455,3 +455,44 @@ func TestAFewWaitsHoldUpNoSmallQuestion(t *testing.T) {
 		}
 	}
 }
+
+// Short replies get through and longer ones never end, as behind a tunnel that drops full packets.
+func TestABranchThatAnswersOnlyWatchesDoesNotStallEveryQuestion(t *testing.T) {
+	w := rogueWorld(Config{}, 100)
+	w.run(time.Minute)
+	w.await(t, &Question{K: 3})
+	w.sites[0].queued = true
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			if c.Place == 0 {
+				w.sites[0].delay = map[bool]time.Duration{false: time.Hour}[c.Reads.Reads[0].Ask.Rising != 0]
+			}
+		}
+	}
+	for i := range 4 {
+		w.run(10 * time.Second)
+		if _, wait := w.await(t, &Question{K: 3}); i > 0 && wait > 6*time.Second {
+			t.Errorf("question %d waits %v", i+1, wait)
+		}
+	}
+}
+
+func TestAQuestionJoinsNoJobFromBeforeAnAcceptedLoss(t *testing.T) {
+	w := rogueWorld(Config{NoUpkeep: true}, 100)
+	lost := w.sites[0]
+	lost.counts["/lost"] = 1 << 40
+	w.await(t, &Question{K: 3})
+	w.run(2 * time.Minute)
+	lost.Absence = &Absence{Reason: client.Behind}
+	w.observe()
+	all := w.record()
+	w.put(Question{K: 3})
+	w.run(50 * time.Millisecond)
+	lost.Generation++
+	w.observe()
+	q := w.put(Question{K: 3, MaxAge: time.Minute})
+	w.run(time.Minute)
+	if first := all[q].Items[0]; first.Key == "/lost" {
+		t.Errorf("a question that came after the loss was accepted has %+v", first)
+	}
+}

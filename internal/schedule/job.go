@@ -32,6 +32,7 @@ type job struct {
 
 	pin       uint64
 	roster    *answer.Roster
+	era       int
 	selection item.Selection
 	// also has the counters that go beside the selection's, and where is as in a viewKey.
 	also  item.CounterSet
@@ -86,6 +87,9 @@ type job struct {
 
 func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
 
+// isLight reports whether the job is a lookup or a small familiar question.
+func (j *job) isLight() bool { return !j.isUpkeep() && j.familiar && tierOf(j.k) == 0 }
+
 // lose leaves a member out of the rest of the job.
 func (j *job) lose(member int, absence *Absence) {
 	j.absences[member], j.missing = absence, j.missing+1
@@ -101,7 +105,7 @@ func newJob(now time.Time, asker *asker, class Class, members []*branch, budget 
 func (s *Scheduler) start(now time.Time, j *job) {
 	s.lastPin++
 	n := len(j.members)
-	j.started, j.start, j.pin, j.roster = true, now, s.lastPin, s.Roster
+	j.started, j.start, j.pin, j.roster, j.era = true, now, s.lastPin, s.Roster, s.era
 	j.absences, j.pinned, j.held = make([]*Absence, n), make([]bool, n), make([]int, n)
 	j.reserved.breadth = float64(n) / float64(len(s.roster))
 	j.spent.breadth, j.cost.breadth = j.reserved.breadth, j.reserved.breadth
@@ -134,11 +138,11 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch) *job {
 	j := newJob(now, s.askerNamed(now, q.Asker), Ordinary, members, defaultBudget)
 	j.selection, j.also, j.where, j.k = q.Selection, q.others(), whereOf(q), q.K
-	j.roster = s.Roster
+	j.questions, j.era = []*Question{q}, s.era
 	j.familiar = q.Key != "" || q.learns() && s.guideFor(q) != nil
 	if q.TPUT {
 		j.class, j.budget, j.deadline = Exempt, yardstickBudget, now.Add(yardstickBudget*3/2)
-	} else if j.familiar && tierOf(q.K) == 0 && s.mayBeUrgent(now, j.asker) {
+	} else if j.isLight() && s.mayBeUrgent(now, j.asker) {
 		j.class = Urgent
 	}
 	if q.Wait > 0 {
@@ -147,7 +151,6 @@ func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch
 	}
 	s.reserve(j)
 	s.takeTurn(now, j)
-	j.questions = []*Question{q}
 	return j
 }
 
@@ -165,7 +168,7 @@ func (j *job) canServe(other *job) bool {
 		return false
 	}
 	alike := j.k == other.k || j.familiar && other.familiar && tierOf(j.k) == tierOf(other.k)
-	return alike && (!j.started || q.MaxAge > 0 && q.arrived.Sub(j.start) <= q.MaxAge && q.K <= j.k && q.Wait == 0 && j.roster == other.roster)
+	return alike && (!j.started || q.MaxAge > 0 && q.arrived.Sub(j.start) <= q.MaxAge && q.K <= j.k && q.Wait == 0 && j.era == other.era)
 }
 
 // startQuestions starts a job that has waited its turn. The roster and the views may have changed meanwhile.
@@ -203,9 +206,8 @@ func (s *Scheduler) startQuestions(now time.Time, j *job) {
 // query makes j a query. It starts from what guide has learned, if that is not nil.
 func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 	var from *plan.Guess
-	var branches []plan.Branch
 	j.make = func() plan.Job {
-		branches = s.planBranches(j)
+		branches := s.planBranches(j)
 		options := plan.Options{Selection: j.selection, Start: j.start, Also: j.also, Budget: j.budget.Seconds(), Alpha: alpha}
 		if v := j.view; v != nil {
 			from = v.guess
@@ -226,7 +228,6 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 		result := j.plan.(*plan.Query).Result()
 		if j.view != nil {
 			j.view.learn(j, from, result.Guess)
-			j.view.noteUnheard(j, branches)
 			s.measureGrowth(j)
 		}
 		s.conclude(now, j, result, client.Explanation{Plan: "adaptive", Familiar: guide != nil})
@@ -262,7 +263,6 @@ func (g *guessing) Next() *plan.Round {
 // A Task plans the next round of some jobs.
 type Task struct {
 	class  Class
-	start  time.Time
 	jobs   []*job
 	plans  []plan.Job
 	rounds []*plan.Round
@@ -286,18 +286,18 @@ func (s *Scheduler) width(class Class) int {
 
 // planRounds hands out the planning, in the queue's order. First rounds that are quick
 // to plan stay together, so that their reads can share calls. Any other would hold them up.
-func (s *Scheduler) planRounds(now time.Time) {
+func (s *Scheduler) planRounds() {
 	var together [classes]*Task
 	for _, j := range s.jobs {
 		if !j.started || j.planning || j.planned != nil || j.round != nil {
 			continue
 		}
-		quick, t := j.plan == nil && (j.class == Urgent || j.brief), together[j.class]
+		quick, t := j.plan == nil && (j.isLight() || j.brief), together[j.class]
 		if t == nil || !quick {
 			if !quick && s.computing[j.class] >= s.width(j.class) {
 				continue
 			}
-			t = &Task{class: j.class, start: now}
+			t = &Task{class: j.class}
 			s.out.Compute = append(s.out.Compute, t)
 			s.computing[j.class]++
 		}
@@ -314,12 +314,11 @@ func (s *Scheduler) planRounds(now time.Time) {
 // Computed takes a task that has been run.
 func (s *Scheduler) Computed(now time.Time, t *Task) {
 	s.computing[t.class]--
-	used := cost{cores: now.Sub(t.start).Seconds() / float64(len(t.jobs)*s.width(Ordinary))}
+	s.reordered = true
 	for i, j := range t.jobs {
 		if j.over {
 			continue
 		}
-		s.spend(now, j, used)
 		if p, ok := j.plan.(interface{ Standing() plan.Standing }); ok && len(j.rounds) > 0 {
 			r, standing := &j.rounds[len(j.rounds)-1], p.Standing()
 			r.Tau, r.Candidates, r.Survivors = client.Count(standing.Tau), standing.Candidates, standing.Survivors

@@ -18,9 +18,6 @@ const (
 	packetBytes, headerBytes = 1200, 80
 	// A message is charged for at most mostCharged bytes. The rest of a longer one follows slowly, at its link's share.
 	mostCharged = 256 << 10
-	// backgroundPause is how many times as long the pause is between calls that nobody waits
-	// for. Their replies come a round trip later, when a question may need the port.
-	backgroundPause = 3
 )
 
 // A Port is what the coordinator can send in a second, and as much receive. The zero Port has no limit.
@@ -36,22 +33,13 @@ func (p Port) seconds(down, up float64) float64 {
 	return max(packets/p.Packets, (wireBytes(longer)+packets*headerBytes)/p.Bytes)
 }
 
-type port struct {
-	// portFree is when the pause after the last call ends, and backgroundFree that after the last background call.
-	portFree, backgroundFree time.Time
-}
-
 // sendCalls sends as many of the reads that have not left as the port has room for.
 func (s *Scheduler) sendCalls(now time.Time) {
 	var pins *wire.Reads
 	for _, j := range s.jobs {
 		for r := j.round; r != nil && len(r.unsent) > 0; {
-			free := s.portFree
-			if j.class == Background {
-				free = later(free, s.backgroundFree)
-			}
-			if free.Sub(now) > portBurst {
-				s.wakeBy(free.Add(-portBurst / 2))
+			if s.portFree.Sub(now) > portBurst {
+				s.wakeBy(s.portFree.Add(-portBurst / 2))
 				return
 			}
 			member := r.unsent[0]
@@ -104,7 +92,4 @@ func (s *Scheduler) chargePort(now time.Time, c *Call) {
 		p.round.port += pause / float64(len(c.parts))
 	}
 	s.portFree = later(s.portFree, now).Add(seconds(pause))
-	if c.Class == Background {
-		s.backgroundFree = later(s.backgroundFree, now).Add(seconds(backgroundPause * pause))
-	}
 }

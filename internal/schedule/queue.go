@@ -26,11 +26,11 @@ import (
 const (
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
 	startBacklog = 4.0
-	// An asker's small familiar questions are urgent while they take under urgentShare of the coordinator.
+	// An asker's light jobs are urgent while they take under urgentShare of the coordinator.
 	urgentShare = 0.5
 	// loadHalfLife is how fast past work is forgotten.
 	loadHalfLife = 20 * time.Second
-	// Urgent jobs start together, so that they share calls. After each such
+	// Light jobs start together, so that they share calls. After each such
 	// start the next waits gatherFactor times as long as one call to each branch takes the port.
 	gatherFactor = 3
 	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
@@ -47,7 +47,7 @@ type queue struct {
 	jobs []*job
 	// reordered means that some job has come, gone or changed its cost since then.
 	reordered bool
-	// gathered is when urgent jobs may next start.
+	// gathered is when light jobs may next start.
 	gathered time.Time
 
 	askers map[string]*asker
@@ -85,7 +85,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: err})
 		return
 	}
-	if recent := s.recentFor(now, q, members); recent != nil {
+	if recent := s.recentFor(now, q); recent != nil {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
 		return
 	}
@@ -145,11 +145,11 @@ func (j *job) compare(other *job) int {
 	return cmp.Or(cmp.Compare(j.class, other.class), j.turn.Compare(other.turn))
 }
 
-// mayBeUrgent reports whether an asker's urgent jobs, past and queued, leave it room for another.
+// mayBeUrgent reports whether an asker's urgent jobs, past and yet to start, leave it room for another.
 func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
 	queued := 0.0
 	for _, j := range s.jobs {
-		if j.asker == a && j.class == Urgent {
+		if j.asker == a && j.class == Urgent && !j.started {
 			queued += j.cost.common()
 		}
 	}
@@ -266,10 +266,10 @@ func (s *Scheduler) startJobs(now time.Time) {
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
 		near := ahead.of(j) < startBacklog || !now.Before(j.lastTurn())
-		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.class == Urgent) {
+		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.isLight()) {
 			s.startQuestions(now, j)
 			pin(j)
-			if j.class == Urgent {
+			if j.isLight() {
 				called += len(j.members)
 			}
 		}

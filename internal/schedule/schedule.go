@@ -105,7 +105,6 @@ type Scheduler struct {
 	random *rand.Rand
 	fleet
 	queue
-	port
 	views
 	upkeep
 
@@ -116,6 +115,8 @@ type Scheduler struct {
 	jobBytes int
 	// computing counts the tasks under way for each class.
 	computing [classes]int
+	// portFree is when the pause after the last call ends.
+	portFree time.Time
 	// resumed is when the process last ran again after standing still.
 	resumed time.Time
 	// wake is what the last Actions asked for, and out what the next will be.
@@ -150,7 +151,7 @@ func (s *Scheduler) Advance(now time.Time) Actions {
 	s.endRounds(now)
 	s.startJobs(now)
 	s.sendCalls(now)
-	s.planRounds(now)
+	s.planRounds()
 	out := s.out
 	s.out, out.Wake = Actions{}, s.wake
 	return out

@@ -18,7 +18,7 @@ const (
 	// Upkeep may take upkeepShare of the slowest links, and save up upkeepBurst seconds of their time.
 	// The watches are not counted: they take the place of the polls by which marks are kept.
 	upkeepShare, upkeepBurst = 0.02, 8
-	// upkeepBudget is how long a proof in the background may be expected to take.
+	// upkeepBudget is how long a watch or a refresh may be expected to take.
 	upkeepBudget = 10 * time.Second
 	// mostRefreshes is how many views are worked on at once. There is also a watch and a survey for each counter.
 	mostRefreshes  = 4
@@ -40,9 +40,6 @@ const (
 	leastRefresh, mostRefresh = 15 * time.Second, 15 * time.Minute
 	// standingRefresh replaces mostRefresh for the views that bound a branch when it goes away.
 	standingRefresh = 2 * time.Minute
-	// Of the most valuable catchUpViews, a branch that has lost its bases is given new ones before anyone asks.
-	// Any view hears a branch that was away when it was made.
-	catchUpViews, catchUpEvery = 16, 3 * time.Second
 )
 
 type upkeep struct {
@@ -119,23 +116,6 @@ type freshness struct {
 	// failures counts the background queries in a row that have left no guess, and sets notBefore.
 	failures  int
 	notBefore time.Time
-	caughtUp  time.Time
-	// unheard has the branches that its guess was made without. Their items are not named, and would survive.
-	unheard map[*branch]bool
-}
-
-// noteUnheard follows a job on the view. Branches are what a query was planned with, or nil for a refresh.
-func (f *freshness) noteUnheard(j *job, branches []plan.Branch) {
-	for i, b := range j.members {
-		if j.pinned[i] {
-			delete(f.unheard, b)
-		} else if branches != nil && branches[i].Last == nil {
-			if f.unheard == nil {
-				f.unheard = map[*branch]bool{}
-			}
-			f.unheard[b] = true
-		}
-	}
 }
 
 // measureGrowth follows a job that asked all the branches of its view.
@@ -313,7 +293,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 
 var notAsked = &Absence{Reason: client.Late, Detail: "it was not asked"}
 
-// refreshViews works on the most valuable views that need it. Those that were asked for once get only what the others leave.
+// refreshViews works on the most valuable views that need it.
 func (s *Scheduler) refreshViews(now time.Time) {
 	busy, refreshing := map[*view]bool{}, 0
 	for _, j := range s.jobs {
@@ -322,107 +302,87 @@ func (s *Scheduler) refreshViews(now time.Time) {
 			refreshing++
 		}
 	}
-	for rank, v := range s.byWorth(now) {
-		if refreshing == mostRefreshes {
+	for _, v := range s.byWorth(now) {
+		if refreshing >= mostRefreshes || s.allowance <= 0 {
 			return
 		}
-		if !busy[v] && !now.Before(v.notBefore) && (!v.slides || v.selection == v.key.at(now)) && s.refresh(now, v, rank) {
+		// A window that has slid on is left for its next question.
+		if busy[v] || now.Before(v.notBefore) || v.slides && v.selection != v.key.at(now) {
+			continue
+		}
+		anew := s.needsGuess(now, v)
+		if !anew && !v.isAged(now) {
+			continue
+		}
+		members, _ := s.matching(v.key.where())
+		switch {
+		case !slices.ContainsFunc(members, func(b *branch) bool { return b.Absence == nil }):
+			v.notBefore = now.Add(leastRefresh)
+		case anew:
+			s.warm(now, v, members)
+			refreshing++
+		default:
+			s.refresh(now, v, members)
 			refreshing++
 		}
 	}
 }
 
-// refresh starts the job that a view needs, if it needs one and there is time for it.
-func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
-	afford := s.allowance > 0 && (v.regular() || s.allowance > upkeepBurst/2)
-	// A guess is of little use once the counters have doubled.
-	outgrown := false
-	if v.standing && now.Sub(v.read) > watchEvery*watchTurns {
-		counted := report.CappedSum(s.counters[v.selection.Counter].totals)
-		outgrown = counted > 2*v.counted || v.counted > 2*counted
-	}
+// needsGuess reports whether a view is likely to be asked for, and has no guess that will do.
+func (s *Scheduler) needsGuess(now time.Time, v *view) bool {
 	// Without a catalogue a view costs several times as much, and the first is on its way.
 	c := &s.counters[v.selection.Counter]
-	anew := afford && (c.catalogue != nil || !c.surveying) && (!v.guess.Covers(v.k) && (v.regular() || v.hinted) || outgrown)
-	if !anew && v.guess == nil {
+	if c.catalogue == nil && c.surveying {
 		return false
 	}
+	if !v.guess.Covers(v.k) {
+		return v.regular() || v.hinted
+	}
+	// A guess is of little use once the counters have doubled. It takes a watch of every branch to know.
+	if !v.standing || now.Sub(v.read) <= watchEvery*watchTurns {
+		return false
+	}
+	counted := report.CappedSum(c.totals)
+	return counted > 2*v.counted || v.counted > 2*counted
+}
+
+// isAged reports whether a view is worth new reports, and has gone long enough without.
+func (v *view) isAged(now time.Time) bool {
 	longest := mostRefresh
 	if v.standing {
 		longest = standingRefresh
 	}
-	reported := v.reports != nil && !v.thin
-	aged := v.regular() && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
-	due := afford && reported && (aged || v.guess != nil && v.guess.Renamed)
-	valuable := v.regular() && rank < catchUpViews
-	catchUp := afford && reported && (valuable || len(v.unheard) > 0) && now.Sub(v.caughtUp) > catchUpEvery
-	if !anew && !due && !catchUp && !(v.guess.Unsettled && v.reports != nil && !v.thin) {
-		return false
-	}
-	members, err := s.matching(v.key.where())
-	if v.caughtUp = now; err != nil {
-		v.notBefore = now.Add(mostRefresh)
-		return false
-	}
-	present := func(b *branch) bool { return b.Absence == nil }
-	lacksBase := func(b *branch) bool {
-		return present(b) && !b.isLagging() && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
-	}
-	var lacking []*branch
-	for _, b := range members {
-		if lacksBase(b) {
-			lacking = append(lacking, b)
-		}
-	}
-	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 || !slices.ContainsFunc(members, present) {
-		return false
-	}
-	budget := upkeepBudget
-	if anew {
-		budget = surveyBudget
-	}
-	j := s.startUpkeepJob(now, v.selection, v.also, members, budget)
-	j.view, j.k = v, v.k
-	if anew {
-		s.warm(j)
-		return true
-	}
-	stale := make([]bool, len(members))
-	for i, b := range members {
-		stale[i] = due || catchUp && lacksBase(b)
-	}
-	from := v.guess
-	j.brief = true
+	return v.regular() && v.guess != nil && v.reports != nil && !v.thin && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
+}
+
+// refresh fetches new reports for a view, and revises its guess by them.
+func (s *Scheduler) refresh(now time.Time, v *view, members []*branch) {
+	j, from := s.startUpkeepJob(now, v.selection, v.also, members, upkeepBudget), v.guess
+	j.view, j.k, j.brief = v, v.k, true
 	j.make = func() plan.Job {
 		branches, options := s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Also: j.also}
 		s.recall(j, v, branches, &options)
 		options.Guess = from
-		return plan.NewRefresh(s.planFleet(), branches, stale, options)
+		return plan.NewRefresh(s.planFleet(), branches, slices.Repeat([]bool{true}, len(members)), options)
 	}
-	j.finish = func(now time.Time) {
+	j.finish = func(time.Time) {
 		v.learn(j, from, j.plan.(*plan.Refresh).Guess())
-		v.noteUnheard(j, nil)
-		// A branch that cannot be given a base must not be asked for one every few seconds.
-		if slices.ContainsFunc(lacking, lacksBase) {
-			v.caughtUp = now.Add(leastRefresh)
-		}
-		if due {
-			s.measureGrowth(j)
-		}
+		s.measureGrowth(j)
 	}
-	return true
 }
 
-// warm makes j the view's own question, with nobody waiting for the answer.
-func (s *Scheduler) warm(j *job) {
-	v := j.view
+// warm asks the view's own question, with nobody waiting for the answer.
+func (s *Scheduler) warm(now time.Time, v *view, members []*branch) {
+	j := s.startUpkeepJob(now, v.selection, v.also, members, surveyBudget)
+	j.view, j.k = v, v.k
 	if v.failures > 0 && v.guess != nil {
 		j.k = v.guess.K
 	}
 	s.query(j, nil, 0)
 	finish := j.finish
 	j.finish = func(now time.Time) {
-		if finish(now); v.guess.Covers(v.k) && v.guessed >= j.pin {
+		finish(now)
+		if v.guess.Covers(v.k) && v.guessed >= j.pin {
 			v.failures = 0
 		} else {
 			v.failures++

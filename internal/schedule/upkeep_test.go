@@ -149,50 +149,6 @@ func TestAViewIsFamiliarAfterACrashSoonAfterItsFirstAnswer(t *testing.T) {
 	}
 }
 
-// A large first question names little more than k items, and leaves many more for the next to name.
-func TestAViewsNewNamesAreSentBeforeItsSecondQuestion(t *testing.T) {
-	w := newWorld(Config{})
-	for range 8 {
-		w.add(600*time.Millisecond, 128, "west", 1500)
-	}
-	w.run(3 * time.Minute)
-	w.await(t, &Question{K: 500})
-	w.run(20 * time.Second)
-	a, _ := w.await(t, &Question{K: 500, Explain: true})
-	if rounds := a.Explain.Rounds; len(rounds) != 1 || rounds[0].BytesSent > 100*int64(len(w.sites)) {
-		t.Errorf("its rounds were %+v", rounds)
-	}
-}
-
-func TestAViewHearsABranchThatWasAwayBeforeItsSecondQuestion(t *testing.T) {
-	w := newWorld(Config{})
-	for range 4 {
-		w.add(200*time.Millisecond, 1000, "west", 300)
-	}
-	w.run(time.Minute)
-	away := w.sites[0]
-	away.Absence = &Absence{Reason: client.Unreachable}
-	w.observe()
-	// It is the first under its prefix, and too small to be rising.
-	for _, s := range w.sites {
-		for i := range 300 {
-			s.counts[fmt.Sprint("/3/only", i)] = uint64(1 + i%3)
-		}
-	}
-	away.counts["/3/only"] = 50
-	ask := func() *client.Answer {
-		a, _ := w.await(t, &Question{Selection: item.Selection{Prefix: "/3/only"}, K: 3, Explain: true})
-		return a
-	}
-	ask()
-	away.Absence = nil
-	w.observe()
-	w.run(10 * time.Second)
-	if a := ask(); a.Rounds != 1 || a.Items[0].Key != "/3/only" {
-		t.Errorf("its rounds were %+v", a.Explain.Rounds)
-	}
-}
-
 func TestAFamiliarAnswerDoesNotWaitForTheNextGuess(t *testing.T) {
 	w := newWorld(Config{NoUpkeep: true})
 	for range 4 {

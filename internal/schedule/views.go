@@ -43,7 +43,8 @@ type view struct {
 	// thin means that some have been dropped, and none has come since.
 	thin bool
 	// recent is the newest outcome, for max_age.
-	recent *answer.Outcome
+	recent    *answer.Outcome
+	recentEra int
 	// bytes is its memory as of the end of its last job.
 	bytes int
 
@@ -127,13 +128,10 @@ func (v *view) count(now time.Time, questions int) {
 	v.asks, v.asked, v.hinted = min(v.asks+questions, mostAsks), now, false
 }
 
-// recentFor returns an earlier outcome that is fresh enough for a question, or nil. None from before an accepted loss is.
-func (s *Scheduler) recentFor(now time.Time, q *Question, members []*branch) *answer.Outcome {
+// recentFor returns an earlier outcome that is fresh enough for a question, or nil.
+func (s *Scheduler) recentFor(now time.Time, q *Question) *answer.Outcome {
 	v := s.all[s.keyOf(q)]
-	if !q.learns() || v == nil || v.recent == nil || !q.accepts(v.recent, s.Roster) {
-		return nil
-	}
-	if !slices.EqualFunc(members, v.recent.Verdict.Question().Generations, func(b *branch, then uint64) bool { return b.Generation == then }) {
+	if !q.learns() || v == nil || v.recent == nil || v.recentEra != s.era || !q.accepts(v.recent) {
 		return nil
 	}
 	v.count(now, 1)
