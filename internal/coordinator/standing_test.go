@@ -28,16 +28,16 @@ func (r *rig) standing(questions string) func(*coordinator.Config) {
 	}
 }
 
-// guideExample returns the first block of code in a language that the guide to dashboards has.
-func guideExample(t *testing.T, language string) string {
-	_, rest, _ := strings.Cut(string(must(os.ReadFile("../../docs/dashboards.md"))(t)), "```"+language+"\n")
+// guideExample returns the i-th block of code in a language that the guide to dashboards has.
+func guideExample(t *testing.T, language string, i int) string {
+	rest := strings.Split(string(must(os.ReadFile("../../docs/dashboards.md"))(t)), "```"+language+"\n")[1+i]
 	block, _, _ := strings.Cut(rest, "```")
 	return block
 }
 
 // startPrometheus runs a real one with the guide's settings, and returns a function that waits for a query to give "label=value …".
 func (r *rig) startPrometheus(program, target string) (await func(query, label, want string)) {
-	settings := strings.NewReplacer("127.0.0.1:7070", strings.TrimPrefix(target, "http://"), "scrape_interval: 1m", "scrape_interval: 200ms").Replace(guideExample(r.T, "yaml"))
+	settings := strings.NewReplacer("127.0.0.1:7070", strings.TrimPrefix(target, "http://"), "scrape_interval: 1m", "scrape_interval: 200ms").Replace(guideExample(r.T, "yaml", 0))
 	r.check(os.WriteFile(r.path("prometheus.yml"), []byte(settings), 0o600))
 	cmd := exec.CommandContext(r.Context(), program, "--config.file", r.path("prometheus.yml"), "--storage.tsdb.path", r.path("prometheus"), "--web.listen-address", "127.0.0.1:0")
 	log := must(cmd.StderrPipe())(r)
@@ -100,13 +100,14 @@ func TestPrometheusScrapesStandingQuestions(t *testing.T) {
 	await(`treetop_standing_hit_ratio`, "key", odd+"=0 /a=0.8")
 	await(`treetop_standing_up`, "question", "hot=1 nowhere=0")
 	await(`treetop_standing_exact and treetop_standing_age_seconds > 0`, "question", "hot=1")
-	await(guideExample(t, "promql"), "key", odd+"=0")
+	await(guideExample(t, "promql", 1), "key", odd+"=0")
 	await(`treetop_standing_window_seconds >= bool 900 and treetop_standing_window_seconds <= 1200`, "question", "hot=1")
+	await(`ceil(`+guideExample(t, "promql", 0)+`)`, "key", odd+"=1 /a=1")
 	await(`treetop_standing_late_start_branches`, "question", "hot=2")
 
 	// The alert goes on while a branch is missing that nothing bounds.
 	must(c.api.SetRoster(t.Context(), rosterOf("a1", "b1", "d1"), client.RosterEdit{}))(t)
-	await(`(`+guideExample(t, "promql")+`) and on (question) treetop_standing_exact == 0`, "key", odd+"=0")
+	await(`(`+guideExample(t, "promql", 1)+`) and on (question) treetop_standing_exact == 0`, "key", odd+"=0")
 	must(c.api.SetRoster(t.Context(), rosterOf("a1", "b1"), client.RosterEdit{Remove: true}))(t)
 	await(`treetop_standing_exact`, "question", "hot=1")
 
@@ -173,5 +174,20 @@ func TestBadStandingQuestionsStopTheStart(t *testing.T) {
 			t.Errorf("%q: got %v, want %q", questions, err, want)
 		}
 	}
-	r.coordinator(0, r.standing(guideExample(t, "text")))
+	r.coordinator(0, r.standing(guideExample(t, "text", 0)))
+}
+
+func TestTheGuidesAddressForGrafana(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setHour(0)
+	c := r.coordinator(0)
+	r.branch("b1").send("", 0, "/a", 1)
+	c.awaitTop("", "exact /a=1")
+	const iso = "2006-01-02T15:04:05.000Z"
+	now := r.now().UTC().Add(123 * time.Millisecond)
+	for _, span := range []time.Duration{5 * time.Minute, 6 * time.Hour, 7 * day} {
+		fill := strings.NewReplacer("${__from:date:iso}", now.Add(-span).Format(iso), "${__to:date:iso}", now.Format(iso))
+		_, query, _ := strings.Cut(strings.TrimSpace(fill.Replace(guideExample(t, "url", 0))), "?")
+		c.want(query, "exact /a=1")
+	}
 }

@@ -65,7 +65,12 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		if q.Depth > 0 {
 			kind = "group"
 		}
-		s += fmt.Sprintf("No other %s has more than %s.\n", kind, amount(a.By, *a.UnlistedUpper, up))
+		most := amount(a.By, *a.UnlistedUpper, up)
+		// Rounded up, a near tie would seem to be above the last row.
+		if last := len(a.Items) - 1; a.Status == client.Exact && last >= 0 && most == amount(a.By, a.Items[last].Lower, up) {
+			most = "the last row"
+		}
+		s += fmt.Sprintf("No other %s has more than %s.\n", kind, most)
 	}
 	if marked {
 		s += p.paragraph(plain, aboutNote)
