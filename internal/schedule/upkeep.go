@@ -30,8 +30,8 @@ const (
 	// A branch is surveyed again when its total has changed by surveyGrowth, or after surveyLife.
 	surveyGrowth, surveyLife = 1.3, time.Hour
 	surveyBudget             = time.Minute
-	// A counter's next survey comes at least surveyPause times as long after the last as that took.
-	surveyPause = 2
+	// After a survey the counter's next waits twice as long as that took, and at least surveyPause.
+	surveyPause = 2 * time.Second
 	// A branch is asked for a full outline at most every outlineEvery, which takes 0.3% of the slowest link.
 	outlineEvery = 20 * time.Minute
 
@@ -287,7 +287,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 				c.surveyed[b.number] = j.start
 			}
 		}
-		c.catalogueBytes, c.nextSurvey, c.surveying = c.catalogue.Bytes(), now.Add(surveyPause*now.Sub(j.start)), false
+		c.catalogueBytes, c.nextSurvey, c.surveying = c.catalogue.Bytes(), now.Add(max(2*now.Sub(j.start), surveyPause)), false
 	}
 }
 
