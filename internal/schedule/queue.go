@@ -30,9 +30,9 @@ const (
 	urgentShare = 0.5
 	// loadHalfLife is how fast past work is forgotten.
 	loadHalfLife = 20 * time.Second
-	// Light jobs start together, so that they share calls. After each such
-	// start the next waits gatherFactor times as long as one call to each branch takes the port.
-	gatherFactor = 3
+	// Light jobs start together, so that they share calls. A wave is the time that one call to each branch takes the port.
+	// The first to come waits gatherFirst of a wave, in case it is one of a dashboard's. After a start the next waits gatherNext.
+	gatherFirst, gatherNext = 0.4, 3
 	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
 	mostPins = wire.MaxPins - mostUpkeepJobs
 	// Jobs with a long wait may hold lastingPins of those. Of either kind, one asker may hold three times as many as it leaves free.
@@ -94,6 +94,9 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		s.merge(s.jobs[i], j)
 	} else if q.Admitted || s.admits(now, j) {
 		q.job, s.jobs = j, append(s.jobs, j)
+		if j.isLight() && s.gathered.IsZero() {
+			s.gather(now, gatherFirst, len(members))
+		}
 	} else {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
 	}
@@ -278,7 +281,13 @@ func (s *Scheduler) startJobs(now time.Time) {
 			ahead.add(j)
 		}
 	}
-	if pause := gatherFactor * float64(min(called, len(s.roster))) * s.Port.seconds(0, 0); pause > 0 {
+	s.gather(now, gatherNext, called)
+}
+
+// gather holds light jobs back for some waves over so many branches.
+func (s *Scheduler) gather(now time.Time, waves float64, branches int) {
+	pause := waves * float64(min(branches, len(s.roster))) * s.Port.seconds(0, 0)
+	if pause > 0 {
 		s.gathered = now.Add(seconds(pause))
 		s.wakeBy(s.gathered)
 	}
