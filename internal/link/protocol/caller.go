@@ -104,7 +104,7 @@ func (c *Caller) Stats(now time.Duration) Stats {
 }
 
 func (c *Caller) slowed(now time.Duration) bool {
-	return (c.reported.slowed || c.path.delayed || c.path.lossy(now)) && !c.fleet.congested()
+	return (c.reported.slowed || c.down.slowed() || c.path.delayed || c.path.lossy(now)) && !c.fleet.congested()
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of

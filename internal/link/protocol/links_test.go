@@ -180,3 +180,45 @@ func TestShortMessagesDoNotStarveALongOne(t *testing.T) {
 		t.Errorf("a message of 10 s of the share took %v", took)
 	}
 }
+
+// Questions wait for a branch until there is evidence against it, so a failing link must give some before it holds a small call up for long.
+func TestAFailingLinkHoldsNoSmallCallUpWithoutEvidence(t *testing.T) {
+	for _, kind := range []fault.Kind{fault.Slow, fault.Throttle, fault.Lossy, fault.Congest} {
+		worst := time.Duration(0)
+		for _, kbps := range []int{128, 256, 512, 2000} {
+			for _, bucket := range []int{0, 8 << 10, -8 << 10, 64 << 10, -64 << 10} {
+				for _, every := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond} {
+					healthy := netmodel.Shape{Kbps: kbps, RTT: 400 * time.Millisecond, Loss: 0.001, Bucket: max(bucket, -bucket), Policed: bucket < 0}
+					r := newRig(t, healthy, kbps, 1)
+					r.run(30 * time.Second)
+					r.shape = fault.StateOf(healthy, kind).Shape
+					held := r.longestUnexplainedWait(every, time.Minute)
+					worst = max(worst, held)
+					if held > 5*time.Second {
+						t.Errorf("%s on %s, with a call every %v: one waited %v", kind, healthy.Describe(), every, held)
+					}
+				}
+			}
+		}
+		t.Logf("%s: the longest wait was %v", kind, worst)
+	}
+}
+
+// longestUnexplainedWait makes small calls for a while. It returns the longest that one was open before there was evidence against the link.
+func (r *rig) longestUnexplainedWait(every, lasts time.Duration) (longest time.Duration) {
+	c, began := r.callers[0], map[*Call]time.Duration{}
+	for end := r.now + lasts; r.now < end; r.run(every) {
+		s := c.Stats(r.now)
+		for call, at := range began {
+			if call.err != nil || s.Slowed || s.Silent || call.Progress(r.now).Silence > 2*s.RTT+1500*time.Millisecond {
+				delete(began, call)
+			} else {
+				longest = max(longest, r.now-at)
+			}
+		}
+		if len(c.calls) < 32 {
+			began[r.call(c, Urgent, 50, 90)] = r.now
+		}
+	}
+	return longest
+}

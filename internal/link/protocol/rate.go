@@ -218,7 +218,10 @@ func (e *End) endTest(now time.Duration, rate float64) {
 		// A result below slowestRate is doubted, and treated as a fall from that.
 		usual, w.fallsSince = min(max(rate, min(w.roster, slowestRate)), max(w.roster, slowestRate)), now
 	}
-	w.correct(min(rate, usual), usual)
+	if rate >= keptUp*usual {
+		rate = usual
+	}
+	w.correct(rate, usual)
 	w.charge(now, e.test.arrived)
 	w.tester, e.test, e.lag = nil, test{}, lag{}
 	w.planTest(now)
