@@ -93,14 +93,14 @@ func (c *Conn) Retire() {
 func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.mux.alarms.origin.Add(c.caller.LastHeard()), c.caller.Silent()
+	return c.mux.origin.Add(c.caller.LastHeard()), c.caller.Silent()
 }
 
 // Stats returns what is known of the link now.
 func (c *Conn) Stats() Stats {
 	now := c.enter()
 	defer c.mu.Unlock()
-	return Stats{c.caller.Stats(now), c.mux.alarms.origin.Add(c.caller.LastHeard()), c.sent, c.received}
+	return Stats{c.caller.Stats(now), c.mux.origin.Add(c.caller.LastHeard()), c.sent, c.received}
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of

@@ -19,7 +19,7 @@ type role interface {
 }
 
 // An endpoint runs one end of the protocol. It has no goroutine: whoever gives
-// it work, be that the mux, a caller or its alarm, also sends whatever falls due.
+// it work, be that the mux, a caller or its timer, also sends whatever falls due.
 type endpoint struct {
 	mux     *mux
 	role    role
@@ -36,9 +36,9 @@ type endpoint struct {
 	route          route
 	sent, received int64 // wire bytes
 
-	// The mux has been asked to wake the endpoint at armed.
+	// The timer wakes the endpoint at armed.
+	timer *time.Timer
 	armed time.Duration
-	group *alarmGroup // guarded by mux.alarms.mu
 }
 
 // open takes the keys of a handshake that lasted so long, and returns the protocol's configuration.
@@ -54,6 +54,11 @@ func (e *endpoint) open(q *quicConn, took time.Duration, coordinator bool) (conf
 // start puts an end to work. The caller has entered.
 func (e *endpoint) start(end *protocol.End) error {
 	e.end = end
+	e.timer = time.AfterFunc(protocol.Never, func() {
+		now := e.enter()
+		e.armed = protocol.Never
+		e.leave(now)
+	})
 	e.metrics.connections.Inc()
 	err := e.mux.add(e)
 	if err != nil {
@@ -65,7 +70,7 @@ func (e *endpoint) start(end *protocol.End) error {
 // enter takes the lock and returns the time.
 func (e *endpoint) enter() time.Duration {
 	e.mu.Lock()
-	return time.Since(e.mux.alarms.origin)
+	return time.Since(e.mux.origin)
 }
 
 // leave sends what is due, and releases the lock. It does not block.
@@ -75,9 +80,9 @@ func (e *endpoint) leave(now time.Duration) {
 		return
 	}
 	e.role.settle(now)
-	if next := e.end.Advance(now); next != e.armed {
+	if next := roundUp(now, e.end.Advance(now)); next != e.armed {
 		e.armed = next
-		e.mux.alarms.set(e, now, next)
+		e.timer.Reset(next - time.Since(e.mux.origin))
 	}
 	if e.end.Repairs > 0 {
 		e.metrics.repairs.Add(float64(e.end.Repairs))
@@ -85,10 +90,21 @@ func (e *endpoint) leave(now time.Duration) {
 	}
 	if err := e.end.Err(); err != nil {
 		e.ended = true
+		e.timer.Stop()
 		e.mux.remove(e)
 		e.metrics.connections.Dec()
 		e.cancel(err)
 	}
+}
+
+// roundUp lets a timer go off a little late, since waking up costs more than a small call's work
+// and timers that go off together share that. Only a short wait, as between packets, must be exact.
+func roundUp(now, at time.Duration) time.Duration {
+	slack := time.Millisecond
+	if at-now > 250*time.Millisecond {
+		slack = 8 * time.Millisecond
+	}
+	return (at + slack - 1).Truncate(slack)
 }
 
 // close ends the connection, and tells the other end why.

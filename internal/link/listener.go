@@ -151,7 +151,7 @@ func (l *Listener) admit(q *quicConn) {
 // headers. It is for the caller to spread its calls so that they and their replies fit. The figures are
 // the configured ones, lowered for a while if the host has dropped packets since they were last asked for.
 func (l *Listener) Port() (packetsPerSecond, bytesPerSecond float64) {
-	now, dropped := time.Since(l.mux.alarms.origin), l.mux.socket.dropped()
+	now, dropped := time.Since(l.mux.origin), l.mux.socket.dropped()
 	if l.dropped.Swap(dropped) < dropped {
 		l.fleet.Dropped(now)
 	}

@@ -26,12 +26,13 @@ const (
 // connection handles its packets on the socket's readers, and has none of its own.
 type mux struct {
 	socket udpSocket
-	alarms alarms
+	// Its connections count time from origin.
+	origin time.Time
 	// A coordinator limits how often it disowns connections. A branch is told of the wire bytes that its handshakes send.
 	disowns *rate.Limiter
 	dialled func(wire int)
 
-	handshakes chan handshakePacket
+	handshakes chan datagram
 	stopped    chan struct{} // closed when reading has ended, because of err
 	err        error
 
@@ -39,20 +40,14 @@ type mux struct {
 	endpoints map[connectionID]*endpoint
 }
 
-type handshakePacket struct {
-	data []byte
-	from route
-}
-
-// newMux returns a coordinator's mux or, if dialled is set, a branch's. Its connections count time from origin.
+// newMux returns a coordinator's mux or, if dialled is set, a branch's.
 func newMux(socket udpSocket, origin time.Time, dialled func(wire int)) *mux {
 	m := &mux{
-		socket: socket, dialled: dialled, handshakes: make(chan handshakePacket, branchQueue),
-		alarms:  alarms{origin: origin, groups: map[time.Duration]*alarmGroup{}},
-		stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
+		socket: socket, dialled: dialled, handshakes: make(chan datagram, branchQueue),
+		origin: origin, stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
 	}
 	if dialled == nil {
-		m.disowns, m.handshakes = rate.NewLimiter(disownsPerSecond, disownsAtOnce), make(chan handshakePacket, handshakeQueue)
+		m.disowns, m.handshakes = rate.NewLimiter(disownsPerSecond, disownsAtOnce), make(chan datagram, handshakeQueue)
 	}
 	go func() {
 		defer close(m.stopped)
@@ -67,7 +62,7 @@ func (m *mux) take(packet []byte, from route) {
 	}
 	if packet[0] < protocol.Untracked || packet[0] > typeUnknown {
 		select {
-		case m.handshakes <- handshakePacket{slices.Clone(packet), from}:
+		case m.handshakes <- datagram{slices.Clone(packet), from}:
 		default:
 		}
 		return
@@ -132,7 +127,7 @@ type handshakeSocket struct{ mux *mux }
 func (s handshakeSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	select {
 	case p := <-s.mux.handshakes:
-		return copy(b, p.data), p.from, nil
+		return copy(b, p.data), p.peer, nil
 	case <-s.mux.stopped:
 		return 0, nil, s.mux.err
 	}

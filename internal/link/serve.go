@@ -97,7 +97,7 @@ func (s *server) serve(job *protocol.Job) {
 		for job.Paged && !job.HasRoom() && !job.Over() {
 			changed.Wait()
 		}
-		now := time.Since(s.mux.alarms.origin)
+		now := time.Since(s.mux.origin)
 		defer s.leave(now)
 		if job.Over() {
 			return context.Canceled

@@ -32,6 +32,11 @@ func (r route) headerBytes() int {
 	return protocol.IPv4Bytes
 }
 
+type datagram struct {
+	data []byte
+	peer route
+}
+
 // A udpSocket is a node's one UDP port.
 type udpSocket interface {
 	// read passes each packet to take, which may change it but not keep it, until the socket is closed.

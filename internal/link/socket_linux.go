@@ -1,11 +1,14 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,28 +20,19 @@ import (
 )
 
 const (
-	// receiveBuffer holds a wave's replies while the reader waits for a core. If the
+	// receiveBuffer holds a wave's replies while the readers wait for a core. If the
 	// system allows one socket less, up to maxSockets share the port and make it up.
-	receiveBuffer = 32 << 20
-	maxSockets    = 32
-	// A reader takes about 60,000 packets a second, and has a socket of its own at least.
-	maxReaders = 4
-	// A lone reader is behind when it has taken mostBacklog packets without a pause. The others then help for sharedReading.
-	mostBacklog, sharedReading = 256, 250 * time.Millisecond
-	// The writer of a large fleet wakes for less than a batch at most this often.
-	writeEvery = time.Millisecond
-	// sendBuffer holds fewer packets than an interface's queue, so the writer waits
-	// for room instead of overflowing that. After sendPatience it drops a packet.
-	sendBuffer              = 200 << 10
-	sendPatience, sendRetry = 20 * time.Millisecond, 2 * time.Millisecond
-	// maxOutbox packets may wait for the writer. More are dropped.
-	maxOutbox = 8192
-	// An idle reader looks this often whether the socket has been closed.
-	pollTimeout = 50 * time.Millisecond
+	receiveBuffer, maxSockets = 32 << 20, 32
+	// A reader takes about 60,000 packets a second, and at most readTurn from one socket before it looks at the others.
+	maxReaders, readTurn = 4, 64
+	// sendBuffer holds fewer packets than an interface's queue, so the writer waits for room instead of overflowing that.
+	// Meanwhile maxOutbox packets may wait for the writer.
+	sendBuffer, maxOutbox = 200 << 10, 8192
+	// The writer drops a packet after patience, and an idle reader looks that often whether the socket has been closed.
+	patience = 50 * time.Millisecond
 )
 
-// A portSocket is a coordinator's UDP port. It has a few readers and one writer,
-// each of which moves a batch of packets in a system call.
+// A portSocket is a coordinator's UDP port. It has a few readers and one writer.
 //
 // It stays outside Go's poller, which would wake a thread for every packet. The kernel gives one
 // sender's packets to one socket, which keeps them in order. It does not matter which, or if a NAT changes that.
@@ -52,22 +46,9 @@ type portSocket struct {
 	mu  sync.RWMutex
 	fds []unix.PollFd // nil once closed; each Revents belongs to one reader
 
-	outMu   sync.Mutex
-	outbox  outbox
-	closing bool
-	filled  *sync.Cond
-	writer  sync.WaitGroup
-}
-
-// An outbox holds packets end to end.
-type outbox struct {
-	data    []byte
-	packets []outboxPacket
-}
-
-type outboxPacket struct {
-	size int
-	to   route
+	// A datagram without data stops the writer.
+	outbox chan datagram
+	writer sync.WaitGroup
 }
 
 func openSocket(addr string) (udpSocket, error) {
@@ -82,26 +63,24 @@ func growBuffer(fd, size int) {
 }
 
 func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket, error) {
-	s := new(portSocket)
-	s.filled = sync.NewCond(&s.outMu)
-	each := buffer / readers()
+	s := &portSocket{outbox: make(chan datagram, maxOutbox)}
+	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
-	for config := new(net.ListenConfig); len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()); {
+	config := new(net.ListenConfig)
+	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()) {
 		fd, bound, err := bind(config, addr)
-		if err == nil {
-			s.fds, s.addr = append(s.fds, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}), bound
-			grow(fd, each)
-			var granted int
-			granted, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
-			if buffer -= granted; buffer > 0 || len(s.fds) < readers() {
-				err = errors.Join(err, sharePort(fd))
-			}
-			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer), askForLocalAddress(fd, bound))
-		}
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		addr = bound.String()
+		s.fds, s.addr = append(s.fds, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}), bound
+		grow(fd, each)
+		granted, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		err = errors.Join(err, sharePort(fd), askForLocalAddress(fd, bound), unix.SetNonblock(fd, false),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer), unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout))
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		buffer, addr = buffer-granted, bound.String()
 		config.Control = func(_, _ string, raw syscall.RawConn) (err error) {
 			failure := raw.Control(func(fd uintptr) { err = sharePort(int(fd)) })
 			return errors.Join(failure, err)
@@ -111,9 +90,20 @@ func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket,
 	return s, nil
 }
 
+// askForLocalAddress has a socket that is bound to all of the host's addresses say which one a packet came to.
+func askForLocalAddress(fd int, bound *net.UDPAddr) error {
+	switch {
+	case !bound.IP.IsUnspecified():
+		return nil
+	case bound.IP.To4() != nil:
+		return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
+	return unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+}
+
 func sharePort(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }
 
-// bind returns a socket that does not block, and that Go's poller has let go of.
+// bind returns a socket that Go's poller has let go of.
 func bind(config *net.ListenConfig, addr string) (fd int, bound *net.UDPAddr, err error) {
 	conn, err := config.ListenPacket(context.Background(), "udp", addr)
 	if err != nil {
@@ -133,109 +123,93 @@ func (s *portSocket) gather(pause time.Duration) { s.pause.Store(int64(pause)) }
 // readers is how many goroutines may read at once. The rest of the cores are for what they have read.
 func readers() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxReaders) }
 
-// read has one goroutine read all sockets, since each that wakes up costs as much as dozens
-// of packets. Whenever that one falls behind, several divide the sockets among them for a while.
+// read divides the sockets among the readers.
 func (s *portSocket) read(take func([]byte, route)) error {
+	var all errgroup.Group
 	s.mu.RLock()
-	sockets := len(s.fds)
-	s.mu.RUnlock()
-	batches := make([]*batch, max(min(readers(), sockets), 1))
-	for i := range batches {
-		batches[i] = newBatch(s.addr)
-		batches[i].prepareToReceive()
-	}
-	for n := len(batches); ; {
-		if err := s.readSome(batches[0], 0, sockets, time.Time{}, take); err != nil {
-			return err
-		}
-		var all errgroup.Group
-		until := time.Now().Add(sharedReading)
-		for i, b := range batches {
-			all.Go(func() error { return s.readSome(b, i*sockets/n, (i+1)*sockets/n, until, take) })
-		}
-		if err := all.Wait(); err != nil {
-			return err
-		}
-	}
-}
-
-// readSome reads the sockets from first up to end until some time or, if that is zero, until it falls behind.
-func (s *portSocket) readSome(b *batch, first, end int, until time.Time, take func([]byte, route)) error {
-	for idle, backlog := time.Duration(0), 0; until.IsZero() && backlog < mostBacklog || time.Now().Before(until); {
-		pause, timeout := time.Duration(s.pause.Load()), 0
-		if pause < time.Millisecond || idle >= pollTimeout {
-			pause, timeout = 0, int(pollTimeout.Milliseconds())
-			if !until.IsZero() {
-				timeout = max(min(int(time.Until(until).Milliseconds()), timeout), 1)
+	for fds := range slices.Chunk(s.fds, max(len(s.fds)/readers(), 1)) {
+		all.Go(func() error {
+			buffer := make([]byte, maxReceived+unix.CmsgSpace(unix.SizeofInet6Pktinfo))
+			for {
+				if err := s.receive(fds, buffer, take); err != nil {
+					return err
+				}
 			}
-		}
-		n, more, err := s.receive(b, first, end, timeout)
-		if err != nil {
-			return err
-		}
-		for i := range n {
-			take(b.received(i))
-		}
-		if backlog += n; n > 0 {
-			idle = 0
-		}
-		if !more {
-			idle, backlog = idle+pause, 0
-			time.Sleep(pause)
-		}
+		})
 	}
-	return nil
+	s.mu.RUnlock()
+	return all.Wait()
 }
 
-// poll waits so many milliseconds for a socket to be ready. If it need not wait it does
-// not tell the runtime, which would wake its monitoring thread.
-func poll(fds []unix.PollFd, timeout int) error {
-	if timeout > 0 {
-		_, err := unix.Poll(fds, timeout)
-		return err
-	}
-	if _, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fds[0])), uintptr(len(fds)), uintptr(unsafe.Pointer(new(unix.Timespec))), 0, 0, 0); errno != 0 {
-		return errno
-	}
-	return nil
-}
-
-// receive fills a batch from the next of some sockets that is ready, waiting so many milliseconds
-// for one. It reports whether more packets are likely to be waiting.
-func (s *portSocket) receive(b *batch, first, end, timeout int) (n int, more bool, err error) {
+// receive waits for packets at some sockets, and takes them. Unless there are more, it then lets the next ones gather.
+func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte, route)) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fds == nil {
-		return 0, false, net.ErrClosed
+		return net.ErrClosed
 	}
-	fds, ready := s.fds[first:end], func(fd unix.PollFd) bool { return fd.Revents != 0 }
-	if !slices.ContainsFunc(fds, ready) {
-		if err := poll(fds, timeout); err != nil && err != unix.EINTR {
-			return 0, false, err
+	if _, err := unix.Poll(fds, int(patience.Milliseconds())); err != nil && err != unix.EINTR {
+		return err
+	}
+	pause, control := time.Duration(s.pause.Load()), buffer[maxReceived:]
+	for _, fd := range fds {
+		for i := 1; i <= readTurn && fd.Revents != 0; i++ {
+			n, controlBytes, _, from, err := unix.Recvmsg(int(fd.Fd), buffer[:maxReceived], control, unix.MSG_DONTWAIT)
+			if err != nil {
+				break
+			}
+			take(buffer[:n], routeOf(from, control[:controlBytes]))
+			if i == readTurn {
+				pause = 0
+			}
 		}
 	}
-	i := slices.IndexFunc(fds, ready)
-	if i < 0 {
-		return 0, false, nil
+	time.Sleep(pause.Truncate(time.Millisecond))
+	return nil
+}
+
+// routeOf reads a packet's sender, and the IP_PKTINFO or IPV6_PKTINFO that came with it, if any.
+func routeOf(from unix.Sockaddr, control []byte) (r route) {
+	info := control[min(unix.CmsgLen(0), len(control)):]
+	switch from := from.(type) {
+	case *unix.SockaddrInet4:
+		r.remote = netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port))
+		if len(info) > 0 {
+			r.local = netip.AddrFrom4([4]byte(info[4:]))
+		}
+	case *unix.SockaddrInet6:
+		remote := netip.AddrFrom16(from.Addr).Unmap()
+		if from.ZoneId != 0 {
+			remote = remote.WithZone(strconv.Itoa(int(from.ZoneId)))
+		}
+		r.remote = netip.AddrPortFrom(remote, uint16(from.Port))
+		if len(info) > 0 {
+			r.local = netip.AddrFrom16([16]byte(info)).Unmap()
+		}
 	}
-	fds[i].Revents = 0
-	if n, err = b.call(unix.SYS_RECVMMSG, fds[i].Fd, 0, maxBatch); err == unix.EAGAIN || err == unix.EINTR {
-		err = nil
+	return r
+}
+
+// address is the reverse of routeOf. An IPv6 socket reaches both families.
+func (s *portSocket) address(r route) (to unix.Sockaddr, control []byte) {
+	remote, port := r.remote.Addr(), int(r.remote.Port())
+	if s.addr.IP.To4() != nil {
+		if r.local.IsValid() {
+			control = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: r.local.As4()})
+		}
+		return &unix.SockaddrInet4{Addr: remote.As4(), Port: port}, control
 	}
-	b.full = b.full || n == maxBatch
-	if more = slices.ContainsFunc(fds, ready); !more {
-		more, b.full = b.full, false
+	if r.local.IsValid() {
+		control = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: r.local.As16()})
 	}
-	return n, more, err
+	zone, _ := strconv.Atoi(cmp.Or(remote.Zone(), "0"))
+	return &unix.SockaddrInet6{Addr: remote.As16(), Port: port, ZoneId: uint32(zone)}, control
 }
 
 func (s *portSocket) write(packet []byte, to route) {
-	s.outMu.Lock()
-	defer s.outMu.Unlock()
-	if o := &s.outbox; len(o.packets) < maxOutbox && !s.closing {
-		o.data, o.packets = append(o.data, packet...), append(o.packets, outboxPacket{len(packet), to})
-		s.filled.Signal()
-	} else {
+	select {
+	case s.outbox <- datagram{slices.Clone(packet), to}:
+	default:
 		s.unsent.Add(1)
 	}
 }
@@ -256,58 +230,19 @@ func (s *portSocket) dropped() int64 {
 	return total
 }
 
-// drain is the writer. It returns when the socket is closing and the outbox is empty.
+// drain is the writer. Close waits for it, so the descriptor is still ours.
 func (s *portSocket) drain() {
-	var taken outbox
-	var takenAt time.Time
-	for b := newBatch(s.addr); ; {
-		s.outMu.Lock()
-		for len(s.outbox.packets) == 0 && !s.closing {
-			s.filled.Wait()
-		}
-		if pause := writeEvery - time.Since(takenAt); pause > 0 && len(s.outbox.packets) < maxBatch && time.Duration(s.pause.Load()) >= writeEvery {
-			s.outMu.Unlock()
-			time.Sleep(pause)
-			s.outMu.Lock()
-		}
-		taken, s.outbox, takenAt = s.outbox, outbox{taken.data[:0], taken.packets[:0]}, time.Now()
-		s.outMu.Unlock()
-		if len(taken.packets) == 0 {
-			return
-		}
-		data := taken.data
-		for packets := range slices.Chunk(taken.packets, maxBatch) {
-			for i, p := range packets {
-				b.prepareToSend(i, data[:p.size], p.to)
-				data = data[p.size:]
-			}
-			s.send(b, len(packets))
+	for p := <-s.outbox; p.data != nil; p = <-s.outbox {
+		to, control := s.address(p.peer)
+		if unix.Sendmsg(int(s.fds[0].Fd), p.data, control, to, 0) == unix.EAGAIN {
+			s.unsent.Add(1)
 		}
 	}
-}
-
-// send drops packets that cannot be sent, or for which the host has no room, as a queue further on would.
-func (s *portSocket) send(b *batch, count int) {
-	sent := 0
-	for waited := time.Duration(0); sent < count && waited < sendPatience; {
-		// Close waits for the writer, so the descriptor is still ours.
-		switch n, err := b.call(unix.SYS_SENDMMSG, s.fds[0].Fd, sent, count); err {
-		case unix.EAGAIN, unix.ENOBUFS, unix.EINTR:
-			waited += sendRetry
-			time.Sleep(sendRetry)
-		default:
-			sent, waited = sent+max(n, 1), 0
-		}
-	}
-	s.unsent.Add(int64(count - sent))
 }
 
 // Close first sends what is in the outbox.
 func (s *portSocket) Close() (err error) {
-	s.outMu.Lock()
-	s.closing = true
-	s.filled.Signal()
-	s.outMu.Unlock()
+	s.outbox <- datagram{}
 	s.writer.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -52,12 +52,11 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 		}
 		peer.Close()
 	}
-	b := newBatch(socket.addr)
-	b.prepareToReceive()
-	for kept := 0; kept < peers*each; {
-		n, _, err := socket.receive(b, 0, len(socket.fds), 5000)
-		if kept += n; n == 0 {
-			t.Fatalf("only %d packets were kept, and then: %v", kept, err)
+	kept, buffer := 0, make([]byte, 2*maxReceived)
+	for deadline := time.Now().Add(5 * time.Second); kept < peers*each; {
+		must(0, socket.receive(socket.fds, buffer, func([]byte, route) { kept++ }))
+		if time.Now().After(deadline) {
+			t.Fatalf("only %d packets were kept", kept)
 		}
 	}
 }
@@ -71,8 +70,7 @@ func TestASecondCoordinatorCannotBindThePort(t *testing.T) {
 	must(0, first.Close())
 }
 
-// Bursts make the lone reader fall behind, so the sockets pass to the others and back several times.
-func TestEachSendersPacketsStayInOrderAsReadersComeAndGo(t *testing.T) {
+func TestEachSendersPacketsStayInOrderAmongSeveralReaders(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * maxReaders))
 	const peers, burst, bursts = 50, 10, 4
 	socket := must(openSockets("127.0.0.1:0", receiveBuffer, untuned))
@@ -108,6 +106,5 @@ func TestEachSendersPacketsStayInOrderAsReadersComeAndGo(t *testing.T) {
 				t.Fatalf("%d packets of burst %d were read", i, b)
 			}
 		}
-		time.Sleep(sharedReading * 2 / 3)
 	}
 }

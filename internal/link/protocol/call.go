@@ -8,9 +8,9 @@ import (
 	"time"
 )
 
-// A branch sends pages ahead of those that their caller has taken, within a window. It starts
-// at firstWindow bytes and grows as pages are taken. A page counts as at least maxShard bytes.
-const firstWindow, maxWindow = 64 << 10, 384 << 10
+// A branch sends pages ahead of those that their caller has taken, within a window. That is what
+// the link carries in a few round trips, within these limits. A page counts as at least maxShard bytes.
+const minWindow, maxWindow = 64 << 10, 384 << 10
 
 // A Call is one request and its reply.
 type Call struct {
@@ -75,7 +75,7 @@ func (call *Call) ID() uint64 { return call.id }
 
 // Sent reports whether the request has left, or is no longer needed.
 func (call *Call) Sent() bool {
-	return call.err != nil || call.answered || call.request.dataLeft() == 0
+	return call.err != nil || call.answered || call.request.dataSent()
 }
 
 // Cancel ends the call at both ends, with an error for its Deliver.

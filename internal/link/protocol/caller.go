@@ -86,7 +86,7 @@ func (c *Caller) find(id uint64) *Call {
 // Stats returns what is known of the link now.
 func (c *Caller) Stats(now time.Duration) Stats {
 	// A large message's bytes are this part of those on the wire.
-	useful := float64(maxShard) / (maxShard + usualOverhead) * blockShards / float64(blockShards+parityFor(blockShards, c.path.loss()))
+	useful := float64(maxShard) / (maxShard + usualOverhead) * codedShards / float64(codedShards+parityFor(codedShards, c.path.loss()))
 	upRoom, _ := c.upAccount.room(now, tiers[ordinaryTier])
 	// More room is released while a burst lasts.
 	part := usualPart * c.part()

@@ -391,8 +391,8 @@ func (e *End) windowIsFull() bool {
 // choose returns the message whose turn it is and now, or else when the share will allow one.
 func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
-		if m.pending() && m.atParity() && !e.affordsParity(now, m) {
-			m.endBlock()
+		if m.pending() && m.dataSent() && !e.affordsParity(now, m) {
+			m.next = m.shards() + m.parity
 		}
 		return !m.pending()
 	})
@@ -421,7 +421,7 @@ func (e *End) turn(m *outgoing) time.Duration {
 	switch {
 	case m.paged:
 		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
-	case m.dataLeft() == 0:
+	case m.dataSent():
 		return m.leftAt + airtime(maxShard+1, e.refill()) // parity lets a message of one packet pass
 	}
 	return m.queuedAt + airtime(m.size, usualPart*e.refill())
@@ -436,13 +436,13 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 }
 
 func (e *End) sendPiece(now time.Duration, m *outgoing) {
-	if m.atParity() && e.credit(now, pageTier) == 0 {
+	if m.dataSent() && e.credit(now, pageTier) == 0 {
 		e.parityUntil = max(e.parityUntil, now) + airtime(m.wire(), parityPart*e.refill())
 	}
 	// The copies of a short message need no acknowledgement of their own.
-	awaited := m.awaited && (m.shards() > 1 || !m.atParity())
-	at, p := m.take(now)
-	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: at}, p, e.role.piggyback(now, maxShard-m.shard))
+	awaited := m.awaited && (m.shards() > 1 || !m.dataSent())
+	p := m.take(now)
+	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: p.index}, p, e.role.piggyback(now, maxShard-m.shard))
 }
 
 // probeAt returns when to probe the other end.

@@ -65,9 +65,9 @@ type piece struct {
 	header
 	// size is the message's. A piece with size == len(data) is the whole of it.
 	size int
-	// index counts a block's data shards first, and then its parity.
-	block, index int
-	data         []byte
+	// index counts the data shards first, and then the parity.
+	index int
+	data  []byte
 }
 
 // A status shows that the branch is alive, and lists the calls whose replies it is still making, in ascending order.
@@ -175,7 +175,7 @@ func (p piece) appendTo(b []byte) []byte {
 		b = appendNumbers(append(b, kindWhole|byte(p.flags)), p.call, uint64(p.page))
 	} else {
 		b = appendNumbers(append(b, kindPiece|byte(p.flags)), p.call, uint64(p.page))
-		b = appendNumbers(b, p.size, p.block, p.index)
+		b = appendNumbers(b, p.size, p.index)
 	}
 	return append(b, p.data...)
 }
@@ -264,7 +264,7 @@ func (r *reader) piece(first byte) piece {
 	p := piece{header: header{r.call(), flags(first &^ kindMask), r.count()}}
 	p.size = len(r.rest)
 	if first&kindMask == kindPiece {
-		p.size, p.block, p.index = r.int(0, MaxMessage), r.int(0, MaxMessage/minShard/blockShards), r.int(0, blockShards+maxParity-1)
+		p.size, p.index = r.int(0, MaxMessage), r.count()
 		if len(r.rest) < minShard || len(r.rest) >= p.size {
 			r.err = errMalformed
 		}

@@ -9,14 +9,14 @@ import (
 
 // A round is one call to each of thousands of branches and waits for the slowest, so even
 // rare loss strikes nearly every round. A message is therefore cut into shards of equal size, and
-// each block of them is followed by Reed-Solomon parity. For one shard, parity is plain copies.
+// they are followed by Reed-Solomon parity. For one shard, parity is plain copies.
 const (
 	minShard = maxShard / 2
-	// maxShard leaves room for the frame's length and its longest fields.
-	maxShard    = maxFrames - 18
-	blockShards = 64
-	maxParity   = 8
-	// missPerShard is the accepted chance that a block needs repair, for each of its shards.
+	// maxShard leaves room for the frame's longest fields.
+	maxShard = maxFrames - 18
+	// A message of more than codedShards gets no parity, since most of its repairs are made while it is still being sent.
+	codedShards, maxParity = 160, 16
+	// missPerShard is the accepted chance that a message needs repair, for each of its shards.
 	// A round of 2,400 small calls then meets a repair about once in a hundred times.
 	missPerShard = 3e-6
 )
@@ -24,6 +24,9 @@ const (
 // parityFor returns the fewest spare shards that make a repair rare enough, if packets are lost independently.
 // It is limited, so that loss which more packets would only worsen cannot breed many.
 func parityFor(shards int, loss float64) int {
+	if shards > codedShards {
+		return 0
+	}
 	// The message is whole after exactly j losses with a chance of term.
 	term := 1.0
 	for range shards {
@@ -48,22 +51,14 @@ func (l layout) shards() int {
 	return ceilDiv(l.size, l.shard)
 }
 
-func (l layout) blocks() int { return ceilDiv(l.shards(), blockShards) }
-
-// width returns how many data shards a block has.
-func (l layout) width(block int) int { return min(blockShards, l.shards()-block*blockShards) }
-
 // newCoder uses a Cauchy matrix, whose rows do not depend on how many there
 // are, so a receiver need not know how much parity was sent.
 func newCoder(data, parity int) (reedsolomon.Encoder, error) {
 	return reedsolomon.New(data, parity, reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 }
 
-// A position names a piece of a message.
-type position struct{ block, index int }
-
-// An outgoing message yields its pieces: each block's data and then its parity, and
-// again any that a block cannot do without. The acknowledgements tell it their fates.
+// An outgoing message yields its pieces: the data and then the parity, and again
+// any that the receiver cannot do without. The acknowledgements tell it their fates.
 type outgoing struct {
 	header
 	layout
@@ -72,11 +67,12 @@ type outgoing struct {
 	paged, awaited bool
 	parity         int
 
-	next    position // next.block == blocks() when all have gone once
-	coded   [][]byte // the shards of next.block, once its parity is due
-	repairs []position
-	// spare[b] is how many more pieces block b can lose without a repair.
-	spare []int8
+	// Pieces are numbered from 0, and next is the first that has not gone. coded has all shards, once parity is due.
+	next    int
+	coded   [][]byte
+	repairs []int
+	// spare is how many more pieces can be lost without a repair.
+	spare int
 	// stopped means that the receiver has no more use for the message.
 	stopped bool
 	// queuedAt is when the message was made, leftAt when new data last left, and arrived whether any piece is known to have arrived.
@@ -86,13 +82,11 @@ type outgoing struct {
 
 func newOutgoing(h header, body []byte, loss float64) *outgoing {
 	shards := max(1, ceilDiv(len(body), maxShard))
-	m := &outgoing{header: h, body: body, layout: layout{len(body), ceilDiv(len(body), shards)}, awaited: shards > 1}
-	m.parity, m.spare = parityFor(min(shards, blockShards), loss), make([]int8, m.blocks())
-	return m
+	return &outgoing{header: h, body: body, layout: layout{len(body), ceilDiv(len(body), shards)}, awaited: shards > 1, parity: parityFor(shards, loss)}
 }
 
 func (m *outgoing) pending() bool {
-	return !m.stopped && (m.next.block < m.blocks() || len(m.repairs) > 0)
+	return !m.stopped && (m.next < m.shards()+m.parity || len(m.repairs) > 0)
 }
 
 // tier returns how much of the share the message may use. It is brief if it is Urgent and has at most four packets, as those of a familiar question do.
@@ -111,167 +105,110 @@ func (m *outgoing) tier() int {
 // wire returns about how long each of its packets is.
 func (m *outgoing) wire() int { return m.shard + usualOverhead }
 
-// dataLeft returns the bytes that must still be sent. Parity is no part of them.
-func (m *outgoing) dataLeft() int {
-	sent := m.next.block*blockShards + min(m.next.index, blockShards)
-	return (max(m.shards()-sent, 0) + len(m.repairs)) * max(m.shard, 1)
-}
+// dataSent reports whether nothing but parity is left to send.
+func (m *outgoing) dataSent() bool { return len(m.repairs) == 0 && m.next >= m.shards() }
 
-// atParity reports whether the next piece is parity.
-func (m *outgoing) atParity() bool {
-	return len(m.repairs) == 0 && m.next.index >= m.width(m.next.block)
-}
-
-// endBlock goes on to the next block, without whatever parity is left of this one.
-func (m *outgoing) endBlock() { m.next, m.coded = position{m.next.block + 1, 0}, nil }
-
-// take returns the position of the next piece, and the piece.
-func (m *outgoing) take(now time.Duration) (position, piece) {
-	at := m.next
-	if m.atParity() {
-		m.spare[at.block]++
-	} else if len(m.repairs) == 0 {
-		m.leftAt = now
+// take returns the next piece.
+func (m *outgoing) take(now time.Duration) piece {
+	index := m.next
+	switch {
+	case len(m.repairs) > 0:
+		index, m.repairs = m.repairs[0], m.repairs[1:]
+	case m.next < m.shards():
+		m.next, m.leftAt = m.next+1, now
+	default:
+		m.next, m.spare = m.next+1, m.spare+1
 	}
-	if len(m.repairs) > 0 {
-		at, m.repairs = m.repairs[0], m.repairs[1:]
-		return at, m.piece(at)
-	}
-	p := m.piece(at)
-	m.next.index++
-	if m.next.index == m.width(at.block)+m.parity {
-		m.endBlock()
-	}
-	return at, p
+	return m.piece(index)
 }
 
 // lose takes the loss of a piece, and reports whether it must be sent again. Any
-// width pieces make a block, so it does not matter which of the lost ones are.
-func (m *outgoing) lose(at position) bool {
-	if m.spare[at.block] > 0 {
-		m.spare[at.block]--
+// m.shards() pieces make the message, so it does not matter which of the lost ones are.
+func (m *outgoing) lose(index int) bool {
+	if m.spare > 0 {
+		m.spare--
 		return false
 	}
-	m.repairs = append(m.repairs, at)
+	m.repairs = append(m.repairs, index)
 	return !m.stopped
 }
 
-func (m *outgoing) piece(at position) piece {
-	p, width := piece{m.header, m.size, at.block, at.index, m.body}, m.width(at.block)
+func (m *outgoing) piece(index int) piece {
+	p := piece{m.header, m.size, index, m.body}
 	switch {
 	case m.shards() == 1:
-	case at.index < width:
-		p.data = m.data(at.block, at.index)
-	case at.block != m.next.block:
-		p.data = m.encode(at.block)[at.index]
+	case index < m.shards():
+		p.data = m.data(index)
 	default:
 		if m.coded == nil {
-			m.coded = m.encode(at.block)
+			m.encode()
 		}
-		p.data = m.coded[at.index]
+		p.data = m.coded[index]
 	}
 	return p
 }
 
-// encode returns a block's data and parity.
-func (m *outgoing) encode(block int) [][]byte {
-	width := m.width(block)
-	shards := make([][]byte, width+m.parity)
-	for i := range shards {
-		if i < width {
-			shards[i] = m.data(block, i)
-		} else {
-			shards[i] = make([]byte, m.shard)
-		}
+func (m *outgoing) encode() {
+	for i := range m.shards() + m.parity {
+		m.coded = append(m.coded, m.data(i))
 	}
-	coder, err := newCoder(width, m.parity)
+	coder, err := newCoder(m.shards(), m.parity)
 	if err == nil {
-		err = coder.Encode(shards)
+		err = coder.Encode(m.coded)
 	}
 	if err != nil {
 		panic(err) // no peer has a say in the shards' number or size beyond parityFor's limits
 	}
-	return shards
 }
 
-func (m *outgoing) data(block, index int) []byte {
-	rest := m.body[min((block*blockShards+index)*m.shard, m.size):]
+// data returns a shard of the body, which is followed by zeros.
+func (m *outgoing) data(index int) []byte {
+	rest := m.body[min(index*m.shard, m.size):]
 	if len(rest) >= m.shard {
 		return rest[:m.shard]
 	}
-	padded := make([]byte, m.shard)
-	copy(padded, rest)
-	return padded
+	return append(slices.Clone(rest), make([]byte, m.shard-len(rest))...)
 }
 
 // An incoming message gathers pieces. Its memory grows with what has arrived,
 // not with the size announced. The zero value is ready.
 type incoming struct {
 	layout
-	gathered map[int]*gathering // by block; nil before the first piece
-	whole    int                // blocks that have all their data
-	held     int                // bytes, counting at most width shards of each block
+	pieces map[int][]byte
 }
 
-type gathering struct {
-	shards [][]byte // by index
-	count  int
-}
-
-// add copies a piece, and returns the message if that completes it. It must not
-// be called again after that.
+// add copies a piece, and returns the message if that completes it. It must not be called again after that.
 func (m *incoming) add(p piece) (message []byte, complete bool, err error) {
 	l := layout{p.size, len(p.data)}
 	if l.shards() == 1 {
 		return slices.Clone(p.data), true, nil
 	}
-	if m.gathered == nil {
-		m.layout, m.gathered = l, make(map[int]*gathering)
+	if m.pieces == nil {
+		m.layout, m.pieces = l, map[int][]byte{}
 	}
-	if l != m.layout || p.block >= m.blocks() || p.index >= m.width(p.block)+maxParity {
+	n, parity := m.shards(), maxParity*bit(m.shards() <= codedShards)
+	if l != m.layout || p.index >= n+parity {
 		return nil, false, errMalformed
 	}
-	width, g := m.width(p.block), m.gathered[p.block]
-	if g == nil {
-		g = &gathering{shards: make([][]byte, width)}
-		m.gathered[p.block] = g
-	}
-	if g.count == width || p.index < len(g.shards) && g.shards[p.index] != nil {
+	m.pieces[p.index] = slices.Clone(p.data)
+	if len(m.pieces) < n {
 		return nil, false, nil
 	}
-	for len(g.shards) <= p.index {
-		g.shards = append(g.shards, nil)
+	shards := make([][]byte, n+parity)
+	for i, shard := range m.pieces {
+		shards[i] = shard
 	}
-	g.shards[p.index] = slices.Clone(p.data)
-	m.held += m.shard
-	g.count++
-	if g.count < width {
-		return nil, false, nil
-	}
-	if len(g.shards) > width {
-		coder, err := newCoder(width, len(g.shards)-width)
+	if slices.ContainsFunc(shards[:n], func(shard []byte) bool { return shard == nil }) {
+		coder, err := newCoder(n, parity)
 		if err == nil {
-			err = coder.ReconstructData(g.shards)
+			err = coder.ReconstructData(shards)
 		}
 		if err != nil {
 			return nil, false, err
 		}
 	}
-	m.whole++
-	if m.whole < m.blocks() {
-		return nil, false, nil
-	}
-	message = make([]byte, 0, m.shards()*m.shard)
-	for block := range m.blocks() {
-		for _, shard := range m.gathered[block].shards[:m.width(block)] {
-			message = append(message, shard...)
-		}
-	}
-	return message[:m.size], true, nil
+	return slices.Concat(shards[:n]...)[:m.size], true, nil
 }
 
-// memory returns about how many bytes the pieces take. A block takes a slice for each shard, even if just one has arrived.
-func (m *incoming) memory() int {
-	const sliceBytes = 24
-	return m.held + len(m.gathered)*(blockShards+maxParity)*sliceBytes
-}
+// memory returns about how many bytes the pieces take.
+func (m *incoming) memory() int { return len(m.pieces) * m.shard }

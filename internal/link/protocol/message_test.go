@@ -14,7 +14,7 @@ import (
 // pieces returns what a message has pending, as a receiver would see it.
 func pieces(m *outgoing) (all []piece) {
 	for m.pending() {
-		_, p := m.take(0)
+		p := m.take(0)
 		all = append(all, must(decode(p.appendTo(nil))).(piece))
 	}
 	return all
@@ -28,17 +28,15 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 
 		out, in := newOutgoing(header{call: 7}, body, loss), incoming{}
 		for first := true; ; first = false {
-			sent, lost, mostLost := pieces(out), map[int]int{}, 0
-			var missed []position
+			sent := pieces(out)
+			var missed []int
 			random.Shuffle(len(sent), func(i, j int) { sent[i], sent[j] = sent[j], sent[i] })
 			for _, p := range sent {
 				if len(p.appendTo(nil)) > maxFrames-2 {
 					t.Fatalf("a piece of %d bytes does not fit a packet", len(p.appendTo(nil)))
 				}
 				if random.Float64() < loss {
-					missed = append(missed, position{p.block, p.index})
-					lost[p.block]++
-					mostLost = max(mostLost, lost[p.block])
+					missed = append(missed, p.index)
 					continue
 				}
 				for range 1 + random.IntN(2) {
@@ -49,8 +47,8 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 					}
 				}
 			}
-			if first && mostLost <= out.parity || len(sent) == 0 {
-				t.Fatalf("a parity of %d did not make up for %d losses", out.parity, mostLost)
+			if first && len(missed) <= out.parity || len(sent) == 0 {
+				t.Fatalf("a parity of %d did not make up for %d losses", out.parity, len(missed))
 			}
 			for _, at := range missed {
 				out.lose(at)

@@ -51,7 +51,7 @@ func TestTheLongestPacketsFit(t *testing.T) {
 		}
 	}
 	for _, f := range []frame{
-		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard / blockShards, blockShards + maxParity - 1, make([]byte, maxShard)},
+		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard)},
 		status(open), longest, padding(maxShard), Closed{Reason: strings.Repeat("x", 5000)},
 	} {
 		c := unconnected(nil)

@@ -54,7 +54,7 @@ type sentPacket struct {
 
 	// It has a piece of a message, or else a signal that may have to be sent again.
 	message *outgoing
-	piece   position
+	piece   int
 	lost    func()
 }
 
@@ -77,12 +77,12 @@ type path struct {
 	delay, delayedAt time.Duration
 	delayed          bool
 	recentLosses     float64
-	lostAt           time.Duration
+	lossyAt          time.Duration
 }
 
 func newPath(rtt time.Duration) path {
 	guess := least{rtt, rtt, longAgo}
-	return path{recent: guess, usual: least{Never, Never, longAgo}, latestRTT: rtt, delayedAt: Never, lostAt: longAgo}
+	return path{recent: guess, usual: least{Never, Never, longAgo}, latestRTT: rtt, delayedAt: Never, lossyAt: longAgo}
 }
 
 func (p *path) rtt() time.Duration { return p.recent.get() }
@@ -108,7 +108,10 @@ func (p *path) tally(now time.Duration, s *sentPacket, arrived bool) {
 	case arrived:
 		p.recentLosses *= lossFade
 	case p.run <= longestRun:
-		p.recentLosses, p.lostAt = p.recentLosses+1, now
+		p.recentLosses++
+		if p.recentLosses >= manyLosses {
+			p.lossyAt = now
+		}
 	}
 }
 
@@ -128,5 +131,5 @@ func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
 }
 
 func (p *path) lossy(now time.Duration) bool {
-	return p.recentLosses >= manyLosses && now-p.lostAt < troubleLasts
+	return now-p.lossyAt < troubleLasts
 }

@@ -95,13 +95,12 @@ func TestOnlyALinksOwnLossBringsItMoreParity(t *testing.T) {
 	}
 }
 
-// One small piece for each block of a long reply takes far more memory than it has bytes.
 func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
 	c, shard, failed := unconnected(nil), make([]byte, minShard), 0
 	for range 100 {
 		call := c.Call(0, Request{Deliver: func([]byte, error) {}})
-		for block := range MaxMessage / minShard / blockShards {
-			must(0, c.receive(0, piece{header: header{call: call.id}, size: MaxMessage, block: block, data: shard}, 0))
+		for index := range 1_000_000 / minShard {
+			must(0, c.receive(0, piece{header: header{call: call.id}, size: MaxMessage, index: index, data: shard}, 0))
 		}
 		failed += bit(errors.Is(call.err, ErrTooLong))
 	}

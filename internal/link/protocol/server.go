@@ -70,9 +70,9 @@ type Job struct {
 	whole, over bool
 	// The branch has been making the reply, or its next page, since busySince, or Never.
 	busySince time.Duration
-	// sent has the messages of the reply after the first taken, which count for unread bytes. Those before had takenBytes.
-	sent                      []*outgoing
-	taken, unread, takenBytes int
+	// sent has the messages of the reply after the first taken, which count for unread bytes.
+	sent          []*outgoing
+	taken, unread int
 }
 
 // NewServer returns an end that passes each request to serve, which must not block, and must have the job finished.
@@ -130,10 +130,10 @@ func (s *Server) gather(now time.Duration, p piece) error {
 	if j.whole {
 		return nil
 	}
-	s.held -= j.gathered.held
+	s.held -= j.gathered.memory()
 	request, complete, err := j.gathered.add(p)
 	switch {
-	case s.held+max(j.gathered.held, len(request)) > maxHeld || s.serving >= maxRemembered:
+	case s.held+max(j.gathered.memory(), len(request)) > maxHeld || s.serving >= maxRemembered:
 		j.gathered, j.whole = incoming{}, true
 		j.queue(now, flagFailed, []byte("the branch has too many requests to serve at once"))
 	case complete:
@@ -141,7 +141,7 @@ func (s *Server) gather(now time.Duration, p piece) error {
 		s.serving, s.held = s.serving+1, s.held+len(request)
 		s.serve(j)
 	default:
-		s.held += j.gathered.held
+		s.held += j.gathered.memory()
 	}
 	return err
 }
@@ -259,7 +259,7 @@ func (j *Job) ID() uint64 { return j.header.call }
 func (j *Job) Over() bool { return j.over }
 
 func (j *Job) end() {
-	j.over, j.server.held, j.gathered = true, j.server.held-j.gathered.held, incoming{}
+	j.over, j.server.held, j.gathered = true, j.server.held-j.gathered.memory(), incoming{}
 	for _, m := range j.sent {
 		m.stopped = true
 	}
@@ -276,7 +276,7 @@ func (j *Job) changed() {
 func (j *Job) HasRoom() bool {
 	s := j.server
 	needed := int(2.5 * s.way.rate * s.path.rtt().Seconds())
-	return j.unread < max(min(firstWindow+j.takenBytes, needed, maxWindow), firstWindow)
+	return j.unread < min(max(needed, minWindow), maxWindow)
 }
 
 // take forgets the pages that the caller has taken.
@@ -284,7 +284,7 @@ func (j *Job) take(taken int) {
 	for ; j.taken < taken && len(j.sent) > 0; j.taken++ {
 		m := j.sent[0]
 		m.stopped, j.sent[0] = true, nil
-		j.sent, j.unread, j.takenBytes = j.sent[1:], j.unread-max(m.size, maxShard), j.takenBytes+max(m.size, maxShard)
+		j.sent, j.unread = j.sent[1:], j.unread-max(m.size, maxShard)
 	}
 	j.changed()
 }

@@ -45,7 +45,7 @@ type usage struct{ spent, lost float64 }
 // newAccount assumes that another connection has just made a burst, so that the share holds as they come and go.
 func newAccount(now time.Duration) account {
 	a := account{end: now}
-	a.at(now).lost = tiers[ordinaryTier].limit - tiers[ordinaryTier].keep
+	a.at(now).spent = tiers[ordinaryTier].limit - tiers[ordinaryTier].keep
 	return a
 }
 
