@@ -441,7 +441,10 @@ func (e *End) sendPiece(now time.Duration, m *outgoing) {
 	}
 	// The copies of a short message need no acknowledgement of their own.
 	awaited := m.awaited && (m.shards() > 1 || !m.dataSent())
-	p := m.take(now)
+	if !m.dataSent() && (e.probes == 0 || len(m.repairs) == 0) {
+		m.leftAt = now // but repairs to an end that cannot hear would hide its silence
+	}
+	p := m.take()
 	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: p.index}, p, e.role.piggyback(now, maxShard-m.shard))
 }
 

@@ -109,13 +109,13 @@ func (m *outgoing) wire() int { return m.shard + usualOverhead }
 func (m *outgoing) dataSent() bool { return len(m.repairs) == 0 && m.next >= m.shards() }
 
 // take returns the next piece.
-func (m *outgoing) take(now time.Duration) piece {
+func (m *outgoing) take() piece {
 	index := m.next
 	switch {
 	case len(m.repairs) > 0:
 		index, m.repairs = m.repairs[0], m.repairs[1:]
 	case m.next < m.shards():
-		m.next, m.leftAt = m.next+1, now
+		m.next++
 	default:
 		m.next, m.spare = m.next+1, m.spare+1
 	}

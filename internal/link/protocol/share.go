@@ -22,7 +22,7 @@ const (
 )
 
 var tiers = [...]tier{
-	briefTier: {0.98, 0.3}, ordinaryTier: {0.95, 0.72}, pageTier: {0.88, 0.68}, backgroundTier: {0.82, 0.72},
+	briefTier: {0.98, 0.25}, ordinaryTier: {0.95, 0.55}, pageTier: {0.87, 0.53}, backgroundTier: {0.75, 0.55},
 }
 
 // Parity goes while pages could. After that only brief messages get any, and it takes at most parityPart of the share over parityBurst.
