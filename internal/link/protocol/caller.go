@@ -89,8 +89,7 @@ func (c *Caller) Stats(now time.Duration) Stats {
 	useful := float64(maxShard) / (maxShard + usualOverhead) * codedShards / float64(codedShards+parityFor(codedShards, c.path.loss()))
 	upRoom, _ := c.upAccount.room(now, tiers[ordinaryTier])
 	// More room is released while a burst lasts.
-	part := usualPart * c.part()
-	burst := useful / (1 - part)
+	burst := useful / (1 - tiers[ordinaryTier].keep*c.part())
 	up, down := c.peerRate, c.down.rate
 	if c.reported.usual == 0 {
 		// What is planned now may be kept for long, and the roster is still the best guess.
@@ -99,7 +98,7 @@ func (c *Caller) Stats(now time.Duration) Stats {
 	return Stats{
 		RTT: c.path.rtt(), Up: paceGain * useful * up, Down: paceGain * useful * down / float64(c.senders),
 		UpCredit: burst * upRoom * c.budget(c.peerRate), DownCredit: burst * c.credit(now, ordinaryTier),
-		Share: part, Silent: c.Silent(), Slowed: c.slowed(now),
+		Share: usualPart * c.part(), Silent: c.Silent(), Slowed: c.slowed(now),
 	}
 }
 

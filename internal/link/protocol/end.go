@@ -495,7 +495,7 @@ func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) {
 	if !e.held {
 		s.idle = max(now-e.trackedUntil, 0)
 	}
-	s.follows, e.held = s.idle < min(airtime(maxWire, e.refill())+timerGrain, time.Second), e.held && !s.bulk && len(e.queue) > 0
+	s.follows, e.held = s.idle < min(airtime(maxWire, tiers[pageTier].keep*e.refill())+timerGrain, time.Second), e.held && !s.bulk && len(e.queue) > 0
 	packetType := byte(Tracked)
 	if s.awaited {
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
