@@ -194,7 +194,7 @@ func TestAFewBadLinksDoNotHoldUpTheRest(t *testing.T) {
 		}
 		for i := range 20 {
 			for _, s := range servers {
-				s.inject(append([]byte{2, 0, 0, 0x80, 0x80, 4, 0, byte(1 + 2*i)}, make([]byte, 1024)...)) // a piece of 64 KB
+				s.inject(append([]byte{2, 0, 0, 0x80, 0x80, 4, byte(1 + 2*i)}, make([]byte, 1024)...)) // a piece of 64 KB
 			}
 			time.Sleep(20 * time.Millisecond)
 		}
