@@ -218,7 +218,17 @@ func (q portQueue) pass(payload int, then func()) {
 	if q.PortQueue == nil {
 		then()
 	} else if at, ok := q.Enter(time.Since(q.origin), payload); ok {
-		time.AfterFunc(time.Until(q.origin.Add(at)), then)
+		after(time.Until(q.origin.Add(at)), then)
+	}
+}
+
+// after is time.AfterFunc. In a bubble that runs a timer which is already due on the caller's
+// thread, and the race detector crashes if the bubble is running another at that moment.
+func after(d time.Duration, f func()) {
+	if d <= 0 {
+		go f()
+	} else {
+		time.AfterFunc(d, f)
 	}
 }
 

@@ -39,7 +39,7 @@ func TestCopiedPacketsDoNotMoveAConnection(t *testing.T) {
 			var copied atomic.Int64
 			bed.branch.watch(func(packet []byte) {
 				copied.Add(int64(len(packet)))
-				time.AfterFunc(delay, func() { must(victim.WriteTo(packet, c.mux.socket.LocalAddr())) })
+				after(delay, func() { must(victim.WriteTo(packet, c.mux.socket.LocalAddr())) })
 			})
 			for range 10 {
 				if took := fetch(t, c, Request{Body: order(50e3, 1, 100)}); took > time.Second {
@@ -144,7 +144,7 @@ func TestAStrangerWhoPassesAChallengeOnDoesNotTakeTheConnection(t *testing.T) {
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c, stranger := bed.connect(supply), bed.victim()
 		branch, coordinator := bed.branch.LocalAddr(), c.mux.socket.LocalAddr()
-		bed.branch.watch(func(packet []byte) { time.AfterFunc(0, func() { must(stranger.WriteTo(packet, coordinator)) }) })
+		bed.branch.watch(func(packet []byte) { after(0, func() { must(stranger.WriteTo(packet, coordinator)) }) })
 		defer bed.branch.watch(nil)
 		var passed atomic.Int32
 		go func() {
