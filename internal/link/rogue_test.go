@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -34,8 +33,7 @@ func (bed *testbed) dialRogue(socket *socket) *server {
 
 // craft returns an untracked packet with any number and frame, which acknowledges nothing.
 func (e *endpoint) craft(number uint32, frame []byte) []byte {
-	body := binary.BigEndian.AppendUint16(make([]byte, 5), uint16(len(frame)))
-	return e.keys.seal(nil, protocol.Packet{Type: protocol.Untracked, Number: number, Body: append(body, frame...)})
+	return e.keys.seal(nil, protocol.Packet{Type: protocol.Untracked, Number: number, Body: append(make([]byte, 5), frame...)})
 }
 
 var injected atomic.Uint32

@@ -15,8 +15,6 @@ const (
 	beatGrid = 100 * time.Millisecond
 	// A beat goes early once this many calls, or bytes of reply, have finished, so that the branch can forget them.
 	forgetCalls, forgetBytes = MaxCalls / 4, 1 << 20
-	// A beat's frame takes at most beatBytes, and callBytes for each open call.
-	beatBytes, callBytes = 28, 4
 	// maxUnread bounds the memory that one connection's replies hold before their callers have read them.
 	maxUnread = 3 * MaxMessage
 )
@@ -103,7 +101,9 @@ func (c *Caller) Stats(now time.Duration) Stats {
 }
 
 func (c *Caller) slowed(now time.Duration) bool {
-	return (c.reported.slowed || c.down.slowed() || c.path.delayed || c.path.lossy(now)) && !c.fleet.congested()
+	// On the way down a policer may drop several coordinators' packets only because they meet.
+	down := c.coordinators == 1 && (c.down.slowed() || c.path.lossy(now))
+	return (down || c.reported.slowed || c.path.delayed) && !c.fleet.congested()
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of
@@ -202,14 +202,6 @@ func (c *Caller) signal(now time.Duration) (frame, func()) {
 	// Only a beat that had news is worth sending again. Probes follow the loss of any.
 	owed := c.owesBeat
 	return c.beat(now), func() { c.owesBeat = c.owesBeat || owed }
-}
-
-// piggyback sends a beat with a request, which spares a busy link the packets of one.
-func (c *Caller) piggyback(now time.Duration, room int) frame {
-	if now-c.lastBeat < beatEvery || room < beatBytes+callBytes*len(c.calls) {
-		return nil
-	}
-	return c.beat(now)
 }
 
 // beat returns a beat, which must be sent.

@@ -44,8 +44,6 @@ type role interface {
 	tick(now time.Duration) time.Duration
 	// signal returns the frame that is due, and what to do if it is lost. A frame with nothing to do then is not awaited.
 	signal(now time.Duration) (f frame, lost func())
-	// piggyback may return a frame to go in the room that a piece leaves in its packet.
-	piggyback(now time.Duration, room int) frame
 	// mayHurry reports whether probes may go fast.
 	mayHurry() bool
 	// stop runs once, when the connection has ended.
@@ -72,9 +70,8 @@ type End struct {
 	test    test
 	account account
 	queue   []*outgoing
-	// The last tracked packet takes the link until trackedUntil. held means that the next has had to wait for an acknowledgement.
+	// The last tracked packet takes the link until trackedUntil.
 	trackedUntil time.Duration
-	held         bool
 	// Parity that the share could hardly spare is paid for until parityUntil.
 	parityUntil time.Duration
 
@@ -92,6 +89,8 @@ type End struct {
 	lastSent, lastHeard, lastAnswered, lastDelivered time.Duration
 	// lastBulk is when part of a long transfer last came, behind which an answer may be queued. manyLostAt is when several packets were last missed, either way.
 	lastBulk, manyLostAt time.Duration
+	// lastShown is when a piece or a status last left.
+	lastShown time.Duration
 	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
 	waitingSince, lastProbe time.Duration
 	probes                  int // since the last answer
@@ -103,7 +102,7 @@ type End struct {
 func (e *End) init(now time.Duration, config Config, r role, w *way, share float64) {
 	*e = End{
 		config: config, role: r, share: share, coordinators: 1, senders: 1, peerRate: w.rate, path: newPath(config.RTT), way: w, account: newAccount(now),
-		receivedAt: now, ackAt: Never, lastSent: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo, waitingSince: Never,
+		receivedAt: now, ackAt: Never, lastSent: now, lastShown: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo, waitingSince: Never,
 	}
 	w.ends = append(w.ends, e)
 }
@@ -145,7 +144,7 @@ func (e *End) Packets() uint32 {
 func (e *End) Close(now time.Duration, code int, reason string) {
 	f := Closed{Code: code, Reason: reason}
 	for i := 0; i < closeCopies && e.err == nil; i++ {
-		e.write(now, Untracked, f, nil)
+		e.write(now, Untracked, f)
 	}
 	e.Stop(f)
 }
@@ -178,39 +177,45 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	}
 	r, wire := reader{rest: p.Body}, len(p.Body)+SealBytes+e.config.HeaderBytes
 	e.lastHeard, e.receivedBytes = now, e.receivedBytes+int64(wire)
-	if a := r.ack(); a.newest > e.tracked {
-		r.err = errMalformed
-	} else if r.err == nil {
-		e.acknowledged(now, a, wire)
+	a := r.ack()
+	f, err := decode(r.rest)
+	if a.newest > e.tracked {
+		err = errMalformed
 	}
+	err = cmp.Or(r.err, err)
 	delay := time.Duration(0)
-	for len(r.rest) > 0 && r.err == nil && e.err == nil {
-		switch f := r.frame().(type) {
-		case nil:
-		case Closed:
-			e.Stop(f)
-		case padding:
-			if f > 1 {
-				delay, e.lastBulk = ackDelay, now
-			}
-		case piece:
-			delay, r.err = ackDelay, e.role.receive(now, f, wire)
-			if f.size > len(f.data) {
-				e.lastBulk = now
-			}
-		default:
-			r.err = e.role.receive(now, f, wire)
-		}
+	if err == nil {
+		e.acknowledged(now, a, wire)
+		delay, err = e.take(now, f, wire)
 	}
 	switch {
-	case r.err != nil:
-		e.Close(now, CodeMalformed, r.err.Error())
+	case err != nil:
+		e.Close(now, CodeMalformed, err.Error())
 	case e.received.newest-e.acked >= ackEvery || p.Type != Untracked && p.Number > expected:
 		e.ackAt = now
 	case p.Type == Awaited:
 		e.ackAt = min(e.ackAt, now+delay)
 	}
 	return true
+}
+
+// take handles a frame, and returns how long its acknowledgement may wait.
+func (e *End) take(now time.Duration, f frame, wire int) (time.Duration, error) {
+	switch f := f.(type) {
+	case Closed:
+		e.Stop(f)
+	case padding:
+		if f > 1 {
+			e.lastBulk = now
+			return ackDelay, nil
+		}
+	case piece:
+		if f.size > len(f.data) {
+			e.lastBulk = now
+		}
+		return ackDelay, e.role.receive(now, f, wire)
+	}
+	return 0, e.role.receive(now, f, wire)
 }
 
 // noteLosses takes an acknowledgement, ours or theirs, and whether it shows a new loss.
@@ -274,9 +279,8 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	for i := range settled {
 		s := &settled[i]
 		arrived := a.has(s.number)
-		e.path.tally(now, s, arrived)
-		// What is lost by chance took its time on the link too.
-		delivered := int(float64(bit(arrived)*s.wire) / (1 - e.path.chance()))
+		e.path.tally(now, s, arrived, s.pace > e.pace() || e.lag.strikes >= 1)
+		delivered := bit(arrived) * s.wire
 		timed, follow = timed.plus(sample{delivered, 0, s.idle}), follow && s.follows && s.pace == pace
 		if s.bulk && s.pace == pace {
 			offered = offered.plus(sample{delivered, airtime(s.wire, pace), 0})
@@ -309,9 +313,6 @@ func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoi
 	m := newOutgoing(h, body, e.path.loss())
 	if paged || h.flags.class() == Background {
 		m.parity = 0 // nobody would notice a repair
-	}
-	if e.way.usual == 0 && e.way.testAt < Never && len(body) > longTest/8 {
-		e.way.testAt = now // the link's rate is needed, and the message will do for padding
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
 	e.enqueue(m)
@@ -363,13 +364,13 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 		e.probe(now)
 	case now >= max(signalAt, smallAt):
 		f, lost := e.role.signal(now)
-		e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f, nil)
+		e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f)
 	case now >= messageAt && m != nil:
 		e.sendPiece(now, m)
 	case now >= messageAt:
-		e.transmit(now, sentPacket{awaited: true}, padding(maxShard), nil)
+		e.transmit(now, sentPacket{awaited: true}, padding(maxShard))
 	case now >= max(e.ackAt, smallAt):
-		e.spend(now, e.write(now, Untracked, nil, nil))
+		e.spend(now, e.write(now, Untracked, nil))
 	default:
 		next := min(messageAt, max(min(probeAt, signalAt, e.ackAt), smallAt))
 		if e.way.testAt > now {
@@ -383,9 +384,7 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 // windowIsFull reports whether so much is in flight that the link must have slowed or stopped.
 func (e *End) windowIsFull() bool {
 	window := 1.25*e.pace()*(e.path.rtt()+ackDelay).Seconds() + 4*maxWire
-	full := e.waitingSince != Never && float64(e.path.inFlight) > window
-	e.held = e.held || full
-	return full
+	return e.waitingSince != Never && float64(e.path.inFlight) > window
 }
 
 // choose returns the message whose turn it is and now, or else when the share will allow one.
@@ -445,7 +444,8 @@ func (e *End) sendPiece(now time.Duration, m *outgoing) {
 		m.leftAt = now // but repairs to an end that cannot hear would hide its silence
 	}
 	p := m.take()
-	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: p.index}, p, e.role.piggyback(now, maxShard-m.shard))
+	e.lastShown = now
+	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: p.index}, p)
 }
 
 // probeAt returns when to probe the other end.
@@ -475,7 +475,7 @@ func (e *End) probe(now time.Duration) {
 		}
 	}
 	e.probes, e.lastProbe = e.probes+1, now
-	e.transmit(now, sentPacket{awaited: true}, f, nil)
+	e.transmit(now, sentPacket{awaited: true}, f)
 }
 
 // afford returns how often the share lets a signal be repeated.
@@ -486,21 +486,19 @@ func (e *End) afford() time.Duration {
 // statusEvery is how often a branch shows that it is busy with some call.
 func (e *End) statusEvery() time.Duration { return max(e.path.rtt()/2, 2*ackDelay, e.afford()) }
 
-// transmit sends a tracked packet of one or two frames.
-func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) {
+// transmit sends a tracked packet.
+func (e *End) transmit(now time.Duration, s sentPacket, f frame) {
 	if e.test.left > 0 {
 		s.tested, s.bulk, s.awaited = true, true, true // whatever is sent during a test is part of it
 	}
 	s.pace, s.ahead = e.pace(), int64(e.path.inFlight)-e.receivedBytes
-	if !e.held {
-		s.idle = max(now-e.trackedUntil, 0)
-	}
-	s.follows, e.held = s.idle < min(airtime(maxWire, tiers[pageTier].keep*e.refill())+timerGrain, time.Second), e.held && !s.bulk && len(e.queue) > 0
+	s.idle = max(now-e.trackedUntil, 0)
+	s.follows = s.idle < min(airtime(maxWire, tiers[pageTier].keep*e.refill())+timerGrain, time.Second)
 	packetType := byte(Tracked)
 	if s.awaited {
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
 	}
-	s.wire = e.write(now, packetType, first, second)
+	s.wire = e.write(now, packetType, f)
 	s.number, s.at, e.trackedUntil = e.tracked, now, max(e.trackedUntil, now)+airtime(s.wire, paceGain*s.pace)
 	if s.tested {
 		e.test.left, e.test.last = e.test.left-s.wire, s.number
@@ -513,10 +511,10 @@ func (e *End) transmit(now time.Duration, s sentPacket, first, second frame) {
 var bodies = sync.Pool{New: func() any { return new([MaxBody]byte) }}
 
 // write sends a packet, and returns its wire bytes. Every packet acknowledges.
-func (e *End) write(now time.Duration, packetType byte, first, second frame) int {
+func (e *End) write(now time.Duration, packetType byte, f frame) int {
 	buffer := bodies.Get().(*[MaxBody]byte)
 	defer bodies.Put(buffer)
-	p := e.build(now, buffer[:0], packetType, first, second)
+	p := e.build(now, buffer[:0], packetType, f)
 	wire := len(p.Body) + SealBytes + e.config.HeaderBytes
 	e.config.Send(p)
 	e.way.pacer.spend(now, wire, e.pace())
@@ -524,7 +522,7 @@ func (e *End) write(now time.Duration, packetType byte, first, second frame) int
 	return wire
 }
 
-func (e *End) build(now time.Duration, body []byte, packetType byte, frames ...frame) Packet {
+func (e *End) build(now time.Duration, body []byte, packetType byte, f frame) Packet {
 	number := &e.tracked
 	if packetType == Untracked {
 		number = &e.untracked
@@ -533,10 +531,8 @@ func (e *End) build(now time.Duration, body []byte, packetType byte, frames ...f
 	a := e.received
 	a.arrived, a.delay = uint16(e.receivedAt/timeUnit), now-e.receivedAt
 	body = a.appendTo(body)
-	for _, f := range frames {
-		if f != nil {
-			body = appendFrame(body, f)
-		}
+	if f != nil {
+		body = f.appendTo(body)
 	}
 	return Packet{packetType, *number, body}
 }

@@ -43,7 +43,7 @@ func FuzzDecode(f *testing.F) {
 func FuzzRoles(f *testing.F) {
 	var script []byte
 	for i, frame := range sampleFrames() {
-		body := appendFrame(ack{newest: uint32(i / 6), missing: uint64(i % 2), arrived: uint16(1000 * i)}.appendTo(nil), frame)
+		body := frame.appendTo(ack{newest: uint32(i / 6), missing: uint64(i % 2), arrived: uint16(1000 * i)}.appendTo(nil))
 		script = append(binary.BigEndian.AppendUint16(script, uint16(len(body))), body...)
 	}
 	f.Add(script)

@@ -13,7 +13,7 @@ import (
 const (
 	minShard = maxShard / 2
 	// maxShard leaves room for the frame's longest fields.
-	maxShard = maxFrames - 18
+	maxShard = maxFrame - 18
 	// A message of more than codedShards gets no parity, since most of its repairs are made while it is still being sent.
 	codedShards, maxParity = 160, 16
 	// missPerShard is the accepted chance that a message needs repair, for each of its shards.

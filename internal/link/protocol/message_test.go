@@ -32,7 +32,7 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 			var missed []int
 			random.Shuffle(len(sent), func(i, j int) { sent[i], sent[j] = sent[j], sent[i] })
 			for _, p := range sent {
-				if len(p.appendTo(nil)) > maxFrames-2 {
+				if len(p.appendTo(nil)) > maxFrame {
 					t.Fatalf("a piece of %d bytes does not fit a packet", len(p.appendTo(nil)))
 				}
 				if random.Float64() < loss {

@@ -11,7 +11,7 @@ type Packet struct {
 	Type byte
 	// Number counts from 1. Untracked packets have a series of their own.
 	Number uint32
-	// Body is an acknowledgement and then frames, each after its length.
+	// Body is an acknowledgement and then at most one frame.
 	Body []byte
 }
 
@@ -32,9 +32,9 @@ const (
 	IPv4Bytes, IPv6Bytes = 28, 48
 	// maxWire is the longest packet with all its headers: the least that IPv6 lets a link carry.
 	maxWire = 1280
-	// MaxBody is the longest body, and maxFrames the room in it beside the longest acknowledgement.
-	MaxBody   = maxWire - IPv6Bytes - SealBytes
-	maxFrames = MaxBody - 17
+	// MaxBody is the longest body, and maxFrame the room in it beside the longest acknowledgement.
+	MaxBody  = maxWire - IPv6Bytes - SealBytes
+	maxFrame = MaxBody - 17
 	// usualOverhead is what a packet usually takes beside its shard, and smallWire what a signal takes in all.
 	usualOverhead, smallWire = 72, 80
 
@@ -89,25 +89,4 @@ func (r *reader) ack() ack {
 		a.arrived = binary.BigEndian.Uint16(arrived)
 	}
 	return a
-}
-
-// appendFrame adds a frame to a body. The length always takes two bytes, so that it can be filled in afterwards.
-func appendFrame(b []byte, f frame) []byte {
-	start := len(b)
-	b = f.appendTo(append(b, 0, 0))
-	binary.BigEndian.PutUint16(b[start:], uint16(len(b)-start-2))
-	return b
-}
-
-// frame returns the next frame of a body, or nil for one to ignore.
-func (r *reader) frame() frame {
-	length := r.bytes(2)
-	if length == nil {
-		return nil
-	}
-	f, err := decode(r.bytes(int(binary.BigEndian.Uint16(length))))
-	if err != nil {
-		r.err = err
-	}
-	return f
 }

@@ -44,12 +44,6 @@ func TestTheLongestPacketsFit(t *testing.T) {
 		open[i] = call / MaxCalls * uint64(i)
 	}
 	longest := beat{ledger{call, open}, maxRate, 1, IdleTimeout, time.Hour, true}
-	for _, calls := range []int{0, MaxCalls} {
-		longest.ledger.open = open[:calls]
-		if size := len(appendFrame(nil, longest)); size > beatBytes+callBytes*calls {
-			t.Errorf("a beat with %d calls takes %d bytes", calls, size)
-		}
-	}
 	for _, f := range []frame{
 		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard)},
 		status(open), longest, padding(maxShard), Closed{Reason: strings.Repeat("x", 5000)},

@@ -99,10 +99,12 @@ func (p *path) countLosses(explained bool) {
 	p.newLost, p.newPackets = 0, 0
 }
 
-// tally counts one packet's fate.
-func (p *path) tally(now time.Duration, s *sentPacket, arrived bool) {
+// tally counts one packet's fate. That says nothing of chance if the packet was sent too fast for the link.
+func (p *path) tally(now time.Duration, s *sentPacket, arrived, tooFast bool) {
 	p.inFlight, p.run = p.inFlight-s.wire, (p.run+1)*bit(!arrived)
-	p.newPackets, p.newLost = p.newPackets+1, p.newLost+float64(bit(p.run == 1))
+	if !tooFast {
+		p.newPackets, p.newLost = p.newPackets+1, p.newLost+float64(bit(p.run == 1))
+	}
 	switch {
 	case s.bulk: // which a policer drops whenever the rate is wrong
 	case arrived:
@@ -114,9 +116,6 @@ func (p *path) tally(now time.Duration, s *sentPacket, arrived bool) {
 		}
 	}
 }
-
-// chance returns the part of the latest small packets that was lost.
-func (p *path) chance() float64 { return min(p.recentLosses*(1-lossFade), 0.5) }
 
 // timeTrip takes a round trip. The packets' own lengths explain so much of it, and all our traffic on the link at most so much.
 func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {

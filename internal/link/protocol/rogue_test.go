@@ -23,7 +23,7 @@ func unconnected(sent *int) *Caller {
 }
 
 func packetOf(packetType byte, number uint32, f frame) Packet {
-	return Packet{packetType, number, appendFrame(ack{}.appendTo(nil), f)}
+	return Packet{packetType, number, f.appendTo(ack{}.appendTo(nil))}
 }
 
 // What the coordinator sends takes its port and its processor, and memory until it is acknowledged.
@@ -42,7 +42,7 @@ func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
 		const packets, lasts = 10_000, 10 * time.Second
 		for i := range packets {
 			now := time.Duration(i) * lasts / packets
-			body := appendFrame(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil), frame(i))
+			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil))
 			c.Receive(now, Packet{Awaited, uint32(2*i + 2), body})
 			call.Resume(now)
 			c.Advance(now)
@@ -67,7 +67,7 @@ func TestABranchOnAFastLinkCannotDrawAFloodOfPackets(t *testing.T) {
 		c.Call(0, Request{Body: make([]byte, 80), Paged: true, Deliver: func([]byte, error) {}})
 		for i := range 1000 {
 			now := time.Duration(i) * time.Millisecond
-			body := appendFrame(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil), frame(i))
+			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil))
 			c.Receive(now, Packet{Tracked, uint32(i + 1), body})
 			c.Advance(now)
 		}

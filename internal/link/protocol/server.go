@@ -51,9 +51,9 @@ type Server struct {
 	reported report
 	// handshakesBefore is the site's count when this connection was admitted.
 	handshakesBefore int
-	// lastSign is when a piece or a status last left. lastStatus is of a status that listed some call, or Never.
-	lastSign, lastStatus time.Duration
-	challenged           *response
+	// lastStatus is when a status last listed some call, or Never.
+	lastStatus time.Duration
+	challenged *response
 }
 
 // A Job is a call as the branch sees it.
@@ -77,7 +77,7 @@ type Job struct {
 
 // NewServer returns an end that passes each request to serve, which must not block, and must have the job finished.
 func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *Server {
-	s := &Server{site: site, serve: serve, lastSign: now, lastStatus: Never}
+	s := &Server{site: site, serve: serve, lastStatus: Never}
 	// Until the first beat gives the terms, the link is taken to be the slowest.
 	unknown := newWay(slowestRate, Never)
 	s.init(now, config, s, &unknown, 0.5)
@@ -202,7 +202,7 @@ func (s *Server) statusAt() time.Duration {
 	every := s.statusEvery()
 	at := s.lastStatus + every
 	if len(s.queue) > 0 {
-		at = min(at, s.lastSign+every)
+		at = min(at, s.lastShown+every)
 	}
 	for _, j := range s.jobs {
 		if !j.working() {
@@ -234,16 +234,11 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 			working = append(working, j.header.call)
 		}
 	}
-	s.lastSign, s.lastStatus = now, now
+	s.lastShown, s.lastStatus = now, now
 	if len(working) == 0 {
 		s.lastStatus = Never
 	}
 	return working, nil
-}
-
-func (s *Server) piggyback(now time.Duration, _ int) frame {
-	s.lastSign = now
-	return nil
 }
 
 // Only a coordinator hurries. If it has stalled, thousands of branches would.
@@ -324,7 +319,7 @@ func (j *Job) queue(now time.Duration, f flags, message []byte) {
 		return
 	}
 	if len(j.server.queue) == 0 && j.server.lastStatus == Never {
-		j.server.lastSign = max(j.server.lastSign, now-j.server.statusEvery()+ackDelay)
+		j.server.lastShown = max(j.server.lastShown, now-j.server.statusEvery()+ackDelay)
 	}
 	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
 	j.sent, j.unread = append(j.sent, j.server.send(now, h, message, j.Paged)), j.unread+max(len(message), maxShard)
