@@ -86,11 +86,9 @@ type End struct {
 	ackAt time.Duration
 
 	// lastSent is of an awaited packet. lastDelivered is when a piece was last known to have arrived.
-	lastSent, lastHeard, lastAnswered, lastDelivered time.Duration
+	lastSent, lastPiece, lastHeard, lastAnswered, lastDelivered time.Duration
 	// lastBulk is when part of a long transfer last came, behind which an answer may be queued. manyLostAt is when several packets were last missed, either way.
 	lastBulk, manyLostAt time.Duration
-	// lastShown is when a piece or a status last left.
-	lastShown time.Duration
 	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
 	waitingSince, lastProbe time.Duration
 	probes                  int // since the last answer
@@ -102,7 +100,7 @@ type End struct {
 func (e *End) init(now time.Duration, config Config, r role, w *way, share float64) {
 	*e = End{
 		config: config, role: r, share: share, coordinators: 1, senders: 1, peerRate: w.rate, path: newPath(config.RTT), way: w, account: newAccount(now),
-		receivedAt: now, ackAt: Never, lastSent: now, lastShown: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo, waitingSince: Never,
+		receivedAt: now, ackAt: Never, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo, waitingSince: Never,
 	}
 	w.ends = append(w.ends, e)
 }
@@ -275,7 +273,9 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	// If the packets left without a pause, their time on the link is known. If not, only their losses tell anything.
 	timed := sample{took: time.Duration(a.arrived-e.path.lastArrival) * timeUnit}
 	var offered sample
-	follow := true
+	// A test's first packets follow one of another pace.
+	testBegun := e.test.arrived > 0
+	follow := e.way.tester != e || testBegun
 	for i := range settled {
 		s := &settled[i]
 		arrived := a.has(s.number)
@@ -298,6 +298,9 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		}
 	}
 	e.path.lastArrival = a.arrived
+	if testBegun && settled[len(settled)-1].tested {
+		e.test.whole = e.test.whole.plus(timed)
+	}
 	switch {
 	case pace != e.pace():
 	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:
@@ -401,6 +404,9 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 	// A later message must not take the room that the first is waiting for, but an Exempt one needs none.
 	winner = slices.MinFunc(e.queue, e.compare)
 	_, at = e.account.room(now, tiers[winner.tier()])
+	if winner.tier() <= ordinaryTier {
+		at = min(at, e.lastPiece+airtime(winner.wire(), leastPart*e.refill()))
+	}
 	if at <= now || e.test.left > 0 || winner.flags.class() == Exempt {
 		return winner, now
 	}
@@ -415,13 +421,16 @@ func (e *End) compare(a, b *outgoing) int {
 	return cmp.Or(cmp.Compare(a.tier(), b.tier()), cmp.Compare(a.flags.class(), b.flags.class()), cmp.Compare(e.turn(a), e.turn(b)))
 }
 
-// turn is when a message would be through if it had the share to itself. So a short message passes a long one, but not for ever.
+// turn is when a message would be through if it had the share to itself. So a short
+// message passes a long one, but not for ever, unless it is a single packet.
 func (e *End) turn(m *outgoing) time.Duration {
 	switch {
 	case m.paged:
 		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
 	case m.dataSent():
 		return m.leftAt + airtime(maxShard+1, e.refill()) // parity lets a message of one packet pass
+	case m.shards() == 1:
+		return longAgo + m.queuedAt
 	}
 	return m.queuedAt + airtime(m.size, usualPart*e.refill())
 }
@@ -444,7 +453,7 @@ func (e *End) sendPiece(now time.Duration, m *outgoing) {
 		m.leftAt = now // but repairs to an end that cannot hear would hide its silence
 	}
 	p := m.take()
-	e.lastShown = now
+	e.lastPiece = now
 	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: p.index}, p)
 }
 

@@ -222,3 +222,26 @@ func (r *rig) longestUnexplainedWait(every, lasts time.Duration) (longest time.D
 	}
 	return longest
 }
+
+// Whatever has used up the share, a question must not wait for the window to pass.
+func TestASpentShareSlowsCallsButDoesNotStopThem(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 1)
+	r.run(30 * time.Second)
+	r.call(r.callers[0], Ordinary, 80, 60e3)
+	r.run(time.Second)
+	r.site.up.charge(r.now, 200e3)
+	for range 5 {
+		if took := r.fetch(Ordinary, 80, 500); took > 2500*time.Millisecond {
+			t.Errorf("a short call took %v", took)
+		}
+	}
+}
+
+// The test sends far more than the share of such a roster, but the link has shown that it can carry that.
+func TestAFastLinkWithALowRosterIsNotHeldUpByItsTest(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 650, RTT: 500 * time.Millisecond}, 92, 1)
+	r.run(6 * time.Second)
+	if took := r.fetch(Ordinary, 80, 10e3); took > 1500*time.Millisecond {
+		t.Errorf("a reply of 10 KB took %v", took)
+	}
+}

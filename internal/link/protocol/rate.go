@@ -21,7 +21,7 @@ const (
 	// After so many strikes the link has fallen behind.
 	keptUp, strikeTime, strikes = 0.9, 20 * time.Millisecond, 5
 	// A test's result lasts, so it is taken over testSample if it can be.
-	testSample = time.Second
+	testSample = 750 * time.Millisecond
 	// The rate becomes headroom of what was delivered.
 	headroom = 0.93
 	// A link has slowed if it has less than 1/slowedBy of its usual rate.
@@ -29,10 +29,10 @@ const (
 
 	// The first test is longTest bytes, at the roster's rate or at longTestRate if that is more. A bucket of
 	// 64 KB can explain only a third of those. A roster that says about slowestRate is tested for just a second.
-	longTest, longTestRate, aboutSlowest = 3 * 64 << 10, 4 * slowestRate, 1.25 * slowestRate
+	longTest, provenPart, longTestRate, aboutSlowest = 3 * 64 << 10, 2.0 / 3, 4 * slowestRate, 1.25 * slowestRate
 	// A later test is shortTest of the rate, sent testGain times as fast. No test is faster than fastestTest.
 	shortTest, testGain, fastestTest = 500 * time.Millisecond, 4, 4000 * BytesPerKbit
-	// It follows after leastWait, or after 1/waitPart of the time for which the link has been falling.
+	// If the link holds questions up, it follows after leastWait, or 1/waitPart of the time since the falls began. If not, the waits double.
 	leastWait, waitPart = 3 * time.Second, 20
 )
 
@@ -93,14 +93,19 @@ func (w *way) excuse(now time.Duration) {
 	}
 }
 
+// holdsUp reports whether the rate is so low that questions wait for this link, or leave it out.
+func (w *way) holdsUp() bool { return w.rate < keptUp*slowestRate || w.slowed() }
+
 // planTest says when the rate is to be tested again, if it is less than usual.
 func (w *way) planTest(now time.Duration) {
 	switch {
 	case w.usual == 0: // the first test is still to come
 	case w.rate >= keptUp*w.usual:
 		w.testAt = Never
-	default:
+	case w.holdsUp():
 		w.testAt = now + max(leastWait, (now-w.fallsSince)/waitPart)
+	default:
+		w.testAt = now + max(ShareWindow, now-w.fallsSince)
 	}
 }
 
@@ -113,6 +118,13 @@ type sample struct {
 func (s sample) plus(t sample) sample {
 	return sample{s.bytes + t.bytes, s.took + t.took, s.idle + t.idle}
 }
+
+// shortfall returns by how many bytes the link has failed to keep up with a pace.
+func (s sample) shortfall(pace float64) float64 {
+	return keptUp*pace*(s.took-s.idle).Seconds() - float64(s.bytes)
+}
+
+func (s sample) rate() float64 { return max(headroom*float64(s.bytes)/s.took.Seconds(), minRate) }
 
 // A lag is what the acknowledgements have shown since the link last kept up.
 type lag struct {
@@ -127,6 +139,8 @@ type test struct {
 	// So many bytes are left to send, and have arrived. The last so far was in packet last.
 	left, arrived int
 	last          uint32
+	// whole is of all its acknowledgements but the first.
+	whole sample
 	// struck means that it has drawn a strike.
 	struck bool
 }
@@ -142,7 +156,7 @@ func (e *End) pace() float64 {
 // observe takes a sample of packets that left at the present pace.
 func (e *End) observe(now time.Duration, s sample) {
 	l, pace := &e.lag, e.pace()
-	short := keptUp*pace*(s.took-s.idle).Seconds() - float64(s.bytes)
+	short := s.shortfall(pace)
 	l.sample = l.plus(s)
 	if l.strikes < 2 {
 		l.sample = sample{}
@@ -161,7 +175,7 @@ func (e *End) observe(now time.Duration, s sample) {
 func (e *End) fallBehind(now time.Duration) {
 	w, l, rate := e.way, e.lag, e.pace()/2
 	if l.bytes > 0 {
-		rate = headroom * float64(l.bytes) / l.took.Seconds()
+		rate = l.rate()
 	}
 	rate, e.lag = max(rate, minRate), lag{}
 	// The link's queue may still hold some of what is in flight.
@@ -171,13 +185,16 @@ func (e *End) fallBehind(now time.Duration) {
 		e.endTest(now, rate)
 		return
 	}
+	if w.rate > aboutSlowest {
+		rate = max(rate, headroom*slowestRate) // a lower rate takes a second fall
+	}
 	w.fall(now, rate)
 	w.charge(now, 2*l.bytes+queued) // the first strikes will have had as many
 	w.planTest(now)
 }
 
-// startTest begins a test if one is due, or reports that it is waiting for room in the
-// share. A link that has slowed to almost nothing may never have any, and does not wait.
+// startTest begins a test if one is due, and the share has room. It reports whether other messages should make
+// way for it. A link that has slowed to almost nothing may never have room, and does not wait.
 func (e *End) startTest(now time.Duration) (waits bool) {
 	w := e.way
 	if now < w.testAt || w.tester != nil || e.congested {
@@ -188,7 +205,7 @@ func (e *End) startTest(now time.Duration) (waits bool) {
 	case w.usual > 0:
 		pace, bytes = min(testGain*w.rate, w.usual), int(shortTest.Seconds()*w.rate)+2*maxWire
 		if e.credit(now, briefTier) < float64(bytes) && !(w.slowed() && w.rate < slowestRate/2) {
-			return true
+			return w.holdsUp()
 		}
 	case w.roster >= slowestRate && w.roster < aboutSlowest:
 		pace, bytes = slowestRate, slowestRate
@@ -207,16 +224,21 @@ func (e *End) finishTest(now time.Duration) {
 	case first && e.test.pace < fastestTest:
 		e.endTest(now, e.test.pace)
 	default:
-		e.endTest(now, maxRate)
+		e.endTest(now, max(e.way.roster, slowestRate))
 	}
 }
 
 // endTest takes the rate that a test has shown, and pays for the test at that rate.
 func (e *End) endTest(now time.Duration, rate float64) {
-	w, usual := e.way, e.way.usual
+	w, usual, whole := e.way, e.way.usual, e.test.whole
 	if usual == 0 {
+		// A host that stalls can hide strikes by bunching packets, but cannot hide that the whole test fell behind.
+		if whole.bytes > 0 && whole.shortfall(keptUp*e.test.pace) > 2*maxWire {
+			rate = min(rate, whole.rate())
+		}
 		// A result below slowestRate is doubted, and treated as a fall from that.
 		usual, w.fallsSince = min(max(rate, min(w.roster, slowestRate)), max(w.roster, slowestRate)), now
+		e.test.arrived = int(float64(e.test.arrived) * min(usual/(provenPart*rate), 1)) // the link may be far faster than its roster lets it go
 	}
 	if rate >= keptUp*usual {
 		rate = usual

@@ -51,9 +51,9 @@ type Server struct {
 	reported report
 	// handshakesBefore is the site's count when this connection was admitted.
 	handshakesBefore int
-	// lastStatus is when a status last listed some call, or Never.
-	lastStatus time.Duration
-	challenged *response
+	// lastShown is when a status last left. lastStatus is of one that listed some call, or Never.
+	lastShown, lastStatus time.Duration
+	challenged            *response
 }
 
 // A Job is a call as the branch sees it.
@@ -202,7 +202,7 @@ func (s *Server) statusAt() time.Duration {
 	every := s.statusEvery()
 	at := s.lastStatus + every
 	if len(s.queue) > 0 {
-		at = min(at, s.lastShown+every)
+		at = min(at, max(s.lastShown, s.lastPiece)+every)
 	}
 	for _, j := range s.jobs {
 		if !j.working() {

@@ -28,6 +28,10 @@ var tiers = [...]tier{
 // Parity goes while pages could. After that only brief messages get any, and it takes at most parityPart of the share over parityBurst.
 const parityPart, parityBurst = 0.11, 3 * time.Second
 
+// However little room is left, questions' messages get leastPart of the share. Only a link that has proved to be
+// much slower than was believed needs that, and it may then be used a little beyond its share for one window.
+const leastPart = 0.1
+
 // usualPart is about how much of the share a long Ordinary transfer gets, once it has made its burst.
 const usualPart = 0.75
 
