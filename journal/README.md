@@ -120,6 +120,8 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [105](105-what-a-branch-has-counted.md) | One record of what each branch has really counted, in place of three guesses. `last` under a wrong clock. |
 | [106](106-history-sources-and-standing-questions.md) | History, sources, standing questions and the overview, each made of the questions that there were. |
 | [107](107-filters-and-groups-at-the-coordinator.md) | Filters and groups at the coordinator: what such a question may borrow, and what it costs. |
+| [108](108-breaking-the-new-questions.md) | Breaking the new questions: an accepted loss that came back, zeros from before the counting, and ratios that one absent branch took away. |
+| [109](109-what-the-overview-and-a-history-cost.md) | The overview's hit ratio, what a history costs, and what screenshots showed. |
 | [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. |
 | [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. |
 
@@ -138,3 +140,5 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | --- | --- |
 | [140](140-one-queue-and-evidence.md) | One queue in place of a door and bookings, and evidence in place of due times. |
 | [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. |
+| [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. |
+| [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. |

@@ -26,16 +26,17 @@ import (
 const (
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
 	startBacklog = 4.0
-	// An asker's small familiar questions are urgent while they take under urgentShare of the coordinator.
+	// An asker's light jobs are urgent while they take under urgentShare of the coordinator.
 	urgentShare = 0.5
 	// loadHalfLife is how fast past work is forgotten.
 	loadHalfLife = 20 * time.Second
-	// Urgent jobs start together, so that they share calls. After each such
-	// start the next waits gatherFactor times as long as one call to each branch takes the port.
-	gatherFactor = 3
+	// Light jobs start together, so that they share calls. A wave is the time that one call to each branch takes the port.
+	// The first to come waits gatherFirst of a wave, in case it is one of a dashboard's. After a start the next waits gatherNext.
+	gatherFirst, gatherNext = 0.4, 3
 	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
-	// One asker may hold three times as many as it leaves free.
 	mostPins = wire.MaxPins - mostUpkeepJobs
+	// Jobs with a long wait may hold lastingPins of those. Of either kind, one asker may hold three times as many as it leaves free.
+	lastingPins = mostPins * 7 / 8
 )
 
 // ErrBusy means that the coordinator cannot answer a question within its budget.
@@ -46,7 +47,7 @@ type queue struct {
 	jobs []*job
 	// reordered means that some job has come, gone or changed its cost since then.
 	reordered bool
-	// gathered is when urgent jobs may next start.
+	// gathered is when light jobs may next start.
 	gathered time.Time
 
 	askers map[string]*asker
@@ -84,7 +85,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: err})
 		return
 	}
-	if recent := s.recentFor(now, q, members); recent != nil {
+	if recent := s.recentFor(now, q); recent != nil {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
 		return
 	}
@@ -93,6 +94,9 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		s.merge(s.jobs[i], j)
 	} else if q.Admitted || s.admits(now, j) {
 		q.job, s.jobs = j, append(s.jobs, j)
+		if j.isLight() && s.gathered.IsZero() {
+			s.gather(now, gatherFirst, len(members))
+		}
 	} else {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
 	}
@@ -144,11 +148,11 @@ func (j *job) compare(other *job) int {
 	return cmp.Or(cmp.Compare(j.class, other.class), j.turn.Compare(other.turn))
 }
 
-// mayBeUrgent reports whether an asker's urgent jobs, past and queued, leave it room for another.
+// mayBeUrgent reports whether an asker's urgent jobs, past and yet to start, leave it room for another.
 func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
 	queued := 0.0
 	for _, j := range s.jobs {
-		if j.asker == a && j.class == Urgent {
+		if j.asker == a && j.class == Urgent && !j.started {
 			queued += j.cost.common()
 		}
 	}
@@ -209,10 +213,20 @@ func (b *backlog) of(j *job) float64 { return b.all + b.byLink[j.slowest] }
 // admits reports whether a new job is expected to end within its budget.
 func (s *Scheduler) admits(now time.Time, j *job) bool {
 	var ahead backlog
+	freePins, own := lastingPins, 0
 	for _, other := range s.jobs {
 		if other.compare(j) <= 0 {
 			ahead.add(other)
 		}
+		if other.isLasting() {
+			freePins--
+			if other.asker == j.asker {
+				own++
+			}
+		}
+	}
+	if j.isLasting() && own >= 3*freePins {
+		return false
 	}
 	// Whether it is too large even on its own is for its plan to find out.
 	if ahead.of(j) < startBacklog {
@@ -220,6 +234,12 @@ func (s *Scheduler) admits(now time.Time, j *job) bool {
 	}
 	return max(ahead.of(j)+j.cost.seconds(), s.fairTime(now, j).Seconds()) <= j.budget.Seconds()
 }
+
+// isLasting reports whether the job may hold its pins for longer than another can wait for one.
+func (j *job) isLasting() bool { return !j.isUpkeep() && j.budget > defaultBudget }
+
+// lastTurn is when a job stops waiting for the links or for memory. A short wait does not bring that forward.
+func (j *job) lastTurn() time.Time { return later(j.deadline, j.arrived.Add(defaultBudget)) }
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
 func (s *Scheduler) startJobs(now time.Time) {
@@ -234,21 +254,25 @@ func (s *Scheduler) startJobs(now time.Time) {
 	s.reordered = false
 	slices.SortStableFunc(s.jobs, (*job).compare)
 	freePins, pins := mostPins, map[*asker]int{}
+	pin := func(j *job) {
+		freePins--
+		if !j.isLasting() {
+			pins[j.asker]++
+		}
+	}
 	for _, j := range s.jobs {
 		if j.started && !j.isUpkeep() {
-			freePins--
-			pins[j.asker]++
+			pin(j)
 		}
 	}
 	var ahead backlog
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
-		near := ahead.of(j) < startBacklog || !now.Before(j.deadline)
-		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.class == Urgent) {
+		near := ahead.of(j) < startBacklog || !now.Before(j.lastTurn())
+		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.isLight()) {
 			s.startQuestions(now, j)
-			freePins--
-			pins[j.asker]++
-			if j.class == Urgent {
+			pin(j)
+			if j.isLight() {
 				called += len(j.members)
 			}
 		}
@@ -257,7 +281,13 @@ func (s *Scheduler) startJobs(now time.Time) {
 			ahead.add(j)
 		}
 	}
-	if pause := gatherFactor * float64(min(called, len(s.roster))) * s.Port.seconds(0, 0); pause > 0 {
+	s.gather(now, gatherNext, called)
+}
+
+// gather holds light jobs back for some waves over so many branches.
+func (s *Scheduler) gather(now time.Time, waves float64, branches int) {
+	pause := waves * float64(min(branches, len(s.roster))) * s.Port.seconds(0, 0)
+	if pause > 0 {
 		s.gathered = now.Add(seconds(pause))
 		s.wakeBy(s.gathered)
 	}

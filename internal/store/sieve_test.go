@@ -3,7 +3,9 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -121,5 +123,101 @@ func TestGroupsThatCannotBeServedAreRefused(t *testing.T) {
 		if _, err := s.Pin().Select(sel); err == nil {
 			t.Errorf("%+v is served", sel)
 		}
+	}
+}
+
+// manyDirectories returns a store with 10,000 keys in 100 directories, each in a directory of its own.
+func manyDirectories(t *testing.T, c *clock, cacheBytes int) (_ *scanned, keyReads *atomic.Int64) {
+	keyReads = new(atomic.Int64)
+	opts := testOptions(readsFS{vfs.NewMem(), keysKind, keyReads}, c)
+	opts.limits.cacheBytes, opts.limits.tallies, opts.limits.keptDirectories = cacheBytes, 20, 1000
+	s := &scanned{T: t, Store: mustOpen(t, opts)}
+	var lines []line
+	for i := range 10_000 {
+		lines = append(lines, one(fmt.Sprintf("/%d/%d/key", i%100, i), uint64(1+i)))
+	}
+	mustSend(t, s.Store, "", 0, lines...)
+	s.add(midnight, lines)
+	settle(s.Store)
+	return s, keyReads
+}
+
+func (s *scanned) askInTurn(rounds int, selections ...item.Selection) {
+	s.Helper()
+	for _, sel := range slices.Repeat(selections, rounds) {
+		p := s.Pin()
+		wantError(s.T, s.checkFamiliar(p, sel, 10), nil)
+		p.Close()
+		s.evict()
+	}
+}
+
+func TestSelectionsWithADepthShareOneTree(t *testing.T) {
+	s, keyReads := manyDirectories(t, newClock(), 50_000)
+	s.askInTurn(1, item.Selection{Prefix: "/1"}, item.Selection{Depth: 2})
+	keyReads.Store(0)
+	s.askInTurn(1, item.Selection{Prefix: "/1", Depth: 1}, item.Selection{Counter: 1, Depth: 2})
+	if keyReads.Load() > 0 {
+		t.Error("the keys were read again for directories that are known")
+	}
+	s.askInTurn(2, item.Selection{Prefix: "/7/", Depth: 1}, item.Selection{Depth: 1}, item.Selection{Depth: 2})
+	if s.scans() != 6 || len(s.tallies.trees) != 1 {
+		t.Errorf("%d scans, and %d trees", s.scans(), len(s.tallies.trees))
+	}
+}
+
+func TestAnOvergrownTreePushesOutNothingAndIsNotKept(t *testing.T) {
+	c := newClock()
+	s, _ := manyDirectories(t, c, 50_000)
+	s.askInTurn(1, item.Selection{})
+	p := s.Pin()
+	must(p.Select(item.Selection{Depth: 3})).Total()
+	s.askInTurn(2, item.Selection{})
+	p.Close()
+	s.askInTurn(1, item.Selection{}, item.Selection{Depth: 3})
+	c.Add(int64(overgrownFor/time.Second) + 1)
+	s.askInTurn(2, item.Selection{})
+	if s.scans() != 2 || len(s.tallies.trees) > 0 {
+		t.Errorf("%d scans, and %d trees are kept", s.scans(), len(s.tallies.trees))
+	}
+}
+
+func TestNewKeysThatFillATreeSpoilNoTable(t *testing.T) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits.groups, opts.limits.keptDirectories = 20, 100
+	s, sel, rng := &scanned{T: t, Store: mustOpen(t, opts)}, item.Selection{Depth: 2}, rand.New(rand.NewPCG(1, 2))
+	send := func(directories int) {
+		var lines []line
+		for i := range directories {
+			lines = append(lines, one(fmt.Sprint("/", i, "/", directories), 1))
+		}
+		mustSend(t, s.Store, "", 0, lines...)
+		s.add(midnight, lines)
+	}
+	send(10)
+	old := s.Pin()
+	wantError(t, s.check(rng, old, sel), nil)
+	held := must(old.Select(sel))
+	send(600)
+	s.catchUp()
+	wantError(t, checkTable(rng, held, s.sums(sel, 0, 1)), nil)
+	table := must(s.Pin().Select(sel))
+	table.Total()
+	wantError(t, table.Err(), ErrTooManyGroups)
+	wantError(t, s.check(rng, s.Pin(), item.Selection{Depth: 1}), nil)
+	if n := len(held.tally.tree.ids); n > 30 {
+		t.Errorf("the full tree has grown to %d directories", n)
+	}
+}
+
+func TestARoundOfQuestionsThatIsTooLargeLosesOnlyItsLargest(t *testing.T) {
+	s, _ := manyDirectories(t, newClock(), 20_000)
+	selections := []item.Selection{{Prefix: "/11/"}, {Prefix: "/12/"}, {Prefix: "/13/"}, {Prefix: "/14/"}}
+	for _, text := range []string{"123", "456"} { // each takes over 10,000 bytes
+		selections = append(selections, item.Selection{Filter: item.Filter{Contains: item.NewTexts(text)}})
+	}
+	s.askInTurn(4, selections...)
+	if s.scans() > 4+2*4 {
+		t.Errorf("%d scans", s.scans())
 	}
 }
