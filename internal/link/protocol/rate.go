@@ -179,7 +179,7 @@ func (e *End) fallBehind(now time.Duration) {
 	}
 	rate, e.lag = max(rate, minRate), lag{}
 	// The link's queue may still hold some of what is in flight.
-	queued := min(e.path.inFlight, int((e.path.latestRTT+e.path.rtt()).Seconds()*rate))
+	queued := min(e.path.inFlight, int(2*e.path.latestRTT.Seconds()*rate))
 	if w.tester == e {
 		e.test.arrived += queued
 		e.endTest(now, rate)
