@@ -71,8 +71,19 @@ func (l *Listener) answerApplication(q *quic.Conn) {
 	}
 }
 
-// Apply sends one request to the coordinator at a UDP address, and returns its reply.
-func Apply(ctx context.Context, addr string, config *tls.Config, request []byte) ([]byte, error) {
+// Apply sends one request to the coordinator at HOST:PORT, and returns its reply. It tries each of the host's addresses in turn.
+func Apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
+	addrs, err := resolve(ctx, addr)
+	for _, to := range addrs {
+		reply, err = applyAt(ctx, net.UDPAddrFromAddrPort(to), config, request)
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return reply, err
+}
+
+func applyAt(ctx context.Context, remote net.Addr, config *tls.Config, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, applicationTimeout)
 	defer cancel()
 	config.NextProtos = []string{applicationProtocol}
@@ -81,10 +92,6 @@ func Apply(ctx context.Context, addr string, config *tls.Config, request []byte)
 		return nil, err
 	}
 	defer socket.Close()
-	remote, err := net.ResolveUDPAddr("udp", addr)
-	if err != nil {
-		return nil, err
-	}
 	q, err := quic.Dial(ctx, smallSocket{socket}, remote, config, quicConfig())
 	refusal, refused := errors.AsType[*quic.TransportError](err)
 	if refused && refusal.ErrorCode == alertNoProtocol {

@@ -13,12 +13,8 @@ import (
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
-const (
-	// challengeEvery limits how often a connection challenges a new address.
-	challengeEvery = 100 * time.Millisecond
-	// A branch has left its old address once nothing has come from there for a round trip and leftAfter.
-	leftAfter = 300 * time.Millisecond
-)
+// challengeEvery limits how often a connection challenges a new address.
+const challengeEvery = 100 * time.Millisecond
 
 // A Conn is a coordinator's connection to one branch. It is safe for concurrent use.
 type Conn struct {
@@ -33,11 +29,11 @@ type Conn struct {
 	retired bool
 }
 
-// A move is a new address, which the branch may take at some time if it has answered the challenge.
+// A move is an address that the branch may have moved to. No other is considered until it has had time to answer its challenge.
 type move struct {
 	to        route
 	challenge protocol.Challenge
-	at        time.Duration
+	until     time.Duration
 }
 
 func newConn(l *Listener, q *quicConn, cert *x509.Certificate, kbps int) (*Conn, error) {
@@ -113,21 +109,21 @@ func (c *Conn) Measured() (kbps, loss float64) {
 
 func (*Conn) disowned(time.Duration) {}
 
-// arrived follows a branch that a NAT has moved (RFC 9000, section 9.3). Anyone who sees a packet can send a copy from
-// another address, and pass a challenge on. So the new address must answer, and the old one must also have gone quiet.
+// arrived follows a branch that a NAT has moved (RFC 9000, section 9.3). Anyone who sees a packet can send a copy
+// from another address, ahead of it, and pass a challenge on. So where packets come from proves little, and a
+// connection moves only while what it sends goes unanswered, to an address that has answered a challenge.
 func (c *Conn) arrived(now time.Duration, from route, fresh bool) {
-	if from == c.route {
+	unanswered := c.caller.Unanswered(now)
+	if from == c.route && !unanswered {
 		c.move = nil
+	}
+	// If a stranger has the connection, the branch's own packets may all come second.
+	if from == c.route || !fresh && !unanswered || now < c.nextChallenge || c.caller.Err() != nil {
 		return
 	}
-	if !fresh || now < c.nextChallenge || c.caller.Err() != nil {
-		return
-	}
-	if c.move == nil || c.move.to != from && now > c.move.at {
-		wait := c.caller.Stats(now).RTT + leftAfter
-		c.move = &move{to: from, at: now + wait}
+	if c.move == nil || c.move.to != from && now > c.move.until {
+		c.move = &move{to: from, until: now + 2*c.caller.Stats(now).RTT}
 		rand.Read(c.move.challenge[:])
-		time.AfterFunc(wait, func() { c.leave(c.enter()) })
 	}
 	if c.move.to == from && c.caller.Responded != c.move.challenge {
 		c.nextChallenge = now + challengeEvery
@@ -136,9 +132,9 @@ func (c *Conn) arrived(now time.Duration, from route, fresh bool) {
 }
 
 func (c *Conn) settle(now time.Duration) {
-	if m := c.move; m != nil && now >= m.at && c.caller.Responded == m.challenge {
+	if m := c.move; m != nil && c.caller.Responded == m.challenge && c.caller.Unanswered(now) {
 		c.route, c.move = m.to, nil
-		c.caller.Moved()
+		c.caller.Moved(now)
 	}
 	if c.retired && c.caller.OpenCalls() == 0 {
 		c.caller.Close(now, protocol.CodeReplaced, reasonReplaced)

@@ -223,27 +223,30 @@ func (d *dialer) lost(why error) (needed chan struct{}) {
 	return nil
 }
 
-// resolve returns the address to try next.
-func (t *target) resolve(ctx context.Context) (route, error) {
-	host, service, _ := net.SplitHostPort(t.addr)
+// resolve returns the addresses of HOST:PORT, likeliest first. There is at least one.
+func resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err error) {
+	host, service, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return nil, err
+	}
 	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
 	if err != nil {
-		return route{}, err
+		return nil, err
 	}
-	addr, err := netip.ParseAddr(cmp.Or(host, "127.0.0.1"))
+	literal, err := netip.ParseAddr(cmp.Or(host, "127.0.0.1"))
+	ips := []netip.Addr{literal}
 	if err != nil {
-		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		if err != nil {
-			return route{}, err
-		}
-		addr = addrs[t.failures%len(addrs)]
+		ips, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	}
-	return route{remote: netip.AddrPortFrom(addr.Unmap(), uint16(port))}, nil
+	for _, ip := range ips {
+		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
+	}
+	return addrs, err
 }
 
 // connect returns an admitted connection. Old is the one that it is to replace, or nil.
 func (t *target) connect(ctx context.Context, old *server) (*server, error) {
-	to, err := t.resolve(ctx)
+	addrs, err := resolve(ctx, t.addr)
 	if err != nil {
 		return nil, err
 	}
@@ -259,7 +262,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
-	q, err := t.transport.Dial(ctx, to, config, quicConfig())
+	q, err := t.transport.Dial(ctx, route{remote: addrs[t.failures%len(addrs)]}, config, quicConfig())
 	if e, ok := errors.AsType[*quicTransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", config.NextProtos)
 	} else if err != nil {

@@ -417,3 +417,25 @@ func TestAConnectionDoesNotOutlastTheCoordinatorsCertificate(t *testing.T) {
 		})
 	}
 }
+
+// A branch that could link but not apply would be cut off when its certificate expires.
+func TestAnApplicantTriesEachAddressOfACoordinatorsName(t *testing.T) {
+	usual := net.DefaultResolver
+	defer func() { net.DefaultResolver = usual }()
+	net.DefaultResolver = dualStackResolver
+	authority := must(pki.Init(t.TempDir()))
+	branch := must(pki.Load(must(authority.Issue("b0", time.Hour))))
+	grant := func(context.Context, string, []*x509.Certificate, []byte) ([]byte, bool) { return []byte("yes"), true }
+	for _, addr := range []string{"127.0.0.1:0", "[::1]:0"} {
+		l, err := Listen(addr, ListenConfig{Identity: must(pki.Load(authority.Path(pki.Coordinator))), Applications: grant})
+		if err != nil {
+			t.Skip(err)
+		}
+		defer l.Close()
+		_, port, _ := net.SplitHostPort(l.Addr().String())
+		reply, err := Apply(t.Context(), "hq.test.:"+port, branch.Renewal().TLS, nil)
+		if string(reply) != "yes" {
+			t.Errorf("a coordinator at %s replied %q, with error %v", addr, reply, err)
+		}
+	}
+}

@@ -45,8 +45,9 @@ type Caller struct {
 	// grants has the paged calls whose branch must be told of pages that were taken.
 	grants []*Call
 
-	// Responded is the last response to a challenge.
+	// Responded is the last response to a challenge, and movedAt when the branch's address last changed.
 	Responded Challenge
+	movedAt   time.Duration
 }
 
 // NewCaller returns the end of a link that has so many Kb/s in the roster.
@@ -120,9 +121,14 @@ func (c *Caller) Challenge(now time.Duration, challenge Challenge) Packet {
 	return c.build(now, nil, Untracked, challenge)
 }
 
+// Unanswered reports whether nothing sent to the branch's address has been acknowledged for longer than a few losses explain.
+func (c *Caller) Unanswered(now time.Duration) bool {
+	return c.probes > slowProbes && now-max(c.waitingSince, c.movedAt) > 2*c.path.rtt()+time.Second
+}
+
 // Moved tells the caller that packets now go to another address. Those in flight are lost.
-func (c *Caller) Moved() {
-	c.owesBeat = true
+func (c *Caller) Moved(now time.Duration) {
+	c.owesBeat, c.movedAt = true, now
 	for i := range c.path.flight {
 		c.lose(&c.path.flight[i])
 	}
