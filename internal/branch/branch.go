@@ -64,6 +64,7 @@ type Node struct {
 	certificateDoubted atomic.Bool
 	// sessions counts the connections to coordinators. clockOffset is the wall clock less the time in the last request.
 	sessions, clockOffset atomic.Int64
+	pinSets               pinSets
 
 	reads       *prometheus.CounterVec
 	pins        prometheus.Gauge

@@ -32,11 +32,47 @@ type pin struct {
 	timer   *time.Timer
 }
 
-// A pinSet holds the pins of one connection. They end with it, so no question
-// can outlive a restart and read another snapshot under the same number.
+// pinSets lets the connections of one coordinator's process share their
+// pins, so that a question goes on when a connection is renewed.
+type pinSets struct {
+	mu        sync.Mutex
+	byProcess map[uint64]*pinSet
+}
+
+// share takes the set of a connection that has been told its coordinator's process, and returns the one that it is to use.
+func (all *pinSets) share(own *pinSet, process uint64) *pinSet {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if process == 0 || own.process != 0 {
+		return own
+	}
+	if all.byProcess == nil {
+		all.byProcess = map[uint64]*pinSet{}
+	}
+	s := cmp.Or(all.byProcess[process], own)
+	s.process, s.connections, all.byProcess[process] = process, s.connections+1, s
+	return s
+}
+
+// leave is for a connection that has ended. The last one drops the pins.
+func (all *pinSets) leave(s *pinSet) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	s.connections--
+	if s.connections <= 0 {
+		delete(all.byProcess, s.process)
+		s.dropAll()
+	}
+}
+
+// A pinSet holds the pins of one process of a coordinator. No other process can reach
+// them, so no question can outlive a restart and read another snapshot under the same number.
 type pinSet struct {
 	take  func(store.Heard) snapshot
 	gauge prometheus.Gauge
+	// So many connections share the set. The mu of pinSets guards both fields.
+	process     uint64
+	connections int
 
 	mu   sync.Mutex
 	pins map[uint64]*pin

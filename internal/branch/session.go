@@ -29,7 +29,8 @@ var (
 // A session serves one connection to a coordinator.
 type session struct {
 	node *Node
-	pins pinSet
+	// pins is replaced only by the hello, which comes before any read.
+	pins *pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
 	feeds    feedTeller
@@ -37,14 +38,14 @@ type session struct {
 
 func (n *Node) newSession() link.Handler {
 	n.sessions.Add(1)
-	s := &session{node: n, pins: pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
+	s := &session{node: n, pins: &pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
 	s.counters.Store(int64(len(n.config.Counters)))
 	return s
 }
 
 // Close implements link.Handler.
 func (s *session) Close() {
-	s.pins.dropAll()
+	s.node.pinSets.leave(s.pins)
 	s.node.sessions.Add(-1)
 }
 
@@ -208,6 +209,9 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			n.log.Error("a coordinator will not count this branch", "error", err)
 		}
 		s.counters.Store(int64(len(hello.Counters)))
+		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
+			s.pins = shared
+		}
 		r.snapshot.Epoch, reply.Hello = snap.Epoch(), n.hello
 	}
 	if err != nil {

@@ -181,7 +181,7 @@ func TestAPinIsALease(t *testing.T) {
 func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
 	n := start(t)
 	post(t, n, "", oneUpdate)
-	pins, reads := &n.newSession().(*session).pins, taking(&wire.Read{Pin: 1}).GetReads()
+	pins, reads := n.newSession().(*session).pins, taking(&wire.Read{Pin: 1}).GetReads()
 	held := pins.acquire(reads, store.Heard{})
 	pins.dropAll()
 	table, err := held[0].Select(item.Selection{})
@@ -335,5 +335,32 @@ func TestWhatCannotBeSavedIsNotConfirmed(t *testing.T) {
 	check(t, closed.Close())
 	if err := (&standing{store: closed, log: n.log}).owe(debtOf(0, 5)); err == nil {
 		t.Error("a debt that the store did not take was confirmed")
+	}
+}
+
+func TestAQuestionGoesOnWhenItsConnectionIsRenewed(t *testing.T) {
+	n := start(t)
+	connect := func(process uint64) link.Handler {
+		s, hello := n.newSession(), proto.CloneOf(n.hello)
+		hello.Process = process
+		ask(t, s, &wire.Request{Body: &wire.Request_Hello{Hello: hello}})
+		return s
+	}
+	old := connect(1)
+	post(t, n, "", oneUpdate)
+	ask(t, old, taking(&wire.Read{Pin: 1}))
+	post(t, n, "", oneUpdate)
+	renewed, restarted := connect(1), connect(2)
+	old.Close()
+	if reply := ask(t, renewed, reading(&wire.Read{Pin: 1})); reply.Snapshot.GetSeq() != 1 {
+		t.Errorf("the second round got %v", reply)
+	}
+	if !lost(ask(t, restarted, reading(&wire.Read{Pin: 1}))) {
+		t.Error("another process of the coordinator has reached the pin")
+	}
+	renewed.Close()
+	restarted.Close()
+	if testutil.ToFloat64(n.pins) != 0 || len(n.pinSets.byProcess) != 0 {
+		t.Error("pins outlive their last connection")
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// One name may hold maxSessions connections that have said hello, and as many that have not. The oldest give way.
+	// One name may hold maxSessions connections that have said hello, as many that have not, and as many that it has replaced. The oldest give way.
 	maxSessions = 4
 	// It may connect this often. A branch that fails again and again dials less often than that.
 	connectionsPerSecond, connectionsAtOnce = 2, 20
@@ -45,6 +45,8 @@ type branch struct {
 	sessions []*session
 	// greeting holds those that have yet to say hello, oldest first.
 	greeting []*session
+	// retired holds those that their process has replaced, which are finishing their calls.
+	retired []*session
 	// arrived is the time of the last connection that counted as an arrival.
 	arrived time.Time
 	// last is the newest session that has ended, and lastHeard its last sign of life.
@@ -152,7 +154,7 @@ func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.judge()
-	for _, sessions := range [...][]*session{b.sessions, b.greeting} {
+	for _, sessions := range [...][]*session{b.sessions, b.greeting, b.retired} {
 		for _, s := range sessions {
 			if s.rules != rules || now.After(s.certificate.NotAfter) {
 				s.rules, doubtful = rules, append(doubtful, s)
@@ -177,11 +179,7 @@ func (b *branch) pollUnlessPolledSince(t time.Time) {
 func (b *branch) arrive(s *session) (first bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.greeting) == maxSessions {
-		b.greeting[0].conn.Close(reasonTooMany)
-		b.greeting = slices.Delete(b.greeting, 0, 1)
-	}
-	b.greeting = append(b.greeting, s)
+	b.greeting = push(b.greeting, s)
 	if first = time.Since(b.arrived) > settleLimit; first {
 		b.arrived = time.Now()
 	}
@@ -190,27 +188,35 @@ func (b *branch) arrive(s *session) (first bool) {
 
 const reasonTooMany = "too many processes are using this identity"
 
+// push appends a session to a list. If the list is full, it ends the oldest.
+func push(list []*session, s *session) []*session {
+	if len(list) == maxSessions {
+		list[0].conn.Close(reasonTooMany)
+		list = slices.Delete(list, 0, 1)
+	}
+	return append(list, s)
+}
+
 // add puts a greeted session to use at once, since the usual cause of a second
 // one is a restart, and has the others probed. The caller holds mu.
 func (b *branch) add(s *session) {
 	var kept []*session
-	for i, old := range b.sessions {
-		switch {
-		case old.epoch == s.epoch:
+	for _, old := range b.sessions {
+		if old.epoch == s.epoch {
 			old.conn.Retire()
-		case i <= len(b.sessions)-maxSessions:
-			old.conn.Close(reasonTooMany)
-		default:
+			b.retired = push(b.retired, old)
+		} else {
 			kept = append(kept, old)
 			signal(old.wake)
 		}
 	}
-	b.sessions, b.turnedAway, b.badHello = append(kept, s), nil, nil
+	b.sessions, b.turnedAway, b.badHello = push(kept, s), nil, nil
 }
 
 func (b *branch) remove(s *session) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.retired = slices.DeleteFunc(b.retired, func(other *session) bool { return other == s })
 	i := slices.Index(b.sessions, s)
 	if i < 0 {
 		return

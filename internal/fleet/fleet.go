@@ -153,10 +153,6 @@ func (f *Fleet) Run(ctx context.Context) error {
 			return fmt.Errorf("accept a branch: %w", err)
 		}
 		b := f.branch(conn.Name())
-		if !b.connections.Allow() {
-			running.Go(func() { conn.Close("this identity connects too often") })
-			continue
-		}
 		s := newSession(b, conn)
 		if b.arrive(s) {
 			f.accepted.Add(1)
@@ -179,7 +175,11 @@ const loadPatience = 10 * time.Second
 func (f *Fleet) admitOnceRunning(name string, cert *x509.Certificate) (kbps int, err error) {
 	select {
 	case <-f.running:
-		return f.admit(name, cert)
+		kbps, err = f.admit(name, cert)
+		if err == nil && !f.branch(name).connections.Allow() {
+			err = errors.New("this identity connects too often")
+		}
+		return kbps, err
 	case <-f.closed:
 	case <-time.After(loadPatience):
 	}

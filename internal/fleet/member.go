@@ -132,25 +132,24 @@ type Part struct {
 	Absence *Absence
 }
 
-// Call sends reads on the branch's present connection, and does not block. Pins
-// belong to a connection, so a read that takes none fails on any other than its
-// pin's. The reads become the request's body, and deliver its Deliver, under the same rules.
+// Call sends reads on the branch's present connection, and does not block. A read
+// that takes no pin fails if the branch has been without a connection since its pin
+// was taken. The reads become the request's body, and deliver its Deliver, under the same rules.
 func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Reply)) *Call {
 	b, c := m.branch, &Call{reads: reads}
 	request.Deliver = func(body []byte, err error) { deliver(Reply{c, body, err}) }
 	// The mark is read before the snapshot is asked for.
 	mark := b.fleet.ledger.Mark(b.name)
+	// The lock keeps a renewal from retiring the connection before the call is open.
 	b.mu.Lock()
-	if v := b.judge(); v.usable {
-		c.session, c.before = v.session, v.session.basis(time.Now(), mark)
-	} else {
+	defer b.mu.Unlock()
+	v := b.judge()
+	if !v.usable {
 		c.absence = v.absence()
-	}
-	b.mu.Unlock()
-	if c.absence != nil {
 		deliver(Reply{call: c})
 		return c
 	}
+	c.session, c.before = v.session, v.session.basis(time.Now(), mark)
 	if !reads.Take {
 		c.before.seq = 0 // the pinned snapshot may be older than what has been seen since
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -15,7 +16,7 @@ const (
 	NewestProtocol = 3
 )
 
-// NewHello describes a node of this build with the given settings.
+// NewHello describes a new process of this build with the given settings.
 func NewHello(build string, secret item.Secret, counters []string, hour, retention time.Duration) *Hello {
 	return &Hello{
 		OldestProtocol:   OldestProtocol,
@@ -25,6 +26,7 @@ func NewHello(build string, secret item.Secret, counters []string, hour, retenti
 		HourSeconds:      int64(hour / time.Second),
 		RetentionSeconds: int64(retention / time.Second),
 		SecretCheck:      secret.ID([]byte("\x00hello")).Hi,
+		Process:          rand.Uint64(),
 	}
 }
 

@@ -499,7 +499,9 @@ type Hello struct {
 	HourSeconds      int64    `protobuf:"varint,5,opt,name=hour_seconds,json=hourSeconds,proto3" json:"hour_seconds,omitempty"`
 	RetentionSeconds int64    `protobuf:"varint,6,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
 	// Half of the id of a string that is no key: equal if the secrets are.
-	SecretCheck   uint64 `protobuf:"fixed64,7,opt,name=secret_check,json=secretCheck,proto3" json:"secret_check,omitempty"`
+	SecretCheck uint64 `protobuf:"fixed64,7,opt,name=secret_check,json=secretCheck,proto3" json:"secret_check,omitempty"`
+	// A random number that stands for the sender's process. A branch gives the connections of one coordinator's process the same pins.
+	Process       uint64 `protobuf:"fixed64,13,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,13 @@ func (x *Hello) GetRetentionSeconds() int64 {
 func (x *Hello) GetSecretCheck() uint64 {
 	if x != nil {
 		return x.SecretCheck
+	}
+	return 0
+}
+
+func (x *Hello) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
 	}
 	return 0
 }
@@ -1388,7 +1397,7 @@ const file_session_proto_rawDesc = "" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\x84\x02\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\x9e\x02\n" +
 	"\x05Hello\x12'\n" +
 	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
 	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
@@ -1396,7 +1405,8 @@ const file_session_proto_rawDesc = "" +
 	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
-	"\fsecret_check\x18\a \x01(\x06R\vsecretCheckJ\x04\b\f\x10\r\"\xf0\x02\n" +
+	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
+	"\aprocess\x18\r \x01(\x06R\aprocessJ\x04\b\f\x10\r\"\xf0\x02\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
