@@ -100,9 +100,9 @@ func (e *endpoint) leave(now time.Duration) {
 // roundUp lets a timer go off a little late, since waking up costs more than a small call's work
 // and timers that go off together share that. Only a short wait, as between packets, must be exact.
 func roundUp(now, at time.Duration) time.Duration {
-	slack := time.Millisecond
-	if at-now > 250*time.Millisecond {
-		slack = 8 * time.Millisecond
+	const slack = 8 * time.Millisecond
+	if at-now < 32*slack {
+		return at
 	}
 	return (at + slack - 1).Truncate(slack)
 }

@@ -233,6 +233,10 @@ func (e *End) endTest(now time.Duration, rate float64) {
 	w, usual, whole := e.way, e.way.usual, e.test.whole
 	if usual == 0 {
 		// A host that stalls can hide strikes by bunching packets, but cannot hide that the whole test fell behind.
+		// Nor has a link passed at a pace that the branch failed to keep, unless that was the fastest and little was lost.
+		if e.test.pace < fastestTest || float64(e.test.arrived) < keptUp*longTest {
+			whole.idle = 0
+		}
 		if whole.bytes > 0 && whole.shortfall(keptUp*e.test.pace) > 2*maxWire {
 			rate = min(rate, whole.rate())
 		}

@@ -95,7 +95,7 @@ const (
 	// paceBurst is between our longest packet and the 1,500 bytes that any policer must let through.
 	paceBurst = 1400
 	// timerGrain is how late a timer may be. A link so fast that several packets take less gets them together.
-	timerGrain = 2 * time.Millisecond
+	timerGrain = 5 * time.Millisecond
 )
 
 // A pacer spaces packets out.
