@@ -16,7 +16,7 @@ const (
 	// has had spareSeconds, but for at most politeSeconds: other questions need it too.
 	spareSeconds, politeSeconds = 0.05, 0.15
 	// longestGuess is the most seconds that a guess may be expected to take, however large the budget.
-	longestGuess = 10
+	longestGuess = 20
 	// A selection is narrow if the slowest link can list all its items in listAllSeconds.
 	listAllSeconds = 0.3
 	// fleetKeyBytes is how much the branches may together spend on keys that nobody has asked for.
@@ -27,7 +27,7 @@ const (
 	leastLeaders = 32
 )
 
-func (q *Query) guessSeconds() float64 { return min(q.Budget/2, longestGuess) }
+func (q *Query) guessSeconds() float64 { return min(q.Budget, longestGuess) }
 
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {

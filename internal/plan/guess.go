@@ -21,6 +21,8 @@ const (
 	harmlessNames = 256
 	// manyNames take a slow link about a twentieth of a second.
 	manyNames = 64
+	// A refresh names up to nearNames items that are only near the cut. The next question may have to send them.
+	nearNames = 500
 	// keyShare of τ is where a named item's key is fetched ahead of need.
 	keyShare = 0.6
 	// A view's thresholds are split anew when α has strayed by alphaDrift since the last time.
@@ -231,10 +233,10 @@ func (q *Query) openedWorthNaming(least uint64) map[item.ID]string {
 	return keys
 }
 
-// unnamedNear returns the unopened peaks near the cut that g has room to name.
+// unnamedNear returns the unopened peaks near the cut that g has room to name, the highest first.
 func (q *Query) unnamedNear(g *Guess) []proof.Peak {
 	near, _ := q.peaksAbove(q.near())
-	return near[:min(len(near), max(0, maxNames(g.K)-g.names.Len()))]
+	return near[:min(len(near), max(g.K, nearNames), max(0, maxNames(g.K)-g.names.Len()))]
 }
 
 // plannedFloor returns the sum of the thresholds that g gives to the branches that have reported.

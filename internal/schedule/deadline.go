@@ -96,7 +96,7 @@ func (s *Scheduler) review(now time.Time, r *round) {
 
 func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
 	j, spare := r.job, 0
-	if j.isUpkeep() || j.missing > 0 && j.class != Exempt && !r.paged {
+	if j.isUpkeep() && !j.warms || j.missing > 0 && j.class != Exempt && !r.paged {
 		spare = r.asked / stragglers
 	}
 	mostAnswered := r.open-len(r.paused) <= r.asked/2

@@ -65,6 +65,8 @@ type job struct {
 	waitUntil, deadline time.Time
 	// brief means that it is upkeep whose first round is quick to plan, and whose reads may travel together.
 	brief bool
+	// warms means that it is upkeep which makes a view anew. The next question would have to fetch any report that it leaves out.
+	warms bool
 	// familiar means that it starts from a guess that has served before.
 	familiar bool
 	// free means that it is not charged to the allowance of upkeep.
@@ -194,6 +196,11 @@ func (s *Scheduler) startQuestions(now time.Time, j *job) {
 		guide := s.guideFor(&q)
 		j.view, j.familiar = s.viewFor(now, &q, guide), guide != nil
 		j.view.count(now, len(j.questions))
+		// The question would fetch the same reports as upkeep is fetching, and sooner.
+		i := slices.IndexFunc(s.jobs, func(other *job) bool { return other.warms && other.view == j.view })
+		if i >= 0 && !j.familiar {
+			s.drop(now, s.jobs[i])
+		}
 		s.query(j, guide, 0)
 	default:
 		s.query(j, nil, q.Alpha)

@@ -416,6 +416,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
 // warm makes j the view's own question, with nobody waiting for the answer.
 func (s *Scheduler) warm(j *job) {
 	v := j.view
+	j.warms = true
 	if v.failures > 0 && v.guess != nil {
 		j.k = v.guess.K
 	}
