@@ -18,13 +18,13 @@ import (
 var errArchive = errors.New("its parts do not fit together")
 
 type archivedView struct {
-	K                     int
-	Tau                   uint64
-	Alpha, Items, Seconds float64
-	Since                 int64
-	Names                 []item.ID
-	Keys                  map[item.ID]string
-	Thresholds            map[int]archivedThreshold
+	K            int
+	Tau          uint64
+	Alpha, Items float64
+	Since        int64
+	Names        []item.ID
+	Keys         map[item.ID]string
+	Thresholds   map[int]archivedThreshold
 }
 
 type archivedThreshold struct {
@@ -37,7 +37,7 @@ func WriteView(w io.Writer, g *Guess, reports []*report.Report) error {
 	a := archivedView{Thresholds: map[int]archivedThreshold{}}
 	if g != nil {
 		a.K, a.Items, a.Tau, a.Alpha, a.Names, a.Keys = g.K, g.items, g.Tau, g.alpha, g.names.IDs(), g.keys
-		a.Since, a.Seconds = g.since, g.seconds
+		a.Since = g.since
 		for number, t := range g.branches {
 			if t.set {
 				a.Thresholds[number] = archivedThreshold{t.level, t.ceilings}
@@ -56,7 +56,7 @@ func ReadView(r io.Reader, numbers []int) (g *Guess, reports map[int]*report.Rep
 		return nil, nil, err
 	}
 	if a.K > 0 {
-		g = &Guess{K: a.K, Tau: a.Tau, names: proof.NewNames(a.Names), keys: a.Keys, items: a.Items, alpha: a.Alpha, since: a.Since, seconds: a.Seconds}
+		g = &Guess{K: a.K, Tau: a.Tau, names: proof.NewNames(a.Names), keys: a.Keys, items: a.Items, alpha: a.Alpha, since: a.Since}
 	}
 	for number, t := range a.Thresholds {
 		if g == nil || number >= len(numbers) {

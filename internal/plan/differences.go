@@ -21,13 +21,16 @@ type reportReads struct {
 	// Seconds is the most that one which is behind may spend on those that it does expect.
 	spare   []float64
 	seconds float64
-	// byCount means that the guess is from the counts of all time, so its thresholds are far too high for the window.
-	// Each branch is asked instead for as many ceilings as they would give, whatever threshold that takes.
+	// byCount means that the guess is from the counts of all time, or of a window that has since lost its oldest part. The winners
+	// mostly stay, but its thresholds are too high. So each branch is asked for as many ceilings as they gave, whatever threshold that takes.
 	byCount bool
 }
 
 func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
-	return reportReads{Query: q, renamer: report.NewRenamer(q.names), width: q.nameBytes(q.names.Len(), q.Guess.items), spare: spare, seconds: seconds}
+	return reportReads{
+		Query: q, renamer: report.NewRenamer(q.names), width: q.nameBytes(q.names.Len(), q.Guess.items), spare: spare, seconds: seconds,
+		byCount: q.Guess.since != q.Selection.Since,
+	}
 }
 
 // isBehind reports whether branch b has no base, or one with a far higher threshold than the guess gives it.

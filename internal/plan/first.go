@@ -79,8 +79,10 @@ func (q *Query) askAsGuessed(g *Guess, spare []float64) *Round {
 // askForDifferences is the first round of a familiar question.
 func (q *Query) askForDifferences(spare []float64) *Round {
 	q.startFrom(q.Guess)
-	q.expected = q.Guess.Tau
 	reads, depths := q.newReportReads(spare, q.guessSeconds()), q.leaderDepths(spare)
+	if !reads.byCount {
+		q.expected = q.Guess.Tau
+	}
 	noThresholds := !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reads.read(b), 0

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -54,9 +53,8 @@ type Guess struct {
 	alpha float64
 	// branches is by the branch's number.
 	branches []threshold
-	// Tau and the thresholds are for a window that started at since, when it was so many seconds long.
-	since   int64
-	seconds float64
+	// Tau and the thresholds are for the window that starts at since.
+	since int64
 	// newcomers is the version of the Newcomers whose items have been named.
 	newcomers uint64
 }
@@ -70,8 +68,7 @@ type threshold struct {
 
 // newGuess returns a guess with some names and the keys that the query has for them, but no thresholds yet.
 func (q *Query) newGuess(names *proof.Names, newcomers uint64) *Guess {
-	g := &Guess{K: q.depth, names: names, keys: make(map[item.ID]string, names.Len()), newcomers: newcomers}
-	g.since, g.seconds = q.Selection.Since, windowSeconds(q.Selection, q.Start)
+	g := &Guess{K: q.depth, since: q.Selection.Since, names: names, keys: make(map[item.ID]string, names.Len()), newcomers: newcomers}
 	for _, id := range names.IDs() {
 		if key := q.key(id); key != "" {
 			g.keys[id] = key
@@ -82,41 +79,11 @@ func (q *Query) newGuess(names *proof.Names, newcomers uint64) *Guess {
 
 // startFrom makes g the query's guess. It adds the newcomers that might matter and have not been offered to g before.
 func (q *Query) startFrom(g *Guess) {
-	g = g.movedTo(q.Selection.Since, windowSeconds(q.Selection, q.Start))
 	if n := q.Newcomers; n != nil && n.version != g.newcomers {
 		g = g.naming(n.since(g.newcomers, q.Selection, g.Tau, 64+g.K/2))
 		g.newcomers = n.version
 	}
 	q.Guess, q.names = g, g.names
-}
-
-// movedTo returns g for a window that may since have lost its oldest part. The winners
-// mostly stay, but all totals have fallen with the window's length, and the thresholds must fall too.
-func (g *Guess) movedTo(since int64, seconds float64) *Guess {
-	if since == g.since || seconds >= g.seconds {
-		return g
-	}
-	moved, kept := *g, seconds/g.seconds
-	moved.since, moved.seconds, moved.Tau, moved.branches = since, seconds, share(g.Tau, kept), slices.Clone(g.branches)
-	// Levels are coarse, so each branch makes up for the rounding of those before it.
-	var owed float64
-	for i, t := range moved.branches {
-		wanted := kept*float64(t.level.Ceiling()) + owed
-		for t.level > 0 && float64(t.level.Ceiling()+(t.level-1).Ceiling())/2 > wanted {
-			t.level--
-		}
-		moved.branches[i], owed = t, wanted-float64(t.level.Ceiling())
-	}
-	return &moved
-}
-
-// windowSeconds returns how much of a selection's window has passed at some time, and at least 1.
-func windowSeconds(s item.Selection, at time.Time) float64 {
-	end := at.Unix()
-	if s.Until != 0 {
-		end = min(end, s.Until)
-	}
-	return float64(max(1, end-s.Since))
 }
 
 // Covers reports whether g is meant to prove the top k. It may be nil.
@@ -192,7 +159,7 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 	if q.Guess != nil {
 		*g = *q.Guess
 	}
-	g.K, g.Tau, g.since, g.seconds = q.depth, q.deepTau, q.Selection.Since, windowSeconds(q.Selection, q.Start)
+	g.K, g.Tau, g.since = q.depth, q.deepTau, q.Selection.Since
 	if g.items == 0 {
 		g.items = q.items()
 	}
