@@ -11,7 +11,7 @@ import (
 const (
 	// More work, or an older snapshot, is worth it if that makes over one row in doubtedRows certain.
 	doubtedRows = 20
-	// A listing is too old for that once its branch's total has grown by this factor. Smaller counts would make any row certain.
+	// A report is too old for that once its branch's total has grown by this factor. Smaller counts would make any row certain.
 	outgrown = 1.5
 )
 
@@ -60,9 +60,8 @@ func (q *Query) totalsOf(reports []*report.Report) []float32 {
 	return totals
 }
 
-// judgeAgain looks for a verdict with more certain rows, if the missing branches have left
-// many in doubt. It is thorough, and it takes the catalogue's listings in place of the reports
-// that were borrowed from other views. Those are newer, but were made for a higher cut.
+// judgeAgain looks for a verdict with more certain rows, if the missing branches have left many in doubt.
+// It is thorough, and it tries closer reports in place of those that were borrowed from other views.
 func (q *Query) judgeAgain(evidence proof.Evidence) {
 	enough := certainRows(q.result.Verdict) + len(q.result.Rows())/doubtedRows
 	if enough >= len(q.result.Rows()) {
@@ -70,13 +69,8 @@ func (q *Query) judgeAgain(evidence proof.Evidence) {
 	}
 	sum, reports := q.sum, slices.Clone(q.reports)
 	for _, b := range q.absent {
-		m := &q.members[b]
-		snapshot, total, listed := q.Catalogue.Surveyed(m.Number)
-		borrowed := reports[b] != nil && reports[b] == m.Other && m.Last == nil
-		if borrowed && listed && 0 < m.Total && m.Total <= outgrown*total && m.Other.Snapshot != snapshot {
-			if r := q.Catalogue.report(m.Number, q.Selection.Prefix); q.admits(b, r) {
-				reports[b] = r
-			}
+		if other := q.members[b].Other; other != nil && reports[b] == other {
+			reports[b] = cmp.Or(q.closerReport(b), other)
 		}
 	}
 	if !slices.Equal(reports, q.reports) {
@@ -86,6 +80,24 @@ func (q *Query) judgeAgain(evidence proof.Evidence) {
 	if verdict := sum.Judge(q.k, evidence); sum == q.sum || certainRows(verdict) > enough {
 		q.result.Verdict, q.result.Totals = verdict, q.totalsOf(reports)
 	}
+}
+
+// closerReport returns the view's own last report of branch b, or else its listing. Those are older than another
+// view's report, but that was made for a higher cut. It returns nil if the branch has since outgrown them.
+func (q *Query) closerReport(b int) *report.Report {
+	m := &q.members[b]
+	if q.admits(b, m.Last) {
+		if m.Other.Selection != m.Last.Selection || m.Other.Total > outgrown*m.Last.Total {
+			return nil
+		}
+		return m.Last
+	}
+	snapshot, total, _ := q.Catalogue.Surveyed(m.Number)
+	listed := q.Catalogue.report(m.Number, q.Selection.Prefix)
+	if !q.admits(b, listed) || m.Total == 0 || m.Total > outgrown*total || m.Other.Snapshot == snapshot {
+		return nil
+	}
+	return listed
 }
 
 func certainRows(v proof.Verdict) int {

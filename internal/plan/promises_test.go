@@ -312,6 +312,26 @@ func TestAListingReplacesABorrowedReportThatLeavesRowsInDoubt(t *testing.T) {
 	}
 }
 
+// Another view's report on the same keys is newer than the view's own, but was made for the top 2.
+func TestAViewsOwnReportReplacesANewerOneThatLeavesRowsInDoubt(t *testing.T) {
+	for added, wantOwn := range map[uint64]bool{1: true, 1e7: false} {
+		d := newDesk(tabulate(4, 200, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
+		d.ask(t, 0, 100, 20)
+		own := *d.views[0]
+		d.views[0] = &view{reports: make([]*report.Report, len(d.sites))}
+		d.sites[3].add(map[string]uint64{"/0": added})
+		d.ask(t, 0, 2, 20)
+		newer := d.views[0].reports[3]
+		d.views[0] = &own
+		branches := d.branches(0)
+		branches[3].Absent, branches[3].Other = true, newer
+		result, _ := d.askWith(t, 0, 100, branches, d.options(0, 20))
+		if tookOwn := *result.Parts()[3].Source != newer.Source; tookOwn != wantOwn || tookOwn && certainRows(result.Verdict) < 100 {
+			t.Errorf("with %d added, its own report was taken: %v, and %d rows are certain", added, tookOwn, certainRows(result.Verdict))
+		}
+	}
+}
+
 func TestAWiderViewBoundsAMissingBranch(t *testing.T) {
 	d := skewedDesk()
 	d.ask(t, 0, 10, 20)

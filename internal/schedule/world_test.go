@@ -35,6 +35,8 @@ type world struct {
 	// sent, cancelled and answered are told of what the scheduler does.
 	sent, cancelled func([]*Call)
 	answered        func(Answer)
+	// planned, if set, may change each round before the scheduler sees it.
+	planned func(*plan.Round)
 }
 
 type event struct {
@@ -161,6 +163,11 @@ func (w *world) step() time.Time {
 	}
 	for _, task := range actions.Compute {
 		task.Run()
+		for _, round := range task.rounds {
+			if round != nil && w.planned != nil {
+				w.planned(round)
+			}
+		}
 		w.after(w.planning, func() { w.Computed(w.now, task) })
 	}
 	for _, answer := range actions.Answers {
