@@ -126,34 +126,35 @@ func (q *Query) weigh(choice choice) (listAll, capped bool) {
 	return false, q.shortfall.cutDown
 }
 
+func (q *Query) mostHaveReported() bool { return 2*len(q.lacking) <= len(q.present()) }
+
 // candidates returns the names and the leaders, the best first.
 func (q *Query) candidates() []candidate {
 	// Where most branches have reported on a name, its sum is better than any estimate from the leaders.
 	var known []candidate
-	if 2*len(q.lacking) <= len(q.present()) {
+	if q.mostHaveReported() {
 		known = q.known
 	}
 	return merged(q.leadingCandidates(maxNames(q.depth)), known, maxNames(q.depth))
 }
 
-// askTheLacking keeps the names and the reports in hand, and gives the few
-// branches without one a little of the slack. It returns nil if there is not enough.
+// askTheLacking keeps the names and the reports in hand, if most branches have sent one. The others get the
+// part of τ that the guess gave them, or half of what is left. It returns nil if that is not enough.
 func (q *Query) askTheLacking() *Round {
-	present := len(q.present())
-	if q.Guess == nil || len(q.lacking) == 0 || len(q.lacking) > present/10 {
+	if q.Guess == nil || len(q.lacking) == 0 || !q.mostHaveReported() {
 		return nil
 	}
-	kept := q.floor
+	kept, planned, most := q.floor, uint64(1), share(q.deepTau, coarseAlpha)
 	for _, b := range q.lacking {
+		planned += q.Guess.forBranch(q.members[b].Number).level.Ceiling()
 		if r := q.reports[b]; r != nil {
 			kept -= r.Threshold
 		}
 	}
-	if kept >= share(q.deepTau, coarseAlpha) {
+	if kept >= most {
 		return nil
 	}
-	part := min(0.2, max(0.02, 4*float64(len(q.lacking))/float64(present)))
-	c := choice{split: q.split(q.curves(q.lacking), float64(q.deepTau), share(q.deepTau-kept, part)), names: q.names.IDs()}
+	c := choice{split: q.split(q.curves(q.lacking), float64(q.deepTau), min(planned, share(most-kept, 0.5))), names: q.names.IDs()}
 	if q.slowest(q.reporting(c)) > q.guessSeconds() {
 		return nil
 	}
