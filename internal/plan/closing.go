@@ -159,6 +159,7 @@ func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
 		q.list.Open(q.present(), opening)
 		list := report.NewListAsk(opening)
 		q.listing = true
+		q.notePromises(peaks)
 		round = q.askAll("survivors", func(b int, _ *member) *Read {
 			read := newRead(&wire.Ask{}, float64(list.Bytes()), report.EntryBytes*entries[b])
 			read.AskForList(list)
@@ -167,6 +168,22 @@ func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
 	}
 	round.Paged = len(peaks) > unpagedEntries || q.bits() < item.FingerprintBits
 	return round
+}
+
+// notePromises holds each branch to its ceilings under some peaks, if step 2 has been skipped on their word alone.
+// Otherwise one that lies could leave the last round nothing but to list every item.
+func (q *Query) notePromises(peaks []proof.Peak) {
+	if q.slack(q.tau) > 0 {
+		return
+	}
+	peaks = slices.SortedFunc(slices.Values(peaks), byFingerprint)
+	for _, b := range q.present() {
+		cover := q.sum.Cover(b)
+		q.members[b].promised = map[item.Fingerprint]item.Level{}
+		for i, excess := range excessUnder(cover, peaks) {
+			q.members[b].promised[peaks[i].Fingerprint] = item.LevelOf(cover.Threshold + excess)
+		}
+	}
 }
 
 // openedEntries estimates how many items each branch would list under some peaks. A sample of them shows for how

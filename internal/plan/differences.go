@@ -8,8 +8,12 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// worthBorrowing is how many bytes another view's base must save. The branch may have forgotten it, which costs a round.
-const worthBorrowing = 500
+const (
+	// worthBorrowing is how many bytes another view's base must save. The branch may have forgotten it, which costs a round.
+	worthBorrowing = 500
+	// changedShare of a base's values are expected to have changed, and a quarter as many of its ceilings.
+	changedShare = 0.25
+)
 
 // reportReads makes the reads of a first round, which asks for reports as the guess says.
 type reportReads struct {
@@ -46,15 +50,15 @@ func (r reportReads) read(b int) *Read {
 		// New names are as long as the base's, which after a second round are whole ids. It may be cheaper to send all anew, and short.
 		renaming := r.renamer.From(m.Last)
 		if whole.Bytes()+m.Last.Names.Len()*valueBytes < renaming.Bytes() {
-			return r.readFrom(b, m.Last, whole, 0)
+			return r.readFrom(b, m.Last, whole)
 		}
-		return r.readFrom(b, m.Last, renaming, m.Drift)
+		return r.readFrom(b, m.Last, renaming)
 	}
-	read := r.readFrom(b, nil, whole, 0)
+	read := r.readFrom(b, nil, whole)
 	if base := r.borrowed(b); base != nil {
 		// Only a new name can match a stranger, so the lender's may be shorter than the guess's if few are added.
 		renaming := r.renamer.From(base)
-		borrowing := r.readFrom(b, base, renaming, float64(r.names.Len()-renaming.Added())*incrementBytes)
+		borrowing := r.readFrom(b, base, renaming)
 		if renaming.Width() >= r.nameBytes(renaming.Added(), r.Guess.items) && borrowing.Down+borrowing.Up+worthBorrowing < read.Down+read.Up {
 			return borrowing
 		}
@@ -62,8 +66,8 @@ func (r reportReads) read(b int) *Read {
 	return read
 }
 
-// readFrom takes a base, which may be nil. Drift, if not 0, estimates the bytes by which that has changed.
-func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming, drift float64) *Read {
+// readFrom takes a base, which may be nil.
+func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming) *Read {
 	m := &r.members[b]
 	planned, wider := r.Guess.forBranch(m.Number), base != nil && base.Selection.Prefix != r.Selection.Prefix
 	// The branch holds some ceilings already, and if it is behind it is to send more.
@@ -83,10 +87,11 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		planned.level, wanted = 0, 1.5*float64(planned.ceilings)+fewCeilings
 		most = wanted
 	}
-	up := float64(r.names.Len()*valueBytes) + ceilingBytes(held/16, r.bits())
-	if drift > 0 && base.Selection.Since == r.Selection.Since {
-		up = min(up, drift+float64(renaming.Bytes()))
+	values := float64(r.names.Len())
+	if base != nil && base.Selection.Since == r.Selection.Since {
+		values = float64(renaming.Added()) + changedShare*(values-float64(renaming.Added()))
 	}
+	up := values*valueBytes + ceilingBytes(changedShare*held/4, r.bits())
 	// Without a histogram the ceilings were counted by a rule that knows no end to the items.
 	if r.Guess.items > 0 {
 		wanted = min(wanted, r.Guess.items/float64(len(r.members)))

@@ -55,7 +55,7 @@ func (q *Query) isTooDeep() bool {
 	}
 	renamer, behind := report.NewRenamer(q.Guess.names), 0
 	for _, m := range q.members {
-		if !m.Last.IsBaseFor(m.Epoch) || renamer.From(m.Last).Added() > 4*manyNames {
+		if !m.Last.IsBaseFor(m.Epoch) || renamer.From(m.Last).Added() > harmlessNames {
 			behind++
 		}
 	}

@@ -18,8 +18,6 @@ const (
 	idleShare = 0.4
 	// harmlessNames cost next to nothing while they are idle, and save a round if one of them jumps.
 	harmlessNames = 256
-	// manyNames take a slow link about a twentieth of a second.
-	manyNames = 64
 	// A refresh names up to nearNames items that are only near the cut. The next question may have to send them.
 	nearNames = 500
 	// keyShare of τ is where a named item's key is fetched ahead of need.
@@ -41,8 +39,6 @@ type Guess struct {
 	Tau uint64
 	// Unsettled means that a Refresh would make the next query more likely to take one round.
 	Unsettled bool
-	// Renamed means that it has so many new names that the branches should hear of them before the next question.
-	Renamed bool
 
 	names *proof.Names
 	keys  map[item.ID]string
@@ -176,7 +172,6 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 		}
 	}
 	g = g.naming(learned)
-	g.Renamed = g.names.Len() > q.names.Len()+manyNames
 	g.Unsettled = len(q.lacking) == 0 && (len(q.unnamedNear(g)) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0)
 	return g, seconds
 }

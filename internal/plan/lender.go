@@ -13,9 +13,6 @@ import (
 // more branches has usually named them already. Its reports give their totals, and the
 // branches still hold those reports as bases, so that the names need not be sent again.
 
-// incrementBytes estimates what it takes to bring one value of a base up to date.
-const incrementBytes = 1.5
-
 // A Lender is another view, whose keys and branches include the question's.
 type Lender struct {
 	Guess *Guess

@@ -92,8 +92,6 @@ type Branch struct {
 	Last, Other *report.Report
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
-	// Drift, if not 0, estimates the bytes of a difference from Last.
-	Drift float64
 }
 
 // A Link is what is known of a branch's link. Wrong figures cost time.
@@ -155,6 +153,8 @@ type member struct {
 	standIn *report.Report
 	// owes has the items whose keys it must send in this round, since it has said that it holds them.
 	owes []item.ID
+	// promised has the levels that its list must still reach under some fingerprints.
+	promised map[item.Fingerprint]item.Level
 }
 
 func newRounds(fleet Fleet, branches []Branch) rounds {

@@ -107,7 +107,10 @@ func (q *Query) nextRound() *Round {
 	return q.askToClose()
 }
 
-var errGarbled = errors.New("its report does not match its digest")
+var (
+	errGarbled   = errors.New("its report does not match its digest")
+	errUnfounded = errors.New("it has no item for one of its ceilings")
+)
 
 // Accept implements Job.
 func (q *Query) Accept(b int, reply *report.Reply) error {
@@ -125,6 +128,16 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 	err := q.rounds.Accept(b, reply)
 	if err != nil || !q.listing {
 		return err
+	}
+	promised := q.members[b].promised
+	for i := 0; i < len(reply.Listed) && len(promised) > 0; i++ {
+		e := reply.Listed[i]
+		if fp := e.ID.Fingerprint(q.bits()); item.LevelOf(e.Value) == promised[fp] {
+			delete(promised, fp)
+		}
+	}
+	if !reply.More && len(promised) > 0 {
+		return errUnfounded
 	}
 	return q.list.Page(b, reply.Page())
 }

@@ -184,13 +184,14 @@ func (k keeper) Accept(b int, reply *report.Reply) error {
 	return k.Refresh.Accept(b, reply)
 }
 
-// refresh fetches reports from about the given share of the branches.
+// refresh fetches reports from about the given share of the branches. The others are away, unless it fetches none.
 func (d *desk) refresh(t failer, v int, share float64) {
-	branches, stale := d.branches(v), make([]bool, len(d.sites))
-	for b := range stale {
-		stale[b] = d.rand.Float64() < share
+	branches := d.branches(v)
+	for b := range branches {
+		away := d.rand.Float64() >= share
+		branches[b].Absent = branches[b].Absent || away && share > 0
 	}
-	job := keeper{NewRefresh(d.Fleet, branches, stale, d.options(v, 20)), d.views[v]}
+	job := keeper{NewRefresh(d.Fleet, branches, share > 0, d.options(v, 20)), d.views[v]}
 	d.run(job, v, branches).toEnd(t)
 	d.views[v].guess = job.Guess()
 }

@@ -11,21 +11,22 @@ import (
 // refreshSeconds is how long a branch may take over new ceilings when nobody is waiting, and behindSeconds how long if it has few or none.
 const refreshSeconds, behindSeconds = 0.5, 5
 
-// A Refresh brings a view's guess up to date, and proves nothing. It fetches new
-// reports from some branches, or none. Then it asks one holder of each fingerprint
+// A Refresh brings a view's guess up to date, and proves nothing. It may fetch new
+// reports. Then it asks one holder of each fingerprint
 // that is near the cut which item that is, and names it.
 type Refresh struct {
-	q     *Query
-	stale []bool
+	q *Query
+	// fetch means that it asks for new reports.
+	fetch bool
 	// asked has the fingerprints whose keys have been asked for, and found those that have come.
 	asked map[item.Fingerprint]bool
 	found map[item.ID]string
 	guess *Guess
 }
 
-// NewRefresh returns a job that asks the stale branches for reports. The options must have a Guess.
-func NewRefresh(fleet Fleet, branches []Branch, stale []bool, options Options) *Refresh {
-	return &Refresh{q: NewQuery(fleet, options.Guess.K, branches, options), stale: stale, asked: map[item.Fingerprint]bool{}, found: map[item.ID]string{}}
+// NewRefresh returns a job that asks for new reports, or else goes by those that the view has. The options must have a Guess.
+func NewRefresh(fleet Fleet, branches []Branch, fetch bool, options Options) *Refresh {
+	return &Refresh{q: NewQuery(fleet, options.Guess.K, branches, options), fetch: fetch, asked: map[item.Fingerprint]bool{}, found: map[item.ID]string{}}
 }
 
 // Next implements Job.
@@ -34,7 +35,6 @@ func (r *Refresh) Next() *Round {
 	round := q.follow(r.askForDifferences, r.askForKeys)
 	if round == nil {
 		r.guess = r.guess.naming(r.found)
-		r.guess.Renamed = r.guess.names.Len() > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
 	}
 	return round
 }
@@ -42,16 +42,16 @@ func (r *Refresh) Next() *Round {
 func (r *Refresh) askForDifferences() *Round {
 	q := r.q
 	q.startFrom(q.Guess)
+	if !r.fetch {
+		return nil
+	}
 	spare := make([]float64, len(q.members))
 	for b, m := range q.members {
 		spare[b] = m.Link.Up * refreshSeconds
 	}
 	reads := q.newReportReads(spare, behindSeconds)
 	return q.askAll("differences", func(b int, _ *member) *Read {
-		switch {
-		case !r.stale[b]:
-			return nil
-		case reads.isBehind(b):
+		if reads.isBehind(b) {
 			return withLeaders(reads.read(b), 1, 1) // for the histogram
 		}
 		return withLeaders(reads.read(b), 0, 1)

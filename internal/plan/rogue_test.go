@@ -133,7 +133,7 @@ func converse(t failer, tamper func(proto.Message) proto.Message) {
 		d.newcomers = watch.Newcomers()
 	}
 	if branches := d.branches(0); d.views[0].guess != nil {
-		play(keeper{NewRefresh(d.Fleet, branches, []bool{true, true, false}, d.options(0, 20)), d.views[0]}, branches)
+		play(keeper{NewRefresh(d.Fleet, branches, true, d.options(0, 20)), d.views[0]}, branches)
 	}
 }
 
@@ -385,6 +385,34 @@ func TestABranchThatTakesBackTheWinnersCostsNoOtherBranch(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// The rogue takes back the winners, and its ceilings promise others as large. It then has none to list.
+func TestFalseCeilingsInPlaceOfTheWinnersCostNoOtherBranch(t *testing.T) {
+	const k = 10
+	d := crowdedDesk()
+	rogue := d.sites[0]
+	rogue.add(ownCounts(2*k, 1e12))
+	d.ask(t, 0, k, 20)
+	d.settle(t, 0)
+	d.views[0].guess.branches = slices.Repeat([]threshold{{level: item.LevelOf(200_000), set: true}}, len(d.sites))
+	promised := map[string]uint64{}
+	for key, value := range ownCounts(2*k, 1e12) {
+		promised[key+"/false"] = value
+	}
+	rogue.history = append(rogue.history, rogue.history[0])
+	rogue.add(promised)
+	lied := false
+	d.link = func() Link { return Link{RTT: .3, Up: 300, Down: 300, Share: 1} }
+	d.wantOnlyTheRogueListed(t, k, func(ask *wire.Ask, page *wire.Tell) {
+		if len(ask.List.GetUnder()) > 0 {
+			page.Listed, page.Keys, lied = nil, nil, true
+			rogue.tables[selection{seq: rogue.seq()}] = rogue.table(0, "")
+		}
+	})
+	if !lied {
+		t.Error("the rogue had no chance to lie")
 	}
 }
 

@@ -133,8 +133,7 @@ func NewList(q *Question, floors []uint64, sift func([]*Subtotal) (keep []*Subto
 }
 
 // Open begins a pass by some branches over fingerprints that are not open yet.
-// Those of the expected items that are in the pass get a subtotal even if no branch lists them.
-func (l *List) Open(branches []int, o *Opening, expected ...item.ID) {
+func (l *List) Open(branches []int, o *Opening) {
 	l.Subtotals()
 	l.opening = map[item.Fingerprint]bool{}
 	for _, fp := range o.fingerprints {
@@ -146,11 +145,6 @@ func (l *List) Open(branches []int, o *Opening, expected ...item.ID) {
 	for _, b := range branches {
 		r := &l.readers[b]
 		r.active, r.started, r.pages, r.last, r.span, r.pending = true, false, 0, item.ID{}, 0, 0
-	}
-	for _, id := range expected {
-		if l.inPass(id) {
-			l.subtotal(id)
-		}
 	}
 }
 

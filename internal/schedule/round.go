@@ -101,7 +101,7 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		got = Part{Absence: noMemory, Bytes: got.Bytes}
 	}
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
-		j.view.keep(j.members[p.member].number, got.Reply.Report, j.pin, got.Bytes*min(p.read.BaseBytes(), 1))
+		j.view.keep(j.members[p.member].number, got.Reply.Report, j.pin)
 	}
 	if r.calls[p.member] != c {
 		return

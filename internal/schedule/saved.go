@@ -139,7 +139,7 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	v := s.view(*h.View)
 	v.selection, v.slides = h.Selection, h.Slides
 	for number, r := range reports {
-		v.keep(number, r, 0, 0)
+		v.keep(number, r, 0)
 	}
 	// However long the coordinator was down, the branches that are away need their bounds.
 	v.guess, v.k, v.asks, v.asked, v.saved, v.unsaved, v.gained = guess, h.K, h.Asks, later(h.Asked, now.Add(-viewLife/2)), now, false, false

@@ -311,7 +311,8 @@ func (s *Scheduler) refreshViews(now time.Time) {
 			continue
 		}
 		anew := s.needsGuess(now, v)
-		if !anew && !v.isAged(now) {
+		// A guess that is unsettled needs only a few keys.
+		if !anew && !v.isAged(now) && !(v.hasReports() && v.guess.Unsettled) {
 			continue
 		}
 		members, _ := s.matching(v.key.where())
@@ -346,28 +347,33 @@ func (s *Scheduler) needsGuess(now time.Time, v *view) bool {
 	return counted > 2*v.counted || v.counted > 2*counted
 }
 
+func (v *view) hasReports() bool { return v.guess != nil && v.reports != nil && !v.thin }
+
 // isAged reports whether a view is worth new reports, and has gone long enough without.
 func (v *view) isAged(now time.Time) bool {
 	longest := mostRefresh
 	if v.standing {
 		longest = standingRefresh
 	}
-	return v.regular() && v.guess != nil && v.reports != nil && !v.thin && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
+	return v.regular() && v.hasReports() && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
 }
 
-// refresh fetches new reports for a view, and revises its guess by them.
+// refresh revises a view's guess, by new reports if its own have aged.
 func (s *Scheduler) refresh(now time.Time, v *view, members []*branch) {
 	j, from := s.startUpkeepJob(now, v.selection, v.also, members, upkeepBudget), v.guess
 	j.view, j.k, j.brief = v, v.k, true
+	aged := v.isAged(now)
 	j.make = func() plan.Job {
 		branches, options := s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Also: j.also}
 		s.recall(j, v, branches, &options)
 		options.Guess = from
-		return plan.NewRefresh(s.planFleet(), branches, slices.Repeat([]bool{true}, len(members)), options)
+		return plan.NewRefresh(s.planFleet(), branches, aged, options)
 	}
 	j.finish = func(time.Time) {
 		v.learn(j, from, j.plan.(*plan.Refresh).Guess())
-		s.measureGrowth(j)
+		if aged {
+			s.measureGrowth(j)
+		}
 	}
 }
 

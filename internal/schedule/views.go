@@ -70,14 +70,6 @@ type view struct {
 type kept struct {
 	*report.Report
 	pin uint64
-	// If it came as a difference, that took so many bytes for so many seconds of change.
-	bytes, seconds float32
-}
-
-// drift estimates the bytes of the next difference, or returns 0.
-func (k kept) drift(now time.Time) float64 {
-	age := now.Sub(time.UnixMilli(k.Snapshot.TakenAtMillis)).Seconds()
-	return 1.5 * float64(k.bytes) * max(1, age/max(float64(k.seconds), 1))
 }
 
 type views struct {
@@ -229,9 +221,6 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 			b.Total = c.totals[b.Number]
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
-		if guide.report(b.Number) != nil {
-			b.Drift = guide.reports[b.Number].drift(j.start)
-		}
 		b.Other, lacking = bestBound(covering, b.Number, b.Generation), lacking || b.Last == nil
 	}
 	if lacking || !guide.guess.Covers(j.k) {
@@ -287,16 +276,11 @@ func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 }
 
 // keep takes a report that came in the job with that pin, even if it came late.
-// difference is the size of the reply, or 0 if it had no base.
-func (v *view) keep(number int, r *report.Report, pin uint64, difference int) {
+func (v *view) keep(number int, r *report.Report, pin uint64) {
 	v.reports = append(v.reports, make([]kept, max(0, number+1-len(v.reports)))...)
 	old := v.reports[number]
 	if old.Report == nil || pin >= old.pin {
-		k := kept{Report: r, pin: pin}
-		if old.Report != nil {
-			k.bytes, k.seconds = float32(difference), float32(r.Snapshot.TakenAtMillis-old.Snapshot.TakenAtMillis)/1000
-		}
-		v.reports[number], v.thin, v.unsaved, v.gained = k, false, true, v.gained || old.Report == nil
+		v.reports[number], v.thin, v.unsaved, v.gained = kept{r, pin}, false, true, v.gained || old.Report == nil
 	}
 }
 

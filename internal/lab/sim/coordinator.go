@@ -326,6 +326,9 @@ func (p *peer) row() schedule.Branch {
 	s := p.conn.caller.Stats(b.fleet.now)
 	row.Slowed = s.Slowed
 	row.Link = plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share}
+	if misjudge := b.fleet.config.Misjudge; misjudge != nil {
+		misjudge(b.Index, &row)
+	}
 	return row
 }
 

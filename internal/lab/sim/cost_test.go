@@ -217,7 +217,7 @@ func (r *recorder) measureJobs(b *testing.B) {
 		}
 		for range 2 {
 			options.Guess = record(b, r, "", func(branches []plan.Branch) *plan.Refresh {
-				return plan.NewRefresh(r.Fleet, branches, make([]bool, len(branches)), options)
+				return plan.NewRefresh(r.Fleet, branches, false, options)
 			}).Guess()
 			ask("")
 		}

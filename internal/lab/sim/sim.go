@@ -57,6 +57,8 @@ type Config struct {
 	Costs Costs
 	// Timed, if not nil, is told how long each task and each page really took. It needs Workers to be 0.
 	Timed func(Work, time.Duration)
+	// Misjudge, if not nil, may change what a scheduler is told of a branch and its link.
+	Misjudge func(branch int, told *schedule.Branch)
 	// Uncached has branches read their disks for every reply, so that a hung disk holds up all of them.
 	Uncached bool
 	// OwnBases has each branch keep its own copies of the reports that it has sent, and not
