@@ -16,7 +16,7 @@ const (
 	// has had spareSeconds, but for at most politeSeconds: other questions need it too.
 	spareSeconds, politeSeconds = 0.05, 0.15
 	// longestGuess is the most seconds that a guess may be expected to take, however large the budget.
-	longestGuess = 10
+	longestGuess = 20
 	// A selection is narrow if the slowest link can list all its items in listAllSeconds.
 	listAllSeconds = 0.3
 	// fleetKeyBytes is how much the branches may together spend on keys that nobody has asked for.
@@ -27,7 +27,7 @@ const (
 	leastLeaders = 32
 )
 
-func (q *Query) guessSeconds() float64 { return min(q.Budget/2, longestGuess) }
+func (q *Query) guessSeconds() float64 { return min(q.Budget, longestGuess) }
 
 // askFirst pins the snapshots, and asks for reports if there is a guess.
 func (q *Query) askFirst() *Round {
@@ -55,7 +55,7 @@ func (q *Query) isTooDeep() bool {
 	}
 	renamer, behind := report.NewRenamer(q.Guess.names), 0
 	for _, m := range q.members {
-		if !m.Last.IsBaseFor(m.Epoch) || renamer.From(m.Last).Added() > 4*manyNames {
+		if !m.Last.IsBaseFor(m.Epoch) || renamer.From(m.Last).Added() > harmlessNames {
 			behind++
 		}
 	}
@@ -79,8 +79,10 @@ func (q *Query) askAsGuessed(g *Guess, spare []float64) *Round {
 // askForDifferences is the first round of a familiar question.
 func (q *Query) askForDifferences(spare []float64) *Round {
 	q.startFrom(q.Guess)
-	q.expected = q.Guess.Tau
 	reads, depths := q.newReportReads(spare, q.guessSeconds()), q.leaderDepths(spare)
+	if !reads.byCount {
+		q.expected = q.Guess.Tau
+	}
 	noThresholds := !slices.ContainsFunc(q.Guess.branches, func(t threshold) bool { return t.level > 0 })
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reads.read(b), 0
