@@ -51,9 +51,9 @@ type Server struct {
 	reported report
 	// handshakesBefore is the site's count when this connection was admitted.
 	handshakesBefore int
-	// lastSign is when a piece or a status last left. lastStatus is of a status that listed some call, or Never.
-	lastSign, lastStatus time.Duration
-	challenged           *response
+	// lastShown is when a status last left. lastStatus is of one that listed some call, or Never.
+	lastShown, lastStatus time.Duration
+	challenged            *response
 }
 
 // A Job is a call as the branch sees it.
@@ -70,14 +70,14 @@ type Job struct {
 	whole, over bool
 	// The branch has been making the reply, or its next page, since busySince, or Never.
 	busySince time.Duration
-	// sent has the messages of the reply after the first taken, which count for unread bytes. Those before had takenBytes.
-	sent                      []*outgoing
-	taken, unread, takenBytes int
+	// sent has the messages of the reply after the first taken, which count for unread bytes.
+	sent          []*outgoing
+	taken, unread int
 }
 
 // NewServer returns an end that passes each request to serve, which must not block, and must have the job finished.
 func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *Server {
-	s := &Server{site: site, serve: serve, lastSign: now, lastStatus: Never}
+	s := &Server{site: site, serve: serve, lastStatus: Never}
 	// Until the first beat gives the terms, the link is taken to be the slowest.
 	unknown := newWay(slowestRate, Never)
 	s.init(now, config, s, &unknown, 0.5)
@@ -130,10 +130,10 @@ func (s *Server) gather(now time.Duration, p piece) error {
 	if j.whole {
 		return nil
 	}
-	s.held -= j.gathered.held
+	s.held -= j.gathered.memory()
 	request, complete, err := j.gathered.add(p)
 	switch {
-	case s.held+max(j.gathered.held, len(request)) > maxHeld || s.serving >= maxRemembered:
+	case s.held+max(j.gathered.memory(), len(request)) > maxHeld || s.serving >= maxRemembered:
 		j.gathered, j.whole = incoming{}, true
 		j.queue(now, flagFailed, []byte("the branch has too many requests to serve at once"))
 	case complete:
@@ -141,7 +141,7 @@ func (s *Server) gather(now time.Duration, p piece) error {
 		s.serving, s.held = s.serving+1, s.held+len(request)
 		s.serve(j)
 	default:
-		s.held += j.gathered.held
+		s.held += j.gathered.memory()
 	}
 	return err
 }
@@ -202,7 +202,7 @@ func (s *Server) statusAt() time.Duration {
 	every := s.statusEvery()
 	at := s.lastStatus + every
 	if len(s.queue) > 0 {
-		at = min(at, s.lastSign+every)
+		at = min(at, max(s.lastShown, s.lastPiece)+every)
 	}
 	for _, j := range s.jobs {
 		if !j.working() {
@@ -234,16 +234,11 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 			working = append(working, j.header.call)
 		}
 	}
-	s.lastSign, s.lastStatus = now, now
+	s.lastShown, s.lastStatus = now, now
 	if len(working) == 0 {
 		s.lastStatus = Never
 	}
 	return working, nil
-}
-
-func (s *Server) piggyback(now time.Duration, _ int) frame {
-	s.lastSign = now
-	return nil
 }
 
 // Only a coordinator hurries. If it has stalled, thousands of branches would.
@@ -259,7 +254,7 @@ func (j *Job) ID() uint64 { return j.header.call }
 func (j *Job) Over() bool { return j.over }
 
 func (j *Job) end() {
-	j.over, j.server.held, j.gathered = true, j.server.held-j.gathered.held, incoming{}
+	j.over, j.server.held, j.gathered = true, j.server.held-j.gathered.memory(), incoming{}
 	for _, m := range j.sent {
 		m.stopped = true
 	}
@@ -276,7 +271,7 @@ func (j *Job) changed() {
 func (j *Job) HasRoom() bool {
 	s := j.server
 	needed := int(2.5 * s.way.rate * s.path.rtt().Seconds())
-	return j.unread < max(min(firstWindow+j.takenBytes, needed, maxWindow), firstWindow)
+	return j.unread < min(max(needed, minWindow), maxWindow)
 }
 
 // take forgets the pages that the caller has taken.
@@ -284,7 +279,7 @@ func (j *Job) take(taken int) {
 	for ; j.taken < taken && len(j.sent) > 0; j.taken++ {
 		m := j.sent[0]
 		m.stopped, j.sent[0] = true, nil
-		j.sent, j.unread, j.takenBytes = j.sent[1:], j.unread-max(m.size, maxShard), j.takenBytes+max(m.size, maxShard)
+		j.sent, j.unread = j.sent[1:], j.unread-max(m.size, maxShard)
 	}
 	j.changed()
 }
@@ -324,7 +319,7 @@ func (j *Job) queue(now time.Duration, f flags, message []byte) {
 		return
 	}
 	if len(j.server.queue) == 0 && j.server.lastStatus == Never {
-		j.server.lastSign = max(j.server.lastSign, now-j.server.statusEvery()+ackDelay)
+		j.server.lastShown = max(j.server.lastShown, now-j.server.statusEvery()+ackDelay)
 	}
 	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
 	j.sent, j.unread = append(j.sent, j.server.send(now, h, message, j.Paged)), j.unread+max(len(message), maxShard)
