@@ -59,15 +59,6 @@ type part struct {
 	read   *plan.Read
 }
 
-// class returns how the read competes for its link. Watches and surveys make questions cheaper, and are needed most when those fill the links. So short ones do not yield.
-func (p part) class() Class {
-	j := p.round.job
-	if j.isUpkeep() && j.view == nil && j.members[p.member].healthyTime(p.read) < shortUpkeep {
-		return Ordinary
-	}
-	return j.class
-}
-
 // A Part is what came of one read: a page of its reply, or an absence.
 type Part struct {
 	Reply   *report.Reply
@@ -103,7 +94,7 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	r, member := parts[0].round, parts[0].member
 	b := r.job.members[member]
 	c := &Call{
-		Place: b.place, Class: parts[0].class(), Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts, sent: now,
+		Place: b.place, Class: r.job.class, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts, sent: now,
 		Reads: &wire.Reads{Take: !r.job.pinned[member], OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	for _, p := range parts {

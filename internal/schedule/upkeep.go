@@ -20,8 +20,6 @@ const (
 	upkeepShare, upkeepBurst = 0.02, 8
 	// upkeepBudget is how long a watch or a refresh may be expected to take.
 	upkeepBudget = 10 * time.Second
-	// shortUpkeep is the longest that a short read takes, its round trip included.
-	shortUpkeep = 2 * time.Second
 	// mostRefreshes is how many views are worked on at once. There is also a watch and a survey for each counter.
 	mostRefreshes  = 4
 	mostUpkeepJobs = mostRefreshes + 2*item.MaxCounters
