@@ -11,7 +11,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -86,7 +85,7 @@ func (m *Member) Status() Status {
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
 		Absence: absence, Generation: mark.Generation, LastContact: v.lastContact(mark),
-		Stats: link.Stats{Stats: protocol.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share}},
+		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quic-go/quic-go"
+
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
@@ -40,7 +42,7 @@ type move struct {
 	at        time.Duration
 }
 
-func newConn(l *Listener, q *quicConn, cert *x509.Certificate, kbps int) (*Conn, error) {
+func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, kbps int) (*Conn, error) {
 	c := &Conn{cert: cert}
 	c.mux, c.role, c.metrics, c.mu = l.mux, c, l.metrics, &c.lock
 	config, err := c.open(q, time.Since(slotOf(q).taken), true)
@@ -89,7 +91,7 @@ func (c *Conn) Retire() {
 	context.AfterFunc(c.ctx, func() { limit.Stop() })
 }
 
-// Pulse returns the LastHeard and Silent of Stats, without the cost of the rest.
+// Pulse returns when the branch last sent anything, and the Silent of Stats without the cost of the rest.
 func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -100,7 +102,7 @@ func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
 func (c *Conn) Stats() Stats {
 	now := c.enter()
 	defer c.mu.Unlock()
-	return Stats{c.caller.Stats(now), c.mux.origin.Add(c.caller.LastHeard()), c.sent, c.received}
+	return c.caller.Stats(now)
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of

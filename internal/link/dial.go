@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
@@ -107,7 +108,7 @@ type target struct {
 	failures int
 	// mux and transport are nil until a dial needs them.
 	mux       *mux
-	transport *quicTransport
+	transport *quic.Transport
 }
 
 func (t *target) closeSocket() {
@@ -192,7 +193,7 @@ func retire(s *server) {
 // for a handshake refuses the same branch again for a while, and a few such dials would use up a slow link's share.
 func backoff(outage time.Duration, err error) time.Duration {
 	mean := min(max(outage/4, minBackoff), maxBackoff)
-	if e, ok := errors.AsType[*quicTransportError](err); ok && e.ErrorCode == connectionRefused {
+	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == connectionRefused {
 		mean = max(mean, 2*refusalStands)
 	}
 	return mean/2 + rand.N(mean)
@@ -260,7 +261,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		config = unlessRevived(config, old)
 	}
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
-	if e, ok := errors.AsType[*quicTransportError](err); ok && e.ErrorCode == alertNoProtocol {
+	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", config.NextProtos)
 	} else if err != nil {
 		return nil, err

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quic-go/quic-go"
+
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
@@ -30,11 +32,10 @@ type endpoint struct {
 	cancel context.CancelCauseFunc
 
 	// mu guards the rest, and the role. A branch's connections share theirs.
-	mu             *sync.Mutex
-	end            *protocol.End
-	ended          bool
-	route          route
-	sent, received int64 // wire bytes
+	mu    *sync.Mutex
+	end   *protocol.End
+	ended bool
+	route route
 
 	// The timer wakes the endpoint at armed.
 	timer *time.Timer
@@ -42,13 +43,15 @@ type endpoint struct {
 }
 
 // open takes the keys of a handshake that lasted so long, and returns the protocol's configuration.
-func (e *endpoint) open(q *quicConn, took time.Duration, coordinator bool) (config protocol.Config, err error) {
+func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (config protocol.Config, err error) {
 	e.route, e.armed = q.RemoteAddr().(route), protocol.Never
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.keys, err = newKeys(q.ConnectionState().TLS, coordinator)
-	e.count(handshakeTraffic(q))
+	s, header := q.ConnectionStats(), uint64(e.route.headerBytes())
+	e.metrics.sent.Add(float64(s.BytesSent + header*s.PacketsSent))
+	e.metrics.received.Add(float64(s.BytesReceived + header*s.PacketsReceived))
 	send := func(p protocol.Packet) { e.write(p, e.route) }
-	return protocol.Config{RTT: firstRTT(q.ConnectionStats(), took), HeaderBytes: e.route.headerBytes(), Send: send}, err
+	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), Send: send}, err
 }
 
 // start puts an end to work. The caller has entered.
@@ -128,7 +131,7 @@ func (e *endpoint) take(packet []byte, from route) {
 	}
 	fresh := e.end.Receive(now, p)
 	if fresh {
-		e.count(0, len(packet)+from.headerBytes())
+		e.metrics.received.Add(float64(len(packet) + from.headerBytes()))
 	}
 	e.role.arrived(now, from, fresh)
 }
@@ -140,16 +143,5 @@ func (e *endpoint) write(p protocol.Packet, to route) {
 	defer packetBuffers.Put(buffer)
 	packet := e.keys.seal(buffer[:0], p)
 	e.mux.socket.write(packet, to)
-	e.count(len(packet)+to.headerBytes(), 0)
-}
-
-func (e *endpoint) count(sent, received int) {
-	if sent > 0 {
-		e.sent += int64(sent)
-		e.metrics.sent.Add(float64(sent))
-	}
-	if received > 0 {
-		e.received += int64(received)
-		e.metrics.received.Add(float64(received))
-	}
+	e.metrics.sent.Add(float64(len(packet) + to.headerBytes()))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/peeraddr"
 )
@@ -89,10 +90,10 @@ type handshakeSlot struct {
 
 type slotKey struct{}
 
-func slotOf(q *quicConn) handshakeSlot { return q.Context().Value(slotKey{}).(handshakeSlot) }
+func slotOf(q *quic.Conn) handshakeSlot { return q.Context().Value(slotKey{}).(handshakeSlot) }
 
 // begin is QUIC's ConnContext. It runs before the connection is given any memory.
-func (h *handshakeLimit) begin(ctx context.Context, peer *quicClientInfo) (context.Context, error) {
+func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (context.Context, error) {
 	var source netip.Prefix
 	if peer.AddrVerified {
 		source = peeraddr.Source(peer.RemoteAddr)
@@ -118,7 +119,7 @@ func (h *handshakeLimit) begin(ctx context.Context, peer *quicClientInfo) (conte
 }
 
 // refuses decides on a new handshake. The caller holds mu.
-func (h *handshakeLimit) refuses(source netip.Prefix, peer *quicClientInfo) bool {
+func (h *handshakeLimit) refuses(source netip.Prefix, peer *quic.ClientInfo) bool {
 	addr := peer.RemoteAddr.String()
 	if time.Since(h.refusals[addr]) < refusalStands {
 		return true

@@ -194,7 +194,7 @@ func dialAllAtOnce(t *testing.T, authority *pki.Authority, port udpSocket, open 
 
 func TestARefusedBranchDoesNotDialWhileTheRefusalStands(t *testing.T) {
 	for range 100 {
-		if wait := backoff(0, &quicTransportError{ErrorCode: connectionRefused, Remote: true}); wait < refusalStands {
+		if wait := backoff(0, &quic.TransportError{ErrorCode: connectionRefused, Remote: true}); wait < refusalStands {
 			t.Fatalf("it dials again after %v", wait)
 		}
 		if wait := backoff(0, ErrClosed); wait > 2*minBackoff {

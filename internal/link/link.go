@@ -19,6 +19,7 @@ type (
 	Class    = protocol.Class
 	Request  = protocol.Request
 	Progress = protocol.Progress
+	Stats    = protocol.Stats
 )
 
 const (
@@ -51,13 +52,4 @@ type Handler interface {
 	Serve(ctx context.Context, request []byte, send func([]byte) error) error
 	// Close runs once the connection has ended and every Serve has returned.
 	Close()
-}
-
-// Stats is what a coordinator knows of a link.
-type Stats struct {
-	protocol.Stats
-	// LastHeard is when the branch last sent anything.
-	LastHeard time.Time
-	// Sent and Received are wire bytes, IP and UDP headers included.
-	Sent, Received int64
 }

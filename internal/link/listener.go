@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
@@ -43,8 +44,8 @@ type ListenConfig struct {
 type Listener struct {
 	config     ListenConfig
 	mux        *mux
-	transport  *quicTransport
-	quic       *quicListener
+	transport  *quic.Transport
+	quic       *quic.Listener
 	metrics    *metrics
 	handshakes *handshakeLimit
 	fleet      *protocol.Fleet
@@ -108,7 +109,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	return l, nil
 }
 
-func (l *Listener) admit(q *quicConn) {
+func (l *Listener) admit(q *quic.Conn) {
 	if q.ConnectionState().TLS.NegotiatedProtocol == applicationProtocol {
 		l.answerApplication(q)
 		return

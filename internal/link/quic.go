@@ -9,17 +9,8 @@ import (
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
-// Only this file and apply.go import QUIC. A QUIC connection lasts only for the
-// handshake: it proves both identities and the branch's address, agrees on the
-// protocol and the keys, and carries a refusal.
-
-type (
-	quicConn           = quic.Conn
-	quicTransport      = quic.Transport
-	quicListener       = quic.Listener
-	quicClientInfo     = quic.ClientInfo
-	quicTransportError = quic.TransportError
-)
+// A QUIC connection lasts only for the handshake: it proves both identities and the
+// branch's address, agrees on the protocol and the keys, and carries a refusal.
 
 func newTransport(m *mux) *quic.Transport { return &quic.Transport{Conn: handshakeSocket{m}} }
 
@@ -52,10 +43,4 @@ func firstRTT(s quic.ConnectionStats, took time.Duration) time.Duration {
 		return max(s.MinRTT, took)
 	}
 	return s.MinRTT
-}
-
-// handshakeTraffic returns the wire bytes that a handshake has moved so far.
-func handshakeTraffic(q *quic.Conn) (sent, received int) {
-	s, header := q.ConnectionStats(), uint64(q.RemoteAddr().(route).headerBytes())
-	return int(s.BytesSent + header*s.PacketsSent), int(s.BytesReceived + header*s.PacketsReceived)
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quic-go/quic-go"
+
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
@@ -22,7 +24,7 @@ type server struct {
 	wasAdmitted       bool
 }
 
-func newServer(d *dialer, m *mux, q *quicConn, ours *x509.Certificate, took time.Duration) (*server, error) {
+func newServer(d *dialer, m *mux, q *quic.Conn, ours *x509.Certificate, took time.Duration) (*server, error) {
 	s := &server{ours: ours, theirs: q.ConnectionState().TLS.PeerCertificates[0], admitted: make(chan struct{}), doubted: make(chan struct{}, 1)}
 	s.mux, s.role, s.metrics, s.mu = m, s, d.metrics, &d.siteMu
 	config, err := s.open(q, took, false)

@@ -302,7 +302,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		e.test.whole = e.test.whole.plus(timed)
 	}
 	switch {
-	case pace != e.pace():
+	case pace != e.pace(), e.way.tester != nil && e.way.tester != e:
 	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:
 		// Behind a long queue even small packets keep the link busy.
 		e.observe(now, timed)

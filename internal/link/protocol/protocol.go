@@ -9,9 +9,9 @@
 //
 //   - A message is cut into pieces and given parity, so that it seldom waits for a
 //     repair. A piece that is missed even so is sent again (message.go).
-//   - Packets leave one at a time at the link's rate, the most urgent first, while a
-//     token bucket holds the share (share.go).
-//   - The rate is the roster's until the link is seen to fall behind it (rate.go).
+//   - Packets leave one at a time at the link's rate, the most urgent first, while every
+//     window of 20 s has room for them (share.go).
+//   - The rate is the roster's if the link passes a test (testing.go), until it is seen to fall behind (rate.go).
 //   - Acknowledgements are the only evidence about the link (path.go).
 //
 // Only a Fleet is safe for concurrent use. docs/link.md has the formats.
@@ -51,13 +51,13 @@ var ErrTooLong = errors.New("its reply is too long")
 type Class uint8
 
 const (
-	// Urgent is for small calls that someone is waiting for. It may empty the bucket.
+	// Urgent is for small calls that someone is waiting for. It may use all of the share.
 	Urgent Class = iota
 	// Ordinary is for the other calls that someone is waiting for. It leaves Urgent a reserve.
 	Ordinary
 	// Exempt ignores the share. It is for the yardstick plan.
 	Exempt
-	// Background uses only the top of the bucket.
+	// Background uses only what leaves the others room for a burst.
 	Background
 )
 
