@@ -233,6 +233,11 @@ func TestTheHostsDropsLowerThePortsCapacityForAWhile(t *testing.T) {
 		config := ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), PortPackets: 50_000, PortKbps: 80_000}
 		l := must(listen(droppingSocket{plainSocket{bed.open(1, &bed.down)}, &drops}, config))
 		defer l.Close()
+		// The drops are felt: so many links have had no answer.
+		for range 32 {
+			c := protocol.NewCaller(0, protocol.Config{Send: func(protocol.Packet) {}}, l.fleet, 128)
+			c.Advance(c.Advance(0))
+		}
 		// after returns the part of the configured capacity that is left after so many seconds.
 		after := func(seconds int, dropsEach int64) (part float64) {
 			for range seconds {

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 // untuned grants a buffer as a host with the default net.core.rmem_max does, to a process without privileges.
@@ -106,5 +109,20 @@ func TestEachSendersPacketsStayInOrderAmongSeveralReaders(t *testing.T) {
 				t.Fatalf("%d packets of burst %d were read", i, b)
 			}
 		}
+	}
+}
+
+// A few hundred bytes of rubbish, sent at once, are enough to overflow a small buffer.
+func TestAStrangersBurstDoesNotLowerThePortsCapacity(t *testing.T) {
+	socket := must(openSockets("127.0.0.1:0", 1, func(fd, _ int) { growBuffer(fd, 4096) }))
+	l := must(listen(socket, ListenConfig{Identity: must(pki.Load(must(pki.Init(t.TempDir())).Path(pki.Coordinator)))}))
+	defer l.Close()
+	stranger := must(net.Dial("udp", l.Addr().String()))
+	defer stranger.Close()
+	for socket.gather(maxGather); socket.dropped() == 0; {
+		must(stranger.Write([]byte{0}))
+	}
+	if packets, _ := l.Port(); packets < protocol.DefaultPortPackets {
+		t.Errorf("no link is in trouble, but the port is thought to carry %.0f packets a second", packets)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	testsPart = 0.25
 	// The port is congested while one link in troubledPart is in trouble, and at least fewLinks are. Fewer could not fill a port.
 	troubledPart, fewLinks = 3, 32
+	// If the host drops packets as well, one link in droppedPart is enough to lower the capacity.
+	droppedPart = 10
 	// Probes go fast while at most hurriedLinks are in trouble. If more are, the probes would add to the cause.
 	hurriedLinks = 160
 )
@@ -25,8 +27,8 @@ const (
 // A Fleet is what a coordinator's connections have in common: the share, and the port where they all meet.
 //
 // To each link, trouble at the port looks like its own. So when many links are in trouble at once, none
-// is called slowed and their losses bring no more parity. That is all that links have a say in: only
-// the host's own count of dropped packets, which no branch can forge, lowers the port's capacity.
+// is called slowed and their losses bring no more parity. The port's capacity falls only
+// if the host's own count of dropped packets rises too. Anyone can make it rise, but no one branch can trouble many links.
 type Fleet struct {
 	share           float64
 	links, troubled atomic.Int64
@@ -59,11 +61,12 @@ func (f *Fleet) partAt(now time.Duration) float64 {
 	return min(f.part+portRegain*(now-f.cutAt).Seconds(), 1)
 }
 
-// Dropped tells the fleet that the host has dropped packets of the port's.
+// Dropped tells the fleet that the host has dropped packets of the port's. They may all have
+// been a stranger's, so that counts only if many links are in trouble too.
 func (f *Fleet) Dropped(now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if now-f.cutAt >= portCutEvery {
+	if now-f.cutAt >= portCutEvery && f.troubles(droppedPart) {
 		f.part, f.cutAt = max(portCut*f.partAt(now), leastPort), now
 	}
 }
@@ -71,8 +74,11 @@ func (f *Fleet) Dropped(now time.Duration) {
 // Troubled returns how many links are overdue, delayed or losing packets.
 func (f *Fleet) Troubled() int { return int(f.troubled.Load()) }
 
-func (f *Fleet) congested() bool {
-	return f.troubled.Load() >= max(f.links.Load()/troubledPart, fewLinks)
+func (f *Fleet) congested() bool { return f.troubles(troubledPart) }
+
+// troubles reports whether one link in so many is in trouble, and more than a few are.
+func (f *Fleet) troubles(oneIn int64) bool {
+	return f.troubled.Load() >= max(f.links.Load()/oneIn, fewLinks)
 }
 
 // testTurn returns when a new link may have its first test. A branch that connects again and again cannot put that far off.
