@@ -26,6 +26,8 @@ const (
 	minBackoff, maxBackoff = 200 * time.Millisecond, 10 * time.Second
 	// A connection that ends sooner than this does not end an outage.
 	settledAfter = 5 * time.Second
+	// A coordinator probes a connection that has been cut twice within this time, so one that stays quiet for longer is forgotten.
+	revivesWithin = 1100 * time.Millisecond
 	// A branch looks for a reason to renew a connection every renewalEvery, or renewalLooks
 	// times in the life that is left to its certificates if that is more often.
 	renewalEvery, renewalLooks = time.Minute, 16
@@ -143,7 +145,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			pause(err)
 		case current != nil:
 			log.Info("renewed the connection")
-			retire(current)
+			go retire(current)
 		default:
 			log.Info("connected")
 			d.gained()
@@ -178,15 +180,19 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 	}
 }
 
-// retire lets a connection that has been replaced finish its calls. The coordinator usually ends it sooner.
+// retire lets a connection that has been replaced finish its calls, unless it stays quiet. The coordinator usually ends it sooner.
 func retire(s *server) {
-	end := func() { s.close(protocol.CodeClosed, "the branch has renewed its connection") }
-	if s.quiet() {
-		end()
-		return
+	select {
+	case <-s.ctx.Done():
+	case <-time.After(revivesWithin):
 	}
-	limit := time.AfterFunc(drainLimit, end)
-	context.AfterFunc(s.ctx, func() { limit.Stop() })
+	if !s.quiet() {
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(drainLimit):
+		}
+	}
+	s.close(protocol.CodeClosed, "the branch has renewed its connection")
 }
 
 // backoff returns how long to wait after a connection or a dial has ended with err. A coordinator that has no room

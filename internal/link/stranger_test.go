@@ -107,3 +107,21 @@ func TestAReplayedPacketDoesNotHoldAConnectionAtAnOldAddress(t *testing.T) {
 		}
 	})
 }
+
+// During a cut, a stranger says that the coordinator has forgotten the connection. The branch's dial may be the first to get through afterwards.
+func TestAStrangerCannotEndCallsThatWouldOutlastACut(t *testing.T) {
+	for cut := 4 * time.Second; cut < 8*time.Second; cut += 130 * time.Millisecond {
+		simulate(t, lan, func(t *testing.T, bed *testbed) {
+			c, stranger := bed.connect(supply), bed.victim()
+			bed.down.set(lan.losing(1))
+			call := c.Call(t.Context(), familiar())
+			for end := time.Now().Add(cut); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				must(stranger.WriteTo(appendID(nil, typeUnknown, c.keys.id), bed.branch.LocalAddr()))
+			}
+			bed.set(lan)
+			if _, err := call.Next(t.Context()); err != nil {
+				t.Errorf("after a cut of %v a call ends with: %v", cut, err)
+			}
+		})
+	}
+}

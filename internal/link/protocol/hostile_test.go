@@ -66,7 +66,7 @@ func TestNoLieBreaksACallerOrHasItSendBeyondTheRoster(t *testing.T) {
 			c.Receive(now, Packet{byte(Untracked + random.IntN(3)), number, lie(random, c).appendTo(a.appendTo(nil))})
 			s := c.Stats(now)
 			for _, figure := range []float64{s.Up, s.Down, s.UpCredit, s.DownCredit, s.Share, s.RTT.Seconds()} {
-				if !(figure >= 0 && figure < 1e10) || s.Up == 0 || s.Down == 0 {
+				if !(figure >= 0 && figure < 1e10) || min(s.Up, s.Down) == 0 || max(s.Up, s.Down) > float64(kbps)*BytesPerKbit {
 					t.Fatalf("seed %d: the link has %+v", seed, s)
 				}
 			}
