@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// worthBorrowing is how many bytes another view's base must save. The branch may have forgotten it, which costs a round.
-	worthBorrowing = 500
+	// Another view's base must cut a read to borrowedShare of its bytes. The branch may have forgotten it, which costs a round with whole ids.
+	borrowedShare = 0.6
 	// changedShare of a base's values are expected to have changed, and a quarter as many of its ceilings.
 	changedShare = 0.25
 )
@@ -59,7 +59,7 @@ func (r reportReads) read(b int) *Read {
 		// Only a new name can match a stranger, so the lender's may be shorter than the guess's if few are added.
 		renaming := r.renamer.From(base)
 		borrowing := r.readFrom(b, base, renaming)
-		if renaming.Width() >= r.nameBytes(renaming.Added(), r.Guess.items) && borrowing.Down+borrowing.Up+worthBorrowing < read.Down+read.Up {
+		if renaming.Width() >= r.nameBytes(renaming.Added(), r.Guess.items) && borrowing.Down+borrowing.Up < borrowedShare*(read.Down+read.Up) {
 			return borrowing
 		}
 	}
