@@ -13,7 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/plan"
 )
 
-var estimateTrials = flag.Uint64("estimate-trials", 8, "how many fleets to run with wrong estimates")
+var estimateTrials = flag.Uint64("estimate-trials", 9, "how many fleets to run with wrong estimates")
 
 // An estimate may order work, but only evidence may drop a branch. So with all branches up every answer stays exact
 // when each figure that the scheduler and its plans go by is up to ten times too high or too low: each link's round trip, rates,
@@ -32,7 +32,8 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 // askWithEstimatesOff returns the sum of the waits of some bursts of questions.
 func askWithEstimatesOff(t *testing.T, seed uint64, off float64) (waits time.Duration) {
 	r, dice := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
-	factor := func() float64 { return math.Pow(off, oneOf(dice, -1, 1, 2*dice.Float64()-1)) }
+	// A factor above 1 errs on the hopeful side. In turn all estimates do that, all do the opposite, and each goes its own way.
+	factor := func() float64 { return math.Pow(off, []float64{1, -1, oneOf(dice, -1, 1, 2*dice.Float64()-1)}[seed%3]) }
 	w := newWorld(Config{Cores: 2})
 	w.planning = 20 * time.Millisecond
 	for i := range oneOf(r, 3, 8) {
@@ -43,16 +44,17 @@ func askWithEstimatesOff(t *testing.T, seed uint64, off float64) (waits time.Dur
 		by := factor()
 		for _, read := range round.Reads {
 			if read != nil {
-				read.Down, read.Up = read.Down*by, read.Up*by
+				read.Down, read.Up = read.Down/by, read.Up/by
 			}
 		}
 	}
-	open := 0
+	open, asked, refused := 0, 0, 0
 	w.answered = func(a Answer) {
 		open--
 		waits += w.now.Sub(a.Question.arrived)
 		// A wrong price may have a question refused, which its asker is told at once.
 		if a.Err == ErrBusy && off > 1 {
+			refused++
 			return
 		}
 		if a.Err != nil || word(a).Status != client.Exact {
@@ -62,7 +64,7 @@ func askWithEstimatesOff(t *testing.T, seed uint64, off float64) (waits time.Dur
 	for range 6 {
 		w.misjudge(factor)
 		for range oneOf(r, 1, 3, 6) {
-			open++
+			open, asked = open+1, asked+1
 			w.Ask(w.now, &Question{
 				Selection: item.Selection{Prefix: oneOf(r, "", "", "/1/", "/2/")}, K: oneOf(r, 10, 100, 300), Asker: oneOf(r, "a", "b"),
 				Where: oneOf(r, nil, nil, map[string][]string{"region": {"west"}}), Cold: r.IntN(4) == 0,
@@ -71,6 +73,9 @@ func askWithEstimatesOff(t *testing.T, seed uint64, off float64) (waits time.Dur
 		for w.run(time.Second); open > 0; {
 			w.run(time.Second)
 		}
+	}
+	if refused == asked {
+		t.Errorf("seed %d: every question was refused", seed)
 	}
 	return waits
 }
@@ -88,7 +93,7 @@ func (w *world) misjudge(factor func() float64) {
 	for _, s := range w.sites {
 		b, l := s.Branch, s.Link
 		b.Nominal, b.Link = b.Nominal*factor(), plan.Link{
-			RTT: l.RTT * factor(), Up: l.Up * factor(), Down: l.Down * factor(),
+			RTT: l.RTT / factor(), Up: l.Up * factor(), Down: l.Down * factor(),
 			UpCredit: l.UpCredit * factor(), DownCredit: l.DownCredit * factor(), Share: min(1, l.Share*factor()),
 		}
 		f.Branches = append(f.Branches, b)
@@ -98,7 +103,7 @@ func (w *world) misjudge(factor func() float64) {
 	for tier := range tiers {
 		for _, k := range []kind{{false, tier}, {true, tier}} {
 			p := w.price(k)
-			w.prices[k] = price{p.bytes * factor(), p.port * factor()}
+			w.prices[k] = price{p.bytes / factor(), p.port / factor()}
 		}
 	}
 }

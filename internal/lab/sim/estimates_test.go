@@ -16,7 +16,7 @@ import (
 var estimateTrials = flag.Uint64("estimate-trials", 3, "how many fleets to run with wrong estimates")
 
 // Here calls really queue on their links, behind one another and behind the share. The scheduler
-// is told rates, round trips and credits that are up to ten times too high or too low, each link in its own way.
+// is told rates, round trips and credits that are up to ten times too hopeful, or too gloomy, or each wrong in its own way.
 func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 	asked, refused := 0, 0
 	for seed := range *estimateTrials {
@@ -30,11 +30,12 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 		off := make([][6]float64, len(sites))
 		for b := range off {
 			for i := range off[b] {
-				off[b][i] = math.Pow(10, pick(dice, -1, 1, 2*dice.Float64()-1))
+				off[b][i] = math.Pow(10, []float64{1, -1, pick(dice, -1, 1, 2*dice.Float64()-1)}[seed%3])
 			}
 		}
 		f, err := New(Config{Workload: w, Sites: sites, Seed: seed, Cores: 8, Costs: DefaultCosts, Misjudge: func(b int, told *schedule.Branch) {
-			for i, figure := range []*float64{&told.Nominal, &told.Link.RTT, &told.Link.Up, &told.Link.Down, &told.Link.UpCredit, &told.Link.DownCredit} {
+			told.Link.RTT /= off[b][5]
+			for i, figure := range []*float64{&told.Nominal, &told.Link.Up, &told.Link.Down, &told.Link.UpCredit, &told.Link.DownCredit} {
 				*figure *= off[b][i]
 			}
 		}})
