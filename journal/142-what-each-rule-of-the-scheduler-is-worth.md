@@ -52,14 +52,16 @@ Not all of these were measured where they are said to be needed.
 | a restarted branch is given new bases for the 16 best views | no change |
 | a view hears a branch that was away when it was made | no change |
 | new names are sent before a view's second question | no change |
-| a guess with unnamed peaks is settled at once | familiar in overload 1.24, once |
 | views that were asked once get only half of upkeep's allowance | no change |
 | background calls pause three times as long | no change |
 | planning time is part of a job's cost | not switched off alone. It was measured by the clock, so a busy host raised every price. |
 
 With all of these gone, and a newer plan: 0.80, 1.38; 1.45 and 4.3; 1.56; 2.37 and 90.0%; 1.44 and 15.6.
 
-## A wrong guess
+## Wrong guesses
+
+We also deleted the rule that settles a guess with unnamed peaks at once, since it changed nothing here. On `morning` traffic, familiar questions in one round then fell from 99.8% to 98.2%, and their p99 rose from 0.93 to 1.24 s.
+It is back. Two shapes of traffic are too few to delete by.
 
 We first ran this with the memory and the cores cut down in proportion too. The catalogue does not shrink with the fleet, so it took most of the memory, and every row was far worse than at 2,400 branches.
 That run was no use for this table, but it showed [two real faults](141-a-sliding-window-is-one-view.md#one-rule-for-the-cache), in eviction and [in admission](140-one-queue-and-evidence.md#wrong-guesses).

@@ -141,4 +141,5 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [140](140-one-queue-and-evidence.md) | One queue in place of a door and bookings, and evidence in place of due times. |
 | [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. |
 | [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. |
+| [143](143-the-first-minute.md) | The first minute of a new fleet, which still loses questions, and three designs that did not help. |
 | [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. |
