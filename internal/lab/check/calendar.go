@@ -24,6 +24,9 @@ func (c Calendar) step() time.Duration {
 	return step
 }
 
+// tolerance is by how much two clocks may differ and still agree.
+func (c Calendar) tolerance() time.Duration { return min(max(c.Hour/10, time.Second), 30*time.Second) }
+
 func (c Calendar) retention() time.Duration { return retainedHours * c.Hour }
 
 // leap is as far back as the hourly marks reach.

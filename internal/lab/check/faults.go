@@ -134,7 +134,11 @@ func (t troublemaker) run(ctx context.Context, rng *rand.Rand, over <-chan struc
 
 // inflict does something, lets it last, undoes it, and records when.
 func (r *run) inflict(ctx context.Context, n node, kind Kind, lasts time.Duration, do, undo func()) {
-	f := &Fault{Part: n.part, Index: n.index, Kind: kind, Began: now()}
+	r.inflictAs(ctx, &Fault{Part: n.part, Index: n.index, Kind: kind}, lasts, do, undo)
+}
+
+func (r *run) inflictAs(ctx context.Context, f *Fault, lasts time.Duration, do, undo func()) {
+	f.Began = now()
 	do()
 	f.Struck = now()
 	sleep(ctx, lasts)
@@ -317,7 +321,8 @@ func (s *server) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 	case rollBack:
 		inflict(die, func() { s.must(s.RestoreData(copyDir)); start() })
 	case wrongClock:
-		inflict(func() { die(); start(skewArgs(s.wrongTime(rng))...); sleep(ctx, 3*time.Second) }, func() { die(); start() })
+		f := &Fault{Part: s.part, Index: s.index, Kind: kind, Skew: s.wrongTime(rng)}
+		s.inflictAs(ctx, f, outage(rng), func() { die(); start(skewArgs(f.Skew)...); sleep(ctx, 3*time.Second) }, func() { die(); start() })
 	}
 }
 

@@ -148,6 +148,7 @@ func (j *judge) readLives() {
 			parent = all[life.Parent]
 		}
 		all[i] = newHistory(life, parent)
+		j.allowForCorrections(all[i])
 		b := life.Branch
 		j.lives[b] = append(j.lives[b], all[i])
 		j.times[b].add(life)
@@ -155,6 +156,16 @@ func (j *judge) readLives() {
 			for n := uint64(len(j.batches[b][p])); n < min(tried, maxBatches); n++ {
 				j.batches[b][p] = append(j.batches[b][p], j.traffic.batch(b, p, n+1))
 			}
+		}
+	}
+}
+
+// allowForCorrections widens the doubt about a wrong clock that a coordinator may have corrected while its own was
+// off too, by so little that it passed for right. The branch's time may then have taken on some of that error.
+func (j *judge) allowForCorrections(h *history) {
+	for _, f := range j.Faults {
+		if h.Skew != 0 && f.Skew != 0 && f.Skew.Abs() <= j.tolerance() && f.overlaps(h.Started, h.Ended) {
+			h.slowest, h.fastest = min(h.slowest, f.Skew), max(h.fastest, f.Skew)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 	case q.Last != 0:
 		// The coordinator's clock is held to the branches', which it reads at some time during the question.
 		if j.mostKnowTheTime(x, readings) {
-			doubt := min(max(j.Hour/10, time.Second), 30*time.Second) + x.Received.Sub(x.oldest())
+			doubt := j.tolerance() + x.Received.Sub(x.oldest())
 			j.ofExchange(i, Last, until.IsZero() && j.startsLast(x, since, doubt, j.spacing(q.Last)), format+", on a wrong clock", since, until)
 		}
 	case q.Widen:

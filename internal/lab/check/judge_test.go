@@ -73,6 +73,9 @@ func answered(t float64, epoch0 string, start0, end0 Progress, epoch1 string, st
 	}
 	keys := slices.DeleteFunc(slices.Sorted(slices.Values(traffic.keys)), func(key string) bool { return totals[key] == 0 })
 	slices.SortStableFunc(keys, func(a, b string) int { return int(totals[b]) - int(totals[a]) })
+	if len(keys) == 0 {
+		keys = []string{""}
+	}
 	k := len(keys) - 1
 	for i, key := range keys[:k] {
 		total := totals[key]
@@ -150,6 +153,13 @@ func TestJudge(t *testing.T) {
 		}
 		s.Exchanges = append(s.Exchanges, x)
 		return x
+	}
+	// corrected has b0's clock ahead, and yet a batch that came at 10.5 is left out of the window since 10.
+	corrected := func(s story, coordinatorSkew time.Duration) {
+		s.Lives[0].Skew, s.Lives[0].Posts[1].Sent, s.Lives[0].Posts[1].Received = time.Hour, at(10.5), at(10.6)
+		s.Exchanges[1] = answered(12, "a", Progress{2, 1}, Progress{2, 1}, "b", first, first)
+		since(s.Exchanges[1], at(10))
+		s.Faults = append(s.Faults, &Fault{Part: coordinatorPart, Kind: wrongClock, Skew: coordinatorSkew, Began: at(4), Ended: at(5)})
 	}
 	wrongCoordinator := &Fault{Part: coordinatorPart, Kind: wrongClock, Began: at(11), Ended: at(13)}
 	for _, test := range []struct {
@@ -237,6 +247,9 @@ func TestJudge(t *testing.T) {
 			s.Faults = append(s.Faults, wrongCoordinator)
 		}},
 		{"widen moves an edge inwards", Last, func(s story) { s.Exchanges[1].Question.Since, s.Exchanges[1].Question.Widen = at(9.5), true }},
+		{"a wrong clock ends up on the other side", Windows, func(s story) { corrected(s, 0) }},
+		{"it was corrected by a clock that was nearly right", "", func(s story) { corrected(s, -time.Second) }},
+		{"it cannot have been corrected by one that was far off", Windows, func(s story) { corrected(s, -3*time.Second) }},
 		{"a window starts early", Windows, func(s story) { since(s.Exchanges[2], at(10)) }},
 		{"a window runs over", Windows, func(s story) { until(s.Exchanges[2], at(10)) }},
 		{"a batch is in two windows after a clock's leap", Windows, func(s story) {

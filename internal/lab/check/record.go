@@ -174,6 +174,8 @@ type Fault struct {
 	Kind  Kind
 	// The node may be affected from Began to Ended, and surely is from Struck to Lifted.
 	Began, Struck, Lifted, Ended time.Time
+	// Skew is how far a coordinator's wrong clock was ahead.
+	Skew time.Duration `json:",omitempty"`
 	// AcceptedBy is the coordinator that has confirmed an accepted loss, if one has.
 	AcceptedBy *int `json:",omitempty"`
 }
