@@ -26,13 +26,13 @@ import (
 const (
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
 	startBacklog = 4.0
-	// An asker's small familiar questions are urgent while they take under urgentShare of the coordinator.
+	// An asker's light jobs are urgent while they take under urgentShare of the coordinator.
 	urgentShare = 0.5
 	// loadHalfLife is how fast past work is forgotten.
 	loadHalfLife = 20 * time.Second
-	// Urgent jobs start together, so that they share calls. After each such
-	// start the next waits gatherFactor times as long as one call to each branch takes the port.
-	gatherFactor = 3
+	// Light jobs start together, so that they share calls. A wave is the time that one call to each branch takes the port.
+	// The first to come waits gatherFirst of a wave, in case it is one of a dashboard's. After a start the next waits gatherNext.
+	gatherFirst, gatherNext = 0.4, 3
 	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
 	mostPins = wire.MaxPins - mostUpkeepJobs
 	// Jobs with a long wait may hold lastingPins of those. Of either kind, one asker may hold three times as many as it leaves free.
@@ -47,7 +47,7 @@ type queue struct {
 	jobs []*job
 	// reordered means that some job has come, gone or changed its cost since then.
 	reordered bool
-	// gathered is when urgent jobs may next start.
+	// gathered is when light jobs may next start.
 	gathered time.Time
 
 	askers map[string]*asker
@@ -85,7 +85,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: err})
 		return
 	}
-	if recent := s.recentFor(now, q, members); recent != nil {
+	if recent := s.recentFor(now, q); recent != nil {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
 		return
 	}
@@ -94,6 +94,9 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		s.merge(s.jobs[i], j)
 	} else if q.Admitted || s.admits(now, j) {
 		q.job, s.jobs = j, append(s.jobs, j)
+		if j.isLight() && s.gathered.IsZero() {
+			s.gather(now, gatherFirst, len(members))
+		}
 	} else {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
 	}
@@ -145,11 +148,11 @@ func (j *job) compare(other *job) int {
 	return cmp.Or(cmp.Compare(j.class, other.class), j.turn.Compare(other.turn))
 }
 
-// mayBeUrgent reports whether an asker's urgent jobs, past and queued, leave it room for another.
+// mayBeUrgent reports whether an asker's urgent jobs, past and yet to start, leave it room for another.
 func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
 	queued := 0.0
 	for _, j := range s.jobs {
-		if j.asker == a && j.class == Urgent {
+		if j.asker == a && j.class == Urgent && !j.started {
 			queued += j.cost.common()
 		}
 	}
@@ -266,10 +269,10 @@ func (s *Scheduler) startJobs(now time.Time) {
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
 		near := ahead.of(j) < startBacklog || !now.Before(j.lastTurn())
-		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.class == Urgent) {
+		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.isLight()) {
 			s.startQuestions(now, j)
 			pin(j)
-			if j.class == Urgent {
+			if j.isLight() {
 				called += len(j.members)
 			}
 		}
@@ -278,7 +281,13 @@ func (s *Scheduler) startJobs(now time.Time) {
 			ahead.add(j)
 		}
 	}
-	if pause := gatherFactor * float64(min(called, len(s.roster))) * s.Port.seconds(0, 0); pause > 0 {
+	s.gather(now, gatherNext, called)
+}
+
+// gather holds light jobs back for some waves over so many branches.
+func (s *Scheduler) gather(now time.Time, waves float64, branches int) {
+	pause := waves * float64(min(branches, len(s.roster))) * s.Port.seconds(0, 0)
+	if pause > 0 {
 		s.gathered = now.Add(seconds(pause))
 		s.wakeBy(s.gathered)
 	}

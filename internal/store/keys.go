@@ -1,39 +1,31 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 )
 
-// freshKeys holds keys that are in the log but not yet in a key file.
+// freshKeys holds keys that are in the log but not yet in a key file. Its arrays are outside the heap.
 type freshKeys struct {
 	home uint8 // which their file will keep
 	text []byte
-	ends []uint32 // of each key in text
-	// New keys mostly take consecutive slots. Each stretch of those has a word in
-	// stretches: the number of its first key, above that key's slot.
-	stretches []uint64
-	unordered bool // the slots do not rise throughout
-	nextSlot  uint32
+	// Each key has its end in text, and its slot.
+	ends, slots []uint32
 }
 
 func (f *freshKeys) add(slot uint32, key []byte) {
-	if f.len() == 0 || slot != f.nextSlot {
-		f.unordered = f.unordered || slot < f.nextSlot
-		extend(&f.stretches, uint64(f.len())<<32|uint64(slot))
-	}
-	f.nextSlot = slot + 1
 	extend(&f.text, key...)
 	extend(&f.ends, uint32(len(f.text)))
+	extend(&f.slots, slot)
 }
 
 func (f *freshKeys) len() int { return len(f.ends) }
 
-func (f *freshKeys) bytes() int { return len(f.text) + 4*len(f.ends) + 8*len(f.stretches) }
+func (f *freshKeys) bytes() int { return len(f.text) + 8*f.len() }
 
 func (f *freshKeys) key(i int) []byte {
 	if i == 0 {
@@ -42,41 +34,13 @@ func (f *freshKeys) key(i int) []byte {
 	return f.text[f.ends[i-1]:f.ends[i]]
 }
 
-// stretch returns the numbers of a stretch's keys, and its first slot.
-func (f *freshKeys) stretch(n int) (first, end int, slot uint32) {
-	if end = f.len(); n+1 < len(f.stretches) {
-		end = int(f.stretches[n+1] >> 32)
-	}
-	return int(f.stretches[n] >> 32), end, uint32(f.stretches[n])
-}
-
-func (f *freshKeys) slot(i int) uint32 {
-	first, _, slot := f.stretch(sort.Search(len(f.stretches), func(n int) bool { return int(f.stretches[n]>>32) > i }) - 1)
-	return slot + uint32(i-first)
-}
-
-// all yields each slot and its key.
-func (f *freshKeys) all(yield func(uint32, []byte) bool) {
-	for n := range f.stretches {
-		for i, end, slot := f.stretch(n); i < end; i, slot = i+1, slot+1 {
-			if !yield(slot, f.key(i)) {
-				return
-			}
-		}
-	}
-}
-
-// keyOf returns the key of a slot whose home is f.
+// keyOf returns the key of a slot whose home is f. The slots rise, unless some have been freed meanwhile.
 func (f *freshKeys) keyOf(slot uint32) []byte {
-	n := 0
-	if !f.unordered {
-		n = sort.Search(len(f.stretches), func(n int) bool { return uint32(f.stretches[n]) > slot }) - 1
+	i, found := slices.BinarySearch(f.slots, slot)
+	if !found {
+		i = slices.Index(f.slots, slot)
 	}
-	for ; ; n++ {
-		if first, end, firstSlot := f.stretch(n); slot-firstSlot < uint32(end-first) {
-			return f.key(first + int(slot-firstSlot))
-		}
-	}
+	return f.key(i)
 }
 
 // sorted returns the keys in order. It sorts a few at a time and merges those, so that it can
@@ -100,7 +64,7 @@ func (f *freshKeys) sorted(order []uint16, atOnce int, pace func()) keySource {
 			}
 			i := first + int(part[0])
 			part = part[1:]
-			return f.key(i), f.slot(i), nil
+			return f.key(i), f.slots[i], nil
 		})
 	}
 	return mergeKeys(sources)
@@ -133,7 +97,7 @@ func (f *freshKeys) sort(order []uint64, depth int) {
 func (f *freshKeys) free() {
 	if f != nil {
 		free(&f.text)
-		free(&f.stretches)
+		free(&f.slots)
 		free(&f.ends)
 	}
 }
@@ -191,16 +155,97 @@ func (s *Store) eachKeyFile(open func(*keyFile) (step func() (more bool, err err
 	return err
 }
 
-// key returns the key of the slot that choose finds in the rows.
-func (p *Snapshot) key(choose func(*rows) uint32) (key string, err error) {
+// A keyReader learns something about the keys that have a prefix, in steps. It may meet a key more than once.
+type keyReader interface {
+	// begin is called first, under Store.mu. The reader must hear of the keys that are bound from then on in some other way.
+	begin(*rows)
+	// look is called for each key of a step, perhaps without a lock. It must not keep the key.
+	look(slot uint32, key []byte)
+	// learn ends a step, under Store.mu. Only the slots that are still at this home have the keys that look was given.
+	learn(r *rows, home uint8) error
+}
+
+// readKeysOnce gives a reader the keys that have a prefix and then sets ready, unless that is set. Store.mu guards it.
+func (p *Snapshot) readKeysOnce(ready *bool, prefix string, reader keyReader) error {
+	s, done := p.store, false
+	check := func() { done = *ready }
+	if err := p.read(check); err != nil || done {
+		return err
+	}
+	s.keysTurn.Lock()
+	defer s.keysTurn.Unlock()
+	if err := p.read(check); err != nil || done {
+		return err
+	}
+	s.evict()
+	if err := p.write(func() { reader.begin(s.rows) }); err != nil {
+		return err
+	}
+	var refusal error
+	err := s.eachKeyInMemory(p.write, func(fresh *freshKeys, first, end int) {
+		for i := first; i < end; i++ {
+			if key := fresh.key(i); hasPrefix(key, prefix) {
+				reader.look(fresh.slots[i], key)
+			}
+		}
+		refusal = cmp.Or(refusal, reader.learn(s.rows, fresh.home))
+	}, s.pace.read)
+	if err != nil || refusal != nil {
+		return cmp.Or(err, refusal)
+	}
+	err = s.eachKeyFile(func(file *keyFile) func() (bool, error) { return p.keySteps(file, prefix, reader) }, s.pace.read)
+	if err != nil {
+		return err
+	}
+	return p.write(func() { *ready = true })
+}
+
+// keySteps returns a function that gives a reader a file's keys with a prefix: at each call, those of one block of slots.
+func (p *Snapshot) keySteps(file *keyFile, prefix string, reader keyReader) func() (more bool, err error) {
+	keys := keyCursor{file: file, blocks: blockBuffer{ahead: true}}
+	var rank, end int // of the keys that are left; end is 0 before the first step
+	var slots []uint32
+	var buf []byte
+	return func() (more bool, err error) {
+		if end == 0 {
+			rank, end, err = file.ranksWithPrefix(prefix)
+		}
+		if err != nil || rank == end {
+			return false, err
+		}
+		slots, err = file.slotsAround(rank, slots, &buf)
+		if err != nil {
+			return false, err
+		}
+		first, stepEnd := rank, min(end, (rank/slotsPerBlock+1)*slotsPerBlock)
+		for i := first; i < stepEnd; i++ {
+			key, err := keys.at(i)
+			if err != nil {
+				return false, err
+			}
+			reader.look(slots[i%slotsPerBlock], key)
+		}
+		rank = stepEnd
+		var refusal error
+		err = p.write(func() { refusal = reader.learn(p.store.rows, file.Home) })
+		return rank < end, cmp.Or(err, refusal)
+	}
+}
+
+// key returns the key of the slot that choose finds in the rows, or "" if it finds none.
+func (p *Snapshot) key(choose func(*rows) (slot uint32, found bool)) (key string, err error) {
 	s := p.store
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
 	var slot uint32
+	var found bool
 	var home uint8
 	var id item.ID
 	err = p.read(func() {
-		slot = choose(s.rows)
+		slot, found = choose(s.rows)
+		if !found {
+			return
+		}
 		home, id = s.rows.home[slot], s.rows.id(slot)
 		for _, f := range s.keysInMemory() {
 			if f.home == home {
@@ -208,7 +253,7 @@ func (p *Snapshot) key(choose func(*rows) uint32) (key string, err error) {
 			}
 		}
 	})
-	if err != nil || key != "" {
+	if err != nil || !found || key != "" {
 		return key, err
 	}
 	for _, f := range s.keyFiles {

@@ -47,6 +47,8 @@ type sentPacket struct {
 	idle    time.Duration
 	// bulk means that it is part of a test, or of a message of several packets.
 	bulk bool
+	// tested means that the test will pay for it.
+	tested bool
 	// ahead is the bytes that were in flight before it, less all that had been received by then.
 	ahead int64
 
