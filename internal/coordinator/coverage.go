@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -19,9 +20,9 @@ const (
 
 // A part is what an answer has of one branch: the batches sinceSeq+1 to seq, of the snapshot that it names.
 type part struct {
-	branch        string
-	sinceSeq, seq uint64
-	takenAt       time.Time
+	branch               string
+	epoch, sinceSeq, seq uint64
+	takenAt              time.Time
 	// missing means that the snapshot is an earlier question's.
 	missing bool
 	// traffic is the sum over the selected keys. An answer about one key does not have it.
@@ -32,7 +33,7 @@ type part struct {
 func partsOfTop(a *engine.Answer) []part {
 	parts, missing := make([]part, 0, a.Branches), namesOf(a.Missing)
 	for name, s := range a.Snapshots() {
-		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name], float64(s.Total)})
+		parts = append(parts, part{name, s.Epoch, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name], float64(s.Total)})
 	}
 	return parts
 }
@@ -43,6 +44,7 @@ func partsOfItem(a *client.ItemAnswer) []part {
 	for _, name := range slices.Sorted(maps.Keys(a.Snapshots)) {
 		s := a.Snapshots[name]
 		p := part{branch: name, seq: s.Seq, takenAt: s.TakenAt, missing: missing[name]}
+		p.epoch, _ = strconv.ParseUint(s.Epoch, 16, 64) // which the engine has written
 		if s.SinceSeq != nil {
 			p.sinceSeq = *s.SinceSeq
 		}
@@ -113,16 +115,21 @@ func (s *gapSum) add(p part, known *item.Coverage, counter int) {
 		return
 	}
 	var gap item.Gap
-	if known == nil || known.Seq < p.seq {
-		s.Unknown++
-	} else {
+	if known != nil {
 		gap = known.Gap(counter)
-		if !gap.LeftOut.Overlaps(p.sinceSeq, p.seq) {
-			return
-		}
+	}
+	switch {
+	case known == nil || known.Seq < p.seq:
+		s.Unknown, gap = s.Unknown+1, item.Gap{}
+	case gap.LeftOut.Overlaps(p.sinceSeq, p.seq):
 		if !gap.Named.Overlaps(p.sinceSeq, p.seq) {
 			s.Never++
 		}
+	case gap.LeftOut != item.Span{} && known.Epoch != p.epoch:
+		// Another process may have had the same batches replayed in another order, so its seqs prove nothing.
+		s.Unknown, gap = s.Unknown+1, item.Gap{}
+	default:
+		return
 	}
 	s.Branches++
 	s.since, s.undated = max(s.since, gap.Since), s.undated || gap.Since == 0

@@ -183,6 +183,30 @@ func TestCountedSinceOutlivesADisk(t *testing.T) {
 	}
 }
 
+// Two producers replay in another order, so the batch that left the misses out no longer has the seq that an earlier snapshot gave it.
+func TestAReplayDoesNotMakeAnEarlierSnapshotWhole(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setHour(0)
+	c, b := r.coordinator(0), r.branch("b1")
+	whole := func() {
+		b.wantReply("POST", "/v1/updates?producer=q&batch=1", allCounters+"/a\t1\t0\t1\t10\n", 200, "")
+	}
+	whole()
+	r.setHour(1)
+	b.send("p", 1, "/a", 5)
+	query := "by=bytes_saved&also=misses&since=" + r.now().Truncate(time.Hour).UTC().Format(time.RFC3339)
+	wantPartly(t, c.awaitTop(query, "exact /a=5").Coverage, "misses at [b1], never at 1")
+
+	b.stop()
+	r.wipe("b1")
+	b = r.branch("b1")
+	r.eventually(b.knowsItIsBehind)
+	b.send("p", 1, "/a", 5)
+	whole()
+	c.awaitTop("by=bytes_saved&prefix=/a", "exact /a=5")
+	wantPartly(t, c.want(query, "incomplete b1:behind").Coverage, "misses at [b1], unknown at 1")
+}
+
 // A retention is made longer. What the shorter one has forgotten is gone, so an exact
 // answer must not say that it reaches back to the start of the new one.
 func TestALongerRetentionDoesNotClaimWhatWasForgotten(t *testing.T) {

@@ -257,7 +257,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	behind := !covered || standing.GetBehind()
 	// Replies overtake one another, and only the newest says how things stand.
 	newest := !before.at.Before(s.answered)
-	coverage := standing.GetCoverage().Item(seq)
+	coverage := standing.GetCoverage().Item(s.epoch, seq)
 	if !behind {
 		got.Coverage = coverage
 	}

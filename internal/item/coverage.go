@@ -12,6 +12,8 @@ import (
 // branch's mark. Values are shared between goroutines, so they are replaced and never changed.
 type Coverage struct {
 	Seq uint64 `json:"seq,omitempty"`
+	// Epoch is that of the process that told it. A coordinator fills it in.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Counters is how many counters the branch has. Every batch has left out any later ones.
 	Counters int `json:"counters"`
 	// Gaps has the counters that some batch has left out.
@@ -87,5 +89,5 @@ func (c *Coverage) Compare(other *Coverage) int {
 	gaps := slices.CompareFunc(c.Gaps, other.Gaps, func(a, b Gap) int {
 		return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Counters, b.Counters), slices.Compare(a.LeftOut[:], b.LeftOut[:]), slices.Compare(a.Named[:], b.Named[:]))
 	})
-	return cmp.Or(cmp.Compare(c.Seq, other.Seq), cmp.Compare(c.Counters, other.Counters), cmp.Compare(c.KeptSince, other.KeptSince), gaps)
+	return cmp.Or(cmp.Compare(c.Seq, other.Seq), cmp.Compare(c.Counters, other.Counters), cmp.Compare(c.KeptSince, other.KeptSince), gaps, cmp.Compare(c.Epoch, other.Epoch))
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 )
 
@@ -138,6 +139,11 @@ func (s *etcdStore) Follow(ctx context.Context, seen func(string, []byte)) error
 	if err != nil {
 		return err
 	}
+	// An etcd that has restarted may have an older disk. The client would resume the watch, and hear nothing.
+	go func() {
+		s.client.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready)
+		cancel()
+	}()
 	for changes := range s.client.Watch(ctx, s.prefix, etcd.WithPrefix(), etcd.WithRev(revision+1), etcd.WithFilterDelete()) {
 		if err := changes.Err(); err != nil {
 			return fmt.Errorf("watch etcd: %w", err)

@@ -118,7 +118,7 @@ func (l *Ledger) mend() {
 
 func (l *Ledger) follow(ctx context.Context) {
 	for ctx.Err() == nil {
-		// A watch on a store that went back in time stays silent, so none is kept for long.
+		// A watch on a store that went back in time stays silent, and a proxy can hide its restart. So none is kept for long.
 		watch, cancel := context.WithTimeout(ctx, mendEvery)
 		err := l.store.Follow(watch, func(key string, value []byte) {
 			if err := l.absorb(key, value); err != nil {

@@ -236,6 +236,31 @@ func TestAWriteJustAfterTheListingIsFollowed(t *testing.T) {
 	}
 }
 
+// The watch would otherwise wait in silence for a revision that the emptied etcd is far from reaching.
+func TestFollowingEndsWhenEtcdRestarts(t *testing.T) {
+	t.Parallel()
+	server := etcdtest.Start(t)
+	store := openEtcd(t, server)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	put := func(key string) {
+		check(t, store.Update(ctx, []string{key}, func(string, []byte) ([]byte, error) { return []byte("{}"), nil }))
+	}
+	put("listed")
+	_ = store.Follow(ctx, func(key string, _ []byte) {
+		if key == "listed" {
+			put("watched")
+			return
+		}
+		server.Kill()
+		server.Wipe()
+		server.Restart()
+	})
+	if ctx.Err() != nil {
+		t.Error("it went on following an etcd that had gone back in time")
+	}
+}
+
 func TestHintsAreBoundedInAgeAndSize(t *testing.T) {
 	now := time.Now()
 	big := make([]byte, maxHintBytes/2+1)

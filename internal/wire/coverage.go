@@ -15,11 +15,11 @@ func NewCoverage(c *item.Coverage) *Coverage {
 }
 
 // Item is the inverse of NewCoverage. It returns nil if the branch told none.
-func (c *Coverage) Item(seq uint64) *item.Coverage {
+func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 	if c == nil {
 		return nil
 	}
-	coverage := &item.Coverage{Seq: seq, Counters: int(c.Counters), KeptSince: c.KeptSince}
+	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince}
 	for _, gap := range c.Gaps {
 		coverage.Gaps = append(coverage.Gaps, item.Gap{
 			Counters: item.CounterSet(gap.Counters), Since: gap.Since,

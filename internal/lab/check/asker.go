@@ -238,7 +238,7 @@ func (r *run) timeRounds(ctx context.Context) {
 		{Prefix: "/tree/", Depth: 2, Exclude: []string{".js"}, Also: counters[:firstCounters]},
 		{Contains: []string{"7"}, Also: counters[:firstCounters]},
 	} {
-		q.By, q.K, q.Where, q.Wait = counters[(i+1)%2], 5, r.honest(), patience/2
+		q.By, q.K, q.Where, q.Wait, q.Explain = counters[(i+1)%2], 5, r.honest(), patience/2, true
 		trials.Go(func() {
 			trial := &Trial{RoundTrip: trialLink.RTT}
 			for range trialAskings {
