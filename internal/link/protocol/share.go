@@ -22,11 +22,15 @@ const (
 )
 
 var tiers = [...]tier{
-	briefTier: {0.98, 0.3}, ordinaryTier: {0.95, 0.72}, pageTier: {0.88, 0.68}, backgroundTier: {0.82, 0.72},
+	briefTier: {0.98, 0.25}, ordinaryTier: {0.95, 0.55}, pageTier: {0.87, 0.53}, backgroundTier: {0.75, 0.55},
 }
 
 // Parity goes while pages could. After that only brief messages get any, and it takes at most parityPart of the share over parityBurst.
 const parityPart, parityBurst = 0.11, 3 * time.Second
+
+// However little room is left, questions' messages get leastPart of the share. Only a link that has proved to be
+// much slower than was believed needs that, and it may then be used a little beyond its share for one window.
+const leastPart = 0.1
 
 // usualPart is about how much of the share a long Ordinary transfer gets, once it has made its burst.
 const usualPart = 0.75
@@ -45,7 +49,7 @@ type usage struct{ spent, lost float64 }
 // newAccount assumes that another connection has just made a burst, so that the share holds as they come and go.
 func newAccount(now time.Duration) account {
 	a := account{end: now}
-	a.at(now).lost = tiers[ordinaryTier].limit - tiers[ordinaryTier].keep
+	a.at(now).spent = tiers[ordinaryTier].limit - tiers[ordinaryTier].keep
 	return a
 }
 
