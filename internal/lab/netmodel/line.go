@@ -38,6 +38,7 @@ type Line struct {
 	random, crossRandom *rand.Rand
 
 	freeAt    time.Duration // when all that is queued has been paid for at the rate, and the bucket is full
+	kbps      int           // the rate at which that was worked out
 	lastDue   time.Duration // no packet overtakes another: due >= lastDue
 	losing    bool          // the last packet was lost
 	nextCross time.Duration // when the next packet of cross traffic arrives; 0: none is drawn
@@ -84,6 +85,11 @@ func (l *Line) Enter(s Shape, at time.Duration, payload int) (due time.Duration,
 	if l.up {
 		s.Kbps = s.UpRate()
 	}
+	// What the line owes is bytes, so a new rate pays them off sooner or later than the old one would have.
+	if l.freeAt > at && s.Kbps > 0 && s.Kbps != l.kbps {
+		l.freeAt = at + (l.freeAt-at)*time.Duration(l.kbps)/time.Duration(s.Kbps)
+	}
+	l.kbps = s.Kbps
 	l.queueCrossTraffic(s, at)
 	size := payload + HeaderBytes
 	switch {

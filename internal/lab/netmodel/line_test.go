@@ -184,3 +184,17 @@ func TestImpossibleShapes(t *testing.T) {
 		}
 	}
 }
+
+func TestABucketThatWasEmptiedAtALowRateFillsAtThePresentOne(t *testing.T) {
+	line, shape := &NewLink(1, 0).Down, Shape{Kbps: 1, Bucket: 20 * MTU, Policed: true}
+	for range 30 {
+		line.Enter(shape, 0, MaxPayload)
+	}
+	shape.Kbps = 120 // ten packets a second
+	if _, ok := line.Enter(shape, 0, MaxPayload); ok {
+		t.Error("a packet passed an empty bucket")
+	}
+	if _, ok := line.Enter(shape, 100*time.Millisecond, MaxPayload); !ok {
+		t.Error("the bucket still fills at the old rate")
+	}
+}
