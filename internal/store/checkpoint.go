@@ -390,10 +390,9 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 		cp.mu.Unlock()
 	}
 	cp.mu.Lock()
-	frozen := cp.frozen
+	cp.frozen.free()
 	cp.frozen = nil
 	cp.mu.Unlock()
-	frozen.free()
 }
 
 // sweep removes the files that neither the last checkpoint nor a snapshot needs.

@@ -42,3 +42,20 @@ func TestFoldersThatHaveForgottenKeysOpen(t *testing.T) {
 		}
 	}
 }
+
+// 4c62676 wrote this folder. With two chunks, the order of a file's blocks matters.
+func TestAFolderOfFormat3WithTwoChunksOpens(t *testing.T) {
+	rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
+	for n := range 3 {
+		var lines []line
+		for i := n * 2000; i < chunkSlots+10; i++ {
+			lines = append(lines, line{fmt.Sprint(i), [2]uint64{uint64(1 + i%3), uint64(1 + i%5 + n)}})
+		}
+		c.Store(at(int64(n)) + 10)
+		m.add(c.Load(), lines)
+	}
+	p := mustOpen(t, testOptions(newDisk(readImage("testdata/format3-chunks")), c)).Pin()
+	for _, sel := range []item.Selection{{}, {Counter: 1, Since: at(2)}, {Since: at(1), Until: at(2)}} {
+		wantError(t, m.check(rng, p, sel), nil)
+	}
+}

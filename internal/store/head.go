@@ -12,8 +12,10 @@ const (
 	// A tally's deep head has about one item in deepShare, and at least leastDepth, whatever
 	// was asked. So the question's next round, and the next question, need no scan.
 	deepShare, leastDepth = 64, 256
+	// A scan also makes shorter heads, each with one in headRatio of the slots of the one before.
+	headRatio = 8
 	// shortHeads is how many other heads a tally keeps, for the thresholds that are in use.
-	shortHeads = 3
+	shortHeads = 4
 )
 
 // A head lists the slots whose values are above a floor, at its tally's position. Values only rise, so it
@@ -22,7 +24,7 @@ type head struct {
 	floor uint64
 	// slots is in id order. It is replaced, never changed, so a reader may keep it.
 	slots []uint32
-	// risen holds the slots that have passed the floor since, in no order.
+	// risen holds the slots that have yet to be put among those, in no order.
 	risen []uint32
 	// depth is how many slots the head was meant for.
 	depth int

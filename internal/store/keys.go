@@ -113,14 +113,14 @@ func (s *Store) keysInMemory() []*freshKeys {
 // A walk over all keys goes in steps, and calls between with no lock held. Checkpoints go on meanwhile, and move keys
 // only to new files. So it calls eachKeyInMemory and then eachKeyFile, and may meet a key more than once.
 
-// eachKeyInMemory calls step under a lock for a few of the keys in memory at a time. It gives up on those that move to a file.
+// eachKeyInMemory calls step under a lock for a few of the keys in memory at a time. Those that move to a file are freed, and so end early.
 func (s *Store) eachKeyInMemory(lock func(func()) error, step func(fresh *freshKeys, first, end int), between func()) error {
 	var inMemory []*freshKeys
 	err := lock(func() { inMemory = s.keysInMemory() })
 	for _, fresh := range inMemory {
 		for first, more := 0, true; more && err == nil; first += readSlots {
 			err = lock(func() {
-				more = slices.Contains(s.keysInMemory(), fresh) && first < fresh.len()
+				more = first < fresh.len()
 				if more {
 					step(fresh, first, min(first+readSlots, fresh.len()))
 				}

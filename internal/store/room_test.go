@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // A smallFS refuses to write a new file beyond its room. Appends to the log always fit.
@@ -191,11 +193,49 @@ func TestADamagedBaselineStopsNoCheckpointAndSpoilsNoLaterWindow(t *testing.T) {
 			file.Close()
 		}
 	}
-	if health := s.Health(); health.Damage == nil || health.DiskError != nil || s.ledger.newestBaseline().Base == 0 {
+	if health := s.Health(); health.Damage == nil || health.DiskError != nil || s.ledger.newestBaseline().Base <= 1 {
 		t.Errorf("it says %+v, and its newest baseline is %+v", health, s.ledger.newestBaseline())
 	}
 	s = reopen(t, s)
 	for n := range int64(4) {
 		wantValue(t, s, "/a", c.Load()/step*step-n*step, 0, uint64(n+1))
+	}
+}
+
+func TestABaselineBuildsOnOneWithFewerChunksFromBeforeARestart(t *testing.T) {
+	c, m := newClock(), new(model)
+	opts := testOptions(vfs.NewMem(), c)
+	opts.limits = defaultLimits
+	s := mustOpen(t, opts)
+	for _, keys := range []int{chunkSlots, chunkSlots + 100, 10} {
+		lines := everyKey(keys)
+		c.Add(step)
+		mustSend(t, s, "", 0, lines...)
+		m.add(c.Load(), lines)
+		settle(s)
+		wantError(t, s.Health().Damage, nil)
+		s = reopen(t, s)
+	}
+	if b := s.ledger.newestBaseline(); b.Seq != 2 || b.Base != 1 {
+		t.Errorf("the newest baseline is %+v", b)
+	}
+	for counter := range 2 {
+		wantError(t, m.check(rand.New(rand.NewPCG(1, 2)), s.Pin(), item.Selection{Counter: counter, Since: c.Load() / step * step}), nil)
+	}
+}
+
+func TestBlocksThatAreReadAheadMayBeAskedForInAnyOrder(t *testing.T) {
+	f := folder{vfs.NewMem(), ""}
+	wantError(t, f.writeBlocks("blocks", func(w *blockWriter) error {
+		for i := range 10 {
+			w.add(append(make([]byte, aheadBytes/4), byte(i)))
+		}
+		return nil
+	}), nil)
+	b := blockBuffer{blockFile: must(f.openBlocks("blocks")), ahead: true}
+	for _, i := range []int{4, 5, 3, 9, 0, 1} {
+		if got := must(b.get(i))[aheadBytes/4]; int(got) != i {
+			t.Errorf("block %d is given for %d", got, i)
+		}
 	}
 }

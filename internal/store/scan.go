@@ -47,17 +47,11 @@ func (t *tally) scan(p *Snapshot) error {
 	}
 
 	t.position, t.summary, t.heads = t.positionOf(p), sc.summary, nil
-	sc.depth = t.deepSlots(limits)
-	sc.raiseFloor()
-	slots = make([]uint32, len(sc.above))
-	for i, it := range sc.above {
-		slots[i] = it.slot
+	// With the values in hand, shorter heads cost little. The first question then need not go through the deep one.
+	for sc.depth = t.deepSlots(limits); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
+		t.heads = append(t.heads, sc.head())
 	}
-	slots, err = p.inIDOrder(slots)
-	if err == nil {
-		t.heads = []*head{{floor: sc.floor, slots: slots, depth: sc.depth}}
-	}
-	return err
+	return nil
 }
 
 // members appends the slots from first to end that are selected and, if there is a depth, their groups. The caller holds Store.mu.
@@ -124,6 +118,16 @@ func (sc *scan) add(slots []uint32, values []uint64) {
 	if len(sc.above) > sc.depth+sc.depth/2 {
 		sc.raiseFloor()
 	}
+}
+
+// head returns a head of the scan's depth. Its slots are sorted only if it is used.
+func (sc *scan) head() *head {
+	sc.raiseFloor()
+	h := &head{floor: sc.floor, risen: make([]uint32, len(sc.above)), depth: sc.depth}
+	for i, it := range sc.above {
+		h.risen[i] = it.slot
+	}
+	return h
 }
 
 func (sc *scan) raiseFloor() {

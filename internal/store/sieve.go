@@ -30,10 +30,10 @@ func (sv *sieve) bytes() int { return sv.matcher.Bytes() + 8*cap(sv.kept) }
 // has reports whether a slot is kept by the sieve, which may be nil.
 func (sv *sieve) has(slot uint32) bool { return sv == nil || sv.kept[slot/64]>>(slot%64)&1 == 1 }
 
-// appendKept appends the slots from first, which is a multiple of 64, to end that are kept.
+// appendKept appends the kept slots from first, which is a multiple of 64, to end or the next such multiple. Slots after a snapshot are 0 in it.
 func (sv *sieve) appendKept(slots []uint32, first, end uint32) []uint32 {
 	for ; first < end; first += 64 {
-		for word := sv.kept[first/64] & (1<<min(end-first, 64) - 1); word != 0; word &= word - 1 {
+		for word := sv.kept[first/64]; word != 0; word &= word - 1 {
 			slots = append(slots, first+uint32(bits.TrailingZeros64(word)))
 		}
 	}

@@ -396,3 +396,19 @@ func TestAKeyThatMovesWhileItIsBeingForgottenStays(t *testing.T) {
 	wantError(t, s.forgetIfStillIdle([]idle{{slot: 0, sum: 2}}), nil) // as it was found before the second batch
 	wantValue(t, s, "/a", 0, 0, 2)
 }
+
+// A faulty clock has left a day whose only baseline stands for no time. A retention needs it for its horizon.
+func TestARetentionKeepsTheLastBaselineOfEachDay(t *testing.T) {
+	for retention, want := range map[time.Duration]int{0: 0, 100 * time.Hour: 1} {
+		opts := testOptions(vfs.NewMem(), newClock())
+		opts.Retention = retention
+		l := ledger{Seq: 9, LastBatch: moment{unix: at(50)}, Timeline: timeline{Known: true}}
+		l.Baselines = []baseline{{Seq: 3, After: moment{unix: at(10)}}, {Seq: 5, After: moment{unix: at(20)}}}
+		g := &group{Store: newStore(opts), ledger: l.clone()}
+		wantError(t, g.opts.complete(), nil)
+		g.retire(0)
+		if kept := g.ledger.Baselines; len(kept) != want || want > 0 && kept[0].Seq != 5 {
+			t.Errorf("a retention of %v keeps %+v", retention, kept)
+		}
+	}
+}
