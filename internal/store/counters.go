@@ -30,6 +30,11 @@ type counting struct {
 	Unrecorded uint64  `json:"unrecorded,omitempty"`
 	// Counted is by counter.
 	Counted [item.MaxCounters]counted `json:"counted,omitzero"`
+
+	// This is all that format 3 recorded. For each counter it has the last batch that came before the counter was
+	// added, or that named only the other of its ratio. Unpairing has the counters for which its next batch did so.
+	LastUnpaired [item.MaxCounters]uint64 `json:"last_unpaired,omitzero"`
+	Unpairing    item.CounterSet          `json:"unpairing,omitempty"`
 }
 
 // counted is one counter's record: see item.Gap.
@@ -73,6 +78,9 @@ func (l *ledger) setNaming(next *naming) {
 // countLastBatch adds the batch that has just been applied to the record.
 func (l *ledger) countLastBatch() {
 	if l.Naming == nil {
+		for _, counter := range l.Unpairing.All() {
+			l.LastUnpaired[counter] = l.Seq
+		}
 		return
 	}
 	batch := item.Span{l.Seq, l.Seq}
@@ -90,8 +98,8 @@ func (l *ledger) countLastBatch() {
 }
 
 // counted returns a counter's record, with the batches from before there was one. They are taken
-// to have named every counter that the folder had. But the shipper of that time made up misses
-// for a log without a cache status, so they are also taken to have left those out.
+// to have named every counter that the folder had, and to have left it out up to LastUnpaired. The shipper
+// of that time made up misses for a log without a cache status, so all are taken to have left those out.
 func (l *ledger) counted(counter int, name string) counted {
 	c, unrecorded := l.Counted[counter], item.Span{1, l.Unrecorded}
 	if l.Naming == nil {
@@ -103,6 +111,9 @@ func (l *ledger) counted(counter int, name string) counted {
 	c.Named = c.Named.Join(unrecorded)
 	if name == "misses" || name == "bytes_missed" {
 		c.LeftOut = c.LeftOut.Join(unrecorded)
+	}
+	if last := l.LastUnpaired[counter]; last > 0 {
+		c.LeftOut = c.LeftOut.Join(item.Span{1, last})
 	}
 	return c
 }

@@ -59,3 +59,22 @@ func TestAFolderOfFormat3WithTwoChunksOpens(t *testing.T) {
 		wantError(t, m.check(rng, p, sel), nil)
 	}
 }
+
+// 4c62676 wrote this folder. It gained "errors" after batch 2, which its state says, and batch 4 left out bytes_saved, which its log says.
+func TestWhatAnOlderReleaseKnewOfItsCountersIsKept(t *testing.T) {
+	c := newClock()
+	opts := testOptions(newDisk(readImage("testdata/format3-added")), c)
+	opts.Counters = append(item.DefaultCounters(), "errors")
+	s := mustOpen(t, opts)
+	for range 3 {
+		for counter, want := range []item.Span{{}, {1, 4}, {1, 5}, {1, 5}, {1, 2}} {
+			if got := s.Pin().Coverage().Gap(counter).LeftOut; got != want {
+				t.Errorf("at seq %d, %s is left out of %v, want %v", s.ledger.Seq, opts.Counters[counter], got, want)
+			}
+		}
+		c.Add(step)
+		sendNaming(t, s, 0b11111, "/a", 1, 1, 1, 1, 1)
+		settle(s)
+		s = reopen(t, s)
+	}
+}

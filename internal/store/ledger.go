@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/item"
 )
 
 const (
@@ -75,6 +76,8 @@ type event struct {
 	Forget   []uint32          `json:"forget,omitempty"`
 	Naming   *naming           `json:"naming,omitempty"`
 
+	// Only format 3 has this one.
+	Unpairing *item.CounterSet `json:"unpairing,omitempty"`
 	event1
 }
 
@@ -149,6 +152,8 @@ func (l *ledger) addEvent(e *event) {
 		delete(l.Unheard, e.Heard)
 	case e.Naming != nil:
 		l.setNaming(e.Naming)
+	case e.Unpairing != nil:
+		l.Unpairing = *e.Unpairing
 	case e.Accept:
 		clear(l.Owed)
 		clear(l.Unheard)
