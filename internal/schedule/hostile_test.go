@@ -496,3 +496,34 @@ func TestAQuestionJoinsNoJobFromBeforeAnAcceptedLoss(t *testing.T) {
 		t.Errorf("a question that came after the loss was accepted has %+v", first)
 	}
 }
+
+// The links are fast and the cores are what is scarce. The flood is three times what they can plan.
+func TestASteadyFloodOfSlowPlansCrowdsOutNobody(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	w.planning = 300 * time.Millisecond
+	for range 4 {
+		w.add(20*time.Millisecond, 20_000, "west", 50)
+	}
+	all := w.record()
+	var modest []*Question
+	for i := range 1200 {
+		w.put(Question{K: 10, Cold: true, Asker: "greedy"})
+		if i%300 == 299 {
+			modest = append(modest, w.put(Question{K: 10, Cold: true, Asker: "modest"}))
+		}
+		w.run(75 * time.Millisecond)
+	}
+	w.run(10 * time.Minute)
+	for _, q := range modest {
+		if !all[q].exact() || all[q].wait > 6*time.Second {
+			t.Errorf("the modest asker: %v", all[q])
+		}
+	}
+	var longest time.Duration
+	for _, g := range all {
+		longest = max(longest, g.wait)
+	}
+	if longest > time.Minute {
+		t.Errorf("a question was admitted, and waited %v", longest)
+	}
+}

@@ -291,14 +291,21 @@ func (s *Scheduler) width(class Class) int {
 	return [classes]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[class]
 }
 
-// planRounds hands out the planning, in the queue's order. First rounds that are quick
+// needsCore reports whether the job is waiting for its next round to be planned.
+func (j *job) needsCore() bool { return j.started && !j.planning && j.planned == nil && j.round == nil }
+
+// planRounds hands out the planning: first to the askers with the fewest plans running, and then in the queue's order. First rounds that are quick
 // to plan stay together, so that their reads can share calls. Any other would hold them up.
 func (s *Scheduler) planRounds() {
 	var together [classes]*Task
+	var waiting []*job
 	for _, j := range s.jobs {
-		if !j.started || j.planning || j.planned != nil || j.round != nil {
-			continue
+		if j.needsCore() {
+			waiting = append(waiting, j)
 		}
+	}
+	slices.SortStableFunc(waiting, func(a, b *job) int { return a.asker.planning - b.asker.planning })
+	for _, j := range waiting {
 		quick, t := j.plan == nil && (j.isLight() || j.brief), together[j.class]
 		if t == nil || !quick {
 			if !quick && s.computing[j.class] >= s.width(j.class) {
@@ -314,6 +321,7 @@ func (s *Scheduler) planRounds() {
 		if j.plan == nil {
 			j.plan = j.make()
 		}
+		j.asker.planning++
 		j.planning, t.jobs, t.plans, t.rounds = true, append(t.jobs, j), append(t.plans, j.plan), append(t.rounds, nil)
 	}
 }
@@ -323,6 +331,7 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 	s.computing[t.class]--
 	s.reordered = true
 	for i, j := range t.jobs {
+		j.asker.planning--
 		if j.over {
 			continue
 		}

@@ -59,8 +59,8 @@ type queue struct {
 type asker struct {
 	// load is the part of the coordinator that its jobs have lately taken, by their class.
 	load [Ordinary + 1]average
-	// bytes is the memory that its jobs hold.
-	bytes int
+	// bytes is the memory that its jobs hold, and planning counts those that are on a core.
+	bytes, planning int
 }
 
 // An average is a rate per second, in which the past counts for half after each loadHalfLife.
@@ -143,9 +143,10 @@ func (s *Scheduler) askerNamed(now time.Time, name string) *asker {
 	return s.askers[name]
 }
 
-// compare gives the queue's order.
+// compare gives the queue's order. The yardstick waits its turn among the ordinary jobs.
 func (j *job) compare(other *job) int {
-	return cmp.Or(cmp.Compare(j.class, other.class), j.turn.Compare(other.turn))
+	rank := [classes]int{Ordinary: 1, Exempt: 1, Background: 2}
+	return cmp.Or(rank[j.class]-rank[other.class], j.turn.Compare(other.turn))
 }
 
 // mayBeUrgent reports whether an asker's urgent jobs, past and yet to start, leave it room for another.
@@ -215,6 +216,10 @@ func (s *Scheduler) admits(now time.Time, j *job) bool {
 	var ahead backlog
 	freePins, own := lastingPins, 0
 	for _, other := range s.jobs {
+		// Planning has no estimate. But if another of the asker's has long been waiting to be planned, so would this one.
+		if other.asker == j.asker && !j.isLight() && other.plan == nil && other.needsCore() && now.Sub(other.start) > j.budget/4 {
+			return false
+		}
 		if other.compare(j) <= 0 {
 			ahead.add(other)
 		}
