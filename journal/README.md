@@ -43,6 +43,9 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [29](29-packets-of-our-own.md) | Packets of our own, with QUIC only for the handshake: a quarter of the work for each call. |
 | [76](76-timing-a-link-at-the-receiver.md) | Timing a link at the receiver, so that a slow uplink is known before the first question. |
 | [77](77-a-budget-for-signals.md) | A budget for signals, which could starve calls and overrun the share. |
+| [115](115-one-protocol-without-io.md) | One protocol without I/O, which the simulation runs too. It replaces the estimators of 22, 24, 27 and 76. |
+| [116](116-the-share-and-the-first-test.md) | An account of the share's windows in place of a token bucket, and when to test a roster. |
+| [117](117-what-each-rule-of-the-link-is-worth.md) | Thirty rules switched off in turn, and three plainer designs. |
 
 | | The nodes |
 | --- | --- |
