@@ -87,7 +87,7 @@ func applyAt(ctx context.Context, remote net.Addr, config *tls.Config, request [
 	ctx, cancel := context.WithTimeout(ctx, applicationTimeout)
 	defer cancel()
 	config.NextProtos = []string{applicationProtocol}
-	socket, err := net.ListenPacket("udp", ":0")
+	socket, err := openAnyPort()
 	if err != nil {
 		return nil, err
 	}

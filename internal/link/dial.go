@@ -52,7 +52,7 @@ type DialConfig struct {
 // Dial keeps one connection to each coordinator until ctx ends, and returns nil
 // once every handler is closed. It fails only at the start.
 func Dial(ctx context.Context, config DialConfig) error {
-	return dial(ctx, func() (net.PacketConn, error) { return net.ListenPacket("udp", ":0") }, config)
+	return dial(ctx, openAnyPort, config)
 }
 
 type dialer struct {

@@ -52,6 +52,15 @@ type udpSocket interface {
 	Close() error
 }
 
+// openAnyPort returns a socket to dial from. Left to itself, Go would open one for IPv4 alone on a machine that has no 127.0.0.1.
+func openAnyPort() (net.PacketConn, error) {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv6unspecified})
+	if err != nil {
+		return net.ListenPacket("udp", ":0")
+	}
+	return socket, nil
+}
+
 // maxReceived is the longest packet that a socket reads whole.
 const maxReceived = 1500
 

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -66,9 +67,8 @@ func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket,
 	s := &portSocket{outbox: make(chan datagram, maxOutbox)}
 	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
-	config := new(net.ListenConfig)
 	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()) {
-		fd, bound, err := bind(config, addr)
+		fd, bound, err := bind(addr, len(s.fds) > 0)
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
@@ -81,10 +81,6 @@ func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket,
 			return nil, errors.Join(err, s.Close())
 		}
 		buffer, addr = buffer-granted, bound.String()
-		config.Control = func(_, _ string, raw syscall.RawConn) (err error) {
-			failure := raw.Control(func(fd uintptr) { err = sharePort(int(fd)) })
-			return errors.Join(failure, err)
-		}
 	}
 	s.writer.Go(s.drain)
 	return s, nil
@@ -104,8 +100,24 @@ func askForLocalAddress(fd int, bound *net.UDPAddr) error {
 func sharePort(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }
 
 // bind returns a socket that Go's poller has let go of.
-func bind(config *net.ListenConfig, addr string) (fd int, bound *net.UDPAddr, err error) {
-	conn, err := config.ListenPacket(context.Background(), "udp", addr)
+func bind(addr string, shared bool) (fd int, bound *net.UDPAddr, err error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		failure := raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0) // a socket for IPv4 has no such option
+			if shared {
+				err = sharePort(int(fd))
+			}
+		})
+		return errors.Join(failure, err)
+	}}
+	// On a machine that has no 127.0.0.1, Go takes "udp" and no host to mean IPv4 alone.
+	var conn net.PacketConn
+	if strings.HasPrefix(addr, ":") || strings.HasPrefix(addr, "[::]:") {
+		conn, _ = config.ListenPacket(context.Background(), "udp6", addr) // the machine may have no IPv6
+	}
+	if conn == nil {
+		conn, err = config.ListenPacket(context.Background(), "udp", addr)
+	}
 	if err != nil {
 		return 0, nil, err
 	}

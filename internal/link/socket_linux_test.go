@@ -2,7 +2,10 @@ package link
 
 import (
 	"net"
+	"os"
+	"os/exec"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -124,5 +127,25 @@ func TestAStrangersBurstDoesNotLowerThePortsCapacity(t *testing.T) {
 	}
 	if packets, _ := l.Port(); packets < protocol.DefaultPortPackets {
 		t.Errorf("no link is in trouble, but the port is thought to carry %.0f packets a second", packets)
+	}
+}
+
+// The test runs itself again in a network namespace that has no IPv4, and whose packets have at most 1,280 bytes.
+func TestLinksWorkOnAMachineWithIPv6Alone(t *testing.T) {
+	const inside = "TREETOP_TEST_IPV6_ALONE"
+	if os.Getenv(inside) == "" {
+		const setUp = "ip link set lo up mtu 1280 && ip address del 127.0.0.1/8 dev lo && ip -6 route get ::1"
+		if out, err := exec.Command("unshare", "-rn", "sh", "-c", setUp).CombinedOutput(); err != nil {
+			t.Skipf("cannot make a network namespace: %v: %s", err, out)
+		}
+		again := exec.Command("unshare", "-rn", "sh", "-c", setUp+` && exec "$@"`, "sh", os.Args[0], "-test.run", t.Name())
+		again.Env = append(os.Environ(), inside+"=1")
+		if out, err := again.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+		return
+	}
+	if !dialsThrough(t, ":0", 20*time.Second, func(coordinator *net.UDPAddr) string { return "[::1]:" + strconv.Itoa(coordinator.Port) }) {
+		t.Error("the branch did not connect")
 	}
 }
