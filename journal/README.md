@@ -135,6 +135,7 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | --- | --- |
 | [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. |
 | [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. |
+| [157](157-breaking-the-scheduler.md) | Breaking the new scheduler: what a fresh reading found, and what is left. |
 
 | | Real links, rushes and dashboards |
 | --- | --- |

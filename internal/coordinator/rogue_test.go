@@ -349,7 +349,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 			for shard := range size / 1200 {
 				frame := []byte{2, 0, 0} // a piece of call 0
-				for _, n := range []int{size, shard / 64, shard % 64} {
+				for _, n := range []int{size, shard} {
 					frame = binary.AppendUvarint(frame, uint64(n))
 				}
 				if _, err := socket.WriteTo(seal(append(frame, make([]byte, 1100)...)), addr); err != nil || conn.Context().Err() != nil {
@@ -378,7 +378,7 @@ func sealer(t *testing.T, conn *quic.Conn) func(frame []byte) []byte {
 	return func(frame []byte) []byte {
 		number++
 		header := binary.BigEndian.AppendUint32(append([]byte{5}, secret[1:8]...), number)
-		body := append(binary.BigEndian.AppendUint16(make([]byte, 5), uint16(len(frame))), frame...)
+		body := append(make([]byte, 5), frame...)
 		return append(header, aead.Seal(nil, header, body, nil)...)
 	}
 }
