@@ -147,3 +147,4 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. |
 | [143](143-the-first-minute.md) | The first minute of a new fleet, which still loses questions, and three designs that did not help. |
 | [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. |
+| [161](161-breaking-the-links.md) | Strangers, renewals, one certificate and IPv6 alone against the new links: twelve defects, and what held. |
