@@ -11,7 +11,7 @@ Someone who had not seen the code read it against those, and wrote a test for ea
 
 | What broke | Measured | The rule now |
 | --- | --- | --- |
-| A stranger who copies packets and relays a challenge took the connection as soon as one packet was lost | always, at 5% loss | A connection moves only while what it sends goes unanswered |
+| A stranger who copies packets and relays a challenge took the connection as soon as one packet was lost | taken within the hour, at 5% loss | A connection moves only while what it sends goes unanswered |
 | It then kept the connection, since the branch's own packets came second | a call was still open after 10 s | While that is so, a packet that is not new draws a challenge too |
 | One recorded packet, replayed from the old address, kept a moved branch from being followed | likewise | The same rule |
 | A stranger's "unknown connection" during a cut ended the calls that would have outlasted it | 1 cut in 31 | A replaced connection gets 1.1 s to speak again |
@@ -54,4 +54,4 @@ The first version of the liar's test passed when a caller believed a hundred tim
 - A flood that really fills the port or its readers slows everyone. That is for a firewall.
 - One name's twelve connections cannot make the port seem congested, but three names' can in a fleet of under about 70.
 - At a port set below 16 Mb/s, a name that connects twice a second can put off other branches' first tests.
-- After a NAT's mapping has gone stale a branch needs about 25 s: 20 to give up, and 5 for a dial from the old port.
+- After a NAT's mapping has gone stale a branch needs about 25 s, by the code: 20 to give up, and 5 for a dial from the old port.
