@@ -85,7 +85,8 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	}
-	batch.Names(named &^ partialCounters(r.Header, n.config.Counters))
+	batch.Names(named)
+	batch.Partial(partialCounters(r.Header, n.config.Counters))
 	applied, err := n.store.Apply(r.Context(), batch)
 	if err != nil {
 		return explain(err)

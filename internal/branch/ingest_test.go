@@ -19,6 +19,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
 )
@@ -235,5 +236,20 @@ func TestABodyThatIsCutShortMayBeSentAgain(t *testing.T) {
 	defer reply.Body.Close()
 	if problem := (client.Problem{Status: reply.StatusCode}); !problem.Temporary() {
 		t.Errorf("got %s", reply.Status)
+	}
+}
+
+func TestACounterThatABatchCallsPartialIsLeftOut(t *testing.T) {
+	n := start(t)
+	for _, partial := range []string{"", "requests"} {
+		request, err := http.NewRequest("POST", n.URL()+"/v1/updates", strings.NewReader("key\trequests\n/a\t1\n"))
+		check(t, err)
+		request.Header = http.Header{"Content-Type": {typeTSV}, client.PartialHeader: {partial}}
+		reply, err := http.DefaultClient.Do(request)
+		check(t, err)
+		reply.Body.Close()
+	}
+	if gap := n.store.Pin().Coverage().Gap(0); gap.LeftOut != (item.Span{2, 2}) || gap.Named != (item.Span{1, 1}) {
+		t.Errorf("requests have the gap %+v", gap)
 	}
 }

@@ -33,6 +33,7 @@ type Batch struct {
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum     uint64
 	unnamed item.CounterSet
+	partial item.CounterSet
 	spent   bool
 }
 

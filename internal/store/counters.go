@@ -48,6 +48,9 @@ type counted struct {
 // Names says which counters the batch's producer gave. Without it, it gave all.
 func (b *Batch) Names(named item.CounterSet) { b.unnamed = ^named }
 
+// Partial says which counters the batch has for only part of its traffic. It counts as leaving those out.
+func (b *Batch) Partial(partial item.CounterSet) { b.partial = partial }
+
 // noteNaming logs the naming of the group's next batch, unless it is that of the last.
 func (g *group) noteNaming(b *Batch) {
 	var next naming
@@ -61,7 +64,8 @@ func (g *group) noteNaming(b *Batch) {
 				everNamed = everNamed.With(counter)
 			}
 		}
-		next.LeftOut = item.LeftOut(g.opts.Counters, next.Named, everNamed)
+		next.LeftOut = item.LeftOut(g.opts.Counters, next.Named, everNamed) | b.partial
+		next.Named &^= b.partial
 	}
 	if last := g.ledger.Naming; last == nil || *last != next {
 		g.addEvent(event{Naming: &next})
