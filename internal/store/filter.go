@@ -32,7 +32,7 @@ type filter struct {
 	*prefixes
 	prefix string
 	users  int // tallies
-	usedAt time.Time
+	usedAt time.Duration
 	class  uint8 // 0 while it has none
 	ready  bool  // all its slots have a class that it covers
 	// covers is 1 for its own class and for those of the longer prefixes that start with it.

@@ -221,3 +221,47 @@ func TestARoundOfQuestionsThatIsTooLargeLosesOnlyItsLargest(t *testing.T) {
 		t.Errorf("%d scans", s.scans())
 	}
 }
+
+func TestOnlyItsOwnGroupsGetASelectionRefused(t *testing.T) {
+	s, _ := manyDirectories(t, newClock(), 1<<20)
+	s.opts.limits.groups = 2500
+	p, rng := s.Pin(), rand.New(rand.NewPCG(1, 2))
+	small, huge := item.Selection{Depth: 2}, item.Selection{Depth: 3}
+	waiting, refused := must(p.Select(small)), must(p.Select(huge))
+	refused.Total()
+	wantError(t, refused.Err(), ErrTooManyGroups)
+	wantError(t, checkTable(rng, waiting, s.sums(small, 0, 1)), nil)
+	// Each of these has 1,100 groups, and no three fit in one tree.
+	for _, prefix := range []string{"/1", "/2", "/3"} {
+		wantError(t, s.check(rng, p, item.Selection{Prefix: prefix, Depth: 2}), nil)
+	}
+}
+
+// A tally has room for the sum of every directory up to its last, however few are its own.
+func TestTheTalliesOfAnOvergrownTreeHaveALimitToo(t *testing.T) {
+	s, _ := manyDirectories(t, newClock(), 50_000)
+	s.opts.limits.groups, s.opts.limits.tallies, s.opts.limits.classes = 12_000, 1000, 255
+	s.askInTurn(1, item.Selection{Depth: 3})
+	for i := range 100 {
+		s.askInTurn(1, item.Selection{Prefix: fmt.Sprint("/", i, "/"), Depth: 1})
+	}
+	if size := s.tallies.bytes(); size > 500_000 {
+		t.Errorf("%d tallies take %d bytes", len(s.tallies.all), size)
+	}
+}
+
+func TestWhatWasAskedUnderAWrongClockIsNotKeptForEver(t *testing.T) {
+	m := newMachine(t)
+	m.wallError.Store(400 * day)
+	m.reboot(0)
+	mustSend(t, m.s, "", 0, one("/a/b", 1))
+	p := m.s.Pin()
+	must(p.Select(item.Selection{Depth: 2})).Total()
+	p.Close()
+	m.wallError.Store(0)
+	m.Add(int64(tallyIdle/time.Second) + 1)
+	m.s.evict()
+	if n := len(m.s.tallies.all) + len(m.s.tallies.trees); n > 0 {
+		t.Errorf("%d tallies and trees are kept", n)
+	}
+}

@@ -28,7 +28,7 @@ type span struct {
 	spanKey
 	// Guarded by Store.mu.
 	tallies []*tally
-	usedAt  time.Time
+	usedAt  time.Duration
 
 	mu sync.Mutex
 	// known has the fixed amounts of the slots that short reads have needed. It starts afresh when they are too many.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -85,15 +86,18 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 // Close lets the store drop what it remembers about the selection, if it needs the
 // room. No other method may be running. Closing the snapshot does as much.
 func (t *Table) Close() {
-	p := t.snapshot
 	t.ok(ErrSnapshotLost)
-	_ = p.write(func() { // a closed snapshot holds nothing
-		if i := slices.Index(p.held, t.tally); i >= 0 {
-			p.held = slices.Delete(p.held, i, i+1)
-			t.tally.holders--
-		}
-	})
+	_ = t.snapshot.write(t.release) // a closed snapshot holds nothing
 	t.tally = nil
+}
+
+// release lets go of the table's tally. The caller holds Store.mu.
+func (t *Table) release() {
+	p := t.snapshot
+	if i := slices.Index(p.held, t.tally); i >= 0 {
+		p.held = slices.Delete(p.held, i, i+1)
+		t.tally.holders--
+	}
 }
 
 // SinceSeq is the last batch before those that the table covers.
@@ -123,13 +127,23 @@ func (t *Table) ok(err error) bool {
 
 // ready finds the table's slots, and reports whether there is anything to read.
 func (t *Table) ready() bool {
-	if t.tally == nil {
-		return false
+	t.loadOnce.Do(func() { t.ok(t.load()) })
+	return t.tally != nil && t.err.Load() == nil
+}
+
+// load moves the table to a new tree if other selections have filled its own.
+func (t *Table) load() (err error) {
+	for p := t.snapshot; t.tally != nil && err == nil; {
+		err = cmp.Or(t.tally.filter.load(p), t.tally.sieve.load(p), t.tally.tree.load(p, t.tally.reach))
+		if !errors.Is(err, errTreeFull) {
+			break
+		}
+		err = p.write(func() {
+			t.release()
+			t.tally = p.store.tallies.hold(p, t.tally.tallyKey)
+		})
 	}
-	t.loadOnce.Do(func() {
-		t.ok(cmp.Or(t.tally.filter.load(t.snapshot), t.tally.sieve.load(t.snapshot), t.tally.tree.load(t.snapshot, t.tally.reach)))
-	})
-	return t.err.Load() == nil
+	return err
 }
 
 func (t *Table) summarize() *summary {

@@ -35,7 +35,7 @@ type tally struct {
 	reach  *reach // if it has a tree
 	// Guarded by Store.mu.
 	holders int // open tables
-	usedAt  time.Time
+	usedAt  time.Duration
 
 	// mayMove is the open window that was last asked for, until upkeep has made ready the one that follows it.
 	mayMove   atomic.Pointer[item.Selection]
@@ -277,6 +277,9 @@ func (t *tally) kept(page []change, first int, places *[pageChanges]uint8) []uin
 // tallyIdle is how long a tally is kept after its last question.
 const tallyIdle = 2 * time.Hour
 
+// uptime is the clock by which tallies and their parts age. Nobody can set it.
+func (s *Store) uptime() time.Duration { return s.opts.Uptime().Elapsed }
+
 // tallies holds the store's tallies, and the parts that they share. It is guarded by Store.mu.
 type tallies struct {
 	all      map[tallyKey]*tally
@@ -288,23 +291,24 @@ type tallies struct {
 
 // hold returns the tally for a key, and keeps it until its table or the snapshot closes.
 func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
+	now := p.store.uptime()
 	if key.depth > 0 {
 		if n := len(ts.trees); n == 0 || ts.trees[n-1].full() {
 			ts.trees = append(ts.trees, newTree(&p.store.opts))
 		}
 		key.tree = ts.trees[len(ts.trees)-1]
 		if !key.tree.overgrown() {
-			key.tree.smallAt = p.takenAt
+			key.tree.smallAt = now
 		}
 	}
 	t := ts.all[key]
 	if t == nil {
 		t = ts.add(key)
-		defer ts.evict(&p.store.opts.limits, p.takenAt)
+		defer ts.evict(&p.store.opts.limits, now)
 	}
-	t.usedAt, t.span.usedAt = p.takenAt, p.takenAt
+	t.usedAt, t.span.usedAt = now, now
 	if t.filter != nil {
-		t.filter.usedAt = p.takenAt
+		t.filter.usedAt = now
 	}
 	p.held = append(p.held, t)
 	t.holders++
@@ -367,10 +371,15 @@ func (t *tally) bytes() int {
 	return size
 }
 
-// bytes returns what counts towards the limit. The tallies of an overgrown tree will soon go, and push out no others.
-func (ts *tallies) bytes() (size int) {
+// passing reports whether the tally is of an overgrown tree. Those will soon go, so they have a limit of their own and push out no others.
+func (t *tally) passing() bool { return t.tree != nil && t.tree.overgrown() }
+
+func (ts *tallies) bytes() int { return ts.bytesOf(false) + ts.bytesOf(true) }
+
+// bytesOf returns the memory of the tallies that are passing, or of the others.
+func (ts *tallies) bytesOf(passing bool) (size int) {
 	for _, t := range ts.all {
-		if t.tree == nil || !t.tree.overgrown() {
+		if t.passing() == passing {
 			size += t.bytes()
 		}
 	}
@@ -382,23 +391,27 @@ const tallyBytes = 2 << 10
 
 // evict drops the tallies that are idle or whose trees have expired. While the rest are over a limit, it drops the one whose bytes times
 // its time unused are the most. Going by time alone, a round of questions that is a little too large would lose every one.
-func (ts *tallies) evict(limits *limits, now time.Time) {
-	var unheld []*tally
+func (ts *tallies) evict(limits *limits, now time.Duration) {
+	unheld := map[bool][]*tally{} // by whether they are passing
 	for _, t := range ts.all {
 		switch {
 		case t.holders > 0:
-		case now.Sub(t.usedAt) > tallyIdle || t.tree != nil && t.tree.expired(now):
+		case now-t.usedAt > tallyIdle || t.tree != nil && t.tree.expired(now):
 			ts.drop(t)
 		default:
-			unheld = append(unheld, t)
+			unheld[t.passing()] = append(unheld[t.passing()], t)
 		}
 	}
-	waste := func(t *tally) float64 { return float64(tallyBytes+t.bytes()) * (1 + now.Sub(t.usedAt).Seconds()) }
-	for len(unheld) > 0 && (len(ts.all) > limits.tallies || ts.bytes() > limits.cacheBytes) {
-		worst := slices.MaxFunc(unheld, func(a, b *tally) int { return cmp.Compare(waste(a), waste(b)) })
-		unheld = without(unheld, worst)
-		ts.drop(worst)
+	waste := func(t *tally) float64 { return float64(tallyBytes+t.bytes()) * (1 + (now - t.usedAt).Seconds()) }
+	shrink := func(passing bool, mostBytes int) {
+		for len(unheld[passing]) > 0 && (len(ts.all) > limits.tallies || ts.bytesOf(passing) > mostBytes) {
+			worst := slices.MaxFunc(unheld[passing], func(a, b *tally) int { return cmp.Compare(waste(a), waste(b)) })
+			unheld[passing] = without(unheld[passing], worst)
+			ts.drop(worst)
+		}
 	}
+	shrink(true, 4*8*limits.groups) // the sums of four counters of the largest tree
+	shrink(false, limits.cacheBytes)
 }
 
 // dropOldestFilter drops the tallies of the filter with a class that has been unused for
@@ -411,7 +424,7 @@ func (ts *tallies) dropOldestFilter() (oldest *filter) {
 		}
 	}
 	for _, f := range ts.prefixes.classified {
-		if !held[f.class] && (oldest == nil || f.usedAt.Before(oldest.usedAt)) {
+		if !held[f.class] && (oldest == nil || f.usedAt < oldest.usedAt) {
 			oldest = f
 		}
 	}

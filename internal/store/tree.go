@@ -10,6 +10,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -25,6 +26,9 @@ const (
 	overgrownFor = 30 * time.Second
 )
 
+// errTreeFull means that other selections have left a tree no room for this one.
+var errTreeFull = errors.New("the tree of directories is full")
+
 // A tree is guarded by Store.mu.
 type tree struct {
 	secret  item.Secret
@@ -32,7 +36,7 @@ type tree struct {
 	users   int // tallies
 	reaches []*reach
 	// smallAt is when a table was last opened while the tree was not overgrown.
-	smallAt time.Time
+	smallAt time.Duration
 
 	// These are by a directory's number, and are only ever appended to. Number 0 is the empty text, at level 0.
 	ids         []item.ID
@@ -61,6 +65,8 @@ type reach struct {
 	level   int
 	matcher *item.Matcher
 	ready   bool
+	// added is how many directories the reading of its keys has added.
+	added int
 }
 
 func newTree(opts *Options) *tree {
@@ -83,8 +89,8 @@ func (tr *tree) overgrown() bool {
 func (tr *tree) full() bool { return len(tr.ids) > tr.limits.groups }
 
 // expired reports whether to drop the tree's tallies.
-func (tr *tree) expired(now time.Time) bool {
-	return tr.full() || tr.overgrown() && now.Sub(tr.smallAt) > overgrownFor
+func (tr *tree) expired(now time.Duration) bool {
+	return tr.full() || tr.overgrown() && now-tr.smallAt > overgrownFor
 }
 
 // reachFor returns a reach that serves a selection.
@@ -233,6 +239,7 @@ func (d *deepening) look(slot uint32, key []byte) {
 
 func (d *deepening) learn(r *rows, home uint8) error {
 	d.prefetch()
+	had := len(d.ids)
 	for _, group := range slices.Backward(d.groups) {
 		for _, slot := range d.slots[group.first:] {
 			if r.isAt(slot, home) {
@@ -242,10 +249,14 @@ func (d *deepening) learn(r *rows, home uint8) error {
 		d.slots = d.slots[:group.first]
 	}
 	d.groups, d.texts = d.groups[:0], d.texts[:0]
-	if d.full() {
-		return ErrTooManyGroups
+	d.added += len(d.ids) - had
+	switch {
+	case !d.full():
+		return nil
+	case d.added < d.limits.groups-d.limits.keptDirectories:
+		return errTreeFull
 	}
-	return nil
+	return ErrTooManyGroups
 }
 
 // prefetch reads what finding the step's groups will need, in loops that wait for many cache lines at once.

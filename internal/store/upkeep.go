@@ -62,8 +62,7 @@ func (s *Store) askForUpkeep(updates int) {
 func (s *Store) evict() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, _ := s.now()
-	s.tallies.evict(&s.opts.limits, now)
+	s.tallies.evict(&s.opts.limits, s.uptime())
 }
 
 // catchUp brings up to date the tallies that would soon fall out of the logs of changes. Those that
@@ -77,7 +76,7 @@ func (s *Store) catchUp() {
 	for _, t := range s.tallies.all {
 		switch {
 		case t.ended():
-		case t.readsBaselines() && now.Sub(t.span.usedAt) > windowIdle:
+		case t.readsBaselines() && s.uptime()-t.span.usedAt > windowIdle:
 			idle = append(idle, t)
 		default:
 			tallies = append(tallies, t)
@@ -136,7 +135,7 @@ func (p *Snapshot) slide() {
 	}
 	var tallies []*tally
 	_ = p.read(func() {
-		tallies = slices.DeleteFunc(slices.Collect(maps.Values(s.tallies.all)), func(t *tally) bool { return p.takenAt.Sub(t.usedAt) > windowIdle })
+		tallies = slices.DeleteFunc(slices.Collect(maps.Values(s.tallies.all)), func(t *tally) bool { return s.uptime()-t.usedAt > windowIdle })
 	})
 	grid := window.At(next, s.hourSeconds())
 	for _, t := range tallies {
