@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -205,10 +206,8 @@ func (cp *checkpoint) run() {
 			cp.opts.Logger.Error("a checkpoint failed, and will be tried again", "error", err)
 			cp.queue.signal() // batches that were held must now be refused
 		}
-		select {
-		case <-cp.stop:
+		if !cp.awaitRetry(err, failures) {
 			return
-		case <-time.After(cp.opts.limits.retry):
 		}
 	}
 	cp.pin.Close()
@@ -217,6 +216,24 @@ func (cp *checkpoint) run() {
 		cp.noteDamage(err)
 		cp.opts.Logger.Warn("tidying failed, and will be tried again after the next checkpoint", "error", err)
 	}
+}
+
+// awaitRetry waits after a failed try, and returns false if the store closes. A try fills whatever room a full disk
+// has left, and one each second would wear it out. So those wait for more room, or else ever longer, up to 512 times as long.
+func (cp *checkpoint) awaitRetry(failure error, earlier int) bool {
+	had, _ := cp.folder.fs.GetDiskUsage(cp.folder.dir) // a failure shows below
+	for range 1 << min(earlier, 9) {
+		select {
+		case <-cp.stop:
+			return false
+		case <-time.After(cp.opts.limits.retry):
+		}
+		has, err := cp.folder.fs.GetDiskUsage(cp.folder.dir)
+		if !errors.Is(failure, syscall.ENOSPC) || err != nil || has.AvailBytes > had.AvailBytes {
+			break
+		}
+	}
+	return true
 }
 
 // plan chooses the key files to merge: those of which a third is forgotten, and

@@ -22,6 +22,8 @@ type smallFS struct {
 	mostBytes, mostFiles atomic.Int64
 	// written counts the bytes of new files.
 	written atomic.Int64
+	// tellsRoom is set if it can say how many bytes are free.
+	tellsRoom bool
 }
 
 func newSmallFS() *smallFS {
@@ -238,4 +240,39 @@ func TestBlocksThatAreReadAheadMayBeAskedForInAnyOrder(t *testing.T) {
 			t.Errorf("block %d is given for %d", got, i)
 		}
 	}
+}
+
+func (fs *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if !fs.tellsRoom {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported
+	}
+	used, _ := fs.sizes()
+	return vfs.DiskUsage{AvailBytes: uint64(max(fs.mostBytes.Load()-used, 0))}, nil
+}
+
+// A branch that has filled its disk by itself has some room left, which each try of a checkpoint fills and gives back.
+func TestAFullDiskIsNotWornOutByTries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, fs := newClock(), newSmallFS()
+		fs.tellsRoom = true
+		opts := testOptions(fs, c)
+		opts.limits = defaultLimits
+		s := mustOpen(t, opts)
+		mustSend(t, s, "", 0, everyKey(30_000)...)
+		settle(s)
+		const room = 80_000
+		used, _ := fs.sizes()
+		fs.mostBytes.Store(used + room)
+		fs.written.Store(0)
+		c.Add(step)
+		mustSend(t, s, "", 0, one("/0", 1))
+		time.Sleep(time.Hour)
+		wantError(t, s.Health().DiskError, syscall.ENOSPC)
+		if written := fs.written.Load(); written < room || written > 30*room {
+			t.Errorf("in an hour it wrote %d bytes, with room for %d", written, room)
+		}
+		fs.mostBytes.Store(used + 100*room)
+		time.Sleep(2 * opts.limits.retry)
+		wantError(t, s.Health().DiskError, nil)
+	})
 }

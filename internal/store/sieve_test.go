@@ -265,3 +265,22 @@ func TestWhatWasAskedUnderAWrongClockIsNotKeptForEver(t *testing.T) {
 		t.Errorf("%d tallies and trees are kept", n)
 	}
 }
+
+// Looking for a member goes through all slots, which must not happen once for each group.
+func TestOneSearchFindsAMemberForEveryGroup(t *testing.T) {
+	s, _ := manyDirectories(t, newClock(), 1<<20)
+	table := must(s.Pin().Select(item.Selection{Depth: 3}))
+	table.Total()
+	tr := table.tally.tree
+	for i := range tr.directories {
+		tr.directories[i].member = 0 // as if it had been forgotten
+	}
+	if key, _ := table.Key(testSecret.ID([]byte("/7/107/"))); key != "/7/107/" {
+		t.Errorf("the key is %q", key)
+	}
+	for number, d := range tr.directories {
+		if tr.groupOf(d.member, int(d.level)) != uint32(number) {
+			t.Fatalf("directory %d still lacks a member", number)
+		}
+	}
+}

@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	storms    = flag.Uint64("storms", 4, "how many runs TestEverythingAtOnce makes")
+	storms    = flag.Uint64("storms", 3, "how many runs TestEverythingAtOnce makes; every fourth is large")
 	stormSeed = flag.Uint64("storm", 0, "the seed of the first")
 )
 
@@ -67,11 +67,12 @@ func (st *storm) sent() *model {
 func (st *storm) live(files image) image {
 	d, rng := newDisk(files), st.rng
 	opts := testOptions(d, st.clock)
-	opts.Retention, opts.Counters = st.retention, item.DefaultCounters()[:2]
+	opts.Retention = st.retention
 	l := &opts.limits
 	l.tallies, l.cacheBytes, l.classes = pick(rng, 1, 6, 60), pick(rng, 8<<10, 2<<20), pick(rng, 3, 4)
 	l.changes, l.undoEntries, l.knownSlots = pick(rng, pageChanges, 1<<10, 1<<14), pick(rng, 300, 1<<20), pick(rng, 5, 400)
 	l.headSlots, l.gatherSlots, l.groups = pick(rng, 20, 600, 5000), pick(rng, 7, 300), pick(rng, 150, 1<<20)
+	l.keptDirectories = pick(rng, 100, 200)
 	s := mustOpen(st, opts)
 	if got, want := s.NextBatch("p")-1, uint64(len(st.model.batches)); got != want {
 		st.Fatalf("it has %d of %d batches", got, want)

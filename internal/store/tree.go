@@ -191,12 +191,22 @@ func (tr *tree) admit(slot uint32, key []byte) {
 func (tr *tree) memberOf(r *rows, number uint32) (slot uint32, found bool) {
 	d := &tr.directories[number]
 	isMember := func(slot uint32) bool { return tr.groupOf(slot, int(d.level)) == number && r.home[slot] != 0 }
-	slot = atomic.LoadUint32(&d.member)
-	for next := uint32(0); !isMember(slot) && next < r.slots(); next++ {
-		slot = next
+	if !isMember(atomic.LoadUint32(&d.member)) {
+		tr.findMembers(r)
 	}
-	atomic.StoreUint32(&d.member, slot)
+	slot = atomic.LoadUint32(&d.member)
 	return slot, isMember(slot)
+}
+
+// findMembers gives a member to every directory that has one, since keys are forgotten many at a time.
+func (tr *tree) findMembers(r *rows) {
+	found := make([]bool, len(tr.directories))
+	for slot, home := range r.home {
+		for n := tr.directoryOf(uint32(slot)); home != 0 && !found[n]; n = tr.directories[n].parent {
+			found[n] = true
+			atomic.StoreUint32(&tr.directories[n].member, uint32(slot))
+		}
+	}
 }
 
 // load makes a reach ready, unless it is or there is no tree.
