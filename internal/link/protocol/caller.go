@@ -15,8 +15,6 @@ const (
 	beatGrid = 100 * time.Millisecond
 	// A beat goes early once this many calls, or bytes of reply, have finished, so that the branch can forget them.
 	forgetCalls, forgetBytes = MaxCalls / 4, 1 << 20
-	// A beat's frame takes at most beatBytes, and callBytes for each open call.
-	beatBytes, callBytes = 28, 4
 	// maxUnread bounds the memory that one connection's replies hold before their callers have read them.
 	maxUnread = 3 * MaxMessage
 )
@@ -86,11 +84,10 @@ func (c *Caller) find(id uint64) *Call {
 // Stats returns what is known of the link now.
 func (c *Caller) Stats(now time.Duration) Stats {
 	// A large message's bytes are this part of those on the wire.
-	useful := float64(maxShard) / (maxShard + usualOverhead) * blockShards / float64(blockShards+parityFor(blockShards, c.path.loss()))
+	useful := float64(maxShard) / (maxShard + usualOverhead) * codedShards / float64(codedShards+parityFor(codedShards, c.path.loss()))
 	upRoom, _ := c.upAccount.room(now, tiers[ordinaryTier])
 	// More room is released while a burst lasts.
-	part := usualPart * c.part()
-	burst := useful / (1 - part)
+	burst := useful / (1 - tiers[ordinaryTier].keep*c.part())
 	up, down := c.peerRate, c.down.rate
 	if c.reported.usual == 0 {
 		// What is planned now may be kept for long, and the roster is still the best guess.
@@ -99,12 +96,14 @@ func (c *Caller) Stats(now time.Duration) Stats {
 	return Stats{
 		RTT: c.path.rtt(), Up: paceGain * useful * up, Down: paceGain * useful * down / float64(c.senders),
 		UpCredit: burst * upRoom * c.budget(c.peerRate), DownCredit: burst * c.credit(now, ordinaryTier),
-		Share: part, Silent: c.Silent(), Slowed: c.slowed(now),
+		Share: usualPart * c.part(), Silent: c.Silent(), Slowed: c.slowed(now),
 	}
 }
 
 func (c *Caller) slowed(now time.Duration) bool {
-	return (c.reported.slowed || c.path.delayed || c.path.lossy(now)) && !c.fleet.congested()
+	// On the way down a policer may drop several coordinators' packets only because they meet.
+	down := c.coordinators == 1 && (c.down.slowed() || c.path.lossy(now))
+	return (down || c.reported.slowed || c.path.delayed) && !c.fleet.congested()
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of
@@ -203,14 +202,6 @@ func (c *Caller) signal(now time.Duration) (frame, func()) {
 	// Only a beat that had news is worth sending again. Probes follow the loss of any.
 	owed := c.owesBeat
 	return c.beat(now), func() { c.owesBeat = c.owesBeat || owed }
-}
-
-// piggyback sends a beat with a request, which spares a busy link the packets of one.
-func (c *Caller) piggyback(now time.Duration, room int) frame {
-	if now-c.lastBeat < beatEvery || room < beatBytes+callBytes*len(c.calls) {
-		return nil
-	}
-	return c.beat(now)
 }
 
 // beat returns a beat, which must be sent.
