@@ -222,9 +222,16 @@ func TestARoundOfQuestionsThatIsTooLargeLosesOnlyItsLargest(t *testing.T) {
 	}
 }
 
+func (s *scanned) reopenWith(change func(*limits)) {
+	wantError(s.T, s.Close(), nil)
+	opts := s.opts
+	change(&opts.limits)
+	s.Store = mustOpen(s.T, opts)
+}
+
 func TestOnlyItsOwnGroupsGetASelectionRefused(t *testing.T) {
 	s, _ := manyDirectories(t, newClock(), 1<<20)
-	s.opts.limits.groups = 2500
+	s.reopenWith(func(l *limits) { l.groups = 2500 })
 	p, rng := s.Pin(), rand.New(rand.NewPCG(1, 2))
 	small, huge := item.Selection{Depth: 2}, item.Selection{Depth: 3}
 	waiting, refused := must(p.Select(small)), must(p.Select(huge))
@@ -240,7 +247,7 @@ func TestOnlyItsOwnGroupsGetASelectionRefused(t *testing.T) {
 // A tally has room for the sum of every directory up to its last, however few are its own.
 func TestTheTalliesOfAnOvergrownTreeHaveALimitToo(t *testing.T) {
 	s, _ := manyDirectories(t, newClock(), 50_000)
-	s.opts.limits.groups, s.opts.limits.tallies, s.opts.limits.classes = 12_000, 1000, 255
+	s.reopenWith(func(l *limits) { l.groups, l.tallies, l.classes = 12_000, 1000, 255 })
 	s.askInTurn(1, item.Selection{Depth: 3})
 	for i := range 100 {
 		s.askInTurn(1, item.Selection{Prefix: fmt.Sprint("/", i, "/"), Depth: 1})
