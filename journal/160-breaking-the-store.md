@@ -22,7 +22,7 @@ which is the pile-up that sharing had just ended. For the full disk, doubling th
 
 | Tried | Result |
 | --- | --- |
-| `TestEverythingAtOnce`, which is new: three readers of old snapshots, upkeep and backups race with batches, on a disk that fails one operation in 30, with forgetting, tiny limits and power losses | 24 runs, and 60 under the race detector, before the last six fixes; RERUN after them. Every table was right or refused for a stated reason. |
+| `TestEverythingAtOnce`, which is new: three readers of old snapshots, upkeep and backups race with batches, on a disk that fails one operation in 30, with forgetting, tiny limits and power losses | 84 runs before the fixes, 60 of them under the race detector, and 60 after. Every table was right or refused for a stated reason. |
 | 245 folders that 4c62676 left at a power loss, with and without a retention and with several chunks. Each was opened, asked, and taken through three more power losses | All right. The script is not kept, since it needs both releases. |
 | A real file system of 16 MB, filled 60 times to between 0 and 512 KB from its end, in 600 batches with restarts | 885 refusals, no batch lost, and right answers while full. It took batches again within 16 ms of having room, with tries 5 ms apart. |
 | `TestPowerLoss -crashes 6000`, and `TestWholeLives -lives 24 -life 500` | 17,093 power losses and 3.9 branch-years pass. |
