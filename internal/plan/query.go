@@ -132,7 +132,8 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 	promised := q.members[b].promised
 	for i := 0; i < len(reply.Listed) && len(promised) > 0; i++ {
 		e := reply.Listed[i]
-		if fp := e.ID.Fingerprint(q.bits()); item.LevelOf(e.Value) == promised[fp] {
+		// A difference may have left a ceiling one level too high.
+		if fp, level := e.ID.Fingerprint(q.bits()), item.LevelOf(e.Value); level == promised[fp] || level+1 == promised[fp] {
 			delete(promised, fp)
 		}
 	}

@@ -416,6 +416,32 @@ func TestFalseCeilingsInPlaceOfTheWinnersCostNoOtherBranch(t *testing.T) {
 	}
 }
 
+// The same happens to an honest branch when a window moves on. Its difference may leave a ceiling one level too high.
+func TestCeilingsThatADifferenceLeftLooseAreNoLie(t *testing.T) {
+	const k = 10
+	d := crowdedDesk()
+	s, level := d.sites[0], item.LevelOf(1e9)
+	rivalsAt := func(level item.Level) map[string]uint64 {
+		rivals := map[string]uint64{}
+		for key := range ownCounts(2*k, 1) {
+			rivals[key+"/rival"] = level.Ceiling()
+		}
+		return rivals
+	}
+	s.add(ownCounts(2*k, 1e12))
+	d.ask(t, 0, k, 20)
+	d.settle(t, 0)
+	d.views[0].guess.branches = slices.Repeat([]threshold{{level: item.LevelOf(200_000), set: true}}, len(d.sites))
+	guess := d.views[0].guess
+	s.add(rivalsAt(level))
+	d.ask(t, 0, k, 20)
+
+	d.views[0].guess, s.history = guess, append(s.history, s.history[0])
+	s.add(rivalsAt(level - 1))
+	d.link = func() Link { return Link{RTT: .3, Up: 300, Down: 300, Share: 1} }
+	d.ask(t, 0, k, 20)
+}
+
 // The rogue's items lead in a survey, or in a wider view, and are gone when a question comes.
 func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
 	for _, lent := range []bool{false, true} {

@@ -111,13 +111,13 @@ var plantedBugs = []struct {
 		{"coordinator/window.go", "if len(others) <= agreeing {", "if len(others)+agreeing >= 0 {"},
 	}},
 	{"wants any one of contains", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "!slices.ContainsFunc(m.contains, lacks)", "(len(m.contains) == 0 || slices.ContainsFunc(m.contains, has) || lacks(nil))"},
+		{"item/filter.go", "m.texts.in(key) == m.wanted", "m.texts.in(key)&^m.wanted == 0 && (m.wanted == 0 || m.texts.in(key) != 0)"},
 	}},
 	{"looks for exclude only after the prefix", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "slices.ContainsFunc(m.exclude, has)", "slices.ContainsFunc(m.exclude, func(text []byte) bool { return bytes.Contains(key[len(m.prefix):], text) })"},
+		{"item/filter.go", "m.texts.in(key) == m.wanted", "m.texts.in(key)&m.wanted|m.texts.in(key[len(m.prefix):]) == m.wanted"},
 	}},
 	{"finds a suffix anywhere", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "bytes.HasSuffix(key, text)", "bytes.Contains(key, text)"},
+		{"item/filter.go", "string(key[len(key)-len(text):]) == text", "strings.Contains(string(key), text)"},
 	}},
 	{"counts the depth from the start of the key", Exact, []Kind{pause}, []edit{
 		{"item/filter.go", "end := len(m.prefix)", "end := 0"},
