@@ -81,7 +81,7 @@ func (q *Query) assess(reports []*report.Report) {
 // givesEveryName reports whether a report has the exact values of the names. If it names all that its branch has,
 // its silence is a value too, though not in the other counters.
 func (q *Query) givesEveryName(r *report.Report) bool {
-	return r.Names == q.names || r.Complete() && q.also == 0
+	return r.Names == q.names || r.Complete() && (q.also == 0 || q.names.Len() == 0)
 }
 
 // slack returns the excess at which a fingerprint's upper bound reaches tau. It is 0 if the thresholds alone reach it.

@@ -346,3 +346,11 @@ func TestAGuessThatNamesNoWinnerIsMendedFromTheCeilings(t *testing.T) {
 		t.Errorf("%s would take %.0f s, and exact is %v", run.story(), run.seconds, result.Exact())
 	}
 }
+
+func TestAQuestionThatMatchesNothingTakesOneRoundWithOtherCountersToo(t *testing.T) {
+	d := skewedDesk()
+	d.also = 0b110
+	for range 2 {
+		d.wantOneRound(t, 3, 10)
+	}
+}

@@ -23,17 +23,17 @@ const (
 )
 
 // knowsEveryItem reports whether the first round has brought every item of every present branch, and some
-// are not yet named. Leaders do not bring the other counters.
+// are not yet named. Leaders do not bring the other counters, which matters if there is any row.
 func (q *Query) knowsEveryItem() bool {
-	listed := false
+	listed, empty := false, true
 	for _, b := range q.present() {
 		m := &q.members[b]
 		if !m.listedAll() && (m.fresh() == nil || !m.fresh().Complete()) {
 			return false
 		}
-		listed = listed || m.listedAll()
+		listed, empty = listed || m.listedAll(), empty && m.fresh().Held() == 0 && m.fresh().Complete()
 	}
-	return listed && q.also == 0
+	return listed && (q.also == 0 || empty && q.names.Len() == 0)
 }
 
 // listedAll reports whether the member's leaders are all its items.
