@@ -54,7 +54,7 @@ type sentPacket struct {
 
 	// It has a piece of a message, or else a signal that may have to be sent again.
 	message *outgoing
-	piece   position
+	piece   int
 	lost    func()
 }
 
@@ -77,12 +77,12 @@ type path struct {
 	delay, delayedAt time.Duration
 	delayed          bool
 	recentLosses     float64
-	lostAt           time.Duration
+	lossyAt          time.Duration
 }
 
 func newPath(rtt time.Duration) path {
 	guess := least{rtt, rtt, longAgo}
-	return path{recent: guess, usual: least{Never, Never, longAgo}, latestRTT: rtt, delayedAt: Never, lostAt: longAgo}
+	return path{recent: guess, usual: least{Never, Never, longAgo}, latestRTT: rtt, delayedAt: Never, lossyAt: longAgo}
 }
 
 func (p *path) rtt() time.Duration { return p.recent.get() }
@@ -99,21 +99,23 @@ func (p *path) countLosses(explained bool) {
 	p.newLost, p.newPackets = 0, 0
 }
 
-// tally counts one packet's fate.
-func (p *path) tally(now time.Duration, s *sentPacket, arrived bool) {
+// tally counts one packet's fate. That says nothing of chance if the packet was sent too fast for the link.
+func (p *path) tally(now time.Duration, s *sentPacket, arrived, tooFast bool) {
 	p.inFlight, p.run = p.inFlight-s.wire, (p.run+1)*bit(!arrived)
-	p.newPackets, p.newLost = p.newPackets+1, p.newLost+float64(bit(p.run == 1))
+	if !tooFast {
+		p.newPackets, p.newLost = p.newPackets+1, p.newLost+float64(bit(p.run == 1))
+	}
 	switch {
 	case s.bulk: // which a policer drops whenever the rate is wrong
 	case arrived:
 		p.recentLosses *= lossFade
 	case p.run <= longestRun:
-		p.recentLosses, p.lostAt = p.recentLosses+1, now
+		p.recentLosses++
+		if p.recentLosses >= manyLosses {
+			p.lossyAt = now
+		}
 	}
 }
-
-// chance returns the part of the latest small packets that was lost.
-func (p *path) chance() float64 { return min(p.recentLosses*(1-lossFade), 0.5) }
 
 // timeTrip takes a round trip. The packets' own lengths explain so much of it, and all our traffic on the link at most so much.
 func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
@@ -128,5 +130,5 @@ func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
 }
 
 func (p *path) lossy(now time.Duration) bool {
-	return p.recentLosses >= manyLosses && now-p.lostAt < troubleLasts
+	return now-p.lossyAt < troubleLasts
 }
