@@ -39,7 +39,8 @@ func directoryAt(key string, depth int) string {
 		if !plain {
 			size = strings.IndexByte(key[end:], '/') + 1
 		}
-		if end += size; size == 0 {
+		end += size
+		if size == 0 {
 			return ""
 		}
 	}
@@ -83,7 +84,8 @@ func newOutlineAsk(widest []directory, bytes int) *report.OutlineAsk {
 	slices.SortFunc(chosen, func(a, b directory) int { return strings.Compare(a.name, b.name) })
 	names, own := make(item.Directories, len(chosen)), make([]int, len(chosen))
 	for i, d := range chosen {
-		if names[i], own[i] = d.name, d.keys; i > 0 {
+		names[i], own[i] = d.name, d.keys
+		if i > 0 {
 			own[names[:i].Of(d.name)] -= d.keys
 		}
 	}

@@ -11,9 +11,8 @@ import (
 // refreshSeconds is how long a branch may take over new ceilings when nobody is waiting, and behindSeconds how long if it has few or none.
 const refreshSeconds, behindSeconds = 0.5, 5
 
-// A Refresh brings a view's guess up to date, and proves nothing. It may fetch new
-// reports. Then it asks one holder of each fingerprint
-// that is near the cut which item that is, and names it.
+// A Refresh brings a view's guess up to date, and proves nothing. It may fetch new reports.
+// Then it asks one holder of each fingerprint that is near the cut which item that is, and names it.
 type Refresh struct {
 	q *Query
 	// fetch means that it asks for new reports.

@@ -119,7 +119,8 @@ func (q *Query) weigh(choice choice) (listAll, capped bool) {
 	})
 	// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
 	misled := q.tau < q.expected/outsized
-	if mayList && !misled && q.mayFit(listing) {
+	// If neither seems to fit, ceilings are by far the likelier to.
+	if mayList && choice.impossible && !misled && q.mayFit(listing) {
 		return true, false
 	}
 	q.shortfall.cutDown = misled || !q.mayFit(reporting)

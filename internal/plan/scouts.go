@@ -115,7 +115,8 @@ func (w *Watch) hearScouts() (climbers []climber) {
 			continue
 		}
 		before, now := s.last, m.fresh()
-		if s.last, s.heard = now, true; before == nil || now.Total <= before.Total {
+		s.last, s.heard = now, true
+		if before == nil || now.Total <= before.Total {
 			continue
 		}
 		rises := risenCeilings(before, now)
@@ -171,7 +172,8 @@ func risenCeilings(before, now *report.Report) (rises []rise) {
 func (s *scouts) fade() {
 	s.expected /= 2
 	for fp, seen := range s.scores {
-		if seen.sum /= 2; seen.sum < 1.0/16 {
+		seen.sum /= 2
+		if seen.sum < 1.0/16 {
 			delete(s.scores, fp)
 		} else {
 			s.scores[fp] = seen
@@ -199,7 +201,8 @@ func (s *scouts) estimate(climbers []climber) []uint64 {
 	estimates, values := make([]uint64, len(climbers)), make([]float64, len(reports))
 	for i, c := range climbers {
 		for n, r := range reports {
-			if values[n] = float64(r.Excess(c.fp)); values[n] > 0 {
+			values[n] = float64(r.Excess(c.fp))
+			if values[n] > 0 {
 				values[n] += float64(r.Threshold)
 			}
 		}

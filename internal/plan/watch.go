@@ -216,7 +216,8 @@ func (w *Watch) publish() {
 			return small
 		})
 	}
-	if next.list = w.newcomers.list; len(offered) > 0 {
+	next.list = w.newcomers.list
+	if len(offered) > 0 {
 		next.list = append(slices.DeleteFunc(slices.Clone(next.list), func(c newcomer) bool {
 			now := w.rises[c.id.Fingerprint(w.bits())]
 			return now == nil || now.version != c.version
