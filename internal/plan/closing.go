@@ -173,7 +173,7 @@ func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
 // notePromises holds each branch to its ceilings under some peaks, if step 2 has been skipped on their word alone.
 // Otherwise one that lies could leave the last round nothing but to list every item.
 func (q *Query) notePromises(peaks []proof.Peak) {
-	if q.slack(q.tau) > 0 {
+	if q.count > 1 || q.slack(q.tau) > 0 {
 		return
 	}
 	peaks = slices.SortedFunc(slices.Values(peaks), byFingerprint)

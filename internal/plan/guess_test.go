@@ -354,3 +354,20 @@ func TestAQuestionThatMatchesNothingTakesOneRoundWithOtherCountersToo(t *testing
 		d.wantOneRound(t, 3, 10)
 	}
 }
+
+// The winners are gone, so the branch is held to its ceilings. Some of those are now a level too high.
+func TestABranchIsNotRefusedForCeilingsThatADifferenceLeftLoose(t *testing.T) {
+	d := newDesk(tabulate(1, 3000, "/%d", func(i, _ int) uint64 { return uint64(1e9 / (i + 100)) }), plainLink)
+	first, _ := d.ask(t, 0, 10, 20)
+	d.ask(t, 0, 10, 20)
+	fallen := map[string]uint64{}
+	for i, e := range d.sites[0].table(0, "") {
+		if _, named := first.Guess.names.Index(e.ID); !named {
+			fallen[e.Key] = e.Value - e.Value/8*uint64(i%2)
+		}
+	}
+	d.sites[0].history = append(d.sites[0].history, fallen)
+	if result, run := d.ask(t, 0, 10, 20); !result.Exact() || run.rounds[1].Purpose != "survivors" {
+		t.Errorf("%s, and exact is %v", run.story(), result.Exact())
+	}
+}

@@ -132,7 +132,8 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 	promised := q.members[b].promised
 	for i := 0; i < len(reply.Listed) && len(promised) > 0; i++ {
 		e := reply.Listed[i]
-		if fp := e.ID.Fingerprint(q.bits()); item.LevelOf(e.Value) == promised[fp] {
+		// A difference may leave a ceiling one level too high.
+		if fp := e.ID.Fingerprint(q.bits()); item.LevelOf(e.Value)+1 >= promised[fp] {
 			delete(promised, fp)
 		}
 	}

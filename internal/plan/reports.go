@@ -115,7 +115,7 @@ func (q *Query) weigh(choice choice) (listAll, capped bool) {
 		q.fallShort(reporting, q.slowest(q.listingCost(q.keySize())))
 	}
 	q.blameOutlier(choice.tau, func(b int) float64 {
-		return float64(choice.curves[b].leaving(q.affordableCeilings(q.members[b].Link)).Ceiling())
+		return float64(choice.curves[b].leaving(doubt * q.affordableCeilings(q.members[b].Link)).Ceiling())
 	})
 	// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
 	misled := q.tau < q.expected/outsized
