@@ -122,6 +122,11 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [107](107-filters-and-groups-at-the-coordinator.md) | Filters and groups at the coordinator: what such a question may borrow, and what it costs. |
 | [108](108-breaking-the-new-questions.md) | Breaking the new questions: an accepted loss that came back, zeros from before the counting, and ratios that one absent branch took away. |
 | [109](109-what-the-overview-and-a-history-cost.md) | The overview's hit ratio, what a history costs, and what screenshots showed. |
+| [110](110-the-proof-takes-nobodys-word.md) | The proof takes nobody's word, and what breaking the plan and the scheduler at random shows. |
+| [111](111-wrong-estimates.md) | Making every estimate wrong: three tests, two of which could not fail at first. |
+| [112](112-hard-traffic.md) | Hard traffic at 2,400 branches: what it must cost, the same time for every link, and targets that are still missed. |
+| [113](113-what-each-rule-of-the-plan-is-worth.md) | What each rule of the plan is worth. |
+| [114](114-a-guess-that-names-no-winner.md) | A guess that names no winner, one that is too deep, a missing branch's closest report, and filters. |
 | [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. |
 | [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. |
 
