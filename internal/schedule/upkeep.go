@@ -30,8 +30,11 @@ const (
 	// A branch is surveyed again when its total has changed by surveyGrowth, or after surveyLife.
 	surveyGrowth, surveyLife = 1.3, time.Hour
 	surveyBudget             = time.Minute
-	// After a survey the counter's next waits twice as long as that took, and at least surveyPause.
+	// After a survey the counter's next waits surveyPause.
 	surveyPause = 2 * time.Second
+	// A listing is useless once its branch's total has changed by uselessGrowth. If many are, the survey is
+	// rough, and does not yield to questions. A thorough one follows, once roughLasts has gone by without another.
+	uselessGrowth, roughLasts = 2, 20 * time.Second
 	// A branch is asked for a full outline at most every outlineEvery, which takes 0.3% of the slowest link.
 	outlineEvery = 20 * time.Minute
 
@@ -65,6 +68,7 @@ type counter struct {
 	// surveyed has when each branch last was, by its number.
 	surveyed   []time.Time
 	nextSurvey time.Time
+	roughAt    time.Time
 	surveying  bool
 	unsaved    bool
 	// outlined has when each was last asked for a full outline. Its listing has one if it was surveyed then.
@@ -104,6 +108,12 @@ func (c *counter) worthOutlining(now time.Time, number int) bool {
 // lacksOutline reports whether a branch's listing has no full outline, and one is worth fetching.
 func (c *counter) lacksOutline(now time.Time, number int) bool {
 	return !c.outlined[number].Equal(c.surveyed[number]) && c.worthOutlining(now, number)
+}
+
+// isStale reports whether a branch needs a new listing, if its total may change by some factor.
+func (c *counter) isStale(now time.Time, number int, growth float64) bool {
+	_, _, listed := c.catalogue.Surveyed(number)
+	return !listed || now.Sub(c.surveyed[number]) > surveyLife || c.change(number) > growth || c.lacksOutline(now, number)
 }
 
 // freshness is what upkeep knows of a view.
@@ -233,51 +243,69 @@ func (s *Scheduler) startUpkeepJob(now time.Time, selection item.Selection, also
 	return j
 }
 
-// survey renews a counter's catalogue for the branches whose listings are out of date, once there are enough of them.
+// dueSurvey reports whether enough of a counter's listings are out of date for a survey, and whether so many are useless that it should be rough.
+func (s *Scheduler) dueSurvey(now time.Time, c *counter) (due, rough bool) {
+	stale, useless, unbounded := 0, 0, false
+	for _, b := range s.roster {
+		if b.Absence != nil || b.isLagging() || !c.isStale(now, b.number, surveyGrowth) {
+			continue
+		}
+		_, _, listed := c.catalogue.Surveyed(b.number)
+		stale, unbounded = stale+1, unbounded || !listed || c.lacksOutline(now, b.number)
+		if !listed || c.change(b.number) > uselessGrowth {
+			useless++
+		}
+	}
+	// In a fleet of any size, one branch's total is not enough.
+	few := max(len(s.roster)/10, min(1, len(s.roster)-1))
+	if useless > few {
+		return true, true
+	}
+	// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
+	due = stale > few || unbounded && now.Sub(c.nextSurvey) > time.Minute
+	return due && s.allowance > 0 && now.Sub(c.roughAt) > roughLasts, false
+}
+
+// survey renews a counter's catalogue for the branches whose listings are out of date, if that is due.
 func (s *Scheduler) survey(now time.Time, i int) {
 	c := &s.counters[i]
-	if !c.inUse || c.surveying || now.Before(c.nextSurvey) || s.allowance <= 0 && c.catalogue != nil {
+	if !c.inUse || c.surveying || now.Before(c.nextSurvey) {
 		return
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
 	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
-	stale := func(b *branch, growth float64) bool {
-		_, _, listed := c.catalogue.Surveyed(b.number)
-		return !listed || now.Sub(c.surveyed[b.number]) > surveyLife || c.change(b.number) > growth || c.lacksOutline(now, b.number)
-	}
-	due := 0
-	for _, b := range s.roster {
-		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.isLagging() && stale(b, surveyGrowth) {
-			// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
-			if due++; (!listed || c.lacksOutline(now, b.number)) && now.Sub(c.nextSurvey) > time.Minute {
-				due = len(s.roster)
-			}
-		}
-	}
-	// In a fleet of any size, one branch's total is not enough.
-	if due <= max(len(s.roster)/10, min(1, len(s.roster)-1)) {
+	due, rough := s.dueSurvey(now, c)
+	if !due {
 		return
 	}
-	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
+	budget := surveyBudget
+	if rough {
+		budget, c.roughAt = upkeepBudget, now
+	}
+	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, budget)
+	if rough {
+		j.class = Ordinary
+	}
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Those that will soon be due go along.
-		if j.absences[place] == nil && (!stale(b, math.Sqrt(surveyGrowth)) || b.Slowed) {
+		if j.absences[place] == nil && (!c.isStale(now, b.number, math.Sqrt(surveyGrowth)) || b.Slowed) {
 			j.absences[place] = notAsked
 		}
-		if full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number); full[place] {
+		full[place] = !rough && j.absences[place] == nil && c.worthOutlining(now, b.number)
+		if full[place] {
 			c.outlined[b.number] = j.start
 		}
 	}
 	// Full outlines are too large for the allowance, and keep to outlineEvery instead.
-	j.free, c.surveying = slices.Contains(full, true), true
+	j.free, c.surveying = rough || slices.Contains(full, true), true
 	j.make = func() plan.Job {
 		var catalogues []*plan.Catalogue
 		for _, c := range s.counters {
 			catalogues = append(catalogues, c.catalogue)
 		}
 		survey := plan.NewSurvey(s.planFleet(), s.planBranches(j), i, catalogues, c.newcomers)
-		survey.Full = full
+		survey.Full, survey.Rough = full, rough
 		return survey
 	}
 	j.finish = func(now time.Time) {
@@ -287,7 +315,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 				c.surveyed[b.number] = j.start
 			}
 		}
-		c.catalogueBytes, c.nextSurvey, c.surveying = c.catalogue.Bytes(), now.Add(max(2*now.Sub(j.start), surveyPause)), false
+		c.catalogueBytes, c.nextSurvey, c.surveying = c.catalogue.Bytes(), now.Add(surveyPause), false
 	}
 }
 
