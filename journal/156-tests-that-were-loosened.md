@@ -40,7 +40,7 @@ The fourth is no longer promised.
 
 - **The store:** one budget for all memory, sparse increases and sampled scans are gone, with their tests and 56 mutations. The tests of what a reader sees remain.
 - **The link:** the port is no longer measured from the links' losses, loss is no longer pooled, and there are no trains, slack or reset tokens. The roster's rate is never exceeded.
-  The longest burst is shorter, and its test asks for 40 KB at 128 Kb/s, where it asked for 80.
+  The longest burst is shorter: it is 72 KB at 128 Kb/s, and its test asks for 70, where it asked for 80.
 - **The scheduler:** nothing predicts when a reply is due, so the transcript `doubts` is gone, and a branch that has just been cut off costs 2.7 s, not 1.5.
 - **The plan:** it no longer opens candidates in its second round, or keeps names waiting. The test against brute force on such data remains.
 - **The lab:** tests of the old mix switch off the new dashboards and rushes, and so keep their workload.

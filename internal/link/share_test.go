@@ -147,7 +147,7 @@ func TestAQuestionMayBurstAtTheFullRate(t *testing.T) {
 		before := c.Stats()
 		size := int(0.9 * before.UpCredit)
 		took := fetch(t, c, Request{Body: order(80, 1, size)})
-		if rate := float64(size) / (took - before.RTT).Seconds(); size < 40e3 || rate < 0.95*before.Up {
+		if rate := float64(size) / (took - before.RTT).Seconds(); size < 70e3 || rate < 0.95*before.Up {
 			t.Errorf("%d bytes went at %.0f a second, with stats %+v", size, rate, before)
 		}
 		if after := c.Stats(); after.UpCredit > 0.15*before.UpCredit {
