@@ -19,6 +19,7 @@ var estimateTrials = flag.Uint64("estimate-trials", 9, "how many fleets to run w
 // when each figure that the scheduler and its plans go by is up to ten times too high or too low: each link's round trip, rates,
 // credit and share, the roster's rate, the port, the price of each kind of question, and the size of each read.
 func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
+	t.Parallel()
 	var right, wrong time.Duration
 	for seed := range *estimateTrials {
 		right += askWithEstimatesOff(t, seed, 1)

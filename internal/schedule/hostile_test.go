@@ -56,6 +56,7 @@ func under(prefix ...any) item.Selection { return item.Selection{Prefix: fmt.Spr
 
 // The branch's link gives a sign every second (an empty status, or one byte of a reply), and no reply ever ends.
 func TestABranchThatOnlyGivesSignsDoesNotStallEveryQuestion(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true}, 100)
 	w.await(t, &Question{K: 3})
 	w.sites[0].queued, w.sites[0].delay = true, time.Hour
@@ -68,6 +69,7 @@ func TestABranchThatOnlyGivesSignsDoesNotStallEveryQuestion(t *testing.T) {
 
 // The first round spends the whole wait on a branch that is cut off. The healthy ones then need several seconds.
 func TestAWaitForOneBranchCostsNoOtherItsLaterRounds(t *testing.T) {
+	t.Parallel()
 	for _, absence := range []*Absence{{Reason: client.Unreachable}, nil} {
 		w := newWorld(Config{NoUpkeep: true})
 		for b := range 6 {
@@ -89,6 +91,7 @@ func TestAWaitForOneBranchCostsNoOtherItsLaterRounds(t *testing.T) {
 
 // The slowest link is among the last fiftieth, and no earlier report bounds its branch.
 func TestOneBranchDownCostsNoHealthyBranchThatIsUnbounded(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	for range 99 {
 		w.add(200*time.Millisecond, 2000, "west", 300)
@@ -107,6 +110,7 @@ func TestOneBranchDownCostsNoHealthyBranchThatIsUnbounded(t *testing.T) {
 }
 
 func TestABurstOfLookupsGetsNoOtherAskerRefused(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	for range 4 {
 		w.add(600*time.Millisecond, 128, "west", 200)
@@ -122,6 +126,7 @@ func TestABurstOfLookupsGetsNoOtherAskerRefused(t *testing.T) {
 }
 
 func TestOneAskersShortWaitsLeavePinsForOthers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	for i := range 4 {
 		w.add(200*time.Millisecond, 2000, []string{"west", "east"}[i%2], 100)
@@ -146,6 +151,7 @@ func TestOneAskersShortWaitsLeavePinsForOthers(t *testing.T) {
 }
 
 func TestOneAskerCannotFillAHealthyBranchsMemory(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true, Memory: LeastMemory}, 0)
 	for i := range 3000 {
 		w.sites[1].counts[fmt.Sprint("/", i)] = uint64(1_000_000 / (i + 1))
@@ -164,6 +170,7 @@ func TestOneAskerCannotFillAHealthyBranchsMemory(t *testing.T) {
 
 // Each question fits alone, so all can be exact, one after another.
 func TestAskersWhoMeetBetweenRoundsLoseNoBranchToMemory(t *testing.T) {
+	t.Parallel()
 	for _, n := range []int{1, 2, 3, 4, 6} {
 		for _, k := range []int{100, 200, 300, 600} {
 			w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
@@ -182,6 +189,7 @@ func TestAskersWhoMeetBetweenRoundsLoseNoBranchToMemory(t *testing.T) {
 }
 
 func TestQuestionsOnFastLinksAreNotPricedBySlowOnes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	for range 4 {
 		w.add(600*time.Millisecond, 128, "far", 100)
@@ -206,6 +214,7 @@ func TestQuestionsOnFastLinksAreNotPricedBySlowOnes(t *testing.T) {
 
 // Planning has a fixed part. Divided by one branch and multiplied by the fleet, it would become seconds.
 func TestNarrowQuestionsDoNotRaiseThePriceOfWideOnes(t *testing.T) {
+	t.Parallel()
 	for _, narrow := range []int{0, 20} {
 		w := newWorld(Config{NoUpkeep: true})
 		w.planning = 5 * time.Millisecond
@@ -235,6 +244,7 @@ func TestNarrowQuestionsDoNotRaiseThePriceOfWideOnes(t *testing.T) {
 
 // Each question spells its Where in another way.
 func TestOneLinkIsNotBookedBeyondTheBudget(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	w.add(600*time.Millisecond, 128, "far", 2000)
 	for range 99 {
@@ -255,6 +265,7 @@ func TestOneLinkIsNotBookedBeyondTheBudget(t *testing.T) {
 }
 
 func TestAQuestionThatJoinsAnotherKeepsItsOwnWait(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true}, 100)
 	w.await(t, &Question{K: 3})
 	w.run(2 * time.Minute)
@@ -270,6 +281,7 @@ func TestAQuestionThatJoinsAnotherKeepsItsOwnWait(t *testing.T) {
 }
 
 func TestAQuestionJoinsNoJobOfAnEarlierRoster(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true}, 100)
 	all := w.record()
 	w.put(Question{K: 3})
@@ -282,6 +294,7 @@ func TestAQuestionJoinsNoJobOfAnEarlierRoster(t *testing.T) {
 }
 
 func TestASlidingWindowStaysFamiliarAsItsStartPassesMidnight(t *testing.T) {
+	t.Parallel()
 	for _, last := range []time.Duration{15 * time.Minute, time.Hour, 115 * time.Minute, 2 * time.Hour, 3 * time.Hour, 24 * time.Hour} {
 		w := newWorld(Config{NoUpkeep: true})
 		w.add(200*time.Millisecond, 2000, "r", 20)
@@ -298,6 +311,7 @@ func TestASlidingWindowStaysFamiliarAsItsStartPassesMidnight(t *testing.T) {
 
 // Once the stalled list is dropped, every other is behind the clock through no fault of its own.
 func TestAStalledListCostsNoSlowHealthyBranch(t *testing.T) {
+	t.Parallel()
 	w := flatWorld()
 	w.sites[1].Link.Up = 16 * 125 // a test page takes as long as a real one at 1 Mb/s
 	w.observe()
@@ -312,6 +326,7 @@ func TestAStalledListCostsNoSlowHealthyBranch(t *testing.T) {
 }
 
 func TestAQuestionIsNoWorseOffForJoiningAnother(t *testing.T) {
+	t.Parallel()
 	waits := map[bool]got{}
 	for _, joins := range []bool{false, true} {
 		w := newWorld(Config{NoUpkeep: true})
@@ -338,6 +353,7 @@ func stallLists(ask *wire.Ask, _ *wire.Tell) time.Duration {
 
 // No plan has ended when the flood comes, so all of it is admitted.
 func TestAFloodOfSlowPlansDoesNotHoldUpAnotherAsker(t *testing.T) {
+	t.Parallel()
 	for _, flood := range []int{30, 200} {
 		w := newWorld(Config{NoUpkeep: true})
 		w.planning = 900 * time.Millisecond
@@ -366,6 +382,7 @@ func TestAFloodOfSlowPlansDoesNotHoldUpAnotherAsker(t *testing.T) {
 
 // With upkeep, the call that lingers is a watch's, and the question's own is cancelled.
 func TestABranchThatOnlyGivesSignsStallsNoQuestionBesideUpkeep(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{}, 100)
 	w.run(time.Minute)
 	w.await(t, &Question{K: 3})
@@ -379,6 +396,7 @@ func TestABranchThatOnlyGivesSignsStallsNoQuestionBesideUpkeep(t *testing.T) {
 }
 
 func TestAQuestionThatGetsNoPinIsRefusedOrAnsweredInTime(t *testing.T) {
+	t.Parallel()
 	for _, askers := range []int{1, 5} {
 		w := newWorld(Config{NoUpkeep: true})
 		for i := range 4 {
@@ -402,6 +420,7 @@ func TestAQuestionThatGetsNoPinIsRefusedOrAnsweredInTime(t *testing.T) {
 }
 
 func TestATinyWaitJumpsNoQueue(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []time.Duration{0, time.Millisecond} {
 		w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
 		w.planning = 5 * time.Millisecond
@@ -425,6 +444,7 @@ func TestATinyWaitJumpsNoQueue(t *testing.T) {
 }
 
 func TestOneAskersShortWaitIsNoEvidenceAgainstABranch(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true}, 100)
 	w.await(t, &Question{K: 3})
 	all := w.record()
@@ -440,6 +460,7 @@ func TestOneAskersShortWaitIsNoEvidenceAgainstABranch(t *testing.T) {
 
 // A job that only waits for a silent branch keeps its memory.
 func TestAFewWaitsHoldUpNoSmallQuestion(t *testing.T) {
+	t.Parallel()
 	for _, askers := range []int{1, 3, 6} {
 		w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
 		w.await(t, &Question{K: 3, Where: in("name", "b05")})
@@ -458,6 +479,7 @@ func TestAFewWaitsHoldUpNoSmallQuestion(t *testing.T) {
 
 // Short replies get through and longer ones never end, as behind a tunnel that drops full packets.
 func TestABranchThatAnswersOnlyWatchesDoesNotStallEveryQuestion(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{}, 100)
 	w.run(time.Minute)
 	w.await(t, &Question{K: 3})
@@ -478,6 +500,7 @@ func TestABranchThatAnswersOnlyWatchesDoesNotStallEveryQuestion(t *testing.T) {
 }
 
 func TestAQuestionJoinsNoJobFromBeforeAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true}, 100)
 	lost := w.sites[0]
 	lost.counts["/lost"] = 1 << 40
@@ -499,6 +522,7 @@ func TestAQuestionJoinsNoJobFromBeforeAnAcceptedLoss(t *testing.T) {
 
 // The links are fast and the cores are what is scarce. The flood is three times what they can plan.
 func TestASteadyFloodOfSlowPlansCrowdsOutNobody(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	w.planning = 300 * time.Millisecond
 	for range 4 {

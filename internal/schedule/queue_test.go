@@ -13,6 +13,7 @@ import (
 
 // A new connection has a sixty-fourth of the share, until its branch has said how many coordinators it has.
 func TestLinksWithLittleShareDoNotRefuseALoneAsker(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ kbps, little int }{"one slow link": {128, 1}, "every fast link": {50_000, 4}} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(Config{NoUpkeep: true})
@@ -44,6 +45,7 @@ func (w *world) served() map[string]int {
 }
 
 func TestAFloodOfFamiliarQuestionsLeavesRoomForOtherAskers(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		branches int
 		where    map[string][]string
@@ -87,6 +89,7 @@ func TestAFloodOfFamiliarQuestionsLeavesRoomForOtherAskers(t *testing.T) {
 
 // Each question of the flood takes the link for longer than its budget at the share, and its plan is slow to say so.
 func TestAFloodOfLargeQuestionsLeavesRoomForAModestAsker(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		planning time.Duration
 		pairs    bool
@@ -122,6 +125,7 @@ func TestAFloodOfLargeQuestionsLeavesRoomForAModestAsker(t *testing.T) {
 }
 
 func TestWithdrawnQuestionsKeepTheirCoresUntilTheirPlansEnd(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	w.planning = time.Second
 	w.add(10*time.Millisecond, 2000, "west", 10)
@@ -141,6 +145,7 @@ func TestWithdrawnQuestionsKeepTheirCoresUntilTheirPlansEnd(t *testing.T) {
 
 // Whatever is asked at once, calls leave no faster than the port carries them, and what is admitted is answered.
 func TestQuestionsThatComeTogetherDoNotOverloadThePort(t *testing.T) {
+	t.Parallel()
 	const questions, window = 30, 100 * time.Millisecond
 	w := newWorld(Config{NoUpkeep: true})
 	w.port = Port{Packets: 400, Bytes: 1e6}
@@ -166,6 +171,7 @@ func TestQuestionsThatComeTogetherDoNotOverloadThePort(t *testing.T) {
 
 // They have waited for the coordinator to be ready, and so come all at once and may not be refused.
 func TestAdmittedQuestionsLoseNoBranchAtANarrowPort(t *testing.T) {
+	t.Parallel()
 	const questions = 12
 	w := rogueWorld(Config{NoUpkeep: true}, 300)
 	w.port = Port{Packets: 10_000, Bytes: 100_000}
@@ -182,6 +188,7 @@ func TestAdmittedQuestionsLoseNoBranchAtANarrowPort(t *testing.T) {
 
 // Data without skew is answered by listing everything, and no wait helps a list for which there is no memory.
 func TestTheDefaultMemoryHoldsTheLongListsOfALargeFleet(t *testing.T) {
+	t.Parallel()
 	for _, branches := range []int{2400, 16384} {
 		s := New(Config{})
 		s.roster = make([]*branch, branches)
@@ -193,6 +200,7 @@ func TestTheDefaultMemoryHoldsTheLongListsOfALargeFleet(t *testing.T) {
 }
 
 func TestUpkeepsMemoryGetsNoQuestionRefused(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{Memory: 1 << 20})
 	for range 20 {
 		w.add(2*time.Second, 2000, "west", 300)
@@ -210,6 +218,7 @@ func TestUpkeepsMemoryGetsNoQuestionRefused(t *testing.T) {
 // One asker may not take all of the pins, the cores or the links. It must not take all of the memory either.
 // Here it polls with a wait, while one branch says that it is working and never answers, as with a hung disk.
 func TestOneAskersWaitsLeaveMemoryForOthers(t *testing.T) {
+	t.Parallel()
 	const branches = 20
 	// The scheduler has as much for each branch as it has by default in a fleet of 2,400.
 	large := New(Config{})
@@ -255,6 +264,7 @@ func TestOneAskersWaitsLeaveMemoryForOthers(t *testing.T) {
 // One round takes 1.5 s of the port, and a second question may queue behind it.
 // If the first is withdrawn its calls never leave, so the second can only be better off.
 func TestAWithdrawnQuestionGivesBackItsTimeAtThePort(t *testing.T) {
+	t.Parallel()
 	for _, withdrawn := range []bool{false, true} {
 		w := newWorld(Config{NoUpkeep: true})
 		w.port = Port{Packets: 400, Bytes: 1e6}
@@ -276,6 +286,7 @@ func TestAWithdrawnQuestionGivesBackItsTimeAtThePort(t *testing.T) {
 
 // All links take 800 ms and are so fast that bytes take no time. So the wait counts the round trips.
 func TestAQuestionBehindAnotherTakesThreeRoundTripsAtMost(t *testing.T) {
+	t.Parallel()
 	const trip = 800 * time.Millisecond
 	w := newWorld(Config{NoUpkeep: true})
 	for b := range 12 {

@@ -17,6 +17,7 @@ var seeds = flag.Uint64("seeds", 6, "how many random histories to play")
 
 // Whatever happens, each question that is not withdrawn gets one answer in time, and all that the jobs held is given back.
 func TestEveryQuestionEndsAndLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { playAtRandom(t, rand.New(rand.NewPCG(seed, 0))) })
 	}

@@ -51,6 +51,7 @@ func wantOnlyTheRogueMissing(t *testing.T, a *client.Answer) {
 }
 
 func TestAFalseTotalNeitherHurriesNorStarvesUpkeep(t *testing.T) {
+	t.Parallel()
 	// rounds counts those of upkeep in some minutes, during which the counts grow by some part every 20 s.
 	rounds := func(growth float64, total func(n int, told float32) float32) int {
 		w, n, asked := rogueWorld(Config{}, 20), 0, 0
@@ -93,6 +94,7 @@ func TestAFalseTotalNeitherHurriesNorStarvesUpkeep(t *testing.T) {
 }
 
 func TestAFalseTotalStartsNoSurveyInASmallFleet(t *testing.T) {
+	t.Parallel()
 	w, total := newWorld(Config{}), float32(1)
 	for range 5 {
 		w.add(200*time.Millisecond, 1000, "west", 20)
@@ -110,6 +112,7 @@ func TestAFalseTotalStartsNoSurveyInASmallFleet(t *testing.T) {
 }
 
 func TestAKeyOutsideThePrefixIsAViolation(t *testing.T) {
+	t.Parallel()
 	for _, tput := range []bool{false, true} {
 		w := rogueWorld(Config{NoUpkeep: true}, 100)
 		w.sites[0].counts["/1/planted"] = 1 << 40
@@ -138,6 +141,7 @@ func flatWorld() *world {
 
 // Lists are merged in step, so the others wait for one that gets nowhere.
 func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
+	t.Parallel()
 	slowly := func(ask *wire.Ask) time.Duration { return map[bool]time.Duration{true: 10 * time.Second}[ask.Paged] }
 	for name, lie := range map[string]func(*wire.Ask, *wire.Tell) time.Duration{
 		"empty pages": func(ask *wire.Ask, tell *wire.Tell) time.Duration {
@@ -163,6 +167,7 @@ func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
 }
 
 func TestAStalledListCostsNeitherTheOthersNorTheWait(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		page  int
 		stall time.Duration
@@ -197,6 +202,7 @@ func TestAStalledListCostsNeitherTheOthersNorTheWait(t *testing.T) {
 }
 
 func TestABranchThatOnlySaysItIsWorkingDoesNotHoldUpASurvey(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{}, 100)
 	w.sites[0].working, w.sites[0].delay = true, time.Hour
 	if w.run(25 * time.Second); w.counters[0].catalogue == nil {
@@ -205,6 +211,7 @@ func TestABranchThatOnlySaysItIsWorkingDoesNotHoldUpASurvey(t *testing.T) {
 }
 
 func TestOneBranchHoldsOnlyItsShareOfTheMemory(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true, Memory: LeastMemory}, 100)
 	w.sites[0].Link.Up = 1e9
 	w.observe()
@@ -220,6 +227,7 @@ func TestOneBranchHoldsOnlyItsShareOfTheMemory(t *testing.T) {
 }
 
 func TestEvenTheOldestJobKeepsWithinTheMemory(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 4000)
 	w.sent = func([]*Call) {
 		if w.jobBytes > w.memory() {
@@ -232,6 +240,7 @@ func TestEvenTheOldestJobKeepsWithinTheMemory(t *testing.T) {
 }
 
 func TestABranchThatOnlySaysItIsWorkingIsGivenUp(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true}, 100)
 	w.await(t, &Question{K: 3})
 	w.sites[0].working, w.sites[0].delay = true, time.Hour
@@ -247,6 +256,7 @@ func TestABranchThatOnlySaysItIsWorkingIsGivenUp(t *testing.T) {
 // A coordinator that has stood still gives its rounds more time. One that does so every few seconds, as on
 // a host that is swapping, must still answer when a branch says that it is working and never replies.
 func TestAQuestionEndsThoughTheCoordinatorStallsAgainAndAgain(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{}, 20)
 	w.run(time.Minute)
 	w.sites[0].working, w.sites[0].delay = true, time.Hour
@@ -263,6 +273,7 @@ func TestAQuestionEndsThoughTheCoordinatorStallsAgainAndAgain(t *testing.T) {
 }
 
 func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true, Memory: LeastMemory}, 100)
 	huge := &report.Report{Bounds: proof.Bounds{Source: proof.Source{Snapshot: report.Snapshot{Epoch: 1}}, Names: proof.NoNames, Bits: item.FingerprintBits}}
 	for fp := range report.MaxCeilings {
@@ -291,6 +302,7 @@ func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
 
 // Each of two jobs may take all of the memory: the oldest, and the question that must end soonest.
 func TestAJobThatGoesFirstWaitsForMemoryThatWillSoonBeFree(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
 	served := w.served()
 	peak := 0

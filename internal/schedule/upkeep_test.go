@@ -14,6 +14,7 @@ import (
 )
 
 func TestWatchesYieldToAListThatIsOverdue(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{})
 	for range 2 {
 		w.add(200*time.Millisecond, 1000, "west", 100)
@@ -45,6 +46,7 @@ func TestWatchesYieldToAListThatIsOverdue(t *testing.T) {
 }
 
 func TestRefusedQuestionsDisplaceNoView(t *testing.T) {
+	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true}, 20)
 	w.await(t, &Question{K: 3})
 	w.run(10 * time.Minute)
@@ -75,6 +77,7 @@ func (w *world) surveys() *[]string {
 }
 
 func TestFullOutlinesAreFetchedOnlyWhenTheyWillLast(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{})
 	for range 2 {
 		w.add(200*time.Millisecond, 128, "west", 100)
@@ -100,6 +103,7 @@ func TestFullOutlinesAreFetchedOnlyWhenTheyWillLast(t *testing.T) {
 }
 
 func TestOneBranchThatMissedItsOutlineIsAskedOnItsOwn(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{})
 	for range 20 {
 		w.add(200*time.Millisecond, 128, "west", 20)
@@ -134,6 +138,7 @@ func (w *world) restart(t *testing.T, files []File) *world {
 
 // Files fall due while a view's first question is still under way, and it has no guess yet.
 func TestAViewIsFamiliarAfterACrashSoonAfterItsFirstAnswer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	for range 2 {
 		w.add(200*time.Millisecond, 1000, "west", 1000)
@@ -150,6 +155,7 @@ func TestAViewIsFamiliarAfterACrashSoonAfterItsFirstAnswer(t *testing.T) {
 }
 
 func TestAFamiliarAnswerDoesNotWaitForTheNextGuess(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	for range 4 {
 		w.add(200*time.Millisecond, 2000, "main", 300)
@@ -173,6 +179,7 @@ func TestAFamiliarAnswerDoesNotWaitForTheNextGuess(t *testing.T) {
 // A job keeps its members when the roster changes, so its next round may have a read for a branch
 // that has left. That branch has no rates any more, and the round must not be charged by them.
 func TestUpkeepGoesOnAfterABranchLeavesTheRosterInMidJob(t *testing.T) {
+	t.Parallel()
 	for _, leaves := range []bool{false, true} {
 		t.Run(fmt.Sprint("leaves=", leaves), func(t *testing.T) {
 			w := newWorld(Config{})
@@ -202,6 +209,7 @@ func TestUpkeepGoesOnAfterABranchLeavesTheRosterInMidJob(t *testing.T) {
 
 // The fleet has four branches throughout, but each is replaced in turn by one with a new name.
 func TestBranchesThatHaveLeftTheRosterAreForgotten(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{})
 	for range 4 {
 		w.add(200*time.Millisecond, 1000, "west", 300)

@@ -15,6 +15,7 @@ import (
 // A branch that has dropped a view's base, and has few items, sends them all as leaders from then on.
 // They are a complete report, and the newest. The view must not go on bounding the branch by the older one.
 func TestAViewBoundsABranchByItsNewestReportAlthoughThatIsNoBase(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	w.add(300*time.Millisecond, 2000, "r", 1000)
 	w.add(300*time.Millisecond, 2000, "r", 0)
@@ -53,6 +54,7 @@ func TestAViewBoundsABranchByItsNewestReportAlthoughThatIsNoBase(t *testing.T) {
 
 // Two rosters share a version if the store once lost one of them, and a running coordinator may go from one to the other.
 func TestReportsStayWithTheirBranchWhenTheRosterChangesWithinAVersion(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	for range 3 {
 		w.add(300*time.Millisecond, 2000, "r", 0)
@@ -94,6 +96,7 @@ func (w *world) askWindow(t *testing.T, since time.Time) (familiar bool) {
 }
 
 func TestAWindowIsOneViewWhetherItSlidesOrStandsStill(t *testing.T) {
+	t.Parallel()
 	const step = 5 * time.Minute
 	w := newWorld(Config{NoUpkeep: true})
 	for range 3 {
@@ -123,6 +126,7 @@ func TestAWindowIsOneViewWhetherItSlidesOrStandsStill(t *testing.T) {
 }
 
 func TestMaxAgeServesNoAnswerOnTheWindowBefore(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{NoUpkeep: true})
 	w.add(200*time.Millisecond, 2000, "r", 50)
 	w.run(time.Hour)
