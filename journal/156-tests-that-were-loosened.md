@@ -26,7 +26,7 @@ A plain `git diff` was no use for this: it shows a test that has moved as one de
 
 ## Restored, and failing
 
-These four had hidden defects. The first three are mended, and have tests as strict, but for [a flood that lasts](157-breaking-the-scheduler.md#what-is-left).
+These four had hidden defects. The first three are mended, and have tests as strict, but for [the flood's own wait](157-breaking-the-scheduler.md#what-is-left).
 The fourth is no longer promised.
 
 | Test | What had changed | With the old workload |

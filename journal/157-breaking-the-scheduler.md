@@ -26,6 +26,7 @@ answer or fourth round. **All the defects were found by reading, and none at ran
 | | Waits of 20 s took every pin | 17 s, for a familiar question |
 | | Many spellings of one `where` | 1,238 s of one link were started at once |
 | | Joining a greedy asker's job | 7.1 s, against 1.6 s alone |
+| | A steady flood of slow plans, on fast links | another asker waited 174 s |
 | Only what cannot finish is refused | Prices were learned from narrow questions, or from other branches' links | 4 of 16 and 6 of 10 refused, while the rest took 70 ms |
 | `max_age` gives only an older snapshot | Joining a job of an earlier roster, or from before an accepted loss | exact over 20 of 21 branches; a lost key was `certain` |
 | A `wait` is kept | Joining a job that had nearly used up its own | 1 s of 30 |
@@ -38,7 +39,8 @@ tries: the first worked only without upkeep, which the scenario had switched off
 
 - A rogue that gives signs and answers just before the deadline slows every question that includes it, until it is taken off the roster.
 - Replies can bunch at the port: with 4,000 branches and 25,000 packets a second, 3.6 times what it carries, for 50 ms. That is no longer promised.
-- Planning is in no job's cost. Where the cores are scarcer than the links, a flood of three times what they can plan is all admitted,
-  and after 90 s of it another asker waits 174 s.
+- Planning is in no job's cost, so an asker is refused only once its questions are seen to wait for a core. A flood that comes all at once is admitted before that.
+  With 200 slow plans, the last of them waited over two minutes. Other askers are not held up.
+- A first guess at a price can be a third of the truth, so one link may be booked for up to three budgets.
 
 The engine was only read, and nothing was found in it.
