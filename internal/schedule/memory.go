@@ -101,8 +101,8 @@ func (s *Scheduler) measureRound(j *job) {
 
 // hasMemory reports whether a job's planned round may start, and if so makes room for it. Until its last turn it waits if:
 //
+//   - it does not fit, and a job that is under way will give some back; or, unless it is urgent,
 //   - all jobs but the largest would hold more than half of the memory, which it may need to finish, and this one is not small; or
-//   - it does not fit, and a job that is under way will give some back; or
 //   - its asker would hold more than it leaves free, and has an earlier job.
 func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	total, own, limit := s.jobBytes+j.need, j.bytes+j.need, s.jobLimit()
@@ -113,10 +113,14 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 			earlier = earlier || other.asker == j.asker && other.class == j.class && other.bytes >= j.bytes && (other.bytes > j.bytes || other.pin < j.pin)
 		}
 	}
-	spare := s.memory()/2 - (total - largest)
-	greedy := j.crowds || j.asker.bytes+j.need-largest > spare
-	small := own < (limit-total)/8
-	waits := spare < 0 && !small || total > limit && own <= limit && (underWay || own < largest) || greedy && earlier
+	// An urgent job will soon give its memory back, and one with a wait may keep it for long.
+	modest, room := j.class == Urgent, s.memory()
+	if !j.waitUntil.IsZero() {
+		modest, room = false, room/2
+	}
+	crowded := total-largest > s.memory()/2 && own >= (limit-total)/8
+	greedy := earlier && (j.crowds || j.asker.bytes+j.need-largest > room-(total-largest))
+	waits := total > limit && own <= limit && (underWay || own < largest) || !modest && (crowded || greedy)
 	if waits && now.Before(j.lastTurn()) {
 		s.wakeBy(j.lastTurn())
 		return false
