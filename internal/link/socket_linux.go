@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -150,7 +151,8 @@ func (s *portSocket) read(take func([]byte, route)) error {
 		})
 	}
 	s.mu.RUnlock()
-	return all.Wait()
+	// There are no readers if the socket was closed first.
+	return cmp.Or(all.Wait(), net.ErrClosed)
 }
 
 // receive waits for packets at some sockets, and takes them. Unless there are more, it then lets the next ones gather.

@@ -103,6 +103,14 @@ func TestALinkWithARightRosterDropsNothing(t *testing.T) {
 	})
 }
 
+// A roster above the fastest test is believed, and may be eight times the truth.
+func TestAFastLinkIsNotSlowedForFallingShortOfItsRoster(t *testing.T) {
+	w := way{usual: 13666 * BytesPerKbit, rate: 1700 * BytesPerKbit}
+	if w.slowed() {
+		t.Error("a link of 1.7 Mb/s is evidence against its branch")
+	}
+}
+
 // The link carries two small calls a second, and in some cases a reply of 0.4 s now and then. Its queue takes some seconds to drain.
 func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 	for _, test := range []struct {

@@ -39,7 +39,8 @@ func newWay(roster float64, testAt time.Duration) way {
 	return way{roster: roster, rate: min(roster, slowestRate), fellAt: longAgo, testAt: testAt}
 }
 
-func (w *way) slowed() bool { return w.rate < w.usual/slowedBy }
+// slowed takes the usual rate to be no more than a test can prove. Above that it is only the roster's word.
+func (w *way) slowed() bool { return w.rate < min(w.usual, fastestTest)/slowedBy }
 
 // charge has the connections pay for bytes that are none of their calls'.
 func (w *way) charge(now time.Duration, bytes int) {
