@@ -20,8 +20,6 @@ const (
 	// Every branch lists ownItems if its link allows, and the fleet fleetItems.
 	// Those get keys whoever else holds them. Deeper items get one only if several branches list them.
 	ownItems, fleetItems = 300, 600_000
-	// A rough survey has no list longer than roughItems.
-	roughItems = 1000
 	// mostKeys bounds a catalogue.
 	mostKeys = 1_000_000
 )
@@ -32,9 +30,7 @@ const (
 type Survey struct {
 	rounds
 	// Full, if not nil, says which members are to send a full outline.
-	Full []bool
-	// Rough makes it quick: no list is deep.
-	Rough   bool
+	Full    []bool
 	counter int
 	// catalogues has one for each counter. Keys are taken from any of them.
 	catalogues []*Catalogue
@@ -71,13 +67,10 @@ func (s *Survey) askForLists() *Round {
 	}
 	for i, b := range sortedBy(order, func(b int) float64 { return -s.members[b].Link.Up }) {
 		s.seconds[b] = listSeconds
-		if i < len(order)/10 && !s.Rough {
+		if i < len(order)/10 {
 			s.seconds[b] = deepSeconds
 		}
 		wanted := max(listDepth(surveyDepth*math.Sqrt(float64(len(order))), i), s.own)
-		if s.Rough {
-			wanted = min(wanted, roughItems)
-		}
 		depths[b] = min(wanted, 1+int(s.seconds[b]*s.members[b].Link.Up/report.EntryBytes), report.MaxLeaders)
 	}
 	// Fast links could bring more than there is memory for. Half is left for the keys.

@@ -32,9 +32,6 @@ const (
 	surveyBudget             = time.Minute
 	// After a survey the counter's next waits surveyPause.
 	surveyPause = 2 * time.Second
-	// A listing is useless once its branch's total has changed by uselessGrowth. If many are, the survey is
-	// rough, and does not yield to questions. A thorough one follows, once roughLasts has gone by without another.
-	uselessGrowth, roughLasts = 2, 20 * time.Second
 	// A branch is asked for a full outline at most every outlineEvery, which takes 0.3% of the slowest link.
 	outlineEvery = 20 * time.Minute
 
@@ -68,7 +65,6 @@ type counter struct {
 	// surveyed has when each branch last was, by its number.
 	surveyed   []time.Time
 	nextSurvey time.Time
-	roughAt    time.Time
 	surveying  bool
 	unsaved    bool
 	// outlined has when each was last asked for a full outline. Its listing has one if it was surveyed then.
@@ -243,69 +239,53 @@ func (s *Scheduler) startUpkeepJob(now time.Time, selection item.Selection, also
 	return j
 }
 
-// dueSurvey reports whether enough of a counter's listings are out of date for a survey, and whether so many are useless that it should be rough.
-func (s *Scheduler) dueSurvey(now time.Time, c *counter) (due, rough bool) {
-	stale, useless, unbounded := 0, 0, false
+// isSurveyDue reports whether enough of a counter's listings are out of date.
+func (s *Scheduler) isSurveyDue(now time.Time, c *counter) bool {
+	stale, unbounded := 0, false
 	for _, b := range s.roster {
-		if b.Absence != nil || b.isLagging() || !c.isStale(now, b.number, surveyGrowth) {
-			continue
-		}
-		_, _, listed := c.catalogue.Surveyed(b.number)
-		stale, unbounded = stale+1, unbounded || !listed || c.lacksOutline(now, b.number)
-		if !listed || c.change(b.number) > uselessGrowth {
-			useless++
+		if b.Absence == nil && !b.isLagging() && c.isStale(now, b.number, surveyGrowth) {
+			_, _, listed := c.catalogue.Surveyed(b.number)
+			stale, unbounded = stale+1, unbounded || !listed || c.lacksOutline(now, b.number)
 		}
 	}
 	// In a fleet of any size, one branch's total is not enough.
 	few := max(len(s.roster)/10, min(1, len(s.roster)-1))
-	if useless > few {
-		return true, true
-	}
 	// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
-	due = stale > few || unbounded && now.Sub(c.nextSurvey) > time.Minute
-	return due && s.allowance > 0 && now.Sub(c.roughAt) > roughLasts, false
+	return stale > few || unbounded && now.Sub(c.nextSurvey) > time.Minute
 }
 
 // survey renews a counter's catalogue for the branches whose listings are out of date, if that is due.
 func (s *Scheduler) survey(now time.Time, i int) {
 	c := &s.counters[i]
-	if !c.inUse || c.surveying || now.Before(c.nextSurvey) {
+	if !c.inUse || c.surveying || now.Before(c.nextSurvey) || s.allowance <= 0 && c.catalogue != nil {
 		return
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
 	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
-	due, rough := s.dueSurvey(now, c)
-	if !due {
+	if !s.isSurveyDue(now, c) {
 		return
 	}
-	budget := surveyBudget
-	if rough {
-		budget, c.roughAt = upkeepBudget, now
-	}
-	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, budget)
-	if rough {
-		j.class = Ordinary
-	}
+	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Those that will soon be due go along.
 		if j.absences[place] == nil && (!c.isStale(now, b.number, math.Sqrt(surveyGrowth)) || b.Slowed) {
 			j.absences[place] = notAsked
 		}
-		full[place] = !rough && j.absences[place] == nil && c.worthOutlining(now, b.number)
+		full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number)
 		if full[place] {
 			c.outlined[b.number] = j.start
 		}
 	}
 	// Full outlines are too large for the allowance, and keep to outlineEvery instead.
-	j.free, c.surveying = rough || slices.Contains(full, true), true
+	j.free, c.surveying = slices.Contains(full, true), true
 	j.make = func() plan.Job {
 		var catalogues []*plan.Catalogue
 		for _, c := range s.counters {
 			catalogues = append(catalogues, c.catalogue)
 		}
 		survey := plan.NewSurvey(s.planFleet(), s.planBranches(j), i, catalogues, c.newcomers)
-		survey.Full, survey.Rough = full, rough
+		survey.Full = full
 		return survey
 	}
 	j.finish = func(now time.Time) {
