@@ -173,9 +173,10 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	also := carryAlso(base, match, counters, len(values))
 	for place, counter := range counters.All() {
 		more, err := r.increment(also[counter], d.Also[place], d.Signed)
-		if matched += more; err != nil {
+		if err != nil {
 			return nil, errMalformed
 		}
+		matched, also[counter] = matched+more, shareZeros(also[counter])
 	}
 	ceilings, ok := move(ceilings, item.LevelOf(base.Threshold), threshold, d, bits)
 	if !ok || len(ceilings) > int(ask.MostCeilings) {
@@ -184,7 +185,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	if cap(ceilings) > len(ceilings)+len(ceilings)/8+16 {
 		ceilings = slices.Clone(ceilings)
 	}
-	made := &Report{names: r.names, Bounds: proof.Bounds{Names: r.names.Names, Values: values, Also: also, Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: ceilings}, Bits: bits}}
+	made := &Report{names: r.names, Bounds: proof.Bounds{Names: r.names.Names, Values: shareZeros(values), Also: also, Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: ceilings}, Bits: bits}}
 	if made.seal(matched); made.digest != d.Digest {
 		return nil, errDigest
 	}

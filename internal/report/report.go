@@ -48,14 +48,33 @@ func (r *Report) IsBaseFor(epoch uint64) bool {
 // Bytes is the memory that the report holds. Names that it shares with the
 // reports of other branches are left out.
 func (r *Report) Bytes() int {
-	size := int(unsafe.Sizeof(*r)) + 8*cap(r.Values) + 4*cap(r.Ceilings)
+	size := int(unsafe.Sizeof(*r)) + columnBytes(r.Values) + 4*cap(r.Ceilings)
 	for _, column := range r.Also {
-		size += 24 + 8*cap(column)
+		size += 24 + columnBytes(column)
 	}
 	if r.names == nil {
 		size += item.IDBytes * r.Names.Len()
 	}
 	return size
+}
+
+// Where each winner is one branch's own, most branches hold none of a view's names. Their reports share these values.
+var zeros [MaxNames]uint64
+
+// shareZeros returns some values as a part of zeros, if they are all 0.
+func shareZeros(values []uint64) []uint64 {
+	n := len(values)
+	if n == 0 || n > len(zeros) || !slices.Equal(values, zeros[:n]) {
+		return values
+	}
+	return zeros[:n:n]
+}
+
+func columnBytes(values []uint64) int {
+	if unsafe.SliceData(values) == &zeros[0] {
+		return 0
+	}
+	return 8 * cap(values)
 }
 
 // TotalCap returns the most that one branch's total may count for in an estimate

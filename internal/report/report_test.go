@@ -454,3 +454,17 @@ func TestCeilingsAreShiftedOnlyWhenManyHaveRisen(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesThatAreAllZeroTakeNoMemory(t *testing.T) {
+	none, one := make([]uint64, 1000), make([]uint64, 1000)
+	one[999] = 1
+	for _, c := range []struct {
+		values []uint64
+		bytes  int
+	}{{none, 0}, {one, 8000}, {nil, 0}} {
+		got := shareZeros(c.values)
+		if !slices.Equal(got, c.values) || columnBytes(got) != c.bytes {
+			t.Errorf("%d values take %d bytes, not %d, or have changed", len(got), columnBytes(got), c.bytes)
+		}
+	}
+}
