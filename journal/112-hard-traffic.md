@@ -1,7 +1,7 @@
 # Hard traffic at 2,400 branches
 
-**The targets are missed, and by far.** They are 99.9% exact answers and a first-time small p99 of 6 s, for the rows `compound` and `scattered`, each with 40 operators and two dashboards.
-The plan now takes half as much of the worst link, which is not enough. Real counts meet both targets, on the 51 sites that we have.
+**At 100,000 counters a branch the targets are missed, and by far.** They are 99.9% exact answers and a first-time small p99 of 6 s, for the rows `compound` and `scattered`, each with 40 operators and two dashboards.
+The plan now takes half as much of the worst link, which is not enough. `scattered` meets both targets at 20,000 counters, and so do real counts, on the 51 sites that we have.
 
 ## What it must cost
 
@@ -35,6 +35,8 @@ It now waits for the first survey, has 90 s, waits for all, and gives way to tha
 
 **Fewer names.** A refresh named up to 6,000 items that were only near the cut, and the next question carried 30 KB of them. It now names 500 at a time.
 
+**Zeros take no memory.** A report has 8 bytes for each name, and here most branches hold none of them. Such reports now share one array of zeros.
+
 ## The results
 
 All are simulated, one run each, with every answer checked and none wrong. `--settle 45s` lets the links finish their first tests, as they have on real hosts.
@@ -53,9 +55,11 @@ All are simulated, one run each, with every answer checked and none wrong. `--se
 | `compound` | **73%** | 7.4, 24 s |
 | `scattered` | **92%** | 1.4, 12 s |
 | `scattered` at `1426bf4`, with `--memory-mb 10000`, of which it used 4.8 GB | 99.6% | 1.3, 3.0 s |
+| `scattered` at `fb49eaa`, with shared zeros and the usual memory | **99.93%** | 1.3, **5.6 s** |
 | `logs`: given names at 51 sites, 30 minutes, 4,162 questions | 100% | 0.63, 2.0 s |
 
-So at 20,000 counters it is memory that gives way: views lose their reports, and each question then sends names and ceilings again.
+So at 20,000 counters it was memory that gave way: views lost their reports, and each question then sent names and ceilings again.
+We found that on seed 116, and have tried the cure on no other, nor at 100,000 counters. The scheduler also changed between those runs.
 The first four rows flatter the change, since the runs before began at once. With 20,000 counters every loss is a refusal. With 100,000 there are also answers that are `late`, or `over_budget` for want of memory.
 With 160 to 480 branches, no dashboards and 80 operators, `compound`, `scattered` and `crowded` were always exact, and the worst first-time small question took 2.1 to 3.8 s.
 We did not run `buried`, `disjoint`, `shallow` or `young` at 2,400 branches.
@@ -67,6 +71,6 @@ We did not run `buried`, `disjoint`, `shallow` or `young` at 2,400 branches.
 
 ## What we would try next
 
-- **Memory.** A report takes 8 bytes for each name, although on such traffic nearly all are 0. Keep only the values above 0.
+- **Memory.** A branch that holds one of the names still has 8 bytes for each. Keep only the values above 0.
 - **Prices.** The scheduler has one price for all first-time questions. After a few on all keys it refuses those under narrow prefixes too, which cost a tenth. The catalogue could tell them apart.
 - **Shorter fingerprints** for such views would save a third of the bytes, by our estimate. A window's first report could be a difference from that of all time.
