@@ -56,11 +56,12 @@ All are simulated, one run each, with every answer checked and none wrong. `--se
 | `scattered` | **92%** | 1.4, 12 s |
 | `scattered` at `1426bf4`, with `--memory-mb 10000`, of which it used 4.8 GB | 99.6% | 1.3, 3.0 s |
 | `scattered` at `fb49eaa`, with shared zeros and the usual memory | **99.93%** | 1.3, **5.6 s** |
+| `compound`, likewise | **89%** | 1.9, 18 s |
 | `logs`: given names at 51 sites, 30 minutes, 4,162 questions | 100% | 0.63, 2.0 s |
 
 So at 20,000 counters it was memory that gave way: views lost their reports, and each question then sent names and ceilings again.
 We found that on seed 116, and have tried the cure on no other, nor at 100,000 counters. The scheduler also changed between those runs.
-The first four rows flatter the change, since the runs before began at once. With 20,000 counters every loss is a refusal. With 100,000 there are also answers that are `late`, or `over_budget` for want of memory.
+The first four rows flatter the change, since the runs before began at once. With 20,000 counters every loss was a refusal. With 100,000 there are also answers that are `late`, or `over_budget` for want of memory.
 With 160 to 480 branches, no dashboards and 80 operators, `compound`, `scattered` and `crowded` were always exact, and the worst first-time small question took 2.1 to 3.8 s.
 We did not run `buried`, `disjoint`, `shallow` or `young` at 2,400 branches.
 
