@@ -1,6 +1,6 @@
 # Breaking the store on purpose
 
-A test that passes says little until it has been seen to fail. `internal/store/testdata/mutations.tsv` lists 158 small breaks, each a change of a few
+A test that passes says little until it has been seen to fail. `internal/store/testdata/mutations.tsv` lists about 190 small breaks, each a change of a few
 characters that a careless edit could make. `go test ./internal/store -run EachMutation -mutate -v -timeout 0` builds the package with each in turn, through
 the compiler's overlay so that no file changes, and requires that its tests fail. The first 85 took two minutes on four cores.
 

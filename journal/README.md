@@ -28,6 +28,10 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [18](18-a-branch-at-full-size.md) | A branch at full size: one budget of memory, and the time of each kind of read. |
 | [19](19-first-reads-and-one-core.md) | First reads of windows, hundreds of prefixes, and long work that yields its core. |
 | [100](100-a-full-disk-a-second-pause-and-two-clocks.md) | A full disk, a second pause and two clocks: three faults that whole lives had missed. |
+| [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. |
+| [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. |
+| [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. |
+| [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. |
 
 | | The links |
 | --- | --- |
