@@ -46,6 +46,7 @@ Those sizes are arithmetic. Groups are prefixes, so they nest, as [19](19-first-
 is that or one above it. A filter is then only a bit for each slot, and knows nothing of groups. The price is two passes over the keys if both are new.
 
 Nothing is taken out of a tree. One with over 262,144 directories takes 10 to 60 MB more, and is dropped after 30 s, so a question with so many groups is never familiar.
-One pass over the keys runs at a time. Go's map took 2 s to find a million groups, so the tree has a table like that of the rows.
+One pass over the keys runs at a time. Those seven questions now take 1 to 5 ms each after their first turn, and the twenty take the branch from 349 MB to 362, and end a second apart.
+Go's map took 2 s to find a million groups, so the tree has a table like that of the rows.
 
 The caches also dropped the selection that was unused for longest, which loses every one of a round of questions that is a little too large. They now drop the one whose bytes times its time unused are the most.

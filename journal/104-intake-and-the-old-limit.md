@@ -3,7 +3,7 @@
 ## Why intake fell
 
 Measured from outside, a branch's peak intake fell from 628,000 updates a second at `dc36fe0` to 422,000 at `4c62676`, and was no better with two counters than with four.
-Our own benchmarks had not shown it. One ran the store without its program, and the other spent most of its time making the bodies.
+Our own benchmarks ran the store without its program, or gave the branch every core.
 
 `BenchmarkIntake` sends bodies that are ready to the program of any release, which has two threads. The cause was one line. To stay under 300 MB, [a branch collected garbage](18-a-branch-at-full-size.md) at a tenth
 of its heap. The rows are outside the heap, which is a few megabytes, so it collected after nearly every batch. One run each, with two counters and batches of 5,000:
@@ -12,7 +12,7 @@ of its heap. The rows are outside the heap, which is a few megabytes, so it coll
 | --- | --- | --- |
 | 1,676,000 | 945,000 | 1,666,000 |
 
-A branch now uses its batches' buffers again, and collects at a quarter. At a half it took in 3 to 25% more, and its peak under dashboards was 389 MB where it is 381. The limit is 400, and 3,000 updates a second
+A branch now uses its batches' buffers again, and collects at a quarter. At a half it took in 3 to 27% more, and its peak under dashboards was 389 MB where it is 381. The limit is 400, and 3,000 updates a second
 are what a branch gets, so we took the memory. A floor under the garbage would serve both, but the lab runs 2,400 branches on one machine.
 
 These ran in turn, three times each, on an idle machine. They are thousands of updates a second: the median, and the range. The two tables are from different machines, and ours is faster than the one outside.
