@@ -64,6 +64,7 @@ type Node struct {
 	certificateDoubted atomic.Bool
 	// sessions counts the connections to coordinators. clockOffset is the wall clock less the time in the last request.
 	sessions, clockOffset atomic.Int64
+	pinSets               pinSets
 
 	reads       *prometheus.CounterVec
 	pins        prometheus.Gauge
@@ -147,6 +148,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, n.log)
+		return nil
+	})
+	group.Go(func() error {
+		n.config.Identity.LogChanges(ctx, n.log)
 		return nil
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)

@@ -29,7 +29,8 @@ var (
 // A session serves one connection to a coordinator.
 type session struct {
 	node *Node
-	pins pinSet
+	// pins is replaced only by the hello, which comes before any read.
+	pins *pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
 	feeds    feedTeller
@@ -37,14 +38,14 @@ type session struct {
 
 func (n *Node) newSession() link.Handler {
 	n.sessions.Add(1)
-	s := &session{node: n, pins: pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
+	s := &session{node: n, pins: &pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
 	s.counters.Store(int64(len(n.config.Counters)))
 	return s
 }
 
 // Close implements link.Handler.
 func (s *session) Close() {
-	s.pins.dropAll()
+	s.node.pinSets.leave(s.pins)
 	s.node.sessions.Add(-1)
 }
 
@@ -174,8 +175,8 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		}
 		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
 	}
-	if key := read.Ask.GetLookup(); key != nil {
-		values, err := s.lookUp(p.snapshot, selection, key)
+	if id := read.Ask.GetLookup(); id != nil {
+		values, err := s.lookUp(p.snapshot, selection, id)
 		if err != nil {
 			return err
 		}
@@ -208,6 +209,9 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			n.log.Error("a coordinator will not count this branch", "error", err)
 		}
 		s.counters.Store(int64(len(hello.Counters)))
+		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
+			s.pins = shared
+		}
 		r.snapshot.Epoch, reply.Hello = snap.Epoch(), n.hello
 	}
 	if err != nil {
@@ -217,14 +221,16 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 }
 
 // lookUp returns each of the coordinator's counters of a key, in the selection's window.
-func (s *session) lookUp(snap snapshot, selection item.Selection, key []byte) (values []uint64, err error) {
-	id := s.node.config.Identity.Secret().ID(key)
+func (s *session) lookUp(snap snapshot, selection item.Selection, id []byte) (values []uint64, err error) {
+	if len(id) != item.IDBytes {
+		return nil, errors.New("the lookup has no id")
+	}
 	for selection.Counter = range int(s.counters.Load()) {
 		table, err := snap.Select(selection)
 		if err != nil {
 			return nil, err
 		}
-		values, err = append(values, table.Value(id)), table.Err()
+		values, err = append(values, table.Value(item.ReadID(id))), table.Err()
 		if table.Close(); err != nil {
 			return nil, err
 		}

@@ -181,7 +181,7 @@ func TestAPinIsALease(t *testing.T) {
 func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
 	n := start(t)
 	post(t, n, "", oneUpdate)
-	pins, reads := &n.newSession().(*session).pins, taking(&wire.Read{Pin: 1}).GetReads()
+	pins, reads := n.newSession().(*session).pins, taking(&wire.Read{Pin: 1}).GetReads()
 	held := pins.acquire(reads, store.Heard{})
 	pins.dropAll()
 	table, err := held[0].Select(item.Selection{})
@@ -260,15 +260,20 @@ func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
 	}
 }
 
+// A branch whose batches leave out some counters must also say which, and since when.
 func TestAPollIsAFewDozenBytes(t *testing.T) {
-	n := start(t)
-	for _, producer := range []string{"idle-1", "idle-2", "nginx-1"} {
-		post(t, n, "?batch=1&producer="+producer, oneUpdate)
-	}
-	request := &wire.Request{KnownSeq: 2}
-	reply := ask(t, n.newSession(), request)
-	if size := proto.Size(request) + proto.Size(reply); size > 40 || len(reply.Standing.Progress) != 1 {
-		t.Errorf("%d bytes: %v", size, reply)
+	const everyCounter = "key\trequests\tbytes_saved\tmisses\tbytes_missed\n/a\t1\t0\t0\t0\n"
+	for update, most := range map[string]int{everyCounter: 32, oneUpdate: 38} {
+		n := start(t)
+		for _, producer := range []string{"idle-1", "idle-2", "nginx-1"} {
+			post(t, n, "?batch=1&producer="+producer, update)
+		}
+		s, request := n.newSession(), &wire.Request{KnownSeq: 2}
+		ask(t, s, request) // only the first reply has the feeds
+		reply := ask(t, s, request)
+		if size := proto.Size(request) + proto.Size(reply); size > most || len(reply.Standing.Progress) != 1 {
+			t.Errorf("%d bytes, want at most %d: %v", size, most, reply)
+		}
 	}
 }
 
@@ -330,5 +335,32 @@ func TestWhatCannotBeSavedIsNotConfirmed(t *testing.T) {
 	check(t, closed.Close())
 	if err := (&standing{store: closed, log: n.log}).owe(debtOf(0, 5)); err == nil {
 		t.Error("a debt that the store did not take was confirmed")
+	}
+}
+
+func TestAQuestionGoesOnWhenItsConnectionIsRenewed(t *testing.T) {
+	n := start(t)
+	connect := func(process uint64) link.Handler {
+		s, hello := n.newSession(), proto.CloneOf(n.hello)
+		hello.Process = process
+		ask(t, s, &wire.Request{Body: &wire.Request_Hello{Hello: hello}})
+		return s
+	}
+	old := connect(1)
+	post(t, n, "", oneUpdate)
+	ask(t, old, taking(&wire.Read{Pin: 1}))
+	post(t, n, "", oneUpdate)
+	renewed, restarted := connect(1), connect(2)
+	old.Close()
+	if reply := ask(t, renewed, reading(&wire.Read{Pin: 1})); reply.Snapshot.GetSeq() != 1 {
+		t.Errorf("the second round got %v", reply)
+	}
+	if !lost(ask(t, restarted, reading(&wire.Read{Pin: 1}))) {
+		t.Error("another process of the coordinator has reached the pin")
+	}
+	renewed.Close()
+	restarted.Close()
+	if testutil.ToFloat64(n.pins) != 0 || len(n.pinSets.byProcess) != 0 {
+		t.Error("pins outlive their last connection")
 	}
 }

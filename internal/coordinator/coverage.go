@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -13,15 +14,15 @@ import (
 
 const (
 	everyCounter = item.CounterSet(math.MaxUint8)
-	// maxExamples is how many branches a client.PartialCount names.
+	// maxExamples is how many branches a client.PartialCount or a client.LateStart names.
 	maxExamples = 5
 )
 
 // A part is what an answer has of one branch: the batches sinceSeq+1 to seq, of the snapshot that it names.
 type part struct {
-	branch        string
-	sinceSeq, seq uint64
-	takenAt       time.Time
+	branch               string
+	epoch, sinceSeq, seq uint64
+	takenAt              time.Time
 	// missing means that the snapshot is an earlier question's.
 	missing bool
 	// traffic is the sum over the selected keys. An answer about one key does not have it.
@@ -32,7 +33,7 @@ type part struct {
 func partsOfTop(a *engine.Answer) []part {
 	parts, missing := make([]part, 0, a.Branches), namesOf(a.Missing)
 	for name, s := range a.Snapshots() {
-		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name], float64(s.Total)})
+		parts = append(parts, part{name, s.Epoch, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name], float64(s.Total)})
 	}
 	return parts
 }
@@ -43,6 +44,7 @@ func partsOfItem(a *client.ItemAnswer) []part {
 	for _, name := range slices.Sorted(maps.Keys(a.Snapshots)) {
 		s := a.Snapshots[name]
 		p := part{branch: name, seq: s.Seq, takenAt: s.TakenAt, missing: missing[name]}
+		p.epoch, _ = strconv.ParseUint(s.Epoch, 16, 64) // which the engine has written
 		if s.SinceSeq != nil {
 			p.sinceSeq = *s.SinceSeq
 		}
@@ -62,7 +64,7 @@ func namesOf(missing []client.Missing) map[string]bool {
 // coverage says how much of some counters the parts of an answer about a selection have really counted.
 func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
 	var sums [item.MaxCounters]gapSum
-	var coverage client.Coverage
+	coverage := client.Coverage{LateStart: lateStart(selection, parts)}
 	keptSince := n.oldestKept()
 	for _, p := range parts {
 		if n.fleet.NotFed(p.branch) {
@@ -113,16 +115,21 @@ func (s *gapSum) add(p part, known *item.Coverage, counter int) {
 		return
 	}
 	var gap item.Gap
-	if known == nil || known.Seq < p.seq {
-		s.Unknown++
-	} else {
+	if known != nil {
 		gap = known.Gap(counter)
-		if !gap.LeftOut.Overlaps(p.sinceSeq, p.seq) {
-			return
-		}
+	}
+	switch {
+	case known == nil || known.Seq < p.seq:
+		s.Unknown, gap = s.Unknown+1, item.Gap{}
+	case gap.LeftOut.Overlaps(p.sinceSeq, p.seq):
 		if !gap.Named.Overlaps(p.sinceSeq, p.seq) {
 			s.Never++
 		}
+	case gap.LeftOut != item.Span{} && known.Epoch != p.epoch:
+		// Another process may have had the same batches replayed in another order, so its seqs prove nothing.
+		s.Unknown, gap = s.Unknown+1, item.Gap{}
+	default:
+		return
 	}
 	s.Branches++
 	s.since, s.undated = max(s.since, gap.Since), s.undated || gap.Since == 0
@@ -131,21 +138,56 @@ func (s *gapSum) add(p part, known *item.Coverage, counter int) {
 	}
 }
 
-// addRatios gives each item the ratios whose two counters are exact, and were counted in every batch.
+// lateStart describes the parts that had no batch before the selection's window, or returns nil if there are none.
+func lateStart(selection item.Selection, parts []part) *client.LateStart {
+	var late client.LateStart
+	for _, p := range parts {
+		if p.seq == 0 {
+			late.Never++
+		} else if selection.Since == 0 || p.sinceSeq > 0 {
+			continue
+		}
+		late.Branches++
+		if len(late.Examples) < maxExamples {
+			late.Examples = append(late.Examples, p.branch)
+		}
+	}
+	if late.Branches == 0 {
+		return nil
+	}
+	late.NothingCounted = late.Never == len(parts)
+	return &late
+}
+
+// addRatios gives each item the ratios of its exact counters, and those over the branches that answered.
 func addRatios(a *client.Answer) {
 	for i := range a.Items {
 		it := &a.Items[i]
 		if it.Also == nil {
 			continue
 		}
-		totals := map[string]uint64{}
+		exact := map[string]client.Count{}
 		for counter, b := range boundsOf(a.By, *it) {
-			if _, partly := a.PartlyCounted[counter]; !partly && b.Upper != nil && *b.Upper == b.Lower {
-				totals[counter] = uint64(b.Lower)
+			if b.Upper != nil && *b.Upper == b.Lower {
+				exact[counter] = b.Lower
 			}
 		}
-		it.HitRatio, it.ByteHitRatio = item.HitRatio.Of(totals), item.ByteHitRatio.Of(totals)
+		it.HitRatio, it.ByteHitRatio = ratios(exact, a.Coverage)
+		if it.Answered != nil {
+			it.Answered.HitRatio, it.Answered.ByteHitRatio = ratios(it.Answered.Values, a.Coverage)
+		}
 	}
+}
+
+// ratios returns each ratio whose two counters are among some values, and were counted in every batch.
+func ratios(values map[string]client.Count, coverage client.Coverage) (hitRatio, byteHitRatio *float64) {
+	whole := map[string]uint64{}
+	for counter, n := range values {
+		if _, partly := coverage.PartlyCounted[counter]; !partly {
+			whole[counter] = uint64(n)
+		}
+	}
+	return item.HitRatio.Of(whole), item.ByteHitRatio.Of(whole)
 }
 
 // boundsOf returns the bounds of every counter that an item has, the one that it is ranked by included.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
@@ -25,6 +26,8 @@ const (
 	minBackoff, maxBackoff = 200 * time.Millisecond, 10 * time.Second
 	// A connection that ends sooner than this does not end an outage.
 	settledAfter = 5 * time.Second
+	// A coordinator probes a connection that has been cut twice within this time, so one that stays quiet for longer is forgotten.
+	revivesWithin = 1100 * time.Millisecond
 	// A branch looks for a reason to renew a connection every renewalEvery, or renewalLooks
 	// times in the life that is left to its certificates if that is more often.
 	renewalEvery, renewalLooks = time.Minute, 16
@@ -49,7 +52,7 @@ type DialConfig struct {
 // Dial keeps one connection to each coordinator until ctx ends, and returns nil
 // once every handler is closed. It fails only at the start.
 func Dial(ctx context.Context, config DialConfig) error {
-	return dial(ctx, func() (net.PacketConn, error) { return net.ListenPacket("udp", ":0") }, config)
+	return dial(ctx, openAnyPort, config)
 }
 
 type dialer struct {
@@ -107,7 +110,7 @@ type target struct {
 	failures int
 	// mux and transport are nil until a dial needs them.
 	mux       *mux
-	transport *quicTransport
+	transport *quic.Transport
 }
 
 func (t *target) closeSocket() {
@@ -142,7 +145,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			pause(err)
 		case current != nil:
 			log.Info("renewed the connection")
-			retire(current)
+			go retire(current)
 		default:
 			log.Info("connected")
 			d.gained()
@@ -177,22 +180,26 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 	}
 }
 
-// retire lets a connection that has been replaced finish its calls. The coordinator usually ends it sooner.
+// retire lets a connection that has been replaced finish its calls, unless it stays quiet. The coordinator usually ends it sooner.
 func retire(s *server) {
-	end := func() { s.close(protocol.CodeClosed, "the branch has renewed its connection") }
-	if s.quiet() {
-		end()
-		return
+	select {
+	case <-s.ctx.Done():
+	case <-time.After(revivesWithin):
 	}
-	limit := time.AfterFunc(drainLimit, end)
-	context.AfterFunc(s.ctx, func() { limit.Stop() })
+	if !s.quiet() {
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(drainLimit):
+		}
+	}
+	s.close(protocol.CodeClosed, "the branch has renewed its connection")
 }
 
 // backoff returns how long to wait after a connection or a dial has ended with err. A coordinator that has no room
 // for a handshake refuses the same branch again for a while, and a few such dials would use up a slow link's share.
 func backoff(outage time.Duration, err error) time.Duration {
 	mean := min(max(outage/4, minBackoff), maxBackoff)
-	if e, ok := errors.AsType[*quicTransportError](err); ok && e.ErrorCode == connectionRefused {
+	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == connectionRefused {
 		mean = max(mean, 2*refusalStands)
 	}
 	return mean/2 + rand.N(mean)
@@ -223,27 +230,30 @@ func (d *dialer) lost(why error) (needed chan struct{}) {
 	return nil
 }
 
-// resolve returns the address to try next.
-func (t *target) resolve(ctx context.Context) (route, error) {
-	host, service, _ := net.SplitHostPort(t.addr)
+// resolve returns the addresses of HOST:PORT, likeliest first. There is at least one.
+func resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err error) {
+	host, service, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return nil, err
+	}
 	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
 	if err != nil {
-		return route{}, err
+		return nil, err
 	}
-	addr, err := netip.ParseAddr(cmp.Or(host, "127.0.0.1"))
+	literal, err := netip.ParseAddr(cmp.Or(host, "127.0.0.1"))
+	ips := []netip.Addr{literal}
 	if err != nil {
-		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		if err != nil {
-			return route{}, err
-		}
-		addr = addrs[t.failures%len(addrs)]
+		ips, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	}
-	return route{remote: netip.AddrPortFrom(addr.Unmap(), uint16(port))}, nil
+	for _, ip := range ips {
+		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
+	}
+	return addrs, err
 }
 
 // connect returns an admitted connection. Old is the one that it is to replace, or nil.
 func (t *target) connect(ctx context.Context, old *server) (*server, error) {
-	to, err := t.resolve(ctx)
+	addrs, err := resolve(ctx, t.addr)
 	if err != nil {
 		return nil, err
 	}
@@ -259,8 +269,8 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
-	q, err := t.transport.Dial(ctx, to, config, quicConfig())
-	if e, ok := errors.AsType[*quicTransportError](err); ok && e.ErrorCode == alertNoProtocol {
+	q, err := t.transport.Dial(ctx, route{remote: addrs[t.failures%len(addrs)]}, config, quicConfig())
+	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", config.NextProtos)
 	} else if err != nil {
 		return nil, err

@@ -194,11 +194,14 @@ func TestAFewBadLinksDoNotHoldUpTheRest(t *testing.T) {
 		}
 		for i := range 20 {
 			for _, s := range servers {
-				s.inject(append([]byte{2, 0, 0, 0x80, 0x80, 4, 0, byte(1 + 2*i)}, make([]byte, 1024)...)) // a piece of 64 KB
+				s.inject(append([]byte{2, 0, 0, 0x80, 0x80, 4, byte(1 + 2*i)}, make([]byte, 1024)...)) // a piece of 64 KB
 			}
 			time.Sleep(20 * time.Millisecond)
 		}
 		check()
+		if slices.ContainsFunc(servers, func(s *server) bool { return s.ctx.Err() != nil }) {
+			t.Fatal("the rogue's pieces were malformed, and so tested nothing")
+		}
 		for second := range 120 {
 			s := quiet
 			if second%20 < 2 {
@@ -230,6 +233,11 @@ func TestTheHostsDropsLowerThePortsCapacityForAWhile(t *testing.T) {
 		config := ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), PortPackets: 50_000, PortKbps: 80_000}
 		l := must(listen(droppingSocket{plainSocket{bed.open(1, &bed.down)}, &drops}, config))
 		defer l.Close()
+		// The drops are felt: so many links have had no answer.
+		for range 32 {
+			c := protocol.NewCaller(0, protocol.Config{Send: func(protocol.Packet) {}}, l.fleet, 128)
+			c.Advance(c.Advance(0))
+		}
 		// after returns the part of the configured capacity that is left after so many seconds.
 		after := func(seconds int, dropsEach int64) (part float64) {
 			for range seconds {

@@ -57,6 +57,35 @@ func TestAWaitForTheShareIsNeitherSilenceNorWork(t *testing.T) {
 	}
 }
 
+func TestAWaitBehindManyShortCallsIsNeitherSilenceNorWork(t *testing.T) {
+	for way, request := range map[string][]byte{"down": order(3500, 1, 8), "up": order(8, 1, 3500)} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			var last *Call
+			for range 60 {
+				last = c.Call(t.Context(), Request{Body: request})
+			}
+			if took, most := follow(t, c, last); took < 9*time.Second || most.Silence > time.Second || most.Work > 0 {
+				t.Errorf("%s: the call took %v, and showed %+v", way, took, most)
+			}
+		})
+	}
+}
+
+func TestASlowLinkDoesNotPassForWork(t *testing.T) {
+	for way, request := range map[string][]byte{"down": order(3500, 1, 8), "up": order(8, 1, 3500)} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			c := bed.connect(supply)
+			bed.set(shape{kbps: 8, delay: 300 * time.Millisecond})
+			call := c.Call(t.Context(), Request{Body: request})
+			time.Sleep(3 * time.Second)
+			if p := call.Progress(); len(call.inbox) > 0 || p.Work > 0 {
+				t.Errorf("a slow way %s held nothing up, or shows %+v", way, p)
+			}
+		})
+	}
+}
+
 func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
 	bloated := slowest
 	bloated.queue = 10 * time.Second
@@ -101,6 +130,24 @@ func TestACutEitherWayIsSilenceOfEveryCall(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The branch is still heard, and says that nothing has come, so the request is sent again and again.
+func TestRepairsDoNotEndTheSilenceOfABranchThatCannotHear(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		c := bed.connect(func(ctx context.Context, request []byte, send func([]byte) error) error {
+			<-ctx.Done()
+			return nil
+		})
+		c.Call(t.Context(), familiar())
+		time.Sleep(2 * time.Second)
+		bed.down.set(slowest.losing(1))
+		call := c.Call(t.Context(), familiar())
+		time.Sleep(8 * time.Second)
+		if p := call.Progress(); p.Silence < 7*time.Second {
+			t.Errorf("8 s after the cut, the call shows %+v", p)
+		}
+	})
 }
 
 func TestAPageThatWaitsForItsCallerIsNotSilence(t *testing.T) {

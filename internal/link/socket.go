@@ -32,6 +32,11 @@ func (r route) headerBytes() int {
 	return protocol.IPv4Bytes
 }
 
+type datagram struct {
+	data []byte
+	peer route
+}
+
 // A udpSocket is a node's one UDP port.
 type udpSocket interface {
 	// read passes each packet to take, which may change it but not keep it, until the socket is closed.
@@ -45,6 +50,15 @@ type udpSocket interface {
 	dropped() int64
 	LocalAddr() net.Addr
 	Close() error
+}
+
+// openAnyPort returns a socket to dial from. Left to itself, Go would open one for IPv4 alone on a machine that has no 127.0.0.1.
+func openAnyPort() (net.PacketConn, error) {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv6unspecified})
+	if err != nil {
+		return net.ListenPacket("udp", ":0")
+	}
+	return socket, nil
 }
 
 // maxReceived is the longest packet that a socket reads whole.

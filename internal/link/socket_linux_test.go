@@ -2,13 +2,19 @@ package link
 
 import (
 	"net"
+	"os"
+	"os/exec"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 // untuned grants a buffer as a host with the default net.core.rmem_max does, to a process without privileges.
@@ -52,12 +58,11 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 		}
 		peer.Close()
 	}
-	b := newBatch(socket.addr)
-	b.prepareToReceive()
-	for kept := 0; kept < peers*each; {
-		n, _, err := socket.receive(b, 0, len(socket.fds), 5000)
-		if kept += n; n == 0 {
-			t.Fatalf("only %d packets were kept, and then: %v", kept, err)
+	kept, buffer := 0, make([]byte, 2*maxReceived)
+	for deadline := time.Now().Add(5 * time.Second); kept < peers*each; {
+		must(0, socket.receive(socket.fds, buffer, func([]byte, route) { kept++ }))
+		if time.Now().After(deadline) {
+			t.Fatalf("only %d packets were kept", kept)
 		}
 	}
 }
@@ -71,8 +76,7 @@ func TestASecondCoordinatorCannotBindThePort(t *testing.T) {
 	must(0, first.Close())
 }
 
-// Bursts make the lone reader fall behind, so the sockets pass to the others and back several times.
-func TestEachSendersPacketsStayInOrderAsReadersComeAndGo(t *testing.T) {
+func TestEachSendersPacketsStayInOrderAmongSeveralReaders(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * maxReaders))
 	const peers, burst, bursts = 50, 10, 4
 	socket := must(openSockets("127.0.0.1:0", receiveBuffer, untuned))
@@ -108,6 +112,40 @@ func TestEachSendersPacketsStayInOrderAsReadersComeAndGo(t *testing.T) {
 				t.Fatalf("%d packets of burst %d were read", i, b)
 			}
 		}
-		time.Sleep(sharedReading * 2 / 3)
+	}
+}
+
+// A few hundred bytes of rubbish, sent at once, are enough to overflow a small buffer.
+func TestAStrangersBurstDoesNotLowerThePortsCapacity(t *testing.T) {
+	socket := must(openSockets("127.0.0.1:0", 1, func(fd, _ int) { growBuffer(fd, 4096) }))
+	l := must(listen(socket, ListenConfig{Identity: must(pki.Load(must(pki.Init(t.TempDir())).Path(pki.Coordinator)))}))
+	defer l.Close()
+	stranger := must(net.Dial("udp", l.Addr().String()))
+	defer stranger.Close()
+	for socket.gather(maxGather); socket.dropped() == 0; {
+		must(stranger.Write([]byte{0}))
+	}
+	if packets, _ := l.Port(); packets < protocol.DefaultPortPackets {
+		t.Errorf("no link is in trouble, but the port is thought to carry %.0f packets a second", packets)
+	}
+}
+
+// The test runs itself again in a network namespace that has no IPv4, and whose packets have at most 1,280 bytes.
+func TestLinksWorkOnAMachineWithIPv6Alone(t *testing.T) {
+	const inside = "TREETOP_TEST_IPV6_ALONE"
+	if os.Getenv(inside) == "" {
+		const setUp = "ip link set lo up mtu 1280 && ip address del 127.0.0.1/8 dev lo && ip -6 route get ::1"
+		if out, err := exec.Command("unshare", "-rn", "sh", "-c", setUp).CombinedOutput(); err != nil {
+			t.Skipf("cannot make a network namespace: %v: %s", err, out)
+		}
+		again := exec.Command("unshare", "-rn", "sh", "-c", setUp+` && exec "$@"`, "sh", os.Args[0], "-test.run", t.Name())
+		again.Env = append(os.Environ(), inside+"=1")
+		if out, err := again.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+		return
+	}
+	if !dialsThrough(t, ":0", 20*time.Second, func(coordinator *net.UDPAddr) string { return "[::1]:" + strconv.Itoa(coordinator.Port) }) {
+		t.Error("the branch did not connect")
 	}
 }

@@ -324,3 +324,50 @@ func TestAQuestionThatAddsCountersOrLowersKStartsFromItsView(t *testing.T) {
 		}
 	}
 }
+
+// The guess for the top 1,000 has outlived its reports.
+func TestASmallQuestionIsNotSentTheNamesOfALargeGuess(t *testing.T) {
+	d := skewedDesk()
+	d.survey(t, 1)
+	large, _ := d.ask(t, 0, 1000, 20)
+	clear(d.views[0].reports)
+	if _, round := d.wantOneRound(t, 0, 10); mostDown(round) > float64(large.Guess.names.Len()) {
+		t.Errorf("it sent %.0f bytes", mostDown(round))
+	}
+}
+
+// None of the winners of all time has been asked for in the window, so the guess proves no τ at all.
+func TestAGuessThatNamesNoWinnerIsMendedFromTheCeilings(t *testing.T) {
+	d := newDesk(tabulate(1, 60_000, "/0/old/%d", func(i, _ int) uint64 { return uint64(1e9 / (i + 1)) }), slowLink)
+	d.survey(t, 1)
+	window := tabulate(1, 60_000, "/0/new/%d", func(i, _ int) uint64 { return uint64(1e7 / (i + 1)) })[0].history[0]
+	d.sites[0].history, d.until = append(d.sites[0].history, window), 2e9
+	if result, run := d.ask(t, 1, 100, 20); !result.Exact() || run.seconds > 4 {
+		t.Errorf("%s would take %.0f s, and exact is %v", run.story(), run.seconds, result.Exact())
+	}
+}
+
+func TestAQuestionThatMatchesNothingTakesOneRoundWithOtherCountersToo(t *testing.T) {
+	d := skewedDesk()
+	d.also = 0b110
+	for range 2 {
+		d.wantOneRound(t, 3, 10)
+	}
+}
+
+// The winners are gone, so the branch is held to its ceilings. Some of those are now a level too high.
+func TestABranchIsNotRefusedForCeilingsThatADifferenceLeftLoose(t *testing.T) {
+	d := newDesk(tabulate(1, 3000, "/%d", func(i, _ int) uint64 { return uint64(1e9 / (i + 100)) }), plainLink)
+	first, _ := d.ask(t, 0, 10, 20)
+	d.ask(t, 0, 10, 20)
+	fallen := map[string]uint64{}
+	for i, e := range d.sites[0].table(0, "") {
+		if _, named := first.Guess.names.Index(e.ID); !named {
+			fallen[e.Key] = e.Value - e.Value/8*uint64(i%2)
+		}
+	}
+	d.sites[0].history = append(d.sites[0].history, fallen)
+	if result, run := d.ask(t, 0, 10, 20); !result.Exact() || run.rounds[1].Purpose != "survivors" {
+		t.Errorf("%s, and exact is %v", run.story(), result.Exact())
+	}
+}

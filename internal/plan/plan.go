@@ -92,8 +92,6 @@ type Branch struct {
 	Last, Other *report.Report
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
-	// Drift, if not 0, estimates the bytes of a difference from Last.
-	Drift float64
 }
 
 // A Link is what is known of a branch's link. Wrong figures cost time.
@@ -112,6 +110,9 @@ func (l Link) Seconds(down, up float64) float64 {
 	}
 	return l.RTT + send(down, l.DownCredit, l.Down) + send(up, l.UpCredit, l.Up)
 }
+
+// branchRate is about how many bytes of reply a branch can make in a second, however fast its link.
+const branchRate = 2e6
 
 // Sizes on the wire in bytes, for estimates.
 const (
@@ -152,11 +153,14 @@ type member struct {
 	standIn *report.Report
 	// owes has the items whose keys it must send in this round, since it has said that it holds them.
 	owes []item.ID
+	// promised has the levels that its list must still reach under some fingerprints.
+	promised map[item.Fingerprint]item.Level
 }
 
 func newRounds(fleet Fleet, branches []Branch) rounds {
 	r := rounds{Fleet: fleet, members: make([]member, len(branches)), keys: map[item.ID]string{}}
 	for b, branch := range branches {
+		branch.Link.Up = min(branch.Link.Up, branchRate)
 		r.members[b].Branch = branch
 	}
 	return r

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -108,7 +107,10 @@ func (q *Query) nextRound() *Round {
 	return q.askToClose()
 }
 
-var errGarbled = errors.New("its report does not match its digest")
+var (
+	errGarbled   = errors.New("its report does not match its digest")
+	errUnfounded = errors.New("it has no item for one of its ceilings")
+)
 
 // Accept implements Job.
 func (q *Query) Accept(b int, reply *report.Reply) error {
@@ -126,6 +128,17 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 	err := q.rounds.Accept(b, reply)
 	if err != nil || !q.listing {
 		return err
+	}
+	promised := q.members[b].promised
+	for i := 0; i < len(reply.Listed) && len(promised) > 0; i++ {
+		e := reply.Listed[i]
+		// A difference may have left a ceiling one level too high.
+		if fp, level := e.ID.Fingerprint(q.bits()), item.LevelOf(e.Value); level == promised[fp] || level+1 == promised[fp] {
+			delete(promised, fp)
+		}
+	}
+	if !reply.More && len(promised) > 0 {
+		return errUnfounded
 	}
 	return q.list.Page(b, reply.Page())
 }
@@ -157,14 +170,11 @@ func (q *Query) bestReports() []*report.Report {
 	return reports
 }
 
-// key returns the key of an item that the question is about, or "".
+// key returns the key of an item, or "".
 func (q *Query) key(id item.ID) string {
 	key := cmp.Or(q.keys[id], q.Guess.key(id), q.Lender.Guess.key(id))
 	if key == "" {
 		key = q.Catalogue.key(id)
-	}
-	if !strings.HasPrefix(key, q.Selection.Prefix) {
-		return ""
 	}
 	return key
 }

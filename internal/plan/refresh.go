@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -12,21 +11,21 @@ import (
 // refreshSeconds is how long a branch may take over new ceilings when nobody is waiting, and behindSeconds how long if it has few or none.
 const refreshSeconds, behindSeconds = 0.5, 5
 
-// A Refresh brings a view's guess up to date, and proves nothing. It fetches new
-// reports from some branches, or none. Then it asks one holder of each fingerprint
-// that is near the cut which item that is, and names it.
+// A Refresh brings a view's guess up to date, and proves nothing. It may fetch new reports.
+// Then it asks one holder of each fingerprint that is near the cut which item that is, and names it.
 type Refresh struct {
-	q     *Query
-	stale []bool
+	q *Query
+	// fetch means that it asks for new reports.
+	fetch bool
 	// asked has the fingerprints whose keys have been asked for, and found those that have come.
 	asked map[item.Fingerprint]bool
 	found map[item.ID]string
 	guess *Guess
 }
 
-// NewRefresh returns a job that asks the stale branches for reports. The options must have a Guess.
-func NewRefresh(fleet Fleet, branches []Branch, stale []bool, options Options) *Refresh {
-	return &Refresh{q: NewQuery(fleet, options.Guess.K, branches, options), stale: stale, asked: map[item.Fingerprint]bool{}, found: map[item.ID]string{}}
+// NewRefresh returns a job that asks for new reports, or else goes by those that the view has. The options must have a Guess.
+func NewRefresh(fleet Fleet, branches []Branch, fetch bool, options Options) *Refresh {
+	return &Refresh{q: NewQuery(fleet, options.Guess.K, branches, options), fetch: fetch, asked: map[item.Fingerprint]bool{}, found: map[item.ID]string{}}
 }
 
 // Next implements Job.
@@ -35,7 +34,6 @@ func (r *Refresh) Next() *Round {
 	round := q.follow(r.askForDifferences, r.askForKeys)
 	if round == nil {
 		r.guess = r.guess.naming(r.found)
-		r.guess.Renamed = r.guess.names.Len() > q.names.Len()+manyNames || q.Guess.Renamed && !slices.Contains(r.stale, true)
 	}
 	return round
 }
@@ -43,16 +41,16 @@ func (r *Refresh) Next() *Round {
 func (r *Refresh) askForDifferences() *Round {
 	q := r.q
 	q.startFrom(q.Guess)
+	if !r.fetch {
+		return nil
+	}
 	spare := make([]float64, len(q.members))
 	for b, m := range q.members {
 		spare[b] = m.Link.Up * refreshSeconds
 	}
 	reads := q.newReportReads(spare, behindSeconds)
 	return q.askAll("differences", func(b int, _ *member) *Read {
-		switch {
-		case !r.stale[b]:
-			return nil
-		case reads.isBehind(b):
+		if reads.isBehind(b) {
 			return withLeaders(reads.read(b), 1, 1) // for the histogram
 		}
 		return withLeaders(reads.read(b), 0, 1)
@@ -97,29 +95,27 @@ func (r *Refresh) askForKeys() *Round {
 	keys := q.newKeyOrders()
 	for _, peak := range q.unnamedNear(r.guess) {
 		if !named[peak.Fingerprint] {
-			r.orderLargest(keys, peak)
+			keys.orderLargest(peak)
 		}
 	}
-	keyless := q.keylessNames(share(q.deepTau, keyShare))
-	keys.fromHolders(keyless, math.MaxInt)
-	for _, id := range keyless {
-		r.asked[id.Fingerprint(q.bits())] = true
+	keys.forNames(q.keylessNames(share(q.deepTau, keyShare)))
+	for _, order := range keys.orders {
+		for _, fp := range order.fps {
+			r.asked[fp] = true
+		}
 	}
-	round := &Round{Purpose: "keys", Reads: make([]*Read, len(q.members))}
-	keys.attach(round)
-	return round
+	return q.attach(q.keysRound(), keys.orders)
 }
 
-// orderLargest asks for the keys under a peak at the fastest branch that has a fair part of it.
-func (r *Refresh) orderLargest(keys *keyOrders, peak proof.Peak) {
-	excess := make([]uint64, len(keys.fastest()))
-	for i, b := range keys.fastest() {
-		excess[i] = r.q.sum.Cover(b).Excess(peak.Fingerprint)
+// orderLargest asks for the keys under a peak at the branch that can first send them, of those that have a fair part of it.
+func (o *keyOrders) orderLargest(peak proof.Peak) {
+	excess, present := make([]uint64, len(o.members)), o.present()
+	for _, b := range present {
+		excess[b] = o.sum.Cover(b).Excess(peak.Fingerprint)
 	}
-	fair := min(slices.Max(excess), 2*peak.Excess/uint64(len(excess))+slices.Max(excess)/4+1)
-	b := keys.fastest()[slices.IndexFunc(excess, func(e uint64) bool { return e >= fair })]
-	keys.orders[b].add(peak.Fingerprint, r.q.sum.Cover(b).Threshold)
-	r.asked[peak.Fingerprint] = true
+	fair := min(slices.Max(excess), 2*peak.Excess/uint64(len(present))+slices.Max(excess)/4+1)
+	b := o.soonest(func(b int) bool { return excess[b] >= fair })
+	o.orders[b].add(peak.Fingerprint, o.sum.Cover(b).Threshold)
 }
 
 // Accept implements Job.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -132,7 +133,7 @@ func converse(t failer, tamper func(proto.Message) proto.Message) {
 		d.newcomers = watch.Newcomers()
 	}
 	if branches := d.branches(0); d.views[0].guess != nil {
-		play(keeper{NewRefresh(d.Fleet, branches, []bool{true, true, false}, d.options(0, 20)), d.views[0]}, branches)
+		play(keeper{NewRefresh(d.Fleet, branches, true, d.options(0, 20)), d.views[0]}, branches)
 	}
 }
 
@@ -224,7 +225,7 @@ func TestAFalseTotalBarelyMovesTheEstimates(t *testing.T) {
 		lists[0] = list{total, total}
 		e, o := newEstimator(lists), observed{}
 		for range 99 {
-			e.observe(&o, 10, 1000)
+			o = e.observe(o, 10, 1000)
 		}
 		return o.candidate(item.ID{}).high
 	}
@@ -256,7 +257,7 @@ func TestOneBranchCannotCrowdOutTheNewcomers(t *testing.T) {
 		r.toEnd(t)
 		newcomers = watch.Newcomers()
 	}
-	if offered := newcomers.since(0, "", make([]member, len(all)), tau, 64); offered[d.Secret.ID([]byte("crowd"))] == "" || len(d.watcher.rises) > 64 {
+	if offered := newcomers.since(0, item.Selection{}, tau, 64); offered[d.Secret.ID([]byte("crowd"))] == "" || len(d.watcher.rises) > 64 {
 		t.Errorf("%d newcomers are kept, and the true one is offered as %q", len(d.watcher.rises), offered[d.Secret.ID([]byte("crowd"))])
 	}
 }
@@ -387,6 +388,60 @@ func TestABranchThatTakesBackTheWinnersCostsNoOtherBranch(t *testing.T) {
 	}
 }
 
+// The rogue takes back the winners, and its ceilings promise others as large. It then has none to list.
+func TestFalseCeilingsInPlaceOfTheWinnersCostNoOtherBranch(t *testing.T) {
+	const k = 10
+	d := crowdedDesk()
+	rogue := d.sites[0]
+	rogue.add(ownCounts(2*k, 1e12))
+	d.ask(t, 0, k, 20)
+	d.settle(t, 0)
+	d.views[0].guess.branches = slices.Repeat([]threshold{{level: item.LevelOf(200_000), set: true}}, len(d.sites))
+	promised := map[string]uint64{}
+	for key, value := range ownCounts(2*k, 1e12) {
+		promised[key+"/false"] = value
+	}
+	rogue.history = append(rogue.history, rogue.history[0])
+	rogue.add(promised)
+	lied := false
+	d.link = func() Link { return Link{RTT: .3, Up: 300, Down: 300, Share: 1} }
+	d.wantOnlyTheRogueListed(t, k, func(ask *wire.Ask, page *wire.Tell) {
+		if len(ask.List.GetUnder()) > 0 {
+			page.Listed, page.Keys, lied = nil, nil, true
+			rogue.tables[selection{seq: rogue.seq()}] = rogue.table(0, "")
+		}
+	})
+	if !lied {
+		t.Error("the rogue had no chance to lie")
+	}
+}
+
+// The same happens to an honest branch when a window moves on. Its difference may leave a ceiling one level too high.
+func TestCeilingsThatADifferenceLeftLooseAreNoLie(t *testing.T) {
+	const k = 10
+	d := crowdedDesk()
+	s, level := d.sites[0], item.LevelOf(1e9)
+	rivalsAt := func(level item.Level) map[string]uint64 {
+		rivals := map[string]uint64{}
+		for key := range ownCounts(2*k, 1) {
+			rivals[key+"/rival"] = level.Ceiling()
+		}
+		return rivals
+	}
+	s.add(ownCounts(2*k, 1e12))
+	d.ask(t, 0, k, 20)
+	d.settle(t, 0)
+	d.views[0].guess.branches = slices.Repeat([]threshold{{level: item.LevelOf(200_000), set: true}}, len(d.sites))
+	guess := d.views[0].guess
+	s.add(rivalsAt(level))
+	d.ask(t, 0, k, 20)
+
+	d.views[0].guess, s.history = guess, append(s.history, s.history[0])
+	s.add(rivalsAt(level - 1))
+	d.link = func() Link { return Link{RTT: .3, Up: 300, Down: 300, Share: 1} }
+	d.ask(t, 0, k, 20)
+}
+
 // The rogue's items lead in a survey, or in a wider view, and are gone when a question comes.
 func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
 	for _, lent := range []bool{false, true} {
@@ -515,5 +570,12 @@ func TestABranchThatWithholdsKeysCannotKeepThemOutOfTheCatalogue(t *testing.T) {
 	}
 	if r.toEnd(t); !slices.Contains(survey.Catalogue().Keys(), "all") {
 		t.Errorf("%s has the keys %q", r.story(), survey.Catalogue().Keys())
+	}
+}
+
+func TestALookupIsShortWhateverItsKey(t *testing.T) {
+	round := NewLookup(Fleet{}, strings.Repeat("/a", item.MaxKeyBytes/2), 4, []Branch{{Name: "b0"}}).Next()
+	if size := proto.Size(round.Reads[0].Ask); size > 2*item.IDBytes {
+		t.Errorf("it takes %d bytes", size)
 	}
 }

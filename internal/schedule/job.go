@@ -17,6 +17,8 @@ import (
 const (
 	// defaultBudget is how long a question without a wait may be expected to take.
 	defaultBudget = 20 * time.Second
+	// leastBudget is that of a question with a very short wait.
+	leastBudget = 5 * time.Second
 	// yardstickBudget is the same for TPUT, which is measured however long it takes.
 	yardstickBudget = 10 * time.Minute
 )
@@ -30,6 +32,7 @@ type job struct {
 
 	pin       uint64
 	roster    *answer.Roster
+	era       int
 	selection item.Selection
 	// also has the counters that go beside the selection's, and where is as in a viewKey.
 	also  item.CounterSet
@@ -52,6 +55,9 @@ type job struct {
 	turn  time.Time
 	// reserved is its cost as it was admitted, spent what it has used, and cost what it is still expected to.
 	reserved, spent, cost cost
+	// slowest is the member with the slowest link, of whose share one byte takes byteSeconds.
+	slowest     *branch
+	byteSeconds float64
 
 	// It joined the queue at arrived. Start is before any of its snapshots was pinned.
 	arrived, start time.Time
@@ -60,6 +66,8 @@ type job struct {
 	waitUntil, deadline time.Time
 	// brief means that it is upkeep whose first round is quick to plan, and whose reads may travel together.
 	brief bool
+	// warms means that it is upkeep which makes a view anew. The next question would have to fetch any report that it leaves out.
+	warms bool
 	// familiar means that it starts from a guess that has served before.
 	familiar bool
 	// free means that it is not charged to the allowance of upkeep.
@@ -74,10 +82,15 @@ type job struct {
 	rounds []client.Round
 	// bytes is the memory that is held for its replies, and held has each member's part of that. Its planned round will need more.
 	bytes, need int
-	held        []int
+	// crowds means that with that round some branch would hold half of what one may.
+	crowds bool
+	held   []int
 }
 
 func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
+
+// isLight reports whether the job is a lookup or a small familiar question.
+func (j *job) isLight() bool { return !j.isUpkeep() && j.familiar && tierOf(j.k) == 0 }
 
 // lose leaves a member out of the rest of the job.
 func (j *job) lose(member int, absence *Absence) {
@@ -94,7 +107,7 @@ func newJob(now time.Time, asker *asker, class Class, members []*branch, budget 
 func (s *Scheduler) start(now time.Time, j *job) {
 	s.lastPin++
 	n := len(j.members)
-	j.started, j.start, j.pin, j.roster = true, now, s.lastPin, s.Roster
+	j.started, j.start, j.pin, j.roster, j.era = true, now, s.lastPin, s.Roster, s.era
 	j.absences, j.pinned, j.held = make([]*Absence, n), make([]bool, n), make([]int, n)
 	j.reserved.breadth = float64(n) / float64(len(s.roster))
 	j.spent.breadth, j.cost.breadth = j.reserved.breadth, j.reserved.breadth
@@ -127,19 +140,19 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch) *job {
 	j := newJob(now, s.askerNamed(now, q.Asker), Ordinary, members, defaultBudget)
 	j.selection, j.also, j.where, j.k = q.Selection, q.others(), whereOf(q), q.K
+	j.questions, j.era = []*Question{q}, s.era
 	j.familiar = q.Key != "" || q.learns() && s.guideFor(q) != nil
 	if q.TPUT {
 		j.class, j.budget, j.deadline = Exempt, yardstickBudget, now.Add(yardstickBudget*3/2)
-	} else if j.familiar && tierOf(q.K) == 0 && j.asker.load[Urgent].read(now) < urgentShare {
+	} else if j.isLight() && s.mayBeUrgent(now, j.asker) {
 		j.class = Urgent
 	}
 	if q.Wait > 0 {
-		j.budget, j.waitUntil, j.deadline = max(q.Wait, leastRound), now.Add(q.Wait), now.Add(q.Wait)
+		j.budget = max(q.Wait, leastBudget)
+		j.waitUntil, j.deadline = now.Add(q.Wait), now.Add(j.budget)
 	}
-	j.reserved = s.estimate(j)
-	j.cost = j.reserved
+	s.reserve(j)
 	s.takeTurn(now, j)
-	j.questions = []*Question{q}
 	return j
 }
 
@@ -157,7 +170,7 @@ func (j *job) canServe(other *job) bool {
 		return false
 	}
 	alike := j.k == other.k || j.familiar && other.familiar && tierOf(j.k) == tierOf(other.k)
-	return alike && (!j.started || q.MaxAge > 0 && q.arrived.Sub(j.start) <= q.MaxAge && q.K <= j.k)
+	return alike && (!j.started || q.MaxAge > 0 && q.arrived.Sub(j.start) <= q.MaxAge && q.K <= j.k && q.Wait == 0 && j.era == other.era)
 }
 
 // startQuestions starts a job that has waited its turn. The roster and the views may have changed meanwhile.
@@ -186,6 +199,11 @@ func (s *Scheduler) startQuestions(now time.Time, j *job) {
 		guide := s.guideFor(&q)
 		j.view, j.familiar = s.viewFor(now, &q, guide), guide != nil
 		j.view.count(now, len(j.questions))
+		// The question would fetch the same reports as upkeep is fetching, and sooner.
+		i := slices.IndexFunc(s.jobs, func(other *job) bool { return other.warms && other.view == j.view })
+		if i >= 0 && !j.familiar {
+			s.drop(now, s.jobs[i])
+		}
 		s.query(j, guide, 0)
 	default:
 		s.query(j, nil, q.Alpha)
@@ -195,9 +213,8 @@ func (s *Scheduler) startQuestions(now time.Time, j *job) {
 // query makes j a query. It starts from what guide has learned, if that is not nil.
 func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 	var from *plan.Guess
-	var branches []plan.Branch
 	j.make = func() plan.Job {
-		branches = s.planBranches(j)
+		branches := s.planBranches(j)
 		options := plan.Options{Selection: j.selection, Start: j.start, Also: j.also, Budget: j.budget.Seconds(), Alpha: alpha}
 		if v := j.view; v != nil {
 			from = v.guess
@@ -218,7 +235,6 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 		result := j.plan.(*plan.Query).Result()
 		if j.view != nil {
 			j.view.learn(j, from, result.Guess)
-			j.view.noteUnheard(j, branches)
 			s.measureGrowth(j)
 		}
 		s.conclude(now, j, result, client.Explanation{Plan: "adaptive", Familiar: guide != nil})
@@ -254,7 +270,6 @@ func (g *guessing) Next() *plan.Round {
 // A Task plans the next round of some jobs.
 type Task struct {
 	class  Class
-	start  time.Time
 	jobs   []*job
 	plans  []plan.Job
 	rounds []*plan.Round
@@ -276,20 +291,27 @@ func (s *Scheduler) width(class Class) int {
 	return [classes]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[class]
 }
 
-// planRounds hands out the planning, in the queue's order. First rounds that are quick
+// needsCore reports whether the job is waiting for its next round to be planned.
+func (j *job) needsCore() bool { return j.started && !j.planning && j.planned == nil && j.round == nil }
+
+// planRounds hands out the planning: first to the askers with the fewest plans running, and then in the queue's order. First rounds that are quick
 // to plan stay together, so that their reads can share calls. Any other would hold them up.
-func (s *Scheduler) planRounds(now time.Time) {
+func (s *Scheduler) planRounds() {
 	var together [classes]*Task
+	var waiting []*job
 	for _, j := range s.jobs {
-		if !j.started || j.planning || j.planned != nil || j.round != nil {
-			continue
+		if j.needsCore() {
+			waiting = append(waiting, j)
 		}
-		quick, t := j.plan == nil && (j.class == Urgent || j.brief), together[j.class]
+	}
+	slices.SortStableFunc(waiting, func(a, b *job) int { return a.asker.planning - b.asker.planning })
+	for _, j := range waiting {
+		quick, t := j.plan == nil && (j.isLight() || j.brief), together[j.class]
 		if t == nil || !quick {
 			if !quick && s.computing[j.class] >= s.width(j.class) {
 				continue
 			}
-			t = &Task{class: j.class, start: now}
+			t = &Task{class: j.class}
 			s.out.Compute = append(s.out.Compute, t)
 			s.computing[j.class]++
 		}
@@ -299,6 +321,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 		if j.plan == nil {
 			j.plan = j.make()
 		}
+		j.asker.planning++
 		j.planning, t.jobs, t.plans, t.rounds = true, append(t.jobs, j), append(t.plans, j.plan), append(t.rounds, nil)
 	}
 }
@@ -306,19 +329,19 @@ func (s *Scheduler) planRounds(now time.Time) {
 // Computed takes a task that has been run.
 func (s *Scheduler) Computed(now time.Time, t *Task) {
 	s.computing[t.class]--
-	used := cost{cores: now.Sub(t.start).Seconds() / float64(len(t.jobs)*s.width(Ordinary))}
+	s.reordered = true
 	for i, j := range t.jobs {
+		j.asker.planning--
 		if j.over {
 			continue
 		}
-		s.spend(now, j, used)
 		if p, ok := j.plan.(interface{ Standing() plan.Standing }); ok && len(j.rounds) > 0 {
 			r, standing := &j.rounds[len(j.rounds)-1], p.Standing()
 			r.Tau, r.Candidates, r.Survivors = client.Count(standing.Tau), standing.Candidates, standing.Survivors
 		}
 		j.planning, j.planned = false, t.rounds[i]
 		if j.planned != nil {
-			j.need = j.roundBytes()
+			s.measureRound(j)
 			continue
 		}
 		if len(j.questions) > 0 {

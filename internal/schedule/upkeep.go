@@ -18,7 +18,7 @@ const (
 	// Upkeep may take upkeepShare of the slowest links, and save up upkeepBurst seconds of their time.
 	// The watches are not counted: they take the place of the polls by which marks are kept.
 	upkeepShare, upkeepBurst = 0.02, 8
-	// upkeepBudget is how long a proof in the background may be expected to take.
+	// upkeepBudget is how long a watch or a refresh may be expected to take.
 	upkeepBudget = 10 * time.Second
 	// mostRefreshes is how many views are worked on at once. There is also a watch and a survey for each counter.
 	mostRefreshes  = 4
@@ -30,8 +30,11 @@ const (
 	// A branch is surveyed again when its total has changed by surveyGrowth, or after surveyLife.
 	surveyGrowth, surveyLife = 1.3, time.Hour
 	surveyBudget             = time.Minute
-	// A counter's next survey comes at least surveyPause times as long after the last as that took.
-	surveyPause = 2
+	// After a survey the counter's next waits surveyPause.
+	surveyPause = 2 * time.Second
+	// A listing is useless once its branch's total has changed by uselessGrowth. If many are, the survey is
+	// rough, and does not yield to questions. A thorough one follows, once roughLasts has gone by without another.
+	uselessGrowth, roughLasts = 2, 20 * time.Second
 	// A branch is asked for a full outline at most every outlineEvery, which takes 0.3% of the slowest link.
 	outlineEvery = 20 * time.Minute
 
@@ -40,9 +43,6 @@ const (
 	leastRefresh, mostRefresh = 15 * time.Second, 15 * time.Minute
 	// standingRefresh replaces mostRefresh for the views that bound a branch when it goes away.
 	standingRefresh = 2 * time.Minute
-	// Of the most valuable catchUpViews, a branch that has lost its bases is given new ones before anyone asks.
-	// Any view hears a branch that was away when it was made.
-	catchUpViews, catchUpEvery = 16, 3 * time.Second
 )
 
 type upkeep struct {
@@ -68,6 +68,7 @@ type counter struct {
 	// surveyed has when each branch last was, by its number.
 	surveyed   []time.Time
 	nextSurvey time.Time
+	roughAt    time.Time
 	surveying  bool
 	unsaved    bool
 	// outlined has when each was last asked for a full outline. Its listing has one if it was surveyed then.
@@ -109,6 +110,12 @@ func (c *counter) lacksOutline(now time.Time, number int) bool {
 	return !c.outlined[number].Equal(c.surveyed[number]) && c.worthOutlining(now, number)
 }
 
+// isStale reports whether a branch needs a new listing, if its total may change by some factor.
+func (c *counter) isStale(now time.Time, number int, growth float64) bool {
+	_, _, listed := c.catalogue.Surveyed(number)
+	return !listed || now.Sub(c.surveyed[number]) > surveyLife || c.change(number) > growth || c.lacksOutline(now, number)
+}
+
 // freshness is what upkeep knows of a view.
 type freshness struct {
 	// read is when all its branches were last asked. Its total then was total, and the counter's was counted.
@@ -119,23 +126,6 @@ type freshness struct {
 	// failures counts the background queries in a row that have left no guess, and sets notBefore.
 	failures  int
 	notBefore time.Time
-	caughtUp  time.Time
-	// unheard has the branches that its guess was made without. Their items are not named, and would survive.
-	unheard map[*branch]bool
-}
-
-// noteUnheard follows a job on the view. Branches are what a query was planned with, or nil for a refresh.
-func (f *freshness) noteUnheard(j *job, branches []plan.Branch) {
-	for i, b := range j.members {
-		if j.pinned[i] {
-			delete(f.unheard, b)
-		} else if branches != nil && branches[i].Last == nil {
-			if f.unheard == nil {
-				f.unheard = map[*branch]bool{}
-			}
-			f.unheard[b] = true
-		}
-	}
 }
 
 // measureGrowth follows a job that asked all the branches of its view.
@@ -156,22 +146,23 @@ func (s *Scheduler) measureGrowth(j *job) {
 }
 
 func (s *Scheduler) startUpkeep(now time.Time) {
+	if now.Before(s.next) {
+		return
+	}
+	s.allowance = min(s.allowance+upkeepShare*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
+	s.next = now.Add(upkeepEvery)
+	s.endLingering(now)
 	if s.config.NoUpkeep || len(s.roster) == 0 {
 		return
 	}
-	if !now.Before(s.next) {
-		s.allowance = min(s.allowance+upkeepShare*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
-		s.next = now.Add(upkeepEvery)
-		s.chooseCounters(now)
-		s.expire(now)
-		s.watch(now)
-		// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
-		for i := range s.counters {
-			s.survey(now, i)
-		}
-		s.refreshViews(now)
+	s.chooseCounters(now)
+	s.expire(now)
+	s.watch(now)
+	// A survey is rarely due, and serves every view. Refreshes could take all of the allowance for good.
+	for i := range s.counters {
+		s.survey(now, i)
 	}
-	s.wakeBy(s.next)
+	s.refreshViews(now)
 }
 
 // chooseCounters has upkeep done for the first few counters, and for any other while questions rank by it.
@@ -252,55 +243,69 @@ func (s *Scheduler) startUpkeepJob(now time.Time, selection item.Selection, also
 	return j
 }
 
-// survey renews a counter's catalogue for the branches whose listings are out of date, once there are enough of them.
+// dueSurvey reports whether enough of a counter's listings are out of date for a survey, and whether so many are useless that it should be rough.
+func (s *Scheduler) dueSurvey(now time.Time, c *counter) (due, rough bool) {
+	stale, useless, unbounded := 0, 0, false
+	for _, b := range s.roster {
+		if b.Absence != nil || b.isLagging() || !c.isStale(now, b.number, surveyGrowth) {
+			continue
+		}
+		_, _, listed := c.catalogue.Surveyed(b.number)
+		stale, unbounded = stale+1, unbounded || !listed || c.lacksOutline(now, b.number)
+		if !listed || c.change(b.number) > uselessGrowth {
+			useless++
+		}
+	}
+	// In a fleet of any size, one branch's total is not enough.
+	few := max(len(s.roster)/10, min(1, len(s.roster)-1))
+	if useless > few {
+		return true, true
+	}
+	// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
+	due = stale > few || unbounded && now.Sub(c.nextSurvey) > time.Minute
+	return due && s.allowance > 0 && now.Sub(c.roughAt) > roughLasts, false
+}
+
+// survey renews a counter's catalogue for the branches whose listings are out of date, if that is due.
 func (s *Scheduler) survey(now time.Time, i int) {
 	c := &s.counters[i]
-	if !c.inUse || c.surveying || now.Before(c.nextSurvey) || s.allowance <= 0 && c.catalogue != nil {
+	if !c.inUse || c.surveying || now.Before(c.nextSurvey) {
 		return
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
 	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
-	stale := func(b *branch, growth float64) bool {
-		_, _, listed := c.catalogue.Surveyed(b.number)
-		return !listed || now.Sub(c.surveyed[b.number]) > surveyLife || c.change(b.number) > growth || c.lacksOutline(now, b.number)
-	}
-	due := 0
-	for _, b := range s.roster {
-		if _, _, listed := c.catalogue.Surveyed(b.number); b.Absence == nil && !b.isLagging() && stale(b, surveyGrowth) {
-			// A catalogue takes long to build, but a branch without a listing or a full outline is poorly bounded.
-			if due++; (!listed || c.lacksOutline(now, b.number)) && now.Sub(c.nextSurvey) > time.Minute {
-				due = len(s.roster)
-			}
-		}
-	}
-	// In a fleet of any size, one branch's total is not enough.
-	if due <= max(len(s.roster)/10, min(1, len(s.roster)-1)) {
+	due, rough := s.dueSurvey(now, c)
+	if !due {
 		return
 	}
-	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
+	budget := surveyBudget
+	if rough {
+		budget, c.roughAt = upkeepBudget, now
+	}
+	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, budget)
+	if rough {
+		j.class = Ordinary
+	}
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Those that will soon be due go along.
-		if j.absences[place] == nil && (!stale(b, math.Sqrt(surveyGrowth)) || b.Slowed) {
+		if j.absences[place] == nil && (!c.isStale(now, b.number, math.Sqrt(surveyGrowth)) || b.Slowed) {
 			j.absences[place] = notAsked
 		}
-		if full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number); full[place] {
+		full[place] = !rough && j.absences[place] == nil && c.worthOutlining(now, b.number)
+		if full[place] {
 			c.outlined[b.number] = j.start
 		}
 	}
 	// Full outlines are too large for the allowance, and keep to outlineEvery instead.
-	j.free, c.surveying = slices.Contains(full, true), true
-	// Without a catalogue each first-time question costs several times as much, so the first survey does not yield to them.
-	if c.catalogue == nil {
-		j.class = Ordinary
-	}
+	j.free, c.surveying = rough || slices.Contains(full, true), true
 	j.make = func() plan.Job {
 		var catalogues []*plan.Catalogue
 		for _, c := range s.counters {
 			catalogues = append(catalogues, c.catalogue)
 		}
 		survey := plan.NewSurvey(s.planFleet(), s.planBranches(j), i, catalogues, c.newcomers)
-		survey.Full = full
+		survey.Full, survey.Rough = full, rough
 		return survey
 	}
 	j.finish = func(now time.Time) {
@@ -310,115 +315,108 @@ func (s *Scheduler) survey(now time.Time, i int) {
 				c.surveyed[b.number] = j.start
 			}
 		}
-		c.catalogueBytes, c.nextSurvey, c.surveying = c.catalogue.Bytes(), now.Add(surveyPause*now.Sub(j.start)), false
+		c.catalogueBytes, c.nextSurvey, c.surveying = c.catalogue.Bytes(), now.Add(surveyPause), false
 	}
 }
 
 var notAsked = &Absence{Reason: client.Late, Detail: "it was not asked"}
 
-// refreshViews works on the most valuable views that need it. Those that were asked for once get only what the others leave.
+// refreshViews works on the most valuable views that need it.
 func (s *Scheduler) refreshViews(now time.Time) {
 	busy, refreshing := map[*view]bool{}, 0
 	for _, j := range s.jobs {
-		if busy[j.view] = true; j.view != nil && j.class == Background {
+		busy[j.view] = true
+		if j.view != nil && j.asker == &s.upkeeper {
 			refreshing++
 		}
 	}
-	for rank, v := range s.byWorth(now) {
-		if refreshing == mostRefreshes {
+	for _, v := range s.byWorth(now) {
+		if refreshing >= mostRefreshes || s.allowance <= 0 {
 			return
 		}
-		if !busy[v] && !now.Before(v.notBefore) && (!v.slides || v.selection == v.key.at(now)) && s.refresh(now, v, rank) {
+		// A window that has slid on is left for its next question.
+		if busy[v] || now.Before(v.notBefore) || v.slides && v.selection != v.key.at(now) {
+			continue
+		}
+		anew := s.needsGuess(now, v)
+		// A guess that is unsettled needs only a few keys.
+		if !anew && !v.isAged(now) && !(v.hasReports() && v.guess.Unsettled) {
+			continue
+		}
+		members, _ := s.matching(v.key.where())
+		switch {
+		case !slices.ContainsFunc(members, func(b *branch) bool { return b.Absence == nil }):
+			v.notBefore = now.Add(leastRefresh)
+		case anew:
+			s.warm(now, v, members)
+			refreshing++
+		default:
+			s.refresh(now, v, members)
 			refreshing++
 		}
 	}
 }
 
-// refresh starts the job that a view needs, if it needs one and there is time for it.
-func (s *Scheduler) refresh(now time.Time, v *view, rank int) (started bool) {
-	afford := s.allowance > 0 && (v.regular() || s.allowance > upkeepBurst/2)
-	// A guess is of little use once the counters have doubled.
-	outgrown := false
-	if v.standing && now.Sub(v.read) > watchEvery*watchTurns {
-		counted := report.CappedSum(s.counters[v.selection.Counter].totals)
-		outgrown = counted > 2*v.counted || v.counted > 2*counted
-	}
-	anew := afford && (!v.guess.Covers(v.k) && (v.regular() || v.hinted) || outgrown)
-	if !anew && v.guess == nil {
+// needsGuess reports whether a view is likely to be asked for, and has no guess that will do.
+func (s *Scheduler) needsGuess(now time.Time, v *view) bool {
+	// Without a catalogue a view costs several times as much, and the first is on its way.
+	c := &s.counters[v.selection.Counter]
+	if c.catalogue == nil && c.surveying {
 		return false
 	}
+	if !v.guess.Covers(v.k) {
+		return v.regular() || v.hinted
+	}
+	// A guess is of little use once the counters have doubled. It takes a watch of every branch to know.
+	if !v.standing || now.Sub(v.read) <= watchEvery*watchTurns {
+		return false
+	}
+	counted := report.CappedSum(c.totals)
+	return counted > 2*v.counted || v.counted > 2*counted
+}
+
+func (v *view) hasReports() bool { return v.guess != nil && v.reports != nil && !v.thin }
+
+// isAged reports whether a view is worth new reports, and has gone long enough without.
+func (v *view) isAged(now time.Time) bool {
 	longest := mostRefresh
 	if v.standing {
 		longest = standingRefresh
 	}
-	reported := v.reports != nil && !v.thin
-	aged := v.regular() && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
-	due := afford && reported && (aged || v.guess != nil && v.guess.Renamed)
-	valuable := v.regular() && rank < catchUpViews
-	catchUp := afford && reported && (valuable || len(v.unheard) > 0) && now.Sub(v.caughtUp) > catchUpEvery
-	if !anew && !due && !catchUp && !(v.guess.Unsettled && v.reports != nil && !v.thin) {
-		return false
-	}
-	members, err := s.matching(v.key.where())
-	if v.caughtUp = now; err != nil {
-		v.notBefore = now.Add(mostRefresh)
-		return false
-	}
-	present := func(b *branch) bool { return b.Absence == nil }
-	lacksBase := func(b *branch) bool {
-		return present(b) && !b.isLagging() && (v.unheard[b] || valuable && !v.report(b.number).IsBaseFor(b.Epoch))
-	}
-	var lacking []*branch
-	for _, b := range members {
-		if lacksBase(b) {
-			lacking = append(lacking, b)
-		}
-	}
-	if !anew && !due && !v.guess.Unsettled && len(lacking) == 0 || !slices.ContainsFunc(members, present) {
-		return false
-	}
-	j := s.startUpkeepJob(now, v.selection, v.also, members, upkeepBudget)
-	j.view, j.k = v, v.k
-	if anew {
-		s.warm(j)
-		return true
-	}
-	stale := make([]bool, len(members))
-	for i, b := range members {
-		stale[i] = due || catchUp && lacksBase(b)
-	}
-	from := v.guess
-	j.brief = true
+	return v.regular() && v.hasReports() && now.Sub(v.read) > max(leastRefresh, min(seconds(refreshGrowth/v.growth), longest))
+}
+
+// refresh revises a view's guess, by new reports if its own have aged.
+func (s *Scheduler) refresh(now time.Time, v *view, members []*branch) {
+	j, from := s.startUpkeepJob(now, v.selection, v.also, members, upkeepBudget), v.guess
+	j.view, j.k, j.brief = v, v.k, true
+	aged := v.isAged(now)
 	j.make = func() plan.Job {
 		branches, options := s.planBranches(j), plan.Options{Selection: j.selection, Start: j.start, Also: j.also}
 		s.recall(j, v, branches, &options)
 		options.Guess = from
-		return plan.NewRefresh(s.planFleet(), branches, stale, options)
+		return plan.NewRefresh(s.planFleet(), branches, aged, options)
 	}
-	j.finish = func(now time.Time) {
+	j.finish = func(time.Time) {
 		v.learn(j, from, j.plan.(*plan.Refresh).Guess())
-		v.noteUnheard(j, nil)
-		// A branch that cannot be given a base must not be asked for one every few seconds.
-		if slices.ContainsFunc(lacking, lacksBase) {
-			v.caughtUp = now.Add(leastRefresh)
-		}
-		if due {
+		if aged {
 			s.measureGrowth(j)
 		}
 	}
-	return true
 }
 
-// warm makes j the view's own question, with nobody waiting for the answer.
-func (s *Scheduler) warm(j *job) {
-	v := j.view
+// warm asks the view's own question, with nobody waiting for the answer.
+func (s *Scheduler) warm(now time.Time, v *view, members []*branch) {
+	j := s.startUpkeepJob(now, v.selection, v.also, members, surveyBudget)
+	j.view, j.k, j.warms = v, v.k, true
 	if v.failures > 0 && v.guess != nil {
 		j.k = v.guess.K
 	}
 	s.query(j, nil, 0)
 	finish := j.finish
 	j.finish = func(now time.Time) {
-		if finish(now); v.guess.Covers(v.k) && v.guessed >= j.pin {
+		finish(now)
+		if v.guess.Covers(v.k) && v.guessed >= j.pin {
 			v.failures = 0
 		} else {
 			v.failures++

@@ -43,7 +43,8 @@ type view struct {
 	// thin means that some have been dropped, and none has come since.
 	thin bool
 	// recent is the newest outcome, for max_age.
-	recent *answer.Outcome
+	recent    *answer.Outcome
+	recentEra int
 	// bytes is its memory as of the end of its last job.
 	bytes int
 
@@ -52,7 +53,7 @@ type view struct {
 	asked   time.Time
 	// standing views are in use whether anyone asks or not.
 	standing bool
-	// hinted means that another coordinator has been asked for it.
+	// hinted means that only other coordinators have been asked for it.
 	hinted bool
 
 	freshness
@@ -69,14 +70,6 @@ type view struct {
 type kept struct {
 	*report.Report
 	pin uint64
-	// If it came as a difference, that took so many bytes for so many seconds of change.
-	bytes, seconds float32
-}
-
-// drift estimates the bytes of the next difference, or returns 0.
-func (k kept) drift(now time.Time) float64 {
-	age := now.Sub(time.UnixMilli(k.Snapshot.TakenAtMillis)).Seconds()
-	return 1.5 * float64(k.bytes) * max(1, age/max(float64(k.seconds), 1))
 }
 
 type views struct {
@@ -99,7 +92,7 @@ func (s *Scheduler) viewFor(now time.Time, q *Question, guide *view) *view {
 	switch {
 	case v != nil:
 		v.slides = v.slides || v.selection != q.Selection
-	case guide != nil && guide.key.Tier == key.Tier && !guide.slides:
+	case guide != nil && guide.key.Tier == key.Tier && guide.selection == q.Selection && !guide.slides:
 		// The window stands still, and so has aged.
 		v = guide
 		s.unlist(v)
@@ -124,13 +117,13 @@ func (s *Scheduler) limitViews(now time.Time) {
 
 // count notes that so many questions are being served.
 func (v *view) count(now time.Time, questions int) {
-	v.asks, v.asked = min(v.asks+questions, mostAsks), now
+	v.asks, v.asked, v.hinted = min(v.asks+questions, mostAsks), now, false
 }
 
 // recentFor returns an earlier outcome that is fresh enough for a question, or nil.
 func (s *Scheduler) recentFor(now time.Time, q *Question) *answer.Outcome {
 	v := s.all[s.keyOf(q)]
-	if !q.learns() || v == nil || v.recent == nil || !q.accepts(v.recent, s.Roster) {
+	if !q.learns() || v == nil || v.recent == nil || v.recentEra != s.era || !q.accepts(v.recent) {
 		return nil
 	}
 	v.count(now, 1)
@@ -151,7 +144,7 @@ func (s *Scheduler) guideFor(q *Question) (guide *view) {
 		}
 		distance := v.key.Tier
 		if v.selection != q.Selection {
-			if v.key.Since != key.Since || v.key.Until != key.Until {
+			if v.key.at(q.arrived) != q.Selection {
 				continue
 			}
 			distance += len(tiers)
@@ -169,7 +162,7 @@ func (s *Scheduler) idleViews(now time.Time) []*view {
 	for _, j := range s.jobs {
 		busy[j.view] = true
 	}
-	views := s.sortedViews(func(v *view) float64 { return v.worth(now) / float64(max(v.bytes, 1)) })
+	views := s.sortedViews(func(v *view) float64 { return v.density(now) })
 	return slices.DeleteFunc(views, func(v *view) bool { return busy[v] || v.standing })
 }
 
@@ -220,11 +213,7 @@ func (v *view) report(number int) *report.Report {
 // recall adds to a job's branches and options what the guide and the other views know.
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
-	options.View, options.Guess = j.view.tag, guide.guess
-	// These can be searched only by prefix, and know nothing of groups.
-	if j.selection.PrefixOnly() {
-		options.Newcomers, options.Catalogue = c.newcomers, c.catalogue
-	}
+	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
 	covering, lacking := s.covering(j), false
 	for i := range branches {
 		b := &branches[i]
@@ -232,10 +221,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 			b.Total = c.totals[b.Number]
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
-		if guide.report(b.Number) != nil {
-			b.Drift = guide.reports[b.Number].drift(j.start)
-		}
-		b.Other, lacking = bestBound(covering, b.Number), lacking || b.Last == nil
+		b.Other, lacking = bestBound(covering, b.Number, b.Generation), lacking || b.Last == nil
 	}
 	if lacking || !guide.guess.Covers(j.k) {
 		options.Lender = lenderFor(j, covering)
@@ -255,14 +241,14 @@ func (s *Scheduler) covering(j *job) (views []*view) {
 	return views
 }
 
-// bestBound returns a branch's newest report among those with the longest prefix, or nil.
-func bestBound(covering []*view, number int) (best *report.Report) {
+// bestBound returns a branch's newest report among those with the longest prefix, or nil. One from before an accepted loss bounds nothing.
+func bestBound(covering []*view, number int, generation uint64) (best *report.Report) {
 	for _, v := range covering {
 		if best != nil && len(v.selection.Prefix) < len(best.Selection.Prefix) {
 			break
 		}
 		r := v.report(number)
-		if r != nil && r.Selection == v.selection && (best == nil || r.Asked.After(best.Asked)) {
+		if r != nil && r.Selection == v.selection && r.Generation >= generation && (best == nil || r.Asked.After(best.Asked)) {
 			best = r
 		}
 	}
@@ -290,16 +276,11 @@ func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 }
 
 // keep takes a report that came in the job with that pin, even if it came late.
-// difference is the size of the reply, or 0 if it had no base.
-func (v *view) keep(number int, r *report.Report, pin uint64, difference int) {
+func (v *view) keep(number int, r *report.Report, pin uint64) {
 	v.reports = append(v.reports, make([]kept, max(0, number+1-len(v.reports)))...)
 	old := v.reports[number]
 	if old.Report == nil || pin >= old.pin {
-		k := kept{Report: r, pin: pin}
-		if old.Report != nil {
-			k.bytes, k.seconds = float32(difference), float32(r.Snapshot.TakenAtMillis-old.Snapshot.TakenAtMillis)/1000
-		}
-		v.reports[number], v.thin, v.unsaved, v.gained = k, false, true, v.gained || old.Report == nil
+		v.reports[number], v.thin, v.unsaved, v.gained = kept{r, pin}, false, true, v.gained || old.Report == nil
 	}
 }
 
@@ -337,6 +318,9 @@ func (v *view) worth(now time.Time) float64 {
 	}
 	return float64(v.asks) / (now.Sub(v.asked).Minutes() + 5)
 }
+
+// density is its worth for each byte.
+func (v *view) density(now time.Time) float64 { return v.worth(now) / float64(max(v.bytes, 1)) }
 
 func (s *Scheduler) byWorth(now time.Time) []*view {
 	return s.sortedViews(func(v *view) float64 { return v.worth(now) })

@@ -33,6 +33,8 @@ const (
 	Behind        Promise = "behind"         // a branch known to have lost batches is left out
 	Windows       Promise = "windows"        // a window holds the batches that arrived in it
 	Last          Promise = "last"           // last and widen give the nearest window that holds the one asked for
+	Histories     Promise = "history"        // a history has the periods that were asked for
+	Scraped       Promise = "scraped"        // a standing question's series say what its answer does
 	ThreeRounds   Promise = "three-rounds"   // a question takes at most three round trips
 	Available     Promise = "available"      // no question fails while a coordinator lives
 	RefusesSoon   Promise = "refuses-soon"   // a busy coordinator says so within a second
@@ -41,7 +43,7 @@ const (
 
 var promises = []Promise{
 	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
-	MissingListed, Fresh, Behind, Windows, Last, ThreeRounds, Available, RefusesSoon, Recovers,
+	MissingListed, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Recovers,
 }
 
 // A Violation is evidence that a promise was broken.
@@ -93,6 +95,8 @@ type reading struct {
 
 // Judge holds a record against every promise.
 func Judge(record *Record) *Verdict {
+	record = new(*record)
+	record.Exchanges = unfold(record.Exchanges)
 	j := &judge{
 		Record: record, traffic: newTraffic(record.Seed, len(record.Branches)), keys: map[string]int{},
 		lives: make([][]*history, len(record.Branches)), times: make([]timetable, len(record.Branches)),
@@ -144,6 +148,7 @@ func (j *judge) readLives() {
 			parent = all[life.Parent]
 		}
 		all[i] = newHistory(life, parent)
+		j.allowForCorrections(all[i])
 		b := life.Branch
 		j.lives[b] = append(j.lives[b], all[i])
 		j.times[b].add(life)
@@ -151,6 +156,16 @@ func (j *judge) readLives() {
 			for n := uint64(len(j.batches[b][p])); n < min(tried, maxBatches); n++ {
 				j.batches[b][p] = append(j.batches[b][p], j.traffic.batch(b, p, n+1))
 			}
+		}
+	}
+}
+
+// allowForCorrections widens the doubt about a wrong clock that a coordinator may have corrected while its own was
+// off too, by so little that it passed for right. The branch's time may then have taken on some of that error.
+func (j *judge) allowForCorrections(h *history) {
+	for _, f := range j.Faults {
+		if h.Skew != 0 && f.Skew != 0 && f.Skew.Abs() <= j.tolerance() && f.overlaps(h.Started, h.Ended) {
+			h.slowest, h.fastest = min(h.slowest, f.Skew), max(h.fastest, f.Skew)
 		}
 	}
 }

@@ -12,12 +12,7 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 	x := j.Exchanges[i]
 	q := x.Question
 	since, until := x.window()
-	// A coordinator names times by its own clock, which is true unless it is under a fault.
-	clockIsRight := true
-	for c := range j.Coordinators {
-		asked := x.Coordinator == c || x.Coordinator == anyCoordinator
-		clockIsRight = clockIsRight && !(asked && j.troubled(node{coordinatorPart, c}, x.Sent, x.Received, wrongClock))
-	}
+	clockIsRight := j.clockIsRight(x)
 	const format = "it is answered for the window from %v to %v"
 	switch {
 	case q.Last != 0 && clockIsRight:
@@ -25,7 +20,7 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 	case q.Last != 0:
 		// The coordinator's clock is held to the branches', which it reads at some time during the question.
 		if j.mostKnowTheTime(x, readings) {
-			doubt := min(max(j.Hour/10, time.Second), 30*time.Second) + x.Received.Sub(x.oldest())
+			doubt := j.tolerance() + x.Received.Sub(x.oldest())
 			j.ofExchange(i, Last, until.IsZero() && j.startsLast(x, since, doubt, j.spacing(q.Last)), format+", on a wrong clock", since, until)
 		}
 	case q.Widen:
@@ -40,11 +35,40 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 		if q.Until.IsZero() && since.IsZero() {
 			start = x.keptSince()
 		}
-		right := !clockIsRight || !start.IsZero() && !start.After(x.Received.Add(-j.retention()))
+		// A branch whose clock is ahead forgets sooner, and kept_since must own to that. The rogue may say anything.
+		var ahead time.Duration
+		_, snapshots, _ := x.scope()
+		_, tainted := snapshots[j.Rogue]
+		if !x.windowed() {
+			for _, r := range readings {
+				ahead = max(ahead, r.life.fastest)
+				j.keepsSince(r, start)
+			}
+		}
+		right := !clockIsRight || !start.IsZero() && (!start.After(x.Received.Add(ahead-j.retention())) || tainted && !x.windowed())
 		j.ofExchange(i, Windows, right && until.Equal(q.Until), format+", with all kept since %v", since, until, x.keptSince())
 	default:
 		j.ofExchange(i, Windows, since.Equal(q.Since) && until.Equal(q.Until), format, since, until)
 	}
+}
+
+// keepsSince checks that a snapshot leaves out no batch that was first sent after the answer's kept_since.
+func (j *judge) keepsSince(r *reading, keptSince time.Time) {
+	before, start := j.times[r.life.Branch].sentBefore(keptSince.Add(-r.life.slowest)), floor(r.starts)
+	for p := range named {
+		j.ofReading(r, Windows, start[p] <= before[p], "it starts after batch %d of producer %d, but only %d were sent before kept_since", start[p], p, before[p])
+	}
+}
+
+// clockIsRight reports whether a question's coordinator knew the time. It does unless it is under a fault.
+func (j *judge) clockIsRight(x *Exchange) bool {
+	for c := range j.Coordinators {
+		asked := x.Coordinator == c || x.Coordinator == anyCoordinator
+		if asked && j.troubled(node{coordinatorPart, c}, x.Sent, x.Received, wrongClock) {
+			return false
+		}
+	}
+	return true
 }
 
 // startsLast reports whether since is the newest multiple of unit that was at least the question's
@@ -89,6 +113,8 @@ func (j *judge) outOfReach(x *Exchange) bool {
 	q := x.Question
 	edges := []time.Time{q.Since, q.Until}
 	switch {
+	case x.Points > 0:
+		edges = []time.Time{j.floor(x.Sent, j.Hour)}
 	case q.Last != 0:
 		edges = []time.Time{j.floor(x.Sent.Add(-q.Last), j.spacing(q.Last)), j.floor(x.Sent.Add(-q.Last), j.step())}
 	case q.Widen:
@@ -104,16 +130,21 @@ func (j *judge) outOfReach(x *Exchange) bool {
 		if startOfRetention := i == 0 && q.Since.IsZero() && q.Last == 0; !startOfRetention && !edge.Equal(j.floor(edge, j.Hour)) {
 			kept = stepHours * j.Hour
 		}
-		if !edge.IsZero() && slices.ContainsFunc(j.askedLives(x), func(h *history) bool { return x.Received.Add(h.fastest).Sub(edge) > kept }) {
+		if !edge.IsZero() && j.olderThan(x, edge, kept) {
 			return true
 		}
 	}
 	return false
 }
 
-// clockInDoubt reports whether a question with last was fairly refused, because a branch may have contradicted the coordinator's clock.
+// olderThan reports whether an edge has some age, by the clock of a branch that a question may have reached.
+func (j *judge) olderThan(x *Exchange, edge time.Time, age time.Duration) bool {
+	return slices.ContainsFunc(j.askedLives(x), func(h *history) bool { return x.Received.Add(h.fastest).Sub(edge) > age })
+}
+
+// clockInDoubt reports whether a question with last, or a history, was fairly refused, because a branch may have contradicted the coordinator's clock.
 func (j *judge) clockInDoubt(x *Exchange) bool {
-	return x.Question.Last != 0 && strings.Contains(x.Failure, "cannot tell what time it is") && slices.ContainsFunc(j.askedLives(x), func(h *history) bool {
+	return (x.Question.Last != 0 || x.Points > 0) && strings.Contains(x.Failure, "cannot tell what time it is") && slices.ContainsFunc(j.askedLives(x), func(h *history) bool {
 		return h.slowest != 0 || h.fastest != 0 || j.Branches[h.Branch] == j.Rogue
 	})
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -72,6 +73,9 @@ func answered(t float64, epoch0 string, start0, end0 Progress, epoch1 string, st
 	}
 	keys := slices.DeleteFunc(slices.Sorted(slices.Values(traffic.keys)), func(key string) bool { return totals[key] == 0 })
 	slices.SortStableFunc(keys, func(a, b string) int { return int(totals[b]) - int(totals[a]) })
+	if len(keys) == 0 {
+		keys = []string{""}
+	}
 	k := len(keys) - 1
 	for i, key := range keys[:k] {
 		total := totals[key]
@@ -101,7 +105,11 @@ func TestJudge(t *testing.T) {
 		t.Fatalf("the honest story is condemned:\n%s", report(v))
 	}
 	none, first := Progress{}, Progress{1, 1}
-	wiped := func() *Exchange { return answered(33, "c", none, Progress{3, 2}, "d", none, none) }
+	wiped := func() *Exchange {
+		x := answered(33, "c", none, Progress{3, 2}, "d", none, none)
+		x.Answer.LateStart = &client.LateStart{Branches: 1, Never: 1}
+		return x
+	}
 	refused := func(s story, after time.Duration) {
 		s.Exchanges = append(s.Exchanges, &Exchange{Sent: at(5), Received: at(5).Add(after), InCrowd: true, Refused: true, Failure: errRefused.Error()})
 	}
@@ -127,6 +135,31 @@ func TestJudge(t *testing.T) {
 	}
 	last := func(s story, d time.Duration) {
 		s.Exchanges[1].Question.Since, s.Exchanges[1].Question.Last = time.Time{}, d
+	}
+	// history asks about a key that nobody has counted, in the hour from 10.
+	history := func(s story) *Exchange {
+		zeros := map[string]client.Count{"requests": 0, "bytes_saved": 0}
+		point := client.Point{Status: client.Exact, Since: at(10), Until: at(12), Lower: zeros, Totals: zeros, Snapshots: s.Exchanges[1].Answer.Snapshots}
+		x := &Exchange{Key: "/zero/0", Points: 1, Sent: at(11.5), Received: at(11.6), History: &client.History{Status: client.Exact, Points: []client.Point{point}}}
+		s.Exchanges = append(s.Exchanges, x)
+		return x
+	}
+	// standing reads at 14 the answer that was found at 3.
+	standing := func(s story, age float64) *Exchange {
+		x := answered(14, "a", none, first, "b", none, first)
+		x.Standing, x.Answer.AgeSeconds, x.Scraped = "all", age, map[string]string{"treetop_standing_age_seconds{": fmt.Sprint(age)}
+		for series, value := range seriesOf(x.Answer) {
+			x.Scraped[series] = fmt.Sprint(value)
+		}
+		s.Exchanges = append(s.Exchanges, x)
+		return x
+	}
+	// corrected has b0's clock ahead, and yet a batch that came at 10.5 is left out of the window since 10.
+	corrected := func(s story, coordinatorSkew time.Duration) {
+		s.Lives[0].Skew, s.Lives[0].Posts[1].Sent, s.Lives[0].Posts[1].Received = time.Hour, at(10.5), at(10.6)
+		s.Exchanges[1] = answered(12, "a", Progress{2, 1}, Progress{2, 1}, "b", first, first)
+		since(s.Exchanges[1], at(10))
+		s.Faults = append(s.Faults, &Fault{Part: coordinatorPart, Kind: wrongClock, Skew: coordinatorSkew, Began: at(4), Ended: at(5)})
 	}
 	wrongCoordinator := &Fault{Part: coordinatorPart, Kind: wrongClock, Began: at(11), Ended: at(13)}
 	for _, test := range []struct {
@@ -171,6 +204,12 @@ func TestJudge(t *testing.T) {
 		{"a ratio of what was not counted", Also, func(s story) { withMisses(s).Items[0].HitRatio = new(1.0) }},
 		{"a counter that was left out passes for whole", Counted, func(s story) { withMisses(s).PartlyCounted = nil }},
 		{"a counter is dated before a batch left it out", Counted, func(s story) { withMisses(s).CountedSince = map[string]time.Time{"misses": at(0)} }},
+		{"the totals of the branches that answered, in an exact answer", Also, func(s story) { withMisses(s).Items[0].Answered = new(client.Answered) }},
+		{"a branch that started late is passed over", Counted, func(s story) { since(s.Exchanges[0], at(0)) }},
+		{"a branch that started late", "", func(s story) {
+			since(s.Exchanges[0], at(0))
+			s.Exchanges[0].Answer.LateStart = &client.LateStart{Branches: 2}
+		}},
 		{"a whole counter is put in doubt", Counted, func(s story) { withMisses(s).PartlyCounted["requests"] = client.PartialCount{Branches: 1} }},
 		{"a missing branch goes back to an older report", NewestReport, func(s story) { s.Exchanges[2].Question.K = s.Exchanges[3].Question.K }},
 		{"a report from before an accepted loss", AcceptedLoss, func(s story) {
@@ -208,6 +247,9 @@ func TestJudge(t *testing.T) {
 			s.Faults = append(s.Faults, wrongCoordinator)
 		}},
 		{"widen moves an edge inwards", Last, func(s story) { s.Exchanges[1].Question.Since, s.Exchanges[1].Question.Widen = at(9.5), true }},
+		{"a wrong clock ends up on the other side", Windows, func(s story) { corrected(s, 0) }},
+		{"it was corrected by a clock that was nearly right", "", func(s story) { corrected(s, -time.Second) }},
+		{"it cannot have been corrected by one that was far off", Windows, func(s story) { corrected(s, -3*time.Second) }},
 		{"a window starts early", Windows, func(s story) { since(s.Exchanges[2], at(10)) }},
 		{"a window runs over", Windows, func(s story) { until(s.Exchanges[2], at(10)) }},
 		{"a batch is in two windows after a clock's leap", Windows, func(s story) {
@@ -217,6 +259,33 @@ func TestJudge(t *testing.T) {
 		}},
 		{"a replay has left the retention", "", func(s story) { retained(s, first) }},
 		{"a replay never leaves the retention", Windows, func(s story) { retained(s, none) }},
+		{"kept_since is later than the retention", Windows, func(s story) {
+			retained(s, first)
+			s.Exchanges[0].Answer.KeptSince = new(at(42))
+		}},
+		{"kept_since is later, for a clock that was ahead", "", func(s story) {
+			retained(s, first)
+			s.Exchanges[0].Answer.KeptSince, s.Lives[0].Skew = new(at(42)), 2*time.Second
+		}},
+		{"kept_since is before a batch that is forgotten", Windows, func(s story) {
+			retained(s, first)
+			s.Exchanges[0].Answer.KeptSince = new(at(10))
+		}},
+		{"a filter is ignored", Exact, func(s story) { s.Exchanges[0].Question.Exclude = []string{"/tree/"} }},
+		{"a filter that keeps every key", "", func(s story) { s.Exchanges[0].Question.Contains = []string{"/"} }},
+		{"a depth is ignored", Exact, func(s story) { s.Exchanges[0].Question.Depth = 3 }},
+		{"a history", "", func(s story) { history(s) }},
+		{"a history lacks a period", Histories, func(s story) { history(s).Points++ }},
+		{"a history ends in the past", Histories, func(s story) {
+			x := history(s)
+			x.Sent, x.Received = at(12.1), at(12.2)
+		}},
+		{"a history hides an incomplete point", Histories, func(s story) { history(s).History.Points[0].Status = client.Incomplete }},
+		{"a point is off by one", Exact, func(s story) { history(s).History.Points[0].Totals["requests"]++ }},
+		{"a standing answer", "", func(s story) { standing(s, 11) }},
+		{"a standing answer is older than it says", Fresh, func(s story) { standing(s, 1) }},
+		{"a scrape has another bound", Scraped, func(s story) { standing(s, 11).Scraped["treetop_standing_unlisted_upper{"] = "0" }},
+		{"a scrape has a key that has left", Scraped, func(s story) { standing(s, 11).Scraped[`treetop_standing_rank{key="/old",`] = "1" }},
 		{"a prompt refusal", "", func(s story) { refused(s, refusalTime) }},
 		{"a slow refusal", RefusesSoon, func(s story) { refused(s, refusalTime+time.Millisecond) }},
 		{"four rounds owned to", ThreeRounds, func(s story) { s.Exchanges[1].Answer.Rounds = 4 }},

@@ -49,7 +49,13 @@ var plantedBugs = []struct {
 		{"answer/answer.go", "countIf(amount.Exact, amount.Lower)", "countIf(true, amount.Lower)"},
 	}},
 	{"gives a ratio of a counter that was left out", Also, []Kind{kill}, []edit{
-		{"coordinator/coverage.go", "!partly && b.Upper != nil", "(partly || !partly) && b.Upper != nil"},
+		{"coordinator/coverage.go", "coverage.PartlyCounted[counter]; !partly", "coverage.PartlyCounted[counter]; partly || !partly"},
+	}},
+	{"adds a missing branch to the totals of those that answered", Also, []Kind{kill, cutBoth}, []edit{
+		{"answer/answer.go", "\t\ta.Items = append(a.Items, it)\n", "if it.Answered != nil {\nit.Answered.Values[a.By] = it.Lower\n}\na.Items = append(a.Items, it)\n"},
+	}},
+	{"takes a branch to have been counting before its first batch", Counted, []Kind{wipe}, []edit{
+		{"coordinator/coverage.go", "selection.Since == 0 || p.sinceSeq > 0", "selection.Since >= 0"},
 	}},
 	{"takes a counter that a batch leaves out for 0", Counted, []Kind{kill}, []edit{
 		{"store/counters.go", "b.unnamed = ^named", "b.unnamed = 0"},
@@ -62,7 +68,7 @@ var plantedBugs = []struct {
 	}},
 	{"bounds a branch by its neighbour's report", OneSnapshot, []Kind{kill, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
-		{"schedule/views.go", "bestBound(covering, b.Number)", "bestBound(covering, b.Number^1)"},
+		{"schedule/views.go", "bestBound(covering, b.Number,", "bestBound(covering, b.Number^1,"},
 	}},
 	{"keeps a branch's first report", NewestReport, []Kind{kill, cutBoth}, []edit{
 		{"schedule/views.go", "old.Report == nil || pin >= old.pin", "old.Report == nil"},
@@ -70,7 +76,7 @@ var plantedBugs = []struct {
 	{"bounds a branch by a report from before its loss was accepted", AcceptedLoss, []Kind{wipe, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Generation < q.Generations[b]", "false"},
 	}},
-	{"forgets its views when it restarts", StaysBounded, []Kind{kill, cutBoth}, []edit{
+	{"forgets its views when it restarts", StaysBounded, []Kind{pause, blindStart}, []edit{
 		{"engine/files.go", "return e.scheduler.Load(time.Now(), filepath.Base(path), body)", "return nil"},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
@@ -103,6 +109,39 @@ var plantedBugs = []struct {
 	}},
 	{"counts last back from a wrong clock", Last, []Kind{wrongClock}, []edit{
 		{"coordinator/window.go", "if len(others) <= agreeing {", "if len(others)+agreeing >= 0 {"},
+	}},
+	{"wants any one of contains", Exact, []Kind{pause}, []edit{
+		{"item/filter.go", "m.texts.in(key) == m.wanted", "m.texts.in(key)&^m.wanted == 0 && (m.wanted == 0 || m.texts.in(key) != 0)"},
+	}},
+	{"looks for exclude only after the prefix", Exact, []Kind{pause}, []edit{
+		{"item/filter.go", "m.texts.in(key) == m.wanted", "m.texts.in(key)&m.wanted|m.texts.in(key[len(m.prefix):]) == m.wanted"},
+	}},
+	{"finds a suffix anywhere", Exact, []Kind{pause}, []edit{
+		{"item/filter.go", "string(key[len(key)-len(text):]) == text", "strings.Contains(string(key), text)"},
+	}},
+	{"counts the depth from the start of the key", Exact, []Kind{pause}, []edit{
+		{"item/filter.go", "end := len(m.prefix)", "end := 0"},
+	}},
+	{"bounds a missing branch's groups by its keys", Bounds, []Kind{kill, cutBoth}, []edit{
+		{"item/includes.go", "if s.Depth != 0 || other.Depth != 0 {", "other.Depth *= min(s.Depth, 1)\nif s.Depth != 0 {"},
+	}},
+	{"widens the end of a window inwards", Last, []Kind{kill}, []edit{
+		{"coordinator/window.go", "until = grid.Ceil(to)", "until = grid.Floor(to)"},
+	}},
+	{"counts a missing branch's old traffic in its source", Bounds, []Kind{kill, cutBoth}, []edit{
+		{"coordinator/sources.go", "if !p.missing {", "if true {"},
+	}},
+	{"ends a history with the last whole period", Histories, []Kind{kill}, []edit{
+		{"coordinator/history.go", "- count + 1) * seconds", "- count) * seconds"},
+	}},
+	{"gives every point of a history the counts since its start", Windows, []Kind{kill}, []edit{
+		{"coordinator/history.go", "answer, err := n.item(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nanswer, err := n.item(ctx, &one)\nif err == nil {\nanswer.Until = windowEnd(until)\n}"},
+	}},
+	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
+		{"coordinator/standing.go", "asked: asked.Add(", "asked: asked.Add(time.Since(asked)).Add("},
+	}},
+	{"rounds a scraped bound to the nearest float", Scraped, []Kind{kill}, []edit{
+		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
 		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Class: classes[c.Class]}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},

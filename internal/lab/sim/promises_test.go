@@ -293,7 +293,7 @@ func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Questio
 			tr.counts["answers"]++
 			tr.counts[fmt.Sprintf("answers: %s, in %d rounds", a.Status, a.Rounds)]++
 			tr.cases = append(tr.cases, oracle.Case{
-				By: q.By, K: q.K, Prefix: q.Prefix, Since: q.Since, Until: q.Until, Fresh: sent.Add(-q.MaxAge), Answer: a,
+				By: q.By, K: q.K, Selection: oracle.SelectionOf(q), Since: q.Since, Until: q.Until, Fresh: sent.Add(-q.MaxAge), Answer: a,
 				Branches: slices.DeleteFunc(slices.Clone(tr.rosters[a.RosterVersion]), func(b int) bool { return !operators.Covers(q, tr.branches[b].Region) }),
 			})
 			if answered != nil {
@@ -317,7 +317,7 @@ func (tr *trial) lookUp(operator int, q client.Question) {
 	p.ask(question, tr.now+longestWait, func(outcome *answer.Outcome, err error) {
 		var a *client.ItemAnswer
 		if err == nil {
-			a, err = outcome.Item(terms, workload.CounterNames[:])
+			a, err = outcome.Item(terms, p.fleet.secret, workload.CounterNames[:])
 		}
 		if tr.underway--; err == nil {
 			tr.lookups = append(tr.lookups, lookup{it, a})

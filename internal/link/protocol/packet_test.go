@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestTheWindowAgainstASetOfArrivals(t *testing.T) {
@@ -28,8 +29,8 @@ func TestTheWindowAgainstASetOfArrivals(t *testing.T) {
 }
 
 func TestAPacketIsTakenOnlyOnce(t *testing.T) {
-	c := unconnected(nil)
-	for _, packetType := range []byte{Untracked, Tracked} {
+	for _, packetType := range []byte{Untracked, Tracked, Awaited} {
+		c := unconnected(nil)
 		if p := packetOf(packetType, 5, padding(1)); !c.Receive(0, p) || c.Receive(0, p) {
 			t.Errorf("a packet of type %d must be taken once", packetType)
 		}
@@ -42,15 +43,9 @@ func TestTheLongestPacketsFit(t *testing.T) {
 	for i := range open {
 		open[i] = call / MaxCalls * uint64(i)
 	}
-	longest := beat{ledger{call, open}, maxRate, 1, IdleTimeout, longestHold, true, true}
-	for _, calls := range []int{0, MaxCalls} {
-		longest.ledger.open = open[:calls]
-		if size := len(appendFrame(nil, longest)); size > beatBytes+callBytes*calls {
-			t.Errorf("a beat with %d calls takes %d bytes", calls, size)
-		}
-	}
+	longest := beat{ledger{call, open}, maxRate, 1, IdleTimeout, time.Hour, true}
 	for _, f := range []frame{
-		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard / blockShards, blockShards + maxParity - 1, make([]byte, maxShard)},
+		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard)},
 		status(open), longest, padding(maxShard), Closed{Reason: strings.Repeat("x", 5000)},
 	} {
 		c := unconnected(nil)

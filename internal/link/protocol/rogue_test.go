@@ -23,7 +23,7 @@ func unconnected(sent *int) *Caller {
 }
 
 func packetOf(packetType byte, number uint32, f frame) Packet {
-	return Packet{packetType, number, appendFrame(ack{}.appendTo(nil), f)}
+	return Packet{packetType, number, f.appendTo(ack{}.appendTo(nil))}
 }
 
 // What the coordinator sends takes its port and its processor, and memory until it is acknowledged.
@@ -33,7 +33,7 @@ func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
 		"grants":           func(i int) frame { return piece{header: header{page: i}, size: 1, data: []byte{0}} },
 		"repairs":          func(int) frame { return status{} },
 		"tests": func(i int) frame {
-			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, assured: maxRate, slowed: i%2 == 0, coordinators: 1}
+			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, slowed: i%2 == 0, coordinators: 1}
 		},
 	} {
 		var sent int
@@ -42,13 +42,37 @@ func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
 		const packets, lasts = 10_000, 10 * time.Second
 		for i := range packets {
 			now := time.Duration(i) * lasts / packets
-			body := appendFrame(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil), frame(i))
+			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil))
 			c.Receive(now, Packet{Awaited, uint32(2*i + 2), body})
 			call.Resume(now)
 			c.Advance(now)
 		}
 		if sent > int(lasts.Seconds()*slowestRate)+paceBurst || c.err != nil {
 			t.Errorf("%s: %d packets drew %d bytes, more than the link carries, or an end: %v", name, packets, sent, c.err)
+		}
+	}
+}
+
+// A fast link carries a great many packets, so they are counted too. The branch says that it has lost all that it is sent.
+func TestABranchOnAFastLinkCannotDrawAFloodOfPackets(t *testing.T) {
+	for name, frame := range map[string]func(i int) frame{
+		"grants":  func(i int) frame { return piece{header: header{page: i % 50}, size: 1, data: []byte{0}} },
+		"repairs": func(int) frame { return status{} },
+		"tests": func(i int) frame {
+			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, slowed: i%2 == 0, coordinators: 1}
+		},
+	} {
+		drawn := 0
+		c := NewCaller(0, Config{RTT: time.Second, HeaderBytes: IPv4Bytes, Send: func(Packet) { drawn++ }}, NewFleet(0.5, 0, 0), 64_000)
+		c.Call(0, Request{Body: make([]byte, 80), Paged: true, Deliver: func([]byte, error) {}})
+		for i := range 1000 {
+			now := time.Duration(i) * time.Millisecond
+			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil))
+			c.Receive(now, Packet{Tracked, uint32(i + 1), body})
+			c.Advance(now)
+		}
+		if drawn > 300 || c.err != nil {
+			t.Errorf("%s: 1,000 packets in a second drew %d, or an end: %v", name, drawn, c.err)
 		}
 	}
 }
@@ -71,13 +95,12 @@ func TestOnlyALinksOwnLossBringsItMoreParity(t *testing.T) {
 	}
 }
 
-// One small piece for each block of a long reply takes far more memory than it has bytes.
 func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
 	c, shard, failed := unconnected(nil), make([]byte, minShard), 0
 	for range 100 {
 		call := c.Call(0, Request{Deliver: func([]byte, error) {}})
-		for block := range MaxMessage / minShard / blockShards {
-			must(0, c.receive(0, piece{header: header{call: call.id}, size: MaxMessage, block: block, data: shard}, 0))
+		for index := range 1_000_000 / minShard {
+			must(0, c.receive(0, piece{header: header{call: call.id}, size: MaxMessage, index: index, data: shard}, 0))
 		}
 		failed += bit(errors.Is(call.err, ErrTooLong))
 	}
@@ -101,5 +124,19 @@ func TestASecondReplyToAnUnpagedCallIsIgnored(t *testing.T) {
 	}
 	if !slices.Equal(got, []string{"first<nil>"}) {
 		t.Errorf("the deliveries are %q", got)
+	}
+}
+
+func TestRepliesThatAreReadOrRefusedHoldNoMemory(t *testing.T) {
+	for _, paged := range []bool{false, true} {
+		for limit, want := range map[int]error{5: nil, 4: ErrTooLong} {
+			var got []error
+			c := unconnected(nil)
+			c.Call(0, Request{Paged: paged, MaxReply: limit, Deliver: func(_ []byte, err error) { got = append(got, err) }})
+			must(0, c.receive(0, piece{size: 5, data: []byte("hello")}, 0))
+			if len(got) != 1 || !errors.Is(got[0], want) || c.unread != 0 {
+				t.Errorf("paged %v, with a limit of %d: got %v, and %d bytes are still counted as unread", paged, limit, got, c.unread)
+			}
+		}
 	}
 }

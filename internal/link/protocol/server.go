@@ -15,16 +15,14 @@ const (
 	maxRemembered, maxHeld = 4 * MaxCalls, 4 * MaxMessage
 )
 
-// A Site is what a branch's connections have in common. They divide the share evenly, and
-// each has its own buckets. A new one starts empty, so the share holds as they come and go.
+// A Site is what a branch's connections have in common: the way up, whose share they divide evenly.
 // A site and all its servers must be used by one goroutine at a time. The zero value is ready.
 type Site struct {
-	roster  float64
-	up      belief
-	pacer   pacer
-	servers []*Server
+	up way
 	// The branch's dials have sent so many bytes that no connection has paid for.
 	dialled int
+	// handshakes is each connection's part, so far, of those that have been paid for.
+	handshakes int
 }
 
 // Dialled counts wire bytes that a handshake has sent. It is taken to draw as many, and the site's connections pay for both.
@@ -50,11 +48,12 @@ type Server struct {
 	held    int // bytes of requests that are being gathered or served
 
 	// reported is what the coordinator has been told, unless that was lost.
-	reported   report
-	handshakes int
-	// lastSign is when a piece or a status last left. lastStatus is of a status that listed some call, or Never.
-	lastSign, lastStatus time.Duration
-	challenged           *response
+	reported report
+	// handshakesBefore is the site's count when this connection was admitted.
+	handshakesBefore int
+	// lastShown is when a status last left. lastStatus is of one that listed some call, or Never.
+	lastShown, lastStatus time.Duration
+	challenged            *response
 }
 
 // A Job is a call as the branch sees it.
@@ -71,16 +70,16 @@ type Job struct {
 	whole, over bool
 	// The branch has been making the reply, or its next page, since busySince, or Never.
 	busySince time.Duration
-	// sent has the messages of the reply after the first taken, which count for unread bytes. Those before had takenBytes.
-	sent                      []*outgoing
-	taken, unread, takenBytes int
+	// sent has the messages of the reply after the first taken, which count for unread bytes.
+	sent          []*outgoing
+	taken, unread int
 }
 
 // NewServer returns an end that passes each request to serve, which must not block, and must have the job finished.
 func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *Server {
-	s := &Server{site: site, serve: serve, lastSign: now, lastStatus: Never}
+	s := &Server{site: site, serve: serve, lastStatus: Never}
 	// Until the first beat gives the terms, the link is taken to be the slowest.
-	unknown := newBelief(slowestRate, Never)
+	unknown := newWay(slowestRate, Never)
 	s.init(now, config, s, &unknown, 0.5)
 	return s
 }
@@ -89,7 +88,6 @@ func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *
 func (s *Server) Admitted() bool { return s.admitted }
 
 func (s *Server) stop() {
-	s.site.servers = slices.DeleteFunc(s.site.servers, func(other *Server) bool { return other == s })
 	for _, j := range s.jobs {
 		j.end()
 	}
@@ -132,10 +130,10 @@ func (s *Server) gather(now time.Duration, p piece) error {
 	if j.whole {
 		return nil
 	}
-	s.held -= j.gathered.held
+	s.held -= j.gathered.memory()
 	request, complete, err := j.gathered.add(p)
 	switch {
-	case s.held+max(j.gathered.held, len(request)) > maxHeld || s.serving >= maxRemembered:
+	case s.held+max(j.gathered.memory(), len(request)) > maxHeld || s.serving >= maxRemembered:
 		j.gathered, j.whole = incoming{}, true
 		j.queue(now, flagFailed, []byte("the branch has too many requests to serve at once"))
 	case complete:
@@ -143,7 +141,7 @@ func (s *Server) gather(now time.Duration, p piece) error {
 		s.serving, s.held = s.serving+1, s.held+len(request)
 		s.serve(j)
 	default:
-		s.held += j.gathered.held
+		s.held += j.gathered.memory()
 	}
 	return err
 }
@@ -152,10 +150,10 @@ func (s *Server) gather(now time.Duration, p piece) error {
 func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
 	if !s.admitted {
-		if site.roster != b.roster && len(site.servers) == 0 {
-			site.roster, site.up = b.roster, newBelief(b.roster, now+b.testAfter)
+		if site.up.roster != b.roster && len(site.up.ends) == 0 {
+			site.up, s.account = newWay(b.roster, now+b.testAfter), account{}
 		}
-		s.admitted, s.gauge.belief, s.pacer, site.servers = true, &site.up, &site.pacer, append(site.servers, s)
+		s.admitted, s.way, s.handshakesBefore, site.up.ends = true, &site.up, site.handshakes, append(site.up.ends, &s.End)
 	}
 	s.share, s.peerRate, s.congested = b.share, max(site.up.usual, site.up.rate), b.congested
 	s.path.countLosses(b.congested)
@@ -164,9 +162,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 		s.path.recent, s.path.latestRTT = least{b.rtt, b.rtt, now}, b.rtt
 	}
 	if b.congested {
-		s.excuse(now)
-	} else if b.slowed {
-		site.up.doubt(now)
+		site.up.excuse(now)
 	}
 	s.ledger.merge(b.ledger)
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *Job) bool {
@@ -182,14 +178,10 @@ func (s *Server) tick(now time.Duration) time.Duration {
 		return Never
 	}
 	site := s.site
-	s.coordinators = min(len(site.servers), maxCoordinators)
+	s.coordinators = min(len(site.up.ends), maxCoordinators)
 	if site.dialled > 0 {
-		for _, payer := range site.servers {
-			payer.bucket.borrow(site.dialled / s.coordinators)
-			payer.gauge.burst += site.dialled / s.coordinators
-			payer.handshakes += site.dialled / s.coordinators
-		}
-		site.dialled = 0
+		site.up.charge(now, site.dialled)
+		site.handshakes, site.dialled = site.handshakes+site.dialled/s.coordinators, 0
 	}
 	if s.challenged != nil || s.report(now) != s.reported {
 		return now
@@ -201,7 +193,7 @@ func (s *Server) report(now time.Duration) report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
-	return report{up.rate, up.usual, up.assured, up.slowed() || s.path.lossy(now), s.coordinators, s.handshakes / step * step}
+	return report{up.rate, up.usual, up.slowed() || s.path.lossy(now), s.coordinators, (s.site.handshakes - s.handshakesBefore) / step * step}
 }
 
 // statusAt returns when a status is due: regularly while a reply is being made, and
@@ -210,7 +202,7 @@ func (s *Server) statusAt() time.Duration {
 	every := s.statusEvery()
 	at := s.lastStatus + every
 	if len(s.queue) > 0 {
-		at = min(at, s.lastSign+every)
+		at = min(at, max(s.lastShown, s.lastPiece)+every)
 	}
 	for _, j := range s.jobs {
 		if !j.working() {
@@ -242,16 +234,11 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 			working = append(working, j.header.call)
 		}
 	}
-	s.lastSign, s.lastStatus = now, now
+	s.lastShown, s.lastStatus = now, now
 	if len(working) == 0 {
 		s.lastStatus = Never
 	}
 	return working, nil
-}
-
-func (s *Server) piggyback(now time.Duration, _ int) frame {
-	s.lastSign = now
-	return nil
 }
 
 // Only a coordinator hurries. If it has stalled, thousands of branches would.
@@ -267,7 +254,7 @@ func (j *Job) ID() uint64 { return j.header.call }
 func (j *Job) Over() bool { return j.over }
 
 func (j *Job) end() {
-	j.over, j.server.held, j.gathered = true, j.server.held-j.gathered.held, incoming{}
+	j.over, j.server.held, j.gathered = true, j.server.held-j.gathered.memory(), incoming{}
 	for _, m := range j.sent {
 		m.stopped = true
 	}
@@ -283,8 +270,8 @@ func (j *Job) changed() {
 // HasRoom reports whether another page may be sent.
 func (j *Job) HasRoom() bool {
 	s := j.server
-	needed := int(2.5 * s.gauge.rate * s.path.rtt().Seconds())
-	return j.unread < max(min(firstWindow+j.takenBytes, needed, maxWindow), firstWindow)
+	needed := int(2.5 * s.way.rate * s.path.rtt().Seconds())
+	return j.unread < min(max(needed, minWindow), maxWindow)
 }
 
 // take forgets the pages that the caller has taken.
@@ -292,7 +279,7 @@ func (j *Job) take(taken int) {
 	for ; j.taken < taken && len(j.sent) > 0; j.taken++ {
 		m := j.sent[0]
 		m.stopped, j.sent[0] = true, nil
-		j.sent, j.unread, j.takenBytes = j.sent[1:], j.unread-max(m.size, maxShard), j.takenBytes+max(m.size, maxShard)
+		j.sent, j.unread = j.sent[1:], j.unread-max(m.size, maxShard)
 	}
 	j.changed()
 }
@@ -332,7 +319,7 @@ func (j *Job) queue(now time.Duration, f flags, message []byte) {
 		return
 	}
 	if len(j.server.queue) == 0 && j.server.lastStatus == Never {
-		j.server.lastSign = max(j.server.lastSign, now-j.server.statusEvery()+ackDelay)
+		j.server.lastShown = max(j.server.lastShown, now-j.server.statusEvery()+ackDelay)
 	}
 	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
 	j.sent, j.unread = append(j.sent, j.server.send(now, h, message, j.Paged)), j.unread+max(len(message), maxShard)
