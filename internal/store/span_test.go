@@ -208,6 +208,14 @@ func TestAnOlderSnapshotIsReadWithoutAScan(t *testing.T) {
 	}
 }
 
+func TestASnapshotThatIsOlderThanTheLogOfChangesIsScanned(t *testing.T) {
+	w, sel := newWindowed(t), item.Selection{Since: at(3)}
+	old := w.Pin()
+	w.update(2 * tinyLimits.changes)
+	w.ask(sel)
+	wantError(t, w.checkFamiliar(old, sel, 10), nil)
+}
+
 // A dashboard asks for the last quarter of an hour and the last three hours, by each counter.
 func TestASlidingWindowIsScannedBeforeItMoves(t *testing.T) {
 	w := newWindowed(t)
