@@ -43,6 +43,9 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [29](29-packets-of-our-own.md) | Packets of our own, with QUIC only for the handshake: a quarter of the work for each call. |
 | [76](76-timing-a-link-at-the-receiver.md) | Timing a link at the receiver, so that a slow uplink is known before the first question. |
 | [77](77-a-budget-for-signals.md) | A budget for signals, which could starve calls and overrun the share. |
+| [115](115-one-protocol-without-io.md) | One protocol without I/O, which the simulation runs too. It replaces the estimators of 22, 24, 27 and 76. |
+| [116](116-the-share-and-the-first-test.md) | An account of the share's windows in place of a token bucket, and when to test a roster. |
+| [117](117-what-each-rule-of-the-link-is-worth.md) | Thirty rules switched off in turn, and three plainer designs. |
 
 | | The nodes |
 | --- | --- |
@@ -122,6 +125,11 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [107](107-filters-and-groups-at-the-coordinator.md) | Filters and groups at the coordinator: what such a question may borrow, and what it costs. |
 | [108](108-breaking-the-new-questions.md) | Breaking the new questions: an accepted loss that came back, zeros from before the counting, and ratios that one absent branch took away. |
 | [109](109-what-the-overview-and-a-history-cost.md) | The overview's hit ratio, what a history costs, and what screenshots showed. |
+| [110](110-the-proof-takes-nobodys-word.md) | The proof takes nobody's word, and what breaking the plan and the scheduler at random shows. |
+| [111](111-wrong-estimates.md) | Making every estimate wrong: three tests, two of which could not fail at first. |
+| [112](112-hard-traffic.md) | Hard traffic at 2,400 branches: what it must cost, the same time for every link, and targets that are still missed. |
+| [113](113-what-each-rule-of-the-plan-is-worth.md) | What each rule of the plan is worth. |
+| [114](114-a-guess-that-names-no-winner.md) | A guess that names no winner, one that is too deep, a missing branch's closest report, and filters. |
 | [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. |
 | [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. |
 
@@ -135,6 +143,7 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | --- | --- |
 | [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. |
 | [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. |
+| [157](157-breaking-the-scheduler.md) | Breaking the new scheduler: what a fresh reading found, and what is left. |
 
 | | Real links, rushes and dashboards |
 | --- | --- |
@@ -143,3 +152,4 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. |
 | [143](143-the-first-minute.md) | The first minute of a new fleet, which still loses questions, and three designs that did not help. |
 | [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. |
+| [160](160-breaking-the-store.md) | A fresh reading of format 4: seven defects, none of them a lost update or a wrong count, and what held. |

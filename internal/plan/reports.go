@@ -23,17 +23,17 @@ const (
 )
 
 // knowsEveryItem reports whether the first round has brought every item of every present branch, and some
-// are not yet named. Leaders do not bring the other counters.
+// are not yet named. Leaders do not bring the other counters, which matters if there is any row.
 func (q *Query) knowsEveryItem() bool {
-	listed := false
+	listed, empty := false, true
 	for _, b := range q.present() {
 		m := &q.members[b]
 		if !m.listedAll() && (m.fresh() == nil || !m.fresh().Complete()) {
 			return false
 		}
-		listed = listed || m.listedAll()
+		listed, empty = listed || m.listedAll(), empty && m.fresh().Held() == 0 && m.fresh().Complete()
 	}
-	return listed && q.also == 0
+	return listed && (q.also == 0 || empty && q.names.Len() == 0)
 }
 
 // listedAll reports whether the member's leaders are all its items.
@@ -115,11 +115,12 @@ func (q *Query) weigh(choice choice) (listAll, capped bool) {
 		q.fallShort(reporting, q.slowest(q.listingCost(q.keySize())))
 	}
 	q.blameOutlier(choice.tau, func(b int) float64 {
-		return float64(choice.curves[b].leaving(q.affordableCeilings(q.members[b].Link)).Ceiling())
+		return float64(choice.curves[b].leaving(doubt * q.affordableCeilings(q.members[b].Link)).Ceiling())
 	})
 	// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
 	misled := q.tau < q.expected/outsized
-	if mayList && !misled && q.mayFit(listing) {
+	// If neither seems to fit, ceilings are by far the likelier to.
+	if mayList && choice.impossible && !misled && q.mayFit(listing) {
 		return true, false
 	}
 	q.shortfall.cutDown = misled || !q.mayFit(reporting)
