@@ -172,6 +172,9 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			if bug.breaks == RefusesSoon {
 				config.Crowds, config.Answers = true, 4000
 			}
+			if bug.breaks == AcceptedLoss {
+				config.Faults = 120 // only about one wipe in ten ends in an accepted loss
+			}
 			config.Fleet.Binary = buildWith(t, bug.edits)
 			record, err := Run(t.Context(), config)
 			if err != nil {
