@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -347,13 +348,19 @@ func (s *server) startBlind(ctx context.Context, rng *rand.Rand) {
 
 // relabel puts one of two rosters. It may be refused, as when etcd is down.
 func (r *run) relabel(ctx context.Context, rng *rand.Rand, kind Kind) {
-	roster, shift := "name,kbps,region\n", rng.IntN(2)
-	for i, s := range r.sites {
-		roster += fmt.Sprintf("%s,%d,%s\n", s.Name, s.NominalKbps, region(i, len(r.sites), shift))
-	}
+	shift := rng.IntN(2)
 	r.inflict(ctx, node{rosterPart, 0}, kind, 0, func() {
-		r.call(ctx, http.MethodPut, oneOf(rng, r.fleet.CoordinatorURLs...)+"/v1/roster?overwrite=true", "text/csv", roster)
+		r.putRoster(ctx, oneOf(rng, r.fleet.CoordinatorURLs...), shift, 0)
 	}, func() {})
+}
+
+// putRoster sends a coordinator one of the two rosters. Every link has the given rate there, or its usual one if that is 0.
+func (r *run) putRoster(ctx context.Context, url string, shift, kbps int) {
+	roster := "name,kbps,region\n"
+	for i, s := range r.sites {
+		roster += fmt.Sprintf("%s,%d,%s\n", s.Name, cmp.Or(kbps, s.NominalKbps), region(i, len(r.sites), shift))
+	}
+	r.call(ctx, http.MethodPut, url+"/v1/roster?overwrite=true", "text/csv", roster)
 }
 
 // administer accepts the losses that nothing can replay, and no others: those of
