@@ -279,7 +279,12 @@ func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 func (v *view) keep(number int, r *report.Report, pin uint64) {
 	v.reports = append(v.reports, make([]kept, max(0, number+1-len(v.reports)))...)
 	old := v.reports[number]
-	if old.Report == nil || pin >= old.pin {
+	newer := pin >= old.pin
+	// A job's read can pass that of an earlier job, so where two snapshots can be compared, they decide.
+	if old.Report != nil && r.Selection == old.Selection && r.Snapshot.Epoch == old.Snapshot.Epoch && r.Snapshot.Seq != old.Snapshot.Seq {
+		newer = r.Snapshot.Seq > old.Snapshot.Seq
+	}
+	if old.Report == nil || newer {
 		v.reports[number], v.thin, v.unsaved, v.gained = kept{r, pin}, false, true, v.gained || old.Report == nil
 	}
 }

@@ -71,7 +71,7 @@ var plantedBugs = []struct {
 		{"schedule/views.go", "bestBound(covering, b.Number,", "bestBound(covering, b.Number^1,"},
 	}},
 	{"keeps a branch's first report", NewestReport, []Kind{kill, cutBoth}, []edit{
-		{"schedule/views.go", "old.Report == nil || pin >= old.pin", "old.Report == nil"},
+		{"schedule/views.go", "old.Report == nil || newer", "old.Report == nil || newer && false"},
 	}},
 	{"bounds a branch by a report from before its loss was accepted", AcceptedLoss, []Kind{wipe, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Generation < q.Generations[b]", "false"},
