@@ -71,7 +71,7 @@ var plantedBugs = []struct {
 		{"schedule/views.go", "bestBound(covering, b.Number,", "bestBound(covering, b.Number^1,"},
 	}},
 	{"keeps a branch's first report", NewestReport, []Kind{kill, cutBoth}, []edit{
-		{"schedule/views.go", "old.Report == nil || pin >= old.pin", "old.Report == nil"},
+		{"schedule/views.go", "old.Report == nil || newer", "old.Report == nil || newer && false"},
 	}},
 	{"bounds a branch by a report from before its loss was accepted", AcceptedLoss, []Kind{wipe, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Generation < q.Generations[b]", "false"},
@@ -171,6 +171,9 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			config := Config{Fleet: QuickFleet(*seed), Faults: 40, Answers: 1000, Kinds: bug.faults}
 			if bug.breaks == RefusesSoon {
 				config.Crowds, config.Answers = true, 4000
+			}
+			if bug.breaks == AcceptedLoss {
+				config.Faults = 120 // only about one wipe in ten ends in an accepted loss
 			}
 			config.Fleet.Binary = buildWith(t, bug.edits)
 			record, err := Run(t.Context(), config)
