@@ -2,7 +2,6 @@ package link
 
 import (
 	"cmp"
-	"cmp"
 	"context"
 	"errors"
 	"net"
