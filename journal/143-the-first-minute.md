@@ -29,4 +29,21 @@ Each is 100 real branches on the reference links, on a busy machine, with `load,
 
 The tests earn their place: without them links are overrun, and answers are lost for the whole minute. Neither change to the survey gained enough to pay for its rule, since in the first 20 s the links have no room for any survey. Both were removed.
 
+## At 2,400 branches
+
+A hundred branches load in 3 s, and 2,400 on real hosts in 20. So there the first survey is of empty branches, and the next used to wait twice as long as that had taken.
+At `7778304` the catalogue was last renewed after five minutes in one run and ten in another, and questions were lost for 160 s. We built the rough catalogue again, and ran it beside the plainest change, each on hosts of its own (seed 21, 1,778 questions).
+
+| | Lost | When | Familiar small, worst |
+| --- | --- | --- | --- |
+| **no pause after a survey but 2 s** | **32** | the first 30 s | **1.6 s** |
+| that, and a rough catalogue first (`95ab97e`) | 123 | the first minute, and again from 90 to 150 s | 32 s |
+
+We think that the second loss is the thorough survey, which had been put off into the load. We did not trace it, and the two sets of hosts were not equally fast. The rough catalogue is removed for good.
+
+The same runs showed a fault of our own making. A rule for memory had cut a lone asker to a quarter of it, so familiar questions waited up to 13 s with memory free. No simulation of 100 branches could show that.
+It is mended, but in a rush familiar questions still take up to 16 s at this size, against 1.4 s on 160 branches. That is not yet explained.
+
+## Restarts
+
 A coordinator that restarts meets none of this. It has its catalogue on disk, and a branch tests its link only when its own process starts.
