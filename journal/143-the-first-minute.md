@@ -42,7 +42,7 @@ At `7778304` the catalogue was last renewed after five minutes in one run and te
 We think that the second loss is the thorough survey, which had been put off into the load. We did not trace it, and the two sets of hosts were not equally fast. The rough catalogue is removed for good.
 
 The same runs showed a fault of our own making. A rule for memory had cut a lone asker to a quarter of it, so familiar questions waited up to 13 s with memory free. No simulation of 100 branches could show that.
-It is mended, but in a rush familiar questions still take up to 16 s at this size, against 1.4 s on 160 branches. That is not yet explained.
+It is mended, but in a rush familiar questions still take up to 16 s at this size, against 1.4 s on 160 branches. The first rush of that run was within 2 s. The second, a minute later, spent the share of many slow links, and replies of 60 bytes then waited 5 to 10 s. We have not found why the room kept for them did not hold.
 
 ## Restarts
 
