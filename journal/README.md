@@ -132,6 +132,8 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [114](114-a-guess-that-names-no-winner.md) | A guess that names no winner, one that is too deep, a missing branch's closest report, and filters. |
 | [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. |
 | [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. |
+| [150](150-checking-the-new-questions.md) | Checking filters, groups, histories, sources and standing questions, and two planted bugs that were missed at first. |
+| [151](151-the-fourth-check.md) | The fourth check: every run, six defects, four mistakes of the check and the lab, and what is open. |
 
 | | Rolling out |
 | --- | --- |
