@@ -28,6 +28,10 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [18](18-a-branch-at-full-size.md) | A branch at full size: one budget of memory, and the time of each kind of read. |
 | [19](19-first-reads-and-one-core.md) | First reads of windows, hundreds of prefixes, and long work that yields its core. |
 | [100](100-a-full-disk-a-second-pause-and-two-clocks.md) | A full disk, a second pause and two clocks: three faults that whole lives had missed. |
+| [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. |
+| [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. |
+| [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. |
+| [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. |
 
 | | The links |
 | --- | --- |
@@ -153,6 +157,7 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. |
 | [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. |
 | [143](143-the-first-minute.md) | The first minute of a new fleet, which still loses questions, and three designs that did not help. |
+| [144](144-old-against-new-on-unkind-links.md) | Old against new, three times each: the same medians and longer worst waits on fixed links; 96.9 to 99.87% exact on unkind ones, from under a third. |
 | [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. |
 | [161](161-breaking-the-links.md) | Strangers, renewals, one certificate and IPv6 alone against the new links: twelve defects, and what held. |
 | [160](160-breaking-the-store.md) | A fresh reading of format 4: seven defects, none of them a lost update or a wrong count, and what held. |
