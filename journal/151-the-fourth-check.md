@@ -38,6 +38,8 @@ Each is `treetop lab check --seed SEED` with these flags, on a machine that was 
 | `76faec6` | 1526 | fast, crowds, 3 coordinators, 12 s hour | 521 | 10,254 | |
 | | 1529 | fast, rogue, forgetful, crowds | 339 | 7,472 | |
 | | 1530 | fast, forgetful, 2 coordinators | 383 | 2,196 | |
+| `3045d1b` | 1531 | fast, crowds, 2 coordinators, 12 s hour | 263 | 4,378 | |
+| | 1532 | fast, rogue, forgetful, crowds | 213 | 4,309 | |
 
 `lab sim` at `fdd6e45` (seed 1519, 100 branches, 100 operators and 100 analysts, half of the time with 3% of the branches failing) gave 1,770 answers, and none was wrong.
 
