@@ -27,11 +27,6 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [17](17-breaking-the-store.md) | Breaking the store on purpose, to see what its tests miss. |
 | [18](18-a-branch-at-full-size.md) | A branch at full size: one budget of memory, and the time of each kind of read. |
 | [19](19-first-reads-and-one-core.md) | First reads of windows, hundreds of prefixes, and long work that yields its core. |
-| [100](100-a-full-disk-a-second-pause-and-two-clocks.md) | A full disk, a second pause and two clocks: three faults that whole lives had missed. |
-| [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. |
-| [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. |
-| [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. |
-| [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. |
 
 | | The links |
 | --- | --- |
@@ -47,9 +42,6 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [29](29-packets-of-our-own.md) | Packets of our own, with QUIC only for the handshake: a quarter of the work for each call. |
 | [76](76-timing-a-link-at-the-receiver.md) | Timing a link at the receiver, so that a slow uplink is known before the first question. |
 | [77](77-a-budget-for-signals.md) | A budget for signals, which could starve calls and overrun the share. |
-| [115](115-one-protocol-without-io.md) | One protocol without I/O, which the simulation runs too. It replaces the estimators of 22, 24, 27 and 76. |
-| [116](116-the-share-and-the-first-test.md) | An account of the share's windows in place of a token bucket, and when to test a roster. |
-| [117](117-what-each-rule-of-the-link-is-worth.md) | Thirty rules switched off in turn, and three plainer designs. |
 
 | | The nodes |
 | --- | --- |
@@ -86,9 +78,6 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [57](57-following-the-guide.md) | What following the operating guide word for word found. |
 | [58](58-one-key.md) | One key for one object, whichever cache logged it. |
 | [59](59-refused-batches.md) | A batch that is refused, and one that must not pass for a lost one. |
-| [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. |
-| [126](126-packages.md) | Packages, and what running them under systemd found. |
-| [127](127-a-branch-that-is-not-fed.md) | Telling a dead shipper from a closed shop, and a doctor that does no harm. |
 
 | | Checking and comparing |
 | --- | --- |
@@ -124,40 +113,57 @@ For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 
 | [91](91-familiar-questions-that-miss.md) | Why familiar questions still missed: scouts, short names, and a branch that returns. Every kind of traffic against the targets. |
 | [93](93-waking-less-and-booking-the-port.md) | Waking fewer threads, and why familiar questions waited at the port with 16,000 branches. |
 | [92](92-first-questions-while-branches-fail.md) | First-time questions while branches fail, and on the hardest traffic: timing the last branches, and opening candidates instead of naming them. |
+
+| | The store under dashboards |
+| --- | --- |
+| [100](100-a-full-disk-a-second-pause-and-two-clocks.md) | A full disk, a second pause and two clocks: three faults that whole lives had missed. |
+| [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. |
+| [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. |
+| [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. |
+| [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. |
+
+| | What answers claim, and new questions |
+| --- | --- |
 | [105](105-what-a-branch-has-counted.md) | One record of what each branch has really counted, in place of three guesses. `last` under a wrong clock. |
 | [106](106-history-sources-and-standing-questions.md) | History, sources, standing questions and the overview, each made of the questions that there were. |
 | [107](107-filters-and-groups-at-the-coordinator.md) | Filters and groups at the coordinator: what such a question may borrow, and what it costs. |
 | [108](108-breaking-the-new-questions.md) | Breaking the new questions: an accepted loss that came back, zeros from before the counting, and ratios that one absent branch took away. |
 | [109](109-what-the-overview-and-a-history-cost.md) | The overview's hit ratio, what a history costs, and what screenshots showed. |
 | [110](110-the-proof-takes-nobodys-word.md) | The proof takes nobody's word, and what breaking the plan and the scheduler at random shows. |
+
+| | Real links, rushes and dashboards |
+| --- | --- |
 | [111](111-wrong-estimates.md) | Making every estimate wrong: three tests, two of which could not fail at first. |
 | [112](112-hard-traffic.md) | Hard traffic at 2,400 branches: what it must cost, the same time for every link, and targets that are still missed. |
 | [113](113-what-each-rule-of-the-plan-is-worth.md) | What each rule of the plan is worth. |
 | [114](114-a-guess-that-names-no-winner.md) | A guess that names no winner, one that is too deep, a missing branch's closest report, and filters. |
+| [115](115-one-protocol-without-io.md) | One protocol without I/O, which the simulation runs too. It replaces the estimators of 22, 24, 27 and 76. |
+| [116](116-the-share-and-the-first-test.md) | An account of the share's windows in place of a token bucket, and when to test a roster. |
+| [117](117-what-each-rule-of-the-link-is-worth.md) | Thirty rules switched off in turn, and three plainer designs. |
 | [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. |
 | [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. |
-| [150](150-checking-the-new-questions.md) | Checking filters, groups, histories, sources and standing questions, and two planted bugs that were missed at first. |
-| [151](151-the-fourth-check.md) | The fourth check: every run, six defects, four mistakes of the check and the lab, and what is open. |
-
-| | Rolling out |
-| --- | --- |
-| [130](130-joining-and-renewing.md) | Joining and renewing: who signs, over which port, and why a renewal keeps its key. |
-| [131](131-one-way-to-revoke-a-coordinator.md) | Revoking a coordinator is rotating the authority. |
-| [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. |
-
-| | Auditing the tests |
-| --- | --- |
-| [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. |
-| [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. |
-| [157](157-breaking-the-scheduler.md) | Breaking the new scheduler: what a fresh reading found, and what is left. |
-
-| | Real links, rushes and dashboards |
-| --- | --- |
 | [140](140-one-queue-and-evidence.md) | One queue in place of a door and bookings, and evidence in place of due times. |
 | [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. |
 | [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. |
 | [143](143-the-first-minute.md) | The first minute of a new fleet, which still loses questions, and three designs that did not help. |
 | [144](144-old-against-new-on-unkind-links.md) | Old against new, three times each: the same medians and longer worst waits on fixed links; 96.9 to 99.87% exact on unkind ones, from under a third. |
+
+| | Rolling out |
+| --- | --- |
+| [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. |
+| [126](126-packages.md) | Packages, and what running them under systemd found. |
+| [127](127-a-branch-that-is-not-fed.md) | Telling a dead shipper from a closed shop, and a doctor that does no harm. |
 | [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. |
-| [161](161-breaking-the-links.md) | Strangers, renewals, one certificate and IPv6 alone against the new links: twelve defects, and what held. |
+| [130](130-joining-and-renewing.md) | Joining and renewing: who signs, over which port, and why a renewal keeps its key. |
+| [131](131-one-way-to-revoke-a-coordinator.md) | Revoking a coordinator is rotating the authority. |
+| [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. |
+
+| | Fresh readings and checks |
+| --- | --- |
+| [150](150-checking-the-new-questions.md) | Checking filters, groups, histories, sources and standing questions, and two planted bugs that were missed at first. |
+| [151](151-the-fourth-check.md) | The fourth check: every run, six defects, four mistakes of the check and the lab, and what is open. |
+| [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. |
+| [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. |
+| [157](157-breaking-the-scheduler.md) | Breaking the new scheduler: what a fresh reading found, and what is left. |
 | [160](160-breaking-the-store.md) | A fresh reading of format 4: seven defects, none of them a lost update or a wrong count, and what held. |
+| [161](161-breaking-the-links.md) | Strangers, renewals, one certificate and IPv6 alone against the new links: twelve defects, and what held. |
