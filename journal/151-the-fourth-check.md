@@ -73,3 +73,12 @@ Each has a test that failed before.
 - **A link's rate may never recover.** With two coordinators on 32 Kb/s, after a throttle, a question with `wait=10m` ends `late`:
   `go test ./internal/lab/sim -run 'TestPromises$' -seed 1116 -fleets 1 -branches 1`. Two of 150 such fleets do so.
 - **A new rate in the roster** reaches a link only when its branch next connects.
+
+## Two changes to the tests that were taken back
+
+`4fdf5a1` restarted every branch before its rounds were timed, and let the simulation's lines drain before recovery was timed. A second reader found both less strict:
+the first hid a rate that a connection keeps from its faults or from an old roster, and the second gave every branch the time of the slowest line. Both are reverted.
+
+So on reference links the check can again report `three-rounds` for a wait that is really the roster's old rate. And `TestPromises` again fails for seeds 1003, 1009, 1048 and 1066 with `-branches 1`,
+where a line still holds packets from its fault, beside 1000 and 1116, which are the system's. The five final runs above had the restart.
+The planted bug in accepted losses needs 120 faults to be found, where it had 40.

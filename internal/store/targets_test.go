@@ -366,7 +366,7 @@ func BenchmarkWindows(b *testing.B) {
 	now--
 	c.Store(at(now) + 10)
 	settle(s.Store)
-	report("disk for baselines", "%.0f MB in %d baselines", folderMB(dir, baselineKind), len(s.ledger.Baselines))
+	report("disk for baselines (≤ 2,000 MB)", "%.0f MB in %d baselines", folderMB(dir, baselineKind), len(s.ledger.Baselines))
 
 	s.Close()
 	debug.FreeOSMemory()

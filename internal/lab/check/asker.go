@@ -224,13 +224,8 @@ func (r *run) timeRounds(ctx context.Context) {
 	for _, s := range r.sites {
 		s.Link.Set(trialLink)
 	}
-	// Treetop keeps to its share of the roster's rate, however fast a link has become. It reads that rate when a branch connects.
+	// Treetop keeps to its share of the roster's rate, however fast a link has become.
 	r.putRoster(ctx, r.fleet.CoordinatorURLs[0], 0, trialLink.Kbps)
-	r.eachSite(func(s *site) {
-		if s != r.rogue {
-			s.inflict(ctx, node{branchPart, s.Index}, kill, 0, func() { s.kill(ctx) }, func() { s.start(ctx, s.ownDisk()) })
-		}
-	})
 	if !r.awaitExact(ctx, 0, func() *Exchange { return topTen(client.Question{Where: r.honest(), Wait: patience / 2}) }) {
 		return
 	}

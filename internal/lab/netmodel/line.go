@@ -111,9 +111,6 @@ func (l *Line) Enter(s Shape, at time.Duration, payload int) (due time.Duration,
 	return l.lastDue, true
 }
 
-// LastDue returns when the last packet that has entered reaches the far end. No later one arrives before that, whatever the shape has become.
-func (l *Line) LastDue() time.Duration { return l.lastDue }
-
 // Leave reports whether a packet that is due may be delivered.
 func (l *Line) Leave() bool { return !l.Cut || l.Flow.drop(&l.Flow.Cut) }
 

@@ -399,15 +399,11 @@ const mostTries = 75
 // calm mends everything. The coordinators must then let go of all that they held, and answer exactly.
 func (tr *trial) calm() {
 	tr.RunUntil(tr.upset.Add(time.Millisecond))
-	drained := tr.now
 	for i, b := range tr.branches {
 		healthy := b.Shape
 		healthy.Loss = 0
 		tr.SetState(i, fault.StateOf(healthy))
-		drained = max(drained, b.link.Up.LastDue(), b.link.Down.LastDue())
 	}
-	// A fault is not over while a line still holds what it took in at a few Kb/s.
-	tr.RunUntil(origin.Add(drained))
 	tr.rosters[tr.SetRoster(tr.everyone())] = tr.everyone()
 	tr.within(time.Hour, "every question has its reply", func() bool { return tr.underway == 0 })
 	tr.within(time.Minute, "every branch is connected", tr.Connected)
