@@ -7,8 +7,8 @@ import (
 )
 
 // A round lasts as long as its slowest branch, so when to stop waiting decides both
-// the wait and whether the answer is exact. Nothing here predicts when a reply is due:
-// an estimate may order work, but only evidence may drop a branch.
+// the wait and whether the answer is exact. An estimate may order work, or make
+// a round wait longer, but only evidence may drop a branch from an answer that could be exact.
 //
 // When no reply has come for a grace, the round looks at the calls that are still open,
 // and ends if none is worth waiting for. A call is not worth waiting for if:
@@ -19,7 +19,7 @@ import (
 //   - the answer is incomplete anyway, or nobody has asked for it, and this is
 //     one of the last few branches and has had the time that its link should need.
 //
-// Whatever happens, a round ends at its job's deadline, which is set on arrival and never moves.
+// Whatever happens, a round ends at its job's deadline, which is set on arrival, or after leastRound if that is later.
 const (
 	// The grace is leastGrace, or a quarter of the time that the round had taken by its last reply.
 	leastGrace = 250 * time.Millisecond

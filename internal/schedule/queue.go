@@ -13,7 +13,7 @@ import (
 
 // All jobs stand in one queue, whether they have started or not, and each has a
 // cost in seconds (cost.go). A job's backlog is the cost of those ahead of it. The
-// queue's order decides who goes first at the cores and at the port, and two rules use it:
+// queue's order decides who goes first at the port, and two rules use it:
 //
 //   - A question is admitted, as it arrives, if its backlog and its own cost fit its
 //     budget. Otherwise it is refused. One that has been admitted is never refused.
@@ -174,7 +174,7 @@ func (s *Scheduler) fairTime(now time.Time, j *job) time.Duration {
 	own, queued := j.cost.seconds(), map[*asker]float64{}
 	for _, other := range s.jobs {
 		switch {
-		case other == j || other.class != j.class || other.isUpkeep():
+		case other == j || other.class != j.class:
 		case other.asker == j.asker:
 			own += min(other.cost.seconds(), j.cost.seconds())
 		default:
@@ -198,7 +198,7 @@ type backlog struct {
 }
 
 func (b *backlog) add(j *job) {
-	if j.class > Ordinary || j.isUpkeep() {
+	if j.class > Ordinary {
 		return
 	}
 	if b.byLink == nil {

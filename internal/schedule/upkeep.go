@@ -126,19 +126,22 @@ type freshness struct {
 
 // measureGrowth follows a job that asked all the branches of its view.
 func (s *Scheduler) measureGrowth(j *job) {
-	v, totals := j.view, make([]float64, 0, len(j.members))
+	v := j.view
+	elapsed := j.start.Sub(v.read).Seconds()
+	if elapsed <= 1 {
+		return
+	}
+	totals := make([]float64, 0, len(j.members))
 	for _, b := range j.members {
 		if r := v.report(b.number); r != nil {
 			totals = append(totals, r.Total)
 		}
 	}
 	total := report.CappedSum(totals)
-	if elapsed := j.start.Sub(v.read).Seconds(); elapsed > 1 && total > 0 {
+	if total > 0 {
 		v.growth = max(0, 1-v.total/total) / elapsed
 	}
-	if j.start.Sub(v.read) > time.Second {
-		v.read, v.total, v.counted = j.start, total, report.CappedSum(s.counters[v.selection.Counter].totals)
-	}
+	v.read, v.total, v.counted = j.start, total, report.CappedSum(s.counters[v.selection.Counter].totals)
 }
 
 func (s *Scheduler) startUpkeep(now time.Time) {
