@@ -74,7 +74,8 @@ func (c *Client) Roster(ctx context.Context) (csv []byte, version int64, err err
 		return nil, 0, err
 	}
 	// A proxy that compresses the reply marks its tag as weak.
-	if version, err = strconv.ParseInt(strings.Trim(header.Get("ETag"), `W/"`), 10, 64); err != nil {
+	version, err = strconv.ParseInt(strings.Trim(header.Get("ETag"), `W/"`), 10, 64)
+	if err != nil {
 		return nil, 0, errors.New("the reply has no roster version in its ETag: upgrade the coordinator, or let the header through")
 	}
 	return csv, version, nil

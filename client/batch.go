@@ -20,11 +20,13 @@ var ErrBatchFull = errors.New("the batch is as large as a branch allows: send it
 // Increments of one key are summed, so a popular key is sent once.
 type Batch struct {
 	counters []string
-	partial  []string // of the counters
+	partial  []string
 	keys     []string
 	rows     map[string]int // keys[rows[k]] == k
 	values   []uint64       // len(counters) for each key
 	size     int            // ≥ len(encode())
+
+	mayOverflow bool
 }
 
 // NewBatch returns an empty batch for some or all of the fleet's counters.
@@ -66,10 +68,16 @@ func (b *Batch) Add(key string, values ...uint64) error {
 	return nil
 }
 
+// empty returns a batch with no keys, and with all else that has been said of b.
+func (b *Batch) empty(counters []string) *Batch {
+	e := NewBatch(counters...)
+	e.partial, e.mayOverflow = slices.Clone(b.partial), b.mayOverflow
+	return e
+}
+
 // Without returns a copy of the batch that adds nothing to key.
 func (b *Batch) Without(key string) *Batch {
-	rest, n := NewBatch(b.counters...), len(b.counters)
-	rest.MarkPartial(b.partial...)
+	rest, n := b.empty(b.counters), len(b.counters)
 	for row, other := range b.keys {
 		if other != key {
 			_ = rest.Add(other, b.values[row*n:(row+1)*n]...) // what fitted b fits rest
@@ -78,11 +86,10 @@ func (b *Batch) Without(key string) *Batch {
 	return rest
 }
 
-// Only returns a copy of the batch with those of its counters that are listed.
+// Only returns a copy of the batch with those of its counters that are listed. Any that was marked as partial stays so, listed or not.
 func (b *Batch) Only(counters ...string) *Batch {
 	kept := slices.DeleteFunc(slices.Clone(counters), func(counter string) bool { return !slices.Contains(b.counters, counter) })
-	rest, values := NewBatch(kept...), make([]uint64, len(kept))
-	rest.MarkPartial(b.partial...)
+	rest, values := b.empty(kept), make([]uint64, len(kept))
 	for row, key := range b.keys {
 		for i, counter := range kept {
 			values[i] = b.values[row*len(b.counters)+slices.Index(b.counters, counter)]
@@ -101,6 +108,13 @@ func (b *Batch) MarkPartial(counters ...string) {
 		}
 	}
 }
+
+// OtherKey has the counts of the keys that full branches had no room for.
+const OtherKey = item.OtherKey
+
+// AllowOverflow lets a branch that is full count the batch's new keys as OtherKey, where it would otherwise
+// refuse the batch until it has room. Answers that hold such a batch have its counters as PartlyCounted.
+func (b *Batch) AllowOverflow() { b.mayOverflow = true }
 
 // Len returns the number of distinct keys.
 func (b *Batch) Len() int { return len(b.keys) }

@@ -38,7 +38,8 @@ func decodeAnswer(body []byte, a *Answer) bool {
 		name := s.keep(s.quotedAfter(`"`))
 		snapshot.Epoch = s.keep(s.quotedAfter(`:{"epoch":"`))
 		s.expect(`,"seq":`)
-		if snapshot.Seq = s.number(); s.skip(`,"since_seq":`) {
+		snapshot.Seq = s.number()
+		if s.skip(`,"since_seq":`) {
 			if len(sinces) == cap(sinces) {
 				sinces = make([]uint64, 0, 512)
 			}
@@ -65,7 +66,8 @@ type scanner struct {
 }
 
 func (s *scanner) skip(prefix string) (found bool) {
-	if found = len(s.text) >= len(prefix) && string(s.text[:len(prefix)]) == prefix; found {
+	found = len(s.text) >= len(prefix) && string(s.text[:len(prefix)]) == prefix
+	if found {
 		s.text = s.text[len(prefix):]
 	}
 	return found

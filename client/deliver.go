@@ -24,6 +24,9 @@ const NewBatchHeader = "Treetop-New-Batch"
 // PartialHeader lists, with commas between, the counters that a batch has for only part of its traffic.
 const PartialHeader = "Treetop-Partial-Counters"
 
+// OverflowHeader, set to "true", lets a full branch count the batch's new keys as OtherKey instead of refusing it.
+const OverflowHeader = "Treetop-Allow-Overflow"
+
 // A Receipt says that a batch is on the branch's disk.
 type Receipt struct {
 	// Epoch is new each time that the branch starts.
@@ -88,7 +91,8 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			return Receipt{}, fmt.Errorf("making batch %d again: %w", number, err)
 		}
 		if errors.Is(err, ErrGone) {
-			if err = nil; !confessed {
+			err = nil
+			if !confessed {
 				err, confessed = c.confess(ctx, d, number), true
 			}
 			if err == nil {
@@ -139,7 +143,8 @@ func (c *Client) offerBatch(ctx context.Context, d Delivery, number uint64, batc
 			err, isNew = c.confess(ctx, d, p.OwedBatch), false
 		case d.Refused != nil && (p.Status == http.StatusBadRequest || p.Status == http.StatusRequestEntityTooLarge):
 			keys := batch.Len()
-			if batch, err = d.Refused(batch, p); err == nil && batch.Len() >= keys {
+			batch, err = d.Refused(batch, p)
+			if err == nil && batch.Len() >= keys {
 				err = p
 			}
 		}
@@ -176,6 +181,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	header := http.Header{"Content-Type": {"text/tab-separated-values"}}
 	if isNew {
 		header.Set(NewBatchHeader, "true")
+	}
+	if batch.mayOverflow {
+		header.Set(OverflowHeader, "true")
 	}
 	if len(batch.partial) > 0 {
 		header.Set(PartialHeader, strings.Join(batch.partial, ","))

@@ -21,6 +21,9 @@ const (
 	// firstPause and longestPause bound the back-off when no server names a Retry-After.
 	firstPause   = 200 * time.Millisecond
 	longestPause = 2 * time.Second
+	// A question waits out a busy server for busyPatience, or half of its patience, before it tries the next. All servers
+	// share the same links, so the next would only take capacity from the questions that the first has admitted.
+	busyPatience = 10 * time.Second
 )
 
 var errSilent = errors.New("no sign of life")
@@ -31,9 +34,10 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 		path += "?" + query.Encode()
 	}
 	var giveUp time.Time
+	stayUntil := time.Now().Add(min(busyPatience, c.patience/2))
 	for backoff := firstPause; ; backoff = min(2*backoff, longestPause) {
 		began := time.Now()
-		body, failures := c.tryEach(ctx, path)
+		body, failures := c.tryEach(ctx, path, began.Before(stayUntil))
 		if failures == nil {
 			result := new(T)
 			if err := unmarshal(body, result); err != nil {
@@ -125,7 +129,8 @@ func retryAfter(failures []error, backoff time.Duration) (pause time.Duration, h
 
 // tryEach gives every server one chance, in turn, and returns the first answer
 // or else what went wrong. A refusal of the request itself ends it at once.
-func (c *Client) tryEach(ctx context.Context, path string) (body []byte, failures []error) {
+// With stay, no server after one that is busy is tried.
+func (c *Client) tryEach(ctx context.Context, path string, stay bool) (body []byte, failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -163,10 +168,12 @@ func (c *Client) tryEach(ctx context.Context, path string) (body []byte, failure
 			case ctx.Err() != nil:
 				return nil, []error{ctx.Err()}
 			case refused && !p.Temporary():
-				return nil, []error{p}
+				return nil, []error{o.err}
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", c.servers[o.server], o.err))
-			moveOnFrom(o.server)
+			if !(stay && refused && p.Status == http.StatusTooManyRequests) {
+				moveOnFrom(o.server)
+			}
 		}
 	}
 	return nil, failures

@@ -101,13 +101,15 @@ func TestFailOver(t *testing.T) {
 		from, to      time.Duration
 	}{
 		{"good dead", "good", "good", 0, 0},
-		{"dead unready proxy swamped good", "good", "dead unready proxy swamped good", 0, 0},
+		{"dead unready proxy good", "good", "dead unready proxy good", 0, 0},
+		{"busy good", "busy", "busy busy", 4 * time.Second, 5 * time.Second},
+		{"dead swamped good", "good", "dead swamped swamped swamped good", 8 * time.Second, 10 * time.Second},
 		{"hung good", "good", "hung good", 2 * time.Second, 2 * time.Second},
 		{"stuck good", "good", "stuck good", time.Second, time.Second},
 		{"slow good", "slow", "slow", 10 * time.Minute, 10 * time.Minute},
 		{"far", "far", "far", time.Minute, time.Minute},
 		{"stalling slow", "stalling", "stalling slow", 5 * time.Second, 5 * time.Second},
-		{"busy dead", "busy", "busy dead busy", 4 * time.Second, 5 * time.Second},
+		{"busy dead", "busy", "busy busy", 4 * time.Second, 5 * time.Second},
 		{"rebooting crashing", "rebooting", "rebooting crashing rebooting", 5 * time.Second, 6 * time.Second},
 		{"starting", "starting", "", 3 * time.Second, 6 * time.Second},
 		{"missing1 good", "missing1", "missing1", 0, 0},

@@ -52,7 +52,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} branches refuse updates, or soon will ({{ $labels.code }})."
+          summary: "{{ $value }} branches cannot take all updates or new keys, or soon will not ({{ $labels.code }})."
           runbook: docs/operating.md#a-branch-refuses-updates
 
       - alert: TreetopBranchMisconfigured

@@ -28,12 +28,20 @@ func buildOld(t *testing.T) string {
 	if err != nil && os.Getenv("TREETOP_TEST_ALL") != "1" {
 		t.Skipf("this checkout lacks the commit %s", oldCommit)
 	}
+	if err != nil {
+		t.Fatalf("reading %s: %v", oldCommit, err)
+	}
+	return buildArchive(t, archive, "tar -x")
+}
+
+// buildArchive unpacks some source with a shell command, and returns the path of the treetop that it builds there.
+func buildArchive(t *testing.T, archive []byte, unpack string) string {
 	dir := t.TempDir()
 	// -trimpath lets Go's cache serve the next run, whose folder has another name.
-	build := exec.Command("sh", "-c", "tar -x && go build -trimpath -buildvcs=false -o treetop ./cmd/treetop")
+	build := exec.Command("sh", "-c", unpack+" && go build -trimpath -buildvcs=false -o treetop ./cmd/treetop")
 	build.Dir, build.Stdin = dir, bytes.NewReader(archive)
-	if out, failure := build.CombinedOutput(); err != nil || failure != nil {
-		t.Fatalf("building %s: %v, %v\n%s", oldCommit, err, failure, out)
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building an earlier treetop: %v\n%s", err, out)
 	}
 	return filepath.Join(dir, "treetop")
 }
@@ -45,8 +53,27 @@ type upgrade struct {
 	addrs map[string]string
 	stops map[string]func()
 	hq    *client.Client
+	// flags are for every node.
+	flags string
 	lines int
 	want  map[string]uint64 // the requests for each key
+}
+
+func newUpgrade(t *testing.T) *upgrade {
+	u := &upgrade{T: t, dir: t.TempDir(), addrs: map[string]string{}, stops: map[string]func(){}, want: map[string]uint64{}}
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	for i, name := range []string{"hq", "leeds", "york"} {
+		u.addrs[name] = fmt.Sprint(host, ":", 7170+i)
+	}
+	u.hq = u.client("hq")
+	return u
+}
+
+func (u *upgrade) client(name string) *client.Client {
+	c, err := client.New(client.Config{Servers: []string{"http://" + u.addrs[name]}})
+	u.must(err)
+	u.Cleanup(c.Close)
+	return c
 }
 
 func (u *upgrade) must(err error) {
@@ -86,11 +113,11 @@ func (u *upgrade) stop(name string) {
 }
 
 func (u *upgrade) coordinator(binary string) {
-	u.start("hq", binary, fmt.Sprintf("coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --listen %s --listen-branches %[1]s", u.addrs["hq"]))
+	u.start("hq", binary, fmt.Sprintf("coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --listen %s --listen-branches %[1]s %s", u.addrs["hq"], u.flags))
 }
 
 func (u *upgrade) branchLine(shop string) string {
-	return fmt.Sprintf("branch --data %s --identity pki/%[1]s.pem --listen %s --coordinator %s", shop, u.addrs[shop], u.addrs["hq"])
+	return fmt.Sprintf("branch --data %s --identity pki/%[1]s.pem --listen %s --coordinator %s %s", shop, u.addrs[shop], u.addrs["hq"], u.flags)
 }
 
 // serve logs some requests at a shop, which a shipper of the given binary ships. They must count under key.
@@ -155,15 +182,7 @@ func (u *upgrade) expectAnswer(missing ...string) {
 func TestAnUpgradeLosesNothing(t *testing.T) {
 	t.Parallel()
 	old, present := buildOld(t), launchtest.Binary(t)
-	u := &upgrade{T: t, dir: t.TempDir(), addrs: map[string]string{}, stops: map[string]func(){}, want: map[string]uint64{}}
-	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
-	for i, name := range []string{"hq", "leeds", "york"} {
-		u.addrs[name] = fmt.Sprint(host, ":", 7170+i)
-	}
-	var err error
-	u.hq, err = client.New(client.Config{Servers: []string{"http://" + u.addrs["hq"]}})
-	u.must(err)
-	defer u.hq.Close()
+	u := newUpgrade(t)
 	startBranch := func(shop, binary string) {
 		u.start(shop, binary, u.branchLine(shop))
 		u.expectLogged(shop, "the branch is ready")

@@ -31,7 +31,7 @@ so a stale view has more slack, and only a longer difference.
 
 ## Measured
 
-See [the results](../docs/first-results.md). A familiar question moves about 100 bytes of messages a branch on one machine, and about 0.9 KB on the wire:
+See [the results](230-results-of-the-first-design.md). A familiar question moves about 100 bytes of messages a branch on one machine, and about 0.9 KB on the wire:
 copies, headers and acknowledgements are nearly all of it. So we dropped our plan to pack increments tighter.
 
 On `drifting`, 92% took one round and the rest two, 1.7 s at worst. A flash crowd is in no report until it has happened.

@@ -66,6 +66,6 @@ fetched twice, and none with `proxy_cache_lock on`. The test's nginx now has tha
 
 - If no rotated file is kept, it can send the same long request on both sides of a rotation within one second. That looks just like a trimmed log, and is a doubt.
 - If the server escapes nothing, it can spoil the start of a rotated file that the shipper never saw live.
-- It can ask for 20 million different URLs, which fills the branch. The shipper then waits, and loses nothing while the logs remain.
+- It can ask for 20 million different URLs, which fills the branch. The shipper then waits, and loses nothing while the logs remain. [170](170-a-full-branch.md) mends that.
 
 Each is reported, and none is silent.

@@ -28,7 +28,7 @@ On 60 simulated branches of 100,000 counters at 600 updates/s (seed 505):
 | with the next step made ready | 1.48 s | 9.9% |
 | **without** | **1.40 s** | **6.7%** |
 
-The names carry over well enough by themselves. What a step costs is the new values, which no preparation can send before the snapshot is taken. It was removed in `b3d2ff4`.
+The names carry over well enough by themselves. What a step costs is the new values, which no preparation can send before the snapshot is taken. It was removed in `b3d2ff4`. **That was a mistake: see [145](145-upkeep-that-never-ran.md).**
 
 ## One rule for the cache
 

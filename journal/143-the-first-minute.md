@@ -1,6 +1,6 @@
 # The first minute of a new fleet
 
-**This is not solved.** It is why the ordinary row misses its share of exact answers.
+This was not solved here. [Entry 145](145-upkeep-that-never-ran.md) has the cause, and a design that works.
 
 ## The problem
 

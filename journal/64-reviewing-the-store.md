@@ -28,7 +28,7 @@ Copying every slot's home would have taken eight times the memory. A second lock
 
 ## Windows
 
-A window's summary and heads take under a megabyte, and its increase 7 to 17. So a window that must make room now [gives up only the increase](../internal/store/sparse.go).
+A window's summary and heads take under a megabyte, and its increase 7 to 17. So a window that must make room now gives up only the increase.
 It fetches what reads need from the baseline's file, and keeps that. The hard part is an update of an open window, whose new value depends on a number that is on disk.
 
 | Option | Why not |

@@ -4,7 +4,7 @@
 
 We claim that exact systems ship too much, and that one-round systems are wrong. Both claims came from reading.
 A comparison that we build ourselves is easily rigged, so at each choice we took the side of the other system.
-The tables are in [first-results.md](../docs/first-results.md).
+The tables are in [entry 230](230-results-of-the-first-design.md).
 
 ## A link for TCP
 

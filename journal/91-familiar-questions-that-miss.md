@@ -12,7 +12,7 @@ Nearly every survivor was held by most branches and had never been volunteered. 
 its items that a branch watches, and no more than chance gives to hundreds of others. It shows only in the sum.
 
 **Scouts.** Up to 64 branches on fast links keep a report without names up to date as part of their watch, and the coordinator scores the fingerprints that rise at several of them
-([`scouts.go`](../internal/plan/scouts.go)). The protocol did not change. The score is the part of a ceiling that is new, whose mean is at most the growth of the total for any item that keeps in step. So one
+(`scouts.go`). The protocol did not change. The score is the part of a ceiling that is new, whose mean is at most the growth of the total for any item that keeps in step. So one
 rule serves requests and bytes, and young counters and old. A scout cannot add to a score twice running, so one rogue cannot make a climber.
 
 | `--branches 160 --counters 20000 --seed 3 idle,for=2m load,for=30m` | Small in one round, of 492 | Large in one round, of 60 | Worst large | 128 Kb/s links, up |

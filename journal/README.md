@@ -1,169 +1,238 @@
 # The journal
 
 Each entry is one decision: the problem, the options and their numbers, what we chose, and what we guessed wrong.
-For the core of the design, read 02, 05, 08, 09 and then 20. Entries 03, 04 and 06 describe a first design, which 08 and 09 replace.
+An entry speaks of the code as it was then, sometimes in [words](../docs/glossary.md) that have since changed. [The documents](../docs/architecture.md) describe the present.
 
-| | The protocol |
-| --- | --- |
-| [01](01-literature.md) | What is already known about exact top k, and how much of it we could read. |
-| [02](02-baseline.md) | The baseline: classic TPUT on 2,400 branches. |
-| [03](03-first-time.md) | The plan for a question that nobody has asked before. |
-| [04](04-scouts.md) | Fast branches guess the winners, which saves a round. |
-| [05](05-familiar.md) | A familiar question takes one round: differences, and a proof made afresh. |
-| [06](06-deadlines.md) | When to give up on a branch. |
-| [07](07-no-skew.md) | Staying exact, in bounded memory, on data without skew. |
-| [08](08-the-catalogue.md) | A catalogue, short names and newcomers: what is learned serves every question. |
-| [09](09-one-scheduler.md) | One scheduler: deadlines, admission and sharing from the size of each read. |
+## Ten to read first
 
-| | The store |
-| --- | --- |
-| [10](10-store.md) | Rows in memory against Pebble, both built and measured. |
-| [11](11-log.md) | A log that can tell a torn write from damage. |
-| [12](12-largest-values.md) | Reading the largest values again and again without a scan. |
-| [13](13-windows.md) | Windows: marks, clocks and forgetting. |
-| [14](14-time.md) | Time from uptime and two agreeing clocks, with no guess at what a step meant. |
-| [15](15-retention.md) | A retention that works at night, when full, and after a loss. |
-| [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. |
-| [17](17-breaking-the-store.md) | Breaking the store on purpose, to see what its tests miss. |
-| [18](18-a-branch-at-full-size.md) | A branch at full size: one budget of memory, and the time of each kind of read. |
-| [19](19-first-reads-and-one-core.md) | First reads of windows, hundreds of prefixes, and long work that yields its core. |
+1. [02](02-baseline.md): Why the published algorithm takes a minute on these links.
+2. [05](05-familiar.md): How a question that was asked before takes one round.
+3. [08](08-the-catalogue.md): How a new question usually does too.
+4. [110](110-the-proof-takes-nobodys-word.md): Why a mistake in planning cannot make an answer wrong.
+5. [20](20-loss.md): Why no round waits for a lost packet.
+6. [71](71-the-coordinators-own-link.md): What broke first on real hosts: the coordinator's own line.
+7. [140](140-one-queue-and-evidence.md): Why only evidence may drop a branch.
+8. [10](10-store.md): Why a branch keeps its rows in memory.
+9. [30](30-marks.md): How a branch that has lost data is kept out of exact answers.
+10. [60](60-checking-from-outside.md): How the promises are checked from outside.
 
-| | The links |
-| --- | --- |
-| [20](20-loss.md) | Parity, so that a round does not wait for a retransmission. |
-| [21](21-congestion-window.md) | Why QUIC's congestion window had to go. |
-| [22](22-learning-links.md) | Learning a link's rate, and keeping to a share of it. |
-| [23](23-one-socket.md) | Why a wave took 100 ms to leave the coordinator. |
-| [24](24-bunched-acknowledgements.md) | Why a fall in a link's rate was sometimes learned late, or unlearned. |
-| [25](25-fewer-packets.md) | What a small call costs in packets, and why not less. |
-| [26](26-sixteen-thousand-links.md) | The coordinator's CPU for each link, and 16,000 of them on an untuned host. |
-| [27](27-measuring-the-port.md) | Telling loss at the coordinator's port from loss on a link, and measuring the port. |
-| [28](28-the-share-as-coordinators-come-and-go.md) | Keeping the share while coordinators come and go. |
-| [29](29-packets-of-our-own.md) | Packets of our own, with QUIC only for the handshake: a quarter of the work for each call. |
-| [76](76-timing-a-link-at-the-receiver.md) | Timing a link at the receiver, so that a slow uplink is known before the first question. |
-| [77](77-a-budget-for-signals.md) | A budget for signals, which could starve calls and overrun the share. |
+## By subject
 
-| | The nodes |
-| --- | --- |
-| [30](30-marks.md) | Noticing that a branch has lost data. |
-| [31](31-fleet-state.md) | Keeping the fleet's state in records that merge. |
-| [32](32-ingest.md) | Reading updates cheaply, and refusing too many. |
-| [33](33-one-border.md) | One border for all that a branch says. |
-| [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. |
-| [35](35-floods.md) | Bounding what strangers cost, without locking honest peers out. |
-| [36](36-honest-commands.md) | Commands that claimed what they had not done. |
+The last column marks an entry whose design or figures a later one replaced, in whole or in the part named.
 
-| | The lab |
-| --- | --- |
-| [40](40-link-emulator.md) | A link emulator that says when not to believe it. |
-| [41](41-fleet-launcher.md) | 2,400 processes on one machine. |
-| [42](42-the-coordinators-port.md) | A port for the coordinator, so that one machine can collapse too. |
-| [43](43-faults.md) | More faults, drawn from one schedule, and a disk that hangs. |
-| [44](44-a-minute-of-long-waits.md) | A minute of long waits: more slow branches than "a few". |
-| [45](45-workload.md) | Traffic that can be made again instead of kept. |
-| [46](46-oracle.md) | Checking every answer in full. |
-| [47](47-measuring.md) | Keeping the benchmark honest. |
-| [48](48-traffic-as-parameters.md) | Traffic as a few parameters, ordinary and hard. |
-| [49](49-the-operators-mix.md) | The operators' mix, with no warm-up. |
+| | Starting points | Superseded |
+| --- | --- | --- |
+| [01](01-literature.md) | What is already known about exact top k, and how much of it we could read. | |
+| [02](02-baseline.md) | The baseline: classic TPUT on 2,400 branches. | |
 
-| | Asking and shipping |
-| --- | --- |
-| [50](50-failing-over.md) | When a client should give up on a coordinator. |
-| [51](51-showing-doubt.md) | Showing an answer that is not exact. |
-| [52](52-console.md) | A console with no build step. |
-| [53](53-knowing-a-file.md) | One rule for which bytes of a log have been counted, and stopping at a doubt. |
-| [54](54-real-rotators.md) | The shipper under real logrotate in 4,320 combinations, cronolog and rotatelogs. |
-| [55](55-each-line-once.md) | Counting each log line once, through crashes and rotation. |
-| [56](56-replay-without-the-logs.md) | What to send when a batch cannot be replayed. |
-| [57](57-following-the-guide.md) | What following the operating guide word for word found. |
-| [58](58-one-key.md) | One key for one object, whichever cache logged it. |
-| [59](59-refused-batches.md) | A batch that is refused, and one that must not pass for a lost one. |
+| | The proof, and missing branches | Superseded |
+| --- | --- | --- |
+| [05](05-familiar.md) | A familiar question takes one round: differences, and a proof made afresh. | |
+| [07](07-no-skew.md) | Staying exact, in bounded memory, on data without skew. | |
+| [110](110-the-proof-takes-nobodys-word.md) | The proof takes nobody's word, and what breaking the plan and the scheduler at random shows. | |
+| [67](67-breaking-the-proof.md) | Breaking the proof and the reports in 163 small ways, and what their tests found. | |
+| [78](78-bounding-a-missing-branch.md) | Bounding a missing branch under any prefix: outlines, and counting and weighing rivals. | |
+| [175](175-the-newest-report.md) | A missing branch counts at its newest report on the same keys. The newest on any keys lost. | |
+| [176](176-rows-in-doubt.md) | Why rows were in doubt: ceilings that could stand for many items, and outlines of half their size. | |
+| [86](86-questions-that-do-not-fit.md) | Questions that do not fit their budget: opening the likeliest survivors, the wait that is quoted, and views that failed for good. | |
 
-| | Checking and comparing |
-| --- | --- |
-| [60](60-checking-from-outside.md) | Checking the promises from receipts and answers alone. |
-| [61](61-counting-rounds-from-outside.md) | Counting rounds without asking the coordinator. |
-| [62](62-planted-bugs.md) | Planted bugs, to show that the check can fail. |
-| [63](63-what-the-check-found.md) | The check's runs, and every bug that it found. |
-| [64](64-reviewing-the-store.md) | A review of the store, outlines that held up reads, and windows that do not fit in memory. |
-| [65](65-breaking-the-marks.md) | Breaking the marks and the border in 90 small ways, and the tests that this called for. |
-| [66](66-reviewing-time-and-the-border.md) | A review of time, counting and the border: seven defects, and the tests that had been loosened. |
-| [67](67-breaking-the-proof.md) | Breaking the proof and the reports in 163 small ways, and what their tests found. |
-| [68](68-checking-the-new-design.md) | Checking the new planner, scheduler and links under crowds: three checks, the defects that they found, and the tests that had been loosened. |
-| [69](69-reviewing-the-links-own-packets.md) | Reviewing the link's own packets: slow links taken for a full port, floods that one branch could draw, and three tests that failed now and then. |
-| [70](70-emulator-against-real-links.md) | The emulator against real shaping. |
-| [71](71-the-coordinators-own-link.md) | The coordinator's own link, at full size. |
-| [72](72-headroom.md) | Headroom: from 600 to 10,000 branches, and what gives way first |
-| [73](73-the-full-fleet.md) | The full fleet: 12 billion counters: all up, with 1% failing, and three disasters |
-| [74](74-a-new-prefix-and-a-slow-check.md) | A new prefix, and a slow check: two costs that showed only at full size |
-| [75](75-comparing.md) | Comparing fairly with ClickHouse and the one-round method. |
-| [78](78-bounding-a-missing-branch.md) | Bounding a missing branch under any prefix: outlines, and counting and weighing rivals. |
-| [79](79-a-new-coordinator.md) | A coordinator that has just started, and the loss of one of two. |
-| [80](80-from-outside.md) | What broke when the program was driven through its public names only. |
-| [81](81-searching-for-bad-cases.md) | Searching for bad cases, and running on real logs. |
-| [82](82-the-baseline.md) | The first design on every kind of traffic and fault, and the five worst cases. |
-| [83](83-old-against-new.md) | The first design against the second, in turn, and where the second is worse. Real counts. |
-| [84](84-the-coordinators-work.md) | The coordinator's work for each question: summing by bucket, and four other designs. |
-| [85](85-crowds-and-first-rounds.md) | Crowds at the cut, borrowing from a wider view, and names by risk. Every kind of traffic, before and after. |
-| [86](86-questions-that-do-not-fit.md) | Questions that do not fit their budget: opening the likeliest survivors, the wait that is quoted, and views that failed for good. |
-| [87](87-work-for-each-branch.md) | Work that is done for each of 16,384 branches: the look at the fleet, an answer's JSON, the benchmark and the console. |
-| [88](88-the-store-and-a-restart-at-full-size.md) | etcd's memory, and where the seconds of a restart go. |
-| [89](89-overload-on-real-hosts.md) | Overload on real hosts: refusing, the share, the garbage collector, and a port that delays. |
-| [90](90-simulating-the-fleet.md) | Simulating the whole fleet: its memory, its model of the cores, how well it agrees, and what a million answers found. |
-| [91](91-familiar-questions-that-miss.md) | Why familiar questions still missed: scouts, short names, and a branch that returns. Every kind of traffic against the targets. |
-| [93](93-waking-less-and-booking-the-port.md) | Waking fewer threads, and why familiar questions waited at the port with 16,000 branches. |
-| [92](92-first-questions-while-branches-fail.md) | First-time questions while branches fail, and on the hardest traffic: timing the last branches, and opening candidates instead of naming them. |
+| | Guessing the winners | Superseded |
+| --- | --- | --- |
+| [03](03-first-time.md) | The plan for a question that nobody has asked before. | by [08](08-the-catalogue.md) and [85](85-crowds-and-first-rounds.md) |
+| [04](04-scouts.md) | Fast branches guess the winners, which saves a round. | by [179](179-no-scouts.md) |
+| [08](08-the-catalogue.md) | A catalogue, short names and newcomers: what is learned serves every question. | |
+| [85](85-crowds-and-first-rounds.md) | Crowds at the cut, borrowing from a wider view, and names by risk. Every kind of traffic, before and after. | its deadlines, by [140](140-one-queue-and-evidence.md) |
+| [91](91-familiar-questions-that-miss.md) | Why familiar questions still missed: scouts, short names, and a branch that returns. Every kind of traffic against the targets. | its scouts, by [179](179-no-scouts.md) |
+| [92](92-first-questions-while-branches-fail.md) | First-time questions while branches fail, and on the hardest traffic: timing the last branches, and opening candidates instead of naming them. | its deadlines, by [140](140-one-queue-and-evidence.md) |
+| [107](107-filters-and-groups-at-the-coordinator.md) | Filters and groups at the coordinator: what such a question may borrow, and what it costs. | |
+| [112](112-hard-traffic.md) | Hard traffic at 2,400 branches: what it must cost, the same time for every link, and targets that are still missed. | |
+| [113](113-what-each-rule-of-the-plan-is-worth.md) | What each rule of the plan is worth. | its scouts, by [179](179-no-scouts.md) |
+| [114](114-a-guess-that-names-no-winner.md) | A guess that names no winner, one that is too deep, a missing branch's closest report, and filters. | its choice of report, by [175](175-the-newest-report.md) |
+| [177](177-bytes-on-the-slowest-links.md) | Shorter names, fewer ceilings, and a first survey that waits for the links' tests. | |
+| [178](178-what-hard-traffic-costs.md) | The arithmetic by which hard traffic misses its row, and two designs that did not mend it. | |
+| [179](179-no-scouts.md) | Why fast branches no longer guess the winners for the rest. | |
 
-| | The store under dashboards |
-| --- | --- |
-| [100](100-a-full-disk-a-second-pause-and-two-clocks.md) | A full disk, a second pause and two clocks: three faults that whole lives had missed. |
-| [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. |
-| [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. |
-| [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. |
-| [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. |
+| | Scheduling | Superseded |
+| --- | --- | --- |
+| [06](06-deadlines.md) | When to give up on a branch. | by [140](140-one-queue-and-evidence.md) |
+| [09](09-one-scheduler.md) | One scheduler: deadlines, admission and sharing from the size of each read. | by [140](140-one-queue-and-evidence.md) |
+| [44](44-a-minute-of-long-waits.md) | A minute of long waits: more slow branches than "a few". | by [140](140-one-queue-and-evidence.md) |
+| [89](89-overload-on-real-hosts.md) | Overload on real hosts: refusing, the share, the garbage collector, and a port that delays. | its admission, by [140](140-one-queue-and-evidence.md) |
+| [93](93-waking-less-and-booking-the-port.md) | Waking fewer threads, and why familiar questions waited at the port with 16,000 branches. | its bookings, by [140](140-one-queue-and-evidence.md) |
+| [140](140-one-queue-and-evidence.md) | One queue for all questions, and a branch is left out only on evidence. | |
+| [111](111-wrong-estimates.md) | Making every estimate wrong: three tests, two of which could not fail at first. | |
+| [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. | its verdict on reading ahead, by [145](145-upkeep-that-never-ran.md) |
+| [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. | |
+| [143](143-the-first-minute.md) | The first minute of a new fleet, which still loses questions, and three designs that did not help. | by [145](145-upkeep-that-never-ran.md) |
+| [145](145-upkeep-that-never-ran.md) | Why upkeep stopped for ten minutes after a survey, and two ideas that won once that was mended. | |
+| [146](146-a-rush-is-a-burst.md) | What fills a slow link in a rush, and four ways in which the queue made it worse. | |
+| [241](241-two-minutes-without-an-answer.md) | A question that waited two minutes on slow links with three coordinators, and why that is only eased. | |
+| [200](200-surveys-and-untested-links.md) | Why a survey still waits for the links' tests. | |
+| [201](201-cores-and-short-waits.md) | Two holes in admission: a flood of slow plans, and a short `wait`. | |
 
-| | What answers claim, and new questions |
-| --- | --- |
-| [105](105-what-a-branch-has-counted.md) | One record of what each branch has really counted, in place of three guesses. `last` under a wrong clock. |
-| [106](106-history-sources-and-standing-questions.md) | History, sources, standing questions and the overview, each made of the questions that there were. |
-| [107](107-filters-and-groups-at-the-coordinator.md) | Filters and groups at the coordinator: what such a question may borrow, and what it costs. |
-| [108](108-breaking-the-new-questions.md) | Breaking the new questions: an accepted loss that came back, zeros from before the counting, and ratios that one absent branch took away. |
-| [109](109-what-the-overview-and-a-history-cost.md) | The overview's hit ratio, what a history costs, and what screenshots showed. |
-| [110](110-the-proof-takes-nobodys-word.md) | The proof takes nobody's word, and what breaking the plan and the scheduler at random shows. |
+| | Links | Superseded |
+| --- | --- | --- |
+| [20](20-loss.md) | Parity, so that a round does not wait for a retransmission. | its transport, by [29](29-packets-of-our-own.md) and [115](115-one-protocol-without-io.md) |
+| [21](21-congestion-window.md) | Why QUIC's congestion window had to go. | by [29](29-packets-of-our-own.md) |
+| [22](22-learning-links.md) | Learning a link's rate, and keeping to a share of it. | by [115](115-one-protocol-without-io.md) and [116](116-the-share-and-the-first-test.md) |
+| [23](23-one-socket.md) | Why a wave took 100 ms to leave the coordinator. | |
+| [24](24-bunched-acknowledgements.md) | Why a fall in a link's rate was sometimes learned late, or unlearned. | by [115](115-one-protocol-without-io.md) |
+| [25](25-fewer-packets.md) | What a small call costs in packets, and why not less. | by [29](29-packets-of-our-own.md) |
+| [26](26-sixteen-thousand-links.md) | The coordinator's CPU for each link, and 16,000 of them on an untuned host. | its transport, by [29](29-packets-of-our-own.md) |
+| [27](27-measuring-the-port.md) | Telling loss at the coordinator's port from loss on a link, and measuring the port. | by [115](115-one-protocol-without-io.md) |
+| [28](28-the-share-as-coordinators-come-and-go.md) | Keeping the share while coordinators come and go. | its accounting, by [116](116-the-share-and-the-first-test.md) |
+| [29](29-packets-of-our-own.md) | Packets of our own, with QUIC only for the handshake: a quarter of the work for each call. | |
+| [76](76-timing-a-link-at-the-receiver.md) | Timing a link at the receiver, so that a slow uplink is known before the first question. | by [115](115-one-protocol-without-io.md) |
+| [77](77-a-budget-for-signals.md) | A budget for signals, which could starve calls and overrun the share. | its accounting, by [116](116-the-share-and-the-first-test.md) |
+| [115](115-one-protocol-without-io.md) | One protocol without I/O, which the simulation runs too. | |
+| [116](116-the-share-and-the-first-test.md) | An account of the share's windows in place of a token bucket, and when to test a roster. | its first test, by [182](182-a-test-of-half-a-second.md) |
+| [117](117-what-each-rule-of-the-link-is-worth.md) | What each rule of the link is worth: thirty switched off in turn, and three plainer designs. | |
+| [182](182-a-test-of-half-a-second.md) | A link's test is one burst of half a second. Real traffic as the test, short trains and testing fewer links lost. | |
+| [183](183-faults-on-the-slowest-links.md) | The seeds that failed on the slowest links, and why questions were refused there for minutes. | |
+| [210](210-silence-needs-a-tested-rate.md) | A link whose rate is not yet known must not be judged silent. | |
+| [211](211-the-share-across-restarts.md) | Keeping to the share when a branch restarts: the coordinator remembers. | |
+| [212](212-what-else-could-leave-the-link.md) | Eight more rules of the link switched off in turn. | |
+| [240](240-the-share-follows-the-questions.md) | A second coordinator halved the first one's share. Now the share follows the questions. | |
 
-| | Real links, rushes and dashboards |
-| --- | --- |
-| [111](111-wrong-estimates.md) | Making every estimate wrong: three tests, two of which could not fail at first. |
-| [112](112-hard-traffic.md) | Hard traffic at 2,400 branches: what it must cost, the same time for every link, and targets that are still missed. |
-| [113](113-what-each-rule-of-the-plan-is-worth.md) | What each rule of the plan is worth. |
-| [114](114-a-guess-that-names-no-winner.md) | A guess that names no winner, one that is too deep, a missing branch's closest report, and filters. |
-| [115](115-one-protocol-without-io.md) | One protocol without I/O, which the simulation runs too. It replaces the estimators of 22, 24, 27 and 76. |
-| [116](116-the-share-and-the-first-test.md) | An account of the share's windows in place of a token bucket, and when to test a roster. |
-| [117](117-what-each-rule-of-the-link-is-worth.md) | Thirty rules switched off in turn, and three plainer designs. |
-| [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. |
-| [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. |
-| [140](140-one-queue-and-evidence.md) | One queue in place of a door and bookings, and evidence in place of due times. |
-| [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. |
-| [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. |
-| [143](143-the-first-minute.md) | The first minute of a new fleet, which still loses questions, and three designs that did not help. |
-| [144](144-old-against-new-on-unkind-links.md) | Old against new, three times each: the same medians and longer worst waits on fixed links; 96.9 to 99.87% exact on unkind ones, from under a third. |
+| | The store | Superseded |
+| --- | --- | --- |
+| [10](10-store.md) | Rows in memory against Pebble, both built and measured. | |
+| [11](11-log.md) | A log that can tell a torn write from damage. | |
+| [12](12-largest-values.md) | Reading the largest values again and again without a scan. | |
+| [18](18-a-branch-at-full-size.md) | A branch at full size: one budget of memory, and the time of each kind of read. | its budget of memory, by [102](102-windows-without-memory.md) |
+| [19](19-first-reads-and-one-core.md) | First reads of windows, hundreds of prefixes, and long work that yields its core. | its windows in memory, by [101](101-what-a-step-writes.md) and [102](102-windows-without-memory.md) |
+| [74](74-a-new-prefix-and-a-slow-check.md) | A new prefix, and a slow check: two costs that showed only at full size. | |
+| [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. | |
+| [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. | |
+| [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. | |
+| [173](173-first-reads-again.md) | One pass for a filter and a depth, and why a million groups still take over a second. | |
+| [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. | |
+| [170](170-a-full-branch.md) | A flood of URLs goes to one key, and answers say so. The limit also bounds the disk. | |
+| [171](171-starting-on-a-full-disk.md) | Starting on a full disk: serve the log's last entries, and acknowledge nothing until they have moved. | |
+| [172](172-one-leader.md) | A benchmark of the store failed because a branch that had forgotten its base was allowed one leader. | |
 
-| | Rolling out |
-| --- | --- |
-| [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. |
-| [126](126-packages.md) | Packages, and what running them under systemd found. |
-| [127](127-a-branch-that-is-not-fed.md) | Telling a dead shipper from a closed shop, and a doctor that does no harm. |
-| [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. |
-| [130](130-joining-and-renewing.md) | Joining and renewing: who signs, over which port, and why a renewal keeps its key. |
-| [131](131-one-way-to-revoke-a-coordinator.md) | Revoking a coordinator is rotating the authority. |
-| [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. |
+| | Windows and time | Superseded |
+| --- | --- | --- |
+| [13](13-windows.md) | Windows: baselines, clocks and forgetting. | its rules and files, by [14](14-time.md), [15](15-retention.md) and [101](101-what-a-step-writes.md) |
+| [14](14-time.md) | Time from uptime and two agreeing clocks, with no guess at what a step meant. | |
+| [15](15-retention.md) | A retention that works at night, when full, and after a loss. | |
+| [100](100-a-full-disk-a-second-pause-and-two-clocks.md) | A full disk, a second pause and two clocks: three faults that whole lives had missed. | |
 
-| | Fresh readings and checks |
-| --- | --- |
-| [150](150-checking-the-new-questions.md) | Checking filters, groups, histories, sources and standing questions, and two planted bugs that were missed at first. |
-| [151](151-the-fourth-check.md) | The fourth check: every run, six defects, four mistakes of the check and the lab, and what is open. |
-| [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. |
-| [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. |
-| [157](157-breaking-the-scheduler.md) | Breaking the new scheduler: what a fresh reading found, and what is left. |
-| [160](160-breaking-the-store.md) | A fresh reading of format 4: seven defects, none of them a lost update or a wrong count, and what held. |
-| [161](161-breaking-the-links.md) | Strangers, renewals, one certificate and IPv6 alone against the new links: twelve defects, and what held. |
+| | The fleet, and lost data | Superseded |
+| --- | --- | --- |
+| [30](30-marks.md) | Noticing that a branch has lost data. | its way to forget a loss, by [205](205-what-an-acceptance-forgives.md) |
+| [205](205-what-an-acceptance-forgives.md) | A wrong exact answer after an accepted loss, and what an acceptance may forgive. | |
+| [243](243-who-vouches-for-a-restore.md) | A restored branch stays behind until a mark vouches for it. | |
+| [31](31-fleet-state.md) | Keeping the fleet's state in records that merge. | |
+| [32](32-ingest.md) | Reading updates cheaply, and refusing too many. | |
+| [33](33-one-border.md) | One border for all that a branch says. | |
+| [79](79-a-new-coordinator.md) | A coordinator that has just started, and the loss of one of two. | |
+| [127](127-a-branch-that-is-not-fed.md) | Telling a dead shipper from a closed shop, and a doctor that does no harm. | |
+
+| | The coordinator at scale | Superseded |
+| --- | --- | --- |
+| [71](71-the-coordinators-own-link.md) | The coordinator's own link, at full size. | |
+| [72](72-headroom.md) | Headroom: from 600 to 10,000 branches, and what gives way first. | by [190](190-ten-thousand-branches.md) |
+| [84](84-the-coordinators-work.md) | The coordinator's work for each question: summing by bucket, and four other designs. | |
+| [87](87-work-for-each-branch.md) | Work that is done for each of 16,384 branches: the look at the fleet, an answer's JSON, the benchmark and the console. | |
+| [88](88-the-store-and-a-restart-at-full-size.md) | etcd's memory, and where the seconds of a restart go. | |
+| [188](188-where-a-coordinator-spends-its-time.md) | Profiles from real hosts: a slow poll is bytes, not CPU, and the coordinator's cost is flat. | |
+| [250](250-a-poll-and-its-garbage.md) | A slow dashboard was the branches' processors after all, and half of that was garbage. | |
+| [189](189-what-views-keep.md) | Five rules for what views keep when memory is short, and a reservation that flushed them all. | |
+| [190](190-ten-thousand-branches.md) | 10,000 branches on real hosts: one lock for all marks, a buffer that overflowed, and a slow restart. | |
+| [215](215-packed-reports.md) | Reports are kept packed, to save the coordinator's memory. | |
+
+| | Questions, answers and the console | Superseded |
+| --- | --- | --- |
+| [36](36-honest-commands.md) | Commands that claimed what they had not done. | |
+| [50](50-failing-over.md) | When a client should give up on a coordinator. | |
+| [51](51-showing-doubt.md) | Showing an answer that is not exact. | |
+| [52](52-console.md) | A console with no build step. | |
+| [105](105-what-a-branch-has-counted.md) | One record of what each branch has really counted, in place of three guesses. `last` under a wrong clock. | |
+| [106](106-history-sources-and-standing-questions.md) | History, sources, standing questions and the overview, each made of the questions that there were. | |
+| [109](109-what-the-overview-and-a-history-cost.md) | The overview's hit ratio, what a history costs, and what screenshots showed. | |
+
+| | Access logs | Superseded |
+| --- | --- | --- |
+| [53](53-knowing-a-file.md) | One rule for which bytes of a log have been counted, and stopping at a doubt. | |
+| [54](54-real-rotators.md) | The shipper under real logrotate in 4,320 combinations, cronolog and rotatelogs. | |
+| [55](55-each-line-once.md) | Counting each log line once, through crashes and rotation. | its rules for files, by [53](53-knowing-a-file.md) |
+| [56](56-replay-without-the-logs.md) | What to send when a batch cannot be replayed. | |
+| [58](58-one-key.md) | One key for one object, whichever cache logged it. | |
+| [59](59-refused-batches.md) | A batch that is refused, and one that must not pass for a lost one. | |
+| [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. | |
+
+| | Security and rolling out | Superseded |
+| --- | --- | --- |
+| [35](35-floods.md) | Bounding what strangers cost, without locking honest peers out. | |
+| [57](57-following-the-guide.md) | What following the operating guide word for word found. | |
+| [126](126-packages.md) | Packages, and what running them under systemd found. | |
+| [130](130-joining-and-renewing.md) | Joining and renewing: who signs, over which port, and why a renewal keeps its key. | |
+| [131](131-one-way-to-revoke-a-coordinator.md) | Revoking a coordinator is rotating the authority. | |
+| [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. | |
+| [206](206-serving-the-last-release.md) | A test that holds each release to serving the branches of the one before. | |
+
+| | The lab | Superseded |
+| --- | --- | --- |
+| [40](40-link-emulator.md) | A link emulator that says when not to believe it. | |
+| [41](41-fleet-launcher.md) | 2,400 processes on one machine. | |
+| [42](42-the-coordinators-port.md) | A port for the coordinator, so that one machine can collapse too. | |
+| [43](43-faults.md) | More faults, drawn from one schedule, and a disk that hangs. | |
+| [45](45-workload.md) | Traffic that can be made again instead of kept. | |
+| [46](46-oracle.md) | Checking every answer in full. | |
+| [47](47-measuring.md) | Keeping the benchmark honest. | |
+| [48](48-traffic-as-parameters.md) | Traffic as a few parameters, ordinary and hard. | |
+| [49](49-the-operators-mix.md) | The operators' mix, with no warm-up. | |
+| [70](70-emulator-against-real-links.md) | The emulator against real shaping. | |
+| [81](81-searching-for-bad-cases.md) | Searching for bad cases, and running on real logs. | |
+| [90](90-simulating-the-fleet.md) | Simulating the whole fleet: its memory, its model of the cores, how well it agrees, and what a million answers found. | |
+| [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. | |
+| [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. | |
+| [220](220-a-thousand-hosts.md) | Preparing a run on a thousand hosts. | |
+| [202](202-a-rehearsal-at-full-size.md) | A rehearsal at full size, what it showed, and a rule that did not pay. | |
+| [221](221-a-smaller-lab.md) | The parts of the lab that were deleted, and why. | |
+
+| | Results and comparisons | Superseded |
+| --- | --- | --- |
+| [73](73-the-full-fleet.md) | The full fleet of 12 billion counters: all up, with 1% failing, and three disasters. | |
+| [75](75-comparing.md) | Comparing fairly with ClickHouse and the one-round method. | |
+| [230](230-results-of-the-first-design.md) | The first design at full size, and against TPUT, ClickHouse and the one-round method. | |
+| [82](82-the-baseline.md) | The first design on every kind of traffic and fault, and the five worst cases. | by [144](144-old-against-new-on-unkind-links.md) |
+| [83](83-old-against-new.md) | The first design against the second, in turn, and where the second is worse. Real counts. | by [144](144-old-against-new-on-unkind-links.md) |
+| [144](144-old-against-new-on-unkind-links.md) | Old against new, three times each: the same medians and longer worst waits on fixed links; 96.9 to 99.87% exact on unkind ones, from under a third. | by [203](203-old-against-new-again.md) |
+| [203](203-old-against-new-again.md) | Old against new again: plain questions are no slower, and a rush still loses some. | |
+| [204](204-what-real-hosts-still-miss.md) | What real hosts still miss, what is known of each miss, and what to try next. | |
+
+| | Checking the promises | Superseded |
+| --- | --- | --- |
+| [60](60-checking-from-outside.md) | Checking the promises from receipts and answers alone. | |
+| [61](61-counting-rounds-from-outside.md) | Counting rounds without asking the coordinator. | |
+| [62](62-planted-bugs.md) | Planted bugs, to show that the check can fail. | |
+| [63](63-what-the-check-found.md) | The check's runs, and every bug that it found. | |
+| [68](68-checking-the-new-design.md) | Checking the new planner, scheduler and links under crowds: three checks, the defects that they found, and the tests that had been loosened. | |
+| [150](150-checking-the-new-questions.md) | Checking filters, groups, histories, sources and standing questions, and two planted bugs that were missed at first. | |
+| [151](151-the-fourth-check.md) | The fourth check: every run, six defects, four mistakes of the check and the lab, and what is open. | |
+| [152](152-auditing-the-tests.md) | The fifth check: an audit of the tests, and what the check did not see. | |
+| [251](251-the-sixth-check.md) | The check once more: no wrong answer, late refusals on starved cores, and one planted bug that never struck. | |
+| [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
+| [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
+| [80](80-from-outside.md) | What broke when the program was driven through its public names only. | |
+
+| | Reviews, and breaking things on purpose | Superseded |
+| --- | --- | --- |
+| [17](17-breaking-the-store.md) | Breaking the store on purpose, to see what its tests miss. | |
+| [64](64-reviewing-the-store.md) | A review of the store, outlines that held up reads, and windows that do not fit in memory. | |
+| [65](65-breaking-the-marks.md) | Breaking the marks and the border in 90 small ways, and the tests that this called for. | |
+| [66](66-reviewing-time-and-the-border.md) | A review of time, counting and the border: seven defects, and the tests that had been loosened. | |
+| [69](69-reviewing-the-links-own-packets.md) | Reviewing the link's own packets: slow links taken for a full port, floods that one branch could draw, and three tests that failed now and then. | |
+| [108](108-breaking-the-new-questions.md) | Breaking the new questions: an accepted loss that came back, zeros from before the counting, and ratios that one absent branch took away. | |
+| [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. | |
+| [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. | |
+| [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. | |
+| [157](157-breaking-the-scheduler.md) | Breaking the new scheduler: what a fresh reading found, and what is left. | |
+| [160](160-breaking-the-store.md) | A fresh reading of format 4: seven defects, none of them a lost update or a wrong count, and what held. | |
+| [161](161-breaking-the-links.md) | Strangers, renewals, one certificate and IPv6 alone against the new links: twelve defects, and what held. | |
+| [162](162-breaking-the-last-changes.md) | A fresh reading of names, followers, windows read ahead and the full branch: a wrong exact answer, eleven lesser defects, and two that are left. | |
+| [235](235-breaking-the-mend-of-losses.md) | A fresh reading of accepted losses and the full branch: a wrong exact answer, and lesser defects. | |
+| [245](245-breaking-the-packed-reports.md) | A fresh reading of the proof, the packed reports and the scheduler: no wrong answer, and four other defects. | |
+| [246](246-breaking-the-edges.md) | A fresh reading of logs, listeners, etcd and the console: false hit ratios, a lost roster and a security hole. | |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"image/color"
 	"math"
 	"os"
@@ -23,41 +24,60 @@ var (
 	skyBlue   = color.RGBA{0x56, 0xb4, 0xe9, 0xff}
 	orange    = color.RGBA{0xe6, 0x9f, 0x00, 0xff}
 	green     = color.RGBA{0x00, 0x9e, 0x73, 0xff}
+	purple    = color.RGBA{0xcc, 0x79, 0xa7, 0xff}
 	grey      = color.Gray{0x60}
 	faint     = color.Gray{0xe0}
+	shade     = color.NRGBA{A: 0x14}
 )
 
-// classColours has the classes that operators wait for.
-var classColours = map[string]color.Color{
-	operators.FamiliarSmall: blue, operators.FamiliarLarge: skyBlue,
-	operators.FirstTimeSmall: vermilion, operators.FirstTimeLarge: orange,
-	"within max_age": green,
+// classes are those of the operators and their dashboards. The analysts' are not drawn.
+var classes = []struct {
+	name   string
+	colour color.Color
+}{
+	{operators.FamiliarSmall, blue}, {operators.FamiliarLarge, skyBlue},
+	{operators.FirstTimeSmall, vermilion}, {operators.FirstTimeLarge, orange},
+	{operators.FamiliarPanel, green}, {operators.FirstTimePanel, purple},
 }
 
-var dashes, dots = []vg.Length{4, 3}, []vg.Length{1.5, 2}
+// shortestWait is where an axis of waits starts, in seconds.
+const shortestWait = 0.5
 
-// A figure is rows of panels, with a note beneath.
+// longestWait returns where it ends.
+func longestWait(phases []phase) float64 {
+	longest := 5.0
+	for _, p := range phases {
+		for _, q := range p.Questions {
+			longest = max(longest, q.Took)
+		}
+	}
+	return 1.3 * longest
+}
+
+// A figure is a column of panels, each with its legend on the right, and a note beneath.
 type figure struct {
-	panels      [][]*plot.Plot
-	panelHeight vg.Length
-	note        string
+	panels                   []*plot.Plot
+	panelHeight, legendWidth vg.Length
+	note                     string
 }
 
 func (f figure) save(path string) error {
-	const width, margin = 720, 10
-	style := f.panels[0][0].Legend.TextStyle
+	const width, margin = 820, 10
+	if len(f.panels) == 0 {
+		return errors.New("there are no operators' questions to draw")
+	}
+	style := f.panels[0].Legend.TextStyle
 	style.Color = grey
 	noteHeight := style.Height(f.note) + margin
 	image := vgimg.NewWith(vgimg.UseWH(width, f.panelHeight*vg.Length(len(f.panels))+noteHeight), vgimg.UseDPI(120))
 	canvas := draw.New(image)
-	tiles := draw.Tiles{
-		Rows: len(f.panels), Cols: len(f.panels[0]), PadX: 2 * margin, PadY: 2 * margin,
-		PadTop: margin, PadLeft: margin, PadRight: margin, PadBottom: noteHeight + margin,
-	}
-	for i, row := range plot.Align(f.panels, tiles, canvas) {
-		for j, tile := range row {
-			f.panels[i][j].Draw(tile)
-		}
+	tiles := draw.Tiles{Rows: len(f.panels), Cols: 1, PadY: 2 * margin, PadTop: margin, PadLeft: margin, PadBottom: noteHeight + margin}
+	for i, panel := range f.panels {
+		tile, legend := tiles.At(canvas, 0, i), panel.Legend
+		panel.Legend = plot.NewLegend()
+		panel.Legend.TextStyle = legend.TextStyle
+		panel.Draw(draw.Crop(tile, 0, -f.legendWidth-2*margin, 0, 0))
+		legend.Draw(draw.Crop(tile, tile.Size().X-f.legendWidth-margin, 0, 0, -2*margin))
 	}
 	canvas.FillText(style, vg.Point{X: margin, Y: margin}, f.note)
 	var png bytes.Buffer
@@ -77,7 +97,7 @@ func newPanel(title, x, y string) *plot.Plot {
 		style.Font.Variant, style.Font.Size = "Sans", 10
 	}
 	p.Title.TextStyle.Font.Size = 11
-	p.Legend.Top, p.Legend.Padding = true, 2
+	p.Legend.Top, p.Legend.Left, p.Legend.Padding, p.Legend.TextStyle.Font.Size = true, true, 4, 9
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = faint, faint
 	p.Add(grid)
@@ -97,21 +117,6 @@ func logarithmic(axis *plot.Axis, from, to float64, label func(float64) string, 
 	axis.Min, axis.Max, axis.Scale, axis.Tick.Marker = from, to, plot.LogScale{}, ticks
 }
 
-// fromZero makes an axis run from 0 to a round number above its data.
-func fromZero(axis *plot.Axis) {
-	most := max(axis.Max, .1)
-	step := math.Pow10(int(math.Floor(math.Log10(most))) - 1)
-	for i := 0; most > 6*step; i++ {
-		step *= []float64{2, 2.5, 2}[i%3]
-	}
-	var ticks plot.ConstantTicks
-	for i := range int(most/step) + 2 {
-		x := float64(i) * step
-		ticks, axis.Max = append(ticks, plot.Tick{Value: x, Label: short(x)}), x
-	}
-	axis.Min, axis.Tick.Marker = 0, ticks
-}
-
 // short writes a number to two digits, with a suffix for thousands.
 func short(x float64) string {
 	suffixes := []string{"", "k", "M", "G"}
@@ -122,10 +127,10 @@ func short(x float64) string {
 	return strconv.FormatFloat(x, 'f', -1, 64) + suffixes[0]
 }
 
-func line(points plotter.XYs, c color.Color, dashes []vg.Length) *plotter.Line {
-	return &plotter.Line{XYs: points, LineStyle: draw.LineStyle{Color: c, Width: 1.5, Dashes: dashes}}
+func line(points plotter.XYs, c color.Color) *plotter.Line {
+	return &plotter.Line{XYs: points, LineStyle: draw.LineStyle{Color: c, Width: 1.5}}
 }
 
-func marks(points plotter.XYs, c color.Color, shape draw.GlyphDrawer) *plotter.Scatter {
-	return &plotter.Scatter{XYs: points, GlyphStyle: draw.GlyphStyle{Color: c, Radius: 3.5, Shape: shape}}
+func marks(points plotter.XYs, c color.Color, shape draw.GlyphDrawer, radius vg.Length) *plotter.Scatter {
+	return &plotter.Scatter{XYs: points, GlyphStyle: draw.GlyphStyle{Color: c, Radius: radius, Shape: shape}}
 }

@@ -9,11 +9,9 @@ import (
 )
 
 const usage = `usage:
-  treetop-plot keep   RUN.csv REPORT.json      keep what the plots need of 'treetop lab bench --json'
-  treetop-plot waits  PLOT.png RUN.csv[:N]...  the distribution of waits by class; a panel for each load phase
-  treetop-plot bytes  PLOT.png RUN.csv[:N]...  bytes by shape, from the first, familiar and tput phases
-  treetop-plot growth PLOT.png RUN.csv[:N]...  waits and the coordinator's cost by the fleet's size, from load phases
-:N takes only a run's Nth phase, counted from 1`
+  treetop-plot waits    PLOT.png REPORT[:ROW,...]...  the share of each class that is still waiting
+  treetop-plot timeline PLOT.png REPORT[:ROW,...]...  every question's wait over time, with the rushes and faults
+A REPORT is a JSON file from 'treetop lab targets --out' or 'treetop lab bench --json', or that file gzipped`
 
 func main() {
 	if err := run(os.Args[1:]); err != nil {
@@ -23,10 +21,7 @@ func main() {
 }
 
 func run(args []string) error {
-	if len(args) == 3 && args[0] == "keep" {
-		return keep(args[1], args[2])
-	}
-	figures := map[string]func([]phase) (figure, error){"waits": waitsFigure, "bytes": bytesFigure, "growth": growthFigure}
+	figures := map[string]func([]phase) figure{"waits": waitsFigure, "timeline": timelineFigure}
 	if len(args) < 3 || figures[args[0]] == nil {
 		return errors.New(usage)
 	}
@@ -38,9 +33,5 @@ func run(args []string) error {
 		}
 		phases = append(phases, more...)
 	}
-	f, err := figures[args[0]](phases)
-	if err != nil {
-		return err
-	}
-	return f.save(args[1])
+	return figures[args[0]](phases).save(args[1])
 }

@@ -6,66 +6,56 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"gonum.org/v1/plot/plotter"
 
 	"github.com/fernway/treetop/internal/lab/bench"
 	"github.com/fernway/treetop/internal/lab/operators"
-	"github.com/fernway/treetop/internal/lab/workload"
 )
 
-// keepRun keeps a made-up run in which one familiar question of three counts as an infinite wait.
-func keepRun(t *testing.T, branches int) string {
+// writeReport writes a made-up run in which one familiar question of three counts as an infinite wait.
+func writeReport(t *testing.T) string {
 	t.Helper()
-	text, err := json.Marshal(bench.Report{
-		Fleet: bench.FleetReport{Traffic: workload.Spec{Shape: "mixed", Branches: branches, Counters: 1000}},
-		Phases: []bench.Result{{
-			Phase:     "first",
-			Classes:   []bench.Class{{Name: "requests, all", LinkBytes: 20_000, Slowest: bench.Record{K: 100}}},
-			Questions: []bench.Record{{Class: "requests, all", Took: 3, Wait: 3}},
-		}, {
-			Phase:   "load,speed=10",
-			Classes: []bench.Class{{Name: operators.FamiliarSmall}},
-			Questions: []bench.Record{
-				{Class: operators.FamiliarSmall, Took: 2, Wait: 2},
-				{Class: operators.FamiliarSmall, Took: 1.5, Wait: operators.Infinite},
-				{Class: operators.FamiliarSmall, Took: 1, Wait: 1},
-			},
-		}},
-	})
-	report, kept := filepath.Join(t.TempDir(), "run.json"), filepath.Join(t.TempDir(), "run.csv")
-	if err != nil || os.WriteFile(report, text, 0o644) != nil {
+	const class = operators.FamiliarSmall
+	text, err := json.Marshal(bench.Report{Phases: []bench.Result{{
+		Name: "faults", Seconds: 60, Absences: [][2]float64{{10, 20}, {11, 25}}, Conditions: []bench.Conditions{{KillCoordinator: 40 * time.Second}},
+		Classes:   []bench.Class{{Name: class, Summary: operators.Summary{Questions: 3, Useful: 2, P50: 2, Worst: operators.Infinite}}},
+		Questions: []bench.Record{{Class: class, Took: 2, Wait: 2}, {Class: class, Took: 1.5, Wait: operators.Infinite}, {Class: class, Took: 1, Wait: 1}},
+	}}})
+	path := filepath.Join(t.TempDir(), "run.json")
+	if err != nil || os.WriteFile(path, text, 0o644) != nil {
 		t.Fatal("writing the report:", err)
 	}
-	if err := run([]string{"keep", kept, report}); err != nil {
-		t.Fatal(err)
-	}
-	return kept
+	return path
 }
 
 func TestAnInfiniteWaitStaysInfinite(t *testing.T) {
-	phases, err := readPhases(keepRun(t, 10) + ":2")
+	phases, err := readPhases(writeReport(t) + ":faults")
 	if err != nil || len(phases) != 1 {
 		t.Fatal(phases, err)
 	}
-	r := phases[0].rows[0]
-	if got, want := describeWaits(r), "familiar, small: 3 asked, median 2.00 s, worst ∞, 1 infinite"; got != want {
+	c := phases[0].Classes[0]
+	if got, want := describeWaits(c.Name, c.Summary), "familiar, small: 3 asked, median 2.00 s, worst ∞, 1 infinite"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 	want := plotter.XYs{{X: .5, Y: 1}, {X: 1, Y: 1}, {X: 1, Y: 2. / 3}, {X: 2, Y: 2. / 3}, {X: 2, Y: 1. / 3}, {X: 9, Y: 1. / 3}}
-	if got := survival(r.Waits, r.asked(), .5, 9, .01); !slices.Equal(got, want) {
+	if got := survival([]float64{1, 2}, 3, .5, 9, .01); !slices.Equal(got, want) {
 		t.Errorf("the curve is %v, want %v", got, want)
+	}
+	if got, want := events(phases[0]), []event{{"a coordinator dead", 40, 60}, {"hosts down", 10, 25}}; !slices.Equal(got, want) {
+		t.Errorf("the events are %v, want %v", got, want)
 	}
 }
 
 func TestEachPlotIsDrawn(t *testing.T) {
-	small, large := keepRun(t, 10), keepRun(t, 100)
-	for _, kind := range []string{"waits", "bytes", "growth"} {
-		if err := run([]string{kind, filepath.Join(t.TempDir(), "plot.png"), small, large}); err != nil {
+	report := writeReport(t)
+	for _, kind := range []string{"waits", "timeline"} {
+		if err := run([]string{kind, filepath.Join(t.TempDir(), "plot.png"), report}); err != nil {
 			t.Errorf("%s: %v", kind, err)
 		}
 	}
-	if run([]string{"growth", os.DevNull, small, small, large}) == nil {
-		t.Error("two runs of one size were drawn as one line")
+	if run([]string{"waits", os.DevNull, report + ":rush"}) == nil {
+		t.Error("a row that the report lacks was drawn")
 	}
 }

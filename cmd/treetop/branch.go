@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/store"
 )
 
 // branchProcs is how many cores a branch uses at once unless GOMAXPROCS is set.
@@ -16,12 +17,12 @@ import (
 const branchProcs = 2
 
 // branchGCPercent keeps garbage to a quarter of the heap, which has the caches but not the rows.
-// The heap is often only a few megabytes, so with much less a busy branch collects all the time.
 const branchGCPercent = 25
 
 func newBranchCommand() *cobra.Command {
 	var f nodeFlags
 	var coordinators []string
+	var keyLimit int
 	cmd := &cobra.Command{
 		Use:   "branch",
 		Short: "Run a branch: count a cache's updates, and answer coordinators",
@@ -37,6 +38,9 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			if err := checkCoordinators(coordinators); err != nil {
 				return err
 			}
+			if keyLimit < 1 || keyLimit > store.MaxKeyLimit {
+				return usagef("--key-limit must be 1 to %d, not %d", store.MaxKeyLimit, keyLimit)
+			}
 			if err := f.prepare(cmd); err != nil {
 				return err
 			}
@@ -46,7 +50,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			collectSooner(branchGCPercent)
 			node, err := branch.Open(branch.Config{
 				Dir: f.dir, Identity: f.identity, HTTP: f.http, Coordinators: coordinators,
-				Counters: f.counters, Hour: f.hour, Retention: f.retention,
+				Counters: f.counters, Hour: f.hour, Retention: f.retention, KeyLimit: keyLimit,
 				Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
 			})
 			if err != nil {
@@ -56,6 +60,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 		},
 	}
 	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` of a coordinator's --listen-branches; name each one (required)")
+	cmd.Flags().IntVar(&keyLimit, "key-limit", store.DefaultKeyLimit, "how many keys make the branch full; each takes about 65 bytes of memory")
 	f.register(cmd, "127.0.0.1:7071")
 	cobra.CheckErr(cmd.MarkFlagRequired("coordinator"))
 	return cmd

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -53,9 +54,11 @@ func (b *branchesCommand) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if list.Branches = slices.DeleteFunc(list.Branches, b.outOfScope); len(list.Branches) == 0 && len(b.where) > 0 {
+	list.Branches = slices.DeleteFunc(list.Branches, b.outOfScope)
+	if len(list.Branches) == 0 && len(b.where) > 0 {
 		return usagef("no branch matches --where %s", strings.Join(b.where, " --where "))
 	}
+	inScope := len(list.Branches)
 	list.Branches = slices.DeleteFunc(list.Branches, func(branch client.Branch) bool {
 		return len(b.states) > 0 && !slices.Contains(b.states, string(branch.State))
 	})
@@ -66,6 +69,10 @@ func (b *branchesCommand) run(cmd *cobra.Command) error {
 	case outputCSV:
 		return display.CSV(out, display.BranchRows(list))
 	default:
+		if len(list.Branches) == 0 && inScope > 0 {
+			_, err := fmt.Fprintf(out, "No branch is %s, of %d.\n", strings.Join(b.states, " or "), inScope)
+			return err
+		}
 		_, err := io.WriteString(out, pageFor(out).Branches(list))
 		return err
 	}

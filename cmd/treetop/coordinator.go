@@ -61,7 +61,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 			if err := f.http.SignIn.Check(); err != nil {
 				return usageError{err}
 			}
-			if config.EtcdTLS, err = etcdSecurity(config.Etcd, etcdFiles); err != nil {
+			config.EtcdTLS, err = etcdSecurity(config.Etcd, etcdFiles)
+			if err != nil {
 				return err
 			}
 			if err := f.prepare(cmd); err != nil {

@@ -38,7 +38,7 @@ Alone, it checks each of Treetop's systemd services, and needs root. For a proce
 in another way, put 'doctor' before its command line. It exits with 1 if it finds a problem.`,
 		Example: `  sudo treetop doctor
   treetop doctor branch --data data/shop --identity shop.pem --coordinator hq.example:7070
-  treetop doctor ship --data ledger --format squid /var/log/squid/access.log`,
+  treetop doctor ship --data outbox --format squid /var/log/squid/access.log`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if output != "table" && output != "json" {
 				return usagef("--output must be table or json, not %q", output)

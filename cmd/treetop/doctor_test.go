@@ -62,7 +62,7 @@ func TestTheDoctor(t *testing.T) {
 	branchOf := func(name string) string {
 		return fmt.Sprintf("branch --data %s --identity pki/%[1]s.pem --listen %s --coordinator %s", name, shop, hq)
 	}
-	branch, shipper := branchOf("b1"), "ship --data ledger --server http://"+shop+" access.log"
+	branch, shipper := branchOf("b1"), "ship --data outbox --server http://"+shop+" access.log"
 
 	expectDoctor(t, "top", exitUsage, "a branch, a coordinator or ship")
 	expectDoctor(t, branch, exitFailure, "ok identity", "PROBLEM udp .* refuses UDP", "PROBLEM running")
@@ -108,8 +108,8 @@ func TestTheDoctor(t *testing.T) {
 printf 'MainPID=%d\nId=treetop-branch.service\nActiveState=active\nUnitFileState=enabled\n\n'
 printf 'MainPID=0\nId=treetop-ship@squid.service\nActiveState=activating\nUnitFileState=enabled\n\n'
 printf 'MainPID=0\nId=treetop-coordinator.service\nActiveState=inactive\nUnitFileState=disabled\n'`, pid))
-	write("journalctl", "#!/bin/sh\nprintf 'Started.\\ntreetop: the ledger is lost\\nFailed.\\n'")
+	write("journalctl", "#!/bin/sh\nprintf 'Started.\\ntreetop: the outbox is lost\\nFailed.\\n'")
 	here, _ := filepath.Abs(".")
 	t.Setenv("PATH", here)
-	expectDoctor(t, "", exitFailure, "^treetop-branch.service\n", "ok connected", `squid.service\n.* last said: the ledger is lost\n.*\ntreetop: the doctor`)
+	expectDoctor(t, "", exitFailure, "^treetop-branch.service\n", "ok connected", `squid.service\n.* last said: the outbox is lost\n.*\ntreetop: the doctor`)
 }

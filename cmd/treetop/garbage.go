@@ -13,10 +13,22 @@ import (
 const coordinatorGCPercent = 50
 
 // collectSooner lets garbage reach a percentage of the live heap, unless GOGC says otherwise.
+// It looks at the heap again after each collection.
 func collectSooner(percent int) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
+	if os.Getenv("GOGC") != "" {
+		return
 	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(percentFor(live[0].Value.Uint64(), percent))
+	runtime.AddCleanup(new(*byte), collectSooner, percent) // a tiny object without pointers may never be freed
+}
+
+// percentFor raises a percentage for a small heap, as far as Go's usual 100. With a quarter
+// of a few megabytes, one poll of a dashboard would wait for several collections.
+func percentFor(live uint64, percent int) int {
+	const leastGarbage = 5 << 20
+	return max(percent, int(100*leastGarbage/max(live, leastGarbage)))
 }
 
 // collectEarly does the same for a process whose garbage comes in bursts, until ctx ends.
@@ -43,7 +55,7 @@ func collectEarly(ctx context.Context, percent int) {
 		metrics.Read(heap)
 		used, live, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
 		// The limit on memory may have brought the goal near.
-		if used > live+max(leastGarbage, min(max(live*uint64(percent)/100, ampleGarbage), (max(goal, live)-live)/2)) {
+		if used > live+max(leastGarbage, min(max(live*uint64(percent)/100, ampleGarbage), (max(goal, live)-live)*2/3)) {
 			runtime.GC()
 		}
 	}

@@ -14,7 +14,7 @@ func newLabCommand() *cobra.Command {
 	cmd.AddCommand(newLabUpCommand())
 
 	// Measuring it.
-	cmd.AddCommand(newLabBenchCommand(), newLabSimCommand(), newLabTargetsCommand(), newLabSearchCommand(), newLabSliceCommand(), newLabCompareCommand())
+	cmd.AddCommand(newLabBenchCommand(), newLabSimCommand(), newLabTargetsCommand(), newLabSearchCommand(), newLabCompareCommand())
 
 	// Checking its promises.
 	cmd.AddCommand(newLabCheckCommand())

@@ -53,7 +53,6 @@ A phase is its kind and then any settings, with commas between. The default is: 
 		},
 	}
 	registerBenchFlags(cmd, &config)
-	cmd.Flags().StringSliceVar(&config.Slices, "slices", nil, "measure a fleet on many hosts: the `HOST:PORT` of every 'treetop lab slice'")
 	return cmd
 }
 

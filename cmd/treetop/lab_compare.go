@@ -46,14 +46,15 @@ ClickHouse's links have the same rates and delays as Treetop's, but no loss, slo
 			if err := contest.Fleet.Validate(); err != nil {
 				return usageError{err}
 			}
-			if len(contest.Fleet.Run) > 0 || contest.Times < 1 {
-				return usagef("the comparison runs on one host, and asks at least once: leave out --run and --times")
+			if contest.Times < 1 {
+				return usagef("--times must be at least 1")
 			}
 			return compare.ClickHouse(cmd.Context(), contest, cmd.OutOrStdout())
 		},
 	}
 	contest.Fleet.RegisterFlags(cmd.Flags())
 	contest.Traffic.RegisterFlags(cmd.Flags())
+	cmd.Flags().BoolVar(&contest.Fleet.Unshaped, "unshaped", false, "do not slow the links, and so measure only bytes")
 	cmd.Flags().StringVar(&contest.By, "by", "bytes_saved", "the counter to rank by")
 	cmd.Flags().IntVarP(&contest.K, "k", "k", 100, "how many items to ask for")
 	cmd.Flags().IntVar(&contest.Times, "times", 3, "how often to ask Treetop")
@@ -84,7 +85,7 @@ Its totals are wrong if any is too low. "wrong keys" is a share of the k, and "w
 			out := cmd.OutOrStdout()
 			fmt.Fprintln(out, "shape        k  asked  wrong list  wrong totals  wrong keys mean/worst  worst total")
 			for _, traffic.Shape = range shapes {
-				var marks []compare.Mark
+				var scores []compare.Score
 				for traffic.Seed = 1; traffic.Seed <= seeds; traffic.Seed++ {
 					w, err := workload.New(traffic)
 					if err != nil {
@@ -94,10 +95,10 @@ Its totals are wrong if any is too low. "wrong keys" is a share of the k, and "w
 					if err != nil {
 						return err
 					}
-					marks = append(marks, more...)
+					scores = append(scores, more...)
 				}
 				for _, k := range ks {
-					s := compare.Summarize(marks, k)
+					s := compare.Summarize(scores, k)
 					fmt.Fprintf(out, "%-9s %4d %6d %11d %13d %15.1f%%/%4.0f%% %11.1f%%\n",
 						traffic.Shape, k, s.Asked, s.WrongLists, s.WrongTotals, 100*s.MeanIntruders, 100*s.WorstIntruders, 100*s.Shortfall)
 				}

@@ -41,8 +41,8 @@ With --shape or --data the traffic stays as given. --seed is the search's own, a
   treetop lab search --branches 160 --traffic ordinary --faults "" load,operators=400,for=2m`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if config.Fleet.Dir != "" || len(config.Fleet.Run) > 0 {
-				return usagef("each trial needs a fresh fleet on this host: leave out --dir and --run")
+			if config.Fleet.Dir != "" {
+				return usagef("each trial needs a fresh fleet on this host: leave out --dir")
 			}
 			search.Phase, search.Seed = append(args, searchedPhase)[0], config.Fleet.Seed
 			if !shared.Changed("seed") {

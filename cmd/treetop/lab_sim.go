@@ -11,7 +11,7 @@ import (
 )
 
 // processFlags are the flags of a benchmark that mean nothing without real processes.
-var processFlags = []string{"dir", "binary", "unshaped", "tbf", "branch-arg", "coordinator-arg", "env", "coordinators-at", "etcd-at", "run", "pki"}
+var processFlags = []string{"dir", "binary", "tbf", "branch-arg", "coordinator-arg", "env", "coordinators-at"}
 
 func newLabSimCommand() *cobra.Command {
 	var config bench.Config

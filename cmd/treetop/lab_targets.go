@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/lab/bench"
@@ -8,25 +10,27 @@ import (
 )
 
 // layoutFlags are the flags of a benchmark that lay out one fleet.
-var layoutFlags = []string{"coordinators", "coordinators-at", "etcd-at", "run", "tbf"}
+var layoutFlags = []string{"coordinators", "coordinators-at", "tbf"}
 
 func newLabTargetsCommand() *cobra.Command {
 	var config targets.Config
 	var settings bench.Simulation
-	var simulate bool
+	var simulate, check bool
 	cmd := &cobra.Command{
 		Use:   "targets [ROW...]",
 		Short: "Run the cases for which Treetop has targets, and print each figure beside its target",
 		Long: `Runs each row as a phase of 'treetop lab bench', or of 'treetop lab sim' with --simulate, and ends with a table.
-It fails if an answer is wrong, but not for a missed target. The first five rows share one fleet, which the flags
-describe, and each of the others has its own. The default is every row that can run:
+It fails if an answer is wrong, but not for a missed target. The first six rows share one fleet, which the flags
+describe, and the last two share another. The default is every row that can run, but for those two:
 
 ` + targets.Help() + `
-On many hosts, run the same command on each, but for --this-host. The first has the coordinator, asks the questions
-and prints the table. The others divide the branches among them. All end together.`,
+On many hosts, run the same command on each, but for --this-host. Host 0 asks the questions, prints the waits and
+writes a record in --out as it goes. The hosts after --headquarters divide the branches among them. All end together.
+After a power loss, run the host's command again. --check then checks every answer in the record, on one machine.`,
 		Example: `  treetop lab targets --simulate --branches 600 --counters 20000 --rate 20 ordinary rush
   treetop lab targets --branches 160 --length 0.5 --binary old/treetop panels
-  treetop lab targets --pki pki --hosts hq,a,b,c --this-host 2 --out results`,
+  treetop lab targets --pki pki --headquarters hq0,hq1,hq2 --hosts 803 --this-host 7 --dir /srv/lab --out results full full-faults
+  treetop lab targets --check --out results`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := refuseFlags(cmd, layoutFlags, "is for one fleet, and this command lays out several: see --hosts"); err != nil {
 				return err
@@ -38,6 +42,9 @@ and prints the table. The others divide the branches among them. All end togethe
 				config.Simulation = &settings
 			}
 			config.Rows, config.Out = args, cmd.OutOrStdout()
+			if check {
+				return targets.Check(cmd.Context(), config)
+			}
 			if err := config.Validate(); err != nil {
 				return usageError{err}
 			}
@@ -51,9 +58,14 @@ and prints the table. The others divide the branches among them. All end togethe
 	flags.Float64Var(&config.Length, "length", 1, "a factor on the phases' lengths; at 1, the familiar classes with a target have the 1,000 questions of a p99")
 	flags.IntVar(&config.Large, "large-branches", 10_000, "how many branches the row large has")
 	flags.StringVar(&config.Folder, "out", "", "keep each fleet's results, with every question, as JSON in this `FOLDER`")
-	flags.StringSliceVar(&config.Hosts, "hosts", nil, "the `NAMES` of all hosts, the coordinator's first (default: only this one)")
-	flags.IntVar(&config.ThisHost, "this-host", 0, "this host's place in --hosts, from 0")
-	flags.IntVar(&config.Port, "port", 7070, "with --hosts: the first of the 10 ports that they listen on")
+	flags.Float64Var(&config.FullScale, "full-scale", 1, "a factor on the counters and the rate of the rows full and full-faults, to rehearse them")
+	flags.IntVar(&config.Hosts, "hosts", 0, "how many hosts share the fleet, headquarters included (default: only this one)")
+	flags.IntVar(&config.ThisHost, "this-host", 0, "with --hosts: this host's number, from 0")
+	flags.StringSliceVar(&config.Headquarters, "headquarters", nil, "with --hosts: the `NAMES` of the first one to three. Host 0 asks and runs etcd; the others, or else it, run the coordinators")
+	flags.StringVar(&config.Fleet.PKI, "pki", "", "with --hosts: this host's copy of one `FOLDER` made by 'treetop pki init'")
+	flags.IntVar(&config.Port, "port", 7070, "with --hosts: the first of the 28 ports that headquarters listens on")
+	flags.DurationVar(&config.Patience, "patience", 2*time.Minute, "with --hosts: how long to wait for the rest once half are loaded; the run leaves out the branches of any that are not")
+	flags.BoolVar(&check, "check", false, "run nothing, but check the records that a run on many hosts has left in --out")
 	for _, name := range layoutFlags {
 		flags.Lookup(name).Hidden = true
 	}

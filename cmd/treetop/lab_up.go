@@ -33,13 +33,10 @@ func newLabUpCommand() *cobra.Command {
 		Use:   "up",
 		Short: "Start a fleet with live traffic, and keep it up for questions",
 		Long: `Start a fleet of real processes on emulated links, feed it live traffic, print its top keys,
-and keep it up for questions until Ctrl-C. No node outlives this command.
-
-With --run it starts only this host's part of a fleet that spans many hosts.`,
+and keep it up for questions until Ctrl-C. No node outlives this command.`,
 		Example: `  treetop lab up
   treetop lab up --branches 2400 --coordinators 2 --counters 5000 --rate 5 --report 1m
-  treetop lab up --links 128kbps/600ms --loss 0.01 --idle
-  treetop lab up --branches 2400 --pki pki --coordinators-at hq:7070 --run branches:0-299`,
+  treetop lab up --links 128kbps/600ms --loss 0.01 --idle`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := u.run(cmd.Context(), cmd.OutOrStdout()); cmd.Context().Err() == nil {
@@ -73,8 +70,7 @@ func (u *labUpCommand) run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer fleet.Stop()
-	fmt.Fprintf(out, "Up in %.1f s: %d of %d branches and %d of %d coordinators, as processes on this host.\n",
-		time.Since(began).Seconds(), len(fleet.Branches), len(fleet.Sites), len(fleet.Coordinators), len(fleet.CoordinatorURLs))
+	fmt.Fprintf(out, "Up in %.1f s: %d branches and %d coordinators, as processes on this host.\n", time.Since(began).Seconds(), len(fleet.Branches), len(fleet.Coordinators))
 
 	var targets []workload.Target
 	if !u.idle {
@@ -99,7 +95,7 @@ func (u *labUpCommand) run(ctx context.Context, out io.Writer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return feed.Run(ctx) })
 	group.Go(func() error {
-		if len(targets) > 0 && len(u.fleet.Run) == 0 {
+		if len(targets) > 0 {
 			if err := printLabTop(ctx, out, fleet); err != nil {
 				return err
 			}

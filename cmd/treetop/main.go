@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -51,24 +52,18 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	// Running a node.
-	root.AddCommand(newBranchCommand(), newCoordinatorCommand(), newDoctorCommand())
-
-	// Asking.
-	root.AddCommand(newTopCommand(), newItemCommand(), newHistoryCommand(), newStandingCommand(), newBranchesCommand())
-
-	// Getting counts in.
-	root.AddCommand(newShipCommand(), newRetireFeedCommand())
-
-	// Looking after a fleet.
-	root.AddCommand(newPKICommand(), newInviteCommand(), newJoinCommand(), newTokenCommand(), newRosterCommand(), newAcceptLossCommand(), newRevokeCommand())
-
-	// Looking after a data folder.
-	root.AddCommand(newBackupCommand(), newRestoreCommand(), newVerifyCommand())
-
-	// Measuring.
-	root.AddCommand(newLabCommand())
-
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+		}
+		root.AddCommand(commands...)
+	}
+	group("Asking:", newTopCommand(), newItemCommand(), newHistoryCommand(), newStandingCommand(), newBranchesCommand())
+	group("Running a node:", newBranchCommand(), newCoordinatorCommand(), newShipCommand(), newRetireFeedCommand(), newDoctorCommand())
+	group("Looking after a fleet:", newPKICommand(), newInviteCommand(), newJoinCommand(), newTokenCommand(), newRosterCommand(), newAcceptLossCommand(), newRevokeCommand())
+	group("Looking after a branch's data:", newBackupCommand(), newRestoreCommand(), newVerifyCommand())
+	group("Measuring:", newLabCommand())
 	return root
 }
 
@@ -94,6 +89,9 @@ func execute(ctx context.Context, root *cobra.Command) int {
 		return exitUsage
 	default:
 		root.PrintErrf("treetop: %s\n", display.SafeLines(err.Error()))
+		if errors.As(err, new(x509.UnknownAuthorityError)) && cmd.Flags().Lookup("ca") != nil {
+			root.PrintErrln("To trust a private authority, name its certificate with --ca.")
+		}
 		return exitFailure
 	}
 }

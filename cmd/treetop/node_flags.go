@@ -45,7 +45,7 @@ func (f *nodeFlags) register(cmd *cobra.Command, listen string) {
 	flags.StringVar(&f.http.Tokens, "tokens", "", "the `FILE` that 'treetop token' writes; changes need no restart")
 	flags.StringVar(&f.http.AuditLog, "audit-log", "", "the `FILE` in which to record refusals, questions and administrators' acts")
 	flags.StringSliceVar(&f.counters, "counters", item.DefaultCounters(), "the `NAMES` of up to 8 counters; the same on every node, where new ones may be added at the end")
-	flags.DurationVar(&f.hour, "hour", time.Hour, "the step on which windows start and end; the same on every node")
+	flags.DurationVar(&f.hour, "hour", time.Hour, "the length of an hour for windows; shorten it only to test, and on every node alike")
 	flags.DurationVar(&f.retention, "retention", 0, "forget keys unchanged for this long, such as 840h; the same on every node (default: forget nothing)")
 	flags.StringVar(&f.logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "run with a wrong clock, to test a fleet")
@@ -72,7 +72,8 @@ func (f *nodeFlags) prepare(cmd *cobra.Command) (err error) {
 			return usagef("--counters: %q must be a name like bytes_saved, given once, and not \"key\"", name)
 		}
 	}
-	if f.identity, err = pki.Load(f.identityFile); err != nil {
+	f.identity, err = pki.Load(f.identityFile)
+	if err != nil {
 		return fmt.Errorf("--identity: %w", err)
 	}
 	f.log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))

@@ -17,8 +17,9 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Make a branch's data folder from a backup, and verify it. "-" is standard input.
 
 DIR must hold no branch's data. Started on it, the branch is behind, and no answer that covers it
-is exact, until each of its producers has called and replayed what came after the backup. If they
-cannot, use 'treetop accept-loss'.`,
+is exact, until each producer in the backup has called and replayed what came after it, and
+it has met a coordinator that knew it before. If the producers cannot replay, or the coordinators
+have lost their marks too, use 'treetop accept-loss'.`,
 		Example: `  treetop restore b0417.tar --data /var/lib/treetop
   zstd -d < b0417.tar.zst | treetop restore - --data /var/lib/treetop`,
 		Args: cobra.ExactArgs(1),

@@ -64,12 +64,14 @@ func revocationRequests(request client.RevocationRequest, serials []string, dir 
 	var issued []pki.Issued
 	if dir != "" {
 		// One damaged bundle must not hold up the revocation of another.
-		if issued, err = pki.List(dir); len(issued) == 0 {
+		issued, err = pki.List(dir)
+		if len(issued) == 0 {
 			return nil, err
 		}
 	}
 	for _, serial := range serials {
-		if request.Serial, err = pki.ParseSerial(serial); err != nil {
+		request.Serial, err = pki.ParseSerial(serial)
+		if err != nil {
 			return nil, usageError{err}
 		}
 		request.Certificate = nil

@@ -53,12 +53,13 @@ Formats:
 Counters: ` + strings.Join(ship.Measures, ", ") + `. Any other takes its
 increment from the JSON field, or the pattern's group, of its own name.`,
 		Example: `  treetop ship --data /var/lib/treetop-ship/nginx /var/log/nginx/access.log
-  treetop ship --data ledger --rotated 'old/access.log*' /var/log/nginx/access.log
-  treetop ship --data ledger --format squid --drop-query --counters requests,bytes_saved access.log
-  treetop ship --data ledger --once --pattern '^\S+ (?P<cache>\w+) (?P<bytes>\d+) (?P<url>\S+)' cache.log`,
+  treetop ship --data outbox --rotated 'old/access.log*' /var/log/nginx/access.log
+  treetop ship --data outbox --format squid --drop-query --counters requests,bytes_saved access.log
+  treetop ship --data outbox --once --pattern '^\S+ (?P<cache>\w+) (?P<bytes>\d+) (?P<url>\S+)' cache.log`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if config.Log = args[0]; config.Name == "" {
+			config.Log = args[0]
+			if config.Name == "" {
 				config.Name = filepath.Base(config.Log)
 			}
 			if !shipName.MatchString(config.Name) {
@@ -76,7 +77,8 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 			if len(server.servers) != 1 {
 				return usagef("a log belongs to one branch: give one --server")
 			}
-			if config.Client, err = server.connect(); err != nil {
+			config.Client, err = server.connect()
+			if err != nil {
 				return err
 			}
 			defer config.Client.Close()

@@ -117,7 +117,8 @@ func (t *topCommand) run(cmd *cobra.Command) error {
 		if ctx.Err() != nil {
 			return last
 		}
-		if last = err; err != nil && !errors.Is(err, errIncomplete) {
+		last = err
+		if err != nil && !errors.Is(err, errIncomplete) {
 			cmd.PrintErrf("%s: no new answer: %s\n", time.Now().Format(time.TimeOnly), display.SafeLines(err.Error()))
 		}
 	}

@@ -56,7 +56,8 @@ func (f *windowFlags) apply(ctx context.Context, c *client.Client, q *client.Que
 	if err != nil {
 		return err
 	}
-	if q.Since, q.Until, err = window.Resolve(f.since, f.until, now, max(1, fleet.HourSeconds)); err != nil {
+	q.Since, q.Until, err = window.Resolve(f.since, f.until, now, max(1, fleet.HourSeconds))
+	if err != nil {
 		return usageError{err}
 	}
 	return nil

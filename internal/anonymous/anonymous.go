@@ -6,6 +6,7 @@
 // meets a coordinator. Branches and marks keep only the names of the newest serials, and so do
 // not grow with restarts. That hides no loss: before a disk that lacks some batches can pass the
 // serial of their name by Kept, it must have shown itself to a coordinator about as many times.
+// A branch that is told of lost batches goes on from their serial, so the disk that has them is not far past it either.
 package anonymous
 
 import (

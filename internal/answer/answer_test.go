@@ -38,7 +38,7 @@ func newOutcome(n int, change func(b int, s *proof.Source)) *Outcome {
 		source := proof.Source{Branch: entry.Name, Snapshot: proof.Snapshot{Epoch: 1, Seq: uint64(b), TakenAtMillis: now.UnixMilli()}, Asked: now}
 		change(b, &source)
 		q.Selection = source.Selection
-		q.Branches, all = append(q.Branches, entry.Name), append(all, &proof.Bounds{Source: source, Names: names, Values: []uint64{1}, Bits: q.Bits})
+		q.Branches, all = append(q.Branches, entry.Name), append(all, &proof.Bounds{Source: source, Names: names, Values: proof.PackValues([]uint64{1}), Bits: q.Bits})
 	}
 	o.Verdict = proof.Add(q, names, all).Judge(2, proof.Evidence{Key: func(item.ID) string { return "/a" }})
 	return o

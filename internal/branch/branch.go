@@ -40,6 +40,8 @@ type Config struct {
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
 	Hour, Retention time.Duration
+	// KeyLimit is how many keys make the branch full. Zero means store.DefaultKeyLimit.
+	KeyLimit int
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -54,7 +56,7 @@ type Node struct {
 	log      *slog.Logger
 	hello    *wire.Hello
 	store    *store.Store
-	standing *standing
+	losses   *losses
 	feeds    *feeds
 	reporter *report.Reporter
 	http     *httpapi.Server
@@ -94,21 +96,25 @@ func Open(config Config) (_ *Node, err error) {
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
-	if n.feeds, err = openFeeds(config.Dir, config.Uptime); err != nil {
+	n.feeds, err = openFeeds(config.Dir, config.Uptime)
+	if err != nil {
 		return nil, err
 	}
 	// The address comes first, so that a mistake in it leaves the folder untouched.
-	if n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry); err != nil {
+	n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry)
+	if err != nil {
 		return nil, err
 	}
 	n.store, err = store.Open(store.Options{
 		Dir: config.Dir, Branch: config.Identity.Name(), Secret: secret, Counters: config.Counters,
-		Hour: config.Hour, Retention: config.Retention, Now: config.Now, Uptime: config.Uptime, Logger: n.log, Registerer: config.Registry,
+		Hour: config.Hour, Retention: config.Retention, KeyLimit: config.KeyLimit,
+		Now: config.Now, Uptime: config.Uptime, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.http.Close())
 	}
-	if n.standing, err = openStanding(config.Dir, n.store, n.log); err != nil {
+	n.losses, err = openLosses(config.Dir, n.store, n.log)
+	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
 	n.registerMetrics()

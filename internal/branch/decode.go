@@ -43,16 +43,20 @@ func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) err
 		line, err := reader.ReadSlice('\n')
 		if err == bufio.ErrBufferFull {
 			return 0, fmt.Errorf("line %d is too long: a key is at most %d bytes", number, item.MaxKeyBytes)
-		} else if more = err == nil; !more && err != io.EOF {
+		}
+		more = err == nil
+		if !more && err != io.EOF {
 			return 0, err
 		}
 		line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'})
-		switch err = nil; {
+		err = nil
+		switch {
 		case number == 1:
 			columns, err = parseHeader(line, counters)
 		case len(line) > 0:
 			var key []byte
-			if key, err = parseRow(line, columns, counters, values); err == nil {
+			key, err = parseRow(line, columns, counters, values)
+			if err == nil {
 				err = add(key, values)
 			}
 		}
@@ -102,10 +106,14 @@ func parseRow(line []byte, columns []int, counters []string, values []uint64) (k
 		if found == (i == len(columns)-1) {
 			return nil, fmt.Errorf("it must have %d fields, as the header does, with tabs between", len(columns))
 		}
-		if line = rest; column == keyColumn {
+		line = rest
+		if column == keyColumn {
 			key = field
-		} else if values[column], err = parseValue(field, counters[column]); err != nil {
-			return nil, err
+		} else {
+			values[column], err = parseValue(field, counters[column])
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
 	return key, nil
@@ -115,7 +123,8 @@ func parseValue(text []byte, counter string) (value uint64, err error) {
 	ok := len(text) > 0
 	for _, c := range text {
 		value = value*10 + uint64(c-'0')
-		if ok = c-'0' <= 9 && value <= item.MaxValue; !ok {
+		ok = c-'0' <= 9 && value <= item.MaxValue
+		if !ok {
 			break
 		}
 	}
@@ -203,7 +212,8 @@ func (d *jsonDecoder) update() (err error) {
 	d.key = d.key[:0]
 	var seen [1 + item.MaxCounters]bool
 	for d.PeekKind() != '}' {
-		if d.scratch, err = d.text(d.scratch); err != nil {
+		d.scratch, err = d.text(d.scratch)
+		if err != nil {
 			return err
 		}
 		column, ok := findColumn(d.scratch, d.counters)
@@ -218,7 +228,8 @@ func (d *jsonDecoder) update() (err error) {
 			d.named = d.named.With(column)
 			d.values[column], err = d.value(d.counters[column])
 		}
-		if seen[1+column] = true; err != nil {
+		seen[1+column] = true
+		if err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 	err := n.ingest(w, r, body)
 	body.release()
 	// Many clients read no reply until they have sent the whole body, and would
-	// see a broken pipe instead of the reason. One that waits to be asked has sent nothing.
+	// see a broken pipe instead of the reason. A client that is waiting for 100 Continue has no body to drain.
 	if err != nil && (body.read > 0 || r.Header.Get("Expect") == "") {
 		_, _ = io.CopyN(io.Discard, r.Body, 2*maxBody)
 	}
@@ -87,6 +87,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	batch.Names(named)
 	batch.Partial(partialCounters(r.Header, n.config.Counters))
+	if r.Header.Get(client.OverflowHeader) == "true" {
+		batch.AllowOverflow()
+	}
 	applied, err := n.store.Apply(r.Context(), batch)
 	if err != nil {
 		return explain(err)
@@ -202,7 +205,8 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	}
 	n, err := b.source.Read(p)
 	b.read += int64(n)
-	if b.err = b.reserve(b.read); b.err == nil && err != nil && err != io.EOF {
+	b.err = b.reserve(b.read)
+	if b.err == nil && err != nil && err != io.EOF {
 		b.err = httpapi.Problemf(http.StatusRequestTimeout, "the body was cut short (%v); nothing was applied, so send it again", err)
 	}
 	if b.err != nil {

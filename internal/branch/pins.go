@@ -39,7 +39,8 @@ type pinSets struct {
 	byProcess map[uint64]*pinSet
 }
 
-// share takes the set of a connection that has been told its coordinator's process, and returns the one that it is to use.
+// share returns the set that a connection must use once its hello has named the coordinator's process:
+// that process's set if it has one, or else the connection's own.
 func (all *pinSets) share(own *pinSet, process uint64) *pinSet {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -54,7 +55,7 @@ func (all *pinSets) share(own *pinSet, process uint64) *pinSet {
 	return s
 }
 
-// leave is for a connection that has ended. The last one drops the pins.
+// leave notes that one of a set's connections has ended. If it was the last, the pins are dropped.
 func (all *pinSets) leave(s *pinSet) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -70,7 +71,7 @@ func (all *pinSets) leave(s *pinSet) {
 type pinSet struct {
 	take  func(store.Heard) snapshot
 	gauge prometheus.Gauge
-	// So many connections share the set. The mu of pinSets guards both fields.
+	// process is the coordinator's, and connections counts those that share the set. The mu of pinSets guards both.
 	process     uint64
 	connections int
 
@@ -131,7 +132,8 @@ func (s *pinSet) release(pins []*pin, reads *wire.Reads) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, p := range pins {
-		if p.readers--; s.pins[p.number] != p {
+		p.readers--
+		if s.pins[p.number] != p {
 			s.closeIfUnread(p)
 		} else {
 			s.lease(p, min(cmp.Or(time.Duration(reads.Reads[i].LeaseSeconds)*time.Second, defaultLease), longestLease))
@@ -167,7 +169,8 @@ func (s *pinSet) closeIfUnread(p *pin) {
 		return
 	}
 	s.gauge.Dec()
-	if *p.sharers--; *p.sharers == 0 {
+	*p.sharers--
+	if *p.sharers == 0 {
 		p.Close()
 	}
 }

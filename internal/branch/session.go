@@ -38,7 +38,7 @@ type session struct {
 
 func (n *Node) newSession() link.Handler {
 	n.sessions.Add(1)
-	s := &session{node: n, pins: &pinSet{take: n.standing.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
+	s := &session{node: n, pins: &pinSet{take: n.losses.pin, gauge: n.pins, pins: map[uint64]*pin{}}}
 	s.counters.Store(int64(len(n.config.Counters)))
 	return s
 }
@@ -56,7 +56,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
-	r := &replier{node: s.node, feeds: &s.feeds, knownSeq: request.KnownSeq, transmit: send}
+	r := &replier{node: s.node, feeds: &s.feeds, request: request, transmit: send}
 	r.heard, r.clocks = s.node.hearTime(request)
 	var err error
 	if reads := request.GetReads(); reads != nil {
@@ -95,7 +95,7 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
 	heard := n.store.HearTime(time.UnixMilli(request.SentAtMillis), correction)
-	// A coordinator that is too old to tell the time sends no corrections either.
+	// A request without a time gives the branch's clocks nothing to disagree with.
 	if heard.WallAgrees || request.SentAtMillis == 0 {
 		return heard, nil
 	}
@@ -113,7 +113,8 @@ func (s *session) serveReads(r *replier, reads *wire.Reads) error {
 		return errPinLost
 	}
 	defer s.pins.release(pins, reads)
-	if r.describe(pins[0].snapshot); !reads.Take {
+	r.describe(pins[0].snapshot)
+	if !reads.Take {
 		r.standing = nil
 	}
 	if pins[0].Behind() {
@@ -193,15 +194,15 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	n, reply := s.node, &wire.Reply{}
 	switch body := request.Body.(type) {
 	case *wire.Request_Owe:
-		err = n.standing.owe(body.Owe)
+		err = n.losses.owe(body.Owe)
 	case *wire.Request_AcceptLoss:
-		err = n.standing.acceptLoss(body.AcceptLoss)
+		err = n.losses.acceptLoss(body.AcceptLoss)
 	case nil:
 		if len(request.ProtoReflect().GetUnknown()) > 0 {
 			err = errors.New("it does not know this request: upgrade the branch")
 		}
 	}
-	snap := n.standing.pin(r.heard)
+	snap := n.losses.pin(r.heard)
 	defer snap.Close()
 	r.describe(snap)
 	if hello := request.GetHello(); hello != nil {
@@ -231,7 +232,8 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, id []byte) (va
 			return nil, err
 		}
 		values, err = append(values, table.Value(item.ReadID(id))), table.Err()
-		if table.Close(); err != nil {
+		table.Close()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -243,7 +245,7 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, id []byte) (va
 type replier struct {
 	node     *Node
 	feeds    *feedTeller
-	knownSeq uint64
+	request  *wire.Request
 	heard    store.Heard
 	clocks   *wire.Clocks
 	transmit func([]byte) error
@@ -256,8 +258,11 @@ type replier struct {
 func (r *replier) describe(snap snapshot) {
 	r.snapshot = &wire.Snapshot{Seq: snap.Seq(), TakenAtMillis: snap.TakenAt().UnixMilli()}
 	r.standing = &wire.Standing{
-		Progress: snap.Progress(r.knownSeq), Generation: snap.generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
+		Progress: snap.Progress(r.request.KnownSeq), Generation: snap.accepted.Generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
 		Coverage: wire.NewCoverage(snap.Coverage()),
+	}
+	if snap.accepted.Generation != r.request.KnownGeneration {
+		r.standing.Forgiven = snap.accepted.Forgiven
 	}
 }
 
@@ -283,6 +288,9 @@ func (n *Node) troubles() uint32 {
 	}
 	if health.NearKeyLimit() {
 		sum |= wire.Trouble_TROUBLE_NEARLY_FULL
+	}
+	if health.Unvouched() {
+		sum |= wire.Trouble_TROUBLE_UNVOUCHED
 	}
 	if n.certificateInDoubt() {
 		sum |= wire.Trouble_TROUBLE_CERTIFICATE

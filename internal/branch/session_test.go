@@ -3,6 +3,8 @@ package branch
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -103,7 +105,8 @@ func TestAQuestionReadsOneSnapshotOrNone(t *testing.T) {
 	if got := testutil.ToFloat64(n.pins); got != wire.MaxPins {
 		t.Errorf("%v snapshots are pinned", got)
 	}
-	if s.Close(); testutil.ToFloat64(n.pins) != 0 {
+	s.Close()
+	if testutil.ToFloat64(n.pins) != 0 {
 		t.Error("pins outlive their connection")
 	}
 }
@@ -127,13 +130,14 @@ func TestReadsThatTravelTogetherShareOneSnapshot(t *testing.T) {
 	wantOld(ask(t, s, taking(valueOfA(1), valueOfA(2), valueOfA(3))), 3)
 	post(t, n, "", oneUpdate)
 	shared := s.pins.pins[1].snapshot
-	if s.pins.pins[3].snapshot != shared {
+	if s.pins.pins[3].Snapshot != shared.Snapshot {
 		t.Error("each read has a snapshot of its own")
 	}
 	wantOld(ask(t, s, reading(valueOfA(2))), 1)
 
 	ask(t, s, freeing(3))
-	if wantOld(ask(t, s, reading(valueOfA(3))), 1); testutil.ToFloat64(n.pins) != 1 || !lost(ask(t, s, reading(valueOfA(2)))) {
+	wantOld(ask(t, s, reading(valueOfA(3))), 1)
+	if testutil.ToFloat64(n.pins) != 1 || !lost(ask(t, s, reading(valueOfA(2)))) {
 		t.Error("two of the three pins were not freed")
 	}
 	ask(t, s, freeing(4))
@@ -188,7 +192,8 @@ func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
 	if err != nil || table.Total() != 1 || table.Err() != nil {
 		t.Errorf("the reader lost its snapshot: %v", errors.Join(err, table.Err()))
 	}
-	if pins.release(held, reads); testutil.ToFloat64(n.pins) != 0 {
+	pins.release(held, reads)
+	if testutil.ToFloat64(n.pins) != 0 {
 		t.Error("the last reader did not close it")
 	}
 }
@@ -251,11 +256,11 @@ func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
 		t.Errorf("after a debt of a later generation: %v", got)
 	}
 
-	if again, err := openStanding(n.config.Dir, n.store, n.log); err != nil || again.generation != 3 {
+	if again, err := openLosses(n.config.Dir, n.store, n.log); err != nil || again.accepted.Generation != 3 {
 		t.Errorf("the generation was not kept: %v", err)
 	}
-	check(t, os.WriteFile(n.standing.path, []byte(generationTag+" 7 00000000\n"), 0o600))
-	if _, err := openStanding(n.config.Dir, n.store, n.log); err == nil {
+	check(t, os.WriteFile(n.losses.path, []byte(generationTag+" 7 00000000\n"), 0o600))
+	if _, err := openLosses(n.config.Dir, n.store, n.log); err == nil {
 		t.Error("a damaged generation was believed")
 	}
 }
@@ -321,19 +326,19 @@ func TestAnAcceptedLossSpoilsTheWindowsThatItOverlaps(t *testing.T) {
 
 func TestWhatCannotBeSavedIsNotConfirmed(t *testing.T) {
 	n := start(t)
-	check(t, n.standing.owe(debtOf(0, 5)))
-	check(t, os.Mkdir(n.standing.path+".new", 0o700))
-	err := n.standing.acceptLoss(debtOf(0, 5))
-	snap := n.standing.pin(store.Heard{})
+	check(t, n.losses.owe(debtOf(0, 5)))
+	check(t, os.Mkdir(n.losses.path+".new", 0o700))
+	err := n.losses.acceptLoss(debtOf(0, 5))
+	snap := n.losses.pin(store.Heard{})
 	defer snap.Close()
-	if err == nil || !snap.Behind() || snap.generation != 0 {
-		t.Errorf("without a new generation, accepting gave %v; behind: %t, in generation %d", err, snap.Behind(), snap.generation)
+	if err == nil || !snap.Behind() || snap.accepted.Generation != 0 {
+		t.Errorf("without a new generation, accepting gave %v; behind: %t, in generation %d", err, snap.Behind(), snap.accepted.Generation)
 	}
 
 	closed, err := store.Open(store.Options{Dir: t.TempDir(), Branch: "b1", Counters: item.DefaultCounters()})
 	check(t, err)
 	check(t, closed.Close())
-	if err := (&standing{store: closed, log: n.log}).owe(debtOf(0, 5)); err == nil {
+	if err := (&losses{store: closed, log: n.log}).owe(debtOf(0, 5)); err == nil {
 		t.Error("a debt that the store did not take was confirmed")
 	}
 }
@@ -362,5 +367,29 @@ func TestAQuestionGoesOnWhenItsConnectionIsRenewed(t *testing.T) {
 	restarted.Close()
 	if testutil.ToFloat64(n.pins) != 0 || len(n.pinSets.byProcess) != 0 {
 		t.Error("pins outlive their last connection")
+	}
+}
+
+func TestABranchRemembersWhichEpochsAreForgiven(t *testing.T) {
+	n := start(t)
+	s := n.newSession()
+	defer s.Close()
+	ask(t, s, &wire.Request{Body: &wire.Request_Owe{Owe: &wire.Debt{Generation: 1, Forgiven: map[uint64]uint64{3: 1}}}})
+	ask(t, s, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: &wire.Debt{Epochs: []uint64{4, math.MaxUint64}}}})
+	want := map[uint64]uint64{3: 1, 4: 2, math.MaxUint64: 2}
+	if got := ask(t, s, &wire.Request{KnownGeneration: 1}).Standing; !maps.Equal(got.Forgiven, want) {
+		t.Errorf("a coordinator that has not heard is told %v", got)
+	}
+	if got := ask(t, s, &wire.Request{KnownGeneration: 2}).Standing; got.Forgiven != nil {
+		t.Errorf("one that has is told %v", got)
+	}
+	if again, err := openLosses(n.config.Dir, n.store, n.log); err != nil || !maps.Equal(again.accepted.Forgiven, want) {
+		t.Errorf("they were not kept: %v", err)
+	}
+
+	// Builds before 0.1.0 wrote no epochs.
+	check(t, os.WriteFile(n.losses.path, []byte("treetop-generation-v1 3 2a991c7f\n"), 0o600))
+	if old, err := openLosses(n.config.Dir, n.store, n.log); err != nil || old.accepted.Generation != 3 {
+		t.Errorf("an older file was not read: %v", err)
 	}
 }

@@ -55,6 +55,20 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 	}
 }
 
+func TestNothingBoundsAPartlyCountedCounterFromAbove(t *testing.T) {
+	b := openTab(t)
+	b.open(startPretend(t, "").url + "?view=top")
+	a := client.Answer{By: "misses", K: 1, Branches: 2, UnlistedUpper: new(client.Count(60))}
+	a.PartlyCounted = map[string]client.PartialCount{"misses": {Branches: 1, Never: 1}}
+	for status, upper := range map[client.Status]client.Count{client.Exact: 70, client.Incomplete: 80} {
+		a.Status, a.Items = status, []client.Item{{Rank: 1, Key: "/a", Lower: 70, Upper: &upper}}
+		const show = `(a) => (m.showRanking({contains: [], exclude: [], suffix: [], where: [], also: []}, a), document.querySelector("#ranking").textContent)`
+		if table := b.call("ranking.js", show, time.Now(), a); !strings.Contains(table, "70") || strings.Contains(table, "80") || !strings.HasSuffix(table, "Any other keyunknown") {
+			t.Errorf("%s: %s", status, table)
+		}
+	}
+}
+
 func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
@@ -119,6 +133,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if got := b.call("format.js", "m.csv", now, a, also); got != file.String() {
 			t.Fatalf("the console exports\n%s\nand the command line\n%s", got, &file)
 		}
+		a.PartlyCounted = nil // or the table would have no upper bounds to compare
 		table := strings.Join(strings.Fields(display.Page{Now: now}.Top(client.Question{}, &a, a.K)), " ")
 		for _, item := range a.Items {
 			if got := b.call("format.js", `(i) => [i.rank, m.size(i.lower, "down"), m.size(i.upper, "up")].join(" ")`, now, item); !strings.Contains(table, got) {

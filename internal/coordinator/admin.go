@@ -68,7 +68,8 @@ func parseRosterEdit(r *http.Request) (client.RosterEdit, error) {
 	edit := client.RosterEdit{Remove: query.Bool("remove"), Overwrite: query.Bool("overwrite")}
 	if tag := r.Header.Get("If-Match"); tag != "" && tag != "*" {
 		var err error
-		if edit.IfVersion, err = strconv.ParseInt(strings.Trim(tag, `"`), 10, 64); err != nil || edit.IfVersion < 1 {
+		edit.IfVersion, err = strconv.ParseInt(strings.Trim(tag, `"`), 10, 64)
+		if err != nil || edit.IfVersion < 1 {
 			query.Failf(`If-Match must be the ETag of GET /v1/roster, such as "7"`)
 		}
 	}
@@ -135,7 +136,8 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 	if err := readJSON(r, &request); err != nil {
 		return err
 	}
-	if request.Serial, err = pki.ParseSerial(request.Serial); err != nil {
+	request.Serial, err = pki.ParseSerial(request.Serial)
+	if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	}
 	holder, err := n.holder(request)

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -80,6 +81,8 @@ type Node struct {
 	desk          *enrol.Desk
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
+	// loaded is closed once the engine has read its files.
+	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
 	held atomic.Int64
 }
@@ -98,7 +101,7 @@ func Open(config Config) (_ *Node, err error) {
 	config.Hour = cmp.Or(config.Hour, time.Hour)
 	config.StandingEvery = cmp.Or(config.StandingEvery, DefaultStandingEvery)
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
-	n := &Node{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	n := &Node{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), loaded: make(chan struct{})}
 	defer func() {
 		if err != nil {
 			n.close()
@@ -110,7 +113,8 @@ func Open(config Config) (_ *Node, err error) {
 		}
 	}
 	config.HTTP.SignIn.Key = func() ([32]byte, error) { return config.Identity.DeriveKey("console sessions") }
-	if n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry); err != nil {
+	n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry)
+	if err != nil {
 		return nil, err
 	}
 	if err := n.openLedger(); err != nil {
@@ -154,7 +158,8 @@ func (n *Node) openLedger() (err error) {
 	if err := os.MkdirAll(n.config.Dir, 0o700); err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	if n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, roster.BoltFile)); err != nil {
+	n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, roster.BoltFile))
+	if err != nil {
 		return err
 	}
 	// Another fleet's marks would put every branch of the same name in debt.
@@ -172,7 +177,8 @@ func (n *Node) openLedger() (err error) {
 		n.ledger = roster.NewLedger(n.local, n.log)
 		return nil
 	}
-	if n.shared, err = roster.OpenEtcd(n.config.Etcd, "treetop/"+fleetID+"/", n.config.EtcdTLS); err != nil {
+	n.shared, err = roster.OpenEtcd(n.config.Etcd, "treetop/"+fleetID+"/", n.config.EtcdTLS)
+	if err != nil {
 		return err
 	}
 	n.ledger = roster.NewLedger(n.shared, n.log)
@@ -191,7 +197,7 @@ func (n *Node) registerMetrics() {
 	})
 }
 
-// close frees whatever Open has got so far.
+// close frees all that Open has acquired, also if Open failed halfway.
 func (n *Node) close() {
 	for _, store := range []roster.Store{n.shared, n.local} {
 		if store != nil {
@@ -260,18 +266,28 @@ func (n *Node) catchUp(ctx context.Context) error {
 	}
 }
 
+// usedEtcdKey, in the local store, says whether this coordinator last ran with etcd.
+const usedEtcdKey = "used-etcd"
+
 func (n *Node) load(ctx context.Context) error {
-	if err := n.ledger.Load(ctx); err != nil {
+	records, err := n.local.Load(ctx)
+	if err == nil {
+		err = n.ledger.Load(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	empty := n.ledger.Roster().Version == 0
-	if empty && n.shared != nil {
-		// A single coordinator that moves to etcd takes its marks and revocations along.
+	// A single coordinator that moves to etcd takes all that it knows along, also if another has got there first.
+	empty, wasAlone := n.ledger.Roster().Version == 0, string(records[usedEtcdKey]) == "false"
+	if n.shared != nil && (empty || wasAlone) {
 		if err := n.ledger.Import(ctx, n.local); err != nil {
 			return err
 		}
 	}
-	return n.applyRosterFile(ctx, empty)
+	if err := n.applyRosterFile(ctx, empty && !wasAlone || n.ledger.Roster().Version == 0); err != nil {
+		return err
+	}
+	return n.local.Update(ctx, []string{usedEtcdKey}, func(string, []byte) ([]byte, error) { return strconv.AppendBool(nil, n.shared != nil), nil })
 }
 
 func (n *Node) work(ctx context.Context) error {
@@ -287,6 +303,11 @@ func (n *Node) work(ctx context.Context) error {
 		return n.fleet.Run(ctx)
 	})
 	group.Go(func() error {
+		// The branches connect meanwhile.
+		if err := n.engine.Load(); err != nil {
+			return fmt.Errorf("read saved views: %w", err)
+		}
+		close(n.loaded)
 		select {
 		case <-n.fleet.Settled():
 			n.log.Info("the coordinator is ready", "url", n.URL())

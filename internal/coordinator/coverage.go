@@ -125,8 +125,8 @@ func (s *gapSum) add(p part, known *item.Coverage, counter int) {
 		if !gap.Named.Overlaps(p.sinceSeq, p.seq) {
 			s.Never++
 		}
-	case gap.LeftOut != item.Span{} && known.Epoch != p.epoch:
-		// Another process may have had the same batches replayed in another order, so its seqs prove nothing.
+	case (gap.LeftOut != item.Span{} || known.MayHaveOverflowed) && known.Epoch != p.epoch:
+		// Another process may have had the same batches replayed in another order, or with more room, so its record proves nothing.
 		s.Unknown, gap = s.Unknown+1, item.Gap{}
 	default:
 		return

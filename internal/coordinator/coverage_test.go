@@ -43,7 +43,8 @@ func withTwoCounters(c *branch.Config) { c.Counters = item.DefaultCounters()[:2]
 func (n node) awaitTop(query, want string) (answer *client.Answer) {
 	n.Helper()
 	n.eventually(func() error {
-		if answer = n.top(query); summary(answer) != want {
+		answer = n.top(query)
+		if summary(answer) != want {
 			return errors.New(summary(answer))
 		}
 		return nil

@@ -15,7 +15,8 @@ import (
 	"github.com/fernway/treetop/internal/window"
 )
 
-// periods has each period's length in the fleet's hours, how many a history has unless it says, and how many branches keep.
+// periods gives, for each period: its length in the fleet's hours, the default number of points, and how many such
+// periods a branch keeps.
 var periods = map[client.Period]struct {
 	hours       int64
 	usual, most uint64

@@ -102,7 +102,8 @@ func TestAdmittedQuestionsKeepTheirPins(t *testing.T) {
 	time.Sleep(time.Second)
 	close(resume)
 	askers.Wait()
-	if t.Logf("%d of %d were admitted", admitted.Load(), questions); admitted.Load() < wire.MaxPins/2 {
+	t.Logf("%d of %d were admitted", admitted.Load(), questions)
+	if admitted.Load() < wire.MaxPins/2 {
 		t.Error("that is too few to put the pins to the test")
 	}
 }
@@ -144,7 +145,8 @@ func TestAQuestionThatHasWaitedForReadinessIsNotRefused(t *testing.T) {
 	early := refused.Load()
 	time.Sleep(time.Second)
 	close(resume)
-	if askers.Wait(); refused.Load() > early || early == questions {
+	askers.Wait()
+	if refused.Load() > early || early == questions {
 		t.Errorf("of %d questions, %d were refused before the coordinator was ready and %d after", questions, early, refused.Load()-early)
 	}
 }
@@ -170,7 +172,8 @@ func engineBytes() int {
 	for _, r := range records[:n] {
 		for frames, more := runtime.CallersFrames(r.Stack()), r.InUseObjects() > 0; more; {
 			var frame runtime.Frame
-			if frame, more = frames.Next(); isEngine.MatchString(frame.Function) {
+			frame, more = frames.Next()
+			if isEngine.MatchString(frame.Function) {
 				// An object is sampled with a chance that grows with its size.
 				size := float64(r.InUseBytes()) / float64(r.InUseObjects())
 				sum, more = sum+float64(r.InUseBytes())/-math.Expm1(-size/float64(runtime.MemProfileRate)), false

@@ -143,7 +143,8 @@ func TestAMarkDoesNotGrowWithRestarts(t *testing.T) {
 				config.Coordinators = []string{"127.0.0.1:1"}
 			}
 		})
-		if b.send("", 0, "/a", 1); connected {
+		b.send("", 0, "/a", 1)
+		if connected {
 			c.awaitSeq("b1", uint64(sent))
 			c.want("", fmt.Sprint("exact /a=", sent))
 		}

@@ -135,7 +135,7 @@ func readKey(query *httpapi.Query) string {
 	return key
 }
 
-// item is top for a question with a Key. It leaves the engine's errors for the caller to explain.
+// item has the engine answer a question about one key. Unlike top, it returns the engine's errors as they are.
 func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error) {
 	asked := n.config.Now()
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
@@ -157,7 +157,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	return answer, nil
 }
 
-// explain turns the engine's errors that are the asker's business into problems.
+// explain turns an engine error that the asker can act on into an HTTP problem.
 func explain(err error) error {
 	switch {
 	case errors.Is(err, answer.ErrWhere), errors.Is(err, schedule.ErrWindow), errors.Is(err, engine.ErrAlsoByTPUT):
@@ -170,7 +170,8 @@ func explain(err error) error {
 	return err
 }
 
-// readCounter falls back on the first counter in a fleet that has no bytes_saved.
+// readCounter reads the counter to rank by. The default is bytes_saved, or the first counter in a fleet without
+// it.
 func (n *Node) readCounter(query *httpapi.Query) int {
 	name := query.Text("by")
 	if !query.Has("by") {

@@ -201,7 +201,8 @@ func (r *rig) coordinator(i int, changes ...func(*coordinator.Config)) node {
 // child briefly holds a copy of every socket, also of one that has just been closed.
 func (r *rig) openCoordinator(config coordinator.Config) (c *coordinator.Node) {
 	r.eventually(func() (err error) {
-		if c, err = coordinator.Open(config); !errors.Is(err, syscall.EADDRINUSE) {
+		c, err = coordinator.Open(config)
+		if !errors.Is(err, syscall.EADDRINUSE) {
 			r.check(err)
 		}
 		return err

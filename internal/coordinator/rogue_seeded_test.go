@@ -102,7 +102,8 @@ func TestSeededRoguesSpoilOnlyTheirOwnCounts(t *testing.T) {
 			q.Where = append(q.Where, "name="+oneOf(rng, up...))
 		}
 		q.Prefix, q.Plan, q.Cold = oneOf(rng, "", "", "/1/", "/2/2"), oneOf(rng, "", "", "", "tput"), rng.IntN(3) == 0
-		if q.Alpha = oneOf(rng, 0, 0, 0.95); rng.IntN(10) == 0 {
+		q.Alpha = oneOf(rng, 0, 0, 0.95)
+		if rng.IntN(10) == 0 {
 			checkItem(t, must(c.api.Item(t.Context(), "/1/1", client.Question{Wait: q.Wait, Where: q.Where}))(t), honest)
 			continue
 		}
@@ -114,7 +115,8 @@ func TestSeededRoguesSpoilOnlyTheirOwnCounts(t *testing.T) {
 			t.Fatalf("question %d, %+v: %s; missing: %+v", i, q, flaw, answer.Missing)
 		}
 		outcomes[fmt.Sprint(answer.Rounds, " rounds")]++
-		if outcomes[string(answer.Status)]++; i%25 == 0 {
+		outcomes[string(answer.Status)]++
+		if i%25 == 0 {
 			most = max(most, liveMegabytes()-before)
 		}
 		for _, m := range answer.Missing {

@@ -186,7 +186,9 @@ func TestAFallingSeqDoesNotMakeThePollsSpin(t *testing.T) {
 	r.rogue("b1", func(request *wire.Request, reply *wire.Reply) {
 		if reply.Snapshot == nil {
 			return
-		} else if reply.Snapshot.Seq = 1; request.Body == nil {
+		}
+		reply.Snapshot.Seq = 1
+		if request.Body == nil {
 			falling.Add(1)
 			reply.Snapshot.Seq = 0
 		}
@@ -217,7 +219,8 @@ func TestAFallingSeqDoesNotMakeUpkeepSpin(t *testing.T) {
 	c := r.coordinator(0)
 	var requests atomic.Int64
 	r.rogue("b1", func(request *wire.Request, reply *wire.Reply) {
-		if requests.Add(1); reply.Snapshot != nil && request.GetHello() == nil {
+		requests.Add(1)
+		if reply.Snapshot != nil && request.GetHello() == nil {
 			reply.Snapshot.Seq = 0
 		}
 	})
@@ -240,10 +243,13 @@ func TestOneBranchCannotStopItsNeighboursMarks(t *testing.T) {
 	r := newRig(t, 2, "b2", neighbour)
 	r.useEtcd()
 	c := r.coordinator(0)
-	// Its first hello names 40,000 producers. Each later one names 400 new ones, which are six times as long in JSON.
-	var hellos atomic.Int64
+	// Its first false hello names 40,000 producers. Each later one names 400 new ones, which are six times as long in JSON.
+	var lying atomic.Bool
+	var hellos, greeted atomic.Int64
 	_, relay := r.rogue("b2", func(request *wire.Request, reply *wire.Reply) {
-		if request.GetHello() != nil {
+		if request.GetHello() == nil {
+			greeted.Store(hellos.Load())
+		} else if lying.Load() {
 			hello, producers := hellos.Add(1), 400
 			if hello == 1 {
 				producers = 40_000
@@ -254,13 +260,24 @@ func TestOneBranchCannotStopItsNeighboursMarks(t *testing.T) {
 			}
 		}
 	})
+	// Until its link has been tested it has 128 Kb/s, and hanging up halfway puts the test off.
 	r.eventually(func() error {
-		if relay.Reconnect(); hellos.Load() < 20 {
-			time.Sleep(200 * time.Millisecond)
-			return errors.New("too few hellos")
+		if c.await("b2", client.StateUp).MeasuredKbps == 0 {
+			return errors.New("the link has not been tested")
 		}
 		return nil
 	})
+	lying.Store(true)
+	for greeted.Load() < 20 {
+		before := hellos.Load()
+		relay.Reconnect()
+		r.eventually(func() error {
+			if greeted.Load() <= before {
+				return errors.New("the coordinator has taken no new hello")
+			}
+			return nil
+		})
+	}
 	relay.Close()
 	must(c.api.SetRoster(t.Context(), rosterOf(neighbour), client.RosterEdit{Remove: true}))(t)
 
@@ -331,7 +348,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 	c.awaitRoster("b1")
 	addr := must(net.ResolveUDPAddr("udp", r.addrs[0]))(t)
 	config := must(must(pki.Load(r.authority.Path("b1")))(t).ClientTLS())(t)
-	config.NextProtos = []string{"treetop/3"}
+	config.NextProtos = []string{"treetop/4"}
 	before := liveMegabytes()
 
 	var senders sync.WaitGroup
@@ -364,7 +381,8 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 	senders.Wait()
 	open := c.gauge("treetop_link_connections")
 	grown := liveMegabytes() - before
-	if t.Logf("one certificate holds %v connections, and the heap has grown by %d MB", open, grown); open > 16 || grown > 50 {
+	t.Logf("one certificate holds %v connections, and the heap has grown by %d MB", open, grown)
+	if open > 16 || grown > 50 {
 		t.Error("that is too much")
 	}
 	c.wantBlamed("", "b1", client.ViolationSize)
@@ -402,7 +420,8 @@ func TestAReplyCostsMemoryInProportionToItsSize(t *testing.T) {
 	c.wantBlamed("prefix=/r", "b1", client.ViolationSize)
 	runtime.ReadMemStats(&after)
 	used := (after.TotalAlloc - before.TotalAlloc) >> 20
-	if t.Logf("a reply of 8 MiB took %d MB of allocations, at both ends together", used); used > 200 {
+	t.Logf("a reply of 8 MiB took %d MB of allocations, at both ends together", used)
+	if used > 200 {
 		t.Error("that is too much")
 	}
 }

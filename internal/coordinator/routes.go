@@ -12,8 +12,9 @@ import (
 	"github.com/fernway/treetop/internal/window"
 )
 
-// While branches connect, /readyz says no, and a client that has another
-// coordinator goes there. One that has not is better served by a late answer.
+// A coordinator that has just started holds questions for a while, until its branches have connected. /readyz says
+// no meanwhile, so a client that has another coordinator goes there. For one that has not, a late answer is better
+// than a refusal.
 const (
 	probePatience    = 100 * time.Millisecond
 	questionPatience = 15 * time.Second
@@ -66,33 +67,47 @@ var (
 	errUnsettled   = httpapi.Laterf(http.StatusServiceUnavailable, "branches are still connecting to this coordinator: ask another, or again in a moment")
 )
 
-// awaitReady says why questions cannot be answered, unless that passes within patience.
+// awaitReady waits up to patience for the coordinator to be ready. If it is not, the error says why.
 func (n *Node) awaitReady(ctx context.Context, patience time.Duration) error {
 	if !n.caughtUp.Load() {
 		return errNotCaughtUp
 	}
-	select {
-	case <-n.fleet.Settled():
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(patience):
-		return errUnsettled
+	limit := time.After(patience)
+	for next := n.awaited(); next != nil; next = n.awaited() {
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-limit:
+			return errUnsettled
+		}
 	}
+	return nil
 }
 
-// holdUntilReady is awaitReady for a question. One that has had to wait is admitted.
+// awaited returns a channel that must close before questions are answered, or nil if the coordinator is ready.
+func (n *Node) awaited() <-chan struct{} {
+	for _, done := range []<-chan struct{}{n.loaded, n.fleet.Settled()} {
+		select {
+		case <-done:
+		default:
+			return done
+		}
+	}
+	return nil
+}
+
+// holdUntilReady makes a question wait until the coordinator is ready. A question that has waited skips admission.
 func (n *Node) holdUntilReady(ctx context.Context, q *schedule.Question) error {
 	if !n.caughtUp.Load() {
 		return errNotCaughtUp
 	}
-	select {
-	case <-n.fleet.Settled():
+	if n.awaited() == nil {
 		return nil
-	default:
 	}
 	defer n.held.Add(-1)
-	if q.Admitted = n.held.Add(1) <= mostHeld; !q.Admitted {
+	q.Admitted = n.held.Add(1) <= mostHeld
+	if !q.Admitted {
 		return explain(schedule.ErrBusy)
 	}
 	return n.awaitReady(ctx, questionPatience)

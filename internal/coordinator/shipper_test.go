@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
 )
@@ -18,7 +19,8 @@ import (
 func (n node) awaitSummary(query, want string) (answer *client.Answer) {
 	n.Helper()
 	n.eventually(func() error {
-		if answer = n.top(query); summary(answer) != want {
+		answer = n.top(query)
+		if summary(answer) != want {
 			return fmt.Errorf("%q: got %q, want %q", query, summary(answer), want)
 		}
 		return nil
@@ -73,6 +75,46 @@ func TestTheFirstLinesAfterACounterIsAddedCountInIt(t *testing.T) {
 	c.awaitSummary("by=misses", "exact /a=500")
 }
 
+// A web client asks for more URLs than its branch has room for. The shipper goes on, no request is lost
+// from the sum, and the answer says that a key may have had more.
+func TestAFloodOfNewURLsDoesNotStopTheShipper(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	c := r.coordinator(0)
+	r.branch("b1").post(allCounters + "/a\t100\t100\t0\t0\n")
+	b := r.branch("b2", func(config *branch.Config) { config.KeyLimit = 2 })
+	log, lines := r.shipTo(b.url), 0
+	serve := func(urls ...string) {
+		var text string
+		for _, url := range urls {
+			lines++
+			text += fmt.Sprintf("::1 - - [%d] \"GET %s HTTP/1.1\" 200 10 HIT\n", lines, url)
+		}
+		must(log.WriteString(text))(t)
+	}
+	const query = "by=requests&also=misses"
+	serve("/a", "/a?0")
+	c.awaitSummary(query, "exact /a=101 /a?0=1")
+	serve("/a?0")
+	if a := c.awaitSummary(query, "exact /a=101 /a?0=2"); a.PartlyCounted != nil || a.Items[0].HitRatio == nil {
+		t.Errorf("the branch is full but had every key, and the answer has %+v", a.Coverage)
+	}
+
+	var flood []string
+	for i := range 5000 {
+		flood = append(flood, fmt.Sprint("/a?", 1+i))
+	}
+	serve(append(flood, "/a", "/new")...)
+	a := c.awaitSummary(query, "exact (other)=5001 /a=102 /a?0=2")
+	partly := a.PartlyCounted["requests"]
+	if partly.Branches != 1 || partly.Never != 0 || partly.Examples[0] != "b2" || len(a.CountedSince) > 0 || a.Items[1].HitRatio != nil {
+		t.Errorf("after the flood the answer has %+v and %+v", a.Coverage, a.Items[1])
+	}
+	if a := c.awaitSummary("by=requests&prefix=/new", "exact"); a.PartlyCounted["requests"].Branches != 1 {
+		t.Errorf("/new was served, and the answer is empty with %+v", a.Coverage)
+	}
+	c.await("b2", client.StateUp, "nearly_full")
+}
+
 // A log that does not say which requests were hits says nothing of misses either. The second format is
 // that of nginx's own packages, whose last field is X-Forwarded-For.
 func TestALogWithoutACacheStatusGivesNoHitRatio(t *testing.T) {
@@ -96,5 +138,60 @@ func TestALogWithoutACacheStatusGivesNoHitRatio(t *testing.T) {
 				t.Errorf("not every line says whether it was a miss, yet there are %d misses and a hit ratio of %.2f", it.Also["misses"].Lower, *it.HitRatio)
 			}
 		})
+	}
+}
+
+// A log loses its cache status. Whichever counters the fleet has, its hits are no longer all counted.
+func TestHitsArePartlyCountedOnceALogLosesItsCacheStatus(t *testing.T) {
+	for _, counters := range [][]string{{"requests", "hits"}, {"hits"}} {
+		t.Run(strings.Join(counters, ","), func(t *testing.T) {
+			r := newRig(t, 1, "b1")
+			c := r.coordinator(0, func(config *coordinator.Config) { config.Counters = counters })
+			b := r.branch("b1", func(config *branch.Config) { config.Counters = counters })
+			config := ship.Config{
+				Log: r.path("access.log"), Dir: r.path("outbox"), Name: "nginx", Rules: ship.Rules{Format: "nginx", Counters: counters}, Once: true,
+				Client: b.api, Logger: r.logger("shipper"),
+			}
+			var log string
+			for i, status := range []string{" HIT", ""} {
+				log += fmt.Sprintf("::1 - - [%d] \"GET /a HTTP/1.1\" 200 10%s\n", i, status)
+				r.check(os.WriteFile(config.Log, []byte(log), 0o600))
+				r.check(ship.Run(t.Context(), config))
+				if a := c.awaitSummary("by=hits", "exact /a=1"); a.PartlyCounted["hits"].Branches != i {
+					t.Errorf("after a line that ends in %q the answer has %+v", status, a.Coverage)
+				}
+			}
+		})
+	}
+}
+
+// A full branch is wiped and given more room, and its shipper replays. An answer from before still lacks what overflowed.
+func TestAReplayWithMoreRoomDoesNotVouchForAnEarlierSnapshot(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1", func(config *branch.Config) { config.KeyLimit = 1 })
+	var log string
+	serve := func(url string) {
+		log += fmt.Sprintf("::1 - - [%d] \"GET %s HTTP/1.1\" 200 10 HIT\n", len(log), url)
+		r.check(os.WriteFile(r.path("access.log"), []byte(log), 0o600))
+		r.check(ship.Run(t.Context(), ship.Config{
+			Log: r.path("access.log"), Dir: r.path("outbox"), Name: "nginx", Rules: ship.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Once: true,
+			Client: b.api, Logger: r.logger("shipper"),
+		}))
+	}
+	const query, overflowed = "by=requests&also=misses", "exact (other)=1 /a=1"
+	serve("/a")
+	serve("/b")
+	c.awaitSummary(query, overflowed)
+
+	b.stop()
+	r.wipe("b1")
+	b = r.branch("b1")
+	serve("/b")
+	c.await("b1", client.StateUp)
+	if a := c.want(query+"&max_age=1h", overflowed); a.PartlyCounted["requests"].Branches != 1 || a.Items[1].HitRatio != nil {
+		t.Errorf("the kept answer has %+v and %+v", a.Coverage, a.Items[1])
+	}
+	if a := c.want(query, "exact /b=2 /a=1"); a.PartlyCounted != nil {
+		t.Errorf("the new answer has %+v", a.Coverage)
 	}
 }

@@ -30,14 +30,19 @@ const (
 	standingAsker = "standing questions"
 )
 
-var standingName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
+var (
+	standingName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
+	// fixedTime matches what is checked only when a question is asked. A time that was valid ages, and must not then stop a restart.
+	fixedTime = regexp.MustCompile(`(^|&)(since|until)=[^&]*`)
+)
 
 type standingQuestion struct {
 	name, query string
 	state       atomic.Pointer[standingState]
 }
 
-// A standingState is what the askings of a standing question have come to. It never changes.
+// A standingState is a standing question's newest answer, and the error of its last asking if that failed. It is
+// replaced, never changed.
 type standingState struct {
 	// answer is the newest, or nil. Its snapshots were asked for at asked, when the fleet's time was clock.
 	answer       *engine.Answer
@@ -72,7 +77,7 @@ func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
 		if slices.ContainsFunc(questions, func(other *standingQuestion) bool { return other.name == s.name }) {
 			return nil, fail("the name %s is taken", s.name)
 		}
-		q, err := n.readStanding(s)
+		q, err := n.readStanding(fixedTime.ReplaceAllString(s.query, ""))
 		if err != nil {
 			return nil, fail("%v", err)
 		}
@@ -87,8 +92,8 @@ func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
 }
 
 // readStanding returns the question as of now, since its window may slide.
-func (n *Node) readStanding(s *standingQuestion) (*question, error) {
-	q, err := n.readTop(httpapi.ParseQuery(&http.Request{URL: &url.URL{RawQuery: s.query}}))
+func (n *Node) readStanding(query string) (*question, error) {
+	q, err := n.readTop(httpapi.ParseQuery(&http.Request{URL: &url.URL{RawQuery: query}}))
 	q.Asker = standingAsker
 	return q, err
 }
@@ -100,8 +105,8 @@ func (n *Node) askStanding(ctx context.Context) {
 	every := n.config.StandingEvery
 	for i, s := range n.standing {
 		asking.Go(func() {
-			// The first answers are wanted at once, so it is the second asking that waits for its turn.
-			next := time.Now().Add(every * time.Duration(i) / time.Duration(len(n.standing)))
+			// All are asked at once the first time. Each then comes early by its own amount, so no answer grows older than every.
+			next := time.Now().Add(-every * time.Duration(i) / time.Duration(len(n.standing)))
 			for ctx.Err() == nil {
 				n.refresh(ctx, s)
 				next = next.Add(every * (1 + max(0, time.Since(next))/every))
@@ -117,7 +122,7 @@ func (n *Node) askStanding(ctx context.Context) {
 // refresh asks a standing question once. If that fails, the last answer stays and grows older.
 func (n *Node) refresh(ctx context.Context, s *standingQuestion) {
 	old, asked, clock := s.state.Load(), time.Now(), n.config.Now()
-	q, err := n.readStanding(s)
+	q, err := n.readStanding(s.query)
 	var answer *engine.Answer
 	if err == nil {
 		answer, err = n.top(ctx, q)

@@ -177,6 +177,21 @@ func TestBadStandingQuestionsStopTheStart(t *testing.T) {
 	r.coordinator(0, r.standing(guideExample(t, "text", 0)))
 }
 
+func TestAStandingWindowThatHasAgedDoesNotStopARestart(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.retention = 2 * day
+	since := r.now().Add(-4 * day).UTC().Truncate(day).Format(time.RFC3339)
+	c := r.coordinator(0, r.standing("sale k=1&since="+since))
+	r.branch("b1")
+	r.eventually(func() error {
+		list, err := c.api.StandingQuestions(t.Context())
+		if err == nil && !strings.Contains(list[0].Error, "keeps nothing before") {
+			return fmt.Errorf("got %+v", list)
+		}
+		return err
+	})
+}
+
 func TestTheGuidesAddressForGrafana(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.setHour(0)

@@ -26,7 +26,8 @@ func TestABranchOfAnOlderProtocolIsNotSaidToHaveABadCertificate(t *testing.T) {
 	}
 	var warnings []client.Warning
 	r.eventually(func() error {
-		if warnings = must(c.api.Branches(t.Context()))(t).Branches[0].Warnings; len(warnings) == 0 {
+		warnings = must(c.api.Branches(t.Context()))(t).Branches[0].Warnings
+		if len(warnings) == 0 {
 			return errors.New("b1 has no warning")
 		}
 		return nil

@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// Branches writes a line for each branch, then the advice for their warnings, and a tally.
+// Branches writes a line for each branch, then the advice for their warnings, and a count of each state.
 func (p Page) Branches(list *client.Branches) string {
 	labels := labelNames(list.Branches, func(b client.Branch) map[string]string { return b.Labels })
 	states := map[client.State]int{}

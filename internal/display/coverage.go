@@ -95,31 +95,43 @@ func partlyCounted(coverage client.Coverage) string {
 
 // WhyEmpty says why an answer lists no keys, and what to try.
 func WhyEmpty(q client.Question, a *client.Answer) string {
-	var window string
-	if a.Since != nil || a.Until != nil {
-		window = " in this window"
-	}
 	switch {
 	case len(a.Missing) == a.Branches && a.Branches > 0 && a.Missing[0].Detail != "":
 		return fmt.Sprintf("No keys are listed, because no branch answered (%s: %s).", a.Missing[0].Branch, a.Missing[0].Detail)
 	case len(a.Missing) == a.Branches:
 		return "No keys are listed, because no branch answered."
+	case len(a.Missing) > 0:
+		return "At the branches that answered, " + whyNoKeys(q, a)
+	}
+	why := whyNoKeys(q, a)
+	return strings.ToUpper(why[:1]) + why[1:]
+}
+
+// whyNoKeys speaks only of the branches that answered. It starts in lower case.
+func whyNoKeys(q client.Question, a *client.Answer) string {
+	var window string
+	if a.Since != nil || a.Until != nil {
+		window = " in this window"
+	}
+	switch {
 	case nothingCounted(a.Coverage) && a.Until != nil:
-		return "No branch had begun to count by the end of this window."
+		return "nothing had been counted by the end of this window."
 	case nothingCounted(a.Coverage):
-		return "No branch has counted anything yet. Feed each one its cache's log, with 'treetop ship'."
+		return "nothing has been counted yet. Feed each branch its cache's log, with 'treetop ship'."
 	case a.PartlyCounted[a.By].Never > 0:
-		s := fmt.Sprintf("No key has any %s, which some branches do not count.", a.By)
+		s := fmt.Sprintf("no key has any %s, which some branches do not count.", a.By)
 		if slices.Contains([]string{"bytes_saved", "misses", "bytes_missed"}, a.By) {
 			s += " A log without a cache status counts only requests: rank by those, or add the status to the log's format."
 		}
 		return s
+	case a.PartlyCounted[a.By].Branches > 0:
+		return fmt.Sprintf("no such key is known to have any %s%s.", a.By, window)
 	case len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0:
-		return fmt.Sprintf("No key that passes the filters has any %s%s. They look at the whole key, and tell capitals from small letters.", a.By, window)
+		return fmt.Sprintf("no key that passes the filters has any %s%s. Filters match the whole key, and are case-sensitive.", a.By, window)
 	case q.Prefix != "":
-		return fmt.Sprintf("No key that starts with %s has any %s%s. A key from a log with hosts starts with its host, as in shop.example/img/.", q.Prefix, a.By, window)
+		return fmt.Sprintf("no key that starts with %s has any %s%s. A key from a log with hosts starts with its host, as in shop.example/img/.", q.Prefix, a.By, window)
 	case window != "":
-		return fmt.Sprintf("No key has any %s in this window. Try a longer one.", a.By)
+		return fmt.Sprintf("no key has any %s in this window. Try a longer one.", a.By)
 	}
-	return fmt.Sprintf("No key has any %s yet. See that the branches are being fed.", a.By)
+	return fmt.Sprintf("no key has any %s yet. See that the branches are being fed.", a.By)
 }

@@ -114,3 +114,23 @@ func FuzzHostileText(f *testing.F) {
 		}
 	})
 }
+
+func TestNothingBoundsAPartlyCountedCounterFromAbove(t *testing.T) {
+	a := &client.Answer{Status: client.Incomplete, By: "misses", K: 1, Branches: 2, Items: []client.Item{{Rank: 1, Key: "/a", Lower: 70, Upper: new(client.Count(80))}}}
+	a.PartlyCounted = map[string]client.PartialCount{"misses": {Branches: 1, Never: 1}}
+	if table := strings.Join(strings.Fields(Page{Now: now}.Top(client.Question{}, a, 1)), " "); !strings.Contains(table, "1 70 unknown") {
+		t.Error(table)
+	}
+}
+
+func TestAnEmptyListSpeaksOnlyForTheBranchesThatAnswered(t *testing.T) {
+	a := &client.Answer{By: "requests", Branches: 2}
+	a.LateStart = &client.LateStart{Branches: 1, Never: 1, NothingCounted: true}
+	if got := WhyEmpty(client.Question{}, a); !strings.HasPrefix(got, "Nothing has been counted yet.") {
+		t.Errorf("with all branches: %s", got)
+	}
+	a.Missing = []client.Missing{{Branch: "leeds", Reason: client.Behind}}
+	if got := WhyEmpty(client.Question{}, a); !strings.HasPrefix(got, "At the branches that answered, nothing has been counted yet.") {
+		t.Errorf("with one missing: %s", got)
+	}
+}

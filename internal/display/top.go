@@ -28,7 +28,9 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 			continue
 		}
 		upper, certain := "unbounded", "no"
-		if item.Upper != nil {
+		if _, partly := a.PartlyCounted[a.By]; partly {
+			upper = unknown // the bound holds only for what was counted
+		} else if item.Upper != nil {
 			upper = amount(a.By, *item.Upper, up)
 		}
 		if item.Certain {
@@ -70,7 +72,11 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		if last := len(a.Items) - 1; a.Status == client.Exact && last >= 0 && most == amount(a.By, a.Items[last].Lower, up) {
 			most = "the last row"
 		}
-		s += fmt.Sprintf("No other %s has more than %s.\n", kind, most)
+		has := "has"
+		if a.PartlyCounted[a.By].Branches > 0 {
+			has = "is known to have"
+		}
+		s += fmt.Sprintf("No other %s %s more than %s.\n", kind, has, most)
 	}
 	if marked {
 		s += p.paragraph(plain, aboutNote)

@@ -78,7 +78,8 @@ func share(part, whole float64) string {
 
 // age writes a span of time in its largest useful unit.
 func age(seconds float64) string {
-	switch seconds = max(0, seconds); {
+	seconds = max(0, seconds)
+	switch {
 	case seconds < 90:
 		return fmt.Sprintf("%.0f s", seconds)
 	case seconds < 90*60:

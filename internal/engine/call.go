@@ -14,10 +14,6 @@ import (
 // Larger replies have a queue of their own, so that small ones do not wait for them.
 const callBatch, smallReply = 64, 4 << 10
 
-var classes = [...]link.Class{
-	schedule.Urgent: link.Urgent, schedule.Ordinary: link.Ordinary, schedule.Background: link.Background, schedule.Exempt: link.Exempt,
-}
-
 // A call carries out one of the scheduler's. It has no goroutine: it passes through
 // the queue of starts, and each page of its reply through a queue of replies.
 type call struct {
@@ -62,7 +58,7 @@ func (e *Engine) start(calls []*call) {
 	for _, c := range calls {
 		c.mu.Lock()
 		if !c.cancelled {
-			request := link.Request{Class: classes[c.Class], Paged: c.Paged, MaxReply: c.MostBytes}
+			request := link.Request{Priority: c.Priority, Paged: c.Paged, MaxReply: c.MostBytes}
 			c.sent = c.member.Call(c.Reads, request, func(r fleet.Reply) {
 				if r.Len() <= smallReply {
 					e.smallReplies.push(reply{c, r})
@@ -88,7 +84,8 @@ func (e *Engine) cancel(c *call) {
 	delete(e.calls, c.Call)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cancelled = true; c.sent != nil {
+	c.cancelled = true
+	if c.sent != nil {
 		c.sent.Cancel()
 	}
 }
@@ -100,7 +97,8 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 		told, absence := r.Parts()
 		decoded[i] = r.call.Failed(absence)
 		for j, p := range told {
-			if decoded[i][j].Absence = p.Absence; p.Absence == nil {
+			decoded[i][j].Absence = p.Absence
+			if p.Absence == nil {
 				decoded[i][j] = r.call.Read(j, p.Page, r.Len()/len(told))
 			}
 		}
@@ -131,7 +129,7 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 // progress is called under the engine's lock. A call that has not started, or whose reply is being read, waits for this end alone.
 func (e *Engine) progress(scheduled *schedule.Call) (p schedule.Progress) {
 	if c := e.calls[scheduled]; c != nil {
-		c.ifSent(func(sent *fleet.Call) { p = schedule.Progress(sent.Progress()) })
+		c.ifSent(func(sent *fleet.Call) { p = sent.Progress() })
 	}
 	return p
 }

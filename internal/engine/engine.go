@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -81,9 +82,10 @@ type Engine struct {
 	calls     map[*schedule.Call]*call
 }
 
-// New returns an Engine that remembers what an earlier one saved in config.Dir.
+// New returns an Engine. Call Load, then Run.
 func New(config Config) (*Engine, error) {
-	config.Plan, config.Alpha = cmp.Or(config.Plan, Adaptive), cmp.Or(config.Alpha, defaultAlpha)
+	config.Plan = cmp.Or(config.Plan, Adaptive)
+	config.Alpha = cmp.Or(config.Alpha, defaultAlpha)
 	if config.Plan != Adaptive && config.Plan != TPUT {
 		return nil, fmt.Errorf("the plan must be %s or %s, not %q", Adaptive, TPUT, config.Plan)
 	}
@@ -103,8 +105,8 @@ func New(config Config) (*Engine, error) {
 		e.locked(func(time.Time) { usage = e.scheduler.Usage() })
 		return usage
 	})
-	if err := e.loadFiles(); err != nil {
-		return nil, fmt.Errorf("read saved views: %w", err)
+	if err := os.MkdirAll(e.viewsDir(), 0o700); err != nil {
+		return nil, fmt.Errorf("make a folder for saved views: %w", err)
 	}
 	return e, nil
 }
@@ -239,8 +241,10 @@ var ErrAlsoByTPUT = errors.New("the tput plan reads one counter only: leave out 
 // Top answers a question by the named plan, or if that is "" by the engine's own.
 func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*Answer, error) {
 	arrived := time.Now()
-	if q.TPUT = cmp.Or(plan, e.config.Plan) == TPUT; q.TPUT {
-		if q.Alpha = cmp.Or(q.Alpha, e.config.Alpha); q.Also != 0 {
+	q.TPUT = cmp.Or(plan, e.config.Plan) == TPUT
+	if q.TPUT {
+		q.Alpha = cmp.Or(q.Alpha, e.config.Alpha)
+		if q.Also != 0 {
 			return nil, ErrAlsoByTPUT
 		}
 	}
@@ -258,7 +262,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 	if a.Explain != nil {
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}
-	e.metrics.answered(q.Kind(outcome), a.Answer, wait)
+	e.metrics.answered(q.Class(outcome), a.Answer, wait)
 	return &Answer{a.Answer, outcome.Roster, a.Snapshots}, nil
 }
 

@@ -21,7 +21,7 @@ import (
 // checksum also covers the format, the secret and the counters, so a file from
 // another version or fleet looks damaged, and is dropped.
 const (
-	savedFormat = "treetop view 4"
+	savedFormat = "treetop view 5"
 	saveEvery   = 250 * time.Millisecond
 )
 
@@ -50,7 +50,8 @@ func (e *Engine) save(path string, write func(io.Writer) error) error {
 		return err
 	}
 	defer file.Cleanup()
-	checksum, buffered := e.newChecksum(e.config.Counters), bufio.NewWriter(file)
+	checksum := e.newChecksum(e.config.Counters)
+	buffered := bufio.NewWriter(file)
 	if err := write(io.MultiWriter(buffered, checksum)); err != nil {
 		return err
 	}
@@ -60,11 +61,9 @@ func (e *Engine) save(path string, write func(io.Writer) error) error {
 	return file.CloseAtomicallyReplace()
 }
 
-// loadFiles reads the saved files, and removes whatever else is in their folder.
-func (e *Engine) loadFiles() error {
-	if err := os.MkdirAll(e.viewsDir(), 0o700); err != nil {
-		return err
-	}
+// Load reads what an earlier engine saved, and removes whatever else is in its folder.
+// It must end before the first question. For 10,000 branches it takes about ten seconds.
+func (e *Engine) Load() error {
 	files, err := os.ReadDir(e.viewsDir())
 	for _, file := range files {
 		path := filepath.Join(e.viewsDir(), file.Name())
@@ -87,7 +86,8 @@ func (e *Engine) load(path string) error {
 		checksum := e.newChecksum(e.config.Counters[:n])
 		_, _ = checksum.Write(body) // a hash cannot fail
 		if bytes.Equal(data[len(body):], binary.LittleEndian.AppendUint64(nil, checksum.Sum64())) {
-			return e.scheduler.Load(time.Now(), filepath.Base(path), body)
+			e.locked(func(now time.Time) { err = e.scheduler.Load(now, filepath.Base(path), body) })
+			return err
 		}
 	}
 	return errors.New("it is damaged, or from another version or fleet")

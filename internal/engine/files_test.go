@@ -58,6 +58,7 @@ func TestASavedViewIsDroppedIfDamagedOrFromAnotherFleet(t *testing.T) {
 		c.change(&config, paths[0], data)
 		e, err = New(config)
 		check(err)
+		check(e.Load())
 		files, _ := os.ReadDir(e.viewsDir())
 		if views := e.scheduler.Usage().Views; (views == 1) != c.kept || len(files) != views {
 			t.Errorf("%s: %d views were read, and %d files are left", name, views, len(files))

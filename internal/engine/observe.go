@@ -70,7 +70,8 @@ func (e *Engine) observeChanges() {
 func (e *Engine) observeMembers(members *fleet.Members) {
 	o := &e.observer
 	if members != o.members {
-		o.members, o.rows = members, make([]schedule.Branch, len(members.All))
+		o.members = members
+		o.rows = make([]schedule.Branch, len(members.All))
 		o.roster = &answer.Roster{Version: members.Version, Labels: members.Labels}
 		for _, m := range members.All {
 			o.roster.Entries = append(o.roster.Entries, answer.Entry{Name: m.Name, Labels: m.Labels})
@@ -95,7 +96,7 @@ func row(m *fleet.Member) schedule.Branch {
 	s := &status.Stats
 	return schedule.Branch{
 		Name: m.Name, Nominal: float64(m.Kbps) * 1000 / 8, Generation: status.Generation,
-		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact, Slowed: s.Slowed,
+		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact, Slowed: s.Slowed, Untested: s.Untested,
 		Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 	}
 }

@@ -25,7 +25,8 @@ func newQueue[T any](batch int) *queue[T] {
 func (q *queue[T]) push(item T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.items = append(q.items, item); q.working < cap(q.wake) && (q.working == 0 || len(q.items) >= q.batch) {
+	q.items = append(q.items, item)
+	if q.working < cap(q.wake) && (q.working == 0 || len(q.items) >= q.batch) {
 		q.working++
 		q.wake <- struct{}{}
 	}
@@ -37,7 +38,8 @@ func (q *queue[T]) take(batch []T) []T {
 	defer q.mu.Unlock()
 	n := min(len(q.items), q.batch)
 	batch = append(batch, q.items[:n]...)
-	if clear(q.items[:n]); n == 0 {
+	clear(q.items[:n])
+	if n == 0 {
 		q.working--
 	}
 	q.items = q.items[n:]

@@ -18,7 +18,7 @@ import (
 const (
 	// After a failure a branch waits about a quarter of the time that it has been trying, within these limits.
 	minPause, maxPause = 250 * time.Millisecond, 30 * time.Second
-	// While its certificate still works, it waits a hundredth of the time that is left, up to this. An attempt costs 20 KB.
+	// While its certificate is valid, a branch waits a hundredth of its remaining life between attempts, up to maxIdlePause. An attempt costs 20 KB.
 	maxIdlePause = time.Hour
 	// lookEvery is how often a branch looks at the clock, which may have been set, and at its file, which may have been replaced.
 	lookEvery = time.Minute

@@ -46,8 +46,8 @@ func (d *Desk) Invite(ctx context.Context, branch string, expires time.Time) (In
 	return in, d.Ledger.Invite(ctx, branch, hash(in.Secret), expires)
 }
 
-// Answer is a link.ApplicationHandler. A repeat is answered, but is neither audited nor reported as granted, so
-// it is limited as a stranger's application is. Otherwise one branch could fill the disk, and take the processor.
+// Answer is a link.ApplicationHandler. An application that repeats a recent one is answered, but is neither
+// audited nor reported as granted, so the link's limits on strangers apply to it. Otherwise one branch could fill the disk, and take the processor.
 func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (_ []byte, granted bool) {
 	var asked request
 	_ = json.Unmarshal(body, &asked) // a malformed request is taken for a renewal, which rests on the chain alone

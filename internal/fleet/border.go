@@ -19,8 +19,8 @@ import (
 // rely on what these checks say. A branch that fails one is missing from that
 // answer, and the message changes nothing else.
 //
-// Only what a read's part tells passes unread, because only the asker
-// knows what it must hold. The asker reports a bad one through Member.Reject.
+// The one exception is each part's Tell, because only the caller knows what it must
+// hold. The caller checks it, and reports a bad one through Member.Reject.
 
 const (
 	// maxSessionReply bounds the reply to a hello or a poll, which is little more than a standing.
@@ -110,6 +110,14 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 	if generation := s.GetGeneration(); generation > max(before.mark.Generation+1, uint64(max(before.at.UnixMilli(), 0))) {
 		return violation(client.ViolationStanding, "it claims that %d losses were accepted", generation)
 	}
+	if n := len(s.GetForgiven()); n > roster.MaxForgiven {
+		return violation(client.ViolationStanding, "it claims that %d epochs are forgiven", n)
+	}
+	for _, generation := range s.GetForgiven() {
+		if generation > s.GetGeneration() {
+			return violation(client.ViolationStanding, "it claims a forgiveness from generation %d, which is after its own", generation)
+		}
+	}
 	for producer, batch := range s.GetProgress() {
 		if len(producer) > roster.MaxProducerBytes || item.CheckKey([]byte(producer)) != nil || batch == 0 || batch > math.MaxInt64 {
 			return violation(client.ViolationStanding, "there can be no batch %d of a producer %.40q", batch, producer)
@@ -134,7 +142,7 @@ func checkParts(parts []*wire.Part, snapshot *wire.Snapshot, reads int) *Absence
 	return nil
 }
 
-// checkHello adds to check, for the first reply on a connection.
+// checkHello has the further checks of the first reply on a connection.
 func checkHello(reply *wire.Reply) *Absence {
 	switch hello := reply.GetHello(); {
 	case hello == nil || reply.Snapshot.Epoch == 0:

@@ -45,6 +45,13 @@ func TestTheBorder(t *testing.T) {
 		{"the year 10000", func(r *wire.Reply) { r.Snapshot.TakenAtMillis = latestMillis + 1 }, snapshot},
 		{"the year 0", func(r *wire.Reply) { r.Snapshot.TakenAtMillis = earliestMillis - 1 }, snapshot},
 		{"the last generation", func(r *wire.Reply) { r.Standing.Generation = math.MaxUint64 }, standing},
+		{"a forgiveness from a later generation", func(r *wire.Reply) { r.Standing.Forgiven = map[uint64]uint64{7: 1} }, standing},
+		{"too many forgiven epochs", func(r *wire.Reply) {
+			r.Standing.Generation, r.Standing.Forgiven = 1, map[uint64]uint64{}
+			for epoch := range uint64(roster.MaxForgiven + 1) {
+				r.Standing.Forgiven[epoch] = 1
+			}
+		}, standing},
 		{"batch 0", func(r *wire.Reply) { r.Standing.Progress["q"] = 0 }, standing},
 		{"a batch past the last", func(r *wire.Reply) { r.Standing.Progress["q"] = math.MaxInt64 + 1 }, standing},
 		{"a long producer", func(r *wire.Reply) { r.Standing.Progress[strings.Repeat("q", 257)] = 1 }, standing},
@@ -83,7 +90,7 @@ func TestAHelloWithoutAnEpochIsAViolation(t *testing.T) {
 	r := newRig(t, 1)
 	r.dial(first, &puppet{hello: r.config.Hello, seq: 1, edit: func(_ *wire.Request, reply *wire.Reply) { reply.Snapshot.Epoch = 0 }})
 	eventually(t, "its hello is read", func() bool { return r.member().Status().Absence.Detail != detailNotConnected })
-	if state, m := r.verdict().state, r.member().Status().Absence; state != client.StateDown || m.Violation != client.ViolationHello {
+	if state, m := r.judgement().state, r.member().Status().Absence; state != client.StateDown || m.Violation != client.ViolationHello {
 		t.Errorf("the branch is %s, for %q", state, m.Violation)
 	}
 }
@@ -96,7 +103,7 @@ func TestANameThatKeepsConnectingArrivesOnce(t *testing.T) {
 		p = r.dial(first, &puppet{hello: r.config.Hello, seq: 5})
 		eventually(t, "it has connected again", func() bool { return r.branch(first).answeredSince(since) })
 	}
-	if n := r.accepted.Load(); n != 1 {
+	if n := r.arrivals.Load(); n != 1 {
 		t.Errorf("it has put off the coordinator's readiness %d times", n)
 	}
 }

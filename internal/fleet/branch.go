@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// One name may hold maxSessions connections that have said hello, as many that have not, and as many that it has replaced. The oldest give way.
+	// maxSessions bounds each of a branch's three lists of connections: sessions, greeting and retired. A full list closes its oldest.
 	maxSessions = 4
-	// It may connect this often. A branch that fails again and again dials less often than that.
+	// These limit how often one name may connect. An honest branch stays below them, even if every dial fails.
 	connectionsPerSecond, connectionsAtOnce = 2, 20
 )
 
@@ -47,7 +47,7 @@ type branch struct {
 	greeting []*session
 	// retired holds those that their process has replaced, which are finishing their calls.
 	retired []*session
-	// arrived is the time of the last connection that counted as an arrival.
+	// arrived is when arrive last reported a first connection.
 	arrived time.Time
 	// last is the newest session that has ended, and lastHeard its last sign of life.
 	last      *facts
@@ -59,31 +59,31 @@ type branch struct {
 	// violation is the last check that the branch failed, at the time violated.
 	violation *Absence
 	violated  time.Time
-	// state is what was last announced.
+	// state is what was last logged.
 	state client.State
-	// absence and epoch are those of the last verdict, as in a Status.
+	// absence and epoch are those of the last judgement, as in a Status.
 	absence *Absence
 	epoch   uint64
-	// up is the session of the last verdict if that was up, or else nil.
+	// up is the session of the last judgement if that was up, or else nil.
 	up *session
 }
 
-// A verdict is a branch's state at one moment.
-type verdict struct {
+// A judgement is a branch's state at one moment.
+type judgement struct {
 	state  client.State
 	detail string
 	// violation is set if the branch is down because of one.
 	violation client.Violation
-	// session is the one that speaks for the branch, or nil. Only if usable may its replies count.
+	// session is the newest that is not silent, or else the newest, or nil. Its replies may count only if usable is set.
 	session   *session
 	usable    bool
 	duplicate bool
 	lastHeard time.Time
 }
 
-// judge works out the branch's state, and announces it if it is new. The caller holds mu.
-func (b *branch) judge() verdict {
-	v := verdict{state: client.StateDown, lastHeard: b.lastHeard}
+// judge works out the branch's state, and logs it if it is new. The caller holds mu.
+func (b *branch) judge() judgement {
+	v := judgement{state: client.StateDown, lastHeard: b.lastHeard}
 	var live *session
 	for _, s := range slices.Backward(b.sessions) {
 		heard, silent := s.conn.Pulse()
@@ -95,11 +95,12 @@ func (b *branch) judge() verdict {
 		case live == nil:
 			live = s
 		case s.answered.After(live.greeted):
-			// It answered a request that was sent after a newer process had spoken.
+			// This older process answered a request that was sent after the newer one's hello, so both are alive.
 			v.duplicate = true
 		}
 	}
-	switch v.session = live; {
+	v.session = live
+	switch {
 	case len(b.sessions) == 0 && b.turnedAway != nil:
 		v.detail = b.turnedAway.Advice
 	case len(b.sessions) == 0 && b.badHello != nil:
@@ -139,7 +140,7 @@ func (b *branch) change(absence *Absence, epoch uint64) {
 	b.fleet.changes.Add(1)
 }
 
-func (b *branch) announce(v verdict) {
+func (b *branch) announce(v judgement) {
 	b.state = v.state
 	if v.state == client.StateUp {
 		b.fleet.log.Info("a branch is up", "branch", b.name)
@@ -148,8 +149,8 @@ func (b *branch) announce(v verdict) {
 	}
 }
 
-// review announces any change of state. It returns the sessions that have not been held
-// against these rules, which the caller must do, and those whose certificates have expired.
+// review logs any change of state, and returns the sessions that the caller must admit again:
+// those that were admitted under other rules, and those whose certificates have expired.
 func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -174,13 +175,14 @@ func (b *branch) pollUnlessPolledSince(t time.Time) {
 	}
 }
 
-// arrive makes room for a new connection. It reports whether this is the name's
-// first for a while, since a coordinator that is settling waits while branches arrive.
+// arrive lists a new connection, and reports whether it is the name's first within settleLimit.
+// A starting coordinator waits while branches arrive, and one that keeps reconnecting must not prolong that.
 func (b *branch) arrive(s *session) (first bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.greeting = push(b.greeting, s)
-	if first = time.Since(b.arrived) > settleLimit; first {
+	first = time.Since(b.arrived) > settleLimit
+	if first {
 		b.arrived = time.Now()
 	}
 	return first
@@ -198,7 +200,7 @@ func push(list []*session, s *session) []*session {
 }
 
 // add puts a greeted session to use at once, since the usual cause of a second
-// one is a restart, and has the others probed. The caller holds mu.
+// one is a restart. It polls the others, to learn whether they are still alive. The caller holds mu.
 func (b *branch) add(s *session) {
 	var kept []*session
 	for _, old := range b.sessions {
@@ -225,7 +227,7 @@ func (b *branch) remove(s *session) {
 	if heard, _ := s.conn.Pulse(); b.last == nil || heard.After(b.lastHeard) {
 		b.last, b.lastHeard = new(s.facts), heard
 	}
-	// A coordinator that is stopping has nothing to say of its branches.
+	// A coordinator that is stopping should not log each of its branches as down.
 	if !s.stopping {
 		b.judge()
 	}
@@ -256,8 +258,8 @@ func (b *branch) answeredSince(t time.Time) bool {
 	return slices.ContainsFunc(b.sessions, func(s *session) bool { return !s.answered.Before(t) })
 }
 
-// lastContact falls back on what other coordinators, or this one before a restart, have heard.
-func (v verdict) lastContact(mark roster.Mark) time.Time {
+// lastContact returns when the branch was last heard from. If this process has never heard from it, the mark's time serves.
+func (v judgement) lastContact(mark roster.Mark) time.Time {
 	if v.lastHeard.IsZero() && mark.Seen != 0 {
 		return time.Unix(mark.Seen, 0)
 	}

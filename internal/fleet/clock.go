@@ -1,12 +1,13 @@
 package fleet
 
-// Every request tells a branch the time, and the branch believes it if one of its
-// own clocks agrees. A branch whose clocks do not agree needs a correction, and
-// cannot check it. So a coordinator sends corrections only while its clock is
-// that of a majority, counting itself and every branch on the roster. A
-// coordinator with a wrong clock therefore misleads nobody. One that is off by less
-// than the tolerance is still of the majority, so a correction goes by that
-// majority's median time, and not by the coordinator's own.
+// This file tells branches the time. docs/time.md has the whole design.
+//
+// Every request carries the coordinator's time, and a branch believes it if one of its
+// own clocks agrees. If neither does, the branch needs a correction, which it cannot check.
+// So a coordinator sends corrections only while its clock agrees with most of the fleet's,
+// counting itself and every branch on the roster. A wrong coordinator thus misleads nobody.
+// A correction gives the median of the agreeing clocks, because the coordinator's own may
+// be off by up to the tolerance.
 
 import (
 	"slices"
@@ -16,7 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// clockPrecision is the longest exchange from which a clock's error is judged.
+// An exchange that takes clockPrecision or longer is too slow to measure a branch's clock by.
 const clockPrecision = 5 * time.Second
 
 // An instant is read from two clocks: the process's monotonic one, and the wall clock.
@@ -24,15 +25,15 @@ type instant struct{ monotonic, wall time.Time }
 
 func (f *Fleet) now() instant { return instant{time.Now(), f.config.Now().Round(0)} }
 
-// stepTo returns how far the wall clock was moved between two instants.
-func (a instant) stepTo(b instant) time.Duration {
+// jumpTo returns how far the wall clock was moved between two instants.
+func (a instant) jumpTo(b instant) time.Duration {
 	return b.wall.Sub(a.wall) - b.monotonic.Sub(a.monotonic)
 }
 
 // A clockSample compares a branch's clocks with the coordinator's.
 type clockSample struct {
 	at instant
-	// skew is the least by which the branch's wall clock was ahead.
+	// skew is how far the branch's wall clock was ahead. Of the values that the round trip allows, it is the nearest to 0.
 	skew time.Duration
 	// clocks is nil unless the branch needs a correction. It read them, and dated a
 	// snapshot takenAt, between earliest and latest by the coordinator's clock. All are in milliseconds.
@@ -44,12 +45,12 @@ func (f *Fleet) clockTolerance() time.Duration {
 	return store.ClockTolerance(time.Duration(f.config.Hello.HourSeconds) * time.Second)
 }
 
-// measureClock uses that the branch read its clocks between asked and now.
+// measureClock takes a sample from a reply. The branch read its clocks at some time between asked and now.
 func (s *session) measureClock(reply *wire.Reply, asked instant) {
 	f := s.branch.fleet
 	now := f.now()
 	elapsed := now.monotonic.Sub(asked.monotonic)
-	if elapsed >= min(clockPrecision, 2*f.clockTolerance()) || asked.stepTo(now).Abs() > f.clockTolerance() {
+	if elapsed >= min(clockPrecision, 2*f.clockTolerance()) || asked.jumpTo(now).Abs() > f.clockTolerance() {
 		return
 	}
 	wall := reply.Snapshot.TakenAtMillis
@@ -63,7 +64,7 @@ func (s *session) measureClock(reply *wire.Reply, asked instant) {
 	s.clock.skew = min(max(least, 0), least+elapsed)
 }
 
-// A majority is most of the fleet's clocks. Their median was so far ahead of the coordinator's at an instant.
+// A majority records that most of the fleet's clocks agreed with the coordinator's at an instant, and how far ahead of it their median was.
 type majority struct {
 	at    instant
 	ahead time.Duration
@@ -77,14 +78,15 @@ func (f *Fleet) correct(sample clockSample, ahead time.Duration) *wire.Clocks {
 	believed := clocks.TimeMillis
 	// A snapshot's time is the wall clock's until the branch has a timeline.
 	if time.UnixMilli(takenAt).Sub(time.UnixMilli(believed)).Abs() > f.clockTolerance() {
-		if believed = takenAt; earliest <= believed && believed <= latest {
+		believed = takenAt
+		if earliest <= believed && believed <= latest {
 			return nil
 		}
 	}
 	return &wire.Clocks{UptimeMillis: clocks.UptimeMillis, TimeMillis: min(max(believed, earliest), latest)}
 }
 
-// countClocks finds out whether the coordinator's clock is that of a majority.
+// countClocks sets majorityTime, by whether most of the fleet's clocks agree with the coordinator's.
 func (f *Fleet) countClocks() {
 	now, members := f.now(), f.Members().All
 	votes := make([]time.Duration, 1, 1+len(members)) // the first is our own
@@ -92,25 +94,26 @@ func (f *Fleet) countClocks() {
 		b := m.branch
 		b.mu.Lock()
 		if n := len(b.sessions); n > 0 {
-			// A sample from before a step of our clock says nothing for the new time.
-			if c := b.sessions[n-1].clock; c.at != (instant{}) && (c.skew-c.at.stepTo(now)).Abs() <= f.clockTolerance() {
-				votes = append(votes, c.skew-c.at.stepTo(now))
+			// If our wall clock has been moved since the sample, its skew has changed by as much.
+			if c := b.sessions[n-1].clock; c.at != (instant{}) && (c.skew-c.at.jumpTo(now)).Abs() <= f.clockTolerance() {
+				votes = append(votes, c.skew-c.at.jumpTo(now))
 			}
 		}
 		b.mu.Unlock()
 	}
-	if slices.Sort(votes); 2*len(votes) > len(members)+1 {
+	slices.Sort(votes)
+	if 2*len(votes) > len(members)+1 {
 		f.majorityTime.Store(&majority{now, votes[len(votes)/2]})
 	} else {
 		f.majorityTime.Store(nil)
 	}
 }
 
-// tellTime adds the time to a request, and the sample's correction if the
-// coordinator's clock was then set as the majority's is.
+// tellTime adds the time to a request. It also adds a correction if the branch needs one, the coordinator's
+// clock agrees with the majority, and that clock has not been moved between the sample and the count.
 func (f *Fleet) tellTime(request *wire.Request, sample clockSample) *wire.Request {
 	request.SentAtMillis = f.config.Now().UnixMilli()
-	if m := f.majorityTime.Load(); m != nil && sample.clocks != nil && sample.at.stepTo(m.at).Abs() <= f.clockTolerance()/2 {
+	if m := f.majorityTime.Load(); m != nil && sample.clocks != nil && sample.at.jumpTo(m.at).Abs() <= f.clockTolerance()/2 {
 		request.Correction = f.correct(sample, m.ahead)
 	}
 	return request

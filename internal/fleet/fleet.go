@@ -5,8 +5,8 @@
 // a branch's mark was seen in an earlier snapshot, by this coordinator or another,
 // so it had been acknowledged before the mark was read. A snapshot pinned after
 // that must cover the mark. Each call therefore reads the mark first, and each reply
-// is held against the mark of that moment. The rule needs no clocks and no epochs,
-// and it does not matter in what order replies or other coordinators' marks arrive.
+// is checked against the mark of that moment. The rule needs no clocks, and it does
+// not matter in what order replies or other coordinators' marks arrive.
 //
 // A branch that fails the test is told what it owes, and keeps that on its own
 // disk, so it is then behind at every coordinator, even one that has no marks.
@@ -64,11 +64,11 @@ type Fleet struct {
 	origin time.Time
 	// Run closes running, and Close closes closed.
 	running, closed chan struct{}
-	// enforcing keeps Enforce from passing over a session that another call of it has yet to end. It comes before every other lock.
+	// enforcing lets one Enforce run at a time, so none returns while another has yet to end a session. It is taken before every other lock.
 	enforcing sync.Mutex
 	changes   atomic.Uint64
-	// accepted counts arrivals. On a long link a branch says hello a second after it is counted here.
-	accepted atomic.Int64
+	// arrivals counts first connections, as soon as their handshakes end. On a long link the hello comes a second later.
+	arrivals atomic.Int64
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[majority]
 
@@ -155,7 +155,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 		b := f.branch(conn.Name())
 		s := newSession(b, conn)
 		if b.arrive(s) {
-			f.accepted.Add(1)
+			f.arrivals.Add(1)
 		}
 		running.Go(func() { s.run(ctx) })
 	}
@@ -215,8 +215,11 @@ func (f *Fleet) Enforce() {
 	rules, now := f.ledger.Rules(f.config.Identity.Authority()), time.Now()
 	for _, b := range branches {
 		for _, s := range b.review(rules, now) {
-			if _, err := f.admit(b.name, s.conn.Certificate()); err != nil {
+			kbps, err := f.admit(b.name, s.conn.Certificate())
+			if err != nil {
 				s.end(err.Error())
+			} else {
+				s.conn.SetRoster(kbps)
 			}
 		}
 	}

@@ -76,8 +76,8 @@ func (r *rig) run(branches int) {
 
 func (r *rig) member() *Member { return &r.Members().All[0] }
 
-// verdict returns how the first branch stands.
-func (r *rig) verdict() verdict {
+// judgement returns how the first branch stands.
+func (r *rig) judgement() judgement {
 	b := r.branch(first)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -229,7 +229,7 @@ func TestAnOvertakenReplyIsNoLoss(t *testing.T) {
 	if reply, err := slow(at(2)); err != nil || reply.Snapshot.Epoch != 7 {
 		t.Fatalf("the older snapshot gave %v, %v", reply, err)
 	}
-	if m, mark := r.verdict(), r.ledger.Mark("b0000"); m.state != client.StateUp || mark.Progress["p"] != 9 {
+	if m, mark := r.judgement(), r.ledger.Mark("b0000"); m.state != client.StateUp || mark.Progress["p"] != 9 {
 		t.Errorf("the branch is %s, with the mark %v", m.state, mark)
 	}
 }
@@ -241,8 +241,8 @@ func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
 	r.ledger.Raise("b0000", roster.Mark{Progress: roster.Progress{"p": 5}})
 	_, later := p.read(t, r.member())
 	must(earlier(at(1)))
-	if _, err := later(at(1)); reason(err) != client.Behind || r.verdict().state != client.StateBehind {
-		t.Fatalf("got %v, and the branch is %s", err, r.verdict().state)
+	if _, err := later(at(1)); reason(err) != client.Behind || r.judgement().state != client.StateBehind {
+		t.Fatalf("got %v, and the branch is %s", err, r.judgement().state)
 	}
 	eventually(t, "the branch is told its debt", func() bool {
 		p.mu.Lock()
@@ -250,7 +250,7 @@ func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
 		return maps.Equal(p.owed, map[string]uint64{"p": 5})
 	})
 	p.advance(5)
-	eventually(t, "it is up after its replay", func() bool { return r.verdict().state == client.StateUp })
+	eventually(t, "it is up after its replay", func() bool { return r.judgement().state == client.StateUp })
 }
 
 func TestRepliesThatCannotCount(t *testing.T) {
@@ -315,6 +315,15 @@ func TestVersionsNeedOnlyOverlap(t *testing.T) {
 	}
 }
 
+func TestANewRateInTheRosterReachesAnOpenConnection(t *testing.T) {
+	r := newRig(t, 1)
+	r.connect("b0000", 1, r.config.Hello)
+	conn := r.judgement().session.conn
+	eventually(t, "the link has been tested", func() bool { kbps, _ := conn.Measured(); return kbps > 200 })
+	must(r.ledger.SetRoster(t.Context(), must(roster.Parse([]byte("name,kbps\nb0000,128\n"))), client.RosterEdit{Overwrite: true}))
+	eventually(t, "the branch keeps to the new rate", func() bool { kbps, _ := conn.Measured(); return kbps == 128 })
+}
+
 func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.connect("b0000", 1, r.config.Hello)
@@ -334,7 +343,8 @@ func TestARevocationReachesABranchThatHasYetToSayHello(t *testing.T) {
 	conn := b.greeting[0].conn
 	b.mu.Unlock()
 	must(r.ledger.Revoke(t.Context(), client.Revocation{Serial: pki.Serial(conn.Certificate())}))
-	if r.Enforce(); conn.Err() == nil {
+	r.Enforce()
+	if conn.Err() == nil {
 		t.Error("its hello would still put it to use")
 	}
 }
@@ -348,7 +358,8 @@ func TestEveryChangeOfAMemberIsCounted(t *testing.T) {
 		t.Helper()
 		eventually(t, what, func() bool {
 			if n := r.Changes(); n != count {
-				if count = n; m.Changed() {
+				count = n
+				if m.Changed() {
 					seen = m.Status()
 				}
 			}
@@ -359,7 +370,8 @@ func TestEveryChangeOfAMemberIsCounted(t *testing.T) {
 	await("it has come", func() bool { return seen.Absence == nil && seen.Epoch == 7 })
 	count = r.Changes()
 	_, answer := p.read(t, m)
-	if must(answer(at(2))); r.Changes() != count || other.Changed() {
+	must(answer(at(2)))
+	if r.Changes() != count || other.Changed() {
 		t.Error("a reply counted as a change")
 	}
 	p.stop()
@@ -406,9 +418,13 @@ func TestWhenANewCoordinatorHasSettled(t *testing.T) {
 		{"nobody has been started", roll{3, 3, 0}, 4 * second, 4 * second, true},
 		{"one of three was down long before", roll{3, 1, 0}, 2 * second, 2 * second, true},
 	} {
-		if got := c.settled(c.age, c.quiet); got != c.want {
+		if got := c.settled(time.Hour, c.age, c.quiet); got != c.want {
 			t.Errorf("%s: got %v", c.what, got)
 		}
+	}
+	// Branches fail and return all the time, and a question waits only 15 s.
+	if restless := (roll{36, 9, 9}); !restless.settled(5*second, 10*second, 0) || restless.settled(5*second, 9*second, 0) {
+		t.Error("after a short stall it does not wait for 10 s")
 	}
 
 	r := newRig(t, 4)
@@ -432,7 +448,8 @@ func TestAStalledCoordinatorSettlesAgain(t *testing.T) {
 	r.mu.Unlock()
 	p.seq = 2
 	p.mu.Unlock()
-	if <-settled; early || r.ledger.Mark("b0000").Progress["p"] != 2 {
+	<-settled
+	if early || r.ledger.Mark("b0000").Progress["p"] != 2 {
 		t.Error("it did not wait to hear from its branch")
 	}
 }

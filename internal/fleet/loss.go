@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// The errors of AcceptLoss that are the asker's to mend.
+// AcceptLoss returns these errors when the request is at fault.
 var (
 	ErrUnknownBranch = errors.New("no such branch is on the roster")
 	ErrNotBehind     = errors.New("there is no loss to accept")
@@ -20,9 +20,9 @@ var (
 // AcceptLoss writes off whatever a connected branch lacks, and returns the last
 // batch of each producer that the mark had and the branch has not.
 //
-// The branch takes a new generation, which its replies carry. A mark of an older
-// one, at a coordinator that has not heard yet or on an old disk, then yields to
-// the branch's word, and the branch ignores any debt that such a mark claims.
+// The branch takes a new generation that forgives the mark's epochs, and its replies
+// say so. A copy of the mark, at a coordinator that has not heard yet or on an old
+// disk, then yields to the branch's word.
 func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]uint64, err error) {
 	if _, ok := f.ledger.Roster().Find(name); !ok {
 		return nil, fmt.Errorf("%w: %q", ErrUnknownBranch, name)
@@ -36,7 +36,7 @@ func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]ui
 	}
 	s := v.session
 	// The branch may have caught up, or fallen behind, since it was last heard from.
-	if _, err := s.poll(ctx); err != nil {
+	if _, err := s.poll(ctx, link.Urgent); err != nil {
 		return nil, fmt.Errorf("ask %s: %w", name, err)
 	}
 	b.mu.Lock()
@@ -45,7 +45,8 @@ func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]ui
 	if !behind {
 		return nil, fmt.Errorf("%w: %s is %s", ErrNotBehind, name, client.StateUp)
 	}
-	debt := &wire.Debt{Generation: before.mark.Generation, Progress: before.progress.Lacks(before.mark.Progress)}
+	mark := before.mark
+	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.EpochIDs(), Progress: before.progress.Lacks(mark.Progress)}
 	reply, before, err := s.exchange(ctx, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debt}}, link.Urgent)
 	if err == nil && reply.Refusal != nil {
 		err = errors.New(printable(reply.Refusal.Detail))

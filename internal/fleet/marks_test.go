@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -24,7 +25,7 @@ func single(t *testing.T) (*rig, *puppet) {
 }
 
 func (r *rig) poll() error {
-	_, err := r.verdict().session.poll(r.t.Context())
+	_, err := r.judgement().session.poll(r.t.Context(), link.Background)
 	return err
 }
 
@@ -37,7 +38,7 @@ func (r *rig) wantMark(generation uint64, progress roster.Progress) {
 
 func (r *rig) wantState(state client.State) {
 	r.t.Helper()
-	if m := r.verdict(); m.state != state {
+	if m := r.judgement(); m.state != state {
 		r.t.Errorf("the branch is %s (%s), want %s", m.state, m.detail, state)
 	}
 }
@@ -70,7 +71,8 @@ func with(seq uint64, standing *wire.Standing) *wire.Reply {
 func TestWhatCoversTheMark(t *testing.T) {
 	t.Parallel()
 	type progress = roster.Progress
-	// The branch has said that it has p's batch 5. Another coordinator has since stored a mark.
+	type forgiven = map[uint64]uint64
+	// The branch has said, in epoch 7, that it has p's batch 5. Another coordinator has since stored a mark.
 	for name, c := range map[string]struct {
 		mark   roster.Mark
 		reply  *wire.Standing
@@ -89,7 +91,16 @@ func TestWhatCoversTheMark(t *testing.T) {
 			reply: &wire.Standing{Behind: true}, reason: client.Behind, then: roster.Mark{Progress: progress{"p": 5}},
 		},
 		"a loss that was accepted elsewhere": {
-			mark: roster.Mark{Progress: progress{"p": 9}}, reply: &wire.Standing{Generation: 1}, then: roster.Mark{Generation: 1, Progress: progress{"p": 5}},
+			mark: roster.Mark{Progress: progress{"p": 9}}, reply: &wire.Standing{Generation: 1, Forgiven: forgiven{7: 1}},
+			then: roster.Mark{Generation: 1, Progress: progress{"p": 5}},
+		},
+		"a loss that was accepted in a history that the mark has no part in": {
+			mark: roster.Mark{Progress: progress{"p": 9}}, reply: &wire.Standing{Generation: 1, Forgiven: forgiven{3: 1}}, reason: client.Behind,
+			then: roster.Mark{Generation: 1, Progress: progress{"p": 9}}, debt: &wire.Debt{Generation: 1, Forgiven: forgiven{3: 1}, Progress: progress{"p": 9}},
+		},
+		"two acceptances that know nothing of each other": {
+			mark: roster.Mark{Generation: 1, Forgiven: forgiven{2: 1}}, reply: &wire.Standing{Generation: 1, Forgiven: forgiven{3: 1}},
+			then: roster.Mark{Generation: 2, Progress: progress{"p": 5}}, debt: &wire.Debt{Generation: 2, Forgiven: forgiven{2: 1, 3: 1}},
 		},
 		"a disk from before an accepted loss, that lacks nothing": {
 			mark: roster.Mark{Generation: 2, Progress: progress{"p": 5}}, reply: &wire.Standing{},
@@ -97,7 +108,7 @@ func TestWhatCoversTheMark(t *testing.T) {
 		},
 		"a disk from before an accepted loss, that lacks a batch": {
 			mark: roster.Mark{Generation: 2, Progress: progress{"q": 1}}, reply: &wire.Standing{Generation: 1}, reason: client.Behind,
-			then: roster.Mark{Generation: 2, Progress: progress{"q": 1}}, debt: &wire.Debt{Generation: 2, Progress: progress{"q": 1}},
+			then: roster.Mark{Generation: 2, Progress: progress{"p": 5, "q": 1}}, debt: &wire.Debt{Generation: 2, Progress: progress{"q": 1}},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -107,7 +118,8 @@ func TestWhatCoversTheMark(t *testing.T) {
 			if _, err := answer(with(14, c.reply)); reason(err) != c.reason {
 				t.Errorf("got %v, want %q", err, c.reason)
 			}
-			if r.wantMark(c.then.Generation, c.then.Progress); c.debt != nil {
+			r.wantMark(c.then.Generation, c.then.Progress)
+			if c.debt != nil {
 				p.advance(14)
 				p.awaitDebt(t, c.debt)
 			}
@@ -124,7 +136,7 @@ func TestHellosAndPollsAreHeldAgainstTheMark(t *testing.T) {
 			reply.Snapshot, reply.Refusal = nil, &wire.Refusal{}
 		}
 	}})
-	eventually(t, "it has connected", func() bool { return r.verdict().state != client.StateDown })
+	eventually(t, "it has connected", func() bool { return r.judgement().state != client.StateDown })
 	r.wantState(client.StateBehind)
 	p.editReplies(nil)
 	must(0, r.poll())
@@ -226,7 +238,7 @@ func TestABranchThatMayNotCountDoesNotRaiseTheMark(t *testing.T) {
 
 func TestTheOlderOfTwinsIsProbedAtOnce(t *testing.T) {
 	r, p := single(t)
-	old := r.verdict().session
+	old := r.judgement().session
 	// Without a probe its next poll would be an hour away.
 	r.branch(first).mu.Lock()
 	old.answered = time.Now().Add(time.Hour)
@@ -242,7 +254,7 @@ func TestAcceptingALoss(t *testing.T) {
 		t.Errorf("with no loss: %v", err)
 	}
 	// The branch has not been asked since this mark came.
-	r.ledger.Raise(first, roster.Mark{Generation: 3, Progress: roster.Progress{"p": 9}})
+	r.ledger.Raise(first, roster.Mark{Generation: 3, Forgiven: map[uint64]uint64{2: 3}, Progress: roster.Progress{"p": 9}})
 	p.editReplies(func(request *wire.Request, reply *wire.Reply) {
 		if request.GetAcceptLoss() != nil {
 			reply.Refusal = &wire.Refusal{Detail: "the disk is full"}
@@ -251,12 +263,12 @@ func TestAcceptingALoss(t *testing.T) {
 	if _, err := r.AcceptLoss(t.Context(), first); err == nil || errors.Is(err, ErrNotBehind) {
 		t.Errorf("when the branch refuses: %v", err)
 	}
-	var generation uint64
+	var accepted roster.Mark
 	p.editReplies(func(request *wire.Request, reply *wire.Reply) {
 		if debt := request.GetAcceptLoss(); debt != nil {
-			generation = debt.Generation + 1
+			accepted = roster.Mark{Generation: debt.Generation, Forgiven: debt.Forgiven}.Accept(debt.Epochs)
 		}
-		reply.Standing.Generation = generation
+		reply.Standing.Generation, reply.Standing.Forgiven = accepted.Generation, accepted.Forgiven
 	})
 	member := &r.Members().All[0]
 	member.Status()
@@ -268,5 +280,28 @@ func TestAcceptingALoss(t *testing.T) {
 	// The very next question must know that the branch's earlier reports no longer hold.
 	if r.Changes() == changes || !member.Changed() {
 		t.Error("the new generation is not counted as a change")
+	}
+}
+
+func TestForgivenEpochsAreToldOnceOnAConnection(t *testing.T) {
+	r, p := single(t)
+	p.editReplies(func(request *wire.Request, reply *wire.Reply) {
+		reply.Standing.Generation = 1
+		if request.KnownGeneration != 1 {
+			reply.Standing.Forgiven = map[uint64]uint64{7: 1}
+		}
+	})
+	for range 2 {
+		must(0, r.poll())
+	}
+	_, answer := p.read(t, r.member())
+	must(answer(with(5, &wire.Standing{Generation: 1})))
+	// A standing that was taken to forgive nothing would be another history, and raise the generation.
+	r.wantMark(1, roster.Progress{"p": 5})
+	requests := p.requests()
+	for _, request := range requests[len(requests)-2:] {
+		if request.KnownGeneration != 1 {
+			t.Errorf("the branch was asked %v", request)
+		}
 	}
 }

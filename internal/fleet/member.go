@@ -38,7 +38,7 @@ type Status struct {
 	// Absence is nil if the branch can be asked. Epoch is then that of its process.
 	Absence *Absence
 	Epoch   uint64
-	// Generation is how many of its losses have been accepted.
+	// Generation is the first whose reports still hold. It rises when a loss is accepted.
 	Generation uint64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
@@ -80,17 +80,17 @@ func (m *Member) Status() Status {
 	b.mu.Unlock()
 	mark := b.fleet.ledger.Mark(b.name)
 	if v.usable {
-		return Status{Generation: mark.Generation, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Generation: mark.Since, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
-		Absence: absence, Generation: mark.Generation, LastContact: v.lastContact(mark),
+		Absence: absence, Generation: mark.Since, LastContact: v.lastContact(mark),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
 }
 
-// Coverage returns the newest that is known of what a branch has counted, or nil if nothing is. That is
-// the word of its process while it is up, and its mark's while it is away or behind.
+// Coverage returns the newest that is known of what a branch has counted, or nil if nothing is. It comes
+// from the branch's connection while the branch is up, and from its mark while it is down or behind.
 func (f *Fleet) Coverage(name string) *item.Coverage {
 	b := f.branch(name)
 	b.mu.Lock()
@@ -102,7 +102,7 @@ func (f *Fleet) Coverage(name string) *item.Coverage {
 }
 
 // absence is that of a branch that is not usable.
-func (v verdict) absence() *Absence {
+func (v judgement) absence() *Absence {
 	return &Absence{Reason: client.Unreachable, Detail: v.detail, Violation: v.violation}
 }
 
@@ -117,14 +117,14 @@ type Call struct {
 	call    *link.Call
 	reads   *wire.Reads
 	before  basis
-	// snapshot is the first page's; absence, once set, is all that a Reply gives.
+	// snapshot is the first page's. Once absence is set, the call has failed, and every later Reply gives only that.
 	snapshot *wire.Snapshot
 	absence  *Absence
 	// next is what the parts of the next page have in common.
 	next report.Page
 }
 
-// A Part is one read's share of a reply: what the branch told, or why it did not.
+// A Part is the reply to one read: what the branch told, or why it did not.
 type Part struct {
 	// The page's Snapshot covers the branch's mark, and has its epoch. It speaks of the batches in its window.
 	report.Page
@@ -133,7 +133,7 @@ type Part struct {
 
 // Call sends reads on the branch's present connection, and does not block. A read
 // that takes no pin fails if the branch has been without a connection since its pin
-// was taken. The reads become the request's body, and deliver its Deliver, under the same rules.
+// was taken. Call fills in the request's Body and Deliver. See link.Request for what deliver may do.
 func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Reply)) *Call {
 	b, c := m.branch, &Call{reads: reads}
 	request.Deliver = func(body []byte, err error) { deliver(Reply{c, body, err}) }
@@ -153,7 +153,7 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 		c.before.seq = 0 // the pinned snapshot may be older than what has been seen since
 	}
 	var err error
-	request.Body, err = proto.Marshal(b.fleet.tellTime(&wire.Request{KnownSeq: c.before.seq, Body: &wire.Request_Reads{Reads: reads}}, c.before.clock))
+	request.Body, err = proto.Marshal(b.fleet.tellTime(&wire.Request{KnownSeq: c.before.seq, KnownGeneration: c.before.accepted.Generation, Body: &wire.Request_Reads{Reads: reads}}, c.before.clock))
 	if err != nil {
 		c.absence = unreachable(err.Error())
 		deliver(Reply{call: c})

@@ -27,8 +27,10 @@ func lossyRelay(t *testing.T, to string, lossy *atomic.Bool) string {
 			if err != nil {
 				return
 			}
-			if branch.Store(from); n > 150 && lossy.Load() {
-				if long++; long%2 == 1 {
+			branch.Store(from)
+			if n > 150 && lossy.Load() {
+				long++
+				if long%2 == 1 {
 					continue
 				}
 				time.Sleep(10 * time.Millisecond)
@@ -60,7 +62,8 @@ func (hoarder) Close() {}
 
 func (h hoarder) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
 	request := &wire.Request{}
-	if must(0, proto.Unmarshal(body, request)); request.GetHello() != nil && h.epoch != 0 {
+	must(0, proto.Unmarshal(body, request))
+	if request.GetHello() != nil && h.epoch != 0 {
 		reply := at(1)
 		reply.Parts, reply.Snapshot.Epoch, reply.Hello = nil, h.epoch, h.hello
 		return send(must(proto.Marshal(reply)))

@@ -29,8 +29,8 @@ func (r *rig) hoard(times int) (conns []*link.Conn) {
 			done <- link.Dial(r.t.Context(), link.DialConfig{Identity: identity, Coordinators: []string{r.Addr()}, NewHandler: newHandler})
 		}()
 		r.t.Cleanup(func() { must(0, <-done) })
-		eventually(r.t, "it has connected again", func() bool { return r.verdict().session != last })
-		last = r.verdict().session
+		eventually(r.t, "it has connected again", func() bool { return r.judgement().session != last })
+		last = r.judgement().session
 		r.member().Call(&wire.Reads{}, link.Request{}, func(Reply) {})
 		conns = append(conns, last.conn)
 	}
@@ -57,7 +57,8 @@ func TestARevocationReachesAReplacedConnection(t *testing.T) {
 	r := newRig(t, 1)
 	conns := r.hoard(2)
 	must(r.ledger.Revoke(t.Context(), client.Revocation{Serial: pki.Serial(conns[0].Certificate())}))
-	if r.Enforce(); countOpen(conns) > 0 {
+	r.Enforce()
+	if countOpen(conns) > 0 {
 		t.Error("a revoked certificate can still reply to a question")
 	}
 }

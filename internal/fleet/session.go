@@ -21,7 +21,7 @@ const (
 	pollEvery = 5 * time.Second
 	// pollSpacing is the mean time between the polls of branches that last answered at the same moment, if pollEvery leaves room.
 	pollSpacing = 200 * time.Microsecond
-	// pollGrid is the time between the instants at which polls may fall due. Waking up costs more than a poll, so they share it.
+	// Polls fall due only on multiples of pollGrid. Waking the process costs more than a poll, so one wake-up serves many.
 	pollGrid = 100 * time.Millisecond
 	// pollBehindEvery is how soon a branch that has caught up is seen to be up.
 	pollBehindEvery = 500 * time.Millisecond
@@ -33,7 +33,7 @@ const (
 	exchangeTimeout = 30 * time.Second
 )
 
-// facts is what a branch has said of itself on one connection.
+// facts are what a branch has said of itself on one connection.
 type facts struct {
 	certificate *x509.Certificate
 	build       string
@@ -41,14 +41,15 @@ type facts struct {
 	// disagreement, if set, bars the connection from everything but polls.
 	disagreement error
 	// progress is the branch's whole progress at seq, and coverage what it had counted by then.
-	seq        uint64
-	progress   roster.Progress
-	coverage   *item.Coverage
-	generation uint64
-	behind     bool
-	troubles   uint32
-	feeds      []client.Feed
-	clock      clockSample
+	seq      uint64
+	progress roster.Progress
+	coverage *item.Coverage
+	// accepted has the newest generation that the branch has reported, with its forgiven epochs.
+	accepted roster.Mark
+	behind   bool
+	troubles uint32
+	feeds    []client.Feed
+	clock    clockSample
 }
 
 // A session is one connection of one process. Its branch's mu guards all but branch, conn and wake.
@@ -61,7 +62,7 @@ type session struct {
 	facts
 	// greeted is when the hello arrived.
 	greeted time.Time
-	// answered is the time of the newest basis that the process has replied to.
+	// answered is when the newest request that the process has replied to was sent.
 	answered time.Time
 	// polled is when the last poll began.
 	polled time.Time
@@ -69,11 +70,11 @@ type session struct {
 	debt     *wire.Debt
 	told     roster.Mark
 	stopping bool
-	// rules are those that it was last held against.
+	// rules are those under which its certificate was last admitted.
 	rules roster.Rules
 }
 
-// A basis is what was known before a request was sent, and so what its reply is held against.
+// A basis is what was known before a request was sent. The reply is checked against that, and not against what is known when it arrives.
 type basis struct {
 	at time.Time
 	// wall is the coordinator's wall clock at that time.
@@ -82,6 +83,7 @@ type basis struct {
 	mark     roster.Mark
 	seq      uint64
 	progress roster.Progress
+	accepted roster.Mark
 }
 
 func newSession(b *branch, conn *link.Conn) *session {
@@ -98,7 +100,8 @@ func (s *session) run(ctx context.Context) {
 		b.remove(s)
 	}()
 	err := s.greet(ctx)
-	if b.endGreeting(s, err); err != nil {
+	b.endGreeting(s, err)
+	if err != nil {
 		if ctx.Err() == nil {
 			b.fleet.log.Info("a branch did not say hello", "branch", b.name, "error", err)
 			s.conn.Close("no hello: " + err.Error())
@@ -130,11 +133,12 @@ func (s *session) run(ctx context.Context) {
 			case <-time.After(gap):
 			}
 		}
-		// After a stall every poll is due. If the stall is noticed first, this poll counts towards settling, and no second is needed.
+		// Settled notices a stall. Calling it first lets this poll count as the branch's answer after the stall, so no second is needed.
 		b.fleet.Settled()
-		moved, err := s.poll(ctx)
+		moved, err := s.poll(ctx, link.Background)
 		gap := pollGap
-		if pause, idle = pollEvery, !moved; err != nil {
+		pause, idle = pollEvery, !moved
+		if err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
 			gap = pollRetry
 		}
@@ -185,7 +189,7 @@ func (s *session) greet(ctx context.Context) error {
 }
 
 // poll asks how far the branch has got, tells it any debt, and reports whether its seq moved.
-func (s *session) poll(ctx context.Context) (moved bool, err error) {
+func (s *session) poll(ctx context.Context, priority link.Priority) (moved bool, err error) {
 	s.branch.mu.Lock()
 	debt := s.debt
 	s.polled = time.Now()
@@ -194,11 +198,11 @@ func (s *session) poll(ctx context.Context) (moved bool, err error) {
 	default:
 	}
 	s.branch.mu.Unlock()
-	request, class := &wire.Request{}, link.Background
+	request := &wire.Request{}
 	if debt != nil {
-		request.Body, class = &wire.Request_Owe{Owe: debt}, link.Urgent
+		request.Body, priority = &wire.Request_Owe{Owe: debt}, link.Urgent
 	}
-	reply, before, err := s.exchange(ctx, request, class)
+	reply, before, err := s.exchange(ctx, request, priority)
 	if err != nil {
 		return false, err
 	}
@@ -217,18 +221,18 @@ func (s *session) poll(ctx context.Context) (moved bool, err error) {
 }
 
 // exchange sends one of the session's own requests. The reply has a snapshot.
-func (s *session) exchange(ctx context.Context, request *wire.Request, class link.Class) (*wire.Reply, basis, error) {
+func (s *session) exchange(ctx context.Context, request *wire.Request, priority link.Priority) (*wire.Reply, basis, error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	s.branch.mu.Lock()
 	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
 	s.branch.mu.Unlock()
-	request.KnownSeq = before.seq
+	request.KnownSeq, request.KnownGeneration = before.seq, before.accepted.Generation
 	body, err := proto.Marshal(s.branch.fleet.tellTime(request, before.clock))
 	if err != nil {
 		return nil, before, err
 	}
-	body, err = s.conn.Call(ctx, link.Request{Body: body, Class: class, MaxReply: maxSessionReply}).Next(ctx)
+	body, err = s.conn.Call(ctx, link.Request{Body: body, Priority: priority, MaxReply: maxSessionReply}).Next(ctx)
 	if bad := s.linkViolation(err); bad != nil {
 		return nil, before, bad
 	} else if err != nil {
@@ -244,17 +248,27 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, class lin
 }
 
 func (s *session) basis(now time.Time, mark roster.Mark) basis {
-	return basis{at: now, wall: s.branch.fleet.config.Now().Round(0), clock: s.clock, mark: mark, seq: s.seq, progress: s.progress}
+	return basis{at: now, wall: s.branch.fleet.config.Now().Round(0), clock: s.clock, mark: mark, seq: s.seq, progress: s.progress, accepted: s.accepted}
 }
 
-// observe learns from a checked reply's snapshot, and returns what stands against
-// counting it, or nil. The snapshot was pinned for this very request.
+// complete returns what a standing says, with what it leaves out because the request knew it.
+func (b basis) complete(standing *wire.Standing) roster.Mark {
+	got := roster.Mark{Generation: standing.GetGeneration(), Forgiven: standing.GetForgiven(), Progress: b.progress.Join(standing.GetProgress())}
+	if got.Generation == b.accepted.Generation {
+		got.Forgiven = b.accepted.Forgiven
+	}
+	return got
+}
+
+// observe updates the session and the mark from a checked reply, whose snapshot was pinned for
+// this very request. It returns why the snapshot may not be counted, or nil. The caller holds the branch's mu.
 func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	b, standing := s.branch, reply.Standing
 	seq := reply.Snapshot.Seq
-	got := roster.Mark{Generation: standing.GetGeneration(), Progress: before.progress.Join(standing.GetProgress()), Seen: time.Now().Unix()}
-	covered := got.Covers(before.mark)
-	behind := !covered || standing.GetBehind()
+	got := before.complete(standing)
+	got.Seen = time.Now().Unix()
+	lacking := got.Lacks(before.mark)
+	behind := len(lacking) > 0 || standing.GetBehind()
 	// Replies overtake one another, and only the newest says how things stand.
 	newest := !before.at.Before(s.answered)
 	coverage := standing.GetCoverage().Item(s.epoch, seq)
@@ -267,11 +281,14 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	if seq > s.seq {
 		s.seq, s.progress = seq, got.Progress
 	}
+	if got.Generation > s.accepted.Generation {
+		s.accepted = roster.Mark{Generation: got.Generation, Forgiven: got.Forgiven}
+	}
 	if told := standing.GetFeeds(); told != nil {
 		s.feeds = readFeeds(told)
 	}
 	if newest {
-		s.answered, s.generation, s.troubles = before.at, got.Generation, standing.GetTroubles()
+		s.answered, s.troubles = before.at, standing.GetTroubles()
 		if behind && !s.behind {
 			signal(s.wake)
 		}
@@ -286,9 +303,11 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	if s.disagreement != nil {
 		return unreachable(s.disagreement.Error())
 	}
-	b.fleet.ledger.Raise(b.name, got)
-	if got.Generation < before.mark.Generation || !covered {
-		s.owe(roster.Mark{Generation: before.mark.Generation, Progress: got.Progress.Lacks(before.mark.Progress)})
+	mark := before.mark.Observe(s.epoch, got)
+	b.fleet.ledger.Raise(b.name, mark)
+	vouches := isUnvouched(standing.GetTroubles()) && before.mark.VouchesFor(got)
+	if got.Generation < mark.Generation || len(lacking) > 0 || vouches {
+		s.owe(roster.Mark{Generation: mark.Generation, Forgiven: mark.Forgiven, Progress: lacking}, vouches)
 	}
 	if behind {
 		return &Absence{Reason: client.Behind, Detail: detailBehind}
@@ -296,10 +315,13 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	return nil
 }
 
-// owe has the branch told of a debt, or just of a newer generation, unless it has been.
-func (s *session) owe(debt roster.Mark) {
-	if s.told.Generation < debt.Generation || !s.told.Covers(debt) {
-		s.debt = &wire.Debt{Generation: debt.Generation, Progress: debt.Progress}
+// owe has the next poll tell the branch of a debt, or just of a newer generation, unless the branch has already confirmed it.
+// A debt that vouches is told for as long as the branch waits for one.
+func (s *session) owe(debt roster.Mark, vouches bool) {
+	if vouches || s.told.Generation < debt.Generation || !s.told.Covers(debt) {
+		s.debt = &wire.Debt{Generation: debt.Generation, Forgiven: debt.Forgiven, Progress: debt.Progress, Vouches: vouches}
 		signal(s.wake)
 	}
 }
+
+func isUnvouched(troubles uint32) bool { return troubles&uint32(wire.Trouble_TROUBLE_UNVOUCHED) != 0 }

@@ -4,28 +4,30 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"github.com/fernway/treetop/internal/link/protocol"
 )
 
 const (
 	sweepEvery = time.Second
 	tickEvery  = 500 * time.Millisecond
-	// The roll is called less often in a large fleet, whose handshakes need the processors.
+	// While settling, the connected branches are counted every rollEvery, plus rollPerBranch for each: a large fleet's handshakes need the processors.
 	rollEvery, rollPerBranch = 50 * time.Millisecond, 15 * time.Microsecond
-	// stallLimit is about when branches begin to doubt a coordinator that has stopped running.
+	// A pause of this process for over stallLimit is a stall. After about that long, branches may start to dial again.
 	stallLimit = 4 * time.Second
-	// settleQuiet without an arrival means that the rush is over.
+	// Once no branch has arrived for settleQuiet, no more are waited for.
 	settleQuiet = 2 * time.Second
 	// settlePatience is how long branches get to notice a restart and dial again.
 	settlePatience = 10 * time.Second
 	settleLimit    = 30 * time.Second
-	// usualOutage is the part of a fleet that may be down on an ordinary day.
+	// usualOutage is the fraction of a fleet that may be down on an ordinary day.
 	usualOutage = 0.02
-	// A branch is expected if it was seen within expectedWithin of the last that was.
+	// A branch is expected back if its mark was seen at most expectedWithin before the fleet's newest mark.
 	expectedWithin = 2 * time.Minute
 )
 
 // Settled is closed once branches have had their chance to connect. Before that,
-// an answer would be incomplete for no better reason than this coordinator's youth.
+// an answer would be incomplete only because this coordinator has just started.
 // After a stall, such as a paused machine's, it returns a new channel, since the
 // branches may have hung up meanwhile.
 func (f *Fleet) Settled() <-chan struct{} {
@@ -54,13 +56,17 @@ func isClosed(c chan struct{}) bool {
 // of them that were connected shortly before this coordinator started.
 type roll struct{ branches, absent, expected int }
 
-// settled decides for a coordinator of some age, at which no branch has arrived for quiet.
-func (r roll) settled(age, quiet time.Duration) bool {
+// settled reports whether to start answering questions. The coordinator was stalled or down for away,
+// has been running again for age, and has seen no branch arrive for quiet.
+func (r roll) settled(away, age, quiet time.Duration) bool {
 	switch {
 	case r.absent == 0 || age >= settleLimit:
 		return true
+	case away < protocol.IdleTimeout && age >= settlePatience:
+		// No branch has hung up, so any that still arrive are only the usual comings and goings.
+		return true
 	case r.expected == 0 && r.absent == r.branches:
-		// Nobody has come yet, and on a long link the first handshake and hello take that long.
+		// No branch has connected yet. On a long link the first handshake and hello take over settleQuiet.
 		return quiet >= 2*settleQuiet
 	case r.expected == 0 || age >= settlePatience:
 		return quiet >= settleQuiet
@@ -69,7 +75,7 @@ func (r roll) settled(age, quiet time.Duration) bool {
 	return float64(r.expected) <= usualOutage*float64(r.branches) && quiet >= 2*settleQuiet
 }
 
-// sweep notices what no message announces: silence, expiry, and other coordinators' changes.
+// sweep checks every second for what no message announces: silent links, expired certificates, and other coordinators' changes to the roster.
 func (f *Fleet) sweep(ctx context.Context) {
 	for sleep(ctx, sweepEvery) {
 		f.Enforce()
@@ -80,7 +86,7 @@ func (f *Fleet) sweep(ctx context.Context) {
 // watch settles at the start, and after each stall of this process. Otherwise it
 // touches no branch, so that a large and busy fleet cannot make it late and pass for a stall.
 func (f *Fleet) watch(ctx context.Context, started time.Time) {
-	for f.settle(ctx, started); sleep(ctx, tickEvery); {
+	for f.settle(ctx, started, protocol.Never); sleep(ctx, tickEvery); {
 		f.mu.Lock()
 		stalled, stall := !isClosed(f.settledLocked()), time.Since(f.ticked)
 		resumed := f.resumed
@@ -91,26 +97,26 @@ func (f *Fleet) watch(ctx context.Context, started time.Time) {
 			for _, m := range f.Members().All {
 				m.branch.pollUnlessPolledSince(resumed)
 			}
-			f.settle(ctx, resumed)
+			f.settle(ctx, resumed, stall)
 		}
 	}
 }
 
-// settle calls the roll until it is time to answer questions, and says so.
-func (f *Fleet) settle(ctx context.Context, started time.Time) {
+// settle counts the connected branches until it is time to answer questions, and then closes f.settled.
+func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duration) {
 	var lastSeen int64
 	for _, mark := range f.ledger.Marks() {
 		lastSeen = max(lastSeen, mark.Seen)
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
-	fewest, accepted := math.MaxInt, int64(0)
+	fewest, arrivals := math.MaxInt, int64(0)
 	for arrived := started; sleep(ctx, rollEvery+time.Duration(len(f.Members().All))*rollPerBranch); {
 		now := f.callRoll(started, expectedSince)
 		// A branch that comes and goes has arrived only once.
-		if n := f.accepted.Load(); now.absent < fewest || n != accepted {
-			fewest, accepted, arrived = min(fewest, now.absent), n, time.Now()
+		if n := f.arrivals.Load(); now.absent < fewest || n != arrivals {
+			fewest, arrivals, arrived = min(fewest, now.absent), n, time.Now()
 		}
-		if now.settled(time.Since(started), time.Since(arrived)) {
+		if now.settled(away, time.Since(started), time.Since(arrived)) {
 			f.countClocks()
 			f.mu.Lock()
 			defer f.mu.Unlock()
@@ -123,10 +129,12 @@ func (f *Fleet) settle(ctx context.Context, started time.Time) {
 
 func (f *Fleet) callRoll(started time.Time, expectedSince int64) (r roll) {
 	for _, m := range f.Members().All {
-		if r.branches++; m.branch.answeredSince(started) {
+		r.branches++
+		if m.branch.answeredSince(started) {
 			continue
 		}
-		if r.absent++; f.ledger.Mark(m.Name).Seen >= expectedSince {
+		r.absent++
+		if f.ledger.Mark(m.Name).Seen >= expectedSince {
 			r.expected++
 		}
 	}

@@ -18,6 +18,7 @@ import (
 // The codes of warnings. They are stable: alerts depend on them.
 const (
 	warnBehind      = "behind"
+	warnUnvouched   = "unvouched"
 	warnDuplicate   = "duplicate"
 	warnViolation   = "protocol_violation"
 	warnSettings    = "settings_differ"
@@ -33,7 +34,7 @@ const (
 // manyProducers is a tenth of what roster.MaxProgressBytes holds, with names of the usual length.
 const manyProducers = 256
 
-var warningCodes = []string{warnBehind, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers, warnNotFed}
+var warningCodes = []string{warnBehind, warnUnvouched, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers, warnNotFed}
 
 // Branches describes every branch on the roster, in order of name.
 func (f *Fleet) Branches() client.Branches {
@@ -83,6 +84,9 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 	}
 	if v.state == client.StateBehind {
 		warn(warnBehind, detailBehind+describeDebt(known.progress, mark.Progress))
+		if isUnvouched(known.troubles) && !mark.VouchesFor(known.accepted) {
+			warn(warnUnvouched, "it was restored, and this coordinator does not know which producers it had: start any coordinator that does, or let all its producers replay and then run 'treetop accept-loss'")
+		}
 	}
 	d.Feeds = known.feeds
 	if advice := notFedAdvice(known.feeds); advice != "" {
@@ -98,7 +102,7 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 		warn(warnDisk, "its disk is full or failing, and it may be refusing updates: see its log")
 	}
 	if known.troubles&uint32(wire.Trouble_TROUBLE_NEARLY_FULL) != 0 {
-		warn(warnFull, "it is near its limit of keys, and will then refuse new ones: set --retention on every node")
+		warn(warnFull, "it is at or near its limit of keys, beyond which new ones are counted as (other) or refused: set --retention on every node")
 	}
 	if known.troubles&uint32(wire.Trouble_TROUBLE_CERTIFICATE) != 0 {
 		warn(warnCertificate, "its certificate expires soon, or its identity file cannot be read or written: its log says why it has not renewed itself")

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// anonymousBudget is the memory that anonymous connections may take together.
-	anonymousBudget = 64 << 20
+	// anonymousLimit is the memory that anonymous connections may take together.
+	anonymousLimit = 64 << 20
 	// Each is charged connCost for its goroutines, buffers and TLS, and byteCost for
 	// each byte of its present request: parsed, short header lines grow that much.
 	connCost, byteCost = 64 << 10, 24
@@ -35,7 +35,7 @@ const (
 // A listener bounds what peers without credentials can take from a node.
 //
 // A connection is anonymous until a request on it shows a valid token. Anonymous
-// connections share a budget. When it is spent, the source that holds most of it
+// connections share a limit on memory. When it is spent, the source that holds most of it
 // loses its oldest connection. Refusing new ones instead would let a flood lock
 // honest callers out; this way they need only send their request before their own
 // source has opened a thousand more connections.
@@ -64,8 +64,8 @@ type source struct {
 func newListener(inner net.Listener, withTLS bool, registry prometheus.Registerer) *listener {
 	l := &listener{Listener: inner, connCost: connCost, sources: map[netip.Prefix]*source{}}
 	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur/2 < anonymousBudget/connCost {
-		l.connCost = anonymousBudget / int(files.Cur/2)
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur/2 < anonymousLimit/connCost {
+		l.connCost = anonymousLimit / int(files.Cur/2)
 	}
 	if withTLS {
 		l.cores = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
@@ -99,7 +99,8 @@ func (l *listener) charge(c *conn, cost int) {
 	}
 	c.source.cost += cost - c.cost
 	l.spent += cost - c.cost
-	if c.cost = cost; cost == 0 {
+	c.cost = cost
+	if cost == 0 {
 		l.anonymous = slices.DeleteFunc(l.anonymous, func(other *conn) bool { return other == c })
 	}
 	if c.source.cost == 0 {
@@ -107,11 +108,11 @@ func (l *listener) charge(c *conn, cost int) {
 	}
 }
 
-// evict closes anonymous connections until they fit a budget.
-func (l *listener) evict(budget int) {
+// evict closes anonymous connections until they fit a limit.
+func (l *listener) evict(limit int) {
 	var victims []*conn
 	l.mu.Lock()
-	for l.spent > budget {
+	for l.spent > limit {
 		// MaxFunc returns the first of equals, which is the oldest.
 		victim := slices.MaxFunc(l.anonymous, func(a, b *conn) int { return a.source.cost - b.source.cost })
 		l.charge(victim, 0)
@@ -131,8 +132,8 @@ type conn struct {
 	from     netip.Prefix
 	closing  sync.Once
 	closed   chan struct{}
-	// served is set once a request has reached its handler, and so the handshake is over.
-	served                      atomic.Bool
+	// secured is set once the server has read a request, and so the handshake is over.
+	secured                     atomic.Bool
 	heard, hasCore, hasDeadline atomic.Bool
 
 	cost   int // 0 unless it is open and anonymous
@@ -155,9 +156,15 @@ func unwrap(c net.Conn) *conn {
 	return c.(*conn)
 }
 
-// noteState is http.Server's ConnState. A request that is over costs nothing more.
+// noteState is http.Server's ConnState. Unlike a handler, it hears of the requests that the server answers itself.
 func noteState(inner net.Conn, state http.ConnState) {
-	if c := unwrap(inner); state == http.StateIdle {
+	switch c := unwrap(inner); state {
+	case http.StateActive:
+		// From now on the server reads ahead while it writes, and a write may wait for the peer.
+		c.secured.Store(true)
+		c.releaseCore()
+	case http.StateIdle:
+		// A request that is over costs nothing more.
 		c.recharge(func(int) int { return c.listener.connCost })
 	}
 }
@@ -170,7 +177,7 @@ func (c *conn) recharge(change func(old int) int) {
 		l.charge(c, change(c.cost))
 	}
 	l.mu.Unlock()
-	l.evict(anonymousBudget)
+	l.evict(anonymousLimit)
 }
 
 func (c *conn) setAnonymous(anonymous bool) {
@@ -187,7 +194,7 @@ func (c *conn) setAnonymous(anonymous bool) {
 		l.charge(c, 0)
 	}
 	l.mu.Unlock()
-	l.evict(anonymousBudget)
+	l.evict(anonymousLimit)
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -206,15 +213,14 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, errors.New("the client sent plain HTTP")
 	}
 	c.recharge(func(old int) int { return old + n*byteCost })
-	if c.listener.cores != nil && !c.served.Load() && !c.awaitCore() {
+	if c.listener.cores != nil && !c.secured.Load() && !c.awaitCore() {
 		return 0, net.ErrClosed
 	}
 	return n, err
 }
 
-// awaitCore waits for leave to compute on what has been read, or reports that the
-// connection has closed. The core is held until the next read, write or close, so
-// never while waiting for the peer.
+// awaitCore waits for one of the cores that TLS handshakes may use, and returns false if the connection closes
+// first. The core is held until the next read, write or close, so never while waiting for the peer.
 func (c *conn) awaitCore() bool {
 	l := c.listener
 	l.mu.Lock()
@@ -229,26 +235,16 @@ func (c *conn) awaitCore() bool {
 	select {
 	case l.cores <- struct{}{}:
 		c.hasCore.Store(true)
+		return true
 	case <-c.closed:
 		return false
 	}
-	// The server reads ahead while a handler runs, and a handler may wait.
-	if c.served.Load() {
-		c.releaseCore()
-	}
-	return true
 }
 
 func (c *conn) releaseCore() {
 	if c.hasCore.Swap(false) {
 		<-c.listener.cores
 	}
-}
-
-// beginRequest notes that a request has reached its handler.
-func (c *conn) beginRequest() {
-	c.served.Store(true)
-	c.releaseCore()
 }
 
 // Write fails if the peer stops reading. A reply of any length may take as long as it needs.
@@ -259,7 +255,8 @@ func (c *conn) Write(p []byte) (written int, err error) {
 			_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if it is closed, the write says so
 		}
 		n, err := c.Conn.Write(chunk)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

@@ -120,7 +120,8 @@ func (n *pipeNet) request(line string) string {
 func (n *pipeNet) wantOK(c net.Conn) *http.Response {
 	n.t.Helper()
 	reply, err := http.ReadResponse(bufio.NewReader(c), nil)
-	if check(n.t, err); reply.StatusCode != http.StatusOK {
+	check(n.t, err)
+	if reply.StatusCode != http.StatusOK {
 		n.t.Fatalf("an honest caller got %s", reply.Status)
 	}
 	return reply
@@ -167,7 +168,8 @@ func TestStrangersThatStallAreDropped(t *testing.T) {
 	t.Run("a reply that is not read", func(t *testing.T) {
 		simulate(t, false, func(t *testing.T, n *pipeNet) {
 			send(n.dial(1), "GET /openapi.yaml"+start+"\r\n")
-			if time.Sleep(writeTimeout + time.Second); n.anonymous() != 0 || n.logged.Load() != 0 {
+			time.Sleep(writeTimeout + time.Second)
+			if n.anonymous() != 0 || n.logged.Load() != 0 {
 				t.Errorf("%d connections are open, and %d lines were logged", n.anonymous(), n.logged.Load())
 			}
 		})
@@ -215,8 +217,9 @@ func TestAFloodOfConnectionsKeepsNobodyOut(t *testing.T) {
 					send(n.dial(1), flood.text)
 				}
 				open, grown := n.anonymous(), liveMegabytes()-before
-				if t.Logf("%d connections are open, in %d MB", open, grown); open > anonymousBudget/connCost || grown > anonymousBudget>>20 {
-					t.Error("that is over the budget")
+				t.Logf("%d connections are open, in %d MB", open, grown)
+				if open > anonymousLimit/connCost || grown > anonymousLimit>>20 {
+					t.Error("that is over the limit")
 				}
 				for _, c := range []net.Conn{elsewhere, n.dial(1)} {
 					send(c, n.request("GET /metrics")+"\r\n")
@@ -244,14 +247,33 @@ func TestStrangersFillNeitherLogNorMetrics(t *testing.T) {
 		start, c := time.Now(), secure()
 		send(c, n.request("GET /metrics")+"\r\n")
 		page, err := io.ReadAll(n.wantOK(c).Body)
-		if check(t, err); time.Since(start) > 0 || c.ConnectionState().NegotiatedProtocol != "http/1.1" {
+		check(t, err)
+		if time.Since(start) > 0 || c.ConnectionState().NegotiatedProtocol != "http/1.1" {
 			t.Errorf("an honest caller waited %v, and speaks %s", time.Since(start), c.ConnectionState().NegotiatedProtocol)
 		}
 		if series := strings.Count(string(page), "\ntreetop_http_requests_total{"); series != 1 {
 			t.Errorf("requests are counted in %d series", series)
 		}
-		if time.Sleep(readTimeout + time.Second); n.logged.Load() != 1 || len(n.listener.cores) != 0 {
+		time.Sleep(readTimeout + time.Second)
+		if n.logged.Load() != 1 || len(n.listener.cores) != 0 {
 			t.Errorf("%d lines were logged, and %d cores are held", n.logged.Load(), len(n.listener.cores))
+		}
+	})
+}
+
+// The standard server answers "OPTIONS *" itself, and reads ahead while its reply waits for the peer.
+func TestAStrangerThatReadsNoReplyHoldsUpNoHandshake(t *testing.T) {
+	simulate(t, true, func(t *testing.T, n *pipeNet) {
+		secure := func(host byte) *tls.Conn { return tls.Client(n.dial(host), &tls.Config{InsecureSkipVerify: true}) }
+		for range cap(n.listener.cores) {
+			c := secure(1)
+			send(c, "OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n")
+			send(c, "O")
+		}
+		start, c := time.Now(), secure(2)
+		check(t, c.Handshake())
+		if waited := time.Since(start); waited > 0 {
+			t.Errorf("an honest caller waited %v", waited)
 		}
 	})
 }
@@ -275,7 +297,8 @@ func TestHandshakesTakeTurnsBySource(t *testing.T) {
 			})
 			send(peer, "x")
 		}
-		if servers.Wait(); fmt.Sprint(order) != "[1 1 2 1 1 1]" {
+		servers.Wait()
+		if fmt.Sprint(order) != "[1 1 2 1 1 1]" {
 			t.Errorf("the hosts were served in the order %v", order)
 		}
 	})

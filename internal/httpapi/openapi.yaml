@@ -380,6 +380,7 @@ paths:
         - {name: producer, in: query, schema: {$ref: "#/components/schemas/Producer"}}
         - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has lost."}
+        - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys under the key `(other)`, instead of refusing it with 507. Answers that hold such a batch have its counters in `partly_counted`."}
         - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out."}
       requestBody:
         required: true
@@ -804,7 +805,8 @@ components:
               * `unreachable`: not connected, or unable to answer.
               * `late`: connected, but past its deadline.
               * `restarted`: it lost the pinned snapshot.
-              * `behind`: it came back with less than it once had.
+              * `behind`: it came back with less than it once had. Or the question's window overlaps a past
+                loss, or has an edge at which the branch's clock was in doubt; `detail` says which.
               * `over_budget`: the proof needs more of its link than the question may use.
           violation:
             type: string

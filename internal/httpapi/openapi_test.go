@@ -202,7 +202,8 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 					documented = append(documented, parameter.Value.Name)
 				}
 			}
-			if slices.Sort(documented); !slices.Equal(slices.Sorted(strings.SplitSeq(list, ", ")), documented) {
+			slices.Sort(documented)
+			if !slices.Equal(slices.Sorted(strings.SplitSeq(list, ", ")), documented) {
 				t.Errorf("%s takes %s, but the document has %s", path, list, documented)
 			}
 		}

@@ -24,7 +24,8 @@ func TestLongRepliesToOtherMachinesAreCompressed(t *testing.T) {
 		err := WriteJSON(&replyWriter{ResponseWriter: recorder, request: request}, text)
 		body, compressed := io.Reader(recorder.Body), recorder.Header().Get("Content-Encoding") == "gzip"
 		if compressed {
-			if body, err = gzip.NewReader(body); err != nil {
+			body, err = gzip.NewReader(body)
+			if err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -76,13 +76,15 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 		return nil, errors.New("--tls-cert and --tls-key go together")
 	}
 	if config.TLSCert != "" {
-		if s.certificate, err = watch(log, loadCertificate, config.TLSCert, config.TLSKey); err != nil {
+		s.certificate, err = watch(log, loadCertificate, config.TLSCert, config.TLSKey)
+		if err != nil {
 			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 		ExportExpiry(registry, "https", func() time.Time { return s.certificate.get().Leaf.NotAfter })
 	}
 	if config.Tokens != "" {
-		if s.tokens, err = watch(log, parseTokens, config.Tokens); err != nil {
+		s.tokens, err = watch(log, parseTokens, config.Tokens)
+		if err != nil {
 			return nil, fmt.Errorf("--tokens: %w", err)
 		}
 	}
@@ -90,7 +92,8 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 		return nil, errors.New("--oidc-issuer needs --tokens too, for administrators and programs; the file may be empty")
 	}
 	if config.AuditLog != "" {
-		if s.audit, err = openAuditLog(config.AuditLog, log); err != nil {
+		s.audit, err = openAuditLog(config.AuditLog, log)
+		if err != nil {
 			return nil, fmt.Errorf("--audit-log: %w", err)
 		}
 	}
@@ -174,11 +177,9 @@ func (s *Server) Mount(pattern string, right Right, handler http.Handler) {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	c := connOf(r)
-	c.beginRequest()
 	who := s.identify(r)
 	if s.tokens != nil {
-		c.setAnonymous(who.name == "")
+		connOf(r).setAnonymous(who.name == "")
 	}
 	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, who))
 	w.Header().Set("X-Content-Type-Options", "nosniff")

@@ -165,7 +165,8 @@ func (p *profile) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
-// matches reports whether an entry of Allow covers the person. A provider may let people name groups, so none may pass for an address.
+// matches reports whether an entry of Allow covers the person. An entry with an @ matches only an address and
+// never a group, since a provider may let people name groups as they like.
 func (p *profile) matches(entry string) bool {
 	if strings.Contains(entry, "@") {
 		return lowerASCII(entry) == p.address

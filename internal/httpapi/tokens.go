@@ -66,7 +66,8 @@ func ParseRights(names []string) ([]Right, error) {
 	}
 	rights := make([]Right, len(names))
 	for i, name := range names {
-		if rights[i] = Right(name); rights[i] != Ask && rights[i] != Ingest && rights[i] != Admin {
+		rights[i] = Right(name)
+		if rights[i] != Ask && rights[i] != Ingest && rights[i] != Admin {
 			return nil, fmt.Errorf("%q is not a right: use ask, ingest or admin", name)
 		}
 	}

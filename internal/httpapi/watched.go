@@ -44,7 +44,8 @@ func (w *watched[T]) reread() (err error) {
 	w.read = time.Now()
 	files := make([][]byte, len(w.paths))
 	for i, path := range w.paths {
-		if files[i], err = os.ReadFile(path); err != nil {
+		files[i], err = os.ReadFile(path)
+		if err != nil {
 			return err
 		}
 	}

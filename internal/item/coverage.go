@@ -20,6 +20,8 @@ type Coverage struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 	// KeptSince is a time, in Unix seconds, since which the branch keeps every batch. It is 0 if that is all of them.
 	KeptSince int64 `json:"kept_since,omitempty"`
+	// MayHaveOverflowed means that the branch has had a loss, and batches that allow overflow. They may have overflowed before they were replayed.
+	MayHaveOverflowed bool `json:"may_have_overflowed,omitempty"`
 }
 
 // A Gap describes counters that some of a branch's batches have left out. Those with the same history share one.

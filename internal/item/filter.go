@@ -1,8 +1,9 @@
 package item
 
 import (
-	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 )
@@ -97,13 +98,29 @@ func (m *Matcher) Group(key []byte) []byte {
 	if m.depth == 0 {
 		return nil
 	}
-	end := len(m.prefix)
-	for range m.depth {
-		slash := bytes.IndexByte(key[end:], '/')
-		if slash < 0 {
-			return nil
+	end, left := len(m.prefix), m.depth
+	for ; end+8 <= len(key); end += 8 {
+		n := slashesIn(binary.LittleEndian.Uint64(key[end:]))
+		if n >= left {
+			break
 		}
-		end += slash + 1
+		left -= n
+	}
+	for ; end < len(key) && left > 0; end++ {
+		if key[end] == '/' {
+			left--
+		}
+	}
+	if left > 0 {
+		return nil
 	}
 	return key[:end]
+}
+
+// slashesIn counts those among eight bytes. Slashes are so close together that a search for each costs several times as much.
+func slashesIn(word uint64) int {
+	const ones, low = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
+	word ^= '/' * ones
+	// Only in a byte that is now 0 is the top bit neither set nor carried into.
+	return bits.OnesCount64(^(word&low + low | word | low))
 }

@@ -38,6 +38,24 @@ func TestMatcher(t *testing.T) {
 }
 
 // With so few letters, texts overlap, and start and end with each other.
+func TestAGroupIsTheSameAsBySplitting(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 3000 {
+		key, depth := make([]byte, rng.IntN(60)), 1+rng.IntN(MaxDepth)
+		for i := range key {
+			key[i] = "/.0\xafa"[rng.IntN(5)] // the others differ from a slash in few bits
+		}
+		var want string
+		if parts := strings.SplitAfter(string(key), "/"); len(parts) > depth {
+			want = "/p" + strings.Join(parts[:depth], "")
+		}
+		got := Selection{Prefix: "/p", Depth: depth}.Matcher().Group(append([]byte("/p"), key...))
+		if string(got) != want {
+			t.Fatalf("at depth %d after /p, %q is in %q, want %q", depth, key, got, want)
+		}
+	}
+}
+
 func TestAFinderAgreesWithContains(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	someText := func(most int) string {

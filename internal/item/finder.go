@@ -7,9 +7,14 @@ type textSet uint16
 // of Aho and Corasick. It has a row for each start of any text, and in that the next state for each byte.
 type finder []state
 
-// A state stands for the longest start of any text with which the bytes so far end. Its low half
-// is the place of that row, and its high half the texts with which they end. State 0 has matched nothing.
+// A state stands for the longest start of any text with which the bytes so far end. Its low half is the
+// place of that row. Above that are the texts with which the bytes end, and then the start's length. State 0 has matched nothing.
 type state uint64
+
+const (
+	textsShift, lengthShift = 32, 48
+	textsMask               = 1<<lengthShift - 1<<textsShift
+)
 
 func (s state) after(c byte) int { return int(uint32(s)) + int(c) }
 
@@ -17,14 +22,14 @@ func newFinder(texts []string) finder {
 	f, ending := make(finder, 256), map[state]state{}
 	for i, text := range texts {
 		var s state
-		for _, c := range []byte(text) {
+		for n, c := range []byte(text) {
 			if f[s.after(c)] == 0 {
-				f[s.after(c)] = state(len(f))
+				f[s.after(c)] = state(len(f)) | state(n+1)<<lengthShift
 				f = append(f, make(finder, 256)...)
 			}
 			s = f[s.after(c)]
 		}
-		ending[s] |= 1 << (32 + i)
+		ending[s] |= 1 << (textsShift + i)
 	}
 	// So far a state knows only the bytes that make it longer. For any other it does as its fallback does,
 	// which is the longest state that its own bytes end with. That is shorter, and so is finished first.
@@ -41,7 +46,7 @@ func newFinder(texts []string) finder {
 				*next = otherwise
 				continue
 			}
-			*next |= ending[*next] | otherwise>>32<<32
+			*next |= ending[*next] | otherwise&textsMask
 			queue = append(queue, visit{*next, otherwise})
 		}
 	}
@@ -53,21 +58,27 @@ func (f finder) in(key []byte) textSet {
 	if len(f) == 256 {
 		return 0
 	}
-	// Each step must wait for the one before it, so the key's halves are read side by side.
-	half := len(key) / 2
-	left, right := key[:half], key[half:][:half]
-	var a, b, met state
-	for i := range half {
-		a, b = f[a.after(left[i])], f[b.after(right[i])]
-		met |= a | b
+	// Each step must wait for the one before it, so the key's quarters are read side by side.
+	n := len(key) / 4
+	first, second, third, fourth := key[:n], key[n:][:n], key[2*n:][:n], key[3*n:][:n]
+	var a, b, c, d, met state
+	for i := range n {
+		a, b, c, d = f[a.after(first[i])], f[b.after(second[i])], f[c.after(third[i])], f[d.after(fourth[i])]
+		met |= a | b | c | d
 	}
-	if len(key)%2 == 1 {
-		met |= f[b.after(key[2*half])]
+	for _, next := range key[4*n:] {
+		d = f[d.after(next)]
+		met |= d
 	}
-	// A text may reach from the left half into the right. Any that starts there has been found.
-	for i := half; a != 0 && i < len(key); i++ {
-		a = f[a.after(key[i])]
-		met |= a
+	met |= f.across(a, key[n:]) | f.across(b, key[2*n:]) | f.across(c, key[3*n:])
+	return textSet(met >> textsShift)
+}
+
+// across goes on from the end of a quarter, for as long as a text that began before that may be under way.
+func (f finder) across(s state, rest []byte) (met state) {
+	for i := 0; i < len(rest) && int(s>>lengthShift) > i; i++ {
+		s = f[s.after(rest[i])]
+		met |= s
 	}
-	return textSet(met >> 32)
+	return met
 }

@@ -49,7 +49,7 @@ func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, kbps int) (*Conn
 	context.AfterFunc(c.ctx, func() { expiry.Stop() })
 	now := c.enter()
 	defer c.leave(now)
-	c.caller = protocol.NewCaller(now, config, l.fleet, kbps)
+	c.caller = protocol.NewCaller(now, config, l.fleet, c.Name(), kbps)
 	expiry.Reset(time.Until(cert.NotAfter))
 	return c, c.start(&c.caller.End)
 }
@@ -99,6 +99,13 @@ func (c *Conn) Stats() Stats {
 	now := c.enter()
 	defer c.mu.Unlock()
 	return c.caller.Stats(now)
+}
+
+// SetRoster takes the link's Kb/s in the roster, which may have changed since the branch was admitted.
+func (c *Conn) SetRoster(kbps int) {
+	now := c.enter()
+	defer c.leave(now)
+	c.caller.SetRoster(now, kbps)
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of

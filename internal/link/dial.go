@@ -125,6 +125,8 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 	log, t := d.config.Logger.With("coordinator", addr), &target{dialer: d, addr: addr}
 	defer t.closeSocket()
 	var current *server
+	// renewal means that current was made while an earlier connection to this address was still open.
+	renewal := false
 	outage, began, complaint := time.Now(), time.Now(), ""
 	pause := func(err error) {
 		if text := err.Error(); text != complaint && ctx.Err() == nil {
@@ -151,6 +153,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			d.gained()
 		}
 		if err == nil {
+			renewal = current != nil
 			current, began, complaint = s, time.Now(), ""
 		} else if current == nil {
 			// A NAT or a router may send one flow nowhere for as long as it is used, so the next dial has a new port.
@@ -159,7 +162,8 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		}
 		ended := d.hold(ctx, current)
 		if ended != nil && err != nil {
-			// If the coordinator has replaced the connection, that was by the one that failed, and not by another address.
+			// The coordinator may have replaced the connection with the dial that just failed. Report that
+			// failure, or lost would take the replacement for the work of another address.
 			ended = err
 		}
 		if time.Since(began) > settledAfter && err == nil {
@@ -169,7 +173,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			continue
 		}
 		current = nil
-		if needed := d.lost(ended); needed != nil {
+		if needed := d.lost(ended, renewal); needed != nil {
 			log.Warn("another address leads to the same coordinator; keeping this one in reserve")
 			select {
 			case <-needed:
@@ -180,7 +184,8 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 	}
 }
 
-// retire lets a connection that has been replaced finish its calls, unless it stays quiet. The coordinator usually ends it sooner.
+// retire closes a connection that has been replaced: soon if the coordinator is quiet on it, and otherwise
+// after drainLimit. The coordinator usually closes it before that, when its last call ends.
 func retire(s *server) {
 	select {
 	case <-s.ctx.Done():
@@ -213,12 +218,13 @@ func (d *dialer) gained() {
 
 // lost notes why a connection ended. A coordinator keeps one for each process,
 // so two addresses that lead to it would push each other out for ever. The one
-// pushed out gets a channel, and does not dial again until that is closed.
-func (d *dialer) lost(why error) (needed chan struct{}) {
+// pushed out gets a channel, and does not dial again until that is closed. A renewal dials again anyway:
+// a coordinator that greets it before the connection that it renews takes it for the older of the two.
+func (d *dialer) lost(why error, renewal bool) (needed chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held--
-	if e, ok := errors.AsType[protocol.Closed](why); ok && e.Code == protocol.CodeReplaced && d.held > 0 {
+	if e, ok := errors.AsType[protocol.Closed](why); ok && e.Code == protocol.CodeReplaced && d.held > 0 && !renewal {
 		needed = make(chan struct{})
 		d.spares = append(d.spares, needed)
 		return needed
@@ -314,7 +320,7 @@ func closeOnRotation(s *server, identity *pki.Identity) {
 	}
 }
 
-// unlessRevived has a handshake given up, before the coordinator admits it, if a connection that had gone quiet speaks again.
+// unlessRevived returns a configuration that abandons the handshake, before the coordinator admits it, if the old connection is heard again.
 func unlessRevived(config *tls.Config, old *server) *tls.Config {
 	config = config.Clone()
 	verify := config.VerifyConnection
@@ -329,7 +335,7 @@ func unlessRevived(config *tls.Config, old *server) *tls.Config {
 	return config
 }
 
-// dialled has the share pay for a packet of a handshake.
+// dialled counts a packet of a handshake against the share.
 func (d *dialer) dialled(wire int) {
 	d.siteMu.Lock()
 	defer d.siteMu.Unlock()

@@ -23,7 +23,8 @@ func until(t *testing.T, condition func() bool) time.Duration {
 	t.Helper()
 	start := time.Now()
 	for !condition() {
-		if time.Sleep(20 * time.Millisecond); time.Since(start) > time.Minute {
+		time.Sleep(20 * time.Millisecond)
+		if time.Since(start) > time.Minute {
 			t.Fatal("still waiting after a minute")
 		}
 	}
@@ -56,7 +57,8 @@ func TestLossIsNotSilence(t *testing.T) {
 	simulate(t, slowest.losing(0.1), func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		for range time.Hour / (100 * time.Millisecond) {
-			if time.Sleep(100 * time.Millisecond); c.Stats().Silent {
+			time.Sleep(100 * time.Millisecond)
+			if c.Stats().Silent {
 				t.Fatal("a false alarm")
 			}
 		}
@@ -113,7 +115,8 @@ func TestALongCutEndsTheConnection(t *testing.T) {
 		}
 		bed.set(slowest)
 		healed := time.Now()
-		if fetch(t, bed.accept(l), familiar()); time.Since(healed) > 25*time.Second {
+		fetch(t, bed.accept(l), familiar())
+		if time.Since(healed) > 25*time.Second {
 			t.Errorf("the branch was back after %v", time.Since(healed))
 		}
 	})
@@ -124,7 +127,8 @@ func TestBranchesFindARestartedCoordinator(t *testing.T) {
 		bed.connect(supply)
 		for i := range 5 {
 			killed := time.Now()
-			if fetch(t, bed.accept(bed.listen(1)), familiar()); time.Since(killed) > 7*time.Second {
+			fetch(t, bed.accept(bed.listen(1)), familiar())
+			if time.Since(killed) > 7*time.Second {
 				t.Errorf("the first call after a restart ended after %v", time.Since(killed))
 			}
 			time.Sleep(10*time.Second + time.Duration(i)*400*time.Millisecond)
@@ -148,7 +152,8 @@ func TestARefusedBranchBacksOffAndTriesAgain(t *testing.T) {
 		var tries atomic.Int32
 		start := time.Now()
 		bed.admit = func(name string, _ *x509.Certificate) (int, error) {
-			if tries.Add(1); time.Since(start) < 100*time.Second {
+			tries.Add(1)
+			if time.Since(start) < 100*time.Second {
 				return 0, errors.New("not on the roster")
 			}
 			return 128, nil
@@ -190,7 +195,8 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 		}
 		<-old.Done()
 		fetch(t, renewed, familiar())
-		if time.Sleep(time.Hour); renewed.Err() == nil {
+		time.Sleep(time.Hour)
+		if renewed.Err() == nil {
 			t.Error("a connection outlived its certificate")
 		}
 	})
@@ -390,7 +396,8 @@ func TestARetiredConnectionEndsWithItsLastCall(t *testing.T) {
 		c := bed.connect(supply)
 		time.AfterFunc(100*time.Millisecond, c.Retire)
 		fetch(t, c, Request{Body: order(80, 20, 20e3), Paged: true})
-		if time.Sleep(time.Millisecond); c.Err() == nil {
+		time.Sleep(time.Millisecond)
+		if c.Err() == nil {
 			t.Error("the connection is still open")
 		}
 	})
@@ -411,7 +418,8 @@ func TestAConnectionDoesNotOutlastTheCoordinatorsCertificate(t *testing.T) {
 				}
 				defer fetch(t, next, familiar())
 			}
-			if time.Sleep(time.Until(expiry) + time.Second); c.Err() == nil {
+			time.Sleep(time.Until(expiry) + time.Second)
+			if c.Err() == nil {
 				t.Errorf("renewed %v: the connection is still open", renewed)
 			}
 		})

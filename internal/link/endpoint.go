@@ -85,7 +85,7 @@ func (e *endpoint) leave(now time.Duration) {
 	e.role.settle(now)
 	if next := roundUp(now, e.end.Advance(now)); next != e.armed {
 		e.armed = next
-		e.timer.Reset(next - time.Since(e.mux.origin))
+		e.timer.Reset(max(next-time.Since(e.mux.origin), 1)) // a timer that is already due can crash the race detector under synctest
 	}
 	if e.end.Repairs > 0 {
 		e.metrics.repairs.Add(float64(e.end.Repairs))
@@ -103,11 +103,11 @@ func (e *endpoint) leave(now time.Duration) {
 // roundUp lets a timer go off a little late, since waking up costs more than a small call's work
 // and timers that go off together share that. Only a short wait, as between packets, must be exact.
 func roundUp(now, at time.Duration) time.Duration {
-	const slack = 8 * time.Millisecond
-	if at-now < 32*slack {
+	const granularity = 8 * time.Millisecond
+	if at-now < 32*granularity {
 		return at
 	}
-	return (at + slack - 1).Truncate(slack)
+	return (at + granularity - 1).Truncate(granularity)
 }
 
 // close ends the connection, and tells the other end why.

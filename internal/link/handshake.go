@@ -110,7 +110,8 @@ func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (cont
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.total--
-		if h.held[source]--; h.held[source] == 0 {
+		h.held[source]--
+		if h.held[source] == 0 {
 			delete(h.held, source)
 		}
 	})

@@ -70,11 +70,13 @@ func TestAFloodOfHandshakes(t *testing.T) {
 		}
 		// Without a limit, a thousand handshakes take 53 MB.
 		grown, held := liveMegabytes()-before, l.handshakes.taken()
-		if t.Logf("%d packets hold %d slots and %d MB", len(recorded.packets), held, grown); grown > 30 || held != maxUnproven {
+		t.Logf("%d packets hold %d slots and %d MB", len(recorded.packets), held, grown)
+		if grown > 30 || held != maxUnproven {
 			t.Errorf("want %d slots and at most 30 MB", maxUnproven)
 		}
 		start := time.Now()
-		if fetch(t, bed.accept(l), familiar()); time.Since(start) > 100*time.Millisecond {
+		fetch(t, bed.accept(l), familiar())
+		if time.Since(start) > 100*time.Millisecond {
 			t.Error("the branch did not connect during the flood")
 		}
 		until(t, func() bool { return l.handshakes.taken() == 0 })
@@ -95,7 +97,8 @@ func TestOnlyAdmissionFreesASlotAtOnce(t *testing.T) {
 		if held := l.handshakes.taken(); held != 10 {
 			t.Errorf("ten failures and one success hold %d slots", held)
 		}
-		if time.Sleep(failurePenalty + time.Second); l.handshakes.taken() != 0 || len(l.handshakes.held) != 0 {
+		time.Sleep(failurePenalty + time.Second)
+		if l.handshakes.taken() != 0 || len(l.handshakes.held) != 0 {
 			t.Errorf("after the penalty, the slots are %v", l.handshakes.held)
 		}
 	})

@@ -16,7 +16,7 @@ import (
 
 // Package protocol explains these.
 type (
-	Class    = protocol.Class
+	Priority = protocol.Priority
 	Request  = protocol.Request
 	Progress = protocol.Progress
 	Stats    = protocol.Stats

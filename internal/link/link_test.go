@@ -178,7 +178,8 @@ func TestNothingFollowsAPageUntilResume(t *testing.T) {
 			inbox := make(chan delivery, 10)
 			call := c.Call(context.Background(), Request{Body: order(8, 5, 50e3), Paged: true, Deliver: func(page []byte, err error) { inbox <- delivery{page, err} }})
 			for page := uint64(0); ; page++ {
-				if time.Sleep(10 * time.Second); len(inbox) != 1 {
+				time.Sleep(10 * time.Second)
+				if len(inbox) != 1 {
 					t.Fatalf("after %d pages there are %d deliveries", page, len(inbox))
 				}
 				d := <-inbox
@@ -195,7 +196,8 @@ func TestNothingFollowsAPageUntilResume(t *testing.T) {
 				}
 				call.Resume()
 			}
-			if call.Resume(); len(inbox) > 0 {
+			call.Resume()
+			if len(inbox) > 0 {
 				t.Error("something came after the end")
 			}
 		}
@@ -211,7 +213,8 @@ func TestALostGrantIsSentAgain(t *testing.T) {
 		for {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			_, err := call.Next(ctx)
-			if cancel(); err != nil {
+			cancel()
+			if err != nil {
 				break
 			}
 		}
@@ -368,14 +371,14 @@ func TestTooManyCalls(t *testing.T) {
 func TestWhatASmallCallCosts(t *testing.T) {
 	simulate(t, shape{kbps: 512, delay: 100 * time.Millisecond}, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
-		for class, want := range map[Class]int64{Urgent: 4, Background: 2} {
+		for priority, want := range map[Priority]int64{Urgent: 4, Background: 2} {
 			before := bed.up.flow().Packets + bed.down.flow().Packets
 			for range 100 {
-				fetch(t, c, Request{Body: order(80, 1, 500), Class: class})
+				fetch(t, c, Request{Body: order(80, 1, 500), Priority: priority})
 				time.Sleep(300 * time.Millisecond)
 			}
 			if got := (bed.up.flow().Packets + bed.down.flow().Packets - before) / 100; got != want {
-				t.Errorf("a call of class %d takes %d packets, want %d", class, got, want)
+				t.Errorf("a call of priority %d takes %d packets, want %d", priority, got, want)
 			}
 		}
 	})

@@ -73,7 +73,8 @@ func Listen(addr string, config ListenConfig) (*Listener, error) {
 
 func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.Share = cmp.Or(config.Share, DefaultShare); !(config.Share >= 0.01 && config.Share <= 1) {
+	config.Share = cmp.Or(config.Share, DefaultShare)
+	if !(config.Share >= 0.01 && config.Share <= 1) {
 		return nil, fmt.Errorf("the share of a link must be from 0.01 to 1, not %v", config.Share)
 	}
 	tls, err := config.Identity.ServerTLS()
@@ -91,7 +92,8 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	l.registerMetrics()
 	l.handshakes = newHandshakeLimit(config.Registerer)
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
-	if l.quic, err = l.transport.Listen(tls, withApplicationStream(quicConfig())); err != nil {
+	l.quic, err = l.transport.Listen(tls, withApplicationStream(quicConfig()))
+	if err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -117,7 +119,8 @@ func (l *Listener) admit(q *quic.Conn) {
 	cert := q.ConnectionState().TLS.PeerCertificates[0]
 	kbps, err := l.config.Admit(cert.Subject.CommonName, cert)
 	if err == nil {
-		if err = checkProtocol(q, "branch"); err != nil && l.config.Outdated != nil {
+		err = checkProtocol(q, "branch")
+		if err != nil && l.config.Outdated != nil {
 			l.config.Outdated(cert.Subject.CommonName, err)
 		}
 	}

@@ -98,10 +98,12 @@ func (l *line) carry(size int, deliver func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, s := time.Now(), l.shape
-	if l.queue = max(l.queue, l.freeAt.Sub(now)); l.freeAt.Sub(now) > cmp.Or(s.queue, time.Second) {
+	l.queue = max(l.queue, l.freeAt.Sub(now))
+	if l.freeAt.Sub(now) > cmp.Or(s.queue, time.Second) {
 		return
 	}
-	if l.freeAt = later(l.freeAt, now); s.kbps > 0 {
+	l.freeAt = later(l.freeAt, now)
+	if s.kbps > 0 {
 		l.freeAt = l.freeAt.Add(airtime(size, float64(s.kbps)*bytesPerKbit))
 	}
 	l.bytes, l.packets, l.log = l.bytes+size, l.packets+1, append(l.log, passage{l.freeAt, size})
@@ -116,7 +118,8 @@ func (l *line) carry(size int, deliver func()) {
 	} else if s.again > 0 {
 		s.loss *= (1 - s.again) / (1 - s.loss)
 	}
-	if l.losing = l.random.Float64() < s.loss; l.losing || s.drop != nil && s.drop(size) {
+	l.losing = l.random.Float64() < s.loss
+	if l.losing || s.drop != nil && s.drop(size) {
 		return
 	}
 	due := l.freeAt.Add(s.delay)
@@ -129,7 +132,7 @@ func (l *line) carry(size int, deliver func()) {
 	}
 	l.last = later(due, l.last.Add(time.Microsecond))
 	for more := true; more; more = l.random.Float64() < s.twice {
-		time.AfterFunc(l.last.Sub(now)+time.Duration(l.random.Float64()*float64(s.jitter)), deliver)
+		after(l.last.Sub(now)+time.Duration(l.random.Float64()*float64(s.jitter)), deliver)
 	}
 }
 

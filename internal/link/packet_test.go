@@ -99,7 +99,8 @@ func TestAConnectionIsRenewedBeforeItsKeysAreUsedUp(t *testing.T) {
 			t.Errorf("the old connection ended first: %v", old.Err())
 		}
 		skipTo(renewed, protocol.MaxPackets)
-		if time.Sleep(beatEvery); renewed.Err() == nil {
+		time.Sleep(beatEvery)
+		if renewed.Err() == nil {
 			t.Error("a connection has outlived its keys")
 		}
 	})
@@ -112,7 +113,8 @@ func TestEitherEndLearnsWhyTheOtherClosed(t *testing.T) {
 			s, c := bed.dialRogue(bed.open(branchPort+i, &bed.up)), bed.accept(l)
 			ends := []*endpoint{&s.endpoint, &c.endpoint}
 			ends[i].close(protocol.CodeClosed, "good night")
-			if time.Sleep(time.Second); !strings.Contains(context.Cause(ends[1-i].ctx).Error(), "other end: good night") {
+			time.Sleep(time.Second)
+			if !strings.Contains(context.Cause(ends[1-i].ctx).Error(), "other end: good night") {
 				t.Errorf("the cause is %v", context.Cause(ends[1-i].ctx))
 			}
 		}
@@ -175,7 +177,8 @@ func TestAStrangerCannotEndAConnection(t *testing.T) {
 		// ask sends a packet, and returns what that draws.
 		ask := func(to net.Addr, packet []byte) []byte {
 			must(stranger.WriteTo(packet, to))
-			if time.Sleep(time.Second); len(stranger.inbox) == 0 {
+			time.Sleep(time.Second)
+			if len(stranger.inbox) == 0 {
 				return nil
 			}
 			return (<-stranger.inbox).data
@@ -207,7 +210,8 @@ func TestABranchDialsAgainIfItsCoordinatorHasForgottenIt(t *testing.T) {
 		c.Close("the branch does not hear this")
 		bed.down.set(lan)
 		closed := time.Now()
-		if bed.accept(l); time.Since(closed) > protocol.LonelyAfter+time.Second {
+		bed.accept(l)
+		if time.Since(closed) > protocol.LonelyAfter+time.Second {
 			t.Errorf("the branch was back after %v", time.Since(closed))
 		}
 	})

@@ -17,7 +17,7 @@ func bookedWave(t *testing.T, links []waveLink, requestSize, replySize int) {
 	var calls sync.WaitGroup
 	for _, l := range links {
 		calls.Add(1)
-		l.conn.Call(t.Context(), Request{Body: order(requestSize, 1, replySize), Class: Ordinary, Deliver: func(reply []byte, err error) {
+		l.conn.Call(t.Context(), Request{Body: order(requestSize, 1, replySize), Priority: Ordinary, Deliver: func(reply []byte, err error) {
 			defer calls.Done()
 			if len(reply) != replySize {
 				t.Errorf("got %d bytes and error %v", len(reply), err)
@@ -64,7 +64,8 @@ func TestAFullPortGetsNoMoreCopiesAndSlowsNoLink(t *testing.T) {
 				cost := wave()
 
 				socket.limit(netmodel.PortShape{Kbps: kbps, Queue: 150})
-				if wave(); socket.dropped() < 0.2 {
+				wave()
+				if socket.dropped() < 0.2 {
 					t.Fatal("the port did not overflow")
 				}
 				wave()
@@ -132,7 +133,8 @@ func TestManySlowLinksAreNotTakenForAFullPort(t *testing.T) {
 						slowDown()
 					}
 					defer connectFleet(t, plainSocket{socket}, links)()
-					if time.Sleep(2 * time.Second); when == "later" {
+					time.Sleep(2 * time.Second)
+					if when == "later" {
 						time.Sleep(shareWindow)
 						slowDown()
 					}
@@ -212,7 +214,8 @@ func TestAFewBadLinksDoNotHoldUpTheRest(t *testing.T) {
 				l.down.set(s)
 				l.conn.Call(t.Context(), familiar())
 			}
-			if time.Sleep(time.Second); second%10 == 1 {
+			time.Sleep(time.Second)
+			if second%10 == 1 {
 				check()
 			}
 		}
@@ -235,7 +238,7 @@ func TestTheHostsDropsLowerThePortsCapacityForAWhile(t *testing.T) {
 		defer l.Close()
 		// The drops are felt: so many links have had no answer.
 		for range 32 {
-			c := protocol.NewCaller(0, protocol.Config{Send: func(protocol.Packet) {}}, l.fleet, 128)
+			c := protocol.NewCaller(0, protocol.Config{Send: func(protocol.Packet) {}}, l.fleet, "b", 128)
 			c.Advance(c.Advance(0))
 		}
 		// after returns the part of the configured capacity that is left after so many seconds.

@@ -43,14 +43,14 @@ func TestWorkIsToldFromAWaitForTheShare(t *testing.T) {
 
 func TestAWaitForTheShareIsNeitherSilenceNorWork(t *testing.T) {
 	for way, long := range map[string][]byte{"down": order(50e3, 1, 10), "up": order(10, 1, 50e3)} {
-		for _, class := range []Class{Urgent, Ordinary, Background} {
+		for _, priority := range []Priority{Urgent, Ordinary, Background} {
 			simulate(t, slowest, func(t *testing.T, bed *testbed) {
 				c := bed.connect(supply)
 				c.Call(t.Context(), Request{Body: long})
 				c.Call(t.Context(), Request{Body: long})
-				took, most := follow(t, c, c.Call(t.Context(), Request{Body: long, Class: class}))
+				took, most := follow(t, c, c.Call(t.Context(), Request{Body: long, Priority: priority}))
 				if took < 10*time.Second || most.Silence > time.Second || most.Work > 0 {
-					t.Errorf("%s, class %d: the call took %v, and showed %+v", way, class, took, most)
+					t.Errorf("%s, priority %d: the call took %v, and showed %+v", way, priority, took, most)
 				}
 			})
 		}
@@ -104,7 +104,7 @@ func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
 		for _, long := range [][]byte{order(80, 1, 100e3), order(100e3, 1, 80)} {
 			simulate(t, fastest, func(t *testing.T, bed *testbed) {
 				c := connect(bed)
-				c.Call(t.Context(), Request{Body: long, Class: Background})
+				c.Call(t.Context(), Request{Body: long, Priority: Background})
 				time.Sleep(time.Second)
 				if took, most := follow(t, c, c.Call(t.Context(), familiar())); took < 2*time.Second || most.Silence > time.Second {
 					t.Errorf("%s, %d bytes: the call took %v, and showed %+v", name, len(long), took, most)
@@ -121,7 +121,7 @@ func TestACutEitherWayIsSilenceOfEveryCall(t *testing.T) {
 			calls := []*Call{c.Call(t.Context(), Request{Body: order(80, 1, 500e3)}), c.Call(t.Context(), Request{Body: order(500e3, 1, 80)})}
 			time.Sleep(2 * time.Second)
 			[]*line{&bed.up, &bed.down}[way].set(slowest.losing(1))
-			calls = append(calls, c.Call(t.Context(), familiar()), c.Call(t.Context(), Request{Body: order(5000, 1, 80), Class: Background}))
+			calls = append(calls, c.Call(t.Context(), familiar()), c.Call(t.Context(), Request{Body: order(5000, 1, 80), Priority: Background}))
 			time.Sleep(6 * time.Second)
 			for i, call := range calls {
 				if p := call.Progress(); p.Silence < 3*time.Second || p.Silence > 6*time.Second {
@@ -153,7 +153,8 @@ func TestRepairsDoNotEndTheSilenceOfABranchThatCannotHear(t *testing.T) {
 func TestAPageThatWaitsForItsCallerIsNotSilence(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		call := bed.connect(supply).Call(t.Context(), Request{Body: order(80, 100, 16e3), Paged: true})
-		if time.Sleep(time.Minute); call.Progress() != (Progress{}) {
+		time.Sleep(time.Minute)
+		if call.Progress() != (Progress{}) {
 			t.Errorf("the call shows %+v", call.Progress())
 		}
 	})

@@ -35,7 +35,8 @@ func TestTheShareHoldsOverAnyWindow(t *testing.T) {
 			wg.Wait()
 			for way, l := range map[string]*line{"up": &bed.up, "down": &bed.down} {
 				used := float64(l.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds())
-				if t.Logf("%d coordinators took at most %.1f%% of the way %s", coordinators, 100*used, way); used > 0.5 || used < 0.35/float64(coordinators) {
+				t.Logf("%d coordinators took at most %.1f%% of the way %s", coordinators, 100*used, way)
+				if used > 0.5 || used < 0.35/float64(coordinators) {
 					t.Error("want under half, but not far under")
 				}
 			}
@@ -55,7 +56,7 @@ func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
 					for _, reply := range []int{30e3, 30e3, 10} {
 						wg.Go(func() {
 							for ctx.Err() == nil && c.Err() == nil {
-								_, _ = c.Call(ctx, Request{Body: order(30e3, 1, reply), Class: Ordinary}).Next(ctx)
+								_, _ = c.Call(ctx, Request{Body: order(30e3, 1, reply), Priority: Ordinary}).Next(ctx)
 							}
 						})
 					}
@@ -74,11 +75,13 @@ func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
 				steady := bed.accept(first)
 				time.Sleep(40 * time.Second)
 				start := time.Now()
-				if saturate(steady); change != "joins" {
+				saturate(steady)
+				if change != "joins" {
 					saturate(bed.accept(second))
 				}
 				time.Sleep(after)
-				switch open.Store(true); change {
+				open.Store(true)
+				switch change {
 				case "stops":
 					second.Close()
 				case "dies":
@@ -107,14 +110,14 @@ func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
 	}
 }
 
-func TestEachClassLeavesCreditForThoseAboveIt(t *testing.T) {
+func TestEachPriorityLeavesCreditForThoseAboveIt(t *testing.T) {
 	for _, test := range []struct {
 		hog, probe Request
 		within     time.Duration
 	}{
-		{Request{Body: order(80, 1, 60e3), Class: Background}, Request{Body: order(80, 1, 20e3), Class: Ordinary}, 2300 * time.Millisecond},
-		{Request{Body: order(80, 100, 16e3), Class: Ordinary, Paged: true}, Request{Body: order(80, 1, 10e3), Class: Ordinary}, 1600 * time.Millisecond},
-		{Request{Body: order(3000, 1, 3000), Class: Ordinary}, familiar(), 1100 * time.Millisecond},
+		{Request{Body: order(80, 1, 60e3), Priority: Background}, Request{Body: order(80, 1, 20e3), Priority: Ordinary}, 2300 * time.Millisecond},
+		{Request{Body: order(80, 100, 16e3), Priority: Ordinary, Paged: true}, Request{Body: order(80, 1, 10e3), Priority: Ordinary}, 1600 * time.Millisecond},
+		{Request{Body: order(3000, 1, 3000), Priority: Ordinary}, familiar(), 1100 * time.Millisecond},
 	} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)
@@ -132,7 +135,7 @@ func TestEachClassLeavesCreditForThoseAboveIt(t *testing.T) {
 			for range 8 {
 				time.Sleep(23 * time.Second)
 				if took := fetch(t, c, test.probe); took > test.within {
-					t.Errorf("beside class %d, class %d took %v", test.hog.Class, test.probe.Class, took)
+					t.Errorf("beside priority %d, priority %d took %v", test.hog.Priority, test.probe.Priority, took)
 				}
 			}
 			cancel()
@@ -162,9 +165,10 @@ func TestExemptPagesFillTheLinkButNotItsQueue(t *testing.T) {
 			c := bed.connect(supply)
 			rate := float64(s.kbps) * bytesPerKbit
 			pages := int(40 * rate / (16 << 10))
-			took := fetch(t, c, Request{Body: order(8, pages, 16<<10), Paged: true, Class: Exempt})
+			took := fetch(t, c, Request{Body: order(8, pages, 16<<10), Paged: true, Priority: Exempt})
 			used, queue := float64(pages*16<<10)/took.Seconds()/rate, bed.up.longestQueue()
-			if t.Logf("%d Kb/s, loss %v: pages took %.0f%% of the link, with a queue of up to %v", s.kbps, s.loss, 100*used, queue); used < 0.75 || queue > 300*time.Millisecond {
+			t.Logf("%d Kb/s, loss %v: pages took %.0f%% of the link, with a queue of up to %v", s.kbps, s.loss, 100*used, queue)
+			if used < 0.75 || queue > 300*time.Millisecond {
 				t.Error("want at least 75% and at most 300 ms")
 			}
 		})
@@ -175,7 +179,7 @@ func TestUrgentGoesBeforeBackground(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		var wg sync.WaitGroup
-		wg.Go(func() { fetch(t, c, Request{Body: order(8, 1, 30e3), Class: Background}) })
+		wg.Go(func() { fetch(t, c, Request{Body: order(8, 1, 30e3), Priority: Background}) })
 		time.Sleep(100 * time.Millisecond)
 		if took := fetch(t, c, Request{Body: order(8, 1, 40e3)}); took > 3800*time.Millisecond {
 			t.Errorf("the urgent call took %v", took)
@@ -191,14 +195,15 @@ func TestASmallCallPassesLargeMessagesBothWays(t *testing.T) {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)
 			var wg sync.WaitGroup
-			wg.Go(func() { fetch(t, c, Request{Body: order(40e3, 1, 8), Class: Ordinary}) })
-			wg.Go(func() { fetch(t, c, Request{Body: order(8, 1, 40e3), Class: Ordinary}) })
+			wg.Go(func() { fetch(t, c, Request{Body: order(40e3, 1, 8), Priority: Ordinary}) })
+			wg.Go(func() { fetch(t, c, Request{Body: order(8, 1, 40e3), Priority: Ordinary}) })
 			time.Sleep(after)
 			worst = max(worst, fetch(t, c, Request{Body: order(40, 1, 80)}))
 			wg.Wait()
 		})
 	}
-	if t.Logf("the slowest took %v", worst); worst > 850*time.Millisecond {
+	t.Logf("the slowest took %v", worst)
+	if worst > 850*time.Millisecond {
 		t.Error("want at most 850 ms")
 	}
 }
@@ -239,7 +244,8 @@ func TestASlowUplinkIsKnownSoonAndKeepsItsShare(t *testing.T) {
 				start, l := time.Now(), bed.listen(1)
 				bed.dial(1, func() Handler { return serveFunc(supply) })
 				c := bed.accept(l)
-				if time.Sleep(wait); wait > 0 {
+				time.Sleep(wait)
+				if wait > 0 {
 					checkRates(t, c, kbps/4, max(kbps/4, 128))
 				}
 				for range 40 {
@@ -294,9 +300,9 @@ func TestTheShareHoldsWhenALinkSlows(t *testing.T) {
 		for _, after := range []time.Duration{0, 3 * time.Second, 15 * time.Second} {
 			simulate(t, fastest, func(t *testing.T, bed *testbed) {
 				c := bed.connect(supply)
-				c.Call(t.Context(), Request{Body: order(80, 1000, 16e3), Class: Ordinary, Paged: true, Deliver: func([]byte, error) {}})
+				c.Call(t.Context(), Request{Body: order(80, 1000, 16e3), Priority: Ordinary, Paged: true, Deliver: func([]byte, error) {}})
 				for range 4 {
-					c.Call(t.Context(), Request{Body: order(80, 1, 1e6), Class: Ordinary})
+					c.Call(t.Context(), Request{Body: order(80, 1, 1e6), Priority: Ordinary})
 				}
 				time.Sleep(after)
 				bed.set(shape{kbps: kbps, delay: fastest.delay})
@@ -329,7 +335,7 @@ func TestBunchedAcknowledgementsDoNotRaiseTheRate(t *testing.T) {
 		c, bunching := bed.connect(supply), slowest
 		bunching.stall = time.Second
 		bed.down.set(bunching)
-		call := c.Call(t.Context(), Request{Body: order(80, 1, 500e3), Class: Exempt})
+		call := c.Call(t.Context(), Request{Body: order(80, 1, 500e3), Priority: Exempt})
 		until(t, func() bool {
 			if kbps, _ := c.Measured(); kbps > 128 {
 				t.Fatalf("the way up is thought to have %v Kb/s", kbps)
@@ -375,7 +381,8 @@ func TestIdleTraffic(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		for way, l := range map[string]*line{"up": &bed.up, "down": &bed.down} {
 			rate := float64(l.busiest(start, time.Hour)) / time.Since(start).Seconds()
-			if t.Logf("two idle connections take %.0f bytes a second %s", rate, way); rate > 90 {
+			t.Logf("two idle connections take %.0f bytes a second %s", rate, way)
+			if rate > 90 {
 				t.Error("want at most 90")
 			}
 		}
@@ -434,7 +441,7 @@ func TestAPolicedLinkIsNotOverrated(t *testing.T) {
 					for range 12 {
 						began := time.Now()
 						ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-						if _, err := c.Call(ctx, Request{Body: order(80, 1, int(2*rate)), Class: Ordinary, Paged: paged}).Next(ctx); err != nil {
+						if _, err := c.Call(ctx, Request{Body: order(80, 1, int(2*rate)), Priority: Ordinary, Paged: paged}).Next(ctx); err != nil {
 							t.Errorf("a call failed: %v", err)
 						}
 						cancel()
@@ -450,7 +457,7 @@ func TestAPolicedLinkIsNotOverrated(t *testing.T) {
 					start := time.Now()
 					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 					defer cancel()
-					if _, err := c.Call(ctx, Request{Body: order(80, 1, int(30*rate)), Class: Ordinary, Paged: paged}).Next(ctx); err != nil {
+					if _, err := c.Call(ctx, Request{Body: order(80, 1, int(30*rate)), Priority: Ordinary, Paged: paged}).Next(ctx); err != nil {
 						t.Errorf("a long call failed: %v", err)
 					}
 					window := rate * shareWindow.Seconds()

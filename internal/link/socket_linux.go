@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// receiveBuffer holds a wave's replies while the readers wait for a core. If the
+	// receiveBuffer holds the replies of 10,000 branches to a dashboard while the readers catch up. If the
 	// system allows one socket less, up to maxSockets share the port and make it up.
-	receiveBuffer, maxSockets = 32 << 20, 32
+	receiveBuffer, maxSockets = 128 << 20, 32
 	// A reader takes about 60,000 packets a second, and at most readTurn from one socket before it looks at the others.
 	maxReaders, readTurn = 4, 64
 	// sendBuffer holds fewer packets than an interface's queue, so the writer waits for room instead of overflowing that.
@@ -167,7 +167,8 @@ func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte,
 	pause, control := time.Duration(s.pause.Load()), buffer[maxReceived:]
 	for _, fd := range fds {
 		for i := 1; i <= readTurn && fd.Revents != 0; i++ {
-			n, controlBytes, _, from, err := unix.Recvmsg(int(fd.Fd), buffer[:maxReceived], control, unix.MSG_DONTWAIT)
+			// Package unix would make a second system call for each packet, to learn the socket's protocol.
+			n, controlBytes, _, from, err := syscall.Recvmsg(int(fd.Fd), buffer[:maxReceived], control, unix.MSG_DONTWAIT)
 			if err != nil {
 				break
 			}
@@ -182,15 +183,15 @@ func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte,
 }
 
 // routeOf reads a packet's sender, and the IP_PKTINFO or IPV6_PKTINFO that came with it, if any.
-func routeOf(from unix.Sockaddr, control []byte) (r route) {
+func routeOf(from syscall.Sockaddr, control []byte) (r route) {
 	info := control[min(unix.CmsgLen(0), len(control)):]
 	switch from := from.(type) {
-	case *unix.SockaddrInet4:
+	case *syscall.SockaddrInet4:
 		r.remote = netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port))
 		if len(info) > 0 {
 			r.local = netip.AddrFrom4([4]byte(info[4:]))
 		}
-	case *unix.SockaddrInet6:
+	case *syscall.SockaddrInet6:
 		remote := netip.AddrFrom16(from.Addr).Unmap()
 		if from.ZoneId != 0 {
 			remote = remote.WithZone(strconv.Itoa(int(from.ZoneId)))

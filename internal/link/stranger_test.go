@@ -59,7 +59,8 @@ func TestALostPacketDoesNotGiveAStrangerTheConnection(t *testing.T) {
 			th := bed.newThief(c, holds)
 			bed.up.set(fastest.losing(0.05))
 			for range time.Hour / (100 * time.Millisecond) {
-				if time.Sleep(100 * time.Millisecond); c.RemoteAddr().String() == th.LocalAddr().String() {
+				time.Sleep(100 * time.Millisecond)
+				if c.RemoteAddr().String() == th.LocalAddr().String() {
 					t.Fatalf("a stranger who holds challenges for %v has taken the connection", holds)
 				}
 			}

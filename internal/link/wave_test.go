@@ -233,7 +233,8 @@ type use struct{ up, down, packets float64 }
 func fleetUse(links []waveLink) (u use) {
 	for i, l := range links {
 		counts, slow := l.counts(), float64((len(links)+19)/20)
-		if u.packets += float64(counts.Up.Packets+counts.Down.Packets) / float64(len(links)); i%20 == 0 {
+		u.packets += float64(counts.Up.Packets+counts.Down.Packets) / float64(len(links))
+		if i%20 == 0 {
 			u.up, u.down = u.up+float64(counts.Up.Bytes)/slow, u.down+float64(counts.Down.Bytes)/slow
 		}
 	}

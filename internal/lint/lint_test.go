@@ -62,11 +62,13 @@ type source struct {
 	path    string
 	lines   int
 	imports []string // without the module's prefix
+	syntax  *ast.File
+	fileSet *token.FileSet
 }
 
 // sources reads every Go file that a person wrote.
 func sources(t *testing.T) (all []source) {
-	root := os.DirFS("../..")
+	root, fileSet := os.DirFS("../.."), token.NewFileSet()
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, ".go") {
 			if err == nil && (entry.Name() == "testdata" || entry.Name() == ".git") && entry.IsDir() {
@@ -78,11 +80,11 @@ func sources(t *testing.T) (all []source) {
 		if err != nil {
 			return err
 		}
-		file, err := parser.ParseFile(token.NewFileSet(), name, text, parser.ImportsOnly|parser.ParseComments)
+		file, err := parser.ParseFile(fileSet, name, text, parser.SkipObjectResolution|parser.ParseComments)
 		if err != nil || ast.IsGenerated(file) {
 			return err
 		}
-		s := source{path: name, lines: bytes.Count(text, []byte("\n"))}
+		s := source{path: name, lines: bytes.Count(text, []byte("\n")), syntax: file, fileSet: fileSet}
 		for _, spec := range file.Imports {
 			s.imports = append(s.imports, strings.TrimPrefix(strings.Trim(spec.Path.Value, `"`), module))
 		}
@@ -126,6 +128,26 @@ func TestFilesAreShort(t *testing.T) {
 	for _, file := range sources(t) {
 		if file.lines > maxLines {
 			t.Errorf("%s has %d lines; split it by subject into files of at most %d", file.path, file.lines, maxLines)
+		}
+	}
+}
+
+// The header of an if or a switch may declare variables for it, as in if v, ok := m[k]; ok. It may do nothing else.
+func TestHeadersOnlyDeclare(t *testing.T) {
+	for _, file := range sources(t) {
+		for node := range ast.Preorder(file.syntax) {
+			var header ast.Stmt
+			switch n := node.(type) {
+			case *ast.IfStmt:
+				header = n.Init
+			case *ast.SwitchStmt:
+				header = n.Init
+			case *ast.TypeSwitchStmt:
+				header = n.Init
+			}
+			if assignment, ok := header.(*ast.AssignStmt); header != nil && (!ok || assignment.Tok != token.DEFINE) {
+				t.Errorf("%s: this header changes state; assign first, and then test", file.fileSet.Position(header.Pos()))
+			}
 		}
 	}
 }

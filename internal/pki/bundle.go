@@ -74,13 +74,16 @@ func parseBundle(text []byte) (b bundle, err error) {
 		}
 		blocks[i] = block.Bytes
 	}
-	if b.cert, err = x509.ParseCertificate(blocks[0]); err != nil {
+	b.cert, err = x509.ParseCertificate(blocks[0])
+	if err != nil {
 		return b, err
 	}
-	if b.authority, err = x509.ParseCertificate(blocks[1]); err != nil {
+	b.authority, err = x509.ParseCertificate(blocks[1])
+	if err != nil {
 		return b, err
 	}
-	if b.key, err = parseKey(blocks[2]); err != nil {
+	b.key, err = parseKey(blocks[2])
+	if err != nil {
 		return b, err
 	}
 	if len(blocks[3]) != len(b.secret) {

@@ -35,7 +35,8 @@ func (a *Authority) record(cert *x509.Certificate) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(text); err == nil && replacing {
+	_, err = f.Write(text)
+	if err == nil && replacing {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())

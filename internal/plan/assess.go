@@ -11,8 +11,8 @@ import (
 )
 
 // The slack is τ less the sum of the thresholds. A fingerprint survives if its
-// excess reaches the slack, and it is near the cut from nearShare of the slack.
-const nearShare = 0.75
+// excess reaches the slack, and it is near the cut from nearFraction of the slack.
+const nearFraction = 0.75
 
 // An assessment is what the replies so far add up to.
 type assessment struct {
@@ -24,8 +24,8 @@ type assessment struct {
 	known []candidate
 	// tau is the k-th largest of those, and deepTau the depth-th. Both are at least 1.
 	tau, deepTau uint64
-	// floor is the sum of the present branches' thresholds.
-	floor uint64
+	// thresholdSum is the sum of the present branches' thresholds.
+	thresholdSum uint64
 	// lacking are the present branches that have not given the value of every name.
 	lacking, absent []int
 	// peaks has the present branches' excess under the fingerprints near the cut, the
@@ -45,7 +45,7 @@ func (q *Query) assess(reports []*report.Report) {
 			continue
 		}
 		if r != nil {
-			a.floor += r.Threshold
+			a.thresholdSum += r.Threshold
 		}
 		if r == nil || !q.givesEveryName(r) {
 			a.lacking = append(a.lacking, b)
@@ -85,11 +85,11 @@ func (q *Query) givesEveryName(r *report.Report) bool {
 }
 
 // slack returns the excess at which a fingerprint's upper bound reaches tau. It is 0 if the thresholds alone reach it.
-func (q *Query) slack(tau uint64) uint64 { return tau - min(tau, q.floor) }
+func (q *Query) slack(tau uint64) uint64 { return tau - min(tau, q.thresholdSum) }
 
 // near returns the excess from which a fingerprint is worth knowing about.
 func (q *Query) near() uint64 {
-	return share(max(1, cmp.Or(q.slack(q.deepTau), q.slack(q.tau), q.floor/4)), nearShare)
+	return fractionOf(max(1, cmp.Or(q.slack(q.deepTau), q.slack(q.tau), q.thresholdSum/4)), nearFraction)
 }
 
 // peaksAbove returns the unopened peaks whose excess is at least cut, the highest first, and whether those are all.
@@ -128,10 +128,9 @@ func byFingerprint(a, b proof.Peak) int { return cmp.Compare(a.Fingerprint, b.Fi
 // excessUnder yields the index of each peak that a cover has a ceiling for, and its excess there. The peaks are in order of fingerprint.
 func excessUnder(cover proof.Cover, peaks []proof.Peak) iter.Seq2[int, uint64] {
 	return func(yield func(int, uint64) bool) {
-		rest := cover.Ceilings
-		for i := 0; i < len(peaks) && len(rest) > 0; i++ {
-			rest = rest[proof.Before(rest, peaks[i].Fingerprint):]
-			if len(rest) > 0 && rest[0].Fingerprint() == peaks[i].Fingerprint && !yield(i, rest[0].Level().Ceiling()-cover.Threshold) {
+		walk := cover.Walk()
+		for i, peak := range peaks {
+			if excess := walk.Excess(peak.Fingerprint); excess > 0 && !yield(i, excess) {
 				return
 			}
 		}
@@ -176,9 +175,9 @@ func (q *Query) size(b int) float64 {
 	}
 	var reported float64
 	if r := q.reports[b]; r != nil && r.Threshold == 0 {
-		return float64(r.Held() + len(r.Ceilings))
+		return float64(r.Held() + r.Ceilings.Len())
 	} else if r != nil {
-		reported = float64(len(r.Values) + len(r.Ceilings))
+		reported = float64(r.Values.Len() + r.Ceilings.Len())
 	}
 	if l := q.Catalogue.listing(m.Number); l != nil {
 		first, end := q.Catalogue.Under(q.Selection.Prefix)

@@ -5,39 +5,40 @@ import (
 	"slices"
 )
 
-// What a step will take is only an estimate, and an estimate must not cost an exact answer.
-// So a step that looks too long for the budget is still tried, unless it looks hopeless. The
+// What a stage will take is only an estimate, and an estimate must not cost an exact answer.
+// So a stage that looks too long for the budget is still tried, unless it looks hopeless. The
 // scheduler ends it if it really is too long. Only if the answer then turns out
 // inexact are the branches whose part looked too long listed as over budget.
 
 const (
 	// doubt is the factor by which an estimate may be too high.
 	doubt = 10
-	// A step that has been cut down may take this share of the budget.
-	cutDownShare = 0.25
+	// A stage that has been cut down may take this fraction of the budget.
+	cutDownFraction = 0.25
 	// A branch's figure is out of line if it is more than outsized times the others'.
 	outsized = 4
 )
 
-// A shortfall is a step that did not seem to fit the budget.
+// A shortfall is a stage that did not seem to fit the budget.
 type shortfall struct {
 	// needed is a budget in seconds that would be enough.
 	needed float64
-	// blamed are the branches whose part did not fit. If outlier is set, that is the doing of one alone.
+	// blamed are the branches whose part did not fit. If outlier is set, it has just the one branch that caused that.
 	blamed  []int
 	outlier bool
 	// asked has the branches that were present when a round was first asked for that did not seem to fit.
 	asked []int
-	// cutDown means that step 2 was. What step 3 then seems to need says nothing of a query that has the time.
+	// cutDown means that stage 2 was cut down. Stage 3 then looks dearer than it would be with a longer wait, so it does not raise needed.
 	cutDown bool
 }
 
-// fits reports whether a step of so many seconds seems to fit what is left of the budget.
+// fits reports whether a stage of so many seconds seems to fit what is left of the budget.
 func (q *Query) fits(seconds float64) bool {
 	return q.spent+seconds <= q.Budget && !math.IsInf(seconds, 1)
 }
 
-// mayFit reports whether a step is worth trying. One branch's doing is no reason to fill the links of the others in vain.
+// mayFit reports whether a stage is worth trying: it fits, or it looks at most doubt times too long. If an outlier is
+// to blame, the stage must also fit at all other branches, so that one liar cannot fill their links.
 func (q *Query) mayFit(c cost) bool {
 	if q.fits(q.slowest(c)) {
 		return true
@@ -65,7 +66,7 @@ func (q *Query) spend(round *Round) {
 	q.spent += seconds
 }
 
-// fallShort notes a step that does not seem to fit, after which another might take then seconds.
+// fallShort notes a stage that does not seem to fit. The stages after it are expected to take then seconds.
 // The blame stays with a query's first shortfall, since any later one follows from that.
 func (q *Query) fallShort(c cost, then float64) {
 	most := q.slowest(c)
@@ -84,8 +85,9 @@ func (q *Query) fallShort(c cost, then float64) {
 	}
 }
 
-// blameOutlier blames one present branch alone if its part is out of line, and takes over three quarters of what the
-// others leave of a limit. Otherwise a branch that lies could have every slow link listed as over budget.
+// blameOutlier puts all the blame on the present branch with the largest part, if that is outsized and takes
+// over three quarters of what the others leave of a limit.
+// Otherwise a branch that lies could have every slow link listed as over budget.
 func (q *Query) blameOutlier(limit float64, part func(b int) float64) {
 	present := q.present()
 	var sum, most float64
@@ -103,9 +105,9 @@ func (q *Query) blameOutlier(limit float64, part func(b int) float64) {
 	}
 }
 
-// affordableCeilings returns how many ceilings a link may carry in a step that has been cut down.
+// affordableCeilings returns how many ceilings a link may carry in a stage that has been cut down.
 func (q *Query) affordableCeilings(l Link) float64 {
-	return min(q.ceilingsIn(cutDownShare*q.Budget*l.Up), fleetCeilings/float64(len(q.members)))
+	return min(q.ceilingsIn(cutDownFraction*q.Budget*l.Up), fleetCeilings/float64(len(q.members)))
 }
 
 // overBudget returns the Result's OverBudget and Needed, for a verdict that is not exact.

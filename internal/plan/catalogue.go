@@ -68,14 +68,19 @@ func (c *Catalogue) report(number int, prefix string) *report.Report {
 // A search is what the catalogue suggests for one selection and some branches. It is empty if too many of them are not listed.
 type search struct {
 	candidates []candidate
-	// parts has the share of each member's items that is selected, and sizes how many items that is.
+	// parts has each member's selected items, as a fraction of all those in its listing's histogram, and sizes how many items that is. Items is their sum.
 	parts, sizes []float64
+	items        float64
 	// complete means that every branch listed all that it had.
 	complete bool
 }
 
-// priorItems is the weight, in items, of the fleet's share of a selection against one branch's own.
-const priorItems = 32
+const (
+	// priorItems is the weight, in items, of the fleet's fraction of a selection against one branch's own.
+	priorItems = 32
+	// mostGrowth is the most that a branch is believed to have outgrown its listing by.
+	mostGrowth = 8
+)
 
 // search returns the n best candidates, by their counts of all time. The catalogue knows nothing of groups.
 func (c *Catalogue) search(selection item.Selection, members []member, n int) search {
@@ -104,8 +109,11 @@ func (c *Catalogue) search(selection item.Selection, members []member, n int) se
 				seen[at-first], found = e.observe(seen[at-first], values[i], l.Total), found+1
 			}
 		}
-		s.parts[b] = (found + priorItems*part) / float64(l.Len()+priorItems)
+		// A branch that has grown since its listing may have as many times more items.
+		growth := min(max(m.Total/max(l.Total, 1), 1), mostGrowth)
+		s.parts[b] = growth * (found + priorItems*part) / float64(l.Len()+priorItems)
 		s.sizes[b], s.complete = s.parts[b]*float64(all), s.complete && l.Rest == 0 && l.Len() == all
+		s.items += s.sizes[b]
 	}
 	best := shortlist{n: n}
 	for i, o := range seen {

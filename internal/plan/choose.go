@@ -10,27 +10,30 @@ import (
 )
 
 const (
-	// A candidate is likely to survive if its estimate is likelyReach of what that takes, and from possibleReach it might.
+	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it probably will, and from possibleReach it might.
 	likelyReach, possibleReach = 0.9, 0.6
 	// To save a round, a query sends up to roundBytes of names.
 	roundBytes = 8000
 	// spareNames leaves room for a crowd that ties near the cut.
 	spareNames = 6000
-	// A stranger matches a short name at some branch once in 2^guessBits first rounds, which costs a second.
-	guessBits = 9
+	// Names are long enough that some branch mistakes another item for one only once in 2^guessBits first rounds, which
+	// costs a second round. In a second round that would cost an exact answer, so there it happens once in 2^sureBits.
+	guessBits, sureBits = 7, 30
 )
 
 // maxNames bounds the items that are named for the top k.
 func maxNames(k int) int { return min(4*k+spareNames, report.MaxNames/2) }
 
-// nameBytes returns how long so many names must be among the fleet's items. After the first round they are whole
-// ids. A match with a stranger could then not be mended, and a rogue can cause one by claiming an id that is almost another's.
-func (r *rounds) nameBytes(names int, items float64) int {
-	if r.count > 0 {
-		return item.IDBytes
+// nameForm returns the form for so many names among the fleet's items. Those of a second round come from the branches' leaders, and
+// a rogue could claim an id that is almost another's. So they are salted.
+func (q *Query) nameForm(names int, items float64) report.Form {
+	width := func(rarity float64) int {
+		return int(min(item.IDBytes, math.Ceil((math.Log2(float64(names+1)*(items+1))+rarity)/8)))
 	}
-	bits := math.Log2(float64(names+1)*(items+1)) + guessBits
-	return cmp.Or(r.NameBytes, min(item.IDBytes, max(4, int(math.Ceil(bits/8)))))
+	if q.count > 0 {
+		return report.Form{Width: max(report.LeastSaltedWidth, width(sureBits)), Salt: q.Salt | 1}
+	}
+	return report.Form{Width: cmp.Or(q.NameBytes, max(item.FingerprintBits/8, width(guessBits)))}
 }
 
 // A choice is names and thresholds for a round of reports.
@@ -57,7 +60,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 	low := kthOf(candidates, q.depth, func(c candidate) float64 { return c.low })
 	likeliest := math.Sqrt(low * kthOf(candidates, q.depth, func(c candidate) float64 { return c.high }))
 	ch := choice{split: q.split(curves, low, limit), tau: low}
-	width, tied := q.nameBytes(2*q.depth, ch.ceilings), 0
+	width, tied := q.nameForm(2*q.depth, ch.ceilings).Width, 0
 	var savingARound []item.ID
 	for i, c := range candidates {
 		if c.lower == proven {
@@ -66,7 +69,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 		needed := c.lower > proven || c.lower == proven && tied <= q.depth || i < q.depth+q.depth/8+8
 		// Each branch at which an item is small adds its threshold to the item's bound. Slow
 		// links have high thresholds, so about half of their sum counts even for an item that all hold.
-		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.floor)*(1-c.spread/2))
+		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread/2))
 		switch {
 		case c.lent && (needed || reach >= possibleReach):
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
@@ -84,7 +87,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 
 // reporting returns the cost of a round that asks for a choice.
 func (q *Query) reporting(c choice) cost {
-	down := float64((len(c.names) - c.lent) * q.nameBytes(len(c.names), c.ceilings))
+	down := float64((len(c.names) - c.lent) * q.nameForm(len(c.names), c.ceilings).Width)
 	return func(l Link, b int) float64 {
 		if c.impossible {
 			return math.Inf(1)

@@ -10,7 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// This file is step 3 of a query, and the way out for data without skew: to list every item.
+// This file is stage 3 of a query, and the way out for data without skew: to list every item.
 
 const (
 	// tiedSubtotals is how many items without keys a list keeps because they tie with the k-th.
@@ -21,10 +21,10 @@ const (
 	usualLooseness, mostLooseness = 1.15, 1.4
 )
 
-// fewSurvivors are opened without a thought.
+// fewSurvivors is how many survivors are opened without estimating the cost.
 func (q *Query) fewSurvivors() int { return 4*q.k + 64 }
 
-// A closing is one way to take step 3.
+// A closing is one way to take stage 3.
 type closing struct {
 	cost cost
 	ask  func() *Round
@@ -44,7 +44,7 @@ func (q *Query) askToClose() *Round {
 	if dropped := q.dropped(); dropped.Upper >= q.tau && dropped.Key == "" {
 		enough = false
 	}
-	// If lost branches have taken τ down with them, the answer is incomplete anyway.
+	// If τ has fallen because branches were lost, the answer is incomplete anyway.
 	if !enough && len(q.absent) > 0 && q.shortfall == nil {
 		return q.askForTheBest()
 	}
@@ -94,8 +94,8 @@ func (q *Query) dropped() proof.Row {
 	return q.list.Dropped()
 }
 
-// cannotClose notes a last step that does not seem to fit. One branch is to blame if its threshold
-// leaves no slack, or if its ceilings make most of more survivors than any honest crowd is expected to.
+// cannotClose notes a last stage that does not seem to fit. One branch is blamed if its threshold leaves
+// no slack, or if there are more survivors than could be named and its ceilings alone make most of them.
 func (q *Query) cannotClose(c cost) {
 	q.fallShort(c, 0)
 	q.blameOutlier(float64(q.tau), func(b int) float64 { return float64(q.sum.Cover(b).Threshold) })
@@ -104,7 +104,7 @@ func (q *Query) cannotClose(c cost) {
 	}
 	q.blameOutlier(float64(q.survivors), func(b int) (surviving float64) {
 		cover := q.sum.Cover(b)
-		for _, c := range cover.Ceilings {
+		for _, c := range cover.Ceilings.Unpack() {
 			if c.Level().Ceiling()-cover.Threshold >= q.slack(q.tau) {
 				surviving++
 			}
@@ -170,8 +170,8 @@ func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
 	return round
 }
 
-// notePromises holds each branch to its ceilings under some peaks, if step 2 has been skipped on their word alone.
-// Otherwise one that lies could leave the last round nothing but to list every item.
+// notePromises records each branch's ceilings under some peaks, if stage 2 was skipped only because of those ceilings. The branch
+// must then list an item for each. Otherwise one liar could force the last round to list every item.
 func (q *Query) notePromises(peaks []proof.Peak) {
 	if q.count > 1 || q.slack(q.tau) > 0 {
 		return

@@ -22,20 +22,20 @@ func listDepth(depth float64, i int) int { return int(depth / float64(i+1)) }
 // A list is how much traffic a branch has, and the largest value that it did not list.
 type list struct{ weight, rest float64 }
 
-// An estimator knows which share of the traffic is at branches whose lists show
+// An estimator knows which fraction of the traffic is at branches whose lists show
 // a value of some size, relative to the branch's traffic.
 type estimator struct {
 	// weight is that of all lists, and none counts for more than most.
 	weight, most float64
-	// shown is by sizeClass.
-	shown [sizeClasses]float32
+	// shown is by sizeBin.
+	shown [sizeBins]float32
 }
 
-const sizeClasses = 1 << 10
+const sizeBins = 1 << 10
 
-// sizeClass puts a ratio on a scale of four steps to each doubling.
-func sizeClass(value, weight float64) int {
-	return int(math.Float32bits(float32(value/max(weight, 1))) >> 21 % sizeClasses)
+// sizeBin puts a ratio on a scale of four steps to each doubling.
+func sizeBin(value, weight float64) int {
+	return int(math.Float32bits(float32(value/max(weight, 1))) >> 21 % sizeBins)
 }
 
 func newEstimator(lists []list) *estimator {
@@ -49,11 +49,11 @@ func newEstimator(lists []list) *estimator {
 	}
 	for _, l := range lists {
 		l.weight = min(l.weight, e.most)
-		class := sizeClass(l.rest, l.weight)
-		e.shown[class] += float32(l.weight / max(e.weight, 1))
+		bin := sizeBin(l.rest, l.weight)
+		e.shown[bin] += float32(l.weight / max(e.weight, 1))
 	}
-	for class := 1; class < sizeClasses; class++ {
-		e.shown[class] += e.shown[class-1]
+	for bin := 1; bin < sizeBins; bin++ {
+		e.shown[bin] += e.shown[bin-1]
 	}
 	return e
 }
@@ -71,7 +71,7 @@ type observed struct {
 func (e *estimator) observe(o observed, value uint64, weight float64) observed {
 	weight = min(weight, e.most)
 	own := float32(weight / max(e.weight, 1))
-	shown := min(1, max(e.shown[sizeClass(float64(value), weight)], own, 1e-6))
+	shown := min(1, max(e.shown[sizeBin(float64(value), weight)], own, 1e-6))
 	hidden := float32(value) * (1/shown - 1)
 	o.lower, o.hidden, o.most = o.lower+value, o.hidden+hidden, max(o.most, hidden)
 	o.spread, o.holders = o.spread+own/shown, o.holders+1
@@ -84,9 +84,9 @@ type candidate struct {
 	// lower is the sum of the values that were seen. The total is likely to be from low to high.
 	lower     uint64
 	low, high float64
-	// spread is the share of the branches at which it is large.
+	// spread is the fraction of the branches at which it is large.
 	spread float64
-	// lent means that the branches have its name and value in the lender's reports.
+	// lent means that another view has named it, and knows its total. Such an item is named if it only might survive.
 	lent bool
 }
 

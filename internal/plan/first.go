@@ -8,12 +8,12 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// This file is step 1 of a query. Nothing in it is needed for exactness or for
-// the three rounds: the later steps make up for any first round.
+// This file is stage 1 of a query. Neither exactness nor the limit of three rounds
+// depends on it: stages 2 and 3 can finish the proof after any first round.
 
 const (
-	// Beyond what it must send, a branch may use its link until the farthest branch
-	// has had spareSeconds, but for at most politeSeconds: other questions need it too.
+	// A round waits for the longest round trip anyway. A branch may fill that wait, plus spareSeconds, with more than
+	// it must send. That is capped at politeSeconds, since other questions need its link too.
 	spareSeconds, politeSeconds = 0.05, 0.15
 	// longestGuess is the most seconds that a guess may be expected to take, however large the budget.
 	longestGuess = 20
@@ -21,7 +21,7 @@ const (
 	listAllSeconds = 0.3
 	// fleetKeyBytes is how much the branches may together spend on keys that nobody has asked for.
 	fleetKeyBytes = 2 << 20
-	// fewKeys is how many keys any branch may send unasked. One with up to listedItems lists them all when it has a new one.
+	// Any branch may send fewKeys keys unasked. A branch with at most listedItems items lists them all when it has an unnamed one.
 	fewKeys, listedItems = 6, 200
 	// leastLeaders is how many leaders even the slowest branch sends when there is no guess.
 	leastLeaders = 32
@@ -48,9 +48,10 @@ func (q *Query) askFirst() *Round {
 	return q.askForLeaders(found, spare)
 }
 
-// isTooDeep reports whether a small question would have to send a tenth of the branches many names of a large one's guess.
+// isTooDeep reports whether the question is of the first tier, and its guess was made for a larger k whose many names
+// over a tenth of the branches lack. A new, shorter guess is then cheaper.
 func (q *Query) isTooDeep() bool {
-	if q.depth > smallK || q.Guess.best == nil || q.Selection.Windowed() {
+	if q.depth > firstTierK || q.Guess.best == nil || q.Selection.Windowed() {
 		return false
 	}
 	renamer, behind := report.NewRenamer(q.Guess.names), 0
@@ -65,13 +66,12 @@ func (q *Query) isTooDeep() bool {
 // askAsGuessed is the first round of a first-time question that is within the catalogue's reach.
 func (q *Query) askAsGuessed(g *Guess, spare []float64) *Round {
 	q.startFrom(g)
-	// A few leaders help to mend a guess that turns out poor, and their histograms price lower thresholds.
 	reads, depths := q.newReportReads(spare, q.guessSeconds()), q.leaderDepths(spare)
 	reads.byCount = q.Selection.Windowed()
 	if !reads.byCount {
 		q.expected = q.Guess.Tau
 	}
-	round := q.askAll("guess", func(b int, _ *member) *Read { return withLeaders(reads.read(b), 1+depths[b]/16, depths[b]) })
+	round := q.askAll("guess", func(b int, _ *member) *Read { return withLeaders(reads.read(b), 0, depths[b]) })
 	round.Alpha = q.Guess.alpha
 	return round
 }
@@ -90,10 +90,7 @@ func (q *Query) askForDifferences(spare []float64) *Round {
 		case noThresholds && m.Last != nil && m.Last.Complete():
 			// All its items had names. If it has a new one, it lists them all, with the new keys.
 			read.Ask.LeaderKeys, depths[b] = fewKeys, max(depths[b], min(2*m.Last.Held(), listedItems))
-		case m.Last.IsBaseFor(m.Epoch) && m.Last.Selection != q.Selection:
-			// The window has moved, so it is no surprise if the total has halved, and no cause for leaders.
-			depths[b] = 1
-		case reads.isBehind(b):
+		case reads.isLagging(b):
 			leaders = 1 // for the histogram
 		}
 		return withLeaders(read, leaders, depths[b])
@@ -115,6 +112,10 @@ func withLeaders(read *Read, n, fallback int) *Read {
 // branches list all their items, with the keys of the largest, and that is often the last round too.
 func (q *Query) askForLeaders(found search, spare []float64) *Round {
 	depths, keys := q.leaderDepths(spare), make([]int, len(q.members))
+	// Where a few branches have nearly all the items, their lists alone must hold k.
+	for b, size := range found.sizes {
+		depths[b] = max(depths[b], min(int(2*float64(q.depth)*size/(found.items+1)), report.MaxLeaders))
+	}
 	if found.sizes != nil && q.listingSeconds(found.sizes) <= listAllSeconds {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
 		fastest := q.byRate()
@@ -181,15 +182,15 @@ func (q *Query) guessFrom(found search) *Guess {
 	if len(candidates) == 0 || len(candidates) < q.depth && !found.complete {
 		return nil
 	}
-	curves, items := make([]*curve, len(q.members)), 0.0
+	curves := make([]*curve, len(q.members))
 	for _, b := range q.present() {
 		if l := q.Catalogue.listing(q.members[b].Number); l != nil {
-			curves[b], items = newCurve(q.members[b].Link, l.Histogram, found.parts[b], nil), items+found.sizes[b]
+			curves[b] = newCurve(q.members[b].Link, l.Histogram, found.parts[b], nil)
 		}
 	}
 	choice := q.choose(curves, candidates, false)
 	if q.slowest(q.reporting(choice)) > q.guessSeconds() {
 		return nil
 	}
-	return q.guessOf(choice, items, q.Catalogue.newcomers)
+	return q.guessOf(choice, found.items, q.Catalogue.newcomers)
 }

@@ -159,10 +159,12 @@ func (r *run) step(t failer) bool {
 		return false
 	}
 	round := r.job.Next()
-	if r.done = round == nil; r.done {
+	r.done = round == nil
+	if r.done {
 		return false
 	}
-	if r.rounds = append(r.rounds, round); len(r.rounds) > 3 {
+	r.rounds = append(r.rounds, round)
+	if len(r.rounds) > 3 {
 		t.Fatalf("a fourth round: %s", r.story())
 	}
 	var waiting []int

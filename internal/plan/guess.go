@@ -12,20 +12,20 @@ import (
 )
 
 // A view is kept so that its next proof closes in one round: whatever comes near
-// the cut is named, and the thresholds sum to a steady share of τ.
+// the cut is named, and the thresholds sum to a steady fraction of τ.
 const (
-	// A name is idle when its item is below this share of the slack.
-	idleShare = 0.4
-	// harmlessNames cost next to nothing while they are idle, and save a round if one of them jumps.
+	// A name is idle when its item is below this fraction of the slack.
+	idleFraction = 0.4
+	// A guess may keep harmlessNames idle names. They cost almost nothing, and save a round if one of those items jumps.
 	harmlessNames = 256
 	// A refresh names up to nearNames items that are only near the cut. The next question may have to send them.
 	nearNames = 500
-	// keyShare of τ is where a named item's key is fetched ahead of need.
-	keyShare = 0.6
+	// keyFraction of τ is where a named item's key is fetched ahead of need.
+	keyFraction = 0.6
 	// A view's thresholds are split anew when α has strayed by alphaDrift since the last time.
 	alphaDrift = 0.1
-	// A question for up to smallK items is small.
-	smallK = 150
+	// A question for up to firstTierK items is of the first tier.
+	firstTierK = 150
 	// fewCeilings fit a packet with room to spare.
 	fewCeilings = 200
 )
@@ -42,7 +42,7 @@ type Guess struct {
 
 	names *proof.Names
 	keys  map[item.ID]string
-	// best has the largest items with their totals if K is large, so that a small question can do without the other names.
+	// best has the largest items with their totals if K is large, so that a question of the first tier can do without the other names.
 	best []candidate
 	// items is about how many the branches have together. The more there are, the longer a name must be.
 	items float64
@@ -102,7 +102,7 @@ func (g *Guess) key(id item.ID) string {
 }
 
 // forBranch returns a branch's threshold. One that the guess was made without
-// gets a small share of τ, and raises that itself if it must.
+// gets a small fraction of τ, and raises that itself if it must.
 func (g *Guess) forBranch(number int) threshold {
 	if number < len(g.branches) && g.branches[number].set {
 		return g.branches[number]
@@ -112,7 +112,7 @@ func (g *Guess) forBranch(number int) threshold {
 
 // setThresholds takes a split's thresholds for the members that have curves.
 func (g *Guess) setThresholds(members []member, s split) {
-	g.branches, g.alpha = slices.Clone(g.branches), float64(s.floor)/float64(g.Tau)
+	g.branches, g.alpha = slices.Clone(g.branches), float64(s.thresholdSum)/float64(g.Tau)
 	for b, c := range s.curves {
 		if c != nil {
 			g.setThreshold(members[b].Number, threshold{uint32(s.count(b)), s.levels[b], true})
@@ -159,20 +159,23 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 	if g.items == 0 {
 		g.items = q.items()
 	}
-	if g.K > smallK {
-		g.best = merged(nil, q.known, 2*smallK)
+	if g.K > firstTierK {
+		g.best = merged(nil, q.known, 2*firstTierK)
+		for i := range g.best {
+			g.best[i].lent = true
+		}
 	}
 	seconds = q.retune(g)
-	idle := share(max(1, g.Tau-min(g.Tau, q.plannedFloor(g))), idleShare)
+	idle := fractionOf(max(1, g.Tau-min(g.Tau, q.plannedThresholdSum(g))), idleFraction)
 	q.dropIdleNames(g, idle)
-	learned := q.openedWorthNaming(max(idle, share(g.Tau, 0.5)))
+	learned := q.openedWorthNaming(max(idle, fractionOf(g.Tau, 0.5)))
 	for _, id := range g.names.IDs() {
 		if g.keys[id] == "" {
 			learned[id] = q.key(id)
 		}
 	}
 	g = g.naming(learned)
-	g.Unsettled = len(q.lacking) == 0 && (len(q.unnamedNear(g)) > 0 || len(q.keylessNames(share(q.deepTau, keyShare))) > 0)
+	g.Unsettled = len(q.lacking) == 0 && (len(q.unnamedNear(g)) > 0 || len(q.keylessNames(fractionOf(q.deepTau, keyFraction))) > 0)
 	return g, seconds
 }
 
@@ -201,8 +204,8 @@ func (q *Query) unnamedNear(g *Guess) []proof.Peak {
 	return near[:min(len(near), max(g.K, nearNames), max(0, maxNames(g.K)-g.names.Len()))]
 }
 
-// plannedFloor returns the sum of the thresholds that g gives to the branches that have reported.
-func (q *Query) plannedFloor(g *Guess) (sum uint64) {
+// plannedThresholdSum returns the sum of the thresholds that g gives to the branches that have reported.
+func (q *Query) plannedThresholdSum(g *Guess) (sum uint64) {
 	for _, b := range q.reported() {
 		sum += g.forBranch(q.members[b].Number).level.Ceiling()
 	}
@@ -222,10 +225,10 @@ func (q *Query) reported() (branches []int) {
 // retune splits the thresholds anew if α has strayed since the last time, and returns how long the new ceilings would take.
 func (q *Query) retune(g *Guess) (seconds float64) {
 	// The thresholds that the branches have used may be higher than those that were planned.
-	planned, used := float64(q.plannedFloor(g))/float64(g.Tau), float64(q.floor)/float64(g.Tau)
+	planned, used := float64(q.plannedThresholdSum(g))/float64(g.Tau), float64(q.thresholdSum)/float64(g.Tau)
 	steady := math.Abs(planned-g.alpha) < alphaDrift && used < g.alpha+alphaDrift && planned > g.alpha/2
 	// With few items there need be no thresholds at all.
-	few := used == 0 && !slices.ContainsFunc(q.reports, func(r *report.Report) bool { return r != nil && len(r.Ceilings) > fewCeilings })
+	few := used == 0 && !slices.ContainsFunc(q.reports, func(r *report.Report) bool { return r != nil && r.Ceilings.Len() > fewCeilings })
 	if steady || planned == 0 && (few || g.Tau == 1) {
 		return 0
 	}

@@ -203,7 +203,7 @@ func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
 	g.branches = slices.Repeat([]threshold{{set: true}}, len(sites))
 	for b, s := range sites {
 		read := newRead(&wire.Ask{}, 0, 0)
-		read.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 8}, nil, report.NewRenamer(g.names).Whole(8))
+		read.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 8}, nil, report.NewRenamer(g.names).Whole(report.Form{Width: 8}))
 		pages, _ := s.answer(0, "", read.Ask)
 		reply, err := read.Read(d.Secret, report.Page{Branch: s.name, Read: &wire.Read{Ask: read.Ask}, Snapshot: report.Snapshot{Epoch: s.epoch}, Tell: pages[0]})
 		if err != nil {
@@ -313,6 +313,19 @@ func TestAWindowThatMovesStaysFamiliar(t *testing.T) {
 	}
 }
 
+// The branch can make no report, so its leaders are all that the second round has to choose names from.
+func TestAWindowThatMovesAfterItsBaseWasForgottenIsNoWorseThanANewOne(t *testing.T) {
+	d := newDesk(tabulate(1, 60_000, "/0/%d", func(i, _ int) uint64 { return uint64(1e7 / (i + 1)) }), slowLink)
+	d.since = d.now.Unix() - 600
+	d.ask(t, 1, 100, 20)
+	d.settle(t, 1)
+	d.sites[0].forget()
+	d.since += 300
+	if result, run := d.ask(t, 1, 100, 20); !result.Exact() || run.seconds > 4 {
+		t.Errorf("%s would take %.0f s, and exact is %v", run.story(), run.seconds, result.Exact())
+	}
+}
+
 func TestAQuestionThatAddsCountersOrLowersKStartsFromItsView(t *testing.T) {
 	d := skewedDesk()
 	d.ask(t, 0, 100, 20)
@@ -369,5 +382,53 @@ func TestABranchIsNotRefusedForCeilingsThatADifferenceLeftLoose(t *testing.T) {
 	d.sites[0].history = append(d.sites[0].history, fallen)
 	if result, run := d.ask(t, 0, 10, 20); !result.Exact() || run.rounds[1].Purpose != "survivors" {
 		t.Errorf("%s, and exact is %v", run.story(), result.Exact())
+	}
+}
+
+// One slow branch has all the keys under /0/, and has listed far fewer than k of them in the catalogue.
+func TestTheOnlyHolderOfAPrefixListsEnoughLeaders(t *testing.T) {
+	const k = 500
+	sites := tabulate(20, 100, "/1/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) })
+	own := map[string]uint64{}
+	for i := range 20_000 {
+		own[fmt.Sprint("/0/", i)] = uint64(1e7 / (i + 1))
+	}
+	sites[19].add(own)
+	d := newDesk(sites, slowLink)
+	d.survey(t, 1)
+	result, r := d.ask(t, 1, k, 20)
+	if !result.Exact() || r.seconds > 5 {
+		t.Errorf("%s took %.1f s of the links, and exact is %v", r.story(), r.seconds, result.Exact())
+	}
+}
+
+// The lender has named the winners of all branches, of which the question's one branch has none.
+func TestNamesThatNoBranchHoldsAreNotBorrowed(t *testing.T) {
+	d := tiedDesk(2, 100, .05, plainLink)
+	d.sites[1] = newSite("b1", ownCounts(5, 1))
+	d.ask(t, 0, 10, 20)
+	options := d.options(0, 20)
+	options.Lender = Lender{Guess: d.views[0].guess, Reports: d.views[0].reports[1:]}
+	lent := NewQuery(d.Fleet, 10, d.branches(0)[1:], options).lentCandidates()
+	if slices.ContainsFunc(lent, func(c candidate) bool { return c.lower == 0 }) {
+		t.Errorf("the candidates are %v", lent)
+	}
+}
+
+// The survey came while the branches were being loaded, so its histograms have a sixth of their items.
+func TestAWindowAsksMoreCeilingsOfBranchesThatHaveOutgrownTheirListings(t *testing.T) {
+	d := newDesk(tabulate(4, 3000, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
+	d.survey(t, 1)
+	d.since = 1
+	asked := func(growth float64) uint32 {
+		branches := d.branches(0)
+		for b := range branches {
+			_, total, _ := d.catalogue.Surveyed(b)
+			branches[b].Total = growth * total
+		}
+		return NewQuery(d.Fleet, 100, branches, d.options(0, 20)).Next().Reads[0].Ask.Report.MostCeilings
+	}
+	if before, after := asked(1), asked(6); after < 3*before {
+		t.Errorf("it asks for %d ceilings, and for %d once the branch has six times as much", before, after)
 	}
 }

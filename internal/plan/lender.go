@@ -49,12 +49,12 @@ func (q *Query) lentCandidates() (candidates []candidate) {
 	}
 	totals, holders := make([]uint64, names.Len()), make([]uint64, names.Len())
 	for _, r := range reports {
-		for i, value := range r.Values {
+		for i, value := range r.Values.Unpack() {
 			totals[i], holders[i] = totals[i]+value, holders[i]+min(value, 1)
 		}
 	}
 	for i, id := range names.IDs() {
-		if key := q.key(id); key != "" && q.Selection.MayHave(key) {
+		if key := q.key(id); totals[i] > 0 && key != "" && q.Selection.MayHave(key) {
 			total, spread := float64(totals[i])*float64(len(q.members))/float64(len(reports)), float64(holders[i])/float64(len(reports))
 			candidates = append(candidates, candidate{id: id, lower: totals[i], low: total, high: total, spread: spread, lent: true})
 		}

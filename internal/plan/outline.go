@@ -16,9 +16,9 @@ import (
 // for an outline: the ceilings of the largest few items in each directory.
 
 const (
-	// A full outline has so many bytes, or what its link can send in deepSeconds. A short one takes at most listSeconds.
-	fullOutline, shortOutline = 56 << 10, 3 << 10
-	// Full outlines together take at most portSeconds of the coordinator's port.
+	// A full outline has so many bytes, or what its link can send in outlineSeconds. A short one takes at most listSeconds.
+	fullOutline, shortOutline, outlineSeconds = 56 << 10, 3 << 10, 2
+	// Full outlines together take at most portSeconds of the coordinator's port, and half of its memory for replies.
 	portSeconds = 5
 	// An outline has a directory for each bytesPerDirectory, and none is over deepestDirectory deep.
 	bytesPerDirectory, deepestDirectory = 12, 5
@@ -49,9 +49,6 @@ func directoryAt(key string, depth int) string {
 
 // directories returns those of the catalogue's keys, the widest first.
 func (c *Catalogue) directories() []directory {
-	if c == nil {
-		return []directory{{"", 1}}
-	}
 	counts := map[string]int{"": len(c.Keys()) + 1}
 	for depth := 1; depth <= deepestDirectory; depth++ {
 		last := ""
@@ -106,7 +103,7 @@ func newOutlineAsk(widest []directory, bytes int) *report.OutlineAsk {
 // the leaders go as deep. Slow links get a half, a quarter and so on, so that few sets of directories need be kept.
 func (s *Survey) askForOutlines(round *Round) {
 	full := float64(fullOutline)
-	for _, all := range []float64{s.Port * portSeconds, s.Replies / float64(max(2, len(s.catalogues)))} {
+	for _, all := range []float64{s.Port * portSeconds, s.Replies / 2} {
 		if all > 0 {
 			full = max(min(full, all/float64(len(s.members))), shortOutline)
 		}
@@ -114,8 +111,8 @@ func (s *Survey) askForOutlines(round *Round) {
 	widest, asks := s.old.directories(), map[int]*report.OutlineAsk{}
 	for _, b := range s.present() {
 		read, bytes, seconds := round.Reads[b], shortOutline, listSeconds
-		if s.Full != nil && s.Full[b] {
-			bytes, seconds = int(full), deepSeconds
+		if s.isFull(b) {
+			bytes, seconds = int(full), outlineSeconds
 		}
 		for float64(bytes) > seconds*s.members[b].Link.Up {
 			bytes /= 2

@@ -46,7 +46,7 @@ type Round struct {
 	Reads []*Read
 	// Paged says that a reply may have several pages.
 	Paged bool
-	// Alpha is the sum of the thresholds as a share of τ, or 0.
+	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
 }
 
@@ -88,7 +88,7 @@ type Branch struct {
 	// Generation is how many of its losses have been accepted.
 	Generation uint64
 	// Last is the view's newest report of the branch, and the base of its next. It may be on an earlier window.
-	// Other is one from another view. Either may be nil, and either bounds the branch only if the proof admits it.
+	// Other is its best in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
 	Last, Other *report.Report
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
@@ -136,8 +136,8 @@ type rounds struct {
 	members []member
 	// count is how many rounds have begun.
 	count int
-	// step is how many of its steps a job with fixed ones has taken.
-	step int
+	// stage counts the stages that follow has taken.
+	stage int
 	// keys has those that the job has fetched, and "" for those that it has asked for.
 	keys map[item.ID]string
 	// also has the counters that go beside every report and list.
@@ -186,11 +186,11 @@ func (r *rounds) askAll(purpose string, read func(b int, m *member) *Read) *Roun
 	return round
 }
 
-// follow takes a job's fixed steps in turn, and begins the round of the next that has anything to ask.
-func (r *rounds) follow(steps ...func() *Round) *Round {
-	for r.step < len(steps) {
-		r.step++
-		if round := r.begin(steps[r.step-1]()); round != nil {
+// follow takes a job's fixed stages in turn, and begins the round of the next that has anything to ask.
+func (r *rounds) follow(stages ...func() *Round) *Round {
+	for r.stage < len(stages) {
+		r.stage++
+		if round := r.begin(stages[r.stage-1]()); round != nil {
 			return round
 		}
 	}
@@ -246,6 +246,10 @@ func (r *rounds) Accept(b int, reply *report.Reply) error {
 		m.owes = nil
 	}
 	m.said = reply.After(m.said)
+	// The scheduler counts on the new report to take the old one's memory.
+	if reply.Reported {
+		m.Last, m.Other = nil, nil
+	}
 	return nil
 }
 
@@ -312,7 +316,7 @@ func (r *rounds) slowest(c cost) (most float64) {
 }
 
 // share returns about alpha × tau, from 1 to tau.
-func share(tau uint64, alpha float64) uint64 {
+func fractionOf(tau uint64, alpha float64) uint64 {
 	if part := alpha * float64(tau); part < float64(tau) {
 		return min(tau, max(1, uint64(part)))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -121,7 +122,8 @@ func TestAStrangerInTheFirstRoundCostsNoBranch(t *testing.T) {
 			branches := d.branches(0)
 			q := NewQuery(d.Fleet, 2, branches, d.options(0, math.Inf(1)))
 			r := d.run(q, 0, branches)
-			if r.step(t); q.members[0].fresh() != nil {
+			r.step(t)
+			if q.members[0].fresh() != nil {
 				t.Fatal("no stranger matched")
 			}
 			r.finish(t, 2)
@@ -293,43 +295,79 @@ func TestAnOutlineBoundsAMissingBranchUnderANarrowPrefix(t *testing.T) {
 	}
 }
 
-// The report on all keys is newer than the listing, but was made for the top 2, and bounds little else.
-func TestAListingReplacesABorrowedReportThatLeavesRowsInDoubt(t *testing.T) {
-	for growth, wantListing := range map[float64]bool{1.2: true, 2: false, 0: false} {
-		d := newDesk(tabulate(4, 200, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
-		d.survey(t, 1)
-		d.sites[3].add(map[string]uint64{"/0": 1})
-		d.ask(t, 0, 2, 20)
-		branches, options := d.branches(0), d.options(0, 20)
-		for b := range branches {
-			branches[b].Last, branches[b].Other = nil, branches[b].Last
+// The branch has a listing, a report on the question's keys and one on all keys, in every order of age.
+func TestAMissingBranchCountsAtItsNewestReportOnTheSameKeys(t *testing.T) {
+	for _, order := range []string{"low", "lwo", "olw", "owl", "wlo", "wol"} {
+		d, want := skewedDesk(), 0
+		for _, kind := range order {
+			d.sites[3].add(map[string]uint64{"/0/late": 1})
+			if kind != 'w' {
+				want = d.sites[3].seq()
+			}
+			switch kind {
+			case 'l':
+				d.survey(t, 1)
+			case 'o':
+				d.ask(t, 1, 3, 20)
+			case 'w':
+				d.ask(t, 0, 3, 20)
+			}
 		}
-		branches[3].Absent, branches[3].Total, options.Guess = true, growth*branches[3].Total, nil
-		result := d.run(NewQuery(d.Fleet, 100, branches, options), 0, branches).finish(t, 100)
-		if listing := *result.Parts()[3].Source != branches[3].Other.Source; listing != wantListing || listing && certainRows(result.Verdict) < 100 {
-			t.Errorf("after a growth of %v, the listing was taken: %v, and %d rows are certain", growth, listing, certainRows(result.Verdict))
+		branches := d.branches(1)
+		branches[3].Absent, branches[3].Other = true, d.views[0].reports[3]
+		result, _ := d.askWith(t, 1, 3, branches, d.options(1, 20))
+		if got := int(result.Parts()[3].Source.Snapshot.Seq); got != want {
+			t.Errorf("after %s it counts at seq %d, want %d", order, got, want)
 		}
 	}
 }
 
-// Another view's report on the same keys is newer than the view's own, but was made for the top 2.
-func TestAViewsOwnReportReplacesANewerOneThatLeavesRowsInDoubt(t *testing.T) {
-	for added, wantOwn := range map[uint64]bool{1: true, 1e7: false} {
-		d := newDesk(tabulate(4, 200, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
-		d.ask(t, 0, 100, 20)
-		own := *d.views[0]
-		d.views[0] = &view{reports: make([]*report.Report, len(d.sites))}
-		d.sites[3].add(map[string]uint64{"/0": added})
-		d.ask(t, 0, 2, 20)
-		newer := d.views[0].reports[3]
-		d.views[0] = &own
-		branches := d.branches(0)
-		branches[3].Absent, branches[3].Other = true, newer
-		result, _ := d.askWith(t, 0, 100, branches, d.options(0, 20))
-		if tookOwn := *result.Parts()[3].Source != newer.Source; tookOwn != wantOwn || tookOwn && certainRows(result.Verdict) < 100 {
-			t.Errorf("with %d added, its own report was taken: %v, and %d rows are certain", added, tookOwn, certainRows(result.Verdict))
-		}
+func TestAWiderReportReplacesAListingThatTheBranchHasOutgrown(t *testing.T) {
+	d := skewedDesk()
+	d.survey(t, 1)
+	d.sites[3].add(map[string]uint64{"/0/late": 1e14})
+	d.ask(t, 0, 3, 20)
+	branches := d.branches(1)
+	branches[3].Absent, branches[3].Other = true, d.views[0].reports[3]
+	result, _ := d.askWith(t, 1, 3, branches, d.options(1, 20))
+	if got := *result.Parts()[3].Source; got != branches[3].Other.Source {
+		t.Errorf("it counts at %+v", got)
 	}
+}
+
+// Nothing has been counted since the view's own report, so the later one, which was made for the top 2, is no newer.
+func TestOfTwoReportsOnOneSnapshotTheCloserBoundsAMissingBranch(t *testing.T) {
+	d := newDesk(tabulate(4, 200, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
+	d.ask(t, 0, 100, 20)
+	own := *d.views[0]
+	d.views[0] = &view{reports: make([]*report.Report, len(d.sites))}
+	d.ask(t, 0, 2, 20)
+	later := d.views[0].reports[3]
+	d.views[0] = &own
+	branches := d.branches(0)
+	branches[3].Absent, branches[3].Other = true, later
+	result, _ := d.askWith(t, 0, 100, branches, d.options(0, 20))
+	if certainRows(result.Verdict) < 100 {
+		t.Errorf("%d rows are certain", certainRows(result.Verdict))
+	}
+}
+
+// The item has come since the view's names were chosen, so the branch's last report has only a ceiling for it.
+func TestAMissingBranchsUnknownWinnerCostsOneRow(t *testing.T) {
+	d := newDesk(tabulate(4, 200, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
+	d.ask(t, 0, 10, 20)
+	guess := d.views[0].guess
+	d.sites[3].add(map[string]uint64{"/own": 1e7})
+	d.ask(t, 0, 10, 20)
+	d.views[0].guess = guess
+	result, _ := d.ask(t, 0, 10, 20, 3)
+	if certainRows(result.Verdict) != 9 {
+		t.Errorf("%d of %v are certain", certainRows(result.Verdict), result.Rows())
+	}
+}
+
+func certainRows(v proof.Verdict) int {
+	return len(slices.DeleteFunc(v.Rows(), func(row proof.Row) bool { return !v.Certain(row) }))
 }
 
 func TestAWiderViewBoundsAMissingBranch(t *testing.T) {
@@ -350,8 +388,8 @@ func TestArchivedReportsStillBoundTheirBranches(t *testing.T) {
 	before := d.views[0].reports[0]
 	d.reload(t)
 	after := d.views[0].reports[0]
-	if len(before.Ceilings) <= report.ArchivedCeilings || len(after.Ceilings) > report.ArchivedCeilings || after.IsBaseFor(d.sites[0].epoch) {
-		t.Fatalf("%d ceilings became %d, or the report is still a base", len(before.Ceilings), len(after.Ceilings))
+	if before.Ceilings.Len() <= report.ArchivedCeilings || after.Ceilings.Len() > report.ArchivedCeilings || after.IsBaseFor(d.sites[0].epoch) {
+		t.Fatalf("%d ceilings became %d, or the report is still a base", before.Ceilings.Len(), after.Ceilings.Len())
 	}
 	for _, e := range reporttest.NewTable(d.sites[0].history[0]) {
 		if lower, upper := after.Of(e.ID); lower > e.Value || upper < e.Value || e.Value >= 1_000_000/9 && lower != upper {

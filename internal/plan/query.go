@@ -36,6 +36,8 @@ type Options struct {
 	Budget float64
 	// Alpha, if not 0, replaces the planner's choice.
 	Alpha float64
+	// Salt is for the names of a second round. No branch must be able to foresee it.
+	Salt uint64
 	// GuessLater lets a query that has taken one round end without a new Guess: see Result.NextGuess.
 	GuessLater bool
 }
@@ -48,7 +50,7 @@ type Options struct {
 //     split less than τ into thresholds, and fetch reports.
 //  3. Open the fingerprints that survive (closing.go): fetch the exact values under them, and the keys.
 //
-// A step with nothing to ask is skipped. docs/proof.md shows why step 3 always ends the query.
+// A stage with nothing to ask is skipped. docs/proof.md shows why stage 3 always ends the query.
 type Query struct {
 	rounds
 	Options
@@ -60,7 +62,7 @@ type Query struct {
 	expected uint64
 	// spent estimates the seconds that the rounds so far have taken.
 	spent float64
-	// shortfall is set once a step has looked too long for the budget.
+	// shortfall is set once a stage has looked too long for the budget.
 	shortfall *shortfall
 
 	assessment
@@ -87,6 +89,10 @@ func (q *Query) Next() *Round {
 		return nil
 	}
 	q.spend(round)
+	// The scheduler counts on each new report to take the memory of the old one. The next assessment makes the sum anew.
+	if slices.ContainsFunc(round.Reads, func(r *Read) bool { return r != nil && r.Ask.Report != nil }) {
+		q.reports, q.sum = nil, nil
+	}
 	return round
 }
 
@@ -114,7 +120,7 @@ var (
 
 // Accept implements Job.
 func (q *Query) Accept(b int, reply *report.Reply) error {
-	// Only a first round can be garbled through no fault of the branch, since later ones name whole ids.
+	// Only a first round can be garbled through no fault of the branch, since later ones have longer names.
 	if q.count > 1 && (reply.Garbled || q.members[b].fresh() == nil && !reply.Reported) {
 		return errGarbled
 	}
@@ -179,16 +185,16 @@ func (q *Query) key(id item.ID) string {
 	return key
 }
 
-// A Standing is how far a proof has come.
-type Standing struct {
+// An Interim is how far a proof has come.
+type Interim struct {
 	// Tau is the k-th largest lower bound, and at least 1.
 	Tau                   uint64
 	Candidates, Survivors int
 }
 
-// Standing returns the state of the proof as of the last call of Next.
-func (q *Query) Standing() Standing {
-	return Standing{q.tau, q.names.Len() + len(q.subtotals), q.survivors}
+// Interim returns the state of the proof as of the last call of Next.
+func (q *Query) Interim() Interim {
+	return Interim{q.tau, q.names.Len() + len(q.subtotals), q.survivors}
 }
 
 // A Result is the outcome of a query.
@@ -210,15 +216,14 @@ type Result struct {
 func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
-	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent}
+	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent, Thorough: true}
 	q.result = Result{Verdict: q.sum.Judge(q.k, evidence), Totals: q.totalsOf(q.reports)}
 	if !q.result.Exact() {
 		q.result.OverBudget, q.result.Needed = q.overBudget()
+	}
+	if len(q.result.OverBudget) > 0 {
 		evidence.GivenUp = slices.Concat(q.absent, q.result.OverBudget)
-		if len(q.result.OverBudget) > 0 {
-			q.result.Verdict = q.sum.Judge(q.k, evidence)
-		}
-		q.judgeAgain(evidence)
+		q.result.Verdict = q.sum.Judge(q.k, evidence)
 	}
 	if q.GuessLater && q.count == 1 {
 		q.result.NextGuess = q.leaveGuess

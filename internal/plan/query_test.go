@@ -303,7 +303,8 @@ func askAtRandom(t *rapid.T) {
 	d.rand, d.Port = r, pick(r, 0, 1e3, 1e8)
 	d.Bits = rapid.SampledFrom([]int{1, 3, 6, 8, 10, 16, 24, 24}).Draw(t, "bits")
 	// A short name is never shorter than a fingerprint.
-	if d.NameBytes = rapid.IntRange(0, 3).Draw(t, "name bytes"); d.NameBytes > 0 {
+	d.NameBytes = rapid.IntRange(0, 3).Draw(t, "name bytes")
+	if d.NameBytes > 0 {
 		d.Bits = min(d.Bits, 8*d.NameBytes)
 	}
 	d.lossRate = rapid.SampledFrom([]float64{0, 0, .01, .2}).Draw(t, "loss")
@@ -317,13 +318,15 @@ func askAtRandom(t *rapid.T) {
 	var lessons []func()
 	for range rapid.IntRange(1, 50).Draw(t, "steps") {
 		v := pick(r, inUse...)
-		if d.also = others[0]; len(others) > 1 {
+		d.also = others[0]
+		if len(others) > 1 {
 			d.also = pick(r, others...)
 		}
 		if r.IntN(8) == 0 {
 			d.since, d.until = pick(r, 0, 0, d.now.Unix()-r.Int64N(100)), pick[int64](r, 0, 0, 0, 2e9)
 		}
-		if d.link = func() Link { return anyLink(r) }; r.IntN(3) == 0 {
+		d.link = func() Link { return anyLink(r) }
+		if r.IntN(3) == 0 {
 			d.link = func() Link { return plainLink }
 		}
 		switch step := r.IntN(24); {

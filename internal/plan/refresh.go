@@ -8,8 +8,8 @@ import (
 	"github.com/fernway/treetop/internal/report"
 )
 
-// refreshSeconds is how long a branch may take over new ceilings when nobody is waiting, and behindSeconds how long if it has few or none.
-const refreshSeconds, behindSeconds = 0.5, 5
+// refreshSeconds is how long a branch may take over new ceilings when nobody is waiting, and laggingSeconds how long if its last report has few or none.
+const refreshSeconds, laggingSeconds = 0.5, 5
 
 // A Refresh brings a view's guess up to date, and proves nothing. It may fetch new reports.
 // Then it asks one holder of each fingerprint that is near the cut which item that is, and names it.
@@ -48,9 +48,9 @@ func (r *Refresh) askForDifferences() *Round {
 	for b, m := range q.members {
 		spare[b] = m.Link.Up * refreshSeconds
 	}
-	reads := q.newReportReads(spare, behindSeconds)
+	reads := q.newReportReads(spare, laggingSeconds)
 	return q.askAll("differences", func(b int, _ *member) *Read {
-		if reads.isBehind(b) {
+		if reads.isLagging(b) {
 			return withLeaders(reads.read(b), 1, 1) // for the histogram
 		}
 		return withLeaders(reads.read(b), 0, 1)
@@ -98,7 +98,7 @@ func (r *Refresh) askForKeys() *Round {
 			keys.orderLargest(peak)
 		}
 	}
-	keys.forNames(q.keylessNames(share(q.deepTau, keyShare)))
+	keys.forNames(q.keylessNames(fractionOf(q.deepTau, keyFraction)))
 	for _, order := range keys.orders {
 		for _, fp := range order.fps {
 			r.asked[fp] = true

@@ -10,7 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// This file is step 2 of a query. All of it is estimates, but for one rule: the
+// This file is stage 2 of a query. All of it is estimates, but for one rule: the
 // k best candidates are named, and the thresholds sum to less than the k-th
 // best's lower bound.
 
@@ -22,8 +22,8 @@ const (
 	coarseAlpha = 0.8
 )
 
-// knowsEveryItem reports whether the first round has brought every item of every present branch, and some
-// are not yet named. Leaders do not bring the other counters, which matters if there is any row.
+// knowsEveryItem reports whether the first round has brought every item of every present branch, some of them as leaders.
+// Leaders lack the other counters, so for a question that wants those it is true only if there are no items at all.
 func (q *Query) knowsEveryItem() bool {
 	listed, empty := false, true
 	for _, b := range q.present() {
@@ -39,7 +39,7 @@ func (q *Query) knowsEveryItem() bool {
 // listedAll reports whether the member's leaders are all its items.
 func (m *member) listedAll() bool { return m.leaders() != nil && m.leaders().Rest == 0 }
 
-// nameTheListed does step 2 without a round. A branch that has listed all its items has given the value of any name.
+// nameTheListed does stage 2 without a round. A branch that has listed all its items has given the value of any name.
 func (q *Query) nameTheListed() {
 	for _, b := range q.present() {
 		if m := &q.members[b]; m.listedAll() && (m.fresh() == nil || !m.fresh().Complete()) {
@@ -47,7 +47,7 @@ func (q *Query) nameTheListed() {
 		}
 	}
 	best := q.leadingCandidates(maxNames(q.depth))
-	idle := share(kthOf(best, q.depth, candidate.proven), idleShare)
+	idle := fractionOf(kthOf(best, q.depth, candidate.proven), idleFraction)
 	busy := sort.Search(len(best), func(i int) bool { return best[i].lower < idle })
 	q.names = proof.NewNames(append(idsOf(best[:min(len(best), busy+harmlessNames)]), q.names.IDs()...))
 	q.Guess = q.newGuess(q.names, q.Newcomers.latest())
@@ -57,14 +57,14 @@ func (q *Query) nameTheListed() {
 	q.assess(q.bestReports())
 }
 
-// needsReports decides, after the first round, between step 2 and step 3. If the wrong items were
-// named, τ is too low to plan step 2 by, but the ceilings show where the right ones are.
+// needsReports decides, after the first round, between stage 2 and stage 3. If the wrong items were
+// named, τ is too low to plan stage 2 by, but the ceilings show where the right ones are.
 func (q *Query) needsReports() bool {
 	if q.Guess == nil || len(q.lacking) > 0 {
 		return true
 	}
 	nearlyDone := q.slack(q.tau) > 0 && q.survivors <= q.fewSurvivors()
-	return !nearlyDone && q.floor >= share(q.likelyTau(), coarseAlpha)
+	return !nearlyDone && q.thresholdSum >= fractionOf(q.likelyTau(), coarseAlpha)
 }
 
 func (q *Query) askForReports() *Round {
@@ -95,7 +95,7 @@ func (q *Query) askForReports() *Round {
 	return round
 }
 
-// weigh decides whether step 2 can be as chosen. If not, either a full list takes its place, or the ceilings are capped.
+// weigh decides whether stage 2 can be as chosen. If not, either a full list takes its place, or the ceilings are capped.
 func (q *Query) weigh(choice choice) (listAll, capped bool) {
 	listing, reporting := q.listingCost(report.EntryBytes), q.reporting(choice)
 	seconds := q.slowest(reporting)
@@ -139,13 +139,13 @@ func (q *Query) candidates() []candidate {
 	return merged(q.leadingCandidates(maxNames(q.depth)), known, maxNames(q.depth))
 }
 
-// askTheLacking keeps the names and the reports in hand, if most branches have sent one. The others get the
-// part of τ that the guess gave them, or half of what is left. It returns nil if that is not enough.
+// askTheLacking asks only the branches that lack a report, if most have sent one. Their thresholds sum to what the guess gave
+// them, or to half of what the others leave if that is less. It returns nil if nothing is left, or if that would take too long.
 func (q *Query) askTheLacking() *Round {
 	if q.Guess == nil || len(q.lacking) == 0 || !q.mostHaveReported() {
 		return nil
 	}
-	kept, planned, most := q.floor, uint64(1), share(q.deepTau, coarseAlpha)
+	kept, planned, most := q.thresholdSum, uint64(1), fractionOf(q.deepTau, coarseAlpha)
 	for _, b := range q.lacking {
 		planned += q.Guess.forBranch(q.members[b].Number).level.Ceiling()
 		if r := q.reports[b]; r != nil {
@@ -155,20 +155,19 @@ func (q *Query) askTheLacking() *Round {
 	if kept >= most {
 		return nil
 	}
-	c := choice{split: q.split(q.curves(q.lacking), float64(q.deepTau), min(planned, share(most-kept, 0.5))), names: q.names.IDs()}
+	c := choice{split: q.split(q.curves(q.lacking), float64(q.deepTau), min(planned, fractionOf(most-kept, 0.5))), names: q.names.IDs()}
 	if q.slowest(q.reporting(c)) > q.guessSeconds() {
 		return nil
 	}
 	return q.askToReport(c, false)
 }
 
-// askToReport asks the branches that have a curve. Each request carries all the names, as
-// whole ids, so that a branch can answer it whatever it has forgotten and whatever strangers it holds.
+// askToReport asks the branches that have a curve. Each request carries all the names, so that a branch can answer it whatever it has forgotten.
 //
 // A branch may send as many ceilings as its histogram shows. If it has sent none, or if they
 // are capped, it may send what it can afford, and raises its threshold if it has more.
 func (q *Query) askToReport(c choice, capped bool) *Round {
-	renaming := report.NewRenamer(q.names).Whole(item.IDBytes)
+	renaming := report.NewRenamer(q.names).Whole(q.nameForm(q.names.Len(), q.items()))
 	return q.askAll("reports", func(b int, m *member) *Read {
 		if c.curves[b] == nil {
 			return nil
@@ -180,7 +179,7 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		}
 		var base *report.Report
 		if m.fresh().IsBaseFor(m.Epoch) {
-			base, most = m.fresh(), most+float64(len(m.fresh().Ceilings))
+			base, most = m.fresh(), most+float64(m.fresh().Ceilings.Len())
 		}
 		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+expected)
 		read.AskForReport(&wire.ReportAsk{View: q.View, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)

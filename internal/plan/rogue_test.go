@@ -68,7 +68,8 @@ func TestARogueIsRefusedAndTheBoundsHold(t *testing.T) {
 				}
 				return pages
 			}
-			if r.finish(t, 2); r.refused == nil {
+			r.finish(t, 2)
+			if r.refused == nil {
 				t.Errorf("%s: it was believed", r.story())
 			}
 		})
@@ -81,7 +82,8 @@ func TestTPUTRefusesAnItemTwice(t *testing.T) {
 			return slices.Repeat(pages[:1], 1000)
 		},
 		"its leaders again": func(d *desk, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
-			if ask = reporttest.Recode(ask); ask.List != nil {
+			ask = reporttest.Recode(ask)
+			if ask.List != nil {
 				ask.List.SkipLeaders = 0
 				pages, _ = d.sites[0].answer(0, "", ask)
 			}
@@ -93,7 +95,8 @@ func TestTPUTRefusesAnItemTwice(t *testing.T) {
 			branches := d.branches(0)
 			r := d.run(d.tput(0, 2, branches, .5), 0, branches)
 			r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell { return rogue(d, ask, pages) }
-			if r.finish(t, 2); !errors.Is(r.refused, proof.ErrPage) {
+			r.finish(t, 2)
+			if !errors.Is(r.refused, proof.ErrPage) {
 				t.Errorf("%s: got %v", r.story(), r.refused)
 			}
 		})
@@ -150,7 +153,8 @@ func FuzzPeer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, target int, data []byte) {
 		converse(t, func(m proto.Message) proto.Message {
 			forged := m.ProtoReflect().New().Interface()
-			if target--; target == -1 && proto.Unmarshal(data, forged) == nil {
+			target--
+			if target == -1 && proto.Unmarshal(data, forged) == nil {
 				return forged
 			}
 			return m
@@ -182,7 +186,8 @@ func TestOneBranchCannotPutTheOthersOverBudget(t *testing.T) {
 					page.Leaders.Histogram = pack(uint32(item.LevelOf(1<<21)), uint64(mostCeilings))
 				}
 			}
-			if ask = reporttest.Recode(ask); ask.Report != nil {
+			ask = reporttest.Recode(ask)
+			if ask.Report != nil {
 				ask.Report.MostCeilings = mostCeilings
 				_ = s.reporter.Answer(table, ask, func(tell *wire.Tell) error { page.Report = tell.Report; return nil })
 			}
@@ -278,7 +283,8 @@ func TestASurveyTakesNoMoreKeysThanItAskedForAndNoFewer(t *testing.T) {
 			pages[0].Keys = c.keys(pages[0].Keys)
 			return pages
 		}
-		if r.toEnd(t); !errors.Is(r.refused, c.refused) || slices.Contains(survey.Catalogue().Keys(), "unasked") {
+		r.toEnd(t)
+		if !errors.Is(r.refused, c.refused) || slices.Contains(survey.Catalogue().Keys(), "unasked") {
 			t.Errorf("%s: got %v and the keys %q", name, r.refused, survey.Catalogue().Keys())
 		}
 	}
@@ -375,7 +381,8 @@ func TestABranchThatTakesBackTheWinnersCostsNoOtherBranch(t *testing.T) {
 						d.survey(t, 1)
 					}
 					rogue.history = append(rogue.history, rogue.history[0])
-					if rogue.add(ownCounts(2*k, left)); noticedBy == "a query" {
+					rogue.add(ownCounts(2*k, left))
+					if noticedBy == "a query" {
 						d.wantOnlyTheRogueListed(t, k, honest)
 					}
 					d.settle(t, 0)
@@ -450,7 +457,8 @@ func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
 		if lent {
 			d.survey(t, 1)
 		}
-		if rogue.add(ownCounts(300, 1e12)); lent {
+		rogue.add(ownCounts(300, 1e12))
+		if lent {
 			d.ask(t, 0, 200, 20)
 			d.settle(t, 0)
 			d.ask(t, 0, 200, 20)
@@ -568,7 +576,8 @@ func TestABranchThatWithholdsKeysCannotKeepThemOutOfTheCatalogue(t *testing.T) {
 		pages[0].Keys = nil
 		return pages
 	}
-	if r.toEnd(t); !slices.Contains(survey.Catalogue().Keys(), "all") {
+	r.toEnd(t)
+	if !slices.Contains(survey.Catalogue().Keys(), "all") {
 		t.Errorf("%s has the keys %q", r.story(), survey.Catalogue().Keys())
 	}
 }

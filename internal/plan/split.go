@@ -9,15 +9,15 @@ import (
 	"github.com/fernway/treetop/internal/report"
 )
 
-// The thresholds sum to a share of τ, which is called α. A low α costs ceilings, and a high one costs names or survivors.
+// The thresholds sum to a fraction of τ, which is called α. A low α costs ceilings, and a high one costs names or survivors.
 //
 // A round waits for its slowest link, and so do the questions behind it. So every link gets
 // the same time for its ceilings, and takes the lowest threshold that this allows. The time is the
 // shortest at which the thresholds are low enough. The longer it is, the higher α may be.
 const (
 	// α is lowAlpha if ceilings take no time, and nears highAlpha. At midSeconds it is half way.
-	lowAlpha, highAlpha, midSeconds = 0.2, 0.5, 0.25
-	// fleetCeilings bounds the ceilings of one query, at 4 bytes each.
+	lowAlpha, highAlpha, midSeconds = 0.3, 0.5, 0.25
+	// fleetCeilings bounds the ceilings of one query, at about 2 bytes each.
 	fleetCeilings = 200e6
 )
 
@@ -66,9 +66,9 @@ func (c *curve) leaving(ceilings float64) item.Level {
 type split struct {
 	curves []*curve
 	levels []item.Level
-	// floor is the sum of the thresholds, and ceilings what they leave at all branches together.
-	floor    uint64
-	ceilings float64
+	// thresholdSum is the sum of the thresholds, and ceilings what they leave at all branches together.
+	thresholdSum uint64
+	ceilings     float64
 	// impossible means that no thresholds are low enough, unless they give more ceilings than there is room for.
 	impossible bool
 }
@@ -86,7 +86,7 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	within := func(seconds float64) (s split, low bool) {
 		s = newSplit(curves, func(c *curve) item.Level { return c.leaving(q.ceilingsIn(seconds * min(max(c.link.Up, 1), median))) })
 		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
-		return s, s.floor < limit && float64(s.floor) < alpha*tau
+		return s, s.thresholdSum < limit && float64(s.thresholdSum) < alpha*tau
 	}
 	short, long := 1e-9, 1e9
 	best, possible := within(long)
@@ -107,7 +107,7 @@ func newSplit(curves []*curve, level func(*curve) item.Level) split {
 	for b, c := range curves {
 		if c != nil {
 			s.levels[b] = level(c)
-			s.floor, s.ceilings = s.floor+s.levels[b].Ceiling(), s.ceilings+s.count(b)
+			s.thresholdSum, s.ceilings = s.thresholdSum+s.levels[b].Ceiling(), s.ceilings+s.count(b)
 		}
 	}
 	return s
@@ -125,7 +125,7 @@ func (s split) count(b int) float64 {
 func (q *Query) newCeilingBytes(s split, b int) float64 {
 	var held float64
 	if r := q.members[b].fresh(); r != nil {
-		held = float64(len(r.Ceilings))
+		held = float64(r.Ceilings.Len())
 	}
 	return ceilingBytes(max(s.count(b)-held, held/16), q.bits())
 }

@@ -15,10 +15,11 @@ const (
 	// The lists' depth is this many times the root of the fleet's size: see listDepth.
 	surveyDepth = 6000
 	// The fastest tenth of the links may spend deepSeconds on their lists, and
-	// the others listSeconds. Each may spend keySeconds times as long on keys that are new.
-	deepSeconds, listSeconds, keySeconds = 4, 0.25, 4
+	// the others listSeconds. Each may spend as long again on keys that are new.
+	// A listing with a full outline is made in the background and kept for long, so it may take lastingSeconds instead.
+	deepSeconds, lastingSeconds, listSeconds = 1, 4, 0.25
 	// Every branch lists ownItems if its link allows, and the fleet fleetItems.
-	// Those get keys whoever else holds them. Deeper items get one only if several branches list them.
+	// Those items always get their keys. Deeper items get one only if several branches list them.
 	ownItems, fleetItems = 300, 600_000
 	// mostKeys bounds a catalogue.
 	mostKeys = 1_000_000
@@ -66,8 +67,12 @@ func (s *Survey) askForLists() *Round {
 		order[b] = b
 	}
 	for i, b := range sortedBy(order, func(b int) float64 { return -s.members[b].Link.Up }) {
-		s.seconds[b] = listSeconds
-		if i < len(order)/10 {
+		switch {
+		case i >= len(order)/10:
+			s.seconds[b] = listSeconds
+		case s.isFull(b):
+			s.seconds[b] = lastingSeconds
+		default:
 			s.seconds[b] = deepSeconds
 		}
 		wanted := max(listDepth(surveyDepth*math.Sqrt(float64(len(order))), i), s.own)
@@ -84,9 +89,14 @@ func (s *Survey) askForLists() *Round {
 	round := s.askAll("leaders", func(b int, _ *member) *Read {
 		return newRead(&wire.Ask{Leaders: uint32(depths[b])}, 0, histogramBytes+float64(depths[b]*report.EntryBytes))
 	})
-	s.askForOutlines(round)
+	// The first survey finds the directories.
+	if s.old != nil {
+		s.askForOutlines(round)
+	}
 	return round
 }
+
+func (s *Survey) isFull(b int) bool { return s.Full != nil && s.Full[b] }
 
 func (s *Survey) askForKeys() *Round {
 	shared := map[item.ID]bool{}
@@ -119,11 +129,11 @@ func (s *Survey) askForLostKeys() *Round {
 func (s *Survey) askHolders(wanted func(id item.ID, rank int) bool) *Round {
 	round, ordered := s.keysRound(), map[item.ID]bool{}
 	for _, b := range s.byRate() {
-		m, order, seconds := &s.members[b], keyOrder{}, min(keySeconds*s.seconds[b], deepSeconds)
+		m, order := &s.members[b], keyOrder{}
 		entries := slices.Clone(m.leaders().Entries)
 		slices.SortStableFunc(entries, func(a, b proof.Entry) int { return cmp.Compare(b.Value, a.Value) })
 		for rank, e := range entries {
-			if float64(len(order.fps)*keyBytes) < seconds*m.Link.Up && !ordered[e.ID] && wanted(e.ID, rank) {
+			if float64(len(order.fps)*keyBytes) < s.seconds[b]*m.Link.Up && !ordered[e.ID] && wanted(e.ID, rank) {
 				order.addHeld(e.ID, e.Value-1, s.bits())
 				ordered[e.ID] = true
 			}
@@ -140,7 +150,7 @@ func (s *Survey) knownKey(id item.ID) (key string) {
 	return key
 }
 
-// build makes the catalogue from the new lists and the old ones that stand.
+// build makes the catalogue from the new lists and the old ones that it has not replaced.
 func (s *Survey) build() {
 	var keys []string
 	for _, key := range s.keys {
@@ -149,7 +159,7 @@ func (s *Survey) build() {
 		}
 	}
 	if s.old != nil {
-		keys = append(keys, s.standingKeys()...)
+		keys = append(keys, s.keptKeys()...)
 	}
 	c := &Catalogue{Dictionary: report.NewDictionary(s.Secret, keys)}
 	for _, m := range s.members {
@@ -168,8 +178,8 @@ func (s *Survey) build() {
 	s.made = c
 }
 
-// standingKeys returns the keys of the old listings that stand.
-func (s *Survey) standingKeys() (keys []string) {
+// keptKeys returns the keys of the old listings that this survey has not replaced.
+func (s *Survey) keptKeys() (keys []string) {
 	taken := make([]bool, len(s.old.Keys()))
 	for _, m := range s.members {
 		if l := s.old.listing(m.Number); l != nil && m.leaders() == nil {

@@ -28,13 +28,13 @@ type TPUT struct {
 	alpha    float64
 	list     *proof.List
 	floors   []uint64
-	standing Standing
+	interim  Interim
 	result   Result
 }
 
 // NewTPUT returns a job that finds the top k by classic TPUT. Of the options it takes the Selection, the Start, and 0 < Alpha ≤ 1.
 func NewTPUT(fleet Fleet, k int, branches []Branch, options Options) *TPUT {
-	p := &TPUT{rounds: newRounds(fleet, branches), k: k, alpha: options.Alpha, standing: Standing{Tau: 1}}
+	p := &TPUT{rounds: newRounds(fleet, branches), k: k, alpha: options.Alpha, interim: Interim{Tau: 1}}
 	p.question = p.newQuestion(options.Selection, options.Start)
 	return p
 }
@@ -75,9 +75,9 @@ func (p *TPUT) askAbove() *Round {
 	for _, sum := range sums {
 		totals = append(totals, sum)
 	}
-	p.standing = Standing{Tau: kth(totals, p.k), Candidates: len(sums)}
+	p.interim = Interim{Tau: kth(totals, p.k), Candidates: len(sums)}
 	present := p.present()
-	floor := min((share(p.standing.Tau, p.alpha)-1)/uint64(max(1, len(present))), item.MaxValue)
+	floor := min((fractionOf(p.interim.Tau, p.alpha)-1)/uint64(max(1, len(present))), item.MaxValue)
 	p.floors = make([]uint64, len(p.members))
 	for _, b := range present {
 		p.floors[b] = min(floor, p.members[b].leaders().Rest)
@@ -99,11 +99,11 @@ func (p *TPUT) askAbove() *Round {
 func (p *TPUT) sift(subtotals []*proof.Subtotal) []*proof.Subtotal {
 	slices.SortFunc(subtotals, bySubtotal)
 	if len(subtotals) >= p.k {
-		p.standing.Tau = max(p.standing.Tau, subtotals[p.k-1].Entry().Value)
+		p.interim.Tau = max(p.interim.Tau, subtotals[p.k-1].Entry().Value)
 	}
 	keep, room := 0, maxSurvivorBytes
 	for i, t := range subtotals {
-		if p.list.Upper(t) >= p.standing.Tau && room > 0 {
+		if p.list.Upper(t) >= p.interim.Tau && room > 0 {
 			subtotals[i], subtotals[keep] = subtotals[keep], t
 			keep, room = keep+1, room-len(t.Entry().Key)
 		}
@@ -114,8 +114,8 @@ func (p *TPUT) sift(subtotals []*proof.Subtotal) []*proof.Subtotal {
 func (p *TPUT) askSurvivors() *Round {
 	survivors := p.list.Subtotals()
 	tooLarge := p.Replies > 0 && float64(len(survivors)*len(p.members)*valueBytes) > p.Replies
-	p.standing.Survivors = len(survivors)
-	if tooLarge || p.list.Dropped().Upper >= p.standing.Tau {
+	p.interim.Survivors = len(survivors)
+	if tooLarge || p.list.Dropped().Upper >= p.interim.Tau {
 		p.result.OverBudget = p.present()
 		return nil
 	}
@@ -142,7 +142,7 @@ func (p *TPUT) askSurvivors() *Round {
 
 // Accept implements Job.
 func (p *TPUT) Accept(b int, reply *report.Reply) error {
-	switch p.step {
+	switch p.stage {
 	case 1:
 		return p.rounds.Accept(b, reply)
 	case 2:
@@ -154,16 +154,16 @@ func (p *TPUT) Accept(b int, reply *report.Reply) error {
 // Lose implements Job.
 func (p *TPUT) Lose(b int) {
 	p.rounds.Lose(b)
-	if p.step == 2 {
+	if p.stage == 2 {
 		p.list.Abandon(b)
 	}
 }
 
 // Paused implements Job.
-func (p *TPUT) Paused(b int) bool { return p.step == 2 && p.list.Paused(b) }
+func (p *TPUT) Paused(b int) bool { return p.stage == 2 && p.list.Paused(b) }
 
-// Standing returns the state of the proof as of the last call of Next.
-func (p *TPUT) Standing() Standing { return p.standing }
+// Interim returns the state of the proof as of the last call of Next.
+func (p *TPUT) Interim() Interim { return p.interim }
 
 // Result returns the outcome, once Next has returned nil.
 func (p *TPUT) Result() Result { return p.result }

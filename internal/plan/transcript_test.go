@@ -55,7 +55,8 @@ func (d *desk) transcribe(t *testing.T, step *datadriven.TestData) string {
 	var k int
 	var absent []int
 	var name string
-	if step.ScanArgs(t, "k", &k); step.MaybeScanArgs(t, "absent", &name) {
+	step.ScanArgs(t, "k", &k)
+	if step.MaybeScanArgs(t, "absent", &name) {
 		absent = append(absent, d.number(name))
 	}
 	var result Result

@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// A view names a newcomer that branches have seen rise by one part in risenShare of its τ.
-	// One that was rising in the last few watches needs only one part in risingShare:
+	// A view names a newcomer that branches have seen rise by one part in risenParts of its τ.
+	// One that was rising in the last few watches needs only one part in risingParts:
 	// most branches have not been heard since, and it will have gone on.
-	risenShare, risingShare, fewWatches = 4, 32, 4
-	// A key is fetched at one part in keyedShare of the τ of all keys, which is early enough for narrow prefixes.
-	keyedShare = 4096
+	risenParts, risingParts, fewWatches = 4, 32, 4
+	// A key is fetched at one part in keyedParts of the τ of all keys, which is early enough for narrow prefixes.
+	keyedParts = 4096
 	// keysPerWatch and mostNewcomers bound what noisy counters can cost.
 	keysPerWatch, mostNewcomers = 64, 1 << 13
 	// Of the newcomers that only one branch has seen, its newest ownNewcomers are kept.
@@ -38,7 +38,7 @@ type newcomer struct {
 	id   item.ID
 	key  string
 	rise uint64
-	// seen counts the times that a branch has volunteered it. Once is what chance does to a rare, large item.
+	// seen counts the times that a branch has volunteered it. Once may be chance: a single request for a large object.
 	seen    int
 	version uint64
 	// first is the number of the first such branch, and shared means that there has been another.
@@ -53,14 +53,14 @@ func (n *Newcomers) latest() uint64 {
 	return n.version
 }
 
-// since returns the most largest of a selection's newcomers that might reach tau, and have risen after a version.
+// since returns a selection's newcomers that might reach tau and have risen after a version: the largest, and no more than most.
 func (n *Newcomers) since(version uint64, selection item.Selection, tau uint64, most int) map[item.ID]string {
 	var found []newcomer
 	for _, c := range slices.Backward(n.list) {
 		if c.version <= version || selection.Depth != 0 {
 			break
 		}
-		large := c.rise >= tau/risenShare || c.rise >= tau/risingShare && c.version+fewWatches > n.version
+		large := c.rise >= tau/risenParts || c.rise >= tau/risingParts && c.version+fewWatches > n.version
 		if large && selection.MayHave(c.key) {
 			found = append(found, c)
 		}
@@ -79,8 +79,10 @@ type Watcher struct {
 	newcomers *Newcomers
 	// own has the newest that each branch was the first to see, by its number.
 	own [][]item.Fingerprint
-	scouts
 }
+
+// Bytes is roughly the memory that the watcher holds. No watch may be running.
+func (w *Watcher) Bytes() int { return 256 * len(w.rises) }
 
 // A Watch asks some branches what is rising, and fetches the keys of what is new.
 type Watch struct {
@@ -98,7 +100,6 @@ type Watch struct {
 func (w *Watcher) NewWatch(fleet Fleet, branches []Branch, tag uint32, tau uint64) *Watch {
 	if w.rises == nil {
 		w.rises, w.newcomers = map[item.Fingerprint]*newcomer{}, &Newcomers{}
-		w.team, w.scores = map[int]*scout{}, map[item.Fingerprint]score{}
 	}
 	return &Watch{newRounds(fleet, branches), w, tag, tau, make([][]proof.Ceiling, len(branches)), map[item.Fingerprint]bool{}}
 }
@@ -113,12 +114,7 @@ func (w *Watch) Next() *Round {
 }
 
 func (w *Watch) askWhatIsRising() *Round {
-	w.recruitScouts()
-	return w.askAll("rising", func(_ int, m *member) *Read {
-		read := newRead(&wire.Ask{Rising: w.tag}, 0, 0)
-		w.askScout(m, read)
-		return read
-	})
+	return w.askAll("rising", func(int, *member) *Read { return newRead(&wire.Ask{Rising: w.tag}, 0, 0) })
 }
 
 // Accept implements Job.
@@ -150,29 +146,12 @@ func (w *Watch) askForKeys() *Round {
 			before := c.rise
 			c.shared = c.shared || c.first != number
 			c.rise, c.seen = min(c.rise+min(risen.Level().Ceiling(), w.tau), item.MaxValue), c.seen+1
-			if c.seen > 1 && c.rise >= w.tau/keyedShare && (item.LevelOf(c.rise) > item.LevelOf(before) || c.key == "") || c.rise >= w.tau/risenShare && c.key == "" {
+			if c.seen > 1 && c.rise >= w.tau/keyedParts && (item.LevelOf(c.rise) > item.LevelOf(before) || c.key == "") || c.rise >= w.tau/risenParts && c.key == "" {
 				w.changed[fp] = true
 			}
 			if _, found := holders[fp]; !found {
 				holders[fp] = holder{b, risen.Level()}
 			}
-		}
-	}
-	climbers := w.hearScouts()
-	for i, total := range w.estimate(climbers) {
-		fp, b := climbers[i].fp, climbers[i].b
-		if w.members[b].Absent {
-			continue
-		} else if w.rises[fp] == nil {
-			w.rises[fp] = &newcomer{first: w.members[b].Number}
-		}
-		c := w.rises[fp]
-		if item.LevelOf(total) > item.LevelOf(c.rise) || c.key == "" {
-			w.changed[fp] = true
-		}
-		c.rise, c.seen, c.shared = max(c.rise, total), c.seen+1, true
-		if _, found := holders[fp]; !found {
-			holders[fp] = holder{b, item.LevelOf(w.members[b].fresh().Threshold) + 1}
 		}
 	}
 	unknown := slices.DeleteFunc(slices.Sorted(maps.Keys(w.changed)), func(fp item.Fingerprint) bool { return w.rises[fp].key != "" })

@@ -14,11 +14,13 @@ func BenchmarkPeaks(b *testing.B) {
 	for _, least := range []int{128, 2048} {
 		random, covers, total := rand.New(rand.NewPCG(1, 2)), make([]Cover, 2400), 0
 		for i := range covers {
+			var ceilings []Ceiling
 			for range least << random.IntN(4) {
-				covers[i].Ceilings = append(covers[i].Ceilings, NewCeiling(item.Fingerprint(random.IntN(1<<item.FingerprintBits)), item.Level(1+random.IntN(20))))
+				ceilings = append(ceilings, NewCeiling(item.Fingerprint(random.IntN(1<<item.FingerprintBits)), item.Level(1+random.IntN(20))))
 			}
-			slices.Sort(covers[i].Ceilings)
-			total += len(covers[i].Ceilings)
+			slices.Sort(ceilings)
+			covers[i].Ceilings = PackCeilings(Merge(nil, ceilings))
+			total += covers[i].Ceilings.Len()
 		}
 		b.Run(fmt.Sprint(total), func(b *testing.B) {
 			for b.Loop() {
@@ -43,13 +45,15 @@ func BenchmarkJudgeWithLateBranches(b *testing.B) {
 	names, older, listed := draw(3000), draw(3000), draw(3000)
 	branches, all := make([]*Bounds, 2400), make([]int, 2400)
 	for i := range branches {
-		all[i], branches[i] = i, &Bounds{Names: names, Values: make([]uint64, names.Len()), Bits: bits}
+		all[i], branches[i] = i, &Bounds{Names: names, Values: PackValues(make([]uint64, names.Len())), Bits: bits}
 		if i < late/2 {
 			branches[i].Names = older
 		}
+		var ceilings []Ceiling
 		for _, id := range draw(5000).ids {
-			branches[i].Ceilings = Raise(branches[i].Ceilings, NewCeiling(id.Fingerprint(bits), 1))
+			ceilings = Raise(ceilings, NewCeiling(id.Fingerprint(bits), 1))
 		}
+		branches[i].Ceilings = PackCeilings(ceilings)
 	}
 	var fps []item.Fingerprint
 	var page []Entry

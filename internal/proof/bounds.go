@@ -73,20 +73,10 @@ func NewMatch(from, to *Names) *Match {
 	return new(m)
 }
 
-// CopyValues gives the second set's items the values that they have in the first.
-func (m *Match) CopyValues(second, first []uint64) {
+// AddValues adds, to the sums for the second set's items, the values that they have in the first.
+func (m *Match) AddValues(second []uint64, first Values) {
 	for _, r := range m.kept {
-		copy(second[r.to:], first[r.from:][:r.n])
-	}
-}
-
-// addValues is like CopyValues, but adds to what is there.
-func (m *Match) addValues(second, first []uint64) {
-	for _, r := range m.kept {
-		sums := second[r.to:][:r.n]
-		for i, value := range first[r.from:][:r.n] {
-			sums[i] += value
-		}
+		first.addTo(second[r.to:][:r.n], r.from)
 	}
 }
 
@@ -141,24 +131,14 @@ func Merge(a, b []Ceiling) []Ceiling {
 // ceiling, or the threshold if there is none.
 type Cover struct {
 	Threshold uint64
-	// Fingerprints strictly rise, and every ceiling is above the threshold.
-	Ceilings []Ceiling
+	// Every ceiling is above the threshold.
+	Ceilings Ceilings
 }
 
 // Excess returns by how much the bound for fp is above the threshold.
 func (c Cover) Excess(fp item.Fingerprint) uint64 {
-	if i, _ := slices.BinarySearch(c.Ceilings, NewCeiling(fp, 0)); i < len(c.Ceilings) && c.Ceilings[i].Fingerprint() == fp {
-		return c.Ceilings[i].Level().Ceiling() - c.Threshold
-	}
-	return 0
-}
-
-// walk is Excess for fingerprints that never fall from one call to the next. It drops the ceilings before fp.
-func (c *Cover) walk(fp item.Fingerprint) uint64 {
-	if c.Ceilings = c.Ceilings[Before(c.Ceilings, fp):]; len(c.Ceilings) > 0 && c.Ceilings[0].Fingerprint() == fp {
-		return c.Ceilings[0].Level().Ceiling() - c.Threshold
-	}
-	return 0
+	w := c.Walk()
+	return w.Excess(fp)
 }
 
 // Bounds bound every item at one snapshot of one branch. They never change.
@@ -167,24 +147,32 @@ type Bounds struct {
 	Source
 	// Each of the Names has exactly its value.
 	Names  *Names
-	Values []uint64
-	// Also has the exact values of the Names in some other counters.
-	Also Columns
+	Values Values
+	// Also has the exact values of the Names in some other counters, by the counter's position. The rest are empty.
+	Also []Values
 	// Cover holds for all other items, with fingerprints of so many Bits.
 	Cover
-	// Singles rise. Under a ceiling that is among them, only one such item is above the threshold.
-	Singles []Ceiling
-	// Small, unless it is 0, bounds the sum of all such items that are not above the threshold.
-	Small uint64
-	Bits  int
+	// Under a ceiling that is among the Singles, only one such item is above the threshold.
+	Singles Ceilings
+	// Residual, unless it is 0, bounds the sum of all such items that are not above the threshold.
+	Residual uint64
+	Bits     int
 }
 
 // Of returns the least and the most that an item can have.
 func (b *Bounds) Of(id item.ID) (lower, upper uint64) {
 	if i, named := b.Names.Index(id); named {
-		return b.Values[i], b.Values[i]
+		return b.Values.At(i), b.Values.At(i)
 	}
 	return 0, b.Threshold + b.Excess(id.Fingerprint(b.Bits))
+}
+
+// AlsoOf returns the values of the Names in one of the other counters, or none.
+func (b *Bounds) AlsoOf(counter int) Values {
+	if counter >= len(b.Also) {
+		return Values{}
+	}
+	return b.Also[counter]
 }
 
 // Beyond takes a match from b's names to some others, and returns a cover for every
@@ -194,15 +182,15 @@ func (b *Bounds) Beyond(match *Match) Cover {
 	if len(more) == 0 {
 		return b.Cover
 	}
-	return Cover{b.Threshold, Merge(b.Ceilings, more)}
+	return Cover{b.Threshold, PackCeilings(Merge(b.Ceilings.Unpack(), more))}
 }
 
 // dropped returns a ceiling for each of the dropped names that is above the threshold, in order of fingerprint.
 func (b *Bounds) dropped(match *Match) []Ceiling {
 	ceilings := make([]Ceiling, 0, len(match.Dropped))
 	for _, i := range match.Dropped {
-		if b.Values[i] > b.Threshold {
-			ceilings = append(ceilings, NewCeiling(b.Names.ids[i].Fingerprint(b.Bits), item.LevelOf(b.Values[i])))
+		if value := b.Values.At(i); value > b.Threshold {
+			ceilings = append(ceilings, NewCeiling(b.Names.ids[i].Fingerprint(b.Bits), item.LevelOf(value)))
 		}
 	}
 	return ceilings

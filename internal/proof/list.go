@@ -272,7 +272,8 @@ func (l *List) move(b int, to reader) {
 	if !wasBehind || l.isBehind(to) {
 		return
 	}
-	if l.behind--; l.behind > 0 {
+	l.behind--
+	if l.behind > 0 {
 		return
 	}
 	passed, step, active := uint64(math.MaxUint64), uint64(math.MaxUint64), false
@@ -287,7 +288,8 @@ func (l *List) move(b int, to reader) {
 	l.settle(func(id item.ID) bool { return id.Hi < passed })
 	l.horizon = saturate(passed, step)
 	for b, r := range l.readers {
-		if l.readers[b].pending = 0; l.isBehind(r) {
+		l.readers[b].pending = 0
+		if l.isBehind(r) {
 			l.behind++
 		}
 	}

@@ -15,7 +15,7 @@ type Outline struct {
 	// Thresholds, Small and Ends have an entry for each directory. Its ceilings are those
 	// from the end of the one before, and rise. Each stands for exactly one item, and
 	// each item above its directory's threshold has one. So fingerprints may repeat.
-	// Small bounds the sum of the directory's other items, unless it is Unbounded.
+	// Small bounds the directory's residual, unless it is Unbounded. Saved catalogues have the field by that name.
 	Thresholds, Small []item.Level
 	Ends              []uint16
 	Ceilings          []Ceiling
@@ -72,33 +72,36 @@ func (o *Outline) Under(prefix string) Bounds {
 	}
 	var threshold item.Level
 	var all []Ceiling
-	var small uint64
+	var residual uint64
 	for _, dir := range dirs {
 		first, end := o.span(dir)
 		threshold, all = max(threshold, o.Thresholds[dir]), append(all, o.Ceilings[first:end]...)
-		if small = saturate(small, o.Small[dir].Ceiling()); o.Small[dir] == Unbounded {
-			small = math.MaxUint64
+		residual = saturate(residual, o.Small[dir].Ceiling())
+		if o.Small[dir] == Unbounded {
+			residual = math.MaxUint64
 		}
 	}
 	all = slices.DeleteFunc(all, func(c Ceiling) bool {
 		if c.Level() <= threshold {
-			small = saturate(small, c.Level().Ceiling())
+			residual = saturate(residual, c.Level().Ceiling())
 		}
 		return c.Level() <= threshold
 	})
-	if slices.Sort(all); small == math.MaxUint64 {
-		small = 0
+	slices.Sort(all)
+	if residual == math.MaxUint64 {
+		residual = 0
 	}
-	return Bounds{Names: NoNames, Cover: Cover{threshold.Ceiling(), Merge(nil, all)}, Singles: alone(all), Small: small, Bits: o.Bits}
+	return Bounds{Names: NoNames, Cover: Cover{threshold.Ceiling(), PackCeilings(Merge(nil, all))}, Singles: alone(all), Residual: residual, Bits: o.Bits}
 }
 
 // alone returns those of some rising ceilings that share their fingerprint with no other.
-func alone(ceilings []Ceiling) (singles []Ceiling) {
+func alone(ceilings []Ceiling) Ceilings {
+	var singles []Ceiling
 	for i, c := range ceilings {
 		fp := c.Fingerprint()
 		if (i == 0 || ceilings[i-1].Fingerprint() != fp) && (i == len(ceilings)-1 || ceilings[i+1].Fingerprint() != fp) {
 			singles = append(singles, c)
 		}
 	}
-	return singles
+	return PackCeilings(singles)
 }

@@ -54,7 +54,8 @@ func TestAnOutlineBoundsEveryPrefixAsItsTwinDoes(t *testing.T) {
 				}
 			}
 			slices.Sort(o.Ceilings[first:])
-			if o.Small = append(o.Small, item.LevelOf(small)); r.IntN(10) == 0 {
+			o.Small = append(o.Small, item.LevelOf(small))
+			if r.IntN(10) == 0 {
 				o.Small[dir] = proof.Unbounded
 			}
 			o.Thresholds, o.Ends = append(o.Thresholds, threshold), append(o.Ends, uint16(len(o.Ceilings)))
@@ -69,11 +70,11 @@ func TestAnOutlineBoundsEveryPrefixAsItsTwinDoes(t *testing.T) {
 		})
 
 		prefix := word(3)
-		want := proof.Bounds{Names: proof.NoNames, Bits: o.Bits, Cover: proof.Cover{Ceilings: []proof.Ceiling{}}}
+		want := proof.Bounds{Names: proof.NoNames, Bits: o.Bits}
 		reached := func(dir int) bool { return dir == home(prefix) || strings.HasPrefix(o.Directories[dir], prefix) }
 		for dir, threshold := range o.Thresholds {
 			if reached(dir) {
-				want.Threshold, want.Small = max(want.Threshold, threshold.Ceiling()), want.Small+o.Small[dir].Ceiling()
+				want.Threshold, want.Residual = max(want.Threshold, threshold.Ceiling()), want.Residual+o.Small[dir].Ceiling()
 			}
 		}
 		under := map[item.Fingerprint][]proof.Ceiling{}
@@ -81,17 +82,20 @@ func TestAnOutlineBoundsEveryPrefixAsItsTwinDoes(t *testing.T) {
 			if c := ceiling(key); reached(home(key)) && counts[key] > want.Threshold {
 				under[c.Fingerprint()] = append(under[c.Fingerprint()], c)
 			} else if reached(home(key)) && c.Level() > o.Thresholds[home(key)] {
-				want.Small += c.Level().Ceiling()
+				want.Residual += c.Level().Ceiling()
 			}
 		}
-		if want.Small >= item.MaxValue {
-			want.Small = 0
+		if want.Residual >= item.MaxValue {
+			want.Residual = 0
 		}
+		var ceilings, singles []proof.Ceiling
 		for _, fp := range slices.Sorted(maps.Keys(under)) {
-			if want.Ceilings = append(want.Ceilings, slices.Max(under[fp])); len(under[fp]) == 1 {
-				want.Singles = append(want.Singles, under[fp][0])
+			ceilings = append(ceilings, slices.Max(under[fp]))
+			if len(under[fp]) == 1 {
+				singles = append(singles, under[fp][0])
 			}
 		}
+		want.Ceilings, want.Singles = packed(ceilings...), packed(singles...)
 		got := o.Without(named).Under(prefix)
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d: under %q, got %+v, want %+v", seed, prefix, got, want)
@@ -112,7 +116,7 @@ func fiveItems() (*proof.Bounds, proof.Evidence) {
 	}
 	b := &proof.Bounds{Names: proof.NewNames(slices.Collect(maps.Keys(keys))), Bits: 24}
 	for _, id := range b.Names.IDs() {
-		b.Values = append(b.Values, 50-10*uint64(keys[id][0]-'a'))
+		b.Values = values(append(b.Values.Unpack(), 50-10*uint64(keys[id][0]-'a'))...)
 	}
 	return b, proof.Evidence{Key: func(id item.ID) string { return keys[id] }, GivenUp: []int{1}}
 }
@@ -131,14 +135,14 @@ func TestAnItemThatCanBeCountedCostsOneRow(t *testing.T) {
 	ceilings := func(single bool, value uint64, fps ...item.Fingerprint) *proof.Bounds {
 		b := &proof.Bounds{Names: proof.NoNames, Bits: 24}
 		for _, fp := range fps {
-			b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, item.LevelOf(value)))
+			b.Ceilings = packed(append(b.Ceilings.Unpack(), proof.NewCeiling(fp, item.LevelOf(value)))...)
 		}
 		if single {
 			b.Singles = b.Ceilings
 		}
 		return b
 	}
-	leader := &proof.Bounds{Names: proof.NewNames([]item.ID{idOf("z")}), Values: []uint64{64}, Bits: 24}
+	leader := &proof.Bounds{Names: proof.NewNames([]item.ID{idOf("z")}), Values: values(64), Bits: 24}
 	// The others under its single ceiling's fingerprint may each have 12.
 	raised := ceilings(true, 64, 1)
 	raised.Threshold = 12
@@ -178,14 +182,14 @@ func TestSmallValuesCanLiftOnlySoManyRivals(t *testing.T) {
 	e.Thorough = true
 	// To push c out of the top 4, d needs 10 and e needs 20. For b it takes 10 + 20 + 30.
 	for small, want := range map[uint64]string{0: "", 9: "abcd", 10: "abc", 29: "abc", 30: "ab", 59: "ab", 60: "a", 100: ""} {
-		missing := &proof.Bounds{Names: proof.NoNames, Cover: proof.Cover{Threshold: 100}, Small: small, Bits: 24}
+		missing := &proof.Bounds{Names: proof.NoNames, Cover: proof.Cover{Threshold: 100}, Residual: small, Bits: 24}
 		sum := add(present.Names, []*proof.Bounds{present, missing}, 24)
 		if got, deep := certainKeys(sum.Judge(4, e)), certainKeys(sum.Judge(5, e).Top(4)); got != want || deep != want {
 			t.Errorf("with %d in all, %q are certain, or %q of a deeper verdict; want %q", small, got, deep, want)
 		}
 	}
 	missing := func(threshold, small uint64) *proof.Bounds {
-		return &proof.Bounds{Names: proof.NoNames, Cover: proof.Cover{Threshold: threshold}, Small: small, Bits: 24}
+		return &proof.Bounds{Names: proof.NoNames, Cover: proof.Cover{Threshold: threshold}, Residual: small, Bits: 24}
 	}
 	for want, second := range map[string]*proof.Bounds{"ab": missing(100, 21), "abc": missing(10, 0), "": missing(100, 0)} {
 		if got := certainKeys(add(present.Names, []*proof.Bounds{present, missing(100, 9), second}, 24).Judge(4, e)); got != want {
@@ -197,7 +201,7 @@ func TestSmallValuesCanLiftOnlySoManyRivals(t *testing.T) {
 // What a branch has listed replaces its ceiling, so that cannot account for a part of another's.
 func TestTheSingleCeilingOfAFinishedBranchIsNotCounted(t *testing.T) {
 	present, e := fiveItems()
-	present.Ceilings = []proof.Ceiling{proof.NewCeiling(1, item.LevelOf(64))}
+	present.Ceilings = packed(proof.NewCeiling(1, item.LevelOf(64)))
 	present.Singles = present.Ceilings
 	l := newLister(2, 1, 24, nil, open(1), nil)
 	e.List = l.List
@@ -205,7 +209,10 @@ func TestTheSingleCeilingOfAFinishedBranchIsNotCounted(t *testing.T) {
 		t.Fatal(err)
 	}
 	missing := &proof.Bounds{Names: proof.NoNames, Cover: present.Cover, Bits: 24}
-	if got := certainKeys(proof.Add(l.q, present.Names, []*proof.Bounds{present, missing}).Judge(4, e)); got != "" {
-		t.Errorf("%q are certain", got)
+	// A branch that has answered on the question's own names is left out anyway, so the second names are only a copy.
+	for i, names := range []*proof.Names{present.Names, proof.NewNames(slices.Clone(present.Names.IDs()))} {
+		if got := certainKeys(proof.Add(l.q, names, []*proof.Bounds{present, missing}).Judge(4, e)); got != "" {
+			t.Errorf("with names %d, %q are certain", i, got)
+		}
 	}
 }

@@ -38,7 +38,7 @@ const (
 func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint64) {
 	total := 0
 	for _, c := range covers {
-		total += len(c.Ceilings)
+		total += c.Ceilings.Len()
 	}
 	wanted := min(total, max(1<<tableBits-1, sparseness*total/max(1, len(covers))))
 	shift := min(max(width-bits.Len(uint(wanted)), 0), tableBits)
@@ -83,38 +83,36 @@ var tablesPool = sync.Pool{New: func() any { return new(tables) }}
 
 // search looks in the buckets from first to end-1, one table of them at a time.
 func (f *finder) search(covers []Cover, first, end int) {
-	rest, part := slices.Clone(covers), make([]Cover, len(covers))
-	for i := 0; first > 0 && i < len(rest); i++ {
-		n, _ := slices.BinarySearch(rest[i].Ceilings, NewCeiling(item.Fingerprint(first<<f.shift), 0))
-		rest[i].Ceilings = rest[i].Ceilings[n:]
-	}
 	for first < end {
 		next := min(end, first+len(f.coarse))
-		for i, c := range rest {
-			n := f.addCoarse(c, next)
-			part[i], rest[i].Ceilings = Cover{c.Threshold, c.Ceilings[:n]}, c.Ceilings[n:]
+		for _, c := range covers {
+			f.addCoarse(c, first, next)
 		}
 		for first < next {
-			first = f.refine(part, first, next)
+			first = f.refine(covers, first, next)
 		}
 	}
 }
 
-// addCoarse adds up the ceilings of c in the buckets before end, and returns how many they are.
-func (f *finder) addCoarse(c Cover, end int) int {
-	coarse, shift := &f.coarse, f.shift%32
-	for n, ceiling := range c.Ceilings {
-		bucket := ceiling.Fingerprint() >> shift
-		if int(bucket) >= end {
-			return n
+// start returns a bucket's first fingerprint.
+func (f *finder) start(bucket int) item.Fingerprint { return item.Fingerprint(bucket << f.shift) }
+
+// addCoarse adds up the ceilings of c in the buckets from first to end-1.
+func (f *finder) addCoarse(c Cover, first, end int) {
+	coarse, shift, walk := &f.coarse, f.shift%32, c.Walk()
+	for rest := walk.from(f.start(first)); len(rest) > 0; rest = walk.from(rest[len(rest)-1].Fingerprint() + 1) {
+		for _, ceiling := range rest {
+			bucket := ceiling.Fingerprint() >> shift
+			if int(bucket) >= end {
+				return
+			}
+			coarse[uint16(bucket)] = saturate(coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
 		}
-		coarse[uint16(bucket)] = saturate(coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
 	}
-	return len(c.Ceilings)
 }
 
 // refine deals with the buckets from first on, until fine is full or they reach the
-// end. It takes their ceilings from the covers, and returns the first bucket that is left.
+// end. It returns the first bucket that is left.
 func (f *finder) refine(covers []Cover, first, end int) (next int) {
 	used := 0
 	for next = first; next < end && used < len(f.fine); next++ {
@@ -131,7 +129,7 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 		f.ahead[uint16(bucket)], f.coarse[uint16(bucket)] = uint16(large-bucket), 0
 	}
 	for i := 0; used > 0 && i < len(covers); i++ {
-		covers[i].Ceilings = f.addFine(covers[i], next)
+		f.addFine(covers[i], first, next)
 	}
 	for _, fp := range f.summed {
 		sum := f.fineSum(fp)
@@ -160,24 +158,26 @@ func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
 	return peaks[:MaxPeaks], max(below, peaks[MaxPeaks].Excess)
 }
 
-// addFine adds up the ceilings of c in the large buckets before end, and returns those from end on.
-func (f *finder) addFine(c Cover, end int) (rest []Ceiling) {
-	for rest = c.Ceilings; len(rest) > 0; {
+// addFine adds up the ceilings of c in those of the buckets from first to end-1 that are large.
+func (f *finder) addFine(c Cover, first, end int) {
+	walk := c.Walk()
+	for rest := walk.from(f.start(first + int(f.ahead[uint16(first)]))); len(rest) > 0; {
 		fp := rest[0].Fingerprint()
 		bucket := int(fp >> f.shift)
 		if bucket >= end {
-			break
-		} else if ahead := int(f.ahead[uint16(bucket)]); ahead > 0 {
-			rest = rest[Before(rest, item.Fingerprint((bucket+ahead)<<f.shift)):]
+			return
+		}
+		if ahead := int(f.ahead[uint16(bucket)]); ahead > 0 {
+			rest = walk.from(f.start(bucket + ahead))
 			continue
 		}
 		sum := f.fineSum(fp)
 		if *sum == 0 {
 			f.summed = append(f.summed, fp)
 		}
-		*sum, rest = *sum+rest[0].Level().Ceiling()-c.Threshold, rest[1:]
+		*sum += rest[0].Level().Ceiling() - c.Threshold
+		rest = walk.from(fp + 1)
 	}
-	return rest
 }
 
 func (f *finder) fineSum(fp item.Fingerprint) *uint64 {

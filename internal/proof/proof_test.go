@@ -51,9 +51,22 @@ func TestTheZeroVerdictProvesNothing(t *testing.T) {
 func TestUnknownKeysRankLast(t *testing.T) {
 	want := []proof.Row{{Lower: 6}, {Key: "a", Lower: 5}, {Key: "b", Lower: 5}, {Lower: 5}}
 	got := []proof.Row{want[3], want[2], want[0], want[1]}
-	if slices.SortFunc(got, proof.ByRank); !slices.Equal(got, want) {
+	slices.SortFunc(got, proof.ByRank)
+	if !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
+}
+
+func values(list ...uint64) proof.Values { return proof.PackValues(list) }
+
+func packed(list ...proof.Ceiling) proof.Ceilings { return proof.PackCeilings(list) }
+
+// firstFingerprints returns a ceiling for each of the first n fingerprints.
+func firstFingerprints(n item.Fingerprint, level item.Level) (ceilings []proof.Ceiling) {
+	for fp := range n {
+		ceilings = append(ceilings, proof.NewCeiling(fp, level))
+	}
+	return ceilings
 }
 
 // There are enough ceilings for several goroutines, and more peaks than are kept.
@@ -63,16 +76,18 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 	var branches []*proof.Bounds
 	for threshold := range item.Level(2) {
 		b := &proof.Bounds{Names: proof.NoNames, Bits: 19, Cover: proof.Cover{Threshold: uint64(threshold)}}
+		var ceilings []proof.Ceiling
 		for fp := range want {
 			level := item.Level(r.IntN(3) * r.IntN(30))
 			if fp == len(want)-1 {
 				level = 70 // the highest is in the last strip
 			}
 			if level > threshold {
-				b.Ceilings = append(b.Ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
+				ceilings = append(ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
 				want[fp] += 4 * (level.Ceiling() - b.Threshold)
 			}
 		}
+		b.Ceilings = packed(ceilings...)
 		branches = append(branches, b, b, b, b)
 	}
 	sum := add(proof.NoNames, branches, 19)
@@ -106,11 +121,13 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 		}
 		for i := range branches {
 			b := &proof.Bounds{Names: proof.NoNames, Bits: bits, Cover: proof.Cover{Threshold: r.Uint64N(3)}}
-			for fp := r.IntN(step); fp < 1<<bits && len(b.Ceilings) < n; fp += 1 + r.IntN(step) {
+			var ceilings []proof.Ceiling
+			for fp := r.IntN(step); fp < 1<<bits && len(ceilings) < n; fp += 1 + r.IntN(step) {
 				level := item.Level(3 + r.IntN(20))
-				b.Ceilings = append(b.Ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
+				ceilings = append(ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
 				want[item.Fingerprint(fp)] += level.Ceiling() - b.Threshold
 			}
+			b.Ceilings = packed(ceilings...)
 			branches[i] = b
 		}
 		cut := 1 + r.Uint64N(1<<r.IntN(10))
@@ -133,10 +150,7 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 
 // Every fingerprint has a ceiling, so some are on either side of each border between tables and between workers.
 func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
-	b := &proof.Bounds{Names: proof.NoNames, Bits: 17}
-	for fp := range item.Fingerprint(1 << 17) {
-		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, 1))
-	}
+	b := &proof.Bounds{Names: proof.NoNames, Bits: 17, Cover: proof.Cover{Ceilings: packed(firstFingerprints(1<<17, 1)...)}}
 	for _, n := range []int{1, 16} {
 		peaks, below := add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, n), 17).Peaks(uint64(n))
 		if len(peaks) != 1<<17 || below > 0 || slices.ContainsFunc(peaks, func(p proof.Peak) bool { return p.Excess != uint64(n) }) {
@@ -153,8 +167,9 @@ func TestNoBranchIsLostOrCountedTwiceBetweenWorkers(t *testing.T) {
 		ids[i].Hi = uint64(i)
 	}
 	names := proof.NewNames(ids)
-	naming := &proof.Bounds{Names: names, Values: slices.Repeat([]uint64{1}, len(ids)), Bits: 24}
-	other := &proof.Bounds{Names: proof.NewNames(slices.Clone(ids[1:])), Values: naming.Values[1:], Cover: proof.Cover{Threshold: 10}, Bits: 24}
+	ones := slices.Repeat([]uint64{1}, len(ids))
+	naming := &proof.Bounds{Names: names, Values: values(ones...), Bits: 24}
+	other := &proof.Bounds{Names: proof.NewNames(slices.Clone(ids[1:])), Values: values(ones[1:]...), Cover: proof.Cover{Threshold: 10}, Bits: 24}
 	sum := add(names, slices.Repeat([]*proof.Bounds{naming, other}, pairs), 24)
 	if lower, upper := sum.Named(0); lower != pairs || upper != 11*pairs {
 		t.Errorf("the item that half of the branches name is from %d to %d", lower, upper)
@@ -166,10 +181,7 @@ func TestNoBranchIsLostOrCountedTwiceBetweenWorkers(t *testing.T) {
 
 // Each fingerprint's sum fits 64 bits, and that of their bucket is a multiple of 2^64.
 func TestTheSumOfABucketDoesNotWrapAround(t *testing.T) {
-	b := &proof.Bounds{Names: proof.NoNames, Bits: 24}
-	for fp := range item.Fingerprint(4) {
-		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, item.LevelOf(1<<49)))
-	}
+	b := &proof.Bounds{Names: proof.NoNames, Bits: 24, Cover: proof.Cover{Ceilings: packed(firstFingerprints(4, item.LevelOf(1<<49))...)}}
 	if peaks, _ := add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, 1<<13), 24).Peaks(1 << 62); len(peaks) != 4 {
 		t.Errorf("got %v", peaks)
 	}
@@ -178,11 +190,10 @@ func TestTheSumOfABucketDoesNotWrapAround(t *testing.T) {
 // The peaks that were opened must stay ruled out when the verdict looks for more peaks than can be kept.
 func TestManySmallPeaksDoNotSpoilAVerdict(t *testing.T) {
 	id, b := idOf("a"), &proof.Bounds{Names: proof.NoNames, Bits: 19}
-	for fp := range item.Fingerprint(1 << 19) {
-		b.Ceilings = append(b.Ceilings, proof.NewCeiling(fp, 1))
-	}
-	last := b.Ceilings[len(b.Ceilings)-1].Fingerprint()
-	b.Ceilings[id.Fingerprint(19)], b.Ceilings[last] = proof.NewCeiling(id.Fingerprint(19), 40), proof.NewCeiling(last, 40)
+	ceilings := firstFingerprints(1<<19, 1)
+	last := ceilings[len(ceilings)-1].Fingerprint()
+	ceilings[id.Fingerprint(19)], ceilings[last] = proof.NewCeiling(id.Fingerprint(19), 40), proof.NewCeiling(last, 40)
+	b.Ceilings = packed(ceilings...)
 	l := newLister(1, 0, 19, nil, open(id.Fingerprint(19), last), nil)
 	sum := proof.Add(l.q, proof.NoNames, []*proof.Bounds{b})
 	sum.Peaks(1000)
@@ -191,6 +202,23 @@ func TestManySmallPeaksDoNotSpoilAVerdict(t *testing.T) {
 	}
 	if v := sum.Judge(1, proof.Evidence{List: l.List, Key: noKeys}); !v.Exact() {
 		t.Errorf("got %v", v)
+	}
+}
+
+// All the peaks that can be kept are open and hide nothing, but one more was left out.
+func TestAPeakThatIsLeftOutIsStillARival(t *testing.T) {
+	b := &proof.Bounds{Names: proof.NoNames, Bits: 19, Cover: proof.Cover{Ceilings: packed(firstFingerprints(proof.MaxPeaks+1, 5)...)}}
+	fps := make([]item.Fingerprint, proof.MaxPeaks)
+	for i := range fps {
+		fps[i] = item.Fingerprint(i)
+	}
+	l := newLister(1, 0, 19, nil, open(fps...), nil)
+	if err := l.Page(0, nil, false); err != nil {
+		t.Fatal(err)
+	}
+	v := proof.Add(l.q, proof.NoNames, []*proof.Bounds{b}).Judge(1, proof.Evidence{List: l.List, Key: noKeys})
+	if rest, _ := v.Rest(); rest != 5 || v.Exact() {
+		t.Errorf("the other items are at most %d, and the verdict is exact: %t", rest, v.Exact())
 	}
 }
 
@@ -223,7 +251,8 @@ func TestABadPageIsRefusedWhole(t *testing.T) {
 		"a branch not asked":        {3, at(6)},
 	} {
 		l := newLister(4, 1, 1, nil, open(0), nil)
-		if l.Abandon(2); l.Page(0, at(0, 5), true) != nil || l.Page(1, nil, false) != nil {
+		l.Abandon(2)
+		if l.Page(0, at(0, 5), true) != nil || l.Page(1, nil, false) != nil {
 			t.Fatal("a good page was refused")
 		}
 		if err := l.Page(c.branch, c.page, false); err == nil || len(l.Subtotals()) != 2 {
@@ -273,11 +302,13 @@ func TestListsAreMergedInBoundedMemory(t *testing.T) {
 		}
 		b := ready[0]
 		page := left[b][:min(pageSize, len(left[b]))]
-		if left[b] = left[b][len(page):]; len(left[b]) == 0 {
+		left[b] = left[b][len(page):]
+		if len(left[b]) == 0 {
 			delete(left, b)
 		}
 		listed += len(page)
-		if most = max(most, listed-sifted); l.Page(b, page, left[b] != nil) != nil {
+		most = max(most, listed-sifted)
+		if l.Page(b, page, left[b] != nil) != nil {
 			t.Fatal("a page was refused")
 		}
 	}

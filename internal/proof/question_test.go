@@ -41,8 +41,8 @@ func newHearing() *hearing {
 	for b, name := range h.q.Branches {
 		source := proof.Source{Branch: name, Selection: h.q.Selection, Snapshot: proof.Snapshot{Epoch: 1, Seq: 5, TakenAtMillis: 1e6}, Asked: start, Generation: 1}
 		h.bounds = append(h.bounds, &proof.Bounds{
-			Source: source, Names: proof.NewNames([]item.ID{a}), Values: []uint64{10}, Also: proof.Columns{nil, {1}}, Bits: 24,
-			Cover: proof.Cover{Threshold: 1, Ceilings: []proof.Ceiling{proof.NewCeiling(x.Fingerprint(24), item.LevelOf(50))}},
+			Source: source, Names: proof.NewNames([]item.ID{a}), Values: values(10), Also: []proof.Values{{}, values(1)}, Bits: 24,
+			Cover: proof.Cover{Threshold: 1, Ceilings: packed(proof.NewCeiling(x.Fingerprint(24), item.LevelOf(50)))},
 		})
 		page := proof.Page{Source: source, Opening: h.opening, Bits: 24, Entries: []proof.Entry{{ID: x, Value: 50, Key: "/p/x"}}, Also: proof.Columns{nil, {3}}}
 		h.pages = append(h.pages, []proof.Page{page})

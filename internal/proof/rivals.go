@@ -14,10 +14,15 @@ import (
 // But a single ceiling stands for one item, which can push only one row out of the top k.
 
 // singlesBeyond returns those of the ceilings of Beyond that stand for only one item.
-func (b *Bounds) singlesBeyond(match *Match) []Ceiling {
-	all := append(b.dropped(match), b.Ceilings...)
-	for _, c := range b.Ceilings {
-		if _, single := slices.BinarySearch(b.Singles, c); !single {
+func (b *Bounds) singlesBeyond(match *Match) Ceilings {
+	all := b.dropped(match)
+	if len(all) == 0 && b.Singles.Len() == b.Ceilings.Len() {
+		return b.Ceilings
+	}
+	singles := b.Singles.Unpack()
+	for _, c := range b.Ceilings.Unpack() {
+		all = append(all, c)
+		if _, single := slices.BinarySearch(singles, c); !single {
 			all = append(all, c) // a second time, so that it is not alone
 		}
 	}
@@ -25,43 +30,61 @@ func (b *Bounds) singlesBeyond(match *Match) []Ceiling {
 	return alone(all)
 }
 
-// A share is the part of a fingerprint's excess that comes from so many single ceilings.
-type share struct {
+// A singleSum is the part of a fingerprint's excess that comes from so many single ceilings.
+type singleSum struct {
 	excess   uint64
 	ceilings int
 }
 
-// shares adds up the single ceilings of the branches that have not finished a list.
-// Those that have the question's names are left out, since they seldom have any.
-func (s *Sum) shares(list *List) map[item.Fingerprint]share {
-	shares := map[item.Fingerprint]share{}
+// singles returns the single ceilings of each branch that has not finished a list. Those that have just
+// answered on the question's names are left out: they are thousands, and none of their ceilings makes a rival.
+func (s *Sum) singles(list *List, parts []Part) (singles []Cover) {
 	for b, bounds := range s.branches {
-		if bounds == nil || list.readers[b].finished >= max(1, list.passes) || len(bounds.Singles) == 0 && bounds.Names == s.names {
-			continue
-		}
-		for _, c := range bounds.singlesBeyond(s.match(bounds.Names)) {
-			sum := shares[c.Fingerprint()]
-			shares[c.Fingerprint()] = share{sum.excess + c.Level().Ceiling() - bounds.Threshold, sum.ceilings + 1}
+		if bounds != nil && list.readers[b].finished < max(1, list.passes) && (parts[b].Missing || bounds.Names != s.names) {
+			singles = append(singles, Cover{bounds.Threshold, bounds.singlesBeyond(s.match(bounds.Names))})
 		}
 	}
-	return shares
+	return singles
+}
+
+// singleSums adds up the single ceilings under some peaks. In an outage there are millions under other fingerprints.
+func (r *rivals) singleSums(peaks []Peak) map[item.Fingerprint]singleSum {
+	singleSums := make(map[item.Fingerprint]singleSum, len(peaks))
+	for _, peak := range peaks {
+		singleSums[peak.Fingerprint] = singleSum{}
+	}
+	var ceilings []Ceiling
+	for _, cover := range r.singles {
+		ceilings = cover.Ceilings.AppendTo(ceilings[:0])
+		for _, c := range ceilings {
+			sum, isPeak := singleSums[c.Fingerprint()]
+			if isPeak {
+				singleSums[c.Fingerprint()] = singleSum{sum.excess + c.Level().Ceiling() - cover.Threshold, sum.ceilings + 1}
+			}
+		}
+	}
+	return singleSums
 }
 
 // rivals bounds the items that have neither a name nor a subtotal.
 type rivals struct {
-	shares map[item.Fingerprint]share
+	singles []Cover
 	// Each of the few stands for one item, and many for all the others. None is stronger than all.
 	few       []Row
 	many, all Row
 }
 
 // add takes some items that are each at most base plus their fingerprint's excess: a peak's, or else below.
-// Each single ceiling goes to one item, so the j-th largest under a peak has at most a j-th of that share.
+// Each single ceiling goes to one item, so the j-th largest under a peak has at most a j-th of that sum.
 func (r *rivals) add(base Row, peaks []Peak, below uint64) {
 	above := func(excess uint64) Row { return Row{Key: base.Key, Upper: saturate(base.Upper, excess)} }
 	r.many, r.all = stronger(r.many, above(below)), stronger(r.all, above(below))
+	if len(peaks) == 0 {
+		return
+	}
+	singleSums := r.singleSums(peaks)
 	for _, peak := range peaks {
-		s := r.shares[peak.Fingerprint]
+		s := singleSums[peak.Fingerprint]
 		rest := peak.Excess - s.excess
 		r.many, r.all = stronger(r.many, above(rest)), stronger(r.all, above(peak.Excess))
 		for j := 1; j <= s.ceilings; j++ {
@@ -79,32 +102,33 @@ func (s *Sum) strongest(r *rivals, rows []Row, list *List, n int) []Row {
 		r.few = nil
 		return slices.Clone(rows[:n])
 	}
-	if rows = first(rows); list.all {
+	rows = first(rows)
+	if list.all {
 		return rows
 	}
 	last := rows[n-1].Upper
-	peaks, below := s.Peaks(max(1, last-min(last, s.floor)))
-	r.add(Row{Upper: s.floor}, slices.DeleteFunc(peaks, func(p Peak) bool { return list.opened[p.Fingerprint] }), below)
+	peaks, below := s.Peaks(max(1, last-min(last, s.thresholdSum)))
+	r.add(Row{Upper: s.thresholdSum}, slices.DeleteFunc(peaks, func(p Peak) bool { return list.opened[p.Fingerprint] }), below)
 	return first(rows)
 }
 
 // A missing branch's threshold is added to the bound of every rival, since any one
-// may have that much. But not all can: the branch's small items add up to only so much.
+// may have that much. But not all can: the items that are not above the threshold add up to at most the residual.
 
-// withoutSmall bounds the k+1 strongest items as if the branches that have a Small had no small values, and returns the sum of those.
-func (s *Sum) withoutSmall(k int, e Evidence) (large []Row, small uint64) {
+// withoutResiduals bounds the k+1 strongest items as if the branches that have a Residual had no items in it, and returns the sum of the residuals.
+func (s *Sum) withoutResiduals(k int, e Evidence) (large []Row, residuals uint64) {
 	branches := slices.Clone(s.branches)
 	for b, bounds := range branches {
-		if bounds != nil && bounds.Small > 0 {
-			branches[b], small = new(*bounds), saturate(small, bounds.Small)
+		if bounds != nil && bounds.Residual > 0 {
+			branches[b], residuals = new(*bounds), saturate(residuals, bounds.Residual)
 			branches[b].Threshold = 0
 		}
 	}
 	e.Thorough = false
-	if small == 0 {
+	if residuals == 0 {
 		return nil, 0
 	}
-	return Add(s.question, s.names, branches).Judge(k, e).strongest, small
+	return Add(s.question, s.names, branches).Judge(k, e).strongest, residuals
 }
 
 // leastSafe returns the lowest of the rows' lower bounds that k other items cannot all reach, or 0.
@@ -118,7 +142,7 @@ func (v Verdict) leastSafe() uint64 {
 		for _, rival := range v.large[:v.k+1] {
 			needed = saturate(needed, v.rows[i].Lower-min(v.rows[i].Lower, rival.Upper))
 		}
-		return needed <= v.small
+		return needed <= v.residuals
 	})
 	if safe == 0 {
 		return 0

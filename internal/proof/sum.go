@@ -16,10 +16,9 @@ type Sum struct {
 	// branches has nil for a branch of which nothing is known.
 	branches []*Bounds
 
-	// The total of an item that is not named is at most floor, the sum of the
-	// thresholds, plus the sum of its fingerprint's excess in covers.
-	covers []Cover
-	floor  uint64
+	// The total of an item that is not named is at most thresholdSum, plus its fingerprint's excess in each of the covers.
+	covers       []Cover
+	thresholdSum uint64
 	// peaks has some fingerprints' excess, and below bounds that of all others.
 	peaks []Peak
 	below uint64
@@ -59,10 +58,10 @@ func (n named) match(from *Names) *Match {
 }
 
 func (n named) add(bounds *Bounds) {
-	match, cover := n.match(bounds.Names), bounds.Cover
-	match.addValues(n.exact, bounds.Values)
+	match, walk := n.match(bounds.Names), bounds.Walk()
+	match.AddValues(n.exact, bounds.Values)
 	for _, i := range match.Added {
-		n.unknown[i] += cover.Threshold + cover.walk(n.names.ids[i].Fingerprint(bounds.Bits))
+		n.unknown[i] += bounds.Threshold + walk.Excess(n.names.ids[i].Fingerprint(bounds.Bits))
 	}
 }
 
@@ -100,7 +99,7 @@ func Add(q *Question, names *Names, given []*Bounds) *Sum {
 		}
 	}
 	for _, cover := range s.covers {
-		s.floor += cover.Threshold
+		s.thresholdSum += cover.Threshold
 	}
 	return s
 }

@@ -90,7 +90,8 @@ func newTrial(seed uint64, tidy bool) *trial {
 		t.counts, t.bounds, t.listed = append(t.counts, counts), append(t.bounds, t.drawBounds(counts)), append(t.listed, map[string]bool{})
 	}
 	t.q = anonymous(len(t.counts), t.bits)
-	if t.floors = make([]uint64, len(t.counts)); r.IntN(4) > 0 {
+	t.floors = make([]uint64, len(t.counts))
+	if r.IntN(4) > 0 {
 		t.drawList()
 	}
 	return t
@@ -102,24 +103,27 @@ func (t *trial) drawBounds(counts map[string]uint64) *proof.Bounds {
 	}
 	b := &proof.Bounds{Names: pick(t.Rand, t.names, t.someNames()), Bits: t.bits, Cover: proof.Cover{Threshold: pick(t.Rand, 0, t.value())}}
 	above := map[item.Fingerprint]int{}
+	var named []uint64
+	var ceilings, singles []proof.Ceiling
 	for _, key := range t.keys {
 		if slices.Contains(b.Names.IDs(), idOf(key)) {
-			b.Values = append(b.Values, counts[key])
+			named = append(named, counts[key])
 		} else if most := max(counts[key], pick(t.Rand, 0, 0, 0, 0, t.value())); most > b.Threshold {
-			b.Ceilings = proof.Raise(b.Ceilings, proof.NewCeiling(t.fp(key), item.LevelOf(most)))
+			ceilings = proof.Raise(ceilings, proof.NewCeiling(t.fp(key), item.LevelOf(most)))
 			above[t.fp(key)]++
 		}
 		if counts[key] <= b.Threshold && !slices.Contains(b.Names.IDs(), idOf(key)) {
-			b.Small += counts[key]
+			b.Residual += counts[key]
 		}
 	}
-	b.Small *= pick[uint64](t.Rand, 0, 1, 1, 1)
+	b.Residual *= pick[uint64](t.Rand, 0, 1, 1, 1)
 	share := pick(t.Rand, 0, .5, 1, 1)
-	for _, c := range b.Ceilings {
+	for _, c := range ceilings {
 		if above[c.Fingerprint()] == 1 && t.Float64() < share {
-			b.Singles = append(b.Singles, c)
+			singles = append(singles, c)
 		}
 	}
+	b.Values, b.Ceilings, b.Singles = values(named...), packed(ceilings...), packed(singles...)
 	return b
 }
 
@@ -225,14 +229,16 @@ func (t *trial) drawPass(pass int) {
 			t.note(b, slices.Concat(skipped[b], page)...)
 			skipped[b] = nil
 		}
-		if left[b] = left[b][len(page):]; !more {
+		left[b] = left[b][len(page):]
+		if !more {
 			branches = slices.Delete(branches, i, i+1)
 		}
 	}
 	// The pass is cut short, and what comes late must be refused.
 	for _, b := range branches {
 		t.unfinished[b] = true
-		if t.list.Subtotals(); send(b, left[b], false) == nil {
+		t.list.Subtotals()
+		if send(b, left[b], false) == nil {
 			panic("a page was taken after its pass had ended")
 		}
 	}
@@ -294,7 +300,7 @@ func (t *trial) of(b int, key string) (lower, upper uint64) {
 }
 
 func (t *trial) ceiling(b int, fp item.Fingerprint) uint64 {
-	for _, c := range t.bounds[b].Ceilings {
+	for _, c := range t.bounds[b].Ceilings.Unpack() {
 		if c.Fingerprint() == fp {
 			return c.Level().Ceiling()
 		}

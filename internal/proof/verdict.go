@@ -55,10 +55,10 @@ type Verdict struct {
 	rival Row
 	// strongest bounds the k+1 items that could rank highest, listed or not, in that order. Only an incomplete verdict has it.
 	strongest []Row
-	// large is like strongest, but without the small values of some branches. Those add up to at most small.
-	large []Row
-	small uint64
-	// safe, unless it is 0, is a lower bound that they could not lift enough rivals to.
+	// large is like strongest, but as if the residuals of some branches were 0. Their sum is at most residuals.
+	large     []Row
+	residuals uint64
+	// safe, unless it is 0, is a total to which the residuals cannot lift k rivals. A row that reaches it is certain.
 	safe uint64
 	// bounded means that something is known of every branch, and complete that none is missing.
 	bounded, complete bool
@@ -72,7 +72,7 @@ type Evidence struct {
 	Key func(item.ID) string
 	// GivenUp has the places of branches that are to count as missing, whatever they have said.
 	GivenUp []int
-	// Thorough doubles the work on an incomplete verdict, so that Bounds.Small can make more rows certain.
+	// Thorough doubles the work on an incomplete verdict, so that Bounds.Residual can make more rows certain.
 	Thorough bool
 }
 
@@ -123,7 +123,7 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 	}
 	var r rivals
 	if !v.complete {
-		r.shares = s.shares(list)
+		r.singles = s.singles(list, v.parts)
 	}
 	s.openRivals(&r, list, others.places)
 	v.rival = r.all
@@ -131,7 +131,7 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 		v.strongest = s.strongest(&r, v.rows, list, k+1)
 	}
 	if e.Thorough && !v.complete {
-		v.large, v.small = s.withoutSmall(k, e)
+		v.large, v.residuals = s.withoutResiduals(k, e)
 	}
 	slices.SortFunc(v.rows, ByRank)
 	v = v.Top(k)
@@ -218,8 +218,9 @@ func (s *Sum) openRivals(r *rivals, list *List, others []int) {
 			peaks = append(peaks, Peak{Fingerprint: fp})
 		}
 		for _, c := range covers {
+			walk := c.Walk()
 			for i := range peaks {
-				peaks[i].Excess += c.walk(peaks[i].Fingerprint)
+				peaks[i].Excess += walk.Excess(peaks[i].Fingerprint)
 			}
 		}
 	}
@@ -232,9 +233,8 @@ func (s *Sum) closedRival(list *List, other uint64) Row {
 	if list.all {
 		return Row{}
 	}
-	before := highest(s.peaks, s.below, list.opened)
-	peaks, below := s.Peaks(max(1, other-min(other, s.floor)))
-	return Row{Upper: s.floor + min(before, highest(peaks, below, list.opened))}
+	peaks, below := s.Peaks(max(1, other-min(other, s.thresholdSum)))
+	return Row{Upper: s.thresholdSum + highest(peaks, below, list.opened)}
 }
 
 // highest bounds the excess of every fingerprint that is not open.

@@ -18,24 +18,25 @@ type others struct {
 	tables   []Table
 }
 
-// lookUp returns the other counters of some names, and their part of a report's seal.
-func (o others) lookUp(names *ShortNames) (also proof.Columns, matched uint64) {
-	if also = proof.NewColumns(o.counters, names.Len()); also == nil {
-		return nil, 0
+// lookUp adds the other counters of a draft's names to it.
+func (o others) lookUp(d *draft) {
+	names := d.names
+	d.also = proof.NewColumns(o.counters, names.Len())
+	if d.also == nil {
+		return
 	}
-	bits, fps := min(8*names.width, item.FingerprintBits), make([]item.Fingerprint, names.Len())
+	bits, fps := names.searchBits(), make([]item.Fingerprint, names.Len())
 	for i, name := range names.IDs() {
 		fps[i] = name.Fingerprint(bits)
 	}
 	fps = slices.Compact(fps)
 	for place, counter := range o.counters.All() {
 		for id, value := range o.tables[place].Under(fps, bits) {
-			if i, named := names.Index(cut(id, names.width)); named {
-				also[counter][i], matched = value, matched+id.Lo
+			if i, named := names.find(id); named {
+				d.also[counter][i], d.matched = value, d.matched+witness(id, value)
 			}
 		}
 	}
-	return also, matched
 }
 
 // A row is an item's value in the question's table, and then in each of the others.
@@ -62,7 +63,8 @@ func (o others) merge(t Table, read func(Table) iter.Seq2[item.ID, uint64]) iter
 			values[0] = value
 			for i := range heads {
 				h := &heads[i]
-				if values[1+i] = 0; h.ok && h.id == id {
+				values[1+i] = 0
+				if h.ok && h.id == id {
 					values[1+i] = h.value
 					h.id, h.value, h.ok = h.next()
 				}
@@ -87,7 +89,8 @@ func (o others) merge(t Table, read func(Table) iter.Seq2[item.ID, uint64]) iter
 		}
 		limit := new(item.ID)
 		for id, value := range read(t) {
-			if *limit = id; !takeBefore(limit) || !take(id, value) {
+			*limit = id
+			if !takeBefore(limit) || !take(id, value) {
 				return
 			}
 		}
@@ -99,8 +102,8 @@ func (o others) merge(t Table, read func(Table) iter.Seq2[item.ID, uint64]) iter
 func carryAlso(base *Report, match *proof.Match, counters item.CounterSet, n int) proof.Columns {
 	also := proof.NewColumns(counters, n)
 	for _, counter := range counters.All() {
-		if old := base.Also.Of(counter); old != nil {
-			match.CopyValues(also[counter], old)
+		if old := base.AlsoOf(counter); old.Len() > 0 {
+			match.AddValues(also[counter], old)
 		}
 	}
 	return also
@@ -128,9 +131,9 @@ func readAlso(from *wire.Entries, counters item.CounterSet) (proof.Columns, erro
 // allowsAlso reports whether the other counters of some items are those that the report has for its names.
 func (r *Report) allowsAlso(also proof.Columns, id func(i int) item.ID) bool {
 	for counter, column := range also {
-		given := r.Also.Of(counter)
-		for i := 0; given != nil && i < len(column); i++ {
-			if at, named := r.Names.Index(id(i)); named && given[at] != column[i] {
+		given := r.AlsoOf(counter)
+		for i := 0; given.Len() > 0 && i < len(column); i++ {
+			if at, named := r.Names.Index(id(i)); named && given.At(at) != column[i] {
 				return false
 			}
 		}
@@ -141,7 +144,7 @@ func (r *Report) allowsAlso(also proof.Columns, id func(i int) item.ID) bool {
 // NewAlsoValues returns how many values of the other counters the report must send whole, since its base lacks them.
 func (r *Request) NewAlsoValues() (n int) {
 	for _, counter := range item.CounterSet(r.Ask.Also).All() {
-		if r.names != nil && (r.base == nil || r.base.Also.Of(counter) == nil) {
+		if r.names != nil && (r.base == nil || r.base.AlsoOf(counter).Len() == 0) {
 			n += r.names.Len()
 		}
 	}

@@ -36,7 +36,7 @@ func TestOtherCountersTravelAsDifferences(t *testing.T) {
 		}
 		base = reply.Report
 		at, _ := base.Names.Index(secret.ID([]byte("/0")))
-		if sent := []int{wire.Count(page.Report.Also[0]), wire.Count(page.Report.Also[1])}; !slices.Equal(sent, want) || base.Also[1][at] != second["/0"] {
+		if sent := []int{wire.Count(page.Report.Also[0]), wire.Count(page.Report.Also[1])}; !slices.Equal(sent, want) || base.Also[1].At(at) != second["/0"] {
 			t.Errorf("report %d sends %v values, not %v, and makes %v", i, sent, want, base.Also)
 		}
 	}

@@ -18,18 +18,24 @@ const ArchivedCeilings = 512
 
 var errArchive = errors.New("its parts do not fit together")
 
-type archivedReports struct {
-	// Names has each set of names that some of the Reports share.
+// An archivedNames is followed by each report on its own, since gob holds a whole value in memory.
+type archivedNames struct {
+	// Names has each set of names that some of the reports share.
 	Names   [][]item.ID
-	Reports map[int]archivedReport
+	Reports int
 }
 
 type archivedReport struct {
-	Source      proof.Source
-	Total       float64
-	Names, Bits int
-	Values      []uint64
-	Cover       proof.Cover
+	Source             proof.Source
+	Total              float64
+	Index, Names, Bits int
+	Values             []uint64
+	Cover              archivedCover
+}
+
+type archivedCover struct {
+	Threshold uint64
+	Ceilings  []proof.Ceiling
 }
 
 func undated(s proof.Source) proof.Source {
@@ -39,40 +45,56 @@ func undated(s proof.Source) proof.Source {
 
 // WriteReports writes some reports. Any may be nil.
 func WriteReports(to *gob.Encoder, reports []*Report) error {
-	a, places := archivedReports{Reports: map[int]archivedReport{}}, map[*proof.Names]int{}
-	for i, r := range reports {
+	head, places := archivedNames{}, map[*proof.Names]int{}
+	for _, r := range reports {
 		if r == nil {
 			continue
 		}
 		if _, known := places[r.Names]; !known {
-			places[r.Names], a.Names = len(a.Names), append(a.Names, r.Names.IDs())
+			places[r.Names], head.Names = len(head.Names), append(head.Names, r.Names.IDs())
 		}
-		a.Reports[i] = archivedReport{undated(r.Source), r.Total, places[r.Names], r.Bits, r.Values, r.Coarsened(ArchivedCeilings).Cover}
+		head.Reports++
 	}
-	return to.Encode(a)
+	err := to.Encode(head)
+	for i, r := range reports {
+		if err == nil && r != nil {
+			coarse := r.Coarsened(ArchivedCeilings)
+			cover := archivedCover{coarse.Threshold, coarse.Ceilings.Unpack()}
+			err = to.Encode(archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, r.Values.Unpack(), cover})
+		}
+	}
+	return err
 }
 
 // ReadReports reads what WriteReports wrote, by index. The reports bound their branches, but are no bases.
 func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
-	var a archivedReports
-	if err := from.Decode(&a); err != nil {
+	var head archivedNames
+	if err := from.Decode(&head); err != nil {
 		return nil, err
 	}
-	names := make([]*proof.Names, len(a.Names))
-	for i, ids := range a.Names {
+	names := make([]*proof.Names, len(head.Names))
+	for i, ids := range head.Names {
 		names[i] = proof.NewNames(ids)
 	}
-	reports := map[int]*Report{}
-	for i, r := range a.Reports {
+	reports, owned := map[int]*Report{}, make([]bool, len(names))
+	for range head.Reports {
+		var r archivedReport
+		if err := from.Decode(&r); err != nil {
+			return nil, err
+		}
 		if r.Names >= len(names) || len(r.Values) != names[r.Names].Len() {
 			return nil, errArchive
 		}
-		reports[i] = &Report{Total: r.Total, Bounds: proof.Bounds{Source: r.Source, Names: names[r.Names], Values: r.Values, Cover: r.Cover, Bits: r.Bits}}
+		reports[r.Index] = &Report{Total: r.Total, ownsNames: !owned[r.Names], Bounds: proof.Bounds{
+			Source: r.Source, Names: names[r.Names], Values: proof.PackValues(r.Values), Bits: r.Bits,
+			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(r.Cover.Ceilings)},
+		}}
+		owned[r.Names] = true
 	}
 	return reports, nil
 }
 
-// An archivedDictionary is followed by each of its listings on its own, since gob holds a whole value in memory.
+// An archivedDictionary is likewise followed by each of its listings.
 type archivedDictionary struct {
 	Keys        []string
 	Directories []item.Directories

@@ -31,8 +31,8 @@ type bases struct {
 
 type viewBases struct {
 	tag uint32
-	// reports is in order of making. The coordinator's newest choice of base is
-	// first, or second behind one kept for a request that was overtaken.
+	// reports has the oldest first. Of those before the base that the coordinator last
+	// chose, one is kept, in case an earlier request that uses it arrives late.
 	reports []base
 	bytes   int
 }
@@ -45,7 +45,7 @@ type base struct {
 }
 
 func newBase(r *Report) base {
-	return base{r, r.names.digest, r.Bytes(), item.IDBytes*r.names.Len() + r.names.Bytes()}
+	return base{r, r.names.digest, r.Bytes(), item.IDBytes * r.names.Len()}
 }
 
 // find returns the report with that digest, or nil. A coordinator never goes
@@ -56,7 +56,8 @@ func (c *bases) find(tag uint32, digest uint64) (found *Report) {
 	defer c.mu.Unlock()
 	for _, v := range slices.Backward(c.views) {
 		if i := slices.IndexFunc(v.reports, func(r base) bool { return r.digest == digest }); i >= 0 {
-			if found = v.reports[i].Report; v.tag == tag {
+			found = v.reports[i].Report
+			if v.tag == tag {
 				v.reports = slices.Delete(v.reports, 0, max(0, i-1))
 				break
 			}
@@ -85,7 +86,8 @@ func (c *bases) add(tag uint32, r base) {
 	c.total -= v.bytes
 	v.bytes = 0
 	for i, r := range v.reports {
-		if v.bytes += r.bytes; i == 0 || r.namesDigest != v.reports[i-1].namesDigest {
+		v.bytes += r.bytes
+		if i == 0 || r.namesDigest != v.reports[i-1].namesDigest {
 			v.bytes += r.namesBytes
 		}
 	}

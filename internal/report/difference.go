@@ -3,6 +3,7 @@ package report
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -18,15 +19,15 @@ import (
 const exactLevels = 8
 
 // nothing is the base of a report that has none.
-var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten(proof.NoNames, 1)}
+var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten(proof.NoNames, Form{Width: 1})}
 
 // carry returns the base's values for n new names, and its ceilings for all
-// other items. The caller may change the values, but not the ceilings. Most ceilings
-// of a wider base are for other keys, and would cost more to remove than the rest to send.
-func carry(base *Report, wider bool, match *proof.Match, n int) (values []uint64, ceilings []proof.Ceiling) {
+// other items. A wider base gives no ceilings: most are for other keys, and would cost more to remove than the rest to send.
+func carry(base *Report, wider bool, match *proof.Match, n int) (values []uint64, ceilings proof.Ceilings) {
 	values = make([]uint64, n)
-	if match.CopyValues(values, base.Values); wider {
-		return values, nil
+	match.AddValues(values, base.Values)
+	if wider {
+		return values, proof.Ceilings{}
 	}
 	return values, base.Beyond(match).Ceilings
 }
@@ -67,18 +68,19 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 
 // difference returns the message that turns base into r, and loosens r's ceilings
 // where that makes it shorter. It assumes nothing about how the two are related.
-func difference(base *Report, wider bool, r *Report, counters item.CounterSet) *wire.Difference {
+func difference(base *Report, wider bool, r *draft, counters item.CounterSet) *wire.Difference {
 	var changed []wire.Pair
 	var also [][]byte
 	match := base.names.match(r.names)
-	values, carried := carry(base, wider, match, r.names.Len())
-	signed := hasFallen(values, r.Values)
+	values, packed := carry(base, wider, match, r.names.Len())
+	carried := packed.Unpack()
+	signed := hasFallen(values, r.values)
 	for counter, old := range carryAlso(base, match, counters, r.names.Len()) {
 		if old != nil {
-			also = append(also, packIncrements(old, r.Also[counter], signed))
+			also = append(also, packIncrements(old, r.also[counter], signed))
 		}
 	}
-	shift, threshold, now := bestShift(carried, r.Ceilings), item.LevelOf(r.Threshold), r.Ceilings
+	shift, threshold, now := bestShift(carried, r.ceilings), r.threshold, r.ceilings
 	added := make([]proof.Ceiling, 0, max(len(now)-len(carried), 0))
 	addBelow := func(limit uint64) {
 		for ; len(now) > 0 && uint64(now[0].Fingerprint()) < limit; now = now[1:] {
@@ -91,8 +93,10 @@ func difference(base *Report, wider bool, r *Report, counters item.CounterSet) *
 		if was <= threshold {
 			continue
 		}
-		if addBelow(uint64(old.Fingerprint())); len(now) > 0 && now[0].Fingerprint() == old.Fingerprint() {
-			if is = now[0].Level(); is > exactLevels && was == is+1 {
+		addBelow(uint64(old.Fingerprint()))
+		if len(now) > 0 && now[0].Fingerprint() == old.Fingerprint() {
+			is = now[0].Level()
+			if is > exactLevels && was == is+1 {
 				is, now[0] = was, proof.NewCeiling(old.Fingerprint(), was)
 			}
 			now = now[1:]
@@ -104,10 +108,10 @@ func difference(base *Report, wider bool, r *Report, counters item.CounterSet) *
 		}
 		at++
 	}
-	addBelow(1 << r.Bits)
+	addBelow(1 << r.bits)
 	return &wire.Difference{
-		FromNothing: base == nothing, Shift: shift, Signed: signed,
-		Increments: packIncrements(values, r.Values, signed), Also: also, Changed: wire.Pack(changed),
+		FromNothing: base == nothing, Shift: shift, Signed: signed, Shared: r.shared && len(r.ceilings) > 0,
+		Increments: packIncrements(values, r.values, signed), Also: also, Changed: wire.Pack(changed),
 		Added: wire.PackFunc(len(added), func(i int) wire.Pair {
 			return wire.Pair{At: uint32(added[i].Fingerprint()), N: uint64(added[i].Level() - threshold - 1)}
 		}),
@@ -147,12 +151,15 @@ func (r *Request) increment(values []uint64, packed []byte, signed bool) (matche
 		values[p.At] = (values[p.At] + p.N) & item.MaxValue
 	})
 	for i, id := range r.names.IDs() {
-		matched += id.Lo * min(values[i], 1)
+		matched += witness(id, values[i])
 	}
 	return matched, err
 }
 
 var errDigest = errors.New("its report does not match its digest")
+
+// buffers hold a report's ceilings between unpacking its base and packing it.
+var buffers = sync.Pool{New: func() any { return new([]proof.Ceiling) }}
 
 // apply returns the report that d makes of the request's base.
 func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
@@ -164,7 +171,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		return nil, errMalformed
 	}
 	threshold := item.Level(ask.Threshold + d.Raised)
-	values, ceilings := carry(base, ask.WiderBase, match, r.names.Len())
+	values, carried := carry(base, ask.WiderBase, match, r.names.Len())
 	counters := item.CounterSet(r.Ask.Also)
 	matched, err := r.increment(values, d.Increments, d.Signed)
 	if err != nil || len(d.Also) != counters.Len() {
@@ -176,33 +183,30 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		if err != nil {
 			return nil, errMalformed
 		}
-		matched, also[counter] = matched+more, shareZeros(also[counter])
+		matched += more
 	}
-	ceilings, ok := move(ceilings, item.LevelOf(base.Threshold), threshold, d, bits)
+	buffer := buffers.Get().(*[]proof.Ceiling)
+	defer buffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], wire.Count(d.Added)+carried.Len())
+	ceilings, ok := move(*buffer, carried, item.LevelOf(base.Threshold), threshold, d, bits)
 	if !ok || len(ceilings) > int(ask.MostCeilings) {
 		return nil, errMalformed
 	}
-	if cap(ceilings) > len(ceilings)+len(ceilings)/8+16 {
-		ceilings = slices.Clone(ceilings)
-	}
-	made := &Report{names: r.names, Bounds: proof.Bounds{Names: r.names.Names, Values: shareZeros(values), Also: also, Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: ceilings}, Bits: bits}}
-	if made.seal(matched); made.digest != d.Digest {
+	draft := draft{names: r.names, values: values, also: also, threshold: threshold, ceilings: ceilings, shared: d.Shared, bits: bits, matched: matched}
+	made := draft.seal()
+	if made.digest != d.Digest {
 		return nil, errDigest
 	}
 	return made, nil
 }
 
-// move returns the ceilings that d makes of the carried ones, which are above the level was.
-// Most differences touch few of them, and the others are copied in bulk, or shared with the base.
-func move(carried []proof.Ceiling, was, threshold item.Level, d *wire.Difference, bits int) (merged []proof.Ceiling, valid bool) {
-	if d.Shift == 0 && threshold <= was && len(d.Changed)+len(d.Added) == 0 {
-		return carried, true
-	}
-	// The carried ceilings go to the end of the slice, so that merging the added ones in needs no second.
+// move returns the ceilings that d makes of the carried ones, which are above the level was. It
+// builds them in an empty buffer that has room for the carried and the added ones.
+func move(buffer []proof.Ceiling, carried proof.Ceilings, was, threshold item.Level, d *wire.Difference, bits int) (merged []proof.Ceiling, valid bool) {
+	// The carried ceilings go to the end of the buffer, so that the merge never overtakes them.
 	room := wire.Count(d.Added)
-	merged = make([]proof.Ceiling, room+len(carried))
-	old := merged[room:]
-	if copy(old, carried); d.Shift > 0 {
+	old := carried.AppendTo(buffer[room:room])
+	if d.Shift > 0 {
 		for i, c := range old {
 			old[i] = proof.NewCeiling(c.Fingerprint(), shifted(c.Level(), d.Shift))
 		}
@@ -219,7 +223,7 @@ func move(carried []proof.Ceiling, was, threshold item.Level, d *wire.Difference
 	if lapsed {
 		old = keepAbove(old, threshold)
 	}
-	merged = merged[:0]
+	merged = buffer
 	errAdded := wire.Unpack(d.Added, 1<<bits, func(p wire.Pair) {
 		if n := proof.Before(old, item.Fingerprint(p.At+1)); n > 0 {
 			merged, old = append(merged, old[:n]...), old[n:]

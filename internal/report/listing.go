@@ -147,13 +147,15 @@ func (l *Listing) Report(prefix string) *Report {
 	for i, at := range items {
 		ids[i] = l.dictionary.ids[at]
 	}
-	r := &Report{Bounds: l.outline.Under(prefix)}
-	r.Source, r.Names, r.Values = l.source, proof.NewNames(ids), make([]uint64, len(ids))
+	r := &Report{Bounds: l.outline.Under(prefix), ownsNames: true}
+	r.Source, r.Names = l.source, proof.NewNames(ids)
 	r.Selection.Prefix = prefix
+	byName := make([]uint64, len(ids))
 	for i, at := range items {
 		place, _ := r.Names.Index(l.dictionary.ids[at])
-		r.Values[place] = values[i]
+		byName[place] = values[i]
 	}
+	r.Values = proof.PackValues(byName)
 	if prefix == l.source.Selection.Prefix {
 		r.Total = l.Total
 	}

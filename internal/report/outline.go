@@ -44,6 +44,14 @@ func NewOutlineAsk(directories item.Directories, depths []int) *OutlineAsk {
 // AskForOutline adds an outline to the request.
 func (r *Request) AskForOutline(ask *OutlineAsk) { r.Ask.Outline, r.outline = ask.message, ask }
 
+// OutlineBytes is about the most that the request's outline can take, or 0 if it has none.
+func (r *Request) OutlineBytes() int {
+	if r.outline == nil {
+		return 0
+	}
+	return r.outline.Up
+}
+
 func readDirectories(packed []byte) (directories item.Directories, depths []int, err error) {
 	previous, room := "", uint64(proof.MaxOutlined)
 	for len(packed) > 0 || len(directories) == 0 {
@@ -77,7 +85,8 @@ func tellOutline(t Table, ask *wire.OutlineAsk, bits int) (*wire.Outline, error)
 	outliners := make([]outliner, len(depths))
 	t.ByDirectory(directories, func(dir int, id item.ID, value uint64) {
 		o := &outliners[dir]
-		if o.add(outlined{id.Fingerprint(bits), value}); len(o.large) > 2*depths[dir]+32 {
+		o.add(outlined{id.Fingerprint(bits), value})
+		if len(o.large) > 2*depths[dir]+32 {
 			o.trim(depths[dir])
 		}
 	})
@@ -85,7 +94,7 @@ func tellOutline(t Table, ask *wire.OutlineAsk, bits int) (*wire.Outline, error)
 	var ceilings []proof.Ceiling
 	for dir, o := range outliners {
 		o.trim(depths[dir])
-		if size := uint64(len(o.large))<<16 | uint64(item.LevelOf(o.small))<<8 | uint64(o.threshold); size > 0 {
+		if size := uint64(len(o.large))<<16 | uint64(item.LevelOf(o.residual))<<8 | uint64(o.threshold); size > 0 {
 			sizes = append(sizes, wire.Pair{At: uint32(dir), N: size})
 		}
 		for _, it := range o.large {
@@ -104,7 +113,7 @@ func tellOutline(t Table, ask *wire.OutlineAsk, bits int) (*wire.Outline, error)
 type outliner struct {
 	threshold item.Level
 	large     []outlined
-	small     uint64
+	residual  uint64
 }
 
 type outlined struct {
@@ -116,7 +125,7 @@ func (o *outliner) add(it outlined) {
 	if it.value > o.threshold.Ceiling() {
 		o.large = append(o.large, it)
 	} else {
-		o.small = min(o.small+it.value, item.MaxValue)
+		o.residual = min(o.residual+it.value, item.MaxValue)
 	}
 }
 

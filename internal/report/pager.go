@@ -39,7 +39,8 @@ func (p *pager) add(id item.ID, values *row, listed, keyed bool) error {
 		}
 		size, err := appendEntry(p.page.Listed, holder, id, values[0], p.ask.WholeKeys)
 		p.page.Listed.Also = append(p.page.Listed.Also, also...)
-		if p.size += size + alsoBytes*len(also); err != nil {
+		p.size += size + alsoBytes*len(also)
+		if err != nil {
 			return err
 		}
 	}

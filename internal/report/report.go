@@ -7,7 +7,7 @@ package report
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
+	"math/bits"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -38,6 +38,8 @@ type Report struct {
 	// a base. Both are zero if the branch has no copy.
 	names  *ShortNames
 	digest uint64
+	// ownsNames means that the memory of the Names counts for this report, since it shares them with no other or was the first to have them.
+	ownsNames bool
 }
 
 // IsBaseFor reports whether the branch's process of that epoch has probably kept the report.
@@ -45,36 +47,34 @@ func (r *Report) IsBaseFor(epoch uint64) bool {
 	return r != nil && r.digest != 0 && r.Snapshot.Epoch == epoch
 }
 
+// Supersedes reports whether r is to bound a missing branch in place of another report, which may be nil. Both cover the question.
+// The one on fewer keys wins, since larger items set the other's threshold. Then the later snapshot does, and then the lower threshold.
+func (r *Report) Supersedes(other *Report) bool {
+	if other == nil {
+		return true
+	}
+	if r.Selection != other.Selection {
+		narrower := len(r.Selection.Prefix) - len(other.Selection.Prefix)
+		return narrower > 0 || narrower == 0 && other.Selection.PrefixOnly()
+	}
+	if r.Snapshot.Epoch == other.Snapshot.Epoch {
+		return cmp.Or(cmp.Compare(r.Snapshot.Seq, other.Snapshot.Seq), cmp.Compare(other.Threshold, r.Threshold)) > 0
+	}
+	// Those from an archive have only the branch's word for their age.
+	return cmp.Or(r.Asked.Compare(other.Asked), cmp.Compare(r.Snapshot.TakenAtMillis, other.Snapshot.TakenAtMillis)) > 0
+}
+
 // Bytes is the memory that the report holds. Names that it shares with the
 // reports of other branches are left out.
 func (r *Report) Bytes() int {
-	size := int(unsafe.Sizeof(*r)) + columnBytes(r.Values) + 4*cap(r.Ceilings)
-	for _, column := range r.Also {
-		size += 24 + columnBytes(column)
+	size := int(unsafe.Sizeof(*r)) + r.Values.Bytes() + r.Ceilings.Bytes()
+	for _, values := range r.Also {
+		size += int(unsafe.Sizeof(values)) + values.Bytes()
 	}
-	if r.names == nil {
+	if r.ownsNames {
 		size += item.IDBytes * r.Names.Len()
 	}
 	return size
-}
-
-// Where each winner is one branch's own, most branches hold none of a view's names. Their reports share these values.
-var zeros [MaxNames]uint64
-
-// shareZeros returns some values as a part of zeros, if they are all 0.
-func shareZeros(values []uint64) []uint64 {
-	n := len(values)
-	if n == 0 || n > len(zeros) || !slices.Equal(values, zeros[:n]) {
-		return values
-	}
-	return zeros[:n:n]
-}
-
-func columnBytes(values []uint64) int {
-	if unsafe.SliceData(values) == &zeros[0] {
-		return 0
-	}
-	return 8 * cap(values)
 }
 
 // TotalCap returns the most that one branch's total may count for in an estimate
@@ -97,20 +97,22 @@ func CappedSum(totals []float64) (sum float64) {
 }
 
 // Complete reports whether the report names every item that the branch has.
-func (r *Report) Complete() bool { return r.Threshold == 0 && len(r.Ceilings) == 0 }
+func (r *Report) Complete() bool { return r.Threshold == 0 && r.Ceilings.Len() == 0 }
 
 // Held returns how many of the names are above 0.
 func (r *Report) Held() (n int) {
-	for _, value := range r.Values {
+	for _, value := range r.Values.Unpack() {
 		n += int(min(value, 1))
 	}
 	return n
 }
 
 // Levels counts the report's ceilings by level.
-func (r *Report) Levels() *item.Histogram {
+func (r *Report) Levels() *item.Histogram { return levelsOf(r.Ceilings.Unpack()) }
+
+func levelsOf(ceilings []proof.Ceiling) *item.Histogram {
 	var counts item.Histogram
-	for _, c := range r.Ceilings {
+	for _, c := range ceilings {
 		counts[c.Level()]++
 	}
 	return &counts
@@ -119,46 +121,78 @@ func (r *Report) Levels() *item.Histogram {
 // Coarsened returns a report on the same snapshot with at most n ceilings. It
 // bounds the branch a little less tightly, and is no base.
 func (r *Report) Coarsened(n int) *Report {
-	coarse := &Report{Total: r.Total, Bounds: r.Bounds}
-	if len(r.Ceilings) > n {
-		coarse.Small = 0
-		coarse.Cover = above(r.Ceilings, r.Levels().Leaving(n, item.LevelOf(r.Threshold)))
+	coarse := &Report{Total: r.Total, Bounds: r.Bounds, ownsNames: r.ownsNames}
+	if r.Ceilings.Len() > n {
+		ceilings, threshold := keepHighest(r.Ceilings.Unpack(), n, item.LevelOf(r.Threshold))
+		coarse.Residual, coarse.Singles = 0, proof.Ceilings{}
+		coarse.Cover = proof.Cover{Threshold: threshold.Ceiling(), Ceilings: proof.PackCeilings(ceilings)}
 	}
 	return coarse
 }
 
-// above returns the cover that some ceilings give with a threshold no lower than their own.
-func above(ceilings []proof.Ceiling, threshold item.Level) proof.Cover {
-	return proof.Cover{Threshold: threshold.Ceiling(), Ceilings: slices.Clone(keepAbove(slices.Clone(ceilings), threshold))}
+// keepHighest raises a threshold until at most n ceilings are above it, and removes the others in place.
+func keepHighest(ceilings []proof.Ceiling, n int, threshold item.Level) (kept []proof.Ceiling, raised item.Level) {
+	raised = levelsOf(ceilings).Leaving(n, threshold)
+	return keepAbove(ceilings, raised), raised
 }
 
 // keepAbove removes the ceilings that are not above a level, in place.
 func keepAbove(ceilings []proof.Ceiling, level item.Level) []proof.Ceiling {
 	n := 0
 	for _, c := range ceilings {
-		if ceilings[n] = c; c.Level() > level {
+		ceilings[n] = c
+		if c.Level() > level {
 			n++
 		}
 	}
 	return ceilings[:n]
 }
 
-// seal sets the digest. It depends on the content alone, so two ends that hold
-// the same digest hold the same report, whatever was lost or repeated between
-// them. Matched adds up the low halves of the whole ids that have a value, in each counter, and so
-// differs if the branch took another item for a name.
-func (r *Report) seal(matched uint64) {
+// witness hashes a value together with its item's whole id, and is 0 if the value is. A rogue can get any id named.
+// So the hash uses all of the id, and mixes the value in so that no two ids collide for every value.
+func witness(id item.ID, value uint64) uint64 {
+	spread := value * 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(id.Hi+spread, id.Lo^spread)
+	return (high ^ low) * min(value, 1)
+}
+
+// A draft is a report before it is packed. The branch makes one from its table, and the coordinator from a base and a difference.
+type draft struct {
+	names     *ShortNames
+	values    []uint64
+	also      proof.Columns
+	threshold item.Level
+	ceilings  []proof.Ceiling
+	// shared means that some ceiling stands for several items.
+	shared bool
+	bits   int
+	// matched adds up the witnesses of the names' values, in each counter, and so differs if the branch took another item for a name.
+	matched uint64
+}
+
+// seal returns the report, with its digest. That depends on the content alone, so two ends that
+// hold the same digest hold the same report, whatever was lost or repeated between them.
+func (d *draft) seal() *Report {
+	r := &Report{names: d.names, Bounds: proof.Bounds{
+		Names: d.names.Names, Values: proof.PackValues(d.values), Also: make([]proof.Values, len(d.also)), Bits: d.bits,
+		Cover: proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: proof.PackCeilings(d.ceilings)},
+	}}
+	if !d.shared {
+		r.Singles = r.Ceilings
+	}
 	var h xxh3.Hasher
-	_, _ = h.Write(littleEndian([]uint64{r.names.digest, matched, r.Threshold, uint64(r.Bits)}))
-	_, _ = h.Write(littleEndian(r.Values))
-	_, _ = h.Write(littleEndian(r.Ceilings))
-	for counter, column := range r.Also {
+	_, _ = h.Write(littleEndian([]uint64{d.names.digest, d.matched, r.Threshold, uint64(d.bits)}))
+	_, _ = h.Write(littleEndian(d.values))
+	_, _ = h.Write(littleEndian(d.ceilings))
+	for counter, column := range d.also {
 		if column != nil {
 			_, _ = h.Write(littleEndian([]uint64{uint64(counter)}))
 			_, _ = h.Write(littleEndian(column))
+			r.Also[counter] = proof.PackValues(column)
 		}
 	}
 	r.digest = h.Sum64() | 1
+	return r
 }
 
 // littleEndian returns the bytes of some numbers, to be read only. Where memory has that order they are not copied.
@@ -187,7 +221,7 @@ func (reply *Reply) LeadersReport() *Report {
 	for i, e := range l.Entries {
 		ids[i], values[i] = e.ID, e.Value
 	}
-	return &Report{Total: reply.Total, Bounds: proof.Bounds{
-		Source: reply.Source, Names: proof.NewNames(ids), Values: values, Cover: proof.Cover{Threshold: l.Rest}, Bits: reply.bits,
+	return &Report{Total: reply.Total, ownsNames: true, Bounds: proof.Bounds{
+		Source: reply.Source, Names: proof.NewNames(ids), Values: proof.PackValues(values), Cover: proof.Cover{Threshold: l.Rest}, Bits: reply.bits,
 	}}
 }

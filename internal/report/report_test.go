@@ -1,9 +1,12 @@
 package report
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"encoding/gob"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -60,14 +63,24 @@ func exchange(t testing.TB, branch *Reporter, table Table, r *Request) (replies 
 // wantTrue checks that bounds are well formed, and hold for every key.
 func wantTrue(t *testing.T, what string, b proof.Bounds, counts map[string]uint64) {
 	t.Helper()
-	for i, c := range b.Ceilings {
-		if c.Level().Ceiling() <= b.Threshold || i > 0 && c.Fingerprint() <= b.Ceilings[i-1].Fingerprint() {
-			t.Fatalf("%s has the ceilings %x with the threshold %d", what, b.Ceilings, b.Threshold)
+	ceilings := b.Ceilings.Unpack()
+	for i, c := range ceilings {
+		if c.Level().Ceiling() <= b.Threshold || i > 0 && c.Fingerprint() <= ceilings[i-1].Fingerprint() {
+			t.Fatalf("%s has the ceilings %x with the threshold %d", what, ceilings, b.Threshold)
 		}
 	}
+	large := map[item.Fingerprint]int{}
 	for key, value := range counts {
 		if lower, upper := b.Of(idOf(key)); value < lower || value > upper {
 			t.Fatalf("%s bounds %s = %d by %d and %d", what, key, value, lower, upper)
+		}
+		if _, named := b.Names.Index(idOf(key)); !named && value > b.Threshold {
+			large[idOf(key).Fingerprint(b.Bits)]++
+		}
+	}
+	for _, c := range b.Singles.Unpack() {
+		if large[c.Fingerprint()] > 1 {
+			t.Fatalf("%s has %d items under the single ceiling %x", what, large[c.Fingerprint()], c)
 		}
 	}
 }
@@ -131,7 +144,7 @@ func (w *world) ask() *wire.Ask { return &wire.Ask{SpareBits: uint32(item.Finger
 func (w *world) hasStranger(names *ShortNames) bool {
 	return slices.ContainsFunc(w.table, func(e proof.Entry) bool {
 		_, named := names.Index(e.ID)
-		_, matches := names.short.Index(cut(e.ID, names.width))
+		_, matches := names.find(e.ID)
 		return matches && !named
 	})
 }
@@ -142,7 +155,8 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 		branch, names := NewReporter(secret, PageBytes), proof.NoNames
 		var held []*Report
 		for range 12 {
-			if w.change(); w.IntN(2) == 0 {
+			w.change()
+			if w.IntN(2) == 0 {
 				names = proof.NewNames(w.someIDs())
 			}
 			var base *Report
@@ -151,9 +165,14 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 				branch, held = NewReporter(secret, PageBytes), held[:min(len(held), 1)]
 			}
 			renamer := NewRenamer(names)
-			renaming := renamer.Whole(max((w.bits+7)/8, pick(w.Rand, 1, 1, 2, 8, 9, 16)))
+			form := Form{Width: max((w.bits+7)/8, pick(w.Rand, 1, 1, 2, 8, 9, 16))}
+			if w.IntN(4) == 0 {
+				form = Form{form.Width + hashBytes, 1 + w.Uint64N(2)}
+			}
+			renaming := renamer.Whole(form)
 			if len(held) > 0 && w.IntN(8) > 0 {
-				if base = held[len(held)-1]; w.IntN(4) == 0 {
+				base = held[len(held)-1]
+				if w.IntN(4) == 0 {
 					base, kept = pick(w.Rand, held...), false
 				}
 				if w.IntN(4) > 0 {
@@ -176,7 +195,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			wantTrue(t, "the report", got.Bounds, w.counts)
 			coarse := got.Coarsened(2)
 			wantTrue(t, "the coarse report", coarse.Bounds, w.counts)
-			if got.Snapshot != reply.Snapshot || coarse.Snapshot != got.Snapshot || len(coarse.Ceilings) > 2 || coarse.IsBaseFor(1) || got.IsBaseFor(2) || got.IsBaseFor(1) != reply.Reported {
+			if got.Snapshot != reply.Snapshot || coarse.Snapshot != got.Snapshot || coarse.Ceilings.Len() > 2 || coarse.IsBaseFor(1) || got.IsBaseFor(2) || got.IsBaseFor(1) != reply.Reported {
 				t.Fatalf("got %+v, and coarsened %+v", got, coarse)
 			}
 			if !reply.Reported {
@@ -184,9 +203,10 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 			// Three rounds rest on this: a branch raises its threshold only if it must.
 			asked := item.Level(ask.Threshold)
-			if held = append(held, got); got.Names != names || len(got.Ceilings) > int(ask.MostCeilings) ||
+			held = append(held, got)
+			if got.Names != names || got.Ceilings.Len() > int(ask.MostCeilings) ||
 				got.Threshold != asked.Ceiling() && w.table.Histogram().Above(asked) <= int(ask.MostCeilings) {
-				t.Fatalf("asked for %v, and got %d ceilings above %d", ask, len(got.Ceilings), got.Threshold)
+				t.Fatalf("asked for %v, and got %d ceilings above %d", ask, got.Ceilings.Len(), got.Threshold)
 			}
 		}
 	})
@@ -199,8 +219,8 @@ func TestBranchesWithDifferentBasesShareARenaming(t *testing.T) {
 	for i, width := range []int{8, 8, 8, 4} {
 		branch, first, second := NewReporter(secret, PageBytes), &Request{Ask: &wire.Ask{}}, &Request{Ask: &wire.Ask{}}
 		old := proof.NewNames([]item.ID{idOf(fmt.Sprint("/", i)), idOf("/9")})
-		first.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, nil, Whole(Shorten(old, width)))
-		second.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, exchange(t, branch, table, first)[0].Report, renamer.Whole(8))
+		first.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, nil, Whole(Shorten(old, Form{Width: width})))
+		second.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, exchange(t, branch, table, first)[0].Report, renamer.Whole(Form{Width: 8}))
 		reply := exchange(t, branch, table, second)[0]
 		if !reply.Reported {
 			t.Fatalf("branch %d: no report came", i)
@@ -213,18 +233,23 @@ func TestBranchesWithDifferentBasesShareARenaming(t *testing.T) {
 func TestTheDigestIsAsDocumented(t *testing.T) {
 	r := exchange(t, NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(2000, 100_000)), reportOn(nil))[0].Report
 	var matched uint64
-	for _, id := range r.Names.IDs() {
-		matched += id.Lo
+	for i, id := range r.Names.IDs() {
+		s := r.Values.At(i) * 0x9e3779b97f4a7c15
+		high, low := bits.Mul64(id.Hi+s, id.Lo^s)
+		matched += high ^ low
 	}
-	var text []byte
-	for _, n := range append([]uint64{xxh3.HashSeed(r.names.packed, uint64(r.names.width)), matched, r.Threshold, 24}, r.Values...) {
+	var names, text []byte
+	for _, id := range r.Names.IDs() {
+		names = append(names, id.Append(nil)[:r.names.form.Width]...)
+	}
+	for _, n := range append([]uint64{xxh3.HashSeed(names, uint64(r.names.form.Width)), matched, r.Threshold, 24}, r.Values.Unpack()...) {
 		text = binary.LittleEndian.AppendUint64(text, n)
 	}
-	for _, c := range r.Ceilings {
+	for _, c := range r.Ceilings.Unpack() {
 		text = binary.LittleEndian.AppendUint32(text, uint32(c.Fingerprint())<<8|uint32(c.Level()))
 	}
-	if want := xxh3.Hash(text) | 1; r.digest != want || len(r.Ceilings) == 0 {
-		t.Errorf("got %x for %d ceilings, want %x", r.digest, len(r.Ceilings), want)
+	if want := xxh3.Hash(text) | 1; r.digest != want || r.Ceilings.Len() == 0 {
+		t.Errorf("got %x for %d ceilings, want %x", r.digest, r.Ceilings.Len(), want)
 	}
 }
 
@@ -232,8 +257,8 @@ func TestTheDigestIsAsDocumented(t *testing.T) {
 func TestAnItemThatSharesOnlyAFingerprintIsNoStranger(t *testing.T) {
 	table := reporttest.Table{{ID: item.ID{Lo: 5}, Value: 2}, {ID: item.ID{Hi: 1 << 32, Lo: 1}, Value: 3}, {ID: item.ID{Hi: 2 << 32, Lo: 2}, Value: 4}}
 	r := &Request{Ask: &wire.Ask{}}
-	r.AskForReport(&wire.ReportAsk{Threshold: 8}, nil, Whole(Shorten(proof.NewNames([]item.ID{table[1].ID}), 4)))
-	if reply := exchange(t, NewReporter(secret, PageBytes), table, r)[0]; !reply.Reported || reply.Report.Values[0] != 3 {
+	r.AskForReport(&wire.ReportAsk{Threshold: 8}, nil, Whole(Shorten(proof.NewNames([]item.ID{table[1].ID}), Form{Width: 4})))
+	if reply := exchange(t, NewReporter(secret, PageBytes), table, r)[0]; !reply.Reported || reply.Report.Values.At(0) != 3 {
 		t.Errorf("got %+v", reply)
 	}
 }
@@ -243,7 +268,7 @@ func TestALargeStrangerBesideItsNameGarblesTheReport(t *testing.T) {
 	table := reporttest.Table{{ID: item.ID{Hi: 1 << 32, Lo: 1}, Value: 30}, {ID: item.ID{Hi: 1<<32 + 1, Lo: 2}, Value: 40}}
 	for _, named := range table {
 		r := &Request{Ask: &wire.Ask{}}
-		r.AskForReport(&wire.ReportAsk{Threshold: 8, MostCeilings: 2}, nil, Whole(Shorten(proof.NewNames([]item.ID{named.ID}), 4)))
+		r.AskForReport(&wire.ReportAsk{Threshold: 8, MostCeilings: 2}, nil, Whole(Shorten(proof.NewNames([]item.ID{named.ID}), Form{Width: 4})))
 		if reply := exchange(t, NewReporter(secret, PageBytes), table, r)[0]; !reply.Garbled {
 			t.Errorf("with %v named, got %+v", named.ID, reply.Report)
 		}
@@ -255,7 +280,7 @@ func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
 		n, r := pick(w.Rand, 1, 2, 7, 400), &Request{Ask: w.ask()}
 		r.Ask.Leaders, r.Ask.WholeKeys = uint32(n), w.IntN(2) == 0
 		if w.IntN(2) == 0 {
-			r.AskForReport(&wire.ReportAsk{MostCeilings: pick[uint32](w.Rand, 0, 5, 1000)}, nil, Whole(Shorten(proof.NoNames, item.IDBytes)))
+			r.AskForReport(&wire.ReportAsk{MostCeilings: pick[uint32](w.Rand, 0, 5, 1000)}, nil, Whole(Shorten(proof.NoNames, Form{Width: item.IDBytes})))
 		}
 		reply := exchange(t, NewReporter(secret, PageBytes), w.table, r)[0]
 		ranked := append(slices.Clone(w.table), make([]proof.Entry, n+1)...)
@@ -266,8 +291,9 @@ func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
 		}
 		wantTrue(t, "the report", reply.Report.Bounds, w.counts)
 		outlined := reply.Leaders.Outline(w.bits).Under("")
-		if wantTrue(t, "the leaders' outline", outlined, w.counts); outlined.Small != 0 {
-			t.Fatalf("the leaders bound the sum of the rest by %d", outlined.Small)
+		wantTrue(t, "the leaders' outline", outlined, w.counts)
+		if outlined.Residual != 0 {
+			t.Fatalf("the leaders bound the sum of the rest by %d", outlined.Residual)
 		}
 	})
 }
@@ -325,7 +351,7 @@ func TestLeadersThatAreAllTheItemsBringSomeKeys(t *testing.T) {
 			ids = append(ids, idOf(key))
 		}
 		if ids != nil {
-			r.AskForReport(&wire.ReportAsk{MostCeilings: 5, FallbackLeaders: c.fallback}, nil, Whole(Shorten(proof.NewNames(ids), 4)))
+			r.AskForReport(&wire.ReportAsk{MostCeilings: 5, FallbackLeaders: c.fallback}, nil, Whole(Shorten(proof.NewNames(ids), Form{Width: 4})))
 		}
 		var got []string
 		if leaders := exchange(t, NewReporter(secret, PageBytes), table, r)[0].Leaders; leaders != nil {
@@ -335,7 +361,8 @@ func TestLeadersThatAreAllTheItemsBringSomeKeys(t *testing.T) {
 				}
 			}
 		}
-		if slices.Sort(got); !slices.Equal(got, c.want) {
+		slices.Sort(got)
+		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}
@@ -371,7 +398,8 @@ func TestAListHasAllThatWasAskedForAndNoMore(t *testing.T) {
 		var got, want []proof.Entry
 		keys, replies := map[item.ID]string{}, exchange(t, branch, w.table, r)
 		for i, reply := range replies {
-			if got = append(got, reply.Listed...); reply.More != (i < len(replies)-1) || r.Ask.Paged && len(reply.Listed) > 4 {
+			got = append(got, reply.Listed...)
+			if reply.More != (i < len(replies)-1) || r.Ask.Paged && len(reply.Listed) > 4 {
 				t.Fatalf("page %d of %d has %d entries, and more is %v", i, len(replies), len(reply.Listed), reply.More)
 			}
 			for id, key := range reply.Keys {
@@ -406,7 +434,7 @@ func harmonic(n int, scale uint64) map[string]uint64 {
 // reportOn asks for a report that names the first two of the harmonic keys.
 func reportOn(base *Report) *Request {
 	r, renamer := &Request{Ask: &wire.Ask{}}, NewRenamer(proof.NewNames([]item.ID{idOf("/0"), idOf("/1")}))
-	renaming := renamer.Whole(4)
+	renaming := renamer.Whole(Form{Width: 4})
 	if base != nil {
 		renaming = renamer.From(base)
 	}
@@ -455,16 +483,35 @@ func TestCeilingsAreShiftedOnlyWhenManyHaveRisen(t *testing.T) {
 	}
 }
 
-func TestValuesThatAreAllZeroTakeNoMemory(t *testing.T) {
-	none, one := make([]uint64, 1000), make([]uint64, 1000)
-	one[999] = 1
-	for _, c := range []struct {
-		values []uint64
-		bytes  int
-	}{{none, 0}, {one, 8000}, {nil, 0}} {
-		got := shareZeros(c.values)
-		if !slices.Equal(got, c.values) || columnBytes(got) != c.bytes {
-			t.Errorf("%d values take %d bytes, not %d, or have changed", len(got), columnBytes(got), c.bytes)
-		}
+// A coordinator that overrates its reports evicts them, and the saved ones are all that bounds a branch that is away.
+func TestReportsThatShareTheirNamesAreNotEachChargedForThem(t *testing.T) {
+	counts := harmonic(2000, 100_000)
+	var ids []item.ID
+	for i := range 1000 {
+		ids = append(ids, idOf(fmt.Sprint("/", i)))
+	}
+	table, renaming := reporttest.NewTable(counts), Whole(Shorten(proof.NewNames(ids), Form{Width: 8}))
+	var reports []*Report
+	live := 0
+	for range 50 {
+		request := &Request{Ask: &wire.Ask{}}
+		request.AskForReport(&wire.ReportAsk{MostCeilings: 100}, nil, renaming)
+		r := exchange(t, NewReporter(secret, PageBytes), table, request)[0].Report
+		reports, live = append(reports, r), live+r.Bytes()
+	}
+	if coarse := reports[0].Coarsened(10); coarse.Bytes() > reports[0].Bytes() {
+		t.Errorf("coarsening takes a report from %d bytes to %d", reports[0].Bytes(), coarse.Bytes())
+	}
+	var file bytes.Buffer
+	if err := WriteReports(gob.NewEncoder(&file), reports); err != nil {
+		t.Fatal(err)
+	}
+	saved, err := ReadReports(gob.NewDecoder(&file))
+	loaded := 0
+	for _, r := range saved {
+		loaded += r.Bytes()
+	}
+	if err != nil || loaded <= live/2 || loaded > live+len(ids)*item.IDBytes {
+		t.Errorf("reports of %d bytes count for %d once they have been saved and read: %v", live, loaded, err)
 	}
 }

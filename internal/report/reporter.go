@@ -77,21 +77,24 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	made := nothing
 	if ask.Report != nil {
 		var asExpected bool
-		if made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, bits); err != nil {
+		made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, bits)
+		if err != nil {
 			return err
 		}
 		fallback := ask.Report.FallbackLeaders
-		if !asExpected || ask.LeaderKeys > 0 && len(made.Ceilings) > 0 && t.Histogram().Above(0) <= int(fallback) {
+		if !asExpected || ask.LeaderKeys > 0 && made.Ceilings.Len() > 0 && t.Histogram().Above(0) <= int(fallback) {
 			leaders = max(leaders, fallback)
 		}
 	}
 	if leaders > 0 {
-		if tell.Leaders, err = tellLeaders(t, int(leaders), ask, made.names); err != nil {
+		tell.Leaders, err = tellLeaders(t, int(leaders), ask, made.names)
+		if err != nil {
 			return err
 		}
 	}
 	if ask.Outline != nil {
-		if tell.Outline, err = tellOutline(t, ask.Outline, bits); err != nil {
+		tell.Outline, err = tellOutline(t, ask.Outline, bits)
+		if err != nil {
 			return err
 		}
 	}
@@ -122,65 +125,65 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 		return nothing, nil, false, nil
 	}
 	names, err := rename(base, ask)
-	if err != nil || 8*names.width < bits {
+	if err != nil || names.searchBits() < bits {
 		return nil, nil, false, errMalformed
 	}
 	base = cmp.Or(base, nothing)
-	made, matched := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
-	also, alsoMatched := o.lookUp(names)
-	made.Also = also
-	d = difference(base, ask.WiderBase, made, o.counters)
-	made.seal(matched + alsoMatched)
-	d.Digest, d.Raised = made.digest, uint32(item.LevelOf(made.Threshold))-ask.Threshold
+	draft := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
+	o.lookUp(draft)
+	d = difference(base, ask.WiderBase, draft, o.counters)
+	made = draft.seal()
+	made.Total = t.Total()
+	d.Digest, d.Raised = made.digest, uint32(draft.threshold)-ask.Threshold
 	if ask.View != 0 {
 		bases.keep(ask.View, made)
 	}
-	return made, d, base == nothing || ask.WiderBase || made.Total <= 2*base.Total && base.Total <= 2*made.Total, nil
+	return made, d, base == nothing || ask.WiderBase || made.Total <= 2*base.Total, nil
 }
 
-// makeReport returns a report with the lowest threshold, from least up, that
-// gives at most so many ceilings. Matched is for its seal.
-func makeReport(t Table, names *ShortNames, least item.Level, most, bits int) (r *Report, matched uint64) {
+// makeReport drafts a report with the lowest threshold, from least up, that gives at most so many ceilings.
+func makeReport(t Table, names *ShortNames, least item.Level, most, bits int) *draft {
 	h, ids := t.Histogram(), names.IDs()
-	threshold := h.Leaving(most+len(ids), least)
-	r = &Report{Total: t.Total(), names: names, Bounds: proof.Bounds{
-		Names: names.Names, Values: make([]uint64, len(ids)), Bits: bits,
-		Cover: proof.Cover{Threshold: threshold.Ceiling(), Ceilings: make([]proof.Ceiling, 0, h.Above(threshold))},
-	}}
+	level := h.Leaving(most+len(ids), least)
+	threshold := level.Ceiling()
+	r := &draft{names: names, values: make([]uint64, len(ids)), threshold: level, ceilings: make([]proof.Ceiling, 0, h.Above(level)), bits: bits}
 	next := 0
 	// isNamed takes rising ids, and leaves next at the name.
 	isNamed := func(id item.ID) bool {
-		name := cut(id, names.width)
-		for next < len(ids) && ids[next].Compare(name) < 0 {
+		start := cut(id, names.form.kept())
+		for next < len(ids) && ids[next].Compare(start) < 0 {
 			next++
 		}
-		return next < len(ids) && ids[next] == name
+		return next < len(ids) && ids[next] == names.form.name(id)
 	}
-	for id, value := range t.Above(r.Threshold) {
+	unnamed := 0
+	for id, value := range t.Above(threshold) {
 		if isNamed(id) {
-			r.Values[next], matched = value, matched+id.Lo
+			r.values[next], r.matched = value, r.matched+witness(id, value)
 		} else {
-			r.Ceilings = proof.Raise(r.Ceilings, proof.NewCeiling(id.Fingerprint(bits), item.LevelOf(value)))
+			r.ceilings = proof.Raise(r.ceilings, proof.NewCeiling(id.Fingerprint(bits), item.LevelOf(value)))
+			unnamed++
 		}
 	}
-	searchBits := min(8*names.width, item.FingerprintBits)
+	r.shared = unnamed > len(r.ceilings)
+	searchBits := names.searchBits()
 	var small []item.Fingerprint
 	for i, name := range ids {
-		if r.Values[i] > 0 || r.Threshold == 0 {
+		if r.values[i] > 0 || threshold == 0 {
 			continue
 		}
 		small = append(small, name.Fingerprint(searchBits))
 	}
 	next = 0
 	for id, value := range t.Under(slices.Compact(small), searchBits) {
-		if isNamed(id) && r.Values[next] <= r.Threshold {
-			r.Values[next], matched = value, matched+id.Lo
+		if isNamed(id) && r.values[next] <= threshold {
+			r.values[next], r.matched = value, r.matched+witness(id, value)
 		}
 	}
-	if len(r.Ceilings) > most {
-		r.Cover = above(r.Ceilings, r.Levels().Leaving(most, threshold))
+	if len(r.ceilings) > most {
+		r.ceilings, r.threshold = keepHighest(r.ceilings, most, level)
 	}
-	return r, matched
+	return r
 }
 
 func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leaders, error) {
@@ -207,7 +210,7 @@ func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leader
 	if ask.LeaderKeys == 0 || rest > 0 {
 		return told, nil
 	}
-	top = slices.DeleteFunc(top, func(e proof.Entry) bool { _, named := names.Index(cut(e.ID, names.width)); return named })
+	top = slices.DeleteFunc(top, func(e proof.Entry) bool { _, named := names.find(e.ID); return named })
 	slices.SortFunc(top, byValue)
 	// These keys are a hint, and the first page cannot be split. So long ones are left to a later round.
 	room := unpagedBytes / 4
@@ -268,7 +271,8 @@ func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64)
 	}
 	for id, value := range t.Above(level.Ceiling()) {
 		if value > rest {
-			if top = append(top, proof.Entry{ID: id, Value: value}); len(top) > 2*n {
+			top = append(top, proof.Entry{ID: id, Value: value})
+			if len(top) > 2*n {
 				trim()
 			}
 		}

@@ -36,8 +36,9 @@ type Request struct {
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
 func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Renaming) {
 	r.Ask.Report, r.base, r.names = ask, base, renaming.to
-	if ask.Drop, ask.Add = renaming.drop, renaming.add; renaming.whole {
-		ask.NameBytes = uint32(renaming.to.width)
+	ask.Drop, ask.Heads, ask.Add = renaming.drop, renaming.heads, renaming.add
+	if renaming.whole {
+		ask.NameBytes, ask.Salt = uint32(renaming.to.form.Width), renaming.to.form.Salt
 	}
 	if base != nil {
 		ask.Base, r.match = base.digest, renaming.from(base.names)
@@ -87,7 +88,10 @@ func (r *Request) MostBytes() int {
 		size += item.Levels*pair + int(leaders)*each + int(min(leaders, ask.LeaderKeys))*key
 	}
 	if ask.Report != nil {
-		size += pair*((1+others)*r.names.Len()+others+int(ask.Report.MostCeilings)) + r.BaseBytes()*pair/4
+		size += pair * ((1+others)*r.names.Len() + others + int(ask.Report.MostCeilings))
+	}
+	if r.base != nil {
+		size += pair * (r.base.Names.Len() + r.base.Ceilings.Len())
 	}
 	if r.outline != nil {
 		size += r.outline.Up + pair*len(r.outline.directories)
@@ -240,7 +244,8 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		}
 	}
 	if ask.Leaders > 0 || ask.Report != nil && (tell.Report == nil || tell.Leaders != nil) {
-		if reply.Leaders, err = readLeaders(tell.Leaders, ask, secret); err != nil {
+		reply.Leaders, err = readLeaders(tell.Leaders, ask, secret)
+		if err != nil {
 			return nil, err
 		}
 		if !reply.Reported {
@@ -254,12 +259,14 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		reply.Report.Source, reply.Report.Total = source, reply.Total
 	}
 	if r.outline != nil && tell.Outline != nil {
-		if reply.Outline, err = r.outline.read(tell.Outline, bits); err != nil {
+		reply.Outline, err = r.outline.read(tell.Outline, bits)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if ask.Rising != 0 {
-		if reply.Rising, err = readRising(tell.Rising, bits); err != nil {
+		reply.Rising, err = readRising(tell.Rising, bits)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -316,17 +323,20 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 	}
 	least := uint64(1)
 	if r.Ask.Also != 0 {
-		if reply.ListedAlso, err = readAlso(tell.Listed, item.CounterSet(r.Ask.Also)); err != nil {
+		reply.ListedAlso, err = readAlso(tell.Listed, item.CounterSet(r.Ask.Also))
+		if err != nil {
 			return err
 		}
 		least = 0
 	}
-	if reply.Listed, err = readEntries(tell.Listed, secret, r.Ask.WholeKeys, least); err != nil || r.Ask.Keys == nil {
+	reply.Listed, err = readEntries(tell.Listed, secret, r.Ask.WholeKeys, least)
+	if err != nil || r.Ask.Keys == nil {
 		return err
 	}
 	for i, e := range reply.Listed {
 		if _, keyed := slices.BinarySearch(r.keyed, e.ID.Fingerprint(bits)); keyed && e.Value > r.Ask.Keys.Above {
-			if reply.Listed[i].Key = reply.Keys[e.ID]; reply.Listed[i].Key == "" {
+			reply.Listed[i].Key = reply.Keys[e.ID]
+			if reply.Listed[i].Key == "" {
 				return errWithheld
 			}
 		}
@@ -398,13 +408,17 @@ func (reply *Reply) agrees(other *Reply) bool {
 
 // allowsNamed reports whether the values of another report's names are within r's bounds.
 func (r *Report) allowsNamed(other *Report) bool {
-	c := cursor{Bounds: &r.Bounds}
-	for i, id := range other.Names.IDs() {
-		if !c.allows(id, other.Values[i]) {
+	c, ids := cursor{bounds: &r.Bounds, walk: r.Walk()}, other.Names.IDs()
+	for i, id := range ids {
+		if !c.allows(id, other.Values.At(i)) {
 			return false
 		}
 	}
-	return r.allowsAlso(other.Also, func(i int) item.ID { return other.Names.IDs()[i] })
+	also := make(proof.Columns, len(other.Also))
+	for counter, values := range other.Also {
+		also[counter] = values.Unpack()
+	}
+	return r.allowsAlso(also, func(i int) item.ID { return ids[i] })
 }
 
 // allows reports whether some entries, in id order, are within the report's bounds.
@@ -413,30 +427,26 @@ func (r *Report) allows(entries []proof.Entry) bool {
 		return true
 	}
 	// A page of a long list starts far into the report.
-	c := cursor{Bounds: &r.Bounds}
+	c := cursor{bounds: &r.Bounds, walk: r.Walk()}
 	c.name, _ = r.Names.Index(entries[0].ID)
-	c.ceiling, _ = slices.BinarySearch(r.Ceilings, proof.NewCeiling(entries[0].ID.Fingerprint(r.Bits), 0))
 	return !slices.ContainsFunc(entries, func(e proof.Entry) bool { return !c.allows(e.ID, e.Value) })
 }
 
 // A cursor does the work of Bounds.Of for rising ids, without searching for each.
 type cursor struct {
-	*proof.Bounds
-	name, ceiling int
+	bounds *proof.Bounds
+	name   int
+	walk   proof.Walk
 }
 
 func (c *cursor) allows(id item.ID, value uint64) bool {
-	ids, name := c.Names.IDs(), c.name
+	b, ids, name := c.bounds, c.bounds.Names.IDs(), c.name
 	for name < len(ids) && (ids[name].Hi < id.Hi || ids[name].Hi == id.Hi && ids[name].Lo < id.Lo) {
 		name++
 	}
-	if c.name = name; name < len(ids) && ids[name] == id {
-		return value == c.Values[name]
-	} else if value <= c.Threshold {
-		return true
+	c.name = name
+	if name < len(ids) && ids[name] == id {
+		return value == b.Values.At(name)
 	}
-	fp := id.Fingerprint(c.Bits)
-	c.ceiling += proof.Before(c.Ceilings[c.ceiling:], fp)
-	rest := c.Ceilings[c.ceiling:]
-	return len(rest) > 0 && rest[0].Fingerprint() == fp && value <= rest[0].Level().Ceiling()
+	return value <= b.Threshold || value <= b.Threshold+c.walk.Excess(id.Fingerprint(b.Bits))
 }

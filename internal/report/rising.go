@@ -16,8 +16,8 @@ import (
 const (
 	// MostRising is how many items a branch volunteers at once.
 	MostRising = 16
-	// A branch watches one item in watchedShare, within these limits.
-	watchedShare, leastWatched, mostWatched = 16, 1 << 10, 1 << 15
+	// A branch watches one item in watchedParts, within these limits.
+	watchedParts, leastWatched, mostWatched = 16, 1 << 10, 1 << 15
 	// An item is rising if it has grown outOfStep times faster than the total,
 	// and by at least one part in noticeable of the smallest value watched.
 	outOfStep, noticeable = 4, 4
@@ -58,7 +58,7 @@ func (w *watches) swap(now *watch) (before *watch) {
 // rising returns the packed fingerprints of the items that have risen most out of step since the last look with this tag.
 func (w *watches) rising(t Table, tag uint32, bits int) []byte {
 	h := t.Histogram()
-	level := h.Leaving(min(max(h.Above(0)/watchedShare, leastWatched), mostWatched), 0)
+	level := h.Leaving(min(max(h.Above(0)/watchedParts, leastWatched), mostWatched), 0)
 	now := &watch{tag: tag, total: t.Total(), threshold: level.Ceiling(), items: make([]watched, 0, h.Above(level))}
 	for id, value := range t.Above(now.threshold) {
 		now.items = append(now.items, watched{id.Hi, value})

@@ -131,7 +131,8 @@ func TestAReportAllowsJustWhatItsBoundsDo(t *testing.T) {
 			lower, upper := r.Of(table[last].ID)
 			for _, value := range []uint64{lower - 1, lower, upper, upper + 1} {
 				entries := slices.Clone(table[first : last+1])
-				if entries[last-first].Value = value; r.allows(entries) != (lower <= value && value <= upper) {
+				entries[last-first].Value = value
+				if r.allows(entries) != (lower <= value && value <= upper) {
 					t.Fatalf("%s is from %d to %d, and %d is judged wrongly", table[last].Key, lower, upper, value)
 				}
 			}
@@ -157,8 +158,10 @@ func TestABranchRefusesAnAskBeyondItsLimits(t *testing.T) {
 		"too many ceilings":                {Report: &wire.ReportAsk{NameBytes: 4, MostCeilings: MaxCeilings + 1}},
 		"names shorter than fingerprints":  {Report: &wire.ReportAsk{NameBytes: 2}},
 		"names longer than ids":            {Report: &wire.ReportAsk{NameBytes: 17}},
-		"half a name":                      {Report: &wire.ReportAsk{NameBytes: 4, Add: []byte{1, 2}}},
-		"too many names":                   {Report: &wire.ReportAsk{NameBytes: 4, Add: slices.Repeat([]byte{1, 2, 3, 4}, MaxNames+1)}},
+		"half a name":                      {Report: &wire.ReportAsk{NameBytes: 4, Heads: pack(1, 0), Add: []byte{1}}},
+		"a name without a head":            {Report: &wire.ReportAsk{NameBytes: 4, Add: []byte{1, 2}}},
+		"names that are all hash":          {Report: &wire.ReportAsk{NameBytes: 4, Salt: 1}},
+		"too many names":                   {Report: &wire.ReportAsk{NameBytes: 4, Heads: pack(1, MaxNames), Add: slices.Repeat([]byte{3, 4}, MaxNames+1)}},
 		"no directories":                   {Outline: &wire.OutlineAsk{}},
 		"no empty directory":               {Outline: NewOutlineAsk(item.Directories{"a"}, []int{1}).message},
 		"directories out of order":         {Outline: NewOutlineAsk(item.Directories{"", "b", "a"}, []int{1, 1, 1}).message},

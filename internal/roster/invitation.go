@@ -20,15 +20,15 @@ var (
 	ErrInvitationExpired = errors.New("the invitation has expired")
 )
 
-// An Invitation is a branch's latest.
+// An Invitation is the latest that was made for a branch.
 type Invitation struct {
 	// Version rises with each change.
 	Version int64 `json:"version"`
-	// Hash is that of its secret.
+	// Hash is the SHA-256 of its secret.
 	Hash    []byte    `json:"hash"`
 	Expires time.Time `json:"expires"`
 	Used    bool      `json:"used,omitempty"`
-	// Serial is that of the identity that used this invitation, or until then an earlier one.
+	// Serial is the serial number of the identity that last joined under the branch's name, with this invitation or an earlier one.
 	Serial string `json:"serial,omitempty"`
 }
 
@@ -44,14 +44,14 @@ func invitationKey(branch string) string {
 	return fmt.Sprintf("%s%02d", invitationsKey, crc32.ChecksumIEEE([]byte(branch))%markShards)
 }
 
-// Invitation returns a branch's, which is the zero value if it never had one.
+// Invitation returns a branch's latest invitation, or the zero value if it never had one.
 func (l *Ledger) Invitation(branch string) Invitation {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.all.Invitations[branch]
 }
 
-// Invitations returns every branch's.
+// Invitations returns each branch's latest invitation.
 func (l *Ledger) Invitations() map[string]Invitation {
 	l.mu.RLock()
 	defer l.mu.RUnlock()

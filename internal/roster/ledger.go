@@ -37,8 +37,11 @@ type Ledger struct {
 	log   *slog.Logger
 	wake  chan struct{}
 
+	// marks has a *heldMark for each branch. Every call reads a mark and every reply raises one, so they share no lock.
+	marks sync.Map
+
 	mu sync.RWMutex
-	// all holds everything read from the store or not yet written to it.
+	// all holds everything else that was read from the store or is not yet written to it.
 	all record
 	// roster is all.Roster, unpacked.
 	roster *Roster
@@ -47,13 +50,19 @@ type Ledger struct {
 	trouble error
 }
 
+// A heldMark is one branch's mark in memory. It is unsaved if it has risen since it was last copied for the store.
+type heldMark struct {
+	mu      sync.Mutex
+	mark    Mark
+	unsaved bool
+}
+
 // NewLedger returns an empty ledger over store. Call Load, then Run.
 func NewLedger(store Store, log *slog.Logger) *Ledger {
 	return &Ledger{
 		store:  store,
 		log:    log,
 		wake:   make(chan struct{}, 1),
-		all:    record{Marks: map[string]Mark{}},
 		roster: &Roster{},
 		dirty:  map[string]bool{},
 	}
@@ -62,10 +71,14 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 // Load catches up with the store.
 func (l *Ledger) Load(ctx context.Context) error { return l.load(ctx, l.store) }
 
-// Import merges in all that another store holds, and saves it soon after.
+// Import merges in all that another store holds, and saves it. Call it before Run.
 func (l *Ledger) Import(ctx context.Context, from Store) error {
-	defer l.mend()
-	return l.load(ctx, from)
+	if err := l.load(ctx, from); err != nil {
+		return err
+	}
+	l.mend()
+	l.flush(ctx)
+	return l.Trouble()
 }
 
 func (l *Ledger) load(ctx context.Context, from Store) error {
@@ -104,11 +117,13 @@ func (l *Ledger) Run(ctx context.Context) {
 	}
 }
 
+// mend schedules a write of every record but the hints.
 func (l *Ledger) mend() {
+	marks := l.Marks()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.touch(rosterKey, revocationsKey)
-	for branch, mark := range l.all.Marks {
+	for branch, mark := range marks {
 		l.touch(markKey(branch, mark))
 	}
 	for branch := range l.all.Invitations {
@@ -118,7 +133,7 @@ func (l *Ledger) mend() {
 
 func (l *Ledger) follow(ctx context.Context) {
 	for ctx.Err() == nil {
-		// A watch on a store that went back in time stays silent, and a proxy can hide its restart. So none is kept for long.
+		// Each watch is renewed after mendEvery. One on a store that has come back with an older disk stays silent, and a proxy can hide that restart.
 		watch, cancel := context.WithTimeout(ctx, mendEvery)
 		err := l.store.Follow(watch, func(key string, value []byte) {
 			if err := l.absorb(key, value); err != nil {
@@ -151,10 +166,15 @@ func (l *Ledger) absorb(key string, value []byte) error {
 	}
 	var roster *Roster
 	if stored.Roster != nil {
-		if roster, err = stored.Roster.unpack(); err != nil {
+		roster, err = stored.Roster.unpack()
+		if err != nil {
 			return fmt.Errorf("the stored roster is damaged: %w", err)
 		}
 	}
+	for branch, mark := range stored.Marks {
+		l.withMark(branch, func(held *heldMark) { held.mark = held.mark.Merge(mark) })
+	}
+	stored.Marks = nil
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.all.Roster
@@ -170,13 +190,18 @@ func (l *Ledger) touch(keys ...string) {
 	for _, key := range keys {
 		l.dirty[key] = true
 	}
+	l.nudge()
+}
+
+// nudge has Run write what is unsaved.
+func (l *Ledger) nudge() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
 }
 
-// flush writes the dirty records, which stay dirty if it fails, and returns the rest that is due.
+// flush writes the dirty records, which stay dirty if it fails, and returns how long to rest before the next write.
 func (l *Ledger) flush(ctx context.Context) (rest time.Duration) {
 	records := l.takeDirty()
 	if len(records) == 0 {
@@ -185,7 +210,7 @@ func (l *Ledger) flush(ctx context.Context) (rest time.Duration) {
 	var marks, size int
 	for _, r := range records {
 		for branch, mark := range r.Marks {
-			marks, size = marks+1, size+len(branch)+len(`"":{"progress":{},"seen":1800000000},`)+mark.Progress.Bytes()
+			marks, size = marks+1, size+len(branch)+len(`"":{"progress":{},"seen":1800000000},`)+mark.Bytes()
 		}
 	}
 	keys := slices.Collect(maps.Keys(records))
@@ -201,7 +226,8 @@ func (l *Ledger) flush(ctx context.Context) (rest time.Duration) {
 	case err == nil && l.trouble != nil:
 		l.log.Info("the fleet's state is being saved again")
 	}
-	if l.trouble = err; err != nil {
+	l.trouble = err
+	if err != nil {
 		l.touch(keys...)
 	}
 	return max(min(time.Duration(marks)*restPerMark, maxRest), time.Duration(size)*restPerByte)
@@ -209,7 +235,17 @@ func (l *Ledger) flush(ctx context.Context) (rest time.Duration) {
 
 // takeDirty copies the dirty records out of memory.
 func (l *Ledger) takeDirty() map[string]*record {
+	marks, risen := map[string]Mark{}, []string(nil)
+	l.eachMark(func(branch string, held *heldMark) {
+		if held.unsaved {
+			risen = append(risen, markKey(branch, held.mark))
+		}
+		marks[branch], held.unsaved = held.mark, false
+	})
 	l.mu.Lock()
+	for _, key := range risen {
+		l.dirty[key] = true
+	}
 	records := make(map[string]*record, len(l.dirty))
 	var invitations map[string]Invitation
 	for key := range l.dirty {
@@ -230,8 +266,6 @@ func (l *Ledger) takeDirty() map[string]*record {
 		}
 	}
 	clear(l.dirty)
-	// Every call and every reply needs the lock, so the marks are sorted into records without it.
-	marks := maps.Clone(l.all.Marks)
 	l.mu.Unlock()
 	for branch, mark := range marks {
 		if r := records[markKey(branch, mark)]; r != nil {
@@ -304,13 +338,14 @@ func (l *Ledger) SetRoster(ctx context.Context, roster *Roster, edit client.Rost
 		stored.merge(known)
 		old := &Roster{}
 		if stored.Roster != nil {
-			if old, err = stored.Roster.unpack(); err != nil {
+			old, err = stored.Roster.unpack()
+			if err != nil {
 				return fmt.Errorf("the stored roster is damaged: %w", err)
 			}
 		}
 		change = old.compare(roster)
 		change.Version = old.Version
-		// Nothing can be lost by this, and a request whose reply was lost may be sent again.
+		// An edit that changes nothing needs no permission, so a request whose reply was lost may be sent again.
 		if bytes.Equal(old.CSV(), roster.CSV()) {
 			return nil
 		}
@@ -341,15 +376,15 @@ func (l *Ledger) Revoked(serial string) bool {
 	return ok
 }
 
-// Rules stand for an authority, a roster and some revocations. While a ledger's are equal, it admits the same certificates.
+// Rules identify an authority, a roster and a set of revocations. Equal rules admit the same certificates.
 type Rules struct {
 	authority string
 	roster    *Roster
-	// No revocation is ever dropped.
+	// revocations is their number, which identifies them since none is ever dropped.
 	revocations int
 }
 
-// Rules returns the present ones, under the named authority.
+// Rules returns the rules in force, under the named authority.
 func (l *Ledger) Rules(authority string) Rules {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -365,16 +400,41 @@ func (l *Ledger) Revocations() []client.Revocation {
 
 // Mark returns how far a branch is known to have got.
 func (l *Ledger) Mark(branch string) Mark {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.all.Marks[branch]
+	found, known := l.marks.Load(branch)
+	if !known {
+		return Mark{}
+	}
+	held := found.(*heldMark)
+	held.mu.Lock()
+	defer held.mu.Unlock()
+	return held.mark
 }
 
 // Marks returns every branch's mark.
 func (l *Ledger) Marks() map[string]Mark {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return maps.Clone(l.all.Marks)
+	marks := map[string]Mark{}
+	l.eachMark(func(branch string, held *heldMark) { marks[branch] = held.mark })
+	return marks
+}
+
+// withMark calls f under the lock of a branch's mark, which it adds if there is none.
+func (l *Ledger) withMark(branch string, f func(*heldMark)) {
+	found, known := l.marks.Load(branch)
+	if !known {
+		found, _ = l.marks.LoadOrStore(branch, &heldMark{})
+	}
+	held := found.(*heldMark)
+	held.mu.Lock()
+	defer held.mu.Unlock()
+	f(held)
+}
+
+// eachMark is withMark for every branch that has one.
+func (l *Ledger) eachMark(f func(branch string, held *heldMark)) {
+	for key := range l.marks.Range {
+		branch := key.(string)
+		l.withMark(branch, func(held *heldMark) { f(branch, held) })
+	}
 }
 
 // Raise merges mark into the branch's. It reaches the store soon after.
@@ -383,18 +443,19 @@ func (l *Ledger) Marks() map[string]Mark {
 // may not have that many producers, so it lacks some of the mark's, and is behind
 // until it has them or its loss is accepted.
 func (l *Ledger) Raise(branch string, mark Mark) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	old := l.all.Marks[branch]
-	mark = old.Merge(mark)
-	if mark.Generation == old.Generation && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
-		mark.Progress = old.Progress
-	}
-	l.all.Marks[branch] = mark
-	// An idle branch's Seen waits for the next mending.
-	if !old.Covers(mark) || old.Generation != mark.Generation || old.Coverage != mark.Coverage || old.Seen == 0 {
-		l.touch(markKey(branch, mark))
-	}
+	l.withMark(branch, func(held *heldMark) {
+		old := held.mark
+		mark = old.Merge(mark)
+		if !mark.forgives(old) && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
+			mark.Progress = old.Progress
+		}
+		held.mark = mark
+		// A change of Seen alone is not worth a write. It is saved by the next mend.
+		if !old.Covers(mark) || old.Generation != mark.Generation || !slices.Equal(old.Epochs, mark.Epochs) || old.Coverage != mark.Coverage || old.Seen == 0 {
+			held.unsaved = true
+			l.nudge()
+		}
+	})
 }
 
 // ShareHints offers other coordinators, and this one after a restart, some opaque values.

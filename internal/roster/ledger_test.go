@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func (s *memoryStore) wantStored(t *testing.T, when, branch string, want Mark) {
 	t.Helper()
 	l := s.ledger()
 	check(t, l.Load(t.Context()))
-	if got := l.Mark(branch); got.Generation != want.Generation || got.Seen != want.Seen || !maps.Equal(got.Progress, want.Progress) {
+	if got := l.Mark(branch); got.Generation != want.Generation || got.Seen != want.Seen || !maps.Equal(got.Progress, want.Progress) || !slices.Equal(got.Epochs, want.Epochs) {
 		t.Errorf("%s, the store has %.200s", when, fmt.Sprintf("%+v", got))
 	}
 }
@@ -69,7 +70,8 @@ func TestOnlyOldAnonymousNamesAreForgotten(t *testing.T) {
 	if got := has.Lacks(had); !maps.Equal(got, kept) {
 		t.Errorf("it lacks %v", got)
 	}
-	if kept["~e.10"] = 1; !maps.Equal(has.Join(had), kept) || !kept.Covers(had) {
+	kept["~e.10"] = 1
+	if !maps.Equal(has.Join(had), kept) || !kept.Covers(had) {
 		t.Errorf("the two join to %v", has.Join(had))
 	}
 }
@@ -85,6 +87,7 @@ func TestEveryRiseOfAMarkIsSaved(t *testing.T) {
 		{"a batch", Mark{Progress: Progress{"p": 2}}, Mark{Progress: Progress{"p": 2}, Seen: 1}},
 		{"less of one producer", Mark{Progress: Progress{"p": 1, "q": 1}}, Mark{Progress: Progress{"p": 2, "q": 1}, Seen: 1}},
 		{"an accepted loss", Mark{Generation: 1}, Mark{Generation: 1, Seen: 1}},
+		{"a restart", Mark{Generation: 1, Epochs: []Epoch{{ID: 7}}}, Mark{Generation: 1, Epochs: []Epoch{{ID: 7}}, Seen: 1}},
 	} {
 		l.Raise("b1", step.raise)
 		l.flush(t.Context())
@@ -100,7 +103,8 @@ func TestSavingAMarkLosesNothing(t *testing.T) {
 
 	store.err = errors.New("it is down")
 	other.Raise("b1", Mark{Progress: Progress{"q": 1}})
-	if other.flush(t.Context()); other.Trouble() == nil {
+	other.flush(t.Context())
+	if other.Trouble() == nil {
 		t.Error("a failed write is not reported")
 	}
 	store.err = nil
@@ -143,7 +147,8 @@ func longest(prefix string, bytes int) Progress {
 	p := Progress{}
 	for i := 0; ; i++ {
 		name := fmt.Sprint(prefix, i, strings.Repeat("<", 30))
-		if bytes -= (Progress{name: 1}).Bytes(); bytes < 0 {
+		bytes -= (Progress{name: 1}).Bytes()
+		if bytes < 0 {
 			return p
 		}
 		p[name] = math.MaxInt64

@@ -1,112 +1,221 @@
 package roster
 
 import (
+	"cmp"
 	"maps"
-	"strings"
+	"slices"
 
-	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 )
 
-// Progress maps each producer to the number of its last batch. Values of this
-// type are shared between goroutines, so they are replaced and never changed.
+// Accepting a loss forgives the batches that were acknowledged before it, and no
+// later ones. Any disk, a branch's or a coordinator's, can be wiped or come back
+// old, so no counter can show which came first: it starts again, or repeats itself.
+// Epochs can. Each process of a branch has a new, random one.
 //
-// A branch's seq would not do: new updates can carry a rolled-back branch past
-// its old seq while the lost batches are still lost.
-type Progress map[string]uint64
+// A mark therefore names the epochs that its progress was seen in. An acceptance
+// names the epochs that it knew of, which had all ended but the one that accepted.
+// It forgives a mark only if it names all of that mark's epochs. Any other mark
+// still binds, whatever its generation. So forgetting an epoch or an acceptance can
+// make an administrator accept a loss twice, but cannot hide one.
 
 const (
-	// MaxProducerBytes bounds a producer's name.
-	MaxProducerBytes = 256
-	// MaxProgressBytes bounds what is remembered of one branch: about 3,000 producers.
-	MaxProgressBytes = 128 << 10
+	// keptEndedEpochs is how many restarts an old copy of a mark may have missed, and still be forgiven.
+	keptEndedEpochs = 3
+	// MaxForgiven is how many forgiven epochs are remembered.
+	MaxForgiven = 16
 )
 
-// Bytes returns the most that p can take in JSON, however far its batches rise.
-func (p Progress) Bytes() (n int) {
-	for producer := range p {
-		n += len(`"":9223372036854775807,`) + len(producer)
-		for _, r := range producer {
-			if r < ' ' || r > '~' || strings.ContainsRune(`"\<>&`, r) {
-				n += len(`\u0000`) - 1
-			}
-		}
-	}
-	return n
-}
-
-// Covers reports whether p holds every batch that other does, but for anonymous ones that it has forgotten.
-func (p Progress) Covers(other Progress) bool {
-	// Every reply comes here several times, and few have an anonymous producer that is behind.
-	var newest uint32
-	found := false
-	for producer, batch := range other {
-		if !found && anonymous.Is(producer) && p[producer] < batch {
-			newest, found = anonymous.Newest(p), true
-		}
-		if p[producer] < batch && !anonymous.Expired(producer, newest) {
-			return false
-		}
-	}
-	return true
-}
-
-// Join returns the least progress that covers both.
-func (p Progress) Join(other Progress) Progress {
-	if p.Covers(other) {
-		return p
-	}
-	if other.Covers(p) {
-		return other
-	}
-	joined := maps.Clone(p)
-	for producer, batch := range other {
-		joined[producer] = max(joined[producer], batch)
-	}
-	anonymous.DropExpired(joined)
-	return joined
-}
-
-// Lacks returns the entries of other that p does not cover.
-func (p Progress) Lacks(other Progress) Progress {
-	lacking, newest := Progress{}, anonymous.Newest(p)
-	for producer, batch := range other {
-		if p[producer] < batch && !anonymous.Expired(producer, newest) {
-			lacking[producer] = batch
-		}
-	}
-	return lacking
-}
-
-// A Mark is how far a branch is known to have got.
+// A Mark is how far a branch is known to have got. Its maps and slices are shared
+// between goroutines, so they are replaced and never changed.
 type Mark struct {
-	// Generation rises when an administrator accepts a loss. That is the only
-	// way for Progress to fall.
-	Generation uint64   `json:"generation,omitempty"`
-	Progress   Progress `json:"progress,omitempty"`
+	// Generation rises whenever Forgiven changes, and is at least each of its values.
+	Generation uint64 `json:"generation,omitempty"`
+	// Forgiven[e] = g says that a loss was accepted after all that the process
+	// with epoch e had acknowledged in generations below g.
+	Forgiven map[uint64]uint64 `json:"forgiven,omitempty"`
+	// Since is the first generation whose reports still hold. It passes a mark's generation when
+	// one of its epochs is forgiven, so a report holds only while its batches are in Progress.
+	Since uint64 `json:"since,omitempty"`
+	// Progress falls only when the whole mark is forgiven.
+	Progress Progress `json:"progress,omitempty"`
+	// Epochs are the newest first. All of Progress was acknowledged in those that have not Ended, or before them.
+	Epochs []Epoch `json:"epochs,omitempty"`
 	// Seen is when a coordinator last heard from the branch, roughly, in Unix seconds.
 	Seen int64 `json:"seen,omitempty"`
-	// Coverage is the newest of this generation from a snapshot that had lost nothing, or nil.
+	// Coverage is the newest from a snapshot that had lost nothing, or nil. It is forgiven with Progress.
 	Coverage *item.Coverage `json:"coverage,omitempty"`
 }
 
-// Covers reports whether m has lost nothing of other that was not written off.
-func (m Mark) Covers(other Mark) bool {
-	return m.Generation > other.Generation || m.Progress.Covers(other.Progress)
+// An Epoch is what a mark knows of one process of its branch.
+type Epoch struct {
+	ID uint64 `json:"id"`
+	// Ended means that another process has answered since this one did.
+	Ended bool `json:"ended,omitempty"`
+	// Version rises each time that Ended is set or cleared. It is cleared if two processes were alive at once.
+	Version uint64 `json:"version,omitempty"`
 }
 
-// Merge combines two marks of one branch. It is commutative, associative and
-// idempotent, so coordinators may exchange marks in any order and at any time.
+// Bytes returns the most that m's progress and forgiven epochs can take in JSON.
+func (m Mark) Bytes() int {
+	return m.Progress.Bytes() + len(m.Forgiven)*len(`"18446744073709551615":9223372036854775807,`)
+}
+
+// forgives reports whether m knows of a loss that was accepted after all of other's progress.
+// A mark from a build that stored no epochs is forgiven by any higher generation.
+func (m Mark) forgives(other Mark) bool {
+	binds := func(e Epoch) bool { return !e.Ended && m.Forgiven[e.ID] <= other.Generation }
+	return m.Generation > other.Generation && !slices.ContainsFunc(other.Epochs, binds)
+}
+
+// Lacks returns the entries of other's progress that m has neither got nor forgiven.
+func (m Mark) Lacks(other Mark) Progress {
+	if m.forgives(other) || m.Progress.Covers(other.Progress) {
+		return nil
+	}
+	return m.Progress.Lacks(other.Progress)
+}
+
+// Covers reports whether m has lost nothing of other that was not forgiven.
+func (m Mark) Covers(other Mark) bool { return len(m.Lacks(other)) == 0 }
+
+// VouchesFor reports whether m can tell a restored branch, whose snapshot is other, which producers its backup may lack.
+//
+// Any snapshot raises a mark, but only one that is not behind gives it Coverage. A restored branch is behind
+// until a mark has vouched for it, so it cannot have made such a mark itself. Nor can an empty folder.
+func (m Mark) VouchesFor(other Mark) bool {
+	return m.Coverage != nil && m.Coverage.Seq > 0 && !other.forgives(m)
+}
+
+// Merge combines two marks of one branch. Coordinators may exchange marks in any
+// order and any number of times: they come to agree, and lose only what was forgiven.
 func (m Mark) Merge(other Mark) Mark {
+	forgiven := mergeForgiven(m.Forgiven, other.Forgiven)
+	since := max(m.sinceAfter(other, forgiven), other.sinceAfter(m, forgiven))
 	switch {
-	case other.Generation > m.Generation:
-		m.Generation, m.Progress, m.Coverage = other.Generation, other.Progress, other.Coverage
-	case other.Generation == m.Generation:
+	case other.forgives(m):
+		m.Progress, m.Coverage = other.Progress, other.Coverage
+	case !m.forgives(other):
 		m.Progress = m.Progress.Join(other.Progress)
 		if other.Coverage.Compare(m.Coverage) > 0 {
 			m.Coverage = other.Coverage
 		}
 	}
-	m.Seen = max(m.Seen, other.Seen)
+	m.Generation, m.Since = max(m.generationWith(forgiven), other.generationWith(forgiven)), since
+	m.Forgiven, m.Epochs, m.Seen = forgiven, mergeEpochs(m.Epochs, other.Epochs), max(m.Seen, other.Seen)
 	return m
+}
+
+// generationWith returns the least generation that m can have once it knows of forgiven.
+func (m Mark) generationWith(forgiven map[uint64]uint64) uint64 {
+	if maps.Equal(m.Forgiven, forgiven) {
+		return m.Generation
+	}
+	return m.Generation + 1
+}
+
+// sinceAfter returns m's Since once it has met other, and knows of forgiven. An acceptance that names
+// none of m's epochs is from another history, and takes nothing from m's reports.
+func (m Mark) sinceAfter(other Mark, forgiven map[uint64]uint64) uint64 {
+	isNews := func(e Epoch) bool { return forgiven[e.ID] > m.Forgiven[e.ID] }
+	if other.forgives(m) || slices.ContainsFunc(m.Epochs, isNews) {
+		return m.Generation + 1
+	}
+	return m.Since
+}
+
+// Observe returns what a snapshot adds to m. The process with the given epoch must
+// have pinned it after m was read, so every other process in m has ended.
+func (m Mark) Observe(epoch uint64, snapshot Mark) Mark {
+	merged := m.Merge(Mark{Generation: snapshot.Generation, Forgiven: snapshot.Forgiven})
+	// Whatever m has forgiven was accepted before this snapshot, even if the branch has not heard of it.
+	snapshot.Generation, snapshot.Forgiven, snapshot.Epochs = merged.Generation, merged.Forgiven, succeed(m.Epochs, epoch)
+	return snapshot
+}
+
+// Accept returns the mark of a branch that knew what m knows, and has accepted a loss
+// after the given epochs. It has no progress.
+func (m Mark) Accept(epochs []uint64) Mark {
+	accepted := Mark{Generation: m.Generation + 1, Forgiven: map[uint64]uint64{}}
+	for _, epoch := range epochs {
+		accepted.Forgiven[epoch] = accepted.Generation
+	}
+	accepted.Forgiven = mergeForgiven(m.Forgiven, accepted.Forgiven)
+	return accepted
+}
+
+// EpochIDs returns the epochs that an acceptance must name to forgive m, and recent copies of it.
+func (m Mark) EpochIDs() (ids []uint64) {
+	for _, e := range m.Epochs {
+		ids = append(ids, e.ID)
+	}
+	return ids
+}
+
+// succeed returns epochs with all of them ended but id.
+func succeed(epochs []Epoch, id uint64) []Epoch {
+	if len(epochs) == 0 {
+		return []Epoch{{ID: id}}
+	}
+	var changes []Epoch
+	version := epochs[0].Version + 1
+	for _, e := range epochs {
+		if !e.Ended && e.ID != id {
+			changes = append(changes, Epoch{ID: e.ID, Ended: true, Version: version})
+		}
+	}
+	// Some epoch has not ended, so with no changes that one is id.
+	if changes == nil {
+		return epochs
+	}
+	return mergeEpochs(epochs, append(changes, Epoch{ID: id, Version: version}))
+}
+
+// mergeEpochs takes the highest version of each epoch, and drops all but the newest that have ended.
+func mergeEpochs(a, b []Epoch) (merged []Epoch) {
+	if len(b) == 0 || slices.Equal(a, b) {
+		return a
+	}
+	all := slices.Concat(a, b)
+	// Of two with one version, the one that has not ended comes first. So some epoch always binds.
+	slices.SortFunc(all, func(x, y Epoch) int {
+		return cmp.Or(cmp.Compare(y.Version, x.Version), cmp.Compare(x.endedBit(), y.endedBit()), cmp.Compare(x.ID, y.ID))
+	})
+	taken, ended := map[uint64]bool{}, 0
+	for _, e := range all {
+		if taken[e.ID] {
+			continue
+		}
+		taken[e.ID] = true
+		ended += e.endedBit()
+		if !e.Ended || ended <= keptEndedEpochs {
+			merged = append(merged, e)
+		}
+	}
+	return merged
+}
+
+func (e Epoch) endedBit() int {
+	if e.Ended {
+		return 1
+	}
+	return 0
+}
+
+// mergeForgiven takes the higher generation of each epoch, and keeps the MaxForgiven highest.
+func mergeForgiven(a, b map[uint64]uint64) map[uint64]uint64 {
+	if len(b) == 0 || maps.Equal(a, b) {
+		return a
+	}
+	merged := maps.Clone(b)
+	for epoch, generation := range a {
+		merged[epoch] = max(merged[epoch], generation)
+	}
+	newestFirst := slices.SortedFunc(maps.Keys(merged), func(x, y uint64) int {
+		return cmp.Or(cmp.Compare(merged[y], merged[x]), cmp.Compare(x, y))
+	})
+	for _, epoch := range newestFirst[min(len(newestFirst), MaxForgiven):] {
+		delete(merged, epoch)
+	}
+	return merged
 }

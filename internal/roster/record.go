@@ -60,7 +60,7 @@ var shardKeys = func() (keys [markShards]string) {
 
 // markKey returns the record to which a mark is written. Any older copy in the other merges into it.
 func markKey(branch string, mark Mark) string {
-	if mark.Progress.Bytes() > largeMarkBytes {
+	if mark.Bytes() > largeMarkBytes {
 		return largeMarkKey + branch
 	}
 	return shardKeys[crc32.ChecksumIEEE([]byte(branch))%markShards]
@@ -72,8 +72,8 @@ type hint struct {
 	Shared int64 `json:"shared"`
 }
 
-// A record is a part of the ledger. Any two records merge, in any order, to the
-// same result: writers need no lock, and a store that comes back old or empty is
+// A record is a part of the ledger. Records may be merged in any order and any
+// number of times, so writers need no lock, and a store that comes back old or empty is
 // mended by the next write.
 type record struct {
 	Roster      *storedRoster                `json:"roster,omitempty"`

@@ -53,7 +53,8 @@ func Parse(text []byte) (*Roster, error) {
 		return nil, err
 	}
 	roster := &Roster{}
-	if roster.Labels, err = parseHeader(header); err != nil {
+	roster.Labels, err = parseHeader(header)
+	if err != nil {
 		return nil, err
 	}
 	lines := map[string]int{}

@@ -78,7 +78,8 @@ func TestTheLargestRoster(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 		_, err := l.SetRoster(t.Context(), fits, client.RosterEdit{})
-		if check(t, err); len(l.all.Roster.CSV) < maxPackedRoster*95/100 {
+		check(t, err)
+		if len(l.all.Roster.CSV) < maxPackedRoster*95/100 {
 			t.Errorf("%d bytes do not test the limit", len(l.all.Roster.CSV))
 		}
 	})
@@ -124,13 +125,20 @@ func soakStores(t *testing.T, describe func() string, stores ...Store) {
 		ledgers, meters = append(ledgers, l), append(meters, meter)
 	}
 	branches, began := largestRoster(t, 128).Entries, time.Now()
+	// Every branch has been restarted a few times.
+	epochs := make([][]Epoch, len(branches))
+	for i := range epochs {
+		for range 1 + keptEndedEpochs {
+			epochs[i] = succeed(epochs[i], rand.Uint64())
+		}
+	}
 	for step := 0; time.Since(began) < *soak; step++ {
 		const stepsInATurn = 40
 		time.Sleep(time.Until(began.Add(time.Duration(step) * 100 * time.Millisecond)))
 		for n, l := range ledgers {
 			for i := (step + n*stepsInATurn/2) % stepsInATurn; i < len(branches); i += stepsInATurn {
 				producer := fmt.Sprintf("nginx.%08x", uint32(i)*0x9e3779b1)
-				l.Raise(branches[i].Name, Mark{Progress: Progress{producer: uint64(i*7919%1e7 + step/10 + 1)}, Seen: time.Now().Unix()})
+				l.Raise(branches[i].Name, Mark{Progress: Progress{producer: uint64(i*7919%1e7 + step/10 + 1)}, Epochs: epochs[i], Seen: time.Now().Unix()})
 			}
 		}
 		if step%600 == 599 {

@@ -132,7 +132,8 @@ func TestConcurrentEditsOfTheRosterAreAllKept(t *testing.T) {
 		}
 		editors.Wait()
 		l := ledger()
-		if check(t, l.Load(t.Context())); l.Roster().Entries[0].Kbps != 21 || l.Roster().Version != 21 {
+		check(t, l.Load(t.Context()))
+		if l.Roster().Entries[0].Kbps != 21 || l.Roster().Version != 21 {
 			t.Errorf("twenty increments of 1 left %+v", l.Roster())
 		}
 	})
@@ -224,7 +225,8 @@ func TestAWriteJustAfterTheListingIsFollowed(t *testing.T) {
 	put("listed")
 	var seen []string
 	_ = store.Follow(ctx, func(key string, _ []byte) {
-		if seen = append(seen, key); key == "listed" {
+		seen = append(seen, key)
+		if key == "listed" {
 			put("next")
 			put("last")
 		} else if key == "last" {

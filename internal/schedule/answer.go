@@ -26,8 +26,8 @@ func (q *Question) others() item.CounterSet {
 	return q.Also &^ item.CounterSet(0).With(q.Selection.Counter)
 }
 
-// Kind returns the class under which the question is counted, once an outcome has served it.
-func (q *Question) Kind(o *answer.Outcome) string {
+// Class returns the class under which the question is counted, once an outcome has served it.
+func (q *Question) Class(o *answer.Outcome) string {
 	switch {
 	case o.Start.Before(q.arrived):
 		return "recent"
@@ -66,7 +66,9 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		s.answer(j, nil, err)
 		return
 	}
-	o.Verdict, o.Needed, o.Totals = result.Verdict, result.Needed, result.Totals
+	o.Verdict = result.Verdict
+	o.Needed = result.Needed
+	o.Totals = result.Totals
 	if v := j.view; v != nil {
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
 		if v.recent == nil || v.recent.Start.Before(o.Start) {
@@ -87,7 +89,9 @@ func (s *Scheduler) answerLookup(now time.Time, j *job, replies []*report.Reply)
 // newOutcome notes a job's rounds, and why branches were lost. It tells a bad
 // question from an outage: nobody has answered, and most have refused the window.
 func newOutcome(now time.Time, j *job, explain client.Explanation) (*answer.Outcome, error) {
-	explain.SharedBy, explain.Rounds, explain.Seconds = len(j.questions), append([]client.Round{}, j.rounds...), now.Sub(j.start).Seconds()
+	explain.SharedBy = len(j.questions)
+	explain.Rounds = append([]client.Round{}, j.rounds...)
+	explain.Seconds = now.Sub(j.start).Seconds()
 	explain.OwnSeconds = explain.Seconds
 	for _, r := range j.rounds {
 		explain.OwnSeconds -= r.Seconds

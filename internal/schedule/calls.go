@@ -5,24 +5,30 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// A Class says how a call competes for its link.
-type Class uint8
-
+// A job's priority says how its calls compete for the links.
 const (
-	// Urgent is for small familiar questions, which overtake all others.
-	Urgent Class = iota
+	// Urgent is for light jobs, which overtake all others.
+	Urgent = protocol.Urgent
 	// Ordinary is for the other questions.
-	Ordinary
+	Ordinary = protocol.Ordinary
 	// Exempt ignores Treetop's share of the link. It is for the yardstick plan.
-	Exempt
+	Exempt = protocol.Exempt
 	// Background is for upkeep, and for transfers that take minutes.
-	Background
-	classes
+	Background = protocol.Background
+
+	priorities = Background + 1
+)
+
+type (
+	Priority = protocol.Priority
+	// Progress is the evidence on a call that is open.
+	Progress = protocol.Progress
 )
 
 // One call to each branch may linger after its round has given it up: for lingerTime, if its reply is at most lingerBytes.
@@ -34,9 +40,9 @@ type Call struct {
 	// Place is the branch's in the Fleet as last observed.
 	Place int
 	// Reads is the request. The reply has one part for each read, and if Paged there is only one.
-	Reads *wire.Reads
-	Class Class
-	Paged bool
+	Reads    *wire.Reads
+	Priority Priority
+	Paged    bool
 	// MostBytes bounds the parts of an honest reply, or of each page.
 	MostBytes int
 
@@ -78,6 +84,9 @@ func (c *Call) Read(i int, page report.Page, bytes int) Part {
 	return Part{Reply: reply, Bytes: bytes}
 }
 
+// Request returns the i-th read as the coordinator holds it. A simulation answers that, and so need not decode the message.
+func (c *Call) Request(i int) *report.Request { return &c.parts[i].read.Request }
+
 // Failed returns the parts of a call that has failed as a whole.
 func (c *Call) Failed(absence *Absence) []Part {
 	return slices.Repeat([]Part{{Absence: absence}}, len(c.parts))
@@ -89,20 +98,21 @@ type Rejection struct {
 	Why   error
 }
 
-// sendCall starts a call with some reads of one branch. Pins has the numbers of those that are in use.
+// sendCall starts a call with some reads of one branch. It tells the branch which pins are still in use.
 func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	r, member := parts[0].round, parts[0].member
 	b := r.job.members[member]
 	c := &Call{
-		Place: b.place, Class: r.job.class, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts, sent: now,
+		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts, sent: now,
 		Reads: &wire.Reads{Take: !r.job.pinned[member], OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	for _, p := range parts {
 		j := p.round.job
 		// The branch keeps its pin while the others are waited for.
 		lease := max(0, j.deadline.Sub(now)) + 3*j.leastRound() + leastBudget
-		read := &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: wire.NewSelection(j.selection), Ask: p.read.Ask}
-		c.Reads.Reads, c.MostBytes = append(c.Reads.Reads, read), c.MostBytes+p.read.MostBytes()
+		read := &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: p.round.selection, Ask: p.read.Ask}
+		c.Reads.Reads = append(c.Reads.Reads, read)
+		c.MostBytes += p.read.MostBytes()
 		p.round.calls[p.member] = c
 		p.round.describe().BytesSent += int64(p.read.Down)
 	}
@@ -128,8 +138,9 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	}
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()
-		// A watch is so short that it proves little.
-		c.branch.overdue = c.branch.overdue && c.parts[0].read.Ask.Rising != 0
+		if c.parts[0].read.Ask.Rising == 0 {
+			c.branch.overdue, c.branch.replied = false, now
+		}
 		if now.Sub(c.sent) > mostWork/2 {
 			c.branch.caughtUp = now
 		}
@@ -143,7 +154,7 @@ func (c *Call) wanted() bool {
 	return slices.ContainsFunc(c.parts, func(p part) bool { return p.round.calls[p.member] == c })
 }
 
-// abandon follows a round that has stopped waiting for a call.
+// abandon cancels a call that no round is waiting for any more, or lets it linger.
 func (s *Scheduler) abandon(c *Call) {
 	if c.ended || c.wanted() {
 		return

@@ -12,38 +12,37 @@ import (
 // reserved when it is admitted, by what such jobs have lately taken. It is revised as each
 // round is planned, and returned as each ends. Costs order work and refuse questions. They never end a wait for a branch.
 type cost struct {
-	// links is for the slowest of its links, at the share of them that can be kept up. They are the part breadth of the fleet.
+	// links is the time on the slowest of its links, at Treetop's share. breadth is the part of the fleet that it reads, from 0 to 1.
 	links, breadth float64
-	port           float64
+	// port is the time on the coordinator's port, and cores that on the cores which plan ordinary jobs.
+	port, cores float64
 }
 
 // seconds returns the time that the work takes of the resource that is scarcest for it.
-func (c cost) seconds() float64 { return max(c.links, c.port) }
+func (c cost) seconds() float64 { return max(c.links, c.port, c.cores) }
 
 // common returns the time by which it holds up work on other branches.
-func (c cost) common() float64 { return max(c.links*c.breadth, c.port) }
+func (c cost) common() float64 { return max(c.links*c.breadth, c.port, c.cores) }
 
 func (c cost) plus(d cost) cost {
-	return cost{c.links + d.links, c.breadth, c.port + d.port}
+	return cost{c.links + d.links, c.breadth, c.port + d.port, c.cores + d.cores}
 }
 
 func (c cost) minus(d cost) cost {
-	return cost{max(0, c.links-d.links), c.breadth, max(0, c.port-d.port)}
+	return cost{max(0, c.links-d.links), c.breadth, max(0, c.port-d.port), max(0, c.cores-d.cores)}
 }
 
 func (c cost) atLeast(d cost) cost {
-	return cost{max(c.links, d.links), c.breadth, max(c.port, d.port)}
+	return cost{max(c.links, d.links), c.breadth, max(c.port, d.port), max(c.cores, d.cores)}
 }
-
-// wireBytes estimates a message with its headers, and its copies or parity.
-func wireBytes(message float64) float64 { return message + min(message, packetBytes/2) + headerBytes }
 
 // linkSeconds returns the time for which an exchange takes up the busier way of a link's share.
+// It leaves out copies and parity, which a link does not send while it has a queue.
 func linkSeconds(l plan.Link, down, up float64) float64 {
-	return max(wireBytes(down)/max(l.Down, 1), wireBytes(up)/max(l.Up, 1)) / max(l.Share, 0.01)
+	return max((down+headerBytes)/max(l.Down, 1), (up+headerBytes)/max(l.Up, 1)) / max(l.Share, 0.01)
 }
 
-// slowest returns the largest of some links' figures, but for the stragglers'. It sorts them.
+// slowest returns the 98th percentile of some links' figures, so that a few bad links do not decide. It sorts them.
 func slowest(figures []float64) float64 {
 	if len(figures) == 0 {
 		return 0
@@ -59,8 +58,8 @@ type kind struct {
 }
 
 // A price is the usual cost of a kind of question. It has bytes on a slow link for
-// each row, and seconds of the port for each branch.
-type price struct{ bytes, port float64 }
+// each row, seconds of the port for each branch, and seconds of the cores for the whole fleet.
+type price struct{ bytes, port, cores float64 }
 
 const (
 	// A question costs as much as if it had baseRows more than its k.
@@ -82,20 +81,32 @@ func (s *Scheduler) price(k kind) price {
 func (s *Scheduler) reserve(j *job) {
 	j.slowest = slices.MaxFunc(j.members, func(a, b *branch) int { return cmp.Compare(a.byteSeconds, b.byteSeconds) })
 	j.byteSeconds = min(j.slowest.byteSeconds, s.byteSeconds)
-	p, n := s.price(kind{j.familiar, tierOf(j.k)}), float64(len(j.members))
-	j.reserved = cost{p.bytes * float64(j.k+baseRows) * j.byteSeconds, n / float64(len(s.roster)), p.port * n}
+	p := s.price(kind{j.familiar, tierOf(j.k)})
+	n := float64(len(j.members))
+	// Only its plan can tell whether it is too large for its budget. So it reserves at most half, and can be admitted beside others.
+	links := min(p.bytes*float64(j.k+baseRows)*j.byteSeconds, j.budget.Seconds()/2)
+	breadth := n / float64(len(s.roster))
+	j.reserved = cost{links, breadth, p.port * n, p.cores * breadth}
 	j.cost = j.reserved
 }
 
-// learnPrice follows a question's job that has ended. A job on few branches says little about the cost for each.
+// learnPrice moves the price of a job's kind towards what the job has cost. A job on few branches moves it less.
 func (s *Scheduler) learnPrice(j *job) {
-	if j.class > Ordinary || j.k == 0 || j.byteSeconds == 0 {
+	if j.priority > Ordinary || j.k == 0 || j.byteSeconds == 0 {
 		return
 	}
-	k, n, gain := kind{j.familiar, tierOf(j.k)}, float64(len(j.members)), priceGain*j.spent.breadth
+	k := kind{j.familiar, tierOf(j.k)}
+	n := float64(len(j.members))
+	gain := priceGain * j.spent.breadth
 	p := s.price(k)
-	p.bytes += gain * (j.spent.links/j.byteSeconds/float64(j.k+baseRows) - p.bytes)
+	// In a job on few branches the one slowest link decides what was spent, and its branch could claim any rate.
+	if len(j.members) >= min(stragglers, len(s.roster)) {
+		p.bytes += gain * (j.spent.links/j.byteSeconds/float64(j.k+baseRows) - p.bytes)
+	}
 	p.port += gain * (j.spent.port/n - p.port)
+	// There is no first guess at a machine's speed, so the first job sets the price.
+	p.cores = cmp.Or(p.cores, j.spent.cores)
+	p.cores += gain * (j.spent.cores - p.cores)
 	s.prices[k] = p
 }
 
@@ -104,7 +115,7 @@ func (s *Scheduler) spend(now time.Time, j *job, used cost) {
 	before := j.spent.seconds()
 	j.spent = j.spent.plus(used)
 	j.cost, s.reordered = j.reserved.minus(j.spent), true
-	if j.class <= Ordinary {
-		j.asker.load[j.class].add(now, j.spent.seconds()-before)
+	if j.priority <= Ordinary {
+		j.asker.load[j.priority].add(now, j.spent.seconds()-before)
 	}
 }

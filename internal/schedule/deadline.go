@@ -25,31 +25,31 @@ const (
 	leastGrace = 250 * time.Millisecond
 	// A branch is silent after two of its round trips and silenceMargin. That covers several repairs, or a host that stalls.
 	silenceMargin = 1500 * time.Millisecond
-	// mostWork is how long a branch may say that it is still making a reply, without ending another that it was slow over.
+	// mostWork is how long a branch may work on a reply. The time starts again whenever it finishes another slow one.
 	mostWork = 5 * time.Second
 	// The last few branches are one in stragglers.
 	stragglers = 50
 	// Long lists are merged in step, so the others stand still behind the slowest. Once laggingAfter
 	// of the round's time has gone, they go on without one that has been too slow to end by the deadline.
 	laggingAfter = 2.0 / 3
+	// A job has at most mostRounds. A question takes up to answerTime to reach the scheduler, and its answer to leave.
+	mostRounds, answerTime = 3, time.Second
 	// reviewEvery is how often the open calls are looked at.
 	reviewEvery = 50 * time.Millisecond
 )
-
-// Progress is the evidence on a call that is open.
-type Progress struct {
-	// Silence is how long the branch has given no sign of the call. Time that the call
-	// has spent in our own queues, or behind our other calls on its link, is not counted.
-	Silence time.Duration
-	// Work is how long the branch has been saying that it is still making the reply.
-	Work time.Duration
-}
 
 var tooLate = &Absence{Reason: client.Late, Detail: "it was silent, or far behind the other branches; ask with a wait to include it"}
 
 // leastRound is the time that a round gets if it starts near its job's deadline, or after it. So one branch
 // that has used up the wait costs the others nothing.
 func (j *job) leastRound() time.Duration { return min(j.budget, defaultBudget) }
+
+// roundDeadline returns when a round that starts now must end. A job that has stood in the queue
+// until its deadline still has only two leastRounds after that, less answerTime, and its rounds divide them.
+func (j *job) roundDeadline(now time.Time) time.Time {
+	left := j.lastTurn().Add(2*j.leastRound()-answerTime).Sub(now) / time.Duration(max(mostRounds-len(j.rounds), 1))
+	return later(j.deadline, now.Add(min(j.leastRound(), left)))
+}
 
 // endRounds ends the rounds that have nothing left to wait for.
 func (s *Scheduler) endRounds(now time.Time) {
@@ -77,7 +77,8 @@ func (s *Scheduler) endRounds(now time.Time) {
 
 // review gives up on a round's open calls if they are not worth waiting for, unless someone has asked to wait.
 func (s *Scheduler) review(now time.Time, r *round) {
-	j, gone := r.job, now.Sub(r.merging).Seconds()/r.deadline.Sub(r.merging).Seconds()
+	j := r.job
+	gone := now.Sub(r.merging).Seconds() / r.deadline.Sub(r.merging).Seconds()
 	worthWaiting := s.isWorthWaiting(now, r)
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
@@ -89,14 +90,15 @@ func (s *Scheduler) review(now time.Time, r *round) {
 			r.merging = now
 		}
 	case !worthWaiting && j.cost.seconds() > 0:
-		// The job is only waiting, and takes nothing from the others.
+		// The job is only sitting out its wait, so it no longer counts in the others' backlog.
 		j.cost, s.reordered = cost{breadth: j.cost.breadth}, true
 	}
 }
 
+// isWorthWaiting applies the three rules at the top of this file. spare is how many healthy branches the third lets go.
 func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
 	j, spare := r.job, 0
-	if j.isUpkeep() && !j.warms || j.missing > 0 && j.class != Exempt && !r.paged {
+	if j.isUpkeep() && !j.warms || j.missing > 0 && j.priority != Exempt && !r.paged {
 		spare = r.asked / stragglers
 	}
 	mostAnswered := r.open-len(r.paused) <= r.asked/2
@@ -115,17 +117,18 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
 	return false
 }
 
-// isSilent does not count the time before the coordinator last stood still.
+// isSilent reports whether the branch has given no sign of the call for too long. If the coordinator has stood still, that counts from when it ran again.
 func (s *Scheduler) isSilent(now time.Time, c *Call) bool {
 	silence := min(s.config.Progress(c).Silence, now.Sub(s.resumed))
 	return silence > seconds(2*s.usualLink(c.branch).RTT)+silenceMargin
 }
 
-// isOverworked allows for a branch that is working through a queue of our reads.
+// isOverworked reports whether the branch has spent mostWork on the call, and finished no other slow one meanwhile.
 func (s *Scheduler) isOverworked(now time.Time, c *Call) bool {
 	return min(s.config.Progress(c).Work, now.Sub(c.branch.caughtUp)) > mostWork
 }
 
+// isFailing reports whether there is evidence, short of silence on this call, that its branch is in trouble.
 func (s *Scheduler) isFailing(now time.Time, c *Call) bool {
 	earlier := c.branch.lingering
 	stalled := earlier != nil && (s.isSilent(now, earlier) || s.isOverworked(now, earlier))
@@ -146,7 +149,7 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		c := r.calls[member]
 		s.settle(now, r, member, tooLate)
 		if c != nil {
-			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && now.Sub(c.sent) >= defaultBudget
+			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && now.Sub(c.sent) >= defaultBudget && !c.branch.replied.After(c.sent)
 			s.abandon(c)
 		}
 	}

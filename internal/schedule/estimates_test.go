@@ -104,7 +104,7 @@ func (w *world) misjudge(factor func() float64) {
 	for tier := range tiers {
 		for _, k := range []kind{{false, tier}, {true, tier}} {
 			p := w.price(k)
-			w.prices[k] = price{p.bytes / factor(), p.port / factor()}
+			w.prices[k] = price{p.bytes / factor(), p.port / factor(), p.cores / factor()}
 		}
 	}
 }

@@ -33,6 +33,8 @@ type Branch struct {
 	Nominal float64
 	// Slowed means that the link has been seen to deliver far less than it used to.
 	Slowed bool
+	// Untested means that its rates are only the roster's, which may be many times too high.
+	Untested bool
 }
 
 // An Absence says why a branch's reply cannot be counted.
@@ -50,8 +52,10 @@ type branch struct {
 	left time.Time
 	// lingering is the call that a round has given up, and that is still open. It may be nil.
 	lingering *Call
-	// overdue means that a question has waited for it in vain, and that it has answered nothing but watches since.
+	// overdue means that a question has waited its whole budget for a call, and that it has answered nothing but watches since that was sent.
 	overdue bool
+	// replied is when it last answered anything but a watch, whose reply is too short to show much.
+	replied time.Time
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
@@ -78,9 +82,12 @@ type fleet struct {
 	numbers          map[string]int
 	// era rises when the roster changes or a loss is accepted. No question is served by a job of an earlier one.
 	era int
-	// These describe the links that are up and have not slowed. Their mean
-	// share is share, and one byte takes byteSeconds of the slowest links' share.
-	share, byteSeconds float64
+	// The rest describes the links that are up and have not slowed. share is their mean share.
+	share float64
+	// byteSeconds is the time that one byte takes on the slowest of them, at that share.
+	byteSeconds float64
+	// burst is how many seconds of such work 98% of them could send now at their full rate.
+	burst float64
 }
 
 var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}
@@ -99,15 +106,19 @@ func (s *Scheduler) Observe(f Fleet) {
 	}
 	s.Fleet = Fleet{Roster: f.Roster, Port: f.Port}
 	var shares float64
-	byteSeconds := make([]float64, 0, len(s.roster))
+	var byteSeconds, debts []float64
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
 		if b.byteSeconds > 0 {
-			shares, byteSeconds = shares+b.Link.Share, append(byteSeconds, b.byteSeconds)
+			shares += b.Link.Share
+			byteSeconds = append(byteSeconds, b.byteSeconds)
+			debts = append(debts, -min(b.Link.UpCredit, b.Link.DownCredit)*b.byteSeconds)
 		}
 	}
 	if up := len(byteSeconds); up > 0 {
-		s.share, s.byteSeconds = shares/float64(up), slowest(byteSeconds)
+		s.share = shares / float64(up)
+		s.byteSeconds = slowest(byteSeconds)
+		s.burst = -slowest(debts)
 	}
 }
 
@@ -122,7 +133,10 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	if seen.Generation != b.Generation {
 		s.era++
 	}
-	b.Branch, b.place, b.left, b.byteSeconds = *seen, place, time.Time{}, 0
+	b.Branch = *seen
+	b.place = place
+	b.left = time.Time{}
+	b.byteSeconds = 0
 	if l := b.Link; b.Absence == nil && !b.Slowed {
 		b.byteSeconds = 1 / max(min(l.Up, l.Down)*l.Share, 1)
 	}
@@ -142,8 +156,12 @@ func (f *fleet) branchNamed(name string) *branch {
 func (f *fleet) usualLink(b *branch) plan.Link {
 	l := b.Link
 	if b.Slowed || l.Share < f.share/8 {
-		l.RTT, l.Up, l.Down = min(l.RTT, longestTrip), max(l.Up, b.Nominal), max(l.Down, b.Nominal)
-		l.Share, l.UpCredit, l.DownCredit = max(l.Share, f.share), math.Inf(1), math.Inf(1)
+		l.RTT = min(l.RTT, longestTrip)
+		l.Up = max(l.Up, b.Nominal)
+		l.Down = max(l.Down, b.Nominal)
+		l.Share = max(l.Share, f.share)
+		l.UpCredit = math.Inf(1)
+		l.DownCredit = math.Inf(1)
 	}
 	return l
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -120,7 +121,8 @@ func TestABurstOfLookupsGetsNoOtherAskerRefused(t *testing.T) {
 		w.put(Question{Key: fmt.Sprint("/0/", i), Asker: "greedy"})
 	}
 	q := w.put(Question{K: 10, Asker: "modest"})
-	if w.run(time.Minute); !all[q].exact() || all[q].wait > 5*time.Second {
+	w.run(time.Minute)
+	if !all[q].exact() || all[q].wait > 5*time.Second {
 		t.Error(all[q])
 	}
 }
@@ -163,7 +165,8 @@ func TestOneAskerCannotFillAHealthyBranchsMemory(t *testing.T) {
 		w.run(3 * time.Second)
 	}
 	q := w.put(Question{K: 1500, Asker: "modest", Where: in("name", "b01", "b02")})
-	if w.run(40 * time.Second); !all[q].exact() {
+	w.run(40 * time.Second)
+	if !all[q].exact() {
 		t.Errorf("%v, while jobs hold %d MB of %d", all[q], w.jobBytes>>20, w.memory()>>20)
 	}
 }
@@ -275,7 +278,8 @@ func TestAQuestionThatJoinsAnotherKeepsItsOwnWait(t *testing.T) {
 	w.put(Question{K: 3, Wait: 30 * time.Second})
 	w.run(29 * time.Second)
 	q := w.put(Question{K: 3, Wait: 30 * time.Second, MaxAge: time.Minute})
-	if w.run(time.Minute); !all[q].exact() {
+	w.run(time.Minute)
+	if !all[q].exact() {
 		t.Errorf("with wait=30s, and the branch back after 6 s: %v", all[q])
 	}
 }
@@ -288,7 +292,8 @@ func TestAQuestionJoinsNoJobOfAnEarlierRoster(t *testing.T) {
 	w.run(100 * time.Millisecond)
 	w.add(200*time.Millisecond, 1000, "west", 100)
 	q := w.put(Question{K: 3, MaxAge: time.Minute})
-	if w.run(time.Minute); all[q].Branches != len(w.sites) {
+	w.run(time.Minute)
+	if all[q].Branches != len(w.sites) {
 		t.Errorf("%v, over %d of the %d branches that were on the roster when it arrived", all[q], all[q].Branches, len(w.sites))
 	}
 }
@@ -320,7 +325,8 @@ func TestAStalledListCostsNoSlowHealthyBranch(t *testing.T) {
 	alone := all[q]
 	w.sites[0].lie = stallLists
 	q = w.put(Question{K: 3, TPUT: true, Alpha: 0.5, Wait: 300 * time.Second})
-	if w.run(10 * time.Minute); len(all[q].Missing) != 1 {
+	w.run(10 * time.Minute)
+	if len(all[q].Missing) != 1 {
 		t.Errorf("%v; with no stall: %v", all[q], alone)
 	}
 }
@@ -351,7 +357,7 @@ func stallLists(ask *wire.Ask, _ *wire.Tell) time.Duration {
 	return map[bool]time.Duration{true: time.Hour}[ask.Paged]
 }
 
-// No plan has ended when the flood comes, so all of it is admitted.
+// One question has shown what a plan costs. Only those that the cores could not plan within the budget are refused.
 func TestAFloodOfSlowPlansDoesNotHoldUpAnotherAsker(t *testing.T) {
 	t.Parallel()
 	for _, flood := range []int{30, 200} {
@@ -368,13 +374,16 @@ func TestAFloodOfSlowPlansDoesNotHoldUpAnotherAsker(t *testing.T) {
 		q := w.put(Question{Selection: under("/1/"), K: 10, Asker: "modest"})
 		w.run(10 * time.Minute)
 		var longest time.Duration
+		refused := false
 		for _, g := range all {
 			longest = max(longest, g.wait)
-			if !g.exact() {
+			if errors.Is(g.err, ErrBusy) && g.wait == 0 {
+				refused = true
+			} else if !g.exact() {
 				t.Errorf("in a flood of %d: %v", flood, g)
 			}
 		}
-		if all[q].wait > 6*time.Second || longest > time.Duration(flood)*time.Second {
+		if !all[q].exact() || all[q].wait > 6*time.Second || longest > defaultBudget*3/2 || refused && longest < defaultBudget {
 			t.Errorf("beside a flood of %d: %v; the longest wait of all is %v", flood, all[q], longest)
 		}
 	}
@@ -453,7 +462,8 @@ func TestOneAskersShortWaitIsNoEvidenceAgainstABranch(t *testing.T) {
 	w.run(5500 * time.Millisecond)
 	w.sites[0].delay = 600 * time.Millisecond
 	q := w.put(Question{K: 3, Asker: "another"})
-	if w.run(time.Minute); !all[q].exact() {
+	w.run(time.Minute)
+	if !all[q].exact() {
 		t.Error(all[q])
 	}
 }
@@ -471,7 +481,8 @@ func TestAFewWaitsHoldUpNoSmallQuestion(t *testing.T) {
 			w.run(time.Second)
 		}
 		q := w.put(Question{K: 30, Cold: true, Asker: "modest", Where: in("name", "b05", "b06", "b07", "b08", "b09", "b10")})
-		if w.run(80 * time.Second); !all[q].exact() || all[q].wait > 2*time.Second {
+		w.run(80 * time.Second)
+		if !all[q].exact() || all[q].wait > 2*time.Second {
 			t.Errorf("%d askers: %v, while jobs hold %d KB of %d", askers, all[q], w.jobBytes>>10, w.memory()>>10)
 		}
 	}
@@ -549,5 +560,27 @@ func TestASteadyFloodOfSlowPlansCrowdsOutNobody(t *testing.T) {
 	}
 	if longest > time.Minute {
 		t.Errorf("a question was admitted, and waited %v", longest)
+	}
+}
+
+// One question's reply is too long for the slowest link, which goes on delivering all others.
+func TestOneLongReplyIsNoEvidenceAgainstABranchThatAnswersOthers(t *testing.T) {
+	t.Parallel()
+	w := rogueWorld(Config{NoUpkeep: true}, 100)
+	w.await(t, &Question{K: 3})
+	all := w.record()
+	w.sites[0].queued, w.sites[0].delay = true, time.Minute
+	w.put(Question{Selection: under("/1/"), K: 3, Asker: "greedy"})
+	w.run(time.Second)
+	w.sites[0].delay = 600 * time.Millisecond
+	var questions []*Question
+	for range 15 {
+		questions = append(questions, w.put(Question{K: 3, Asker: "another"}))
+		w.run(4 * time.Second)
+	}
+	for i, q := range questions {
+		if !all[q].exact() {
+			t.Errorf("question %d is %v", i+1, all[q])
+		}
 	}
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -14,9 +15,9 @@ import (
 // it, the garbage collector needs room, and the scheduler spends the rest.
 const (
 	// baseBytes and branchBytes are what a coordinator holds with no view and no question.
-	baseBytes, branchBytes = 64 << 20, 160 << 10
-	// liveShare is the part of the limit that may be in use. Garbage fills the rest between collections.
-	liveShare = 0.7
+	baseBytes, branchBytes = 64 << 20, 32 << 10
+	// liveFraction is the part of the limit that may be in use. Garbage fills the rest between collections.
+	liveFraction = 0.625
 	// leastJobBytes is there for replies however low the limit.
 	leastJobBytes = 4 << 20
 	// LeastMemory is the lowest limit that a coordinator accepts.
@@ -29,7 +30,7 @@ func DefaultMemory(branches int) int { return 5<<29 + branches*(512<<10) }
 // memory returns how much of the limit views and jobs may hold.
 func (s *Scheduler) memory() int {
 	limit := cmp.Or(s.config.Memory, DefaultMemory(len(s.roster)))
-	return max(int(liveShare*float64(limit))-baseBytes-len(s.roster)*branchBytes, limit/8)
+	return max(int(liveFraction*float64(limit))-baseBytes-len(s.roster)*branchBytes, limit/8)
 }
 
 // jobLimit returns how much all jobs together may hold.
@@ -45,8 +46,8 @@ func (s *Scheduler) cacheBytes() (size int) {
 	return size
 }
 
-// unpacked is how many times its size on the wire a reply takes in memory, with what is made of it.
-const unpacked = 4
+// unpacked is how many times its size on the wire a reply takes in memory, with what is made of it. A report stays packed, and takes less.
+const unpacked, unpackedReport = 4, 1.5
 
 // These bound the window that package link grants to a list.
 const leastWindow, mostWindow = 64 << 10, 384 << 10
@@ -59,7 +60,21 @@ func readBytes(l plan.Link, read *plan.Read, paged bool) int {
 		up = min(up, 2*report.PageBytes)
 		unread = min(read.Up-up, max(2.5*l.Up*l.RTT, leastWindow), mostWindow)
 	}
-	return 3<<10 + unpacked*int(up) + int(unread) + read.BaseBytes()
+	if read.Ask.GetReport() != nil {
+		return 3<<10 + int(unpackedReport*up) + read.BaseBytes()
+	}
+	// An outline is held as it came, and copied once.
+	outline := min(read.OutlineBytes(), int(up))
+	return 3<<10 + unpacked*(int(up)-outline) + 2*outline + int(unread) + read.BaseBytes()
+}
+
+// growth estimates by how much a read raises the memory in use. A report that replaces its view's last one adds only the difference.
+func (j *job) growth(b *branch, read *plan.Read, paged bool) int {
+	bytes := readBytes(b.Link, read, paged)
+	if j.replaces && j.view.report(b.number) != nil {
+		bytes -= min(read.BaseBytes(), j.view.report(b.number).Bytes())
+	}
+	return bytes
 }
 
 var noMemory = &Absence{Reason: client.OverBudget, Detail: "its reply needs more of the coordinator's memory than there is for it"}
@@ -90,10 +105,11 @@ func (s *Scheduler) release(j *job) {
 // measureRound estimates the memory that the job's planned round will take.
 func (s *Scheduler) measureRound(j *job) {
 	j.need, j.crowds = 0, false
+	j.replaces = j.view != nil && !slices.ContainsFunc(s.jobs, func(other *job) bool { return other != j && other.view == j.view })
 	for i, read := range j.planned.Reads {
 		if read != nil {
 			b := j.members[i]
-			bytes := readBytes(b.Link, read, j.planned.Paged)
+			bytes := j.growth(b, read, j.planned.Paged)
 			j.need, j.crowds = j.need+bytes, j.crowds || b.held+bytes > s.branchLimit()/2
 		}
 	}
@@ -110,11 +126,11 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	for _, other := range s.jobs {
 		if other != j && other.bytes > 0 {
 			largest, underWay = max(largest, other.bytes), underWay || other.planned == nil
-			earlier = earlier || other.asker == j.asker && other.class == j.class && other.bytes >= j.bytes && (other.bytes > j.bytes || other.pin < j.pin)
+			earlier = earlier || other.asker == j.asker && other.priority == j.priority && other.bytes >= j.bytes && (other.bytes > j.bytes || other.pin < j.pin)
 		}
 	}
 	// An urgent job will soon give its memory back, and one with a wait may keep it for long.
-	modest, room := j.class == Urgent, s.memory()
+	modest, room := j.priority == Urgent, s.memory()
 	if !j.waitUntil.IsZero() {
 		modest, room = false, room/2
 	}
@@ -129,8 +145,12 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	return true
 }
 
-// makeRoom evicts from the views until so many more bytes fit. Outsized reports are coarsened. Then the view that
-// is worth least for each byte loses the reports that are cheap to send again, or else the rest. Guesses go last.
+// Guesses are kept while they take under one part in guessesPart of the memory.
+const guessesPart = 16
+
+// makeRoom evicts from the views until so many more bytes fit. Outsized reports are coarsened. Then views
+// lose half of their reports at a time, so that each keeps a part in proportion to its worth. A view's size does not count:
+// one that takes twice the memory also spares the links twice as much. Guesses go last.
 func (s *Scheduler) makeRoom(now time.Time, more int) {
 	excess := s.cacheBytes() + s.jobBytes + more - s.memory()
 	if excess <= 0 {
@@ -139,17 +159,27 @@ func (s *Scheduler) makeRoom(now time.Time, more int) {
 	// Some room to spare keeps this from being done for every round.
 	excess += s.memory() / 16
 	for _, v := range s.all {
-		excess -= v.shrink(v.coarsenLargest)
+		excess -= v.coarsenLargest()
 	}
 	views := s.idleViews(now)
 	reported := slices.DeleteFunc(slices.Clone(views), func(v *view) bool { return v.reports == nil })
+	worthOfRest := func(v *view) float64 { return math.Ldexp(v.worth(now), v.halved) }
 	for excess > 0 && len(reported) > 0 {
-		v := slices.MinFunc(reported, func(a, b *view) int { return cmp.Compare(a.density(now), b.density(now)) })
-		excess -= v.shrink(func() { s.thin(v) })
+		v := slices.MinFunc(reported, func(a, b *view) int { return cmp.Compare(worthOfRest(a), worthOfRest(b)) })
+		excess -= v.shrink(func() { s.halve(v) })
 		if v.reports == nil {
 			reported = without(reported, v)
 		}
 	}
+	if excess <= 0 {
+		return
+	}
+	// The idle views now have only their guesses. Forgetting a few would free little, and make their next questions first-time ones.
+	guesses := 0
+	for _, v := range views {
+		guesses += v.bytes
+	}
+	excess = min(excess, guesses-s.memory()/guessesPart)
 	for _, v := range slices.Backward(views) {
 		if excess > 0 {
 			excess -= v.shrink(func() { s.forget(v) })
@@ -165,30 +195,42 @@ func (v *view) shrink(change func()) int {
 	return before - v.bytes
 }
 
-// coarsenLargest cuts down a report that takes more memory than all the rest of its view's.
-func (v *view) coarsenLargest() {
+// coarsenLargest cuts down a report that takes more memory than all the rest of its view's, and returns the bytes that this frees.
+// It does not measure the view again: a job may have added reports to it, and is still charged for those.
+func (v *view) coarsenLargest() (freed int) {
 	for number, r := range v.reports {
-		if r.Report != nil && 8*len(r.Ceilings) > v.bytes {
-			v.reports[number].Report = r.Coarsened(max(0, v.bytes-r.Bytes()) / 4 / len(v.reports))
-			return
+		if r.Report != nil && 2*r.Ceilings.Bytes() > v.bytes && r.Bytes() <= v.bytes {
+			coarse := r.Coarsened((v.bytes - r.Bytes()) / 4 / len(v.reports))
+			freed = r.Bytes() - coarse.Bytes()
+			v.reports[number].Report = coarse
+			v.bytes -= freed
+			return freed
 		}
 	}
+	return 0
 }
 
-// thinSlack is how much later than the longest round trip a thin view's question may be answered. Few reports
-// are then worth keeping, and so all views keep those. Without any, a question waits twice as much longer.
-const thinSlack = 0.15
+// After mostHalvings a view's reports take about as much memory as its guess, and the rest go at once.
+const mostHalvings = 4
 
-// thin drops the reports of the branches that could send a whole new one in that time. Those are most of a view's bytes.
-// A view that is thin already loses them all.
-func (s *Scheduler) thin(v *view) {
-	if v.thin {
-		v.reports, v.recent = nil, nil
+// halve drops the half of a view's reports that would be sent again soonest. Those of absent branches bound them, and stay to the last.
+func (s *Scheduler) halve(v *view) {
+	v.halved++
+	if v.halved > mostHalvings {
+		v.reports, v.recent, v.next = nil, nil, nil
 	}
+	if v.next != nil {
+		v.next.shrink(func() { s.halve(v.next) })
+	}
+	var present []int
+	takes := make([]float64, len(v.reports))
 	for number, r := range v.reports {
-		if b := s.branches[number]; r.Report != nil && b.Absence == nil && b.Link.RTT+float64(r.Bytes())/b.Link.Up < longestTrip+thinSlack {
-			v.reports[number] = kept{}
+		if b := s.branches[number]; r.Report != nil && b.Absence == nil {
+			present, takes[number] = append(present, number), b.Link.RTT+linkSeconds(s.usualLink(b), 0, float64(r.Bytes()))
 		}
 	}
-	v.thin = true
+	slices.SortFunc(present, func(a, b int) int { return cmp.Compare(takes[a], takes[b]) })
+	for _, number := range present[:len(present)/2] {
+		v.reports[number] = kept{}
+	}
 }

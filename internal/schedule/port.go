@@ -30,7 +30,8 @@ func (p Port) seconds(down, up float64) float64 {
 	}
 	longer := min(max(down, up), mostCharged)
 	packets := 2 + longer/packetBytes
-	return max(packets/p.Packets, (wireBytes(longer)+packets*headerBytes)/p.Bytes)
+	spare := min(longer, packetBytes/2)
+	return max(packets/p.Packets, (longer+spare+(packets+1)*headerBytes)/p.Bytes)
 }
 
 // sendCalls sends as many of the reads that have not left as the port has room for.
@@ -64,7 +65,7 @@ func (p part) mayShare() bool {
 	return !j.pinned[p.member] && !p.round.paged && (j.brief || p.read.Down+p.read.Up <= packetBytes)
 }
 
-// board returns a read, with the other jobs' reads of its branch and class that can travel with it.
+// board returns a read, with the other jobs' reads of its branch and priority that can travel with it.
 func (s *Scheduler) board(first part) []part {
 	parts, j := []part{first}, first.round.job
 	b := j.members[first.member]
@@ -72,7 +73,7 @@ func (s *Scheduler) board(first part) []part {
 		if p == first || !p.isUnsent() {
 			return true
 		}
-		boards := first.mayShare() && p.round.job.class == j.class && len(parts) < wire.MaxReads
+		boards := first.mayShare() && p.round.job.priority == j.priority && len(parts) < wire.MaxReads
 		if boards {
 			parts = append(parts, p)
 		}

@@ -19,23 +19,23 @@ import (
 //     budget. Otherwise it is refused. One that has been admitted is never refused.
 //   - A job starts when its backlog is under startBacklog.
 //
-// The order is by class, and then by turn. A job's turn is the time at which it would
-// end if the coordinator were shared evenly among the askers, and each asker's part evenly among its jobs.
-// So short jobs pass long ones, and an asker with many jobs waits mostly for those.
+// The order is by priority, and then by turn. A job's turn is the time at which it would
+// end if the coordinator were shared evenly among the askers, and each asker's jobs were served in order.
+// So an asker with many jobs waits mostly for those. A short job passes a long one that came just before it.
 // Later arrivals have later turns, so no job is passed for ever.
 const (
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
 	startBacklog = 4.0
-	// An asker's light jobs are urgent while they take under urgentShare of the coordinator.
-	urgentShare = 0.5
+	// An asker's light jobs are urgent while they take under urgentFraction of the coordinator.
+	urgentFraction = 0.5
 	// loadHalfLife is how fast past work is forgotten.
 	loadHalfLife = 20 * time.Second
-	// Light jobs start together, so that they share calls. A wave is the time that one call to each branch takes the port.
-	// The first to come waits gatherFirst of a wave, in case it is one of a dashboard's. After a start the next waits gatherNext.
+	// Light jobs start in groups, so that they share calls. A wave is the time that one call to each branch takes the port.
+	// The first job waits gatherFirst waves, in case the rest of a dashboard is coming. The next group starts gatherNext waves after that.
 	gatherFirst, gatherNext = 0.4, 3
 	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
 	mostPins = wire.MaxPins - mostUpkeepJobs
-	// Jobs with a long wait may hold lastingPins of those. Of either kind, one asker may hold three times as many as it leaves free.
+	// Jobs with a long wait may hold lastingPins of those.
 	lastingPins = mostPins * 7 / 8
 )
 
@@ -57,7 +57,7 @@ type queue struct {
 
 // An asker is a token or an address.
 type asker struct {
-	// load is the part of the coordinator that its jobs have lately taken, by their class.
+	// load is the part of the coordinator that its jobs have lately taken, by their priority.
 	load [Ordinary + 1]average
 	// bytes is the memory that its jobs hold, and planning counts those that are on a core.
 	bytes, planning int
@@ -74,7 +74,8 @@ func (a *average) read(now time.Time) float64 {
 }
 
 func (a *average) add(now time.Time, amount float64) {
-	a.rate, a.at = a.read(now)+amount*math.Ln2/loadHalfLife.Seconds(), now
+	a.rate = a.read(now) + amount*math.Ln2/loadHalfLife.Seconds()
+	a.at = now
 }
 
 // Ask takes a question. Its Answer comes in some later Actions, unless it is withdrawn.
@@ -89,6 +90,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Outcome: recent})
 		return
 	}
+	s.slide(q)
 	j := s.newQuestionJob(now, q, members)
 	if i := slices.IndexFunc(s.jobs, func(other *job) bool { return other.canServe(j) }); i >= 0 {
 		s.merge(s.jobs[i], j)
@@ -102,18 +104,23 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 	}
 }
 
-// merge has j serve the question of a new job too. If j has not started, it takes the better place of the two, and the longer wait.
+// merge has j answer the question of a new job too. If j has not started, it takes the earlier place of the two and the later deadline.
 func (s *Scheduler) merge(j, new *job) {
 	if !j.started {
 		if !j.waitUntil.IsZero() {
 			j.waitUntil, j.deadline = new.waitUntil, new.deadline
 		}
 		if new.compare(j) < 0 {
-			j.asker, j.class, j.turn, s.reordered = new.asker, new.class, new.turn, true
+			j.asker = new.asker
+			j.priority = new.priority
+			j.turn = new.turn
+			s.reordered = true
 		}
 	}
 	q := new.questions[0]
-	j.questions, j.k, q.job = append(j.questions, q), max(j.k, q.K), j
+	j.questions = append(j.questions, q)
+	j.k = max(j.k, q.K)
+	q.job = j
 }
 
 // Withdraw drops a question that nobody waits for any more.
@@ -128,7 +135,7 @@ func (s *Scheduler) Withdraw(now time.Time, q *Question) {
 	}
 }
 
-// askerNamed also forgets the askers that have no job and next to no load.
+// askerNamed returns the asker with that name. When it adds one, it forgets those that have no job and next to no load.
 func (s *Scheduler) askerNamed(now time.Time, name string) *asker {
 	if s.askers[name] == nil {
 		busy := map[*asker]bool{}
@@ -145,38 +152,56 @@ func (s *Scheduler) askerNamed(now time.Time, name string) *asker {
 
 // compare gives the queue's order. The yardstick waits its turn among the ordinary jobs.
 func (j *job) compare(other *job) int {
-	rank := [classes]int{Ordinary: 1, Exempt: 1, Background: 2}
-	return cmp.Or(rank[j.class]-rank[other.class], j.turn.Compare(other.turn))
+	rank := [priorities]int{Ordinary: 1, Exempt: 1, Background: 2}
+	return cmp.Or(rank[j.priority]-rank[other.priority], j.turn.Compare(other.turn))
 }
 
-// mayBeUrgent reports whether an asker's urgent jobs, past and yet to start, leave it room for another.
+// mayBeUrgent reports whether an asker may have another urgent job. One that floods the coordinator with light questions may not.
 func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
 	queued := 0.0
 	for _, j := range s.jobs {
-		if j.asker == a && j.class == Urgent && !j.started {
+		if j.asker == a && j.priority == Urgent && !j.started && !j.follows() {
 			queued += j.cost.common()
 		}
 	}
-	return a.load[Urgent].read(now) < urgentShare && queued < startBacklog
+	return a.load[Urgent].read(now) < urgentFraction && queued < startBacklog
+}
+
+// place gives a new job its priority, its cost and its turn.
+func (s *Scheduler) place(now time.Time, j *job) {
+	if j.isLight() && s.mayBeUrgent(now, j.asker) {
+		j.priority = Urgent
+	}
+	s.reserve(j)
+	s.takeTurn(now, j)
 }
 
 // takeTurn sets a job's turn by its present cost. No turn is later than the end of the budget.
 func (s *Scheduler) takeTurn(now time.Time, j *job) {
-	j.turn, s.reordered = j.arrived.Add(min(s.fairTime(now, j), j.budget)), true
+	j.turn = j.arrived.Add(min(s.fairTime(now, j, j.due()), j.budget))
+	s.reordered = true
 }
 
-// fairTime returns how long a job would take under even sharing within its class. Each
-// other asker gets as much as the job's asker, if it has that much queued or on its way.
-func (s *Scheduler) fairTime(now time.Time, j *job) time.Duration {
-	if j.class > Ordinary {
+// due gives the order of one asker's jobs: by arrival plus cost, less the haste of a short wait.
+func (j *job) due() time.Time { return j.arrived.Add(seconds(j.reserved.seconds()) - j.haste()) }
+
+// haste is how much sooner than the usual budget the job is to end.
+func (j *job) haste() time.Duration { return max(0, defaultBudget-j.budget) }
+
+// fairTime returns how long a job would take under even sharing within its priority, behind those of its asker's that are
+// due by some time. Each other asker gets as much as the job's asker, if it has that much queued or on its way.
+func (s *Scheduler) fairTime(now time.Time, j *job, due time.Time) time.Duration {
+	if j.priority > Ordinary {
 		return 0
 	}
 	own, queued := j.cost.seconds(), map[*asker]float64{}
 	for _, other := range s.jobs {
 		switch {
-		case other == j || other.class != j.class:
+		case other == j || other.priority != j.priority || other.isUpkeep():
 		case other.asker == j.asker:
-			own += min(other.cost.seconds(), j.cost.seconds())
+			if !other.due().After(due) {
+				own += other.cost.seconds()
+			}
 		default:
 			queued[other.asker] += other.cost.common()
 		}
@@ -184,21 +209,21 @@ func (s *Scheduler) fairTime(now time.Time, j *job) time.Duration {
 	all := seconds(own)
 	for _, a := range s.askers {
 		if a != j.asker {
-			all += seconds(min(queued[a]+a.load[j.class].read(now)*own, own))
+			all += seconds(min(queued[a]+a.load[j.priority].read(now)*own, own))
 		}
 	}
 	return all
 }
 
-// A backlog adds up the costs of urgent and ordinary questions. Jobs with the same slowest link wait for each other in full.
-// For any other, a job's links count by the part of the fleet that they are.
+// A backlog adds up the costs of urgent and ordinary questions. A job delays one with the same slowest link by its whole
+// cost. It delays any other in proportion to the part of the fleet that it reads.
 type backlog struct {
 	all    float64
 	byLink map[*branch]float64
 }
 
 func (b *backlog) add(j *job) {
-	if j.class > Ordinary {
+	if j.priority > Ordinary || j.isUpkeep() || j.follows() {
 		return
 	}
 	if b.byLink == nil {
@@ -211,39 +236,70 @@ func (b *backlog) add(j *job) {
 
 func (b *backlog) of(j *job) float64 { return b.all + b.byLink[j.slowest] }
 
-// admits reports whether a new job is expected to end within its budget.
-func (s *Scheduler) admits(now time.Time, j *job) bool {
+// backlogOf returns the backlog of a job that is not in the queue yet.
+func (s *Scheduler) backlogOf(j *job) float64 {
 	var ahead backlog
-	freePins, own := lastingPins, 0
 	for _, other := range s.jobs {
-		// Planning has no estimate. But if another of the asker's has long been waiting to be planned, so would this one.
-		if other.asker == j.asker && !j.isLight() && other.plan == nil && other.needsCore() && now.Sub(other.start) > j.budget/4 {
-			return false
-		}
 		if other.compare(j) <= 0 {
 			ahead.add(other)
 		}
+	}
+	return ahead.of(j)
+}
+
+// admits reports whether a new job is expected to end within its budget. One that could start now is admitted whatever
+// it seems to cost, since only its plan can tell.
+func (s *Scheduler) admits(now time.Time, j *job) bool {
+	if s.wouldWaitForPin(j) {
+		return false
+	}
+	backlog := s.backlogOf(j)
+	if j.follows() && !j.forerunner.started {
+		backlog = s.backlogOf(j.forerunner)
+	}
+	if backlog < startBacklog && !j.follows() {
+		return true
+	}
+	inItsPlace := max(backlog+j.cost.seconds(), s.fairTime(now, j, j.due()).Seconds())
+	fits := s.duration(j, inItsPlace) <= j.budget
+	if !fits || j.haste() == 0 {
+		return fits
+	}
+	// A short wait passes its asker's other jobs, but only if it would also have been admitted behind them.
+	withoutHaste := s.fairTime(now, j, j.due().Add(j.haste())).Seconds()
+	return s.duration(j, withoutHaste) <= defaultBudget
+}
+
+// duration returns how long some seconds of work like j's will really take. Costs are at
+// the share, but links that have been idle send their first burst at their full rate.
+func (s *Scheduler) duration(j *job, work float64) time.Duration {
+	if j.cost.links > max(j.cost.port, j.cost.cores) {
+		work -= min(work, s.burst*j.cost.breadth) * (1 - s.share)
+	}
+	return seconds(work)
+}
+
+// wouldWaitForPin reports whether j has a long wait, and its asker already has its part of the pins for such jobs.
+func (s *Scheduler) wouldWaitForPin(j *job) bool {
+	free, own := lastingPins, 0
+	for _, other := range s.jobs {
 		if other.isLasting() {
-			freePins--
+			free--
 			if other.asker == j.asker {
 				own++
 			}
 		}
 	}
-	if j.isLasting() && own >= 3*freePins {
-		return false
-	}
-	// Whether it is too large even on its own is for its plan to find out.
-	if ahead.of(j) < startBacklog {
-		return true
-	}
-	return max(ahead.of(j)+j.cost.seconds(), s.fairTime(now, j).Seconds()) <= j.budget.Seconds()
+	return j.isLasting() && !mayTakePin(own, free)
 }
+
+// mayTakePin lets one asker hold three times as many pins of a kind as it leaves free.
+func mayTakePin(held, free int) bool { return held < 3*free }
 
 // isLasting reports whether the job may hold its pins for longer than another can wait for one.
 func (j *job) isLasting() bool { return !j.isUpkeep() && j.budget > defaultBudget }
 
-// lastTurn is when a job stops waiting for the links or for memory. A short wait does not bring that forward.
+// lastTurn is when a job starts whatever its backlog, and a round whatever the memory. A short wait does not bring that forward.
 func (j *job) lastTurn() time.Time { return later(j.deadline, j.arrived.Add(defaultBudget)) }
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
@@ -273,8 +329,8 @@ func (s *Scheduler) startJobs(now time.Time) {
 	var ahead backlog
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
-		near := ahead.of(j) < startBacklog || !now.Before(j.lastTurn())
-		if !j.started && near && pins[j.asker] < 3*freePins && !(gathering && j.isLight()) {
+		near := ahead.of(j) < startBacklog && !j.follows() || !now.Before(j.lastTurn())
+		if !j.started && near && mayTakePin(pins[j.asker], freePins) && !(gathering && j.isLight()) {
 			s.startQuestions(now, j)
 			pin(j)
 			if j.isLight() {

@@ -70,7 +70,8 @@ func TestAFloodOfFamiliarQuestionsLeavesRoomForOtherAskers(t *testing.T) {
 			served := w.served()
 			for second := range 60 {
 				for i := range views {
-					if w.Ask(w.now, flood(i)); c.gap > 0 {
+					w.Ask(w.now, flood(i))
+					if c.gap > 0 {
 						w.run(c.gap)
 					}
 				}
@@ -80,7 +81,8 @@ func TestAFloodOfFamiliarQuestionsLeavesRoomForOtherAskers(t *testing.T) {
 				}
 				w.run(time.Second - views*c.gap)
 			}
-			if w.run(10 * time.Second); served["first-time"] != 10 || served["familiar"] != 10 || served["greedy"] < 600 {
+			w.run(10 * time.Second)
+			if served["first-time"] != 10 || served["familiar"] != 10 || served["greedy"] < 600 {
 				t.Errorf("the others asked ten questions each, and these were served: %v", served)
 			}
 		})
@@ -138,7 +140,8 @@ func TestWithdrawnQuestionsKeepTheirCoresUntilTheirPlansEnd(t *testing.T) {
 	if n := w.computing[Ordinary]; n != w.width(Ordinary) {
 		t.Errorf("%d plans are being made", n)
 	}
-	if w.await(t, &Question{K: 3}); w.computing != [classes]int{} {
+	w.await(t, &Question{K: 3})
+	if w.computing != [priorities]int{} {
 		t.Errorf("with no job left, the cores have %v", w.computing)
 	}
 }
@@ -210,7 +213,8 @@ func TestUpkeepsMemoryGetsNoQuestionRefused(t *testing.T) {
 		w.run(100 * time.Millisecond)
 	}
 	w.Ask(w.now, &Question{K: 3, Cold: true})
-	if w.run(time.Minute); served[""] != 1 {
+	w.run(time.Minute)
+	if served[""] != 1 {
 		t.Error("a lone question was refused")
 	}
 }
@@ -223,7 +227,7 @@ func TestOneAskersWaitsLeaveMemoryForOthers(t *testing.T) {
 	// The scheduler has as much for each branch as it has by default in a fleet of 2,400.
 	large := New(Config{})
 	large.roster = make([]*branch, 2400)
-	w := newWorld(Config{Memory: int(float64(baseBytes+branches*(branchBytes+large.memory()/2400)) / liveShare)})
+	w := newWorld(Config{Memory: int(float64(baseBytes+branches*(branchBytes+large.memory()/2400)) / liveFraction)})
 	for i := range branches {
 		w.add(400*time.Millisecond, 1000, []string{"west", "east"}[i%2], 1000)
 	}
@@ -273,7 +277,8 @@ func TestAWithdrawnQuestionGivesBackItsTimeAtThePort(t *testing.T) {
 		}
 		served, first := w.served(), &Question{K: 3, Cold: true, Asker: "first"}
 		w.Ask(w.now, first)
-		if w.run(50 * time.Millisecond); withdrawn {
+		w.run(50 * time.Millisecond)
+		if withdrawn {
 			w.Withdraw(w.now, first)
 		}
 		w.Ask(w.now, &Question{K: 3, Cold: true, Asker: "second"})
@@ -301,7 +306,8 @@ func TestAQuestionBehindAnotherTakesThreeRoundTripsAtMost(t *testing.T) {
 	}
 	answers := 0
 	w.answered = func(a Answer) {
-		if answers++; a.Err != nil {
+		answers++
+		if a.Err != nil {
 			t.Fatal(a.Err)
 		}
 		rounds, wait := word(a).Rounds, w.now.Sub(a.Question.arrived)
@@ -312,7 +318,231 @@ func TestAQuestionBehindAnotherTakesThreeRoundTripsAtMost(t *testing.T) {
 	w.Ask(w.now, &Question{K: 200, Tag: "first"})
 	w.run(20 * time.Millisecond)
 	w.Ask(w.now, &Question{K: 200, Tag: "second"})
-	if w.run(time.Minute); answers != 2 {
+	w.run(time.Minute)
+	if answers != 2 {
 		t.Errorf("%d answers", answers)
+	}
+}
+
+func TestACrowdThatMustQueueFetchesANewViewOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	for range 3 {
+		w.add(600*time.Millisecond, 128, "west", 2000)
+	}
+	all := w.record()
+	w.put(Question{K: 100})
+	for range 16 {
+		w.put(Question{K: 100, Cold: true})
+	}
+	w.run(500 * time.Millisecond)
+	var crowd []*Question
+	for k := range 60 {
+		crowd = append(crowd, w.put(Question{K: 100 - k, Explain: true}))
+	}
+	w.run(time.Minute)
+	for _, q := range crowd {
+		if g := all[q]; !g.exact() || !g.Explain.Familiar {
+			t.Fatalf("k=%d: %v", q.K, g)
+		}
+	}
+}
+
+func TestAStreamOfSmallQuestionsDoesNotKeepPassingALargeOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	w.add(600*time.Millisecond, 128, "west", 2000)
+	for range 12 {
+		w.put(Question{K: 100, Cold: true})
+	}
+	large := w.put(Question{K: 500, Cold: true})
+	w.run(4 * time.Second)
+	small := w.put(Question{K: 100, Cold: true})
+	if small.job == nil || large.job == nil || small.job.compare(large.job) < 0 {
+		t.Error("a question has passed one that came seconds before it")
+	}
+}
+
+// slowWorld has links on which a first-time question takes about 4 s, with as many others as may start beside it.
+func slowWorld() *world {
+	w := newWorld(Config{NoUpkeep: true})
+	for b := range 3 {
+		w.add(600*time.Millisecond, 128, "west", 300)
+		w.sites[b].queued, w.sites[b].delay = true, 1200*time.Millisecond
+	}
+	return w
+}
+
+// queueUp asks first-time questions that are expected to take so many seconds.
+func (w *world) queueUp(seconds int) *world {
+	for range seconds * 12 / 7 {
+		w.put(Question{K: 100, Cold: true})
+		w.run(time.Millisecond)
+	}
+	w.run(500 * time.Millisecond)
+	return w
+}
+
+func TestAFollowerIsRefusedIfItsLeaderWouldEndTooLate(t *testing.T) {
+	t.Parallel()
+	w := slowWorld().queueUp(16)
+	all := w.record()
+	w.put(Question{K: 100})
+	hurried := w.put(Question{K: 50, Wait: 5 * time.Second})
+	w.run(time.Minute)
+	if g := all[hurried]; g.wait > 10*time.Second {
+		t.Errorf("with a wait of 5 s: %v", g)
+	}
+}
+
+func TestAnAskerDoesNotWaitBehindAnotherAskersQueueForALeader(t *testing.T) {
+	t.Parallel()
+	wait := func(led bool) time.Duration {
+		w := slowWorld().queueUp(16)
+		all := w.record()
+		if led {
+			w.put(Question{K: 100})
+		}
+		for range 8 {
+			w.put(Question{K: 100, Cold: true, Asker: "modest"})
+		}
+		w.run(100 * time.Millisecond)
+		q := w.put(Question{K: 99, Asker: "modest"})
+		w.run(time.Minute)
+		return all[q].wait
+	}
+	if alone, led := wait(false), wait(true); led > alone+2*time.Second {
+		t.Errorf("it waits %v, but %v if the greedy asker has asked the same", alone, led)
+	}
+}
+
+func TestFollowersWhoseLeaderIsWithdrawnAreNotUrgent(t *testing.T) {
+	t.Parallel()
+	w := slowWorld().queueUp(6)
+	forerunner := w.put(Question{K: 100})
+	follower := w.put(Question{K: 50})
+	w.Withdraw(w.now, forerunner)
+	w.sent = func(calls []*Call) {
+		if j := follower.job; j.started && !j.familiar && j.priority == Urgent {
+			t.Fatal("a first-time question overtakes all others")
+		}
+	}
+	w.run(time.Minute)
+}
+
+func TestAFloodOfFollowersCrowdsNobodyOut(t *testing.T) {
+	t.Parallel()
+	w := slowWorld().queueUp(6)
+	all := w.record()
+	w.put(Question{K: 100})
+	// No two have the same wait, so none can serve another.
+	var flood []*Question
+	for i := range 1000 {
+		flood = append(flood, w.put(Question{K: 100, Wait: defaultBudget - time.Duration(i)}))
+	}
+	w.run(10 * time.Second)
+	other := w.put(Question{K: 10, Selection: under("/1/"), Asker: "modest"})
+	w.run(5 * time.Minute)
+	if g := all[other]; !g.exact() || g.wait > 10*time.Second {
+		t.Errorf("another asker: %v", g)
+	}
+	for _, q := range flood {
+		if g := all[q]; g.err == nil && !g.exact() || g.wait > defaultBudget*3/2 {
+			t.Fatalf("one of the flood was admitted: %v", g)
+		}
+	}
+}
+
+func TestAFamiliarQuestionDoesNotWaitWithAFollower(t *testing.T) {
+	t.Parallel()
+	w := slowWorld()
+	w.await(t, &Question{K: 10})
+	all := w.record()
+	w.queueUp(16)
+	w.put(Question{K: 100})
+	w.put(Question{K: 50})
+	familiar := w.put(Question{K: 10})
+	w.run(time.Minute)
+	if g := all[familiar]; !g.exact() || g.wait > 4*time.Second {
+		t.Error(g)
+	}
+}
+
+func TestAQuestionThatSeemsTooLargeIsNotRefusedForAShortQueue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	w.add(600*time.Millisecond, 128, "west", 100)
+	w.sites[0].Link.UpCredit = 0
+	w.observe()
+	all := w.record()
+	for range 10 {
+		w.put(Question{K: 100, Cold: true})
+	}
+	q := w.put(Question{K: 10_000, Cold: true})
+	w.run(time.Minute)
+	if !all[q].exact() {
+		t.Error(all[q])
+	}
+}
+
+// One asker keeps the queue full. Its questions with a short wait must not all be refused while its others are served.
+func TestAShortWaitGetsItsTurnInAFullQueue(t *testing.T) {
+	t.Parallel()
+	w := slowWorld()
+	all := w.record()
+	var short, usual []*Question
+	for i := range 1200 {
+		if i%11 == 0 {
+			short = append(short, w.put(Question{K: 100, Cold: true, Wait: 100 * time.Millisecond}))
+		} else {
+			usual = append(usual, w.put(Question{K: 100, Cold: true}))
+		}
+		w.run(250 * time.Millisecond)
+	}
+	w.run(time.Minute)
+	served := func(questions []*Question, within time.Duration) (part float64) {
+		// The first minute fills the queue.
+		questions = questions[len(questions)/5:]
+		for _, q := range questions {
+			if g := all[q]; g.err == nil && g.wait <= within {
+				part += 1 / float64(len(questions))
+			} else if g.err == nil {
+				t.Errorf("with a wait of %v: %v", q.Wait, g)
+			}
+		}
+		return part
+	}
+	ofShort, ofUsual := served(short, 2*leastBudget), served(usual, defaultBudget*3/2)
+	if ofUsual > 0.8 || ofShort < ofUsual/2 {
+		t.Errorf("%.2f of those with a short wait were served, and %.2f of the others", ofShort, ofUsual)
+	}
+}
+
+func TestAPauseDuringAPlanRaisesNoPrice(t *testing.T) {
+	t.Parallel()
+	w := slowWorld()
+	w.Ask(w.now, &Question{K: 10})
+	task := w.Advance(w.now).Compute[0]
+	task.Run()
+	j := task.jobs[0]
+	w.Computed(w.now.Add(time.Minute), task)
+	if j.spent.cores != 0 {
+		t.Errorf("the job is charged %.1f s of the cores", j.spent.cores)
+	}
+}
+
+func TestThreeFullRoundsEndInTimeHoweverLateTheyStart(t *testing.T) {
+	t.Parallel()
+	arrived := time.Unix(0, 0)
+	for queued := time.Duration(0); queued <= 30*time.Second; queued += time.Second {
+		j, now := newJob(arrived, nil, Ordinary, nil, defaultBudget), arrived.Add(queued)
+		for range mostRounds {
+			end := j.roundDeadline(now)
+			j.rounds = append(j.rounds, client.Round{})
+			if end.Sub(now) < 10*time.Second || end.Sub(arrived) >= 70*time.Second {
+				t.Fatalf("after %v in the queue, round %d lasts from %v to %v", queued, len(j.rounds), now.Sub(arrived), end.Sub(arrived))
+			}
+			now = end
+		}
 	}
 }

@@ -77,7 +77,7 @@ func playAtRandom(t *testing.T, r *rand.Rand) {
 	}
 	w.config.NoUpkeep = true
 	w.run(20 * time.Minute)
-	if len(open)+len(w.jobs)+w.jobBytes+w.upkeeper.bytes+w.watching != 0 || w.computing != [classes]int{} {
+	if len(open)+len(w.jobs)+w.jobBytes+w.upkeeper.bytes+w.watching != 0 || w.computing != [priorities]int{} {
 		t.Errorf("left: %d questions, %d jobs, %d bytes, %d watches, plans %v", len(open), len(w.jobs), w.jobBytes, w.watching, w.computing)
 	}
 	for c := range w.open {

@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -106,7 +107,8 @@ func TestAFalseTotalStartsNoSurveyInASmallFleet(t *testing.T) {
 	}
 	w.run(30 * time.Second)
 	catalogue := w.counters[0].catalogue
-	if w.run(2 * time.Minute); catalogue == nil || w.counters[0].catalogue != catalogue {
+	w.run(2 * time.Minute)
+	if catalogue == nil || w.counters[0].catalogue != catalogue {
 		t.Error("the catalogue was not made just once")
 	}
 }
@@ -123,7 +125,8 @@ func TestAKeyOutsideThePrefixIsAViolation(t *testing.T) {
 				t.Errorf("TPUT %v: %s is listed", tput, it.Key)
 			}
 		}
-		if wantOnlyTheRogueMissing(t, a); a.Missing[0].Violation != client.ViolationBody {
+		wantOnlyTheRogueMissing(t, a)
+		if a.Missing[0].Violation != client.ViolationBody {
 			t.Errorf("TPUT %v: %+v", tput, a.Missing)
 		}
 	}
@@ -159,7 +162,8 @@ func TestAListThatGetsNowhereCostsOnlyItsOwnBranch(t *testing.T) {
 			q := &Question{K: 3, TPUT: true, Alpha: 0.5}
 			w.after(0, func() { q.job.deadline = q.job.start.Add(defaultBudget * 3 / 2) })
 			a, _ := w.await(t, q)
-			if wantOnlyTheRogueMissing(t, a); (a.Missing[0].Violation != "") != (name == "empty pages") {
+			wantOnlyTheRogueMissing(t, a)
+			if (a.Missing[0].Violation != "") != (name == "empty pages") {
 				t.Errorf("%+v", a.Missing)
 			}
 		})
@@ -181,7 +185,8 @@ func TestAStalledListCostsNeitherTheOthersNorTheWait(t *testing.T) {
 			w, page := flatWorld(), 0
 			w.sites[0].lie = func(ask *wire.Ask, _ *wire.Tell) (delay time.Duration) {
 				if ask.Paged {
-					if page++; page == c.page+1 {
+					page++
+					if page == c.page+1 {
 						delay = c.stall
 					}
 				}
@@ -205,7 +210,8 @@ func TestABranchThatOnlySaysItIsWorkingDoesNotHoldUpASurvey(t *testing.T) {
 	t.Parallel()
 	w := rogueWorld(Config{}, 100)
 	w.sites[0].working, w.sites[0].delay = true, time.Hour
-	if w.run(25 * time.Second); w.counters[0].catalogue == nil {
+	w.run(25 * time.Second)
+	if w.counters[0].catalogue == nil {
 		t.Error("there is no catalogue")
 	}
 }
@@ -221,7 +227,8 @@ func TestOneBranchHoldsOnlyItsShareOfTheMemory(t *testing.T) {
 		return 0
 	}
 	a, _ := w.await(t, &Question{K: 3})
-	if wantOnlyTheRogueMissing(t, a); a.Missing[0].Reason != client.OverBudget || w.jobBytes != 0 || w.roster[0].held != 0 {
+	wantOnlyTheRogueMissing(t, a)
+	if a.Missing[0].Reason != client.OverBudget || w.jobBytes != 0 || w.roster[0].held != 0 {
 		t.Errorf("%+v, and %d bytes are still held", a.Missing, w.jobBytes)
 	}
 }
@@ -276,9 +283,12 @@ func TestOneBranchsReportsDoNotEvictTheOthers(t *testing.T) {
 	t.Parallel()
 	w := rogueWorld(Config{NoUpkeep: true, Memory: LeastMemory}, 100)
 	huge := &report.Report{Bounds: proof.Bounds{Source: proof.Source{Snapshot: report.Snapshot{Epoch: 1}}, Names: proof.NoNames, Bits: item.FingerprintBits}}
-	for fp := range report.MaxCeilings {
-		huge.Ceilings = append(huge.Ceilings, proof.NewCeiling(item.Fingerprint(fp), 9))
+	// The fingerprints and levels are spread out, so that packing saves little.
+	var ceilings []proof.Ceiling
+	for i := range report.MaxCeilings {
+		ceilings = append(ceilings, proof.NewCeiling(item.Fingerprint(4*i), item.Level(9+i%2*150)))
 	}
+	huge.Ceilings = proof.PackCeilings(ceilings)
 	var views []*view
 	for i := range 10 {
 		q := &Question{Selection: item.Selection{Prefix: fmt.Sprint("/", i, "/")}, K: 3}
@@ -309,7 +319,82 @@ func TestAJobThatGoesFirstWaitsForMemoryThatWillSoonBeFree(t *testing.T) {
 	w.sent = func([]*Call) { peak = max(peak, w.jobBytes) }
 	w.Ask(w.now, &Question{K: 600, Cold: true, Admitted: true, Wait: time.Minute})
 	w.Ask(w.now, &Question{K: 600, Cold: true, Admitted: true})
-	if w.run(time.Minute); served[""] != 2 || peak > w.memory() {
+	w.run(time.Minute)
+	if served[""] != 2 || peak > w.memory() {
 		t.Errorf("%d answers were exact, and jobs held %d bytes of %d", served[""], peak, w.memory())
+	}
+}
+
+// The rogue's id stays among the view's names. Its short name is that of a key which others then count, and so is its second half.
+func TestAnIDThatIsAlmostAKeysHidesNothing(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []int{10, 20} {
+		w := rogueWorld(Config{NoUpkeep: true}, 2000)
+		almost := reporttest.Secret.ID([]byte("/sleeper"))
+		almost.Hi ^= 1
+		w.sites[0].forged = []proof.Entry{{ID: almost, Value: 3_000_000, Key: "/another"}}
+		w.await(t, &Question{K: 3})
+		w.sites[0].forged = nil
+		for b, s := range w.sites {
+			s.counts["/sleeper"] = 400_000
+			s.batches++
+			if b < restarted {
+				s.Epoch++
+			}
+		}
+		w.observe()
+		if a, _ := w.await(t, &Question{K: 3}); a.Status != client.Exact || a.Items[2].Key != "/sleeper" {
+			t.Errorf("with %d branches restarted it is %s, with %s third and %d missing", restarted, a.Status, a.Items[2].Key, len(a.Missing))
+		}
+	}
+}
+
+// A rogue could keep its leaders for the second question until it has seen the salt of the first.
+func TestQuestionsThatStartTogetherHaveDifferentSalts(t *testing.T) {
+	t.Parallel()
+	w, salts := rogueWorld(Config{NoUpkeep: true}, 2000), map[uint64]bool{}
+	w.sites[0].lie = func(ask *wire.Ask, _ *wire.Tell) time.Duration {
+		if salt := ask.Report.GetSalt(); salt != 0 {
+			salts[salt] = true
+		}
+		return 0
+	}
+	w.put(Question{K: 100, Cold: true})
+	w.put(Question{K: 100, Cold: true})
+	w.run(time.Minute)
+	if len(salts) != 2 {
+		t.Errorf("%d salts", len(salts))
+	}
+}
+
+// The rogue says that its link is very slow and has seven coordinators, and then sends long replies at once.
+// In a question on its small region it is the slowest link.
+func TestARogueDoesNotRaiseThePriceOfQuestionsOnOtherBranches(t *testing.T) {
+	t.Parallel()
+	for _, padded := range []int{0, 3000} {
+		w := newWorld(Config{NoUpkeep: true})
+		for i := range 200 {
+			w.add(200*time.Millisecond, 128, map[bool]string{true: "small", false: "large"}[i < 10], 30)
+		}
+		rogue, real := w.sites[0], w.sites[0].Link
+		rogue.Link.Up, rogue.Link.Share = 900, real.Share/7
+		w.observe()
+		rogue.Link = real
+		padding := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, padded))
+		rogue.lie = func(_ *wire.Ask, tell *wire.Tell) time.Duration {
+			tell.ProtoReflect().SetUnknown(padding)
+			return 0
+		}
+		for i := range 30 {
+			w.await(t, &Question{Selection: under("/", i%10, "/"), K: 10, Where: in("region", "small"), Cold: true})
+		}
+		served := w.served()
+		for i := range 10 {
+			w.put(Question{Selection: under("/", i, "/"), K: 10, Where: in("region", "large")})
+		}
+		w.run(time.Minute)
+		if served[""] != 10 {
+			t.Errorf("with %d bytes of padding, %d of 10 questions on the other branches were served", padded, served[""])
+		}
 	}
 }

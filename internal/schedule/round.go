@@ -8,14 +8,17 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // A round is a read for each of some of a job's members.
 type round struct {
 	job   *job
 	paged bool
+	// selection is the job's, as all the reads carry it.
+	selection *wire.Selection
 	// reads, awaited and calls are by member. A member is awaited until it has answered
-	// in full or been given up. Its call is nil until the read has left, and once it is not awaited.
+	// in full or been given up. Its call is nil until the read has left. Both are nil once it is not awaited.
 	reads   []*plan.Read
 	awaited []bool
 	calls   []*Call
@@ -53,8 +56,9 @@ func (s *Scheduler) startRounds(now time.Time) {
 func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned, n := j.planned, len(j.members)
 	r := &round{
-		job: j, paged: planned.Paged, reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
-		start: now, heard: now, merging: now, deadline: later(j.deadline, now.Add(j.leastRound())),
+		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
+		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
+		start: now, heard: now, merging: now, deadline: j.roundDeadline(now),
 	}
 	j.planned, j.round = nil, r
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
@@ -65,20 +69,25 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 			continue
 		}
 		b := j.members[member]
-		if !s.hold(j, member, readBytes(b.Link, read, r.paged)) {
+		if !s.hold(j, member, j.growth(b, read, r.paged)) {
 			j.lose(member, noMemory)
 			continue
 		}
 		l := s.usualLink(b)
-		r.awaited[member], r.unsent, takes[member] = true, append(r.unsent, member), l.Seconds(read.Down, read.Up)
-		r.links[member], expected.port = linkSeconds(l, read.Down, read.Up), expected.port+s.Port.seconds(read.Down, read.Up)
+		r.awaited[member] = true
+		r.unsent = append(r.unsent, member)
+		takes[member] = l.Seconds(read.Down, read.Up)
+		r.links[member] = linkSeconds(l, read.Down, read.Up)
+		expected.port += s.Port.seconds(read.Down, read.Up)
 		if p := (part{r, member, read}); p.mayShare() {
 			b.sharing = append(b.sharing, p)
 		}
 	}
 	// The reads that take longest leave first, since they have no time to spare.
 	slices.SortFunc(r.unsent, func(a, b int) int { return cmp.Or(cmp.Compare(takes[b], takes[a]), a-b) })
-	r.asked, r.open, r.describe().Asked = len(r.unsent), len(r.unsent), len(r.unsent)
+	r.asked = len(r.unsent)
+	r.open = len(r.unsent)
+	r.describe().Asked = len(r.unsent)
 	if r.open == 0 {
 		s.endRound(now, r)
 		return
@@ -87,8 +96,8 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	expected.links = slowest(slices.Clone(r.links))
 	j.cost = j.reserved.minus(j.spent).atLeast(expected)
 	// A transfer that only a long wait allows would hold up every other question for as long.
-	if j.class <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
-		j.class = Background
+	if j.priority <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
+		j.priority = Background
 	}
 	s.takeTurn(now, j)
 }
@@ -111,7 +120,8 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		r.heard = now
 	}
 	if got.Reply != nil {
-		j.pinned[p.member], got.invalid = true, j.plan.Accept(p.member, got.Reply)
+		j.pinned[p.member] = true
+		got.invalid = j.plan.Accept(p.member, got.Reply)
 	}
 	if got.invalid != nil {
 		got.Absence = &Absence{Reason: client.Unreachable, Violation: client.ViolationBody, Detail: "it broke the protocol: " + got.invalid.Error()}
@@ -123,7 +133,9 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		if listed := got.Reply.Listed; len(listed) > 0 {
 			c.listed = float64(listed[len(listed)-1].ID.Hi) / math.MaxUint64
 		}
-		r.paused, c.paused, c.paged = append(r.paused, c), true, c.paged+got.Bytes
+		r.paused = append(r.paused, c)
+		c.paused = true
+		c.paged += got.Bytes
 		s.resume(r)
 		return
 	}
@@ -139,7 +151,10 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence) {
 	j := r.job
 	r.paused = without(r.paused, r.calls[member])
-	r.awaited[member], r.calls[member], r.open = false, nil, r.open-1
+	r.awaited[member] = false
+	r.reads[member] = nil
+	r.calls[member] = nil
+	r.open--
 	if absence != nil {
 		j.lose(member, absence)
 	} else {
@@ -153,20 +168,25 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 }
 
 func (s *Scheduler) endRound(now time.Time, r *round) {
-	j, used := r.job, cost{links: slowest(r.links), port: r.port}
-	r.describe().Seconds, j.round = now.Sub(r.start).Seconds(), nil
+	j := r.job
+	used := cost{links: slowest(r.links), port: r.port}
+	r.describe().Seconds = now.Sub(r.start).Seconds()
+	j.round = nil
 	// A call that lingers keeps the round alive.
-	r.reads, r.unsent, r.links = nil, nil, nil
+	r.reads = nil
+	r.unsent = nil
+	r.links = nil
 	s.spend(now, j, used)
-	if j.asker == &s.upkeeper && !j.free {
-		s.allowance -= used.links * j.cost.breadth * s.share
+	// Warming and refreshing are charged to upkeep. Reading ahead, whose view is under no key, is not.
+	if j.asker == &s.upkeeper && j.view != nil && s.all[j.view.key] == j.view {
+		s.upkeepSeconds -= used.links * j.cost.breadth * s.share
 		s.upkeepRounds++
 	}
 }
 
 // resume asks for the next page of the lists that are no longer ahead of the others.
 func (s *Scheduler) resume(r *round) {
-	// The newest may go on at once, and the others only when no list is left that they wait for.
+	// Only the list that has just paused needs checking, unless all have paused.
 	from := max(0, len(r.paused)-1)
 	if len(r.paused) == r.open {
 		from = 0

@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // What has been learned outlives the process in two ways. Files keep a branch
@@ -92,7 +93,8 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 			reports = append(reports, v.reports[i].Report)
 		}
 		guess := v.guess
-		if v.unsaved, v.gained, v.saved = false, false, now; guess != nil {
+		v.unsaved, v.gained, v.saved = false, false, now
+		if guess != nil {
 			v.savedK = guess.K
 		}
 		add(header{View: new(v.key), Selection: v.selection, Slides: v.slides, K: v.k, Asks: v.asks, Asked: v.asked}, func(w io.Writer) error { return plan.WriteView(w, guess, reports) })
@@ -125,9 +127,11 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
 		if c := &s.counters[h.Counter]; err == nil {
 			c.catalogue, c.catalogueBytes = catalogue, catalogue.Bytes()
-			c.surveyed, c.outlined = make([]time.Time, len(s.branches)), make([]time.Time, len(s.branches))
+			c.surveyed = make([]time.Time, len(s.branches))
+			c.outlined = make([]time.Time, len(s.branches))
 			for i := range min(len(numbers), len(h.Surveyed), len(h.Outlined)) {
-				c.surveyed[numbers[i]], c.outlined[numbers[i]] = earlier(h.Surveyed[i], now), earlier(h.Outlined[i], now)
+				c.surveyed[numbers[i]] = earlier(h.Surveyed[i], now)
+				c.outlined[numbers[i]] = earlier(h.Outlined[i], now)
 			}
 		}
 		return err
@@ -142,7 +146,13 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 		v.keep(number, r, 0)
 	}
 	// However long the coordinator was down, the branches that are away need their bounds.
-	v.guess, v.k, v.asks, v.asked, v.saved, v.unsaved, v.gained = guess, h.K, h.Asks, later(h.Asked, now.Add(-viewLife/2)), now, false, false
+	v.guess = guess
+	v.k = h.K
+	v.asks = h.Asks
+	v.asked = later(h.Asked, now.Add(-viewLife/2))
+	v.saved = now
+	v.unsaved = false
+	v.gained = false
 	if guess != nil {
 		v.savedK = guess.K
 	}
@@ -171,14 +181,20 @@ func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint 
 		}
 		v := s.view(h.View)
 		if v.asks == 0 || v.hinted {
-			v.hinted, v.selection, v.also = true, h.View.at(now), h.Also
+			v.hinted = true
+			v.selection = h.View.at(now)
+			v.also = h.Also
 		}
-		v.k, v.asks, v.asked = max(v.k, h.K), max(v.asks, min(h.Asks, mostAsks)), later(v.asked, asked)
+		v.k = max(v.k, h.K)
+		v.asks = max(v.asks, min(h.Asks, mostAsks))
+		v.asked = later(v.asked, asked)
 	}
 	ours, views := map[string]Hint{}, s.byWorth(now)
 	for _, v := range views[:min(len(views), mostHints)] {
 		h := Hint{View: v.key, Also: v.also, K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix()}
-		if v.asks > 0 && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
+		// A hint names a window by its age, which for one that stands still is soon another's.
+		lasting := v.slides || v.key.Since.Unit != window.Step(s.hour())
+		if v.asks > 0 && lasting && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
 			ours[v.key.name()], v.shared = h, h
 		}
 	}

@@ -8,15 +8,21 @@
 // carries out the [Actions] that come back. The caller owns the sockets, the clock
 // and the goroutines, so the same code runs a real fleet and a simulated one.
 //
-// A question is served by a job (job.go), which takes its place in the queue (queue.go)
-// by its cost (cost.go). A job is a few rounds that package plan lays out. Each round
-// is one read for each of some branches (round.go). Reads travel in calls (calls.go), which leave as
-// the port allows (port.go). A round ends when all have been answered, or when the
-// rest are not worth waiting for (deadline.go). What a job learns is kept
-// in a view (views.go), and other jobs keep the views fresh (upkeep.go).
+// The files follow a question through:
+//
+//   - question.go gives it a job (job.go), or finds one that it can share.
+//   - queue.go admits the job and orders it among the others, by its cost (cost.go).
+//   - task.go has package plan lay out its next round, on a core of the caller's.
+//   - round.go starts that round if there is memory for it (memory.go). A round is one read
+//     for each of some branches. Reads travel in calls (calls.go), which leave as the port allows (port.go).
+//   - deadline.go ends the round when the replies that it lacks are not worth waiting for.
+//   - answer.go hands on the verdict, and a view (views.go) keeps what was learned.
+//
+// Between questions, upkeep.go keeps the catalogue (survey.go) and the views (refresh.go) fresh.
 package schedule
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -42,7 +48,7 @@ type Config struct {
 	Progress func(*Call) Progress
 	// NoUpkeep leaves the links alone between questions.
 	NoUpkeep bool
-	// Seed decides the tags by which branches tell one coordinator's views from another's.
+	// Seed decides the tags by which branches tell one coordinator's views from another's, and the salts of names.
 	Seed uint64
 }
 
@@ -55,7 +61,7 @@ type Question struct {
 	Also  item.CounterSet
 	Key   string
 	Where map[string][]string
-	// Wait is how long to wait for slow branches and large transfers; 0 leaves that to each link.
+	// Wait is how long to wait for slow branches and large transfers. With 0, deadline.go decides.
 	Wait time.Duration
 	// MaxAge lets an answer serve whose snapshots were asked for up to that long ago.
 	MaxAge time.Duration
@@ -103,6 +109,8 @@ type Actions struct {
 type Scheduler struct {
 	config Config
 	random *rand.Rand
+	// salts is a secure generator, since a rogue that could predict a salt could forge a short name.
+	salts *rand.ChaCha8
 	fleet
 	queue
 	views
@@ -113,8 +121,8 @@ type Scheduler struct {
 	prices map[kind]price
 	// jobBytes is the memory that jobs hold.
 	jobBytes int
-	// computing counts the tasks under way for each class.
-	computing [classes]int
+	// computing counts the tasks under way for each priority.
+	computing [priorities]int
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
 	// resumed is when the process last ran again after standing still.
@@ -129,11 +137,17 @@ const stallAfter = 150 * time.Millisecond
 
 // New returns a Scheduler that knows of no branch yet.
 func New(config Config) *Scheduler {
-	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
-	s.numbers, s.all, s.askers, s.prices = map[string]int{}, map[viewKey]*view{}, map[string]*asker{}, map[kind]price{}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], config.Seed)
+	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), salts: rand.NewChaCha8(seed)}
+	s.numbers = map[string]int{}
+	s.all = map[viewKey]*view{}
+	s.askers = map[string]*asker{}
+	s.prices = map[kind]price{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {
-		s.counters[i].tag, s.counters[i].watcher = s.newTag(), &plan.Watcher{}
+		s.counters[i].tag = s.newTag()
+		s.counters[i].watcher = &plan.Watcher{}
 	}
 	return s
 }
@@ -142,19 +156,23 @@ func (s *Scheduler) newTag() uint32 { return 1<<27 | s.random.Uint32()>>5 }
 
 // Advance does what is due, and returns all that has been decided since it was last called.
 func (s *Scheduler) Advance(now time.Time) Actions {
-	if !s.wake.IsZero() && now.Sub(s.wake) > stallAfter {
-		s.resumed = now
-	}
+	s.noticeStall(now)
 	s.startUpkeep(now)
 	s.wake = s.next
 	s.startRounds(now)
 	s.endRounds(now)
 	s.startJobs(now)
 	s.sendCalls(now)
-	s.planRounds()
+	s.planRounds(now)
 	out := s.out
 	s.out, out.Wake = Actions{}, s.wake
 	return out
+}
+
+func (s *Scheduler) noticeStall(now time.Time) {
+	if !s.wake.IsZero() && now.Sub(s.wake) > stallAfter {
+		s.resumed = now
+	}
 }
 
 // wakeBy has Advance called again no later than at.
@@ -174,7 +192,11 @@ func (s *Scheduler) Underway(now time.Time) []client.Progress {
 		p := client.Progress{Tag: q.Tag, Seconds: now.Sub(q.arrived).Seconds()}
 		if len(q.job.rounds) > 0 {
 			r := q.job.rounds[len(q.job.rounds)-1]
-			p.Round, p.Purpose, p.Asked, p.Answered, p.BytesReceived = len(q.job.rounds), r.Purpose, r.Asked, r.Answered, r.BytesReceived
+			p.Round = len(q.job.rounds)
+			p.Purpose = r.Purpose
+			p.Asked = r.Asked
+			p.Answered = r.Answered
+			p.BytesReceived = r.BytesReceived
 		}
 		underway = append(underway, p)
 	}

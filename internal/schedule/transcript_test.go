@@ -87,10 +87,12 @@ func (s *script) set() {
 		site.delay, site.extraRTT = arg(s, "delay", time.Duration(0)), arg(s, "extra-rtt", time.Duration(0))
 		site.Link.RTT = arg(s, "rtt", seconds(site.Link.RTT)).Seconds()
 		site.Link.Up = arg(s, "kbps", site.Link.Up/125) * 125
-		if site.Link.Down = site.Link.Up; s.HasArg("down") {
+		site.Link.Down = site.Link.Up
+		if s.HasArg("down") {
 			site.Absence = &Absence{Reason: client.Unreachable}
 		}
-		if site.Epoch = epoch; s.HasArg("restart") {
+		site.Epoch = epoch
+		if s.HasArg("restart") {
 			site.Epoch, site.reporter = epoch+1, report.NewReporter(reporttest.Secret, testPageBytes)
 		}
 	}
@@ -122,7 +124,8 @@ func (s *script) run() {
 	repeats := map[string]int{}
 	say := func(format string, args ...any) {
 		line := fmt.Sprintf("%5.2fs ", w.now.Sub(began).Seconds()) + fmt.Sprintf(format, args...)
-		if repeats[line]++; repeats[line] == 1 {
+		repeats[line]++
+		if repeats[line] == 1 {
 			lines = append(lines, line)
 		}
 	}
@@ -134,7 +137,7 @@ func (s *script) run() {
 				for _, p := range c.parts {
 					purposes = append(purposes, p.round.describe().Purpose)
 				}
-				kind := []string{"urgent", "ordinary", "exempt", "background"}[c.Class] + " " + strings.Join(purposes, "+")
+				kind := []string{"urgent", "ordinary", "exempt", "background"}[c.Priority] + " " + strings.Join(purposes, "+")
 				kinds[kind] = append(kinds[kind], c.Place)
 			}
 			for _, kind := range slices.Sorted(maps.Keys(kinds)) {
@@ -151,7 +154,7 @@ func (s *script) run() {
 			return
 		}
 		answer, missing := word(a), map[client.Reason][]int{}
-		line := fmt.Sprintf("%s: %s, %s, rounds %d", a.Question.Tag, answer.Status, a.Question.Kind(a.Outcome), answer.Rounds)
+		line := fmt.Sprintf("%s: %s, %s, rounds %d", a.Question.Tag, answer.Status, a.Question.Class(a.Outcome), answer.Rounds)
 		for _, m := range answer.Missing {
 			missing[m.Reason] = append(missing[m.Reason], slices.IndexFunc(w.sites, func(s *site) bool { return s.Name == m.Branch }))
 		}
@@ -165,7 +168,8 @@ func (s *script) run() {
 	}
 	w.run(s.duration())
 	for _, line := range lines {
-		if s.out.WriteString(line); repeats[line] > 1 {
+		s.out.WriteString(line)
+		if repeats[line] > 1 {
 			fmt.Fprintf(&s.out, " (×%d)", repeats[line])
 		}
 		s.out.WriteString("\n")

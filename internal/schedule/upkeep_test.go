@@ -52,7 +52,8 @@ func TestRefusedQuestionsDisplaceNoView(t *testing.T) {
 	w.run(10 * time.Minute)
 	w.planning, w.answered = 10*time.Second, func(Answer) {}
 	for i := range 2 * maxViews {
-		if w.Ask(w.now, &Question{Selection: item.Selection{Prefix: fmt.Sprint("/", i)}, K: 3}); i%500 == 0 {
+		w.Ask(w.now, &Question{Selection: item.Selection{Prefix: fmt.Sprint("/", i)}, K: 3})
+		if i%500 == 0 {
 			w.run(time.Second)
 		}
 	}
@@ -85,7 +86,8 @@ func TestFullOutlinesAreFetchedOnlyWhenTheyWillLast(t *testing.T) {
 	got := w.surveys()
 	want := func(when string, d time.Duration, surveys ...string) {
 		t.Helper()
-		if w.run(d); !slices.Equal(*got, surveys) {
+		w.run(d)
+		if !slices.Equal(*got, surveys) {
 			t.Errorf("%s the surveys were %v, want %v", when, *got, surveys)
 		}
 		*got = nil
@@ -117,7 +119,8 @@ func TestOneBranchThatMissedItsOutlineIsAskedOnItsOwn(t *testing.T) {
 	w.run(time.Minute)
 	w.sites[0].Absence = nil
 	w.observe()
-	if w.run(2 * time.Minute); !slices.Equal(*got, []string{"short", "full"}) {
+	w.run(2 * time.Minute)
+	if !slices.Equal(*got, []string{"short", "full"}) {
 		t.Errorf("its surveys were %v", *got)
 	}
 }
@@ -165,7 +168,8 @@ func TestAFamiliarAnswerDoesNotWaitForTheNextGuess(t *testing.T) {
 	v := w.standingView(0)
 	old, answers := v.guess, 0
 	w.planning, w.answered = 100*time.Millisecond, func(a Answer) {
-		if answers++; a.Err != nil || v.guess != old {
+		answers++
+		if a.Err != nil || v.guess != old {
 			t.Errorf("the answer has the error %v, and the guess is the old one: %v", a.Err, v.guess == old)
 		}
 	}
@@ -198,7 +202,7 @@ func TestUpkeepGoesOnAfterABranchLeavesTheRosterInMidJob(t *testing.T) {
 			}
 			w.run(surveyLife + 10*time.Minute)
 			if age := w.now.Sub(w.standingView(0).read); age > 2*standingRefresh {
-				t.Errorf("the standing view was last refreshed %v ago; the allowance is %.3g s", age.Round(time.Second), w.allowance)
+				t.Errorf("the standing view was last refreshed %v ago; the allowance is %.3g s", age.Round(time.Second), w.upkeepSeconds)
 			}
 			if age := w.now.Sub(w.counters[0].surveyed[0]); age > surveyLife {
 				t.Errorf("the last survey was %v ago", age.Round(time.Second))
@@ -234,5 +238,55 @@ func TestBranchesThatHaveLeftTheRosterAreForgotten(t *testing.T) {
 	w = w.restart(t, w.Unsaved(w.now, true))
 	if n := held(); n > 3*len(w.sites) {
 		t.Errorf("and after a restart those of %d", n)
+	}
+}
+
+// A survey takes the fast links for seconds, which is minutes of upkeep's allowance.
+func TestASurveyLeavesUpkeepItsAllowance(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for range 10 {
+		w.add(200*time.Millisecond, 256, "west", 5000)
+	}
+	for w.counters[0].catalogue == nil {
+		w.run(100 * time.Millisecond)
+		if w.counters[0].catalogue == nil && w.upkeepSeconds < upkeepBurst {
+			t.Fatalf("after %v it has %.1f s left", w.now.Sub(w.origin), w.upkeepSeconds)
+		}
+	}
+}
+
+// Only the branch says whether its link has been tested.
+func TestCountersTakeTurnsAtSurveysOnceTheyHaveCatalogues(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{Counters: 2})
+	for range 4 {
+		w.add(300*time.Millisecond, 2000, "r", 3000)
+	}
+	for range 1200 {
+		w.run(100 * time.Millisecond)
+		first, second := &w.counters[0], &w.counters[1]
+		if first.surveying && second.surveying && first.catalogue != nil && second.catalogue != nil {
+			t.Fatal("two counters are being surveyed again at once")
+		}
+	}
+	if c := &w.counters[1]; c.outlined[0].IsZero() {
+		t.Error("the second counter has had no turn")
+	}
+}
+
+func TestOneBranchCannotPutOffASmallFleetsSurvey(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for range 12 {
+		w.add(200*time.Millisecond, 2000, "r", 50)
+	}
+	w.sites[0].Untested = true
+	w.observe()
+	w.run(3 * time.Minute)
+	w.sites[1].Absence = &Absence{Reason: client.Unreachable}
+	w.observe()
+	if a, _ := w.await(t, &Question{K: 3}); a.UnlistedUpper == nil {
+		t.Error("nothing bounds a branch that has been up for three minutes")
 	}
 }

@@ -34,7 +34,8 @@ func tierOf(k int) int {
 func (s *Scheduler) keyOf(q *Question) viewKey {
 	key := viewKey{Keys: q.Selection, Where: whereOf(q), Tier: tierOf(q.K)}
 	key.Keys.Since, key.Keys.Until = 0, 0
-	key.Since, key.Until = window.AgeOf(q.Selection.Since, q.arrived, s.hour()), window.AgeOf(q.Selection.Until, q.arrived, s.hour())
+	key.Since = window.AgeOf(q.Selection.Since, q.arrived, s.hour())
+	key.Until = window.AgeOf(q.Selection.Until, q.arrived, s.hour())
 	return key
 }
 
@@ -43,7 +44,8 @@ func (s *Scheduler) hour() int64 { return int64(cmp.Or(s.config.Hour, time.Hour)
 // at returns what a question with this key selects at some time.
 func (key viewKey) at(now time.Time) item.Selection {
 	selection := key.Keys
-	selection.Since, selection.Until = key.Since.At(now), key.Until.At(now)
+	selection.Since = key.Since.At(now)
+	selection.Until = key.Until.At(now)
 	return selection
 }
 

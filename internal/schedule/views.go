@@ -34,14 +34,16 @@ type view struct {
 	selection item.Selection
 	also      item.CounterSet
 	slides    bool
+	// next is nil, or has what upkeep has learned of the window to which this one is about to slide. It is under no key.
+	next *view
 
 	guess *plan.Guess
 	// guessed is the pin of the job that made the guess.
 	guessed uint64
 	// reports is by the branch's number.
 	reports []kept
-	// thin means that some have been dropped, and none has come since.
-	thin bool
+	// halved counts the times that half of them have been dropped since the last one came.
+	halved int
 	// recent is the newest outcome, for max_age.
 	recent    *answer.Outcome
 	recentEra int
@@ -83,6 +85,22 @@ func (s *Scheduler) view(key viewKey) *view {
 		s.all[key] = &view{key: key, tag: s.newTag(), selection: key.Keys}
 	}
 	return s.all[key]
+}
+
+// slide moves q's view on to q's window, if that has been made ready.
+func (s *Scheduler) slide(q *Question) {
+	v := s.all[s.keyOf(q)]
+	if v == nil || v.next == nil || v.next.selection != q.Selection || v.next.guess == nil {
+		return
+	}
+	next := v.next
+	v.next = nil
+	// A question that came before it was ready has left newer reports.
+	if v.selection == next.selection {
+		return
+	}
+	v.tag, v.selection, v.slides, v.freshness = next.tag, next.selection, true, next.freshness
+	v.guess, v.guessed, v.reports, v.halved = next.guess, next.guessed, next.reports, 0
 }
 
 // viewFor returns the view of a question that is starting, whose guide may be nil.
@@ -156,19 +174,18 @@ func (s *Scheduler) guideFor(q *Question) (guide *view) {
 	return guide
 }
 
-// idleViews returns the views that no job is using, by falling worth for each byte. The standing views are never among them.
+// idleViews returns the views that no job is using, by falling worth. The standing views are never among them.
 func (s *Scheduler) idleViews(now time.Time) []*view {
 	busy := map[*view]bool{}
 	for _, j := range s.jobs {
 		busy[j.view] = true
 	}
-	views := s.sortedViews(func(v *view) float64 { return v.density(now) })
-	return slices.DeleteFunc(views, func(v *view) bool { return busy[v] || v.standing })
+	return slices.DeleteFunc(s.byWorth(now), func(v *view) bool { return busy[v] || v.standing })
 }
 
 func (s *Scheduler) forget(v *view) {
 	s.unlist(v)
-	v.guess, v.reports, v.recent = nil, nil, nil
+	v.guess, v.reports, v.recent, v.next = nil, nil, nil, nil
 }
 
 // unlist takes a view from under its key, and has its file removed.
@@ -231,7 +248,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 // covering returns the views whose reports may bound a job's values, with the longest prefixes first.
 func (s *Scheduler) covering(j *job) (views []*view) {
 	for _, v := range s.all {
-		if v.reports != nil && v.selection.Includes(j.selection) && (v.key.Where == "" || v.selection == j.selection) {
+		if v.reports != nil && v.selection.Includes(j.selection) {
 			views = append(views, v)
 		}
 	}
@@ -241,14 +258,14 @@ func (s *Scheduler) covering(j *job) (views []*view) {
 	return views
 }
 
-// bestBound returns a branch's newest report among those with the longest prefix, or nil. One from before an accepted loss bounds nothing.
+// bestBound returns a branch's newest report among those on the fewest keys, or nil. One from before an accepted loss bounds nothing.
 func bestBound(covering []*view, number int, generation uint64) (best *report.Report) {
 	for _, v := range covering {
 		if best != nil && len(v.selection.Prefix) < len(best.Selection.Prefix) {
 			break
 		}
 		r := v.report(number)
-		if r != nil && r.Selection == v.selection && r.Generation >= generation && (best == nil || r.Asked.After(best.Asked)) {
+		if r != nil && r.Selection == v.selection && r.Generation >= generation && r.Supersedes(best) {
 			best = r
 		}
 	}
@@ -260,7 +277,7 @@ func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 	var best *view
 	most := 0
 	for _, w := range covering {
-		if !w.thin && w.selection.Filter == j.selection.Filter && (w.key.Where == "" || w == j.view) {
+		if w.halved == 0 && w.selection.Filter == j.selection.Filter && (w.key.Where == "" || w == j.view) {
 			if n := w.guess.KeysUnder(j.selection.Prefix); n > most {
 				best, most = w, n
 			}
@@ -285,7 +302,7 @@ func (v *view) keep(number int, r *report.Report, pin uint64) {
 		newer = r.Snapshot.Seq > old.Snapshot.Seq
 	}
 	if old.Report == nil || newer {
-		v.reports[number], v.thin, v.unsaved, v.gained = kept{r, pin}, false, true, v.gained || old.Report == nil
+		v.reports[number], v.halved, v.unsaved, v.gained = kept{r, pin}, 0, true, v.gained || old.Report == nil
 	}
 }
 
@@ -311,6 +328,9 @@ func (v *view) measure() {
 	if v.guess != nil {
 		v.bytes += v.guess.Bytes()
 	}
+	if v.next != nil {
+		v.bytes += v.next.bytes
+	}
 }
 
 // regular views have been asked for again, and so probably will be.
@@ -324,14 +344,9 @@ func (v *view) worth(now time.Time) float64 {
 	return float64(v.asks) / (now.Sub(v.asked).Minutes() + 5)
 }
 
-// density is its worth for each byte.
-func (v *view) density(now time.Time) float64 { return v.worth(now) / float64(max(v.bytes, 1)) }
-
+// byWorth returns all views, by falling worth.
 func (s *Scheduler) byWorth(now time.Time) []*view {
-	return s.sortedViews(func(v *view) float64 { return v.worth(now) })
-}
-
-// sortedViews returns all views, by some figure falling.
-func (s *Scheduler) sortedViews(figure func(*view) float64) []*view {
-	return slices.SortedFunc(maps.Values(s.all), func(a, b *view) int { return cmp.Or(cmp.Compare(figure(b), figure(a)), cmp.Compare(a.tag, b.tag)) })
+	return slices.SortedFunc(maps.Values(s.all), func(a, b *view) int {
+		return cmp.Or(cmp.Compare(b.worth(now), a.worth(now)), cmp.Compare(a.tag, b.tag))
+	})
 }

@@ -40,7 +40,8 @@ func TestAViewBoundsABranchByItsNewestReportAlthoughThatIsNoBase(t *testing.T) {
 	var proven client.Item
 	for range 5 {
 		answer := ask()
-		if proven = answer.Items[0]; answer.Status != client.Exact || proven.Lower != 6_000_000 {
+		proven = answer.Items[0]
+		if answer.Status != client.Exact || proven.Lower != 6_000_000 {
 			t.Fatalf("got %+v", answer)
 		}
 	}
@@ -137,5 +138,141 @@ func TestMaxAgeServesNoAnswerOnTheWindowBefore(t *testing.T) {
 			t.Error("the branch was not asked")
 		}
 		w.run(5 * time.Minute)
+	}
+}
+
+// The newest report is another view's, on fewer branches.
+func TestAMissingBranchCountsAtItsNewestReportInAnyView(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	w.add(300*time.Millisecond, 2000, "north", 1000)
+	w.add(300*time.Millisecond, 2000, "south", 1000)
+	ask := func(q Question) (answer *client.Answer) {
+		w.answered = func(a Answer) { answer = word(a) }
+		w.Ask(w.now, &q)
+		w.run(10 * time.Second)
+		return answer
+	}
+	narrow, away := Question{K: 1, Selection: item.Selection{Prefix: "/0/"}}, w.sites[1]
+	ask(narrow)
+	away.counts["/0/0"] += 5_000_000
+	away.batches++
+	newest := ask(Question{K: 1, Selection: narrow.Selection, Where: map[string][]string{"region": {"south"}}}).Items[0]
+
+	away.Absence = &Absence{Reason: client.Unreachable}
+	w.observe()
+	if got := ask(narrow).Items[0]; got.Key != newest.Key || got.Lower < newest.Lower {
+		t.Errorf("the branch has reported %d for %s, and the top is now %d for %s", newest.Lower, newest.Key, got.Lower, got.Key)
+	}
+}
+
+func TestASlidingWindowIsReadBeforeItsStep(t *testing.T) {
+	t.Parallel()
+	const step = 5 * time.Minute
+	w := midmorningWorld()
+	polls := 0
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			j := c.parts[0].round.job
+			if !j.isUpkeep() && polls > 0 && j.view.report(c.branch.number).Selection != j.selection {
+				t.Errorf("at %v a poll does not start from a report on its own window", w.now)
+			}
+		}
+	}
+	for ; polls < 40; polls++ {
+		w.askWindow(t, w.now.Add(-3*step).Truncate(step))
+		w.run(30 * time.Second)
+	}
+	if hints := w.ExchangeHints(w.now, nil); len(w.all) != 2 || len(hints) != 1 {
+		t.Errorf("beside the standing view, one window has left %d views and %d hints", len(w.all)-1, len(hints))
+	}
+}
+
+// Another coordinator would keep a view warm for each age that the window has had.
+func TestAWindowThatStandsStillIsNoHint(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	w.add(200*time.Millisecond, 2000, "r", 50)
+	w.now = w.now.Add(10 * time.Hour)
+	since := w.now.Add(-15 * time.Minute)
+	for range 5 {
+		w.askWindow(t, since)
+		if hints := w.ExchangeHints(w.now, nil); len(hints) > 0 {
+			t.Fatalf("it has told of %v", hints)
+		}
+		w.run(3 * time.Minute)
+	}
+}
+
+func TestASurveyWaitsForTheLinksFirstTests(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for range 4 {
+		w.add(300*time.Millisecond, 2000, "r", 1000)
+	}
+	for _, untested := range []bool{true, false} {
+		w.sites[0].Untested = untested
+		w.observe()
+		w.run(10 * time.Second)
+		if surveyed := w.counters[0].catalogue != nil; surveyed == untested {
+			t.Errorf("with untested %v, surveyed is %v", untested, surveyed)
+		}
+	}
+}
+
+// midmorningWorld has three fast branches, and a clock far enough from midnight that no window of minutes starts then.
+func midmorningWorld() *world {
+	w := newWorld(Config{})
+	for range 3 {
+		w.add(200*time.Millisecond, 2000, "r", 50)
+	}
+	w.now = w.now.Add(10 * time.Hour)
+	return w
+}
+
+// The reading ahead is still under way at the step, so a poll has newer reports than it brings.
+func TestALateReadingAheadReplacesNoNewerReport(t *testing.T) {
+	t.Parallel()
+	const step = 5 * time.Minute
+	w := midmorningWorld()
+	slow, away := w.sites[0], w.sites[1]
+	poll := func() uint64 {
+		a, _ := w.await(t, &Question{Selection: item.Selection{Since: w.now.Add(-3 * step).Truncate(step).Unix()}, K: 10})
+		return a.Snapshots[away.Name].Seq
+	}
+	for range 7 {
+		poll()
+		w.run(30 * time.Second)
+	}
+	slow.queued, slow.delay = true, 80*time.Second
+	w.run(w.now.Truncate(step).Add(step).Sub(w.now))
+	slow.delay = 0
+	away.batches++
+	newest := poll()
+	w.run(20 * time.Second)
+	away.Absence = &Absence{Reason: client.Unreachable}
+	w.observe()
+	if got := poll(); got != newest {
+		t.Errorf("the branch has reported at seq %d, and is now bounded at %d", newest, got)
+	}
+}
+
+// The dashboard is closed just before the step, so no later question measures its view.
+func TestAWindowThatWasReadAheadCountsAsMemory(t *testing.T) {
+	t.Parallel()
+	const step = 5 * time.Minute
+	w := midmorningWorld()
+	since := w.now.Add(-3 * step)
+	for range 7 {
+		w.askWindow(t, since)
+		w.run(30 * time.Second)
+	}
+	w.run(step)
+	counted := w.cacheBytes()
+	for _, v := range w.all {
+		v.measure()
+	}
+	if held := w.cacheBytes(); counted != held {
+		t.Errorf("the views hold %d bytes, and count for %d", held, counted)
 	}
 }

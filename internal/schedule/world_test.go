@@ -11,6 +11,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/wire"
@@ -46,6 +47,8 @@ type event struct {
 
 // A site is a branch and what is wrong with it.
 type site struct {
+	// batches counts the changes to its counts that a test has cared to number.
+	batches uint64
 	Branch
 	region   string
 	counts   map[string]uint64
@@ -60,6 +63,8 @@ type site struct {
 	extraRTT time.Duration
 	// With anyPrefix it ignores the question's.
 	anyPrefix bool
+	// forged has items that it claims beside its counts. They have no keys.
+	forged []proof.Entry
 	// lie, if set, changes each page that it sends, and says how much later the page comes.
 	lie func(*wire.Ask, *wire.Tell) time.Duration
 }
@@ -68,7 +73,7 @@ const testPageBytes, repairEvery = 1 << 10, 700 * time.Millisecond
 
 func newWorld(config Config) *world {
 	origin := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	config.Secret, config.Counters = reporttest.Secret, 1
+	config.Secret, config.Counters = reporttest.Secret, max(config.Counters, 1)
 	w := &world{
 		origin: origin, now: origin, published: &answer.Roster{}, open: map[*Call]time.Time{}, flowing: map[*Call]bool{}, nextPage: map[*Call]func(){},
 		sent: func([]*Call) {}, cancelled: func([]*Call) {}, answered: func(Answer) {},
@@ -135,7 +140,7 @@ func (w *world) run(d time.Duration) {
 		}
 		for w.now = later(w.now, next); len(w.events) > 0 && !w.events[0].at.After(w.now); {
 			e := w.events[0]
-			w.events = w.events[1:]
+			w.events[0], w.events = event{}, w.events[1:]
 			e.do()
 		}
 	}
@@ -192,12 +197,15 @@ func (w *world) send(c *Call, s *site) {
 				counts[key] = n
 			}
 		}
-		err := s.reporter.Answer(reporttest.NewTable(counts), read.Ask, func(tell *wire.Tell) error {
-			if delays = append(delays, 0); s.lie != nil {
+		table := append(reporttest.NewTable(counts), s.forged...)
+		slices.SortFunc(table, func(a, b proof.Entry) int { return a.ID.Compare(b.ID) })
+		err := s.reporter.Answer(table, read.Ask, func(tell *wire.Tell) error {
+			delays = append(delays, 0)
+			if s.lie != nil {
 				delays[len(delays)-1] = s.lie(read.Ask, tell)
 			}
 			size := proto.Size(tell)
-			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1}, Asked: w.now, Number: len(parts) - i, Tell: tell}
+			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches}, Asked: w.now, Number: len(parts) - i, Tell: tell}
 			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size
 			return nil
 		})

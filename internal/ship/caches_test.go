@@ -158,7 +158,7 @@ func TestThreeCachesGiveOneKey(t *testing.T) {
 		var logs []byte
 		for i, cache := range caches {
 			log := filepath.Join(dir, cache.log)
-			if out, err := exec.Command(launchtest.Binary(t), "ship", "--once", "--server", fleet.Branches[i].URL, "--data", log+"-ledger", "--format", cache.format, log).CombinedOutput(); err != nil {
+			if out, err := exec.Command(launchtest.Binary(t), "ship", "--once", "--server", fleet.Branches[i].URL, "--data", log+"-outbox", "--format", cache.format, log).CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
 			text, _ := os.ReadFile(log)

@@ -11,17 +11,17 @@ import (
 
 var errFewerCounters = errors.New("the branch no longer has some of the counters")
 
-// use makes new batches with a parser. The ledger gets its rules with the first of them.
+// use sets the parser for new batches. Its rules are saved in the outbox with the first such batch.
 func (s *shipper) use(p *parser) {
-	l := s.ledger
+	l := s.outbox
 	if !slices.ContainsFunc(l.Rules, p.equal) {
 		l.Rules = append(l.Rules, p.Rules)
 	}
 	s.parser, s.rules = p, uint32(slices.IndexFunc(l.Rules, p.equal))
 }
 
-// fitCounters has new batches name those of some Optional counters that the branch has now.
-// A branch changes its counters only when it starts.
+// fitCounters asks which of the Optional counters the branch has now, and makes new batches name those. A branch
+// changes its counters only when it starts.
 func (s *shipper) fitCounters(ctx context.Context) (changed bool, _ error) {
 	if !s.Optional {
 		return false, nil

@@ -141,7 +141,7 @@ func playHistory(t *testing.T, seed uint64) {
 			meddle()
 		default:
 			// An error is a reason to look again, and must not be a reason for a wrong count.
-			if err := w.poll(); errors.As(err, new(refusal)) || errors.As(err, new(ledgerError)) {
+			if err := w.poll(); errors.As(err, new(refusal)) || errors.As(err, new(outboxError)) {
 				w.must(err)
 			}
 			for key, n := range w.counted() {

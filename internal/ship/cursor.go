@@ -37,7 +37,7 @@ type cursor struct {
 	Finished []version `json:",omitempty"`
 	// MissedSince is zero while some listed file holds it.
 	MissedSince time.Time `json:",omitzero"`
-	// Forgotten means that the ledger has dropped its extents.
+	// Forgotten means that the outbox has dropped its extents.
 	Forgotten bool
 }
 

@@ -22,7 +22,7 @@ type (
 )
 
 // shipFile ships what f holds that has not been counted.
-func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
+func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) error {
 	if len(f.head) == 0 {
 		return nil
 	}
@@ -30,9 +30,10 @@ func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
 	if d, known := s.doubts[key]; known {
 		return d.doubt
 	}
-	c, err := survey.cursorFor(f)
+	c, err := inventory.cursorFor(f)
 	if d, ok := errors.AsType[*doubt](err); ok {
-		if c, err = s.resolve(f, d); c == nil {
+		c, err = s.resolve(f, d)
+		if c == nil {
 			s.doubts[key] = datedDoubt{d, time.Now()}
 		}
 	}
@@ -46,10 +47,10 @@ func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
 			return err
 		}
 		changed = c.Inode != f.id.inode || c.Rotated
-		survey.live, c.Inode, c.Rotated = c, f.id.inode, false
+		inventory.live, c.Inode, c.Rotated = c, f.id.inode, false
 	}
 	if changed && c.ID != 0 {
-		if err := s.ledger.commit(nil, c); err != nil {
+		if err := s.outbox.commit(nil, c); err != nil {
 			return err
 		}
 	}
@@ -57,14 +58,14 @@ func (s *shipper) shipFile(ctx context.Context, survey *survey, f *file) error {
 		return err
 	}
 	// The file will not be read again, so each stretch that it holds must remember it.
-	held := slices.DeleteFunc(slices.Clone(s.ledger.cursors), func(c *cursor) bool { return !survey.holds(f, c) })
+	held := slices.DeleteFunc(slices.Clone(s.outbox.cursors), func(c *cursor) bool { return !inventory.holds(f, c) })
 	if len(held) == 0 {
 		return nil
 	}
 	for _, c := range held {
 		c.Finished = append(c.Finished, f.version)
 	}
-	return s.ledger.commit(nil, held...)
+	return s.outbox.commit(nil, held...)
 }
 
 // resolve starts a new stretch for a doubtful file if a person has said where, and otherwise returns the doubt.
@@ -75,7 +76,7 @@ func (s *shipper) resolve(f *file, d *doubt) (*cursor, error) {
 		if err := s.skip(f, c); err != nil || c.ID == 0 {
 			return c, err
 		}
-		return c, s.ledger.commit(nil, c)
+		return c, s.outbox.commit(nil, c)
 	case slices.Contains(s.CountFiles, d.id):
 		s.Logger.Warn("counting a doubtful file from its start", "file", f.path)
 		return c, nil
@@ -98,7 +99,7 @@ func (s *shipper) skip(f *file, c *cursor) error {
 			s.Logger.Warn("skipped what a file holds now", "file", f.path, "bytes", c.Offset-from)
 			return nil
 		}
-		s.ledger.adopt(c)
+		s.outbox.adopt(c)
 		c.advance(next.data)
 	}
 }
@@ -110,7 +111,7 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 		if err != nil || len(next.data) == 0 {
 			return err
 		}
-		// Lines that a power cut could still take from the log must not be in the ledger.
+		// Lines that a power cut could still take from the log must not be in the outbox.
 		if err := f.sync(); err != nil {
 			return err
 		}
@@ -120,14 +121,14 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 				return err
 			}
 		}
-		s.ledger.adopt(c)
-		batch, tally := s.parser.batch(next)
+		s.outbox.adopt(c)
+		batch, lines := s.parser.batch(next)
 		e := extent{Rules: s.rules} // a batch that counts nothing can be made again without the log
 		if batch.Len() > 0 {
 			e = extent{c.ID, c.Offset, int64(len(next.data)), xxh3.Hash(next.data), s.rules, next.midLine}
 		}
 		c.advance(next.data)
-		s.note(f, tally)
+		s.note(f, lines)
 		if err := s.send(ctx, batch, e, c); err != nil {
 			return err
 		}
@@ -137,18 +138,18 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 	return nil
 }
 
-// noteWhereabouts records which stretches have been rotated and which are gone, and in time forgets those.
-// The survey must have read every file.
-func (s *shipper) noteWhereabouts(survey *survey) error {
-	hasLive := len(survey.names) > 0 && survey.names[0].live
-	for _, c := range slices.Clone(s.ledger.cursors) {
-		before, copies := *c, survey.rotatedCopies(c)
+// noteWhereabouts records which stretches have been rotated and which are gone. It forgets those that have been
+// gone for long. The inventory must have read every file.
+func (s *shipper) noteWhereabouts(inventory *inventory) error {
+	hasLive := len(inventory.names) > 0 && inventory.names[0].live
+	for _, c := range slices.Clone(s.outbox.cursors) {
+		before, copies := *c, inventory.rotatedCopies(c)
 		c.Finished = slices.DeleteFunc(c.Finished, func(v version) bool {
 			return !slices.ContainsFunc(copies, func(f *file) bool { return f.version == v })
 		})
 		switch {
-		case c == survey.live || len(copies) > 0:
-			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != survey.live
+		case c == inventory.live || len(copies) > 0:
+			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != inventory.live
 		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
 			if c.MissedSince.IsZero() && !c.Rotated && c.Inode != 0 {
 				s.vanished.Inc()
@@ -156,14 +157,14 @@ func (s *shipper) noteWhereabouts(survey *survey) error {
 					"log", s.Log, "read_bytes", c.Offset-c.Begin)
 			}
 			c.MissedSince = time.Now()
-		case time.Since(c.MissedSince) > forgetAfter && !c.Forgotten, c.Forgotten && s.ledger.Cursors-c.ID >= keptCursors:
-			if err := s.ledger.forget(c); err != nil {
+		case time.Since(c.MissedSince) > forgetAfter && !c.Forgotten, c.Forgotten && s.outbox.Cursors-c.ID >= keptCursors:
+			if err := s.outbox.forget(c); err != nil {
 				return err
 			}
 			continue
 		}
 		if c.Rotated != before.Rotated || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
-			if err := s.ledger.commit(nil, c); err != nil {
+			if err := s.outbox.commit(nil, c); err != nil {
 				return err
 			}
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// Rules say how lines become increments. The ledger keeps each batch's rules,
+// Rules say how lines become increments. The outbox keeps each batch's rules,
 // so that a change of settings does not change what is replayed.
 type Rules struct {
 	// Format is one of Formats. It is ignored when there is a Pattern.
@@ -28,7 +28,7 @@ type Rules struct {
 	DropQuery bool
 	// Host is the host of each URL that the log gives none for.
 	Host string `json:",omitempty"`
-	// Verbatim takes every line, and its URL as it is spelt. Only batches from a ledger of version 1 have it.
+	// Verbatim takes every line, and its URL as it is spelt. Only batches from an outbox of version 1 have it.
 	Verbatim bool `json:",omitempty"`
 }
 
@@ -45,12 +45,14 @@ const (
 	// cacheDash is the status of a request that the cache had no part in, such as a redirect. A dash alone in
 	// quotes is not one: that is how nginx logs a header that was not sent, as in the last field of its stock format.
 	cacheDash = `(?:(?i:\w*cache\w*|u?cs)="?)?(?P<cache>-)"?`
+	// cacheBeforeDash is a status that bare fields follow, so that their last dash does not pass for it. On a hit, $upstream_response_time is a dash.
+	cacheBeforeDash = `(?:\w+=)?(?P<cache>` + cacheWords + `)(?: [^ "]+)* -`
 	// ncsaStart ends with the time. Before that comes a user name, which is the client's to choose.
 	ncsaStart = `^\S+ \S+ (?:[^"\\]|\\.)*\] `
 	// ncsa is the common or combined format, then any other fields. The last of those may be the cache status.
 	ncsa = ncsaStart + `"(?P<method>\S+) (?P<url>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" (?P<status>\d{3}) (?P<bytes>\d+|-)` +
 		`(?: ` + quoted + ` ` + quoted + `)?(?: (?:` + quoted + `|[^ "]+(?:` + quoted + `)?))*?` +
-		`(?: (?:\w+=)?"?(?P<cache>` + cacheWords + `)"?| ` + cacheDash + `)?$`
+		`(?: (?:\w+=)?"?(?P<cache>` + cacheWords + `)"?| ` + cacheBeforeDash + `| ` + cacheDash + `)?$`
 	squid = `^[\d.]+ +\d+ \S+ (?P<cache>\w+)/(?P<status>\d+) (?P<bytes>\d+) (?P<method>\S+) (?P<url>\S+) `
 
 	// maxLineValue refuses a size that only a damaged line could have, before it fills a counter for good.
@@ -119,12 +121,14 @@ func (r Rules) compile() (*parser, error) {
 		if !slices.Contains(Formats, r.Format) {
 			return nil, fmt.Errorf("the format must be one of %s, not %q", strings.Join(Formats, ", "), r.Format)
 		}
-		if pattern = patterns[r.Format]; pattern == "" {
+		pattern = patterns[r.Format]
+		if pattern == "" {
 			return p, nil
 		}
 	}
 	var err error
-	if p.pattern, err = regexp.Compile(pattern); err != nil {
+	p.pattern, err = regexp.Compile(pattern)
+	if err != nil {
 		return nil, err
 	}
 	if p.pattern.SubexpIndex("key") < 0 && p.pattern.SubexpIndex("url") < 0 {
@@ -139,8 +143,8 @@ func (r Rules) compile() (*parser, error) {
 	return p, nil
 }
 
-// A tally is what became of the lines of one batch.
-type tally struct {
+// lineCounts says what became of the lines of one batch.
+type lineCounts struct {
 	counted, ignored, bad int
 	// uncounted are the counters that some counted line says nothing of.
 	uncounted []string
@@ -151,8 +155,8 @@ type tally struct {
 // batch turns a chunk into increments. The same chunk always gives the same batch.
 //
 // The batch names only the counters that its lines say something of. If only some lines do, that counter is marked as partial.
-func (p *parser) batch(c chunk) (*client.Batch, tally) {
-	batch, t, skip := client.NewBatch(p.Counters...), tally{}, c.midLine
+func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
+	batch, t, skip := client.NewBatch(p.Counters...), lineCounts{}, c.midLine
 	silent := make([]int, len(p.Counters)) // for each counter, the lines that say nothing of it
 	for line := range bytes.Lines(c.data) {
 		whole := line[len(line)-1] == '\n'
@@ -193,6 +197,7 @@ func (p *parser) batch(c chunk) (*client.Batch, tally) {
 		}
 	}
 	batch.MarkPartial(t.uncounted...)
+	batch.AllowOverflow() // web clients choose the keys, and must not be able to hold up the log
 	// A batch needs a column, so one that tells nothing keeps its zeros.
 	if 0 < len(told) && len(told) < len(p.Counters) {
 		batch = batch.Only(told...)
@@ -232,17 +237,23 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 		return err
 	}
 	var hit, miss uint64
-	if isHit(p.fields[cacheField]) {
+	switch status := p.fields[cacheField]; {
+	case hasWord(status, hitWords):
 		hit = 1
-	} else if p.given[cacheField] {
+	case p.given[cacheField] && hasWord(status, missWords):
 		miss = 1
+	default:
+		p.given[cacheField] = false // a status that is not understood says nothing
 	}
 	measured := [...]uint64{1, hit, miss, size, hit * size, miss * size} // in the order of Measures
 	for i, counter := range p.Counters {
 		if m := slices.Index(Measures, counter); m >= 0 {
 			p.values[i] = measured[m]
-		} else if p.values[i], err = p.number(slices.Index(p.names, counter)); err != nil {
-			return err
+		} else {
+			p.values[i], err = p.number(slices.Index(p.names, counter))
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return batch.Add(key, p.values...)
@@ -273,7 +284,8 @@ func (p *parser) splitJSON(line []byte) error {
 	for i, name := range p.names {
 		raw := object[name]
 		for _, alias := range jsonAliases[name] {
-			if raw = object[alias]; raw != nil {
+			raw = object[alias]
+			if raw != nil {
 				break
 			}
 		}
@@ -298,14 +310,18 @@ func (p *parser) number(field int) (uint64, error) {
 	return n, nil
 }
 
-// isHit reports whether a cache status means that the body came from the
-// cache. A revalidated object is a hit: only its headers crossed the link.
-func isHit(status string) bool {
+var (
+	// hitWords mean that the body came from the cache. A revalidated object is a hit: only its headers crossed
+	// the link. The last two are from Squid's TCP_REFRESH_UNMODIFIED and TCP_REFRESH_FAIL_OLD.
+	hitWords = []string{"HIT", "STALE", "UPDATING", "REVALIDATED", "UNMODIFIED", "OLD"}
+	// missWords mean that it did not, unless the status has one of hitWords too. The last two are all of Squid's other statuses.
+	missWords = []string{"", "-", "MISS", "EXPIRED", "BYPASS", "PASS", "PIPE", "SYNTH", "HITMISS", "HITPASS", "TCP", "NONE"}
+)
+
+// hasWord reports whether a cache status has one of some words between its underscores.
+func hasWord(status string, words []string) bool {
 	for word := range strings.SplitSeq(strings.ToUpper(status), "_") {
-		switch word {
-		case "HIT", // all
-			"STALE", "UPDATING", "REVALIDATED", // nginx
-			"UNMODIFIED", "OLD": // Squid's TCP_REFRESH_UNMODIFIED and TCP_REFRESH_FAIL_OLD
+		if slices.Contains(words, word) {
 			return true
 		}
 	}

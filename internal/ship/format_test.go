@@ -24,6 +24,10 @@ func TestFormats(t *testing.T) {
 		{"nginx", combined + ` cache="-"`, miss},
 		{"nginx", combined + ` "MISS"`, miss},
 		{"nginx", combined + ` 0.002`, unknown},
+		{"nginx", combined + ` HIT -`, hit}, // $upstream_response_time after the status
+		{"nginx", combined + ` cs=HIT 0.000 - -`, hit},
+		{"nginx", combined + ` "HIT" -`, miss},
+		{"nginx", combined + ` hit MISS`, miss},
 		{"nginx", combined, unknown},
 		{"nginx", combined + ` "-"`, unknown},
 		{"nginx", combined + ` "unknown"`, unknown},
@@ -44,6 +48,13 @@ func TestFormats(t *testing.T) {
 		{"squid", `1799067602.123 123456 192.0.2.1 TCP_REFRESH_MODIFIED/200 512 GET /a.png?v=1 - HIER_DIRECT/192.0.2.2 -`, miss},
 		{"json", `{"uri":"/a.png","request_uri":"\/a.png?v=1","body_bytes_sent":"512","upstream_cache_status":"HIT"}`, hit},
 		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":null}`, miss},
+		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":""}`, miss},
+		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":"Miss"}`, miss},
+		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":true}`, unknown},
+		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":"RefreshHit"}`, unknown},
+		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":"MISS, HIT"}`, unknown},
+		{"squid", `1799067602.123 0 192.0.2.1 NONE_NONE/200 512 GET /a.png?v=1 - HIER_NONE/- -`, miss},
+		{"squid", `1799067602.123 0 192.0.2.1 TCP_REDIRECT/302 512 GET /a.png?v=1 - HIER_NONE/- -`, miss},
 		{"json", `{"key":"/a\tb","bytes":512}`, bad},
 		{"json", `{"key":"/a","bytes":-1}`, bad},
 		{"json", `{"bytes":1}`, bad},
@@ -150,7 +161,7 @@ func TestABatchNamesOnlyWhatItsLinesCounted(t *testing.T) {
 		body, partial     string
 	}{
 		{all, []string{" HIT", " MISS", " -"}, "key requests bytes_saved misses /a.png?v=1 3 512 2", ""},
-		{all, []string{"", ` "-"`}, "key requests /a.png?v=1 2", ""},
+		{all, []string{"", ` "-"`}, "key requests /a.png?v=1 2", "bytes_saved,misses"},
 		{all, []string{"", " HIT", " MISS"}, "key requests bytes_saved misses /a.png?v=1 3 512 1", "bytes_saved,misses"},
 		{[]string{"misses"}, []string{""}, "key misses /a.png?v=1 0", "misses"},
 	} {

@@ -20,12 +20,14 @@ func (p *parser) key() (string, error) {
 		}
 		if key == "" && url != "" {
 			host := strings.TrimPrefix(p.fields[hostField], "-")
-			if url = objectKey(url, cmp.Or(host, p.Host)); url == "" {
+			url = objectKey(url, cmp.Or(host, p.Host))
+			if url == "" {
 				return "", errNoObject
 			}
 		}
 	}
-	if key = cmp.Or(key, url); p.DropQuery {
+	key = cmp.Or(key, url)
+	if p.DropQuery {
 		key, _, _ = strings.Cut(key, "?")
 	}
 	return key, nil

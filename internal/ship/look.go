@@ -25,7 +25,7 @@ type Sample struct {
 	Hostless bool
 }
 
-// Look samples the live file, or a plain rotated one if that has no lines yet. It needs no ledger, and changes nothing.
+// Look samples the live file, or a plain rotated one if that has no lines yet. It needs no outbox, and changes nothing.
 func Look(config Config) (Sample, error) {
 	p, err := config.Rules.compile()
 	if err != nil {

@@ -146,7 +146,7 @@ func TestRealNginx(t *testing.T) {
 		return nil
 	}
 	startShipper := func() (kill func()) {
-		return start(t, syscall.SIGKILL, launchtest.Binary(t), "ship", "--server", branch.URL, "--data", filepath.Join(dir, "ledger"),
+		return start(t, syscall.SIGKILL, launchtest.Binary(t), "ship", "--server", branch.URL, "--data", filepath.Join(dir, "outbox"),
 			"--drop-query", countersFlag, filepath.Join(dir, "access.log"))
 	}
 	rotate := func() {

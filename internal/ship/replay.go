@@ -14,7 +14,7 @@ import (
 // bytes. It keeps the files open, so that a run of batches decompresses each once.
 type replay struct {
 	source   *source
-	ledger   *ledger
+	outbox   *outbox
 	series   *series
 	parsers  map[uint32]*parser
 	counters []string // of the present rules
@@ -26,7 +26,7 @@ func (r *replay) close() { r.series.close() }
 
 // batch returns a batch just as it was first sent, or client.ErrGone.
 func (r *replay) batch(number uint64) (*client.Batch, error) {
-	e, found, err := r.ledger.lookUp(number)
+	e, found, err := r.outbox.lookUp(number)
 	if err != nil {
 		return nil, err
 	} else if !found {
@@ -34,7 +34,8 @@ func (r *replay) batch(number uint64) (*client.Batch, error) {
 	}
 	p, compiled := r.parsers[e.Rules]
 	if !compiled {
-		if p, err = r.parserFor(r.ledger.Rules[e.Rules]); err != nil {
+		p, err = r.parserFor(r.outbox.Rules[e.Rules])
+		if err != nil {
 			return nil, err
 		}
 		r.parsers[e.Rules] = p
@@ -44,7 +45,8 @@ func (r *replay) batch(number uint64) (*client.Batch, error) {
 	}
 	var data []byte
 	if e.Size > 0 {
-		if data, err = r.find(e); err != nil {
+		data, err = r.find(e)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -52,20 +54,20 @@ func (r *replay) batch(number uint64) (*client.Batch, error) {
 	return batch, nil
 }
 
-// find returns an extent's bytes. Giving up on them cannot be undone, so it
-// takes two fresh looks that agree, and in which every file could be read.
+// find returns an extent's bytes. It reports them gone only after two fresh looks that agree and could read every
+// file, since a batch that is reported as lost stays lost.
 func (r *replay) find(e extent) ([]byte, error) {
-	i := slices.IndexFunc(r.ledger.cursors, func(c *cursor) bool { return c.ID == e.Cursor })
+	i := slices.IndexFunc(r.outbox.cursors, func(c *cursor) bool { return c.ID == e.Cursor })
 	if i < 0 {
 		return nil, client.ErrGone
 	}
-	c := r.ledger.cursors[i]
+	c := r.outbox.cursors[i]
 	var before []name
 	for looks := 0; ; looks++ {
 		if r.series != nil {
 			unreadable := r.series.unreadable
 			for _, f := range r.series.files {
-				if err := r.ledger.readHead(f); err != nil || c.Head != nil && !c.beginsLike(f) {
+				if err := r.outbox.readHead(f); err != nil || c.Head != nil && !c.beginsLike(f) {
 					unreadable = errors.Join(unreadable, err)
 					continue
 				}
@@ -85,7 +87,8 @@ func (r *replay) find(e extent) ([]byte, error) {
 		}
 		r.series.close()
 		var err error
-		if r.series, err = r.source.open(); err != nil {
+		r.series, err = r.source.open()
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -69,7 +69,7 @@ func (r *trial) step() {
 	case n == 2 && r.restores:
 		r.restore(r.IntN(len(r.applied) + 1))
 	default:
-		if err := r.poll(); errors.As(err, new(refusal)) || errors.As(err, new(ledgerError)) || errors.As(err, new(*doubt)) {
+		if err := r.poll(); errors.As(err, new(refusal)) || errors.As(err, new(outboxError)) || errors.As(err, new(*doubt)) {
 			r.must(err)
 		}
 	}
@@ -162,7 +162,8 @@ func playLogrotate(r *trial, logrotate, options string) {
 			text := r.someLines()
 			cut := r.IntN(len(text))
 			for _, part := range []string{text[:cut], text[cut:]} {
-				if r.write(part); r.IntN(3) == 0 {
+				r.write(part)
+				if r.IntN(3) == 0 {
 					r.step()
 				}
 			}
@@ -173,7 +174,8 @@ func playLogrotate(r *trial, logrotate, options string) {
 		}
 		// With no rotated file, only a shipper that stays up can read the last lines.
 		staysUp := keeps == 0 && renames && !has("shred")
-		if r.crashes = !staysUp; staysUp {
+		r.crashes = !staysUp
+		if staysUp {
 			r.write(r.someLines())
 		}
 
@@ -187,7 +189,8 @@ func playLogrotate(r *trial, logrotate, options string) {
 		for steps := r.IntN(3) * 50; steps > 0 && len(done) == 0; steps-- {
 			if writesMeanwhile && r.IntN(4) == 0 {
 				key := fmt.Sprint("/", r.lines)
-				if r.write(r.line(key, 1, r.IntN(200))); !lossless {
+				r.write(r.line(key, 1, r.IntN(200)))
+				if !lossless {
 					r.mayBeLost = append(r.mayBeLost, key)
 				}
 			}
@@ -197,14 +200,15 @@ func playLogrotate(r *trial, logrotate, options string) {
 		if err := <-done; err != nil && (keeps > 0 || !strings.Contains(output.String(), "for compression: No such file")) {
 			r.t.Fatalf("logrotate: %v\n%s", err, &output)
 		}
-		if behind++; renames {
+		behind++
+		if renames {
 			reopen()
 		}
 	}
 	r.catchUp()
 	// A stretch does vanish if its very first line came between copytruncate's copy and its truncation.
 	var vanished int
-	for _, c := range r.ship.ledger.cursors {
+	for _, c := range r.ship.outbox.cursors {
 		first, _, _ := strings.Cut(strings.TrimPrefix(string(c.Head), fileHeader), "\n")
 		startsWith := func(key string) bool { return strings.Contains(first, " "+key+" ") }
 		if c.Inode != 0 && !c.Rotated && !c.MissedSince.IsZero() && slices.ContainsFunc(r.mayBeLost, startsWith) {
@@ -255,7 +259,8 @@ func TestRealPipedLoggers(t *testing.T) {
 			for round := range 60 {
 				_, err := pipe.Write([]byte(r.someLines()))
 				r.must(err)
-				if r.step(); ring && round%3 == 2 {
+				r.step()
+				if ring && round%3 == 2 {
 					awaitAll()
 				}
 				time.Sleep(time.Duration(r.IntN(80)) * time.Millisecond)
@@ -263,7 +268,7 @@ func TestRealPipedLoggers(t *testing.T) {
 			r.must(pipe.Close())
 			_ = cmd.Wait() // cronolog's status at the end of its input is 3
 			r.catchUp()
-			if n := len(r.ship.ledger.cursors); n < 2 {
+			if n := len(r.ship.outbox.cursors); n < 2 {
 				t.Errorf("the log had %d stretches, so it was never rotated", n)
 			}
 		})

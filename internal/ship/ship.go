@@ -3,14 +3,14 @@
 //
 // The branch applies each batch number once. The shipper's part is to make a
 // number always mean the same lines: before it sends a batch it writes to its
-// ledger which bytes of the log the batch is made of. A batch whose fate is
+// outbox which bytes of the log the batch is made of. A batch whose fate is
 // unknown after a crash, and one that a restored branch has lost, are then the
 // same case: read those bytes again, and send them under the same number. The
 // logs are the only copy of the data, and nothing records what was acknowledged.
 //
-// The ledger can be lost too, and a new one would give old numbers new meanings.
-// So each ledger sends as a producer of its own, NAME.RANDOM, and leaves one
-// empty batch under the bare NAME. A new ledger that finds that batch at the
+// The outbox can be lost too, and a new one would give old numbers new meanings.
+// So each outbox sends as a producer of its own, NAME.RANDOM, and leaves one
+// empty batch under the bare NAME. A new outbox that finds that batch at the
 // branch knows that some of the log has been counted, and will not guess how much.
 package ship
 
@@ -52,14 +52,14 @@ type Config struct {
 	Log string
 	// Rotated are globs for its rotated files, relative to its folder. Without any, the usual names beside it are read.
 	Rotated []string
-	// Dir holds the ledger.
+	// Dir holds the outbox.
 	Dir string
 	// Name tells this log from the others that are shipped to the branch.
 	Name  string
 	Rules Rules
 	// Optional leaves out those of the Rules' counters that the branch lacks, for as long as it does. Otherwise that is an error.
 	Optional bool
-	// FromEnd skips what the files hold now, if the ledger is new or older than
+	// FromEnd skips what the files hold now, if the outbox is new or older than
 	// the branch. Otherwise it does nothing.
 	FromEnd bool
 	// SkipFiles and CountFiles settle doubts, by the ids that the shipper reported. Other ids do nothing.
@@ -76,25 +76,25 @@ type shipper struct {
 	Config
 	metrics
 	source *source
-	ledger *ledger
+	outbox *outbox
 	feed   feed
 	parser *parser
-	rules  uint32 // the position of the parser's rules in the ledger
+	rules  uint32 // the position of the parser's rules in the outbox
 
-	started   bool      // the ledger has been checked against the branch
-	settled   bool      // the branch held batch ledger.Last when last heard from
+	started   bool      // the outbox has been checked against the branch
+	settled   bool      // the branch held batch outbox.Last when last heard from
 	idle      bool      // and that batch is empty
 	epoch     string    // of the branch that was last told of Name
 	delivered time.Time // when it was last heard from
 	warned    map[string]time.Time
 	doubts    map[doubtKey]datedDoubt
-	total     tally
-	bad       tally // the live file's bad lines since the last that counted
+	total     lineCounts
+	bad       lineCounts // the live file's bad lines since the last that counted
 
 	warnedOfFormat bool
 }
 
-// A refusal is an error that only a person can cure.
+// A refusal is an error that stops the shipper, because only a person can mend it.
 type refusal struct{ error }
 
 // Run ships the log until ctx ends. It waits out a branch that is down and a
@@ -122,7 +122,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		case err == nil && !s.Once:
 			s.feed.note(s.formatError())
 		case errors.Is(err, errRotating), errors.Is(err, errFewerCounters):
-		case s.Once, client.Permanent(err), errors.As(err, new(refusal)), errors.As(err, new(ledgerError)):
+		case s.Once, client.Permanent(err), errors.As(err, new(refusal)), errors.As(err, new(outboxError)):
 			return err
 		default:
 			s.failed(err)
@@ -139,12 +139,12 @@ func newShipper(config Config) (*shipper, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := openLedger(config.Dir)
+	l, err := openOutbox(config.Dir)
 	if err != nil {
 		return nil, err
 	}
 	s := &shipper{
-		Config: config, metrics: newMetrics(config.Registerer), source: newSource(config.Log, config.Rotated), ledger: l,
+		Config: config, metrics: newMetrics(config.Registerer), source: newSource(config.Log, config.Rotated), outbox: l,
 		warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{},
 	}
 	s.use(parser)
@@ -153,12 +153,12 @@ func newShipper(config Config) (*shipper, error) {
 
 func (s *shipper) close() error {
 	s.source.close()
-	return s.ledger.db.Close()
+	return s.outbox.db.Close()
 }
 
 func (r Rules) equal(other Rules) bool { return reflect.DeepEqual(r, other) }
 
-// poll ships all that the files hold now. After any error but a ledgerError it may be called again.
+// poll ships all that the files hold now. After any error but an outboxError it may be called again.
 func (s *shipper) poll(ctx context.Context) error {
 	if !s.started {
 		if err := s.start(ctx); err != nil {
@@ -170,18 +170,18 @@ func (s *shipper) poll(ctx context.Context) error {
 			return err
 		}
 	}
-	survey, err := newSurvey(s.source, s.ledger)
+	inventory, err := newInventory(s.source, s.outbox)
 	if err != nil {
 		return err
 	}
-	defer survey.close()
-	defer s.source.keepOpen(survey.series)
-	failures := survey.unreadable
+	defer inventory.close()
+	defer s.source.keepOpen(inventory.series)
+	failures := inventory.unreadable
 	maps.DeleteFunc(s.doubts, func(_ doubtKey, d datedDoubt) bool { return time.Since(d.at) >= warnEvery })
 	var doubtful float64
-	for _, f := range survey.files {
-		err := s.shipFile(ctx, survey, f)
-		if !s.settled || errors.As(err, new(ledgerError)) {
+	for _, f := range inventory.files {
+		err := s.shipFile(ctx, inventory, f)
+		if !s.settled || errors.As(err, new(outboxError)) {
 			return err
 		}
 		// A file that cannot be read must not hold up the others. Nothing can be done about one that is deleted.
@@ -192,23 +192,24 @@ func (s *shipper) poll(ctx context.Context) error {
 			}
 		}
 	}
-	if s.doubtful.Set(doubtful); failures != nil {
+	s.doubtful.Set(doubtful)
+	if failures != nil {
 		return failures
 	}
-	if err := s.source.checkStill(survey.series); err != nil {
+	if err := s.source.checkStill(inventory.series); err != nil {
 		return err
 	}
-	return s.noteWhereabouts(survey)
+	return s.noteWhereabouts(inventory)
 }
 
-// start makes sure that the ledger knows of every batch that the branch has from this log.
+// start makes sure that the outbox knows of every batch that the branch has from this log.
 func (s *shipper) start(ctx context.Context) error {
-	l := s.ledger
+	l := s.outbox
 	producer, known := l.Producer, l.Last
 	if producer == "" {
 		producer = s.Name
 	} else if name := producer[:strings.LastIndex(producer, ".")]; name != s.Name {
-		return refusal{fmt.Errorf("the ledger in %s is of the log named %q, not %q: give each log a folder of its own", s.Dir, name, s.Name)}
+		return refusal{fmt.Errorf("the outbox in %s is of the log named %q, not %q: give each log a folder of its own", s.Dir, name, s.Name)}
 	}
 	expected, err := s.Client.ExpectedBatch(ctx, producer)
 	if err != nil {
@@ -216,8 +217,8 @@ func (s *shipper) start(ctx context.Context) error {
 	}
 	outdated := expected-1 > known
 	if outdated && !s.FromEnd {
-		return refusal{fmt.Errorf("the branch has counted lines of %q that the ledger in %s does not know of. "+
-			"If this is another log, give it another --name. If the ledger was lost or rolled back, "+
+		return refusal{fmt.Errorf("the branch has counted lines of %q that the outbox in %s does not know of. "+
+			"If this is another log, give it another --name. If the outbox was lost or rolled back, "+
 			"give --from-end to skip what the files hold now, since some of it would count twice", s.Name, s.Dir)}
 	}
 	if outdated || l.Producer == "" {
@@ -242,22 +243,22 @@ func (s *shipper) start(ctx context.Context) error {
 	return nil
 }
 
-// takeUp finds the log, so that a mistyped path binds the ledger to nothing.
-// With FromEnd it moves every cursor to the end of its file, without saving any.
+// takeUp checks that the log exists before the outbox is tied to it, which catches a mistyped path. With FromEnd
+// it moves every cursor to the end of its file, without saving any.
 func (s *shipper) takeUp() error {
-	survey, err := newSurvey(s.source, s.ledger)
+	inventory, err := newInventory(s.source, s.outbox)
 	if err != nil {
 		return err
 	}
-	defer survey.close()
+	defer inventory.close()
 	if !s.FromEnd {
 		return nil
 	}
-	for _, f := range survey.files {
+	for _, f := range inventory.files {
 		if len(f.head) == 0 {
 			continue
 		}
-		c, err := survey.cursorFor(f)
+		c, err := inventory.cursorFor(f)
 		if errors.As(err, new(*doubt)) {
 			c = newCursor(f)
 		} else if err != nil {
@@ -267,7 +268,7 @@ func (s *shipper) takeUp() error {
 			return err
 		}
 	}
-	return cmp.Or(survey.unreadable, s.source.checkStill(survey.series))
+	return cmp.Or(inventory.unreadable, s.source.checkStill(inventory.series))
 }
 
 // announce leaves the empty batch under the bare name. A restored branch waits to hear it again.
@@ -282,13 +283,13 @@ func (s *shipper) announce(ctx context.Context) error {
 
 // send records a new batch and delivers it.
 func (s *shipper) send(ctx context.Context, batch *client.Batch, e extent, moved ...*cursor) error {
-	if err := s.ledger.record(e, moved...); err != nil {
+	if err := s.outbox.record(e, moved...); err != nil {
 		return err
 	}
 	receipt, err := s.deliver(ctx, batch, true)
 	if err == nil && receipt.Duplicate {
 		s.settled = false
-		return refusal{fmt.Errorf("the branch already had batch %d of %s: another shipper is using a copy of the ledger in %s", s.ledger.Last, s.ledger.Producer, s.Dir)}
+		return refusal{fmt.Errorf("the branch already had batch %d of %s: another shipper is using a copy of the outbox in %s", s.outbox.Last, s.outbox.Producer, s.Dir)}
 	}
 	return err
 }
@@ -298,7 +299,7 @@ func (s *shipper) settle(ctx context.Context) error {
 	if !s.settled || s.idle {
 		r := s.newReplay(ctx)
 		defer r.close()
-		if batch, err := r.batch(s.ledger.Last); err == nil {
+		if batch, err := r.batch(s.outbox.Last); err == nil {
 			_, err = s.deliver(ctx, batch, false)
 			return err
 		}
@@ -310,7 +311,7 @@ func (s *shipper) settle(ctx context.Context) error {
 
 func (s *shipper) newReplay(ctx context.Context) *replay {
 	return &replay{
-		source: s.source, ledger: s.ledger, counters: s.parser.Counters, parsers: map[uint32]*parser{s.rules: s.parser},
+		source: s.source, outbox: s.outbox, counters: s.parser.Counters, parsers: map[uint32]*parser{s.rules: s.parser},
 		parserFor: func(rules Rules) (*parser, error) { return s.parserFor(ctx, rules) },
 	}
 }
@@ -327,7 +328,9 @@ func (s *shipper) leaveOut(ctx context.Context, batch *client.Batch, why *client
 	s.refused.Inc()
 	if why.FullKey != "" {
 		s.warn("a key's counter is full, so its lines are left out", "key", why.FullKey)
-		return batch.Without(why.FullKey), nil
+		rest := batch.Without(why.FullKey)
+		rest.MarkPartial(s.parser.Counters...)
+		return rest, nil
 	}
 	s.Logger.Error("the branch refuses a batch, so it is reported as lost; the branch stays behind until you run 'treetop accept-loss'", "error", why)
 	return nil, client.ErrGone
@@ -341,7 +344,7 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	var previous uint64
 	earlier := func(number uint64) (*client.Batch, error) {
 		if previous == 0 {
-			s.Logger.Warn("the branch lacks earlier batches; sending them again from the logs", "from", number, "to", s.ledger.Last-1)
+			s.Logger.Warn("the branch lacks earlier batches; sending them again from the logs", "from", number, "to", s.outbox.Last-1)
 		}
 		batch, err := r.batch(number)
 		if number != previous && err == nil {
@@ -356,7 +359,7 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	}
 	s.settled = false
 	receipt, err := s.Client.Deliver(ctx, client.Delivery{
-		Producer: s.ledger.Producer, Number: s.ledger.Last, Batch: batch, New: isNew, Earlier: earlier, Retrying: s.failed,
+		Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, New: isNew, Earlier: earlier, Retrying: s.failed,
 		Refused: func(batch *client.Batch, why *client.Problem) (*client.Batch, error) {
 			return s.leaveOut(ctx, batch, why)
 		},
@@ -367,9 +370,9 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	} else if replayed > 0 && err == nil {
 		s.Logger.Info("the branch has caught up", "replayed", replayed)
 	}
-	if receipt.OwedBatch > s.ledger.Last {
-		s.warn("the branch has lost batches that the ledger has lost too; it stays behind until you run 'treetop accept-loss'",
-			"last_batch", s.ledger.Last, "owed_batch", receipt.OwedBatch)
+	if receipt.OwedBatch > s.outbox.Last {
+		s.warn("the branch has lost batches that the outbox has lost too; it stays behind until you run 'treetop accept-loss'",
+			"last_batch", s.outbox.Last, "owed_batch", receipt.OwedBatch)
 	}
 	if err == nil && receipt.Epoch != s.epoch {
 		err = s.announce(ctx)
@@ -382,15 +385,15 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 }
 
 // note counts a new batch's lines, and logs what an operator should know of them.
-func (s *shipper) note(f *file, t tally) {
+func (s *shipper) note(f *file, t lineCounts) {
 	s.lines.Add(float64(t.counted))
 	s.badLines.Add(float64(t.bad))
 	s.ignoredLines.Add(float64(t.ignored))
 	s.total.counted, s.total.ignored, s.total.bad = s.total.counted+t.counted, s.total.ignored+t.ignored, s.total.bad+t.bad
 	if f.live && t.counted > 0 {
-		s.bad = tally{}
+		s.bad = lineCounts{}
 	} else if f.live {
-		s.bad = tally{bad: s.bad.bad + t.bad, whyBad: cmp.Or(t.whyBad, s.bad.whyBad)}
+		s.bad = lineCounts{bad: s.bad.bad + t.bad, whyBad: cmp.Or(t.whyBad, s.bad.whyBad)}
 	}
 	if t.bad > 0 {
 		s.warn("skipped lines that could not be understood", "file", f.path, "bad_lines", s.total.bad, "good_lines", s.total.counted,

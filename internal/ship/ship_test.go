@@ -36,7 +36,8 @@ func TestLongCompressedLogsAreReadFromTheMiddle(t *testing.T) {
 	for _, ending := range []string{".gz", ".zst", ".xz"} {
 		w := newWorld(t)
 		for i := range 300 {
-			if w.write(w.line("/a", uint64(i), 10_000)); i == 150 {
+			w.write(w.line("/a", uint64(i), 10_000))
+			if i == 150 {
 				w.expectAll()
 			}
 		}
@@ -110,12 +111,12 @@ func TestReplayKeepsTheRulesOfItsTime(t *testing.T) {
 	w.expectAll()
 }
 
-func TestALedgerThatIsLostOrOldIsNotTrusted(t *testing.T) {
+func TestAnOutboxThatIsLostOrOldIsNotTrusted(t *testing.T) {
 	w := newWorld(t)
 	w.write(w.line("/a", 1, 0))
 	w.expectAll()
 	w.stop()
-	path := filepath.Join(w.config.Dir, ledgerFile)
+	path := filepath.Join(w.config.Dir, outboxFile)
 	old, err := os.ReadFile(path)
 	w.must(err)
 	for _, damage := range []func() error{
@@ -130,7 +131,7 @@ func TestALedgerThatIsLostOrOldIsNotTrusted(t *testing.T) {
 		w.expectRefusal("--from-end")
 		w.config.FromEnd = true
 		w.expectAll()
-		// With a ledger that is in order, the flag skips nothing.
+		// With an outbox that is in order, the flag skips nothing.
 		w.stop()
 		w.write(w.line("/a", 1, 0))
 		w.expectAll()
@@ -140,13 +141,13 @@ func TestALedgerThatIsLostOrOldIsNotTrusted(t *testing.T) {
 	w.expectRefusal("a folder of its own")
 }
 
-func TestTwoShippersOfOneLedgerAreNoticed(t *testing.T) {
+func TestTwoShippersOfOneOutboxAreNoticed(t *testing.T) {
 	w := newWorld(t)
 	w.expectAll()
 	if _, err := newShipper(w.config); err == nil || !strings.Contains(err.Error(), "in use") {
-		t.Errorf("opening the ledger twice: %v", err)
+		t.Errorf("opening the outbox twice: %v", err)
 	}
-	w.applied = append(w.applied, applied{producer: w.ship.ledger.Producer})
+	w.applied = append(w.applied, applied{producer: w.ship.outbox.Producer})
 	w.write(w.line("/a", 1, 0))
 	w.expectRefusal("another shipper")
 }
@@ -164,21 +165,21 @@ func TestAVanishedFileIsReportedAndInTimeForgotten(t *testing.T) {
 	w.expectAll()
 	w.rename(".1", ".elsewhere")
 	w.expectAll()
-	w.ship.ledger.cursors[0].MissedSince = time.Now().Add(-2 * forgetAfter)
+	w.ship.outbox.cursors[0].MissedSince = time.Now().Add(-2 * forgetAfter)
 	w.expectAll()
 	w.stop()
 	w.expectAll()
-	if _, found, _ := w.ship.ledger.lookUp(2); found {
-		t.Error("the ledger still has the file's batch")
+	if _, found, _ := w.ship.outbox.lookUp(2); found {
+		t.Error("the outbox still has the file's batch")
 	}
 	w.rename(".elsewhere", ".1")
 	w.expectAll()
 	w.must(os.Remove(w.path(".1")))
-	w.ship.ledger.Cursors += keptCursors
+	w.ship.outbox.Cursors += keptCursors
 	w.expectAll()
 	w.expectAll()
-	if n := len(w.ship.ledger.cursors); n != 1 {
-		t.Errorf("the ledger has %d cursors for one file", n)
+	if n := len(w.ship.outbox.cursors); n != 1 {
+		t.Errorf("the outbox has %d cursors for one file", n)
 	}
 	w.restore(2)
 	w.must(w.poll())

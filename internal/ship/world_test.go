@@ -60,7 +60,7 @@ func newWorld(t *testing.T) *world {
 	c, err := client.New(client.Config{Servers: []string{"http://branch"}, Transport: w})
 	w.must(err)
 	w.config = Config{
-		Log: filepath.Join(dir, "access.log"), Dir: filepath.Join(dir, "ledger"), Name: "test", Client: c,
+		Log: filepath.Join(dir, "access.log"), Dir: filepath.Join(dir, "outbox"), Name: "test", Client: c,
 		Rules:  Rules{Pattern: `^\d+ (?P<key>\S+) (?P<bytes>\d+)`, Counters: []string{"bytes"}},
 		Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
 	}
@@ -149,12 +149,13 @@ func (w *world) poll() (err error) {
 	if w.ship == nil {
 		w.ship, err = newShipper(w.config)
 		w.must(err)
-		w.ship.ledger.db.NoSync = true // these crashes keep the page cache
+		w.ship.outbox.db.NoSync = true // these crashes keep the page cache
 	}
 	ctx, crash := context.WithCancel(w.t.Context())
 	defer crash()
 	w.crash, w.ship.delivered = crash, time.Time{}
-	if err = w.ship.poll(ctx); ctx.Err() != nil {
+	err = w.ship.poll(ctx)
+	if ctx.Err() != nil {
 		w.stop()
 		return nil
 	}

@@ -16,10 +16,9 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 )
 
-// Backup writes a tar archive of the store, with every batch acknowledged
-// before the call. Updates and checkpoints go on meanwhile. It fails sooner
-// than copy damage. The state file comes last, so an archive that is cut short
-// cannot be restored.
+// Backup writes a tar archive of the store, with every batch acknowledged before the call. Updates and checkpoints
+// go on meanwhile. It fails if it meets a damaged block. The state file comes last, so an archive that is cut
+// short cannot be restored.
 func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 	members, err := s.openMembers()
 	defer func() {
@@ -46,7 +45,7 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 	return archive.Close()
 }
 
-// A member is a file of a backup. Being open, it outlives its name.
+// A member is one file of a backup. It is held open, so it can still be read if a checkpoint deletes it.
 type member struct {
 	name     string
 	size     int64
@@ -110,7 +109,8 @@ func CheckBackup(backup io.Reader) error {
 	for archive := tar.NewReader(backup); ; {
 		header, err := archive.Next()
 		if err == nil && header.Name == stateName {
-			if _, err = archive.Next(); err == io.EOF {
+			_, err = archive.Next()
+			if err == io.EOF {
 				return nil
 			}
 		}
@@ -173,7 +173,7 @@ func (f folder) verify(st *state) (*Report, error) {
 	if len(failures) > 0 {
 		return nil, errors.Join(failures...)
 	}
-	l := s.ledger
+	l := s.manifest
 	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Baselines: len(l.Baselines), Behind: l.behind(), NextBatch: map[string]uint64{}}
 	if l.Seq > 0 {
 		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
@@ -196,8 +196,8 @@ func (f folder) verifyBlocks(name string) error {
 }
 
 // Restore unpacks a backup into a folder that holds no store, and verifies it.
-// The store is behind until each producer in the backup has called again and
-// replayed what came after, or until the loss is accepted.
+// The store is behind until a mark has vouched for it, and each producer has called
+// again and replayed what came after, or until the loss is accepted.
 func Restore(fs vfs.FS, dir string, backup io.Reader) (_ *Report, err error) {
 	f := folder{fs, dir}
 	if err := f.make(); err != nil {

@@ -89,6 +89,7 @@ func TestRestoredStoreIsBehind(t *testing.T) {
 	mustSend(t, s, "", 0, one("/a", 1))
 	r := restore(s)
 	mustSend(t, r, "p", 1)
+	wantError(t, r.Vouch(nil), nil)
 	wantBehind(t, r, true) // nobody can replay anonymous batches
 	wantError(t, r.AcceptLoss(), nil)
 	wantBehind(t, r, false)
@@ -97,6 +98,7 @@ func TestRestoredStoreIsBehind(t *testing.T) {
 	mustSend(t, s, "p", 2)
 	mustSend(t, s, "q", 1)
 	r = restore(s)
+	wantError(t, r.Vouch(nil), nil)
 	mustSend(t, r, "q", 1)
 	mustSend(t, r, "p", 1)
 	wantBehind(t, r, true)
@@ -106,6 +108,20 @@ func TestRestoredStoreIsBehind(t *testing.T) {
 	mustSend(t, r, "p", 3)
 	wantBehind(t, r, false)
 	wantRefusal(t, r, at(0), 0, ErrWindowLost)
+
+	// Some producer may have begun after the backup, and a debt alone does not say that no other has.
+	r = restore(s)
+	mustSend(t, r, "p", 2)
+	mustSend(t, r, "q", 1)
+	wantError(t, r.Owe(map[string]uint64{"later": 1}), nil)
+	mustSend(t, r, "later", 1)
+	r = reopen(t, r)
+	wantBehind(t, r, true)
+	wantError(t, r.Vouch(map[string]uint64{"latest": 1}), nil)
+	r = reopen(t, r)
+	wantBehind(t, r, true)
+	mustSend(t, r, "latest", 1)
+	wantBehind(t, r, false)
 }
 
 // TestDamage harms each file in many ways. Verify must name the file and a
@@ -130,7 +146,8 @@ func TestDamage(t *testing.T) {
 	try := func(name string, offset int, data []byte) {
 		t.Helper()
 		files := maps.Clone(good)
-		if files[name] = data; data == nil {
+		files[name] = data
+		if data == nil {
 			delete(files, name)
 		}
 		d := newDisk(files)

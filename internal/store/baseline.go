@@ -41,9 +41,9 @@ type baseline struct {
 // covers reports whether the baseline stands for a multiple of step.
 func (b baseline) covers(step int64) bool { return b.Through.unix/step*step > b.After.unix }
 
-// spansBoot reports whether a baseline reaches from a final time to one that may
-// yet move by any amount, so that it could turn out to stand for anything.
-func (l *ledger) spansBoot(b baseline) bool {
+// spansBoot reports whether a baseline starts at a final time and ends at a provisional one. The end may yet move
+// by any amount, so the baseline could turn out to be the edge of any window.
+func (l *manifest) spansBoot(b baseline) bool {
 	return !l.Timeline.Known && !b.After.provisional && b.Through.provisional
 }
 
@@ -53,7 +53,7 @@ type retirement struct {
 	Horizon uint64   `json:"horizon,omitempty"`
 }
 
-func (l *ledger) baselineAt(seq uint64) (baseline, bool) {
+func (l *manifest) baselineAt(seq uint64) (baseline, bool) {
 	i, found := slices.BinarySearchFunc(l.Baselines, seq, func(b baseline, seq uint64) int { return cmp.Compare(b.Seq, seq) })
 	if !found {
 		return baseline{}, false
@@ -61,8 +61,8 @@ func (l *ledger) baselineAt(seq uint64) (baseline, bool) {
 	return l.Baselines[i], true
 }
 
-// newestBaseline returns the one at seq 0 if there is none.
-func (l *ledger) newestBaseline() baseline {
+// newestBaseline returns the last baseline, or an empty one at seq 0 if there is none.
+func (l *manifest) newestBaseline() baseline {
 	if len(l.Baselines) == 0 {
 		return baseline{}
 	}
@@ -71,7 +71,7 @@ func (l *ledger) newestBaseline() baseline {
 
 // cutBeforeBatch makes a baseline if the next batch may be of another step than the last.
 func (g *group) cutBeforeBatch(slots uint32) {
-	l, step := g.ledger, g.stepSeconds()
+	l, step := g.manifest, g.stepSeconds()
 	// Until a boot's time is known, its wall clock may hide any number of hours since the last.
 	if l.Seq == 0 || g.now/step*step > l.LastBatch.unix || !l.Timeline.Known && l.Seq == l.Timeline.BootSeq {
 		g.cut(slots)
@@ -81,7 +81,7 @@ func (g *group) cutBeforeBatch(slots uint32) {
 
 // cut makes a baseline of the present counters, unless there is one.
 func (g *group) cut(slots uint32) {
-	l := g.ledger
+	l := g.manifest
 	if _, found := l.baselineAt(l.Seq); found {
 		return
 	}
@@ -97,7 +97,7 @@ func (g *group) cut(slots uint32) {
 // age moves the horizon past the batches that are older than the retention. It
 // needs no batch, so a branch that is closed, or full, ages too.
 func (g *group) age() {
-	l, hour := g.ledger, g.hourSeconds()
+	l, hour := g.manifest, g.hourSeconds()
 	if g.opts.Retention == 0 || !l.Timeline.Known {
 		return
 	}
@@ -116,10 +116,10 @@ func (g *group) age() {
 	g.retire(horizon)
 }
 
-// retire sets the horizon, and drops the baselines that no window needs any more.
-// They go by count and not by age, so no clock can make the branch drop them all.
+// retire sets the horizon, and drops the baselines that no window needs any more. It keeps a fixed number of each
+// kind, whatever their age, so that a wrong clock cannot make the branch drop them all.
 func (g *group) retire(horizon uint64) {
-	l, hour := g.ledger, g.hourSeconds()
+	l, hour := g.manifest, g.hourSeconds()
 	days := int64(dailyBaselines)
 	if g.opts.Retention > 0 {
 		days = int64(g.opts.Retention/g.opts.Hour)/hoursPerDay + 2
@@ -128,7 +128,7 @@ func (g *group) retire(horizon uint64) {
 	// The one that starts the present hour or day is not one of the 48, or the 35. Nor is that of
 	// the present step one of the 24, and one more serves a question that was under way as the step turned.
 	step := g.stepSeconds()
-	tiers := []struct{ step, left int64 }{
+	scales := []struct{ step, left int64 }{
 		{step, window.StepHours*hour/step + 2}, {hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines},
 	}
 
@@ -142,9 +142,9 @@ func (g *group) retire(horizon uint64) {
 			wanted, horizons = true, horizons-1
 		}
 		nextDay = day
-		for i := range tiers {
-			if tier := &tiers[i]; b.covers(tier.step) && tier.left > 0 && !l.spansBoot(b) {
-				wanted, tier.left = true, tier.left-1
+		for i := range scales {
+			if scale := &scales[i]; b.covers(scale.step) && scale.left > 0 && !l.spansBoot(b) {
+				wanted, scale.left = true, scale.left-1
 			}
 		}
 		if b.Seq == horizon || b.Seq > horizon && wanted || b.Seq > 0 && bases[b.Seq] {

@@ -12,11 +12,14 @@ import (
 // maxProducerBytes bounds a producer's name.
 const maxProducerBytes = 256
 
-// hashedAhead is how many of a batch's keys are hashed by the caller, to spare
-// the committer. The ids of millions of tiny updates would outweigh them fourfold.
+// hashedAhead is how many of a batch's keys the caller hashes, which takes that work off the committer. It is
+// bounded because, in a batch of millions of tiny updates, the ids would take four times the memory of the batch.
 const hashedAhead = 1 << 16
 
-// A batch of over pacedUpdates is long work.
+// maxUpdates is more than fit in the largest body of a request.
+const maxUpdates = 1 << 23
+
+// A batch of over pacedUpdates updates is paced (pace.go), so that it does not hold up reads.
 const pacedUpdates = 512
 
 // A Batch is a list of updates that applies whole or not at all. The caller
@@ -34,7 +37,9 @@ type Batch struct {
 	sum     uint64
 	unnamed item.CounterSet
 	partial item.CounterSet
-	spent   bool
+	// overflows is set by the committer if the store has no room for the batch's new keys.
+	mayOverflow, overflows bool
+	spent                  bool
 }
 
 type batchBuffers struct {
@@ -43,7 +48,7 @@ type batchBuffers struct {
 	ids    []item.ID // of the first updates
 }
 
-// usedBuffers spares the collector most of a busy branch's garbage.
+// usedBuffers recycles the buffers of batches, which would otherwise be most of a busy branch's garbage.
 var usedBuffers sync.Pool
 
 type update struct {
@@ -77,6 +82,9 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 	if len(values) != b.counters {
 		return fmt.Errorf("an update needs %d values, not %d", b.counters, len(values))
 	}
+	if b.count == maxUpdates {
+		return fmt.Errorf("a batch has at most %d updates", maxUpdates)
+	}
 	var largest uint64
 	for _, v := range values {
 		largest = max(largest, v)
@@ -93,7 +101,8 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 	for _, v := range values {
 		b.packed = binary.AppendUvarint(b.packed, v)
 	}
-	if b.count++; b.count%pacedUpdates == 0 {
+	b.count++
+	if b.count%pacedUpdates == 0 {
 		b.store.pace.step()
 	}
 	if b.count <= hashedAhead {
@@ -142,7 +151,7 @@ func (b *Batch) bytes() int { return len(b.packed) + item.IDBytes*len(b.ids) }
 // runs yields the updates, prefetchUpdates at a time. Each run overwrites the last.
 func (b *Batch) runs(yield func([]update) bool) { b.read(false, yield) }
 
-// lastRuns is runs for the batch's last reader, and consumes it.
+// lastRuns yields the updates as runs does, and frees their memory as it goes. The batch cannot be read again.
 func (b *Batch) lastRuns(yield func([]update) bool) { b.read(true, yield) }
 
 func (b *Batch) read(last bool, yield func([]update) bool) {
@@ -152,7 +161,8 @@ func (b *Batch) read(last bool, yield func([]update) bool) {
 		run := buffer[:min(prefetchUpdates, b.count-first)]
 		for i := range run {
 			u := &run[i]
-			if u.key = d.bytes(); first+i < len(b.ids) {
+			u.key = d.bytes()
+			if first+i < len(b.ids) {
 				u.id = b.ids[first+i]
 			} else {
 				u.id = b.store.opts.Secret.ID(u.key)

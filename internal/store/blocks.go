@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -132,6 +133,21 @@ type blockBuffer struct {
 	ahead      bool
 	first, end int // the blocks in buf
 	buf        []byte
+}
+
+// spareBuffers has the memory of closed blockBuffers. One poll of a dashboard opens dozens.
+var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func newBlockBuffer(file *blockFile) blockBuffer {
+	return blockBuffer{blockFile: file, buf: *spareBuffers.Get().(*[]byte)}
+}
+
+// close closes the file. No block may be used after it.
+func (b *blockBuffer) close() {
+	b.blockFile.close()
+	buf := b.buf
+	b.buf, b.first, b.end = nil, 0, 0
+	spareBuffers.Put(&buf)
 }
 
 // get returns a block, with packRoom of capacity after it. It is valid until the next call.

@@ -2,9 +2,9 @@ package store
 
 import "github.com/fernway/treetop/internal/item"
 
-// boundKeys finds the keys that a group has given slots to, which the rows do not
-// have yet. Their ids and slots are in the group's entries, so it holds only where:
-// a map would take five times as much, and one batch can bring millions.
+// boundKeys indexes the new keys of a group that is being planned: they have slots, but are not in the rows yet.
+// It stores only where each key lies in the group's log entries, which have its id and slot. A map would take five
+// times the memory, and one batch can bring millions of keys.
 type boundKeys struct {
 	// entries has the entry of each batch. The last may still be growing.
 	entries [][]byte
@@ -48,17 +48,11 @@ func (b *boundKeys) insert(cell uint64) {
 	b.keys++
 }
 
-// dropLast forgets the last entry and its keys.
-func (b *boundKeys) dropLast() {
-	b.entries = b.entries[:len(b.entries)-1]
-	b.rebuild(len(b.cells))
-}
-
 func (b *boundKeys) rebuild(cells int) {
 	old := b.cells
 	b.cells, b.keys = scratch[uint64](cells), 0
 	for _, cell := range old {
-		if cell != 0 && int(cell>>32) < len(b.entries) {
+		if cell != 0 {
 			b.insert(cell)
 		}
 	}

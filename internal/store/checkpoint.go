@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // mergeWidth is how many key files become one when there are too many.
@@ -36,14 +38,14 @@ type state struct {
 	Segment  uint64        `json:"segment"`
 	Slots    uint32        `json:"slots"`
 	KeyFiles []keyFileInfo `json:"key_files"`
-	Ledger   *ledger       `json:"ledger"`
+	Manifest *manifest     `json:"ledger"`
 	// Allowance is Store.allowance.
 	Allowance int64 `json:"allowance,omitempty"`
 }
 
 // files lists what the state needs besides itself and the log.
 func (st *state) files() []string {
-	names := baselineFiles(nil, st.Ledger)
+	names := baselineFiles(nil, st.Manifest)
 	if st.Number > 0 {
 		names = append(names, fileName(valuesKind, st.Number))
 	}
@@ -53,7 +55,7 @@ func (st *state) files() []string {
 	return names
 }
 
-func baselineFiles(names []string, l *ledger) []string {
+func baselineFiles(names []string, l *manifest) []string {
 	for _, m := range l.Baselines {
 		if m.Seq > 0 {
 			names = append(names, fileName(baselineKind, m.Seq))
@@ -91,15 +93,15 @@ func (f folder) readState() (*state, error) {
 		return nil, err
 	}
 	st := new(state)
-	if json.Unmarshal(text, st) != nil || st.Ledger == nil || st.Slots > maxSlots {
+	if json.Unmarshal(text, st) != nil || st.Manifest == nil || st.Slots > maxSlots {
 		return nil, file.malformed(0)
 	}
-	st.Ledger.upgrade(len(st.Counters))
+	st.Manifest.upgrade(len(st.Counters))
 	return st, nil
 }
 
-// backlog returns what only the log holds, as a multiple of what makes a
-// checkpoint due. That grows with the store, as a checkpoint's cost does.
+// backlog measures the updates that are in the log and in no checkpoint. Its unit is the amount that makes a
+// checkpoint due, which grows with the store because the cost of a checkpoint does.
 func (s *Store) backlog() int64 {
 	l := s.opts.limits
 	return max(s.committer.logged/min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes), int64(s.fresh.bytes()/l.freshBytes))
@@ -142,8 +144,8 @@ type checkpoint struct {
 	homes [256]uint8
 }
 
-// beginCheckpoint is the committer's part: it draws the line, and leaves the
-// writing to another goroutine.
+// beginCheckpoint runs on the committer. It fixes the state that the checkpoint will save, and leaves the writing
+// to another goroutine.
 func (s *Store) beginCheckpoint() error {
 	cp, err := s.newCheckpoint()
 	if err != nil {
@@ -170,7 +172,7 @@ func (s *Store) newCheckpoint() (*checkpoint, error) {
 	}
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
-	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Ledger: cp.pin.ledger}
+	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Manifest: cp.pin.manifest}
 	c.logged, c.changes = 0, 0
 	return cp, nil
 }
@@ -218,8 +220,9 @@ func (cp *checkpoint) run() {
 	}
 }
 
-// awaitRetry waits after a failed try, and returns false if the store closes. A try fills whatever room a full disk
-// has left, and one each second would wear it out. So those wait for more room, or else ever longer, up to 512 times as long.
+// awaitRetry waits after a failed checkpoint, and returns false if the store closes. On a full disk it waits until
+// there is more room, or else backs off by up to 512 times. Each try fills whatever room is left, so one every
+// second would wear the disk out.
 func (cp *checkpoint) awaitRetry(failure error, earlier int) bool {
 	had, _ := cp.folder.fs.GetDiskUsage(cp.folder.dir) // a failure shows below
 	for range 1 << min(earlier, 9) {
@@ -258,7 +261,7 @@ func (cp *checkpoint) plan() {
 		crowd = mostAlike(files, &live)
 	}
 	for _, k := range files {
-		worn := 3*live[k.Home] <= 2*k.Keys && len(cp.merging) < mergeWidth
+		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth
 		if worn || live[k.Home] == 0 || slices.Contains(crowd, k) {
 			cp.merging = append(cp.merging, k)
 			cp.merged.Keys += live[k.Home]
@@ -276,8 +279,16 @@ func (cp *checkpoint) plan() {
 	}
 }
 
-// mostAlike returns the mergeWidth neighbours, among files in order of size, that multiply their largest the most.
-// A key is then seldom merged. Taking the smallest would copy one file again and again for a trickle of new keys.
+// isWorn reports whether a third of a file's keys have been forgotten. If the files are
+// so large that they make the store full, it is enough that those may be a third of its bytes.
+func (cp *checkpoint) isWorn(k *keyFile, forgotten int) bool {
+	full := cp.keyFileBytes.Load()/keyBytes >= int64(cp.opts.KeyLimit)
+	return 3*forgotten >= k.Keys || full && 3*item.MaxKeyBytes*int64(forgotten) >= k.size
+}
+
+// mostAlike chooses mergeWidth key files of similar size to merge. Of the runs of neighbours in order of size, it
+// takes the one whose sum is the highest multiple of its largest file, so that each key is seldom rewritten.
+// Merging the smallest files instead would copy one file again and again for a trickle of new keys.
 func mostAlike(files []*keyFile, live *[256]int) (best []*keyFile) {
 	width, mostGrowth := min(mergeWidth, len(files)), 0.0
 	for end := width; end <= len(files); end++ {
@@ -309,7 +320,7 @@ func (cp *checkpoint) write() error {
 		cp.mu.Unlock()
 	}
 	cp.state.Allowance = cp.allowance.Load()
-	_, _, err := cp.pin.saveCopy(fileName(valuesKind, cp.state.Number), len(cp.state.Counters), cp.state.Ledger.newestBaseline().Seq, cp.writeFreeSlots)
+	_, _, err := cp.pin.saveCopy(fileName(valuesKind, cp.state.Number), len(cp.state.Counters), cp.state.Manifest.newestBaseline().Seq, cp.writeFreeSlots)
 	if err != nil {
 		return err
 	}
@@ -368,12 +379,14 @@ func (cp *checkpoint) mergedKeys() keySource {
 		next := k.source()
 		sources = append(sources, func() (key []byte, slot uint32, err error) {
 			for live := false; !live; {
-				if key, slot, err = next(); key == nil || err != nil {
+				key, slot, err = next()
+				if key == nil || err != nil {
 					return nil, 0, err
 				}
 				cp.mu.RLock()
 				live = cp.rows.isAt(slot, k.Home)
-				if cp.mu.RUnlock(); !live {
+				cp.mu.RUnlock()
+				if !live {
 					cp.pace.background()
 				}
 			}
@@ -383,7 +396,7 @@ func (cp *checkpoint) mergedKeys() keySource {
 	return mergeKeys(sources)
 }
 
-// adopt turns readers to the checkpoint's files.
+// adopt makes readers use the key files that the checkpoint has written.
 func (cp *checkpoint) adopt(added []*keyFile) {
 	cp.filesMu.Lock()
 	defer cp.filesMu.Unlock()
@@ -394,6 +407,7 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 		k.close()
 	}
 	cp.keyFiles = append(cp.keyFiles, added...)
+	cp.weighKeyFiles()
 	// Whoever needs to know which file is a slot's home holds filesMu.
 	for first := uint32(0); cp.merged.Keys > 0 && first < cp.state.Slots; first += chunkSlots {
 		cp.pace.step()
@@ -418,7 +432,7 @@ func (s *Store) sweep() error {
 	keep, segment := s.saved.files(), s.saved.Segment
 	s.mu.RLock()
 	for _, p := range s.history.pins {
-		keep = baselineFiles(keep, p.ledger)
+		keep = baselineFiles(keep, p.manifest)
 	}
 	s.mu.RUnlock()
 	s.filesMu.Unlock()

@@ -48,7 +48,8 @@ type ClockReading struct {
 	Uptime uptime.Reading
 }
 
-// readClocks tries again if the process was held up between the two, which would pass for a step.
+// readClocks reads the wall clock and the uptime. It tries again if the process was held up between the two, since
+// that would look as if the wall clock had been set.
 func (s *Store) readClocks() ClockReading {
 	for tries := 1; ; tries++ {
 		r := ClockReading{Uptime: s.opts.Uptime(), Wall: s.opts.Now()}
@@ -82,9 +83,9 @@ type hearing struct {
 	logged chan struct{}
 }
 
-// follows reports whether a ledger's timeline is that of the reading's boot.
+// follows reports whether a manifest's timeline is that of the reading's boot.
 // Uptime goes back only if a virtual machine is reverted, which is as good as a boot.
-func (s *Store) follows(l *ledger, r ClockReading) bool {
+func (s *Store) follows(l *manifest, r ClockReading) bool {
 	t := l.Timeline
 	var latest int64
 	if t.Known {
@@ -109,7 +110,7 @@ type Heard struct {
 // and passes on its correction if there is one. The request's snapshot is then taken with PinFor.
 func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	s.mu.Lock()
-	r, l, h := s.readClocks(), s.ledger, &s.hearing
+	r, l, h := s.readClocks(), s.manifest, &s.hearing
 	up, boot := r.uptimeMicros(), r.Uptime.Boot
 	if h.newest.boot != boot || h.newest.uptimeMicros > up+microsPerSecond*s.tolerance() {
 		h.newest, h.measuredAt = agreement{}, 0
@@ -182,13 +183,13 @@ func (s *Store) logTime() {
 func (g *group) keepTime() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r, heard, t := g.readClocks(), g.hearing.newest, &g.ledger.Timeline
+	r, heard, t := g.readClocks(), g.hearing.newest, &g.manifest.Timeline
 	timeBy := func(offset int64) int64 { return max((r.uptimeMicros()+offset)/microsPerSecond, 1) }
 	change := func(c clockChange) {
 		g.now, c.Hour = timeBy(c.OffsetMicros), g.hourSeconds()
 		g.addEvent(event{Clock: &c})
 	}
-	if !g.follows(g.ledger, r) {
+	if !g.follows(g.manifest, r) {
 		if t.Boot == r.Uptime.Boot {
 			// Uptime has gone back, and the boot's name cannot tell on which side of that an agreement was.
 			heard, g.hearing.newest, g.hearing.measuredAt = agreement{}, agreement{}, 0
@@ -198,7 +199,7 @@ func (g *group) keepTime() {
 	switch {
 	case heard.boot == t.Boot && heard.uptimeMicros <= r.uptimeMicros()+microsPerSecond*g.tolerance():
 		// An idle branch has no provisional times, and so writes nothing.
-		routine := heard.unix() > t.Agreed+g.tolerance() && g.ledger.hasProvisional()
+		routine := heard.unix() > t.Agreed+g.tolerance() && g.manifest.hasProvisional()
 		if routine || !t.Known || abs(heard.offsetMicros-t.OffsetMicros) > microsPerSecond*g.tolerance()/2 {
 			change(clockChange{OffsetMicros: heard.offsetMicros, Agreed: heard.unix()})
 		}
@@ -207,7 +208,7 @@ func (g *group) keepTime() {
 		change(clockChange{OffsetMicros: r.wallOffset()})
 	}
 	g.now = timeBy(t.OffsetMicros)
-	if last := g.ledger.LastBatch; t.Known || last.provisional {
+	if last := g.manifest.LastBatch; t.Known || last.provisional {
 		g.now = max(g.now, last.unix) // an agreement may move the offset back a little
 	}
 	g.now, g.ended = g.boundary.stamp(g.now, g.tolerance())
@@ -216,8 +217,8 @@ func (g *group) keepTime() {
 // now returns the time by the published timeline if that is known, and else by
 // the wall clock. The caller holds s.mu.
 func (s *Store) now() (_ time.Time, known bool) {
-	r, t := s.readClocks(), s.ledger.Timeline
-	if !t.Known || !s.follows(s.ledger, r) {
+	r, t := s.readClocks(), s.manifest.Timeline
+	if !t.Known || !s.follows(s.manifest, r) {
 		return r.Wall, false
 	}
 	return time.UnixMicro(r.uptimeMicros() + t.OffsetMicros), true
@@ -225,7 +226,7 @@ func (s *Store) now() (_ time.Time, known bool) {
 
 // confirms reports whether an agreement bears out the published timeline. The caller holds s.mu.
 func (s *Store) confirms(a agreement) bool {
-	t := s.ledger.Timeline
+	t := s.manifest.Timeline
 	return a.boot == t.Boot && s.agree(a.offsetMicros, t.OffsetMicros)
 }
 
@@ -249,8 +250,8 @@ func (b *boundary) stamp(now, tolerance int64) (int64, chan struct{}) {
 	return now, b.ended
 }
 
-// show notes a pin, and returns the end of the last group if that is of an
-// earlier step and still being synced.
+// show records that a snapshot is being pinned. If the last group belongs to an earlier step and is still being
+// synced, it returns a channel that closes when that group ends.
 func (b *boundary) show(now, hour int64) <-chan struct{} {
 	step := window.Step(hour)
 	if start := now / step * step; start > b.shown || b.shown-now > toleranceSeconds(hour) {

@@ -245,8 +245,8 @@ func TestACoordinatorTooOldToTellTheTimeAgreesWithNoClock(t *testing.T) {
 	m := newMachine(t)
 	m.wallError.Store(10 - m.Load())
 	m.reboot(0)
-	if m.s.HearTime(time.UnixMilli(0), nil).WallAgrees || m.s.ledger.Timeline.Known {
-		t.Errorf("the branch believes that it is 1970: %+v", m.s.ledger.Timeline)
+	if m.s.HearTime(time.UnixMilli(0), nil).WallAgrees || m.s.manifest.Timeline.Known {
+		t.Errorf("the branch believes that it is 1970: %+v", m.s.manifest.Timeline)
 	}
 }
 
@@ -463,7 +463,7 @@ func TestAnonymousNamesAreForgottenOnlyOnceCoordinatorsHaveHadTheirChance(t *tes
 			}
 		}
 		m.restart()
-		return len(m.s.ledger.Producers)
+		return len(m.s.manifest.Producers)
 	}
 	if names := starts(3*anonymous.Kept, false); names != 3*anonymous.Kept {
 		t.Errorf("unseen, it kept %d names", names)
@@ -576,7 +576,8 @@ func TestOldBaselinesStayWhileOthersBuildOnThemButStartNoWindowBeforeTheHorizon(
 		}
 		settle(s)
 		s = reopen(t, s)
-		if wantValue(t, s, "/c/5", at(5), 0, 5); retention > 0 {
+		wantValue(t, s, "/c/5", at(5), 0, 5)
+		if retention > 0 {
 			wantRefusal(t, s, at(2), 0, ErrWindowNotKept)
 		}
 	}

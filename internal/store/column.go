@@ -208,7 +208,8 @@ func (c *column) addVarints(b []byte) (ok bool) {
 	d, i := decoder{rest: b}, uint64(0)
 	for ; i < chunkSlots && len(d.rest) > 0; i++ {
 		v := d.uvarint()
-		if c[i] += v; v == 0 {
+		c[i] += v
+		if v == 0 {
 			i += min(d.uvarint(), chunkSlots)
 		}
 	}

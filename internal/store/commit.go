@@ -86,10 +86,20 @@ func (s *Store) Owe(progress map[string]uint64) error {
 	return s.alone(func(g *group) { g.owe(progress) })
 }
 
+// Vouch is Owe for all that the store lacks of a mark from before its restore. It then waits for no other mark.
+func (s *Store) Vouch(progress map[string]uint64) error {
+	return s.alone(func(g *group) {
+		g.owe(progress)
+		if g.manifest.Unheard[anyMark] {
+			g.addEvent(event{Heard: anyMark})
+		}
+	})
+}
+
 // AcceptLoss gives up on all that is owed. Windows that overlap the loss stay lost.
 func (s *Store) AcceptLoss() error {
 	return s.alone(func(g *group) {
-		if g.ledger.behind() {
+		if g.manifest.behind() {
 			g.addEvent(event{Accept: true})
 		}
 	})
@@ -217,10 +227,11 @@ func (s *Store) write(g *group) error {
 	newKeys := g.bound.keys
 	freeScratch(&g.bound.cells)
 	defer freeScratch(&g.largeEntry)
-	if len(g.entries) == 0 {
+	c := &s.committer
+	// Even "duplicate" is an acknowledgement, and may rest on a stranded entry.
+	if len(g.entries) == 0 && len(c.log.stranded) == 0 {
 		return nil
 	}
-	c := &s.committer
 	began := time.Now()
 	written, err := c.log.append(g.entries)
 	if err != nil {
@@ -235,7 +246,7 @@ func (s *Store) write(g *group) error {
 		s.growIndex(newKeys)
 	}
 	s.mu.Lock()
-	s.ledger = s.ledger.clone()
+	s.manifest = s.manifest.clone()
 	for _, entry := range g.entries {
 		if err := s.apply(entry); err != nil {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
@@ -249,9 +260,9 @@ func (s *Store) write(g *group) error {
 	if recovered {
 		s.opts.Logger.Info("the disk takes writes again")
 	}
-	near := Health{Keys: s.rows.keys, KeyLimit: s.opts.KeyLimit}.NearKeyLimit()
+	near := Health{Used: s.used(), KeyLimit: s.opts.KeyLimit}.NearKeyLimit()
 	if near && !c.warned {
-		s.opts.Logger.Warn("the branch is nearing its key limit; set a retention for the fleet", "keys", s.rows.keys, "limit", s.opts.KeyLimit)
+		s.opts.Logger.Warn("the branch is nearing its key limit; set a retention for the fleet", "keys", s.used(), "limit", s.opts.KeyLimit)
 	}
 	c.warned = near
 	s.askForUpkeep(g.updates)
@@ -280,29 +291,30 @@ func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
 	return err
 }
 
-// A group is the plan for one sync.
+// A group is the requests that share one sync of the log (a group commit), and the entries planned for them.
 type group struct {
 	*Store
-	ledger  *ledger // as the entries will leave it
-	now     int64
-	ended   chan struct{} // closed once it has applied or failed
-	refusal error         // if set, no batch is taken
-	entries [][]byte
-	updates int
+	manifest *manifest // as the entries will leave it
+	now      int64
+	ended    chan struct{} // closed once it has applied or failed
+	refusal  error         // if set, no batch is taken
+	entries  [][]byte
+	updates  int
 	// largeEntry is the one of them that is scratch, if any.
 	largeEntry []byte
 
-	owed     map[string]uint64
-	bound    boundKeys
-	nextSlot uint32 // ≤ the slot of the next new key
-	batches  []*Batch
-	sum      uint64 // of the batches' sums
+	owed       map[string]uint64
+	usedBefore int // of the key limit
+	bound      boundKeys
+	nextSlot   uint32 // ≤ the slot of the next new key
+	batches    []*Batch
+	sum        uint64 // of the batches' sums
 
 	prefetched uint64
 }
 
 func (s *Store) newGroup(refusal error) *group {
-	g := &group{Store: s, refusal: refusal, ledger: s.ledger.clone(), owed: map[string]uint64{}}
+	g := &group{Store: s, refusal: refusal, manifest: s.manifest.clone(), owed: map[string]uint64{}, usedBefore: s.used()}
 	g.keepTime()
 	g.age()
 	g.owe(s.committer.doubts)
@@ -311,12 +323,12 @@ func (s *Store) newGroup(refusal error) *group {
 
 func (g *group) addEvent(e event) {
 	e.At = g.now
-	g.ledger.addEvent(&e)
+	g.manifest.addEvent(&e)
 	g.entries = append(g.entries, e.encode())
 }
 
 func (g *group) owe(progress map[string]uint64) {
-	if lacking := g.ledger.lacks(progress); len(lacking) > 0 {
+	if lacking := g.manifest.lacks(progress); len(lacking) > 0 {
 		for producer, batch := range lacking {
 			g.owed[producer] = batch
 		}
@@ -327,17 +339,17 @@ func (g *group) owe(progress map[string]uint64) {
 func (g *group) addBatch(b *Batch) (Receipt, error) {
 	producer, number := b.producer, b.number
 	if producer == "" {
-		if g.committer.anonymous == "" {
-			g.committer.anonymous = anonymous.Name(g.epoch, g.ledger.nextSerial())
+		if name := g.committer.anonymous; name == "" || anonymous.Serial(name) < g.manifest.LeastSerial {
+			g.committer.anonymous = anonymous.Name(g.epoch, g.manifest.nextSerial())
 		}
 		producer = g.committer.anonymous
-		number = g.ledger.Producers[producer].Batch + 1
+		number = g.manifest.Producers[producer].Batch + 1
 	}
-	last := g.ledger.Producers[producer].Batch
-	if last == 0 && b.producer != "" && len(g.ledger.Producers)+len(g.ledger.Owed) >= maxProducers {
+	last := g.manifest.Producers[producer].Batch
+	if last == 0 && b.producer != "" && len(g.manifest.Producers)+len(g.manifest.Owed) >= maxProducers {
 		return Receipt{}, fmt.Errorf("%w: it knows %d producers; reuse their names", ErrFull, maxProducers)
 	}
-	first, unheard := !g.committer.heard[producer], g.ledger.Unheard[producer]
+	first, unheard := !g.committer.heard[producer], g.manifest.Unheard[producer]
 	if len(g.committer.heard) < 2*maxProducers {
 		g.committer.heard[producer] = true
 	}
@@ -353,24 +365,24 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 		if number > last {
 			return Receipt{}, &GapError{Expected: last + 1}
 		}
-		return Receipt{g.epoch, g.ledger.Seq, true}, nil
+		return Receipt{g.epoch, g.manifest.Seq, true}, nil
 	}
 
 	if g.refusal != nil {
 		return Receipt{}, g.refusal
 	}
+	if err := g.checkRoom(b); err != nil {
+		return Receipt{}, err
+	}
 	if err := g.checkOverflow(b); err != nil {
 		return Receipt{}, err
 	}
-	h := batchHeader{g.ledger.Seq + 1, g.now, producer, number}
+	h := batchHeader{g.manifest.Seq + 1, g.now, producer, number}
 	slots := g.nextSlot
-	entry, err := g.encode(h, b)
-	if err != nil {
-		return Receipt{}, err
-	}
+	entry := g.encode(h, b)
 	g.noteNaming(b)
 	g.cutBeforeBatch(max(slots, g.rows.slots()))
-	g.ledger.addBatch(h)
+	g.manifest.addBatch(h)
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)
@@ -390,9 +402,9 @@ func (g *group) checkOverflow(b *Batch) error {
 		for _, batch := range batches {
 			for run := range batch.runs {
 				for _, u := range run {
-					total, seen := totals[u.id]
+					_, id, slot, known := g.countedAs(batch, &u)
+					total, seen := totals[id]
 					if !seen {
-						slot, known := g.find(u.id)
 						if !known {
 							slot = g.rows.nextFree(nextSlot)
 							nextSlot = slot + 1
@@ -401,10 +413,11 @@ func (g *group) checkOverflow(b *Batch) error {
 							total = g.rows.value(slot, c)
 						}
 					}
-					if total += u.increments[c]; total > item.MaxValue {
+					total += u.increments[c]
+					if total > item.MaxValue {
 						return &OverflowError{string(u.key)}
 					}
-					totals[u.id] = total
+					totals[id] = total
 				}
 			}
 		}
@@ -419,8 +432,8 @@ func (g *group) find(id item.ID) (uint32, bool) {
 	return g.bound.find(id)
 }
 
-// encode finds or assigns a slot for each update. If it fails it assigns none.
-func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
+// encode finds or assigns a slot for each update.
+func (g *group) encode(h batchHeader, b *Batch) []byte {
 	var entry []byte
 	if isLarge[byte](len(b.packed)) {
 		// Room for every key to be new costs nothing until it is written, and growing would leave copies.
@@ -430,7 +443,7 @@ func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
 		entry = make([]byte, 0, 64+len(h.producer)+b.Len()*(4+3*b.counters))
 	}
 	entry = h.append(entry)
-	firstNew, last := g.nextSlot, len(g.bound.entries)
+	last := len(g.bound.entries)
 	g.bound.entries = append(g.bound.entries, entry)
 	for run := range b.lastRuns {
 		if b.Len() > pacedUpdates {
@@ -439,25 +452,16 @@ func (g *group) encode(h batchHeader, b *Batch) ([]byte, error) {
 		g.prefetched += g.rows.prefetch(run)
 		for i := range run {
 			u := &run[i]
-			slot, known := g.find(u.id)
+			key, id, slot, known := g.countedAs(b, u)
 			if known {
-				entry = appendUpdate(entry, slot, u.id, nil, u.increments[:b.counters])
+				entry = appendUpdate(entry, slot, id, nil, u.increments[:b.counters])
 				continue
 			}
-			if g.rows.keys+g.bound.keys >= g.opts.KeyLimit {
-				g.bound.dropLast()
-				g.nextSlot = firstNew
-				// Forgetting follows a checkpoint, and a full branch logs too little to bring one on.
-				if c := &g.committer; c.checkpointed == nil && g.forgotten.Load() < g.ledger.Horizon {
-					c.changes = max(c.changes, 1)
-				}
-				return nil, fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
-			}
 			slot, offset := g.rows.nextFree(g.nextSlot), len(entry)
-			entry = appendUpdate(roomFor(entry, len(u.key)+updateRoom), slot, u.id, u.key, u.increments[:b.counters])
+			entry = appendUpdate(roomFor(entry, len(key)+updateRoom), slot, id, key, u.increments[:b.counters])
 			g.bound.entries[last], g.nextSlot = entry, slot+1
 			g.bound.add(offset)
 		}
 	}
-	return entry, nil
+	return entry
 }

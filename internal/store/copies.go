@@ -46,7 +46,7 @@ func (r *copyReader) readAhead() {
 }
 
 // openCopy opens a file that has the slots and counters of b, and the baselines of l that it builds on.
-func (f folder) openCopy(name string, b baseline, l *ledger) (_ *copyReader, err error) {
+func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, err error) {
 	r := &copyReader{chunks: blocksFor(int(b.Slots), chunkSlots)}
 	defer func() {
 		if err != nil {
@@ -58,7 +58,7 @@ func (f folder) openCopy(name string, b baseline, l *ledger) (_ *copyReader, err
 		if err != nil {
 			return nil, err
 		}
-		r.files = append(r.files, &copyFile{blockBuffer{blockFile: file}, blocksFor(int(b.Slots), chunkSlots), b.Counters})
+		r.files = append(r.files, &copyFile{newBlockBuffer(file), blocksFor(int(b.Slots), chunkSlots), b.Counters})
 		base, last := b.Base, file.blocks()-1
 		if file.format >= basedFormat {
 			text, err := file.read(last, new([]byte))
@@ -85,7 +85,7 @@ func (p *Snapshot) openBaseline(seq uint64) (r *copyReader, err error) {
 	if seq == 0 {
 		return &copyReader{}, nil
 	}
-	b, found := p.ledger.baselineAt(seq)
+	b, found := p.manifest.baselineAt(seq)
 	if !found {
 		return nil, ErrWindowNotKept
 	}
@@ -100,7 +100,7 @@ func (p *Snapshot) openBaseline(seq uint64) (r *copyReader, err error) {
 	if r != nil || err != nil {
 		return r, err
 	}
-	return s.folder.openCopy(fileName(baselineKind, seq), b, p.ledger)
+	return s.folder.openCopy(fileName(baselineKind, seq), b, p.manifest)
 }
 
 func (r *copyReader) close() {
@@ -167,7 +167,7 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 
 // saveBaseline writes the file of the baseline at which p is pinned.
 func (p *Snapshot) saveBaseline() error {
-	b, _ := p.ledger.baselineAt(p.Seq())
+	b, _ := p.manifest.baselineAt(p.Seq())
 	size, base, err := p.saveCopy(fileName(baselineKind, b.Seq), b.Counters, b.Base, func(*blockWriter) {})
 	switch allowance := &p.store.allowance; {
 	case err != nil:

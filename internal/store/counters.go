@@ -3,7 +3,7 @@ package store
 // Which batches have named which counters, and the adding of counters.
 //
 // The log has an event before each batch that names other counters than the batch before it, and the
-// ledger sums those up. The record therefore outlives a crash as the batches do, and a replay builds it again.
+// manifest sums those up. The record therefore outlives a crash as the batches do, and a replay builds it again.
 //
 // Counters are added when a folder is opened, by one checkpoint. Its values file has the
 // new columns, its state file the new names, and the log after it the longer updates.
@@ -16,13 +16,16 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// A naming is the counters that a batch names, and those that it leaves out. The rest do not concern it.
+// A naming says which counters a batch counts and which it leaves out. A counter may be in neither set, if another
+// producer counts it. A batch that overflows has its counters in both, since it leaves them out for its new keys.
 type naming struct {
 	Named   item.CounterSet `json:"named,omitempty"`
 	LeftOut item.CounterSet `json:"left_out,omitempty"`
+	// MayOverflow means that its producer allowed that, whether or not it did.
+	MayOverflow bool `json:"may_overflow,omitempty"`
 }
 
-// counting is the part of the ledger from which a snapshot's Coverage is made.
+// counting is the part of the manifest from which a snapshot's Coverage is made.
 type counting struct {
 	// Naming is that of the last batch, and of the next unless an event changes it.
 	// It is nil until the first such event, which came after Unrecorded batches of an older release.
@@ -30,6 +33,8 @@ type counting struct {
 	Unrecorded uint64  `json:"unrecorded,omitempty"`
 	// Counted is by counter.
 	Counted [item.MaxCounters]counted `json:"counted,omitzero"`
+	// OverflowAllowed means that some batch had MayOverflow.
+	OverflowAllowed bool `json:"overflow_allowed,omitempty"`
 
 	// This is all that format 3 recorded. For each counter it has the last batch that came before the counter was
 	// added, or that named only the other of its ratio. Unpairing has the counters for which its next batch did so.
@@ -53,26 +58,30 @@ func (b *Batch) Partial(partial item.CounterSet) { b.partial = partial }
 
 // noteNaming logs the naming of the group's next batch, unless it is that of the last.
 func (g *group) noteNaming(b *Batch) {
-	var next naming
+	// A batch that adds nothing may still stand for traffic that it could not count.
+	next := naming{LeftOut: b.partial, MayOverflow: b.mayOverflow}
 	if b.Len() > 0 {
 		var everNamed item.CounterSet
 		for counter, name := range g.opts.Counters {
 			if !b.unnamed.Has(counter) {
 				next.Named = next.Named.With(counter)
 			}
-			if g.ledger.counted(counter, name).Named != (item.Span{}) {
+			if g.manifest.counted(counter, name).Named != (item.Span{}) {
 				everNamed = everNamed.With(counter)
 			}
 		}
-		next.LeftOut = item.LeftOut(g.opts.Counters, next.Named, everNamed) | b.partial
+		next.LeftOut |= item.LeftOut(g.opts.Counters, next.Named, everNamed)
 		next.Named &^= b.partial
+		if b.overflows {
+			next.LeftOut |= next.Named
+		}
 	}
-	if last := g.ledger.Naming; last == nil || *last != next {
+	if last := g.manifest.Naming; last == nil || *last != next {
 		g.addEvent(event{Naming: &next})
 	}
 }
 
-func (l *ledger) setNaming(next *naming) {
+func (l *manifest) setNaming(next *naming) {
 	if l.Naming == nil {
 		l.Unrecorded = l.Seq
 	}
@@ -80,13 +89,14 @@ func (l *ledger) setNaming(next *naming) {
 }
 
 // countLastBatch adds the batch that has just been applied to the record.
-func (l *ledger) countLastBatch() {
+func (l *manifest) countLastBatch() {
 	if l.Naming == nil {
 		for _, counter := range l.Unpairing.All() {
 			l.LastUnpaired[counter] = l.Seq
 		}
 		return
 	}
+	l.OverflowAllowed = l.OverflowAllowed || l.Naming.MayOverflow
 	batch := item.Span{l.Seq, l.Seq}
 	for _, counter := range l.Naming.LeftOut.All() {
 		c := &l.Counted[counter]
@@ -94,17 +104,18 @@ func (l *ledger) countLastBatch() {
 	}
 	for _, counter := range l.Naming.Named.All() {
 		c := &l.Counted[counter]
-		if c.Since.unix == 0 {
+		if c.Since.unix == 0 && !l.Naming.LeftOut.Has(counter) {
 			c.Since = l.LastBatch
 		}
 		c.Named = c.Named.Join(batch)
 	}
 }
 
-// counted returns a counter's record, with the batches from before there was one. They are taken
-// to have named every counter that the folder had, and to have left it out up to LastUnpaired. The shipper
-// of that time made up misses for a log without a cache status, so all are taken to have left those out.
-func (l *ledger) counted(counter int, name string) counted {
+// counted returns a counter's record, extended over the batches from before format 4, which recorded none. Those
+// batches count as naming every counter that the folder had, and as leaving it out up to LastUnpaired. They all
+// count as leaving out the counters of misses, because their shipper counted a line without a cache status as a
+// miss.
+func (l *manifest) counted(counter int, name string) counted {
 	c, unrecorded := l.Counted[counter], item.Span{1, l.Unrecorded}
 	if l.Naming == nil {
 		unrecorded[1] = l.Seq
@@ -124,8 +135,8 @@ func (l *ledger) counted(counter int, name string) counted {
 
 // Coverage says what the snapshot's batches have counted. It gives only the times that a window could rest on.
 func (p *Snapshot) Coverage() *item.Coverage {
-	l, names := p.ledger, p.store.opts.Counters
-	coverage := &item.Coverage{Seq: l.Seq, Counters: len(names)}
+	l, names := p.manifest, p.store.opts.Counters
+	coverage := &item.Coverage{Seq: l.Seq, Counters: len(names), MayHaveOverflowed: len(l.Losses) > 0 && l.OverflowAllowed}
 	for counter, name := range names {
 		c := l.counted(counter, name)
 		if c.LeftOut == (item.Span{}) {
@@ -153,9 +164,9 @@ func (s *Store) addCounters() error {
 	if had == len(s.opts.Counters) {
 		return nil
 	}
-	s.ledger = s.ledger.clone()
-	for c := had; c < len(s.opts.Counters) && s.ledger.Seq > 0; c++ {
-		s.ledger.Counted[c].LeftOut = item.Span{1, s.ledger.Seq}
+	s.manifest = s.manifest.clone()
+	for c := had; c < len(s.opts.Counters) && s.manifest.Seq > 0; c++ {
+		s.manifest.Counted[c].LeftOut = item.Span{1, s.manifest.Seq}
 	}
 	cp, err := s.newCheckpoint()
 	if err == nil {

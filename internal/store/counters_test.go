@@ -32,12 +32,14 @@ func TestAddingCountersSurvivesAnyFailure(t *testing.T) {
 	c, d := newClock(), newDisk(nil)
 	s := mustOpen(t, testOptions(d, c))
 	for h := range int64(8) {
-		if c.Store(at(h) + 10); h == 7 {
+		c.Store(at(h) + 10)
+		if h == 7 {
 			d.before = func(op string) error { return map[bool]error{true: syscall.EIO}[op == "rename"] }
 		}
 		lines := randomLines(rng, 30, int(h)*20, 150)
 		present.add(c.Load(), lines)
-		if mustSend(t, s, "", 0, lines...); h < 7 {
+		mustSend(t, s, "", 0, lines...)
+		if h < 7 {
 			settle(s)
 		}
 	}
@@ -55,7 +57,8 @@ func TestAddingCountersSurvivesAnyFailure(t *testing.T) {
 		for fatal, met := 0, true; met; fatal++ {
 			d, ops := newDisk(old), 0
 			d.before = func(string) error {
-				if ops++; ops-1 == fatal {
+				ops++
+				if ops-1 == fatal {
 					images = append(images, d.powerLoss(rng), d.powerLoss(rng))
 					return syscall.EIO
 				}
@@ -63,7 +66,8 @@ func TestAddingCountersSurvivesAnyFailure(t *testing.T) {
 			}
 			s := newStore(options(d))
 			err := errors.Join(s.opts.complete(), s.open(), s.release())
-			if met = ops > fatal; !met {
+			met = ops > fatal
+			if !met {
 				wantError(t, err, nil)
 			}
 			images = append(images, d.powerLoss(rng))
@@ -152,7 +156,7 @@ func TestASnapshotKnowsWhichBatchesLeftOutWhichCounters(t *testing.T) {
 }
 
 func TestBatchesFromBeforeTheRecordAreNotTrustedForMisses(t *testing.T) {
-	l := &ledger{Seq: 7}
+	l := &manifest{Seq: 7}
 	for _, when := range []string{"before", "after"} {
 		if got := l.counted(1, "bytes_saved").LeftOut; got != (item.Span{}) {
 			t.Errorf("%s the first recorded batch, bytes_saved is left out of %v", when, got)

@@ -260,7 +260,8 @@ func failThenLosePower(t *testing.T, seed uint64, fatal int, killed bool) (met b
 	for i := 0; i < 6 && int(ops.Load()) <= fatal; i++ {
 		next()
 	}
-	if met = int(ops.Load()) > fatal; killed {
+	met = int(ops.Load()) > fatal
+	if killed {
 		s.Close()
 		d.before = func(string) error { return nil }
 		s = mustOpen(t, r.options(d))

@@ -18,12 +18,12 @@ func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID
 	if t.ok(s.eachKeyInMemory(p.read, w.readMemory, w.endStep)) && t.ok(s.eachKeyFile(w.openFile, w.endStep)) {
 		w.emit()
 	}
-	t.eachGroup(func(group valued) {
+	for _, group := range t.groups(func(valued) bool { return true }) {
 		key, found := t.Key(group.id)
 		if found {
 			each(dirs.Of(key), group.id, group.value)
 		}
-	})
+	}
 }
 
 // A directoryWalk is the state of ByDirectory. It works in steps of at most readSlots slots.
@@ -113,12 +113,14 @@ type directoryCursor struct {
 // next returns at most readSlots slots, whose keys are all in c.dir.
 func (c *directoryCursor) next() (slots []uint32, err error) {
 	if c.rank == c.end {
-		if c.dir, c.end, err = c.keys.run(c.dirs, c.rank); err != nil {
+		c.dir, c.end, err = c.keys.run(c.dirs, c.rank)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if c.rank%slotsPerBlock == 0 {
-		if c.block, err = c.keys.file.slotsAround(c.rank, c.block, &c.buf); err != nil {
+		c.block, err = c.keys.file.slotsAround(c.rank, c.block, &c.buf)
+		if err != nil {
 			return nil, err
 		}
 	}

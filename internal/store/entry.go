@@ -89,7 +89,7 @@ func (d *decoder) id() item.ID {
 	return item.ID{}
 }
 
-// apply makes one entry of the log take effect on the rows and on s.ledger,
+// apply makes one entry of the log take effect on the rows and on s.manifest,
 // which must be unpublished. It is the only way in which either changes, in
 // recovery as in service. It consumes the entry. The caller holds s.mu.
 func (s *Store) apply(entry []byte) error {
@@ -99,10 +99,10 @@ func (s *Store) apply(entry []byte) error {
 	switch d := (decoder{rest: entry[1:]}); entry[0] {
 	case batchEntry:
 		h := batchHeader{d.uvarint(), int64(d.uvarint()), string(d.bytes()), d.uvarint()}
-		if h.seq != s.ledger.Seq+1 {
-			return fmt.Errorf("batch %d follows batch %d", h.seq, s.ledger.Seq)
+		if h.seq != s.manifest.Seq+1 {
+			return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)
 		}
-		s.ledger.addBatch(h)
+		s.manifest.addBatch(h)
 		return s.applyUpdates(&d)
 	case eventEntry:
 		var e event
@@ -171,15 +171,15 @@ func (s *Store) applyEvent(e *event) error {
 		}
 		s.rows.unbind(slot)
 	}
-	e.upgrade(s.ledger, s.loggedCounters)
-	if e.Retire != nil && e.Retire.Horizon > s.ledger.Horizon {
+	e.upgrade(s.manifest, s.loggedCounters)
+	if e.Retire != nil && e.Retire.Horizon > s.manifest.Horizon {
 		s.committer.changes++
 	}
-	s.ledger.addEvent(e)
-	if e.Baseline != nil && s.ledger.Seq > 0 {
+	s.manifest.addEvent(e)
+	if e.Baseline != nil && s.manifest.Seq > 0 {
 		// The rest of this group of entries must not change what is pinned.
-		s.unsaved[s.ledger.Seq] = s.pinLocked(s.opts.Now(), true)
-		s.ledger = s.ledger.clone()
+		s.unsaved[s.manifest.Seq] = s.pinLocked(s.opts.Now(), true)
+		s.manifest = s.manifest.clone()
 		s.committer.changes++
 	}
 	return nil

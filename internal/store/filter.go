@@ -1,9 +1,8 @@
 package store
 
-// Prefixes. Two of them either nest or have no key in common. So one byte for each
-// slot, its class, is enough for all the prefixes that are being asked about: it names
-// the longest of them that the slot's key has. A bitmap for each would take as much
-// memory for eight prefixes as this does for 255.
+// Which slots have a prefix. Each prefix in use gets a one-byte code, and each slot stores the code of the longest
+// such prefix that its key has. That is enough, because two prefixes either nest or have no key in common. One
+// byte a slot serves 255 prefixes, where a bitmap for each would serve eight.
 
 import (
 	"bytes"
@@ -15,14 +14,14 @@ import (
 	"time"
 )
 
-// prefixes has the classes of the slots. Its fields but loading are guarded by Store.mu.
+// prefixes has the codes of the slots. Its fields but loading are guarded by Store.mu.
 type prefixes struct {
-	// loading is held to give a filter a class, or to take one away.
+	// loading is held to give a filter a code, or to take one away.
 	loading sync.Mutex
-	// classes is outside the heap. It is nil until there is a filter, and then has every slot.
-	classes []uint8
-	// classified has the filters that have a class, the longest prefix first. One stays until its class is needed.
-	classified []*filter
+	// codes is outside the heap. It is nil until there is a filter, and then has every slot.
+	codes []uint8
+	// coded has the filters that have a code, the longest prefix first. One stays until its code is needed.
+	coded []*filter
 	// waiting has the other filters that some tally uses.
 	waiting []*filter
 }
@@ -33,14 +32,14 @@ type filter struct {
 	prefix string
 	users  int // tallies
 	usedAt time.Duration
-	class  uint8 // 0 while it has none
-	ready  bool  // all its slots have a class that it covers
-	// covers is 1 for its own class and for those of the longer prefixes that start with it.
+	code   uint8 // 0 while it has none
+	ready  bool  // all its slots have a code that it covers
+	// covers is 1 for its own code and for those of the longer prefixes that start with it.
 	covers [256]uint8
 }
 
 // has reports whether a slot passes the filter, which may be nil.
-func (f *filter) has(slot uint32) bool { return f == nil || f.covers[f.classes[slot]] == 1 }
+func (f *filter) has(slot uint32) bool { return f == nil || f.covers[f.codes[slot]] == 1 }
 
 // members appends those of the slots from first to end that pass the filter, which may be nil.
 func (f *filter) members(slots []uint32, first, end uint32) []uint32 {
@@ -51,14 +50,15 @@ func (f *filter) members(slots []uint32, first, end uint32) []uint32 {
 		return slots
 	}
 	for ; first < end; first += 64 {
-		for word := choose(f.classes[first:end], &f.covers); word != 0; word &= word - 1 {
+		for word := choose(f.codes[first:end], &f.covers); word != 0; word &= word - 1 {
 			slots = append(slots, first+uint32(bits.TrailingZeros64(word)))
 		}
 	}
 	return slots
 }
 
-// choose returns a bit for each of the first 64 bytes, from a table of zeros and ones.
+// choose looks up each of the first 64 bytes of b in a table of zeros and ones, and returns the results as the
+// bits of a word.
 func choose(b []uint8, table *[256]uint8) (word uint64) {
 	if len(b) < 64 {
 		var padded [64]uint8
@@ -73,7 +73,7 @@ func choose(b []uint8, table *[256]uint8) (word uint64) {
 
 // use returns the filter for a prefix, and keeps it until release.
 func (ps *prefixes) use(prefix string) *filter {
-	all := slices.Concat(ps.classified, ps.waiting)
+	all := slices.Concat(ps.coded, ps.waiting)
 	i := slices.IndexFunc(all, func(f *filter) bool { return f.prefix == prefix })
 	if i < 0 {
 		i, all = len(all), append(all, &filter{prefixes: ps, prefix: prefix})
@@ -84,16 +84,17 @@ func (ps *prefixes) use(prefix string) *filter {
 }
 
 func (f *filter) release() {
-	if f.users--; f.users == 0 {
+	f.users--
+	if f.users == 0 {
 		f.waiting = without(f.waiting, f)
 	}
 }
 
-// classOf returns the class that a key should have.
-func (ps *prefixes) classOf(key []byte) uint8 {
-	for _, f := range ps.classified {
+// codeOf returns the code that a key should have.
+func (ps *prefixes) codeOf(key []byte) uint8 {
+	for _, f := range ps.coded {
 		if hasPrefix(key, f.prefix) {
-			return f.class
+			return f.code
 		}
 	}
 	return 0
@@ -101,9 +102,9 @@ func (ps *prefixes) classOf(key []byte) uint8 {
 
 // admit notes that a slot has been bound to a key.
 func (ps *prefixes) admit(slot uint32, key []byte) {
-	if ps.classes != nil {
-		ps.classes = ps.classes[:max(len(ps.classes), int(slot)+1)]
-		ps.classes[slot] = ps.classOf(key)
+	if ps.codes != nil {
+		ps.codes = ps.codes[:max(len(ps.codes), int(slot)+1)]
+		ps.codes[slot] = ps.codeOf(key)
 	}
 }
 
@@ -128,7 +129,7 @@ func (f *filter) load(p *Snapshot) error {
 	if err := p.read(check); err != nil || ready {
 		return err
 	}
-	if err := f.takeClass(p); err != nil {
+	if err := f.takeCode(p); err != nil {
 		return err
 	}
 	s.filesMu.RLock()
@@ -138,12 +139,12 @@ func (f *filter) load(p *Snapshot) error {
 	if err := p.findInFiles(f.prefix, members); err != nil {
 		return err
 	}
-	return f.classify(p, members)
+	return f.assignCode(p, members)
 }
 
-// classify gives the filter's class to the members found in files, and to those in memory,
+// assignCode gives the filter's code to the members found in files, and to those in memory,
 // but for those that have a longer prefix. The caller holds filesMu.
-func (f *filter) classify(p *Snapshot, members []uint64) error {
+func (f *filter) assignCode(p *Snapshot, members []uint64) error {
 	s := p.store
 	err := s.eachChunkLocked(p.write, func(first, end int) {
 		var inMemory [256]uint8 // a slot that has since passed to a new key has one of these homes
@@ -155,8 +156,8 @@ func (f *filter) classify(p *Snapshot, members []uint64) error {
 				continue
 			}
 			for word := members[i] &^ choose(s.rows.home[64*i:], &inMemory); word != 0; word &= word - 1 {
-				if class := &f.classes[64*i+bits.TrailingZeros64(word)]; f.covers[*class] == 0 {
-					*class = f.class
+				if code := &f.codes[64*i+bits.TrailingZeros64(word)]; f.covers[*code] == 0 {
+					*code = f.code
 				}
 			}
 		}
@@ -167,8 +168,8 @@ func (f *filter) classify(p *Snapshot, members []uint64) error {
 	return p.write(func() {
 		for _, fresh := range s.keysInMemory() {
 			for i, slot := range fresh.slots {
-				if f.covers[f.classes[slot]] == 0 && hasPrefix(fresh.key(i), f.prefix) {
-					f.classes[slot] = f.class
+				if f.covers[f.codes[slot]] == 0 && hasPrefix(fresh.key(i), f.prefix) {
+					f.codes[slot] = f.code
 				}
 			}
 		}
@@ -188,29 +189,29 @@ func (s *Store) eachChunkLocked(lock func(func()) error, f func(first, end int))
 	return err
 }
 
-// takeClass gives the filter a class if it has none. The caller holds f.loading.
-func (f *filter) takeClass(p *Snapshot) error {
-	if f.class != 0 { // an earlier load failed
+// takeCode gives the filter a code if it has none. The caller holds f.loading.
+func (f *filter) takeCode(p *Snapshot) error {
+	if f.code != 0 { // an earlier load failed
 		return nil
 	}
 	s := p.store
-	// Classes are given in order, and one is only ever taken away to be given again.
-	class := len(f.classified) + 1
-	if class > s.opts.limits.classes {
-		freed, err := s.freeClass()
+	// Codes are given in order, and one is only ever taken away to be given again.
+	code := len(f.coded) + 1
+	if code > s.opts.limits.codes {
+		freed, err := s.freeCode()
 		if err != nil {
 			return err
 		}
-		class = int(freed)
+		code = int(freed)
 	}
 	return s.whileOpen(func() {
-		if f.classes == nil {
-			f.classes = allocate[uint8](maxSlots)[:s.rows.slots()]
+		if f.codes == nil {
+			f.codes = allocate[uint8](maxSlots)[:s.rows.slots()]
 		}
-		f.class, f.waiting, f.classified = uint8(class), without(f.waiting, f), append(f.classified, f)
-		slices.SortFunc(f.classified, func(a, b *filter) int { return len(b.prefix) - len(a.prefix) })
-		for _, other := range f.classified {
-			other.covers[class], f.covers[other.class] = startsWith(f, other), startsWith(other, f)
+		f.code, f.waiting, f.coded = uint8(code), without(f.waiting, f), append(f.coded, f)
+		slices.SortFunc(f.coded, func(a, b *filter) int { return len(b.prefix) - len(a.prefix) })
+		for _, other := range f.coded {
+			other.covers[code], f.covers[other.code] = startsWith(f, other), startsWith(other, f)
 		}
 	})
 }
@@ -222,23 +223,23 @@ func startsWith(f, other *filter) uint8 {
 	return 0
 }
 
-// freeClass drops the filter that has been unused for longest, and gives its slots the class of the next
+// freeCode drops the filter that has been unused for longest, and gives its slots the code of the next
 // shorter prefix. No other filter's members change. It does not depend on a snapshot, which could be lost halfway.
-func (s *Store) freeClass() (class uint8, err error) {
+func (s *Store) freeCode() (code uint8, err error) {
 	ps, heir := &s.tallies.prefixes, uint8(0)
 	err = s.whileOpen(func() {
 		if oldest := s.tallies.dropOldestFilter(); oldest != nil {
-			ps.classified = without(ps.classified, oldest)
-			class, heir = oldest.class, ps.classOf([]byte(oldest.prefix))
+			ps.coded = without(ps.coded, oldest)
+			code, heir = oldest.code, ps.codeOf([]byte(oldest.prefix))
 		}
 	})
-	if err != nil || class == 0 {
+	if err != nil || code == 0 {
 		return 0, cmp.Or(err, ErrOverloaded)
 	}
-	return class, s.eachChunkLocked(s.whileOpen, func(first, end int) {
-		rest := ps.classes[first:end]
-		for i := bytes.IndexByte(rest, class); i >= 0; i = bytes.IndexByte(rest, class) {
-			for rest = rest[i:]; len(rest) > 0 && rest[0] == class; rest = rest[1:] {
+	return code, s.eachChunkLocked(s.whileOpen, func(first, end int) {
+		rest := ps.codes[first:end]
+		for i := bytes.IndexByte(rest, code); i >= 0; i = bytes.IndexByte(rest, code) {
+			for rest = rest[i:]; len(rest) > 0 && rest[0] == code; rest = rest[1:] {
 				rest[0] = heir
 			}
 		}

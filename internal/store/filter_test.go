@@ -22,9 +22,9 @@ func nestedKey(rng *rand.Rand, n int) string {
 	return fmt.Sprint(key.String(), "/", n)
 }
 
-// There are far more prefixes than classes, and they come and go in any order while
+// There are far more prefixes than codes, and they come and go in any order while
 // keys move from memory to files, are forgotten, and pass their slots on.
-func TestNestedPrefixesShareTheirClasses(t *testing.T) {
+func TestNestedPrefixesShareTheirCodes(t *testing.T) {
 	for seed := range uint64(4) {
 		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 		opts := testOptions(vfs.NewMem(), c)
@@ -41,7 +41,7 @@ func TestNestedPrefixesShareTheirClasses(t *testing.T) {
 			m.add(c.Load(), lines)
 			asked = append(asked, nestedKey(rng, 0)[:2+2*rng.IntN(5)])
 			p := s.Pin()
-			for _, prefix := range asked[max(0, len(asked)-opts.limits.classes+1):] {
+			for _, prefix := range asked[max(0, len(asked)-opts.limits.codes+1):] {
 				wantError(t, m.check(rng, p, item.Selection{Prefix: prefix}), nil)
 			}
 			p.Close()
@@ -49,18 +49,18 @@ func TestNestedPrefixesShareTheirClasses(t *testing.T) {
 	}
 }
 
-func TestAPrefixIsRefusedOnlyWhileOpenTablesHoldEveryClass(t *testing.T) {
+func TestAPrefixIsRefusedOnlyWhileOpenTablesHoldEveryCode(t *testing.T) {
 	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 	var tables []*Table
-	for i := range tinyLimits.classes + 1 {
+	for i := range tinyLimits.codes + 1 {
 		mustSend(t, s, "", 0, one(fmt.Sprint("/", i), uint64(1+i)))
 		tables = append(tables, must(s.Pin().Select(item.Selection{Prefix: fmt.Sprint("/", i)})))
 		tables[i].Total()
 	}
-	wantError(t, tables[tinyLimits.classes].Err(), ErrOverloaded)
+	wantError(t, tables[tinyLimits.codes].Err(), ErrOverloaded)
 	tables[1].Close()
-	again := must(s.Pin().Select(item.Selection{Prefix: fmt.Sprint("/", tinyLimits.classes)}))
-	if again.Total() != float64(1+tinyLimits.classes) || tables[0].Value(testSecret.ID([]byte("/0"))) != 1 {
+	again := must(s.Pin().Select(item.Selection{Prefix: fmt.Sprint("/", tinyLimits.codes)}))
+	if again.Total() != float64(1+tinyLimits.codes) || tables[0].Value(testSecret.ID([]byte("/0"))) != 1 {
 		t.Errorf("the new prefix has a total of %v (%v), or the oldest has lost its key", again.Total(), again.Err())
 	}
 }
@@ -77,10 +77,11 @@ func TestASlotThatPassesToANewKeyWhileAPrefixLoadsIsNotInIt(t *testing.T) {
 
 	p, members := s.Pin(), make([]uint64, 1)
 	f := must(p.Select(item.Selection{Prefix: "/old"})).tally.filter
-	wantError(t, errors.Join(f.takeClass(p), p.findInFiles(f.prefix, members)), nil)
+	wantError(t, errors.Join(f.takeCode(p), p.findInFiles(f.prefix, members)), nil)
 	wantError(t, s.alone(func(g *group) { g.addEvent(event{Forget: []uint32{0}}) }), nil)
 	mustSend(t, s, "", 0, one("/new", 1))
-	if wantError(t, f.classify(p, members), nil); members[0] != 1 || f.has(0) {
+	wantError(t, f.assignCode(p, members), nil)
+	if members[0] != 1 || f.has(0) {
 		t.Errorf("the files had the members %b, and the prefix has the new key: %v", members, f.has(0))
 	}
 }

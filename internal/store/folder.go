@@ -123,10 +123,12 @@ func (f folder) publish(name string, write func(vfs.File) error) error {
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
+	err = write(file)
+	if err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = f.fs.Rename(temp, f.path(name))
 	}
 	if err != nil {

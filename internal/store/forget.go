@@ -1,7 +1,7 @@
 package store
 
-// maxInherited bounds the counters that a slot may pass on to its next key, for
-// which they count towards item.MaxValue. A slot beyond it keeps its key.
+// A slot is reused only if its counters are at most maxInherited. They are not reset, so they use up part of the
+// item.MaxValue that the next key may reach.
 const maxInherited = 1 << 40
 
 // forget frees the slots that have not changed since the horizon. Each is 0 in
@@ -18,7 +18,7 @@ func (s *Store) forget() error {
 	oldest.internal = true
 	s.mu.Unlock()
 	defer p.Close()
-	horizon := oldest.ledger.Horizon
+	horizon := oldest.manifest.Horizon
 	if horizon <= s.forgotten.Load() {
 		oldest.Close()
 		return nil
@@ -78,6 +78,9 @@ func (s *Store) forgetIfStillIdle(found []idle) error {
 			if s.forgettable(f.slot, f.sum) {
 				slots = append(slots, f.slot)
 			}
+		}
+		if g.full() { // long keys take room until a checkpoint has rewritten their files
+			g.committer.changes++
 		}
 		g.addEvent(event{Forget: slots})
 		s.metrics.forgotten.Add(float64(len(slots)))

@@ -1,7 +1,7 @@
 package store
 
 // Format 1 had no timeline. Its times were the wall clock's, and are taken as
-// final. This file turns its ledger and its events into those of format 2; the
+// final. This file turns its manifest and its events into those of format 2; the
 // other files of a folder are the same in both.
 
 import "math"
@@ -16,8 +16,8 @@ type mark1 struct {
 	Horizon uint64   `json:"horizon"`
 }
 
-// ledger1 holds the fields that only format 1's ledger has.
-type ledger1 struct {
+// manifest1 holds the fields that only format 1's manifest has.
+type manifest1 struct {
 	Marks1  []mark1 `json:"marks,omitempty"`
 	Losses1 []struct {
 		From int64 `json:"from"`
@@ -31,8 +31,8 @@ type event1 struct {
 	Rewind1 bool   `json:"rewind,omitempty"`
 }
 
-// upgrade converts a ledger that was just read, if it is of format 1.
-func (l *ledger) upgrade(counters int) {
+// upgrade converts a manifest that was just read, if it is of format 1.
+func (l *manifest) upgrade(counters int) {
 	for _, m := range l.Marks1 {
 		l.Baselines = append(l.Baselines, m.convert(l, counters))
 	}
@@ -48,11 +48,11 @@ func (l *ledger) upgrade(counters int) {
 		}
 		l.Losses = append(l.Losses, lost)
 	}
-	l.ledger1 = ledger1{}
+	l.manifest1 = manifest1{}
 }
 
-// convert returns the baseline that follows those of a ledger.
-func (m mark1) convert(l *ledger, counters int) baseline {
+// convert returns the baseline that follows those of a manifest.
+func (m mark1) convert(l *manifest, counters int) baseline {
 	b := m.baseline
 	b.Counters = counters
 	if n := len(l.Baselines); n > 0 && !m.Daily && m.Serial%6 != 0 {
@@ -61,8 +61,8 @@ func (m mark1) convert(l *ledger, counters int) baseline {
 	return b
 }
 
-// upgrade converts an event that is about to apply to a ledger, if it is of format 1.
-func (e *event) upgrade(l *ledger, counters int) {
+// upgrade converts an event that is about to apply to a manifest, if it is of format 1.
+func (e *event) upgrade(l *manifest, counters int) {
 	if m := e.Mark1; m != nil {
 		e.Baseline, e.Retire = new(m.convert(l, counters)), &retirement{m.Drop, m.Horizon}
 	}

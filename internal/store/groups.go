@@ -32,33 +32,30 @@ func (sums groupSums) overflow() bool {
 	return slices.ContainsFunc(sums, func(sum uint64) bool { return sum > item.MaxValue })
 }
 
-// eachGroup calls f for the groups whose values are not 0, in no order.
-func (t *Table) eachGroup(f func(valued)) {
+// groups returns the groups that are wanted and whose values are not 0, in no order.
+func (t *Table) groups(wanted func(valued) bool) (groups []valued) {
 	if !t.ready() || t.tally.tree == nil {
-		return
+		return nil
 	}
-	sums := t.summarize().groups
-	var ids []item.ID
-	if !t.ok(t.snapshot.read(func() { ids = t.tally.tree.ids[1:] })) {
-		return
+	first := 1
+	for sums := range slices.Chunk(t.summarize().groups, chunkSlots) {
+		t.Pace(len(sums))
+		t.ok(t.snapshot.read(func() {
+			for i, sum := range sums {
+				if group := (valued{t.tally.tree.ids[first+i], sum}); sum > 0 && wanted(group) {
+					groups = append(groups, group)
+				}
+			}
+		}))
+		first += len(sums)
 	}
-	for i, sum := range sums {
-		if sum > 0 {
-			f(valued{ids[i], sum})
-		}
-	}
-	t.Pace(len(sums))
+	return groups
 }
 
 // withGroups merges the groups that are wanted into some keys, in id order.
 func (t *Table) withGroups(keys iter.Seq2[item.ID, uint64], wanted func(valued) bool) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
-		var groups []valued
-		t.eachGroup(func(group valued) {
-			if wanted(group) {
-				groups = append(groups, group)
-			}
-		})
+		groups := t.groups(wanted)
 		slices.SortFunc(groups, byID)
 		for id, value := range keys {
 			for ; len(groups) > 0 && groups[0].id.Compare(id) < 0; groups = groups[1:] {

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A tally's deep head has about one item in deepShare, and at least leastDepth, whatever
+	// A tally's deep head has about one item in deepOneIn, and at least leastDepth, whatever
 	// was asked. So the question's next round, and the next question, need no scan.
-	deepShare, leastDepth = 64, 256
+	deepOneIn, leastDepth = 64, 256
 	// A scan also makes shorter heads, each with one in headRatio of the slots of the one before.
 	headRatio = 8
 	// shortHeads is how many other heads a tally keeps, for the thresholds that are in use.
@@ -34,7 +34,7 @@ func (h *head) outgrown() bool { return len(h.slots)+len(h.risen) > 2*h.depth }
 
 // deepSlots returns how many items the deep head should have.
 func (t *tally) deepSlots(limits *limits) int {
-	return min(max(t.summary.levels.Above(0)/deepShare, 2*t.listed, leastDepth), limits.headSlots)
+	return min(max(t.summary.levels.Above(0)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)
 }
 
 // candidates returns in id order the slots whose values may be above threshold at a snapshot, and

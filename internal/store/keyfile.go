@@ -46,7 +46,8 @@ func mergeKeys(sources []keySource) keySource {
 	return func() (_ []byte, _ uint32, err error) {
 		if len(inputs) > 0 { // the first has given its key
 			in := inputs[0]
-			if in.key, in.slot, err = in.next(); in.key == nil {
+			in.key, in.slot, err = in.next()
+			if in.key == nil {
 				heap.Pop(&inputs)
 			} else {
 				heap.Fix(&inputs, 0)
@@ -54,7 +55,8 @@ func mergeKeys(sources []keySource) keySource {
 		}
 		for ; err == nil && len(sources) > 0; sources = sources[1:] {
 			in := &mergeInput{next: sources[0]}
-			if in.key, in.slot, err = in.next(); in.key != nil {
+			in.key, in.slot, err = in.next()
+			if in.key != nil {
 				heap.Push(&inputs, in)
 			}
 		}
@@ -153,7 +155,8 @@ func (p *Snapshot) writeBindings(w *blockWriter, slots []uint32) (err error) {
 			if rank == 0 {
 				continue
 			}
-			if pending = append(pending, [2]uint32{first + uint32(i), rank - 1}); len(pending) == bindingsPerBlock {
+			pending = append(pending, [2]uint32{first + uint32(i), rank - 1})
+			if len(pending) == bindingsPerBlock {
 				flush()
 			}
 		}
@@ -188,7 +191,8 @@ func (f folder) openKeyFile(info keyFileInfo) (*keyFile, error) {
 	}
 	k := &keyFile{keyFileInfo: info, blockFile: blocks}
 	n := blocksFor(info.Keys, bindingsPerBlock)
-	if k.firstSlots, err = k.readSlots(info.firstBindingBlock()+n, n, nil, new([]byte)); err != nil {
+	k.firstSlots, err = k.readSlots(info.firstBindingBlock()+n, n, nil, new([]byte))
+	if err != nil {
 		k.close()
 		return nil, err
 	}
@@ -267,19 +271,31 @@ func (c *keyCursor) at(rank int) (_ []byte, err error) {
 	block := rank / keysPerBlock
 	if c.next == 0 || rank < c.next-1 || block != (c.next-1)/keysPerBlock {
 		c.next, c.blocks.blockFile = 0, c.file.blockFile
-		if c.block.rest, err = c.blocks.get(block); err != nil {
+		c.block.rest, err = c.blocks.get(block)
+		if err != nil {
 			return nil, err
 		}
 		c.next, c.key = block*keysPerBlock, c.key[:0]
 	}
 	for ; c.next <= rank; c.next++ {
-		shared, rest := c.block.uvarint(), c.block.bytes()
+		shared, rest := c.block.frontCoded()
 		if c.block.bad || shared > uint64(len(c.key)) {
 			return nil, c.file.malformed(block)
 		}
 		c.key = append(c.key[:shared], rest...)
 	}
 	return c.key, nil
+}
+
+// frontCoded reads a key, as how many bytes it shares with the one before it and the rest. Both lengths nearly always take one byte.
+func (d *decoder) frontCoded() (shared uint64, rest []byte) {
+	b := d.rest
+	if len(b) < 2 || b[0]|b[1] >= 0x80 || len(b) < 2+int(b[1]) {
+		return d.uvarint(), d.bytes()
+	}
+	end := 2 + int(b[1])
+	d.rest = b[end:]
+	return uint64(b[0]), b[2:end]
 }
 
 // search returns the first rank whose key is past, or the number of keys.
@@ -302,7 +318,8 @@ func (c *keyCursor) search(past func(key []byte) bool) (rank int, err error) {
 // ranksWithPrefix returns the range of the keys that have a prefix.
 func (k *keyFile) ranksWithPrefix(prefix string) (first, end int, err error) {
 	c := keyCursor{file: k}
-	if first, err = c.search(func(key []byte) bool { return string(key) >= prefix }); err == nil {
+	first, err = c.search(func(key []byte) bool { return string(key) >= prefix })
+	if err == nil {
 		end, err = c.search(func(key []byte) bool { return string(key) >= prefix && !hasPrefix(key, prefix) })
 	}
 	return first, end, err
@@ -313,7 +330,8 @@ func (k *keyFile) slotsOfRanks(rank, end int, f func([]uint32) error) (err error
 	var slots []uint32
 	var buf []byte
 	for err == nil && rank < end {
-		if slots, err = k.slotsAround(rank, slots, &buf); err == nil {
+		slots, err = k.slotsAround(rank, slots, &buf)
+		if err == nil {
 			first := rank - rank%slotsPerBlock
 			err = f(slots[rank-first : min(end-first, len(slots))])
 			rank = first + slotsPerBlock
@@ -333,7 +351,8 @@ func (k *keyFile) source() keySource {
 			return nil, 0, nil
 		}
 		if rank%slotsPerBlock == 0 {
-			if slots, err = k.slotsAround(rank, slots, &buf); err != nil {
+			slots, err = k.slotsAround(rank, slots, &buf)
+			if err != nil {
 				return nil, 0, err
 			}
 		}

@@ -157,6 +157,8 @@ func (s *Store) eachKeyFile(open func(*keyFile) (step func() (more bool, err err
 
 // A keyReader learns something about the keys that have a prefix, in steps. It may meet a key more than once.
 type keyReader interface {
+	// done returns the flag that says that it needs no more keys. Store.mu guards that.
+	done() *bool
 	// begin is called first, under Store.mu. The reader must hear of the keys that are bound from then on in some other way.
 	begin(*rows)
 	// look is called for each key of a step, perhaps without a lock. It must not keep the key.
@@ -165,43 +167,68 @@ type keyReader interface {
 	learn(r *rows, home uint8) error
 }
 
-// readKeysOnce gives a reader the keys that have a prefix and then sets ready, unless that is set. Store.mu guards it.
-func (p *Snapshot) readKeysOnce(ready *bool, prefix string, reader keyReader) error {
-	s, done := p.store, false
-	check := func() { done = *ready }
-	if err := p.read(check); err != nil || done {
+// keyReaders share one pass over the keys.
+type keyReaders []keyReader
+
+func (all keyReaders) look(slot uint32, key []byte) {
+	for _, reader := range all {
+		reader.look(slot, key)
+	}
+}
+
+func (all keyReaders) learn(r *rows, home uint8) (err error) {
+	for _, reader := range all {
+		err = cmp.Or(err, reader.learn(r, home))
+	}
+	return err
+}
+
+// readKeysOnce gives the keys that have a prefix to those of some readers that are not done.
+func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders) error {
+	s := p.store
+	check := func() { readers = slices.DeleteFunc(readers, func(reader keyReader) bool { return *reader.done() }) }
+	if err := p.read(check); err != nil || len(readers) == 0 {
 		return err
 	}
 	s.keysTurn.Lock()
 	defer s.keysTurn.Unlock()
-	if err := p.read(check); err != nil || done {
+	if err := p.read(check); err != nil || len(readers) == 0 {
 		return err
 	}
 	s.evict()
-	if err := p.write(func() { reader.begin(s.rows) }); err != nil {
+	err := p.write(func() {
+		for _, reader := range readers {
+			reader.begin(s.rows)
+		}
+	})
+	if err != nil {
 		return err
 	}
 	var refusal error
-	err := s.eachKeyInMemory(p.write, func(fresh *freshKeys, first, end int) {
+	err = s.eachKeyInMemory(p.write, func(fresh *freshKeys, first, end int) {
 		for i := first; i < end; i++ {
 			if key := fresh.key(i); hasPrefix(key, prefix) {
-				reader.look(fresh.slots[i], key)
+				readers.look(fresh.slots[i], key)
 			}
 		}
-		refusal = cmp.Or(refusal, reader.learn(s.rows, fresh.home))
+		refusal = cmp.Or(refusal, readers.learn(s.rows, fresh.home))
 	}, s.pace.read)
 	if err != nil || refusal != nil {
 		return cmp.Or(err, refusal)
 	}
-	err = s.eachKeyFile(func(file *keyFile) func() (bool, error) { return p.keySteps(file, prefix, reader) }, s.pace.read)
+	err = s.eachKeyFile(func(file *keyFile) func() (bool, error) { return p.keySteps(file, prefix, readers) }, s.pace.read)
 	if err != nil {
 		return err
 	}
-	return p.write(func() { *ready = true })
+	return p.write(func() {
+		for _, reader := range readers {
+			*reader.done() = true
+		}
+	})
 }
 
-// keySteps returns a function that gives a reader a file's keys with a prefix: at each call, those of one block of slots.
-func (p *Snapshot) keySteps(file *keyFile, prefix string, reader keyReader) func() (more bool, err error) {
+// keySteps returns a function that gives some readers a file's keys with a prefix: at each call, those of one block of slots.
+func (p *Snapshot) keySteps(file *keyFile, prefix string, readers keyReaders) func() (more bool, err error) {
 	keys := keyCursor{file: file, blocks: blockBuffer{ahead: true}}
 	var rank, end int // of the keys that are left; end is 0 before the first step
 	var slots []uint32
@@ -223,11 +250,11 @@ func (p *Snapshot) keySteps(file *keyFile, prefix string, reader keyReader) func
 			if err != nil {
 				return false, err
 			}
-			reader.look(slots[i%slotsPerBlock], key)
+			readers.look(slots[i%slotsPerBlock], key)
 		}
 		rank = stepEnd
 		var refusal error
-		err = p.write(func() { refusal = reader.learn(p.store.rows, file.Home) })
+		err = p.write(func() { refusal = readers.learn(p.store.rows, file.Home) })
 		return rank < end, cmp.Or(err, refusal)
 	}
 }

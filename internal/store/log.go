@@ -71,6 +71,9 @@ type logWriter struct {
 	file    vfs.File // nil if the next append must start a segment
 	records *record.Writer
 	syncs   int64
+	// stranded holds the entries that end at end but come after their segment's witness, until they have moved.
+	stranded [][]byte
+	witness  int64
 }
 
 func (w *logWriter) close() {
@@ -84,6 +87,9 @@ func (w *logWriter) close() {
 // failing does not fill with them.
 func (w *logWriter) rotate() error {
 	w.close()
+	if err := w.moveStranded(); err != nil {
+		return err
+	}
 	segment, previous := w.end.segment+1, w.end.length
 	if w.unused {
 		segment, previous = w.end.segment, w.previous
@@ -146,6 +152,7 @@ type segment struct {
 	synced   int64 // by its witness
 	// unwitnessed holds the entries that replay has met after synced.
 	unwitnessed [][]byte
+	end         int64 // of the last entry that replay has met
 }
 
 func (f folder) openSegment(number uint64) (*segment, error) {
@@ -226,19 +233,25 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// resume returns a writer that goes on after the newest segment. Entries after
-// its witness may be only in the page cache, where a failed sync leaves them
-// for good; or they may be acknowledged, so that writing them again in place
-// could tear them. So they move to a new segment, whole or not at all.
-func (s *segment) resume() (*logWriter, error) {
-	w := &logWriter{folder: s.folder, end: logEnd{s.number, s.synced}}
-	if len(s.unwitnessed) == 0 {
-		return w, nil
+// resume returns a writer that goes on after the newest segment, which has been replayed.
+func (s *segment) resume() *logWriter {
+	return &logWriter{folder: s.folder, end: logEnd{s.number, s.end}, stranded: s.unwitnessed, witness: s.synced}
+}
+
+// moveStranded copies to a new segment, atomically, the entries that the last run wrote after its witness. They
+// need syncing, since after a failed sync they may be only in the page cache. They cannot be rewritten in place,
+// since they may have been acknowledged and a crash could then tear them.
+func (w *logWriter) moveStranded() error {
+	if len(w.stranded) == 0 {
+		return nil
 	}
 	var body bytes.Buffer
-	if err := writeEntries(record.NewWriter(&body), s.unwitnessed); err != nil {
-		return nil, err
+	if err := writeEntries(record.NewWriter(&body), w.stranded); err != nil {
+		return err
 	}
-	w.end = logEnd{s.number + 1, int64(body.Len())}
-	return w, s.folder.publishSegment(w.end.segment, s.synced, body.Bytes())
+	if err := w.folder.publishSegment(w.end.segment+1, w.witness, body.Bytes()); err != nil {
+		return err
+	}
+	w.end, w.stranded = logEnd{w.end.segment + 1, int64(body.Len())}, nil
+	return nil
 }

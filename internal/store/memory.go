@@ -5,20 +5,26 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // The large arrays live outside Go's heap. Inside it they would let as much
 // garbage pile up as they are large, and would not go back to the system when
 // freed. The price is that each has an owner that frees it, under Store.mu.
 
+// A word is a type that may be kept outside the heap. It must hold no pointers, since the collector would not see
+// them.
 type word interface {
-	uint8 | uint16 | uint32 | uint64
+	uint8 | uint16 | uint32 | uint64 | item.ID | directory
 }
+
+func sizeOf[T word]() int { return int(unsafe.Sizeof(*new(T))) }
 
 // allocate returns n zeros. A page costs nothing until it is first written, so
 // an array that grows is allocated at its largest and never moves.
 func allocate[T word](n int) []T {
-	size := max(n, 1) * int(unsafe.Sizeof(T(0)))
+	size := max(n, 1) * sizeOf[T]()
 	p, err := unix.MmapPtr(-1, 0, nil, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		panic(fmt.Sprintf("store: out of memory for %d bytes: %v", size, err))
@@ -29,7 +35,7 @@ func allocate[T word](n int) []T {
 // free gives back what allocate returned.
 func free[T word](s *[]T) {
 	if cap(*s) > 0 {
-		_ = unix.MunmapPtr(unsafe.Pointer(unsafe.SliceData(*s)), uintptr(cap(*s))*unsafe.Sizeof(T(0))) // fails only for a bad address
+		_ = unix.MunmapPtr(unsafe.Pointer(unsafe.SliceData(*s)), uintptr(cap(*s)*sizeOf[T]())) // fails only for a bad address
 	}
 	*s = nil
 }
@@ -37,7 +43,7 @@ func free[T word](s *[]T) {
 // largeBytes is the size from which a batch, and all that is made from it, leaves the heap.
 const largeBytes = 1 << 20
 
-func isLarge[T word](n int) bool { return n*int(unsafe.Sizeof(T(0))) > largeBytes }
+func isLarge[T word](n int) bool { return n*sizeOf[T]() > largeBytes }
 
 // scratch returns n zeros, from the heap if they are few. The capacity says which.
 func scratch[T word](n int) []T {

@@ -67,7 +67,8 @@ func BenchmarkMemory(b *testing.B) {
 		var missing atomic.Int64
 		ask := func(coordinator int, q client.Question) {
 			// The second coordinator wants every counter beside each row, and ranks by misses in place of requests.
-			if q.Wait = time.Minute; coordinator%2 == 1 {
+			q.Wait = time.Minute
+			if coordinator%2 == 1 {
 				q.By, q.Also = strings.Replace(q.By, "requests", "misses", 1), item.DefaultCounters()
 			}
 			answer, err := coordinators[coordinator%2].Top(b.Context(), q)
@@ -103,7 +104,8 @@ func BenchmarkMemory(b *testing.B) {
 		g.measure("and the views again", views)
 		g.measure("a producer's replay, at full speed", func() { inParallel(b, 1000, func(int) error { return g.apply(t.requests(5000)) }) })
 		now = time.Now().Truncate(shortHour)
-		if windows(24); missing.Load() > 0 { // only a replay that is under way may outrun the undo log
+		windows(24)
+		if missing.Load() > 0 { // only a replay that is under way may outrun the undo log
 			b.Errorf("%d answers lack the branch", missing.Load())
 		}
 		stop := repeating(100*time.Millisecond, func() { windows(4) })

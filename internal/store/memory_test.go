@@ -27,9 +27,9 @@ func TestALargeBatchIsConsumedOnlyAfterItIsRead(t *testing.T) {
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.limits, opts.KeyLimit = defaultLimits, keys
 	s := mustOpen(t, opts)
-	_, err := send(s, "p", 1, longLines(keys+1)...)
-	wantError(t, err, ErrFull)
 	mustSend(t, s, "p", 1, longLines(keys)...)
+	_, err := send(s, "p", 2, longLines(keys+1)...)
+	wantError(t, err, ErrFull)
 	if !mustSend(t, s, "p", 1, longLines(keys)...).Duplicate {
 		t.Error("a duplicate applied")
 	}

@@ -23,7 +23,7 @@ var testSecret = item.Secret{1, 2, 3}
 // tinyLimits make a few hundred keys go through every checkpoint and merge, and evict tallies by their number.
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
-	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, keptDirectories: 200, classes: 5,
+	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, keptDirectories: 200, codes: 5,
 	retry: time.Millisecond,
 }
 
@@ -219,7 +219,8 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 	}
 	dirs, homes := item.Directories{""}, map[item.ID]string{}
 	for _, key := range slices.Sorted(maps.Keys(sums)) {
-		if homes[testSecret.ID([]byte(key))] = key; rng.IntN(1+len(sums)/6) == 0 {
+		homes[testSecret.ID([]byte(key))] = key
+		if rng.IntN(1+len(sums)/6) == 0 {
 			dirs = append(dirs, key[:rng.IntN(len(key)+1)])
 		}
 	}
@@ -231,7 +232,8 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 		}
 		placed = append(placed, valued{id, value})
 	})
-	if slices.SortFunc(placed, func(a, b valued) int { return a.id.Compare(b.id) }); !slices.Equal(placed, all) {
+	slices.SortFunc(placed, func(a, b valued) int { return a.id.Compare(b.id) })
+	if !slices.Equal(placed, all) {
 		return fmt.Errorf("ByDirectory(%q) has %d items, want %d, or some are misplaced (%v)", dirs, len(placed), len(all), table.Err())
 	}
 	if *table.Histogram() != levels || table.Total() != total {

@@ -29,7 +29,7 @@ type pacer struct {
 
 func (p *pacer) now() int64 { return int64(time.Since(p.began)) }
 
-// read paces a read that is too long to be a familiar one.
+// read is called by a read that has proved long, so that short ones can pass it.
 func (p *pacer) read() {
 	p.lastRead.Store(p.now())
 	p.step()

@@ -139,7 +139,8 @@ func TestKill(t *testing.T) {
 		}
 		json.Unmarshal([]byte(out), &report)
 	}
-	if t.Logf("%d batches, %d keys", report.Seq, report.Keys); !report.Behind {
+	t.Logf("%d batches, %d keys", report.Seq, report.Keys)
+	if !report.Behind {
 		t.Errorf("the restored folder is not behind: %+v", report)
 	}
 	checkFolder(t, b, dir, producers)

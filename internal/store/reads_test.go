@@ -2,8 +2,11 @@ package store
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"os/exec"
+	"runtime"
+	"runtime/pprof"
 	"slices"
 	"strconv"
 	"testing"
@@ -68,7 +71,7 @@ func (a asker) newView(tag int, sel item.Selection, names, ceilings int) *benchV
 }
 
 func (a asker) ask(v *benchView) time.Duration {
-	request, renaming := &reports.Request{Ask: &wire.Ask{Also: uint32(v.also)}}, v.renamer.Whole(6)
+	request, renaming := &reports.Request{Ask: &wire.Ask{Also: uint32(v.also)}}, v.renamer.Whole(reports.Form{Width: 6})
 	if v.base != nil {
 		renaming = v.renamer.From(v.base)
 	}
@@ -286,7 +289,7 @@ func BenchmarkFirstReads(b *testing.B) {
 		return item.NewTexts(texts...)
 	}
 	last := c.Load()/step*step - 3*step
-	for tag, s := range []struct {
+	cases := []struct {
 		what string
 		also bool
 		item.Selection
@@ -308,18 +311,33 @@ func BenchmarkFirstReads(b *testing.B) {
 		{"a million groups", false, item.Selection{Depth: 6}},
 		{"a depth that groups nothing", false, item.Selection{Depth: 7}},
 		{"5,000 groups, 16 texts, also, last=15m", true, item.Selection{Depth: 4, Since: last, Filter: item.Filter{Exclude: sixteen("%x")}}},
-	} {
-		s.Counter = 1
-		v := a.newView(1+tag, s.Selection, 300, 500)
-		if s.also {
-			v.also = 0b1101
+		{"5,000 groups, contains", false, item.Selection{Depth: 4, Filter: item.Filter{Contains: item.NewTexts("a")}}},
+		{"5,000 groups, 16 texts", false, item.Selection{Depth: 4, Filter: item.Filter{Exclude: sixteen("%x/")}}},
+		{"a million groups, 16 texts, also, last=15m", true, item.Selection{Depth: 6, Since: last, Filter: item.Filter{Exclude: sixteen("/%x")}}},
+	}
+	// In turn, a question finds the directories and filters that those before it have left. Alone, it finds none.
+	for round, how := range []string{"in turn", "alone"} {
+		for i, s := range cases {
+			a.mu.Lock()
+			for _, t := range a.tallies.all {
+				if how == "alone" && t.holders == 0 && t.tallyKey != (tallyKey{spanKey: spanKey{counter: t.counter}}) {
+					a.tallies.drop(t)
+				}
+			}
+			a.mu.Unlock()
+			s.Counter = 1
+			v := a.newView(1+round*len(cases)+i, s.Selection, 300, 500)
+			if s.also {
+				v.also = 0b1101
+			}
+			var first time.Duration
+			pprof.Do(b.Context(), pprof.Labels("case", s.what), func(context.Context) { first = a.ask(v) })
+			time.Sleep(time.Second)
+			again := a.ask(v)
+			a.mu.RLock()
+			report(s.what, "%s: %.0f ms, and %.1f a second later; the caches have %.0f MB", how, millis(first), millis(again), float64(a.tallies.bytes())/1e6)
+			a.mu.RUnlock()
 		}
-		first := a.ask(v)
-		time.Sleep(time.Second)
-		again := a.ask(v)
-		a.mu.RLock()
-		report(s.what, "%.0f ms, and %.1f a second later; the caches have %.0f MB", millis(first), millis(again), float64(a.tallies.bytes())/1e6)
-		a.mu.RUnlock()
 	}
 }
 
@@ -334,4 +352,54 @@ func fromOutside(b *testing.B, requests int, do func()) (took []time.Duration) {
 		took = append(took, time.Since(time.UnixMicro(must(strconv.ParseInt(lines.Text(), 10, 64)))))
 	}
 	return must(took, sender.Wait())
+}
+
+// BenchmarkPoll times one poll of a dashboard of 16 panels, of which 12 are about the last five minutes, and counts its
+// garbage. Between polls come 30 s of updates, at a rate in proportion to -keys. Run it with GOGC=25, as a branch runs.
+func BenchmarkPoll(b *testing.B) {
+	t, c := traffic{*benchKeys}, newClock()
+	a := asker{openSubject(b.TempDir(), c), reports.NewReporter(testSecret, reports.PageBytes)}
+	defer a.Close()
+	t.pass(b, a.apply, 24, 1)
+	perSecond := max(t.keys*updatesPerSecond/5_000_000, 100)
+	for range 3 {
+		c.Add(step)
+		t.pass(b, a.apply, float64(perSecond)/updatesPerSecond/12, 0)
+		settle(a.Store)
+	}
+	views := make([]*benchView, 16)
+	for i := range views {
+		sel := item.Selection{Counter: i % 2, Since: c.Load() / step * step}
+		if i >= 2 {
+			sel.Prefix = fmt.Sprintf("/assets/site-%d%s", i%5, []string{"", "/v3"}[i/8])
+		}
+		if i%4 == 3 {
+			sel.Since = 0
+		}
+		views[i] = a.newView(1+i, sel, 200, 300)
+		if (i+i/2)%2 == 0 {
+			views[i].also = 0b1111 &^ item.CounterSet(0).With(sel.Counter)
+		}
+	}
+	var took []time.Duration
+	var before, after runtime.MemStats
+	var garbage uint64
+	const polls = 20
+	for poll := range 1 + polls {
+		for range 30 {
+			must(0, a.apply(t.requests(perSecond)))
+		}
+		runtime.ReadMemStats(&before)
+		var sum time.Duration
+		pprof.Do(b.Context(), pprof.Labels("case", "poll"), func(context.Context) {
+			for _, v := range views {
+				sum += a.ask(v)
+			}
+		})
+		runtime.ReadMemStats(&after)
+		if poll > 0 {
+			took, garbage = append(took, sum), garbage+after.TotalAlloc-before.TotalAlloc
+		}
+	}
+	report("a poll", "%s; %.1f MB of garbage", spread(took), float64(garbage)/polls/1e6)
 }

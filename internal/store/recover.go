@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -14,7 +16,8 @@ func (s *Store) open() (err error) {
 	if err := s.folder.make(); err != nil {
 		return err
 	}
-	if s.lock, err = s.folder.lock(); err != nil {
+	s.lock, err = s.folder.lock()
+	if err != nil {
 		return err
 	}
 	check := s.opts.Secret.ID([]byte("\x00whose folder"))
@@ -22,7 +25,8 @@ func (s *Store) open() (err error) {
 	if err := s.folder.initialize(s.owner); err != nil {
 		return err
 	}
-	if s.saved, err = s.folder.readState(); err != nil {
+	s.saved, err = s.folder.readState()
+	if err != nil {
 		return err
 	}
 	switch theirs := s.saved.owner; {
@@ -41,10 +45,15 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if s.committer.log, err = newest.resume(); err != nil {
+	s.committer.log = newest.resume()
+	// With no room the store serves what it has read, and acknowledges nothing until that is sure to last.
+	err = s.committer.log.moveStranded()
+	if errors.Is(err, syscall.ENOSPC) {
+		_ = s.logFailed(nil, err) // s.logErr has it
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	if s.ledger.Horizon > 0 && s.opts.Retention == 0 {
+	if s.manifest.Horizon > 0 && s.opts.Retention == 0 {
 		return fmt.Errorf("the folder has been kept with a retention and no longer has lifetime totals; set one, as long as you like")
 	}
 	s.logEnd = s.committer.log.end
@@ -54,8 +63,8 @@ func (s *Store) open() (err error) {
 	if err := s.sweep(); err != nil {
 		s.opts.Logger.Warn("could not remove old files", "error", err)
 	}
-	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.rows.keys, "seq", s.ledger.Seq,
-		"behind", s.ledger.behind(), "took", time.Since(began).Round(time.Millisecond))
+	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.rows.keys, "seq", s.manifest.Seq,
+		"behind", s.manifest.behind(), "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }
 
@@ -82,13 +91,13 @@ func (f folder) initialize(o owner) error {
 	if err := log.rotate(); err != nil {
 		return err
 	}
-	return f.writeState(&state{owner: o, Segment: 1, Ledger: &ledger{}})
+	return f.writeState(&state{owner: o, Segment: 1, Manifest: &manifest{}})
 }
 
 // recover loads the checkpoint s.saved and replays the log. It writes nothing,
 // and returns the newest segment, closed.
 func (s *Store) recover() (*segment, error) {
-	s.ledger, s.loggedCounters = s.saved.Ledger.clone(), len(s.saved.Counters)
+	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
 	s.rows = newRows(len(s.opts.Counters))
 	s.history.width = 2 + len(s.opts.Counters)
 	s.allowance.Store(s.saved.Allowance)
@@ -99,7 +108,7 @@ func (s *Store) recover() (*segment, error) {
 	if err := s.loadIDs(free); err != nil {
 		return nil, err
 	}
-	for _, name := range baselineFiles(nil, s.ledger) {
+	for _, name := range baselineFiles(nil, s.manifest) {
 		file, _, _, err := s.folder.open(name)
 		if err != nil {
 			return nil, err
@@ -117,7 +126,7 @@ func (s *Store) loadValues() (free []bool, _ error) {
 		return nil, nil
 	}
 	counters := len(st.Counters)
-	saved, err := s.folder.openCopy(fileName(valuesKind, st.Number), baseline{Slots: st.Slots, Counters: counters}, st.Ledger)
+	saved, err := s.folder.openCopy(fileName(valuesKind, st.Number), baseline{Slots: st.Slots, Counters: counters}, st.Manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -195,6 +204,7 @@ func (s *Store) loadIDs(free []bool) error {
 		}
 	}
 	r.rebuildIndex(0)
+	s.weighKeyFiles()
 	return nil
 }
 
@@ -209,7 +219,8 @@ func (f folder) lastSegment(first uint64) (uint64, error) {
 	return first, err
 }
 
-// mostSegments makes a checkpoint due. A start may add a segment, also at a branch that takes no batches.
+// A checkpoint is due once the log has mostSegments segments. Each start may add one, so a branch that takes no
+// batches would otherwise collect them for ever.
 const mostSegments = 4
 
 func (s *Store) replay() (*segment, error) {
@@ -232,12 +243,13 @@ func (s *Store) replay() (*segment, error) {
 		}
 		_, err = current.replay(next.previous, next.previous, s.apply)
 		current.file.Close()
-		if current = next; err != nil {
+		current = next
+		if err != nil {
 			return nil, err
 		}
 		s.committer.logged += next.previous
 	}
-	end, err := current.replay(current.synced, current.size, s.apply)
-	s.committer.logged += end
+	current.end, err = current.replay(current.synced, current.size, s.apply)
+	s.committer.logged += current.end
 	return current, err
 }

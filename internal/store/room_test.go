@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -195,8 +196,8 @@ func TestADamagedBaselineStopsNoCheckpointAndSpoilsNoLaterWindow(t *testing.T) {
 			file.Close()
 		}
 	}
-	if health := s.Health(); health.Damage == nil || health.DiskError != nil || s.ledger.newestBaseline().Base <= 1 {
-		t.Errorf("it says %+v, and its newest baseline is %+v", health, s.ledger.newestBaseline())
+	if health := s.Health(); health.Damage == nil || health.DiskError != nil || s.manifest.newestBaseline().Base <= 1 {
+		t.Errorf("it says %+v, and its newest baseline is %+v", health, s.manifest.newestBaseline())
 	}
 	s = reopen(t, s)
 	for n := range int64(4) {
@@ -218,7 +219,7 @@ func TestABaselineBuildsOnOneWithFewerChunksFromBeforeARestart(t *testing.T) {
 		wantError(t, s.Health().Damage, nil)
 		s = reopen(t, s)
 	}
-	if b := s.ledger.newestBaseline(); b.Seq != 2 || b.Base != 1 {
+	if b := s.manifest.newestBaseline(); b.Seq != 2 || b.Base != 1 {
 		t.Errorf("the newest baseline is %+v", b)
 	}
 	for counter := range 2 {
@@ -274,5 +275,49 @@ func TestAFullDiskIsNotWornOutByTries(t *testing.T) {
 		fs.mostBytes.Store(used + 100*room)
 		time.Sleep(2 * opts.limits.retry)
 		wantError(t, s.Health().DiskError, nil)
+	})
+}
+
+// A crash can leave batches after the log's witness, and they need room to move before anything is acknowledged.
+func TestABranchStartsOnAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newSmallFS()
+		opts := testOptions(fs, newClock())
+		opts.limits = defaultLimits
+		s := mustOpen(t, opts)
+		mustSend(t, s, "p", 1, one("/a", 1))
+		before := s.logEnd
+		mustSend(t, s, "p", 2, one("/a", 10))
+		s.Close()
+		name := fileName(logKind, before.segment)
+		log := must(fs.OpenReadWrite(s.folder.path(name), vfs.WriteCategoryUnspecified))
+		must(log.WriteAt(logHead(name, must(s.folder.openSegment(before.segment)).previous, before.length), 0))
+		log.Close()
+
+		fs.mostBytes.Store(0)
+		var backup bytes.Buffer
+		for range 2 {
+			s.Close()
+			s = mustOpen(t, opts)
+			wantError(t, s.Health().DiskError, syscall.ENOSPC)
+			wantValue(t, s, "/a", 0, 0, 11)
+			for number := uint64(2); number <= 3; number++ {
+				_, err := send(s, "p", number, one("/a", 100))
+				wantError(t, err, ErrDisk)
+			}
+		}
+		wantError(t, s.Backup(t.Context(), &backup), nil)
+		if restored := must(Restore(vfs.NewMem(), testDir, &backup)); restored.Seq != 2 {
+			t.Errorf("a backup has %+v", restored)
+		}
+
+		fs.mostBytes.Store(math.MaxInt64)
+		time.Sleep(2 * opts.limits.retry)
+		wantError(t, s.Health().DiskError, nil)
+		if !mustSend(t, s, "p", 2, one("/a", 10)).Duplicate {
+			t.Error("a batch applied twice")
+		}
+		mustSend(t, s, "p", 3, one("/a", 100))
+		wantValue(t, reopen(t, s), "/a", 0, 0, 111)
 	})
 }

@@ -196,7 +196,8 @@ func (r *rows) within(slots []uint32, starts []uint64, span uint64) []uint32 {
 		// The range's tags are those from firstTag to tags beyond it, and they wrap around.
 		firstTag, tags := cellTag(start), (start+span)>>tagShift-start>>tagShift
 		for seen, cell := 0, cells[k]; seen < n && (seen <= more || cell != 0); seen, cell = seen+1, r.index[i] {
-			if i = nextCell(i, n); cell != 0 && uint64((cell-firstTag)>>slotBits) <= tags {
+			i = nextCell(i, n)
+			if cell != 0 && uint64((cell-firstTag)>>slotBits) <= tags {
 				slots = append(slots, cell&slotMask-1)
 			}
 		}

@@ -21,7 +21,7 @@ func (t *tally) scan(p *Snapshot) error {
 	baselines.readAhead()
 
 	// No deep head can turn out deeper than this.
-	sc := &scan{depth: min(max(int(p.slots)/deepShare, 2*t.listed, leastDepth), limits.headSlots)}
+	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
 	sc.above = make([]slotValue, 0, min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
 	slots, values, fixed := make([]uint32, 0, chunkSlots), new(column), new(column)
 	var groups []uint32

@@ -145,9 +145,11 @@ func TestCheckpointsAndOtherReadsGoOnDuringAWalkByDirectory(t *testing.T) {
 				if _, twice := got[id]; twice {
 					t.Fatalf("%v is met twice", id)
 				}
-				if got[id] = dir; len(got)%every > 0 || checkpoints == 10 {
+				got[id] = dir
+				if len(got)%every > 0 || checkpoints == 10 {
 					return
 				}
+				synctest.Wait() // so that only the walk could be holding the lock
 				if !s.filesMu.TryLock() {
 					t.Fatal("a checkpoint could not end now")
 				}

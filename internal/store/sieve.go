@@ -59,19 +59,13 @@ func (sv *sieve) admit(slot uint32, key []byte) {
 	}
 }
 
-// load reads the keys that the store has, unless that is done or there is no sieve.
-func (sv *sieve) load(p *Snapshot) error {
-	if sv == nil {
-		return nil
-	}
-	return p.readKeysOnce(&sv.ready, sv.prefix, &sifting{sieve: sv})
-}
-
 // A sifting is the keyReader of a sieve.
 type sifting struct {
 	*sieve
 	found []uint32
 }
+
+func (f *sifting) done() *bool { return &f.ready }
 
 func (f *sifting) begin(r *rows) { f.cover(r.slots()) }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -247,7 +248,7 @@ func TestOnlyItsOwnGroupsGetASelectionRefused(t *testing.T) {
 // A tally has room for the sum of every directory up to its last, however few are its own.
 func TestTheTalliesOfAnOvergrownTreeHaveALimitToo(t *testing.T) {
 	s, _ := manyDirectories(t, newClock(), 50_000)
-	s.reopenWith(func(l *limits) { l.groups, l.tallies, l.classes = 12_000, 1000, 255 })
+	s.reopenWith(func(l *limits) { l.groups, l.tallies, l.codes = 12_000, 1000, 255 })
 	s.askInTurn(1, item.Selection{Depth: 3})
 	for i := range 100 {
 		s.askInTurn(1, item.Selection{Prefix: fmt.Sprint("/", i, "/"), Depth: 1})
@@ -289,5 +290,14 @@ func TestOneSearchFindsAMemberForEveryGroup(t *testing.T) {
 		if tr.groupOf(d.member, int(d.level)) != uint32(number) {
 			t.Fatalf("directory %d still lacks a member", number)
 		}
+	}
+}
+
+// That is how the other counters of a question are read.
+func TestLookingUpKeysNeedsNoScan(t *testing.T) {
+	s, _ := manyDirectories(t, newClock(), 1<<20)
+	table, fp := must(s.Pin().Select(item.Selection{})), testSecret.ID([]byte("/0/0/key")).Fingerprint(item.FingerprintBits)
+	if found := maps.Collect(table.Under([]item.Fingerprint{fp}, item.FingerprintBits)); len(found) != 1 || s.scans() > 0 {
+		t.Errorf("it found %v with %d scans", found, s.scans())
 	}
 }

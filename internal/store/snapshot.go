@@ -102,7 +102,8 @@ func (h *history) trim() {
 	}
 }
 
-// shedHistory bounds the undo log: an old snapshot is lost sooner than an update is refused.
+// shedHistory keeps the undo log within its limit by invalidating the oldest snapshots. Updates are never refused
+// for a snapshot's sake.
 func (s *Store) shedHistory() {
 	h := &s.history
 	for i := 0; i < len(h.pins) && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.undoEntries); {
@@ -119,7 +120,7 @@ func (s *Store) shedHistory() {
 // It is safe for concurrent use, also with Close.
 type Snapshot struct {
 	store      *Store
-	ledger     *ledger
+	manifest   *manifest
 	takenAt    time.Time
 	known      bool // takenAt is by a known timeline
 	confirmed  bool // the asker has agreed with the timeline, so its provisional times hold
@@ -167,7 +168,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.history
 	p := &Snapshot{
-		store: s, ledger: s.ledger, takenAt: now, doubted: s.doubted,
+		store: s, manifest: s.manifest, takenAt: now, doubted: s.doubted,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
 	}
 	for counter := range s.changes {
@@ -203,19 +204,19 @@ func (p *Snapshot) closeLocked() {
 func (p *Snapshot) Epoch() uint64 { return p.store.epoch }
 
 // Seq is how many batches the snapshot holds.
-func (p *Snapshot) Seq() uint64 { return p.ledger.Seq }
+func (p *Snapshot) Seq() uint64 { return p.manifest.Seq }
 
 // TakenAt is when it was pinned: by the timeline, or by the wall clock while that is not known.
 func (p *Snapshot) TakenAt() time.Time { return p.takenAt }
 
 // Behind reports whether acknowledged batches are, or may be, missing from it.
-func (p *Snapshot) Behind() bool { return p.doubted || p.ledger.behind() }
+func (p *Snapshot) Behind() bool { return p.doubted || p.manifest.behind() }
 
 // Progress returns the last batch of each producer that has one after afterSeq.
 // Each epoch's anonymous batches count as those of a producer of their own.
 func (p *Snapshot) Progress(afterSeq uint64) map[string]uint64 {
 	batches := map[string]uint64{}
-	for producer, last := range p.ledger.Producers {
+	for producer, last := range p.manifest.Producers {
 		if last.Seq > afterSeq {
 			batches[producer] = last.Batch
 		}
@@ -256,7 +257,7 @@ func (p *Snapshot) write(f func()) error {
 	return err
 }
 
-// whileOpen is write for what needs no snapshot.
+// whileOpen runs f with the rows locked for writing, unless the store has closed.
 func (s *Store) whileOpen(f func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,8 +1,9 @@
 package store
 
-// A baseline of one counter takes up to three bytes a slot, and dashboards ask about dozens. So they stay
-// in their files, and in the kernel's cache if that has room. Reading a counter of any number of slots
-// costs at most one pass over the files, and the few slots that each question needs are remembered.
+// Reading windows from baselines. Baselines are read from their files, through the kernel's cache, and are not
+// held in memory: each takes up to three bytes a slot for one counter, and dashboards use dozens. A read of any
+// number of slots costs at most one pass over the files, and the few slots that each question needs are
+// remembered.
 
 import (
 	"cmp"
@@ -66,7 +67,8 @@ func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64, short boo
 	return err
 }
 
-// recall is fetch for slots that may be known, and will be afterwards.
+// recall returns the fixed amounts of some slots. It fetches only those that the span does not remember, and
+// remembers them.
 func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 	fixed := make([]uint64, len(slots))
 	var unknown []uint32

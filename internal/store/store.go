@@ -19,7 +19,7 @@
 // takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
 // brought up to date from a log of recent changes. Which slots it has is known from prefixes
 // (filter.go), or from one pass over the keys (sieve.go), as are their groups (tree.go).
-// Long work lets short reads pass (pace.go).
+// Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
 // on what it stands for (timeline.go, clock.go).
@@ -49,8 +49,12 @@ import (
 	"github.com/fernway/treetop/internal/uptime"
 )
 
-// DefaultKeyLimit is about 1.1 GB of memory with four counters.
-const DefaultKeyLimit = 20_000_000
+const (
+	// DefaultKeyLimit is about 1.1 GB of memory with four counters.
+	DefaultKeyLimit = 20_000_000
+	// MaxKeyLimit leaves slots for the batch that reaches it.
+	MaxKeyLimit = maxSlots - maxUpdates - 1
+)
 
 // Options say where a store lives and whose it is.
 type Options struct {
@@ -63,7 +67,7 @@ type Options struct {
 	Hour time.Duration
 	// Retention is how far back questions may reach. Zero forgets nothing.
 	Retention time.Duration
-	// KeyLimit is the most keys that the store takes. Zero means DefaultKeyLimit.
+	// KeyLimit is how many keys make the store full (full.go). Zero means DefaultKeyLimit.
 	KeyLimit int
 
 	// Each of these has the obvious default.
@@ -95,7 +99,7 @@ type limits struct {
 	cacheBytes      int           // of all tallies, spans and sieves
 	groups          int           // directories in a tree, beyond which it serves no question
 	keptDirectories int           // beyond which a tree is not kept
-	classes         int           // prefixes at once; at most 255
+	codes           int           // prefixes at once; at most 255
 	retry           time.Duration // after a failed checkpoint
 }
 
@@ -104,7 +108,7 @@ var defaultLimits = limits{
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 3 << 17, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
-	groups: 5 << 18, keptDirectories: 1 << 18, classes: 255, retry: time.Second,
+	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
 }
 
 func (o *Options) complete() error {
@@ -131,8 +135,8 @@ func (o *Options) complete() error {
 		return fmt.Errorf("the hour must be a whole number of seconds, not %v", o.Hour)
 	case o.Retention != 0 && o.Retention < o.Hour:
 		return fmt.Errorf("the retention must be 0 or at least one hour (%v), not %v", o.Hour, o.Retention)
-	case o.KeyLimit < 0 || o.KeyLimit > maxSlots:
-		return fmt.Errorf("the key limit must be 1 to %d, not %d", maxSlots, o.KeyLimit)
+	case o.KeyLimit < 0 || o.KeyLimit > MaxKeyLimit:
+		return fmt.Errorf("the key limit must be 1 to %d, not %d", MaxKeyLimit, o.KeyLimit)
 	}
 	return nil
 }
@@ -144,6 +148,7 @@ type Store struct {
 	lock    io.Closer
 	owner   owner
 	epoch   uint64
+	otherID item.ID // of item.OtherKey
 	metrics *metrics
 	// loggedCounters is how many increments an update has in the log. Once Open has returned, that is all.
 	loggedCounters int
@@ -166,6 +171,8 @@ type Store struct {
 	filesMu  sync.RWMutex
 	saved    *state // the last checkpoint
 	keyFiles []*keyFile
+	// keyFileBytes is their size.
+	keyFileBytes atomic.Int64
 
 	// forgotten is the last horizon that forget has dealt with.
 	forgotten atomic.Uint64
@@ -173,11 +180,11 @@ type Store struct {
 	allowance atomic.Int64
 
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
-	// every few thousand rows. Only the committer changes the ledger, the rows'
+	// every few thousand rows. Only the committer changes the manifest, the rows'
 	// values and logErr, so it reads them without the lock.
 	mu       sync.RWMutex
 	closed   bool
-	ledger   *ledger
+	manifest *manifest
 	logEnd   logEnd // of the entries that have applied
 	rows     *rows
 	fresh    *freshKeys // bound since the last checkpoint began
@@ -228,6 +235,7 @@ func newStore(opts Options) *Store {
 		opts:      opts,
 		folder:    folder{opts.FS, opts.Dir},
 		epoch:     binary.BigEndian.Uint64(epoch[:]) | 1, // 0 means "no epoch" to callers
+		otherID:   opts.Secret.ID(otherKey),
 		stop:      make(chan struct{}),
 		unsaved:   map[uint64]*Snapshot{},
 		pace:      pacer{began: time.Now()},
@@ -260,7 +268,7 @@ func (s *Store) release() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	free(&s.tallies.prefixes.classes)
+	free(&s.tallies.prefixes.codes)
 	for _, tr := range s.tallies.trees {
 		tr.free()
 	}
@@ -281,12 +289,14 @@ func (s *Store) release() error {
 func (s *Store) NextBatch(producer string) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.ledger.Producers[producer].Batch + 1
+	return s.manifest.Producers[producer].Batch + 1
 }
 
 // Health is what an operator should know about a store.
 type Health struct {
-	Keys, KeyLimit int
+	Keys int
+	// Used is Keys, or more if they are long. The store is full once it reaches KeyLimit.
+	Used, KeyLimit int
 	// DiskError is why the last write failed, until one succeeds.
 	DiskError error
 	// Damage is the first damage that a reader has met.
@@ -299,18 +309,21 @@ type Health struct {
 	Unheard []string
 }
 
+// Unvouched reports whether the store was restored, and waits for Vouch.
+func (h Health) Unvouched() bool { return slices.Contains(h.Unheard, anyMark) }
+
 // NearKeyLimit reports whether it is time to set a retention or raise the limit.
-func (h Health) NearKeyLimit() bool { return h.Keys >= h.KeyLimit-h.KeyLimit/4 }
+func (h Health) NearKeyLimit() bool { return h.Used >= h.KeyLimit-h.KeyLimit/4 }
 
 // Health returns the store's present condition.
 func (s *Store) Health() Health {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return Health{
-		Keys: s.rows.keys, KeyLimit: s.opts.KeyLimit,
+		Keys: s.rows.keys, Used: s.used(), KeyLimit: s.opts.KeyLimit,
 		DiskError: cmp.Or(s.logErr, s.checkpointErr), Damage: s.damage,
-		Behind: s.doubted || s.ledger.behind(),
-		Owed:   maps.Clone(s.ledger.Owed), Unheard: slices.Sorted(maps.Keys(s.ledger.Unheard)),
+		Behind: s.doubted || s.manifest.behind(),
+		Owed:   maps.Clone(s.manifest.Owed), Unheard: slices.Sorted(maps.Keys(s.manifest.Unheard)),
 	}
 }
 

@@ -160,12 +160,14 @@ func TestRefusedBatchChangesNothing(t *testing.T) {
 	}
 	_, err := send(s, "p", 2, one("/c", 1), one("/a", 2), one("/a", 1))
 	wantError(t, err, ErrOverflow)
-	_, err = send(s, "p", 2, one("/a", 1), one("/c", 1), one("/d", 1), one("/e", 1))
-	wantError(t, err, ErrFull)
-	mustSend(t, s, "p", 2, one("/e", 5), one("/a", 2))
+	mustSend(t, s, "p", 2, one("/e", 5))
 	if !s.Health().NearKeyLimit() {
 		t.Error("no warning at three quarters of the limit")
 	}
+	mustSend(t, s, "p", 3, one("/f", 1))
+	_, err = send(s, "p", 4, one("/a", 1), one("/c", 1), one("/d", 1), one("/e", 1))
+	wantError(t, err, ErrFull)
+	mustSend(t, s, "p", 4, one("/a", 2))
 	s = reopen(t, s)
 	for key, want := range map[string]uint64{"/a": item.MaxValue, "/c": 0, "/d": 0, "/e": 5} {
 		wantValue(t, s, key, 0, 0, want)
@@ -398,13 +400,13 @@ func TestAFailingDiskDoesNotFillWithSegments(t *testing.T) {
 	}
 }
 
-func TestABatchRefusedAsFullLeavesItsSlotsToTheRestOfItsGroup(t *testing.T) {
+func TestABatchIsRefusedIfItsOwnGroupHasFilledTheStore(t *testing.T) {
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.KeyLimit = 2
 	s := mustOpen(t, opts)
 	var errs []error
 	wantError(t, s.alone(func(g *group) {
-		for _, keys := range []string{"a b c", "b d"} {
+		for _, keys := range []string{"a b", "b c", "b"} {
 			b := s.NewBatch("", 0)
 			for key := range strings.FieldsSeq(keys) {
 				must(0, b.Add([]byte(key), []uint64{1, 1}))
@@ -413,9 +415,11 @@ func TestABatchRefusedAsFullLeavesItsSlotsToTheRestOfItsGroup(t *testing.T) {
 			errs = append(errs, err)
 		}
 	}), nil)
-	wantError(t, errs[0], ErrFull)
-	wantError(t, errs[1], nil)
-	wantValue(t, s, "b", 0, 0, 1)
+	wantError(t, errs[0], nil)
+	wantError(t, errs[1], ErrFull)
+	wantError(t, errs[2], nil)
+	wantValue(t, s, "b", 0, 0, 2)
+	wantValue(t, s, "c", 0, 0, 0)
 }
 
 func TestANewKeyHasOneSlotHoweverManyOthersItsGroupBinds(t *testing.T) {

@@ -69,7 +69,7 @@ func (st *storm) live(files image) image {
 	opts := testOptions(d, st.clock)
 	opts.Retention = st.retention
 	l := &opts.limits
-	l.tallies, l.cacheBytes, l.classes = pick(rng, 1, 6, 60), pick(rng, 8<<10, 2<<20), pick(rng, 3, 4)
+	l.tallies, l.cacheBytes, l.codes = pick(rng, 1, 6, 60), pick(rng, 8<<10, 2<<20), pick(rng, 3, 4)
 	l.changes, l.undoEntries, l.knownSlots = pick(rng, pageChanges, 1<<10, 1<<14), pick(rng, 300, 1<<20), pick(rng, 5, 400)
 	l.headSlots, l.gatherSlots, l.groups = pick(rng, 20, 600, 5000), pick(rng, 7, 300), pick(rng, 150, 1<<20)
 	l.keptDirectories = pick(rng, 100, 200)

@@ -131,10 +131,10 @@ func (t *Table) ready() bool {
 	return t.tally != nil && t.err.Load() == nil
 }
 
-// load moves the table to a new tree if other selections have filled its own.
+// load finds the table's slots. If other selections have filled its tree of directories, it moves to a new tree.
 func (t *Table) load() (err error) {
 	for p := t.snapshot; t.tally != nil && err == nil; {
-		err = cmp.Or(t.tally.filter.load(p), t.tally.sieve.load(p), t.tally.tree.load(p, t.tally.reach))
+		err = cmp.Or(t.tally.filter.load(p), t.tally.readKeys(p))
 		if !errors.Is(err, errTreeFull) {
 			break
 		}
@@ -170,7 +170,10 @@ func (t *Table) Total() float64 {
 // Histogram counts the items by level.
 func (t *Table) Histogram() *item.Histogram {
 	levels := t.summarize().levels
-	t.eachGroup(func(group valued) { levels[item.LevelOf(group.value)]++ })
+	for _, sum := range t.summarize().groups {
+		levels[item.LevelOf(sum)]++
+	}
+	levels[0] = 0
 	return &levels
 }
 
@@ -195,8 +198,8 @@ func (t *Table) Value(id item.ID) uint64 {
 	return g.values[0]
 }
 
-// Key returns the key of an item that is in the table. It spares a window's baselines, and so may
-// also find a selected key whose value is 0.
+// Key returns the key of an item that is in the table. It does not read a window's baselines, so it may also find
+// a selected key whose value is 0.
 func (t *Table) Key(id item.ID) (string, bool) {
 	if !t.ready() {
 		return "", false
@@ -283,7 +286,8 @@ func (t *Table) gather(g *gathered, slots []uint32) {
 	}
 }
 
-// gatherSlots is how many slots to gather for each call of inWindow. A call may read all of a baseline, so a window has few.
+// gatherSlots returns how many slots to gather for each call of inWindow. That is more for a window, where each
+// call may read a whole baseline.
 func (t *Table) gatherSlots() int {
 	if t.tally.span.readsBaselines() {
 		return t.snapshot.store.opts.limits.gatherSlots

@@ -84,6 +84,19 @@ func (t *tally) unlock() {
 	t.mu.Unlock()
 }
 
+// readKeys reads the keys that the tally's sieve and reach still need. A reach that is not ready always has the
+// tally's own prefix, so one pass serves both.
+func (t *tally) readKeys(p *Snapshot) error {
+	var readers keyReaders
+	if t.sieve != nil {
+		readers = append(readers, &sifting{sieve: t.sieve})
+	}
+	if t.tree != nil {
+		readers = append(readers, &deepening{tree: t.tree, reach: t.reach})
+	}
+	return p.readKeysOnce(t.keys.prefix, readers)
+}
+
 // isItem reports whether a slot is selected and in no group. The caller holds Store.mu.
 func (t *tally) isItem(slot uint32) bool {
 	return t.filter.has(slot) && t.sieve.has(slot) && t.groupOf(slot) == 0
@@ -150,8 +163,9 @@ func (t *tally) advance(p *Snapshot) error {
 	return err
 }
 
-// catchUp is advance without a scan: if the log lacks some changes, it leaves the tally unscanned.
-// The tallies of a window all need the same pass over its baseline, so it takes along those that are not busy.
+// catchUp applies the logged changes up to a snapshot. Unlike advance it never scans: if the log lacks some
+// changes, it marks the tally as unscanned. It also updates the other idle tallies of the same window, since they
+// need the same pass over its baseline.
 func (t *tally) catchUp(p *Snapshot) error {
 	position := t.positionOf(p)
 	if !t.scanned() || t.position >= position {
@@ -266,7 +280,7 @@ func (t *tally) kept(page []change, first int, places *[pageChanges]uint8) []uin
 	for i := first; i < len(page); i++ {
 		places[n] = uint8(i)
 		if f != nil {
-			n += int(f.covers[f.classes[page[i].slot]]) // without a branch, many classes are fetched at once
+			n += int(f.covers[f.codes[page[i].slot]]) // without a branch, many codes are fetched at once
 		} else if t.sieve.has(page[i].slot) {
 			n++
 		}
@@ -371,7 +385,8 @@ func (t *tally) bytes() int {
 	return size
 }
 
-// passing reports whether the tally is of an overgrown tree. Those will soon go, so they have a limit of their own and push out no others.
+// passing reports whether the tally uses an overgrown tree, and so will soon be dropped. Such tallies have their
+// own memory limit, so that they evict no others.
 func (t *tally) passing() bool { return t.tree != nil && t.tree.overgrown() }
 
 func (ts *tallies) bytes() int { return ts.bytesOf(false) + ts.bytesOf(true) }
@@ -389,8 +404,9 @@ func (ts *tallies) bytesOf(passing bool) (size int) {
 // tallyBytes is about what the smallest tally takes.
 const tallyBytes = 2 << 10
 
-// evict drops the tallies that are idle or whose trees have expired. While the rest are over a limit, it drops the one whose bytes times
-// its time unused are the most. Going by time alone, a round of questions that is a little too large would lose every one.
+// evict drops the tallies that are idle or whose trees have expired. Then, while memory is over its limit, it
+// drops the one with the highest product of size and idle time. Dropping the least recently used instead would
+// lose every tally when a dashboard's cycle of questions is slightly too large.
 func (ts *tallies) evict(limits *limits, now time.Duration) {
 	unheld := map[bool][]*tally{} // by whether they are passing
 	for _, t := range ts.all {
@@ -414,17 +430,17 @@ func (ts *tallies) evict(limits *limits, now time.Duration) {
 	shrink(false, limits.cacheBytes)
 }
 
-// dropOldestFilter drops the tallies of the filter with a class that has been unused for
+// dropOldestFilter drops the tallies of the filter with a code that has been unused for
 // longest, and returns it. It returns nil if open tables hold them all.
 func (ts *tallies) dropOldestFilter() (oldest *filter) {
 	var held [256]bool
 	for _, t := range ts.all {
 		if t.filter != nil && t.holders > 0 {
-			held[t.filter.class] = true
+			held[t.filter.code] = true
 		}
 	}
-	for _, f := range ts.prefixes.classified {
-		if !held[f.class] && (oldest == nil || f.usedAt < oldest.usedAt) {
+	for _, f := range ts.prefixes.coded {
+		if !held[f.code] && (oldest == nil || f.usedAt < oldest.usedAt) {
 			oldest = f
 		}
 	}

@@ -253,7 +253,8 @@ const benchSelections = 32
 // fifth of them, and of ten smaller ones.
 func benchSelection(i int) item.Selection {
 	sel := item.Selection{Counter: i % 2}
-	switch i = i % benchSelections / 2; {
+	i = i % benchSelections / 2
+	switch {
 	case i > 5:
 		sel.Prefix = fmt.Sprintf("/assets/site-%d/v%x", i%5, i)
 	case i > 0:
@@ -366,7 +367,7 @@ func BenchmarkWindows(b *testing.B) {
 	now--
 	c.Store(at(now) + 10)
 	settle(s.Store)
-	report("disk for baselines (≤ 2,000 MB)", "%.0f MB in %d baselines", folderMB(dir, baselineKind), len(s.ledger.Baselines))
+	report("disk for baselines (≤ 2,000 MB)", "%.0f MB in %d baselines", folderMB(dir, baselineKind), len(s.manifest.Baselines))
 
 	s.Close()
 	debug.FreeOSMemory()

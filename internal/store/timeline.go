@@ -1,7 +1,7 @@
 package store
 
 // The timeline. A batch's time is never read from the wall clock, which anyone
-// can set. It is the machine's uptime plus an offset, and the ledger records
+// can set. It is the machine's uptime plus an offset, and the manifest records
 // each change of that offset.
 //
 // After a boot the offset is only the wall clock's word, and times are
@@ -10,7 +10,7 @@ package store
 // Uptime is right about differences, so moving every provisional time by the
 // change of the offset makes them all true, however wrong the wall clock was.
 //
-// Each time in the ledger is a bound: the latest, or the earliest, at which
+// Each time in the manifest is a bound: the latest, or the earliest, at which
 // something can have happened. When knowledge is lost, as when a machine boots
 // again before anyone has told it the time, the bounds move apart. A window is
 // served only if each of its edges lies between two batches for certain.
@@ -83,10 +83,10 @@ type clockChange struct {
 }
 
 // stamp returns the moment of an entry that was logged at a time.
-func (l *ledger) stamp(at int64) moment { return moment{at, l.Timeline.Boot != ""} }
+func (l *manifest) stamp(at int64) moment { return moment{at, l.Timeline.Boot != ""} }
 
-// moments yields each time in an unpublished ledger, and whether it is a latest time or an earliest.
-func (l *ledger) moments() iter.Seq2[*moment, bool] {
+// moments yields each time in an unpublished manifest, and whether it is a latest time or an earliest.
+func (l *manifest) moments() iter.Seq2[*moment, bool] {
 	return func(yield func(*moment, bool) bool) {
 		more := yield(&l.LastBatch, true)
 		for i := range l.Baselines {
@@ -101,7 +101,7 @@ func (l *ledger) moments() iter.Seq2[*moment, bool] {
 	}
 }
 
-func (l *ledger) hasProvisional() bool {
+func (l *manifest) hasProvisional() bool {
 	for m := range l.moments() {
 		if m.provisional {
 			return true
@@ -128,8 +128,9 @@ func (m *moment) allowForDrift(latest bool, agreed, tolerance int64) {
 
 func abs(n int64) int64 { return max(n, -n) }
 
-// endBoot settles the times of a boot that is over, since no agreement can reach them now.
-func (l *ledger) endBoot(now, tolerance int64) {
+// endBoot makes the provisional times of an earlier boot final, as wide bounds, since no agreement can correct
+// them now.
+func (l *manifest) endBoot(now, tolerance int64) {
 	t := l.Timeline
 	for m, latest := range l.moments() {
 		switch {
@@ -146,7 +147,7 @@ func (l *ledger) endBoot(now, tolerance int64) {
 }
 
 // changeClock applies a change that was logged at the time now, by the new offset.
-func (l *ledger) changeClock(c *clockChange, now int64) {
+func (l *manifest) changeClock(c *clockChange, now int64) {
 	t, tolerance := &l.Timeline, toleranceSeconds(c.Hour)
 	if c.Boot != "" {
 		l.endBoot(now, tolerance)
@@ -163,7 +164,8 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 		switch {
 		case !m.provisional:
 		case !t.Known:
-			if m.unix += step; c.Agreed != 0 {
+			m.unix += step
+			if c.Agreed != 0 {
 				m.allowForDrift(latest, c.Agreed, tolerance)
 			}
 		case paused && m.unix < t.Agreed:
@@ -171,7 +173,8 @@ func (l *ledger) changeClock(c *clockChange, now int64) {
 			m.unix += step
 		}
 	}
-	if t.OffsetMicros = c.OffsetMicros; c.Agreed == 0 {
+	t.OffsetMicros = c.OffsetMicros
+	if c.Agreed == 0 {
 		return
 	}
 

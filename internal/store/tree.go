@@ -29,7 +29,7 @@ const (
 // errTreeFull means that other selections have left a tree no room for this one.
 var errTreeFull = errors.New("the tree of directories is full")
 
-// A tree is guarded by Store.mu.
+// A tree is guarded by Store.mu. Its arrays are outside the heap.
 type tree struct {
 	secret  item.Secret
 	limits  *limits
@@ -44,8 +44,7 @@ type tree struct {
 	// index is a table like rows.index, with numbers in place of slots. It is at most half full.
 	index []uint32
 
-	// low and high have the two parts of each slot's directory. They are outside the heap,
-	// where high costs nothing until a number needs it.
+	// low and high have the two parts of each slot's directory. High costs nothing until a number needs it.
 	low  []uint16
 	high []uint8
 
@@ -70,13 +69,20 @@ type reach struct {
 }
 
 func newTree(opts *Options) *tree {
-	return &tree{
-		secret: opts.Secret, limits: &opts.limits, ids: make([]item.ID, 1), directories: make([]directory, 1), index: make([]uint32, 4),
-		low: allocate[uint16](maxSlots), high: allocate[uint8](maxSlots),
+	most := opts.limits.groups + item.MaxKeyBytes // the key that fills a tree may bring a directory with each byte
+	tr := &tree{
+		secret: opts.Secret, limits: &opts.limits, ids: allocate[item.ID](most)[:1], directories: allocate[directory](most)[:1],
+		index: allocate[uint32](4), low: allocate[uint16](maxSlots), high: allocate[uint8](maxSlots),
 	}
+	useHugePages(tr.ids)
+	useHugePages(tr.directories)
+	return tr
 }
 
 func (tr *tree) free() {
+	free(&tr.ids)
+	free(&tr.directories)
+	free(&tr.index)
 	free(&tr.low)
 	free(&tr.high)
 }
@@ -153,7 +159,9 @@ func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
 	above := text[:bytes.LastIndexByte(text[:len(text)-1], '/')+1]
 	parent := tr.number(tr.secret.ID(above), above, slot)
 	if 2*len(tr.ids) >= len(tr.index) {
-		tr.index = make([]uint32, 4*len(tr.ids))
+		free(&tr.index)
+		tr.index = allocate[uint32](4 * len(tr.ids))
+		useHugePages(tr.index)
 		for i, id := range tr.ids[1:] {
 			insert(tr.index, id, uint32(1+i))
 		}
@@ -209,14 +217,6 @@ func (tr *tree) findMembers(r *rows) {
 	}
 }
 
-// load makes a reach ready, unless it is or there is no tree.
-func (tr *tree) load(p *Snapshot, r *reach) error {
-	if tr == nil {
-		return nil
-	}
-	return p.readKeysOnce(&r.ready, r.prefix, &deepening{tree: tr, reach: r})
-}
-
 // A deepening is the keyReader of a reach.
 type deepening struct {
 	*tree
@@ -233,6 +233,8 @@ type foundGroup struct {
 	first int // of its slots
 }
 
+func (d *deepening) done() *bool { return &d.ready }
+
 func (d *deepening) begin(*rows) {}
 
 func (d *deepening) look(slot uint32, key []byte) {
@@ -248,9 +250,11 @@ func (d *deepening) look(slot uint32, key []byte) {
 }
 
 func (d *deepening) learn(r *rows, home uint8) error {
-	d.prefetch()
 	had := len(d.ids)
-	for _, group := range slices.Backward(d.groups) {
+	for i, group := range slices.Backward(d.groups) {
+		if i%prefetchUpdates == prefetchUpdates-1 {
+			d.prefetch(d.groups[i+1-prefetchUpdates : i+1])
+		}
 		for _, slot := range d.slots[group.first:] {
 			if r.isAt(slot, home) {
 				d.deepen(slot, group.id, group.text, d.level)
@@ -269,13 +273,13 @@ func (d *deepening) learn(r *rows, home uint8) error {
 	return ErrTooManyGroups
 }
 
-// prefetch reads what finding the step's groups will need, in loops that wait for many cache lines at once.
-func (d *deepening) prefetch() {
+// prefetch reads what finding some groups will need, in loops that wait for many cache lines at once.
+func (d *deepening) prefetch(groups []foundGroup) {
 	var sum uint64
-	for _, group := range d.groups {
+	for _, group := range groups {
 		sum += uint64(d.index[firstCell(group.id.Hi, len(d.index))])
 	}
-	for _, group := range d.groups {
+	for _, group := range groups {
 		cell := d.index[firstCell(group.id.Hi, len(d.index))]
 		sum += d.ids[max(cell&slotMask, 1)-1].Hi
 	}

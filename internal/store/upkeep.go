@@ -40,12 +40,13 @@ func (s *Store) upkeepLoop() {
 	}
 }
 
-// catchUpEvery is how many updates bring on catchUp. A small store scans quickly, and keeps few changes. The caller may read the rows.
+// catchUpEvery returns how many updates may pass between calls of catchUp. It is lower for a small store, which
+// scans quickly and so logs few changes. The caller may read the rows.
 func (s *Store) catchUpEvery() int {
 	return min(max(int(s.rows.slots())/64, pageChanges), s.opts.limits.changes/4)
 }
 
-// askForUpkeep counts the updates of a group.
+// askForUpkeep counts the updates of a group, and wakes upkeep when it is due.
 func (s *Store) askForUpkeep(updates int) {
 	c := &s.committer
 	c.sinceUpkeep += updates
@@ -124,8 +125,9 @@ func (s *Store) warm() {
 	p.slide()
 }
 
-// slide scans, shortly before a step, the selections that the open windows in use will then turn into.
-// The baselines at which those start exist already. A window that stays put has one scanned in vain.
+// slide prepares for the next step. Shortly before it, each open window in use is scanned with the start that it
+// will then have, whose baseline exists already. The store cannot tell which windows slide, so some scans are
+// wasted.
 func (p *Snapshot) slide() {
 	s := p.store
 	step := s.stepSeconds()

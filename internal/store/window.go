@@ -24,7 +24,7 @@ func oldestKept(now, hour, retention int64) int64 {
 
 // window returns the batches that a selection covers: since+1 to until.
 func (p *Snapshot) window(sel item.Selection) (since, until uint64, err error) {
-	l := p.ledger
+	l := p.manifest
 	if !sel.Windowed() {
 		return p.keptSince(), l.Seq, nil
 	}
@@ -60,7 +60,7 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, err error) {
 // covers. It cannot fail: if no baseline stands at the start of the retention, the
 // question starts at the one before, or at the oldest that there is.
 func (p *Snapshot) keptSince() uint64 {
-	l, opts := p.ledger, &p.store.opts
+	l, opts := p.manifest, &p.store.opts
 	if opts.Retention == 0 {
 		return 0
 	}
@@ -73,7 +73,7 @@ func (p *Snapshot) keptSince() uint64 {
 
 // lastBefore returns the newest baseline, or else the present seq, that holds only
 // batches from before a time. It is never before the horizon.
-func (l *ledger) lastBefore(t int64, trustProvisional bool) uint64 {
+func (l *manifest) lastBefore(t int64, trustProvisional bool) uint64 {
 	before := func(m moment) bool { return m.unix < t && (trustProvisional || !m.provisional) }
 	if before(l.LastBatch) {
 		return l.Seq
@@ -88,7 +88,7 @@ func (l *ledger) lastBefore(t int64, trustProvisional bool) uint64 {
 
 // seqAt returns how many batches had arrived before a time.
 func (p *Snapshot) seqAt(t int64) (uint64, error) {
-	l, step := p.ledger, p.store.stepSeconds()
+	l, step := p.manifest, p.store.stepSeconds()
 	trusted := func(m moment) bool { return p.confirmed || !m.provisional }
 	if t%step == 0 {
 		if t > l.LastBatch.unix && trusted(l.LastBatch) {
@@ -105,7 +105,7 @@ func (p *Snapshot) seqAt(t int64) (uint64, error) {
 
 // refuseEdge says why no baseline stands for a time.
 func (p *Snapshot) refuseEdge(t int64) error {
-	l, hour, step := p.ledger, p.store.hourSeconds(), p.store.stepSeconds()
+	l, hour, step := p.manifest, p.store.hourSeconds(), p.store.stepSeconds()
 	edge := time.Unix(t, 0).UTC().Format(time.RFC3339)
 	horizon, _ := l.baselineAt(l.Horizon)
 	within := func(hours int64) bool { return t > max(p.takenAt.Unix()-hours*hour, horizon.After.unix) }

@@ -39,8 +39,8 @@ func TestBaselinesKept(t *testing.T) {
 			t.Errorf("since hour %d: %d, %v", h, got, err)
 		}
 	}
-	for _, b := range s.ledger.Baselines {
-		if base, _ := s.ledger.baselineAt(b.Base); base.Base != 0 {
+	for _, b := range s.manifest.Baselines {
+		if base, _ := s.manifest.baselineAt(b.Base); base.Base != 0 {
 			t.Errorf("the baseline at %d is the sum of more than two files", b.Seq)
 		}
 	}
@@ -153,7 +153,7 @@ func TestALossDoesNotReachBackBeforeTheBackup(t *testing.T) {
 	s = mustOpen(t, opts)
 	c.Add(hour)
 	mustSend(t, s, "p", 10)
-	wantError(t, s.Owe(map[string]uint64{"newer": 1}), nil)
+	wantError(t, s.Vouch(map[string]uint64{"newer": 1}), nil)
 	mustSend(t, s, "newer", 1, one("/b", 1))
 	wantBehind(t, s, false)
 	wantValue(t, s, "/a", at(24), at(48), 1)
@@ -247,7 +247,8 @@ func TestAFullBranchRecoversByItsRetention(t *testing.T) {
 				wantError(t, err, ErrFull)
 				settle(s)
 			}
-			if p.Close(); test.pinned {
+			p.Close()
+			if test.pinned {
 				_, err := send(s, "ship", 12, one("/new", 1))
 				wantError(t, err, ErrFull)
 				settle(s)
@@ -323,7 +324,8 @@ func TestPinnedSnapshotDelaysForgetting(t *testing.T) {
 		t.Errorf("the snapshot lost its key: %v", table.Err())
 	}
 	p.Close()
-	if pass(); s.Health().Keys != 1 {
+	pass()
+	if s.Health().Keys != 1 {
 		t.Errorf("%d keys are left, want 1", s.Health().Keys)
 	}
 }
@@ -380,7 +382,8 @@ func TestABranchThatGetsNoMoreBatchesForgetsAllButItsHugeCounts(t *testing.T) {
 	mustSend(t, s, "", 0, one("/b", 1))
 	for h, want := range []int{3, 3, 3, 2, 2, 1} {
 		c.Store(at(int64(h+2)) + 10)
-		if settle(s); s.Health().Keys != want {
+		settle(s)
+		if s.Health().Keys != want {
 			t.Errorf("in hour %d it holds %d keys, want %d", h+2, s.Health().Keys, want)
 		}
 	}
@@ -402,12 +405,12 @@ func TestARetentionKeepsTheLastBaselineOfEachDay(t *testing.T) {
 	for retention, want := range map[time.Duration]int{0: 0, 100 * time.Hour: 1} {
 		opts := testOptions(vfs.NewMem(), newClock())
 		opts.Retention = retention
-		l := ledger{Seq: 9, LastBatch: moment{unix: at(50)}, Timeline: timeline{Known: true}}
+		l := manifest{Seq: 9, LastBatch: moment{unix: at(50)}, Timeline: timeline{Known: true}}
 		l.Baselines = []baseline{{Seq: 3, After: moment{unix: at(10)}}, {Seq: 5, After: moment{unix: at(20)}}}
-		g := &group{Store: newStore(opts), ledger: l.clone()}
+		g := &group{Store: newStore(opts), manifest: l.clone()}
 		wantError(t, g.opts.complete(), nil)
 		g.retire(0)
-		if kept := g.ledger.Baselines; len(kept) != want || want > 0 && kept[0].Seq != 5 {
+		if kept := g.manifest.Baselines; len(kept) != want || want > 0 && kept[0].Seq != 5 {
 			t.Errorf("a retention of %v keeps %+v", retention, kept)
 		}
 	}

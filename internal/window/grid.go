@@ -22,17 +22,17 @@ func Step(hour int64) int64 {
 
 // A Grid is the times at which a window can start or end, as of some instant. They are in Unix seconds.
 type Grid struct {
-	// tiers go from the finest to the coarsest, which has no start.
-	tiers [3]tier
+	// scales go from the finest to the coarsest, which has no start.
+	scales [3]scale
 }
 
-// A tier has the multiples of step, from one of them on.
-type tier struct{ step, from int64 }
+// A scale has the multiples of step, from one of them on.
+type scale struct{ step, from int64 }
 
 // At returns the grid of a fleet with this hour, in seconds.
 func At(now time.Time, hour int64) Grid {
 	step := Step(hour)
-	return Grid{[...]tier{
+	return Grid{[...]scale{
 		{step, up(ceilUnix(now)-StepHours*hour, step)},
 		{hour, down(now.Unix(), hour) - KeptHours*hour},
 		{hoursPerDay * hour, 0},
@@ -41,26 +41,26 @@ func At(now time.Time, hour int64) Grid {
 
 // Floor returns the newest time of the grid that is not after t.
 func (g Grid) Floor(t time.Time) int64 {
-	for _, tier := range g.tiers[:2] {
-		if t.Unix() >= tier.from {
-			return down(t.Unix(), tier.step)
+	for _, scale := range g.scales[:2] {
+		if t.Unix() >= scale.from {
+			return down(t.Unix(), scale.step)
 		}
 	}
-	return down(t.Unix(), g.tiers[2].step)
+	return down(t.Unix(), g.scales[2].step)
 }
 
 // Ceil returns the oldest time of the grid that is not before t.
 func (g Grid) Ceil(t time.Time) int64 {
-	oldest := up(ceilUnix(t), g.tiers[2].step)
-	for _, tier := range g.tiers[:2] {
-		oldest = min(oldest, max(up(ceilUnix(t), tier.step), tier.from))
+	oldest := up(ceilUnix(t), g.scales[2].step)
+	for _, scale := range g.scales[:2] {
+		oldest = min(oldest, max(up(ceilUnix(t), scale.step), scale.from))
 	}
 	return oldest
 }
 
 // Allows reports whether a question may name t. Any whole hour is allowed, since a quiet branch keeps more of them.
 func (g Grid) Allows(t time.Time) bool {
-	return t.Nanosecond() == 0 && (t.Unix()%g.tiers[1].step == 0 || t.Unix() == g.Floor(t))
+	return t.Nanosecond() == 0 && (t.Unix()%g.scales[1].step == 0 || t.Unix() == g.Floor(t))
 }
 
 func down(t, step int64) int64 { return t - (t%step+step)%step }

@@ -21,7 +21,7 @@ import (
 func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
 	round := func(t time.Time, up bool) time.Time {
 		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0))
-		if t.Unix() >= At(now, hourSeconds).tiers[0].from {
+		if t.Unix() >= At(now, hourSeconds).scales[0].from {
 			step = Step(hourSeconds)
 		} else if t.Unix() < (now.Unix()/step-KeptHours)*step {
 			step *= hoursPerDay
@@ -50,7 +50,8 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 		if err != nil {
 			return since, until, err
 		}
-		if until = round(t, true); !until.After(since) {
+		until = round(t, true)
+		if !until.After(since) {
 			return since, until, errors.New("the window must end after it starts: all of yesterday is since yesterday, until today")
 		}
 	}

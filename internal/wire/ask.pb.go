@@ -351,14 +351,18 @@ type ReportAsk struct {
 	Base uint64 `protobuf:"fixed64,2,opt,name=base,proto3" json:"base,omitempty"`
 	// Pairs (index, 0): the base's names that are no longer named.
 	Drop []byte `protobuf:"bytes,3,opt,name=drop,proto3" json:"drop,omitempty"`
-	// The new names, rising. A name is the first bytes of an id, as many as in the base.
-	Add []byte `protobuf:"bytes,4,opt,name=add,proto3" json:"add,omitempty"`
+	// The new names, rising, and of the same form as the base's. Heads has pairs (a name's first two
+	// bytes, how many more names start with those), and add has the rest of each name.
+	Heads []byte `protobuf:"bytes,10,opt,name=heads,proto3" json:"heads,omitempty"`
+	Add   []byte `protobuf:"bytes,4,opt,name=add,proto3" json:"add,omitempty"`
 	// If not 0, add is all the names and each has this many bytes, so the ask can be answered without the base.
 	NameBytes uint32 `protobuf:"varint,5,opt,name=name_bytes,json=nameBytes,proto3" json:"name_bytes,omitempty"`
+	// With name_bytes: a name is the first bytes of an id. If this is not 0, its last four are a hash of the whole id instead.
+	Salt uint64 `protobuf:"fixed64,11,opt,name=salt,proto3" json:"salt,omitempty"`
 	// A level. The branch takes a higher one if this would give it more than most_ceilings.
 	Threshold    uint32 `protobuf:"varint,6,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	MostCeilings uint32 `protobuf:"varint,7,opt,name=most_ceilings,json=mostCeilings,proto3" json:"most_ceilings,omitempty"`
-	// The branch sends this many leaders if it cannot make the report, or if its total is far from the base's.
+	// The branch sends this many leaders if it cannot make the report, or if its total is over twice the base's.
 	FallbackLeaders uint32 `protobuf:"varint,8,opt,name=fallback_leaders,json=fallbackLeaders,proto3" json:"fallback_leaders,omitempty"`
 	// The base is a report on more keys. Only its names and their values are carried, and its total says nothing.
 	WiderBase     bool `protobuf:"varint,9,opt,name=wider_base,json=widerBase,proto3" json:"wider_base,omitempty"`
@@ -417,6 +421,13 @@ func (x *ReportAsk) GetDrop() []byte {
 	return nil
 }
 
+func (x *ReportAsk) GetHeads() []byte {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
 func (x *ReportAsk) GetAdd() []byte {
 	if x != nil {
 		return x.Add
@@ -427,6 +438,13 @@ func (x *ReportAsk) GetAdd() []byte {
 func (x *ReportAsk) GetNameBytes() uint32 {
 	if x != nil {
 		return x.NameBytes
+	}
+	return 0
+}
+
+func (x *ReportAsk) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
 	}
 	return 0
 }
@@ -791,7 +809,9 @@ type Difference struct {
 	// Like increments, for each counter of also. A counter that the base lacks starts from 0.
 	Also [][]byte `protobuf:"bytes,8,rep,name=also,proto3" json:"also,omitempty"`
 	// Some values have fallen, as when a window moves on. Each increment is then 2 × rise or 2 × fall - 1.
-	Signed        bool `protobuf:"varint,9,opt,name=signed,proto3" json:"signed,omitempty"`
+	Signed bool `protobuf:"varint,9,opt,name=signed,proto3" json:"signed,omitempty"`
+	// Some ceiling stands for more than one item above the threshold.
+	Shared        bool `protobuf:"varint,10,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +909,13 @@ func (x *Difference) GetSigned() bool {
 	return false
 }
 
+func (x *Difference) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
 var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
@@ -921,14 +948,17 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\x85\x02\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xaf\x02\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
-	"\x04drop\x18\x03 \x01(\fR\x04drop\x12\x10\n" +
+	"\x04drop\x18\x03 \x01(\fR\x04drop\x12\x14\n" +
+	"\x05heads\x18\n" +
+	" \x01(\fR\x05heads\x12\x10\n" +
 	"\x03add\x18\x04 \x01(\fR\x03add\x12\x1d\n" +
 	"\n" +
-	"name_bytes\x18\x05 \x01(\rR\tnameBytes\x12\x1c\n" +
+	"name_bytes\x18\x05 \x01(\rR\tnameBytes\x12\x12\n" +
+	"\x04salt\x18\v \x01(\x06R\x04salt\x12\x1c\n" +
 	"\tthreshold\x18\x06 \x01(\rR\tthreshold\x12#\n" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
@@ -956,7 +986,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
-	"\x04also\x18\x04 \x03(\x04R\x04also\"\xf1\x01\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\x89\x02\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -969,7 +999,9 @@ const file_ask_proto_rawDesc = "" +
 	"\x06raised\x18\x06 \x01(\rR\x06raised\x12\x14\n" +
 	"\x05shift\x18\a \x01(\rR\x05shift\x12\x12\n" +
 	"\x04also\x18\b \x03(\fR\x04also\x12\x16\n" +
-	"\x06signed\x18\t \x01(\bR\x06signedB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	"\x06signed\x18\t \x01(\bR\x06signed\x12\x16\n" +
+	"\x06shared\x18\n" +
+	" \x01(\bR\x06sharedB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_ask_proto_rawDescOnce sync.Once

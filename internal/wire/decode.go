@@ -49,7 +49,8 @@ func (c *census) count(data []byte, message protoreflect.MessageDescriptor) erro
 				return err
 			}
 		}
-		if c.fields++; c.fields > MaxFields || c.numbers > MaxNumbers {
+		c.fields++
+		if c.fields > MaxFields || c.numbers > MaxNumbers {
 			return fmt.Errorf("%w: a message may have %d fields and %d numbers", ErrTooMany, MaxFields, MaxNumbers)
 		}
 		data = data[size:]

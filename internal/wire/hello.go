@@ -9,11 +9,10 @@ import (
 )
 
 // The protocol versions that this build speaks. Adding a field that old nodes
-// may ignore needs no new version; changing what a field means does. A branch of
-// protocol 2 would ignore a selection's filter and depth, and answer another question.
+// may ignore needs no new version; changing what a field means does.
 const (
-	OldestProtocol = 3
-	NewestProtocol = 3
+	OldestProtocol = 4
+	NewestProtocol = 4
 )
 
 // NewHello describes a new process of this build with the given settings.

@@ -198,7 +198,8 @@ const tableBits = 12
 var quotients = func() (table [1 << tableBits]struct{ q, length uint8 }) {
 	for i := range table {
 		r := bitReader{in: []byte{byte(i), byte(i >> 8)}}
-		if table[i].q, table[i].length = uint8(r.code(0)), uint8(r.at); r.at > tableBits {
+		table[i].q, table[i].length = uint8(r.code(0)), uint8(r.at)
+		if r.at > tableBits {
 			table[i].length = 64
 		}
 	}

@@ -31,6 +31,8 @@ const (
 	Trouble_TROUBLE_DISK        Trouble = 1
 	Trouble_TROUBLE_NEARLY_FULL Trouble = 2
 	Trouble_TROUBLE_CERTIFICATE Trouble = 4
+	// It was restored from a backup, and is behind until a Debt vouches for it.
+	Trouble_TROUBLE_UNVOUCHED Trouble = 8
 )
 
 // Enum value maps for Trouble.
@@ -40,12 +42,14 @@ var (
 		1: "TROUBLE_DISK",
 		2: "TROUBLE_NEARLY_FULL",
 		4: "TROUBLE_CERTIFICATE",
+		8: "TROUBLE_UNVOUCHED",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_NONE":        0,
 		"TROUBLE_DISK":        1,
 		"TROUBLE_NEARLY_FULL": 2,
 		"TROUBLE_CERTIFICATE": 4,
+		"TROUBLE_UNVOUCHED":   8,
 	}
 )
 
@@ -142,6 +146,8 @@ type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest seq whose progress the coordinator has seen on this connection.
 	KnownSeq uint64 `protobuf:"varint,1,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
+	// The newest generation that the branch has reported on this connection.
+	KnownGeneration uint64 `protobuf:"varint,8,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Reads
@@ -191,6 +197,13 @@ func (*Request) Descriptor() ([]byte, []int) {
 func (x *Request) GetKnownSeq() uint64 {
 	if x != nil {
 		return x.KnownSeq
+	}
+	return 0
+}
+
+func (x *Request) GetKnownGeneration() uint64 {
+	if x != nil {
+		return x.KnownGeneration
 	}
 	return 0
 }
@@ -597,8 +610,10 @@ type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last batch of each producer that has applied one after known_seq.
 	Progress map[string]uint64 `protobuf:"bytes,1,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Rises each time that a loss is accepted.
+	// Rises whenever the branch accepts a loss, or learns of one that was accepted.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As in a Debt. It is left out if the generation is the request's known_generation.
+	Forgiven map[uint64]uint64 `protobuf:"bytes,9,rep,name=forgiven,proto3" json:"forgiven,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The branch knows that it lacks acknowledged batches.
 	Behind bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
 	// A sum of Trouble values.
@@ -655,6 +670,13 @@ func (x *Standing) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Standing) GetForgiven() map[uint64]uint64 {
+	if x != nil {
+		return x.Forgiven
+	}
+	return nil
 }
 
 func (x *Standing) GetBehind() bool {
@@ -808,12 +830,13 @@ func (x *Feed) GetProblem() string {
 
 // Coverage is item.Coverage at the reply's snapshot: what its batches have really counted.
 type Coverage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counters      uint32                 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
-	Gaps          []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	KeptSince     int64                  `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Counters          uint32                 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
+	Gaps              []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	KeptSince         int64                  `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	MayHaveOverflowed bool                   `protobuf:"varint,4,opt,name=may_have_overflowed,json=mayHaveOverflowed,proto3" json:"may_have_overflowed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Coverage) Reset() {
@@ -865,6 +888,13 @@ func (x *Coverage) GetKeptSince() int64 {
 		return x.KeptSince
 	}
 	return 0
+}
+
+func (x *Coverage) GetMayHaveOverflowed() bool {
+	if x != nil {
+		return x.MayHaveOverflowed
+	}
+	return false
 }
 
 // Gap is item.Gap.
@@ -954,11 +984,18 @@ func (x *Gap) GetSince() int64 {
 	return 0
 }
 
+// Debt is what a branch lacks of its mark, and what the mark knows of accepted losses.
 type Debt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A branch ignores what it is said to owe by a generation before its own.
-	Generation    uint64            `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Progress      map[string]uint64 `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Generation uint64            `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Progress   map[string]uint64 `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For each of up to 16 epochs, the generation below which its batches are forgiven.
+	Forgiven map[uint64]uint64 `protobuf:"bytes,3,rep,name=forgiven,proto3" json:"forgiven,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// In accept_loss only: the epochs to forgive.
+	Epochs []uint64 `protobuf:"fixed64,4,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// In owe only: the mark is from before the branch's restore, and progress is all that the branch lacks of it.
+	Vouches       bool `protobuf:"varint,5,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1042,27 @@ func (x *Debt) GetProgress() map[string]uint64 {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Debt) GetForgiven() map[uint64]uint64 {
+	if x != nil {
+		return x.Forgiven
+	}
+	return nil
+}
+
+func (x *Debt) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Debt) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
 }
 
 // Reads carries a round of each of some questions.
@@ -1370,9 +1428,10 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xcf\x02\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xfa\x02\n" +
 	"\aRequest\x12\x1b\n" +
-	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12+\n" +
+	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
+	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12+\n" +
 	"\x05reads\x18\a \x01(\v2\x13.treetop.wire.ReadsH\x00R\x05reads\x12+\n" +
 	"\x05hello\x18\x04 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x12&\n" +
 	"\x03owe\x18\x05 \x01(\v2\x12.treetop.wire.DebtH\x00R\x03owe\x125\n" +
@@ -1406,12 +1465,13 @@ const file_session_proto_rawDesc = "" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
-	"\aprocess\x18\r \x01(\x06R\aprocessJ\x04\b\f\x10\r\"\xf0\x02\n" +
+	"\aprocess\x18\r \x01(\x06R\aprocessJ\x04\b\f\x10\r\"\xef\x03\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x12\x16\n" +
+	"generation\x12@\n" +
+	"\bforgiven\x18\t \x03(\v2$.treetop.wire.Standing.ForgivenEntryR\bforgiven\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x1a\n" +
 	"\btroubles\x18\x05 \x01(\rR\btroubles\x12,\n" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x122\n" +
@@ -1419,6 +1479,9 @@ const file_session_proto_rawDesc = "" +
 	"\x05feeds\x18\b \x01(\v2\x13.treetop.wire.FeedsR\x05feeds\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
+	"\rForgivenEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x02\x10\x03\"1\n" +
 	"\x05Feeds\x12(\n" +
 	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
@@ -1426,12 +1489,13 @@ const file_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12'\n" +
 	"\x0fbacklog_seconds\x18\x03 \x01(\rR\x0ebacklogSeconds\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"l\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x9c\x01\n" +
 	"\bCoverage\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
 	"\n" +
-	"kept_since\x18\x03 \x01(\x03R\tkeptSince\"\xc3\x01\n" +
+	"kept_since\x18\x03 \x01(\x03R\tkeptSince\x12.\n" +
+	"\x13may_have_overflowed\x18\x04 \x01(\bR\x11mayHaveOverflowed\"\xc3\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12$\n" +
 	"\x0efirst_left_out\x18\x02 \x01(\x04R\ffirstLeftOut\x12$\n" +
@@ -1440,14 +1504,20 @@ const file_session_proto_rawDesc = "" +
 	"firstNamed\x12\x1d\n" +
 	"\n" +
 	"last_named\x18\x05 \x01(\x04R\tlastNamed\x12\x14\n" +
-	"\x05since\x18\x06 \x01(\x03R\x05since\"\xa1\x01\n" +
+	"\x05since\x18\x06 \x01(\x03R\x05since\"\xce\x02\n" +
 	"\x04Debt\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12<\n" +
-	"\bprogress\x18\x02 \x03(\v2 .treetop.wire.Debt.ProgressEntryR\bprogress\x1a;\n" +
+	"\bprogress\x18\x02 \x03(\v2 .treetop.wire.Debt.ProgressEntryR\bprogress\x12<\n" +
+	"\bforgiven\x18\x03 \x03(\v2 .treetop.wire.Debt.ForgivenEntryR\bforgiven\x12\x16\n" +
+	"\x06epochs\x18\x04 \x03(\x06R\x06epochs\x12\x18\n" +
+	"\avouches\x18\x05 \x01(\bR\avouches\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
+	"\rForgivenEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x01\n" +
 	"\x05Reads\x12(\n" +
 	"\x05reads\x18\x01 \x03(\v2\x12.treetop.wire.ReadR\x05reads\x12\x12\n" +
@@ -1483,12 +1553,13 @@ const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x13\n" +
 	"\x0fWINDOW_NOT_KEPT\x10\x03\x12\r\n" +
-	"\tTOO_LARGE\x10\x04*_\n" +
+	"\tTOO_LARGE\x10\x04*v\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_DISK\x10\x01\x12\x17\n" +
 	"\x13TROUBLE_NEARLY_FULL\x10\x02\x12\x17\n" +
-	"\x13TROUBLE_CERTIFICATE\x10\x04B*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	"\x13TROUBLE_CERTIFICATE\x10\x04\x12\x15\n" +
+	"\x11TROUBLE_UNVOUCHED\x10\bB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once
@@ -1503,7 +1574,7 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
@@ -1524,9 +1595,11 @@ var file_session_proto_goTypes = []any{
 	(*Snapshot)(nil),  // 16: treetop.wire.Snapshot
 	(*Refusal)(nil),   // 17: treetop.wire.Refusal
 	nil,               // 18: treetop.wire.Standing.ProgressEntry
-	nil,               // 19: treetop.wire.Debt.ProgressEntry
-	(*Tell)(nil),      // 20: treetop.wire.Tell
-	(*Ask)(nil),       // 21: treetop.wire.Ask
+	nil,               // 19: treetop.wire.Standing.ForgivenEntry
+	nil,               // 20: treetop.wire.Debt.ProgressEntry
+	nil,               // 21: treetop.wire.Debt.ForgivenEntry
+	(*Tell)(nil),      // 22: treetop.wire.Tell
+	(*Ask)(nil),       // 23: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
 	13, // 0: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
@@ -1540,23 +1613,25 @@ var file_session_proto_depIdxs = []int32{
 	7,  // 8: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
 	5,  // 9: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
 	17, // 10: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
-	20, // 11: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
+	22, // 11: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
 	18, // 12: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
-	3,  // 13: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	10, // 14: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
-	8,  // 15: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
-	9,  // 16: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
-	11, // 17: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
-	19, // 18: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	14, // 19: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	15, // 20: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	21, // 21: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 22: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	19, // 13: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
+	3,  // 14: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
+	10, // 15: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	8,  // 16: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
+	9,  // 17: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
+	11, // 18: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
+	20, // 19: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	21, // 20: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
+	14, // 21: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	15, // 22: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	23, // 23: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 24: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1577,7 +1652,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,9 +35,9 @@ function chart({ points, period }, by) {
   const scale = Number(largest) * (points.every(whole) ? 1 : 1.15);
   const describe = (p) => {
     const value = figure(by, { lower: p.lower[by], upper: p.status === "exact" ? p.lower[by] : null }, p);
-    const missing = p.missing.length > 0 ? `, with ${p.missing.length} missing` : "";
-    const late = p.late_start && !before(p) ? `, with ${counted(p.late_start.branches, "branch", "branches")} not counting at its start` : "";
-    return `From ${moment(p.since)}: ${value}${missing}${late}${p === points.at(-1) ? ", so far" : ""}`;
+    const missing = p.missing.length > 0 ? `; ${counted(p.missing.length, "branch", "branches")} missing` : "";
+    const late = p.late_start && !before(p) ? `; ${counted(p.late_start.branches, "branch", "branches")} began counting late` : "";
+    return `From ${moment(p.since)}: ${value}${p === points.at(-1) ? " so far" : ""}${missing}${late}`;
   };
   const reading = el("p.reading", describe(points.at(-1)));
   const column = (p) => {

@@ -1,7 +1,7 @@
 // The ranked bars. Solid is what a key is known to have; hatched is what it may have.
 import * as address from "./address.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, styled } from "./dom.js";
-import { amount, figure, grouped, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
+import { amount, figure, grouped, isPartly, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
 
 const rowsPerPage = 200;
@@ -34,12 +34,13 @@ function figureColumns({ also }, answer, brief) {
   const exact = answer.status === "exact";
   const bounds = !exact && !(brief && answer.unlisted_upper === null);
   const soft = (text) => el("span.soft", text);
-  const atMost = (upper) => (upper === null ? soft("unbounded") : amount(by, upper, "up"));
+  // An upper bound holds only for what was counted.
+  const atMost = (upper, sign = "") => (isPartly(by, answer) ? soft("unknown") : upper === null ? soft("unbounded") : sign + amount(by, upper, "up"));
   const others = [...new Set(also)].filter((counter) => counter !== by);
   const asked = [by, ...others];
   const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(item, field)));
   return [
-    !bounds && { title: sentence(words(by)), of: (item) => figure(by, item, answer), rest: (upper) => `≤ ${atMost(upper)}` },
+    !bounds && { title: sentence(words(by)), of: (item) => figure(by, item, answer), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
     bounds && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
     !brief && { title: "Share", of: (item) => soft(share(item.lower, answer.all_traffic)) },

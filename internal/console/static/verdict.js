@@ -57,19 +57,27 @@ export function coverageNotes({ partly_counted = {}, counted_since = {}, late_st
 const cacheCounters = ["bytes_saved", "misses", "bytes_missed"];
 
 // whyEmpty says why an answer lists no keys, and what to try.
-export function whyEmpty(question, { by, since, until, missing, branches, late_start, partly_counted = {} }) {
+export function whyEmpty(question, answer) {
+  const { missing, branches } = answer;
   if (missing.length === branches) return `No keys are listed, because no branch answered${missing[0]?.detail ? ` (${missing[0].branch}: ${missing[0].detail})` : ""}.`;
+  const why = whyNoKeys(question, answer);
+  return missing.length > 0 ? `At the branches that answered, ${why}` : why[0].toUpperCase() + why.slice(1);
+}
+
+// whyNoKeys speaks only of the branches that answered. It starts in lower case.
+function whyNoKeys(question, { by, since, until, late_start, partly_counted = {} }) {
   if (late_start?.nothing_counted) {
-    return until ? "No branch had begun to count by the end of this window." : "No branch has counted anything yet. Feed each one its cache's log, with 'treetop ship'.";
+    return until ? "nothing had been counted by the end of this window." : "nothing has been counted yet. Feed each branch its cache's log, with 'treetop ship'.";
   }
   if (Object.hasOwn(partly_counted, by) && partly_counted[by].never > 0) {
     const advice = cacheCounters.includes(by) ? " A log without a cache status counts only requests: rank by those, or add the status to the log's format." : "";
-    return `No key has any ${by}, which some branches do not count.${advice}`;
+    return `no key has any ${by}, which some branches do not count.${advice}`;
   }
+  if (Object.hasOwn(partly_counted, by)) return `no such key is known to have any ${by}${since || until ? " in this window" : ""}.`;
   if (["contains", "exclude", "suffix"].some((name) => question[name]?.length > 0)) {
-    return `No key that passes the filters has any ${by}${since || until ? " in this window" : ""}. They look at the whole key, and tell capitals from small letters.`;
+    return `no key that passes the filters has any ${by}${since || until ? " in this window" : ""}. Filters match the whole key, and are case-sensitive.`;
   }
-  if (question.prefix) return `No key that starts with ${question.prefix} has any ${by}${since || until ? " in this window" : ""}. A key from a log with hosts starts with its host, as in shop.example/img/.`;
-  if (since || until) return `No key has any ${by} in this window. Try a longer one.`;
-  return `No key has any ${by} yet. See that the branches are being fed.`;
+  if (question.prefix) return `no key that starts with ${question.prefix} has any ${by}${since || until ? " in this window" : ""}. A key from a log with hosts starts with its host, as in shop.example/img/.`;
+  if (since || until) return `no key has any ${by} in this window. Try a longer one.`;
+  return `no key has any ${by} yet. See that the branches are being fed.`;
 }

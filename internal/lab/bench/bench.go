@@ -3,8 +3,10 @@
 //
 // Loading a fleet is the costly part, so one run takes a list of phases. Each
 // asks in its own way and under its own faults, and is checked and reported as
-// it ends. A fleet on many hosts has a Host on each; the one that runs the
-// benchmark reads the others' meters and ledgers, and sets their faults, over HTTP.
+// it ends.
+//
+// A fleet on many hosts has a Host on each. Each sends a bulletin every second to
+// the hub on host 0, which asks the questions, and writes a record that CheckRecord checks afterwards.
 //
 // Simulate runs the same phases on the simulated fleet of package sim.
 //
@@ -26,7 +28,6 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
@@ -46,10 +47,11 @@ const (
 type Config struct {
 	Setup
 	Phases []*Phase
-	// Slices are the HOST:PORT of the fleet's other hosts, if it has any.
-	Slices []string
-	// StopSlices has those hosts end when the run does.
-	StopSlices bool
+	// Place is zero unless the fleet is on many hosts. The run then waits for the slower half
+	// of them for up to Patience, and writes its record to RecordFile.
+	Place      Place
+	Patience   time.Duration
+	RecordFile string
 	// Settle is the pause after loading or checking, before the clock starts.
 	Settle time.Duration
 	// JSON is a file to write the Report to after every phase. "": none.
@@ -67,15 +69,15 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 type bench struct {
 	Config
 	testbed
-	sites     []launch.Site
 	selection selection
-	gauges    []gauge
 	oracle    oracle.Oracle
 	team      *operators.Team
 	// history spans the phases: the coordinators are cold only at the start of the first.
 	history  operators.History
 	midnight time.Time
 	report   Report
+	// recorder, on many hosts, takes the place of the oracle's check.
+	recorder *recorder
 }
 
 // A testbed is the fleet that a benchmark asks, with its clock: real or simulated.
@@ -89,54 +91,52 @@ type testbed interface {
 	sendHistory(ctx context.Context, operator int, q client.HistoryQuestion, limit time.Duration, done func(*client.History, error))
 	// awaitReplies returns when every such call has been made.
 	awaitReplies()
+	control
+}
+
+// A control sets a fleet's faults and reads its meters.
+type control interface {
 	// mend ends the present faults, unless they are those of next, and waits for the fleet to be whole.
 	mend(ctx context.Context, next Conditions) error
 	// inflict starts the faults of c, unless they are the present ones.
-	inflict(ctx context.Context, c Conditions) error
+	inflict(c Conditions)
+	wire() Wire
+	// read returns a reading for each host. Peaks are those of the last period.
+	read(ctx context.Context, period time.Duration) []Reading
 }
 
-// Run starts this host's part of the fleet and runs the phases. It fails if an
-// answer was wrong or unchecked, or a node died, but not for slowness.
+// Run starts the fleet, or this host's part of it, and runs the phases. It fails
+// if an answer was wrong, a batch was lost or a node died, but not for slowness.
 func Run(ctx context.Context, config Config) (Report, error) {
-	if len(config.Slices) > 0 && len(config.Fleet.Run) == 0 {
-		config.Fleet.Run = []string{launch.NoPart}
+	config.Fleet.DirectDisks = !slices.ContainsFunc(config.Phases, func(p *Phase) bool { return p.mayHangDisks() })
+	if config.Place.Host > 0 {
+		return Report{}, Join(ctx, config.Setup, config.Place, config.Out)
+	} else if config.Place.Hosts > 0 {
+		return runSpread(ctx, config)
 	}
-	config.Fleet.DirectDisks = !MayHangDisks(config.Phases)
 	host, err := StartHost(ctx, config.Setup, config.Out)
 	if err != nil {
 		return Report{}, err
 	}
 	defer host.Stop()
-	live := &liveFleet{host: host, hosts: []control{host}}
-	b := &bench{Config: config, testbed: live, sites: host.fleet.Sites}
-	if err := live.makeClients(); err != nil {
+	live, err := newLiveFleet(host.fleet, host)
+	if err != nil {
 		return Report{}, err
 	}
 	defer live.closeClients()
-	for _, addr := range config.Slices {
-		live.hosts = append(live.hosts, sliceControl{slice("http://" + addr), host.fleet.Access.Token})
+	b := &bench{
+		Config: config, testbed: live, selection: selection{sites: host.fleet.Sites}, midnight: host.midnight,
+		oracle: oracle.New(host.workload, host.feed.Acknowledged),
 	}
-	defer live.releaseSlices(ctx, config.StopSlices)
-	if err := b.meetHosts(ctx, host); err != nil {
-		return Report{}, err
-	}
+	b.report.Fleet = b.describe(host.workload)
+	fleet := &b.report.Fleet
+	fleet.Coordinators, fleet.Hosts, fleet.MeanCounters = len(host.fleet.Coordinators), 1, host.feed.Counts().Loaded/int64(len(host.branches))
 	return b.runPhases(ctx)
-}
-
-// MayHangDisks reports whether the faults of some phase may hang a disk.
-func MayHangDisks(phases []*Phase) bool {
-	return slices.ContainsFunc(phases, func(p *Phase) bool { return p.Conditions.mayHangDisks() })
 }
 
 func (b *bench) runPhases(ctx context.Context) (Report, error) {
 	b.report.Fleet.print(b.Out)
-	b.selection.sites = b.sites
-	seed := b.Fleet.Seed
-	if b.report.Fleet.Warm {
-		// The same seed would pass off an earlier run's questions as first-time.
-		seed = uint64(time.Now().UnixNano())
-	}
-	b.team = operators.NewTeam(seed, b.oracle.Workload.Prefixes(), regionsOf(b.sites))
+	b.team = operators.NewTeam(b.Fleet.Seed, b.oracle.Workload.Prefixes(), regionsOf(b.selection.sites))
 
 	var problems []error
 	for _, p := range b.Phases {
@@ -146,17 +146,7 @@ func (b *bench) runPhases(ctx context.Context) (Report, error) {
 			if err != nil {
 				return b.report, fmt.Errorf("phase %s: %w", p.text, err)
 			}
-			result.print(b.Out)
-			if part.hour > 0 {
-				result.Questions = nil
-			}
-			b.report.Phases = append(b.report.Phases, result)
-			if err := b.save(); err != nil {
-				return b.report, err
-			}
-			if len(result.Problems) > 0 {
-				problems = append(problems, fmt.Errorf("phase %s: %s", p.text, result.Problems[0]))
-			}
+			problems = append(problems, b.add(result))
 		}
 		if hours := b.report.Phases[before:]; len(hours) > 1 {
 			printHours(b.Out, hours)
@@ -165,65 +155,32 @@ func (b *bench) runPhases(ctx context.Context) (Report, error) {
 	return b.report, errors.Join(problems...)
 }
 
-// meetHosts waits for the other hosts, and checks that together they are the fleet.
-func (b *bench) meetHosts(ctx context.Context, host *Host) error {
-	w := host.workload
-	infos := []Info{host.info}
-	b.gauges, b.oracle = []gauge{host}, oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{host.ledger}}
-	for _, addr := range b.Slices {
-		s := slice("http://" + addr)
-		info, err := s.info(ctx)
-		if err != nil {
-			return err
-		}
-		if info.Traffic != w.Spec {
-			return fmt.Errorf("%s has other traffic (%+v) than this host (%+v): give every host the same flags", addr, info.Traffic, w.Spec)
-		}
-		infos, b.gauges = append(infos, info), append(b.gauges, s)
-		if len(info.Branches) > 0 {
-			b.oracle.Ledgers = append(b.oracle.Ledgers, oracle.NewRemote(string(s), info.Branches))
-		}
+// add prints a result and saves it in the report. It returns the result's first problem, if it has any.
+func (b *bench) add(result Result) error {
+	result.print(b.Out)
+	if result.Hour > 0 {
+		result.Questions = nil
 	}
-	fleet := b.describe(w)
-	fleet.Coordinators, fleet.Hosts = len(host.fleet.CoordinatorURLs), len(infos)
-	var all []int
-	var loaded, loaders int64
-	for _, info := range infos {
-		all = append(all, info.Branches...)
-		fleet.Audited += info.Audited
-		fleet.Warm = fleet.Warm || info.Warm
-		// A host that has started again knows neither what it loaded nor when.
-		if info.Audited == 0 {
-			loaded, loaders = loaded+info.Loaded, loaders+int64(len(info.Branches))
-			if info.Midnight.After(b.midnight) {
-				b.midnight = info.Midnight
-			}
-		}
+	b.report.Phases = append(b.report.Phases, result)
+	err := b.save()
+	if len(result.Problems) > 0 {
+		err = errors.Join(err, fmt.Errorf("phase %s: %s", result.Phase, result.Problems[0]))
 	}
-	if slices.Sort(all); !slices.Equal(all, selected(b.sites, client.Question{})) {
-		return fmt.Errorf("the hosts run %d branches: they must run each of the fleet's %d once", len(all), len(w.Branches))
-	}
-	fleet.MeanCounters = loaded / max(1, loaders)
-	b.report.Fleet = fleet
-	return nil
+	return err
 }
 
 // describe returns what the setup says of the fleet.
 func (b *bench) describe(w *workload.Workload) FleetReport {
 	spec := b.Fleet
 	return FleetReport{
-		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, Unshaped: spec.Unshaped, TBF: spec.TBF,
+		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, TBF: spec.TBF,
 		Bucket: spec.Bucket, Policed: spec.Policed, Uplink: spec.Uplink, CrossTraffic: spec.CrossTraffic, Port: spec.Port,
 		Coordinators: spec.Coordinators, Cores: runtime.NumCPU(),
 	}
 }
 
 func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
-	if p.hour > 0 {
-		fmt.Fprintf(b.Out, "\n== %s, hour %d\n", p.text, p.hour)
-	} else {
-		fmt.Fprintf(b.Out, "\n== %s\n", p.text)
-	}
+	p.printHeading(b.Out)
 	s := &session{Phase: p, ctx: ctx, bench: b}
 	// The last phase's faults must not be charged to this one.
 	if err := b.mend(ctx, p.Conditions); err != nil {
@@ -231,31 +188,30 @@ func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
 	}
 	if p.window == "today" {
 		if b.midnight.IsZero() {
-			return Result{}, errors.New("no host knows when today began: load the fleet afresh")
+			return Result{}, errors.New("the window today needs a fleet on one host")
 		}
 		b.sleepUntil(ctx, b.midnight.Add(2*time.Second))
 	}
 	began := b.now()
 	b.sleepUntil(ctx, began.Add(b.Settle))
 
-	first, err := each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) { return g.read(ctx, b.now().Sub(began)) })
-	if err != nil {
-		return Result{}, err
-	}
-	if err := b.inflict(ctx, p.Conditions); err != nil {
-		return Result{}, err
-	}
-	m := measurement{sites: b.sites, start: b.now(), first: first}
+	m := measurement{sites: b.selection.sites, leftOut: b.selection.leftOut, first: b.read(ctx, b.now().Sub(began))}
+	b.inflict(p.Conditions)
+	m.start = b.now()
 	s.start = m.start
+	if b.recorder != nil {
+		b.recorder.note(event{Start: edgeOf(p, m.start, m.first)})
+		fmt.Fprintf(b.Out, "The clock starts at %s, which is %d in Unix time.\n", m.start.Format(time.TimeOnly), m.start.Unix())
+	}
 	p.kind.ask(s)
 	m.end, m.exchanges = b.now(), s.exchanges
-	m.last, err = each(ctx, b.gauges, func(ctx context.Context, g gauge) (Reading, error) {
-		r, err := g.read(ctx, b.now().Sub(m.start))
-		r.moveOutages(b.now().Sub(r.Now))
-		return r, err
-	})
-	if err = errors.Join(err, s.err, ctx.Err()); err != nil {
+	m.last = b.read(ctx, m.end.Sub(m.start))
+	if err := ctx.Err(); err != nil {
 		return Result{}, err
+	}
+	if b.recorder != nil {
+		b.recorder.note(event{End: edgeOf(p, m.end, m.last)})
+		return m.result(p), nil
 	}
 
 	checking := time.Now()
@@ -263,16 +219,6 @@ func (b *bench) run(ctx context.Context, p *Phase) (Result, error) {
 	result := m.result(p)
 	result.CheckSeconds = time.Since(checking).Seconds()
 	return result, nil
-}
-
-// moveOutages puts another host's outages on this host's clock.
-func (r *Reading) moveOutages(by time.Duration) {
-	for i := range r.Outages {
-		o := &r.Outages[i]
-		if o.From = o.From.Add(by); !o.To.IsZero() {
-			o.To = o.To.Add(by)
-		}
-	}
 }
 
 // check returns the oracle's verdict on each exchange that has an answer.
@@ -294,10 +240,10 @@ func (b *bench) check(ctx context.Context, exchanges []*exchange) (map[*exchange
 	return verdicts, err
 }
 
-// selected returns the places of the branches that a question is about.
-func selected(sites []launch.Site, q client.Question) (branches []int) {
+// selected returns the places of the branches that a question is about. leftOut is rising.
+func selected(sites []launch.Site, leftOut []int, q client.Question) (branches []int) {
 	for _, s := range sites {
-		if operators.Covers(q, s.Region) {
+		if _, out := slices.BinarySearch(leftOut, s.Index); !out && operators.Covers(q, s.Region) {
 			branches = append(branches, s.Index)
 		}
 	}
@@ -306,38 +252,18 @@ func selected(sites []launch.Site, q client.Question) (branches []int) {
 
 // A selection remembers what selected has returned, so that questions share the lists.
 type selection struct {
-	sites []launch.Site
-	lists sync.Map
+	sites   []launch.Site
+	leftOut []int
+	lists   sync.Map
 }
 
 func (s *selection) of(q client.Question) []int {
 	key := strings.Join(q.Where, " ")
 	list, known := s.lists.Load(key)
 	if !known {
-		list, _ = s.lists.LoadOrStore(key, selected(s.sites, q))
+		list, _ = s.lists.LoadOrStore(key, selected(s.sites, s.leftOut, q))
 	}
 	return list.([]int)
-}
-
-func (b *bench) wire(ctx context.Context) (sum Wire, err error) {
-	wires, err := each(ctx, b.gauges, func(ctx context.Context, g gauge) (Wire, error) { return g.wire(ctx) })
-	for _, w := range wires {
-		sum.add(w)
-	}
-	return sum, err
-}
-
-// each calls f for every host at once.
-func each[H, T any](ctx context.Context, hosts []H, f func(context.Context, H) (T, error)) ([]T, error) {
-	results := make([]T, len(hosts))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, h := range hosts {
-		group.Go(func() (err error) {
-			results[i], err = f(ctx, h)
-			return err
-		})
-	}
-	return results, group.Wait()
 }
 
 func (b *bench) save() error {

@@ -1,11 +1,7 @@
 package bench
 
 import (
-	"fmt"
 	"io"
-	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +13,6 @@ import (
 	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/pki"
 )
 
 func smallSetup(t *testing.T) Setup {
@@ -68,65 +63,6 @@ func TestOneHost(t *testing.T) {
 	}
 	if r := report.Phases[3]; r.Classes[0].Exact != 0 || r.Classes[0].Worst == operators.Infinite {
 		t.Errorf("with a region cut off: %+v", r.Classes[0])
-	}
-}
-
-func TestManyHosts(t *testing.T) {
-	setup := smallSetup(t)
-	setup.Fleet.PKI = t.TempDir()
-	if _, err := pki.Init(setup.Fleet.PKI); err != nil {
-		t.Fatal(err)
-	}
-	// The address is this process's own, and the port is below those that the
-	// kernel hands out, which any of the machine's UDP sockets might hold.
-	pid := os.Getpid()
-	setup.Fleet.CoordinatorsAt = []string{fmt.Sprintf("127.%d.%d.%d:17070", 1+pid>>16, pid>>8&255, pid&255)}
-
-	dir := t.TempDir()
-	start := func(name string, parts ...string) (*Host, error) {
-		setup := setup
-		setup.Fleet.Run, setup.Fleet.Dir, setup.Record = parts, filepath.Join(dir, name), filepath.Join(dir, name+"-record")
-		return StartHost(t.Context(), setup, io.Discard)
-	}
-	serve := func(name string, parts ...string) (*Host, string) {
-		host, err := start(name, parts...)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(host.Stop)
-		server := httptest.NewServer(host.handler(nil))
-		t.Cleanup(server.Close)
-		return host, server.Listener.Addr().String()
-	}
-	_, a := serve("a", "coordinator:0", "branches:0-1")
-	host, _ := serve("b", "branches:2-5")
-	host.Stop()
-	host, b := serve("b", "branches:2-5")
-
-	phases := mustParse(t, "first,by=bytes_saved,times=1,gap=0s,wait=1m")
-	if report := mustRun(t, Config{Setup: setup, Slices: []string{a, b}, Phases: phases}); report.Fleet.Audited < 4 || report.Fleet.Warm {
-		t.Errorf("the first run after a restart found %+v", report.Fleet)
-	}
-	if err := (sliceControl{slice("http://" + b), "a guess"}).inflict(t.Context(), Conditions{Loss: 1}); err == nil || !strings.Contains(err.Error(), "401") {
-		t.Errorf("setting faults without the fleet's token gave %v", err)
-	}
-	cut := mustRun(t, Config{Setup: setup, Slices: []string{a, b}, Phases: mustParse(t, "first,by=requests,scope=all,times=1,cut=r03")}).Phases[0]
-	if left, _ := host.weather.report(); cut.All.Exact != 0 || cut.MeanOut < .9 || left != (Conditions{}) {
-		t.Errorf("with a slice's branch cut off, %v of the answers were exact and %v branches were out; %+v is left", cut.All.Exact, cut.MeanOut, left)
-	}
-	if report := mustRun(t, Config{Setup: setup, Slices: []string{a, b}}); !report.Fleet.Warm {
-		t.Error("a second run took the coordinator to be cold")
-	}
-	if _, err := Run(t.Context(), Config{Setup: setup, Slices: []string{a}, Out: io.Discard}); err == nil || !strings.Contains(err.Error(), "each of the fleet's 6") {
-		t.Errorf("a run with a slice left out gave %v", err)
-	}
-
-	host.Stop()
-	if err := os.RemoveAll(host.fleet.Branches[1].Dir); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := start("b", "branches:2-5"); err == nil || !strings.Contains(err.Error(), "b0003 acknowledged") {
-		t.Errorf("a start with one branch's data gone gave %v", err)
 	}
 }
 

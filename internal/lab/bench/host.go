@@ -14,7 +14,6 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
-	"github.com/fernway/treetop/internal/lab/oracle"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -70,10 +69,12 @@ type Host struct {
 	workload *workload.Workload
 	fleet    *launch.Fleet
 	feed     *workload.Feed
-	ledger   *oracle.Replayer
 	meter    *meter
 	weather  *weather
-	info     Info
+	// branches are the host's, by their places in the fleet.
+	branches []int
+	// midnight is the hour on which the traffic of "today" starts, and ready when live traffic began.
+	midnight, ready time.Time
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -81,26 +82,26 @@ type Host struct {
 	feedErr error
 }
 
-// Info is what does not change while a host runs.
-type Info struct {
-	Traffic workload.Spec `json:"traffic"`
-	// Branches are the host's, by their places in the fleet.
-	Branches []int `json:"branches"`
-	// Loaded is how many counters this run of the host loaded.
-	Loaded int64 `json:"loaded"`
-	// Audited is how many batches, acknowledged in earlier runs, were found to be there.
-	Audited uint64 `json:"audited"`
-	// Midnight is the hour on which the traffic of "today" starts.
-	Midnight time.Time `json:"midnight"`
-	// Ready is when live traffic began. It tells one run of a host from the next.
-	Ready time.Time `json:"ready"`
-	// Warm, unlike the rest, changes once: when a benchmark has measured this host's coordinator.
-	Warm bool `json:"warm"`
-}
-
-// StartHost starts the nodes, loads them and sets the live traffic going. It
+// StartHost starts a whole fleet, loads it and sets the live traffic going. It
 // tells log of each step. ctx governs only the start: call Stop when done.
 func StartHost(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
+	h, err := startNodes(ctx, setup, log)
+	if err != nil {
+		return nil, err
+	}
+	err = h.startTraffic(ctx, log)
+	if err == nil {
+		err = h.fleet.WaitConnected(ctx)
+	}
+	if err != nil {
+		err = errors.Join(err, h.fleet.Err())
+		h.Stop()
+		return nil, err
+	}
+	return h, nil
+}
+
+func startNodes(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
 	w, spec, err := setup.resolve()
 	if err != nil {
 		return nil, err
@@ -110,27 +111,45 @@ func StartHost(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{setup: setup, workload: w, fleet: fleet, weather: newWeather(fleet, spec.Seed), info: Info{Traffic: w.Spec}}
+	h := &Host{setup: setup, workload: w, fleet: fleet, weather: newWeather(fleet, spec.Seed), stop: func() {}}
 	var targets []workload.Target
 	for _, b := range fleet.Branches {
 		targets = append(targets, workload.Target{Branch: b.Index, URL: b.URL})
-		h.info.Branches = append(h.info.Branches, b.Index)
+		h.branches = append(h.branches, b.Index)
 	}
-	h.meter = newMeter(fleet.Sites, h.info.Branches, func(branch int) Bytes {
+	h.meter = newMeter(fleet.Sites, h.branches, func(branch int) Bytes {
 		counts := h.weather.here[branch].Link.Counts()
 		return Bytes{counts.Up.Bytes, counts.Down.Bytes}
 	})
 	h.feed = workload.NewFeed(w, targets)
-	h.ledger = oracle.NewReplayer(w, h.info.Branches, h.feed.Acknowledged)
-	running, stop := context.WithCancel(context.WithoutCancel(ctx))
-	h.stop = stop
-	fmt.Fprintf(log, "Started %d branches and %d coordinators in %.0f s.\n", len(fleet.Branches), len(fleet.Coordinators), time.Since(began).Seconds())
-	if err := h.load(ctx, log); err != nil {
-		err = errors.Join(err, fleet.Err())
-		h.Stop()
-		return nil, err
+	if setup.Record != "" {
+		if err := h.feed.Record(setup.Record); err != nil {
+			h.Stop()
+			return nil, err
+		}
 	}
-	h.info.Ready = time.Now()
+	fmt.Fprintf(log, "Started %d branches and %d coordinators in %.0f s.\n", len(fleet.Branches), len(fleet.Coordinators), time.Since(began).Seconds())
+	return h, nil
+}
+
+// startTraffic loads the branches, and sets the live traffic going.
+func (h *Host) startTraffic(ctx context.Context, log io.Writer) error {
+	began := time.Now()
+	if err := h.feed.LoadUntilMidnight(ctx); err != nil {
+		return err
+	}
+	h.midnight = nextHour(time.Now(), h.setup.Hour)
+	fmt.Fprintf(log, "Loaded %d counters in %.0f s.\n", h.feed.Counts().Loaded, time.Since(began).Seconds())
+	if h.workload.Spec.Today > 0 {
+		fmt.Fprintf(log, "Loading today's traffic once the hour strikes, at %s.\n", h.midnight.Format(time.TimeOnly))
+		sleepUntil(ctx, h.midnight.Add(time.Second))
+	}
+	if err := h.feed.Load(ctx); err != nil {
+		return err
+	}
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	h.ready, h.stop = time.Now(), stop
 	h.running.Go(func() { h.meter.run(running) })
 	h.running.Go(func() {
 		err := h.feed.Run(running)
@@ -138,38 +157,7 @@ func StartHost(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
 		defer h.mu.Unlock()
 		h.feedErr = err
 	})
-	return h, nil
-}
-
-func (h *Host) load(ctx context.Context, log io.Writer) (err error) {
-	if len(h.fleet.Branches) == 0 {
-		return nil
-	}
-	if h.setup.Record != "" {
-		if err := h.feed.Record(h.setup.Record); err != nil {
-			return err
-		}
-		if h.info.Audited, err = h.feed.Audit(ctx); err != nil {
-			return err
-		}
-		if h.info.Audited > 0 {
-			fmt.Fprintf(log, "All %d batches that were acknowledged before this start are there.\n", h.info.Audited)
-		}
-	}
-	began := time.Now()
-	if err := h.feed.LoadUntilMidnight(ctx); err != nil {
-		return err
-	}
-	h.info.Loaded, h.info.Midnight = h.feed.Counts().Loaded, nextHour(time.Now(), h.setup.Hour)
-	fmt.Fprintf(log, "Loaded %d counters in %.0f s.\n", h.info.Loaded, time.Since(began).Seconds())
-	if h.workload.Spec.Today > 0 && h.info.Audited == 0 {
-		fmt.Fprintf(log, "Loading today's traffic once the hour strikes, at %s.\n", h.info.Midnight.Format(time.TimeOnly))
-		sleepUntil(ctx, h.info.Midnight.Add(time.Second))
-	}
-	if err := h.feed.Load(ctx); err != nil {
-		return err
-	}
-	return h.fleet.WaitConnected(ctx)
+	return nil
 }
 
 // nextHour returns the first whole hour after t. Hours count from the Unix epoch.
@@ -195,10 +183,7 @@ func (h *Host) mend(ctx context.Context, next Conditions) error {
 	return h.fleet.WaitConnected(ctx)
 }
 
-func (h *Host) inflict(_ context.Context, c Conditions) error {
-	h.weather.set(c)
-	return nil
-}
+func (h *Host) inflict(c Conditions) { h.weather.set(c) }
 
 // Stop ends the traffic and the nodes.
 func (h *Host) Stop() {
@@ -231,44 +216,46 @@ type Reading struct {
 	Outages    []Outage   `json:"outages"`
 	// Simulated is set by a simulated fleet, which has no processes to measure.
 	Simulated *Simulated `json:"simulated,omitempty"`
-	// Trouble tells of a node that died unbidden, or of traffic that was refused or lost.
-	Trouble string `json:"trouble,omitempty"`
+	// Troubles tell of nodes that died unbidden, and of traffic that was refused or lost.
+	Troubles []string `json:"troubles,omitempty"`
 }
 
-// A gauge is a host as a benchmark sees it, here or over the network.
-type gauge interface {
-	wire(context.Context) (Wire, error)
-	read(ctx context.Context, period time.Duration) (Reading, error)
+func (h *Host) wire() Wire { return h.meter.wire() }
+
+func (h *Host) read(_ context.Context, period time.Duration) []Reading {
+	r := h.readMeters(period)
+	_, r.Outages = h.weather.report()
+	r.Outages = slices.DeleteFunc(r.Outages, func(o Outage) bool { return !o.To.IsZero() && time.Since(o.To) > period+reconnectGrace })
+	if trouble := h.trouble(); trouble != "" {
+		r.Troubles = []string{trouble}
+	}
+	return []Reading{r}
 }
 
-func (h *Host) wire(context.Context) (Wire, error) { return h.meter.wire(), nil }
-
-func (h *Host) read(_ context.Context, period time.Duration) (Reading, error) {
+// readMeters leaves out Outages and Troubles.
+func (h *Host) readMeters(period time.Duration) Reading {
+	since := time.Now().Add(-period)
 	r := Reading{
-		Ready: h.info.Ready, Wire: h.meter.wire(), Peak: h.meter.peak(time.Now().Add(-period)), Lateness: h.fleet.Emulator.Lateness(),
+		Ready: h.ready, Wire: h.meter.wire(), Peak: h.meter.peak(since), PeakShare: h.meter.peakShare(since), Lateness: h.fleet.Emulator.Lateness(),
 		Ports: h.fleet.Emulator.PortCounts(), Feed: h.feed.Counts(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
-		PeakShare: h.meter.peakShare(time.Now().Add(-period)),
 	}
 	for _, c := range h.fleet.Coordinators {
 		r.Coordinators = append(r.Coordinators, c.Usage())
 	}
-	r.Conditions, r.Outages = h.weather.report()
-	if h.info.Audited > 0 {
-		// What befell the branches before this start is not known.
-		for _, b := range h.info.Branches {
-			r.Outages = append(r.Outages, Outage{Branch: b, Kind: "restarted", From: time.Unix(0, 0), To: h.info.Ready})
-		}
-	}
-	r.Outages = slices.DeleteFunc(r.Outages, func(o Outage) bool { return !o.To.IsZero() && time.Since(o.To) > period+reconnectGrace })
-
-	h.mu.Lock()
-	trouble := cmp.Or(h.fleet.Err(), h.feedErr, h.weather.err())
-	h.mu.Unlock()
-	if r.Feed.Lost > 0 {
-		r.Trouble = fmt.Sprintf("branches asked again for %d batches that they had acknowledged", r.Feed.Lost)
-	} else if trouble != nil {
-		r.Trouble = trouble.Error()
-	}
+	r.Conditions, _ = h.weather.report()
 	r.Now = time.Now()
-	return r, nil
+	return r
+}
+
+// trouble returns the worst that has gone wrong unbidden, or "".
+func (h *Host) trouble() string {
+	if lost := h.feed.Counts().Lost; lost > 0 {
+		return fmt.Sprintf("branches asked again for %d batches that they had acknowledged", lost)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := cmp.Or(h.fleet.Err(), h.feedErr, h.weather.err()); err != nil {
+		return err.Error()
+	}
+	return ""
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -14,13 +13,20 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/operators"
 )
 
-var errRefused = errors.New("refused (HTTP 429)")
+var errRefused error = refusal{}
+
+// A refusal is a problem that is not temporary, so a client takes it to no other coordinator.
+type refusal struct{}
+
+func (refusal) Error() string { return "refused (HTTP 429)" }
+func (refusal) Unwrap() error { return &client.Problem{} }
 
 // noRetry turns a refusal into an error that a client does not wait out, so that
-// it counts as a refusal and not as a slow answer. Other coordinators are still tried.
+// it counts as a refusal and not as a slow answer.
 type noRetry struct{ *http.Transport }
 
 func newTransport(roots *x509.CertPool) noRetry {
@@ -39,22 +45,14 @@ func (t noRetry) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // A liveFleet is the testbed of real processes.
 type liveFleet struct {
-	host *Host
-	// hosts has this host, and then the slices.
-	hosts []control
+	control
 	// clients[asker][i] tries coordinator i first.
 	clients  [operators.Askers][]*client.Client
 	underway sync.WaitGroup
 }
 
-// A control sets the faults of a host, here or over the network. Its methods are those of a testbed.
-type control interface {
-	mend(ctx context.Context, next Conditions) error
-	inflict(ctx context.Context, c Conditions) error
-}
-
-func (f *liveFleet) makeClients() error {
-	access, urls := f.host.fleet.Access, f.host.fleet.CoordinatorURLs
+func newLiveFleet(fleet *launch.Fleet, c control) (*liveFleet, error) {
+	f, access, urls := &liveFleet{control: c}, fleet.Access, fleet.CoordinatorURLs
 	for asker := range operators.Askers {
 		transport := newTransport(access.RootCAs)
 		// A coordinator on loopback has no tokens, and tells askers apart by their addresses.
@@ -64,12 +62,12 @@ func (f *liveFleet) makeClients() error {
 		for i := range urls {
 			c, err := client.New(client.Config{Servers: slices.Concat(urls[i:], urls[:i]), Token: access.TokenOf(asker), Transport: transport})
 			if err != nil {
-				return err
+				return nil, err
 			}
 			f.clients[asker] = append(f.clients[asker], c)
 		}
 	}
-	return nil
+	return f, nil
 }
 
 func (f *liveFleet) closeClients() {
@@ -101,28 +99,3 @@ func (f *liveFleet) sendHistory(ctx context.Context, operator int, q client.Hist
 }
 
 func (f *liveFleet) awaitReplies() { f.underway.Wait() }
-
-func (f *liveFleet) mend(ctx context.Context, next Conditions) error {
-	_, err := each(ctx, f.hosts, func(ctx context.Context, h control) (any, error) { return nil, h.mend(ctx, next) })
-	return err
-}
-
-func (f *liveFleet) inflict(ctx context.Context, c Conditions) error {
-	_, err := each(ctx, f.hosts, func(ctx context.Context, h control) (any, error) { return nil, h.inflict(ctx, c) })
-	return err
-}
-
-// releaseSlices stops the slices, or leaves them without faults, even if the run was interrupted.
-// It ignores a slice that cannot be reached: the results stand without it.
-func (f *liveFleet) releaseSlices(ctx context.Context, stop bool) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
-	defer cancel()
-	_, _ = each(ctx, f.hosts[1:], func(ctx context.Context, h control) (any, error) {
-		if stop {
-			_ = h.(sliceControl).post(ctx, "/stop", Conditions{})
-		} else {
-			_ = h.inflict(ctx, Conditions{})
-		}
-		return nil, nil
-	})
-}

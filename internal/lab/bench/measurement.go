@@ -37,16 +37,17 @@ const (
 // A measurement is the raw material of a Result.
 type measurement struct {
 	sites      []launch.Site
+	leftOut    []int
 	start, end time.Time
 	exchanges  []*exchange
-	// first and last have a reading for each host.
+	// first and last have a reading for each host. One with no Now has no meters.
 	first, last []Reading
 	verdicts    map[*exchange]oracle.Verdict
 	checkErr    error
 }
 
 func (m *measurement) result(p *Phase) Result {
-	r := Result{Phase: p.text, Hour: p.hour, Seconds: m.end.Sub(m.start).Seconds()}
+	r := Result{Name: p.Name, Phase: p.text, Hour: p.hour, Seconds: m.end.Sub(m.start).Seconds()}
 	var outages []Outage
 	for _, reading := range m.last {
 		outages = append(outages, reading.Outages...)
@@ -54,6 +55,9 @@ func (m *measurement) result(p *Phase) Result {
 	for _, o := range outages {
 		from, to := max(0, o.From.Sub(m.start).Seconds()), min(r.Seconds, cmp.Or(o.To, m.end).Sub(m.start).Seconds())
 		r.MeanOut += max(0, to-from) / r.Seconds
+		if absence := [2]float64{from, to}; o.Kind == hostLost && from < to && !slices.Contains(r.Absences, absence) {
+			r.Absences = append(r.Absences, absence)
+		}
 	}
 	if m.checkErr != nil {
 		r.Problems = append(r.Problems, "the answers could not be checked: "+m.checkErr.Error())
@@ -66,17 +70,17 @@ func (m *measurement) result(p *Phase) Result {
 		}
 		return cmp.Compare(operators.ViewName(a.question), operators.ViewName(b.question))
 	})
-	var tallies []*tally
+	var samples []*classSamples
 	byAsker := map[operators.Asker][]operators.Outcome{}
 	for _, e := range m.exchanges {
 		period := m.period(p, e)
-		i := slices.IndexFunc(tallies, func(t *tally) bool { return t.name == e.class && t.period == period })
+		i := slices.IndexFunc(samples, func(t *classSamples) bool { return t.name == e.class && t.period == period })
 		if i < 0 {
-			i, tallies = len(tallies), append(tallies, &tally{name: e.class, period: period})
+			i, samples = len(samples), append(samples, &classSamples{name: e.class, period: period})
 		}
-		record := m.record(e, outages, tallies[i])
+		record := m.record(e, outages, samples[i])
 		r.Questions = append(r.Questions, record)
-		if outcomes := tallies[i].outcomes; period.label == InOverload {
+		if outcomes := samples[i].outcomes; period.label == InOverload {
 			byAsker[e.asker] = append(byAsker[e.asker], outcomes[len(outcomes)-1])
 		}
 		if _, checked := m.verdicts[e]; checked {
@@ -90,12 +94,12 @@ func (m *measurement) result(p *Phase) Result {
 			r.Problems = append(r.Problems, fmt.Sprintf("the answer at %.1f s (%s, k = %d) is wrong: %s", record.At, record.View, record.K, record.Faults[0]))
 		}
 	}
-	slices.SortStableFunc(tallies, func(a, b *tally) int {
+	slices.SortStableFunc(samples, func(a, b *classSamples) int {
 		return cmp.Or(a.from.Compare(b.from), cmp.Compare(a.label, b.label), slices.Index(operators.Classes, a.name)-slices.Index(operators.Classes, b.name))
 	})
 	var all []operators.Outcome
 	var healthy ratio
-	for _, t := range tallies {
+	for _, t := range samples {
 		healthy = ratio{healthy.part + t.healthy.part, healthy.whole + t.healthy.whole}
 		r.Classes, all = append(r.Classes, t.class()), append(all, t.outcomes...)
 	}
@@ -157,8 +161,8 @@ func (m *measurement) period(p *Phase, e *exchange) period {
 	}
 }
 
-// A tally gathers the questions of one class in one period.
-type tally struct {
+// A classSamples gathers the questions of one class in one period.
+type classSamples struct {
 	name string
 	period
 	records  []Record
@@ -171,15 +175,16 @@ type tally struct {
 type ratio struct{ part, whole int }
 
 func (r *ratio) count(in bool) {
-	if r.whole++; in {
+	r.whole++
+	if in {
 		r.part++
 	}
 }
 
 func (r ratio) share() float64 { return float64(r.part) / float64(max(1, r.whole)) }
 
-// record describes an exchange, and adds it to its class's tally.
-func (m *measurement) record(e *exchange, outages []Outage, t *tally) (r Record) {
+// record describes an exchange, and adds it to its class's samples.
+func (m *measurement) record(e *exchange, outages []Outage, t *classSamples) (r Record) {
 	outcome := operators.Outcome{Due: e.due, Done: e.done, Refused: errors.Is(e.err, errRefused)}
 	defer func() {
 		r.Wait = outcome.Wait()
@@ -189,7 +194,7 @@ func (m *measurement) record(e *exchange, outages []Outage, t *tally) (r Record)
 		Class: e.class + t.label, View: operators.ViewName(e.question), K: e.question.K, Verdict: m.verdicts[e],
 		At: e.due.Sub(m.start).Seconds(), Took: e.done.Sub(e.due).Seconds(),
 	}
-	branches := selected(m.sites, e.question)
+	branches := selected(m.sites, m.leftOut, e.question)
 	if e.wire != nil {
 		r.FleetBytes = e.wire.All.Up + e.wire.All.Down
 		var sum, links int64
@@ -229,7 +234,8 @@ func (m *measurement) record(e *exchange, outages []Outage, t *tally) (r Record)
 			allUp = false
 			continue
 		}
-		if t.healthy.count(!absent); absent && len(r.HealthyMissing) < 3 {
+		t.healthy.count(!absent)
+		if absent && len(r.HealthyMissing) < 3 {
 			r.HealthyMissing = append(r.HealthyMissing, absence)
 		}
 	}
@@ -250,12 +256,12 @@ func (m *measurement) record(e *exchange, outages []Outage, t *tally) (r Record)
 		for _, round := range a.Explain.Rounds {
 			r.MessageBytes += round.BytesSent + round.BytesReceived
 		}
-		r.MessageBytes /= int64(len(branches))
+		r.MessageBytes /= int64(max(1, len(branches)))
 	}
 	return r
 }
 
-func (t *tally) class() Class {
+func (t *classSamples) class() Class {
 	c := Class{
 		Name: t.name + t.label, Summary: operators.Summarize(t.outcomes, t.from, t.to),
 		Healthy: t.healthy.share(), HealthyAtOnce: t.healthyAtOnce.share(), Gap: operators.Quantile(t.gaps, .5),
@@ -288,12 +294,18 @@ func (m *measurement) readMeters(r *Result) {
 	var busiest LinkShare
 	var links, linkSeconds float64
 	for i, last := range m.last {
+		r.Problems = append(r.Problems, last.Troubles...)
+		if last.Now.IsZero() {
+			continue
+		}
 		first := m.first[i]
 		if !first.Ready.Equal(last.Ready) {
-			// The host has started again, and its meters with it. Its nodes'
-			// time is left out, being mostly that of starting.
+			// The host has started again, or gave no first reading. Its meters count from
+			// when it became ready. Its nodes' time is left out, being mostly that of starting.
+			if last.Ready.After(m.start) {
+				r.Restarts++
+			}
 			first = Reading{Now: last.Ready, Branches: last.Branches, Lab: last.Lab}
-			r.Restarts++
 		}
 		seconds := last.Now.Sub(first.Now).Seconds()
 		cores := func(from, to launch.Usage) float64 { return (to.CPU - from.CPU).Seconds() / seconds }
@@ -304,7 +316,7 @@ func (m *measurement) readMeters(r *Result) {
 		}
 		r.Branches = Consumption{r.Branches.Cores + cores(first.Branches, last.Branches), r.Branches.Bytes + last.Branches.Private}
 		r.Lab = Consumption{r.Lab.Cores + cores(first.Lab, last.Lab), r.Lab.Bytes + last.Lab.Private}
-		r.UpdateRate += float64(last.Feed.Live-first.Feed.Live) / seconds / float64(len(m.sites))
+		r.UpdateRate += float64(last.Feed.Live-first.Feed.Live) / seconds / float64(len(m.sites)-len(m.leftOut))
 
 		lateness, peak = lateness.Add(last.Lateness.Since(first.Lateness)), peak.most(last.Peak)
 		r.Ports = r.Ports.Add(last.Ports.Since(first.Ports))
@@ -317,18 +329,20 @@ func (m *measurement) readMeters(r *Result) {
 		if last.Conditions != (Conditions{}) && !slices.Contains(r.Conditions, last.Conditions) {
 			r.Conditions = append(r.Conditions, last.Conditions)
 		}
-		if r.Simulated = last.Simulated; r.Simulated != nil {
+		r.Simulated = last.Simulated
+		if r.Simulated != nil {
 			r.Coordinators.Cores = r.Simulated.processCores()
-		}
-		if last.Trouble != "" {
-			r.Problems = append(r.Problems, last.Trouble)
 		}
 	}
 	r.Emulator, r.KeptTime = lateness.String(), lateness.KeptTime()
 
 	use, site := &r.Links, m.sites[busiest.Branch]
 	use.PeakAny, use.Busiest = busiest.Share, fmt.Sprintf("%s: %s; %d Kb/s in the roster", site.Name, site.Shape.Describe(), site.NominalKbps)
-	if use.Kbps = slowestKbps(m.sites); use.Kbps > 0 {
+	if links == 0 {
+		return
+	}
+	use.Kbps = slowestKbps(m.sites)
+	if use.Kbps > 0 {
 		rate := float64(use.Kbps) * 1000 / 8
 		upRate := rate * float64(m.sites[0].Shape.UpRate()) / float64(m.sites[0].Shape.Kbps) // the first link is one of the slowest, and all of those have one ratio
 		use.MeanUp, use.MeanDown = float64(slowest.Up)/upRate/linkSeconds, float64(slowest.Down)/rate/linkSeconds

@@ -165,7 +165,8 @@ func TestTheBusiestLinkNeedNotBeTheSlowest(t *testing.T) {
 	carried, start := make([]Bytes, 2), time.Now()
 	m := newMeter(sites, []int{0, 1}, func(branch int) Bytes { return carried[branch] })
 	for second := range 100 {
-		if carried[0].Down += 100; 30 <= second && second < 40 {
+		carried[0].Down += 100
+		if 30 <= second && second < 40 {
 			carried[1].Up += 6000
 		}
 		m.sample(start.Add(time.Duration(second) * time.Second))

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -14,8 +13,8 @@ import (
 const (
 	// peakWindow is the period over which Treetop promises to take only its share of a link.
 	peakWindow = 20 * time.Second
-	// Samples come a little over a second apart, so sampleSlack finds the one that opens a window. Scaling takes the slack out.
-	sampleSlack = time.Second / 2
+	// Samples come a little over a second apart, so sampleTolerance finds the one that opens a window. Scaling corrects for the extra time.
+	sampleTolerance = time.Second / 2
 	// longestPeriod is how far back a meter remembers.
 	longestPeriod = 3 * time.Hour
 )
@@ -43,15 +42,6 @@ func (w Wire) since(earlier Wire) Wire {
 		d.Slowest[b] = bytes.minus(earlier.Slowest[b])
 	}
 	return d
-}
-
-// add takes in the traffic of other links.
-func (w *Wire) add(other Wire) {
-	if w.Slowest == nil {
-		w.Slowest = map[int]Bytes{}
-	}
-	w.All = w.All.plus(other.All)
-	maps.Copy(w.Slowest, other.Slowest)
 }
 
 // slowestKbps returns the rate of the fleet's slowest links, or 0 if they have no limit.
@@ -133,7 +123,7 @@ func (m *meter) sample(now time.Time) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.recent = slices.DeleteFunc(append(m.recent, all), func(old sample) bool { return now.Sub(old.at) > peakWindow+sampleSlack })
+	m.recent = slices.DeleteFunc(append(m.recent, all), func(old sample) bool { return now.Sub(old.at) > peakWindow+sampleTolerance })
 	seconds := max(peakWindow, now.Sub(m.recent[0].at)).Seconds()
 	for i, b := range m.all {
 		if shape, d := m.sites[b].Shape, all.links[i].minus(m.recent[0].links[i]); shape.Kbps > 0 {
@@ -141,7 +131,8 @@ func (m *meter) sample(now time.Time) {
 			s.busiest = s.busiest.most(LinkShare{b, share})
 		}
 	}
-	if m.samples = append(m.samples, s); s.at.Sub(m.samples[0].at) > longestPeriod {
+	m.samples = append(m.samples, s)
+	if s.at.Sub(m.samples[0].at) > longestPeriod {
 		m.samples = m.samples[1:]
 	}
 }
@@ -168,7 +159,7 @@ func (m *meter) peak(since time.Time) (peak Bytes) {
 			from++
 			continue
 		}
-		for s.at.Sub(m.samples[from].at) > peakWindow+sampleSlack {
+		for s.at.Sub(m.samples[from].at) > peakWindow+sampleTolerance {
 			from++
 		}
 		scale := min(1, float64(peakWindow)/float64(s.at.Sub(m.samples[from].at)))

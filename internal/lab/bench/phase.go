@@ -19,6 +19,8 @@ import (
 // A Phase is one measurement on a loaded fleet. It is written as its kind and
 // then any settings, such as "load,speed=10,questions=1000,faults=0.01".
 type Phase struct {
+	// Name is passed on to the phase's Result.
+	Name string
 	text string
 	kind kind
 	// hour numbers the parts of a long phase from 1, and is otherwise 0.
@@ -29,6 +31,7 @@ type Phase struct {
 	duration, gap       time.Duration
 	wait, maxAge, limit time.Duration
 	times, k            int
+	spread              bool
 	window              string
 	by, scopes, alphas  choices
 }
@@ -59,6 +62,7 @@ var kinds = []kind{
 		f.DurationVar(&m.Duration, "for", m.Duration, "how long they ask; from 2h, each hour is checked and reported by itself")
 		f.IntVar(&m.Questions, "questions", 0, "or else how many questions they ask")
 		f.DurationVar(&p.maxAge, "max-age", 0, "the max_age of familiar questions")
+		f.BoolVar(&p.spread, "spread", false, "whether the operators begin at different coordinators, and not all at the first")
 		p.registerAsking(f, 0, 2*time.Minute)
 	}, (*session).askOnSchedule},
 	{"idle", "nobody asks; put it first to see the links with no view in use", func(p *Phase, f *pflag.FlagSet) {

@@ -27,22 +27,36 @@ type FleetReport struct {
 	Uplink       float64 `json:"uplink,omitempty"`
 	CrossTraffic float64 `json:"cross_traffic,omitempty"`
 	Port         string  `json:"coordinator_port,omitempty"`
-	Unshaped     bool    `json:"unshaped"`
 	TBF          bool    `json:"tbf,omitempty"`
 	Coordinators int     `json:"coordinators"`
 	// Hosts is 0 for a simulated fleet.
 	Hosts int `json:"hosts"`
 	// Cores are those of the host that asked.
 	Cores int `json:"cores"`
-	// Audited is how many acknowledged batches were found again after hosts restarted.
-	Audited uint64 `json:"audited_batches"`
-	// Warm means that the coordinators had answered an earlier run.
-	Warm bool `json:"warm,omitempty"`
+	// LeftOutHosts were not ready when the run began. LeftOut are their branches, which were taken off the roster.
+	LeftOutHosts []int `json:"left_out_hosts,omitempty"`
+	LeftOut      []int `json:"left_out_branches,omitempty"`
+	// Audit is set once the record of a run on many hosts has been checked.
+	Audit *Audit `json:"audit,omitempty"`
+}
+
+// An Audit says how far a run on many hosts has shown that acknowledged batches were kept.
+// A branch takes a batch only if it holds all earlier ones, and one that asks for an earlier one is among a Result's Problems.
+type Audit struct {
+	Batches int `json:"batches"`
+	// Unconfirmed counts the branches that took no batch after the last phase.
+	Unconfirmed int `json:"unconfirmed_branches"`
+	// Restarted are the hosts that started again during the run, and Lost those that were silent at its end.
+	Restarted []int `json:"restarted_hosts"`
+	Lost      []int `json:"lost_hosts"`
 }
 
 // A Result is what one phase measured.
 type Result struct {
+	Name  string `json:"name,omitempty"`
 	Phase string `json:"phase"`
+	// CutShort means that the record ends within the phase. Links and processes were then not measured.
+	CutShort bool `json:"cut_short,omitempty"`
 	// Hour numbers the results of a phase of two hours or more, from 1. They keep no Questions.
 	Hour    int     `json:"hour,omitempty"`
 	Seconds float64 `json:"seconds"`
@@ -50,6 +64,8 @@ type Result struct {
 	Conditions []Conditions `json:"conditions,omitempty"`
 	// MeanOut is how many branches were failing, on average.
 	MeanOut float64 `json:"mean_branches_out"`
+	// Absences are the times, in seconds from the start, for which hosts were lost.
+	Absences [][2]float64 `json:"host_absences,omitempty"`
 	// Ports counts the packets at the coordinators' ports, if those have limits.
 	Ports emulator.Counts `json:"ports,omitzero"`
 	// Restarts counts the hosts that started again during the phase.

@@ -104,7 +104,8 @@ func (s Search) run(ctx context.Context, out io.Writer, measure func(Trial) (Rep
 		if ctx.Err() != nil {
 			break
 		}
-		if t.judge(report, err); err != nil {
+		t.judge(report, err)
+		if err != nil {
 			failure = cmp.Or(failure, fmt.Errorf("trial %d: %w", n+1, err))
 		}
 		if t.Badness <= 1 {

@@ -44,7 +44,8 @@ func TestSearchRanksTheBadCases(t *testing.T) {
 	_, rest, _ := strings.Cut(out.String(), "Bad cases: 5.")
 	for _, trial := range []int{4, 6, 3, 2, 1} {
 		var found bool
-		if _, rest, found = strings.Cut(rest, fmt.Sprintln("seed", seeds[trial])); !found {
+		_, rest, found = strings.Cut(rest, fmt.Sprintln("seed", seeds[trial]))
+		if !found {
 			t.Fatalf("trial %d is not in its place among the worst:\n%s", trial+1, &out)
 		}
 	}

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -49,7 +48,6 @@ type session struct {
 	// mu also guards the bench's history.
 	mu        sync.Mutex
 	exchanges []*exchange
-	err       error
 }
 
 // inWindow puts a question in the phase's window. A sliding window stays one, and is shortened as the fleet's hour is.
@@ -88,30 +86,38 @@ func (s *session) send(a operators.Ask, class string, due time.Time) *exchange {
 	if s.bench.report.Fleet.Hosts == 0 {
 		q.Sources = nil // which the HTTP interface adds, and a simulation has none
 	}
-	a.Question = q
+	a.Question, a.Operator = q, s.firstServer(a)
 	if q.Widen {
 		a.Question.Last, a.Question.Since, a.Question.Until = 0, sent.Add(-q.Last), sent
 	}
 	e := &exchange{class: class, question: q, asker: a.Asker, inRush: a.InRush, due: due, sent: sent}
 	s.bench.send(s.ctx, a, s.limit, func(answer *client.Answer, err error) {
 		e.answer, e.err, e.done = answer, err, s.bench.now()
-		s.record(e)
 		if err == nil {
 			e.cases = []oracle.Case{s.bench.oracle.Compact(s.caseOf(e))}
 			e.answer = e.cases[0].Answer
 		}
+		s.record(e)
 	})
 	return e
+}
+
+// firstServer returns the coordinator with which an asker's list begins. Real clients all have the same list.
+func (s *session) firstServer(a operators.Ask) int {
+	if s.spread {
+		return a.Operator
+	}
+	return 0
 }
 
 // sendHistory is send for the history of a key. The point with the most branches missing stands for its answer.
 func (s *session) sendHistory(a operators.Ask, due time.Time) {
 	o := s.bench.oracle
 	shelf := o.Workload.Branches[0].Shelves[0]
-	key := string(o.Workload.AppendKey(nil, workload.NewItem(shelf.Catalogue, (a.HistoryOf-1)%shelf.Len)))
+	key := string(o.Workload.AppendKey(nil, workload.NewItem(shelf.Pool, (a.HistoryOf-1)%shelf.Len)))
 	e := &exchange{class: operators.KeyHistory, question: client.Question{By: "the history of " + key}, inRush: a.InRush, due: due, sent: s.bench.now()}
 	q := client.HistoryQuestion{Key: key, Points: operators.HistoryPoints, Wait: s.wait}
-	s.bench.sendHistory(s.ctx, a.Operator, q, s.limit, func(history *client.History, err error) {
+	s.bench.sendHistory(s.ctx, s.firstServer(a), q, s.limit, func(history *client.History, err error) {
 		e.err, e.done = err, s.bench.now()
 		if err == nil {
 			e.cases = o.Cases(oracle.History{
@@ -137,7 +143,7 @@ func (s *session) caseOf(e *exchange) oracle.Case {
 		c.Sliding = &oracle.Sliding{Last: q.Last, Step: step, Sent: e.sent, Answered: e.done}
 	}
 	if len(q.Sources) > 0 {
-		c.Sources = map[string][]string{"region": regionsOf(s.bench.sites)}
+		c.Sources = map[string][]string{"region": regionsOf(s.bench.selection.sites)}
 	}
 	return c
 }
@@ -155,6 +161,9 @@ func (s *session) record(e *exchange) {
 		s.bench.history.Answered(q, e.done)
 	}
 	s.exchanges = append(s.exchanges, e)
+	if s.bench.recorder != nil {
+		s.bench.recorder.note(event{Exchange: e.recorded()})
+	}
 }
 
 // makeFamiliar asks about a view unless it is familiar. The question counts like any other.
@@ -236,13 +245,10 @@ const lastAcks = 700 * time.Millisecond
 
 // askAlone also counts the bytes that the links carry meanwhile.
 func (s *session) askAlone(class string, q client.Question) {
-	before, err1 := s.bench.wire(s.ctx)
+	before := s.bench.wire()
 	e := s.ask(class, q)
 	s.bench.sleepUntil(s.ctx, s.bench.now().Add(lastAcks))
-	after, err2 := s.bench.wire(s.ctx)
-	if s.err = cmp.Or(s.err, err1, err2); s.err == nil {
-		e.wire = new(after.since(before))
-	}
+	e.wire = new(s.bench.wire().since(before))
 }
 
 func (s *session) askOnTheHour() {

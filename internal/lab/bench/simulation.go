@@ -105,25 +105,21 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	defer fleet.Close()
 	fmt.Fprintf(config.Out, "Loaded %d counters in %.0f s.\n", fleet.Loaded(), time.Since(began).Seconds())
 
-	all := selected(sites, client.Question{})
+	all := selected(sites, nil, client.Question{})
 	s := &simulatedFleet{fleet: fleet, costs: settings.Costs, traffic: w.Spec, sites: sites, failing: map[int]int{}, lastRead: time.Now()}
 	s.meter = newMeter(sites, all, func(branch int) Bytes {
 		up, down := fleet.Carried(branch)
 		return Bytes{up.Bytes, down.Bytes}
 	})
 	s.sample()
-	ledger := oracle.NewReplayer(w, all, fleet.Acknowledged)
-	ledger.Workers = max(settings.Workers, 1)
-	b := &bench{
-		Config: config, testbed: s, sites: sites, gauges: []gauge{s}, midnight: sim.Midnight(),
-		oracle: oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{ledger}},
-	}
+	b := &bench{Config: config, testbed: s, selection: selection{sites: sites}, midnight: sim.Midnight(), oracle: oracle.New(w, fleet.Acknowledged)}
+	b.oracle.Workers = max(settings.Workers, 1)
 	b.report.Fleet = b.describe(w)
 	b.report.Fleet.MeanCounters = fleet.Loaded() / int64(len(sites))
 	return b.runPhases(ctx)
 }
 
-// A simulatedFleet is a testbed, and the gauge of its only host.
+// A simulatedFleet is the testbed of a simulation.
 type simulatedFleet struct {
 	fleet    *sim.Fleet
 	costs    sim.Costs
@@ -180,19 +176,14 @@ func (s *simulatedFleet) awaitReplies() { s.fleet.RunWhile(func() bool { return 
 
 func (s *simulatedFleet) mend(ctx context.Context, next Conditions) error {
 	if s.conditions != next {
-		s.setConditions(Conditions{})
+		s.inflict(Conditions{})
 		s.fleet.RunWhile(func() bool { return ctx.Err() == nil && !s.fleet.Connected() })
 	}
 	return ctx.Err()
 }
 
-func (s *simulatedFleet) inflict(_ context.Context, c Conditions) error {
-	s.setConditions(c)
-	return nil
-}
-
-// setConditions draws the faults that weather would.
-func (s *simulatedFleet) setConditions(c Conditions) {
+// inflict draws the faults that weather would.
+func (s *simulatedFleet) inflict(c Conditions) {
 	if c == s.conditions {
 		return
 	}
@@ -208,7 +199,8 @@ func (s *simulatedFleet) setConditions(c Conditions) {
 	for b := range s.sites {
 		s.setFaults(b, nil)
 	}
-	if s.fleet.Revive(0); c.KillCoordinator > 0 {
+	s.fleet.Revive(0)
+	if c.KillCoordinator > 0 {
 		after(c.KillCoordinator, func() { s.fleet.Kill(0, c.WipeCoordinator) })
 	}
 	if c.ReviveCoordinator > 0 {
@@ -247,9 +239,9 @@ func (s *simulatedFleet) sample() {
 	s.fleet.At(s.now().Add(time.Second), s.sample)
 }
 
-func (s *simulatedFleet) wire(context.Context) (Wire, error) { return s.meter.wire(), nil }
+func (s *simulatedFleet) wire() Wire { return s.meter.wire() }
 
-func (s *simulatedFleet) read(_ context.Context, period time.Duration) (Reading, error) {
+func (s *simulatedFleet) read(_ context.Context, period time.Duration) []Reading {
 	m, usage := s.measured, s.fleet.PeakUsage()
 	m.RealSeconds, m.Views, m.Bytes, m.JobBytes = time.Since(s.lastRead).Seconds(), usage.Views, usage.CacheBytes+usage.JobBytes, usage.JobBytes
 	done := s.fleet.Done()
@@ -265,7 +257,7 @@ func (s *simulatedFleet) read(_ context.Context, period time.Duration) (Reading,
 	}
 	r.Ports.Up, r.Ports.Down = s.fleet.Ports()
 	if err := s.fleet.Err(); err != nil {
-		r.Trouble = err.Error()
+		r.Troubles = []string{err.Error()}
 	}
-	return r, nil
+	return []Reading{r}
 }

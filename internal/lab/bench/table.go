@@ -38,9 +38,6 @@ func (f FleetReport) print(w io.Writer) {
 	if f.TBF {
 		links += " (by Linux's tbf)"
 	}
-	if f.Unshaped {
-		links += " (not emulated)"
-	}
 	hosts := fmt.Sprint("hosts: ", f.Hosts)
 	if f.Hosts == 0 {
 		hosts = "simulated"
@@ -48,12 +45,23 @@ func (f FleetReport) print(w io.Writer) {
 	fmt.Fprintf(w, "Fleet: %s; seed %d; %s, loss %g%%; coordinators: %d; %s; cores here: %d.\n",
 		traffic, t.Seed, links, 100*f.Loss, f.Coordinators, hosts, f.Cores)
 	fmt.Fprintf(w, "Scale: %d branches × %d counters × %g updates/s, where the reference fleet has %d × %d × %d.\n",
-		t.Branches, f.MeanCounters, t.Rate, referenceBranches, referenceCounters, referenceRate)
-	if f.Warm {
-		fmt.Fprintln(w, "WARNING: the coordinators have answered an earlier run. For cold figures, start their slices on empty folders.")
+		t.Branches-len(f.LeftOut), f.MeanCounters, t.Rate, referenceBranches, referenceCounters, referenceRate)
+	if len(f.LeftOutHosts) > 0 {
+		fmt.Fprintf(w, "WARNING: %d hosts were not ready in time, so the run is without their %d branches: %v.\n", len(f.LeftOutHosts), len(f.LeftOut), f.LeftOutHosts)
 	}
-	if f.Audited > 0 {
-		fmt.Fprintf(w, "Hosts that started again found all of their %d acknowledged batches.\n", f.Audited)
+	if a := f.Audit; a != nil {
+		fmt.Fprintf(w, "Branches acknowledged %d batches. Hosts that started again: %v. Hosts that were lost for good: %v.\n", a.Batches, a.Restarted, a.Lost)
+		if a.Unconfirmed > 0 {
+			fmt.Fprintf(w, "WARNING: %d branches took no batch after the last phase, so it is not known whether they still held all of theirs.\n", a.Unconfirmed)
+		}
+	}
+}
+
+func (p *Phase) printHeading(w io.Writer) {
+	if p.hour > 0 {
+		fmt.Fprintf(w, "\n== %s, hour %d\n", p.text, p.hour)
+	} else {
+		fmt.Fprintf(w, "\n== %s\n", p.text)
 	}
 }
 
@@ -73,6 +81,9 @@ func (r Result) print(w io.Writer) {
 		fmt.Fprintf(w, "In the overload, %s asked %d questions: %d had a useful answer and %d were refused.\n", name, a.Questions, a.Useful, a.Refused)
 	}
 	fmt.Fprintf(w, "Ran %.0f s at %.0f updates/s a branch", r.Seconds, r.UpdateRate)
+	if r.CutShort {
+		fmt.Fprint(w, " until the record was cut short")
+	}
 	if r.MeanOut > 0 {
 		fmt.Fprintf(w, ", with %.1f branches failing on average", r.MeanOut)
 	}
@@ -105,7 +116,7 @@ func (r Result) print(w io.Writer) {
 	if in, out := r.Ports.Up, r.Ports.Down; out.Packets > 0 {
 		fmt.Fprintf(w, "Coordinators' ports: in, %d packets passed and %d were dropped; out, %d and %d.\n", in.Packets, in.Drops, out.Packets, out.Drops)
 	}
-	if len(r.Questions) > 0 {
+	if r.CheckSeconds > 0 && len(r.Questions) > 0 {
 		fmt.Fprintf(w, "Checked %d answers in %.1f s: %d wrong", r.Checked, r.CheckSeconds, r.Wrong)
 		if r.ListedOnly > 0 {
 			fmt.Fprintf(w, "; for %d, only the listed keys", r.ListedOnly)

@@ -93,7 +93,7 @@ type weather struct {
 	here map[int]*launch.Branch
 	calm map[int]netmodel.Shape
 
-	// changing is held throughout set and stop, and guards the next three. It is taken before mu.
+	// changing is held throughout join and stop, and guards the next three. It is taken before mu.
 	changing sync.Mutex
 	changes  uint64
 	cancel   context.CancelFunc
@@ -115,11 +115,18 @@ func newWeather(fleet *launch.Fleet, seed uint64) *weather {
 	return w
 }
 
-// set mends the present faults and starts those of c, unless they are the same.
+// set mends the present faults and starts those of c, unless they are the same. It is for a fleet on one host.
 func (w *weather) set(c Conditions) {
+	if present, _ := w.report(); c != present {
+		w.join(c, w.changes+1, time.Now())
+	}
+}
+
+// join puts the host under the run's nth conditions, which began at start, unless it is under them already.
+func (w *weather) join(c Conditions, n uint64, start time.Time) {
 	w.changing.Lock()
 	defer w.changing.Unlock()
-	if present, _ := w.report(); c == present {
+	if n == w.changes {
 		return
 	}
 	w.cancel()
@@ -130,12 +137,13 @@ func (w *weather) set(c Conditions) {
 
 	var ctx context.Context
 	ctx, w.cancel = context.WithCancel(context.Background())
-	w.changes++
-	w.follow(ctx, c)
+	w.changes = n
+	w.follow(ctx, c, start)
 	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 && w.fleet.Coordinators[0].URL == w.fleet.CoordinatorURLs[0] {
 		w.faults.Go(func() {
-			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, time.Now().Add(c.KillCoordinator)) {
-				if victim.Kill(); c.WipeCoordinator {
+			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, start.Add(c.KillCoordinator)) {
+				victim.Kill()
+				if c.WipeCoordinator {
 					w.note(victim.Wipe())
 				}
 				if c.ReviveCoordinator > 0 {
@@ -149,10 +157,10 @@ func (w *weather) set(c Conditions) {
 	}
 }
 
-// follow starts the first faults of c. It then makes each change as it falls due, and mends all
+// follow starts the faults of c that are due by now. It then makes each change as it falls due, and mends all
 // when ctx ends. Every host draws the same schedule, and makes the changes to its own branches.
-func (w *weather) follow(ctx context.Context, c Conditions) {
-	start, schedule := time.Now(), c.schedule(w.seed, w.changes, w.fleet.Sites)
+func (w *weather) follow(ctx context.Context, c Conditions, start time.Time) {
+	schedule := c.schedule(w.seed, w.changes, w.fleet.Sites)
 	mendAll := func() {
 		for _, b := range w.here {
 			w.inflict(b, c, nil)
@@ -166,9 +174,12 @@ func (w *weather) follow(ctx context.Context, c Conditions) {
 		change, more = schedule.Next()
 	}
 
-	mendAll() // which gives each link the loss of c
-	for more && change.At == 0 {
-		advance()
+	due := map[int][]fault.Kind{}
+	for age := time.Since(start); more && change.At <= age; change, more = schedule.Next() {
+		due[change.Branch] = change.Faults
+	}
+	for _, b := range w.here {
+		w.inflict(b, c, due[b.Index]) // which also gives each link the loss of c
 	}
 	w.faults.Go(func() {
 		for more && sleepUntil(ctx, start.Add(change.At)) {
@@ -197,7 +208,8 @@ func (w *weather) inflict(b *launch.Branch, c Conditions, faults []fault.Kind) {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.failure = cmp.Or(w.failure, err); failing && len(faults) == 0 {
+	w.failure = cmp.Or(w.failure, err)
+	if failing && len(faults) == 0 {
 		w.outages[entry].To = time.Now()
 		delete(w.failing, b.Index)
 	}

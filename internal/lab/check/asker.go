@@ -22,7 +22,8 @@ const familiarViews = 12
 func (r *run) keepAsking(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, upTo(rng, 200*time.Millisecond)) {
 		x := r.draw(rng)
-		if r.ask(ctx, x); x.Failure != "" {
+		r.ask(ctx, x)
+		if x.Failure != "" {
 			sleep(ctx, 200*time.Millisecond)
 		}
 	}
@@ -35,7 +36,8 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 	if rng.IntN(10) < 6 {
 		// The first two views are the plain ones, and the early views are asked most.
 		view := min(rng.IntN(familiarViews), rng.IntN(familiarViews))
-		if q.By = counters[view%2]; view >= 2 {
+		q.By = counters[view%2]
+		if view >= 2 {
 			*q = r.view(r.random("view", view))
 		}
 		q.Since, q.Until, q.Last, q.Widen = time.Time{}, time.Time{}, 0, false
@@ -225,7 +227,7 @@ func (r *run) timeRounds(ctx context.Context) {
 		s.Link.Set(trialLink)
 	}
 	// Treetop keeps to its share of the roster's rate, however fast a link has become.
-	r.putRoster(ctx, r.fleet.CoordinatorURLs[0], 0, trialLink.Kbps)
+	r.putRoster(ctx, 0, 0, func(int) int { return trialLink.Kbps })
 	if !r.awaitExact(ctx, 0, func() *Exchange { return topTen(client.Question{Where: r.honest(), Wait: patience / 2}) }) {
 		return
 	}
@@ -249,7 +251,8 @@ func (r *run) timeRounds(ctx context.Context) {
 				if index < 0 {
 					return
 				}
-				if trial.Exchanges = append(trial.Exchanges, index); trial.excess(x) <= 0 {
+				trial.Exchanges = append(trial.Exchanges, index)
+				if trial.excess(x) <= 0 {
 					break
 				}
 			}

@@ -47,6 +47,8 @@ type Config struct {
 	Hour time.Duration
 	// Forgetful gives the fleet a retention, so that branches forget keys.
 	Forgetful bool
+	// Full has every branch reach its key limit with its first batch, and lets the others overflow.
+	Full bool
 	// Rogue makes the last branch one that has been taken over, for the whole run.
 	Rogue bool
 	// Crowds adds larger bursts of questions than the dashboard's, and at times more than a coordinator admits.
@@ -63,10 +65,13 @@ func QuickFleet(seed uint64) launch.Spec {
 // Validate says what is wrong with the configuration, if anything.
 func (c Config) Validate() error {
 	if c.Fleet.Branches < 4 || len(c.Fleet.Run) > 0 || len(c.Fleet.CoordinatorsAt) > 0 {
-		return errors.New("the check needs at least 4 branches, and a whole fleet on loopback: leave out --run and --coordinators-at")
+		return errors.New("the check needs at least 4 branches, and a whole fleet on loopback: leave out --coordinators-at")
 	}
 	if c.Hour != 0 && (c.Hour < ShortHour || c.Hour%time.Second != 0) {
 		return fmt.Errorf("--hour must be whole seconds, and at least %v", ShortHour)
+	}
+	if c.Full && c.Forgetful {
+		return errors.New("a branch that forgets keys does not stay full: leave out --full or --forgetful")
 	}
 	if used, _ := os.ReadDir(c.Fleet.Dir); len(used) > 0 {
 		return errors.New("the check must see every batch that the fleet has ever had: give an empty --dir")
@@ -117,6 +122,9 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		settings = append(settings, counterFlag(counters[firstCounters:]))
 	}
 	spec.BranchArgs, spec.CoordinatorArgs = slices.Concat(spec.BranchArgs, settings), slices.Concat(spec.CoordinatorArgs, settings)
+	if config.Full {
+		spec.BranchArgs = append(spec.BranchArgs, "--key-limit=1")
+	}
 	standing, err := writeStanding()
 	if err != nil {
 		return nil, err
@@ -135,7 +143,10 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		Config: config, calendar: calendar, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
 		http:    &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}},
 		clients: map[int]*client.Client{}, crowdClients: map[int]*client.Client{},
-		record: &Record{Seed: spec.Seed, Calendar: calendar, Forgetful: config.Forgetful, Coordinators: len(fleet.Coordinators)},
+		record: &Record{Seed: spec.Seed, Calendar: calendar, Forgetful: config.Forgetful, Full: config.Full, Coordinators: len(fleet.Coordinators)},
+	}
+	if config.Full {
+		r.traffic.fill()
 	}
 	r.Logger = cmp.Or(r.Logger, slog.New(slog.DiscardHandler))
 	defer r.http.CloseIdleConnections()
@@ -144,11 +155,13 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		if c != anyCoordinator {
 			servers.Servers, servers.Transport = servers.Servers[c:c+1], unforgiving{servers.Transport}
 		}
-		if r.clients[c], err = client.New(servers); err != nil {
+		r.clients[c], err = client.New(servers)
+		if err != nil {
 			return nil, err
 		}
 		servers.Transport = impatient{servers.Transport}
-		if r.crowdClients[c], err = client.New(servers); err != nil {
+		r.crowdClients[c], err = client.New(servers)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -241,6 +254,10 @@ func (r *run) recover(ctx context.Context) bool {
 		func() *Exchange { return topTen(client.Question{Where: r.honest(), Plan: "tput", Wait: patience / 2}) },
 		func() *Exchange {
 			return topTen(client.Question{Where: r.honest(), Prefix: "/tree/", Depth: 2, Suffix: []string{".js"}})
+		},
+		// A filter's text seldom reaches into the prefix by chance.
+		func() *Exchange {
+			return topTen(client.Question{Where: r.honest(), Prefix: "/tree/", Exclude: []string{"e/a"}})
 		},
 		func() *Exchange { return topTen(client.Question{Where: r.steady(), Since: r.calendar.hoursAgo(1)}) },
 		func() *Exchange { return topTen(client.Question{Where: r.steady(), Last: r.calendar.step()}) },
@@ -357,12 +374,16 @@ func (r *run) call(ctx context.Context, method, url, contentType, body string) (
 	if contentType != "" {
 		request.Header.Set("Content-Type", contentType)
 	}
+	if r.Full {
+		request.Header.Set(overflowHeader, "true")
+	}
 	response, err := r.http.Do(request)
 	if err != nil {
 		return 0, []byte(err.Error())
 	}
 	defer response.Body.Close()
-	if reply, err = io.ReadAll(response.Body); err != nil {
+	reply, err = io.ReadAll(response.Body)
+	if err != nil {
 		return 0, []byte(err.Error())
 	}
 	return response.StatusCode, reply

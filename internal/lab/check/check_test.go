@@ -51,7 +51,8 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 			t.Errorf("the run never put %q to the test", promise)
 		}
 	}
-	if record, err = Load(saved); err != nil {
+	record, err = Load(saved)
+	if err != nil {
 		t.Fatal(err)
 	}
 	if again := report(Judge(record)); again != report(verdict) {

@@ -31,7 +31,8 @@ func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
 		}
 		drawn := make([]*Exchange, views)
 		for i := range drawn {
-			if drawn[i] = r.draw(rng); size == flood || rng.IntN(2) == 0 {
+			drawn[i] = r.draw(rng)
+			if size == flood || rng.IntN(2) == 0 {
 				drawn[i] = r.seldom(rng)
 			}
 		}

@@ -1,8 +1,8 @@
 package check
 
 import (
-	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -43,9 +43,16 @@ const (
 	twin       Kind = "twin"        // a second process has a branch's identity
 	wrongClock Kind = "wrong-clock" // a start with a clock that is off
 	relabel    Kind = "relabel"     // a new roster moves every branch to another region
+	rerate     Kind = "rerate"      // for a while the roster gives the links other rates than they have
 
 	// blindStart is recorded as a cut and a kill.
 	blindStart Kind = "blind-start" // a coordinator restarts while a branch is cut off, and so knows it only from its own disk
+
+	// amnesia is recorded as its wipes and its roll-back. Only a lone coordinator can forget every mark at once.
+	amnesia Kind = "amnesia" // a branch and the coordinator lose their disks after an accepted loss, and then the branch's old disk returns
+
+	// blindRestore is recorded as its wipes and its restore. It, too, needs a lone coordinator.
+	blindRestore Kind = "blind-restore" // the coordinator loses its disk, and a branch starts from a backup that lacks a producer
 
 	// addCounters is recorded as a kill of each node.
 	addCounters Kind = "add-counters" // every node in turn is restarted with more counters; a run without it has them from the start
@@ -61,7 +68,7 @@ func Kinds() []Kind {
 	for _, kind := range fault.Kinds() {
 		kinds = append(kinds, Kind(kind))
 	}
-	return append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, blindStart, addCounters)
+	return append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, rerate, blindStart, amnesia, blindRestore, addCounters)
 }
 
 // silences reports whether a branch cannot answer anything while the fault has struck.
@@ -111,6 +118,11 @@ func (r *run) troublemakers() []troublemaker {
 		add(4*time.Second, r.strikeBranch, hangDisk, flap, throttle, lossy, congest)
 	}
 	add(20*time.Second, r.strikeRegion, regional)
+	add(20*time.Second, r.rerate, rerate)
+	if len(r.coordinators) == 1 {
+		add(time.Minute, r.strikeWithAmnesia, amnesia)
+		add(time.Minute, r.restoreBlind, blindRestore)
+	}
 	return all
 }
 
@@ -201,7 +213,8 @@ func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 	comeBack := func(life Life) {
 		unseen := rng.IntN(2) == 0
 		s.Link.Cut(unseen, unseen)
-		if s.start(ctx, life); unseen {
+		s.start(ctx, life)
+		if unseen {
 			s.awaitReplay(ctx, 1)
 			s.Link.Cut(false, false)
 		}
@@ -258,7 +271,8 @@ func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 // runTwin starts a clone of the branch, from an old copy or from a fresh one.
 func (s *site) runTwin(ctx context.Context, rng *rand.Rand) {
 	clone, err := s.Twin()
-	if s.must(err); err != nil {
+	s.must(err)
+	if err != nil {
 		return
 	}
 	if rng.IntN(2) == 0 {
@@ -346,39 +360,138 @@ func (s *server) startBlind(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
+// strikeWithAmnesia leaves no trace of an accepted loss but on an old copy of the branch's disk, and then starts the branch
+// on that copy. It is asked before its producers return, so only the coordinator's new marks can show what it lacks.
+func (r *run) strikeWithAmnesia(ctx context.Context, rng *rand.Rand, _ Kind) {
+	s := oneOf(rng, slices.DeleteFunc(slices.Clone(r.sites), func(s *site) bool { return !takesAnonymous(s.Index) || s == r.rogue })...)
+	r.coordinatorsBusy.Lock()
+	defer r.coordinatorsBusy.Unlock()
+	s.busy.Lock()
+	defer s.busy.Unlock()
+	branch, coordinator := node{branchPart, s.Index}, r.coordinators[0]
+	die := func() { s.kill(ctx) }
+	startEmpty := func() {
+		s.must(s.Wipe())
+		s.start(ctx, Life{Origin: fromNothing})
+		s.awaitReplay(ctx, 0)
+	}
+	s.askAlone(ctx)
+	r.inflict(ctx, branch, wipe, 0, die, startEmpty)
+	s.askAwhile(ctx)
+	s.acceptLoss(ctx, rng, 0, time.Time{})
+	if s.life == nil {
+		return
+	}
+	s.takeCopy()
+	r.inflict(ctx, branch, wipe, 0, die, func() {
+		r.inflict(ctx, coordinator.node, wipe, 0, func() { coordinator.die(ctx) }, func() { r.must(coordinator.Wipe()); coordinator.start(ctx, amnesia) })
+		startEmpty()
+	})
+	s.askAwhile(ctx)
+	r.inflict(ctx, branch, rollBack, 0, die, func() {
+		s.must(s.RestoreData(s.saved("copy")))
+		life := s.launch(s.copy)
+		s.askAwhile(ctx)
+		s.adopt(ctx, life)
+	})
+}
+
+// restoreBlind leaves no trace of one producer on any disk. The branch is asked once the others have replayed, while that one holds back.
+func (r *run) restoreBlind(ctx context.Context, rng *rand.Rand, _ Kind) {
+	s := oneOf(rng, slices.DeleteFunc(slices.Clone(r.sites), func(s *site) bool { return s == r.rogue })...)
+	r.coordinatorsBusy.Lock()
+	defer r.coordinatorsBusy.Unlock()
+	s.busy.Lock()
+	defer s.busy.Unlock()
+	branch, coordinator := node{branchPart, s.Index}, r.coordinators[0]
+	die := func() { s.kill(ctx) }
+	r.inflict(ctx, branch, wipe, 0, die, func() {
+		// The branch is cut off, or its backup would know of that producer by a debt.
+		s.Link.Cut(true, true)
+		defer s.Link.Cut(false, false)
+		s.must(s.Wipe())
+		s.start(ctx, Life{Origin: fromNothing})
+		s.awaitReplay(ctx, 1)
+		s.takeBackup(ctx)
+	})
+	s.awaitReplay(ctx, 0)
+	r.inflict(ctx, branch, restore, 0, die, func() {
+		r.inflict(ctx, coordinator.node, wipe, 0, func() { coordinator.die(ctx) }, func() { r.must(coordinator.Wipe()); coordinator.start(ctx, blindRestore) })
+		s.restoreBackup(ctx)
+		s.start(ctx, s.backup)
+	})
+	s.askAwhile(ctx)
+}
+
+// askAlone asks a question about this branch and no other.
+func (s *site) askAlone(ctx context.Context) {
+	s.ask(ctx, topTen(client.Question{Where: []string{"name=" + s.Name}}))
+}
+
+// askAwhile outlasts a new connection's handshake.
+func (s *site) askAwhile(ctx context.Context) {
+	for range 6 {
+		sleep(ctx, 500*time.Millisecond)
+		s.askAlone(ctx)
+	}
+}
+
 // relabel puts one of two rosters. It may be refused, as when etcd is down.
 func (r *run) relabel(ctx context.Context, rng *rand.Rand, kind Kind) {
 	shift := rng.IntN(2)
 	r.inflict(ctx, node{rosterPart, 0}, kind, 0, func() {
-		r.putRoster(ctx, oneOf(rng, r.fleet.CoordinatorURLs...), shift, 0)
+		r.putRoster(ctx, rng.IntN(len(r.coordinators)), shift, usualRate)
 	}, func() {})
 }
 
-// putRoster sends a coordinator one of the two rosters. Every link has the given rate there, or its usual one if that is 0.
-func (r *run) putRoster(ctx context.Context, url string, shift, kbps int) {
-	roster := "name,kbps,region\n"
-	for i, s := range r.sites {
-		roster += fmt.Sprintf("%s,%d,%s\n", s.Name, cmp.Or(kbps, s.NominalKbps), region(i, len(r.sites), shift))
+// rerate raises some rates in the roster and lowers others, and then puts them back. Either may be refused.
+func (r *run) rerate(ctx context.Context, rng *rand.Rand, kind Kind) {
+	put := func(kbps func(usual int) int) func() {
+		return func() { r.putRoster(ctx, rng.IntN(len(r.coordinators)), rng.IntN(2), kbps) }
 	}
-	r.call(ctx, http.MethodPut, url+"/v1/roster?overwrite=true", "text/csv", roster)
+	wrongRate := func(usual int) int { return oneOf(rng, usual/2, usual, 2*usual, 8*usual) }
+	r.inflict(ctx, node{rosterPart, 0}, kind, outage(rng), put(wrongRate), put(usualRate))
 }
 
-// administer accepts the losses that nothing can replay, and no others: those of
-// anonymous batches, at a branch whose numbered ones are all back.
+func usualRate(usual int) int { return usual }
+
+// putRoster sends a coordinator one of the two rosters. kbps gives each link its rate there.
+func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(usual int) int) {
+	roster := "name,kbps,region\n"
+	for i, s := range r.sites {
+		roster += fmt.Sprintf("%s,%d,%s\n", s.Name, kbps(s.NominalKbps), region(i, len(r.sites), shift))
+	}
+	edit := &Edit{Coordinator: coordinator, Shift: shift, Sent: now()}
+	status, reply := r.call(ctx, http.MethodPut, r.fleet.CoordinatorURLs[coordinator]+"/v1/roster?overwrite=true", "text/csv", roster)
+	var change client.RosterChange
+	if status == http.StatusOK {
+		r.must(json.Unmarshal(reply, &change))
+	}
+	edit.Received, edit.Version = now(), change.Version
+	r.write(func(record *Record) { record.Edits = append(record.Edits, edit) })
+}
+
+// administer accepts the losses that no replay can end, and no others: those of anonymous batches, and
+// restores that no mark vouches for. As the advice is, it waits until the branch's numbered batches are all back.
 func (r *run) administer(ctx context.Context) {
 	rng := r.random("administrator", 0)
 	for c := 0; sleep(ctx, time.Second); c = (c + 1) % len(r.fleet.Coordinators) {
+		asked := now()
 		list, err := r.clients[c].Branches(ctx)
 		if err != nil {
 			continue
 		}
 		for _, b := range list.Branches {
 			i := slices.Index(r.record.Branches, b.Name)
-			if i < 0 || b.State != client.StateBehind || !takesAnonymous(i) || !r.sites[i].busy.TryLock() {
+			var unvouched time.Time
+			if slices.ContainsFunc(b.Warnings, func(w client.Warning) bool { return w.Code == "unvouched" }) {
+				unvouched = asked
+			}
+			if i < 0 || b.State != client.StateBehind || !takesAnonymous(i) && unvouched.IsZero() || !r.sites[i].busy.TryLock() {
 				continue
 			}
 			if s := r.sites[i]; s.lostDisk && s.replaying.Load() == 0 {
-				s.acceptLoss(ctx, rng, c)
+				s.acceptLoss(ctx, rng, c, unvouched)
 			}
 			r.sites[i].busy.Unlock()
 		}
@@ -387,8 +500,8 @@ func (r *run) administer(ctx context.Context) {
 
 // acceptLoss has a coordinator accept the branch's loss. The branch is then often
 // cut off at once, while the coordinators' reports of it are still from before the loss.
-func (s *site) acceptLoss(ctx context.Context, rng *rand.Rand, coordinator int) {
-	f := &Fault{Part: branchPart, Index: s.Index, Kind: acceptLoss, Began: now()}
+func (s *site) acceptLoss(ctx context.Context, rng *rand.Rand, coordinator int, unvouched time.Time) {
+	f := &Fault{Part: branchPart, Index: s.Index, Kind: acceptLoss, Began: now(), Unvouched: unvouched}
 	status, _ := s.call(ctx, http.MethodPost, s.fleet.CoordinatorURLs[coordinator]+"/v1/branches/"+s.Name+"/accept-loss", "application/json", "")
 	f.Ended = now()
 	if status/100 == 2 {

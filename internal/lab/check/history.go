@@ -19,8 +19,8 @@ type history struct {
 	parent *history
 	// acks holds each producer's successful posts, in order of seq.
 	acks [producers][]Post
-	// steps is the acknowledged progress after each reply, in order of time.
-	steps []step
+	// progress is the acknowledged progress after each reply, in order of time.
+	progress []ack
 	// tried is the most that the life can have applied.
 	tried Progress
 	// unanswered counts the anonymous batches in doubt.
@@ -42,7 +42,7 @@ func (h *history) era(hour time.Time, leap time.Duration) *history {
 	return h
 }
 
-type step struct {
+type ack struct {
 	at    time.Time
 	acked Progress
 }
@@ -62,7 +62,8 @@ func newHistory(life *Life, parent *history) *history {
 		switch {
 		case p == anonymous:
 			h.tried[p]++
-			if post.Number = acked[p] + 1; !ok {
+			post.Number = acked[p] + 1
+			if !ok {
 				h.unanswered++
 			}
 		case !post.Skips && post.Status != http.StatusConflict:
@@ -70,7 +71,7 @@ func newHistory(life *Life, parent *history) *history {
 		}
 		if ok && post.Number > acked[p] {
 			acked[p] = post.Number
-			h.steps = append(h.steps, step{post.Received, acked})
+			h.progress = append(h.progress, ack{post.Received, acked})
 		}
 		// A duplicate's seq is the branch's present one: it bounds the batch's own
 		// from above, which is news only while that one is unknown.
@@ -127,9 +128,9 @@ func between(least, most Progress, seq uint64, first int) (found []Progress) {
 
 // ackedBefore is the part of this life's disk that was acknowledged before t.
 func (h *history) ackedBefore(t time.Time) Progress {
-	if i := sort.Search(len(h.steps), func(i int) bool { return !h.steps[i].at.Before(t) }); i > 0 {
+	if i := sort.Search(len(h.progress), func(i int) bool { return !h.progress[i].at.Before(t) }); i > 0 {
 		// Base may hold a batch that was in doubt, but the branch has owned up to it since.
-		return h.steps[i-1].acked
+		return h.progress[i-1].acked
 	}
 	if h.parent == nil {
 		return Progress{}
@@ -167,8 +168,8 @@ func countBefore(times [named][]time.Time, at time.Time) (count Progress) {
 	return count
 }
 
-// floor and ceiling are what all of the candidates hold, and what any of them does.
-func floor(candidates []Progress) Progress {
+// least and most are what all of the candidates hold, and what any of them does.
+func least(candidates []Progress) Progress {
 	p := candidates[0]
 	for _, other := range candidates {
 		p = p.atMost(other)
@@ -176,7 +177,7 @@ func floor(candidates []Progress) Progress {
 	return p
 }
 
-func ceiling(candidates []Progress) (p Progress) {
+func most(candidates []Progress) (p Progress) {
 	for _, other := range candidates {
 		p = p.atLeast(other)
 	}

@@ -29,6 +29,7 @@ const (
 	NewestReport  Promise = "newest-report"  // those are from its newest report
 	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss
 	MissingListed Promise = "missing-listed" // who was left out is listed
+	Rosters       Promise = "roster"         // a confirmed roster is the one in force
 	Fresh         Promise = "fresh"          // snapshots are no older than asked
 	Behind        Promise = "behind"         // a branch known to have lost batches is left out
 	Windows       Promise = "windows"        // a window holds the batches that arrived in it
@@ -38,12 +39,13 @@ const (
 	ThreeRounds   Promise = "three-rounds"   // a question takes at most three round trips
 	Available     Promise = "available"      // no question fails while a coordinator lives
 	RefusesSoon   Promise = "refuses-soon"   // a busy coordinator says so within a second
+	Deadline      Promise = "deadline"       // a question that is admitted ends in time
 	Recovers      Promise = "recovers"       // answers are exact again once faults end
 )
 
 var promises = []Promise{
 	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
-	MissingListed, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Recovers,
+	MissingListed, Rosters, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
 // A Violation is evidence that a promise was broken.
@@ -61,7 +63,7 @@ type judge struct {
 	keys    map[string]int
 	lives   [][]*history // by branch
 	times   []timetable  // by branch
-	// batches[branch][producer][n-1] is batch n.
+	// batches[branch][producer][n-1] is batch n, as its branch must count it.
 	batches [][producers][][]update
 	faults  map[node][]*Fault
 
@@ -104,6 +106,9 @@ func Judge(record *Record) *Verdict {
 		verdict: newVerdict(record),
 	}
 	copy(j.traffic.added, record.Added)
+	if record.Full {
+		j.traffic.fill()
+	}
 	for i, key := range j.traffic.keys {
 		j.keys[key] = i
 	}
@@ -122,10 +127,12 @@ func Judge(record *Record) *Verdict {
 	inParallel(len(byBranch), func(branch int) {
 		j.updates(branch, byBranch[branch])
 		j.freshness(byBranch[branch])
+		j.dates(branch, byBranch[branch])
 		j.rollbacks(branch, byBranch[branch])
 		j.memory(branch, byBranch[branch])
 		j.newestReports(byBranch[branch])
 		j.acceptedLosses(branch, byBranch[branch])
+		j.restores(branch, byBranch[branch])
 		j.windows(branch, byBranch[branch])
 		j.countedOnce(byBranch[branch])
 	})
@@ -154,7 +161,7 @@ func (j *judge) readLives() {
 		j.times[b].add(life)
 		for p, tried := range all[i].tried {
 			for n := uint64(len(j.batches[b][p])); n < min(tried, maxBatches); n++ {
-				j.batches[b][p] = append(j.batches[b][p], j.traffic.batch(b, p, n+1))
+				j.batches[b][p] = append(j.batches[b][p], j.traffic.counted(b, p, n+1))
 			}
 		}
 	}

@@ -22,6 +22,7 @@ func (j *judge) exchange(i int) []*reading {
 			j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.clockInDoubt(x) || j.refusedByRogue(x) || j.notAskedYet(x), "%s", x.Failure)
 		}
 	}
+	j.deadline(i)
 	if x.Failure != "" {
 		return nil
 	}
@@ -33,6 +34,7 @@ func (j *judge) exchange(i int) []*reading {
 		j.scrape(i)
 	}
 	missing := j.attendance(i)
+	j.rosterUsed(i)
 	_, snapshots, _ := x.scope()
 	_, tainted := snapshots[j.Rogue]
 	snapshots = maps.Clone(snapshots)
@@ -57,17 +59,38 @@ func (j *judge) exchange(i int) []*reading {
 	return readings
 }
 
+// deadline checks that a question ends by its deadline, or within 20 s for each of two more rounds.
+func (j *judge) deadline(i int) {
+	x := j.Exchanges[i]
+	// Outside a crowd a refused question is asked again, and a history is many questions. TPUT has no such limit.
+	if !x.InCrowd || x.Points > 0 || x.Question.Plan == "tput" {
+		return
+	}
+	const round, readiness = 20 * time.Second, 15 * time.Second
+	limit := max(30*time.Second, x.Question.Wait) + 2*round
+	for _, f := range j.faults[node{coordinatorPart, x.Coordinator}] {
+		if f.overlaps(x.Sent, x.Received) {
+			limit += f.Ended.Sub(f.Began)
+		}
+	}
+	if j.troubled(node{coordinatorPart, x.Coordinator}, x.Sent.Add(-readiness), x.Sent) {
+		limit += readiness
+	}
+	took := x.Received.Sub(x.Sent)
+	j.ofExchange(i, Deadline, took <= limit, "it took %v, and %s", took, x.outcome())
+}
+
 // A question that is over this quickly cannot have outlived its lease or its connection.
 const quick = 2 * time.Second
 
 // attendance checks that an answer accounts for just the branches asked about, and returns the missing.
 func (j *judge) attendance(i int) map[string]bool {
 	x := j.Exchanges[i]
-	status, snapshots, list := x.scope()
+	status, _, list := x.scope()
 	j.ofExchange(i, MissingListed, (status == client.Exact) == (len(list) == 0), "it is %s with %d branches missing", status, len(list))
 
 	reasons := []client.Reason{client.Unreachable, client.Late, client.Restarted, client.Behind, client.OverBudget}
-	missing, mentioned := map[string]bool{}, map[string]bool{}
+	missing := map[string]bool{}
 	for _, m := range list {
 		j.ofExchange(i, MissingListed, !missing[m.Branch] && slices.Contains(reasons, m.Reason), "%s is listed twice, or for the unknown reason %q", m.Branch, m.Reason)
 		j.ofExchange(i, MissingListed, m.Violation == "" || m.Branch == j.Rogue, "%s is honest, but is blamed: %s", m.Branch, m.Detail)
@@ -75,23 +98,30 @@ func (j *judge) attendance(i int) map[string]bool {
 			cause := j.troubled(node{branchPart, slices.Index(j.Branches, m.Branch)}, x.oldest().Add(-time.Minute), x.Received)
 			j.ofExchange(i, MissingListed, cause, "%s is said to have restarted, but nothing had been done to it: %s", m.Branch, m.Detail)
 		}
-		missing[m.Branch], mentioned[m.Branch] = true, true
+		// A branch that cannot place a window's edge is called behind too.
+		if m.Reason == client.Behind && m.Branch != j.Rogue && !x.windowed() && !j.Forgetful {
+			j.ofExchange(i, MissingListed, j.hadAnotherDisk(m.Branch, x.Received), "%s is said to be behind, but has only ever had its own disk: %s", m.Branch, m.Detail)
+		}
+		missing[m.Branch] = true
 	}
-	for name := range snapshots {
-		mentioned[name] = true
-	}
-	got := slices.Sorted(maps.Keys(mentioned))
+	got := x.branches()
 	one, other := selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1)
 	j.ofExchange(i, MissingListed, slices.Equal(got, one) || slices.Equal(got, other), "it accounts for %v, but the roster selects %v or %v", got, one, other)
 
 	for branch, name := range j.Branches {
 		for _, f := range j.faults[node{branchPart, branch}] {
-			if mentioned[name] && f.Kind.silences() && f.Struck.Before(x.oldest()) && f.Lifted.After(x.Received) {
+			if f.Kind.silences() && f.Struck.Before(x.oldest()) && f.Lifted.After(x.Received) && slices.Contains(got, name) {
 				j.ofExchange(i, MissingListed, missing[name], "%s is counted, but was out of reach (%s) all the while", name, f.Kind)
 			}
 		}
 	}
 	return missing
+}
+
+// hadAnotherDisk reports whether some process with a branch's identity had started on any but its first disk.
+func (j *judge) hadAnotherDisk(name string, before time.Time) bool {
+	branch := slices.Index(j.Branches, name)
+	return branch >= 0 && slices.ContainsFunc(j.lives[branch], func(h *history) bool { return h.disk != j.lives[branch][0] && h.Started.Before(before) })
 }
 
 // read works out which batches a named snapshot stands for.

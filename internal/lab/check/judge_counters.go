@@ -188,7 +188,7 @@ func (j *judge) coverage(x *Exchange, readings []*reading, spans []span, tainted
 			// The time is in whole seconds, by the branch's clock.
 			later := s
 			later.start = s.start.atLeast(j.times[s.branch].sentBefore(since.Add(time.Second - r.life.slowest)))
-			later.start[anonymous] = s.end[anonymous]
+			later.start[anonymous], later.start[greeter] = s.end[anonymous], s.end[greeter] // the timetable has neither
 			if dated && j.leavesOut(later, c) {
 				return finding{Counted, fmt.Sprintf("%s is said to be counted since %v, but a later batch at %s left it out", counter, since, j.Branches[s.branch])}
 			}
@@ -201,11 +201,11 @@ func (j *judge) coverage(x *Exchange, readings []*reading, spans []span, tainted
 	return finding{promise: Counted}
 }
 
-// holdsBatch reports whether a span has a batch whose counters match. The greeting counts nothing, and so leaves nothing out.
+// holdsBatch reports whether a span has a batch whose counters match. An empty greeting counts nothing, and so leaves nothing out.
 func (j *judge) holdsBatch(s span, match func(names []int) bool) bool {
 	for p := range producers {
 		for n := s.start[p] + 1; n <= min(s.end[p], maxBatches); n++ {
-			if p != greeter && match(j.traffic.names(s.branch, p, n)) {
+			if (p != greeter || j.Full) && match(j.traffic.names(s.branch, p, n)) {
 				return true
 			}
 		}
@@ -215,6 +215,9 @@ func (j *judge) holdsBatch(s span, match func(names []int) bool) bool {
 
 // leavesOut reports whether a span surely has a batch that left a counter out.
 func (j *judge) leavesOut(s span, c int) bool {
+	if j.overflows(s, c) {
+		return true
+	}
 	// A counter that is not a default is left out only by the batches before the first that names it.
 	if from := j.traffic.added[s.branch][evictor]; c == evictions && from != 0 && s.end[evictor] >= from {
 		return s.start[evictor]+1 < from
@@ -227,9 +230,13 @@ func (j *judge) leavesOut(s span, c int) bool {
 func (j *judge) mayLeaveOut(s span, c int) bool {
 	from := j.traffic.added[s.branch]
 	switch {
-	case c < firstCounters || s.start == s.end:
+	case s.start == s.end:
 		return false
-	case from == Progress{}:
+	case j.traffic.takesOverflow(s.branch):
+		return true
+	case c < firstCounters:
+		return false
+	case from == Progress{}, j.Full && s.start[greeter] == 0:
 		return true
 	case c == evictions:
 		return s.start[evictor] < from[evictor]

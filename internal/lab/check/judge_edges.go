@@ -54,7 +54,7 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 
 // keepsSince checks that a snapshot leaves out no batch that was first sent after the answer's kept_since.
 func (j *judge) keepsSince(r *reading, keptSince time.Time) {
-	before, start := j.times[r.life.Branch].sentBefore(keptSince.Add(-r.life.slowest)), floor(r.starts)
+	before, start := j.times[r.life.Branch].sentBefore(keptSince.Add(-r.life.slowest)), least(r.starts)
 	for p := range named {
 		j.ofReading(r, Windows, start[p] <= before[p], "it starts after batch %d of producer %d, but only %d were sent before kept_since", start[p], p, before[p])
 	}

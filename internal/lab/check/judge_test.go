@@ -52,6 +52,7 @@ func newStory() story {
 		without("b1", client.Behind, answered(33, "c", Progress{}, Progress{3, 2}, "b", Progress{}, Progress{1, 1})),
 	}
 	since(s.Exchanges[1], at(10))
+	dated(s.Exchanges[3], "b0", at(3))
 	s.Trials = []*Trial{{RoundTrip: 200 * time.Millisecond, Exchanges: []int{0}}}
 	return s
 }
@@ -59,7 +60,7 @@ func newStory() story {
 // answered is an exact answer over the given batches of b0 and b1, counted apart from the judge.
 func answered(t float64, epoch0 string, start0, end0 Progress, epoch1 string, start1, end1 Progress) *Exchange {
 	traffic, totals := newTraffic(1, 2), map[string]client.Count{}
-	answer := &client.Answer{Status: client.Exact, Rounds: 2, Snapshots: map[string]client.Snapshot{}}
+	answer := &client.Answer{Status: client.Exact, Rounds: 2, RosterVersion: 1, Snapshots: map[string]client.Snapshot{}}
 	for _, s := range []span{{0, start0, end0}, {1, start1, end1}} {
 		for p := range named {
 			for n := s.start[p] + 1; n <= s.end[p]; n++ {
@@ -90,6 +91,12 @@ func answered(t float64, epoch0 string, start0, end0 Progress, epoch1 string, st
 
 func since(x *Exchange, t time.Time) { x.Question.Since, x.Answer.Since = t, &t }
 func until(x *Exchange, t time.Time) { x.Question.Until, x.Answer.Until = t, &t }
+
+func dated(x *Exchange, branch string, t time.Time) {
+	snapshot := x.Answer.Snapshots[branch]
+	snapshot.TakenAt = t
+	x.Answer.Snapshots[branch] = snapshot
+}
 
 func without(branch string, reason client.Reason, x *Exchange) *Exchange {
 	x.Answer.Status, x.Answer.Missing = client.Incomplete, []client.Missing{{Branch: branch, Reason: reason}}
@@ -147,6 +154,8 @@ func TestJudge(t *testing.T) {
 	// standing reads at 14 the answer that was found at 3.
 	standing := func(s story, age float64) *Exchange {
 		x := answered(14, "a", none, first, "b", none, first)
+		dated(x, "b0", at(3))
+		dated(x, "b1", at(3))
 		x.Standing, x.Answer.AgeSeconds, x.Scraped = "all", age, map[string]string{"treetop_standing_age_seconds{": fmt.Sprint(age)}
 		for series, value := range seriesOf(x.Answer) {
 			x.Scraped[series] = fmt.Sprint(value)
@@ -160,6 +169,19 @@ func TestJudge(t *testing.T) {
 		s.Exchanges[1] = answered(12, "a", Progress{2, 1}, Progress{2, 1}, "b", first, first)
 		since(s.Exchanges[1], at(10))
 		s.Faults = append(s.Faults, &Fault{Part: coordinatorPart, Kind: wrongClock, Skew: coordinatorSkew, Began: at(4), Ended: at(5)})
+	}
+	slowly := func(s story, took time.Duration) {
+		s.Exchanges[2].InCrowd, s.Exchanges[2].Received = true, s.Exchanges[2].Sent.Add(took)
+	}
+	// edited has version 2 of the roster confirmed at 31. The last answer names some version, and has the branches of the first roster.
+	edited := func(s story, named int64, shift int, faults ...Kind) {
+		s.Edits = []*Edit{{Shift: shift, Sent: at(31), Received: at(31.1), Version: 2}}
+		x := answered(33, "c", none, Progress{3, 2}, "b", none, none)
+		delete(x.Answer.Snapshots, "b1")
+		s.Exchanges[4], x.Question.Where, x.Answer.RosterVersion = x, []string{"region=r00"}, named
+		for _, kind := range faults {
+			s.Faults = append(s.Faults, &Fault{Part: coordinatorPart, Kind: kind, Began: at(31.2), Ended: at(32)})
+		}
 	}
 	wrongCoordinator := &Fault{Part: coordinatorPart, Kind: wrongClock, Began: at(11), Ended: at(13)}
 	for _, test := range []struct {
@@ -226,11 +248,19 @@ func TestJudge(t *testing.T) {
 		{"an old snapshot within max_age", "", func(s story) {
 			s.Exchanges[2] = answered(14, "a", none, first, "b", none, first)
 			s.Exchanges[2].Question.MaxAge = 5 * time.Second
+			dated(s.Exchanges[2], "b0", at(10))
 		}},
 		{"a wiped branch is counted", Behind, func(s story) { s.Exchanges[4] = wiped() }},
 		{"a wiped branch is counted once its loss is accepted", "", func(s story) {
 			s.Exchanges[4] = wiped()
 			s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: acceptLoss, Began: at(32), Ended: at(32.1)})
+		}},
+		{"a coordinator that knows a branch will not vouch for it", Recovers, func(s story) {
+			s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: acceptLoss, Unvouched: at(34), Began: at(34), Ended: at(34.1), AcceptedBy: new(0)})
+		}},
+		{"a wiped coordinator cannot vouch for a branch", "", func(s story) {
+			s.Faults = append(s.Faults, &Fault{Part: coordinatorPart, Kind: wipe, Began: at(31), Ended: at(32)},
+				&Fault{Part: branchPart, Index: 1, Kind: acceptLoss, Unvouched: at(34), Began: at(34), Ended: at(34.1), AcceptedBy: new(0)})
 		}},
 		{"a wiped branch is counted that nobody can know of", "", func(s story) { s.Exchanges, s.Trials = []*Exchange{wiped()}, nil }},
 		{"a wiped branch is counted after a gap", Behind, func(s story) {
@@ -317,6 +347,16 @@ func TestJudge(t *testing.T) {
 		{"a rogue fails a question", Available, func(s story) {
 			s.Rogue, s.Exchanges[1].Answer, s.Exchanges[1].Failure = "b1", nil, "no (HTTP 400)"
 		}},
+		{"a question ends at its last deadline", "", func(s story) { slowly(s, 70*time.Second) }},
+		{"a question outlasts its last deadline", Deadline, func(s story) { slowly(s, 71*time.Second) }},
+		{"a snapshot is dated after a batch that it lacks", OneSnapshot, func(s story) { dated(s.Exchanges[3], "b0", at(17)) }},
+		{"a snapshot is dated before a batch that it holds", OneSnapshot, func(s story) { dated(s.Exchanges[2], "b0", at(9)) }},
+		{"a snapshot is dated after its answer", OneSnapshot, func(s story) { dated(s.Exchanges[0], "b1", at(6)) }},
+		{"a branch that has lost nothing is called behind", MissingListed, func(s story) { s.Exchanges[3].Answer.Missing[0].Reason = client.Behind }},
+		{"a new roster", "", func(s story) { edited(s, 2, 0) }},
+		{"a confirmed roster is lost in a crash", Rosters, func(s story) { edited(s, 1, 0, kill) }},
+		{"a confirmed roster is lost with the disk", "", func(s story) { edited(s, 1, 0, wipe) }},
+		{"a new roster's version with the old one's labels", Rosters, func(s story) { edited(s, 2, 1) }},
 		{"never exact again", Recovers, func(s story) { s.Stuck = []string{"b1 is still behind"} }},
 	} {
 		s := newStory()

@@ -20,10 +20,25 @@ func (j *judge) freshness(readings []*reading) {
 		j.ofReading(r, Fresh, r.life.Ended.After(r.oldest()), "that process had died %v before the question", r.Sent.Sub(r.life.Ended))
 		if r.until.IsZero() {
 			acked := r.life.ackedBefore(r.oldest())
-			j.ofReading(r, Fresh, ceiling(r.ends).covers(acked), "it holds batches %v, but %v had been acknowledged", r.ends, acked)
+			j.ofReading(r, Fresh, most(r.ends).covers(acked), "it holds batches %v, but %v had been acknowledged", r.ends, acked)
 		}
 	}
 }
+
+// dates checks that each snapshot is as old as its taken_at says, which is all that tells how stale a missing branch's bounds are.
+// The time may be off by as much as the branch's clock has been.
+func (j *judge) dates(branch int, readings []*reading) {
+	for _, r := range readings {
+		earliest, latest := r.TakenAt.Add(-r.life.fastest-pinTime), r.TakenAt.Add(pinTime-r.life.slowest)
+		whole := !r.until.IsZero() || most(r.ends).covers(r.life.ackedBefore(earliest))
+		holds, sent := least(r.ends), j.times[branch].sentBefore(latest)
+		holds[greeter], holds[anonymous] = 0, 0 // the timetable has neither
+		j.ofReading(r, OneSnapshot, whole && sent.covers(holds) && earliest.Before(r.Received), "it cannot have been taken at %v", r.TakenAt)
+	}
+}
+
+// pinTime is how long a branch may take from reading its clock to pinning a snapshot.
+const pinTime = time.Second
 
 // markDelay is how long a coordinator may take to save how far a branch had
 // got, and how long another may take to learn of it.
@@ -47,7 +62,7 @@ func (j *judge) rollbacks(branch int, readings []*reading) {
 		if r.missing || !r.until.IsZero() {
 			continue
 		}
-		has := ceiling(r.ends)
+		has := most(r.ends)
 		for _, d := range debts[r.life.disk] {
 			if d.known.Before(r.oldest()) && !forgiven(d.life.Started, r) {
 				j.ofReading(r, Behind, has.covers(d.owed), "it is counted with batches %v, though it has known for %v that it owes %v", has, r.Sent.Sub(d.known), d.owed)
@@ -58,7 +73,7 @@ func (j *judge) rollbacks(branch int, readings []*reading) {
 				continue
 			}
 			for _, w := range witnesses {
-				if mark := floor(w.ends); !has.covers(mark) && !forgiven(w.oldest(), r) && j.remembers(w.Exchange, r.Exchange) {
+				if mark := least(w.ends); !has.covers(mark) && !forgiven(w.oldest(), r) && j.remembers(w.Exchange, r.Exchange) {
 					j.ofReading(r, Behind, false, "it is counted with batches %v, though exchange %d showed %v, %v earlier", has, w.exchange, mark, r.Sent.Sub(w.Received))
 					break
 				}
@@ -112,17 +127,22 @@ func (j *judge) remembers(earlier, later *Exchange) bool {
 		return !j.troubled(node{etcdPart, 0}, from, to)
 	}
 	saved := earlier.Received.Add(markDelay)
-	keeper := node{etcdPart, 0}
-	if j.Coordinators == 1 {
-		keeper = node{coordinatorPart, 0}
-	}
-	if !saved.Before(later.oldest()) || !calm(saw, earlier.Sent.Add(-markDelay), saved) || j.troubled(keeper, earlier.Sent, later.Received, wipe, rollBack) {
+	if !saved.Before(later.oldest()) || !calm(saw, earlier.Sent.Add(-markDelay), saved) || j.storeLost(earlier.Sent, later.Received) {
 		return false
 	}
 	// It has either been listening all along, or started since and had to catch up first.
 	return calm(asked, earlier.Sent.Add(-markDelay), saved) || slices.ContainsFunc(j.faults[asked], func(f *Fault) bool {
 		return f.Kind != pause && f.Lifted.After(saved) && f.Struck.Before(later.Sent)
 	})
+}
+
+// storeLost reports whether the disk that keeps the marks and the roster was lost at some time from from to to.
+func (j *judge) storeLost(from, to time.Time) bool {
+	keeper := node{etcdPart, 0}
+	if j.Coordinators == 1 {
+		keeper = node{coordinatorPart, 0}
+	}
+	return j.troubled(keeper, from, to, wipe, rollBack)
 }
 
 // remembering reports whether a question uses, and adds to, what its coordinator remembers of all time.
@@ -211,6 +231,23 @@ func (j *judge) acceptedLosses(branch int, readings []*reading) {
 	}
 }
 
+// restores checks that a coordinator calls for an acceptance after a restore only if it may have forgotten the branch.
+func (j *judge) restores(branch int, readings []*reading) {
+	n := node{branchPart, branch}
+	for _, f := range j.faults[n] {
+		if f.AcceptedBy == nil || f.Unvouched.IsZero() {
+			continue
+		}
+		warning := &Exchange{Coordinator: *f.AcceptedBy, Sent: f.Unvouched, Received: f.Began}
+		for _, r := range readings {
+			if !r.missing && r.Seq > 0 && j.remembers(r.Exchange, warning) && !j.troubled(n, r.oldest(), f.Began, acceptLoss) {
+				j.ofReading(r, Recovers, false, "it was counted, and yet no mark vouched for its restore %v later", f.Began.Sub(r.Received))
+				break
+			}
+		}
+	}
+}
+
 // windows checks that a window holds the batches that first arrived in it, and
 // no others. A replayed batch thus belongs to no window that a branch can serve.
 // Each edge may be off by as much as the branch's clock has been.
@@ -232,9 +269,9 @@ func (j *judge) windows(branch int, readings []*reading) {
 		// Of each producer, the window may hold batches after mayFrom up to mayTo,
 		// and must hold those after mustFrom up to mustTo.
 		var mayFrom, mustFrom Progress
-		mayTo, mustTo := ceiling(r.ends), r.life.ackedBefore(r.oldest())
+		mayTo, mustTo := most(r.ends), r.life.ackedBefore(r.oldest())
 		if r.missing {
-			mustTo = floor(r.ends)
+			mustTo = least(r.ends)
 		}
 		if !since.IsZero() {
 			mayFrom, mustFrom = times.ackedBefore(early(since)), times.sentBefore(late(since))
@@ -252,10 +289,10 @@ func (j *judge) windows(branch int, readings []*reading) {
 			mayTo, mustTo = times.sentBefore(late(until)), mustTo.atMost(times.ackedBefore(early(until)))
 		}
 		for p := range named {
-			start, end := ceiling(r.starts)[p], floor(r.ends)[p]
+			start, end := most(r.starts)[p], least(r.ends)[p]
 			j.ofReading(r, Windows, start >= end || start >= mayFrom[p] && end <= mayTo[p],
 				"it holds batches %d to %d of producer %d, but only %d to %d can have arrived in the window", start+1, end, p, mayFrom[p]+1, mayTo[p])
-			start, end = floor(r.starts)[p], ceiling(r.ends)[p]
+			start, end = least(r.starts)[p], most(r.ends)[p]
 			j.ofReading(r, Windows, mustFrom[p] >= mustTo[p] || start <= mustFrom[p] && end >= mustTo[p],
 				"it holds batches %d to %d of producer %d, but %d to %d arrived in the window", start+1, end, p, mustFrom[p]+1, mustTo[p])
 		}

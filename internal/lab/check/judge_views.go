@@ -81,8 +81,8 @@ func (j *judge) notAskedYet(x *Exchange) bool {
 	return fresh && strings.Contains(x.Failure, "has no answer yet")
 }
 
-// clockSlack allows for the time between two readings of a clock, on a busy machine.
-const clockSlack = 250 * time.Millisecond
+// clockTolerance allows for the time between two readings of a clock, on a busy machine.
+const clockTolerance = 250 * time.Millisecond
 
 // scrape checks that a standing question's series say just what its answer does.
 func (j *judge) scrape(i int) {
@@ -98,7 +98,7 @@ func (j *judge) scrape(i int) {
 		// The window ended when the question was asked, which was at x.Sent or as much later as the reading took.
 		length, err := strconv.ParseFloat(got["treetop_standing_window_seconds{"], 64)
 		late := since.Add(seconds(length)).Sub(x.Sent)
-		right := err == nil && (!j.clockIsRight(x) || late > -clockSlack && late < x.Received.Sub(x.read)+clockSlack)
+		right := err == nil && (!j.clockIsRight(x) || late > -clockTolerance && late < x.Received.Sub(x.read)+clockTolerance)
 		j.ofExchange(i, Scraped, right, "its window is scraped as %g s from %v, and it was asked at %v", length, since, x.Sent)
 		delete(got, "treetop_standing_window_seconds{")
 	}

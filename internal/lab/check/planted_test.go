@@ -61,7 +61,7 @@ var plantedBugs = []struct {
 		{"store/counters.go", "b.unnamed = ^named", "b.unnamed = 0"},
 	}},
 	{"takes an added counter to have been counted all along", Counted, []Kind{kill, addCounters}, []edit{
-		{"store/counters.go", "s.ledger.Counted[c].LeftOut = item.Span{1, s.ledger.Seq}", ""},
+		{"store/counters.go", "s.manifest.Counted[c].LeftOut = item.Span{1, s.manifest.Seq}", ""},
 	}},
 	{"dates a counter by the first branch to count it", Counted, []Kind{kill, addCounters}, []edit{
 		{"coordinator/coverage.go", "\ts.Branches++\n", "s.Branches++\nif s.since != 0 && gap.Since != 0 {\ns.since = min(s.since, gap.Since)\ngap.Since = s.since\n}\n"},
@@ -70,17 +70,29 @@ var plantedBugs = []struct {
 		{"proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
 		{"schedule/views.go", "bestBound(covering, b.Number,", "bestBound(covering, b.Number^1,"},
 	}},
-	{"keeps a branch's first report", NewestReport, []Kind{kill, cutBoth}, []edit{
+	{"keeps a branch's first report", NewestReport, []Kind{cutBoth}, []edit{
 		{"schedule/views.go", "old.Report == nil || newer", "old.Report == nil || newer && false"},
 	}},
 	{"bounds a branch by a report from before its loss was accepted", AcceptedLoss, []Kind{wipe, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Generation < q.Generations[b]", "false"},
 	}},
 	{"forgets its views when it restarts", StaysBounded, []Kind{pause, blindStart}, []edit{
-		{"engine/files.go", "return e.scheduler.Load(time.Now(), filepath.Base(path), body)", "return nil"},
+		{"engine/files.go", "err = e.scheduler.Load(now, filepath.Base(path), body)", ""},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
 		{"answer/answer.go", "\t\tif !p.Missing {\n", "if !p.Missing || o.Reasons[names[b]].Reason == client.Late {\n"},
+	}},
+	{"calls a branch behind that is only out of reach", MissingListed, []Kind{kill, cutBoth}, []edit{
+		{"answer/answer.go", "\t\tif !p.Missing {\n", "if why := o.Reasons[names[b]]; p.Missing && why.Reason == client.Unreachable {\nwhy.Reason = client.Behind\no.Reasons[names[b]] = why\n}\nif !p.Missing {\n"},
+	}},
+	{"dates a snapshot from its answer", OneSnapshot, []Kind{kill, cutBoth}, []edit{
+		{"engine/answer.go", "time.UnixMilli(s.TakenAtMillis)", "time.Now()"},
+	}},
+	{"applies its roster file at every start", Rosters, []Kind{kill, relabel}, []edit{
+		{"coordinator/rosterfile.go", "always || last != nil && !bytes.Equal(last, hash[:])", "always || last != nil"},
+	}},
+	{"leaves a question in its queue for 71 s", Deadline, []Kind{cutBoth}, []edit{
+		{"engine/engine.go", "\te.observeChanges()\n\tanswered :=", "if q.K == 5 && time.Now().UnixMicro()%20 == 0 {\ntime.Sleep(71 * time.Second)\n}\ne.observeChanges()\nanswered :="},
 	}},
 	{"lets a recent answer serve without max_age", Fresh, []Kind{pause}, []edit{
 		{"schedule/answer.go", "q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge", "q.arrived.Sub(o.Start) <= q.MaxAge+300*time.Millisecond"},
@@ -89,10 +101,19 @@ var plantedBugs = []struct {
 	{"keeps marks by seq alone", Behind, []Kind{rollBack}, []edit{
 		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
 		{"roster/mark.go", "		m.Progress = m.Progress.Join(other.Progress)\n", "		if other.Progress.seq() > m.Progress.seq() {\nm.Progress = other.Progress\n}\n"},
-		{"roster/mark.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
+		{"roster/progress.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
+	}},
+	{"lets an old acceptance excuse a newer loss", Behind, []Kind{amnesia}, []edit{
+		{"roster/mark.go", "m.Forgiven[e.ID] <= other.Generation", "false"},
+	}},
+	{"lets any mark vouch for a restore", Behind, []Kind{blindRestore}, []edit{
+		{"roster/mark.go", "m.Coverage != nil && m.Coverage.Seq > 0 && ", ""},
+	}},
+	{"lets no mark vouch for a restore", Recovers, []Kind{restore}, []edit{
+		{"roster/mark.go", "m.Coverage.Seq > 0 && ", "false && "},
 	}},
 	{"forgets that a gap shows a loss", Behind, []Kind{rollBack, wipe, restore}, []edit{
-		{"store/ledger.go", "return len(l.Owed) > 0 || len(l.Unheard) > 0", "return len(l.Owed) > 0"},
+		{"store/manifest.go", "return len(l.Owed) > 0 || len(l.Unheard) > 0", "return len(l.Owed) > 0"},
 		{"store/commit.go", "if number > last && (first || unheard) {", "if number > last && first && unheard {"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
@@ -120,7 +141,7 @@ var plantedBugs = []struct {
 		{"item/filter.go", "string(key[len(key)-len(text):]) == text", "strings.Contains(string(key), text)"},
 	}},
 	{"counts the depth from the start of the key", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "end := len(m.prefix)", "end := 0"},
+		{"item/filter.go", "end, left := len(m.prefix),", "end, left := 0,"},
 	}},
 	{"bounds a missing branch's groups by its keys", Bounds, []Kind{kill, cutBoth}, []edit{
 		{"item/includes.go", "if s.Depth != 0 || other.Depth != 0 {", "other.Depth *= min(s.Depth, 1)\nif s.Depth != 0 {"},
@@ -144,10 +165,10 @@ var plantedBugs = []struct {
 		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Class: classes[c.Class]}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
+		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Priority: c.Priority}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
 	}},
 	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"fleet/member.go", "// Resume asks", "func (m *Member) Greet() {\nm.branch.mu.Lock()\nv := m.branch.judge()\nm.branch.mu.Unlock()\nif v.usable {\n_, _ = v.session.poll(context.Background())\n}\n}\n\n// Resume asks"},
+		{"fleet/member.go", "// Resume asks", "func (m *Member) Greet() {\nm.branch.mu.Lock()\nv := m.branch.judge()\nm.branch.mu.Unlock()\nif v.usable {\n_, _ = v.session.poll(context.Background(), link.Background)\n}\n}\n\n// Resume asks"},
 		{"engine/call.go", "\te.starts.push(c)\n", "go func() {\nif c.Reads.Take {\nc.member.Greet()\n}\ne.starts.push(c)\n}()\n"},
 	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
@@ -156,8 +177,17 @@ var plantedBugs = []struct {
 	{"refuses a question after two seconds", RefusesSoon, []Kind{cutBoth, slow}, []edit{
 		{"engine/engine.go", "\t\te.metrics.failed(err)\n", "e.metrics.failed(err)\ntime.Sleep(2 * time.Second)\n"},
 	}},
+	{"drops a key that finds no room, in a full fleet", Exact, []Kind{kill}, []edit{
+		{"store/commit.go", "\t\t\tkey, id, slot, known := g.countedAs(b, u)\n", "key, id, slot, known := g.countedAs(b, u)\nif id != u.id {\ncontinue\n}\n"},
+	}},
+	{"takes a batch that overflowed for whole, in a full fleet", Counted, []Kind{kill}, []edit{
+		{"store/counters.go", "next.LeftOut |= next.Named", ""},
+	}},
+	{"takes every batch to overflow, in a full fleet", Counted, []Kind{kill}, []edit{
+		{"store/full.go", "g.full() && g.hasNewKey(b)", "g.full()"},
+	}},
 	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
-		{"store/ledger.go", "		delete(l.Owed, h.producer)\n", ""},
+		{"store/manifest.go", "		delete(l.Owed, h.producer)\n", ""},
 	}},
 }
 
@@ -168,23 +198,33 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			config := Config{Fleet: QuickFleet(*seed), Faults: 40, Answers: 1000, Kinds: bug.faults}
+			config := Config{Fleet: QuickFleet(*seed), Faults: 40, Answers: 1000, Kinds: bug.faults, Full: strings.HasSuffix(bug.name, "in a full fleet")}
 			if bug.breaks == RefusesSoon {
 				config.Crowds, config.Answers = true, 4000
 			}
 			if bug.breaks == AcceptedLoss {
 				config.Faults = 120 // only about one wipe in ten ends in an accepted loss
 			}
+			if bug.faults[0] == amnesia || bug.faults[0] == blindRestore {
+				config.Faults = 2 // each takes up to a minute
+			}
 			config.Fleet.Binary = buildWith(t, bug.edits)
-			record, err := Run(t.Context(), config)
-			if err != nil {
-				t.Fatal(err)
+			// Most bugs show within seconds.
+			short := config
+			short.Faults, short.Answers = min(config.Faults, 6), 150
+			var verdict *Verdict
+			for _, config := range []Config{short, config} {
+				record, err := Run(t.Context(), config)
+				if err != nil {
+					t.Fatal(err)
+				}
+				verdict = Judge(record)
+				t.Logf("seed %d, %d faults: broken %v", *seed, config.Faults, verdict.Broken())
+				if verdict.Broken()[bug.breaks] > 0 {
+					return
+				}
 			}
-			verdict := Judge(record)
-			broken := verdict.Broken()
-			if t.Logf("seed %d: broken %v", *seed, broken); broken[bug.breaks] == 0 {
-				t.Errorf("the check did not find %q broken:\n%s", bug.breaks, report(verdict))
-			}
+			t.Errorf("the check did not find %q broken:\n%s", bug.breaks, report(verdict))
 		})
 	}
 }

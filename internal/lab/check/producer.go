@@ -81,7 +81,8 @@ func (p *producer) send(ctx context.Context, rush uint64) {
 			continue
 		}
 		highest.Store(max(next, highest.Load()))
-		if next++; next <= first+rush {
+		next++
+		if next <= first+rush {
 			continue
 		}
 		if !caughtUp {

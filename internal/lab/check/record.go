@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ type Record struct {
 	Seed uint64
 	Calendar
 	Forgetful    bool
+	Full         bool `json:",omitempty"`
 	Branches     []string
 	Coordinators int
 	// Rogue names the branch whose replies were changed at random, if there was one.
@@ -31,6 +33,7 @@ type Record struct {
 	Lives     []*Life
 	Exchanges []*Exchange
 	Faults    []*Fault
+	Edits     []*Edit
 	Trials    []*Trial
 	// Stuck lists what did not come back once its fault was over.
 	Stuck []string
@@ -131,6 +134,17 @@ func (x *Exchange) scope() (client.Status, map[string]client.Snapshot, []client.
 	return x.Answer.Status, x.Answer.Snapshots, x.Answer.Missing
 }
 
+// branches lists those that the answer counts or lists as missing, sorted.
+func (x *Exchange) branches() []string {
+	_, snapshots, missing := x.scope()
+	names := slices.Collect(maps.Keys(snapshots))
+	for _, m := range missing {
+		names = append(names, m.Branch)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // lacks reports whether the answer lists a branch as missing.
 func (x *Exchange) lacks(branch string) bool {
 	_, _, missing := x.scope()
@@ -178,9 +192,21 @@ type Fault struct {
 	Skew time.Duration `json:",omitempty"`
 	// AcceptedBy is the coordinator that has confirmed an accepted loss, if one has.
 	AcceptedBy *int `json:",omitempty"`
+	// Unvouched is when that coordinator was asked for its warnings, if they called for the acceptance after a restore.
+	Unvouched time.Time `json:",omitzero"`
 }
 
 func (f *Fault) overlaps(from, to time.Time) bool { return f.Began.Before(to) && f.Ended.After(from) }
+
+// An Edit is one attempt to replace the roster.
+type Edit struct {
+	Coordinator int
+	// Shift says which of the two rosters it is.
+	Shift          int
+	Sent, Received time.Time
+	// Version is 0 unless the edit was confirmed. It may then have been applied or not.
+	Version int64
+}
 
 // A Trial times one question on links that all have the same long round trip.
 type Trial struct {

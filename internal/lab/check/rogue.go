@@ -25,7 +25,8 @@ func (s *site) takeOver(ctx context.Context, over <-chan struct{}) {
 		coordinators = append(coordinators, c.Addr)
 	}
 	link, err := s.fleet.Emulator.Add(s.Link.Shape(), coordinators)
-	if s.must(err); err != nil {
+	s.must(err)
+	if err != nil {
 		return
 	}
 	mutator := rogue.NewMutator(s.Fleet.Seed, lieChance)
@@ -33,7 +34,8 @@ func (s *site) takeOver(ctx context.Context, over <-chan struct{}) {
 		BranchIdentity: s.Identity, CoordinatorIdentity: filepath.Join(filepath.Dir(s.Identity), "coordinator.pem"),
 		Coordinators: link.Addrs(), Tamper: mutator.Tamper,
 	})
-	if s.must(err); err != nil {
+	s.must(err)
+	if err != nil {
 		return
 	}
 	defer relay.Close()
@@ -52,7 +54,8 @@ func (s *site) takeOver(ctx context.Context, over <-chan struct{}) {
 		// A rogue that has put itself in debt, or given a bad hello, is no longer asked anything.
 		limited, cancel := context.WithTimeout(ctx, time.Second)
 		s.call(limited, http.MethodPost, oneOf(rng, s.fleet.CoordinatorURLs...)+"/v1/branches/"+s.Name+"/accept-loss", "application/json", "")
-		if cancel(); rng.IntN(5) == 0 {
+		cancel()
+		if rng.IntN(5) == 0 {
 			relay.Reconnect()
 		}
 	}
@@ -77,7 +80,8 @@ func (j *judge) taintedFigures(x *Exchange, spans []span, unbounded bool) []find
 	totals := j.items(x.Question, spans, slices.Index(counters[:], x.Question.By))
 	uppers := map[string]*client.Count{}
 	for _, it := range x.Answer.Items {
-		if uppers[it.Key] = it.Upper; x.Answer.Status == client.Exact && (it.Total == nil || it.Upper == nil || *it.Total != *it.Upper) {
+		uppers[it.Key] = it.Upper
+		if x.Answer.Status == client.Exact && (it.Total == nil || it.Upper == nil || *it.Total != *it.Upper) {
 			return []finding{{Exact, fmt.Sprintf("%.60q has the total %s, and the upper bound %s", it.Key, show(it.Total), show(it.Upper))}}
 		}
 	}

@@ -59,10 +59,15 @@ func (s *site) open(ctx context.Context) {
 
 // start starts the branch on the disk that life describes, which is in place.
 func (s *site) start(ctx context.Context, life Life, args ...string) {
+	s.adopt(ctx, s.launch(life, args...))
+}
+
+// launch starts the process, but sends it nothing.
+func (s *site) launch(life Life, args ...string) *Life {
 	s.lostDisk = s.lostDisk || life.Origin != fromOwnDisk
 	life.Started = now()
 	s.must(s.Start(slices.Concat(skewArgs(life.Skew), s.counterArgs(), args)...))
-	s.adopt(ctx, &life)
+	return &life
 }
 
 func (s *site) adopt(ctx context.Context, life *Life) {

@@ -11,7 +11,7 @@ import (
 const (
 	// Producers below named send numbered batches, all at once.
 	named = 3
-	// The greeter has one batch, which counts nothing. It is sent to every new
+	// The greeter has one batch, which counts nothing unless the fleet is full. It is sent to every new
 	// process, whose reply gives away its epoch and its seq.
 	greeter = named
 	// The anonymous producer sends one batch again and again, with no number.
@@ -63,6 +63,8 @@ type family struct{ first, size int }
 
 func (f family) at(i int) int { return f.first + i%f.size }
 
+func (f family) has(key int) bool { return f.first <= key && key < f.first+f.size }
+
 // skewed picks a key with Zipf's law.
 func (f family) skewed(rng *rand.Rand) int {
 	return f.at(int(math.Pow(float64(f.size+1), rng.Float64())) - 1)
@@ -75,6 +77,8 @@ type traffic struct {
 	keys []string
 	// added is as in Record.
 	added []Progress
+	// full is as in Config.
+	full bool
 
 	shared family   // one catalogue, popular everywhere
 	own    []family // seen at one branch only
@@ -127,12 +131,18 @@ func (t *traffic) addTree(dir string, depth int) {
 }
 
 func (t *traffic) someKey(rng *rand.Rand) string {
+	if t.full && rng.IntN(4) == 0 {
+		return otherKey
+	}
 	return t.keys[oneOf(rng, t.shared.skewed(rng), t.huge.first, t.odd.at(rng.IntN(100)), rng.IntN(len(t.keys)))]
 }
 
 func (t *traffic) batch(branch, producer int, number uint64) []update {
 	switch producer {
 	case greeter:
+		if t.full {
+			return t.filling(branch)
+		}
 		return []update{{key: t.zero.at(0)}}
 	case anonymous:
 		return []update{{t.shared.at(branch), values{1, 1000}}}

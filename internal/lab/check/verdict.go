@@ -22,7 +22,7 @@ type Verdict struct {
 	Seen map[string]map[string]int
 }
 
-var topics = []string{"batches", "faults", "answers", "questions", "selections", "rounds", "openings", "sharing", "missing"}
+var topics = []string{"batches", "faults", "answers", "questions", "selections", "rounds", "waits", "openings", "sharing", "missing"}
 
 func newVerdict(record *Record) *Verdict {
 	v := &Verdict{Tests: map[Promise]int{}, Seen: map[string]map[string]int{}}
@@ -54,6 +54,9 @@ func newVerdict(record *Record) *Verdict {
 			v.Seen["selections"][x.selection()]++
 		}
 		v.Seen["answers"][string(status)]++
+		if x.InCrowd && x.Question.Wait == 0 && x.Question.Plan != "tput" {
+			v.Seen["waits"][x.punctuality()]++
+		}
 		if x.Answer != nil {
 			v.Seen["rounds"][fmt.Sprint("in ", x.Answer.Rounds)]++
 		}
@@ -112,7 +115,8 @@ func (v *Verdict) Print(w io.Writer, few int) {
 	}
 	shown := map[Promise]int{}
 	for _, violation := range v.Violations {
-		if shown[violation.Promise]++; shown[violation.Promise] <= few {
+		shown[violation.Promise]++
+		if shown[violation.Promise] <= few {
 			fmt.Fprintf(w, "\n%s broken at %s by %s:\n  %s\n", violation.Promise, violation.At.Format("15:04:05.000"), violation.Where, violation.What)
 		}
 	}
@@ -164,6 +168,14 @@ func (x *Exchange) selection() string {
 		return "filtered"
 	}
 	return "plain"
+}
+
+// punctuality says whether a question was answered within the 20 s for which it was admitted. That is an estimate, and no promise.
+func (x *Exchange) punctuality() string {
+	if x.Received.Sub(x.Sent) > 20*time.Second {
+		return "beyond the budget"
+	}
+	return "within the budget"
 }
 
 func (x *Exchange) sharing() string {

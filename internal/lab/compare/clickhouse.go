@@ -170,7 +170,8 @@ func (s server) entries(ctx context.Context, sql string) ([]entry, error) {
 	for i, line := range lines {
 		key, number, _ := strings.Cut(line, "\t")
 		list[i].key = key
-		if list[i].total, err = strconv.ParseUint(number, 10, 64); err != nil {
+		list[i].total, err = strconv.ParseUint(number, 10, 64)
+		if err != nil {
 			return nil, fmt.Errorf("ClickHouse's reply: %w", err)
 		}
 	}

@@ -65,7 +65,8 @@ type server struct{ http, native string }
 func findClickHouse() (path string, err error) {
 	// Debian keeps servers where an ordinary user's PATH does not look.
 	for _, name := range []string{"clickhouse-server", "/usr/sbin/clickhouse-server"} {
-		if path, err = exec.LookPath(name); err == nil {
+		path, err = exec.LookPath(name)
+		if err == nil {
 			return path, nil
 		}
 	}
@@ -74,7 +75,8 @@ func findClickHouse() (path string, err error) {
 
 // start starts servers that end with the fleet. Call close even if it fails.
 func (c *cluster) start(ctx context.Context, program string, fleet *launch.Fleet, unshaped bool) (err error) {
-	if c.shards, err = startServer(ctx, program, fleet, "shards", ""); err != nil {
+	c.shards, err = startServer(ctx, program, fleet, "shards", "")
+	if err != nil {
 		return err
 	}
 	var shards strings.Builder
@@ -105,10 +107,12 @@ func (c *cluster) close() {
 }
 
 func startServer(ctx context.Context, program string, fleet *launch.Fleet, name, clusters string) (s server, err error) {
-	if s.http, err = fleet.NewAddress(); err != nil {
+	s.http, err = fleet.NewAddress()
+	if err != nil {
 		return s, err
 	}
-	if s.native, err = fleet.NewAddress(); err != nil {
+	s.native, err = fleet.NewAddress()
+	if err != nil {
 		return s, err
 	}
 	dir, err := os.MkdirTemp(filepath.Join(fleet.Dir, "data"), "clickhouse+")
@@ -144,7 +148,8 @@ func (c *cluster) load(ctx context.Context, w *workload.Workload) error {
 			const insertRows = 500_000
 			var rows []workload.Update
 			for n := uint64(1); n <= b.LoadBatches; n++ {
-				if rows = w.AppendBatch(rows, i, n); len(rows) < insertRows && n < b.LoadBatches {
+				rows = w.AppendBatch(rows, i, n)
+				if len(rows) < insertRows && n < b.LoadBatches {
 					continue
 				}
 				if _, err := c.shards.query(loading, "INSERT INTO "+table+" FORMAT TabSeparatedWithNames", w.AppendTSV(nil, rows)); err != nil {

@@ -100,8 +100,8 @@ func TestRelayCarriesAllAndThenCloses(t *testing.T) {
 	}
 }
 
-// plainMark is OneRound done the slow and obvious way.
-func plainMark(w *workload.Workload, live uint64, view View, k int) Mark {
+// plainScore is OneRound done the slow and obvious way.
+func plainScore(w *workload.Workload, live uint64, view View, k int) Score {
 	top := func(totals map[string]uint64, n int) []string {
 		keys := slices.SortedFunc(maps.Keys(totals), func(a, b string) int {
 			return cmp.Or(cmp.Compare(totals[b], totals[a]), strings.Compare(a, b))
@@ -123,38 +123,38 @@ func plainMark(w *workload.Workload, live uint64, view View, k int) Mark {
 			reported[key] += own[key]
 		}
 	}
-	mark, trueList := Mark{View: view, K: k}, top(truth, k)
+	score, trueList := Score{View: view, K: k}, top(truth, k)
 	for _, key := range top(reported, k) {
 		if truth[key] < truth[trueList[len(trueList)-1]] {
-			mark.Intruders++
+			score.Intruders++
 		}
 		if reported[key] != truth[key] {
-			mark.Short++
-			mark.Shortfall = max(mark.Shortfall, 1-float64(reported[key])/float64(truth[key]))
+			score.Short++
+			score.Shortfall = max(score.Shortfall, 1-float64(reported[key])/float64(truth[key]))
 		}
 	}
-	return mark
+	return score
 }
 
 func TestOneRoundAgainstPlainSums(t *testing.T) {
 	const live = 3
-	var all []Mark
+	var all []Score
 	for i, shape := range []string{"shared", "mixed", "buried", "disjoint", "lopsided", "drifting", "flat"} {
 		// Over 48 branches, so that some regions have two and others one.
 		w, err := workload.New(workload.Spec{Shape: shape, Seed: uint64(40 + i), Branches: 60, Counters: 300, Age: time.Minute, Rate: 50, Interval: time.Second})
 		if err != nil {
 			t.Fatal(err)
 		}
-		marks, err := OneRound(t.Context(), w, live, []View{{0, ""}, {1, "/img/"}, {1, "/docs/3/"}}, []int{5, 30})
+		scores, err := OneRound(t.Context(), w, live, []View{{0, ""}, {1, "/img/"}, {1, "/docs/3/"}}, []int{5, 30})
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, got := range marks {
-			if want := plainMark(w, live, got.View, got.K); got != want {
+		for _, got := range scores {
+			if want := plainScore(w, live, got.View, got.K); got != want {
 				t.Errorf("%s: got %+v, want %+v", shape, got, want)
 			}
 		}
-		all = append(all, marks...)
+		all = append(all, scores...)
 	}
 	if s := Summarize(all, 30); s.WrongLists == 0 || s.WrongTotals == s.Asked {
 		t.Errorf("the cases must include both right and wrong answers: %+v", s)

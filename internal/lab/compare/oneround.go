@@ -24,8 +24,8 @@ type View struct {
 	Prefix  string
 }
 
-// A Mark says how far the one-round answer to a question is from the truth.
-type Mark struct {
+// A Score says how far the one-round answer to a question is from the truth.
+type Score struct {
 	View
 	K int
 	// Intruders are listed keys whose true totals are below the true k-th.
@@ -36,24 +36,24 @@ type Mark struct {
 }
 
 // OneRound answers a question for each view and k by adding up each site's top
-// 1.5k + 10, and marks it against the true totals. The sites hold their load and
+// 1.5k + 10, and scores it against the true totals. The sites hold their load and
 // so many live batches.
-func OneRound(ctx context.Context, w *workload.Workload, live uint64, views []View, ks []int) ([]Mark, error) {
+func OneRound(ctx context.Context, w *workload.Workload, live uint64, views []View, ks []int) ([]Score, error) {
 	depth := shardSize(slices.Max(ks))
 	// The true totals of what several branches hold are summed in full. Any other
 	// key can be in the true list only if it is among its one branch's leaders.
 	holders, lens := map[uint32]int{}, map[uint32]int{}
 	for _, b := range w.Branches {
 		for _, s := range b.Shelves {
-			holders[s.Catalogue]++
-			lens[s.Catalogue] = max(lens[s.Catalogue], s.Len)
+			holders[s.Pool]++
+			lens[s.Pool] = max(lens[s.Pool], s.Len)
 		}
 	}
 	var mu sync.Mutex
 	common := counts{}
-	for catalogue, n := range lens {
-		if holders[catalogue] > 1 {
-			common[catalogue] = make([][ranked]uint64, n)
+	for pool, n := range lens {
+		if holders[pool] > 1 {
+			common[pool] = make([][ranked]uint64, n)
 		}
 	}
 	local := make([][][]leader, len(w.Branches)) // by branch and view
@@ -76,12 +76,12 @@ func OneRound(ctx context.Context, w *workload.Workload, live uint64, views []Vi
 		return nil, err
 	}
 
-	var marks []Mark
+	var scores []Score
 	for v, truth := range common.leaders(w, views, depth) {
 		view := views[v]
 		for _, lists := range local {
 			for _, l := range lists[v] {
-				if common[l.item.Catalogue()] == nil {
+				if common[l.item.Pool()] == nil {
 					truth = append(truth, l)
 				}
 			}
@@ -95,52 +95,52 @@ func OneRound(ctx context.Context, w *workload.Workload, live uint64, views []Vi
 					sums[l.item] = l
 				}
 			}
-			mark := Mark{View: view, K: k}
+			score := Score{View: view, K: k}
 			for _, l := range best(slices.Collect(maps.Values(sums)), k) {
 				total := l.total
-				if shelf := common[l.item.Catalogue()]; shelf != nil {
+				if shelf := common[l.item.Pool()]; shelf != nil {
 					total = shelf[l.item.Rank()][view.Counter]
 				}
 				if total < truth[min(k, len(truth))-1].total {
-					mark.Intruders++
+					score.Intruders++
 				}
 				if l.total < total {
-					mark.Short++
-					mark.Shortfall = max(mark.Shortfall, 1-float64(l.total)/float64(total))
+					score.Short++
+					score.Shortfall = max(score.Shortfall, 1-float64(l.total)/float64(total))
 				}
 			}
-			marks = append(marks, mark)
+			scores = append(scores, score)
 		}
 	}
-	return marks, nil
+	return scores, nil
 }
 
 // ranked is how many of the workload's counters are compared: requests and bytes_saved.
 const ranked = 2
 
-// counts holds those counters of items, by catalogue and rank.
+// counts holds those counters of items, by pool and rank.
 type counts map[uint32][][ranked]uint64
 
 func countBranch(w *workload.Workload, branch int, live uint64) counts {
 	c := counts{}
 	for _, s := range w.Branches[branch].Shelves {
-		c[s.Catalogue] = make([][ranked]uint64, s.Len)
+		c[s.Pool] = make([][ranked]uint64, s.Len)
 	}
 	var rows []workload.Update
 	for n := range w.Branches[branch].LoadBatches + live {
 		rows = w.AppendBatch(rows[:0], branch, n+1)
 		for _, u := range rows {
-			values := &c[u.Item.Catalogue()][u.Item.Rank()]
+			values := &c[u.Item.Pool()][u.Item.Rank()]
 			values[0], values[1] = values[0]+u.Values[0], values[1]+u.Values[1]
 		}
 	}
 	return c
 }
 
-// add takes in those of other's catalogues that c has.
+// add takes in those of other's pools that c has.
 func (c counts) add(other counts) {
-	for catalogue, shelf := range other {
-		if sums := c[catalogue]; sums != nil {
+	for pool, shelf := range other {
+		if sums := c[pool]; sums != nil {
 			for rank, values := range shelf {
 				sums[rank][0] += values[0]
 				sums[rank][1] += values[1]
@@ -159,9 +159,9 @@ func (c counts) leaders(w *workload.Workload, views []View, n int) [][]leader {
 	lists := make([][]leader, len(views))
 	// Nothing below its floor can enter a list, which saves making most keys.
 	floors := slices.Repeat([]uint64{1}, len(views))
-	for catalogue, shelf := range c {
+	for pool, shelf := range c {
 		for rank, values := range shelf {
-			item, key := workload.NewItem(catalogue, rank), ""
+			item, key := workload.NewItem(pool, rank), ""
 			for v, view := range views {
 				total := values[view.Counter]
 				if total < floors[v] {
@@ -173,7 +173,8 @@ func (c counts) leaders(w *workload.Workload, views []View, n int) [][]leader {
 				if !strings.HasPrefix(key, view.Prefix) {
 					continue
 				}
-				if lists[v] = append(lists[v], leader{item, entry{key, total}}); len(lists[v]) == 2*n {
+				lists[v] = append(lists[v], leader{item, entry{key, total}})
+				if len(lists[v]) == 2*n {
 					lists[v] = best(lists[v], n)
 					floors[v] = lists[v][n-1].total
 				}
@@ -215,9 +216,9 @@ type Summary struct {
 	Shortfall                      float64
 }
 
-// Summarize sums up those of the marks that are for k.
-func Summarize(marks []Mark, k int) (s Summary) {
-	for _, m := range marks {
+// Summarize sums up those of the scores that are for k.
+func Summarize(scores []Score, k int) (s Summary) {
+	for _, m := range scores {
 		if m.K != k {
 			continue
 		}

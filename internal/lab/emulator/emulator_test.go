@@ -162,7 +162,8 @@ func TestLinksShareTheirTargetsPort(t *testing.T) {
 	}
 	for way, exchange := range bothWays {
 		start := time.Now()
-		if exchange(); time.Since(start) < (20+50+50)*ms {
+		exchange()
+		if time.Since(start) < (20+50+50)*ms {
 			t.Errorf("way %d: two packets took %v; a link and two turns at the port need 120 ms", way, time.Since(start))
 		}
 	}

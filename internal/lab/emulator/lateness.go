@@ -62,7 +62,8 @@ func (l Lateness) Packets() (n int64) {
 func (l Lateness) Quantile(q float64) time.Duration {
 	left := int64(math.Ceil(q * float64(l.Packets())))
 	for i, count := range l.Buckets {
-		if left -= count; left <= 0 && count > 0 {
+		left -= count
+		if left <= 0 && count > 0 {
 			return time.Duration(float64(firstEdge) * math.Exp2(float64(i)/bucketsPerDoubling))
 		}
 	}

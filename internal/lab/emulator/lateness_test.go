@@ -22,10 +22,12 @@ func TestLatenessVerdict(t *testing.T) {
 	if recent := l.Since(early); recent.KeptTime() || recent.Packets() != 10 {
 		t.Errorf("with all late: %v", recent)
 	}
-	if l.record(Tolerance + 1); l.KeptTime() {
+	l.record(Tolerance + 1)
+	if l.KeptTime() {
 		t.Errorf("with over 1%% late: %v", l)
 	}
-	if early.Missed++; early.KeptTime() {
+	early.Missed++
+	if early.KeptTime() {
 		t.Errorf("with a packet missed: %v", early)
 	}
 }

@@ -58,10 +58,12 @@ type poller struct {
 func newPoller() (*poller, error) {
 	p := new(poller)
 	var err error
-	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return nil, fmt.Errorf("making an epoll: %w", err)
 	}
-	if p.interrupter, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil {
+	p.interrupter, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err == nil {
 		err = p.watch(p.interrupter, interruptID)
 	}
 	if err != nil {
@@ -154,7 +156,8 @@ func (p *poller) read(s *socket) (datagrams []datagram, missed int64) {
 			if err != nil {
 				break
 			}
-			switch control = rest; header.Type {
+			control = rest
+			switch header.Type {
 			case unix.SCM_TIMESTAMPNS:
 				d.age = time.Duration(max(0, now-(*unix.Timespec)(unsafe.Pointer(&value[0])).Nano()))
 			case unix.SO_RXQ_OVFL:

@@ -28,7 +28,8 @@ func TestTheShareFailsAtAllTimesAndInEveryWay(t *testing.T) {
 	list := changes(s, 1, 2400, 3*time.Hour)
 	failing, atFirst := map[int]bool{}, map[Kind]bool{}
 	for i, c := range list[:len(list)-1] {
-		if delete(failing, c.Branch); len(c.Faults) > 0 {
+		delete(failing, c.Branch)
+		if len(c.Faults) > 0 {
 			failing[c.Branch] = true
 		}
 		if c.At == 0 {

@@ -39,7 +39,8 @@ func newAccess(coordinator *pki.Identity, dir string) (a Access, err error) {
 	if err := errors.Join(tokenErr, seedErr); err != nil {
 		return a, err
 	}
-	if a.key, err = ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:]); err != nil {
+	a.key, err = ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:])
+	if err != nil {
 		return a, err
 	}
 	template := certificate("Treetop lab")
@@ -48,7 +49,8 @@ func newAccess(coordinator *pki.Identity, dir string) (a Access, err error) {
 	if err != nil {
 		return a, err
 	}
-	if a.authority, err = x509.ParseCertificate(der); err != nil {
+	a.authority, err = x509.ParseCertificate(der)
+	if err != nil {
 		return a, err
 	}
 	a.Token, a.RootCAs = hex.EncodeToString(token[:]), x509.NewCertPool()

@@ -28,7 +28,8 @@ func newAddressBook() (*addressBook, error) {
 	for range 100 {
 		ip := netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), 1})
 		book := &addressBook{last: netip.AddrPortFrom(ip, claimPort)}
-		if book.claim, err = net.Listen("tcp4", book.last.String()); err == nil {
+		book.claim, err = net.Listen("tcp4", book.last.String())
+		if err == nil {
 			return book, nil
 		}
 	}
@@ -43,7 +44,8 @@ func (b *addressBook) next() (string, error) {
 	err := errors.New("all are handed out")
 	for b.last.Port() < lastPort {
 		b.last = netip.AddrPortFrom(b.last.Addr(), b.last.Port()+1)
-		if err = checkFree(b.last.String()); err == nil {
+		err = checkFree(b.last.String())
+		if err == nil {
 			return b.last.String(), nil
 		}
 	}
@@ -70,9 +72,9 @@ func isLoopback(addr string) bool {
 	return host == "localhost" || err == nil && ip.IsLoopback()
 }
 
-// listenAddress returns where a node listens that others know as addr. A host
+// ListenAddress returns where a node listens that others know as addr. A host
 // may not own the address by which it is known, so it listens at all of its own.
-func listenAddress(addr string) string {
+func ListenAddress(addr string) string {
 	if isLoopback(addr) {
 		return addr
 	}

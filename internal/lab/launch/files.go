@@ -16,12 +16,16 @@ import (
 // none of it need survive a power loss but the authority, which pki syncs.
 
 func (f *Fleet) writeRoster() error {
+	f.Roster = filepath.Join(f.Dir, "roster.csv")
+	return os.WriteFile(f.Roster, rosterOf(f.Sites), 0o644)
+}
+
+func rosterOf(sites []Site) []byte {
 	text := []byte("name,kbps,region\n")
-	for _, site := range f.Sites {
+	for _, site := range sites {
 		text = fmt.Appendf(text, "%s,%d,%s\n", site.Name, site.NominalKbps, site.Region)
 	}
-	f.Roster = filepath.Join(f.Dir, "roster.csv")
-	return os.WriteFile(f.Roster, text, 0o644)
+	return text
 }
 
 func (f *Fleet) identity(name string) string { return filepath.Join(f.Dir, "pki", name+".pem") }
@@ -37,7 +41,8 @@ func (f *Fleet) writeIdentities(l layout) error {
 	if err != nil {
 		return err
 	}
-	if f.Access, err = newAccess(coordinator, filepath.Join(f.Dir, "pki")); err != nil {
+	f.Access, err = newAccess(coordinator, filepath.Join(f.Dir, "pki"))
+	if err != nil {
 		return err
 	}
 	var group errgroup.Group

@@ -99,7 +99,8 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 		intercept = nil
 	}
 	f.branchParent = newParent(intercept)
-	if err = f.prepare(l); err == nil {
+	err = f.prepare(l)
+	if err == nil {
 		err = f.start(ctx)
 	}
 	if err != nil {
@@ -111,7 +112,8 @@ func Start(ctx context.Context, spec Spec) (*Fleet, error) {
 
 // prepare writes the fleet's files and lays out its nodes, without starting any.
 func (f *Fleet) prepare(l layout) (err error) {
-	if f.Binary, err = findBinary(f.spec.Binary); err != nil {
+	f.Binary, err = findBinary(f.spec.Binary)
+	if err != nil {
 		return err
 	}
 	if err := f.claimDir(); err != nil {
@@ -239,16 +241,17 @@ func (f *Fleet) unconnected(ctx context.Context) (waiting int, why error) {
 		if len(running) == 0 || i >= 0 && !f.Coordinators[i].Running() {
 			continue
 		}
-		connected, err := f.connectedAt(ctx, url)
+		states, err := f.StatesAt(ctx, url)
 		if err != nil {
-			if silence = err; i >= 0 {
+			silence = err
+			if i >= 0 {
 				waiting, why = waiting+len(running), err
 			}
 			continue
 		}
 		answered = true
 		for _, b := range running {
-			if !connected[b.Name] {
+			if state := states[b.Name]; state == "" || state == client.StateDown {
 				waiting, why = waiting+1, fmt.Errorf("%s is down at %s; see %s", b.Name, url, b.Log())
 			}
 		}
@@ -259,7 +262,8 @@ func (f *Fleet) unconnected(ctx context.Context) (waiting int, why error) {
 	return waiting, why
 }
 
-func (f *Fleet) connectedAt(ctx context.Context, url string) (map[string]bool, error) {
+// StatesAt returns the state of each branch, by name, at one coordinator.
+func (f *Fleet) StatesAt(ctx context.Context, url string) (map[string]client.State, error) {
 	c, err := client.New(client.Config{Servers: []string{url}, Token: f.Access.Token, Transport: f.http.Transport, Patience: time.Second})
 	if err != nil {
 		return nil, err
@@ -270,11 +274,41 @@ func (f *Fleet) connectedAt(ctx context.Context, url string) (map[string]bool, e
 	if err != nil {
 		return nil, err
 	}
-	connected := make(map[string]bool, len(list.Branches))
+	states := make(map[string]client.State, len(list.Branches))
 	for _, b := range list.Branches {
-		connected[b.Name] = b.State != client.StateDown
+		states[b.Name] = b.State
 	}
-	return connected, nil
+	return states, nil
+}
+
+// KeepOnRoster takes all other branches off the roster. It returns once no coordinator lists them.
+func (f *Fleet) KeepOnRoster(ctx context.Context, branches []int) error {
+	var sites []Site
+	for _, b := range branches {
+		sites = append(sites, f.Sites[b])
+	}
+	c, err := f.Client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if _, err := c.SetRoster(ctx, rosterOf(sites), client.RosterEdit{Remove: true}); err != nil {
+		return err
+	}
+	for _, url := range f.CoordinatorURLs {
+		for {
+			states, why := f.StatesAt(ctx, url)
+			if len(states) == len(sites) {
+				break
+			}
+			if err := sleep(ctx, time.Second/4); err != nil {
+				return errors.Join(fmt.Errorf("%s has not taken the new roster", url), err, why)
+			}
+		}
+	}
+	return nil
 }
 
 // Err is not nil if some node has died without being told to.
@@ -338,11 +372,13 @@ func (f *Fleet) Stop() {
 func (f *Fleet) claimDir() (err error) {
 	dir := f.spec.Dir
 	if dir == "" {
-		if dir, err = os.MkdirTemp("", "treetop-lab-"); err != nil {
+		dir, err = os.MkdirTemp("", "treetop-lab-")
+		if err != nil {
 			return err
 		}
 	}
-	if f.Dir, err = filepath.Abs(dir); err != nil {
+	f.Dir, err = filepath.Abs(dir)
+	if err != nil {
 		return err
 	}
 	for _, sub := range []string{"data", "logs"} {
@@ -350,7 +386,8 @@ func (f *Fleet) claimDir() (err error) {
 			return err
 		}
 	}
-	if f.lock, err = os.Open(f.Dir); err != nil {
+	f.lock, err = os.Open(f.Dir)
+	if err != nil {
 		return err
 	}
 	if err := syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {

@@ -75,7 +75,8 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	} else if byKernel {
 		shape.Kbps, shape.UpKbps, shape.Bucket = 0, 0, 0
 	}
-	if b.Link, err = f.Emulator.Add(shape, f.coordinatorAt); err != nil {
+	b.Link, err = f.Emulator.Add(shape, f.coordinatorAt)
+	if err != nil {
 		return err
 	}
 	if byKernel {
@@ -105,8 +106,11 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	c := new(Coordinator)
 	if len(f.spec.CoordinatorsAt) > 0 {
 		c.Addr = f.spec.CoordinatorsAt[i]
-	} else if c.Addr, err = f.addresses.next(); err != nil {
-		return err
+	} else {
+		c.Addr, err = f.addresses.next()
+		if err != nil {
+			return err
+		}
 	}
 	c.URL = "https://" + c.Addr
 	if isLoopback(c.Addr) {
@@ -117,7 +121,7 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 		return nil
 	}
 
-	name, listen := fmt.Sprint("coordinator+", i), listenAddress(c.Addr)
+	name, listen := fmt.Sprint("coordinator+", i), ListenAddress(c.Addr)
 	// An address that was just picked may still be held by a child that another fleet is forking.
 	if len(f.spec.CoordinatorsAt) > 0 {
 		if err := checkFree(listen); err != nil {
@@ -155,11 +159,13 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 func (f *Fleet) addEtcd(here bool) (err error) {
 	addr := f.spec.EtcdAt
 	if addr == "" {
-		if addr, err = f.addresses.next(); err != nil {
+		addr, err = f.addresses.next()
+		if err != nil {
 			return err
 		}
 	}
-	if f.etcdURL = "http://" + addr; !here {
+	f.etcdURL = "http://" + addr
+	if !here {
 		return nil
 	}
 	path, err := exec.LookPath("etcd")
@@ -173,7 +179,7 @@ func (f *Fleet) addEtcd(here bool) (err error) {
 	const name = "etcd+0"
 	f.Etcd = &Etcd{URL: f.etcdURL, Dir: f.dataDir(name)}
 	f.Etcd.Process = f.addProcess(name, path, []string{"etcd", "--name", "lab", "--data-dir", f.Etcd.Dir,
-		"--listen-client-urls", "http://" + strings.Replace(listenAddress(addr), "localhost", "127.0.0.1", 1), "--advertise-client-urls", f.etcdURL,
+		"--listen-client-urls", "http://" + strings.Replace(ListenAddress(addr), "localhost", "127.0.0.1", 1), "--advertise-client-urls", f.etcdURL,
 		"--listen-peer-urls", "http://" + peer, "--initial-advertise-peer-urls", "http://" + peer, "--initial-cluster", "lab=http://" + peer,
 		"--auto-compaction-retention", "5m",
 	}, f.etcdURL+"/health", "ETCD_UNSUPPORTED_ARCH="+runtime.GOARCH)

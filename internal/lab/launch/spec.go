@@ -18,7 +18,7 @@ import (
 // Regions is how many values the label region has.
 const Regions = 48
 
-// NoPart is the entry of Spec.Run for a host that only asks questions.
+// NoPart is the entry of Spec.Run for a host that runs no node.
 const NoPart = "nothing"
 
 const maxBranches = 16384
@@ -60,7 +60,7 @@ type Spec struct {
 	// eight times too high or too low. 0: as Links has it.
 	WrongRates float64
 	// Unshaped puts the links' rates in the roster but passes packets at once,
-	// for hosts whose own networks are slow.
+	// for a comparison that only counts bytes.
 	Unshaped bool
 	// TBF has Linux's tbf set the rates and buckets, and leaves the emulator the
 	// delay and the loss. Policed links stay emulated, since tbf only shapes.
@@ -103,15 +103,11 @@ func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.CrossTraffic, "cross-traffic", s.CrossTraffic, "the share of each link that the site's other traffic asks for, in bursts")
 	flags.StringVar(&s.Port, "coordinator-port", s.Port, "limits on each coordinator's own port, such as pps=140000,kbps=1000000,queue=2000,stall=50ms,every=5s (default: none)")
 	flags.Float64Var(&s.WrongRates, "wrong-rates", s.WrongRates, "the share of branches whose rate in the roster is wrong by a factor of 2 to 8 (default: as --links has it)")
-	flags.BoolVar(&s.Unshaped, "unshaped", s.Unshaped, "put the links' rates in the roster, but leave slowing them to the real network")
 	flags.BoolVar(&s.TBF, "tbf", s.TBF, "have Linux's tbf set the rates of the links that are not policed; run the command under 'unshare -rn'")
 	flags.StringArrayVar(&s.BranchArgs, "branch-arg", s.BranchArgs, "an argument for every branch, such as --branch-arg=--hour=1m (repeatable)")
 	flags.StringArrayVar(&s.CoordinatorArgs, "coordinator-arg", s.CoordinatorArgs, "an argument for every coordinator (repeatable)")
 	flags.StringArrayVar(&s.Env, "env", s.Env, "NAME=VALUE for every node's environment, such as GOGC=50 (repeatable)")
 	flags.StringSliceVar(&s.CoordinatorsAt, "coordinators-at", s.CoordinatorsAt, "each coordinator's HOST:PORT, for both TCP and UDP (default: picked, on loopback)")
-	flags.StringVar(&s.EtcdAt, "etcd-at", s.EtcdAt, "etcd's HOST:PORT (default: picked, on loopback)")
-	flags.StringSliceVar(&s.Run, "run", s.Run, "this host's parts of a fleet on many hosts: branches:FIRST-LAST, coordinator:N, etcd (default: all)")
-	flags.StringVar(&s.PKI, "pki", s.PKI, "with --run: this host's copy of one folder made by 'treetop pki init'")
 }
 
 // A Site is what a spec says of one branch.
@@ -185,11 +181,12 @@ func (s Spec) layout() (layout, error) {
 	if l.coordinators < 1 {
 		return l, fmt.Errorf("--coordinators must be at least 1, not %d", l.coordinators)
 	}
-	if l.port, err = netmodel.ParsePort(s.Port); err != nil {
+	l.port, err = netmodel.ParsePort(s.Port)
+	if err != nil {
 		return l, fmt.Errorf("--coordinator-port: %w", err)
 	}
 	if s.TBF && (s.Unshaped || s.CrossTraffic > 0 || len(s.CoordinatorsAt) > 0) {
-		return l, errors.New("--tbf does not go with --unshaped, --cross-traffic or --coordinators-at")
+		return l, errors.New("--tbf does not go with unshaped links, --cross-traffic or --coordinators-at")
 	}
 	l.etcd = l.coordinators > 1 || s.EtcdAt != ""
 	addrs := slices.Clone(s.CoordinatorsAt)
@@ -219,7 +216,7 @@ func (s Spec) layout() (layout, error) {
 			err = errors.New("a part is branches:FIRST-LAST, coordinator:N or etcd")
 		}
 		if err != nil {
-			return l, fmt.Errorf("--run %s: %w", part, err)
+			return l, fmt.Errorf("the part %s: %w", part, err)
 		}
 	}
 	// Hosts share no queue, so each has the part of the port that falls to its branches.
@@ -227,9 +224,9 @@ func (s Spec) layout() (layout, error) {
 	switch {
 	case whole:
 	case s.PKI == "" || len(s.CoordinatorsAt) == 0:
-		return l, errors.New("--run needs --pki and --coordinators-at, the same on every host")
+		return l, errors.New("a part of a fleet needs --pki and the coordinators' addresses, the same on every host")
 	case s.EtcdAt == "" && (l.etcdHere || l.etcd && slices.Contains(l.coordinatorHere, true)):
-		return l, errors.New("a host that runs etcd, or one of several coordinators, needs --etcd-at")
+		return l, errors.New("a host that runs etcd, or one of several coordinators, needs etcd's address")
 	}
 	return l, nil
 }

@@ -143,7 +143,7 @@ func TestBadSpecs(t *testing.T) {
 		"within 0-3":         hosts("branches:2-4"),
 		"within 0-1":         hosts("coordinator:-1"),
 		"a part is":          hosts("everything"),
-		"--etcd-at":          hosts("coordinator:1"),
+		"etcd's address":     hosts("coordinator:1"),
 	} {
 		if err := spec.Validate(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want an error that mentions %q", spec, err, want)

@@ -36,7 +36,8 @@ func (b *Branch) SetState(s fault.State) (err error) {
 		err = errors.Join(err, fmt.Errorf("hanging the disk of %s: the fleet was started with DirectDisks", b.Name))
 	case s.DiskHung && !was.DiskHung:
 		var refused error
-		if b.releaseDisk, refused = b.fleet.disks.hang(b.PID()); refused != nil {
+		b.releaseDisk, refused = b.fleet.disks.hang(b.PID())
+		if refused != nil {
 			b.state.DiskHung = false
 			err = errors.Join(err, fmt.Errorf("hanging the disk of %s: %w", b.Name, refused))
 		}

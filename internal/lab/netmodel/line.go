@@ -82,14 +82,7 @@ func (f *Flow) drop(cause *int64) bool {
 // is due at the far end, or false if it never gets there. Give packets in order
 // of time. The shape may change from one to the next.
 func (l *Line) Enter(s Shape, at time.Duration, payload int) (due time.Duration, ok bool) {
-	if l.up {
-		s.Kbps = s.UpRate()
-	}
-	// What the line owes is bytes, so a new rate pays them off sooner or later than the old one would have.
-	if l.freeAt > at && s.Kbps > 0 && s.Kbps != l.kbps {
-		l.freeAt = at + (l.freeAt-at)*time.Duration(l.kbps)/time.Duration(s.Kbps)
-	}
-	l.kbps = s.Kbps
+	s = l.reshape(s, at)
 	l.queueCrossTraffic(s, at)
 	size := payload + HeaderBytes
 	switch {
@@ -109,6 +102,35 @@ func (l *Line) Enter(s Shape, at time.Duration, payload int) (due time.Duration,
 	sent := max(at, l.freeAt-s.TimeToSend(s.Bucket))
 	l.lastDue = max(l.lastDue, sent+s.RTT/2)
 	return l.lastDue, true
+}
+
+// reshape gives the line a shape from some time on, and returns that with the line's own rate as Kbps.
+func (l *Line) reshape(s Shape, at time.Duration) Shape {
+	if l.up {
+		s.Kbps = s.UpRate()
+	}
+	// What the line owes is bytes, so a new rate pays them off sooner or later than the old one would have.
+	if l.freeAt > at && s.Kbps > 0 && s.Kbps != l.kbps {
+		l.freeAt = at + (l.freeAt-at)*time.Duration(l.kbps)/time.Duration(s.Kbps)
+	}
+	l.kbps = s.Kbps
+	return s
+}
+
+// Hasten gives the line a new shape. If that is faster, the packets that were due later than some
+// time drain at the new rate from then on. The function says when each is now due, and keeps their order.
+// Without Hasten they keep their times, and hold up all that follow.
+func (l *Line) Hasten(s Shape, at, later time.Duration) (hastened func(due time.Duration) time.Duration) {
+	was := time.Duration(l.kbps)
+	kbps := time.Duration(l.reshape(s, at).Kbps)
+	hastened = func(due time.Duration) time.Duration {
+		if due <= later || kbps <= was {
+			return due
+		}
+		return later + (due-later)*was/kbps
+	}
+	l.lastDue = hastened(l.lastDue)
+	return hastened
 }
 
 // Leave reports whether a packet that is due may be delivered.

@@ -145,6 +145,19 @@ func TestOrderAndAccountsSurviveChangesOfShape(t *testing.T) {
 	})
 }
 
+func TestAMendedLineDrainsAtItsNewRate(t *testing.T) {
+	l, mended := newLine(), Shape{Kbps: 800}
+	var last time.Duration
+	for range 10 {
+		last, _ = l.Enter(Shape{Kbps: 8}, 0, 972)
+	}
+	hastened := l.Hasten(mended, 0, 2*time.Second)
+	next, _ := l.Enter(mended, 0, 972)
+	if last != 10*time.Second || hastened(last) != 2080*ms || hastened(time.Second) != time.Second || next != hastened(last) {
+		t.Errorf("a packet that was due at %v is due at %v, and the next at %v", last, hastened(last), next)
+	}
+}
+
 func TestUplinkHasItsOwnRate(t *testing.T) {
 	shape, l := Shape{Kbps: 1000, UpKbps: 250}, NewLink(1, 0)
 	up, _ := l.Up.Enter(shape, 0, 972)
@@ -162,7 +175,8 @@ func TestCrossTrafficSharesTheQueueInBursts(t *testing.T) {
 		for at := time.Duration(0); at < 3*time.Hour; at += 100 * ms {
 			due, ok := l.Enter(shape, at, 0)
 			wait := due - at - shape.RTT/2 - shape.TimeToSend(HeaderBytes)
-			if probes++; !ok || wait > 0 {
+			probes++
+			if !ok || wait > 0 {
 				delayed++
 			}
 			longest = max(longest, wait)

@@ -90,7 +90,8 @@ func (q *PortQueue) Enter(at time.Duration, payload int) (due time.Duration, ok 
 	q.now = max(q.now, at)
 	slot := &due
 	if len(q.leaving) > 0 {
-		if slot = &q.leaving[q.Flow.Packets%int64(len(q.leaving))]; *slot > q.now {
+		slot = &q.leaving[q.Flow.Packets%int64(len(q.leaving))]
+		if *slot > q.now {
 			return 0, q.Flow.drop(&q.Flow.Overflowed)
 		}
 	}

@@ -273,11 +273,13 @@ func (t *Team) question(m Mix, now time.Duration, overload bool) client.Question
 		q = t.open(k, mayFilter)
 	}
 
-	if t.asked++; len(q.Where) > 0 {
+	t.asked++
+	if len(q.Where) > 0 {
 		t.filtered++
 	}
 	if !overload {
-		if t.recent = append(t.recent, Ask{At: now, Question: q}); large {
+		t.recent = append(t.recent, Ask{At: now, Question: q})
+		if large {
 			t.recentLarge = append(t.recentLarge, Ask{At: now, Question: q})
 		}
 	}
@@ -299,7 +301,8 @@ func (t *Team) open(k int, mayFilter bool) (q client.Question) {
 		if !mayFilter && scope != All {
 			scope = Prefix
 		}
-		if q = t.view(by, scope, t.anyPrefix); t.largest[ViewName(q)] < k {
+		q = t.view(by, scope, t.anyPrefix)
+		if t.largest[ViewName(q)] < k {
 			t.largest[ViewName(q)] = k
 			break
 		}

@@ -55,7 +55,8 @@ func TestTheReferenceMix(t *testing.T) {
 			count["sparse"]++
 		}
 		if len(q.Where) > 0 {
-			if count["filtered"]++; count["filtered"] > float64(i+1)/2 {
+			count["filtered"]++
+			if count["filtered"] > float64(i+1)/2 {
 				t.Fatalf("fewer than half of the first %d questions cover the whole fleet", i+1)
 			}
 		}

@@ -21,7 +21,7 @@ type counts struct {
 }
 
 type shelfCounts struct {
-	catalogue uint32
+	pool uint32
 	// values has an entry for each rank, and peaks the largest of each block of them.
 	values, peaks []workload.Values
 }
@@ -33,7 +33,7 @@ func (c *counts) restart(since uint64) {
 	c.shelves = slices.Grow(c.shelves[:0], len(shelves))[:len(shelves)]
 	for i, shelf := range shelves {
 		s := &c.shelves[i]
-		s.catalogue = shelf.Catalogue
+		s.pool = shelf.Pool
 		s.values = append(s.values[:0], make([]workload.Values, shelf.Len)...)
 	}
 }
@@ -58,7 +58,7 @@ func (c *counts) apply(batch, sign uint64) {
 	c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, batch)
 	for _, u := range c.rows {
 		shelf := 0
-		for c.shelves[shelf].catalogue != u.Item.Catalogue() {
+		for c.shelves[shelf].pool != u.Item.Pool() {
 			shelf++
 		}
 		v := &c.shelves[shelf].values[u.Item.Rank()]
@@ -101,18 +101,18 @@ func (c *counts) appendAbove(items []workload.Item, shelf int, floors workload.V
 		}
 		for rank := block * blockRanks; rank < min((block+1)*blockRanks, len(s.values)); rank++ {
 			if reach(s.values[rank]) {
-				items = append(items, workload.NewItem(s.catalogue, rank))
+				items = append(items, workload.NewItem(s.pool, rank))
 			}
 		}
 	}
 	return items
 }
 
-// addTo adds sign times the value of each of the tally's items to its total, modulo 2^64.
-func (c *counts) addTo(totals []uint64, t Tally, sign uint64) {
+// addTo adds sign times the value of each of the lookup's items to its total, modulo 2^64.
+func (c *counts) addTo(totals []uint64, t Lookup, sign uint64) {
 	for _, s := range c.shelves {
-		i, _ := slices.BinarySearch(t.Items, workload.NewItem(s.catalogue, 0))
-		for end := workload.NewItem(s.catalogue, len(s.values)); i < len(t.Items) && t.Items[i] < end; i++ {
+		i, _ := slices.BinarySearch(t.Items, workload.NewItem(s.pool, 0))
+		for end := workload.NewItem(s.pool, len(s.values)); i < len(t.Items) && t.Items[i] < end; i++ {
 			totals[i] += sign * s.values[t.Items[i].Rank()][t.Counter]
 		}
 	}

@@ -20,10 +20,10 @@ type History struct {
 	Answer         *client.History
 }
 
-// A point is what a Case has in place of rows, if it stands for one period of a history.
-type point struct {
-	key           string
-	lower, totals map[string]client.Count
+// A Point is what a Case has in place of rows, if it stands for one period of a history.
+type Point struct {
+	Key           string
+	Lower, Totals map[string]client.Count
 }
 
 // Cases returns a compact case for each period of a history. The history is right if all of them are.
@@ -42,11 +42,11 @@ func (o Oracle) Cases(h History) (cases []Case) {
 		}
 		since := present.Add(time.Duration(i+1-h.Points) * h.Period)
 		c := o.Compact(Case{
-			Branches: h.Branches, Since: since, Until: since.Add(h.Period), Fresh: h.Sent, point: &point{h.Key, p.Lower, p.Totals},
+			Branches: h.Branches, Since: since, Until: since.Add(h.Period), Fresh: h.Sent, Point: &Point{h.Key, p.Lower, p.Totals},
 			Answer: &client.Answer{Status: p.Status, Since: &p.Since, Until: &p.Until, Snapshots: p.Snapshots, Missing: p.Missing},
 		})
 		if len(points) != h.Points || exact != (h.Answer.Status == client.Exact) {
-			c.snapshots.Verdict = Verdict{Faults: []string{"the history has too few points or too many, or its status is not theirs"}}
+			c.Snapshots.Verdict = Verdict{Faults: []string{"the history has too few points or too many, or its status is not theirs"}}
 		}
 		cases = append(cases, c)
 	}
@@ -57,11 +57,11 @@ func (o Oracle) Cases(h History) (cases []Case) {
 func (o Oracle) checkPoints(ctx context.Context, trials []*trial) error {
 	var dockets []*docket
 	for _, t := range trials {
-		if exact := t.Answer.Status == client.Exact; exact && !maps.Equal(t.point.totals, t.point.lower) || !exact && t.point.totals != nil {
+		if exact := t.Answer.Status == client.Exact; exact && !maps.Equal(t.Point.Totals, t.Point.Lower) || !exact && t.Point.Totals != nil {
 			t.faultf("a point has totals just when it is exact, and they equal its lower bounds")
 		}
 		var items []workload.Item
-		if it, ok := o.Workload.Item(t.point.key); ok {
+		if it, ok := o.Workload.Item(t.Point.Key); ok {
 			items = append(items, it)
 		}
 		for counter := range workload.CounterNames {
@@ -78,8 +78,8 @@ func (o Oracle) checkPoints(ctx context.Context, trials []*trial) error {
 		if len(d.items) > 0 {
 			total = totals[i][0][0]
 		}
-		if got := t.point.lower[counter]; uint64(got) != total {
-			t.faultf("from %v, %q has %d %s, not %d", t.Since, t.point.key, total, counter, got)
+		if got := t.Point.Lower[counter]; uint64(got) != total {
+			t.faultf("from %v, %q has %d %s, not %d", t.Since, t.Point.Key, total, counter, got)
 		}
 	}
 	return nil

@@ -17,9 +17,6 @@
 //
 // A group is too many keys for that, so a fourth replay adds up all the groups
 // of a question that has a depth. It also gives each branch's traffic, for sources.
-//
-// The replays run in Ledgers, each of which knows some of the branches and may
-// be on another host.
 package oracle
 
 import (
@@ -28,12 +25,10 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/workload"
@@ -58,9 +53,10 @@ type Case struct {
 	Fresh  time.Time
 	Answer *client.Answer
 
-	// snapshots takes the place of the answer's own in a case that has been made compact.
-	snapshots *snapshots
-	point     *point
+	// Compact sets Snapshots, in place of the answer's own. Cases sets Point.
+	// They are exported so that a case can be kept as JSON.
+	Snapshots *Snapshots
+	Point     *Point
 }
 
 // A Sliding window starts on the newest multiple of Step that is at least Last
@@ -72,7 +68,7 @@ type Sliding struct {
 
 // start returns the start that an answer gives, if the window may start there, and otherwise one where it may.
 func (s Sliding) start(given *time.Time) time.Time {
-	earliest, latest := floor(s.Sent.Add(-s.Last-windowSlack), s.Step), floor(s.Answered.Add(-s.Last+windowSlack), s.Step)
+	earliest, latest := floor(s.Sent.Add(-s.Last-windowTolerance), s.Step), floor(s.Answered.Add(-s.Last+windowTolerance), s.Step)
 	if given == nil || given.Before(earliest) || given.After(latest) || !given.Equal(floor(*given, s.Step)) {
 		return earliest
 	}
@@ -91,11 +87,11 @@ func floor(t time.Time, step time.Duration) time.Time {
 // Compact returns a case that is checked alike, but keeps only the spans of the answer's snapshots.
 // Thousands of whole answers over a large fleet would take gigabytes, which every collection of garbage would have to read.
 func (o Oracle) Compact(c Case) Case {
-	if c.snapshots == nil {
+	if c.Snapshots == nil {
 		if c.Sliding != nil {
 			c.Since = c.Sliding.start(c.Answer.Since)
 		}
-		c.snapshots, c.Answer = readSnapshots(o.Workload, c), new(*c.Answer)
+		c.Snapshots, c.Answer = readSnapshots(o.Workload, c), new(*c.Answer)
 		c.Answer.Snapshots = nil
 	}
 	return c
@@ -119,10 +115,28 @@ func (v *Verdict) faultf(format string, args ...any) {
 	}
 }
 
-// An Oracle checks answers. Its Ledgers must cover each branch once.
+// An Oracle checks answers.
 type Oracle struct {
 	Workload *workload.Workload
-	Ledgers  []Ledger
+	// Workers is how many branches are replayed at once, and at least 1.
+	Workers int
+	// Unrecorded, if it is set, reports whether the record may lack some of a branch's acknowledgements before a time.
+	Unrecorded func(branch int, t time.Time) bool
+
+	acknowledged func(time.Time) []uint64
+	// kept holds, if there are few branches, each one's counts as the last replay
+	// left them. A check then costs as much after hours of traffic as after minutes.
+	kept []counts
+}
+
+// New returns an oracle that leaves half of the cores to the fleet. acknowledged returns how
+// many batches each branch had acknowledged before a time: where clocks leave doubt, the fewest.
+func New(w *workload.Workload, acknowledged func(time.Time) []uint64) Oracle {
+	o := Oracle{Workload: w, Workers: max(1, runtime.GOMAXPROCS(0)/2), acknowledged: acknowledged}
+	if len(w.Branches) <= maxKept {
+		o.kept = make([]counts, len(w.Branches))
+	}
+	return o
 }
 
 // A trial is a case being checked.
@@ -158,19 +172,17 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 	for i, c := range cases {
 		trials[i] = &trial{Case: o.Compact(c), Verdict: &verdicts[i]}
 		trials[i].checkScope()
-		if c.point == nil {
+		if c.Point == nil {
 			trials[i].checkRows()
 		}
-	}
-	if err := o.checkSnapshots(ctx, trials); err != nil {
-		return nil, err
+		o.checkSnapshots(trials[i])
 	}
 	// A trial that has failed may name any snapshot at all, so it is not replayed.
 	var rankings, points []*trial
 	for _, t := range trials {
 		switch {
 		case len(t.Faults) > 0:
-		case t.point != nil:
+		case t.Point != nil:
 			points = append(points, t)
 		default:
 			rankings = append(rankings, t)
@@ -233,7 +245,7 @@ func (o Oracle) checkRankings(ctx context.Context, trials []*trial) error {
 // spans returns those of each trial.
 func (d *docket) spans() (spans [][]Span) {
 	for _, t := range d.trials {
-		spans = append(spans, t.snapshots.spans)
+		spans = append(spans, t.Snapshots.Spans)
 	}
 	return spans
 }
@@ -254,11 +266,11 @@ func (o Oracle) group(trials []*trial) []*docket {
 		q := question{t.By, t.Selection.String(), string(branches), t.Since.Unix(), t.Until.Unix(), bits.Len64(t.cut)}
 		d := byQuestion[q]
 		if d == nil {
-			d = &docket{counter: slices.Index(workload.CounterNames[:], t.By), selection: t.Selection, cut: noCut, envelope: make([]Span, len(t.snapshots.spans))}
+			d = &docket{counter: slices.Index(workload.CounterNames[:], t.By), selection: t.Selection, cut: noCut, envelope: make([]Span, len(t.Snapshots.Spans))}
 			byQuestion[q], dockets = d, append(dockets, d)
 		}
 		d.trials, d.cut = append(d.trials, t), min(d.cut, t.cut)
-		for b, s := range t.snapshots.spans {
+		for b, s := range t.Snapshots.Spans {
 			if e := &d.envelope[b]; e.empty() {
 				*e = s
 			} else if !s.empty() {
@@ -269,14 +281,14 @@ func (o Oracle) group(trials []*trial) []*docket {
 	return dockets
 }
 
-// floors splits the docket's cut, for each catalogue, among the branches that
+// floors splits the docket's cut, for each pool, among the branches that
 // hold it, in proportion to their traffic. Rounding only ever lowers a floor.
 func (d *docket) floors(w *workload.Workload) [][]uint64 {
 	weights := map[uint32]float64{}
 	for b, branch := range w.Branches {
 		for _, shelf := range branch.Shelves {
 			if !d.envelope[b].empty() {
-				weights[shelf.Catalogue] += branch.Weight
+				weights[shelf.Pool] += branch.Weight
 			}
 		}
 	}
@@ -286,7 +298,7 @@ func (d *docket) floors(w *workload.Workload) [][]uint64 {
 			continue
 		}
 		for _, shelf := range branch.Shelves {
-			floors[b] = append(floors[b], max(1, uint64(float64(d.cut)*branch.Weight/weights[shelf.Catalogue]*(1-1e-9))))
+			floors[b] = append(floors[b], max(1, uint64(float64(d.cut)*branch.Weight/weights[shelf.Pool]*(1-1e-9))))
 		}
 	}
 	return floors
@@ -294,24 +306,14 @@ func (d *docket) floors(w *workload.Workload) [][]uint64 {
 
 // gather sets each docket's items to all that might reach its cut.
 func (o Oracle) gather(ctx context.Context, dockets []*docket) error {
-	floors := make([][][]uint64, len(dockets))
-	found := make([]itemSet, len(dockets))
+	searches := make([]Search, len(dockets))
 	for i, d := range dockets {
-		floors[i] = d.floors(o.Workload)
+		searches[i] = Search{d.counter, d.selection, d.envelope, d.floors(o.Workload)}
 	}
-	err := o.each(ctx, func(ctx context.Context, l Ledger) error {
-		searches := make([]Search, len(dockets))
-		for i, d := range dockets {
-			searches[i] = Search{d.counter, d.selection, pick(d.envelope, l.Branches()), pick(floors[i], l.Branches())}
-		}
-		results, err := l.Search(ctx, searches)
-		for i, items := range results {
-			found[i].add(items)
-		}
-		return err
-	})
+	found, err := o.search(ctx, searches)
 	for i, d := range dockets {
-		if d.items = found[i].sorted(); len(d.items) > maxGathered {
+		d.items = found[i]
+		if len(d.items) > maxGathered {
 			d.items = nil
 			for _, t := range d.trials {
 				t.ListedOnly = true
@@ -357,39 +359,9 @@ func (o Oracle) sum(ctx context.Context, dockets []*docket, spansOf func(*docket
 	if len(dockets) == 0 {
 		return nil, nil
 	}
-	var mu sync.Mutex
-	var totals []Totals
-	err := o.each(ctx, func(ctx context.Context, l Ledger) error {
-		tallies := make([]Tally, len(dockets))
-		for i, d := range dockets {
-			tallies[i] = Tally{Counter: d.counter, Items: d.items}
-			for _, spans := range spansOf(d) {
-				tallies[i].Spans = append(tallies[i].Spans, pick(spans, l.Branches()))
-			}
-		}
-		part, err := l.Tally(ctx, tallies)
-		mu.Lock()
-		defer mu.Unlock()
-		totals = addTotals(totals, part)
-		return err
-	})
-	return totals, err
-}
-
-// each calls f for every ledger at once.
-func (o Oracle) each(ctx context.Context, f func(context.Context, Ledger) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for _, l := range o.Ledgers {
-		group.Go(func() error { return f(ctx, l) })
+	lookups := make([]Lookup, len(dockets))
+	for i, d := range dockets {
+		lookups[i] = Lookup{d.counter, d.items, spansOf(d)}
 	}
-	return group.Wait()
-}
-
-// pick returns the entries of a fleet-wide table for some of the branches.
-func pick[T any](all []T, branches []int) []T {
-	some := make([]T, len(branches))
-	for i, b := range branches {
-		some[i] = all[b]
-	}
-	return some
+	return o.Lookup(ctx, lookups)
 }

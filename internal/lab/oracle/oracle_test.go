@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -23,24 +21,14 @@ var start = time.Now().Add(-2 * time.Hour)
 // after returns a moment between the acknowledgements of batch n and the next.
 func after(n uint64) time.Time { return start.Add(time.Duration(n)*time.Minute + 30*time.Second) }
 
-// newOracle has one ledger here and one behind HTTP.
 func newOracle(t testing.TB, shape string, seed uint64) Oracle {
 	w, err := workload.New(workload.Spec{Shape: shape, Seed: seed, Branches: 50, Counters: 150, Age: time.Minute, Rate: 8, Interval: time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
-	var halves [2][]int
-	for b := range w.Branches {
-		halves[b%2] = append(halves[b%2], b)
-	}
-	acked := func(t time.Time) []uint64 {
-		return slices.Repeat([]uint64{uint64(min(max(0, t.Sub(start)/time.Minute), lastBatch))}, 25)
-	}
-	mux := http.NewServeMux()
-	Serve(mux, NewReplayer(w, halves[1], acked))
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	return Oracle{w, []Ledger{NewReplayer(w, halves[0], acked), NewRemote(server.URL, halves[1])}}
+	return New(w, func(t time.Time) []uint64 {
+		return slices.Repeat([]uint64{uint64(min(max(0, t.Sub(start)/time.Minute), lastBatch))}, 50)
+	})
 }
 
 // answer answers a case the slow and obvious way, from snapshots at or just

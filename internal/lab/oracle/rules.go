@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +13,7 @@ import (
 // checkScope holds an answer's status, window and branches against its question.
 func (t *trial) checkScope() {
 	a := t.Answer
-	for _, fault := range t.snapshots.Faults {
+	for _, fault := range t.Snapshots.Faults {
 		t.faultf("%s", fault)
 	}
 	if exact := a.Status == client.Exact; !exact && a.Status != client.Incomplete || exact != (len(a.Missing) == 0) {
@@ -38,7 +37,7 @@ func (t *trial) checkRows() {
 	if len(a.Items) > t.K {
 		t.faultf("it lists %d items for k = %d", len(a.Items), t.K)
 	}
-	bounded := t.snapshots.bounded
+	bounded := t.Snapshots.Bounded
 	if !bounded && a.UnlistedUpper != nil || exact && a.UnlistedUpper == nil {
 		t.faultf("unlisted_upper must be set in an exact answer, and null if a branch has no snapshot")
 	}
@@ -80,119 +79,100 @@ func isEnd(got *time.Time, want time.Time) bool {
 	return got.Equal(want)
 }
 
-// snapshots is what an answer says of its branches, and what is wrong with that.
-type snapshots struct {
+// Snapshots is what an answer says of its branches, and what is wrong with that.
+type Snapshots struct {
 	Verdict
 	// These have an entry for every branch of the workload. The span of one that is not named is empty.
-	spans          []Span
-	named, missing []bool
-	// bounded means that every selected branch is named.
-	bounded bool
+	// Whoever keeps a case as JSON keeps its Spans apart, since they are most of it.
+	Spans          []Span `json:"-"`
+	Named, Missing []bool
+	// Bounded means that every selected branch is named.
+	Bounded bool
 }
 
-func readSnapshots(w *workload.Workload, c Case) *snapshots {
+func readSnapshots(w *workload.Workload, c Case) *Snapshots {
 	missing := map[string]bool{}
 	for _, m := range c.Answer.Missing {
 		missing[m.Branch] = true
 	}
 	n := len(w.Branches)
-	s := &snapshots{spans: make([]Span, n), named: make([]bool, n), missing: make([]bool, n)}
+	s := &Snapshots{Spans: make([]Span, n), Named: make([]bool, n), Missing: make([]bool, n)}
 	named, absent := 0, 0
 	for _, b := range c.Branches {
 		name := w.Branches[b].Name
-		if s.missing[b] = missing[name]; s.missing[b] {
+		s.Missing[b] = missing[name]
+		if s.Missing[b] {
 			absent++
 		}
 		snapshot, ok := c.Answer.Snapshots[name]
 		if !ok {
-			if !s.missing[b] {
+			if !s.Missing[b] {
 				s.faultf("%s is neither named nor missing", name)
 			}
 			continue
 		}
 		named++
-		s.named[b], s.spans[b].Seq = true, snapshot.Seq
+		s.Named[b], s.Spans[b].Seq = true, snapshot.Seq
 		if snapshot.SinceSeq != nil {
-			s.spans[b].Since = *snapshot.SinceSeq
+			s.Spans[b].Since = *snapshot.SinceSeq
 		}
-		if c.Since.IsZero() && s.spans[b].Since != 0 || !c.Since.IsZero() && snapshot.SinceSeq == nil || s.spans[b].Since > snapshot.Seq {
+		if c.Since.IsZero() && s.Spans[b].Since != 0 || !c.Since.IsZero() && snapshot.SinceSeq == nil || s.Spans[b].Since > snapshot.Seq {
 			s.faultf("the since_seq of %s does not fit the question", name)
 		}
 	}
 	if named != len(c.Answer.Snapshots) || absent != len(c.Answer.Missing) {
 		s.faultf("it names a branch that was not asked about, or lists one as missing twice")
 	}
-	s.bounded = named == len(c.Branches)
+	s.Bounded = named == len(c.Branches)
 	return s
 }
 
-// windowSlack allows for the distance between a branch's clock and the asker's.
-const windowSlack = time.Second
+// windowTolerance allows for the distance between a branch's clock and the asker's.
+const windowTolerance = time.Second
 
-// checkSnapshots holds the snapshots against the record of acknowledgements. A
-// branch is sent one batch at a time, so it is never more than one past that record.
-func (o Oracle) checkSnapshots(ctx context.Context, trials []*trial) error {
-	times := []time.Time{time.Now().Add(time.Hour)}
-	for _, t := range trials {
-		times = append(times, t.Fresh)
-		for _, end := range []time.Time{t.Since, t.Until} {
-			if !end.IsZero() {
-				times = append(times, end.Add(-windowSlack), end.Add(windowSlack))
-			}
+// maxUnrecorded is far more batches than a record can lack. It keeps a wild answer from being replayed without end.
+const maxUnrecorded = 1000
+
+// mostSent returns how many batches each branch can have been sent before a time.
+// A branch is sent one batch at a time, so that is one more than it has acknowledged.
+func (o Oracle) mostSent(t time.Time) []uint64 {
+	sent := slices.Clone(o.acknowledged(t))
+	for b := range sent {
+		sent[b]++
+		if o.Unrecorded != nil && o.Unrecorded(b, t) {
+			sent[b] += maxUnrecorded
 		}
 	}
-	acked := make([][]uint64, len(times))
-	for i := range acked {
-		acked[i] = make([]uint64, len(o.Workload.Branches))
-	}
-	err := o.each(ctx, func(ctx context.Context, l Ledger) error {
-		rows, err := l.Acknowledged(ctx, times)
-		for i, row := range rows {
-			for j, b := range l.Branches() {
-				acked[i][b] = row[j]
-			}
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	next := func() []uint64 {
-		row := acked[0]
-		acked = acked[1:]
-		return row
-	}
-	ever := next()
-	for _, t := range trials {
-		fresh := next()
-		var sinceEarly, sinceLate, untilEarly []uint64
-		untilLate := ever
-		if !t.Since.IsZero() {
-			sinceEarly, sinceLate = next(), next()
-		}
-		if !t.Until.IsZero() {
-			untilEarly, untilLate = next(), next()
-		}
-		for _, b := range t.Branches {
-			name, span := o.Workload.Branches[b].Name, t.snapshots.spans[b]
-			if !t.snapshots.named[b] {
-				continue
-			}
-			due := fresh[b]
-			if untilEarly != nil {
-				due = min(due, untilEarly[b])
-			}
-			switch {
-			case span.Seq > untilLate[b]+1:
-				t.faultf("the snapshot of %s ends at batch %d, but no more than %d had been sent", name, span.Seq, untilLate[b]+1)
-			case span.Seq < due && !t.snapshots.missing[b]:
-				t.faultf("the snapshot of %s is stale: it ends at batch %d, and %d had been acknowledged", name, span.Seq, due)
-			case sinceEarly != nil && (span.Since < sinceEarly[b] || span.Since > sinceLate[b]+1):
-				t.faultf("the window of %s starts after batch %d, but the hour struck between %d and %d", name, span.Since, sinceEarly[b], sinceLate[b]+1)
-			}
+	return sent
+}
+
+// checkSnapshots holds the snapshots against the record of acknowledgements.
+func (o Oracle) checkSnapshots(t *trial) {
+	// A snapshot holds all that was acknowledged before fresh, and nothing that was sent after end.
+	fresh, end := t.Fresh, time.Now().Add(time.Hour)
+	if !t.Until.IsZero() {
+		end = t.Until.Add(windowTolerance)
+		if early := t.Until.Add(-windowTolerance); early.Before(fresh) {
+			fresh = early
 		}
 	}
-	return nil
+	due, sent := o.acknowledged(fresh), o.mostSent(end)
+	var sinceEarly, sinceLate []uint64
+	if !t.Since.IsZero() {
+		sinceEarly, sinceLate = o.acknowledged(t.Since.Add(-windowTolerance)), o.mostSent(t.Since.Add(windowTolerance))
+	}
+	for _, b := range t.Branches {
+		name, span := o.Workload.Branches[b].Name, t.Snapshots.Spans[b]
+		switch {
+		case !t.Snapshots.Named[b]:
+		case span.Seq > sent[b]:
+			t.faultf("the snapshot of %s ends at batch %d, but no more than %d had been sent", name, span.Seq, sent[b])
+		case span.Seq < due[b] && !t.Snapshots.Missing[b]:
+			t.faultf("the snapshot of %s is stale: it ends at batch %d, and %d had been acknowledged", name, span.Seq, due[b])
+		case sinceEarly != nil && (span.Since < sinceEarly[b] || span.Since > sinceLate[b]):
+			t.faultf("the window of %s starts after batch %d, but the hour struck between %d and %d", name, span.Since, sinceEarly[b], sinceLate[b])
+		}
+	}
 }
 
 // checkFigures holds an answer against true totals. They include all that
@@ -256,7 +236,7 @@ func (t *trial) checkAlso(counter string, truth map[string]uint64) {
 			t.faultf("%q has %d %s, outside its bounds (the lower is %d)", row.Key, total, counter, bounds.Lower)
 		case t.Answer.Status == client.Exact && (bounds.Upper == nil || *bounds.Upper != bounds.Lower):
 			t.faultf("in an exact answer, the bounds on the %s of %q must be equal", counter, row.Key)
-		case !t.snapshots.bounded && bounds.Upper != nil:
+		case !t.Snapshots.Bounded && bounds.Upper != nil:
 			t.faultf("the %s of %q is bounded, though a branch has no snapshot", counter, row.Key)
 		}
 	}

@@ -75,7 +75,7 @@ func (s Selection) ranksAlone(key string) bool { return s.Keeps(key) && s.Group(
 type Census struct {
 	Counter   int
 	Selection Selection
-	// Each row of Spans has an entry for each of the ledger's branches.
+	// Each row of Spans has an entry for each branch.
 	Spans [][]Span
 }
 
@@ -83,21 +83,21 @@ type Census struct {
 type Count struct {
 	// Groups leaves out the keys that are ranked by themselves.
 	Groups map[string]uint64
-	// Traffic has an entry for each of the ledger's branches.
+	// Traffic has an entry for each branch.
 	Traffic []uint64
 }
 
-// Count implements Ledger. It replays each branch once, keeps running sums for each census, and
+// takeCensuses replays each branch once, keeps running sums for each census, and
 // stops at the ends of every span: to subtract the sums at its start and to add those at its end.
-func (r *Replayer) Count(ctx context.Context, censuses []Census) ([][]Count, error) {
+func (o Oracle) takeCensuses(ctx context.Context, censuses []Census) ([][]Count, error) {
 	var mu sync.Mutex
 	results := make([][]Count, len(censuses))
 	for n, census := range censuses {
 		for range census.Spans {
-			results[n] = append(results[n], Count{map[string]uint64{}, make([]uint64, len(r.branches))})
+			results[n] = append(results[n], Count{map[string]uint64{}, make([]uint64, len(o.Workload.Branches))})
 		}
 	}
-	err := r.eachBranch(ctx, func(_, i int, c *counts) {
+	err := o.eachBranch(ctx, func(_, i int, c *counts) {
 		seq, stops := stopsAt(i, len(censuses), func(n int) [][]Span { return censuses[n].Spans })
 		// The keys that are in no group are summed under "".
 		sums := make([]map[string]uint64, len(censuses))
@@ -106,8 +106,8 @@ func (r *Replayer) Count(ctx context.Context, censuses []Census) ([][]Count, err
 		}
 		for _, s := range stops {
 			for ; seq < s.seq; seq++ {
-				c.rows = r.workload.AppendBatch(c.rows[:0], c.branch, seq+1)
-				addToSums(sums, censuses, r.workload, c.rows)
+				c.rows = o.Workload.AppendBatch(c.rows[:0], c.branch, seq+1)
+				addToSums(sums, censuses, o.Workload, c.rows)
 			}
 			result := results[s.request][s.row]
 			mu.Lock()
@@ -147,42 +147,28 @@ func (o Oracle) count(ctx context.Context, trials []*trial) error {
 		}
 		t.counts = map[string]Count{}
 		for _, counter := range append([]string{t.By}, t.Also...) {
-			if _, done := t.counts[counter]; !done {
-				t.counts[counter] = Count{map[string]uint64{}, make([]uint64, len(o.Workload.Branches))}
-				q := question{counter, t.Selection.String()}
-				byQuestion[q] = append(byQuestion[q], t)
-			}
+			q := question{counter, t.Selection.String()}
+			byQuestion[q] = append(byQuestion[q], t)
 		}
 	}
 	questions := slices.Collect(maps.Keys(byQuestion))
 	if len(questions) == 0 {
 		return nil
 	}
-	var mu sync.Mutex
-	return o.each(ctx, func(ctx context.Context, l Ledger) error {
-		censuses := make([]Census, len(questions))
-		for n, q := range questions {
-			censuses[n] = Census{Counter: slices.Index(workload.CounterNames[:], q.counter), Selection: byQuestion[q][0].Selection}
-			for _, t := range byQuestion[q] {
-				censuses[n].Spans = append(censuses[n].Spans, pick(t.snapshots.spans, l.Branches()))
-			}
+	censuses := make([]Census, len(questions))
+	for n, q := range questions {
+		censuses[n] = Census{Counter: slices.Index(workload.CounterNames[:], q.counter), Selection: byQuestion[q][0].Selection}
+		for _, t := range byQuestion[q] {
+			censuses[n].Spans = append(censuses[n].Spans, t.Snapshots.Spans)
 		}
-		results, err := l.Count(ctx, censuses)
-		mu.Lock()
-		defer mu.Unlock()
-		for n, rows := range results {
-			for row, part := range rows {
-				whole := byQuestion[questions[n]][row].counts[questions[n].counter]
-				for group, sum := range part.Groups {
-					whole.Groups[group] += sum
-				}
-				for i, b := range l.Branches() {
-					whole.Traffic[b] = part.Traffic[i]
-				}
-			}
+	}
+	results, err := o.takeCensuses(ctx, censuses)
+	for n, q := range questions {
+		for row, t := range byQuestion[q] {
+			t.counts[q.counter] = results[n][row]
 		}
-		return err
-	})
+	}
+	return err
 }
 
 // sourceDigits is how near to the truth a source's traffic must be, as a share of it.
@@ -195,7 +181,7 @@ func (t *trial) checkSources() {
 		for _, b := range t.Branches {
 			s := want[values[b]]
 			s.Branches++
-			if t.snapshots.missing[b] {
+			if t.Snapshots.Missing[b] {
 				s.Missing++
 			} else {
 				s.Traffic += float64(t.counts[t.By].Traffic[b])

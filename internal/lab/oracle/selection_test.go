@@ -119,14 +119,14 @@ func TestChecksGroupsWithAlsoAndSources(t *testing.T) {
 func TestChecksAHistory(t *testing.T) {
 	const period, points = 10 * time.Minute, 3
 	o := newOracle(t, "shared", 9)
-	it := workload.NewItem(o.Workload.Branches[0].Shelves[0].Catalogue, 0)
+	it := workload.NewItem(o.Workload.Branches[0].Shelves[0].Pool, 0)
 	for want, change := range map[string]func(*client.History){
 		"":                func(*client.History) {},
 		"requests, not":   func(h *client.History) { h.Points[1].Lower["requests"]++ },
 		"not the one":     func(h *client.History) { h.Points[0].Since = h.Points[1].Since },
 		"too few points":  func(h *client.History) { h.Points = h.Points[1:] },
 		"is not theirs":   func(h *client.History) { h.Status = client.Incomplete },
-		"has totals just": func(h *client.History) { h.Points[2].Totals = nil },
+		"has totals just": func(h *client.History) { h.Points[1].Totals = nil },
 		"neither named":   func(h *client.History) { clear(h.Points[0].Snapshots) },
 	} {
 		h := History{Key: string(o.Workload.AppendKey(nil, it)), Period: period, Points: points, Branches: []int{3}, Sent: after(45), Answered: after(45)}

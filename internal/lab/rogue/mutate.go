@@ -64,10 +64,12 @@ func places(message protoreflect.Message) (all []place) {
 	fields := message.Descriptor().Fields()
 	for i := range fields.Len() {
 		p := place{message, fields.Get(i)}
-		if all = append(all, p); !message.Has(p.field) {
+		all = append(all, p)
+		if !message.Has(p.field) {
 			continue
 		}
-		switch all = append(all, p, p); {
+		all = append(all, p, p)
+		switch {
 		case p.field.Message() == nil, p.field.IsMap():
 		case p.field.IsList():
 			list := message.Get(p.field).List()

@@ -42,7 +42,8 @@ func TestMutationsFollowFromTheSeed(t *testing.T) {
 		a := &wire.Reply{Snapshot: &wire.Snapshot{Seq: 3}, Standing: &wire.Standing{Progress: map[string]uint64{"p": 1, "q": 2}}}
 		b := proto.CloneOf(a)
 		one.mutate(a)
-		if other.mutate(b); !proto.Equal(a, b) {
+		other.mutate(b)
+		if !proto.Equal(a, b) {
 			t.Fatalf("got %.200s and %.200s", a.String(), b.String())
 		}
 	}

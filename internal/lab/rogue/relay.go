@@ -140,7 +140,8 @@ func (r *route) dial(ctx context.Context, identity *pki.Identity, addr string) {
 		case <-ctx.Done():
 		case <-r.reconnect:
 		}
-		if hangUp(); ctx.Err() != nil {
+		hangUp()
+		if ctx.Err() != nil {
 			return
 		}
 		connected, cancel := context.WithCancel(ctx)
@@ -177,7 +178,7 @@ func (s session) Serve(ctx context.Context, body []byte, send func([]byte) error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A reply that may not have pages is a reply of one page.
-	call := branch.Call(ctx, link.Request{Body: body, Class: link.Exempt, Paged: true})
+	call := branch.Call(ctx, link.Request{Body: body, Priority: link.Exempt, Paged: true})
 	for {
 		reply := &wire.Reply{}
 		page, err := call.Next(ctx)

@@ -31,6 +31,7 @@ type branch struct {
 	labels map[string]string
 	state  fault.State
 	link   *netmodel.Link
+	queued []*queued
 	// epoch is new for each process, and so are site and reporter, which holds the bases.
 	epoch    uint64
 	site     *protocol.Site
@@ -59,6 +60,7 @@ func (b *branch) forgetBases() { b.reporter = report.NewReporter(b.fleet.secret,
 func (b *branch) setState(state fault.State) {
 	was := b.state
 	b.state, b.link.Up.Cut, b.link.Down.Cut = state, state.CutUp, state.CutDown
+	b.hasten()
 	if state.Killed != was.Killed {
 		b.start()
 	}
@@ -147,14 +149,17 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 		return pages
 	}
 	seq := s.branch.seqAt(takenAt)
-	if reply.Snapshot = (&wire.Snapshot{Seq: seq, TakenAtMillis: takenAt.UnixMilli()}); reads.Take {
-		if reply.Standing = (&wire.Standing{}); seq > request.KnownSeq {
+	reply.Snapshot = (&wire.Snapshot{Seq: seq, TakenAtMillis: takenAt.UnixMilli()})
+	if reads.Take {
+		reply.Standing = (&wire.Standing{})
+		if seq > request.KnownSeq {
 			reply.Standing.Progress = map[string]uint64{workload.Producer: seq}
 		}
 	}
 	for i, read := range reads.Reads {
 		err := s.read(now, reporters(i), seq, read, func(part *wire.Part) {
-			if reply.Parts = append(reply.Parts, part); part.Tell.More {
+			reply.Parts = append(reply.Parts, part)
+			if part.Tell.More {
 				send()
 			}
 		})
@@ -177,7 +182,8 @@ func (s *session) acquire(now time.Time, reads *wire.Reads) (takenAt time.Time, 
 	for i := 0; ok && i < len(reads.Reads); i++ {
 		number := reads.Reads[i].Pin
 		p := pin{takenAt: takenAt, reads: s.pins[number].reads + 1}
-		if s.pins[number] = p; reads.Take && p.reads > 1 {
+		s.pins[number] = p
+		if reads.Take && p.reads > 1 {
 			s.branch.fleet.failf("%s is asked to pin a second snapshot for one question", s.branch.Name)
 		}
 		s.mostReads = max(s.mostReads, p.reads)

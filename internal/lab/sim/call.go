@@ -45,10 +45,6 @@ type page struct {
 	parts   []schedule.Part
 }
 
-var classes = [...]protocol.Class{
-	schedule.Urgent: protocol.Urgent, schedule.Ordinary: protocol.Ordinary, schedule.Background: protocol.Background, schedule.Exempt: protocol.Exempt,
-}
-
 func (c *conn) call(scheduled *schedule.Call) *call {
 	f := c.branch.fleet
 	request := &wire.Request{Body: &wire.Request_Reads{Reads: scheduled.Reads}, SentAtMillis: f.time().UnixMilli()}
@@ -63,7 +59,7 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 	f.at(c.process.cores.spend(Call), func() {
 		c.process.do(func() {
 			if !call.over {
-				call.sent = c.caller.Call(f.now, protocol.Request{Body: body, Class: classes[call.Class], Paged: call.Paged, Deliver: call.receive})
+				call.sent = c.caller.Call(f.now, protocol.Request{Body: body, Priority: call.Priority, Paged: call.Paged, Deliver: call.receive})
 			}
 			if !call.over {
 				c.calls[call.sent.ID()], c.unsent = call, append(c.unsent, call)
@@ -78,7 +74,7 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 // branches work at once. It reports whether the request has left.
 func (c *call) prepareIfSent() bool {
 	sent := c.sent.Sent()
-	if sent && !c.over && c.conn.open && c.conn.epoch == c.conn.branch.epoch {
+	if sent && !c.over && c.conn.open && c.conn.epoch == c.conn.branch.epoch && c.conn.lastDue <= c.conn.branch.fleet.now+longQueue {
 		c.prepare(c.conn.lastDue)
 	}
 	return sent

@@ -51,7 +51,7 @@ const settleLimit = 30 * time.Second
 func (c *coordinator) ready() bool {
 	p := c.process
 	if p != nil && !p.wasReady {
-		p.wasReady = c.fleet.now-p.started >= settleLimit || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.open && p.conn == nil })
+		p.wasReady = c.fleet.now-p.started >= settleLimit || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.open && (p.conn == nil || !p.conn.greeted) })
 	}
 	return p != nil && p.wasReady
 }
@@ -235,8 +235,8 @@ func (p *process) advance() {
 }
 
 func (p *process) send(c *schedule.Call) {
-	conn := p.members[c.Place].conn
-	if conn == nil || conn.caller.Silent() {
+	peer := p.members[c.Place]
+	if !peer.usable() {
 		p.fleet.after(0, func() {
 			p.do(func() {
 				p.scheduler.Replied(p.fleet.time(), c, c.Failed(notConnected))
@@ -245,7 +245,7 @@ func (p *process) send(c *schedule.Call) {
 		})
 		return
 	}
-	p.calls[c] = conn.call(c)
+	p.calls[c] = peer.conn.call(c)
 }
 
 // compute runs a task, and tells the scheduler once the cores have spent the time that it is charged.
@@ -258,7 +258,8 @@ func (p *process) compute(task *schedule.Task) {
 		work := p.planning(j)
 		all.add(work)
 		p.cores.run(work, func() {
-			if left--; left > 0 {
+			left--
+			if left > 0 {
 				return
 			}
 			running.Wait()
@@ -308,7 +309,7 @@ func (p *process) observeChanges() {
 
 // answering returns the epoch of the process that can be asked, or 0 if there is none.
 func (p *peer) answering() uint64 {
-	if p.conn == nil || p.conn.caller.Silent() {
+	if !p.usable() {
 		return 0
 	}
 	return p.conn.epoch
@@ -324,7 +325,7 @@ func (p *peer) row() schedule.Branch {
 		return row
 	}
 	s := p.conn.caller.Stats(b.fleet.now)
-	row.Slowed = s.Slowed
+	row.Slowed, row.Untested = s.Slowed, s.Untested
 	row.Link = plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share}
 	if misjudge := b.fleet.config.Misjudge; misjudge != nil {
 		misjudge(b.Index, &row)
@@ -334,7 +335,8 @@ func (p *peer) row() schedule.Branch {
 
 func (p *process) noteUsage() {
 	usage, peak := p.scheduler.Usage(), &p.fleet.peak
-	if peak.Views = max(peak.Views, usage.Views); usage.CacheBytes+usage.JobBytes > peak.CacheBytes+peak.JobBytes {
+	peak.Views = max(peak.Views, usage.Views)
+	if usage.CacheBytes+usage.JobBytes > peak.CacheBytes+peak.JobBytes {
 		peak.CacheBytes, peak.JobBytes = usage.CacheBytes, usage.JobBytes
 	}
 	peak.UpkeepRounds = usage.UpkeepRounds
@@ -342,14 +344,15 @@ func (p *process) noteUsage() {
 
 func (p *process) progress(scheduled *schedule.Call) (progress schedule.Progress) {
 	if c := p.calls[scheduled]; c != nil && c.sent != nil {
-		progress = schedule.Progress(c.sent.Progress(p.fleet.now))
+		progress = c.sent.Progress(p.fleet.now)
 	}
 	return progress
 }
 
 func (p *process) save() {
 	for _, file := range p.scheduler.Unsaved(p.fleet.time(), false) {
-		if p.files[file.Name] = file.Write; file.Write == nil {
+		p.files[file.Name] = file.Write
+		if file.Write == nil {
 			delete(p.files, file.Name)
 		}
 	}

@@ -69,10 +69,10 @@ var DefaultCosts = Costs{
 	Connection:   2 * time.Millisecond,
 	ReadPart:     3 * time.Microsecond,
 	ReadByte:     7 * time.Nanosecond,
-	ReadNumber:   5 * time.Nanosecond,
+	ReadNumber:   9 * time.Nanosecond,
 	PlanBranch:   2 * time.Microsecond,
 	PlanGuess:    8 * time.Microsecond,
-	PlanNumber:   3 * time.Nanosecond,
+	PlanNumber:   5 * time.Nanosecond,
 	PlanEntry:    570 * time.Nanosecond,
 	SurveyNumber: 250 * time.Nanosecond,
 	AnswerBranch: 2 * time.Microsecond,
@@ -170,7 +170,7 @@ func numbersIn(reply *report.Reply) int {
 	if reply == nil || reply.Report == nil {
 		return 0
 	}
-	return len(reply.Report.Values) + len(reply.Report.Ceilings)
+	return reply.Report.Values.Len() + reply.Report.Ceilings.Len()
 }
 
 // reading returns the work of decoding and checking a page.
@@ -193,7 +193,8 @@ const backlogLife = 20 * time.Minute
 
 func (b *backlog) add(now time.Duration, reply *report.Reply) {
 	b.heard = now
-	if b.numbers, b.entries = b.numbers+numbersIn(reply), b.entries+len(reply.Listed); reply.Leaders != nil {
+	b.numbers, b.entries = b.numbers+numbersIn(reply), b.entries+len(reply.Listed)
+	if reply.Leaders != nil {
 		b.entries += len(reply.Leaders.Entries)
 	}
 }

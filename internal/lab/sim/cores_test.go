@@ -16,7 +16,8 @@ import (
 // newFleet returns a fleet of mixed traffic. It takes the rest from config, where no Sites means the reference links.
 func newFleet(t *testing.T, branches, counters int, config Config) *Fleet {
 	var err error
-	if config.Workload, err = workload.New(workload.Spec{Shape: "mixed", Seed: 1, Branches: branches, Counters: counters, Rate: 20, Interval: time.Second}); err != nil {
+	config.Workload, err = workload.New(workload.Spec{Shape: "mixed", Seed: 1, Branches: branches, Counters: counters, Rate: 20, Interval: time.Second})
+	if err != nil {
 		t.Fatal(err)
 	}
 	if config.Sites == nil {
@@ -45,7 +46,8 @@ func TestWorkWaitsForACore(t *testing.T) {
 		f := newFleet(t, branches, 100, Config{Cores: cores, Costs: costs, Sites: newSites(t, branches, "10000kbps/600ms")})
 		sent := f.Now()
 		f.Ask(0, "", client.Question{By: "requests", K: 1, Cold: true, Wait: time.Minute}, time.Hour, func(_ *client.Answer, err error) {
-			if took = f.Now().Sub(sent); err != nil {
+			took = f.Now().Sub(sent)
+			if err != nil {
 				t.Error(err)
 			}
 		})
@@ -66,7 +68,8 @@ func TestQuestionsDoNotGoToACoordinatorThatIsNotReady(t *testing.T) {
 		var answer *client.Answer
 		waiting := true
 		f.Ask(0, "", client.Question{By: "requests", K: 1}, time.Minute, func(a *client.Answer, _ error) { answer, waiting = a, false })
-		if f.RunWhile(func() bool { return waiting }); answer == nil || answer.Status != client.Exact {
+		f.RunWhile(func() bool { return waiting })
+		if answer == nil || answer.Status != client.Exact {
 			t.Errorf("with %d coordinators, of which the first has just restarted, the answer is %+v", coordinators, answer)
 		}
 	}

@@ -123,7 +123,8 @@ func (r *recorder) run(b *testing.B, job plan.Job, replies *recording, heard fun
 		for next, more := make([]int, len(r.branches)), true; more; {
 			more = false
 			for i, pages := range (*replies)[n] {
-				if more = more || next[i] < len(pages); next[i] == len(pages) || job.Paused(i) {
+				more = more || next[i] < len(pages)
+				if next[i] == len(pages) || job.Paused(i) {
 					continue
 				}
 				tell := &wire.Tell{}
@@ -171,7 +172,7 @@ func record[J plan.Job](b *testing.B, r *recorder, name string, newJob func([]pl
 		var names, ceilings float64
 		for _, branch := range r.branches {
 			if branch.Last != nil {
-				names, ceilings = names+float64(len(branch.Last.Values)), ceilings+float64(len(branch.Last.Ceilings))
+				names, ceilings = names+float64(branch.Last.Values.Len()), ceilings+float64(branch.Last.Ceilings.Len())
 			}
 		}
 		b.ReportMetric(names/float64(len(before)), "names")
@@ -203,7 +204,8 @@ func (r *recorder) measureJobs(b *testing.B) {
 		ask := func(name string) {
 			from := options
 			result := record(b, r, name, func(branches []plan.Branch) *plan.Query { return plan.NewQuery(r.Fleet, k, branches, from) }).Result()
-			if options.Guess = result.Guess; !result.Exact() {
+			options.Guess = result.Guess
+			if !result.Exact() {
 				b.Fatal("an answer is not exact")
 			}
 		}

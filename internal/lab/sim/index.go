@@ -91,7 +91,7 @@ func newLibrary(w *workload.Workload, secret item.Secret, d *directories) *libra
 	for _, b := range w.Branches {
 		for _, shelf := range b.Shelves {
 			bytes += 4 * counters * shelf.Len
-			lengths[shelf.Catalogue] = max(lengths[shelf.Catalogue], shelf.Len)
+			lengths[shelf.Pool] = max(lengths[shelf.Pool], shelf.Len)
 		}
 	}
 	for catalogue, n := range lengths {

@@ -15,6 +15,8 @@ import (
 const (
 	// A handshake moves about this many bytes each way.
 	handshakeBytes = 6000
+	// A packet that is not due for longQueue is queued on a line that has failed.
+	longQueue = 2 * time.Second
 	// timerGrain is what the link's alarms are rounded up to.
 	timerGrain = time.Millisecond
 )
@@ -34,6 +36,9 @@ type peer struct {
 	lostAt time.Duration
 }
 
+// usable reports whether the coordinator can send the branch a read.
+func (p *peer) usable() bool { return p.conn != nil && p.conn.greeted && !p.conn.caller.Silent() }
+
 // A conn is one connection between two processes.
 type conn struct {
 	*peer
@@ -42,6 +47,8 @@ type conn struct {
 	session *session
 	caller  *protocol.Caller
 	server  *protocol.Server
+	// greeted means that a packet has come from the branch. That stands for its hello, before which a coordinator uses no connection.
+	greeted bool
 	// The two ends are next advanced at these times, or have ended.
 	callerAlarm, serverAlarm alarm
 	// calls has the open ones by id, and unsent those whose requests have yet to leave.
@@ -82,7 +89,7 @@ func (p *peer) review() {
 	p.dial()
 }
 
-// dial connects, if there is need, after a pause of about a quarter of the outage, a handshake and a hello.
+// dial connects, if there is need, after a pause of about a quarter of the outage and a handshake.
 func (p *peer) dial() {
 	if c := p.conn; !p.open || c != nil && c.epoch == p.branch.epoch && !c.serverAlarm.ended {
 		return
@@ -90,7 +97,7 @@ func (p *peer) dial() {
 	p.dials++
 	f, dials := p.branch.fleet, p.dials
 	pause := f.between(0, min(max((f.now-p.lostAt)/4, 200*time.Millisecond), 10*time.Second))
-	f.after(pause+3*p.branch.state.Shape.RTT, func() {
+	f.after(pause+2*p.branch.state.Shape.RTT, func() {
 		if p.dials != dials {
 			return
 		}
@@ -106,7 +113,7 @@ func (p *peer) connect() {
 	b, f, old := p.branch, p.branch.fleet, p.last
 	c := &conn{peer: p, process: p.coordinator.process, epoch: b.epoch, session: &session{branch: b, pins: map[uint64]pin{}}, calls: map[uint64]*call{}}
 	config := protocol.Config{RTT: b.state.Shape.RTT, HeaderBytes: netmodel.HeaderBytes, Send: c.sendDown}
-	c.caller = protocol.NewCaller(f.now, config, c.process.links, b.NominalKbps)
+	c.caller = protocol.NewCaller(f.now, config, c.process.links, b.Name, b.NominalKbps)
 	config.Send = c.sendUp
 	c.server = protocol.NewServer(f.now, config, b.site, c.serve)
 	b.site.Dialled(handshakeBytes)
@@ -164,6 +171,44 @@ func (c *conn) advanceServer() {
 	}
 }
 
+// A queued is a packet that will arrive sooner if its line is mended.
+type queued struct {
+	line   *netmodel.Line
+	due    time.Duration
+	arrive func()
+}
+
+// carry has a packet arrive when it is due.
+func (b *branch) carry(line *netmodel.Line, due time.Duration, arrive func()) {
+	if due <= b.fleet.now+longQueue {
+		b.fleet.at(due, arrive)
+		return
+	}
+	q := &queued{line: line, due: due}
+	q.arrive = func() {
+		if i := slices.Index(b.queued, q); i >= 0 {
+			b.queued = slices.Delete(b.queued, i, i+1)
+			arrive()
+		}
+	}
+	b.queued = append(b.queued, q)
+	b.fleet.at(due, q.arrive)
+}
+
+// hasten has the branch's lines drain at the rate of its new state.
+func (b *branch) hasten() {
+	f := b.fleet
+	for _, line := range []*netmodel.Line{&b.link.Up, &b.link.Down} {
+		hastened := line.Hasten(b.state.Shape, f.now, f.now+longQueue)
+		for _, q := range b.queued {
+			if due := hastened(q.due); q.line == line && due < q.due {
+				q.due = due
+				f.at(due, q.arrive)
+			}
+		}
+	}
+}
+
 // sendDown passes a packet through a core, the port and the line.
 func (c *conn) sendDown(p protocol.Packet) {
 	b, payload := c.branch, len(p.Body)+protocol.SealBytes
@@ -175,7 +220,7 @@ func (c *conn) sendDown(p protocol.Packet) {
 		return
 	}
 	c.lastDue, p.Body = at, slices.Clone(p.Body)
-	b.fleet.at(at, func() {
+	b.carry(&b.link.Down, at, func() {
 		if b.link.Down.Leave() {
 			c.atBranch(func() {
 				c.server.Receive(b.fleet.now, p)
@@ -193,13 +238,14 @@ func (c *conn) sendUp(p protocol.Packet) {
 		return
 	}
 	p.Body = slices.Clone(p.Body)
-	f.at(at, func() {
+	b.carry(&b.link.Up, at, func() {
 		if !b.link.Up.Leave() {
 			return
 		}
 		if due, ok := c.process.port.In.Enter(f.now, payload); ok {
 			f.at(max(due, c.process.cores.spend(Packet, Host)), func() {
 				c.process.do(func() {
+					c.greeted = true
 					c.caller.Receive(f.now, p)
 					c.advanceCaller()
 				})

@@ -143,7 +143,8 @@ func runTrial(t *testing.T, seed uint64, how Config) *trial {
 	defer tr.Close()
 	tr.end = tr.Now().Add(tr.duration(20*time.Second, 3*time.Minute))
 	stormy := tr.dice.IntN(8) > 0
-	if tr.askAll(); stormy {
+	tr.askAll()
+	if stormy {
 		tr.failBranches()
 		tr.upsetAll()
 	}
@@ -268,7 +269,8 @@ func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Questio
 	tr.underway++
 	tr.askEach(coordinators, asker, q, limit, func(a *client.Answer, err error) {
 		took := tr.Now().Sub(sent)
-		if tr.underway, replies = tr.underway-1, replies+1; replies > 1 {
+		tr.underway, replies = tr.underway-1, replies+1
+		if replies > 1 {
 			tr.breachf("%s had a second reply", name)
 		}
 		if took > longestWait+q.Wait && q.Plan == "" {
@@ -310,7 +312,7 @@ func (tr *trial) lookUp(operator int, q client.Question) {
 		return
 	}
 	shelf := pick(tr.dice, pick(tr.dice, w.Branches...).Shelves...)
-	it, question := workload.NewItem(shelf.Catalogue, int(spread(tr.dice, 1, float64(shelf.Len)))-1), scheduled(client.Question{By: "requests", Where: q.Where}, "lookups")
+	it, question := workload.NewItem(shelf.Pool, int(spread(tr.dice, 1, float64(shelf.Len)))-1), scheduled(client.Question{By: "requests", Where: q.Where}, "lookups")
 	question.Key = string(w.AppendKey(nil, it))
 	tr.underway++
 	terms := question.Terms(tr.Now())
@@ -319,7 +321,8 @@ func (tr *trial) lookUp(operator int, q client.Question) {
 		if err == nil {
 			a, err = outcome.Item(terms, p.fleet.secret, workload.CounterNames[:])
 		}
-		if tr.underway--; err == nil {
+		tr.underway--
+		if err == nil {
 			tr.lookups = append(tr.lookups, lookup{it, a})
 		} else if errors.Is(err, ErrWithdrawn) || errors.Is(err, answer.ErrDefect) {
 			tr.breachf("a lookup was not answered: %v", err)
@@ -343,7 +346,8 @@ func (tr *trial) failBranches() {
 	start, faults := tr.Now().Add(pick(tr.dice, 0, tr.end.Sub(tr.Now())/3)), scenario.Schedule(tr.dice.Uint64(), tr.regions())
 	for c, more := faults.Next(); more && start.Add(c.At).Before(tr.end); c, more = faults.Next() {
 		tr.At(start.Add(c.At), func() {
-			if tr.SetState(c.Branch, fault.StateOf(tr.branches[c.Branch].Shape, c.Faults...)); len(c.Faults) > 0 {
+			tr.SetState(c.Branch, fault.StateOf(tr.branches[c.Branch].Shape, c.Faults...))
+			if len(c.Faults) > 0 {
 				tr.countFault(string(c.Faults[len(c.Faults)-1]))
 			}
 		})
@@ -388,7 +392,8 @@ func (tr *trial) upsetAll() {
 // within runs the fleet until something is so, and makes it a breach if that takes too long.
 func (tr *trial) within(limit time.Duration, what string, so func() bool) {
 	deadline := tr.now + limit
-	if tr.RunWhile(func() bool { return !so() && tr.now < deadline }); !so() {
+	tr.RunWhile(func() bool { return !so() && tr.now < deadline })
+	if !so() {
 		tr.breachf("after %v it is not so that %s", limit, what)
 	}
 }
@@ -424,7 +429,8 @@ func (tr *trial) calm() {
 				tr.counts["last questions that needed a longer wait"]++
 				return
 			}
-			if answered = true; a.Status != client.Exact && !*lenient {
+			answered = true
+			if a.Status != client.Exact && !*lenient {
 				tr.breachf("with every fault mended, an answer lacks %+v", a.Missing)
 			}
 			tr.eachSession(c, func(s *session) {
@@ -437,7 +443,8 @@ func (tr *trial) calm() {
 		}
 		tr.within(20*time.Minute, "a last question is answered", func() bool {
 			if !answered && tr.underway == 0 {
-				if tries++; tries == mostTries {
+				tries++
+				if tries == mostTries {
 					tr.breachf("with every fault mended, a lone question has been refused %d times", tries)
 				}
 				tr.ask([]*coordinator{c}, "last", last, time.Hour, check)
@@ -468,9 +475,9 @@ func (tr *trial) checkRoundTrips() {
 
 func (tr *trial) checkAnswers(t *testing.T) error {
 	w := tr.config.Workload
-	ledger := oracle.NewReplayer(w, tr.everyone(), tr.Acknowledged)
-	ledger.Workers = 1 // every core has a fleet of its own
-	verdicts, err := oracle.Oracle{Workload: w, Ledgers: []oracle.Ledger{ledger}}.Check(t.Context(), tr.cases)
+	truth := oracle.New(w, tr.Acknowledged)
+	truth.Workers = 1 // every core has a fleet of its own
+	verdicts, err := truth.Check(t.Context(), tr.cases)
 	if err != nil {
 		return err
 	}
@@ -481,17 +488,17 @@ func (tr *trial) checkAnswers(t *testing.T) error {
 		}
 	}
 
-	var tallies []oracle.Tally
+	var tallies []oracle.Lookup
 	for _, l := range tr.lookups {
 		spans := make([]oracle.Span, len(tr.branches))
 		for i, b := range tr.branches {
 			spans[i].Seq = l.answer.Snapshots[b.Name].Seq
 		}
 		for counter := range counters {
-			tallies = append(tallies, oracle.Tally{Counter: counter, Items: []workload.Item{l.item}, Spans: [][]oracle.Span{spans}})
+			tallies = append(tallies, oracle.Lookup{Counter: counter, Items: []workload.Item{l.item}, Spans: [][]oracle.Span{spans}})
 		}
 	}
-	totals, err := ledger.Tally(t.Context(), tallies)
+	totals, err := truth.Lookup(t.Context(), tallies)
 	for i, total := range totals {
 		a := tr.lookups[i/counters].answer
 		if got := a.Lower[workload.CounterNames[i%counters]]; uint64(got) != total[0][0] || (a.Status == client.Exact) != (len(a.Missing) == 0) {

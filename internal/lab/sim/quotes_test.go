@@ -35,7 +35,8 @@ func BenchmarkQuotes(b *testing.B) {
 				for _, options := range []plan.Options{{Budget: budget}, {Budget: budget, Catalogue: catalogue}} {
 					first, said := r.timeQuery(b, k, options)
 					line := fmt.Sprintf("%-30s k=%-4d catalogue=%-5v %s", shape, k, options.Catalogue != nil, said)
-					if options.Budget = first.Needed; !first.Exact() {
+					options.Budget = first.Needed
+					if !first.Exact() {
 						again, took := r.timeQuery(b, k, options)
 						line += fmt.Sprintf(", quotes %.0f s, then %s: %.1f times", first.Needed, took, first.Needed/took.seconds)
 						if !again.Exact() || took.seconds > first.Needed {

@@ -182,8 +182,8 @@ const doubtAfter = 1100 * time.Millisecond
 var ErrWithdrawn = errors.New("the asker gave up")
 
 // Ask puts a question to a coordinator, or to the next that is running, and to
-// the next again if that dies or refuses. It has done called once, within limit.
-// A refusal is schedule.ErrBusy. Like package client, it stays with the coordinator that it has moved on to.
+// the next again if that dies. It has done called once, within limit.
+// A refusal is schedule.ErrBusy, and is not sent again. Like package client, it stays with the coordinator that it has moved on to.
 func (f *Fleet) Ask(at int, asker string, q client.Question, limit time.Duration, done func(*client.Answer, error)) {
 	n := len(f.coordinators)
 	moves, sent := &f.coordinators[at%n].moves, f.now
@@ -230,7 +230,7 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 				a, err = outcome.Top(terms, workload.CounterNames[:])
 			}
 			switch {
-			case errors.Is(err, ErrDown), errors.Is(err, schedule.ErrBusy):
+			case errors.Is(err, ErrDown):
 				try(tried+1, err)
 			case err != nil:
 				done(nil, err)
@@ -361,7 +361,9 @@ func (f *Fleet) Stall(coordinator int, d time.Duration) {
 // Connected reports whether every branch can be asked by every coordinator.
 func (f *Fleet) Connected() bool {
 	for _, b := range f.branches {
-		if slices.ContainsFunc(b.peers, func(p *peer) bool { return p.conn == nil || p.conn.caller.Silent() || !p.open }) {
+		if slices.ContainsFunc(b.peers, func(p *peer) bool {
+			return !p.usable() || p.conn.epoch != b.epoch || p.conn.serverAlarm.ended || !p.open
+		}) {
 			return false
 		}
 	}

@@ -59,7 +59,7 @@ type counts struct {
 func (l *library) newCounts(branch int, since uint64) *counts {
 	c := &counts{library: l, branch: branch, since: since, seq: since}
 	for _, s := range l.workload.Branches[branch].Shelves {
-		c.shelves = append(c.shelves, shelf{l.indexes[s.Catalogue](), make([][counters]uint32, s.Len)})
+		c.shelves = append(c.shelves, shelf{l.indexes[s.Pool](), make([][counters]uint32, s.Len)})
 	}
 	for i := range c.wide {
 		c.wide[i] = map[slot]uint64{}
@@ -107,7 +107,7 @@ func (c *counts) apply(batch, sign uint64) {
 	for rows := range slices.Chunk(c.rows, chunk) {
 		for i, u := range rows {
 			at := 0
-			for c.shelves[at].catalogue != u.Item.Catalogue() {
+			for c.shelves[at].catalogue != u.Item.Pool() {
 				at++
 			}
 			s, rank := &c.shelves[at], u.Item.Rank()
@@ -121,7 +121,8 @@ func (c *counts) apply(batch, sign uint64) {
 			for counter := range counters {
 				old[counter] = c.widen(s, counter, stored[counter])
 				now[counter] = old[counter] + sign*u.Values[counter]
-				if stored[counter] = uint32(min(now[counter], wide)); stored[counter] == wide {
+				stored[counter] = uint32(min(now[counter], wide))
+				if stored[counter] == wide {
 					c.wide[counter][s] = now[counter]
 				}
 			}

@@ -157,11 +157,21 @@ func busiestLink(r bench.Result) figure {
 	return measure("the most of any link over 20 s, %", 100*r.Links.PeakAny).atMost(100 * link.DefaultShare)
 }
 
-func cores(r bench.Result) figure { return measure("the coordinator's cores", r.Coordinators.Cores) }
+func cores(r bench.Result) figure {
+	return ofCoordinator(r, "the coordinator's cores", r.Coordinators.Cores)
+}
+
+// ofCoordinator has no value if no coordinator's host gave a reading.
+func ofCoordinator(r bench.Result, what string, value float64) figure {
+	if r.Memory() == 0 {
+		value = math.NaN()
+	}
+	return measure(what, value)
+}
 
 func memory(r bench.Result) figure {
 	if r.Simulated != nil {
 		return measure("the scheduler's part of the memory, GB", float64(r.Memory())/1e9)
 	}
-	return measure("the coordinator's memory, GB", float64(r.Memory())/1e9)
+	return ofCoordinator(r, "the coordinator's memory, GB", float64(r.Memory())/1e9)
 }

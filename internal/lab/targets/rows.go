@@ -2,6 +2,7 @@ package targets
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +29,12 @@ type row struct {
 
 // Rows with these names run only on some fleets.
 const logsRow, dayRow = "logs", "day"
+
+// fullFleet has full-size branches, and so needs many hosts.
+const fullFleet = "full"
+
+// fullFaults leaves out hung disks, whose filter would slow every read of both rows.
+const fullFaults = "faults=0.01,outage=2m,only=kill/pause/cut/cut-up/cut-down/flap/slow/throttle/lossy/congest"
 
 // fourDashboards is the case for which panels have targets.
 const fourDashboards = "dashboards=4,panels=16,poll=30s,rushes=0s"
@@ -61,6 +68,16 @@ var fleets = []fleet{
 	}, []row{
 		{dayRow, "the four dashboards for 24 hours, on 12 simulated branches", load(fourDashboards+",for=%v", 24*time.Hour), judgeDay},
 	}},
+	{fullFleet, func(s *bench.Setup, c Config) {
+		// About one key in a hundred has had no request in a day, and so has no counter.
+		s.Traffic.Counters, s.Traffic.Rate, s.Traffic.Interval = int(5_100_000*c.FullScale), 3000*c.FullScale, time.Second
+		s.Fleet.Coordinators = 2
+	}, []row{
+		{"full", "branches of 5M counters and 3,000 updates/s, two coordinators and etcd; 400 operators and a rush",
+			load("operators=400,rushes=%v,for=%v", 4*time.Minute, 4*time.Minute), judgeFull},
+		{"full-faults", "the same fleet with 1% failing, a region slowed for the first minute, and a coordinator killed for the last",
+			load("operators=400,rushes=0s,"+fullFaults+",slow=r07,return=%v,kill-coordinator=%v,for=%v", time.Minute, 3*time.Minute, 4*time.Minute), judgeFullFaults},
+	}},
 }
 
 func hardFleet(shape string) fleet {
@@ -84,7 +101,7 @@ func Help() string {
 	var help strings.Builder
 	for _, f := range fleets {
 		for _, r := range f.rows {
-			fmt.Fprintf(&help, "  %-10s %s\n", r.name, r.about)
+			fmt.Fprintf(&help, "  %-12s %s\n", r.name, r.about)
 		}
 	}
 	return help.String()
@@ -95,13 +112,16 @@ const familiarWait = 0.91
 
 func judgeOrdinary(results []bench.Result) []figure {
 	r := results[0]
-	return append([]figure{
-		exact(r.All),
+	return slices.Concat([]figure{exact(r.All)}, ordinaryWaits(r), costs(r))
+}
+
+func ordinaryWaits(r bench.Result) []figure {
+	return []figure{
 		tail(r, operators.FamiliarSmall).atMost(familiarWait),
 		tail(r, operators.FirstTimeSmall).atMost(2.6),
 		worst(r, "large", named(operators.FamiliarLarge, operators.FirstTimeLarge)).atMost(6.1),
 		tail(r, operators.FamiliarPanel),
-	}, costs(r)...)
+	}
 }
 
 func judgeRush(results []bench.Result) []figure {
@@ -139,6 +159,15 @@ func judgeFaults(results []bench.Result) []figure {
 		certain(r, "panels' rows", panel),
 		measure("healthy branches included, %", 100*r.Healthy).atLeast(99.9),
 	}, costs(r)...)
+}
+
+// judgeFull has the targets of both ordinary and rush.
+func judgeFull(results []bench.Result) []figure {
+	return append(ordinaryWaits(results[0]), judgeRush(results)...)
+}
+
+func judgeFullFaults(results []bench.Result) []figure {
+	return append(judgeFaults(results), measure("from the coordinator's death to the last slow familiar question, s", *results[0].Recovery))
 }
 
 // judgeAnalysts holds a familiar question of any kind to the wait of a plain one.
@@ -225,5 +254,8 @@ func judgeDay(hours []bench.Result) []figure {
 
 // costs are the limits that hold in every row of 2,400 branches.
 func costs(r bench.Result) []figure {
+	if r.CutShort {
+		return nil
+	}
 	return []figure{busiestLink(r), cores(r).atMost(1.5), memory(r).atMost(4)}
 }

@@ -2,9 +2,8 @@
 // figure beside its target. The fleets are simulated, or real on one host or many.
 //
 // Starting a fleet is costly, so the rows that can share one do. On many hosts,
-// each runs Run with the same Config but for ThisHost. The first has the
-// coordinator and asks the questions. The others serve their part of each
-// fleet's branches, and go on to the next fleet when the first stops them.
+// each runs Run with the same Config but for ThisHost. Host 0 asks the questions
+// and writes a record of each fleet, which Check then checks on one machine.
 package targets
 
 import (
@@ -21,6 +20,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/bench"
+	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -34,17 +34,24 @@ type Config struct {
 	Length float64
 	// Large is how many branches the large fleet has.
 	Large int
+	// FullScale multiplies the counters and the rate of the full fleet's branches.
+	FullScale float64
 	// Simulation is nil for real processes.
 	Simulation *bench.Simulation
-	// Folder takes each fleet's bench.Report. "": none are kept.
+	// Folder takes each fleet's bench.Report, and on many hosts its record. "": none are kept.
 	Folder string
 
-	// Hosts are the names of all hosts, if there are several, and ThisHost is a place among them.
-	Hosts    []string
-	ThisHost int
-	// Port is the first of those that the hosts listen on. Each fleet has its own, so no host mistakes one fleet for the next.
+	// Hosts is how many hosts there are, or 0 for only this one, and ThisHost is a number below that.
+	Hosts, ThisHost int
+	// Headquarters names the first hosts, which run no branches. Host 0 asks and runs etcd.
+	// The coordinators are on the others in turn, or on host 0 if there are no others.
+	Headquarters []string
+	// Port is the first of those that headquarters listens on. Each fleet has its own, so no host mistakes one fleet for the next.
 	Port int
 }
+
+// portsPerFleet are those of the hub, etcd and two coordinators.
+const portsPerFleet = 4
 
 // shortest leaves room for a rush.
 const shortest = 30 * time.Second
@@ -54,10 +61,12 @@ func (c Config) Validate() error {
 	switch {
 	case !(c.Length > 0 && c.Length <= 100):
 		return errors.New("--length must be above 0 and at most 100")
-	case len(c.Hosts) > 0 && (c.Simulation != nil || c.Fleet.PKI == ""):
-		return errors.New("--hosts needs --pki, and cannot be simulated")
-	case len(c.Hosts) == 1 || c.ThisHost < 0 || c.ThisHost >= max(len(c.Hosts), 1):
-		return errors.New("--hosts names at least two, and --this-host is a place among them, from 0")
+	case c.Hosts > 0 && (c.Simulation != nil || c.Fleet.PKI == "" || c.Folder == "" || c.Fleet.Dir == ""):
+		return errors.New("--hosts needs --pki, --dir and --out, and cannot be simulated")
+	case c.Hosts > 0 && (len(c.Headquarters) == 0 || len(c.Headquarters) >= c.Hosts):
+		return errors.New("--headquarters names at least one of the --hosts, and leaves at least one for branches")
+	case c.ThisHost < 0 || c.ThisHost >= max(c.Hosts, 1):
+		return errors.New("--this-host is a number from 0, below --hosts")
 	}
 	for _, name := range c.Rows {
 		if !slices.ContainsFunc(fleets, func(f fleet) bool { return slices.ContainsFunc(f.rows, func(r row) bool { return r.name == name }) }) {
@@ -82,14 +91,27 @@ func (c Config) obstacle(row string) error {
 	return nil
 }
 
+// chosen reports whether a row is to run. The rows at full size run only by name.
+func (c Config) chosen(f fleet, r row) bool {
+	if len(c.Rows) > 0 {
+		return slices.Contains(c.Rows, r.name)
+	}
+	return f.name != fullFleet && c.obstacle(r.name) == nil
+}
+
 // A run is a fleet with its chosen rows, and this host's part in it.
 type run struct {
 	fleet
 	config bench.Config
-	// phases has the text of each row's phase.
-	phases []string
-	// listen is where this host serves its branches, if another host asks.
-	listen string
+}
+
+// configFor returns the reference fleet's config, with the files of the given fleet.
+func (c Config) configFor(f fleet) bench.Config {
+	config := c.Config
+	if c.Folder != "" {
+		config.JSON, config.RecordFile = filepath.Join(c.Folder, f.name+".json"), filepath.Join(c.Folder, f.name+".record")
+	}
+	return config
 }
 
 func (c Config) runs() (runs []run, err error) {
@@ -97,27 +119,22 @@ func (c Config) runs() (runs []run, err error) {
 		return max(time.Duration(c.Length*float64(d)).Round(time.Second), shortest)
 	}
 	for i, f := range fleets {
-		f.rows = slices.DeleteFunc(slices.Clone(f.rows), func(r row) bool {
-			return c.obstacle(r.name) != nil || len(c.Rows) > 0 && !slices.Contains(c.Rows, r.name)
-		})
+		f.rows = slices.DeleteFunc(slices.Clone(f.rows), func(r row) bool { return !c.chosen(f, r) })
 		if len(f.rows) == 0 {
 			continue
 		}
-		r := run{fleet: f, config: c.Config}
+		r := run{fleet: f, config: c.configFor(f)}
 		r.config.Traffic.Data = ""
 		f.change(&r.config.Setup, c)
 		for _, row := range f.rows {
-			text := row.phase(scale)
-			phase, err := bench.ParsePhase(text)
+			phase, err := bench.ParsePhase(row.phase(scale))
 			if err != nil {
 				return nil, err
 			}
-			r.phases, r.config.Phases = append(r.phases, text), append(r.config.Phases, phase)
+			phase.Name = row.name
+			r.config.Phases = append(r.config.Phases, phase)
 		}
-		if c.Folder != "" {
-			r.config.JSON = filepath.Join(c.Folder, f.name+".json")
-		}
-		if err := errors.Join(c.divide(&r, c.Port+2*i), r.config.Validate()); err != nil {
+		if err := errors.Join(c.divide(&r.config, c.Port+portsPerFleet*i), r.config.Validate()); err != nil {
 			return nil, err
 		}
 		runs = append(runs, r)
@@ -125,33 +142,40 @@ func (c Config) runs() (runs []run, err error) {
 	return runs, nil
 }
 
-// divide gives this host its part of a fleet on many hosts. The coordinator listens on port, and the slices on the ports after it.
-func (c Config) divide(r *run, port int) error {
-	if len(c.Hosts) == 0 {
+// divide gives this host its part of a fleet on many hosts.
+func (c Config) divide(config *bench.Config, port int) error {
+	if c.Hosts == 0 {
 		return nil
 	}
-	spec, others := &r.config.Fleet, len(c.Hosts)-1
-	traffic := r.config.Traffic
+	spec, traffic := &config.Fleet, config.Traffic
 	traffic.Branches = spec.Branches
 	w, err := workload.New(traffic)
 	if err != nil {
 		return err
 	}
-	address := func(host, port int) string { return net.JoinHostPort(c.Hosts[host], strconv.Itoa(port)) }
-	spec.CoordinatorsAt = []string{address(0, port)}
-	spec.DirectDisks = !bench.MayHangDisks(r.config.Phases)
-	if n := len(w.Branches); c.ThisHost > 0 {
-		spec.Run = []string{fmt.Sprintf("branches:%d-%d", (c.ThisHost-1)*n/others, c.ThisHost*n/others-1)}
-		r.listen = address(c.ThisHost, port+1)
-		// A host's own name may resolve to loopback there, and to its real address everywhere else.
-		if net.ParseIP(c.Hosts[c.ThisHost]) == nil {
-			r.listen = fmt.Sprint(":", port+1)
+	address := func(host, port int) string { return net.JoinHostPort(c.Headquarters[host], strconv.Itoa(port)) }
+	config.Place = bench.Place{Hosts: c.Hosts, Host: c.ThisHost, Hub: address(0, port)}
+	spec.Run = []string{launch.NoPart}
+	if spec.Coordinators > 1 {
+		spec.EtcdAt = address(0, port+1)
+		if c.ThisHost == 0 {
+			spec.Run = append(spec.Run, "etcd")
 		}
-		return nil
 	}
-	spec.Run, r.config.StopSlices = []string{"coordinator:0"}, true
-	for host := range others {
-		r.config.Slices = append(r.config.Slices, address(1+host, port+1))
+	for i := range max(spec.Coordinators, 1) {
+		host := min(1+i, len(c.Headquarters)-1)
+		spec.CoordinatorsAt = append(spec.CoordinatorsAt, address(host, port+2+i))
+		if host == c.ThisHost {
+			spec.Run = append(spec.Run, fmt.Sprint("coordinator:", i))
+		}
+	}
+
+	n, i, others := len(w.Branches), c.ThisHost-len(c.Headquarters), c.Hosts-len(c.Headquarters)
+	if n < others {
+		return fmt.Errorf("%d branches are too few for %d hosts", n, others)
+	}
+	if i >= 0 {
+		spec.Run = append(spec.Run, fmt.Sprintf("branches:%d-%d", i*n/others, (i+1)*n/others-1))
 	}
 	return nil
 }
@@ -183,15 +207,47 @@ func Run(ctx context.Context, c Config) error {
 	if c.ThisHost == 0 {
 		printTable(c.Out, runs[:len(reports)], reports)
 	}
+	if c.ThisHost == 0 && c.Hosts > 0 {
+		fmt.Fprintf(c.Out, "\nNo answer has been checked yet. On any one machine, run: treetop lab targets --check --out %s\n", c.Folder)
+	}
 	return errors.Join(failures...)
+}
+
+// Check checks the records that a run on many hosts has left in the Folder, and prints the table of targets again.
+func Check(ctx context.Context, c Config) error {
+	var runs []run
+	var reports []bench.Report
+	var failures []error
+	for _, f := range fleets {
+		config := c.configFor(f)
+		if _, err := os.Stat(config.RecordFile); err != nil {
+			continue
+		}
+		fmt.Fprintf(c.Out, "\n==== The %s fleet\n", f.name)
+		report, err := bench.CheckRecord(ctx, config)
+		if err != nil {
+			failures = append(failures, fmt.Errorf("the %s fleet: %w", f.name, err))
+		}
+		f.rows = slices.DeleteFunc(slices.Clone(f.rows), func(r row) bool { return len(resultsOf(report, r)) == 0 })
+		runs, reports = append(runs, run{fleet: f}), append(reports, report)
+	}
+	if len(runs) == 0 {
+		return fmt.Errorf("there is no record in %q: give --out the folder that host 0 wrote", c.Folder)
+	}
+	printTable(c.Out, runs, reports)
+	return errors.Join(failures...)
+}
+
+func resultsOf(report bench.Report, r row) []bench.Result {
+	return slices.DeleteFunc(slices.Clone(report.Phases), func(result bench.Result) bool { return result.Name != r.name })
 }
 
 func (c Config) start(ctx context.Context, r run) (report bench.Report, err error) {
 	if c.Simulation != nil {
 		return bench.Simulate(ctx, r.config, *c.Simulation)
 	}
-	// A fleet that found an earlier one's data would not be cold.
-	if dir := &r.config.Fleet.Dir; *dir != "" {
+	// A fleet that found an earlier one's data would not be cold. On many hosts, each run names its own folder.
+	if dir := &r.config.Fleet.Dir; *dir != "" && c.Hosts == 0 {
 		if err := os.MkdirAll(*dir, 0o755); err != nil {
 			return report, err
 		}
@@ -200,9 +256,6 @@ func (c Config) start(ctx context.Context, r run) (report bench.Report, err erro
 			return report, err
 		}
 	}
-	if r.listen != "" {
-		return report, bench.Serve(ctx, r.config.Setup, r.listen, c.Out)
-	}
 	return bench.Run(ctx, r.config)
 }
 
@@ -210,14 +263,14 @@ func printTable(w io.Writer, runs []run, reports []bench.Report) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\n==== The targets\nrow\tfigure\tmeasured\ttarget\t")
 	for i, r := range runs {
-		for j, row := range r.rows {
-			results := slices.DeleteFunc(slices.Clone(reports[i].Phases), func(result bench.Result) bool { return result.Phase != r.phases[j] })
+		for _, row := range r.rows {
+			results := resultsOf(reports[i], row)
 			if len(results) == 0 {
 				fmt.Fprintf(table, "%s\tit did not run\t\t\tFAILED\n", row.name)
 				continue
 			}
 			fleet := reports[i].Fleet
-			fmt.Fprintf(table, "%s\t%d branches × %d counters × %g updates/s\t\t\t%s\n", row.name, fleet.Traffic.Branches, fleet.MeanCounters, fleet.Traffic.Rate, doubt(results))
+			fmt.Fprintf(table, "%s\t%d branches × %d counters × %g updates/s\t\t\t%s\n", row.name, fleet.Traffic.Branches-len(fleet.LeftOut), fleet.MeanCounters, fleet.Traffic.Rate, doubt(results))
 			for _, f := range append(row.judge(results), wrong(results)) {
 				fmt.Fprintf(table, "\t%s\n", f.cells())
 			}
@@ -231,6 +284,8 @@ func doubt(results []bench.Result) string {
 	switch {
 	case slices.ContainsFunc(results, func(r bench.Result) bool { return len(r.Problems) > 0 }):
 		return "FAILED: see its problems above"
+	case results[0].CutShort:
+		return "cut short"
 	case results[0].Simulated == nil && !results[0].KeptTime:
 		return "the emulator was late"
 	}

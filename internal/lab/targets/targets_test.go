@@ -19,7 +19,7 @@ import (
 )
 
 func smallConfig(out io.Writer) Config {
-	return Config{Length: 1, Large: 3, Config: bench.Config{Out: out, Setup: bench.Setup{
+	return Config{Length: 1, Large: 3, FullScale: 1e-4, Config: bench.Config{Out: out, Setup: bench.Setup{
 		Fleet:   launch.Spec{Branches: 3, Seed: 1, Links: "2000kbps/200ms"},
 		Traffic: workload.Spec{Shape: "mixed", Counters: 300, Rate: 2, Interval: 5 * time.Second},
 		Hour:    time.Hour,
@@ -58,19 +58,20 @@ func TestEveryFigureIsMeasured(t *testing.T) {
 	var out bytes.Buffer
 	c := smallConfig(&out)
 	c.Length, c.Simulation = 0.5, &bench.Simulation{Cores: 8, Costs: sim.DefaultCosts, Workers: 2}
-	c.Rows = []string{"ordinary", "rush", "panels", "faults", "overload", "scattered", "large"}
+	c.Rows = []string{"ordinary", "rush", "panels", "faults", "overload", "scattered", "large", "full", "full-faults"}
 	if err := Run(t.Context(), c); err != nil {
 		t.Fatal(err)
 	}
 	_, table, _ := strings.Cut(out.String(), "==== The targets")
-	if rows := regexp.MustCompile(`(?m)^\w+ +3 branches`).FindAllString(table, -1); len(rows) != len(c.Rows) || strings.Contains(table, "NOT MEASURED") || strings.Contains(table, "FAILED") {
+	if rows := regexp.MustCompile(`(?m)^\S+ +3 branches`).FindAllString(table, -1); len(rows) != len(c.Rows) || strings.Contains(table, "NOT MEASURED") || strings.Contains(table, "FAILED") {
 		t.Errorf("the table is:%s", table)
 	}
 }
 
 func TestHostsDivideEachFleet(t *testing.T) {
 	c := smallConfig(io.Discard)
-	c.Fleet.Branches, c.Large, c.Fleet.PKI, c.Hosts, c.Port, c.Rows = 10, 31, "pki", []string{"hq", "a", "b", "c"}, 7070, []string{"rush", "large"}
+	c.Fleet.Branches, c.Large, c.Fleet.PKI, c.Port, c.Rows = 10, 31, "pki", 7070, []string{"large", "full"}
+	c.Hosts, c.Headquarters = 6, []string{"a", "b", "c"}
 	var parts []string
 	for c.ThisHost = range c.Hosts {
 		runs, err := c.runs()
@@ -78,14 +79,18 @@ func TestHostsDivideEachFleet(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, r := range runs {
-			parts = append(parts, fmt.Sprint(r.config.Fleet.Run, r.config.Fleet.CoordinatorsAt, r.config.Slices, r.listen))
+			spec := r.config.Fleet
+			parts = append(parts, fmt.Sprint(spec.Run[1:], spec.CoordinatorsAt, []string{r.config.Place.Hub, spec.EtcdAt}))
 		}
 	}
+	const large, full = " [b:7088] [a:7086 ]", " [b:7096 c:7097] [a:7094 a:7095]"
 	want := []string{
-		"[coordinator:0] [hq:7070] [a:7071 b:7071 c:7071]", "[coordinator:0] [hq:7078] [a:7079 b:7079 c:7079]",
-		"[branches:0-2] [hq:7070] []:7071", "[branches:0-9] [hq:7078] []:7079",
-		"[branches:3-5] [hq:7070] []:7071", "[branches:10-19] [hq:7078] []:7079",
-		"[branches:6-9] [hq:7070] []:7071", "[branches:20-30] [hq:7078] []:7079",
+		"[]" + large, "[etcd]" + full,
+		"[coordinator:0]" + large, "[coordinator:0]" + full,
+		"[]" + large, "[coordinator:1]" + full,
+		"[branches:0-9]" + large, "[branches:0-2]" + full,
+		"[branches:10-19]" + large, "[branches:3-5]" + full,
+		"[branches:20-30]" + large, "[branches:6-9]" + full,
 	}
 	if !slices.Equal(parts, want) {
 		t.Errorf("got  %q\nwant %q", parts, want)
@@ -97,7 +102,7 @@ func TestBadConfigs(t *testing.T) {
 		"no row":           func(c *Config) { c.Rows = []string{"fast"} },
 		"needs --data":     func(c *Config) { c.Rows = []string{logsRow} },
 		"needs --simulate": func(c *Config) { c.Rows = []string{dayRow} },
-		"needs --pki":      func(c *Config) { c.Hosts = []string{"a", "b"} },
+		"needs --pki":      func(c *Config) { c.Hosts = 2 },
 		"--this-host":      func(c *Config) { c.ThisHost = 1 },
 		"--length":         func(c *Config) { c.Length = 0 },
 	} {

@@ -72,8 +72,8 @@ func NewFeed(w *Workload, targets []Target) *Feed {
 }
 
 // Record makes the feed note each acknowledgement in dir, and carry on from
-// those that an earlier feed noted there. The notes are not synced, so dir must
-// be on a disk that a test of power loss spares. Call it before Load.
+// those that an earlier feed noted there. The notes are not synced, since that could
+// also save what a branch had failed to sync. Call it before Load.
 func (f *Feed) Record(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
@@ -225,7 +225,13 @@ func (f *Feed) post(ctx context.Context, base string, n uint64, body []byte) (ui
 		return 0, fmt.Errorf("%w: %w", errRefused, err)
 	}
 	request.Header.Set("Content-Type", "text/tab-separated-values")
-	status, reply, err := f.do(request)
+	response, err := f.client.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	status := response.StatusCode
+	reply, err := io.ReadAll(response.Body)
 	switch {
 	case err != nil:
 		return 0, err
@@ -240,16 +246,6 @@ func (f *Feed) post(ctx context.Context, base string, n uint64, body []byte) (ui
 	return 0, fmt.Errorf("%w with status %d: %s", errRefused, status, reply)
 }
 
-func (f *Feed) do(request *http.Request) (status int, reply []byte, err error) {
-	response, err := f.client.Do(request)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	reply, err = io.ReadAll(response.Body)
-	return response.StatusCode, reply, err
-}
-
 // expectedBatch returns 0 if the reply names none.
 func expectedBatch(reply []byte) uint64 {
 	var fields struct {
@@ -261,30 +257,24 @@ func expectedBatch(reply []byte) uint64 {
 	return fields.Expected
 }
 
-// Audit asks every branch how far it has got, and returns how many batches have
-// been acknowledged. It fails if a branch lacks one of them.
-func (f *Feed) Audit(ctx context.Context) (uint64, error) {
-	var total uint64
-	for _, l := range f.lines {
-		name, acked := f.workload.Branches[l.Branch].Name, l.ackedBefore(time.Now())
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.URL+"/v1/producers/"+Producer, nil)
-		if err != nil {
-			return 0, err
+// Resume has the feed carry on after the given number of batches for each target,
+// where that is more than it knows to have been acknowledged. Call it before Load.
+func (f *Feed) Resume(acknowledged []int) {
+	now := time.Now().UnixNano()
+	for i, l := range f.lines {
+		for len(l.acked) < acknowledged[i] {
+			l.acked = append(l.acked, now)
 		}
-		status, reply, err := f.do(request)
-		if err != nil {
-			return 0, fmt.Errorf("asking %s for its last batch: %w", name, err)
-		}
-		expected := expectedBatch(reply)
-		if status != http.StatusOK || expected == 0 {
-			return 0, fmt.Errorf("asking %s for its last batch: status %d: %s", name, status, reply)
-		}
-		if expected <= acked {
-			return 0, fmt.Errorf("%s acknowledged %d batches and holds only %d", name, acked, expected-1)
-		}
-		total += acked
+		l.next = uint64(len(l.acked)) + 1
 	}
-	return total, nil
+}
+
+// Times returns when the ith target acknowledged each batch but the first so many, in Unix nanoseconds.
+func (f *Feed) Times(i, after int) []int64 {
+	l := f.lines[i]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.acked[after:])
 }
 
 func (l *line) ackedBefore(t time.Time) uint64 {

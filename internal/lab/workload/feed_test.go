@@ -26,10 +26,6 @@ type fickleBranch struct {
 func (b *fickleBranch) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if r.Method == http.MethodGet {
-		fmt.Fprintf(w, `{"expected_batch":%d}`, len(b.bodies)+1)
-		return
-	}
 	if b.forgetAt > 0 && len(b.bodies) == b.forgetAt && r.FormValue("batch") == strconv.Itoa(b.forgetAt+1) {
 		b.bodies, b.forgetAt = b.bodies[:b.forgetAt-2], 0
 	}
@@ -42,7 +38,8 @@ func (b *fickleBranch) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if n == len(b.bodies)+1 {
 		b.bodies = append(b.bodies, string(body))
 	}
-	if b.requests++; b.requests%3 == 0 {
+	b.requests++
+	if b.requests%3 == 0 {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	b.reached(len(b.bodies))
@@ -80,8 +77,8 @@ func TestFeedRetriesReplaysAndResumes(t *testing.T) {
 	if lost, early := feed.Counts().Lost, feed.Acknowledged(began)[0]; lost != 2 || early != 0 {
 		t.Errorf("%d batches counted as lost, and %d as acknowledged before the start", lost, early)
 	}
-	if acked, err := open().Audit(t.Context()); err != nil || acked != 8 {
-		t.Errorf("a second feed found %d acknowledged batches (%v), want 8", acked, err)
+	if acked := len(open().Times(0, 0)); acked != 8 {
+		t.Errorf("a second feed found %d acknowledged batches, want 8", acked)
 	}
 
 	branch.mu.Lock()
@@ -91,9 +88,12 @@ func TestFeedRetriesReplaysAndResumes(t *testing.T) {
 		}
 	}
 	branch.bodies = branch.bodies[:7]
+	ctx, stop = context.WithCancel(t.Context())
+	defer stop()
 	branch.mu.Unlock()
-	if _, err := open().Audit(t.Context()); err == nil || !strings.Contains(err.Error(), "holds only 7") {
-		t.Errorf("the audit of a branch that lost a batch gave %v", err)
+	third := open()
+	if err := third.Run(ctx); err != nil || third.Counts().Lost != 1 {
+		t.Errorf("a later feed counted %d batches as lost (%v), want 1", third.Counts().Lost, err)
 	}
 }
 

@@ -40,7 +40,7 @@ var sections = []section{
 var sparse = section{"/legal/", ".txt", 0}
 
 func isSparse(it Item) bool {
-	return (it.Catalogue() == chainWide || it.Catalogue() == firstPrivate) && it.Rank() < 4000 && it.Rank()%100 == 50
+	return (it.Pool() == chainWide || it.Pool() == firstPrivate) && it.Rank() < 4000 && it.Rank()%100 == 50
 }
 
 var words = strings.Fields(`autumn basket black blue cart classic coffee daily deal denim fresh

@@ -11,7 +11,7 @@ import (
 )
 
 // recorded is real counts. They are loaded as they are, and live updates draw
-// each branch's keys in proportion to their requests. All keys are in one catalogue.
+// each branch's keys in proportion to their requests. All keys are in one pool.
 type recorded struct {
 	spec     Spec
 	keys     []string

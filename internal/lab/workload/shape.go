@@ -46,7 +46,7 @@ func (s *Shape) parameters() []parameter {
 		{"spread", &s.Spread, 0, 3, "how branches' traffic differs (σ)"},
 		{"lopsided", &s.Lopsided, 0, 6, "the powers of ten over which branches' traffic and keys are spread besides"},
 		{"churn", &s.Churn, 0, 120, "how many keys a minute start a climb into the top 300"},
-		{"crowd", &s.Crowd, 0, 1e6, "how many leading keys of each catalogue have the same popularity and size"},
+		{"crowd", &s.Crowd, 0, 1e6, "how many leading keys of each pool have the same popularity and size"},
 		{"depth", &s.Depth, 2, maxDepth, "how many directories deep the keys are, at most"},
 		{"uneven", &s.Uneven, 0, 3, "the Zipf exponent of the sizes of a directory's subdirectories"},
 	}
@@ -123,14 +123,16 @@ func ParseShape(text string) (Shape, error) {
 func (s *Shape) set(change string) (err error) {
 	name, text, _ := strings.Cut(change, "=")
 	if name == "age" {
-		if s.Age, err = time.ParseDuration(text); err != nil || s.Age < 0 {
+		s.Age, err = time.ParseDuration(text)
+		if err != nil || s.Age < 0 {
 			return fmt.Errorf("age takes a duration such as 5m, not %q", text)
 		}
 		return nil
 	}
 	for _, p := range s.parameters() {
 		if p.name == name {
-			if *p.value, err = strconv.ParseFloat(text, 64); err != nil || !(p.least <= *p.value && *p.value <= p.most) {
+			*p.value, err = strconv.ParseFloat(text, 64)
+			if err != nil || !(p.least <= *p.value && *p.value <= p.most) {
 				return fmt.Errorf("%s takes a number from %g to %g, not %q", name, p.least, p.most, text)
 			}
 			return nil

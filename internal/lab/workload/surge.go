@@ -26,21 +26,21 @@ type surge struct {
 // leadingRates returns the requests a second of the fleet's lowestSurge most
 // popular items, falling, as a mean over the branches.
 func (s *synthetic) leadingRates() []float64 {
-	byCatalogue := map[uint32][]float64{}
+	byPool := map[uint32][]float64{}
 	for i := range s.branches {
 		p := &s.branches[i]
 		for _, st := range p.stock {
-			if byCatalogue[st.Catalogue] == nil {
-				byCatalogue[st.Catalogue] = make([]float64, lowestSurge)
+			if byPool[st.Pool] == nil {
+				byPool[st.Pool] = make([]float64, lowestSurge)
 			}
-			rates, scale := byCatalogue[st.Catalogue], s.spec.Rate*p.weight*st.share/st.mass/float64(len(s.branches))
+			rates, scale := byPool[st.Pool], s.spec.Rate*p.weight*st.share/st.mass/float64(len(s.branches))
 			for rank := range min(st.Len, lowestSurge) {
-				rates[rank] += scale * s.popularity(rank) * s.tasteFor(p, NewItem(st.Catalogue, rank))
+				rates[rank] += scale * s.popularity(rank) * s.tasteFor(p, NewItem(st.Pool, rank))
 			}
 		}
 	}
 	var all []float64
-	for _, rates := range byCatalogue {
+	for _, rates := range byPool {
 		all = append(all, rates...)
 	}
 	slices.Sort(all)
@@ -56,7 +56,7 @@ func (s *synthetic) surgeTimes() (gap, longest float64) {
 }
 
 // surge returns the nth surge. Half are new leaders: a chain-wide item climbs for
-// minutes, from deep in the catalogue if there is one. The rest are flash crowds: a key
+// minutes, from deep in the pool if there is one. The rest are flash crowds: a key
 // that nobody has seen takes off within a minute or two, everywhere or in one region.
 func (s *synthetic) surge(n int) surge {
 	r := newStream(s.spec.Seed, forSurge, uint64(n))
@@ -64,7 +64,7 @@ func (s *synthetic) surge(n int) surge {
 	sg := surge{item: NewItem(novelties, n%noveltyCount), region: -1, seconds: 20 + 100*r.float()}
 	if n%2 == 0 {
 		sg.seconds = longest * (.3 + .7*r.float())
-		if chain := s.branches[0].stock[0]; chain.Catalogue == chainWide {
+		if chain := s.branches[0].stock[0]; chain.Pool == chainWide {
 			sg.item = NewItem(chainWide, chain.Len/10+r.intn(chain.Len-chain.Len/10))
 		}
 	}
@@ -89,8 +89,8 @@ func (s *synthetic) appendSurges(rows []Update, branch int, n uint64, r *stream)
 		if now >= float64(i)*gap+sg.seconds || sg.region >= 0 && sg.region != branch%Regions {
 			continue
 		}
-		// In a lopsided fleet, a small branch has only the start of the chain-wide catalogue.
-		if sg.item.Catalogue() == chainWide && sg.item.Rank() >= p.stock[0].Len {
+		// In a lopsided fleet, a small branch has only the start of the chain-wide pool.
+		if sg.item.Pool() == chainWide && sg.item.Rank() >= p.stock[0].Len {
 			continue
 		}
 		if requests := r.poisson(sg.rate * interval * p.weight * s.tasteFor(p, sg.item)); requests > 0 {

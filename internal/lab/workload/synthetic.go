@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Catalogues, by who can be asked for their items.
+// Pools, by who can be asked for their items.
 const (
 	chainWide     = 0 // every branch
 	novelties     = 1 // every branch, but only in a flash crowd
@@ -18,7 +18,7 @@ const (
 const medianSize = 20e3
 
 // synthetic is traffic in which an item's rate at a branch is the product of the
-// branch's weight, the catalogue's share, the rank's popularity and the branch's
+// branch's weight, the pool's share, the rank's popularity and the branch's
 // taste for that item.
 type synthetic struct {
 	*zipf
@@ -103,7 +103,7 @@ func (s *synthetic) newProfile(branch int, weight, counters float64) profile {
 	p := profile{weight: weight, taste: newStream(s.spec.Seed, forTaste, uint64(branch))}
 	sum, rows := 0.0, 0
 	for _, part := range []struct {
-		catalogue    int
+		pool         int
 		keys, appeal float64
 	}{
 		{chainWide, s.shape.Overlap, s.shape.Appeal},
@@ -113,7 +113,7 @@ func (s *synthetic) newProfile(branch int, weight, counters float64) profile {
 		if part.keys < 1e-9 {
 			continue
 		}
-		st := stock{Shelf: Shelf{uint32(part.catalogue), max(1, int(counters*part.keys+.5))}}
+		st := stock{Shelf: Shelf{uint32(part.pool), max(1, int(counters*part.keys+.5))}}
 		st.mass = s.mass(st.Len)
 		st.share = part.keys * part.appeal * st.mass
 		sum, rows = sum+st.share, rows+st.Len
@@ -133,7 +133,7 @@ func (s *synthetic) tasteFor(p *profile, it Item) float64 {
 // update returns the row for so many requests of an item.
 func (s *synthetic) update(it Item, requests uint64) Update {
 	size := s.crowdSize
-	if it.Rank() >= s.crowd || it.Catalogue() == novelties {
+	if it.Rank() >= s.crowd || it.Pool() == novelties {
 		size = uint64(s.sizes[s.sizeSeed.fork(uint64(it))>>48])
 	}
 	return Update{it, Values{requests, requests * size}}
@@ -148,7 +148,7 @@ func (s *synthetic) load(rows []Update, branch int, n uint64) []Update {
 	for _, st := range p.stock {
 		scale := traffic * st.share / st.mass
 		for rank := max(from, 0); rank < min(from+loadRows, st.Len); rank++ {
-			it := NewItem(st.Catalogue, rank)
+			it := NewItem(st.Pool, rank)
 			r := seed.fork(uint64(it))
 			requests := r.poisson(scale * s.popularity(rank) * s.tasteFor(p, it))
 			if len(rows) == before {
@@ -173,7 +173,7 @@ func (s *synthetic) live(rows []Update, branch int, n uint64) []Update {
 		for i := 1; i < len(p.stock) && u > st.share; i++ {
 			st, u = &p.stock[i], u-st.share
 		}
-		it := NewItem(st.Catalogue, min(s.rankAt(u/st.share*st.mass), st.Len-1))
+		it := NewItem(st.Pool, min(s.rankAt(u/st.share*st.mass), st.Len-1))
 		if r.float()*keenest < s.tasteFor(p, it) {
 			rows = append(rows, s.update(it, 1))
 			left--

@@ -44,22 +44,22 @@ type Spec struct {
 	Interval time.Duration `json:"interval_ns"`
 }
 
-// An Item stands for a key: a catalogue and a rank in it.
+// An Item stands for a key: a pool and a rank in it.
 type Item uint64
 
-// NewItem returns the item at a rank, from 0, of a catalogue.
-func NewItem(catalogue uint32, rank int) Item { return Item(catalogue)<<32 | Item(rank) }
+// NewItem returns the item at a rank, from 0, of a pool.
+func NewItem(pool uint32, rank int) Item { return Item(pool)<<32 | Item(rank) }
 
-// Catalogue returns the catalogue that the item belongs to.
-func (it Item) Catalogue() uint32 { return uint32(it >> 32) }
+// Pool returns the pool that the item belongs to.
+func (it Item) Pool() uint32 { return uint32(it >> 32) }
 
-// Rank returns the item's place in its catalogue.
+// Rank returns the item's place in its pool.
 func (it Item) Rank() int { return int(uint32(it)) }
 
-// A Shelf is the part of a catalogue that one branch can be asked for: its first Len ranks.
+// A Shelf is the part of a pool that one branch can be asked for: its first Len ranks.
 type Shelf struct {
-	Catalogue uint32
-	Len       int
+	Pool uint32
+	Len  int
 }
 
 // CounterNames are the counters that a workload updates, in the order of Update.Values.
@@ -115,10 +115,13 @@ func New(spec Spec) (*Workload, error) {
 	if spec.Data != "" {
 		w.source, w.Branches, err = readRecorded(spec)
 		w.Spec.Shape, w.Spec.Branches, w.Spec.Counters, w.Spec.Age, w.Spec.Today = "", len(w.Branches), 0, 0, 0
-	} else if w.Shape, err = ParseShape(spec.Shape); err == nil {
-		w.Spec.Age = cmp.Or(spec.Age, w.Shape.Age)
-		w.Shape.Age = w.Spec.Age
-		w.source, w.Branches, err = newSynthetic(w.Spec, w.Shape)
+	} else {
+		w.Shape, err = ParseShape(spec.Shape)
+		if err == nil {
+			w.Spec.Age = cmp.Or(spec.Age, w.Shape.Age)
+			w.Shape.Age = w.Spec.Age
+			w.source, w.Branches, err = newSynthetic(w.Spec, w.Shape)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("workload: %w", err)

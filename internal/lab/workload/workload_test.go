@@ -53,7 +53,7 @@ func TestBatchesArePureAndStayOnTheirShelves(t *testing.T) {
 					t.Fatalf("%s: batch %d of %s is empty, or does not follow from the seed", shape, n, b.Name)
 				}
 				for _, u := range rows {
-					if !slices.ContainsFunc(b.Shelves, func(s Shelf) bool { return s.Catalogue == u.Item.Catalogue() && u.Item.Rank() < s.Len }) {
+					if !slices.ContainsFunc(b.Shelves, func(s Shelf) bool { return s.Pool == u.Item.Pool() && u.Item.Rank() < s.Len }) {
 						t.Fatalf("%s: item %x is on no shelf of %s", shape, u.Item, b.Name)
 					}
 				}

@@ -2,7 +2,7 @@ package workload
 
 import "math"
 
-// zipf is the popularity of a catalogue's ranks, from 0. Rank r has the integral
+// zipf is the popularity of a pool's ranks, from 0. Rank r has the integral
 // of x^-skew from r + 0.5 to r + 1.5, except that the first ranks, the crowd,
 // are all as popular as the one that follows them. Being an integral, the sum of
 // the first n ranks has a closed form and so has its inverse: a draw needs no table.

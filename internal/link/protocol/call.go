@@ -63,7 +63,7 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 		call.deliver(nil, call.err)
 		return call
 	}
-	f := flags(min(request.Class, Background))<<classShift | flags(bit(request.Paged))*flagPaged
+	f := flags(min(request.Priority, Background))<<priorityShift | flags(bit(request.Paged))*flagPaged
 	c.calls, c.nextCall = append(c.calls, call), c.nextCall+1
 	call.request = c.send(now, header{call: call.id, flags: f}, request.Body, false)
 	call.request.awaited = true

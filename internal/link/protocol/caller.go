@@ -24,10 +24,12 @@ type Caller struct {
 	End
 	fleet  *Fleet
 	down   way
-	testAt time.Duration // the link's turn for its first test
+	testAt time.Duration // the link's turn for a long test
 	// reported is the branch's last report. upAccount follows the branch's own account, from the bytes that arrive.
 	reported  report
 	upAccount account
+	// before is what the link had lately carried for this coordinator when the connection began.
+	before traffic
 	// The way up last fell at upFellAt, and a beat last told the branch of congestion at excusedAt.
 	upFellAt, excusedAt time.Duration
 	troubled            bool
@@ -50,15 +52,41 @@ type Caller struct {
 	movedAt   time.Duration
 }
 
-// NewCaller returns the end of a link that has so many Kb/s in the roster.
-func NewCaller(now time.Duration, config Config, fleet *Fleet, kbps int) *Caller {
+// NewCaller returns the end of a branch's link that has so many Kb/s in the roster.
+func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kbps int) *Caller {
 	fleet.links.Add(1)
-	roster := min(max(float64(kbps)*BytesPerKbit, minRate), maxRate)
-	c := &Caller{fleet: fleet, testAt: fleet.testTurn(now), upFellAt: longAgo, lastSign: now, owesBeat: true}
-	c.down = newWay(roster, Never)
+	c := &Caller{fleet: fleet, down: newWay(now, rosterRate(kbps)), upFellAt: longAgo, lastSign: now, owesBeat: true}
+	c.down.tested = true // the branch tests for it
+	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
 	c.init(now, config, c, &c.down, fleet.share)
-	c.reported, c.upAccount = report{rate: c.down.rate, coordinators: 1}, c.account
+	c.history = fleet.history(branch)
+	c.before = c.history.lately(now)
+	if c.before.received > largestBucket/2 {
+		c.testAt = max(c.testAt, now+ShareWindow) // the window may have no room for a test
+	}
+	c.reported, c.upAccount = report{rate: c.down.rate}, c.account
+	c.account.at(now).spent = usualBurst // until the first report says how much
 	return c
+}
+
+func rosterRate(kbps int) float64 { return min(max(float64(kbps)*BytesPerKbit, minRate), maxRate) }
+
+// SetRoster takes the link's Kb/s in the roster, which may have changed.
+func (c *Caller) SetRoster(now time.Duration, kbps int) {
+	if roster := rosterRate(kbps); roster != c.down.roster {
+		c.down.setRoster(now, roster)
+		c.follow(c.reported.usual)
+		c.peerRate, c.testAt, c.owesBeat = min(c.peerRate, c.down.ceiling()), c.fleet.testTurn(now, longTestSize(roster)), true
+	}
+}
+
+// follow gives the way down the usual rate of the way up, once that has been tested.
+// The way down may really be faster, but only a test by each coordinator could show it.
+func (c *Caller) follow(up float64) {
+	w := &c.down
+	if usual := min(max(up, min(w.roster, slowestRate)), w.ceiling()); up > 0 && usual != w.usual {
+		w.rate, w.usual, w.before = usual, usual, 0
+	}
 }
 
 func (c *Caller) stop() {
@@ -86,31 +114,28 @@ func (c *Caller) find(id uint64) *Call {
 func (c *Caller) Stats(now time.Duration) Stats {
 	// A large message's bytes are this part of those on the wire.
 	useful := float64(maxShard) / (maxShard + usualOverhead) * codedShards / float64(codedShards+parityFor(codedShards, c.path.loss()))
-	upRoom, _ := c.upAccount.room(now, tiers[ordinaryTier])
-	// More room is released while a burst lasts.
-	burst := useful / (1 - tiers[ordinaryTier].keep*c.part())
+	upRoom, _ := c.upAccount.room(now, quotas[ordinaryQuota])
+	// A question has the part that is due as soon as it is asked. More room is released while its burst lasts.
+	share := c.share * c.due
+	burst := useful * c.due / c.part / (1 - quotas[ordinaryQuota].keep*share)
 	up, down := c.peerRate, c.down.rate
-	if c.reported.usual == 0 {
-		// What is planned now may be kept for long, and the roster is still the best guess.
+	if !c.tested() {
+		// A catalogue that is planned now is kept for long. The roster is a better guess for that than the slowest rate.
 		up, down = c.down.roster, c.down.roster
 	}
+	// With several coordinators, losses on the way down are no evidence: their packets may only have met at a policer.
+	slowed := c.part == 1 && c.slowed(now) || c.peerSlowed || c.path.delayed
 	return Stats{
-		RTT: c.path.rtt(), Up: paceGain * useful * up, Down: paceGain * useful * down / float64(c.senders),
-		UpCredit: burst * upRoom * c.budget(c.peerRate), DownCredit: burst * c.credit(now, ordinaryTier),
-		Share: usualPart * c.part(), Silent: c.Silent(), Slowed: c.slowed(now),
+		RTT: c.path.rtt(), Up: paceGain * useful * up, Down: paceGain * useful * down,
+		UpCredit: burst * upRoom * c.allowance(c.peerRate), DownCredit: burst * c.credit(now, ordinaryQuota),
+		Share: usualPart * share, Silent: c.Silent(), Slowed: slowed && !c.fleet.congested(), Untested: !c.tested(),
 	}
-}
-
-func (c *Caller) slowed(now time.Duration) bool {
-	// On the way down a policer may drop several coordinators' packets only because they meet.
-	down := c.coordinators == 1 && (c.down.slowed() || c.path.lossy(now))
-	return (down || c.reported.slowed || c.path.delayed) && !c.fleet.congested()
 }
 
 // Measured returns the link's rate from the branch in Kb/s on the wire, and the part of
 // the packets to it that were lost. Unlike Stats, it assumes nothing: both are 0 until seen.
 func (c *Caller) Measured() (kbps, loss float64) {
-	if c.reported.usual > 0 {
+	if c.tested() {
 		kbps = c.reported.rate / BytesPerKbit
 	}
 	return kbps, c.path.lost / max(c.path.packets, 1)
@@ -138,8 +163,8 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 	switch f := f.(type) {
 	case piece:
 		c.lastSign = now
-		if f.flags.class() != Exempt {
-			c.upAccount.at(now).spent += float64(wire) / c.budget(c.peerRate)
+		if f.flags.priority() != Exempt {
+			c.upAccount.at(now).spent += float64(wire) / c.allowance(c.peerRate)
 		}
 		if call := c.find(f.call); call != nil {
 			return call.receive(f)
@@ -154,16 +179,16 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 		if f.rate < keptUp*c.reported.rate {
 			c.upFellAt = now
 		}
-		fastest := max(c.down.roster, slowestRate)
-		if c.down.usual == 0 && f.usual > 0 {
-			// The roster may be right about the way down even so, but only a test by each coordinator could show it.
-			c.down.usual = min(max(f.usual, min(c.down.roster, slowestRate)), fastest)
-			c.down.rate, c.down.before = c.down.usual, 0
+		c.follow(f.usual)
+		c.peerRate, c.due = min(f.rate, c.down.ceiling()), f.due
+		if f.part != c.reported.part {
+			c.takePart(now, f)
 		}
-		c.down.charge(now, max(f.handshakes-c.reported.handshakes, 0))
+		// A link whose rate has fallen must be tested afresh after a restart.
+		c.history.setUsual(f.usual*float64(bit(f.rate >= f.usual)), c.down.roster)
+		c.down.charge(now, int(c.part*float64(max(f.handshakes-c.reported.handshakes, 0))))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
-		c.reported, c.peerRate, c.coordinators = f, min(f.rate, fastest), f.coordinators
-		c.senders = f.coordinators
+		c.reported = f
 	case response:
 		c.Responded = Challenge(f)
 	}
@@ -171,6 +196,9 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 }
 
 func (c *Caller) tick(now time.Duration) time.Duration {
+	if !c.tested() {
+		c.manyLostAt = longAgo // a long test is meant to lose packets
+	}
 	c.setTroubled(c.probes > 0 || c.path.delay > longDelay/2 || now-max(c.down.fellAt, c.upFellAt, c.manyLostAt) < troubleLasts)
 	c.congested = c.fleet.congested()
 	if c.congested {
@@ -180,7 +208,7 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 	if len(c.grants) > 0 || c.owesBeat || c.finishedCalls >= forgetCalls || c.finishedBytes >= forgetBytes {
 		return now
 	}
-	// Other packets serve as heartbeats, but cannot put the beat off for long, since it carries the ledger.
+	// Other packets serve as heartbeats, but cannot put the beat off for long, since it lists the open calls.
 	at := min(c.lastSent, c.lastBeat+beatEvery) + beatEvery
 	at -= at % beatGrid
 	// A beat also acknowledges, so it tells a branch that has gone quiet that its reply was lost.
@@ -197,7 +225,17 @@ func (c *Caller) setTroubled(troubled bool) {
 	}
 }
 
-func (c *Caller) mayHurry() bool { return c.fleet.Troubled() <= hurriedLinks }
+func (c *Caller) mayHurry() bool { return c.drainsSoon() && c.fleet.Troubled() <= hurriedLinks }
+
+// tested reports whether the branch has given the result of its first test.
+func (c *Caller) tested() bool { return c.reported.usual > 0 }
+
+// drainsSoon reports whether a test has shown the link to be so fast that a router's queue drains
+// before all probes have gone. A slower link's test has too few packets to give its rate reliably.
+func (c *Caller) drainsSoon() bool { return c.reported.usual >= slowestRate/2 }
+
+// Silent reports whether all probes have gone unanswered, where a long queue cannot explain that. Other links have only IdleTimeout.
+func (c *Caller) Silent() bool { return c.drainsSoon() && c.probes >= allProbes }
 
 func (c *Caller) signal(now time.Duration) (frame, func()) {
 	if len(c.grants) > 0 {
@@ -205,7 +243,7 @@ func (c *Caller) signal(now time.Duration) (frame, func()) {
 		c.grants = c.grants[1:]
 		return grant{call.id, call.taken}, call.oweGrant
 	}
-	// Only a beat that had news is worth sending again. Probes follow the loss of any.
+	// A lost beat is sent again only if it had news. Otherwise the probes that follow do its job.
 	owed := c.owesBeat
 	return c.beat(now), func() { c.owesBeat = c.owesBeat || owed }
 }
@@ -221,5 +259,9 @@ func (c *Caller) beat(now time.Duration) beat {
 	for i, call := range c.calls {
 		open[i] = call.id
 	}
-	return beat{ledger{c.nextCall, open}, c.down.roster, c.share, c.path.rtt(), max(c.testAt-now, 0), c.congested}
+	b := beat{openCalls: openCalls{c.nextCall, open}, roster: c.down.roster, share: c.share, rtt: c.path.rtt(), testAfter: max(c.testAt-now, 0), congested: c.congested}
+	if c.reported.part == 0 && c.before.received > 0 {
+		b.before, b.usual = c.before, c.history.usualUnder(c.down.roster)
+	}
+	return b
 }

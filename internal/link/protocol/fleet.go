@@ -14,8 +14,8 @@ const (
 	// When the host drops packets, the port's capacity falls to portCut of itself, at most once in portCutEvery
 	// and never below leastPort of its setting. It then regains portRegain of its setting each second.
 	portCut, portCutEvery, leastPort, portRegain = 0.7, time.Second, 0.1, 0.01
-	// First tests take testsPart of the port.
-	testsPart = 0.25
+	// Long tests would take testsPart of the port if the links dropped nothing.
+	testsPart = 0.5
 	// The port is congested while one link in troubledPart is in trouble, and at least fewLinks are. Fewer could not fill a port.
 	troubledPart, fewLinks = 3, 32
 	// If the host drops packets as well, one link in droppedPart is enough to lower the capacity.
@@ -28,24 +28,26 @@ const (
 //
 // To each link, trouble at the port looks like its own. So when many links are in trouble at once, none
 // is called slowed and their losses bring no more parity. The port's capacity falls only
-// if the host's own count of dropped packets rises too. Anyone can make it rise, but no one branch can trouble many links.
+// if the host's own count of dropped packets rises too. A stranger can raise that count, and a branch can trouble its own link, but neither alone lowers the capacity.
 type Fleet struct {
 	share           float64
 	links, troubled atomic.Int64
 
 	mu                     sync.Mutex
 	portPackets, portBytes float64
-	// The port had part of that at cutAt.
+	// The capacity was last cut at cutAt, to part of those settings.
 	part  float64
 	cutAt time.Duration
-	// testAt is when the port will have room for another first test.
+	// testAt is when the port will have room for another long test.
 	testAt time.Duration
+	// histories has one for each branch that has been admitted.
+	histories map[string]*history
 }
 
 // NewFleet takes the part of each link that all coordinators together may use, and the port's capacity. 0 means the default.
 func NewFleet(share float64, portPackets, portKbps int) *Fleet {
 	return &Fleet{
-		share: share, part: 1, cutAt: longAgo,
+		share: share, part: 1, cutAt: longAgo, histories: map[string]*history{},
 		portPackets: cmp.Or(float64(portPackets), DefaultPortPackets), portBytes: cmp.Or(float64(portKbps)*BytesPerKbit, DefaultPortBytes),
 	}
 }
@@ -81,11 +83,20 @@ func (f *Fleet) troubles(oneIn int64) bool {
 	return f.troubled.Load() >= max(f.links.Load()/oneIn, fewLinks)
 }
 
-// testTurn returns when a new link may have its first test. A branch that connects again and again cannot put that far off.
-func (f *Fleet) testTurn(now time.Duration) time.Duration {
+func (f *Fleet) history(branch string) *history {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	each := max(airtime(longTest, testsPart*f.portBytes), airtime(longTest/maxWire, testsPart*f.portPackets))
+	if f.histories[branch] == nil {
+		f.histories[branch] = new(history)
+	}
+	return f.histories[branch]
+}
+
+// testTurn returns when a link may have a test of so many bytes. A branch that connects again and again cannot put that far off.
+func (f *Fleet) testTurn(now time.Duration, size int) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	each := max(airtime(size, testsPart*f.portBytes), airtime(size/maxWire, testsPart*f.portPackets))
 	at := min(max(f.testAt, now), now+each*time.Duration(f.links.Load()))
 	f.testAt = at + each
 	return at

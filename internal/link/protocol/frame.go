@@ -32,19 +32,17 @@ const (
 type flags byte
 
 const (
-	classShift       = 4
-	flagPaged  flags = 1 << 6 // on a request
-	flagLast   flags = 1 << 6 // on an empty page, which ends the reply
-	flagFailed flags = 1 << 7 // on a reply or page, which is then the text of an error
+	priorityShift       = 4
+	flagPaged     flags = 1 << 6 // on a request
+	flagLast      flags = 1 << 6 // on an empty page, which ends the reply
+	flagFailed    flags = 1 << 7 // on a reply or page, which is then the text of an error
 )
 
-func (f flags) class() Class { return Class(f >> classShift & 3) }
+func (f flags) priority() Priority { return Priority(f >> priorityShift & 3) }
 
 const (
 	// maxText is how much of an error's text is sent.
 	maxText = 1000
-	// maxCoordinators may share a link.
-	maxCoordinators = 64
 	// A share travels as a whole number of shareParts.
 	shareParts = 1000
 )
@@ -76,25 +74,30 @@ type status []uint64
 // A beat is the coordinator's heartbeat. It repeats all that a branch needs to
 // know, so any beat makes up for the loss of those before it.
 type beat struct {
-	ledger ledger
-	roster float64 // bytes a second
-	share  float64
-	rtt    time.Duration
+	openCalls openCalls
+	roster    float64 // bytes a second
+	share     float64
+	rtt       time.Duration
 	// testAfter is when it will be this branch's turn to test its rate.
 	testAfter time.Duration
 	// congested means that the coordinator's own port is in trouble.
 	congested bool
+	// Until the branch has reported, before is what the link had lately carried for this coordinator
+	// when the connection began, and usual is the rate that a test had found by then, or 0.
+	before traffic
+	usual  float64
 }
 
 // A report is what only the branch can know.
 type report struct {
-	// These are as in the belief about the way up.
+	// rate and usual are those of the way up. Until the first test has ended, usual is 0.
 	rate, usual float64
-	// slowed means that the way up delivers far less than usual.
-	slowed       bool
-	coordinators int
-	// handshakes is this connection's part, so far, of the bytes that the branch's dials have drawn down the link.
+	// The connection has part of the share, and has due while it is asking.
+	part, due float64
+	// handshakes is the bytes that the branch's dials have drawn down the link since this connection began.
 	handshakes int
+	// down is the bytes that have come down the link in each second, the present one first.
+	down [slots]int
 }
 
 // A grant says how many pages of a reply its caller has taken.
@@ -132,22 +135,22 @@ type (
 	response  Challenge
 )
 
-// A ledger says which calls are over: those below next that are not open.
+// openCalls says which calls are over: those below next that are not open.
 // Calls are numbered from 0, and one that is over never opens again.
-type ledger struct {
+type openCalls struct {
 	next uint64
 	open []uint64 // ascending, each < next
 }
 
-func (l ledger) over(call uint64) bool {
-	_, open := slices.BinarySearch(l.open, call)
-	return call < l.next && !open
+func (o openCalls) over(call uint64) bool {
+	_, open := slices.BinarySearch(o.open, call)
+	return call < o.next && !open
 }
 
-// merge takes in a ledger that may have been overtaken by a later one.
-func (l *ledger) merge(other ledger) {
-	if other.next >= l.next {
-		*l = ledger{other.next, slices.DeleteFunc(other.open, l.over)}
+// merge takes in a list that may have been overtaken by a later one.
+func (o *openCalls) merge(other openCalls) {
+	if other.next >= o.next {
+		*o = openCalls{other.next, slices.DeleteFunc(other.open, o.over)}
 	}
 }
 
@@ -183,13 +186,14 @@ func (p piece) appendTo(b []byte) []byte {
 func (s status) appendTo(b []byte) []byte { return appendCalls(append(b, kindStatus), s) }
 
 func (t beat) appendTo(b []byte) []byte {
-	b = appendCalls(appendNumbers(append(b, kindBeat), t.ledger.next), t.ledger.open)
-	return appendNumbers(b, int(t.roster), int(math.Round(t.share*shareParts)), int(t.rtt.Milliseconds()),
-		int(t.testAfter.Milliseconds()), bit(t.congested))
+	b = appendCalls(appendNumbers(append(b, kindBeat), t.openCalls.next), t.openCalls.open)
+	return appendNumbers(b, int(t.roster), thousandths(t.share), int(t.rtt.Milliseconds()),
+		int(t.testAfter.Milliseconds()), bit(t.congested), t.before.received, t.before.sent, int(t.usual))
 }
 
 func (r report) appendTo(b []byte) []byte {
-	return appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), bit(r.slowed), r.coordinators, r.handshakes)
+	b = appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), thousandths(r.part), thousandths(r.due), r.handshakes)
+	return appendNumbers(b, r.down[:]...)
 }
 
 func (g grant) appendTo(b []byte) []byte {
@@ -288,11 +292,12 @@ func decode(encoded []byte) (f frame, err error) {
 		f = status(r.calls())
 	case kindBeat:
 		f = beat{
-			ledger: ledger{r.call(), r.calls()}, roster: r.rate(), share: float64(r.limited(1, shareParts)) / shareParts,
+			openCalls: openCalls{r.call(), r.calls()}, roster: r.rate(), share: r.fraction(),
 			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(time.Hour), congested: r.bool(),
+			before: traffic{received: r.count(), sent: r.count()}, usual: float64(r.limited(0, maxRate)),
 		}
 	case kindReport:
-		f = report{r.rate(), float64(r.limited(0, maxRate)), r.bool(), r.limited(1, maxCoordinators), r.count()}
+		f = r.report()
 	case kindGrant:
 		f = grant{r.call(), r.count()}
 	case kindClose:
@@ -306,4 +311,16 @@ func decode(encoded []byte) (f frame, err error) {
 		return nil, r.err
 	}
 	return f, nil
+}
+
+func thousandths(fraction float64) int { return int(math.Round(fraction * shareParts)) }
+
+func (r *reader) fraction() float64 { return float64(r.limited(1, shareParts)) / shareParts }
+
+func (r *reader) report() report {
+	f := report{rate: r.rate(), usual: float64(r.limited(0, maxRate)), part: r.fraction(), due: r.fraction(), handshakes: r.count()}
+	for i := range f.down {
+		f.down[i] = r.count()
+	}
+	return f
 }

@@ -26,10 +26,10 @@ func lie(random *rand.Rand, c *Caller) frame {
 		return pick(random, 0, 1, 2, minRate, slowestRate, maxRate, math.MaxInt32, random.IntN(1e6))
 	}
 	call := c.calls[random.IntN(len(c.calls))]
-	h := header{call.id, flags(random.IntN(16) << classShift), call.taken + bit(call.paged)*random.IntN(3)}
+	h := header{call.id, flags(random.IntN(16) << priorityShift), call.taken + bit(call.paged)*random.IntN(3)}
 	switch random.IntN(6) {
 	case 0:
-		return report{float64(number()), float64(number()), random.IntN(2) == 0, number(), number()}
+		return report{float64(number()), float64(number()), float64(number()) / shareParts, float64(number()) / shareParts, number(), [slots]int{number(), number(), slots - 1: number()}}
 	case 1:
 		return status{call.id}
 	case 2:
@@ -45,11 +45,11 @@ func TestNoLieBreaksACallerOrHasItSendBeyondTheRoster(t *testing.T) {
 	for seed := range uint64(*hostileSeeds) {
 		random, sent, now := rand.New(rand.NewPCG(seed, 1)), 0, time.Duration(0)
 		kbps, fleet := pick(random, 128, 2000, 64_000), NewFleet(0.5, 0, 0)
-		c := NewCaller(0, Config{RTT: pick(random, 0, time.Second), Send: func(p Packet) { sent += len(p.Body) + SealBytes }}, fleet, kbps)
+		c := NewCaller(0, Config{RTT: pick(random, 0, time.Second), Send: func(p Packet) { sent += len(p.Body) + SealBytes }}, fleet, "b", kbps)
 		pause, number := pick(random, time.Millisecond, 30*time.Millisecond, time.Second), uint32(0)
 		for step := 0; step < 3000 && c.err == nil; step++ {
 			for len(c.calls) < 4 {
-				c.Call(now, Request{Body: make([]byte, pick(random, 0, 80, 30_000)), Class: Class(random.IntN(4)), Paged: random.IntN(2) == 0, Deliver: func([]byte, error) {}})
+				c.Call(now, Request{Body: make([]byte, pick(random, 0, 80, 30_000)), Priority: Priority(random.IntN(4)), Paged: random.IntN(2) == 0, Deliver: func([]byte, error) {}})
 			}
 			c.calls[0].Resume(now)
 			for end := now + time.Duration(random.Int64N(int64(pause))); now < end; {
@@ -60,7 +60,7 @@ func TestNoLieBreaksACallerOrHasItSendBeyondTheRoster(t *testing.T) {
 			}
 			a := ack{
 				newest: c.tracked - min(uint32(random.IntN(3)), c.tracked), missing: pick(random, 0, 0, random.Uint64()>>1, math.MaxInt64),
-				arrived: pick(random, 0, uint16(now/timeUnit), uint16(random.Uint32())), delay: pick(random, 0, pause, maxDelay),
+				arrived: pick(random, 0, uint16(now/timeUnit), uint16(random.Uint32())), delay: pick(random, 0, pause, maxDelay), slowed: random.IntN(2) == 0,
 			}
 			number += pick[uint32](random, 1, 1, 100)
 			c.Receive(now, Packet{byte(Untracked + random.IntN(3)), number, lie(random, c).appendTo(a.appendTo(nil))})
@@ -142,7 +142,7 @@ func TestEveryCallEndsWithItsOwnReplyOnAHostileLink(t *testing.T) {
 			}
 			requests, open = append(requests, request), open+1
 			var call *Call
-			call = pick(random, r.callers...).Call(r.now, Request{Body: request, Class: Class(random.IntN(4)), Paged: paged, Deliver: func(m []byte, err error) {
+			call = pick(random, r.callers...).Call(r.now, Request{Body: request, Priority: Priority(random.IntN(4)), Paged: paged, Deliver: func(m []byte, err error) {
 				if err == nil && !bytes.Equal(m, page(request, got)) || err == io.EOF && got != int(request[4]) || err != nil && err != io.EOF && err != errCancelled {
 					t.Fatalf("seed %d: after %d pages call %d got %d wrong bytes, or the error %v", seed, got, id, len(m), err)
 				}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -86,9 +88,72 @@ func TestTheSlowerWaysRateIsKnownSoonAfterConnecting(t *testing.T) {
 	})
 }
 
-func TestALinkWithARightRosterDropsNothing(t *testing.T) {
+// The scheduler refuses questions by these figures.
+func TestStatsSayWhatALongTransferGets(t *testing.T) {
+	for coordinators := 1; coordinators <= 3; coordinators++ {
+		r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, coordinators)
+		r.run(30 * time.Second)
+		s := r.callers[0].Stats(r.now)
+		down, up := r.fetch(Ordinary, int(120*s.Down*s.Share), 8), r.fetch(Ordinary, 8, int(120*s.Up*s.Share))
+		if min(down, up) < 80*time.Second || max(down, up) > 150*time.Second {
+			t.Errorf("with %d coordinators, two minutes' worth took %v down and %v up", coordinators, down, up)
+		}
+	}
+}
+
+// What a test takes of the share is then missing for 20 s. No test can show a rate for less than the link's bucket.
+func TestATestCostsLittleMoreThanTheBucket(t *testing.T) {
+	eachLink(t, true, func(t *testing.T, shape netmodel.Shape, roster int) {
+		r := newRig(t, shape, roster, 1)
+		r.run(time.Minute)
+		const idle = 60 * 40
+		if sent, most := int(r.link.Up.Flow.Bytes), shape.Bucket+shape.UpKbps*BytesPerKbit*3/2+idle; sent > most {
+			t.Errorf("the way up carried %d bytes, want at most %d", sent, most)
+		}
+	})
+}
+
+func TestANewRateInTheRosterAppliesAtOnce(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 1000, RTT: 400 * time.Millisecond, Bucket: 32 << 10}, 128, 2)
+	for _, step := range []struct{ roster, least, most int }{{512, 512, 512}, {200, 200, 200}, {8000, 900, 1000}, {64, 64, 128}} {
+		// Upkeep can take all the room that background work may have.
+		r.call(r.callers[1], Background, 80, 4<<20)
+		r.run(time.Minute)
+		// The other coordinator has yet to hear of the change.
+		r.callers[0].SetRoster(r.now, step.roster)
+		r.run(3 * time.Second)
+		for _, rate := range []float64{r.site.up.rate, r.callers[0].peerRate, r.callers[0].down.rate} {
+			if kbps := int(rate / BytesPerKbit); kbps < step.least || kbps > step.most {
+				t.Errorf("with %d Kb/s in the roster a way has %d", step.roster, kbps)
+			}
+		}
+	}
+}
+
+func TestALinkThatWasBadAtItsFirstTestIsTestedAgain(t *testing.T) {
+	healthy := netmodel.Shape{Kbps: 2000, RTT: 400 * time.Millisecond}
+	for bad, within := range map[netmodel.Shape]time.Duration{{Kbps: 300, RTT: healthy.RTT}: retestAfter, {Kbps: 2000, RTT: healthy.RTT, Loss: 1}: retryAfter} {
+		r := newRig(t, healthy, 2000, 1)
+		r.run(healthy.RTT/2 - time.Millisecond)
+		r.shape = bad
+		r.run(3 * time.Second)
+		r.shape = healthy
+		r.run(within + 5*time.Second)
+		if c := r.callers[0]; min(c.peerRate, c.down.rate) != c.down.roster {
+			t.Errorf("%v after a test on %+v the stats are %+v", within, bad, c.Stats(r.now))
+		}
+	}
+}
+
+func TestALinkWithARightRosterDropsNothingOnceTested(t *testing.T) {
 	eachLink(t, false, func(t *testing.T, shape netmodel.Shape, roster int) {
 		r, size := newRig(t, shape, roster, 1), 2*roster*BytesPerKbit
+		r.run(5 * time.Second)
+		// The first test offers 96 KB and half a second of the roster's rate, and one at 128 Kb/s is too short to overflow anything.
+		tested, most := r.link.Up.Flow.Drops, (96<<10+roster*BytesPerKbit/2)/testPadding
+		if int(tested) > most || tested > 0 && roster <= 128 {
+			t.Errorf("the first test dropped %d packets", tested)
+		}
 		for range 3 {
 			r.run(30 * time.Second)
 			r.call(r.callers[0], Urgent, 80, 900)
@@ -97,7 +162,8 @@ func TestALinkWithARightRosterDropsNothing(t *testing.T) {
 				t.Errorf("a reply of 2 s of the link took %v", took)
 			}
 		}
-		if drops := r.link.Up.Flow.Drops + r.link.Down.Flow.Drops; drops > 0 {
+		r.run(2 * retestAfter)
+		if drops := r.link.Up.Flow.Drops - tested + r.link.Down.Flow.Drops; drops > 0 {
 			t.Errorf("%d packets were dropped", drops)
 		}
 	})
@@ -137,7 +203,8 @@ func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 					if test.large && i%8 == 0 && len(c.calls) < 8 {
 						r.call(c, Ordinary, 80, int(0.4*c.Stats(r.now).Up))
 					}
-					if r.run(500 * time.Millisecond); condition() {
+					r.run(500 * time.Millisecond)
+					if condition() {
 						first = min(first, r.now-start)
 					}
 				}
@@ -149,10 +216,28 @@ func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
 			noticed := until(slowed)
 			r.shape = healthy
 			cleared := until(func() bool { return !slowed() && min(c.peerRate, c.down.rate) == c.down.roster })
-			if t.Logf("noticed after %v, and cleared after %v", noticed, cleared); before != Never || noticed > test.within || cleared > 15*time.Second {
+			t.Logf("noticed after %v, and cleared after %v", noticed, cleared)
+			if before != Never || noticed > test.within || cleared > 15*time.Second {
 				t.Errorf("want it noticed within %v and not before, and cleared within 15 s", test.within)
 			}
 		})
+	}
+}
+
+// At a few Kb/s, acknowledgements of the questions that go on coming take all of the share.
+func TestALinkRecoversThoughItsShareNeverHasRoom(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 3)
+	r.run(30 * time.Second)
+	r.site.up.fall(r.now, minRate)
+	r.site.up.planShortTest(r.now)
+	c := r.callers[0]
+	for range 60 {
+		call := c.Call(r.now, Request{Body: []byte{0, 0, 8, 0}, Deliver: func([]byte, error) {}})
+		r.run(700 * time.Millisecond)
+		call.Cancel(context.Canceled)
+	}
+	if s := c.Stats(r.now); s.Slowed {
+		t.Errorf("after 42 s the stats are %+v", s)
 	}
 }
 
@@ -186,6 +271,25 @@ func TestShortMessagesDoNotStarveALongOne(t *testing.T) {
 	}
 	if took := r.now - start; took > 25*time.Second {
 		t.Errorf("a message of 10 s of the share took %v", took)
+	}
+}
+
+// Polls and watches are single packets, and on a link that is shared they can take all that background work may have.
+func TestBackgroundMessagesTakeTurns(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 3)
+	r.run(30 * time.Second)
+	c, start := r.callers[0], r.now
+	var first *Call
+	for long := r.call(c, Background, 80, 12e3); long.err == nil; r.run(100 * time.Millisecond) {
+		for len(c.calls) < 4 {
+			first = cmp.Or(first, r.call(c, Background, 80, 900))
+		}
+		if r.now-start > time.Minute {
+			t.Fatal("a long message waits for ever")
+		}
+	}
+	if first.err == nil {
+		t.Error("a short message has waited for the whole of a long one")
 	}
 }
 
@@ -231,6 +335,17 @@ func (r *rig) longestUnexplainedWait(every, lasts time.Duration) (longest time.D
 	return longest
 }
 
+// The link loses a quarter of its rate, which a long reply finds out only slowly.
+func TestASmallFallTakesLittleOfTheShare(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 200, RTT: 400 * time.Millisecond}, 200, 1)
+	r.run(30 * time.Second)
+	r.shape.Kbps = 150
+	r.fetch(Ordinary, 80, 90e3)
+	if took := r.fetch(Ordinary, 80, 20e3); r.site.up.rate > 150*BytesPerKbit || took > 6*time.Second {
+		t.Errorf("at %.0f Kb/s the next reply took %v", r.site.up.rate/BytesPerKbit, took)
+	}
+}
+
 // Whatever has used up the share, a question must not wait for the window to pass.
 func TestASpentShareSlowsCallsButDoesNotStopThem(t *testing.T) {
 	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 1)
@@ -251,5 +366,114 @@ func TestAFastLinkWithALowRosterIsNotHeldUpByItsTest(t *testing.T) {
 	r.run(6 * time.Second)
 	if took := r.fetch(Ordinary, 80, 10e3); took > 1500*time.Millisecond {
 		t.Errorf("a reply of 10 KB took %v", took)
+	}
+}
+
+// A queue of a few packets is seconds long on such a link, and a coordinator cannot see what is queued for another.
+func TestAVerySlowLinkIsNeverSilent(t *testing.T) {
+	for _, rates := range []struct{ down, up, roster int }{{32, 32, 32}, {32, 8, 32}, {32, 8, 256}, {32, 8, 8}, {128, 32, 128}, {128, 32, 1000}, {16, 16, 512}} {
+		for second := time.Duration(0); second < 12*time.Second; second += 700 * time.Millisecond {
+			t.Run(fmt.Sprint(rates, second), func(t *testing.T) {
+				r := newRig(t, netmodel.Shape{Kbps: rates.down, UpKbps: rates.up, RTT: 900 * time.Millisecond}, rates.roster, 1)
+				random := rand.New(rand.NewPCG(uint64(second), 1))
+				r.run(second)
+				r.connect()
+				for ; r.now < 2*time.Minute; r.run(100 * time.Millisecond) {
+					for i, c := range r.callers {
+						if c.Silent() {
+							t.Fatalf("after %v the branch is silent to coordinator %d", r.now, i)
+						}
+						if len(c.calls) < 4 && random.IntN(30) == 0 {
+							r.call(c, Priority(random.IntN(2)), 80, []int{50, 900, 5000}[random.IntN(3)])
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+// saturate keeps calls open on every connection for a while, with messages of some size both ways.
+func (r *rig) saturate(size int, d time.Duration) {
+	for end := r.now + d; r.now < end; r.run(100 * time.Millisecond) {
+		for _, c := range r.callers {
+			r.keepBusy(c, Priority(bit(size > 1000)), size)
+		}
+	}
+}
+
+// One restart keeps to the share. Several in one window may go beyond it, as docs/link.md says.
+func TestARestartedBranchGetsNoNewAllowance(t *testing.T) {
+	eachLink(t, true, func(t *testing.T, shape netmodel.Shape, roster int) {
+		if shape.Kbps > 300 {
+			return // faster links only take longer to simulate
+		}
+		for _, test := range []struct {
+			life time.Duration
+			size int
+			most float64
+		}{{25 * time.Second, 900, 0.5}, {25 * time.Second, 30e3, 0.5}, {3 * time.Second, 30e3, 0.65}, {time.Second, 30e3, 0.65}} {
+			for coordinators := 1; coordinators <= 2; coordinators++ {
+				r := newRig(t, shape, roster, coordinators)
+				for r.saturate(test.size, test.life); r.now < 45*time.Second; r.saturate(test.size, test.life) {
+					r.restart()
+				}
+				if used := r.busiest(); used > test.most {
+					t.Errorf("%d coordinators took %.1f%% of the link, with %+v", coordinators, 100*used, test)
+				}
+			}
+		}
+	})
+}
+
+func TestARestartedBranchIsToldItsRate(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 1000, RTT: 400 * time.Millisecond}, 1000, 1)
+	r.run(10 * time.Second)
+	r.restart()
+	before := r.link.Up.Flow.Bytes
+	r.run(500 * time.Millisecond)
+	if s, sent := r.callers[0].Stats(r.now), r.link.Up.Flow.Bytes-before; s.Untested || r.site.up.rate != 1000*BytesPerKbit || sent > 1000 {
+		t.Errorf("after a round trip and %d bytes the stats are %+v", sent, s)
+	}
+}
+
+func TestARestartedBranchIsNotToldARateThatItHasLost(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 1000, RTT: 400 * time.Millisecond}, 1000, 1)
+	r.run(10 * time.Second)
+	r.shape.Kbps = 200
+	r.fetch(Ordinary, 80, 100e3)
+	r.restart()
+	for range 30 {
+		r.run(time.Second)
+		if kbps := r.site.up.rate / BytesPerKbit; kbps > 200 {
+			t.Fatalf("after %v the link is thought to have %.0f Kb/s", r.now, kbps)
+		}
+	}
+}
+
+// The test of a raised rate does not wait for room in the share.
+func TestAWronglyRaisedRosterCostsOneTest(t *testing.T) {
+	eachLink(t, false, func(t *testing.T, shape netmodel.Shape, roster int) {
+		r := newRig(t, shape, roster, 1)
+		r.saturate(30e3, 30*time.Second)
+		r.callers[0].SetRoster(r.now, 8*roster)
+		r.saturate(30e3, 30*time.Second)
+		rate := float64(roster * BytesPerKbit)
+		used, most := r.busiest(), 0.5+(float64(shape.Bucket)+1.5*rate)/(rate*ShareWindow.Seconds())
+		t.Logf("%.1f%% of the link was used", 100*used)
+		if used > most {
+			t.Errorf("want at most %.1f%%", 100*most)
+		}
+	})
+}
+
+// Signals and short tests take more of such a link than background messages may. A question with a long wait is sent in those.
+func TestBackgroundMessagesMoveOnALinkThatHasFallenToTheLeastRate(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 32, RTT: 900 * time.Millisecond}, 32, 2)
+	r.run(30 * time.Second)
+	r.shape.UpKbps = 8
+	r.fetch(Ordinary, 80, 20e3)
+	if took := r.fetch(Background, 80, 7000); took > 6*time.Minute || r.site.up.rate != minRate {
+		t.Errorf("at %.0f bytes a second, 7 KB took %v", r.site.up.rate, took)
 	}
 }

@@ -89,17 +89,17 @@ func (m *outgoing) pending() bool {
 	return !m.stopped && (m.next < m.shards()+m.parity || len(m.repairs) > 0)
 }
 
-// tier returns how much of the share the message may use. It is brief if it is Urgent and has at most four packets, as those of a familiar question do.
-func (m *outgoing) tier() int {
-	switch class := m.flags.class(); {
-	case class == Background:
-		return backgroundTier
+// quota returns how much of the share the message may use. It is brief if it is Urgent and has at most four packets, as those of a familiar question do.
+func (m *outgoing) quota() int {
+	switch priority := m.flags.priority(); {
+	case priority == Background:
+		return backgroundQuota
 	case m.paged:
-		return pageTier
-	case class != Urgent || m.size > 4*maxShard:
-		return ordinaryTier
+		return pageQuota
+	case priority != Urgent || m.size > 4*maxShard:
+		return ordinaryQuota
 	}
-	return briefTier
+	return briefQuota
 }
 
 // wire returns about how long each of its packets is.

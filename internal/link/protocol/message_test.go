@@ -92,21 +92,21 @@ func TestParityAgainstEveryPatternOfLoss(t *testing.T) {
 
 func TestACallThatIsOverStaysOver(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var truth ledger
+		var truth openCalls
 		var sent [][]byte
 		for range 30 {
 			if len(truth.open) > 0 && rapid.Bool().Draw(t, "finish") {
 				i := rapid.IntRange(0, len(truth.open)-1).Draw(t, "which")
 				truth.open = slices.Delete(truth.open, i, i+1)
 			} else {
-				truth = ledger{truth.next + 1, append(truth.open, truth.next)}
+				truth = openCalls{truth.next + 1, append(truth.open, truth.next)}
 			}
-			sent = append(sent, beat{ledger: truth}.appendTo(nil))
+			sent = append(sent, beat{openCalls: truth}.appendTo(nil))
 		}
-		var known ledger
+		var known openCalls
 		over := map[uint64]bool{}
 		for _, datagram := range rapid.Permutation(sent).Draw(t, "order") {
-			known.merge(must(decode(datagram)).(beat).ledger)
+			known.merge(must(decode(datagram)).(beat).openCalls)
 			for call := range truth.next {
 				if over[call] && !known.over(call) || known.over(call) && !truth.over(call) {
 					t.Fatalf("call %d is wrong in %+v", call, known)

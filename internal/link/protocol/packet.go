@@ -42,7 +42,7 @@ const (
 	MaxPackets = 1 << 28
 
 	// windowPackets is how far behind the newest packet one is still taken, and reported.
-	windowPackets = 56
+	windowPackets = 55
 	// Times travel in these units.
 	timeUnit = 128 * time.Microsecond
 	maxDelay = (1<<21 - 1) * timeUnit
@@ -56,6 +56,8 @@ type ack struct {
 	// The newest arrived at a time on the receiver's clock, which wraps round, and a delay before this was sent.
 	arrived uint16
 	delay   time.Duration
+	// slowed means that the way which this takes delivers far less than usual. Every packet says so, since few may get through.
+	slowed bool
 }
 
 func (a ack) has(number uint32) bool {
@@ -78,12 +80,13 @@ func (a *ack) add(number uint32) bool {
 }
 
 func (a ack) appendTo(b []byte) []byte {
-	b = appendNumbers(b, uint64(a.newest), a.missing, uint64(min(a.delay, maxDelay)/timeUnit))
+	b = appendNumbers(b, uint64(a.newest), a.missing<<1|uint64(bit(a.slowed)), uint64(min(a.delay, maxDelay)/timeUnit))
 	return binary.BigEndian.AppendUint16(b, a.arrived)
 }
 
 func (r *reader) ack() ack {
-	a := ack{newest: uint32(r.between(0, math.MaxUint32)), missing: r.between(0, math.MaxInt64)}
+	newest, bits := r.between(0, math.MaxUint32), r.between(0, math.MaxUint64)
+	a := ack{newest: uint32(newest), missing: bits >> 1, slowed: bits&1 != 0}
 	a.delay = time.Duration(r.int(0, int(maxDelay/timeUnit))) * timeUnit
 	if arrived := r.bytes(2); arrived != nil {
 		a.arrived = binary.BigEndian.Uint16(arrived)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -43,7 +44,7 @@ func TestTheLongestPacketsFit(t *testing.T) {
 	for i := range open {
 		open[i] = call / MaxCalls * uint64(i)
 	}
-	longest := beat{ledger{call, open}, maxRate, 1, IdleTimeout, time.Hour, true}
+	longest := beat{openCalls{call, open}, maxRate, 1, IdleTimeout, time.Hour, true, traffic{math.MaxInt32, math.MaxInt32}, maxRate}
 	for _, f := range []frame{
 		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard)},
 		status(open), longest, padding(maxShard), Closed{Reason: strings.Repeat("x", 5000)},

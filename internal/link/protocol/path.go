@@ -49,7 +49,8 @@ type sentPacket struct {
 	bulk bool
 	// tested means that the test will pay for it.
 	tested bool
-	// ahead is the bytes that were in flight before it, less all that had been received by then.
+	// ahead is the bytes in flight when it left, less End.receivedBytes then. Adding a later
+	// receivedBytes gives all our traffic, both ways, that it or its acknowledgement may have queued behind.
 	ahead int64
 
 	// It has a piece of a message, or else a signal that may have to be sent again.
@@ -69,7 +70,8 @@ type path struct {
 	recent, usual least
 	latestRTT     time.Duration
 
-	// lost of packets were lost, counting each run once. New ones are not believed until the port is known to have had room.
+	// Of so many packets, so many were lost, counting each run of losses once. The new counts
+	// are added at the next beat, unless the coordinator's port was congested meanwhile.
 	lost, packets, newLost, newPackets float64
 	run                                int
 
@@ -90,6 +92,10 @@ func (p *path) rtt() time.Duration { return p.recent.get() }
 // loss returns the chance that a packet is lost. One loss is put down to chance.
 func (p *path) loss() float64 { return max((p.lost-1)/(p.packets+lossHorizon/4), minLoss) }
 
+func (p *path) count(packets, lost int) {
+	p.newPackets, p.newLost = p.newPackets+float64(packets), p.newLost+float64(lost)
+}
+
 // countLosses believes the losses since it was last called, unless something other than chance explains them.
 func (p *path) countLosses(explained bool) {
 	if !explained {
@@ -99,14 +105,14 @@ func (p *path) countLosses(explained bool) {
 	p.newLost, p.newPackets = 0, 0
 }
 
-// tally counts one packet's fate. That says nothing of chance if the packet was sent too fast for the link.
-func (p *path) tally(now time.Duration, s *sentPacket, arrived, tooFast bool) {
+// record counts one packet as arrived or lost. If it was sent too fast for the link, it says nothing about the chance of loss.
+func (p *path) record(now time.Duration, s *sentPacket, arrived, tooFast bool) {
 	p.inFlight, p.run = p.inFlight-s.wire, (p.run+1)*bit(!arrived)
 	if !tooFast {
-		p.newPackets, p.newLost = p.newPackets+1, p.newLost+float64(bit(p.run == 1))
+		p.count(1, bit(p.run == 1))
 	}
 	switch {
-	case s.bulk: // which a policer drops whenever the rate is wrong
+	case s.bulk: // a policer drops these whenever the rate is too high, so they do not make a link lossy
 	case arrived:
 		p.recentLosses *= lossFade
 	case p.run <= longestRun:
@@ -117,7 +123,7 @@ func (p *path) tally(now time.Duration, s *sentPacket, arrived, tooFast bool) {
 	}
 }
 
-// timeTrip takes a round trip. The packets' own lengths explain so much of it, and all our traffic on the link at most so much.
+// timeTrip takes a measured round trip. Sending the packet and its acknowledgement took lengths of it. Waiting behind our own packets took at most traffic.
 func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
 	p.usual.add(now, elapsed, usualPeriod)
 	p.latestRTT, p.delay = max(elapsed-lengths, p.usual.get()), elapsed-traffic-p.usual.get()

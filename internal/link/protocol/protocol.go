@@ -9,10 +9,10 @@
 //
 //   - A message is cut into pieces and given parity, so that it seldom waits for a
 //     repair. A piece that is missed even so is sent again (message.go).
-//   - Packets leave one at a time at the link's rate, the most urgent first, while every
-//     window of 20 s has room for them (share.go).
-//   - The rate is the roster's if the link passes a test (testing.go), until it is seen to fall behind (rate.go).
-//   - Acknowledgements are the only evidence about the link (path.go).
+//   - Packets leave one at a time at the link's rate, the most urgent first (queue.go), while
+//     every window of 20 s has room for them (share.go, parts.go, history.go).
+//   - The rate is what a test has shown, up to the roster's (testing.go), until the link is seen to fall behind (rate.go).
+//   - Acknowledgements are the only evidence about the link (receive.go, path.go, probe.go).
 //
 // Only a Fleet is safe for concurrent use. docs/link.md has the formats.
 package protocol
@@ -47,15 +47,15 @@ var ErrClosed = errors.New("the connection has ended")
 // MaxReply, or does not fit beside the connection's other unread replies.
 var ErrTooLong = errors.New("its reply is too long")
 
-// A Class says how a call competes for its link. Each class goes before all later ones.
-type Class uint8
+// A Priority says how a call competes for its link. Each goes before all later ones.
+type Priority uint8
 
 const (
 	// Urgent is for small calls that someone is waiting for. It may use all of the share.
-	Urgent Class = iota
+	Urgent Priority = iota
 	// Ordinary is for the other calls that someone is waiting for. It leaves Urgent a reserve.
 	Ordinary
-	// Exempt ignores the share. It is for the yardstick plan.
+	// Exempt ignores the share. It is for the plan "tput", which others are compared with.
 	Exempt
 	// Background uses only what leaves the others room for a burst.
 	Background
@@ -64,8 +64,8 @@ const (
 // A Request starts a call.
 type Request struct {
 	// Body must not change after the call starts. Many calls may share it.
-	Body  []byte
-	Class Class
+	Body     []byte
+	Priority Priority
 	// Paged asks for a reply of any number of messages, sent as fast as they are read.
 	Paged bool
 	// MaxReply bounds the reply, or each page of it, in bytes; 0 means MaxMessage.
@@ -82,15 +82,19 @@ type Stats struct {
 	// RTT is the round trip of a small message on an idle link.
 	RTT time.Duration
 	// Up and Down are the bytes of message a second that a large message can expect.
+	// Several coordinators each send at only their part of Down, but that is still more than their Share of it.
 	Up, Down float64
 	// UpCredit and DownCredit are the bytes of Ordinary calls that may still go at that rate before the share binds.
 	UpCredit, DownCredit float64
-	// Share is the part of those rates that a long transfer gets once its credit is spent.
+	// Share is the part of those rates that a long transfer gets once its credit is spent. It and
+	// the credits are what a question would get. Upkeep alone gets less while another coordinator is asking.
 	Share float64
 	// Silent means that heartbeats go unanswered: treat the branch as down.
 	Silent bool
 	// Slowed means that the link is seen to deliver far less than it used to.
 	Slowed bool
+	// Untested means that the link's first test has not ended, so Up and Down are only the roster's.
+	Untested bool
 }
 
 // Progress is the evidence that a branch is holding a call up.

@@ -2,18 +2,18 @@ package protocol
 
 import "time"
 
-// A link with a token bucket passes its first bytes at any speed, so bytes that arrive quickly prove little.
-// Falling behind does prove something. So one way of a link keeps the rate that its first test has shown (testing.go) until it
-// delivers less than it is sent, by delay or by loss, for several acknowledgements in a row. It then has the rate that it delivered.
+// This file lowers a link's rate, and only a test (testing.go) raises it. The reason is that a link with a token
+// bucket passes its first bytes at any speed, so bytes that arrive quickly prove little. Falling behind does prove something.
+// When several acknowledgements show a way delivering less than it is sent, by delay or by loss, its rate becomes what it delivered.
 const (
 	// Rates are wire bytes a second.
 	minRate, maxRate = 8 * BytesPerKbit, 1_000_000 * BytesPerKbit
 	// slowestRate is that of the slowest link that Treetop is made for. A way has no more until it has been tested.
 	slowestRate = 128 * BytesPerKbit
 
-	// A link keeps up if it delivers keptUp of what it is sent. An acknowledgement that shows it short of that by
-	// a packet, and by strikeTime, is a strike; a lesser one is part of a strike. One that shows more takes strikes back.
-	// After so many strikes the link has fallen behind.
+	// A link keeps up if it delivers keptUp of what it is sent. An acknowledgement counts as one strike if it shows the
+	// link a packet and strikeTime short of that, or as a fraction of one if less. A surplus takes strikes back.
+	// At five strikes the rate falls.
 	keptUp, strikeTime, strikes = 0.9, 20 * time.Millisecond, 5
 	// The rate becomes headroom of what was delivered.
 	headroom = 0.93
@@ -23,33 +23,49 @@ const (
 
 // A way is one direction of a link, as its sender knows it. A branch's connections share theirs.
 type way struct {
-	// usual is the rate when nothing is wrong, or 0 before the first test.
+	// usual is the rate when nothing is wrong: rate <= usual <= ceiling(). It is only assumed until the way has been tested.
 	roster, rate, usual float64
+	tested              bool
 	pacer               pacer
 	ends                []*End
+	ledger              ledger
 	// The rate last fell at fellAt, from before, in a run of falls that began at fallsSince.
 	fellAt, fallsSince time.Duration
 	before             float64
-	// The next test is due at testAt. Only one runs at a time, for tester.
-	testAt time.Duration
-	tester *End
+	// The roster's rate has stood since rosterAt. Only one test runs at a time, for tester.
+	rosterAt, shortTestAt, longTestAt time.Duration
+	tester                            *End
 }
 
-func newWay(roster float64, testAt time.Duration) way {
-	return way{roster: roster, rate: min(roster, slowestRate), fellAt: longAgo, testAt: testAt}
+// newWay returns a way that is not due for any test.
+func newWay(now time.Duration, roster float64) way {
+	w := way{fellAt: longAgo, shortTestAt: Never, longTestAt: Never}
+	w.setRoster(now, roster)
+	return w
 }
 
-// slowed takes the usual rate to be no more than a test can prove. Above that it is only the roster's word.
+// setRoster takes the roster's rate. It is obeyed if it is lower than the usual one, and believed up to slowestRate.
+func (w *way) setRoster(now time.Duration, roster float64) {
+	w.roster, w.rosterAt = roster, now
+	w.usual = min(max(w.usual, slowestRate), roster)
+	w.rate, w.before = w.usual, 0
+}
+
+// ceiling returns the highest rate that the way may be given. A roster that says less than any link has is probably wrong.
+func (w *way) ceiling() float64 { return max(w.roster, slowestRate) }
+
+// slowed reports whether the rate is far below the usual one. That counts only up to fastestTest, since no test has shown more.
 func (w *way) slowed() bool { return w.rate < min(w.usual, fastestTest)/slowedBy }
 
-// charge has the connections pay for bytes that are none of their calls'.
+// charge divides bytes that belong to no call, such as a test's, among the connections' accounts.
 func (w *way) charge(now time.Duration, bytes int) {
+	w.ledger.at(now).lost += float64(bytes)
 	for _, e := range w.ends {
-		e.account.at(now).lost += float64(bytes/len(w.ends)) / e.budget(w.rate)
+		e.account.at(now).lost += float64(bytes) * e.part / e.paced / e.allowance(w.rate)
 	}
 }
 
-// correct sets a rate that the link is now known to have had since it last seemed to fall, and so revalues what has been sent.
+// correct sets a rate that the link turns out to have had ever since its last fall. What was sent since then is revalued at that rate.
 func (w *way) correct(rate, usual float64) {
 	was := w.rate
 	w.rate, w.usual, w.before = rate, usual, 0
@@ -100,33 +116,28 @@ type lag struct {
 	sample
 }
 
-// pace returns the rate at which packets leave.
-func (e *End) pace() float64 {
-	if tester := e.way.tester; tester != nil {
-		return tester.test.pace
-	}
-	return e.way.rate / float64(e.senders)
-}
-
-// observe takes a sample of packets that left at the present pace.
-func (e *End) observe(now time.Duration, s sample) {
-	l, pace := &e.lag, e.pace()
+// add takes a sample of packets that left at some pace.
+func (l *lag) add(s sample, pace float64) {
 	l.sample = l.plus(s)
 	if l.strikes < 2 {
 		l.sample = sample{}
 	}
 	l.strikes += min(s.shortfall(pace)/max(maxWire, strikeTime.Seconds()*pace), 1)
 	if l.strikes <= 0 {
-		e.lag = lag{}
-	}
-	e.test.struck = e.test.struck || l.strikes >= 1
-	if l.strikes >= strikes && (e.way.tester != e || l.took >= testSample) {
-		e.fallBehind(now)
+		*l = lag{}
 	}
 }
 
-// fallBehind lowers the rate to what the link has delivered. If that is nothing, it halves the rate.
-func (e *End) fallBehind(now time.Duration) {
+// pace returns the rate at which packets leave.
+func (e *End) pace() float64 { return e.way.rate * e.paced }
+
+// observe takes a sample of packets that left at the present pace. If the link has
+// fallen behind, the rate becomes what it has delivered, or half of itself if that is nothing.
+func (e *End) observe(now time.Duration, s sample) {
+	e.lag.add(s, e.pace())
+	if e.lag.strikes < strikes {
+		return
+	}
 	w, l, rate := e.way, e.lag, max(e.pace()/2, minRate)
 	if l.bytes > 0 {
 		rate = l.rate()
@@ -134,15 +145,13 @@ func (e *End) fallBehind(now time.Duration) {
 	e.lag = lag{}
 	// The link's queue may still hold some of what is in flight.
 	queued := min(e.path.inFlight, int(2*e.path.latestRTT.Seconds()*rate))
-	if w.tester == e {
-		e.test.arrived += queued
-		e.endTest(now, rate)
-		return
+	if w.rate > leastGain*slowestRate {
+		rate = max(rate, headroom*slowestRate) // only a second fall may go lower
 	}
-	if w.rate > aboutSlowest {
-		rate = max(rate, headroom*slowestRate) // a lower rate takes a second fall
-	}
+	// The bytes that showed the fall were entered in the account at the old rate, so the difference is due.
+	// The sample lacks the first strikes' bytes, which are taken to be as many again.
+	underpaid := float64(2*l.bytes+queued) * max(1-rate/w.rate, 0)
 	w.fall(now, rate)
-	w.charge(now, 2*l.bytes+queued) // the first strikes will have had as many
-	w.planTest(now)
+	w.charge(now, int(underpaid))
+	w.planShortTest(now)
 }

@@ -30,8 +30,8 @@ func TestEveryReferenceLinkKeepsItsShareFromTheStart(t *testing.T) {
 			open = slices.DeleteFunc(open, func(call *Call) bool { return call.err != nil })
 			for len(open) < 20 {
 				c, size := r.callers[random.IntN(len(r.callers))], sizes[random.IntN(len(sizes))]
-				class, up := Class(bit(size > 1000)), random.IntN(2)
-				open = append(open, r.call(c, class, 80+size*(1-up), 80+size*up))
+				priority, up := Priority(bit(size > 1000)), random.IntN(2)
+				open = append(open, r.call(c, priority, 80+size*(1-up), 80+size*up))
 			}
 			r.run(100 * time.Millisecond)
 		}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -13,14 +14,15 @@ import (
 
 // A rig is one branch's link, and a connection over it to each of some coordinators, on a virtual clock.
 type rig struct {
-	t       *testing.T
-	now     time.Duration
-	events  []event // in order of time
-	shape   netmodel.Shape
-	link    *netmodel.Link
-	site    Site
-	callers []*Caller
-	ends    []*End
+	t          *testing.T
+	now        time.Duration
+	events     []event // in order of time
+	shape      netmodel.Shape
+	link       *netmodel.Link
+	rosterKbps int
+	site       *Site
+	callers    []*Caller
+	ends       []*End
 	// passed has the packets that took their turn on each way of the link.
 	passed map[*netmodel.Line][]passage
 }
@@ -36,20 +38,40 @@ type passage struct {
 }
 
 func newRig(t *testing.T, shape netmodel.Shape, rosterKbps, coordinators int) *rig {
-	r := &rig{t: t, shape: shape, link: netmodel.NewLink(1, rosterKbps+shape.Bucket), passed: map[*netmodel.Line][]passage{}}
+	r := &rig{t: t, shape: shape, rosterKbps: rosterKbps, site: new(Site), link: netmodel.NewLink(1, rosterKbps+shape.Bucket), passed: map[*netmodel.Line][]passage{}}
 	for range coordinators {
-		var caller *Caller
-		var server *Server
-		config := Config{RTT: shape.RTT, HeaderBytes: IPv4Bytes, Send: func(p Packet) { r.carry(&r.link.Down, p, &server.End) }}
-		caller = NewCaller(0, config, NewFleet(0.5, 0, 0), rosterKbps)
-		config.Send = func(p Packet) { r.carry(&r.link.Up, p, &caller.End) }
-		server = NewServer(0, config, &r.site, func(j *Job) {
-			must(0, j.Send(r.now, make([]byte, binary.BigEndian.Uint32(j.Request))))
-			j.Finish(r.now, nil)
-		})
-		r.callers, r.ends = append(r.callers, caller), append(r.ends, &caller.End, &server.End)
+		r.connect()
 	}
 	return r
+}
+
+// connect adds a connection to a new coordinator.
+func (r *rig) connect() { r.connectTo(NewFleet(0.5, 0, 0)) }
+
+// restart kills the branch's process, and connects a new one to the same coordinators after a handshake.
+func (r *rig) restart() {
+	old := r.callers
+	for _, e := range r.ends {
+		e.Stop(io.EOF)
+	}
+	r.site, r.callers, r.ends = new(Site), nil, nil
+	r.run(2 * r.shape.RTT)
+	for _, c := range old {
+		r.connectTo(c.fleet)
+	}
+}
+
+func (r *rig) connectTo(fleet *Fleet) {
+	var caller *Caller
+	var server *Server
+	config := Config{RTT: r.shape.RTT, HeaderBytes: IPv4Bytes, Send: func(p Packet) { r.carry(&r.link.Down, p, &server.End) }}
+	caller = NewCaller(r.now, config, fleet, "b", r.rosterKbps)
+	config.Send = func(p Packet) { r.carry(&r.link.Up, p, &caller.End) }
+	server = NewServer(r.now, config, r.site, func(j *Job) {
+		must(0, j.Send(r.now, make([]byte, binary.BigEndian.Uint32(j.Request))))
+		j.Finish(r.now, nil)
+	})
+	r.callers, r.ends = append(r.callers, caller), append(r.ends, &caller.End, &server.End)
 }
 
 func (r *rig) carry(line *netmodel.Line, p Packet, to *End) {
@@ -83,9 +105,9 @@ func (r *rig) run(d time.Duration) {
 }
 
 // call starts a call with a request and a reply of some sizes.
-func (r *rig) call(c *Caller, class Class, request, reply int) *Call {
+func (r *rig) call(c *Caller, priority Priority, request, reply int) *Call {
 	body := binary.BigEndian.AppendUint32(make([]byte, 0, max(request, 4)), uint32(reply))
-	return c.Call(r.now, Request{Body: body[:cap(body)], Class: class, Deliver: func(got []byte, err error) {
+	return c.Call(r.now, Request{Body: body[:cap(body)], Priority: priority, Deliver: func(got []byte, err error) {
 		if len(got) != reply || err != nil {
 			r.t.Errorf("got %d bytes and error %v, want %d bytes", len(got), err, reply)
 		}
@@ -93,9 +115,9 @@ func (r *rig) call(c *Caller, class Class, request, reply int) *Call {
 }
 
 // fetch makes a call on the first connection, and returns how long it took.
-func (r *rig) fetch(class Class, request, reply int) time.Duration {
+func (r *rig) fetch(priority Priority, request, reply int) time.Duration {
 	start := r.now
-	for call := r.call(r.callers[0], class, request, reply); call.err == nil; {
+	for call := r.call(r.callers[0], priority, request, reply); call.err == nil; {
 		r.run(5 * time.Millisecond)
 	}
 	return r.now - start

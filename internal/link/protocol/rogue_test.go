@@ -19,7 +19,7 @@ func unconnected(sent *int) *Caller {
 		if sent != nil {
 			*sent += len(p.Body) + SealBytes + IPv4Bytes
 		}
-	}}, NewFleet(0.5, 0, 0), 128)
+	}}, NewFleet(0.5, 0, 0), "b", 128)
 }
 
 func packetOf(packetType byte, number uint32, f frame) Packet {
@@ -33,7 +33,7 @@ func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
 		"grants":           func(i int) frame { return piece{header: header{page: i}, size: 1, data: []byte{0}} },
 		"repairs":          func(int) frame { return status{} },
 		"tests": func(i int) frame {
-			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, slowed: i%2 == 0, coordinators: 1}
+			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, part: 1, due: 1}
 		},
 	} {
 		var sent int
@@ -42,7 +42,7 @@ func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
 		const packets, lasts = 10_000, 10 * time.Second
 		for i := range packets {
 			now := time.Duration(i) * lasts / packets
-			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil))
+			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1, slowed: i%2 == 0}.appendTo(nil))
 			c.Receive(now, Packet{Awaited, uint32(2*i + 2), body})
 			call.Resume(now)
 			c.Advance(now)
@@ -59,15 +59,15 @@ func TestABranchOnAFastLinkCannotDrawAFloodOfPackets(t *testing.T) {
 		"grants":  func(i int) frame { return piece{header: header{page: i % 50}, size: 1, data: []byte{0}} },
 		"repairs": func(int) frame { return status{} },
 		"tests": func(i int) frame {
-			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, slowed: i%2 == 0, coordinators: 1}
+			return report{rate: minRate + float64(i%2)*maxRate, usual: minRate + float64(i%2)*slowestRate, part: 1, due: 1}
 		},
 	} {
 		drawn := 0
-		c := NewCaller(0, Config{RTT: time.Second, HeaderBytes: IPv4Bytes, Send: func(Packet) { drawn++ }}, NewFleet(0.5, 0, 0), 64_000)
+		c := NewCaller(0, Config{RTT: time.Second, HeaderBytes: IPv4Bytes, Send: func(Packet) { drawn++ }}, NewFleet(0.5, 0, 0), "b", 64_000)
 		c.Call(0, Request{Body: make([]byte, 80), Paged: true, Deliver: func([]byte, error) {}})
 		for i := range 1000 {
 			now := time.Duration(i) * time.Millisecond
-			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1}.appendTo(nil))
+			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1, slowed: i%2 == 0}.appendTo(nil))
 			c.Receive(now, Packet{Tracked, uint32(i + 1), body})
 			c.Advance(now)
 		}

@@ -15,13 +15,15 @@ const (
 	maxRemembered, maxHeld = 4 * MaxCalls, 4 * MaxMessage
 )
 
-// A Site is what a branch's connections have in common: the way up, whose share they divide evenly.
+// A Site is what a branch's connections have in common: the link, whose share they divide (parts.go).
 // A site and all its servers must be used by one goroutine at a time. The zero value is ready.
 type Site struct {
 	up way
+	// down is the ledger of the way down.
+	down ledger
 	// The branch's dials have sent so many bytes that no connection has paid for.
 	dialled int
-	// handshakes is each connection's part, so far, of those that have been paid for.
+	// handshakes counts those that have been paid for.
 	handshakes int
 }
 
@@ -35,17 +37,18 @@ func (s *Site) Dialled(wire int) {
 // A Server is a branch's end of its connection to one coordinator.
 //
 // A call is served at most once because it stays in jobs from its first piece
-// until the ledger says that it is over, and the ledger never forgets.
+// until a beat shows it to be over, and after that openCalls says so for good.
 type Server struct {
 	End
-	site     *Site
-	serve    func(*Job)
-	admitted bool
+	site  *Site
+	serve func(*Job)
+	// roster is the rate in the last beat, or 0 before the first.
+	roster float64
 
-	jobs    []*Job // in order of id
-	ledger  ledger
-	serving int // jobs that have not been finished, whether or not they are remembered
-	held    int // bytes of requests that are being gathered or served
+	jobs      []*Job // in order of id
+	openCalls openCalls
+	serving   int // jobs that have not been finished, whether or not they are remembered
+	held      int // bytes of requests that are being gathered or served
 
 	// reported is what the coordinator has been told, unless that was lost.
 	reported report
@@ -79,13 +82,13 @@ type Job struct {
 func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *Server {
 	s := &Server{site: site, serve: serve, lastStatus: Never}
 	// Until the first beat gives the terms, the link is taken to be the slowest.
-	unknown := newWay(slowestRate, Never)
+	unknown := newWay(now, slowestRate)
 	s.init(now, config, s, &unknown, 0.5)
 	return s
 }
 
 // Admitted reports whether the coordinator has sent a beat.
-func (s *Server) Admitted() bool { return s.admitted }
+func (s *Server) Admitted() bool { return s.roster > 0 }
 
 func (s *Server) stop() {
 	for _, j := range s.jobs {
@@ -98,7 +101,10 @@ func (s *Server) find(call uint64) (int, bool) {
 	return slices.BinarySearchFunc(s.jobs, call, func(j *Job, call uint64) int { return cmp.Compare(j.header.call, call) })
 }
 
-func (s *Server) receive(now time.Duration, f frame, _ int) error {
+func (s *Server) receive(now time.Duration, f frame, wire int) error {
+	if p, ok := f.(piece); !ok || p.flags.priority() != Exempt {
+		s.site.down.at(now).spent += float64(wire)
+	}
 	switch f := f.(type) {
 	case piece:
 		return s.gather(now, f)
@@ -118,7 +124,7 @@ func (s *Server) gather(now time.Duration, p piece) error {
 	i, known := s.find(p.call)
 	switch {
 	case known:
-	case s.ledger.over(p.call):
+	case s.openCalls.over(p.call):
 		return nil
 	case len(s.jobs) >= maxRemembered:
 		return errors.New("too many calls are open")
@@ -149,24 +155,33 @@ func (s *Server) gather(now time.Duration, p piece) error {
 // obey takes in a beat.
 func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
-	if !s.admitted {
-		if site.up.roster != b.roster && len(site.up.ends) == 0 {
-			site.up, s.account = newWay(b.roster, now+b.testAfter), account{}
-		}
-		s.admitted, s.way, s.handshakesBefore, site.up.ends = true, &site.up, site.handshakes, append(site.up.ends, &s.End)
+	if site.up.roster == 0 {
+		site.up = newWay(now, b.roster)
+		site.up.planFirstTest(now, now+b.testAfter, b.usual)
+	} else if b.roster != s.roster && b.roster != site.up.roster {
+		// Coordinators may disagree for a while, so only one whose figure has changed is obeyed.
+		site.up.changeRoster(now, b.roster, now+b.testAfter)
 	}
-	s.share, s.peerRate, s.congested = b.share, max(site.up.usual, site.up.rate), b.congested
+	s.share, s.peerRate, s.congested = b.share, site.up.usual, b.congested
+	if !s.Admitted() {
+		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
+		site.up.ledger.inherit(now, b.before.received, s.allowance(site.up.rate))
+		site.down.inherit(now, b.before.sent, s.allowance(site.up.rate))
+		s.handshakesBefore, s.part = site.handshakes, 0
+		s.takePart(now)
+	}
+	s.roster = b.roster
 	s.path.countLosses(b.congested)
 	if now-s.lastAnswered > beatEvery {
-		// An idle branch sends nothing that could be timed.
+		// An idle branch sends nothing that it could time, so it takes the coordinator's round trip.
 		s.path.recent, s.path.latestRTT = least{b.rtt, b.rtt, now}, b.rtt
 	}
 	if b.congested {
 		site.up.excuse(now)
 	}
-	s.ledger.merge(b.ledger)
+	s.openCalls.merge(b.openCalls)
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *Job) bool {
-		if s.ledger.over(j.header.call) {
+		if s.openCalls.over(j.header.call) {
 			j.end()
 		}
 		return j.over
@@ -174,47 +189,44 @@ func (s *Server) obey(now time.Duration, b beat) {
 }
 
 func (s *Server) tick(now time.Duration) time.Duration {
-	if !s.admitted {
+	if !s.Admitted() {
 		return Never
 	}
 	site := s.site
-	s.coordinators = min(len(site.up.ends), maxCoordinators)
+	s.takePart(now)
 	if site.dialled > 0 {
 		site.up.charge(now, site.dialled)
-		site.handshakes, site.dialled = site.handshakes+site.dialled/s.coordinators, 0
+		site.handshakes, site.dialled = site.handshakes+site.dialled, 0
 	}
-	if s.challenged != nil || s.report(now) != s.reported {
+	if s.challenged != nil || s.report() != s.reported {
 		return now
 	}
 	return min(s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
 }
 
-func (s *Server) report(now time.Duration) report {
+func (s *Server) report() report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
-	return report{up.rate, up.usual, up.slowed() || s.path.lossy(now), s.coordinators, (s.site.handshakes - s.handshakesBefore) / step * step}
+	return report{
+		rate: up.rate, usual: float64(bit(up.tested)) * up.usual, part: s.part, due: s.due,
+		handshakes: (s.site.handshakes - s.handshakesBefore) / step * step,
+	}
 }
 
 // statusAt returns when a status is due: regularly while a reply is being made, and
 // otherwise if replies wait here and nothing has shown lately that they are coming.
 func (s *Server) statusAt() time.Duration {
+	if s.probes > slowProbes {
+		return Never
+	}
 	every := s.statusEvery()
 	at := s.lastStatus + every
 	if len(s.queue) > 0 {
 		at = min(at, max(s.lastShown, s.lastPiece)+every)
 	}
-	for _, j := range s.jobs {
-		if !j.working() {
-			continue
-		}
-		if s.lastStatus == Never {
-			at = min(at, j.busySince+ackDelay)
-		}
-		break
-	}
-	if s.probes > slowProbes {
-		return Never
+	if i := slices.IndexFunc(s.jobs, (*Job).working); i >= 0 && s.lastStatus == Never {
+		at = min(at, s.jobs[i].busySince+ackDelay)
 	}
 	return at
 }
@@ -225,8 +237,10 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 		return *r, func() {} // the probes that follow a loss draw a new challenge
 	}
 	if now < s.statusAt() {
-		s.reported = s.report(now)
-		return s.reported, func() { s.reported = report{} }
+		s.reported = s.report()
+		r := s.reported
+		r.down = s.site.down.spent(now)
+		return r, func() { s.reported = report{} }
 	}
 	var working status
 	for _, j := range s.jobs {
@@ -241,7 +255,7 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 	return working, nil
 }
 
-// Only a coordinator hurries. If it has stalled, thousands of branches would.
+// A branch never probes fast, since thousands would do so at once whenever their coordinator stalls.
 func (*Server) mayHurry() bool { return false }
 
 // working reports whether the job waits for the branch, and not for the link or its caller.
@@ -318,6 +332,7 @@ func (j *Job) queue(now time.Duration, f flags, message []byte) {
 	if j.over {
 		return
 	}
+	// If this reply has to wait, the first status that says so goes after ackDelay and no sooner.
 	if len(j.server.queue) == 0 && j.server.lastStatus == Never {
 		j.server.lastShown = max(j.server.lastShown, now-j.server.statusEvery()+ackDelay)
 	}

@@ -2,56 +2,55 @@ package protocol
 
 import "time"
 
-// The share allows a budget of bytes in any ShareWindow. One rule keeps to it: a packet may go if every window that
-// is still open has room for it, beside what that window has carried and what must be kept for the rest of it.
-// Keeping something back stops one burst from taking the whole budget, and leaving nothing for 20 s.
+// The allowance is the bytes that the share lets a link carry in any ShareWindow. One rule keeps to it: a packet
+// may go if every window that includes the present has room for it. A window's room is the allowance, less what it
+// has carried, less a reserve for the time that it has left. Without that reserve one burst could leave nothing for 20 s.
 
-// A tier says how much of the budget some kind of packet may use.
-type tier struct {
+// A quota says how much of the allowance some kind of packet may use.
+type quota struct {
 	// A window is full at limit. Of that, keep is held back at its start, and released evenly. So an idle link
 	// has limit-keep for a burst, a busy one always gets keep in a window, and a long transfer averages limit.
 	limit, keep float64
 }
 
-// Each tier leaves room for those before it. Signals and acknowledgements never wait, and live on what the first leaves.
+// Each quota leaves room for those before it. Signals and acknowledgements never wait, and use what the first leaves.
 const (
-	briefTier = iota
-	ordinaryTier
-	pageTier
-	backgroundTier
+	briefQuota = iota
+	ordinaryQuota
+	pageQuota
+	backgroundQuota
 )
 
-var tiers = [...]tier{
-	briefTier: {0.98, 0.25}, ordinaryTier: {0.95, 0.55}, pageTier: {0.87, 0.53}, backgroundTier: {0.75, 0.55},
+var quotas = [...]quota{
+	briefQuota: {0.98, 0.25}, ordinaryQuota: {0.95, 0.55}, pageQuota: {0.87, 0.53}, backgroundQuota: {0.55, 0.45},
 }
 
-// Parity goes while pages could. After that only brief messages get any, and it takes at most parityPart of the share over parityBurst.
+// usualBurst is how much of an allowance a question may take at once.
+var usualBurst = quotas[ordinaryQuota].limit - quotas[ordinaryQuota].keep
+
+// Parity is sent while pageQuota has room. After that only brief messages get any, and it takes at most parityPart of the share over parityBurst.
 const parityPart, parityBurst = 0.11, 3 * time.Second
 
-// However little room is left, questions' messages get leastPart of the share. Only a link that has proved to be
-// much slower than was believed needs that, and it may then be used a little beyond its share for one window.
+// However little room is left, messages get leastPart of the share. That is less than any quota releases, so it matters only
+// when tests and signals have taken the room. A link that has proved much slower than was believed may then go a little beyond its share.
 const leastPart = 0.1
 
 // usualPart is about how much of the share a long Ordinary transfer gets, once it has made its burst.
 const usualPart = 0.75
 
-// An account is what one connection has sent lately, in budgets.
+// A window touches so many whole seconds.
+const slots = int(ShareWindow/time.Second) + 1
+
+// An account is what one connection has sent lately, in allowances.
 type account struct {
 	// slots[i] is of the second that ended i seconds before end.
-	slots [ShareWindow/time.Second + 1]usage
+	slots [slots]usage
 	end   time.Duration
 }
 
-// Most bytes are spent when the account has room for them. Those that could not wait, such as a test's, are lost to it
-// instead: its windows are then that much smaller. So calls go on more slowly, where a burst of their own would stop them.
+// A usage is one second's bytes. Spent bytes waited for room. Lost bytes, such as a test's, could not wait, and
+// shrink each window and its reserve in proportion. So after a test calls go on more slowly, instead of stopping.
 type usage struct{ spent, lost float64 }
-
-// newAccount assumes that another connection has just made a burst, so that the share holds as they come and go.
-func newAccount(now time.Duration) account {
-	a := account{end: now}
-	a.at(now).spent = tiers[ordinaryTier].limit - tiers[ordinaryTier].keep
-	return a
-}
 
 // at returns the present second's usage.
 func (a *account) at(now time.Duration) *usage {
@@ -65,15 +64,15 @@ func (a *account) at(now time.Duration) *usage {
 	return &a.slots[0]
 }
 
-// scale revalues what has been sent since some time, when the budget turns out to have been a different number of bytes.
+// scale revalues what has been sent since some time, when the allowance turns out to have been a different number of bytes.
 func (a *account) scale(since time.Duration, by float64) {
 	for i := 0; i < len(a.slots) && a.end-time.Duration(i)*time.Second > since; i++ {
 		a.slots[i] = usage{by * a.slots[i].spent, by * a.slots[i].lost}
 	}
 }
 
-// room returns how many budgets a tier may send now, and when that is first above zero.
-func (a *account) room(now time.Duration, t tier) (room float64, at time.Duration) {
+// room returns how many allowances a quota may send now, and when that is first above zero.
+func (a *account) room(now time.Duration, t quota) (room float64, at time.Duration) {
 	room, at = t.limit-t.keep, now
 	size, spent, closes := t.limit, 0.0, a.end+ShareWindow
 	for i := 0; i < len(a.slots) && closes > now; i, closes = i+1, closes-time.Second {
@@ -86,6 +85,28 @@ func (a *account) room(now time.Duration, t tier) (room float64, at time.Duratio
 		at = max(at, closes-seconds((size-spent)/release))
 	}
 	return max(room, 0), at
+}
+
+// refill returns the connection's share in bytes a second, while it is asking.
+func (e *End) refill() float64 { return e.share * e.due * e.way.rate }
+
+// allowance returns the bytes that this connection may take in a window, of a way that has some rate.
+// A packet may go as long as there is any room at all, so two are taken off, or a third of the allowance if that is less.
+func (e *End) allowance(rate float64) float64 {
+	all := e.share * e.part * rate * ShareWindow.Seconds()
+	return max(all-2*maxWire, 2*all/3)
+}
+
+// spend enters a packet in the account.
+func (e *End) spend(now time.Duration, wire int) {
+	e.account.at(now).spent += float64(wire) / e.allowance(e.way.rate)
+	e.way.ledger.at(now).spent += float64(wire)
+}
+
+// credit returns how many bytes a quota may send at once.
+func (e *End) credit(now time.Duration, quota int) float64 {
+	room, _ := e.account.room(now, quotas[quota])
+	return room * e.allowance(e.way.rate)
 }
 
 // Packets leave a little slower than the link's rate, and never more than one full packet

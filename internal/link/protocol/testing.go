@@ -2,114 +2,216 @@ package protocol
 
 import "time"
 
-// A test sends faster than the share allows, to see whether the link falls behind. Messages that are waiting go
-// in it, and padding fills the rest. The share pays for it afterwards, at the rate that it has shown.
+// A test sends faster than the link is believed to go, for about half a second. Messages that are ready go in it, and
+// padding fills the rest. It is judged when all of it has arrived or been lost, and the share then pays for what has arrived.
 //
-// A branch tests its way up when it starts, since that is often slower than the roster says, and
-// the way down is taken to be no faster. After a fall, short tests look for the usual rate again.
+// A long test finds a link's usual rate. It is more than any bucket can hide, so either the link falls behind and
+// shows its rate, or what arrives beyond a bucketful proves one. It goes so fast that a slow link drops most of it,
+// and pays for little more than its bucket. Only a branch makes one, and the way down is taken to be no faster.
+//
+// A short test only asks whether the link still has its usual rate: after a fall, or if that has been assumed.
 const (
-	// The first test is longTest bytes, at the roster's rate or at longTestRate if that is more. A bucket of 64 KB can
-	// explain only a third of those, so passing proves the rest. A roster that says about slowestRate is tested for just a second.
-	longTest, provenPart, longTestRate, aboutSlowest = 3 * 64 << 10, 2.0 / 3, 4 * slowestRate, 1.25 * slowestRate
-	// If the link falls behind, the test goes on for testSample, since its result lasts.
-	testSample = 750 * time.Millisecond
-	// A later test is shortTest of the rate, sent testGain times as fast. No test is faster than fastestTest.
-	shortTest, testGain, fastestTest = 500 * time.Millisecond, 4, 4000 * BytesPerKbit
+	testTime = 500 * time.Millisecond
+	// Its packets have testPadding. A policer's bucket may hold only 1,500 bytes, and would overflow while it saved up for full ones.
+	testPadding = 880
+	// largestBucket is how many bytes a link may pass at any speed.
+	largestBucket = 64 << 10
+	// No test tries to prove more than fastestTest. A link that has as much is taken to have the roster's rate.
+	fastestTest = 4000 * BytesPerKbit
+	// A test that overflows a link loses more than one packet in fewLost.
+	fewLost = 40
+	// A rate is not worth a long test unless it is leastGain times the usual one.
+	leastGain = 1.25
+	// A link that has less than the roster says has another long test after retestAfter, or after retryAfter if the last showed
+	// nothing, and then ever more rarely. That waits until each connection could send retestRoom of its allowance at once.
+	retestAfter, retryAfter, retestRoom = time.Hour, time.Minute, 0.6
+
+	// A short test is shortTest of the present rate, sent shortGain times as fast.
+	shortTest, shortGain = 250 * time.Millisecond, 4
 	// If the link holds questions up, it follows after leastWait, or 1/waitPart of the time since the falls began. If not, the waits double.
 	leastWait, waitPart = 3 * time.Second, 20
 )
 
 // A test is one that is under way.
 type test struct {
-	pace float64
-	// So many bytes are left to send, and have arrived. The last so far was in packet last.
-	left, arrived int
-	last          uint32
-	// whole is of all its acknowledgements but the first.
-	whole sample
-	// struck means that it has drawn a strike.
-	struck bool
+	long bool
+	// It has size bytes, which leave at pace from the time that it began.
+	size  int
+	pace  float64
+	began time.Duration
+	// So many bytes have been sent. Of those, so many have met their fate, and have arrived.
+	sent, settled, arrived int
+
+	// The acknowledgements have timed its packets from first to latest. timed is of all between those.
+	first, latest milestone
+	timed         sample
+	lag           lag
 }
 
-// holdsUp reports whether the rate is so low that questions wait for this link, or leave it out.
-func (w *way) holdsUp() bool { return w.rate < keptUp*slowestRate || w.slowed() }
-
-// planTest says when the rate is to be tested again, if it is less than usual.
-func (w *way) planTest(now time.Duration) {
-	switch {
-	case w.usual == 0: // the first test is still to come
-	case w.rate >= keptUp*w.usual:
-		w.testAt = Never
-	case w.holdsUp():
-		w.testAt = now + max(leastWait, (now-w.fallsSince)/waitPart)
-	default:
-		w.testAt = now + max(ShareWindow, now-w.fallsSince)
-	}
+// A milestone is how far a test had come with some packet. That left so long after the test began, and arrived at a time on the receiver's clock.
+type milestone struct {
+	settled, arrived int
+	left             time.Duration
+	clock            uint16
 }
 
-// startTest begins a test if one is due, and the share has room. It reports whether other messages should make
-// way for it. A link that has slowed to almost nothing may never have room, and does not wait.
-func (e *End) startTest(now time.Duration) (waits bool) {
-	w := e.way
-	if now < w.testAt || w.tester != nil || e.congested {
-		return false
+// longTestSize returns the bytes of a long test that is to prove some rate.
+func longTestSize(rate float64) int {
+	return largestBucket*3/2 + int(min(rate, fastestTest)*testTime.Seconds())
+}
+
+// nextAt returns when the test's next packet is due. One that is late does not put off the others.
+func (t *test) nextAt() time.Duration {
+	if t.sent >= t.size {
+		return Never
 	}
-	pace, bytes := max(w.roster, longTestRate), longTest
-	switch {
-	case w.usual > 0:
-		pace, bytes = min(testGain*w.rate, w.usual), int(shortTest.Seconds()*w.rate)+2*maxWire
-		if e.credit(now, briefTier) < float64(bytes) && !(w.slowed() && w.rate < slowestRate/2) {
-			return w.holdsUp()
+	return t.began + airtime(t.sent, t.pace)
+}
+
+// time takes the times at which the newest of the packets that are settled left and arrived.
+func (t *test) time(sentAt time.Duration, clock uint16) {
+	from, to := t.latest, milestone{t.settled, t.arrived, sentAt - t.began, clock}
+	t.latest = to
+	if from.arrived == 0 {
+		t.first = to
+		return
+	}
+	idle := max(to.left-from.left-airtime(to.settled-from.settled, t.pace), 0)
+	s := sample{to.arrived - from.arrived, time.Duration(to.clock-from.clock) * timeUnit, idle}
+	t.timed = t.timed.plus(s)
+	t.lag.add(s, t.pace)
+}
+
+// shown returns the rate that the test has shown, or 0. That is what the link has delivered beyond
+// a bucketful, or since it fell behind. A host that stalls can bunch packets, so it is never above their average.
+func (t *test) shown() float64 {
+	all := sample{bytes: t.latest.arrived, took: max(t.latest.left, t.first.left+t.timed.took)}
+	rate := sample{bytes: all.bytes - largestBucket, took: all.took}.rate()
+	if rate < keptUp*slowestRate {
+		rate = 0 // so little beyond a bucketful proves no rate
+	}
+	if t.lag.bytes > 0 {
+		most := all.rate()
+		if t.lag.bytes < 2*testPadding {
+			most = min(most, slowestRate) // one packet that a policer let through proves no more than is assumed
 		}
-	case w.roster >= slowestRate && w.roster < aboutSlowest:
-		pace, bytes = slowestRate, slowestRate
+		rate = max(rate, min(t.lag.rate(), most))
 	}
-	w.tester, e.test, e.lag = e, test{pace: min(pace, fastestTest), left: bytes}, lag{}
-	return false
+	return rate
 }
 
-// finishTest judges a test whose packets have all arrived or been lost.
-func (e *End) finishTest(now time.Duration) {
-	switch first := e.way.usual == 0; {
-	case !first && e.test.struck:
-		e.endTest(now, e.way.rate)
-	case e.lag.strikes >= 3:
-		e.fallBehind(now)
-	case first && e.test.pace < fastestTest:
-		e.endTest(now, e.test.pace)
+// holdsUp reports whether the rate has fallen so low that questions wait for this link, or leave it out.
+func (w *way) holdsUp() bool { return w.rate < min(w.before, keptUp*slowestRate) || w.slowed() }
+
+// planShortTest says when the rate is to be tested again, if it is less than usual.
+func (w *way) planShortTest(now time.Duration) {
+	switch {
+	case w.rate >= w.usual:
+		w.shortTestAt = Never
+	case w.holdsUp():
+		w.shortTestAt = now + max(leastWait, (now-w.fallsSince)/waitPart)
 	default:
-		e.endTest(now, max(e.way.roster, slowestRate))
+		w.shortTestAt = now + max(ShareWindow, now-w.fallsSince)
 	}
 }
 
-// mostShown returns the highest rate that a first test bears out as a whole. A host that stalls can hide
-// strikes by bunching packets, and a branch that is late with its packets has not tried the pace at all.
-func (t test) mostShown() float64 {
-	// Few hosts keep the fastest pace, so there it is enough that little was lost.
-	if t.pace < fastestTest || float64(t.arrived) < keptUp*longTest {
-		t.whole.idle = 0
+// planLongTest has a long test made at some time, if the link may be much faster than its usual rate.
+func (w *way) planLongTest(at time.Duration) {
+	w.longTestAt = Never
+	if w.ceiling() >= leastGain*w.usual {
+		w.longTestAt = at
 	}
-	if t.whole.bytes > 0 && t.whole.shortfall(keptUp*t.pace) > 2*maxWire {
-		return t.whole.rate()
-	}
-	return maxRate
 }
+
+// planFirstTest has a new way tested at some time: with a long test if it may be faster than is assumed, or else a short one.
+// If the coordinator remembers the usual rate from before a restart, that stands for the first test.
+func (w *way) planFirstTest(now, at time.Duration, remembered float64) {
+	if remembered > 0 {
+		w.measured(now, remembered)
+	} else {
+		w.shortTestAt = at
+	}
+	w.planLongTest(at)
+}
+
+// changeRoster takes a new rate from the roster. A higher one is tested as a new way's is, without waiting for room.
+func (w *way) changeRoster(now time.Duration, roster float64, testAt time.Duration) {
+	raised := roster > w.roster
+	w.setRoster(now, roster)
+	w.planLongTest(testAt)
+	w.tested = w.tested && !(raised && w.longTestAt != Never)
+}
+
+// startTest begins a test if one is due. All but the first wait for room in the share, a short one for at most a window.
+func (e *End) startTest(now time.Duration) {
+	w := e.way
+	if now < min(w.shortTestAt, w.longTestAt) || w.tester != nil || e.congested {
+		return
+	}
+	room := 1.0
+	for _, payer := range w.ends {
+		own, _ := payer.account.room(now, quotas[briefQuota])
+		room = min(room, own)
+	}
+	t := test{began: now}
+	switch {
+	case now >= w.longTestAt && (!w.tested || room >= retestRoom && w.rate >= w.usual):
+		t.long, t.size = true, longTestSize(w.ceiling())
+		t.pace = float64(t.size) / testTime.Seconds()
+	case now < w.shortTestAt:
+		return
+	case !w.tested:
+		t.size, t.pace = int(testTime.Seconds()*w.usual), w.usual
+	case room > 0 || now >= w.shortTestAt+ShareWindow: // at a few Kb/s, signals may take all the room for good
+		t.size, t.pace = max(int(shortTest.Seconds()*w.rate), 2*maxWire), min(shortGain*w.rate, w.usual, fastestTest)
+	default:
+		return
+	}
+	w.tester, e.test = e, t
+	w.pacer.spend(now, t.size, t.pace)
+}
+
+// passed reports whether most of the test has been seen to arrive as fast as it left.
+func (t *test) passed() bool { return t.timed.bytes > t.size/2 && t.timed.shortfall(t.pace) < maxWire }
 
 // endTest takes the rate that a test has shown, and pays for the test.
-func (e *End) endTest(now time.Duration, rate float64) {
-	w, usual, cost := e.way, e.way.usual, float64(e.test.arrived)
-	if usual == 0 {
-		rate = min(rate, e.test.mostShown())
-		// A result below slowestRate is doubted, and treated as a fall from that.
-		usual, w.fallsSince = min(max(rate, min(w.roster, slowestRate)), max(w.roster, slowestRate)), now
-		// The link may be far faster than its roster lets it go, and the test then took less of it.
-		cost *= min(usual/(provenPart*rate), 1)
+func (e *End) endTest(now time.Duration) {
+	w, t, shown := e.way, e.test, e.test.shown()
+	switch {
+	case t.long || !w.tested:
+		w.measured(now, shown)
+	case t.passed():
+		w.correct(w.usual, w.usual)
 	}
-	if rate >= keptUp*usual {
-		rate = usual
+	// Few losses were by chance, and say how much parity the link needs. More were the test's own doing.
+	if lost := t.sent - t.arrived; lost < t.sent/fewLost {
+		e.path.count(t.sent/testPadding, lost/testPadding)
+	}
+	w.charge(now, t.arrived)
+	w.tester, e.test, e.lag = nil, test{}, lag{}
+	w.planShortTest(now)
+	switch {
+	case t.long && shown == 0:
+		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
+	case t.long:
+		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
+	}
+}
+
+// measured makes a test's result the usual rate. A result near the roster's rate, or a little above slowestRate, is rounded to that.
+// A result below the assumed rate lowers only the present rate, so that short tests go on looking for more. A result of 0 changes nothing.
+func (w *way) measured(now time.Duration, shown float64) {
+	usual := shown
+	switch {
+	case shown >= keptUp*min(w.ceiling(), fastestTest):
+		usual = w.ceiling()
+	case shown < leastGain*slowestRate:
+		usual = max(min(shown, slowestRate), min(w.roster, slowestRate))
+	}
+	rate := usual
+	if shown > 0 && shown < keptUp*min(usual, slowestRate) {
+		rate = max(shown, minRate)
 	}
 	w.correct(rate, usual)
-	w.charge(now, int(cost))
-	w.tester, e.test, e.lag = nil, test{}, lag{}
-	w.planTest(now)
+	w.tested, w.fallsSince = true, now
 }

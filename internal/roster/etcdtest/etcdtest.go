@@ -120,7 +120,8 @@ func (s *Server) Restart() {
 	s.process = process
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if reply, err := s.client.Get(s.URL + "/health"); err == nil {
-			if reply.Body.Close(); reply.StatusCode == http.StatusOK {
+			reply.Body.Close()
+			if reply.StatusCode == http.StatusOK {
 				return
 			}
 		}

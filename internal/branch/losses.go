@@ -1,0 +1,169 @@
+package branch
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// generationFile is one line of words: a tag that holds the format's version, the generation, EPOCH:GENERATION
+// for each forgiven epoch, and the CRC-32 of what precedes it. No file means generation 0.
+const (
+	generationFile = "generation"
+	generationTag  = "treetop-generation-v1"
+)
+
+// losses joins what the store owes to the losses that have been accepted.
+//
+// The branch remembers those so that it can tell a coordinator that has not heard
+// of one yet, and that would otherwise put the debt back for good.
+type losses struct {
+	store *store.Store
+	path  string
+	log   *slog.Logger
+
+	// mu makes a snapshot and its debts agree with accepted.
+	mu sync.RWMutex
+	// accepted has only a generation and the forgiven epochs.
+	accepted roster.Mark
+}
+
+// A snapshot is the store's, with the losses that had been accepted when it was pinned.
+type snapshot struct {
+	*store.Snapshot
+	accepted roster.Mark
+}
+
+func openLosses(dir string, st *store.Store, log *slog.Logger) (*losses, error) {
+	l := &losses{store: st, path: filepath.Join(dir, generationFile), log: log}
+	text, err := os.ReadFile(l.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil
+	} else if err != nil {
+		return nil, err
+	}
+	l.accepted = parseGeneration(string(text))
+	if string(text) != formatGeneration(l.accepted) {
+		return nil, fmt.Errorf("%s is damaged: delete it, and coordinators will supply it again", l.path)
+	}
+	return l, nil
+}
+
+// parseGeneration skips what it cannot read. To check the text, format the result again.
+func parseGeneration(text string) roster.Mark {
+	accepted := roster.Mark{Forgiven: map[uint64]uint64{}}
+	_, _ = fmt.Sscanf(text, generationTag+" %d", &accepted.Generation)
+	for word := range strings.FieldsSeq(text) {
+		var epoch, generation uint64
+		if _, err := fmt.Sscanf(word, "%x:%d", &epoch, &generation); err == nil {
+			accepted.Forgiven[epoch] = generation
+		}
+	}
+	return accepted
+}
+
+func formatGeneration(accepted roster.Mark) string {
+	line := fmt.Sprintf("%s %d ", generationTag, accepted.Generation)
+	for _, epoch := range slices.Sorted(maps.Keys(accepted.Forgiven)) {
+		line += fmt.Sprintf("%016x:%d ", epoch, accepted.Forgiven[epoch])
+	}
+	return fmt.Sprintf("%s%08x\n", line, crc32.ChecksumIEEE([]byte(line)))
+}
+
+func (l *losses) pin(heard store.Heard) snapshot {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return snapshot{l.store.PinFor(heard), l.accepted}
+}
+
+// owe records a debt, unless it is from an earlier generation and so may have been forgiven.
+// If it was not, the coordinator tells it again once it knows the branch's generation.
+func (l *losses) owe(debt *wire.Debt) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.oweLocked(debt)
+}
+
+func (l *losses) oweLocked(debt *wire.Debt) error {
+	if debt.GetGeneration() < l.accepted.Generation {
+		return nil
+	}
+	progress := debt.GetProgress()
+	if len(progress) > 0 {
+		l.log.Warn("a coordinator knows of batches that this branch has lost; it is behind until their producers replay them", "last_batches", progress)
+	}
+	var err error
+	if debt.GetVouches() {
+		err = l.store.Vouch(progress)
+	} else if len(progress) > 0 {
+		err = l.store.Owe(progress)
+	}
+	if err != nil {
+		return err
+	}
+	return l.save(l.accepted.Merge(roster.Mark{Generation: debt.GetGeneration(), Forgiven: debt.GetForgiven()}))
+}
+
+// acceptLoss writes off every debt. After a crash halfway the branch is still behind.
+func (l *losses) acceptLoss(debt *wire.Debt) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// Owing it first makes the store remember the loss, for the windows that overlap it.
+	if err := l.oweLocked(debt); err != nil {
+		return err
+	}
+	if err := l.save(l.accepted.Accept(debt.GetEpochs())); err != nil {
+		return err
+	}
+	if err := l.store.AcceptLoss(); err != nil {
+		return err
+	}
+	l.log.Warn("an administrator has accepted this branch's loss of data", "generation", l.accepted.Generation)
+	return nil
+}
+
+// save puts accepted on the disk, and only then into force.
+func (l *losses) save(accepted roster.Mark) error {
+	if accepted.Generation == l.accepted.Generation {
+		return nil
+	}
+	if err := replaceFile(l.path, formatGeneration(accepted)); err != nil {
+		return fmt.Errorf("save the generation: %w", err)
+	}
+	l.accepted = accepted
+	return nil
+}
+
+func replaceFile(path, text string) error {
+	temporary := path + ".new"
+	if err := os.WriteFile(temporary, []byte(text), 0o600); err != nil {
+		return err
+	}
+	if err := syncPath(temporary); err != nil {
+		return err
+	}
+	if err := os.Rename(temporary, path); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,37 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// rosterUsed checks that an answer goes by the roster whose version it names, and by none older than one that was confirmed.
+func (j *judge) rosterUsed(i int) {
+	x := j.Exchanges[i]
+	if x.Answer == nil {
+		return
+	}
+	version, got := x.Answer.RosterVersion, x.branches()
+	fits := func(shift int) bool { return slices.Equal(got, selected(j.Branches, x.Question.Where, shift)) }
+	// A store that has lost its disk gives out the same versions again.
+	open := j.storeLost(time.Time{}, x.Received) || !slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Version == version })
+	explained := version == 1 && fits(0) || slices.ContainsFunc(j.Edits, func(e *Edit) bool {
+		return e.Sent.Before(x.Received) && (e.Version == version || e.Version == 0 && open) && fits(e.Shift)
+	})
+	j.ofExchange(i, Rosters, explained, "it accounts for %v, which version %d of the roster does not select", got, version)
+
+	for _, e := range j.Edits {
+		if e.Version > version && j.knowsOf(e, x) {
+			j.ofExchange(i, Rosters, false, "it goes by version %d of the roster, %v after version %d was confirmed", version, x.Sent.Sub(e.Received), e.Version)
+			return
+		}
+	}
+}
+
+// knowsOf reports whether a question's coordinator had to know of an edit. Unlike a mark, it is stored before it is confirmed.
+func (j *judge) knowsOf(e *Edit, x *Exchange) bool {
+	if e.Coordinator == x.Coordinator && e.Received.Before(x.oldest()) && !j.storeLost(e.Sent, x.Received) {
+		return true
+	}
+	return j.remembers(&Exchange{Coordinator: e.Coordinator, Sent: e.Sent, Received: e.Received}, x)
+}

@@ -1,0 +1,81 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+// The share is a limit on the link, but several coordinators cannot keep one account. So the branch gives each connection a
+// part of the share, with an account of its own, and gives most to those that are asking questions.
+//
+// The branch sees all that the link carries, and keeps a ledger of it for each way. A connection whose part changes
+// forgets its own account, and takes the ledger for it: the link's past is divided as its future is. So the accounts
+// still add up to all that was carried, whoever has come, gone or woken.
+
+// A connection is asking while it has a question's call, and for askingLasts after that or after its coordinator falls silent.
+// It then has askingWeight times the part of one that is not.
+const askingLasts, askingWeight = 10 * time.Second, 9
+
+// A ledger is an account of a whole way, in bytes.
+type ledger struct{ account }
+
+// spent returns the bytes of each second, the present one first.
+func (l *ledger) spent(now time.Duration) (bytes [slots]int) {
+	l.at(now)
+	for i, second := range l.slots {
+		bytes[i] = int(second.spent)
+	}
+	return bytes
+}
+
+// isQuestion reports whether someone waits for the job. Upkeep is in the background, and has no pages.
+func (j *Job) isQuestion() bool { return j.header.flags.priority() != Background || j.Paged }
+
+func (e *End) weight(now time.Duration) float64 {
+	if now-e.askedAt < askingLasts {
+		return askingWeight
+	}
+	return 1
+}
+
+// partOf returns the connection's part of a ledger. What was carried before the rate last fell counts at the usual rate.
+func (e *End) partOf(l ledger) account {
+	w := e.way
+	l.scale(longAgo, e.part/e.allowance(w.usual))
+	l.scale(w.fellAt, w.usual/w.rate)
+	return l.account
+}
+
+// takePart brings the connection's part up to date. The coordinator is told in the next report.
+func (s *Server) takePart(now time.Duration) {
+	if slices.ContainsFunc(s.jobs, (*Job).isQuestion) {
+		s.askedAt = s.lastHeard
+	}
+	own, others := s.weight(now), 0.0
+	for _, e := range s.way.ends {
+		if e != &s.End {
+			others += e.weight(now)
+		}
+	}
+	part := own / (own + others)
+	if part != s.part {
+		s.part = part
+		s.account = s.partOf(s.way.ledger)
+	}
+	s.due = askingWeight / (askingWeight + others)
+}
+
+// takePart takes a new part from a report.
+func (c *Caller) takePart(now time.Duration, r report) {
+	c.part, c.paced = r.part, r.part
+	c.account.at(now)
+	down := ledger{account{end: c.account.end}}
+	for i, bytes := range r.down {
+		// The branch's seconds do not begin when ours do, so its bytes are entered late rather than early.
+		down.slots[max(i-1, 0)].spent += float64(bytes)
+	}
+	for i, second := range c.partOf(down).slots {
+		c.account.slots[i].spent = second.spent
+	}
+	c.spend(now, c.path.inFlight) // which the branch had not seen
+}

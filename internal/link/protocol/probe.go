@@ -1,0 +1,56 @@
+package protocol
+
+import "time"
+
+// An end whose acknowledgement is overdue sends probes: small packets that ask for one. Silence is
+// a count of probes and not of seconds, so an end that has itself been paused blames no one when it wakes.
+const (
+	// The first few go slowly, in case the other host is only busy.
+	slowProbes, slowProbeEvery = 2, 200 * time.Millisecond
+	// The rest go fast if the end may hurry. There are so many that no burst of loss passes for silence.
+	allProbes, fastProbeEvery = 26, 40 * time.Millisecond
+	unhurriedProbeEvery       = 500 * time.Millisecond
+	// Fast probes take one part in probePart of the slower way. All of them then outlast a queue of 15 KB.
+	probePart = 8
+
+	// signalPart is how much of the share any other repeated signal may take.
+	signalPart = 0.11
+)
+
+// probeAt returns when the next probe is due.
+func (e *End) probeAt() time.Duration {
+	switch {
+	case e.waitingSince == Never:
+		return Never
+	case e.probes == 0:
+		// A long latest round trip may mean a queue, or a pause that is over. So it adds at most a second.
+		rtt := min(max(e.path.rtt(), e.path.latestRTT), e.path.rtt()+time.Second)
+		return max(e.waitingSince+rtt, e.lastAnswered, e.lastBulk) + ackDelay + jitter + airtime(maxWire, e.way.rate) + airtime(maxWire, e.peerRate)
+	case e.probes <= slowProbes:
+		return e.lastProbe + max(slowProbeEvery, e.signalEvery()/2)
+	case e.role.mayHurry() && e.probes < allProbes:
+		return e.lastProbe + max(fastProbeEvery, airtime(probePart*smallWire, min(e.way.rate, e.peerRate)))
+	}
+	return e.lastProbe + max(unhurriedProbeEvery, e.signalEvery())
+}
+
+// probe asks for an acknowledgement, which will show what was lost. The first probe
+// repeats the newest piece in flight, which saves a round trip if only that was.
+func (e *End) probe(now time.Duration) {
+	var f frame = padding(1)
+	for i := 0; i < len(e.path.flight) && e.probes == 0; i++ {
+		if s := &e.path.flight[i]; s.message != nil && !s.message.stopped {
+			f = s.message.piece(s.piece)
+		}
+	}
+	e.probes, e.lastProbe = e.probes+1, now
+	e.transmit(now, sentPacket{awaited: true}, f)
+}
+
+// signalEvery returns how often the share lets a signal be repeated.
+func (e *End) signalEvery() time.Duration {
+	return airtime(smallWire, signalPart*e.share*e.due*min(e.way.rate, e.peerRate))
+}
+
+// statusEvery returns how often a branch says that it is busy with some call.
+func (e *End) statusEvery() time.Duration { return max(e.path.rtt()/2, 2*ackDelay, e.signalEvery()) }

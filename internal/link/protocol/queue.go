@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// This file decides which of an End's messages sends the next packet.
+
+// send queues a message.
+func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
+	m := newOutgoing(h, body, e.path.loss())
+	if paged || h.flags.priority() == Background {
+		m.parity = 0 // nobody would notice a repair
+	}
+	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
+	e.enqueue(m)
+	return m
+}
+
+func (e *End) enqueue(m *outgoing) {
+	if !slices.Contains(e.queue, m) {
+		e.queue = append(e.queue, m)
+	}
+}
+
+// choose returns the message whose turn it is and now, or else when the share will allow one.
+func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
+	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
+		if m.pending() && m.dataSent() && !e.affordsParity(now, m) {
+			m.next = m.shards() + m.parity
+		}
+		return !m.pending()
+	})
+	if len(e.queue) == 0 || e.windowIsFull() {
+		return nil, Never
+	}
+	// While the first message waits for room in the share, the others wait too. Only an Exempt one needs no room.
+	winner = slices.MinFunc(e.queue, e.compare)
+	_, at = e.account.room(now, quotas[winner.quota()])
+	at = min(at, e.lastPiece+airtime(winner.wire(), leastPart*e.refill()))
+	if at <= now || winner.flags.priority() == Exempt {
+		return winner, now
+	}
+	if i := slices.IndexFunc(e.queue, func(m *outgoing) bool { return m.flags.priority() == Exempt }); i >= 0 {
+		return e.queue[i], now
+	}
+	return nil, at
+}
+
+// compare orders messages by quota, and then by turn.
+func (e *End) compare(a, b *outgoing) int {
+	return cmp.Or(cmp.Compare(a.quota(), b.quota()), cmp.Compare(a.flags.priority(), b.flags.priority()), cmp.Compare(e.turn(a), e.turn(b)))
+}
+
+// turn returns a message's place in the queue, earliest first. For most, that is when the message would be through if it
+// had the share to itself. So a short message passes a long one that came a little earlier, but cannot starve it.
+func (e *End) turn(m *outgoing) time.Duration {
+	switch {
+	case m.paged:
+		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
+	case m.dataSent():
+		return m.leftAt + airtime(maxShard+1, e.refill()) // only parity is left, which a single packet may pass
+	case m.quota() == backgroundQuota:
+		return longAgo + max(m.queuedAt, m.leftAt) // a packet each in turn, since there may never be room for all
+	case m.shards() == 1:
+		return longAgo + m.queuedAt // a single packet passes all longer messages
+	}
+	return m.queuedAt + airtime(m.size, usualPart*e.refill())
+}
+
+// windowIsFull reports whether so much is in flight that the link must have slowed or stopped.
+func (e *End) windowIsFull() bool {
+	window := 1.25*e.pace()*(e.path.rtt()+ackDelay).Seconds() + 4*maxWire
+	return e.waitingSince != Never && float64(e.path.inFlight) > window
+}
+
+// affordsParity reports whether the share has room for a message's parity. If not, it is better to risk a repair than to delay other messages' data.
+func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
+	return m.flags.priority() == Exempt || e.credit(now, pageQuota) > 0 || m.quota() == briefQuota && e.parityUntil < now+parityBurst
+}
+
+func (e *End) sendPiece(now time.Duration, m *outgoing) {
+	if m.dataSent() && e.credit(now, pageQuota) == 0 {
+		e.parityUntil = max(e.parityUntil, now) + airtime(m.wire(), parityPart*e.refill())
+	}
+	// The copies of a short message need no acknowledgement of their own.
+	awaited := m.awaited && (m.shards() > 1 || !m.dataSent())
+	// A call's silence counts from leftAt. Repairs to an end that does not answer must not keep putting that off.
+	if !m.dataSent() && (e.probes == 0 || len(m.repairs) == 0) {
+		m.leftAt = now
+	}
+	p := m.take()
+	e.lastPiece = now
+	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: p.index}, p)
+}

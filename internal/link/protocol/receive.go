@@ -1,0 +1,170 @@
+package protocol
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// This file is what an End does with a packet that arrives. Its acknowledgement settles the packets in
+// flight, as arrived or lost, and its frame goes to the Caller or the Server.
+
+// severalLosses within one acknowledgement are more than chance.
+const severalLosses = 3
+
+// Receive takes a packet from the other end, and reports whether it is new. It does not keep the body.
+func (e *End) Receive(now time.Duration, p Packet) bool {
+	expected := e.received.newest + 1
+	switch {
+	case e.err != nil:
+		return false
+	case p.Type == Untracked && p.Number > e.untrackedReceived:
+		e.untrackedReceived = p.Number
+	case p.Type == Untracked || !e.received.add(p.Number):
+		return false
+	case p.Number >= expected:
+		e.receivedAt = now
+		e.noteLosses(now, e.received, p.Number > expected)
+	}
+	r, wire := reader{rest: p.Body}, len(p.Body)+SealBytes+e.config.HeaderBytes
+	e.lastHeard, e.receivedBytes = now, e.receivedBytes+int64(wire)
+	e.history.add(now, 0, wire)
+	a := r.ack()
+	f, err := decode(r.rest)
+	if a.newest > e.tracked {
+		err = errMalformed
+	}
+	err = cmp.Or(r.err, err)
+	delay := time.Duration(0)
+	if err == nil {
+		e.peerSlowed = a.slowed
+		e.acknowledged(now, a, wire)
+		delay, err = e.take(now, f, wire)
+	}
+	switch {
+	case err != nil:
+		e.Close(now, CodeMalformed, err.Error())
+	case e.received.newest-e.acked >= ackEvery || p.Type != Untracked && p.Number > expected:
+		e.ackAt = now
+	case p.Type == Awaited:
+		e.ackAt = min(e.ackAt, now+delay)
+	}
+	return true
+}
+
+// take handles a frame, and returns how long its acknowledgement may wait.
+func (e *End) take(now time.Duration, f frame, wire int) (time.Duration, error) {
+	switch f := f.(type) {
+	case Closed:
+		e.Stop(f)
+	case padding:
+		if f > 1 {
+			e.noteBulk(now)
+		}
+	case piece:
+		if f.size > len(f.data) {
+			e.noteBulk(now)
+		}
+		return ackDelay, e.role.receive(now, f, wire)
+	}
+	return 0, e.role.receive(now, f, wire)
+}
+
+// noteBulk notes that part of a long transfer has come. The answers to our probes may be queued behind the rest of it, so their count starts again.
+func (e *End) noteBulk(now time.Duration) { e.lastBulk, e.probes = now, min(e.probes, 1) }
+
+// noteLosses sets manyLostAt if an acknowledgement, ours or theirs, shows a new loss that is one of several.
+func (e *End) noteLosses(now time.Duration, a ack, lost bool) {
+	if lost && bits.OnesCount64(a.missing) >= severalLosses {
+		e.manyLostAt = now
+	}
+}
+
+// acknowledged takes an acknowledgement that came in a packet of so many wire bytes.
+func (e *End) acknowledged(now time.Duration, a ack, wire int) {
+	p := &e.path
+	if len(p.flight) > 0 && a.newest >= p.flight[0].number {
+		settled := p.flight[:a.newest-p.flight[0].number+1]
+		newest := &settled[len(settled)-1]
+		lengths := airtime(newest.wire, e.way.rate) + airtime(wire, e.peerRate)
+		traffic := airtime(int(newest.ahead+e.receivedBytes), min(e.way.rate, e.peerRate, delayRate))
+		p.timeTrip(now, max(now-newest.at-a.delay, 0), lengths, traffic)
+		e.settle(now, a, settled)
+		clear(settled)
+		if len(settled) == len(p.flight) && cap(p.flight) <= ackEvery {
+			p.flight = p.flight[:0]
+		} else {
+			p.flight = p.flight[len(settled):]
+		}
+		e.lastAnswered, e.waitingSince, e.probes = now, Never, 0
+		if i := slices.IndexFunc(p.flight, func(s sentPacket) bool { return s.awaited }); i >= 0 {
+			e.waitingSince = p.flight[i].at
+		}
+		if e.way.tester == e && e.test.settled >= max(e.test.size, e.test.sent) {
+			e.endTest(now)
+		}
+	}
+	// A long delay means that nothing new has reached the other end. The packets that should have by now are lost.
+	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) {
+		return
+	}
+	for i := 0; i < len(p.flight) && now-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.way.rate); i++ {
+		e.lose(&p.flight[i])
+	}
+}
+
+// settle takes the packets that an acknowledgement shows to have arrived or been lost. One that another has overtaken counts as lost.
+// It repairs the losses, and takes a sample of the link's rate.
+func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
+	pace := settled[len(settled)-1].pace
+	// There are two samples. In timed, the receiver's clock says how long the packets took, which shows the rate only if
+	// they left without a pause. In offered, they took as long as they took to send, so only a loss can lower the rate.
+	timed := sample{took: time.Duration(a.arrived-e.path.lastArrival) * timeUnit}
+	var offered sample
+	follow := true
+	for i := range settled {
+		s := &settled[i]
+		arrived := a.has(s.number)
+		e.path.record(now, s, arrived, s.tested || s.pace > e.pace() || e.lag.strikes >= 1)
+		delivered := bit(arrived) * s.wire
+		timed, follow = timed.plus(sample{delivered, 0, s.idle}), follow && s.follows && s.pace == pace
+		if s.bulk && s.pace == pace {
+			offered = offered.plus(sample{delivered, airtime(s.wire, pace), 0})
+		}
+		if s.tested {
+			e.test.settled, e.test.arrived = e.test.settled+s.wire, e.test.arrived+delivered
+		}
+		e.noteLosses(now, a, !arrived)
+		if !arrived {
+			e.lose(s)
+		} else if s.message != nil {
+			s.message.arrived, e.lastDelivered = true, now
+		} else if s.bulk {
+			e.lastDelivered = now
+		}
+	}
+	e.path.lastArrival = a.arrived
+	switch newest := &settled[len(settled)-1]; {
+	case newest.tested:
+		e.test.time(newest.at, a.arrived)
+	case pace != e.pace(), e.way.tester != nil:
+		// The packets left at another rate, or shared the link with a test.
+	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:
+		// Behind a long queue even small packets keep the link busy.
+		e.observe(now, timed)
+	case offered.took > 0:
+		e.observe(now, offered)
+	}
+}
+
+// lose sends again what a lost packet carried, if that is still needed.
+func (e *End) lose(s *sentPacket) {
+	if m := s.message; m != nil && m.lose(s.piece) {
+		m.awaited, e.Repairs = true, e.Repairs+1
+		e.enqueue(m)
+	} else if s.lost != nil {
+		s.lost()
+	}
+	s.message, s.lost = nil, nil
+}

@@ -1,0 +1,128 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/plan"
+)
+
+// A Task plans the next round of some jobs.
+type Task struct {
+	start    time.Time
+	priority Priority
+	jobs     []*job
+	plans    []plan.Job
+	rounds   []*plan.Round
+}
+
+// Run does the task's work, which may take a while. It touches nothing that the Scheduler uses meanwhile.
+func (t *Task) Run() {
+	var wg sync.WaitGroup
+	for i, p := range t.plans {
+		wg.Go(func() { t.rounds[i] = p.Next() })
+	}
+	wg.Wait()
+}
+
+// width returns how many tasks of a priority may run at once. Planning can take a core for seconds, and Go
+// has no priorities. So all but the urgent plans take turns on some of the cores, and the rest are free for the links.
+func (s *Scheduler) width(priority Priority) int {
+	cores := cmp.Or(s.config.Cores, 8)
+	return [priorities]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[priority]
+}
+
+// needsCore reports whether the job is waiting for its next round to be planned.
+func (j *job) needsCore() bool { return j.started && !j.planning && j.planned == nil && j.round == nil }
+
+// planRounds hands out the planning: first to the askers with the fewest plans running, and then in the queue's order. First rounds that are quick
+// to plan stay together, so that their reads can share calls. Any other would hold them up.
+func (s *Scheduler) planRounds(now time.Time) {
+	var together [priorities]*Task
+	var waiting []*job
+	for _, j := range s.jobs {
+		if j.needsCore() {
+			waiting = append(waiting, j)
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b *job) int { return a.asker.planning - b.asker.planning })
+	for _, j := range waiting {
+		quick := j.plan == nil && (j.isLight() || j.brief)
+		t := together[j.priority]
+		if t == nil || !quick {
+			if !quick && s.computing[j.priority] >= s.width(j.priority) {
+				continue
+			}
+			t = &Task{start: now, priority: j.priority}
+			s.out.Compute = append(s.out.Compute, t)
+			s.computing[j.priority]++
+		}
+		if quick {
+			together[j.priority] = t
+		}
+		if j.plan == nil {
+			j.plan = j.make()
+		}
+		j.asker.planning++
+		j.planning = true
+		t.jobs = append(t.jobs, j)
+		t.plans = append(t.plans, j.plan)
+		t.rounds = append(t.rounds, nil)
+	}
+}
+
+// Computed takes a task that has been run.
+func (s *Scheduler) Computed(now time.Time, t *Task) {
+	s.noticeStall(now)
+	s.computing[t.priority]--
+	s.reordered = true
+	for i, j := range t.jobs {
+		j.asker.planning--
+		if j.over {
+			continue
+		}
+		// An urgent job is planned at once, beside any others, and so holds up none. A stall says nothing of what a plan costs.
+		if t.priority == Ordinary && !s.resumed.After(t.start) {
+			s.spend(now, j, cost{cores: now.Sub(t.start).Seconds() / float64(len(t.jobs)*s.width(Ordinary))})
+		}
+		if p, ok := j.plan.(interface{ Interim() plan.Interim }); ok && len(j.rounds) > 0 {
+			r, interim := &j.rounds[len(j.rounds)-1], p.Interim()
+			r.Tau = client.Count(interim.Tau)
+			r.Candidates = interim.Candidates
+			r.Survivors = interim.Survivors
+		}
+		j.planning, j.planned = false, t.rounds[i]
+		if j.planned != nil {
+			s.measureRound(j)
+			continue
+		}
+		if len(j.questions) > 0 {
+			s.learnPrice(j)
+		}
+		j.finish(now)
+		s.drop(now, j)
+	}
+}
+
+// A TaskJob is one of the jobs that a Task plans for, each on a goroutine of its own.
+type TaskJob struct {
+	// Pin is that of the job's reads.
+	Pin      uint64
+	Branches int
+	// Guesses means that this is its first round, and that it must make or renew its view's guess.
+	Guesses bool
+	Survey  bool
+}
+
+// Jobs tells a simulation how much work the task is. It must be called before the next event.
+func (t *Task) Jobs() (jobs []TaskJob) {
+	for _, j := range t.jobs {
+		_, survey := j.plan.(*plan.Survey)
+		jobs = append(jobs, TaskJob{j.pin, len(j.members), len(j.rounds) == 0 && j.view != nil && !j.familiar, survey})
+	}
+	return jobs
+}

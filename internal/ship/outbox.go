@@ -1,0 +1,239 @@
+package ship
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+)
+
+// The outbox is one bbolt file with three buckets. Numbers in keys are 8 bytes, big-endian.
+//
+//	header   "header"      -> a header, as JSON
+//	cursors  cursor's id   -> a cursor, as JSON
+//	extents  batch number  -> an extent, its fields big-endian in order
+const (
+	outboxFile    = "ledger.db"
+	outboxVersion = 3
+)
+
+var headerBucket, cursorBucket, extentBucket = []byte("header"), []byte("cursors"), []byte("extents")
+
+type header struct {
+	Version int
+	// Producer is empty until the outbox has been given its name.
+	Producer string
+	// Last is the number of the newest batch, and Cursors the newest cursor's id.
+	Last, Cursors uint64
+	Rules         []Rules
+}
+
+// An extent says which bytes a batch was made from. The zero extent is an empty batch.
+type extent struct {
+	Cursor      uint64
+	Start, Size int64
+	Sum         uint64 // XXH3 of the bytes
+	Rules       uint32 // a position in the header's Rules
+	MidLine     bool
+}
+
+// An outbox is the shipper's durable state. Its fields run ahead of the disk
+// only inside a call or after an error, which ends the shipper.
+type outbox struct {
+	header
+	cursors []*cursor // oldest first
+	db      *bolt.DB
+}
+
+func openOutbox(dir string) (*outbox, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	db, err := bolt.Open(filepath.Join(dir, outboxFile), 0o600, &bolt.Options{Timeout: time.Second})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, fmt.Errorf("%s is in use by another shipper: give each log a folder of its own", dir)
+	} else if err != nil {
+		return nil, fmt.Errorf("opening the outbox in %s: %w", dir, err)
+	}
+	l := &outbox{header: header{Version: outboxVersion}, db: db}
+	if err := errors.Join(db.Update(l.load), syncDir(dir), syncDir(filepath.Join(dir, ".."))); err != nil {
+		db.Close()
+		return nil, fmt.Errorf("reading %s: %w", db.Path(), err)
+	}
+	return l, nil
+}
+
+func (l *outbox) load(tx *bolt.Tx) error {
+	for _, name := range [][]byte{headerBucket, cursorBucket, extentBucket} {
+		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
+			return err
+		}
+	}
+	if raw := tx.Bucket(headerBucket).Get(headerBucket); raw != nil {
+		if err := json.Unmarshal(raw, &l.header); err != nil {
+			return err
+		}
+	}
+	if l.Version < 1 || l.Version > outboxVersion {
+		return fmt.Errorf("it has version %d, and this treetop reads only 1 to %d", l.Version, outboxVersion)
+	}
+	err := tx.Bucket(cursorBucket).ForEach(func(_, raw []byte) error {
+		c := new(cursor)
+		l.cursors = append(l.cursors, c)
+		return json.Unmarshal(raw, c)
+	})
+	if err != nil || l.Version == outboxVersion {
+		return err
+	}
+	// Version 2 cut heads and tails within a line. Those still serve, so only version 1 needs converting.
+	if l.Version == 1 {
+		l.upgrade()
+	}
+	l.Version = outboxVersion
+	return l.put(tx, l.cursors)
+}
+
+// upgrade converts version 1, whose keys were as the log spelt them, and whose heads began at offset 0.
+func (l *outbox) upgrade() {
+	for i := range l.Rules {
+		l.Rules[i].Verbatim = true
+	}
+	for _, c := range l.cursors {
+		if c.Forgotten {
+			c.MissedSince = time.Now()
+		}
+		if bytes.HasPrefix(c.Head, []byte{0}) {
+			c.Head = nil // until recoverHeads
+		}
+	}
+}
+
+// recoverHeads gives f's head to each cursor of version 1 whose stretch began with a hole, and is in f.
+func (l *outbox) recoverHeads(f *file) error {
+	for _, c := range l.cursors {
+		if c.Head != nil || len(f.head) == 0 || f.begin == 0 || f.begin >= c.Offset {
+			continue
+		}
+		reach, err := c.reachOf(f)
+		if err != nil {
+			return err
+		}
+		if reach == whole || reach == shorter && c.Inode == f.id.inode {
+			c.Begin, c.Head = f.begin, bytes.Clone(f.head[:min(int64(len(f.head)), c.Offset-f.begin)])
+			if err := l.commit(nil, c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// An outboxError is a failure to write the outbox.
+type outboxError struct{ error }
+
+// commit durably saves the header and the cursors, along with whatever also does.
+func (l *outbox) commit(also func(*bolt.Tx) error, cursors ...*cursor) error {
+	err := l.db.Update(func(tx *bolt.Tx) error {
+		err := l.put(tx, cursors)
+		if also != nil {
+			err = errors.Join(err, also(tx))
+		}
+		return err
+	})
+	if err != nil {
+		return outboxError{fmt.Errorf("writing %s: %w", l.db.Path(), err)}
+	}
+	return nil
+}
+
+func (l *outbox) put(tx *bolt.Tx, cursors []*cursor) error {
+	err := putJSON(tx.Bucket(headerBucket), headerBucket, l.header)
+	for _, c := range cursors {
+		err = errors.Join(err, putJSON(tx.Bucket(cursorBucket), numberKey(c.ID), c))
+	}
+	return err
+}
+
+func putJSON(bucket *bolt.Bucket, key []byte, value any) error {
+	raw, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return bucket.Put(key, raw)
+}
+
+func numberKey(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// adopt gives a cursor its id, if it has none. The next commit of the cursor saves that.
+func (l *outbox) adopt(c *cursor) {
+	if c.ID == 0 {
+		l.Cursors++
+		c.ID, l.cursors = l.Cursors, append(l.cursors, c)
+	}
+}
+
+// record gives the next batch number to an extent, and saves the cursor that has moved past it.
+func (l *outbox) record(e extent, moved ...*cursor) error {
+	l.Last++
+	return l.commit(func(tx *bolt.Tx) error {
+		raw, err := binary.Append(nil, binary.BigEndian, e)
+		bucket := tx.Bucket(extentBucket)
+		bucket.FillPercent = 1 // numbers only rise
+		return errors.Join(err, bucket.Put(numberKey(l.Last), raw))
+	}, moved...)
+}
+
+// lookUp returns a batch's extent, and false if the outbox does not have it.
+func (l *outbox) lookUp(number uint64) (e extent, found bool, err error) {
+	err = l.db.View(func(tx *bolt.Tx) (err error) {
+		if raw := tx.Bucket(extentBucket).Get(numberKey(number)); raw != nil {
+			found = true
+			_, err = binary.Decode(raw, binary.BigEndian, &e)
+		}
+		return err
+	})
+	return e, found, err
+}
+
+// forget drops a cursor's extents, and the empty ones that come before them.
+// Called again, it drops the cursor.
+func (l *outbox) forget(c *cursor) error {
+	if c.Forgotten {
+		l.cursors = slices.DeleteFunc(l.cursors, func(other *cursor) bool { return other == c })
+		return l.commit(func(tx *bolt.Tx) error { return tx.Bucket(cursorBucket).Delete(numberKey(c.ID)) })
+	}
+	c.Forgotten = true
+	return l.commit(func(tx *bolt.Tx) error {
+		extents := tx.Bucket(extentBucket)
+		var doomed, empty []uint64
+		err := extents.ForEach(func(key, raw []byte) error {
+			switch number := binary.BigEndian.Uint64(key); binary.BigEndian.Uint64(raw) {
+			case c.ID:
+				doomed, empty = append(append(doomed, empty...), number), nil
+			case 0:
+				empty = append(empty, number)
+			}
+			return nil
+		})
+		for _, number := range doomed {
+			err = errors.Join(err, extents.Delete(numberKey(number)))
+		}
+		return err
+	}, c)
+}
