@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+// A link fails over to a thin backup line for a few seconds, and comes back. One of the branch's packets stays behind in
+// the backup line's queue, so later ones overtake it. Whichever that is, the link must not count as slowed for good.
+func TestAPacketThatIsOvertakenLeavesNoLinkSlowed(t *testing.T) {
+	if knownbug.Open(t, 75) {
+		return
+	}
+	const lateBy = 5 * time.Second
+	healthy := netmodel.Shape{Kbps: 2000, RTT: 200 * time.Millisecond}
+	for late, sent := 1, 1; late <= sent; late++ {
+		r := newRig(t, healthy, 2000, 1)
+		r.run(30 * time.Second)
+		c, branch := r.callers[0], r.ends[1]
+		send, failing := branch.config.Send, true
+		sent = 0
+		branch.config.Send = func(p Packet) {
+			sent += bit(failing)
+			if !failing || sent != late {
+				send(p)
+				return
+			}
+			p.Body = slices.Clone(p.Body)
+			r.events = append(r.events, event{r.now + lateBy, func() { c.Receive(r.now, p) }})
+			slices.SortStableFunc(r.events, func(a, b event) int { return int(a.at - b.at) })
+		}
+		r.shape.UpKbps = 128
+		r.call(c, Ordinary, 80, 60_000)
+		r.run(4 * time.Second)
+		r.shape, failing = healthy, false
+
+		for r.now < 20*time.Minute {
+			r.fetch(Urgent, 80, 500)
+			r.run(5 * time.Second)
+		}
+		if stats := c.Stats(r.now); stats.Slowed {
+			t.Fatalf("packet %d came %v late. The link has now been healthy for 19 minutes and brings 100 KB in %v, but is slowed, to %.0f Kb/s",
+				late, lateBy, r.fetch(Ordinary, 80, 100_000), stats.Up/BytesPerKbit)
+		}
+	}
+}
