@@ -217,6 +217,7 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 		c.snapshot, c.next.Branch = reply.Snapshot, s.branch.name
 		if c.reads.Take {
 			c.next.Asked, c.next.Generation = c.before.at, max(c.before.mark.Generation, reply.Standing.GetGeneration())
+			c.next.Coverage = reply.Standing.GetCoverage().Item(s.epoch, reply.Snapshot.Seq)
 		}
 	}
 	if c.snapshot != nil && reply.Refusal == nil {

@@ -38,6 +38,8 @@ type Source struct {
 	Asked time.Time
 	// Generation is how many of the branch's losses had been accepted by then.
 	Generation uint64
+	// Coverage is what the branch said that this very snapshot had counted, or nil. No proof reads it.
+	Coverage *item.Coverage
 }
 
 // Admits reports whether some bounds, which may be nil, hold for the question at the branch with place b.

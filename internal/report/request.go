@@ -120,6 +120,8 @@ type Page struct {
 	// Asked is when the read was sent, and Generation the branch's. Both are zero unless the read had it pin a new snapshot.
 	Asked      time.Time
 	Generation uint64
+	// Coverage came with the snapshot. It too is set only by the read that pins.
+	Coverage *item.Coverage
 	// Number counts the reply's pages from 0.
 	Number int
 	Tell   *wire.Tell
@@ -224,8 +226,10 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		return nil, errMalformed
 	}
 	source := proof.Source{Branch: page.Branch, Selection: page.Read.Selection.Item(), Snapshot: page.Snapshot, Asked: page.Asked, Generation: page.Generation}
+	source.Coverage = page.Coverage
 	if r.Earlier != nil {
 		source.Asked, source.Generation = r.Earlier.Asked, r.Earlier.Generation
+		source.Coverage = r.Earlier.Coverage
 		if source != r.Earlier.Source {
 			return nil, errRepinned
 		}
