@@ -62,7 +62,7 @@ type Notes struct {
 
 // Bytes is roughly the memory that the outcome of a ranking holds.
 func (o *Outcome) Bytes() int {
-	return 160*len(o.Verdict.Parts()) + 200*len(o.Reasons) + 48*o.Verdict.K()
+	return 250*len(o.Verdict.Parts()) + 200*len(o.Reasons) + 48*o.Verdict.K()
 }
 
 // ErrDefect is wrapped by the error of an outcome that does not answer its question. That takes a defect in package plan or schedule.
@@ -206,14 +206,26 @@ func (o *Outcome) missing(names []string, parts []proof.Part) []client.Missing {
 	return all
 }
 
-// Item answers a question with a Key. A branch is missing unless it has looked up that key, in that window, recently enough.
+// A Lookup answers a question with a Key. Named yields its snapshots with all that is known of them.
+type Lookup struct {
+	*client.ItemAnswer
+	Named Snapshots
+}
+
+// Item is Look for a caller that needs only what the asker gets.
 func (o *Outcome) Item(q Question, secret item.Secret, counters []string) (*client.ItemAnswer, error) {
+	found, err := o.Look(q, secret, counters)
+	return found.ItemAnswer, err
+}
+
+// Look answers a question with a Key. A branch is missing unless it has looked up that key, in that window, recently enough.
+func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Lookup, error) {
 	places, err := o.Roster.Select(q.Where)
 	if err != nil {
-		return nil, err
+		return Lookup{}, err
 	}
 	if len(places) != len(o.Lookups) {
-		return nil, defect("it has looked at other branches")
+		return Lookup{}, defect("it has looked at other branches")
 	}
 	a := &client.ItemAnswer{Status: client.Incomplete, Key: q.Key, Lower: map[string]client.Count{}, Holders: []client.Holder{}}
 	for _, counter := range counters {
@@ -240,11 +252,12 @@ func (o *Outcome) Item(q Question, secret item.Secret, counters []string) (*clie
 		}
 		a.Holders = append(a.Holders, holder)
 	}
-	a.Snapshots, a.Missing = o.snapshots(names, parts).byName(), o.missing(names, parts)
+	named := o.snapshots(names, parts)
+	a.Snapshots, a.Missing = named.byName(), o.missing(names, parts)
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
-	return a, nil
+	return Lookup{a, named}, nil
 }
 
 // uncounted guesses what share of all traffic the missing branches have had

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -16,6 +17,8 @@ type Snapshot struct {
 	HasSince bool
 	// Total is about the sum of the branch's selected values, or 0 if that is not known.
 	Total float32
+	// Coverage is the snapshot's own, or nil if that is not known.
+	Coverage *item.Coverage
 }
 
 // Snapshots yields the snapshots that an answer names, in order of branch.
@@ -27,7 +30,7 @@ func (o *Outcome) snapshots(names []string, parts []proof.Part) Snapshots {
 			if p.Source == nil {
 				continue
 			}
-			s := Snapshot{Snapshot: p.Source.Snapshot, HasSince: p.Source.Selection.Windowed() || p.Source.Snapshot.SinceSeq > 0}
+			s := Snapshot{Snapshot: p.Source.Snapshot, HasSince: p.Source.Selection.Windowed() || p.Source.Snapshot.SinceSeq > 0, Coverage: p.Source.Coverage}
 			if b < len(o.Totals) {
 				s.Total = o.Totals[b]
 			}

@@ -3,12 +3,10 @@ package coordinator
 import (
 	"maps"
 	"math"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -20,35 +18,23 @@ const (
 
 // A part is what an answer has of one branch: the batches sinceSeq+1 to seq, of the snapshot that it names.
 type part struct {
-	branch               string
-	epoch, sinceSeq, seq uint64
-	takenAt              time.Time
+	branch        string
+	sinceSeq, seq uint64
+	takenAt       time.Time
 	// missing means that the snapshot is an earlier question's.
 	missing bool
 	// traffic is the sum over the selected keys. An answer about one key does not have it.
 	traffic float64
+	// counted came with the snapshot, or is nil. Nothing that the branch has said at another time can stand in
+	// for it: that may be of another disk, whose batches have the same numbers and other counters.
+	counted *item.Coverage
 }
 
-// partsOfTop returns an answer's parts, in order of branch.
-func partsOfTop(a *engine.Answer) []part {
-	parts, missing := make([]part, 0, a.Branches), namesOf(a.Missing)
-	for name, s := range a.Snapshots() {
-		parts = append(parts, part{name, s.Epoch, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), missing[name], float64(s.Total)})
-	}
-	return parts
-}
-
-// partsOfItem is partsOfTop for an answer about one key.
-func partsOfItem(a *client.ItemAnswer) []part {
-	parts, missing := make([]part, 0, len(a.Snapshots)), namesOf(a.Missing)
-	for _, name := range slices.Sorted(maps.Keys(a.Snapshots)) {
-		s := a.Snapshots[name]
-		p := part{branch: name, seq: s.Seq, takenAt: s.TakenAt, missing: missing[name]}
-		p.epoch, _ = strconv.ParseUint(s.Epoch, 16, 64) // which the engine has written
-		if s.SinceSeq != nil {
-			p.sinceSeq = *s.SinceSeq
-		}
-		parts = append(parts, p)
+// partsOf returns an answer's parts, in order of branch.
+func partsOf(snapshots answer.Snapshots, missing []client.Missing) (parts []part) {
+	isMissing := namesOf(missing)
+	for name, s := range snapshots {
+		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), isMissing[name], float64(s.Total), s.Coverage})
 	}
 	return parts
 }
@@ -70,12 +56,11 @@ func (n *Node) coverage(selection item.Selection, counters item.CounterSet, part
 		if n.fleet.NotFed(p.branch) {
 			coverage.NotFed = append(coverage.NotFed, p.branch)
 		}
-		known := n.fleet.Coverage(p.branch)
-		if known != nil && p.sinceSeq > 0 {
-			keptSince = max(keptSince, known.KeptSince)
+		if p.counted != nil && p.sinceSeq > 0 {
+			keptSince = max(keptSince, p.counted.KeptSince)
 		}
 		for _, counter := range counters.All() {
-			sums[counter].add(p, known, counter)
+			sums[counter].add(p, counter)
 		}
 	}
 
@@ -109,25 +94,22 @@ type gapSum struct {
 	undated bool
 }
 
-// add takes one branch's part. What is known of the branch may be newer than its snapshot, or nil.
-func (s *gapSum) add(p part, known *item.Coverage, counter int) {
+// add takes one branch's part.
+func (s *gapSum) add(p part, counter int) {
 	if p.sinceSeq == p.seq {
 		return
 	}
 	var gap item.Gap
-	if known != nil {
-		gap = known.Gap(counter)
+	if p.counted != nil {
+		gap = p.counted.Gap(counter)
 	}
 	switch {
-	case known == nil || known.Seq < p.seq:
-		s.Unknown, gap = s.Unknown+1, item.Gap{}
+	case p.counted == nil:
+		s.Unknown++
 	case gap.LeftOut.Overlaps(p.sinceSeq, p.seq):
 		if !gap.Named.Overlaps(p.sinceSeq, p.seq) {
 			s.Never++
 		}
-	case (gap.LeftOut != item.Span{} || known.MayHaveOverflowed) && known.Epoch != p.epoch:
-		// Another process may have had the same batches replayed in another order, or with more room, so its record proves nothing.
-		s.Unknown, gap = s.Unknown+1, item.Gap{}
 	default:
 		return
 	}

@@ -205,7 +205,7 @@ func TestAReplayDoesNotMakeAnEarlierSnapshotWhole(t *testing.T) {
 	b.send("p", 1, "/a", 5)
 	whole()
 	c.awaitTop("by=bytes_saved&prefix=/a", "exact /a=5")
-	wantPartly(t, c.want(query, "incomplete b1:behind").Coverage, "misses at [b1], unknown at 1")
+	wantPartly(t, c.want(query, "incomplete b1:behind").Coverage, "misses at [b1], never at 1")
 }
 
 // A retention is made longer. What the shorter one has forgotten is gone, so an exact

@@ -96,7 +96,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	if err != nil {
 		return nil, explain(err)
 	}
-	covered := partsOfTop(answer)
+	covered := partsOf(answer.Snapshots(), answer.Missing)
 	if q.fromNow {
 		asked = asked.Add(-seconds(answer.AgeSeconds))
 		if err := n.checkClock(asked, covered); err != nil {
@@ -141,11 +141,11 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	answer, err := n.engine.Item(ctx, &q.Question)
+	found, err := n.engine.Item(ctx, &q.Question)
 	if err != nil {
 		return nil, err
 	}
-	covered := partsOfItem(answer)
+	answer, covered := found.ItemAnswer, partsOf(found.Named, found.Missing)
 	if q.fromNow {
 		if err := n.checkClock(asked, covered); err != nil {
 			return nil, err

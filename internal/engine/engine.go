@@ -267,13 +267,13 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 }
 
 // Item returns every counter of the question's Key, in one round.
-func (e *Engine) Item(ctx context.Context, q *schedule.Question) (*client.ItemAnswer, error) {
+func (e *Engine) Item(ctx context.Context, q *schedule.Question) (answer.Lookup, error) {
 	terms := q.Terms(time.Now())
 	outcome, err := e.ask(ctx, q)
 	if err != nil {
-		return nil, err
+		return answer.Lookup{}, err
 	}
-	return outcome.Item(terms, e.config.Secret, e.config.Counters)
+	return outcome.Look(terms, e.config.Secret, e.config.Counters)
 }
 
 // Underway describes the questions that are waiting for their answers.

@@ -8,8 +8,8 @@ import (
 // A Coverage says what a branch has really counted in its batches 1 to Seq. A counter that a batch
 // leaves out gains 0, so its totals alone cannot tell "none" from "not counted".
 //
-// The branch's store records it, every reply carries it, and coordinators keep the newest with the
-// branch's mark. Values are shared between goroutines, so they are replaced and never changed.
+// The branch's store records it, every reply carries it, and coordinators keep it with each report that
+// they make of the reply. Values are shared between goroutines, so they are replaced and never changed.
 type Coverage struct {
 	Seq uint64 `json:"seq,omitempty"`
 	// Epoch is that of the process that told it. A coordinator fills it in.
