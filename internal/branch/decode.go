@@ -17,8 +17,10 @@ import (
 
 // A decoder streams the updates of one body to add, which must not keep its
 // arguments. It allocates nothing for each update, and holds only one at a time.
-// It returns the counters that the body names.
-type decoder func(body io.Reader, counters []string, add func(key []byte, values []uint64) error) (item.CounterSet, error)
+type decoder func(body io.Reader, counters []string, add func(key []byte, values []uint64) error) (naming, error)
+
+// A naming has the counters that some update of a body names, and those that some update does not.
+type naming struct{ named, omitted item.CounterSet }
 
 // lineBuffer holds the longest TSV line several times over.
 const lineBuffer = 16 << 10
@@ -30,7 +32,7 @@ const keyColumn = -1
 
 var tab = []byte{'\t'}
 
-func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) error) (named item.CounterSet, _ error) {
+func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) error) (n naming, _ error) {
 	reader := lineReaders.Get().(*bufio.Reader)
 	reader.Reset(body)
 	defer func() {
@@ -42,11 +44,11 @@ func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) err
 	for number, more := 1, true; more; number++ {
 		line, err := reader.ReadSlice('\n')
 		if err == bufio.ErrBufferFull {
-			return 0, fmt.Errorf("line %d is too long: a key is at most %d bytes", number, item.MaxKeyBytes)
+			return n, fmt.Errorf("line %d is too long: a key is at most %d bytes", number, item.MaxKeyBytes)
 		}
 		more = err == nil
 		if !more && err != io.EOF {
-			return 0, err
+			return n, err
 		}
 		line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'})
 		err = nil
@@ -61,15 +63,15 @@ func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) err
 			}
 		}
 		if err != nil {
-			return 0, fmt.Errorf("line %d: %w", number, err)
+			return n, fmt.Errorf("line %d: %w", number, err)
 		}
 	}
 	for _, column := range columns {
 		if column != keyColumn {
-			named = named.With(column)
+			n.named = n.named.With(column)
 		}
 	}
-	return named, nil
+	return n, nil
 }
 
 // parseHeader returns the counter that each column holds, or keyColumn.
@@ -138,11 +140,11 @@ var errJSONShape = errors.New(`the body must be one object such as {"updates": [
 
 // decodeJSON uses jsontext because encoding/json would turn a key that is not
 // UTF-8 into another key, and needs the whole body in memory.
-func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) error) (item.CounterSet, error) {
+func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) error) (naming, error) {
 	// Names are few, so repeats are found more cheaply below.
 	d := &jsonDecoder{Decoder: jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true)), counters: counters, values: make([]uint64, len(counters))}
 	err := d.body(add)
-	return d.named, err
+	return d.naming, err
 }
 
 func (d *jsonDecoder) body(add func([]byte, []uint64) error) error {
@@ -178,7 +180,7 @@ func (d *jsonDecoder) body(add func([]byte, []uint64) error) error {
 type jsonDecoder struct {
 	*jsontext.Decoder
 	counters []string
-	named    item.CounterSet
+	naming
 	// key and values are those of the last update; scratch is for anything else.
 	key, scratch []byte
 	values       []uint64
@@ -211,6 +213,7 @@ func (d *jsonDecoder) update() (err error) {
 	clear(d.values)
 	d.key = d.key[:0]
 	var seen [1 + item.MaxCounters]bool
+	var named item.CounterSet
 	for d.PeekKind() != '}' {
 		d.scratch, err = d.text(d.scratch)
 		if err != nil {
@@ -225,7 +228,7 @@ func (d *jsonDecoder) update() (err error) {
 		case column == keyColumn:
 			d.key, err = d.text(d.key)
 		default:
-			d.named = d.named.With(column)
+			named = named.With(column)
 			d.values[column], err = d.value(d.counters[column])
 		}
 		seen[1+column] = true
@@ -233,6 +236,7 @@ func (d *jsonDecoder) update() (err error) {
 			return err
 		}
 	}
+	d.named, d.omitted = d.named|named, d.omitted|^named
 	return d.expect('}')
 }
 

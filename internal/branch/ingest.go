@@ -64,6 +64,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err != nil {
 		return err
 	}
+	partial, err := partialCounters(r.Header, n.config.Counters)
+	if err != nil {
+		return err
+	}
 	if r.Header.Get(client.NewBatchHeader) == "true" {
 		if owed := n.store.Health().Owed[producer]; owed >= max(number, 1) {
 			problem := httpapi.Problemf(http.StatusPreconditionFailed, "this batch is not new: the branch once had this producer's batches up to %d, and has lost them", owed)
@@ -76,7 +80,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return err
 	}
 	batch := n.store.NewBatch(producer, number)
-	named, err := decode(body, n.config.Counters, batch.Add)
+	told, err := decode(body, n.config.Counters, batch.Add)
 	if body.err != nil || err != nil {
 		batch.Discard()
 	}
@@ -85,8 +89,8 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	}
-	batch.Names(named)
-	batch.Partial(partialCounters(r.Header, n.config.Counters))
+	batch.Names(told.named)
+	batch.Partial(partial | told.named&told.omitted)
 	if r.Header.Get(client.OverflowHeader) == "true" {
 		batch.AllowOverflow()
 	}
@@ -116,13 +120,17 @@ func (n *Node) admitProducer(producer string) error {
 }
 
 // partialCounters returns the counters that a batch says it has for only part of its traffic.
-func partialCounters(header http.Header, counters []string) (partial item.CounterSet) {
-	for name := range strings.SplitSeq(header.Get(client.PartialHeader), ",") {
-		if i := slices.Index(counters, strings.TrimSpace(name)); i >= 0 {
+// A name that means nothing here may be a misspelling of one that does, so it is refused.
+func partialCounters(header http.Header, counters []string) (partial item.CounterSet, _ error) {
+	for name := range strings.SplitSeq(strings.Join(header.Values(client.PartialHeader), ","), ",") {
+		name = strings.TrimSpace(name)
+		if i := slices.Index(counters, name); i >= 0 {
 			partial = partial.With(i)
+		} else if name != "" && !slices.Contains(item.DefaultCounters(), name) { // a shipper lists those at any branch
+			return 0, httpapi.Problemf(http.StatusBadRequest, "%s names %.40q, but the counters are %s; nothing was applied", client.PartialHeader, name, strings.Join(counters, ", "))
 		}
 	}
-	return partial
+	return partial, nil
 }
 
 func chooseDecoder(header http.Header) (decoder, error) {
