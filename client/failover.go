@@ -34,10 +34,14 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 		path += "?" + query.Encode()
 	}
 	var giveUp time.Time
-	stayUntil := time.Now().Add(min(busyPatience, c.patience/2))
+	start := time.Now()
 	for backoff := firstPause; ; backoff = min(2*backoff, longestPause) {
 		began := time.Now()
-		body, failures := c.tryEach(ctx, path, began.Before(stayUntil))
+		// A busy server is waited out only if its pause ends within the patience. Otherwise the next is the only hope.
+		stay := func(busy *Problem) bool {
+			return began.Sub(start) < min(busyPatience, c.patience/2) && max(busy.RetryAfter, backoff) < c.patience-time.Since(start)
+		}
+		body, failures := c.tryEach(ctx, path, stay)
 		if failures == nil {
 			result := new(T)
 			if err := unmarshal(body, result); err != nil {
@@ -129,8 +133,8 @@ func retryAfter(failures []error, backoff time.Duration) (pause time.Duration, h
 
 // tryEach gives every server one chance, in turn, and returns the first answer
 // or else what went wrong. A refusal of the request itself ends it at once.
-// With stay, no server after one that is busy is tried.
-func (c *Client) tryEach(ctx context.Context, path string, stay bool) (body []byte, failures []error) {
+// No server is tried after one that is busy, if stay says so.
+func (c *Client) tryEach(ctx context.Context, path string, stay func(busy *Problem) bool) (body []byte, failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -171,7 +175,7 @@ func (c *Client) tryEach(ctx context.Context, path string, stay bool) (body []by
 				return nil, []error{o.err}
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", c.servers[o.server], o.err))
-			if !(stay && refused && p.Status == http.StatusTooManyRequests) {
+			if !(refused && p.Status == http.StatusTooManyRequests && stay(p)) {
 				moveOnFrom(o.server)
 			}
 		}
