@@ -96,7 +96,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	a := &client.Answer{
 		Status: client.Incomplete, By: counters[q.Selection.Counter], K: q.K, Rounds: len(o.Explanation.Rounds), Items: []client.Item{},
 		Branches: len(names), RosterVersion: o.Roster.Version, Missing: o.missing(names, parts),
-		AgeSeconds: q.Arrived.Sub(oldest(parts, q.Arrived)).Seconds(), WaitNeededSeconds: math.Ceil(o.Needed),
+		AgeSeconds: q.Arrived.Sub(o.asked(q.Arrived)).Seconds(), WaitNeededSeconds: math.Ceil(o.Needed),
 	}
 	if verdict.Exact() {
 		a.Status = client.Exact
@@ -171,7 +171,7 @@ func (o *Outcome) check(q Question) error {
 	if !slices.EqualFunc(places, proven.Branches, func(place int, name string) bool { return o.Roster.Entries[place].Name == name }) {
 		return defect("its verdict is on other branches")
 	}
-	if q.isTooOld(oldest(o.Verdict.Parts(), q.Arrived)) {
+	if q.isTooOld(o.asked(q.Arrived)) {
 		return defect("its verdict is too old")
 	}
 	return nil
@@ -179,9 +179,13 @@ func (o *Outcome) check(q Question) error {
 
 func (q Question) isTooOld(asked time.Time) bool { return asked.Before(q.Arrived.Add(-q.MaxAge)) }
 
-// oldest returns when the first snapshot of a branch that is not missing was asked for, or latest if that is earlier.
-func oldest(parts []proof.Part, latest time.Time) time.Time {
-	for _, p := range parts {
+// asked returns when the branches were first asked, or latest if that is earlier. That a
+// branch is missing grows old as a snapshot does, and only the start of the pass dates it.
+func (o *Outcome) asked(latest time.Time) time.Time {
+	if !o.Start.IsZero() && o.Start.Before(latest) {
+		latest = o.Start
+	}
+	for _, p := range o.Verdict.Parts() {
 		if !p.Missing && p.Source.Asked.Before(latest) {
 			latest = p.Source.Asked
 		}
