@@ -27,6 +27,7 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -63,6 +64,7 @@ type Config struct {
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
+	Uptime   func() uptime.Reading
 	Logger   *slog.Logger
 	Registry *prometheus.Registry
 }
@@ -79,6 +81,7 @@ type Node struct {
 	engine        *engine.Engine
 	standing      []*standingQuestion
 	desk          *enrol.Desk
+	suspensions   suspensions
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// loaded is closed once the engine has read its files.
@@ -94,6 +97,9 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	if len(config.Counters) == 0 {
 		config.Counters = item.DefaultCounters()
+	}
+	if config.Uptime == nil {
+		config.Uptime = uptime.Now
 	}
 	if config.Now == nil {
 		config.Now = time.Now

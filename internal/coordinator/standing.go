@@ -44,9 +44,10 @@ type standingQuestion struct {
 // A standingState is a standing question's newest answer, and the error of its last asking if that failed. It is
 // replaced, never changed.
 type standingState struct {
-	// answer is the newest, or nil. Its snapshots were asked for at asked, when the fleet's time was clock.
-	answer       *engine.Answer
-	asked, clock time.Time
+	// answer is the newest, or nil. Its snapshots were asked for at the uptime asked, when the fleet's time was clock.
+	answer *engine.Answer
+	asked  time.Duration
+	clock  time.Time
 	// failure says why the last asking gave no answer, or is nil.
 	failure error
 }
@@ -121,7 +122,7 @@ func (n *Node) askStanding(ctx context.Context) {
 
 // refresh asks a standing question once. If that fails, the last answer stays and grows older.
 func (n *Node) refresh(ctx context.Context, s *standingQuestion) {
-	old, asked, clock := s.state.Load(), time.Now(), n.config.Now()
+	old, asked, clock := s.state.Load(), n.config.Uptime().Elapsed, n.config.Now()
 	q, err := n.readStanding(s.query)
 	var answer *engine.Answer
 	if err == nil {
@@ -129,13 +130,18 @@ func (n *Node) refresh(ctx context.Context, s *standingQuestion) {
 	}
 	if err == nil {
 		age := seconds(answer.AgeSeconds)
-		s.state.Store(&standingState{answer: answer, asked: asked.Add(-age), clock: clock.Add(-age)})
+		s.state.Store(&standingState{answer: answer, asked: asked - age, clock: clock.Add(-age)})
 		return
 	}
 	if old.failure == nil && ctx.Err() == nil {
 		n.log.Warn("a standing question has no new answer", "question", s.name, "error", err)
 	}
 	s.state.Store(&standingState{answer: old.answer, asked: old.asked, clock: old.clock, failure: err})
+}
+
+// ageSeconds goes by the uptime, which runs on while the host is suspended.
+func (n *Node) ageSeconds(s *standingState) float64 {
+	return (n.config.Uptime().Elapsed - s.asked).Seconds()
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
@@ -145,7 +151,7 @@ func (n *Node) serveStandingQuestions(w http.ResponseWriter, _ *http.Request) er
 	for _, s := range n.standing {
 		state, entry := s.state.Load(), client.StandingQuestion{Name: s.name, Query: s.query}
 		if state.answer != nil {
-			entry.Status, entry.AgeSeconds = state.answer.Status, new(time.Since(state.asked).Seconds())
+			entry.Status, entry.AgeSeconds = state.answer.Status, new(n.ageSeconds(state))
 		}
 		if state.failure != nil {
 			entry.Error = state.failure.Error()
@@ -170,6 +176,6 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	}
 	aged := *state.answer
 	aged.Answer = new(*state.answer.Answer)
-	aged.AgeSeconds = time.Since(state.asked).Seconds()
+	aged.AgeSeconds = n.ageSeconds(state)
 	return httpapi.AppendJSON(w, aged.AppendJSON)
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/big"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -24,7 +23,7 @@ var (
 	missingDesc  = standingDesc("missing_branches", "Branches that are missing from the answer.")
 	notFedDesc   = standingDesc("not_fed_branches", "Branches whose shipper has stopped or is far behind, so that their counts are old.")
 	unlistedDesc = standingDesc("unlisted_upper", "The most that a key which is not listed can have. +Inf means unbounded.")
-	trafficDesc  = standingDesc("traffic", "The sum over every selected key, to about seven digits.")
+	trafficDesc  = standingDesc("traffic", "The sum over every selected key, to about seven digits. Unless the answer is exact, it may lack that of missing branches.")
 	windowDesc   = standingDesc("window_seconds", "How long the answer's window is, if it has a start. That of last=15m is 15 to 20 minutes.")
 	lateDesc     = standingDesc("late_start_branches", "Branches that were not counting yet when the window began.")
 	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
@@ -50,13 +49,13 @@ func (n *Node) standingMetrics() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		for _, s := range n.standing {
-			s.collect(metrics)
+			n.collectStanding(s, metrics)
 		}
 	}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
-func (s *standingQuestion) collect(metrics chan<- prometheus.Metric) {
+func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Metric) {
 	gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
 		metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value, append([]string{s.name}, labels...)...)
 		if err != nil {
@@ -70,7 +69,7 @@ func (s *standingQuestion) collect(metrics chan<- prometheus.Metric) {
 	if a == nil {
 		return
 	}
-	gauge(ageDesc, time.Since(state.asked).Seconds())
+	gauge(ageDesc, n.ageSeconds(state))
 	gauge(exactDesc, oneIf(a.Status == client.Exact))
 	gauge(missingDesc, float64(len(a.Missing)))
 	gauge(notFedDesc, float64(len(a.NotFed)))
