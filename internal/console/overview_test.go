@@ -120,7 +120,7 @@ func TestAClickOnADirectoryGoesOneLevelDown(t *testing.T) {
 
 func TestTheOverviewsHitRatioNeedsTheSameBatchesInBothAnswers(t *testing.T) {
 	p, b := startPretend(t, ""), openTab(t)
-	for mood, want := range map[string]string{"": "90.0%", "drifted": "≈ 90.0%", "apart": "unknown"} {
+	for mood, want := range map[string]string{"": "90.0%", "drifted": "unknown", "apart": "unknown", "replaced": "unknown", "one drifted": "≈ 90.0% at 2,399 of 2,400 branches"} {
 		p.mood.Store(mood)
 		b.open(p.url)
 		b.see("#summary", "Hit ratio "+want)

@@ -78,6 +78,10 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 		},
 	} {
 		mux.HandleFunc("/v1/"+path, func(w http.ResponseWriter, r *http.Request) {
+			if p.mood.Load() == "frozen" && path != "fleet" {
+				<-r.Context().Done()
+				return
+			}
 			var body any = client.Problem{Status: http.StatusUnauthorized, Detail: "show a token"}
 			if p.token == "" || r.Header.Get("Authorization") == "Bearer "+p.token {
 				body = reply(r)
@@ -93,6 +97,7 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 	}
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
+	t.Cleanup(server.CloseClientConnections)
 	p.url = server.URL
 	return p
 }
@@ -139,12 +144,21 @@ func (p *pretend) top(r *http.Request) any {
 	for _, b := range p.branches {
 		// In these moods the misses are from a moment after the requests, and from long after.
 		later := map[string]uint64{"drifted": 1, "apart": 100}[mood]
-		if a.By != "misses" {
-			later = 0
+		if mood == "one drifted" && b.Name == "b0005" {
+			later = 1
 		}
-		a.Snapshots[b.Name] = client.Snapshot{Seq: 1000 + later}
+		snapshot := client.Snapshot{Epoch: "first", Seq: 1000}
+		if a.By == "misses" {
+			snapshot.Seq += later
+			if mood == "replaced" {
+				snapshot.Epoch = "second"
+			}
+		}
+		a.Snapshots[b.Name] = snapshot
 	}
 	switch mood {
+	case "unfed":
+		a.NotFed = map[string][]string{"misses": {"b0009"}, "requests": {"b0002", "b0009"}}[a.By]
 	case "statusless":
 		a.PartlyCounted = map[string]client.PartialCount{}
 		for _, counter := range append(q["also"], a.By) {
@@ -232,6 +246,9 @@ func (p *pretend) item(r *http.Request) any {
 		a.Holders = append(a.Holders, client.Holder{Branch: b.Name, Labels: b.Labels, Values: map[string]client.Count{"requests": n, "bytes_saved": 3e6 * n}})
 		a.Lower["requests"] += n
 		a.Lower["bytes_saved"] += 3e6 * n
+	}
+	if p.mood.Load() == "bounded" {
+		a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "away", Reason: client.Behind}}
 	}
 	return a
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +26,25 @@ func figure(counter string, b client.Bounds, coverage client.Coverage) string {
 		return "≥ " + amount(counter, b.Lower, down)
 	}
 	return amount(counter, b.Lower, nearest)
+}
+
+const shareNote = "A share with ≈ is of what was counted at the branches that answered."
+
+// allCounted reports whether an answer's sum of a counter is all of its traffic.
+func allCounted(counter string, status client.Status, coverage client.Coverage) bool {
+	_, partly := coverage.PartlyCounted[counter]
+	return status == client.Exact && !partly
+}
+
+// shareOf writes a part of a sum. Unless the sum is all of the traffic, the true share may be larger or smaller, and a part of 0 says nothing.
+func shareOf(part, sum float64, all bool) string {
+	switch {
+	case all:
+		return share(part, sum)
+	case part == 0 || sum == 0:
+		return unknown
+	}
+	return about + share(part, sum)
 }
 
 // CoverageNotes returns some sentences on what was not counted, in an answer over so many branches.
@@ -88,9 +108,11 @@ func (p Page) coverageNotes(coverage client.Coverage, of int) (s string) {
 	return s
 }
 
-// partlyCounted returns the names of such counters, for a cell of CSV.
-func partlyCounted(coverage client.Coverage) string {
-	return strings.Join(slices.Sorted(maps.Keys(coverage.PartlyCounted)), " ")
+var coverageHeader = []string{"partly_counted", "not_fed"}
+
+// coverageCells returns, for CSV, the names of the counters that were partly counted, and how many branches are not fed.
+func coverageCells(coverage client.Coverage) []string {
+	return []string{strings.Join(slices.Sorted(maps.Keys(coverage.PartlyCounted)), " "), strconv.Itoa(len(coverage.NotFed))}
 }
 
 // WhyEmpty says why an answer lists no keys, and what to try.

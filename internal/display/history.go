@@ -94,7 +94,7 @@ func HistoryVerdict(h *client.History) string {
 // HistoryRows returns a history for CSV, header first. The counts of an incomplete row are lower bounds, and those from before any counting are empty.
 func HistoryRows(h *client.History) [][]string {
 	counters := HistoryCounters(h)
-	rows := [][]string{slices.Concat([]string{"since", "until"}, counters, []string{"status", "missing", "partly_counted"})}
+	rows := [][]string{slices.Concat([]string{"since", "until"}, counters, []string{"status", "missing"}, coverageHeader)}
 	for _, point := range h.Points {
 		row := []string{stamp(&point.Since), stamp(&point.Until)}
 		for _, counter := range counters {
@@ -104,7 +104,7 @@ func HistoryRows(h *client.History) [][]string {
 			}
 			row = append(row, cell)
 		}
-		rows = append(rows, append(row, string(point.Status), strconv.Itoa(len(point.Missing)), partlyCounted(point.Coverage)))
+		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))}, coverageCells(point.Coverage)))
 	}
 	return rows
 }

@@ -72,14 +72,19 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 	}
 	s := p.paragraph(bold, title) + "\n" + p.table("r", []string{heading, "COUNTER"}, totals)
 
-	breakdown := func(heading string, list []source, name func(source) string) string {
+	all := allCounted(q.By, a.Status, a.Coverage)
+	breakdown := func(heading string, list []source, whole bool, name func(source) string) string {
 		var rows [][]string
 		for _, src := range list[:min(limit, len(list))] {
 			var row []string
 			for _, counter := range counters {
-				row = append(row, figure(counter, exactly(src.values[counter]), a.Coverage))
+				bounds := client.Bounds{Lower: src.values[counter]}
+				if whole {
+					bounds = exactly(bounds.Lower)
+				}
+				row = append(row, figure(counter, bounds, a.Coverage))
 			}
-			rows = append(rows, append(row, share(float64(src.values[q.By]), float64(a.Lower[q.By])), name(src)))
+			rows = append(rows, append(row, shareOf(float64(src.values[q.By]), float64(a.Lower[q.By]), all), name(src)))
 		}
 		header := strings.Split(strings.ToUpper(strings.Join(counters, "\t")), "\t")
 		s := "\n" + p.table(strings.Repeat("r", len(counters)+1), append(header, "SHARE", strings.ToUpper(heading)), rows)
@@ -90,7 +95,8 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 	}
 	if slices.ContainsFunc(a.Holders, func(h client.Holder) bool { return h.Labels[group] != "" }) {
 		groups := sources(a.Holders, q.By, func(h client.Holder) string { return cmp.Or(h.Labels[group], "(none)") })
-		s += breakdown(group, groups, func(g source) string {
+		// The answer does not have the labels of a missing branch, so it may belong to any group.
+		s += breakdown(group, groups, a.Status == client.Exact, func(g source) string {
 			return fmt.Sprintf("%s (%s)", g.name, counted(g.branches, "branch", "branches"))
 		})
 	}
@@ -98,9 +104,13 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		s += "\n" + p.paragraph(plain, noSuchKey)
 	} else {
 		branches := sources(a.Holders, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
-		s += breakdown("branch", branches, func(b source) string { return b.name })
+		s += breakdown("branch", branches, true, func(b source) string { return b.name })
 	}
-	return s + "\n" + p.coverageNotes(a.Coverage, a.Branches()) + p.paragraph(style, ItemVerdict(a, p.Now))
+	s += "\n"
+	if !all && len(a.Holders) > 0 {
+		s += p.paragraph(plain, shareNote)
+	}
+	return s + p.coverageNotes(a.Coverage, a.Branches()) + p.paragraph(style, ItemVerdict(a, p.Now))
 }
 
 // ItemRows returns an item for CSV, header first: a row for each branch that
@@ -108,16 +118,16 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 func ItemRows(a *client.ItemAnswer) [][]string {
 	counters := slices.Sorted(maps.Keys(a.Lower))
 	labels := labelNames(a.Holders, func(h client.Holder) map[string]string { return h.Labels })
-	rows := [][]string{slices.Concat([]string{"branch"}, labels, counters, []string{"status", "missing", "partly_counted"})}
+	rows := [][]string{slices.Concat([]string{"branch"}, labels, counters, []string{"status", "missing"}, coverageHeader)}
 	for _, h := range a.Holders {
 		row := append([]string{h.Branch}, labelValues(h.Labels, labels)...)
 		for _, counter := range counters {
 			row = append(row, decimal(new(h.Values[counter])))
 		}
-		rows = append(rows, append(row, string(a.Status), "", partlyCounted(a.Coverage)))
+		rows = append(rows, slices.Concat(row, []string{string(a.Status), ""}, coverageCells(a.Coverage)))
 	}
 	for _, m := range a.Missing {
-		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), string(m.Reason), partlyCounted(a.Coverage)}))
+		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), string(m.Reason)}, coverageCells(a.Coverage)))
 	}
 	return rows
 }

@@ -34,7 +34,7 @@ func (p Page) sources(a *client.Answer, limit int) (s string) {
 			case label != "name":
 				name += fmt.Sprintf(" (%s)", counted(source.Branches, "branch", "branches"))
 			}
-			rows = append(rows, []string{figure(a.By, bounds, a.Coverage), share(source.Traffic, whole), name})
+			rows = append(rows, []string{figure(a.By, bounds, a.Coverage), shareOf(source.Traffic, whole, allCounted(a.By, a.Status, a.Coverage)), name})
 		}
 		s += "\n" + p.table("rr", []string{"ABOUT", "SHARE", strings.ToUpper(label)}, rows)
 		if len(rows) < len(all) {

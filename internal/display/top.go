@@ -12,18 +12,21 @@ import (
 )
 
 // Top writes an answer as a table of at most limit rows. An incomplete answer
-// says so above and below, and has a pair of bounds in place of the totals.
+// says so above and below, and has a pair of bounds in place of the totals. It has no shares:
+// its rows may hold a missing branch's counts where its sum over all keys does not.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), a.By, p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until))
 	align, header, style := "rrr", []string{"RANK", strings.ToUpper(a.By), "SHARE", "KEY"}, good
 	if a.Status != client.Exact {
 		title = "INCOMPLETE: " + title
-		align, header, style = "rrrrl", []string{"RANK", "AT LEAST", "AT MOST", "SHARE", "CERTAIN", "KEY"}, warning
+		align, header, style = "rrrl", []string{"RANK", "AT LEAST", "AT MOST", "CERTAIN", "KEY"}, warning
 	}
+	all := allCounted(a.By, a.Status, a.Coverage)
 	var rows [][]string
 	for _, item := range a.Items[:min(limit, len(a.Items))] {
-		rank, part := strconv.Itoa(item.Rank), share(float64(item.Lower), a.AllTraffic)
+		rank := strconv.Itoa(item.Rank)
 		if a.Status == client.Exact {
+			part := shareOf(float64(item.Lower), a.AllTraffic, all)
 			rows = append(rows, []string{rank, figure(a.By, exactly(item.Lower), a.Coverage), part, item.Key})
 			continue
 		}
@@ -36,7 +39,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		if item.Certain {
 			certain = "yes"
 		}
-		rows = append(rows, []string{rank, amount(a.By, item.Lower, down), upper, part, certain, item.Key})
+		rows = append(rows, []string{rank, amount(a.By, item.Lower, down), upper, certain, item.Key})
 	}
 
 	marked := false
@@ -80,6 +83,9 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	}
 	if marked {
 		s += p.paragraph(plain, aboutNote)
+	}
+	if !all && (len(a.Sources) > 0 || a.Status == client.Exact && len(rows) > 0) {
+		s += p.paragraph(plain, shareNote)
 	}
 	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, Verdict(a, p.Now))
 }
@@ -126,8 +132,8 @@ func (p Page) Progress(q client.Progress) string {
 // An answer that max_age or a standing question has kept is dated by when it was first asked.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	askedAt = askedAt.Add(-time.Duration(a.AgeSeconds * float64(time.Second)))
-	rows := [][]string{{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted"}}
-	common := []string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt), partlyCounted(a.Coverage)}
+	rows := [][]string{append([]string{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"}, coverageHeader...)}
+	common := append([]string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt)}, coverageCells(a.Coverage)...)
 	for _, item := range a.Items {
 		row := []string{strconv.Itoa(item.Rank), item.Key, decimal(item.Total), decimal(&item.Lower), decimal(item.Upper), strconv.FormatBool(item.Certain)}
 		rows = append(rows, append(row, common...))

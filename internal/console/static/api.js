@@ -4,6 +4,9 @@ import { byId } from "./dom.js";
 const dialog = byId("token");
 // How often to try again when the coordinator is busy or starting.
 const mostRetries = 15;
+// What a coordinator knows without asking a branch is late after lateMillis, and is given up after silentMillis.
+const lateMillis = 5000;
+const silentMillis = 30_000;
 
 // askForToken resolves to whether the operator gave one.
 export function askForToken() {
@@ -46,5 +49,20 @@ export async function get(path, values = {}, signal) {
     if (reply.status !== 401 && reply.status !== 403) throw new Error(message);
     byId("token-refused").hidden = !token;
     if (!(await askForToken())) throw new Error(message);
+  }
+}
+
+// poll is get for what a page shows as the present state. A coordinator that hangs keeps its
+// connections open, so that no request fails. Then poll calls late with an Error, and in the end throws it.
+export async function poll(path, signal, late) {
+  const silence = new Error("The coordinator is not answering.");
+  const givenUp = AbortSignal.timeout(silentMillis);
+  const timer = setTimeout(() => signal.aborted || late(silence), lateMillis);
+  try {
+    return await get(path, {}, AbortSignal.any([signal, givenUp]));
+  } catch (error) {
+    throw givenUp.aborted ? silence : error;
+  } finally {
+    clearTimeout(timer);
   }
 }

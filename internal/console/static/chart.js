@@ -50,7 +50,7 @@ function chart({ points, period }, by) {
   const columns = el("div.chart", points.map(column));
   arrowKeys(columns, ".column");
   const notes = [
-    largest > 0n ? `The tallest is ${amount(by, largest)}.` : "Nothing was counted.",
+    largest > 0n ? `The tallest is ${points.every(whole) ? amount(by, largest) : `≥ ${amount(by, largest, "down")}`}.` : points.every(whole) ? "Nothing was counted." : "Nothing is known to have been counted.",
     period === "day" && "Days start at midnight UTC.",
     points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or did not count it all, so there may be more.",

@@ -1,5 +1,5 @@
 // The page is built from elements and text nodes, never from markup.
-import { grouped, safe } from "./format.js";
+import { grouped, safe, shareOf } from "./format.js";
 
 export const byId = (id) => document.getElementById(id);
 
@@ -34,6 +34,12 @@ export const banner = (kind, word, ...rest) => el(`div.banner.${kind}`, el("stro
 
 // caveat is the banner for some of coverageNotes, or false if there are none.
 export const caveat = (notes) => notes.length > 0 && banner("incomplete.caveat", "Not all counted", notes.join(" "));
+
+// shareFigure is shareOf, with its mark explained.
+export function shareFigure(part, sum, counter, answer) {
+  const text = shareOf(part, sum, counter, answer);
+  return set(el("span.soft", text), text.startsWith("≈") && { title: "Of what was counted at the branches that answered" });
+}
 
 export const tally = (label, figure, kind) => el(kind ? `div.card.${kind}` : "div.card", el("span.note", label), el("strong", figure));
 

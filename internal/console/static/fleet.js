@@ -1,5 +1,5 @@
 // The fleet: every branch in a cell, grouped by a label, above a list that puts trouble first.
-import { get } from "./api.js";
+import { poll } from "./api.js";
 import { arrowKeys, byId, el, fill, option, paged, set, styled, tally } from "./dom.js";
 import { ageOf, counted, grouped, rate, safe } from "./format.js";
 
@@ -35,16 +35,22 @@ export async function showFleet(fleet, signal) {
   }
   while (!signal.aborted) {
     try {
-      ({ branches } = await get("branches", {}, signal));
+      ({ branches } = await poll("branches", signal, showOutdated));
       byId("problem").hidden = true;
       drawTallies();
       drawMap();
       drawList(byId("branches").tBodies[0]?.rows.length);
     } catch (error) {
-      if (!signal.aborted) fill(byId("problem"), `${error.message} What is shown may be out of date.`).hidden = false;
+      if (!signal.aborted) showOutdated(error);
     }
     await new Promise((wake) => setTimeout(wake, refreshMillis));
   }
+}
+
+function showOutdated(error) {
+  fill(byId("problem"), `${error.message} What is shown may be out of date.`).hidden = false;
+  // The times since the last contacts go on growing.
+  if (branches.length > 0) drawList(byId("branches").tBodies[0]?.rows.length);
 }
 
 function drawTallies() {

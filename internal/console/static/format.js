@@ -52,6 +52,12 @@ export function share(part, whole) {
   return ratio > 0 && ratio < 0.0001 ? "<0.01%" : `${(100 * ratio).toFixed(2)}%`;
 }
 
+// shareOf writes a part of an answer's sum. Unless the sum is all of the traffic, the true share may be larger or smaller, and a part of 0 says nothing.
+export function shareOf(part, sum, counter, answer) {
+  if (answer.status === "exact" && !isPartly(counter, answer)) return share(part, sum);
+  return part > 0 && sum > 0 ? `≈ ${share(part, sum)}` : "unknown";
+}
+
 export const ratios = [
   { title: "Hit ratio", field: "hit_ratio", counters: ["requests", "misses"] },
   { title: "Byte hit ratio", field: "byte_hit_ratio", counters: ["bytes_saved", "bytes_missed"] },
@@ -88,13 +94,13 @@ export function windowUsed({ kept_since, since = kept_since, until }, question) 
 // csv gives the same file as `treetop top --output csv`.
 export function csv(answer, also, askedAt) {
   const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
-  const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt - 1000 * answer.age_seconds), Object.keys(answer.partly_counted ?? {}).sort().join(" ")];
+  const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt - 1000 * answer.age_seconds), Object.keys(answer.partly_counted ?? {}).sort().join(" "), answer.not_fed?.length ?? 0];
   const fields = also.length > 0 ? ratios.map((ratio) => ratio.field) : [];
   const more = [...also.flatMap((counter) => [`${counter}_lower`, `${counter}_upper`]), ...fields];
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
     ...also.flatMap((counter) => [item.also[counter].lower, item.also[counter].upper]), ...fields.map((field) => item[field])]);
   if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
-  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", ...more]);
+  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", "not_fed", ...more]);
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

@@ -2,7 +2,7 @@
 import * as address from "./address.js";
 import { get } from "./api.js";
 import { historySection } from "./chart.js";
-import { banner, byId, caveat, el, fill, paged, tally } from "./dom.js";
+import { banner, byId, caveat, el, fill, paged, shareFigure, tally } from "./dom.js";
 import { counted, figure, ratios, sentence, share, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
 import { coverageNotes, whoIsMissing } from "./verdict.js";
@@ -35,7 +35,7 @@ function describe(answer, question, { counters }, signal) {
   const group = labels.includes("region") ? "region" : labels[0];
   const groupOf = (h) => h.labels?.[group] || "(none)";
   return [
-    el("p.note", `Counted at ${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),
+    el("p.note", `Counted at ${exact ? "" : "≥ "}${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),
     exact
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, at fresh snapshots.`)
       : banner("incomplete", "Incomplete", `${whoIsMissing(missing, covered)} Their counts are left out, so the true totals may be higher.`),
@@ -44,20 +44,21 @@ function describe(answer, question, { counters }, signal) {
       counters.map((counter) => tally(sentence(words(counter)), figure(counter, { lower: lower[counter], upper: exact ? lower[counter] : null }, answer))),
       ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, `${exact ? "" : "≈ "}${share(answer[field], 1)}`))),
     historySection(answer.key, question, signal),
-    group && breakdown(group, answer, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
-    holders.length > 0 && breakdown("branch", answer, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
+    // The answer does not have the labels of a missing branch, so it may belong to any group.
+    group && breakdown(group, answer, exact, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
+    holders.length > 0 && breakdown("branch", answer, true, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
   ];
 }
 
-// breakdown ranks the sums of the holders that share a name.
-function breakdown(heading, answer, by, nameOf, remark) {
+// breakdown ranks the sums of the holders that share a name. Unless they are whole, they are lower bounds.
+function breakdown(heading, answer, whole, by, nameOf, remark) {
   const { holders, lower } = answer;
   const sources = [...Map.groupBy(holders, nameOf)]
     .map(([name, members]) => ({ name, members, sum: members.reduce((sum, h) => sum + BigInt(h.values[by] ?? 0), 0n) }))
     .sort((a, b) => Number(b.sum - a.sum));
   const row = ({ name, members, sum }) => el("tr",
     el("td", name), el("td.soft", remark(members)), el("td.plot", bar(sum, sum, sources[0].sum)),
-    el("td.number", figure(by, { lower: sum, upper: sum }, answer)), el("td.number.soft", share(sum, lower[by])));
+    el("td.number", figure(by, { lower: sum, upper: whole ? sum : null }, answer)), el("td.number", shareFigure(sum, lower[by], by, answer)));
   const more = el("footer", el("button.quiet"));
   return el("section", el("h3", `${sentence(words(by))} by ${heading}`), el("table", paged(el("tbody"), more, sources, row, 100, rowsPerPage)), more);
 }

@@ -1,6 +1,6 @@
 // The first page: a few standard questions, asked unprompted and kept fresh.
 import * as address from "./address.js";
-import { get } from "./api.js";
+import { get, poll } from "./api.js";
 import { banner, byId, caveat, el, fill, set, tally } from "./dom.js";
 import { age, counted, grouped, isPartly, sentence, trafficFigure, windowUsed, words } from "./format.js";
 import { rankingTable, ratioNote } from "./ranking.js";
@@ -13,8 +13,6 @@ const refreshMillis = 30_000;
 const recent = "10m";
 // Later askings accept one this old, so that all the open consoles share their answers.
 const shared = "25s";
-// Two answers make a ratio at a branch only if they differ there in at most this part of their batches.
-const mostDifference = 0.01;
 
 const standardPanels = [
   { title: "Top objects", by: "bytes_saved", also: ["requests", "misses"] },
@@ -55,10 +53,12 @@ export function showOverview(fleet, state, signal) {
   panels.forEach(drawPanel);
   drawSummary(page);
   // The questions leave together, so they share their calls to each branch, and mostly their snapshots.
-  keepFresh(signal, (first) => Promise.all([askOfFleet(page, signal), ...panels.map(async (panel) => {
+  keepFresh(signal, (first) => Promise.all(panels.map(async (panel) => {
     await ask(panel, page, first ? recent : shared, signal);
     if (panel.updating) await ask(panel, page, "", signal);
-  })]));
+  })));
+  // A question may wait for ever, and must not keep the fleet's health from being renewed.
+  keepFresh(signal, () => askOfFleet(page, signal));
 }
 
 // keepFresh calls refresh now, and then every so often. While the page cannot be seen, it waits until it can.
@@ -71,11 +71,13 @@ async function keepFresh(signal, refresh) {
 }
 
 async function askOfFleet(page, signal) {
-  const [{ branches }, { questions }] = await Promise.all([get("branches", {}, signal), get("standing", {}, signal)]).catch(() => [{}, { questions: [] }]);
-  if (signal.aborted) return;
-  page.branches = branches;
-  drawStanding(page.standing, questions);
-  drawSummary(page);
+  const show = (branches, questions, outdated) => {
+    if (signal.aborted) return;
+    drawStanding(page.standing, questions);
+    drawSummary(set(page, { branches, outdated }));
+  };
+  const fail = (error) => show(undefined, [], error);
+  await Promise.all([poll("branches", signal, fail), poll("standing", signal, fail)]).then(([{ branches }, { questions }]) => show(branches, questions), fail);
 }
 
 async function ask(panel, page, max_age, signal) {
@@ -124,47 +126,69 @@ function traffic({ answer, error }) {
   return trafficFigure(answer.all_traffic, answer.status === "exact", answer);
 }
 
-// hitRatio divides the totals of two answers, each at its own snapshots. It takes only the branches at which both
-// have nearly the same batches, and those must have most of the traffic. It is marked unless both have just the same of every branch.
+// hitRatio divides the totals of two answers, each at its own snapshots. One batch may hold any amount, so it takes only the
+// branches at which both have just the same batches. Those must have most of the traffic, and it says so if they are not all.
 function hitRatio(requests, misses) {
-  if (!requests.answer || !misses.answer) return requests.error || misses.error ? "unknown" : "…";
+  const card = (figure) => tally("Hit ratio", figure);
+  if (!requests.answer || !misses.answer) return card(requests.error || misses.error ? "unknown" : "…");
   const [a, b] = [requests.answer, misses.answer];
   const missedAt = new Map(b.sources.name.filter((source) => source.missing === 0).map((source) => [source.value, source.traffic]));
+  const isSame = (x, y) => x.epoch === y.epoch && x.since_seq === y.since_seq && x.seq === y.seq;
   let [all, missed, same] = [0, 0, 0];
   for (const { value: branch, missing, traffic } of a.sources.name) {
-    const [x, y] = [a.snapshots[branch], b.snapshots[branch]];
-    if (missing > 0 || !missedAt.has(branch) || x.since_seq !== y.since_seq || Math.abs(x.seq - y.seq) > mostDifference * (x.seq - (x.since_seq ?? 0))) continue;
-    [all, missed, same] = [all + traffic, missed + missedAt.get(branch), same + (x.seq === y.seq)];
+    if (missing > 0 || !missedAt.has(branch) || !isSame(a.snapshots[branch], b.snapshots[branch])) continue;
+    [all, missed, same] = [all + traffic, missed + missedAt.get(branch), same + 1];
   }
-  if (isPartly("requests", a) || isPartly("misses", b) || missed > all || all <= answered(a.sources.name) / 2) return requests.updating || misses.updating ? "…" : "unknown";
-  return `${same === a.branches ? "" : "≈ "}${(100 * (1 - missed / all)).toFixed(1)}%`;
+  // Each miss is a request too, so either answer may show that the other branches have had more.
+  const elsewhere = Math.max(answered(a.sources.name) - all, answered(b.sources.name) - missed);
+  if (isPartly("requests", a) || isPartly("misses", b) || missed > all || all <= elsewhere) return card(requests.updating || misses.updating ? "…" : "unknown");
+  const ratio = `${(100 * (1 - missed / all)).toFixed(1)}%`;
+  const of = Math.max(a.branches, b.branches);
+  if (same === of) return card(ratio);
+  const partial = card(`≈ ${ratio}`);
+  partial.append(el("span.note", `at ${grouped(same)} of ${counted(of, "branch", "branches")}`));
+  return partial;
 }
 
-function health(branches) {
+function health(branches, outdated) {
   const up = branches?.filter((b) => b.state === "up").length;
   const warned = branches?.filter((b) => b.warnings?.length).length;
-  const card = tally("Branches up", branches ? `${grouped(up)} of ${grouped(branches.length)}` : "…", up < branches?.length ? "down" : warned > 0 && "warned");
+  const card = tally("Branches up", branches ? `${grouped(up)} of ${grouped(branches.length)}` : outdated ? "unknown" : "…", up < branches?.length ? "down" : warned > 0 && "warned");
   const changes = { view: "fleet" };
   const text = warned > 0 ? counted(warned, "has a warning", "have warnings") : "See the fleet";
   card.append(set(el("a.note", text), { href: address.link(changes), onclick: (event) => address.follow(event, changes) }));
   return card;
 }
 
-function drawSummary({ panels, label, sources, branches }) {
+// leastCounted returns all that any of some answers says was not counted. They may differ in age, and several
+// have the same counter, on which one sentence is enough: that of the answer with the most branches concerned.
+function leastCounted(answers) {
+  const most = (of) => answers.filter(of).sort((a, b) => of(b).branches - of(a).branches)[0];
+  const coverage = { partly_counted: {}, counted_since: {}, late_start: most((a) => a.late_start)?.late_start };
+  for (const counter of new Set(answers.flatMap((a) => Object.keys(a.partly_counted ?? {})))) {
+    const { partly_counted, counted_since = {} } = most((a) => isPartly(counter, a) && a.partly_counted[counter]);
+    coverage.partly_counted[counter] = partly_counted[counter];
+    if (Object.hasOwn(counted_since, counter)) coverage.counted_since[counter] = counted_since[counter];
+  }
+  return { ...coverage, not_fed: [...new Set(answers.flatMap((a) => a.not_fed ?? []))].sort() };
+}
+
+function drawSummary({ panels, label, sources, branches, outdated }) {
   const byCounter = new Map(panels.filter((panel) => !panel.question.depth).map((panel) => [panel.question.by, panel]));
   const [requests, misses] = [byCounter.get("requests"), byCounter.get("misses")];
   fill(byId("summary"),
     [...byCounter].sort(([a], [b]) => (b === "requests") - (a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
-    requests && misses && tally("Hit ratio", hitRatio(requests, misses)),
-    health(branches));
+    requests && misses && hitRatio(requests, misses),
+    health(branches, outdated));
 
   const answers = panels.map((panel) => panel.answer).filter(Boolean);
   // The lists differ in how far they are proven, so the banner speaks only of who is missing.
   const worst = answers.filter((a) => a.status !== "exact").sort((a, b) => b.missing.length - a.missing.length)[0];
-  // Several panels have the same counter, and one sentence on each is enough.
-  const merged = (field) => Object.assign({}, ...answers.map((a) => a[field]));
-  const notes = coverageNotes({ ...answers[0], partly_counted: merged("partly_counted"), counted_since: merged("counted_since") }, answers[0]?.branches);
-  fill(byId("overview-notes"), worst && banner("incomplete", "Incomplete", whoIsMissing(worst.missing, worst.branches, new Date()), " The true figures may be higher, and their order may differ.", ratioNote(...answers)), caveat(notes));
+  const notes = coverageNotes(leastCounted(answers), answers[0]?.branches);
+  fill(byId("overview-notes"),
+    outdated && banner("problem", "Out of date", `${outdated.message} What is shown may be out of date.`),
+    worst && banner("incomplete", "Incomplete", whoIsMissing(worst.missing, worst.branches, new Date()), " The true figures may be higher, and their order may differ.", ratioNote(...answers)),
+    caveat(notes));
   fill(byId("overview-window"), answers[0] && sentence(windowUsed(answers[0], panels[0].question)));
 
   const { question, answer, error } = requests ?? panels[0];

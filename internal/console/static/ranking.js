@@ -1,6 +1,6 @@
 // The ranked bars. Solid is what a key is known to have; hatched is what it may have.
 import * as address from "./address.js";
-import { arrowKeys, byId, el, fill, paged, percent, set, styled } from "./dom.js";
+import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } from "./dom.js";
 import { amount, figure, grouped, isPartly, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
 
@@ -43,7 +43,8 @@ function figureColumns({ also }, answer, brief) {
     !bounds && { title: sentence(words(by)), of: (item) => figure(by, item, answer), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
     bounds && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
-    !brief && { title: "Share", of: (item) => soft(share(item.lower, answer.all_traffic)) },
+    // The rows of an incomplete answer may hold a missing branch's counts where its sum over all keys does not.
+    !brief && exact && { title: "Share", of: (item) => shareFigure(item.lower, answer.all_traffic, by, answer) },
     !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, item.also[counter], answer) })),
     ratios.filter(shown).map(({ title, field }) => ({ title, of: (item) => ratioOf(item, field) || soft("unknown") })),
     bounds && { title: `In top ${grouped(answer.k)}`, of: (item) => (item.certain ? soft("certain") : el("span.tag", "unsure")) },

@@ -1,7 +1,7 @@
 // Which regions and branches carry the most of a selection.
 import * as address from "./address.js";
-import { el, fill, paged, set } from "./dom.js";
-import { grouped, share, trafficFigure } from "./format.js";
+import { el, fill, paged, set, shareFigure } from "./dom.js";
+import { grouped, trafficFigure } from "./format.js";
 import { bar } from "./ranking.js";
 
 const rowsAtFirst = 8;
@@ -27,7 +27,7 @@ export function sourceTable(question, answer, label) {
       el("td", name, missing > 0 && [" ", el("span.tag", label === "name" ? "missing" : `${grouped(missing)} missing`)]),
       el("td.plot", bar(sum, sum, sources[0].traffic)),
       el("td.number", trafficFigure(traffic, missing === 0, answer)),
-      el("td.number.soft", share(traffic, whole)));
+      el("td.number", shareFigure(traffic, whole, answer.by, answer)));
   };
   const more = el("footer", el("button.quiet"));
   return [el("table.sources", paged(el("tbody"), more, sources, row, rowsPerPage, rowsAtFirst)), more];

@@ -1,0 +1,43 @@
+package console
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+func TestAnItemsRegionsAreLowerBoundsWhileABranchIsMissing(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("bounded")
+	b.open(p.url + "?k=3&by=requests&key=/a")
+	b.see("#item-body", "Requests by region r00 50 branches ≥ ")
+	b.see("#item-body", "Requests by branch b0000 r00 90,000 ≈ ")
+	b.see("#sources", "≈ 4.08%")
+}
+
+func TestTheOverviewHasNotFedFromEveryPanel(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("unfed")
+	b.open(p.url)
+	b.see("#overview-notes", "far behind at 2 of 2,400 branches (b0002, b0009)")
+}
+
+func TestTheOverviewSaysThatItsCoordinatorHangs(t *testing.T) {
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("frozen")
+	b.open(p.url)
+	b.see("#overview-notes", "The coordinator is not answering.")
+	b.see("#summary", "Branches up unknown")
+}
+
+func TestTheExportSaysHowManyBranchesAreNotFed(t *testing.T) {
+	b := openTab(t)
+	b.open(startPretend(t, "").url + "?view=top")
+	a := client.Answer{Status: client.Exact, By: "requests", Items: []client.Item{{Rank: 1, Key: "/a"}}}
+	a.NotFed = []string{"leeds", "york"}
+	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, ",not_fed\n") || !strings.HasSuffix(file, ",2\n") {
+		t.Error(file)
+	}
+}
