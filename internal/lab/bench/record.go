@@ -289,8 +289,14 @@ func (r *record) unrecorded(lastAnswer time.Time) func(int, time.Time) bool {
 		}
 	}
 	return func(b int, t time.Time) bool {
-		if last := r.lastAck(b); last.Before(lastAnswer) && t.After(last) {
+		// The hub dates an acknowledgement late, so the last one may have come before an answer that seems earlier.
+		if last := r.lastAck(b).Add(-clockDrift); last.Before(lastAnswer) && t.After(last) {
 			return true
+		}
+		// The record knows no more of a later time than of its own end. A host that
+		// had just started again then was still repeating the batches that it had sent before.
+		if t.After(r.hosts.At) {
+			t = r.hosts.At
 		}
 		return slices.ContainsFunc(gaps[b], func(o Outage) bool { return t.After(o.From) && t.Before(o.To.Add(silence)) })
 	}
