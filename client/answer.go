@@ -62,7 +62,8 @@ type Answer struct {
 	// AgeSeconds is how long before the question arrived its snapshots were
 	// asked for. It is 0 unless max_age let an earlier answer serve.
 	AgeSeconds float64 `json:"age_seconds"`
-	// AllTraffic is the sum over every selected key, to about seven digits. It may lack that of missing branches.
+	// AllTraffic is the sum over every selected key, to about seven digits. It may lack that of missing branches,
+	// even where Items have it, so divide by it only in an exact answer.
 	AllTraffic float64 `json:"all_traffic"`
 	// Sources has, for each label of Question.Sources, where that traffic is, with the most first.
 	Sources map[string][]Source `json:"sources,omitempty"`
@@ -98,7 +99,7 @@ type PartialCount struct {
 	Branches int `json:"branches"`
 	// Never is how many of them have no batch in the window that names the counter.
 	Never int `json:"never"`
-	// Unknown is how many of them have not told this coordinator what they counted.
+	// Unknown is how many of them have a snapshot in the answer of which it is not known what it counted.
 	Unknown int `json:"unknown"`
 	// Examples names the first few.
 	Examples []string `json:"examples"`

@@ -625,7 +625,7 @@ components:
         properties:
           branches: {type: integer, description: How many branches have such a batch.}
           never: {type: integer, description: How many of them have no batch in the window that names the counter.}
-          unknown: {type: integer, description: How many of them have not told this coordinator what they counted.}
+          unknown: {type: integer, description: How many of them have a snapshot in the answer of which it is not known what it counted.}
           examples: {type: array, items: {type: string}, description: The first few of them.}
     Duration: {type: string, example: 30s}
     Epoch: {type: string, description: New at every start of a branch.}
@@ -703,7 +703,7 @@ components:
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
-        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches."}
+        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches, even where the items have it, so divide by it only in an exact answer."}
         sources:
           type: object
           description: By label, if the question had `sources`. The values with the most traffic come first.
