@@ -159,7 +159,7 @@ var plantedBugs = []struct {
 		{"coordinator/history.go", "answer, err := n.item(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nanswer, err := n.item(ctx, &one)\nif err == nil {\nanswer.Until = windowEnd(until)\n}"},
 	}},
 	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
-		{"coordinator/standing.go", "asked: asked.Add(", "asked: asked.Add(time.Since(asked)).Add("},
+		{"coordinator/standing.go", "asked: asked - age", "asked: n.config.Uptime().Elapsed - age"},
 	}},
 	{"rounds a scraped bound to the nearest float", Scraped, []Kind{kill}, []edit{
 		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},
