@@ -103,7 +103,7 @@ func (is *issuance) run(cmd *cobra.Command, names []string, check func(authority
 			cmd.PrintErrf("The earlier certificate of %s, %s, has not been revoked by this.\n", name, pki.Serial(replaced))
 		}
 	}
-	return nil
+	return authority.Sync(names...)
 }
 
 func newPKIIssueCommand() *cobra.Command {

@@ -40,6 +40,9 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 			switch {
 			case err == nil, errors.As(err, new(refusal)):
 				return settings, errors.Join(err, os.RemoveAll(joining.KeyPath()))
+			case errors.Is(err, pki.ErrOtherFleet):
+				// The key stays, since it has used the invitation up.
+				return Settings{}, err
 			case errors.Is(err, pki.ErrWrongFleet):
 				strangers++
 				err = fmt.Errorf("%s: %w", addr, pki.ErrWrongFleet)
@@ -59,7 +62,7 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 	}
 }
 
-// KeepRenewed renews a branch's certificate until ctx ends: when half of its life has passed, and when the fleet has a new authority.
+// KeepRenewed renews a branch's certificate until ctx ends: when half of its life has passed, when it is dated in the future, and when the fleet has a new authority.
 func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, log *slog.Logger) {
 	r := renewer{identity: identity, coordinators: coordinators, log: log, complaints: map[string]string{}}
 	for {
@@ -87,7 +90,22 @@ type renewer struct {
 }
 
 func (r *renewer) untilDue() time.Duration {
-	return max(time.Until(r.identity.NotAfter())-r.identity.Lifetime()/2, time.Until(r.earliest))
+	// A certificate was valid when it was accepted. If it no longer is, the clock has been put back, and the pause after that success is void.
+	if r.failing.IsZero() && r.premature() {
+		return 0
+	}
+	return max(r.lifeLeft()-r.identity.Lifetime()/2, time.Until(r.earliest))
+}
+
+// premature reports whether the certificate starts in the future, as one does that was signed while the fleet's clocks were fast.
+func (r *renewer) premature() bool { return time.Now().Before(r.identity.Certificate().NotBefore) }
+
+// lifeLeft returns for how long from now coordinators will admit the certificate.
+func (r *renewer) lifeLeft() time.Duration {
+	if r.premature() {
+		return 0
+	}
+	return time.Until(r.identity.NotAfter())
 }
 
 // try asks the coordinators in turn until one renews the certificate. After a rotation that must be one with the new authority.
@@ -109,7 +127,7 @@ func (r *renewer) try(ctx context.Context, rotated bool) {
 	if r.failing.IsZero() {
 		r.failing = time.Now()
 	}
-	r.earliest = time.Now().Add(max(pause(r.failing), min(time.Until(old.NotAfter)/100, maxIdlePause)))
+	r.earliest = time.Now().Add(max(pause(r.failing), min(r.lifeLeft()/100, maxIdlePause)))
 }
 
 func (r *renewer) succeeded() {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -46,9 +45,6 @@ func renewWithBothClocksAt(t *testing.T, at time.Time, branchFile, coordinatorFi
 // The fleet's time server is two months fast for a minute, which makes a renewal due. Once the clocks
 // are right again, the branch must come back without anybody going to it.
 func TestABranchThatRenewedWhileTheFleetsClockWasFastComesBack(t *testing.T) {
-	if knownbug.Open(t, 66) {
-		return
-	}
 	b := newBed(t, pki.RenewedLifetime, "leeds")
 	b.join("leeds")
 	t.Log("the renewal under the wrong clocks:", renewWithBothClocksAt(t, time.Now().AddDate(0, 2, 0), b.path("leeds.pem"), b.path("hq0.pem")))

@@ -3,6 +3,7 @@ package pki
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -18,6 +19,9 @@ import (
 
 // ErrWrongFleet means that a coordinator does not have the authority that an invitation pins.
 var ErrWrongFleet = errors.New("the coordinator's authority is not the one in the invitation")
+
+// ErrOtherFleet means that joining would replace the machine's identity in another fleet.
+var ErrOtherFleet = errors.New("this machine is a branch of another fleet than the invitation's")
 
 // An Application is a branch's side of one request for a certificate. Make the request under TLS, and give the reply to Accept.
 type Application struct {
@@ -66,12 +70,12 @@ type Joining struct {
 func (j Joining) KeyPath() string { return j.Path + ".joining-" + j.Invitation }
 
 // Application returns an application whose Accept writes the bundle. One invitation always applies with
-// the same key, so a join can be repeated whether or not it got to the end. It never replaces another node's bundle.
+// the same key, so a join can be repeated whether or not it got to the end. It never replaces another node's bundle, nor another fleet's.
 func (j Joining) Application() (*Application, error) {
 	// A file that is missing or damaged is what joining mends.
-	old, err := readBundle(j.Path)
+	old, unreadable := readBundle(j.Path)
 	switch {
-	case err != nil:
+	case unreadable != nil:
 	case old.cert.Subject.CommonName != j.Name:
 		return nil, fmt.Errorf("%s is the identity of %q, and this invitation is for %s. If the machine is really to change its name, first move that file and its data folder away",
 			j.Path, old.cert.Subject.CommonName, j.Name)
@@ -94,7 +98,22 @@ func (j Joining) Application() (*Application, error) {
 		}
 		return chain[i], nil
 	}
-	keep := func(first bundle) error { return save(j.Path, first.encode(), os.Rename, true) }
+	keep := func(first bundle) error {
+		switch {
+		// Authorities change, so only the secret in the reply shows which fleet this is.
+		case unreadable == nil && first.secret != old.secret && !first.authority.Equal(old.authority):
+			return fmt.Errorf("%w. If it is really to change fleets, move %s and its data folder away, and run this again", ErrOtherFleet, j.Path)
+		// What cannot be read may yet be somebody's only key.
+		case unreadable != nil && !errors.Is(unreadable, fs.ErrNotExist):
+			if info, err := os.Stat(j.Path); err != nil || !info.Mode().IsRegular() {
+				return unreadable
+			}
+			if err := os.Rename(j.Path, j.Path+".replaced-"+rand.Text()[:8]); err != nil {
+				return err
+			}
+		}
+		return save(j.Path, first.encode(), os.Rename, true)
+	}
 	return newApplication(bundle{cert: cert, key: key, invitation: j.Invitation}, trust, keep), nil
 }
 

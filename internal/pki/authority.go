@@ -28,7 +28,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -75,6 +77,11 @@ func Init(dir string) (*Authority, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	folder, err := lock(dir, syscall.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
 	if all, _ := List(dir); len(all) > 0 {
 		return nil, fmt.Errorf("%s already holds a fleet's certificates: use its %s to issue bundles, or choose another folder", dir, AuthorityFile)
 	}
@@ -93,17 +100,41 @@ func Init(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := a.IssueCoordinator(DefaultLifetime); err != nil {
+	if _, err := a.issueCoordinator(DefaultLifetime); err != nil {
+		return nil, err
+	}
+	// The folder itself may be new. Its parent need not be readable.
+	if err := syncPath(filepath.Join(dir, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return nil, err
 	}
 	return a, nil
+}
+
+// lock waits for a lock on an authority's folder, which lasts until the result is closed.
+// Whoever changes the authority has it alone, and those who issue share it.
+func lock(dir string, how int) (*os.File, error) {
+	folder, err := os.Open(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, noAuthority(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(folder.Fd()), how); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), folder.Close())
+	}
+	return folder, nil
+}
+
+func noAuthority(dir string) error {
+	return fmt.Errorf("%s holds no authority: run 'treetop pki init --dir %[1]s' first", dir)
 }
 
 // Open returns the authority that Init left in dir.
 func Open(dir string) (*Authority, error) {
 	b, err := readBundle(filepath.Join(dir, AuthorityFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s holds no authority: run 'treetop pki init --dir %[1]s' first", dir)
+		return nil, noAuthority(dir)
 	}
 	if err != nil {
 		return nil, err
@@ -111,12 +142,42 @@ func Open(dir string) (*Authority, error) {
 	if !b.cert.IsCA {
 		return nil, fmt.Errorf("%s is a node's bundle, not an authority: restore it from a backup", filepath.Join(dir, AuthorityFile))
 	}
-	return &Authority{dir, b}, nil
+	a := &Authority{dir, b}
+	if err := a.checkSecret(); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// checkSecret compares a secret that has no checksum with that of a bundle of the same fleet, the coordinators' if it is there.
+func (a *Authority) checkSecret() error {
+	if a.checksum != nil {
+		return nil
+	}
+	names := []string{Coordinator + ".pem"}
+	others, _ := fs.Glob(os.DirFS(a.dir), "*.pem") // the pattern is well formed
+	for _, name := range append(names, others...) {
+		path := filepath.Join(a.dir, name)
+		b, err := readBundle(path)
+		if err != nil || !slices.ContainsFunc(a.authorities(), func(ours formerAuthority) bool { return ours.Equal(b.authority) }) {
+			continue
+		}
+		if b.secret != a.secret {
+			return fmt.Errorf("%s and %s have different id secrets, so one is damaged: copy the block %q into both from the identity of a running node", filepath.Join(a.dir, AuthorityFile), path, secretBlock)
+		}
+		break
+	}
+	return nil
 }
 
 // Rotate replaces the authority in dir with a successor, and writes a new bundle for the coordinators.
 // With stolen, they will renew only those earlier certificates that are on record: see Identity.CheckRenewal.
 func Rotate(dir string, stolen bool) (*Authority, error) {
+	folder, err := lock(dir, syscall.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
 	old, err := Open(dir)
 	if err != nil {
 		return nil, err
@@ -143,21 +204,48 @@ func Rotate(dir string, stolen bool) (*Authority, error) {
 	if err := save(filepath.Join(dir, AuthorityFile), a.encode(), os.Rename, true); err != nil {
 		return nil, err
 	}
-	_, err = a.IssueCoordinator(DefaultLifetime)
+	_, err = a.issueCoordinator(DefaultLifetime)
 	return a, err
 }
 
 // Issue writes a new bundle for a branch and returns its path. An earlier
 // certificate of that name stays valid, and renews itself, until it is revoked.
+// A name's first bundle is safe from a power cut only after Sync, so that thousands need not each wait for the disk.
 func (a *Authority) Issue(name string, lifetime time.Duration) (string, error) {
 	if err := CheckName(name); err != nil {
 		return "", err
 	}
-	return a.issue(branchTemplate(name, lifetime), bundle{})
+	return a.unlessRotated(func() (string, error) { return a.issue(branchTemplate(name, lifetime), bundle{}) })
+}
+
+// Sync makes the named nodes' bundles, and the record of them, survive a power cut.
+func (a *Authority) Sync(names ...string) error {
+	err := syncPath(filepath.Join(a.dir, IssuedFile))
+	for _, name := range names {
+		err = errors.Join(err, syncPath(a.Path(name)))
+	}
+	return errors.Join(err, syncPath(a.dir))
+}
+
+// unlessRotated issues a bundle while no rotation can run, and only if none has run since the authority was opened.
+func (a *Authority) unlessRotated(issue func() (string, error)) (string, error) {
+	folder, err := lock(a.dir, syscall.LOCK_SH)
+	if err != nil {
+		return "", err
+	}
+	defer folder.Close()
+	if now, err := readBundle(filepath.Join(a.dir, AuthorityFile)); err == nil && !now.cert.Equal(a.cert) {
+		return "", fmt.Errorf("the authority in %s has just been rotated: run this again", a.dir)
+	}
+	return issue()
 }
 
 // IssueCoordinator writes a new bundle for the coordinators and returns its path.
-func (a *Authority) IssueCoordinator(lifetime time.Duration) (path string, err error) {
+func (a *Authority) IssueCoordinator(lifetime time.Duration) (string, error) {
+	return a.unlessRotated(func() (string, error) { return a.issueCoordinator(lifetime) })
+}
+
+func (a *Authority) issueCoordinator(lifetime time.Duration) (path string, err error) {
 	// The issuer outlasts every certificate that it signs. Its usage binds them too, so none can be a coordinator's.
 	issuer := branchTemplate(a.cert.Subject.CommonName+" issuer", lifetime+MaxRenewedLifetime)
 	issuer.KeyUsage, issuer.BasicConstraintsValid, issuer.IsCA, issuer.MaxPathLenZero = x509.KeyUsageCertSign, true, true, true
@@ -184,12 +272,13 @@ func (a *Authority) issue(template *x509.Certificate, b bundle) (path string, er
 	if err != nil {
 		return "", err
 	}
-	if err := a.record(b.cert); err != nil {
+	path = a.Path(template.Subject.CommonName)
+	_, absent := os.Lstat(path)
+	durable := absent == nil || b.isCoordinator()
+	if err := a.record(b.cert, durable); err != nil {
 		return "", err
 	}
-	// It can be issued again, so thousands need not wait for the disk.
-	path = a.Path(template.Subject.CommonName)
-	return path, save(path, b.encode(), os.Rename, false)
+	return path, save(path, b.encode(), os.Rename, durable)
 }
 
 // certify makes a key, and signs a certificate for it.

@@ -1,7 +1,9 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -30,6 +32,8 @@ type bundle struct {
 	vouched []byte
 	// invitation names the one that a branch joined with. It is no secret.
 	invitation string
+	// checksum is that of the secret, which no signature covers. The bundles of early releases have none.
+	checksum []byte
 }
 
 type formerAuthority struct {
@@ -48,6 +52,7 @@ const (
 	stolenBlock      = "TREETOP STOLEN AUTHORITY"
 	vouchedBlock     = "TREETOP VOUCHED BRANCHES"
 	invitationBlock  = "TREETOP INVITATION"
+	checksumBlock    = "TREETOP ID SECRET CHECKSUM"
 )
 
 var requiredBlocks = [...]string{certificateBlock, certificateBlock, keyBlock, secretBlock}
@@ -113,6 +118,8 @@ func (b *bundle) addOptional(block *pem.Block) (err error) {
 		b.vouched = block.Bytes
 	case invitationBlock:
 		b.invitation = string(block.Bytes)
+	case checksumBlock:
+		b.checksum = block.Bytes
 	}
 	return err
 }
@@ -120,6 +127,8 @@ func (b *bundle) addOptional(block *pem.Block) (err error) {
 // check says why the parts of a bundle do not belong together, or returns nil.
 func (b bundle) check() error {
 	switch {
+	case b.checksum != nil && !bytes.Equal(b.checksum, checksumOf(b.secret)):
+		return errors.New("the id secret is damaged")
 	case !owns(b.key, b.cert):
 		return errors.New("the key does not belong to the certificate")
 	case b.issuerKey != nil && (b.issuer == nil || !owns(b.issuerKey, b.issuer)):
@@ -130,6 +139,11 @@ func (b bundle) check() error {
 		return errors.Join(b.cert.CheckSignatureFrom(b.issuer), b.issuer.CheckSignatureFrom(b.authority))
 	}
 	return b.cert.CheckSignatureFrom(b.authority)
+}
+
+func checksumOf(secret item.Secret) []byte {
+	sum := sha256.Sum256(append([]byte(checksumBlock), secret[:]...))
+	return sum[:digestBytes]
 }
 
 func (b bundle) isCoordinator() bool {
@@ -161,6 +175,7 @@ func (b bundle) encode() (text []byte) {
 	for i, content := range [][]byte{b.cert.Raw, b.authority.Raw, marshalKey(b.key), b.secret[:]} {
 		add(requiredBlocks[i], content)
 	}
+	add(checksumBlock, checksumOf(b.secret))
 	if b.issuer != nil {
 		add(issuerBlock, b.issuer.Raw)
 	}
@@ -202,9 +217,13 @@ func save(path string, text []byte, publish func(from, to string) error, durable
 	if err := publish(f.Name(), path); err != nil || !durable {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	return syncPath(filepath.Dir(path))
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(f.Sync(), f.Close())
 }

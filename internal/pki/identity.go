@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -30,6 +32,7 @@ type Identity struct {
 	changed chan struct{} // is closed and replaced when current is
 	trouble error         // why the file does not hold current
 	unsaved bool          // current is a renewal that has yet to replace that file
+	retired retired
 }
 
 // Load reads a node's bundle. An expired one loads, so that a branch goes on
@@ -46,7 +49,9 @@ func Load(path string) (*Identity, error) {
 }
 
 func newIdentity(path string, b bundle) *Identity {
-	return &Identity{path: path, first: b, current: b, publish: os.Rename, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
+	id := &Identity{path: path, first: b, current: b, publish: os.Rename, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
+	id.retired.note(b, b)
+	return id
 }
 
 // Name returns the branch's name, or Coordinator.
@@ -86,7 +91,7 @@ func (id *Identity) RenewalError() error {
 	id.latest()
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	return id.trouble
+	return cmp.Or(id.trouble, id.retired.save())
 }
 
 // LogChanges logs, until ctx ends, each new certificate that the identity takes up and each new RenewalError.
@@ -134,6 +139,12 @@ func (id *Identity) latest() bundle {
 		err = fmt.Errorf("%s now belongs to another fleet: put back this fleet's bundle", id.path)
 	case b.cert.Subject.CommonName != id.Name():
 		err = fmt.Errorf("%s now names %q: put back the bundle of %q", id.path, b.cert.Subject.CommonName, id.Name())
+	case id.retired.trustedBy(b) && bytes.Equal(fingerprint(b.cert), fingerprint(id.current.cert)):
+		// It is what a branch has since renewed. Saving the renewal again loses nothing, and keeps a restart from going back.
+		id.file, id.trouble, id.unsaved = file, id.retiredError(), true
+		return id.current
+	case id.retired.trustedBy(b):
+		err = id.retiredError()
 	default:
 		id.use(b)
 	}
@@ -151,6 +162,8 @@ func (id *Identity) use(b bundle) {
 		close(id.changed)
 		id.changed = make(chan struct{})
 	}
+	id.retired.note(id.current, b)
+	_ = id.retired.save() // RenewalError tries again, and reports it
 	id.current = b
 }
 

@@ -19,12 +19,10 @@ import (
 const IssuedFile = "issued.crt"
 
 // record adds a new certificate to IssuedFile, before its bundle is published.
-func (a *Authority) record(cert *x509.Certificate) error {
+func (a *Authority) record(cert *x509.Certificate, durable bool) error {
 	certs := []*x509.Certificate{cert}
 	// The bundle that is about to be replaced may be older than the file.
-	old, err := readBundle(a.Path(cert.Subject.CommonName))
-	replacing := err == nil
-	if replacing {
+	if old, err := readBundle(a.Path(cert.Subject.CommonName)); err == nil {
 		certs = append(certs, old.cert)
 	}
 	text := []byte("\n") // ends a line that a crash may have cut short
@@ -36,8 +34,8 @@ func (a *Authority) record(cert *x509.Certificate) error {
 		return err
 	}
 	_, err = f.Write(text)
-	if err == nil && replacing {
-		err = f.Sync()
+	if err == nil && durable {
+		err = errors.Join(f.Sync(), syncPath(a.dir))
 	}
 	return errors.Join(err, f.Close())
 }

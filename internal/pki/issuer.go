@@ -84,7 +84,8 @@ func (id *Identity) Certify(applicant *x509.Certificate, name, serial string, li
 	return Grant{Certificate: cert.Raw, Issuer: b.issuer.Raw, Secret: b.secret[:]}, nil
 }
 
-// CheckRenewal says why a branch's chain cannot be renewed, or returns nil. It may have expired, and may be of a former authority.
+// CheckRenewal says why a branch's chain cannot be renewed, or returns nil. It may have expired,
+// may have been dated in the future by a wrong clock, and may be of a former authority.
 // Under a stolen one a signature proves nothing, so there the certificate must be on record: as issued by hand, or as
 // that of the branch's invitation, whose serial number is joined.
 func (id *Identity) CheckRenewal(chain []*x509.Certificate, joined string) error {
@@ -94,6 +95,9 @@ func (id *Identity) CheckRenewal(chain []*x509.Certificate, joined string) error
 	}
 	if at.After(cert.NotAfter) {
 		at = cert.NotAfter
+	}
+	if at.Before(cert.NotBefore) {
+		at = cert.NotBefore
 	}
 	for _, authority := range b.authorities() {
 		if verifyBranch(chain, authority.Certificate, at) != nil {
