@@ -120,6 +120,9 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
+	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
+		return nil, err
+	}
 	n.standing, err = n.readStandingFile()
 	if err != nil {
 		return nil, err
