@@ -62,7 +62,7 @@ func (s *Server) Authorize(r *http.Request, right Right) error {
 	who := callerOf(r)
 	switch {
 	case s.tokens == nil:
-		return checkLocal(r, right)
+		return s.checkLocal(r, right)
 	case right == Public:
 		return nil
 	case who.name == "":
@@ -90,8 +90,8 @@ func (s *Server) Asker(r *http.Request) string {
 var sameOrigin http.CrossOriginProtection
 
 // checkLocal guards a loopback listener that has no tokens. Whoever is on the
-// machine is trusted, but the web pages in their browser are not.
-func checkLocal(r *http.Request, right Right) error {
+// machine is trusted, but the web pages in their browser are not, nor the visitors of their proxies.
+func (s *Server) checkLocal(r *http.Request, right Right) error {
 	// A page can point its own name at 127.0.0.1, and so count as the same origin.
 	if !isLoopbackName(r.Host) {
 		return Problemf(http.StatusForbidden, "without --tokens this node answers only as localhost or a loopback address, not as %q", r.Host)
@@ -100,7 +100,10 @@ func checkLocal(r *http.Request, right Right) error {
 	if right == Public && r.Header.Get("Sec-Fetch-Dest") == "document" {
 		return nil
 	}
-	return checkOrigin(r)
+	if err := checkOrigin(r); err != nil || right == Public {
+		return err
+	}
+	return s.checkDirect(r)
 }
 
 // checkOrigin refuses a request that a page of another origin has caused.
@@ -119,6 +122,7 @@ func isLoopbackName(host string) bool {
 		host = name
 	}
 	addr, err := netip.ParseAddr(strings.Trim(host, "[]"))
+	// Browsers do not take ::ffff:127.0.0.1 for loopback, and so do not tell it which site a request is from.
 	// Only HTTP/1.0 health checks send no Host, and never a browser.
-	return host == "" || strings.EqualFold(host, "localhost") || err == nil && addr.IsLoopback()
+	return host == "" || strings.EqualFold(host, "localhost") || err == nil && addr.IsLoopback() && !addr.Is4In6()
 }

@@ -135,6 +135,8 @@ type conn struct {
 	// secured is set once the server has read a request, and so the handshake is over.
 	secured                     atomic.Bool
 	heard, hasCore, hasDeadline atomic.Bool
+	// direct is set once the other end is known not to be a proxy's.
+	direct atomic.Bool
 
 	cost   int // 0 unless it is open and anonymous
 	source *source

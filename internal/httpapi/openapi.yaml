@@ -5,7 +5,7 @@ info:
   description: |
     Updates go to a **branch**, and questions to a **coordinator**. Each operation is tagged with the nodes that serve it.
 
-    A node on a loopback address needs no token. Any other needs TLS and a bearer token with the right that the
+    A node on a loopback address needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
     An unknown parameter is an error. Replies may gain fields, and a long one is in gzip if the caller accepts that and is on another machine.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"time"
 
@@ -57,6 +58,9 @@ type Server struct {
 	signIn      *signIn
 	audit       *auditLog
 
+	// knowsOwners means that the kernel tells who has the other end of a connection.
+	knowsOwners bool
+
 	debugPages []debugPage
 	requests   *prometheus.CounterVec
 	seconds    *prometheus.HistogramVec
@@ -76,15 +80,18 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 		return nil, errors.New("--tls-cert and --tls-key go together")
 	}
 	if config.TLSCert != "" {
-		s.certificate, err = watch(log, loadCertificate, config.TLSCert, config.TLSKey)
+		s.certificate, err = watch(log, keepLastGood, loadCertificate, config.TLSCert, config.TLSKey)
 		if err != nil {
 			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 		ExportExpiry(registry, "https", func() time.Time { return s.certificate.get().Leaf.NotAfter })
 	}
 	if config.Tokens != "" {
-		s.tokens, err = watch(log, parseTokens, config.Tokens)
-		if err != nil {
+		s.tokens, err = watch(log, keepWhatParses, parseTokens, config.Tokens)
+		// A line that a running node passes over must not stop its next start.
+		if err != nil && len(s.tokens.value) > 0 {
+			log.Error(string(keepWhatParses), "files", config.Tokens, "error", err)
+		} else if err != nil {
 			return nil, fmt.Errorf("--tokens: %w", err)
 		}
 	}
@@ -100,6 +107,13 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 	tcp, err := net.ListenTCP("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if s.tokens == nil {
+		_, err := socketOwner(addrPort(tcp.Addr()), netip.AddrPort{})
+		// A system that cannot tell must still serve its own programs. Where it can, any later failure refuses the request.
+		if s.knowsOwners = err == nil; err != nil {
+			log.Warn("this system does not tell which program is calling, so a proxy that adds no header passes for a local program: if one runs here, give --tokens", "error", err)
+		}
 	}
 	s.listener = newListener(tcp, s.certificate != nil, registry)
 	s.requests = promauto.With(registry).NewCounterVec(prometheus.CounterOpts{

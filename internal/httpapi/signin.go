@@ -144,20 +144,21 @@ type profile struct {
 
 // UnmarshalJSON adds the claims of an ID token, or of the user info. An address counts only if the same claims verify it.
 func (p *profile) UnmarshalJSON(text []byte) error {
-	var claims struct {
-		Email string `json:"email"`
-		// Some providers quote the first, and do not put a single group in a list.
-		Verified any `json:"email_verified"`
-		Groups   any `json:"groups"`
-	}
+	// A struct would also take "Email" or "Groups", which are other claims, and may be ones that people set for themselves.
+	var claims map[string]any
 	if err := json.Unmarshal(text, &claims); err != nil {
 		return err
 	}
-	if claims.Verified == true || claims.Verified == "true" {
-		p.address = cmp.Or(p.address, lowerASCII(claims.Email))
+	if claims["sub"] != p.subject {
+		return errors.New("its claims name more than one subject")
 	}
-	groups, _ := claims.Groups.([]any)
-	for _, group := range append(groups, claims.Groups) {
+	// Some providers quote email_verified, and do not put a single group in a list.
+	if verified := claims["email_verified"]; verified == true || verified == "true" {
+		address, _ := claims["email"].(string)
+		p.address = cmp.Or(p.address, lowerASCII(address))
+	}
+	groups, _ := claims["groups"].([]any)
+	for _, group := range append(groups, claims["groups"]) {
 		if name, ok := group.(string); ok {
 			p.groups = append(p.groups, name)
 		}

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -29,34 +31,42 @@ type Token struct {
 // bits, so it needs no salt, and the file is of no use to one who reads it.
 type tokenSet map[[sha256.Size]byte]Token
 
-func parseTokens(files [][]byte) (tokenSet, error) {
-	tokens := tokenSet{}
+// parseTokens returns the tokens of all lines that parse, and the error of the first that does not.
+func parseTokens(files [][]byte) (tokens tokenSet, first error) {
+	tokens = tokenSet{}
 	for i, line := range strings.Split(string(files[0]), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
-		if len(fields) != 3 && len(fields) != 4 {
-			return nil, fmt.Errorf("line %d: want NAME RIGHTS SHA-256 [EXPIRY], as 'treetop token' writes", i+1)
+		if err := tokens.add(fields); err != nil && first == nil {
+			first = fmt.Errorf("line %d: %w", i+1, err)
 		}
-		rights, err := ParseRights(strings.Split(fields[1], ","))
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
-		}
-		hash, err := hex.DecodeString(fields[2])
-		if err != nil || len(hash) != sha256.Size {
-			return nil, fmt.Errorf("line %d: the third field must be the token's SHA-256 in hexadecimal", i+1)
-		}
-		token := Token{Name: fields[0], Rights: rights}
-		if len(fields) == 4 {
-			token.Expires, err = time.Parse(time.RFC3339, fields[3])
-			if err != nil {
-				return nil, fmt.Errorf("line %d: the expiry must be a time such as 2027-06-30T00:00:00Z", i+1)
-			}
-		}
-		tokens[[sha256.Size]byte(hash)] = token
 	}
-	return tokens, nil
+	return tokens, first
+}
+
+func (tokens tokenSet) add(fields []string) error {
+	if len(fields) != 3 && len(fields) != 4 {
+		return errors.New("want NAME RIGHTS SHA-256 [EXPIRY], as 'treetop token' writes")
+	}
+	rights, err := ParseRights(strings.Split(fields[1], ","))
+	if err != nil {
+		return err
+	}
+	hash, err := hex.DecodeString(fields[2])
+	if err != nil || len(hash) != sha256.Size {
+		return errors.New("the third field must be the token's SHA-256 in hexadecimal")
+	}
+	token := Token{Name: fields[0], Rights: rights}
+	if len(fields) == 4 {
+		token.Expires, err = time.Parse(time.RFC3339, fields[3])
+		if err != nil {
+			return errors.New("the expiry must be a time such as 2027-06-30T00:00:00Z")
+		}
+	}
+	tokens[[sha256.Size]byte(hash)] = token
+	return nil
 }
 
 // ParseRights checks the names of one or more rights.
@@ -85,6 +95,10 @@ func AddToken(path string, token Token) (secret string, err error) {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	// Otherwise taking back a failed line could cut off another that was added meanwhile.
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", path, err)
+	}
 	old, err := io.ReadAll(file)
 	if err != nil {
 		return "", err
@@ -114,7 +128,12 @@ func AddToken(path string, token Token) (secret string, err error) {
 		line += " " + token.Expires.UTC().Format(time.RFC3339)
 	}
 	if _, err := fmt.Fprintln(file, lead+line); err != nil {
+		// A full disk may have taken part of the line.
+		return "", errors.Join(err, file.Truncate(int64(len(old))))
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
 		return "", err
 	}
-	return secret, file.Sync()
+	return secret, errors.Join(file.Sync(), dir.Sync(), dir.Close())
 }

@@ -11,30 +11,41 @@ import (
 
 const rereadEvery = time.Second
 
+// A fallback is what becomes of a watched value when its files cannot be read or parsed, in the words of the log.
+type fallback string
+
+const (
+	// keepLastGood is for what a node shows to others.
+	keepLastGood fallback = "cannot use a changed file, so its last good contents stay in force"
+	// keepWhatParses is for whom a node trusts: nothing stays in force that the files do not hold now.
+	keepWhatParses fallback = "cannot use all of a file, so only the lines that can be read are in force"
+)
+
 // A watched value is parsed from some small files, and again when they change.
-// A change that does not parse is logged, and the last good value stays.
 type watched[T any] struct {
-	paths []string
-	parse func(files [][]byte) (T, error)
-	log   *slog.Logger
+	paths    []string
+	parse    func(files [][]byte) (T, error)
+	fallback fallback
+	log      *slog.Logger
 
 	mu    sync.Mutex
 	read  time.Time
-	files [][]byte
+	files [][]byte // nil while they cannot be read
 	value T
 }
 
-func watch[T any](log *slog.Logger, parse func([][]byte) (T, error), paths ...string) (*watched[T], error) {
-	w := &watched[T]{paths: paths, parse: parse, log: log}
+func watch[T any](log *slog.Logger, fallback fallback, parse func([][]byte) (T, error), paths ...string) (*watched[T], error) {
+	w := &watched[T]{paths: paths, parse: parse, fallback: fallback, log: log}
 	return w, w.reread()
 }
 
 func (w *watched[T]) get() T {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Since(w.read) >= rereadEvery {
-		if err := w.reread(); err != nil {
-			w.log.Error("cannot use a changed file, so its last good contents stay in force", "files", w.paths, "error", err)
+	// A file that an editor has moved away for a moment counts again as soon as it is back.
+	if missing := w.files == nil; missing || time.Since(w.read) >= rereadEvery {
+		if err := w.reread(); err != nil && (!missing || w.files != nil) {
+			w.log.Error(string(w.fallback), "files", w.paths, "error", err)
 		}
 	}
 	return w.value
@@ -46,15 +57,19 @@ func (w *watched[T]) reread() (err error) {
 	for i, path := range w.paths {
 		files[i], err = os.ReadFile(path)
 		if err != nil {
-			return err
+			files = nil
+			break
 		}
 	}
-	if slices.EqualFunc(files, w.files, bytes.Equal) {
-		return nil
+	var value T
+	if err == nil {
+		if slices.EqualFunc(files, w.files, bytes.Equal) {
+			return nil
+		}
+		value, err = w.parse(files)
 	}
 	w.files = files
-	value, err := w.parse(files)
-	if err == nil {
+	if err == nil || w.fallback == keepWhatParses {
 		w.value = value
 	}
 	return err

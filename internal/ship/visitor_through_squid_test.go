@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
@@ -47,9 +46,6 @@ shutdown_lifetime 0 seconds
 // and with no tokens, and Squid fetches for its visitors whatever address they name.
 func TestAVisitorOfSquidCannotReachTheBranchBesideIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 44) {
-		return
-	}
 	squid := launchtest.Need(t, "squid")
 	check := func(err error) {
 		t.Helper()

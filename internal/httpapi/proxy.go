@@ -1,0 +1,171 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/user"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A listener without tokens trusts the programs on its machine. A cache is one of those, but it
+// fetches for strangers, so the listener must tell its requests from the rest. Most proxies say so in
+// the request. Since any of them can be set not to, the kernel is also asked who has the other end
+// of the connection, which no visitor can change.
+
+var (
+	// proxyHeaders are added by proxies, and never by a program that calls for itself.
+	proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip", "X-Varnish", "Proxy-Connection", "Surrogate-Capability"}
+	// proxyAccounts are the users as which distributions run caches and web servers.
+	proxyAccounts = []string{"proxy", "squid", "www-data", "nginx", "http", "www", "wwwrun", "apache", "varnish", "vcache", "haproxy", "tinyproxy", "privoxy", "caddy", "trafficserver", "ats"}
+	// proxyUIDs are the fixed numbers of proxy, squid, www-data and apache, for a container that does not know its host's users.
+	proxyUIDs = []uint32{13, 23, 33, 48}
+	// proxyPrograms are the names of their processes. Varnish's worker is cache-main.
+	proxyPrograms = []string{"squid", "squid3", "nginx", "openresty", "varnishd", "cache-main", "apache2", "httpd", "haproxy", "tinyproxy", "privoxy", "caddy", "envoy", "traefik", "traffic_server"}
+
+	// errNoOwner means that no process has a socket open, as after a peer has hung up.
+	errNoOwner = errors.New("no program on this machine has the other end of its connection")
+)
+
+const nobody = 65534
+
+// An owner is what the kernel knows of a socket: the user who made it, and the inode by which processes hold it.
+type owner struct{ uid, inode uint32 }
+
+// checkDirect refuses a request that a proxy has passed on.
+func (s *Server) checkDirect(r *http.Request) error {
+	err := proxyMark(r)
+	if err == nil && s.knowsOwners {
+		err = connOf(r).checkPeer()
+	}
+	if err != nil {
+		return Problemf(http.StatusForbidden, "without --tokens this node serves only programs that call it directly, and this request may be that of a proxy's visitor: %v. Call it directly as another user, or give it --tokens and show one", err)
+	}
+	return nil
+}
+
+// proxyMark says what in a request shows a proxy, or returns nil.
+func proxyMark(r *http.Request) error {
+	for _, name := range proxyHeaders {
+		if r.Header[name] != nil {
+			return fmt.Errorf("it has the header %s", name)
+		}
+	}
+	// A relay may pass on the calls of this machine's own programs. Forging that gains nothing over leaving the header out.
+	if slices.ContainsFunc(r.Header["X-Forwarded-For"], func(from string) bool { return from != "127.0.0.1" && from != "::1" }) {
+		return errors.New("it has the header X-Forwarded-For")
+	}
+	if !strings.HasPrefix(r.RequestURI, "/") {
+		return errors.New("its target is a whole URL")
+	}
+	return nil
+}
+
+// checkPeer says why the other end may be a proxy's, or returns nil. A connection that has passed is not checked again.
+func (c *conn) checkPeer() error {
+	if c.direct.Load() {
+		return nil
+	}
+	peer, err := socketOwner(addrPort(c.RemoteAddr()), addrPort(c.LocalAddr()))
+	if err == nil {
+		err = peer.checkAccount()
+	}
+	if err == nil {
+		err = peer.checkProgram()
+	}
+	if err == nil {
+		// A proxy that hung up meanwhile was not found among the socket's holders.
+		_, err = socketOwner(addrPort(c.RemoteAddr()), addrPort(c.LocalAddr()))
+	}
+	c.direct.Store(err == nil)
+	return err
+}
+
+func addrPort(addr net.Addr) netip.AddrPort {
+	ap := addr.(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(ap.Addr().Unmap(), ap.Port())
+}
+
+// checkAccount refuses the users that proxies run as. It works where other users' processes are hidden, as under the systemd units.
+func (o owner) checkAccount() error {
+	if o.uid == 0 || int(o.uid) == os.Geteuid() {
+		return nil
+	}
+	account, err := user.LookupId(strconv.Itoa(int(o.uid)))
+	switch {
+	case errors.As(err, new(user.UnknownUserIdError)), errors.Is(err, os.ErrNotExist):
+		if slices.Contains(proxyUIDs, o.uid) {
+			return fmt.Errorf("it comes from the user %d", o.uid)
+		}
+	case err != nil:
+		return fmt.Errorf("its user cannot be looked up: %w", err)
+	case slices.Contains(proxyAccounts, account.Username):
+		return fmt.Errorf("it comes from the user %s", account.Username)
+	}
+	// Caches that were built from source run as nobody, and so do many other programs. Only their processes tell them apart.
+	if _, err := os.Stat("/proc/1/comm"); o.uid == nobody && err != nil {
+		return errors.New("it comes from the user nobody")
+	}
+	return nil
+}
+
+// checkProgram refuses a socket that a proxy's process holds. If the node may not see which
+// sockets such a process holds, it refuses all of that user's, unless the user is root.
+func (o owner) checkProgram() error {
+	pids, err := namesIn("/proc")
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("the machine's programs cannot be listed: %w", err)
+	}
+	socket := fmt.Sprintf("socket:[%d]", o.inode)
+	for _, pid := range pids {
+		if pid[0] < '0' || pid[0] > '9' {
+			continue
+		}
+		dir := "/proc/" + pid
+		// A process that has ended or is hidden has no name.
+		comm, _ := os.ReadFile(dir + "/comm")
+		name := strings.TrimSpace(string(comm))
+		if !slices.Contains(proxyPrograms, name) {
+			continue
+		}
+		held, err := holds(dir, socket)
+		if held || err != nil && o.uid != 0 && runsAs(dir, o.uid) {
+			return fmt.Errorf("it comes from %s, or from its user", name)
+		}
+	}
+	return nil
+}
+
+// holds reports whether the process whose folder in /proc is dir has a file open.
+func holds(dir, file string) (bool, error) {
+	fds, err := namesIn(dir + "/fd")
+	for _, fd := range fds {
+		target, linkErr := os.Readlink(dir + "/fd/" + fd)
+		if target == file || errors.Is(linkErr, os.ErrPermission) {
+			return target == file, linkErr
+		}
+	}
+	return false, err
+}
+
+// runsAs reports whether any of a process's user ids is uid. One that is ending has no memory, hides its files from all, and does not count.
+func runsAs(dir string, uid uint32) bool {
+	status, _ := os.ReadFile(dir + "/status")
+	_, rest, _ := strings.Cut(string(status), "\nUid:")
+	ids, _, _ := strings.Cut(rest, "\n")
+	return strings.Contains(rest, "\nVmSize:") && slices.Contains(strings.Fields(ids), strconv.Itoa(int(uid)))
+}
+
+func namesIn(path string) ([]string, error) {
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return dir.Readdirnames(0)
+}
