@@ -111,7 +111,8 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 	if s.tokens == nil {
 		_, err := socketOwner(addrPort(tcp.Addr()), netip.AddrPort{})
 		// A system that cannot tell must still serve its own programs. Where it can, any later failure refuses the request.
-		if s.knowsOwners = err == nil; err != nil {
+		s.knowsOwners = err == nil
+		if err != nil {
 			log.Warn("this system does not tell which program is calling, so a proxy that adds no header passes for a local program: if one runs here, give --tokens", "error", err)
 		}
 	}
