@@ -276,6 +276,9 @@ func (e *Engine) Item(ctx context.Context, q *schedule.Question) (answer.Lookup,
 	return outcome.Look(terms, e.config.Secret, e.config.Counters)
 }
 
+// Outdate keeps all that has been asked of the branches so far from serving a later question.
+func (e *Engine) Outdate() { e.locked(func(time.Time) { e.scheduler.Outdate() }) }
+
 // Underway describes the questions that are waiting for their answers.
 func (e *Engine) Underway() (underway []client.Progress) {
 	e.locked(func(now time.Time) { underway = e.scheduler.Underway(now) })

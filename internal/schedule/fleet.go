@@ -80,7 +80,7 @@ type fleet struct {
 	// branches is by number, and roster by place.
 	branches, roster []*branch
 	numbers          map[string]int
-	// era rises when the roster changes or a loss is accepted. No question is served by a job of an earlier one.
+	// era rises when the roster changes, a loss is accepted or Outdate is called. No question is served by a job of an earlier one.
 	era int
 	// The rest describes the links that are up and have not slowed. share is their mean share.
 	share float64
@@ -91,6 +91,9 @@ type fleet struct {
 }
 
 var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}
+
+// Outdate keeps every job that has started by now from serving a later question, whatever its MaxAge.
+func (s *Scheduler) Outdate() { s.era++ }
 
 // Observe replaces what is known of the fleet. Call it about once a second, and when the roster has changed.
 func (s *Scheduler) Observe(f Fleet) {
