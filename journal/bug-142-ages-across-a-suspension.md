@@ -4,8 +4,10 @@
 
 **Cause.** Both went by Go's monotonic clock, which stops while the host is suspended.
 
-**Fix.** A standing answer is dated by the uptime, which runs on. Before each question the coordinator compares the two clocks, and cuts `max_age` to the time since it last found the uptime ahead by over 0.1 s.
+**Fix.** A standing answer is dated by the uptime, which runs on. Before each question the coordinator compares the two clocks, and if the uptime has gained over 0.1 s, the scheduler lets no pass that has already started serve a later question.
 
-**Test.** `TestMaxAgeCountsTheTimeThatTheHostWasSuspended` and `TestAStandingAnswerAgesWhileTheHostIsSuspended`, in `internal/coordinator`. They move the uptime; no real host was suspended.
+A first fix cut `max_age` to the time since the suspension was noticed, or since the first question. But the scheduler read its clock a little later, so a good answer was now and then refused: the test failed 3 times in 144 on a busy core. It now passed 288 times there.
+
+**Test.** `TestMaxAgeCountsTheTimeThatTheHostWasSuspended` and `TestAStandingAnswerAgesWhileTheHostIsSuspended`, in `internal/coordinator`. `TestASlowReadingOfTheUptimeIsNoSuspension` is beside them. They move the uptime; no real host was suspended.
 
 **Cost.** After even a short suspension, each question is asked afresh once. Only Linux has such an uptime here, so other systems gain nothing.

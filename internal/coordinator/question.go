@@ -92,7 +92,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	q.MaxAge = min(q.MaxAge, n.suspensions.awake(n.config.Uptime))
+	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
 	answer, err := n.engine.Top(ctx, &q.Question, q.plan)
 	if err != nil {
 		return nil, explain(err)

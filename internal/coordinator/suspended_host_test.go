@@ -63,3 +63,21 @@ func TestAStandingAnswerAgesWhileTheHostIsSuspended(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowReadingOfTheUptimeIsNoSuspension(t *testing.T) {
+	var slow atomic.Bool
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0, func(c *coordinator.Config) {
+		c.Uptime = func() uptime.Reading {
+			now := uptime.Now()
+			if !slow.Swap(true) {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return now
+		}
+	}), r.branch("b1")
+	b.send("p", 1, "/a", 1)
+	c.awaitTop("", "exact /a=1")
+	b.send("p", 2, "/a", 1)
+	c.want("max_age=1h", "exact /a=1")
+}
