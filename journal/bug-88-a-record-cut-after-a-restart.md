@@ -14,4 +14,4 @@ The judge allowed for that in two ways, and both missed:
 
 **Test.** `bench.TestARecordKnowsWhenItMayLackAcknowledgements`, with the times of a failed run.
 
-**Cost.** If a record ends within ten seconds of a lost host's return, that host's snapshots may be up to 1,000 batches past the record. They are still recounted.
+**Cost.** If a record ends within ten seconds of a lost host's return, that host's snapshots may be up to 1,000 batches past the record. So may every branch's, if it ends within a phase, where the first allowance now always holds. They are still recounted, and held against all that was acknowledged before the question.

@@ -16,6 +16,8 @@ import (
 const (
 	// silence is how long a host may send no bulletin before it is taken to be lost.
 	silence = 10 * time.Second
+	// notice is how long before new conditions begin the hub tells of them.
+	notice = 2 * bulletinEvery
 	// clockDrift allows for two hosts' clocks running apart during a run.
 	clockDrift = 20 * time.Millisecond
 	// hostLost is the Kind of an Outage from a host's last bulletin until it is ready again.
@@ -233,15 +235,17 @@ func (h *hub) servingBranches() (branches []int, loaded int64) {
 }
 
 // inflict has all hosts mend their faults and start those of c, unless they are the present ones.
-// The hosts need time to hear of it, so it names a start a little ahead, and returns at that time.
+// The hosts need time to hear of it, so it names a start a little ahead. A busy host may be later still,
+// so it returns only when all have said that they have begun, or have had as long again to say so.
 func (h *hub) inflict(c Conditions) {
 	h.mu.Lock()
 	if c != h.conditions {
-		h.conditions, h.change, h.changed = c, h.change+1, time.Now().Add(2*bulletinEvery)
+		h.conditions, h.change, h.changed = c, h.change+1, time.Now().Add(notice)
 	}
 	start := h.changed
 	h.mu.Unlock()
 	time.Sleep(time.Until(start))
+	h.await(context.Background(), notice, func(r *remoteHost) bool { return !r.serving() || r.last.Change == h.change })
 }
 
 // read returns a reading for each host, which is empty if the host gives none in time.
@@ -305,10 +309,14 @@ func (h *hub) acknowledgedAfter(counts []int) [][]int64 {
 
 // confirm waits until every branch has acknowledged one more batch. A branch takes
 // a batch only if it holds all earlier ones, so that shows that it has lost none.
+// A host that is still starting again is waited for too, since its branches are the likeliest to have lost some.
 func (h *hub) confirm(ctx context.Context, patience time.Duration) {
 	since := time.Now().UnixMilli()
 	h.await(ctx, patience, func(r *remoteHost) bool {
-		return !r.serving() || !slices.ContainsFunc(r.branches, func(b int) bool { return len(h.acked[b]) == 0 || h.acked[b][len(h.acked[b])-1] <= since })
+		if !r.serving() {
+			return r.lost.IsZero()
+		}
+		return !slices.ContainsFunc(r.branches, func(b int) bool { return len(h.acked[b]) == 0 || h.acked[b][len(h.acked[b])-1] <= since })
 	})
 }
 

@@ -48,6 +48,8 @@ type bulletin struct {
 	Branches []acknowledgements
 	Outages  []Outage
 	Trouble  string
+	// Change is that of the orders whose conditions have begun on the host.
+	Change uint64
 	// Reading, if it is set, answers the orders that had this ReadingNumber.
 	Reading       *Reading
 	ReadingNumber int
@@ -162,15 +164,21 @@ func (m *member) serve(ctx context.Context, host *Host, log io.Writer, ready fun
 
 	for !o.Stop {
 		b.Reading = nil
-		if b.Ready {
+		switch {
+		case b.Ready && o.Change != b.Change:
 			if err := o.Conditions.validate(); err != nil {
 				return err
 			}
-			host.weather.join(o.Conditions, o.Change, time.Now().Add(-o.Age))
-		}
-		if b.Ready && o.ReadingNumber != b.ReadingNumber {
+			// From the start on, join returns only when the first faults are in force. The hub waits to hear of that.
+			start := time.Now().Add(-o.Age)
+			if !sleepUntil(ctx, start) {
+				return ctx.Err()
+			}
+			host.weather.join(o.Conditions, o.Change, start)
+			b.Change = o.Change
+		case b.Ready && o.ReadingNumber != b.ReadingNumber:
 			b.Reading, b.ReadingNumber = new(host.readMeters(o.Period)), o.ReadingNumber
-		} else {
+		default:
 			select {
 			case err := <-loaded:
 				if err != nil {
