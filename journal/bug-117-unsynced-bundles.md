@@ -6,6 +6,6 @@
 
 **Fix.** The coordinators' bundle and each replacement are synced before they are published. `pki issue` syncs the rest before it succeeds.
 
-**Test.** None cuts the power. `strace` shows the calls.
+**Test.** `TestWhatThePKIAndTokenCommandsWriteSurvivesAPowerCut` runs the commands under `strace`, and checks that each file and folder is synced after its last change, and each replacement before it is published.
 
 **Cost.** One `fsync` for each new bundle, and four for each that is replaced.
