@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -94,7 +95,8 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if r.Header.Get(client.OverflowHeader) == "true" {
 		batch.AllowOverflow()
 	}
-	applied, err := n.store.Apply(r.Context(), batch)
+	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
+	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
 	if err != nil {
 		return explain(err)
 	}
