@@ -46,6 +46,8 @@ type listener struct {
 	// cores limits how many TLS handshakes compute at once. It is nil without TLS.
 	cores   chan struct{}
 	evicted prometheus.Counter
+	// programs is used only without tokens.
+	programs programs
 
 	// mu also guards the accounts in each conn and source.
 	mu        sync.Mutex

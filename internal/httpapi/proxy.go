@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // A listener without tokens trusts the programs on its machine. A cache is one of those, but it
@@ -43,6 +44,12 @@ func (s *Server) checkDirect(r *http.Request) error {
 	if err == nil && s.knowsOwners {
 		err = connOf(r).checkPeer()
 	}
+	if errors.Is(err, errNoOwner) {
+		// Nobody is left to read the refusal. Strangers can cause it, so it is logged only now and then.
+		if now, last := time.Now(), s.warnedOfHangUp.Load(); (last == nil || now.Sub(*last) >= time.Minute) && s.warnedOfHangUp.CompareAndSwap(last, &now) {
+			s.log.Warn("refused a request whose sender had hung up, and so may have been a proxy: a program must wait for the reply, or show a token", "route", r.Pattern)
+		}
+	}
 	if err != nil {
 		return Problemf(http.StatusForbidden, "without --tokens this node serves only programs that call it directly, and this request may be that of a proxy's visitor: %v. Call it directly as another user, or give it --tokens and show one", err)
 	}
@@ -71,16 +78,16 @@ func (c *conn) checkPeer() error {
 	if c.direct.Load() {
 		return nil
 	}
-	peer, err := socketOwner(addrPort(c.RemoteAddr()), addrPort(c.LocalAddr()))
+	at, to := addrPort(c.RemoteAddr()), addrPort(c.LocalAddr())
+	peer, err := socketOwner(at, to)
 	if err == nil {
 		err = peer.checkAccount()
 	}
 	if err == nil {
-		err = peer.checkProgram()
-	}
-	if err == nil {
-		// A proxy that hung up meanwhile was not found among the socket's holders.
-		_, err = socketOwner(addrPort(c.RemoteAddr()), addrPort(c.LocalAddr()))
+		err = c.listener.programs.check(peer, func() error {
+			_, err := socketOwner(at, to)
+			return err
+		})
 	}
 	c.direct.Store(err == nil)
 	return err
@@ -112,60 +119,4 @@ func (o owner) checkAccount() error {
 		return errors.New("it comes from the user nobody")
 	}
 	return nil
-}
-
-// checkProgram refuses a socket that a proxy's process holds. If the node may not see which
-// sockets such a process holds, it refuses all of that user's, unless the user is root.
-func (o owner) checkProgram() error {
-	pids, err := namesIn("/proc")
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("the machine's programs cannot be listed: %w", err)
-	}
-	socket := fmt.Sprintf("socket:[%d]", o.inode)
-	for _, pid := range pids {
-		if pid[0] < '0' || pid[0] > '9' {
-			continue
-		}
-		dir := "/proc/" + pid
-		// A process that has ended or is hidden has no name.
-		comm, _ := os.ReadFile(dir + "/comm")
-		name := strings.TrimSpace(string(comm))
-		if !slices.Contains(proxyPrograms, name) {
-			continue
-		}
-		held, err := holds(dir, socket)
-		if held || err != nil && o.uid != 0 && runsAs(dir, o.uid) {
-			return fmt.Errorf("it comes from %s, or from its user", name)
-		}
-	}
-	return nil
-}
-
-// holds reports whether the process whose folder in /proc is dir has a file open.
-func holds(dir, file string) (bool, error) {
-	fds, err := namesIn(dir + "/fd")
-	for _, fd := range fds {
-		target, linkErr := os.Readlink(dir + "/fd/" + fd)
-		if target == file || errors.Is(linkErr, os.ErrPermission) {
-			return target == file, linkErr
-		}
-	}
-	return false, err
-}
-
-// runsAs reports whether any of a process's user ids is uid. One that is ending has no memory, hides its files from all, and does not count.
-func runsAs(dir string, uid uint32) bool {
-	status, _ := os.ReadFile(dir + "/status")
-	_, rest, _ := strings.Cut(string(status), "\nUid:")
-	ids, _, _ := strings.Cut(rest, "\n")
-	return strings.Contains(rest, "\nVmSize:") && slices.Contains(strings.Fields(ids), strconv.Itoa(int(uid)))
-}
-
-func namesIn(path string) ([]string, error) {
-	dir, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer dir.Close()
-	return dir.Readdirnames(0)
 }

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,7 +60,8 @@ type Server struct {
 	audit       *auditLog
 
 	// knowsOwners means that the kernel tells who has the other end of a connection.
-	knowsOwners bool
+	knowsOwners    bool
+	warnedOfHangUp atomic.Pointer[time.Time]
 
 	debugPages []debugPage
 	requests   *prometheus.CounterVec
