@@ -231,21 +231,21 @@ func (v *view) report(number int) *report.Report {
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
 	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
-	covering, lacking := s.covering(j), false
+	bounding, lacking := s.bounding(j), false
 	for i := range branches {
 		b := &branches[i]
 		if b.Number < len(c.totals) {
 			b.Total = c.totals[b.Number]
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
-		b.Other, lacking = bestBound(covering, b.Number, b.Generation), lacking || b.Last == nil
+		b.Other, lacking = newestBound(bounding, j.selection, b.Number, b.Generation), lacking || b.Last == nil
 	}
 	if lacking || !guide.guess.Covers(j.k) {
-		options.Lender = lenderFor(j, covering)
+		options.Lender = lenderFor(j, s.covering(j))
 	}
 }
 
-// covering returns the views whose reports may bound a job's values, with the longest prefixes first.
+// covering returns the views whose selections include a job's, with the longest prefixes first.
 func (s *Scheduler) covering(j *job) (views []*view) {
 	for _, v := range s.all {
 		if v.reports != nil && v.selection.Includes(j.selection) {
@@ -258,14 +258,31 @@ func (s *Scheduler) covering(j *job) (views []*view) {
 	return views
 }
 
-// bestBound returns a branch's newest report among those on the fewest keys, or nil. One from before an accepted loss bounds nothing.
-func bestBound(covering []*view, number int, generation uint64) (best *report.Report) {
-	for _, v := range covering {
-		if best != nil && len(v.selection.Prefix) < len(best.Selection.Prefix) {
-			break
+// bounding returns the views whose reports may bound a job's values. A view whose window has slid on still has
+// the old window's report of a branch that is away, so it is enough that it has a window if the job has one.
+func (s *Scheduler) bounding(j *job) (views []*view) {
+	for _, v := range s.all {
+		moved := v.selection
+		moved.Since, moved.Until = j.selection.Since, j.selection.Until
+		if v.selection.Windowed() != j.selection.Windowed() || !moved.Includes(j.selection) {
+			continue
 		}
+		if v.reports != nil {
+			views = append(views, v)
+		}
+		if v.next != nil {
+			views = append(views, v.next)
+		}
+	}
+	slices.SortFunc(views, func(a, b *view) int { return cmp.Or(b.read.Compare(a.read), cmp.Compare(a.tag, b.tag)) })
+	return views
+}
+
+// newestBound returns a branch's newest report that includes a selection, or nil. One from before an accepted loss bounds nothing.
+func newestBound(views []*view, selection item.Selection, number int, generation uint64) (best *report.Report) {
+	for _, v := range views {
 		r := v.report(number)
-		if r != nil && r.Selection == v.selection && r.Generation >= generation && r.Supersedes(best) {
+		if r != nil && r.Generation >= generation && r.Supersedes(best) && r.Selection.Includes(selection) {
 			best = r
 		}
 	}
