@@ -2,10 +2,12 @@ package schedule
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -63,7 +65,8 @@ func (key viewKey) name() string {
 	return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprintf("%#v", key)).Bytes())
 }
 
-// Unsaved returns the files that are due. If the process is stopping, the views that bound all others are due at once.
+// Unsaved returns the files that are due. If the process is stopping, so is whatever has
+// a branch's newest report, since the next process would otherwise go back to an older one.
 func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 	for _, key := range s.forgotten {
 		files = append(files, File{Name: key.name()})
@@ -77,20 +80,30 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		h.Branches = names
 		files = append(files, File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }})
 	}
-	for _, v := range s.all {
+	views := maps.Values(s.all)
+	// A stop may be cut short, so the views that are worth most go first.
+	if stopping {
+		views = slices.Values(s.byWorth(now))
+	}
+	for v := range views {
 		pause := saveEvery + savePerBranch*time.Duration(len(v.reports))
 		if !v.standing {
 			pause *= 4
 		}
 		// The first reports come before the guess, which is what makes the view familiar.
 		deeper := v.guess.Covers(v.savedK + 1)
-		if !v.unsaved || now.Sub(v.saved) < pause && !deeper && !(v.standing && (stopping || v.gained && now.Sub(v.saved) > pause/16)) {
-			continue
-		}
-		// The standing views and the catalogues bound every view that has no window.
+		due := v.unsaved && (stopping || now.Sub(v.saved) >= pause || deeper || v.standing && v.gained && now.Sub(v.saved) > pause/16)
+		// The standing views and the catalogues bound every view that has no window and no depth.
+		whole := v.regular() || v.selection.Windowed() || v.selection.Depth != 0
 		var reports []*report.Report
-		for i := 0; (v.regular() || v.selection.Windowed()) && i < len(v.reports); i++ {
+		for i := 0; whole && due && i < len(v.reports); i++ {
 			reports = append(reports, v.reports[i].Report)
+		}
+		if !whole && stopping {
+			reports = s.newerThanStanding(v)
+		}
+		if !due && reports == nil {
+			continue
 		}
 		guess := v.guess
 		v.unsaved, v.gained, v.saved = false, false, now
@@ -100,13 +113,25 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		add(header{View: new(v.key), Selection: v.selection, Slides: v.slides, K: v.k, Asks: v.asks, Asked: v.asked}, func(w io.Writer) error { return plan.WriteView(w, guess, reports) })
 	}
 	for i := range s.counters {
-		if c := &s.counters[i]; c.unsaved && !stopping {
+		if c := &s.counters[i]; c.unsaved {
 			catalogue := c.catalogue
 			c.unsaved = false
 			add(header{Counter: i, Surveyed: slices.Clone(c.surveyed), Outlined: slices.Clone(c.outlined)}, func(w io.Writer) error { return plan.WriteCatalogue(w, catalogue) })
 		}
 	}
 	return files
+}
+
+// newerThanStanding returns, by the branch's number, those of a view's reports that its counter's standing view does not supersede. It is nil if there are none.
+func (s *Scheduler) newerThanStanding(v *view) (reports []*report.Report) {
+	standing := cmp.Or(s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}], v)
+	for number, r := range v.reports {
+		if r.Report != nil && (standing == v || r.Supersedes(standing.report(number))) {
+			reports = append(reports, make([]*report.Report, number+1-len(reports))...)
+			reports[number] = r.Report
+		}
+	}
+	return reports
 }
 
 // Load takes back a file, which the caller has checked for damage. It is called before any other method.
