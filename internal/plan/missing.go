@@ -5,16 +5,10 @@ import (
 	"github.com/fernway/treetop/internal/report"
 )
 
-// standIn returns the report that bounds branch b at an earlier snapshot, or nil. Its listing counts as
-// a report on the question's prefix, unless another report shows that the branch has since doubled.
+// standIn returns the newest report that bounds branch b at an earlier snapshot, or nil. Its listing counts as a report on the question's prefix.
 func (q *Query) standIn(b int) (best *report.Report) {
 	m := &q.members[b]
-	reports := []*report.Report{m.Last, m.Other}
-	_, surveyed, _ := q.Catalogue.Surveyed(m.Number)
-	if !q.admits(b, m.Other) || m.Other.Total <= 2*surveyed || m.Other.Selection == q.Selection {
-		reports = append(reports, q.Catalogue.report(m.Number, q.Selection.Prefix))
-	}
-	for _, r := range reports {
+	for _, r := range []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)} {
 		if q.admits(b, r) && r.Supersedes(best) {
 			best = r
 		}

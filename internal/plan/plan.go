@@ -88,7 +88,7 @@ type Branch struct {
 	// Generation is how many of its losses have been accepted.
 	Generation uint64
 	// Last is the view's newest report of the branch, and the base of its next. It may be on an earlier window.
-	// Other is its best in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
+	// Other is its newest in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
 	Last, Other *report.Report
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64

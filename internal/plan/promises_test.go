@@ -296,14 +296,12 @@ func TestAnOutlineBoundsAMissingBranchUnderANarrowPrefix(t *testing.T) {
 }
 
 // The branch has a listing, a report on the question's keys and one on all keys, in every order of age.
-func TestAMissingBranchCountsAtItsNewestReportOnTheSameKeys(t *testing.T) {
+func TestAMissingBranchCountsAtItsNewestReportOnTheSameKeysOrMore(t *testing.T) {
 	for _, order := range []string{"low", "lwo", "olw", "owl", "wlo", "wol"} {
 		d, want := skewedDesk(), 0
 		for _, kind := range order {
 			d.sites[3].add(map[string]uint64{"/0/late": 1})
-			if kind != 'w' {
-				want = d.sites[3].seq()
-			}
+			want = d.sites[3].seq()
 			switch kind {
 			case 'l':
 				d.survey(t, 1)

@@ -48,20 +48,23 @@ func (r *Report) IsBaseFor(epoch uint64) bool {
 }
 
 // Supersedes reports whether r is to bound a missing branch in place of another report, which may be nil. Both cover the question.
-// The one on fewer keys wins, since larger items set the other's threshold. Then the later snapshot does, and then the lower threshold.
+// The later snapshot wins, however loose its bounds: an older one could make a row certain that is known to have lost its place.
+// Of two on the same batches, the one on fewer keys wins, since larger items set the other's threshold, and then the lower threshold.
 func (r *Report) Supersedes(other *Report) bool {
 	if other == nil {
 		return true
 	}
-	if r.Selection != other.Selection {
-		narrower := len(r.Selection.Prefix) - len(other.Selection.Prefix)
-		return narrower > 0 || narrower == 0 && other.Selection.PrefixOnly()
+	order := cmp.Compare(r.Snapshot.Seq, other.Snapshot.Seq)
+	taken := cmp.Compare(r.Snapshot.TakenAtMillis, other.Snapshot.TakenAtMillis)
+	if r.Snapshot.Epoch != other.Snapshot.Epoch {
+		// Those from an archive do not say when they were asked for. Seq goes on across restarts, while a clock may be set back.
+		return cmp.Or(r.Asked.Compare(other.Asked), order, taken) > 0
 	}
-	if r.Snapshot.Epoch == other.Snapshot.Epoch {
-		return cmp.Or(cmp.Compare(r.Snapshot.Seq, other.Snapshot.Seq), cmp.Compare(other.Threshold, r.Threshold)) > 0
+	if order != 0 || r.Selection == other.Selection {
+		return cmp.Or(order, cmp.Compare(other.Threshold, r.Threshold), taken) > 0
 	}
-	// Those from an archive have only the branch's word for their age.
-	return cmp.Or(r.Asked.Compare(other.Asked), cmp.Compare(r.Snapshot.TakenAtMillis, other.Snapshot.TakenAtMillis)) > 0
+	narrower := len(r.Selection.Prefix) - len(other.Selection.Prefix)
+	return narrower > 0 || narrower == 0 && other.Selection.PrefixOnly()
 }
 
 // Bytes is the memory that the report holds. Names that it shares with the
