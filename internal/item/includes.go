@@ -1,6 +1,9 @@
 package item
 
-import "strings"
+import (
+	"strings"
+	"sync"
+)
 
 // Includes reports whether every item of another selection is one of s, with the same value. What bounds
 // the items of s then bounds those of the other. Groups depend on the prefix and the filter, so only
@@ -21,9 +24,13 @@ func (s Selection) Includes(other Selection) bool {
 func (s Selection) PrefixOnly() bool { return s.Filter == (Filter{}) && s.Depth == 0 }
 
 // MayHave reports whether a text can be that of one of the selection's items. A group's text need not pass the filter, as its keys do.
-func (s Selection) MayHave(text string) bool {
+func (s Selection) MayHave(text string) bool { return s.Sieve()(text) }
+
+// Sieve returns MayHave for many texts: it makes the filter's matcher only once, when that is first needed.
+func (s Selection) Sieve() func(text string) bool {
 	if s.Filter == (Filter{}) || s.Depth != 0 {
-		return strings.HasPrefix(text, s.Prefix)
+		return func(text string) bool { return strings.HasPrefix(text, s.Prefix) }
 	}
-	return s.Matcher().Keeps([]byte(text))
+	matcher := sync.OnceValue(s.Matcher)
+	return func(text string) bool { return matcher().Keeps([]byte(text)) }
 }
