@@ -12,7 +12,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/wire"
@@ -70,9 +69,6 @@ func (r *rig) misreadingBranch(name string, change func(*wire.Read)) node {
 // has a large item that a question's filter or prefix rules out, and lists it all the same. It may be believed, or be listed as
 // missing, but the branches that have answered truly must not be listed in its place.
 func TestABranchThatIgnoresAFilterGetsNoOtherListedAsMissing(t *testing.T) {
-	if knownbug.Open(t, 55) {
-		return
-	}
 	r := newRig(t, 1, "h1", "h2", "x1")
 	r.check(os.WriteFile(r.path("roster.csv"), []byte("name,kbps\nh1,128\nh2,100000\nx1,100000\n"), 0o600))
 	c := r.coordinator(0)

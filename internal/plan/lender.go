@@ -54,7 +54,7 @@ func (q *Query) lentCandidates() (candidates []candidate) {
 		}
 	}
 	for i, id := range names.IDs() {
-		if key := q.key(id); totals[i] > 0 && key != "" && q.Selection.MayHave(key) {
+		if totals[i] > 0 && q.key(id) != "" {
 			total, spread := float64(totals[i])*float64(len(q.members))/float64(len(reports)), float64(holders[i])/float64(len(reports))
 			candidates = append(candidates, candidate{id: id, lower: totals[i], low: total, high: total, spread: spread, lent: true})
 		}

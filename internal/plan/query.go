@@ -55,6 +55,8 @@ type Query struct {
 	rounds
 	Options
 	question *proof.Question
+	// mayHave says whether a key can be in the selection.
+	mayHave  func(key string) bool
 	k, depth int
 	// names are the items that the newest reports were asked for.
 	names *proof.Names
@@ -76,7 +78,7 @@ type Query struct {
 // NewQuery returns a job that finds the top k.
 func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
 	q := &Query{rounds: newRounds(fleet, branches), Options: options, k: k, depth: max(k, options.Depth), names: proof.NoNames}
-	q.also = options.Also
+	q.also, q.mayHave = options.Also, options.Selection.Sieve()
 	q.question = q.newQuestion(options.Selection, options.Start)
 	return q
 }
@@ -176,11 +178,15 @@ func (q *Query) bestReports() []*report.Report {
 	return reports
 }
 
-// key returns the key of an item, or "".
+// key returns the key of an item, or "". One that the selection rules out counts as unknown: a branch that
+// claims the item is then asked for its key, and is refused whether it sends that or withholds it.
 func (q *Query) key(id item.ID) string {
 	key := cmp.Or(q.keys[id], q.Guess.key(id), q.Lender.Guess.key(id))
 	if key == "" {
 		key = q.Catalogue.key(id)
+	}
+	if key == "" || !q.mayHave(key) {
+		return ""
 	}
 	return key
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -208,7 +207,7 @@ var (
 	errContradiction = errors.New("it contradicted what it said in an earlier round")
 	errWithheld      = errors.New("it withheld a key")
 	errEmptyPage     = errors.New("it sent an empty page")
-	errOutside       = errors.New("it sent a key that does not have the question's prefix")
+	errOutside       = errors.New("it sent a key that the question's prefix or filter rules out")
 )
 
 // Read checks one page of the reply. Whatever a branch sends, the result is
@@ -273,7 +272,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	if err := r.readListed(reply, tell, secret, bits); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkPrefix()); err != nil {
+	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkSelected()); err != nil {
 		return nil, err
 	}
 	if reply.More && len(reply.Listed)+len(reply.Keys) == 0 {
@@ -377,15 +376,15 @@ func (r *Request) describePage(reply *Reply, number int) error {
 	return nil
 }
 
-// checkPrefix returns an error if some key in the reply does not have the prefix that was asked for.
-func (reply *Reply) checkPrefix() error {
-	prefix := reply.Selection.Prefix
-	outside := func(e proof.Entry) bool { return e.Key != "" && !strings.HasPrefix(e.Key, prefix) }
+// checkSelected returns an error if some key in the reply cannot be in the selection that was asked for.
+func (reply *Reply) checkSelected() error {
+	mayHave := reply.Selection.Sieve()
+	outside := func(e proof.Entry) bool { return e.Key != "" && !mayHave(e.Key) }
 	if slices.ContainsFunc(reply.Listed, outside) || reply.Leaders != nil && slices.ContainsFunc(reply.Leaders.Entries, outside) {
 		return errOutside
 	}
 	for _, key := range reply.Keys {
-		if !strings.HasPrefix(key, prefix) {
+		if !mayHave(key) {
 			return errOutside
 		}
 	}
