@@ -64,6 +64,10 @@ func ReadView(r io.Reader, numbers []int) (g *Guess, reports map[int]*report.Rep
 		}
 		g.setThreshold(numbers[number], threshold{t.Ceilings, t.Level, true})
 	}
+	// Every branch would refuse so many names, and so the guess would never be replaced.
+	if len(a.Names) > report.MaxNames {
+		g = nil
+	}
 	saved, err := report.ReadReports(decoder)
 	reports = map[int]*report.Report{}
 	for number, r := range saved {

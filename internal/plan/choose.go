@@ -24,6 +24,9 @@ const (
 // maxNames bounds the items that are named for the top k.
 func maxNames(k int) int { return min(4*k+spareNames, report.MaxNames/2) }
 
+// mostGuessNames bounds the names that a guess gathers over time. A branch refuses more than report.MaxNames.
+func mostGuessNames(k int) int { return 2 * maxNames(k) }
+
 // nameForm returns the form for so many names among the fleet's items. Those of a second round come from the branches' leaders, and
 // a rogue could claim an id that is almost another's. So they are salted.
 func (q *Query) nameForm(names int, items float64) report.Form {

@@ -129,7 +129,7 @@ func (g *Guess) setThreshold(number int, t threshold) {
 func (g *Guess) naming(keys map[item.ID]string) *Guess {
 	next, ids := *g, slices.Clip(g.names.IDs())
 	for id := range keys {
-		if _, named := g.names.Index(id); !named && len(ids) < 2*maxNames(g.K) {
+		if _, named := g.names.Index(id); !named && len(ids) < mostGuessNames(g.K) {
 			ids = append(ids, id)
 		}
 	}

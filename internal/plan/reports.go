@@ -49,7 +49,10 @@ func (q *Query) nameTheListed() {
 	best := q.leadingCandidates(maxNames(q.depth))
 	idle := fractionOf(kthOf(best, q.depth, candidate.proven), idleFraction)
 	busy := sort.Search(len(best), func(i int) bool { return best[i].lower < idle })
-	q.names = proof.NewNames(append(idsOf(best[:min(len(best), busy+harmlessNames)]), q.names.IDs()...))
+	best = best[:min(len(best), busy+harmlessNames)]
+	// The old names stay as far as a guess has room, the largest first. Those that go are bounded like any unnamed item.
+	old := merged(nil, q.known, mostGuessNames(q.depth)-len(best))
+	q.names = proof.NewNames(idsOf(slices.Concat(best, old)))
 	q.Guess = q.newGuess(q.names, q.Newcomers.latest())
 	for _, m := range q.members {
 		q.Guess.setThreshold(m.Number, threshold{set: true})
