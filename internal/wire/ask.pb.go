@@ -49,7 +49,9 @@ type Ask struct {
 	LeaderKeys uint32 `protobuf:"varint,12,opt,name=leader_keys,json=leaderKeys,proto3" json:"leader_keys,omitempty"`
 	// A bit for each of some other counters. Their values go beside those of the report's names, and of the
 	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
-	Also          uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
+	Also uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
+	// After the values of values_of, send the value of the item with each of these ids, which follow one another.
+	ValuesOfIds   []byte `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Ask) GetAlso() uint32 {
 		return x.Also
 	}
 	return 0
+}
+
+func (x *Ask) GetValuesOfIds() []byte {
+	if x != nil {
+		return x.ValuesOfIds
+	}
+	return nil
 }
 
 // OutlineAsk asks for the ceilings of the largest items in each of some directories.
@@ -485,7 +494,7 @@ type Tell struct {
 	Total   float32  `protobuf:"fixed32,2,opt,name=total,proto3" json:"total,omitempty"`
 	Leaders *Leaders `protobuf:"bytes,3,opt,name=leaders,proto3" json:"leaders,omitempty"`
 	Listed  *Entries `protobuf:"bytes,4,opt,name=listed,proto3" json:"listed,omitempty"`
-	// One for each of values_of.
+	// One for each of values_of, and then of values_of_ids.
 	Values []uint64    `protobuf:"varint,5,rep,packed,name=values,proto3" json:"values,omitempty"`
 	Report *Difference `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// A key is on the same page as its entry, if it has one.
@@ -920,7 +929,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\"\xad\x03\n" +
+	"\task.proto\x12\ftreetop.wire\"\xd1\x03\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -938,7 +947,8 @@ const file_ask_proto_rawDesc = "" +
 	"\aoutline\x18\v \x01(\v2\x18.treetop.wire.OutlineAskR\aoutline\x12\x1f\n" +
 	"\vleader_keys\x18\f \x01(\rR\n" +
 	"leaderKeys\x12\x12\n" +
-	"\x04also\x18\x18 \x01(\rR\x04also\".\n" +
+	"\x04also\x18\x18 \x01(\rR\x04also\x12\"\n" +
+	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\".\n" +
 	"\n" +
 	"OutlineAsk\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\"U\n" +
