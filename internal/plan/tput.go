@@ -9,9 +9,13 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// maxSurvivorBytes bounds the keys that TPUT's last round sends to each branch.
-// On data without skew every key survives, and the question is over budget.
-const maxSurvivorBytes = 8 << 20
+const (
+	// maxSurvivorBytes bounds the keys that TPUT's last round sends to each branch.
+	// On data without skew every key survives, and the question is over budget.
+	maxSurvivorBytes = 8 << 20
+	// A key of over longKey bytes goes as its id, and counts as that long. So several times MaxK always fit.
+	longKey = 256
+)
 
 // TPUT is the three-phase algorithm of Cao and Wang (2004), with whole keys
 // and one threshold for all. It is the yardstick for every other plan.
@@ -58,9 +62,12 @@ func (p *TPUT) Next() *Round {
 	return nil
 }
 
+// leadersHaveKeys is false if k keys might not fit one message. The second round, which has pages, then lists the leaders again with theirs.
+func (p *TPUT) leadersHaveKeys() bool { return p.k <= report.MaxKeyedLeaders }
+
 func (p *TPUT) askLeaders() *Round {
 	return p.askAll("leaders", func(int, *member) *Read {
-		return newRead(&wire.Ask{Leaders: uint32(p.k), WholeKeys: true}, 0, float64(p.k*keyBytes))
+		return newRead(&wire.Ask{Leaders: uint32(p.k), WholeKeys: p.leadersHaveKeys()}, 0, float64(p.k*keyBytes))
 	})
 }
 
@@ -85,6 +92,9 @@ func (p *TPUT) askAbove() *Round {
 	p.list = proof.NewList(p.question, p.floors, p.sift)
 	p.list.Open(present, proof.Everything)
 	round := p.askAll("above threshold", func(b int, m *member) *Read {
+		if !p.leadersHaveKeys() {
+			return newRead(&wire.Ask{WholeKeys: true, List: &wire.List{Above: p.floors[b]}}, 0, report.PageBytes)
+		}
 		if m.leaders().Rest <= floor {
 			_ = p.list.Page(b, m.said.LeadersPage()) // if it is refused, the verdict has the branch missing
 			return nil
@@ -105,7 +115,7 @@ func (p *TPUT) sift(subtotals []*proof.Subtotal) []*proof.Subtotal {
 	for i, t := range subtotals {
 		if p.list.Upper(t) >= p.interim.Tau && room > 0 {
 			subtotals[i], subtotals[keep] = subtotals[keep], t
-			keep, room = keep+1, room-len(t.Entry().Key)
+			keep, room = keep+1, room-min(len(t.Entry().Key), longKey)
 		}
 	}
 	return subtotals[:keep]
@@ -119,23 +129,28 @@ func (p *TPUT) askSurvivors() *Round {
 		p.result.OverBudget = p.present()
 		return nil
 	}
-	keys, bytes := make([][][]byte, len(p.members)), make([]int, len(p.members))
+	keys, ids, bytes := make([][][]byte, len(p.members)), make([][]byte, len(p.members)), make([]int, len(p.members))
 	for _, t := range survivors {
 		key, holders := []byte(t.Entry().Key), slices.Sorted(slices.Values(t.Holders()))
 		for b := range p.members {
-			if len(holders) > 0 && int(holders[0]) == b {
+			switch {
+			case len(holders) > 0 && int(holders[0]) == b:
 				holders = holders[1:]
-			} else if p.floors[b] > 0 {
+			case p.floors[b] == 0:
+			case len(key) > longKey:
+				ids[b] = t.Entry().ID.Append(ids[b])
+			default:
 				keys[b], bytes[b] = append(keys[b], key), bytes[b]+len(key)
 			}
 		}
 	}
 	return p.askAll("survivors", func(b int, _ *member) *Read {
-		if keys[b] == nil {
+		values := len(keys[b]) + len(ids[b])/item.IDBytes
+		if values == 0 {
 			return nil
 		}
-		read := newRead(&wire.Ask{ValuesOf: keys[b]}, float64(bytes[b]), float64(len(keys[b])*valueBytes))
-		read.Values = len(keys[b])
+		read := newRead(&wire.Ask{ValuesOf: keys[b], ValuesOfIds: ids[b]}, float64(bytes[b]+len(ids[b])), float64(values*valueBytes))
+		read.Values = values
 		return read
 	})
 }

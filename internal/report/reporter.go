@@ -40,6 +40,8 @@ const (
 	PageBytes = 16 << 10
 	// unpagedBytes bounds a reply that may not be paged.
 	unpagedBytes = 15 << 20
+	// MaxKeyedLeaders is how many leaders fit such a reply with their keys, however long those are.
+	MaxKeyedLeaders = unpagedBytes / (item.MaxKeyBytes + 16)
 )
 
 var errTooLarge = errors.New("the reply would be too large")
@@ -65,7 +67,8 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, a
 
 func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
 	if ask == nil || max(ask.Leaders, ask.LeaderKeys, ask.List.GetSkipLeaders(), ask.Report.GetFallbackLeaders()) > MaxLeaders ||
-		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings {
+		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
+		len(ask.ValuesOfIds)%item.IDBytes != 0 {
 		return errMalformed
 	}
 	bits, o := item.FingerprintBits-int(ask.SpareBits), others{item.CounterSet(ask.Also), also}
@@ -101,8 +104,8 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	if ask.Rising != 0 {
 		tell.Rising = r.watches.rising(t, ask.Rising, bits)
 	}
-	for _, key := range ask.ValuesOf {
-		tell.Values = append(tell.Values, t.Value(r.secret.ID(key)))
+	for _, id := range valuedBy(ask, r.secret) {
+		tell.Values = append(tell.Values, t.Value(id))
 	}
 	p := pager{table: t, others: o, ask: ask, page: tell, pageBytes: r.pageBytes, send: send}
 	if ask.List != nil && len(ask.List.Under) == 0 {

@@ -146,7 +146,7 @@ type Reply struct {
 	// ListedAlso has their other counters.
 	ListedAlso proof.Columns
 	Keys       map[item.ID]string
-	// Values are those of the ask's ValuesOf or Lookup.
+	// Values are those of the ask's ValuesOf and ValuesOfIds, or of its Lookup.
 	Values []uint64
 	// Rising has the level by which the item under each fingerprint has risen. It is a hint, and bounds nothing.
 	Rising []proof.Ceiling
@@ -169,10 +169,21 @@ func (reply *Reply) LeadersPage() proof.Page {
 	return proof.Page{Source: reply.Source, Opening: proof.Everything, Bits: reply.bits, Floor: reply.Leaders.Rest, Entries: reply.Leaders.Entries}
 }
 
-// Given returns the items of the ask's ValuesOf, with their values.
+// valuedBy returns the items whose values an ask is for, in the order of the reply.
+func valuedBy(ask *wire.Ask, secret item.Secret) (ids []item.ID) {
+	for _, key := range ask.GetValuesOf() {
+		ids = append(ids, secret.ID(key))
+	}
+	for id := range slices.Chunk(ask.GetValuesOfIds(), item.IDBytes) {
+		ids = append(ids, item.ReadID(id))
+	}
+	return ids
+}
+
+// Given returns the items of the ask's ValuesOf and ValuesOfIds, with their values.
 func (reply *Reply) Given(secret item.Secret) (entries []proof.Entry) {
-	for i, key := range reply.ask.GetValuesOf() {
-		entries = append(entries, proof.Entry{ID: secret.ID(key), Value: reply.Values[i]})
+	for i, id := range valuedBy(reply.ask, secret) {
+		entries = append(entries, proof.Entry{ID: id, Value: reply.Values[i]})
 	}
 	return entries
 }
@@ -215,7 +226,7 @@ var (
 func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	ask, tell, bits := r.Ask, page.Tell, item.FingerprintBits-int(r.Ask.SpareBits)
 	// A branch that looks up a key does nothing else, so its silence would pass for an empty list.
-	if page.Read.GetAsk() != ask || ask.Lookup != nil && (ask.List != nil || ask.ValuesOf != nil) {
+	if page.Read.GetAsk() != ask || ask.Lookup != nil && (ask.List != nil || ask.ValuesOf != nil || ask.ValuesOfIds != nil) {
 		return nil, errUnasked
 	}
 	if tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) || tell.More && !ask.Paged ||
