@@ -8,7 +8,8 @@ import (
 // What a stage will take is only an estimate, and an estimate must not cost an exact answer.
 // So a stage that looks too long for the budget is still tried, unless it looks hopeless. The
 // scheduler ends it if it really is too long. Only if the answer then turns out
-// inexact are the branches whose part looked too long listed as over budget.
+// inexact for that reason are branches listed as over budget: those that the stage
+// lost, or, if it was not tried in full, those whose part looked too long.
 
 const (
 	// doubt is the factor by which an estimate may be too high.
@@ -30,6 +31,22 @@ type shortfall struct {
 	asked []int
 	// cutDown means that stage 2 was cut down. Stage 3 then looks dearer than it would be with a longer wait, so it does not raise needed.
 	cutDown bool
+	// skimped means that stage 3 asked for less than is sure to be enough.
+	skimped bool
+	// risked has the branches whose part of stage 3 looked too long because of the outlier's survivors, and that were asked for it even so.
+	risked []int
+}
+
+// reviewShortfall forgets a shortfall that the replies have refuted: nothing was left out because of it, and all who were asked have answered.
+func (q *Query) reviewShortfall() {
+	if s := q.shortfall; s != nil && !s.cutDown && !s.skimped && len(q.lostOf(s.asked)) == 0 {
+		q.shortfall = nil
+	}
+}
+
+// lostOf returns those of some branches that are absent by now.
+func (q *Query) lostOf(branches []int) []int {
+	return slices.DeleteFunc(slices.Clone(branches), func(b int) bool { return !q.members[b].Absent })
 }
 
 // fits reports whether a stage of so many seconds seems to fit what is left of the budget.
@@ -43,9 +60,14 @@ func (q *Query) mayFit(c cost) bool {
 	if q.fits(q.slowest(c)) {
 		return true
 	}
-	s := q.shortfall
-	harmless := !s.outlier || !slices.ContainsFunc(q.present(), func(b int) bool { return b != s.blamed[0] && !q.fits(c(q.members[b].Link, b)) })
-	return harmless && q.slowest(c) <= doubt*q.Budget
+	return (!q.shortfall.outlier || len(q.strained(c)) == 0) && q.isWithinDoubt(c)
+}
+
+func (q *Query) isWithinDoubt(c cost) bool { return q.slowest(c) <= doubt*q.Budget }
+
+// strained returns the present branches, other than the outlier, whose part of a stage does not seem to fit.
+func (q *Query) strained(c cost) []int {
+	return slices.DeleteFunc(q.present(), func(b int) bool { return b == q.shortfall.blamed[0] || q.fits(c(q.members[b].Link, b)) })
 }
 
 // spend counts a round that has begun against the budget.
@@ -88,7 +110,7 @@ func (q *Query) fallShort(c cost, then float64) {
 // blameOutlier puts all the blame on the present branch with the largest part, if that is outsized and takes
 // over three quarters of what the others leave of a limit.
 // Otherwise a branch that lies could have every slow link listed as over budget.
-func (q *Query) blameOutlier(limit float64, part func(b int) float64) {
+func (q *Query) blameOutlier(limit float64, part func(b int) float64) (found bool) {
 	present := q.present()
 	var sum, most float64
 	var outlier int
@@ -100,9 +122,11 @@ func (q *Query) blameOutlier(limit float64, part func(b int) float64) {
 		}
 	}
 	others := sum - most
-	if others < limit && most > 0.75*(limit-others) && most*float64(len(present)-1) > outsized*others {
+	found = others < limit && most > 0.75*(limit-others) && most*float64(len(present)-1) > outsized*others
+	if found {
 		q.shortfall.blamed, q.shortfall.outlier = []int{outlier}, true
 	}
+	return found
 }
 
 // affordableCeilings returns how many ceilings a link may carry in a stage that has been cut down.
@@ -120,8 +144,29 @@ func (q *Query) overBudget() (branches []int, needed float64) {
 		q.fallShort(q.listingCost(q.keySize()), 0)
 	}
 	s := q.shortfall
-	if lost := slices.DeleteFunc(s.asked, func(b int) bool { return !q.members[b].Absent }); len(lost) > 0 {
+	if lost := q.lostOf(s.asked); len(lost) > 0 && len(q.spared()) == 0 {
 		return lost, s.needed
 	}
+	if len(q.absent) > 0 && len(q.spared()) == 0 && q.isClosed() {
+		return nil, 0
+	}
 	return s.blamed, s.needed
+}
+
+// isClosed reports whether the present branches have said all that the proof needs of them.
+func (q *Query) isClosed() bool {
+	if q.listedAll || len(q.lacking) > 0 || q.slack(q.tau) == 0 {
+		return q.listedAll
+	}
+	survivors, all := q.peaksAbove(q.slack(q.tau))
+	return all && len(survivors) == 0
+}
+
+// spared returns the branches that were lost while they listed an outlier's survivors. The answer does without that list, and
+// lists the outlier in their place. They count by their reports, which are on their pinned snapshots.
+func (q *Query) spared() []int {
+	if q.shortfall == nil {
+		return nil
+	}
+	return q.lostOf(q.shortfall.risked)
 }

@@ -55,12 +55,20 @@ func (q *Query) askToClose() *Round {
 	if enough && q.survivors <= q.fewSurvivors() || q.fits(q.slowest(sure.cost)) {
 		return sure.ask()
 	}
-	q.cannotClose(sure.cost)
+	crowded := q.cannotClose(sure.cost)
 	likely, enough := q.opening(q.likelyTau(), true)
 	if enough && q.slowest(likely.cost) < q.slowest(sure.cost) {
-		sure = likely
+		sure, q.shortfall.skimped = likely, true
+	}
+	// An honest branch may have thousands of survivors of its own, so only trying can show that they are too many.
+	if crowded && q.isWithinDoubt(sure.cost) {
+		q.shortfall.risked = q.strained(sure.cost)
+		round := sure.ask()
+		round.Trial = true
+		return round
 	}
 	if !q.mayFit(sure.cost) {
+		q.shortfall.skimped = true
 		return q.askForTheBest()
 	}
 	return sure.ask()
@@ -96,13 +104,14 @@ func (q *Query) dropped() proof.Row {
 
 // cannotClose notes a last stage that does not seem to fit. One branch is blamed if its threshold leaves
 // no slack, or if there are more survivors than could be named and its ceilings alone make most of them.
-func (q *Query) cannotClose(c cost) {
+// Crowded means the second.
+func (q *Query) cannotClose(c cost) (crowded bool) {
 	q.fallShort(c, 0)
 	q.blameOutlier(float64(q.tau), func(b int) float64 { return float64(q.sum.Cover(b).Threshold) })
 	if q.survivors <= maxNames(q.depth) {
-		return
+		return false
 	}
-	q.blameOutlier(float64(q.survivors), func(b int) (surviving float64) {
+	return q.blameOutlier(float64(q.survivors), func(b int) (surviving float64) {
 		cover := q.sum.Cover(b)
 		for _, c := range cover.Ceilings.Unpack() {
 			if c.Level().Ceiling()-cover.Threshold >= q.slack(q.tau) {

@@ -46,6 +46,8 @@ type Round struct {
 	Reads []*Read
 	// Paged says that a reply may have several pages.
 	Paged bool
+	// Trial means that one branch has made the round look too long for the others. To be late in it shows nothing about them.
+	Trial bool
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
 }

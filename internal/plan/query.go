@@ -103,6 +103,7 @@ func (q *Query) nextRound() *Round {
 		return q.askFirst()
 	}
 	q.listing = false
+	q.reviewShortfall()
 	q.assess(q.bestReports())
 	if len(q.present()) == 0 || q.count == 3 {
 		return nil
@@ -229,6 +230,10 @@ func (q *Query) conclude() {
 	}
 	if len(q.result.OverBudget) > 0 {
 		evidence.GivenUp = slices.Concat(q.absent, q.result.OverBudget)
+		if spared := q.spared(); len(spared) > 0 {
+			evidence.List = nil
+			evidence.GivenUp = slices.DeleteFunc(evidence.GivenUp, func(b int) bool { return slices.Contains(spared, b) })
+		}
 		q.result.Verdict = q.sum.Judge(q.k, evidence)
 	}
 	if q.GuessLater && q.count == 1 {
