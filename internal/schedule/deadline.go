@@ -149,7 +149,7 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		c := r.calls[member]
 		s.settle(now, r, member, tooLate)
 		if c != nil {
-			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && now.Sub(c.sent) >= defaultBudget && !c.branch.replied.After(c.sent)
+			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && !r.trial && now.Sub(c.sent) >= defaultBudget && !c.branch.replied.After(c.sent)
 			s.abandon(c)
 		}
 	}

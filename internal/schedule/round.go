@@ -15,6 +15,8 @@ import (
 type round struct {
 	job   *job
 	paged bool
+	// trial is as in a plan.Round.
+	trial bool
 	// selection is the job's, as all the reads carry it.
 	selection *wire.Selection
 	// reads, awaited and calls are by member. A member is awaited until it has answered
@@ -56,7 +58,7 @@ func (s *Scheduler) startRounds(now time.Time) {
 func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned, n := j.planned, len(j.members)
 	r := &round{
-		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
+		job: j, paged: planned.Paged, trial: planned.Trial, selection: wire.NewSelection(j.selection),
 		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
 		start: now, heard: now, merging: now, deadline: j.roundDeadline(now),
 	}
