@@ -458,7 +458,7 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 			tried++
 			if !result.Exact() {
 				t.Errorf("seed %d: %s takes %.1f s, but with wrong estimates %s is inexact after %.1f s", seed, right.story(), right.seconds, wrong.story(), wrong.seconds)
-			} else if wrong.job.(*Query).shortfall != nil {
+			} else if wrong.job.(*Query).spent > budget {
 				slow++
 			}
 		}
