@@ -13,6 +13,9 @@ import (
 
 // A survey fetches a counter's catalogue, which has a listing for each branch: its largest items, and an outline of the rest.
 // Only the branches whose listings are out of date are asked.
+//
+// A counter that is not in use is surveyed too, since nothing else would bound a branch by it once that is away. It has
+// no watches to tell how its totals change, so its listings are renewed after those of the first counter, and have short outlines.
 const (
 	// A branch is surveyed again when its total has changed by surveyGrowth, or after surveyLife.
 	surveyGrowth, surveyLife = 1.3, time.Hour
@@ -30,7 +33,7 @@ const (
 // change returns by what factor a branch's total has risen or fallen since it was surveyed, or 0 if that is not known.
 func (c *counter) change(number int) float64 {
 	_, total, listed := c.catalogue.Surveyed(number)
-	if !listed || number >= len(c.totals) || c.totals[number] == 0 {
+	if !c.inUse || !listed || number >= len(c.totals) || c.totals[number] == 0 {
 		return 0
 	}
 	return max(c.totals[number]/total, total/c.totals[number])
@@ -41,7 +44,7 @@ func (c *counter) change(number int) float64 {
 func (c *counter) worthOutlining(now time.Time, number int) bool {
 	_, total, _ := c.catalogue.Surveyed(number)
 	lasting := c.change(number) < math.Sqrt(surveyGrowth) || now.Sub(c.surveyed[number]) > outlineEvery
-	return total > 0 && lasting && now.Sub(c.outlined[number]) > outlineEvery
+	return c.inUse && total > 0 && lasting && now.Sub(c.outlined[number]) > outlineEvery
 }
 
 // lacksOutline reports whether a branch's listing has no full outline, and one is worth fetching.
@@ -50,7 +53,10 @@ func (c *counter) lacksOutline(now time.Time, number int) bool {
 }
 
 // isStale reports whether a branch needs a new listing, if its total may change by some factor.
-func (c *counter) isStale(now time.Time, number int, growth float64) bool {
+func (s *Scheduler) isStale(now time.Time, c *counter, number int, growth float64) bool {
+	if first := s.counters[0].surveyed; !c.inUse && number < len(first) && first[number].After(c.surveyed[number]) {
+		return true
+	}
 	_, _, listed := c.catalogue.Surveyed(number)
 	return !listed || now.Sub(c.surveyed[number]) > surveyLife || c.change(number) > growth || c.lacksOutline(now, number)
 }
@@ -77,7 +83,7 @@ func (s *Scheduler) awaitsLinkTests(now time.Time) bool {
 func (s *Scheduler) isSurveyDue(now time.Time, c *counter) bool {
 	stale, poorlyBounded := 0, false
 	for _, b := range s.roster {
-		if b.Absence != nil || b.Untested || b.isLagging() || !c.isStale(now, b.number, surveyGrowth) {
+		if b.Absence != nil || b.Untested || b.isLagging() || !s.isStale(now, c, b.number, surveyGrowth) {
 			continue
 		}
 		stale++
@@ -102,7 +108,7 @@ func (s *Scheduler) lacksCatalogue(c *counter) bool {
 // survey renews a counter's catalogue for the branches whose listings are out of date, if that is due.
 func (s *Scheduler) survey(now time.Time, i int) {
 	c := &s.counters[i]
-	if !c.inUse || c.surveying || now.Before(c.nextSurvey) {
+	if c.surveying || now.Before(c.nextSurvey) {
 		return
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
@@ -111,14 +117,15 @@ func (s *Scheduler) survey(now time.Time, i int) {
 		return
 	}
 	// A survey can hold a fifth of the memory for a minute, so counters take turns unless one has no usable catalogue.
-	if slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) && !s.lacksCatalogue(c) {
+	needed := c.inUse && s.lacksCatalogue(c)
+	if slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) && !needed {
 		return
 	}
 	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Branches that are halfway to being stale are asked too.
-		if j.absences[place] == nil && (!c.isStale(now, b.number, math.Sqrt(surveyGrowth)) || b.Slowed) {
+		if j.absences[place] == nil && (!s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) || b.Slowed) {
 			j.absences[place] = notAsked
 		}
 		full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number)
@@ -127,7 +134,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 		}
 	}
 	// Without a catalogue questions take several times the bytes, and would starve a survey in the background.
-	if s.lacksCatalogue(c) {
+	if needed {
 		j.priority = Ordinary
 	}
 	c.surveying = true

@@ -41,7 +41,7 @@ type upkeep struct {
 
 // A counter is what all views of one counter share.
 type counter struct {
-	// inUse means that it has a standing view, watches and surveys.
+	// inUse means that it has a standing view, watches and full outlines.
 	inUse bool
 
 	catalogue      *plan.Catalogue
