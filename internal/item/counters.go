@@ -10,7 +10,7 @@ import (
 func DefaultCounters() []string { return []string{"requests", "bytes_saved", "misses", "bytes_missed"} }
 
 // ReadyCounters is how many of a fleet's counters, from the first, are kept ready for questions
-// whether anyone asks or not. The others cost nothing between questions until they are ranked by.
+// whether anyone asks or not. Until they are ranked by, the others are only surveyed, so that they bound a branch that goes away.
 const ReadyCounters = 2
 
 // Extends reports whether a list of counters is an earlier one, or that with more at its end.
