@@ -2,6 +2,7 @@ package plan
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 func TestASavedGuessWithMoreNamesThanABranchAcceptsIsDropped(t *testing.T) {
@@ -40,6 +42,26 @@ func TestTPUTAsksForTheValuesOfMoreLongKeysThanFitAMessage(t *testing.T) {
 	}
 	if down := r.rounds[2].Reads[1].Down; down > maxSurvivorBytes {
 		t.Errorf("the last round sends %.0f bytes", down)
+	}
+}
+
+// At so large a k the leaders come without keys, and count only when they are listed again, or given in the last round.
+func TestTPUTRefusesABranchThatTakesBackItsLeaders(t *testing.T) {
+	const k = report.MaxKeyedLeaders + 1
+	for name, value := range map[string]uint64{"in its list": 1e9, "in the last round": 3} {
+		d := newDesk(tabulate(2, k+10, "/%05d", func(i, b int) uint64 { return []uint64{value, 1e6 + uint64(i)}[b] }), plainLink)
+		branches := d.branches(0)
+		r := d.run(d.tput(0, k, branches, .5), 0, branches)
+		r.rogue = func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
+			if ask.List != nil {
+				return []*wire.Tell{{}}
+			}
+			clear(pages[0].Values)
+			return pages
+		}
+		if r.finish(t, k); !errors.Is(r.refused, errTakenBack) {
+			t.Errorf("%s: got %v", name, r.refused)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -32,8 +33,10 @@ type TPUT struct {
 	alpha    float64
 	list     *proof.List
 	floors   []uint64
-	interim  Interim
-	result   Result
+	// owed counts the leaders that each branch has still to list again.
+	owed    map[int]int
+	interim Interim
+	result  Result
 }
 
 // NewTPUT returns a job that finds the top k by classic TPUT. Of the options it takes the Selection, the Start, and 0 < Alpha ≤ 1.
@@ -85,7 +88,7 @@ func (p *TPUT) askAbove() *Round {
 	p.interim = Interim{Tau: kth(totals, p.k), Candidates: len(sums)}
 	present := p.present()
 	floor := min((fractionOf(p.interim.Tau, p.alpha)-1)/uint64(max(1, len(present))), item.MaxValue)
-	p.floors = make([]uint64, len(p.members))
+	p.floors, p.owed = make([]uint64, len(p.members)), map[int]int{}
 	for _, b := range present {
 		p.floors[b] = min(floor, p.members[b].leaders().Rest)
 	}
@@ -93,6 +96,7 @@ func (p *TPUT) askAbove() *Round {
 	p.list.Open(present, proof.Everything)
 	round := p.askAll("above threshold", func(b int, m *member) *Read {
 		if !p.leadersHaveKeys() {
+			p.owed[b] = p.leadersAmong(b, m.leaders().Entries)
 			return newRead(&wire.Ask{WholeKeys: true, List: &wire.List{Above: p.floors[b]}}, 0, report.PageBytes)
 		}
 		if m.leaders().Rest <= floor {
@@ -155,15 +159,39 @@ func (p *TPUT) askSurvivors() *Round {
 	})
 }
 
-// Accept implements Job.
+// leadersAmong counts the entries that are leaders of branch b, and above its floor.
+func (p *TPUT) leadersAmong(b int, entries []proof.Entry) (n int) {
+	for _, e := range entries {
+		if value, _ := p.members[b].fresh().Of(e.ID); value > p.floors[b] {
+			n++
+		}
+	}
+	return n
+}
+
+var errTakenBack = errors.New("it took back one of its leaders")
+
+// Accept implements Job. The thresholds rest on the leaders, so a branch that took some back would leave the proof open.
 func (p *TPUT) Accept(b int, reply *report.Reply) error {
 	switch p.stage {
 	case 1:
 		return p.rounds.Accept(b, reply)
 	case 2:
+		if p.owed[b] > 0 {
+			p.owed[b] -= p.leadersAmong(b, reply.Listed)
+		}
+		if p.owed[b] > 0 && !reply.More {
+			return errTakenBack
+		}
 		return p.list.Page(b, reply.Page())
 	}
-	return p.list.Supplement(b, reply.Source, reply.Given(p.Secret))
+	given := reply.Given(p.Secret)
+	for _, e := range given {
+		if least, _ := p.members[b].fresh().Of(e.ID); e.Value < least {
+			return errTakenBack
+		}
+	}
+	return p.list.Supplement(b, reply.Source, given)
 }
 
 // Lose implements Job.

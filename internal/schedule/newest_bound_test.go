@@ -62,6 +62,25 @@ func TestACleanStopKeepsTheNewestReportOfAQuestionThatWasAskedOnce(t *testing.T)
 	}
 }
 
+// Reports are saved now and then, and not before each answer.
+func TestAKilledCoordinatorDoesNotGoBackToAnOlderReport(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 136) {
+		return
+	}
+	w, away := twoRegions(Config{NoUpkeep: true})
+	w.countedAt(t, Question{K: 1}, away)
+	w.countedAt(t, Question{K: 1}, away)
+	files := w.Unsaved(w.now, false)
+	away.count("/0/new", 5_000_000)
+	answer, _ := w.await(t, &Question{K: 1})
+	files = append(files, w.Unsaved(w.now, false)...)
+	w.takeAway(away)
+	if got, used := w.restart(t, files).countedAt(t, Question{K: 1}, away), answer.Snapshots[away.Name].Seq; got != used {
+		t.Errorf("it counts at seq %d, although the same question has had it at %d", got, used)
+	}
+}
+
 func TestAViewThatHasSlidOnStillHasTheNewestReportOfItsOldWindow(t *testing.T) {
 	t.Parallel()
 	w, away := twoRegions(Config{NoUpkeep: true})
