@@ -68,7 +68,7 @@ var plantedBugs = []struct {
 	}},
 	{"bounds a branch by its neighbour's report", OneSnapshot, []Kind{kill, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
-		{"schedule/views.go", "bestBound(covering, b.Number,", "bestBound(covering, b.Number^1,"},
+		{"schedule/views.go", "newestBound(bounding, j.selection, b.Number,", "newestBound(bounding, j.selection, b.Number^1,"},
 	}},
 	{"keeps a branch's first report", NewestReport, []Kind{cutBoth}, []edit{
 		{"schedule/views.go", "old.Report == nil || newer", "old.Report == nil || newer && false"},
