@@ -1,5 +1,7 @@
 # A missing branch counts at its newest report on the same keys
 
+This choice no longer stands: see [bug 43](bug-43-the-newest-snapshot.md).
+
 ## The problem
 
 A missing branch is to be bounded by its own newest report. But if many rows were in doubt, the plan [tried older ones](114-a-guess-that-names-no-winner.md#a-missing-branchs-newest-report-is-not-its-closest), even on the same keys.
