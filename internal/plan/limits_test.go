@@ -59,7 +59,8 @@ func TestTPUTRefusesABranchThatTakesBackItsLeaders(t *testing.T) {
 			clear(pages[0].Values)
 			return pages
 		}
-		if r.finish(t, k); !errors.Is(r.refused, errTakenBack) {
+		r.finish(t, k)
+		if !errors.Is(r.refused, errTakenBack) {
 			t.Errorf("%s: got %v", name, r.refused)
 		}
 	}

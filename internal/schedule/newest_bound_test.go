@@ -115,7 +115,8 @@ func TestEveryCounterBoundsAMissingBranchAndKeepsUpWithItsCounts(t *testing.T) {
 			surveys++
 		}
 	}
-	if w.run(10 * time.Minute); surveys > 0 {
+	w.run(10 * time.Minute)
+	if surveys > 0 {
 		t.Errorf("%d surveys of counts that have not changed", surveys)
 	}
 	w.takeAway(away)
