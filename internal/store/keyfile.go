@@ -240,8 +240,22 @@ func (k *keyFile) eachBinding(i int, buf *[]byte, f func(slot uint32, rank int, 
 	return nil
 }
 
+// keyBuffers spares a long list an allocation for each of its keys, of 128 KiB if they are the longest. It is
+// no sync.Pool, since the race detector makes that drop buffers, and makes each new one very dear.
+var keyBuffers = make(chan []byte, 4)
+
 func (k *keyFile) keyOf(slot uint32) ([]byte, error) {
 	c := keyCursor{file: k}
+	select {
+	case c.blocks.buf = <-keyBuffers:
+	default:
+	}
+	defer func() {
+		select {
+		case keyBuffers <- c.blocks.buf:
+		default:
+		}
+	}()
 	i := max(sort.Search(len(k.firstSlots), func(i int) bool { return k.firstSlots[i] > slot })-1, 0)
 	found := -1
 	err := k.eachBinding(i, &c.blocks.buf, func(other uint32, rank int, _ item.ID) {
