@@ -7,6 +7,8 @@
 **Fix.** Above k = 7,620 the leaders come as ids. The second round, which has pages, lists them again with their keys, and a branch that takes one back is refused.
 The last round names a key of over 256 bytes by its id, in the new field `values_of_ids`.
 
+Under the race detector the test then ran out of its minute on a busy machine, as did the older one on long keys. The store took a new buffer of 128 KiB for each key that it read, and now reuses a few.
+
 **Tests.** `coordinator/tput_long_keys_test.go`, and the two tests of TPUT in `plan/limits_test.go`.
 
 **Cost.** A field on the wire. Above that k, TPUT moves an id and a value more for each leader. It may keep up to 64 MiB of the longest keys, where it kept 8.
