@@ -3,6 +3,8 @@ package plan
 import (
 	"math"
 	"slices"
+
+	"github.com/fernway/treetop/internal/proof"
 )
 
 // What a stage will take is only an estimate, and an estimate must not cost an exact answer.
@@ -33,8 +35,9 @@ type shortfall struct {
 	cutDown bool
 	// skimped means that stage 3 asked for less than is sure to be enough.
 	skimped bool
-	// risked has the branches whose part of stage 3 looked too long because of the outlier's survivors, and that were asked for it even so.
-	risked []int
+	// trial is stage 3, if that looked too long because of the outlier's survivors and was tried even so. before is the sum without it.
+	trial  *Round
+	before *proof.Sum
 }
 
 // reviewShortfall forgets a shortfall that the replies have refuted: nothing was left out because of it, and all who were asked have answered.
@@ -60,15 +63,12 @@ func (q *Query) mayFit(c cost) bool {
 	if q.fits(q.slowest(c)) {
 		return true
 	}
-	return (!q.shortfall.outlier || len(q.strained(c)) == 0) && q.isWithinDoubt(c)
+	s := q.shortfall
+	harmless := !s.outlier || !slices.ContainsFunc(q.present(), func(b int) bool { return b != s.blamed[0] && !q.fits(c(q.members[b].Link, b)) })
+	return harmless && q.isWithinDoubt(c)
 }
 
 func (q *Query) isWithinDoubt(c cost) bool { return q.slowest(c) <= doubt*q.Budget }
-
-// strained returns the present branches, other than the outlier, whose part of a stage does not seem to fit.
-func (q *Query) strained(c cost) []int {
-	return slices.DeleteFunc(q.present(), func(b int) bool { return b == q.shortfall.blamed[0] || q.fits(c(q.members[b].Link, b)) })
-}
 
 // spend counts a round that has begun against the budget.
 func (q *Query) spend(round *Round) {
@@ -162,11 +162,12 @@ func (q *Query) isClosed() bool {
 	return all && len(survivors) == 0
 }
 
-// spared returns the branches that were lost while they listed an outlier's survivors. The answer does without that list, and
+// spared returns the branches that an outlier's survivors were too much for. The answer does without that list, and
 // lists the outlier in their place. They count by their reports, which are on their pinned snapshots.
 func (q *Query) spared() []int {
-	if q.shortfall == nil {
+	s := q.shortfall
+	if s == nil || s.trial == nil {
 		return nil
 	}
-	return q.lostOf(q.shortfall.risked)
+	return slices.DeleteFunc(q.lostOf(s.trial.overran), func(b int) bool { return b == s.blamed[0] })
 }

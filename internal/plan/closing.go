@@ -62,9 +62,8 @@ func (q *Query) askToClose() *Round {
 	}
 	// An honest branch may have thousands of survivors of its own, so only trying can show that they are too many.
 	if crowded && q.isWithinDoubt(sure.cost) {
-		q.shortfall.risked = q.strained(sure.cost)
 		round := sure.ask()
-		round.Trial = true
+		round.Trial, q.shortfall.trial, q.shortfall.before = true, round, q.sum
 		return round
 	}
 	if !q.mayFit(sure.cost) {

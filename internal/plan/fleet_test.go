@@ -123,6 +123,8 @@ type run struct {
 	rand  *rand.Rand
 	// lossRate is the chance that a branch is lost before any one page.
 	lossRate float64
+	// dead has branches that answer nothing from now on.
+	dead []int
 	// rogue, if set, may change the pages of branch 0, whose faults then go to refused instead of failing the test.
 	rogue   func(ask *wire.Ask, pages []*wire.Tell) []*wire.Tell
 	refused error
@@ -202,7 +204,11 @@ func (r *run) step(t failer) bool {
 			r.seconds = max(r.seconds, min(end, r.deadline))
 			if end > r.deadline && len(r.rounds) > 1 {
 				told = nil
+				round.Overran(b)
 			}
+		}
+		if slices.Contains(r.dead, b) {
+			told = nil
 		}
 		waiting, pages[b] = append(waiting, b), told
 	}

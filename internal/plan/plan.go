@@ -48,9 +48,14 @@ type Round struct {
 	Paged bool
 	// Trial means that one branch has made the round look too long for the others. To be late in it shows nothing about them.
 	Trial bool
+	// overran has the branches for which a Trial was too much.
+	overran []int
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
 }
+
+// Overran says that a branch is about to be lost only because the round asks too much. It is not for one that has failed.
+func (r *Round) Overran(b int) { r.overran = append(r.overran, b) }
 
 // A Read is one branch's part in a round.
 type Read struct {

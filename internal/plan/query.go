@@ -230,11 +230,13 @@ func (q *Query) conclude() {
 	}
 	if len(q.result.OverBudget) > 0 {
 		evidence.GivenUp = slices.Concat(q.absent, q.result.OverBudget)
+		sum := q.sum
 		if spared := q.spared(); len(spared) > 0 {
-			evidence.List = nil
+			// A list of everything takes the place of the names, which are all that is left without it.
+			sum, evidence.List = q.shortfall.before, nil
 			evidence.GivenUp = slices.DeleteFunc(evidence.GivenUp, func(b int) bool { return slices.Contains(spared, b) })
 		}
-		q.result.Verdict = q.sum.Judge(q.k, evidence)
+		q.result.Verdict = sum.Judge(q.k, evidence)
 	}
 	if q.GuessLater && q.count == 1 {
 		q.result.NextGuess = q.leaveGuess
