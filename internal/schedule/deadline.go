@@ -146,10 +146,14 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		}
 	}
 	for _, member := range late {
-		c := r.calls[member]
+		c, trial := r.calls[member], r.trial != nil
+		// One that is silent, or whose link has slowed, would be late in any round.
+		if trial && (c == nil || c.paused || !s.isSilent(now, c) && !c.branch.Slowed) {
+			r.trial.Overran(member)
+		}
 		s.settle(now, r, member, tooLate)
 		if c != nil {
-			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && !r.trial && now.Sub(c.sent) >= defaultBudget && !c.branch.replied.After(c.sent)
+			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && !trial && now.Sub(c.sent) >= defaultBudget && !c.branch.replied.After(c.sent)
 			s.abandon(c)
 		}
 	}

@@ -15,8 +15,8 @@ import (
 type round struct {
 	job   *job
 	paged bool
-	// trial is as in a plan.Round.
-	trial bool
+	// trial is the plan's round, if that is a Trial.
+	trial *plan.Round
 	// selection is the job's, as all the reads carry it.
 	selection *wire.Selection
 	// reads, awaited and calls are by member. A member is awaited until it has answered
@@ -58,9 +58,12 @@ func (s *Scheduler) startRounds(now time.Time) {
 func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned, n := j.planned, len(j.members)
 	r := &round{
-		job: j, paged: planned.Paged, trial: planned.Trial, selection: wire.NewSelection(j.selection),
+		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
 		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
 		start: now, heard: now, merging: now, deadline: j.roundDeadline(now),
+	}
+	if planned.Trial {
+		r.trial = planned
 	}
 	j.planned, j.round = nil, r
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
@@ -72,6 +75,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		}
 		b := j.members[member]
 		if !s.hold(j, member, j.growth(b, read, r.paged)) {
+			planned.Overran(member)
 			j.lose(member, noMemory)
 			continue
 		}
@@ -175,7 +179,7 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	r.describe().Seconds = now.Sub(r.start).Seconds()
 	j.round = nil
 	// A call that lingers keeps the round alive.
-	r.reads = nil
+	r.reads, r.trial = nil, nil
 	r.unsent = nil
 	r.links = nil
 	s.spend(now, j, used)
