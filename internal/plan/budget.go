@@ -134,6 +134,11 @@ func (q *Query) affordableCeilings(l Link) float64 {
 	return min(q.ceilingsIn(cutDownFraction*q.Budget*l.Up), fleetCeilings/float64(len(q.members)))
 }
 
+// ceilingsWithin returns how many ceilings a link may carry in so many seconds, or least if that is more.
+func (q *Query) ceilingsWithin(seconds float64, l Link, least float64) float64 {
+	return max(least, min(q.ceilingsIn(seconds*l.Up), fleetCeilings/float64(len(q.members))))
+}
+
 // overBudget returns the Result's OverBudget and Needed, for a verdict that is not exact.
 func (q *Query) overBudget() (branches []int, needed float64) {
 	if q.shortfall == nil && len(q.absent) > 0 {

@@ -432,7 +432,12 @@ func TestTPUTIsOverBudgetIfItsLastRoundWouldNotFitInMemory(t *testing.T) {
 func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 	const budget = 20
 	tried, slow := 0, 0
+	// With that seed, a low estimate of the links meets listings that are far too small.
+	seeds := []uint64{247}
 	for seed := range uint64(*estimateTrials) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		ask := func(off float64) (Result, *run) {
 			r := rand.New(rand.NewPCG(seed, 1))
 			w := &world{rand: r, keys: pick(r, 300, 1500), private: pick(r, 0, 700), value: valueLaws[seed%uint64(len(valueLaws))]}

@@ -167,8 +167,8 @@ func (q *Query) askTheLacking() *Round {
 
 // askToReport asks the branches that have a curve. Each request carries all the names, so that a branch can answer it whatever it has forgotten.
 //
-// A branch may send as many ceilings as its histogram shows. If it has sent none, or if they
-// are capped, it may send what it can afford, and raises its threshold if it has more.
+// A branch may send as many ceilings as its histogram shows. If it has sent none, it may send what fits the rest of the budget:
+// a branch that has more raises its threshold, and the proof may then need a list of everything. If they are capped, it may send less.
 func (q *Query) askToReport(c choice, capped bool) *Round {
 	renaming := report.NewRenamer(q.names).Whole(q.nameForm(q.names.Len(), q.items()))
 	return q.askAll("reports", func(b int, m *member) *Read {
@@ -179,6 +179,8 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		expected := min(q.newCeilingBytes(c.split, b), ceilingBytes(most, q.bits()))
 		if m.leaders() != nil && !capped {
 			most, expected = float64(m.leaders().Histogram.Above(level)), q.newCeilingBytes(c.split, b)
+		} else if !capped {
+			most = q.ceilingsWithin(q.Budget-q.spent, m.Link, most)
 		}
 		var base *report.Report
 		if m.fresh().IsBaseFor(m.Epoch) {
