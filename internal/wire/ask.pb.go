@@ -51,7 +51,9 @@ type Ask struct {
 	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
 	Also uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
 	// After the values of values_of, send the value of the item with each of these ids, which follow one another.
-	ValuesOfIds   []byte `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
+	ValuesOfIds []byte `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
+	// Send the roofs of so many counters, from the first.
+	Roofs         uint32 `protobuf:"varint,26,opt,name=roofs,proto3" json:"roofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Ask) GetValuesOfIds() []byte {
 		return x.ValuesOfIds
 	}
 	return nil
+}
+
+func (x *Ask) GetRoofs() uint32 {
+	if x != nil {
+		return x.Roofs
+	}
+	return 0
 }
 
 // OutlineAsk asks for the ceilings of the largest items in each of some directories.
@@ -500,8 +509,11 @@ type Tell struct {
 	// A key is on the same page as its entry, if it has one.
 	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Pairs (fingerprint, level of the rise).
-	Rising        []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
-	Outline       *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
+	Rising  []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
+	Outline *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
+	// For each of the ask's roofs, the level of that counter's largest key over all time, whatever
+	// the read selects. Only the first page has them, and a branch that cannot tell sends none.
+	Roofs         []byte `protobuf:"bytes,10,opt,name=roofs,proto3" json:"roofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +607,13 @@ func (x *Tell) GetRising() []byte {
 func (x *Tell) GetOutline() *Outline {
 	if x != nil {
 		return x.Outline
+	}
+	return nil
+}
+
+func (x *Tell) GetRoofs() []byte {
+	if x != nil {
+		return x.Roofs
 	}
 	return nil
 }
@@ -929,7 +948,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\"\xd1\x03\n" +
+	"\task.proto\x12\ftreetop.wire\"\xe7\x03\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -948,7 +967,8 @@ const file_ask_proto_rawDesc = "" +
 	"\vleader_keys\x18\f \x01(\rR\n" +
 	"leaderKeys\x12\x12\n" +
 	"\x04also\x18\x18 \x01(\rR\x04also\x12\"\n" +
-	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\".\n" +
+	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\x12\x14\n" +
+	"\x05roofs\x18\x1a \x01(\rR\x05roofs\".\n" +
 	"\n" +
 	"OutlineAsk\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\"U\n" +
@@ -973,7 +993,7 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\"\xbd\x02\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\"\xd3\x02\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -983,7 +1003,9 @@ const file_ask_proto_rawDesc = "" +
 	"\x06report\x18\x06 \x01(\v2\x18.treetop.wire.DifferenceR\x06report\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x16\n" +
 	"\x06rising\x18\b \x01(\fR\x06rising\x12/\n" +
-	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutlineJ\x04\b\x18\x10\x19\"G\n" +
+	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12\x14\n" +
+	"\x05roofs\x18\n" +
+	" \x01(\fR\x05roofsJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x80\x01\n" +
