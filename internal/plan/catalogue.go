@@ -32,6 +32,12 @@ func (c *Catalogue) Surveyed(number int) (snapshot report.Snapshot, total float6
 	return snapshot, 0, false
 }
 
+// Bounds reports whether a branch has a listing from after so many of its losses were accepted.
+func (c *Catalogue) Bounds(number int, generation uint64) bool {
+	l := c.listing(number)
+	return l != nil && l.Generation() >= generation
+}
+
 // Bytes is roughly the memory that c holds.
 func (c *Catalogue) Bytes() (size int) {
 	if c == nil {

@@ -16,6 +16,16 @@ func (q *Query) standIn(b int) (best *report.Report) {
 	return best
 }
 
+func (q *Query) roofsOfStandIns() map[int]*report.Report {
+	roofs := map[int]*report.Report{}
+	for b := range q.members {
+		if r := q.members[b].standIn; r != nil {
+			roofs[b] = r.Roof()
+		}
+	}
+	return roofs
+}
+
 func (q *Query) admits(b int, r *report.Report) bool {
 	return r != nil && q.question.Admits(b, &r.Bounds)
 }

@@ -213,6 +213,8 @@ type Result struct {
 	// asked for it even so, and lost. Needed is a budget in seconds that would have been enough.
 	OverBudget []int
 	Needed     float64
+	// StandIns has, by place, the roof of each earlier report that has stood in for a branch.
+	StandIns map[int]*report.Report
 	// Guess is for the view's next query. It is nil if no cheap proof was found.
 	Guess *Guess
 	// NextGuess is nil unless the Guess has been left for later. It makes that, which may take long.
@@ -224,7 +226,7 @@ func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
 	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent, Thorough: true}
-	q.result = Result{Verdict: q.sum.Judge(q.k, evidence), Totals: q.totalsOf(q.reports)}
+	q.result = Result{Verdict: q.sum.Judge(q.k, evidence), Totals: q.totalsOf(q.reports), StandIns: q.roofsOfStandIns()}
 	if !q.result.Exact() {
 		q.result.OverBudget, q.result.Needed = q.overBudget()
 	}

@@ -123,7 +123,9 @@ type Page struct {
 	Coverage *item.Coverage
 	// Number counts the reply's pages from 0.
 	Number int
-	Tell   *wire.Tell
+	// Ahead is how many batches the branch had beyond the Snapshot, if that is a window's.
+	Ahead uint64
+	Tell  *wire.Tell
 }
 
 // A Reply is one page of what a branch has told, checked. It never changes.
@@ -143,6 +145,8 @@ type Reply struct {
 	Leaders *Leaders
 	// Outline is nil if none was asked for, or if the branch is too old to know of outlines.
 	Outline *proof.Outline
+	// Roofs is nil unless they were asked for, and have come.
+	Roofs *Roofs
 	// Listed has the entries of a list, with any keys that came beside them.
 	Listed []proof.Entry
 	// ListedAlso has their other counters.
@@ -287,7 +291,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	if err := r.readListed(reply, tell, secret, bits); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkSelected()); err != nil {
+	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkSelected(), reply.readRoofs(tell.Roofs, page.Ahead)); err != nil {
 		return nil, err
 	}
 	if reply.More && len(reply.Listed)+len(reply.Keys) == 0 {

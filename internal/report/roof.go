@@ -1,0 +1,72 @@
+package report
+
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// A roof is the least that a report can say: that no item is above some value. It bounds a branch loosely, but
+// takes only a few bytes. So it is sent and saved at times when a whole report could not be.
+
+func newRoof(source proof.Source, most uint64, bits int) *Report {
+	return &Report{Bounds: proof.Bounds{Source: source, Names: proof.NoNames, Bits: bits, Cover: proof.Cover{Threshold: most}}}
+}
+
+// Roof returns a report on the same snapshot that has only a bound on the largest item.
+func (r *Report) Roof() *Report {
+	most := slices.Max(append(r.Values.Unpack(), r.Threshold))
+	for _, c := range r.Ceilings.Unpack() {
+		most = max(most, c.Level().Ceiling())
+	}
+	roof := newRoof(r.Source, most, r.Bits)
+	roof.Total = r.Total
+	return roof
+}
+
+func (r *Report) isRoof() bool { return r.Threshold > 0 && r.Names.Len() == 0 && r.Ceilings.Len() == 0 }
+
+// RoofLevel returns the level of a table's largest item.
+func RoofLevel(t Table) item.Level { return t.Histogram().Leaving(0, 0) }
+
+// Roofs bound all of a branch's keys over all time at one snapshot, in each counter. They never change.
+type Roofs struct {
+	Source proof.Source
+	Levels []item.Level
+	Bits   int
+}
+
+// Report returns the roof of one counter, or nil if there is none. The Roofs may be nil.
+func (r *Roofs) Report(counter int) *Report {
+	if r == nil || counter >= len(r.Levels) {
+		return nil
+	}
+	source := r.Source
+	source.Selection.Counter = counter
+	return newRoof(source, r.Levels[counter].Ceiling(), r.Bits)
+}
+
+// Archived returns the roofs as they are to be written out.
+func (r Roofs) Archived() Roofs {
+	r.Source = undated(r.Source)
+	return r
+}
+
+// readRoofs takes the levels that came with a reply. Its snapshot may be a window's, which the branch was so many batches ahead of.
+func (reply *Reply) readRoofs(levels []byte, ahead uint64) error {
+	if len(levels) == 0 {
+		return nil
+	}
+	if len(levels) != int(reply.ask.Roofs) || slices.Max(levels) >= item.Levels {
+		return errMalformed
+	}
+	r := &Roofs{Source: reply.Source, Bits: reply.bits}
+	r.Source.Selection = item.Selection{}
+	r.Source.Snapshot.Seq, r.Source.Snapshot.SinceSeq = reply.Snapshot.Seq+ahead, 0
+	for _, level := range levels {
+		r.Levels = append(r.Levels, item.Level(level))
+	}
+	reply.Roofs = r
+	return nil
+}
