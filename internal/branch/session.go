@@ -169,7 +169,9 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		}
 		return err
 	}
+	roofs := roofsOf(p, read.Ask.GetRoofs())
 	tell := func(tell *wire.Tell) error {
+		tell.Roofs, roofs = roofs, nil
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err
@@ -187,6 +189,22 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		return cmp.Or(failure(), err) // the table knows why a key could not be read
 	}
 	return nil
+}
+
+// roofsOf returns the level of the largest key in each of the first counters, or nil if one cannot be read. The read may not need that counter.
+func roofsOf(p *pin, counters uint32) (levels []byte) {
+	for counter := range int(min(counters, item.MaxCounters)) {
+		table, err := p.Select(item.Selection{Counter: counter})
+		if err != nil {
+			return nil
+		}
+		levels, err = append(levels, byte(report.RoofLevel(table))), table.Err()
+		table.Close()
+		if err != nil {
+			return nil
+		}
+	}
+	return levels
 }
 
 // serveFresh serves the requests that are answered from a snapshot of their own.

@@ -240,7 +240,7 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	parts := make([]Part, len(reply.Parts))
 	for i, p := range reply.Parts {
 		page := c.next
-		page.Read, page.Tell = c.reads.Reads[i], p.Tell
+		page.Read, page.Tell, page.Ahead = c.reads.Reads[i], p.Tell, p.Ahead
 		page.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: c.snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
 		parts[i] = Part{Page: page}
 		if p.Refusal != nil {
