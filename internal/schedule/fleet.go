@@ -60,6 +60,8 @@ type branch struct {
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
 	sharing []part
+	// roofs is nil unless it has been counted before it had a listing by every counter.
+	roofs *report.Roofs
 	// held is the memory that jobs hold for its replies.
 	held int
 }
@@ -80,6 +82,8 @@ type fleet struct {
 	// branches is by number, and roster by place.
 	branches, roster []*branch
 	numbers          map[string]int
+	// names is by number, for the files. It may lack the newest.
+	names []string
 	// era rises when the roster changes, a loss is accepted or Outdate is called. No question is served by a job of an earlier one.
 	era int
 	// The rest describes the links that are up and have not slowed. share is their mean share.

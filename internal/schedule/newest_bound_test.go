@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,16 +66,13 @@ func TestACleanStopKeepsTheNewestReportOfAQuestionThatWasAskedOnce(t *testing.T)
 // Reports are saved now and then, and not before each answer.
 func TestAKilledCoordinatorDoesNotGoBackToAnOlderReport(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 136) {
-		return
-	}
 	w, away := twoRegions(Config{NoUpkeep: true})
 	w.countedAt(t, Question{K: 1}, away)
 	w.countedAt(t, Question{K: 1}, away)
 	files := w.Unsaved(w.now, false)
 	away.count("/0/new", 5_000_000)
 	answer, _ := w.await(t, &Question{K: 1})
-	files = append(files, w.Unsaved(w.now, false)...)
+	files = slices.Concat(files, w.Unsaved(w.now, false), w.UnsavedRoofs())
 	w.takeAway(away)
 	if got, used := w.restart(t, files).countedAt(t, Question{K: 1}, away), answer.Snapshots[away.Name].Seq; got != used {
 		t.Errorf("it counts at seq %d, although the same question has had it at %d", got, used)
@@ -131,9 +129,6 @@ func TestEveryCounterBoundsAMissingBranchAndKeepsUpWithItsCounts(t *testing.T) {
 // The branch is new to a fleet that has its catalogues, so its own survey waits for others to join it.
 func TestABranchThatGoesBeforeItsFirstSurveyIsBoundedByEveryCounter(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 135) {
-		return
-	}
 	w, _ := twoRegions(Config{Counters: 2})
 	w.run(20 * time.Second)
 	w.add(300*time.Millisecond, 2000, "west", 200)
@@ -144,5 +139,45 @@ func TestABranchThatGoesBeforeItsFirstSurveyIsBoundedByEveryCounter(t *testing.T
 	w.takeAway(joined)
 	if w.countedAt(t, Question{K: 1, Selection: item.Selection{Counter: 1}}, joined) == 0 {
 		t.Error("it has been counted by one counter, and nothing bounds it by another")
+	}
+}
+
+// The standing view has the branch at a snapshot from before the new leader.
+func newerUnderAPrefix(t *testing.T, config Config) (w *world, away *site, q Question, seq uint64) {
+	w, away = twoRegions(config)
+	w.countedAt(t, Question{K: 1}, away)
+	w.run(time.Minute)
+	away.count("/0/new", 5_000_000)
+	q = Question{K: 1, Selection: item.Selection{Prefix: "/0/"}}
+	answer, _ := w.await(t, new(q))
+	w.takeAway(away)
+	return w, away, q, answer.Snapshots[away.Name].Seq
+}
+
+func TestAViewOutlivesItsHourWhileItHasTheNewestReportOfABranchThatIsAway(t *testing.T) {
+	t.Parallel()
+	w, away, q, want := newerUnderAPrefix(t, Config{})
+	w.run(viewLife + time.Minute)
+	if got := w.countedAt(t, q, away); got != want {
+		t.Errorf("it counts at seq %d, want %d", got, want)
+	}
+	w.run(viewLife + time.Minute)
+	away.Absence = nil
+	w.observe()
+	w.run(time.Minute)
+	if w.all[w.keyOf(&q)] != nil {
+		t.Error("the view is kept although the branch is back")
+	}
+}
+
+func TestAViewThatIsEvictedDoesNotTakeABranchBackToAnOlderReport(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 136) {
+		return
+	}
+	w, away, q, want := newerUnderAPrefix(t, Config{})
+	w.makeRoom(w.now, w.memory())
+	if got := w.countedAt(t, q, away); got != want {
+		t.Errorf("it counts at seq %d, want %d", got, want)
 	}
 }

@@ -79,6 +79,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 			j.lose(member, noMemory)
 			continue
 		}
+		s.askForRoofs(j, member, read)
 		l := s.usualLink(b)
 		r.awaited[member] = true
 		r.unsent = append(r.unsent, member)
@@ -117,6 +118,9 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	}
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
 		j.view.keep(j.members[p.member].number, got.Reply.Report, j.pin)
+	}
+	if got.Reply != nil && got.Reply.Roofs != nil {
+		c.branch.roofs, s.roofsChanged = got.Reply.Roofs, true
 	}
 	if r.calls[p.member] != c {
 		return

@@ -42,6 +42,8 @@ type File struct {
 type header struct {
 	// View is nil in the file of a counter's catalogue.
 	View *viewKey
+	// Roofs marks the file of a view's roofs, or without a View that of the branches' own.
+	Roofs bool
 	// Selection and Slides are those of a view.
 	Selection item.Selection
 	Slides    bool
@@ -55,14 +57,28 @@ type header struct {
 }
 
 func (h header) name() string {
-	if h.View == nil {
+	switch {
+	case h.View == nil && h.Roofs:
+		return "roofs"
+	case h.View == nil:
 		return fmt.Sprint("catalogue-", h.Counter)
+	case h.Roofs:
+		return h.View.name() + "-roofs"
 	}
 	return h.View.name()
 }
 
 func (key viewKey) name() string {
 	return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprintf("%#v", key)).Bytes())
+}
+
+// file returns one that starts with a header, to which it adds the branches' names.
+func (s *Scheduler) file(h header, write func(io.Writer) error) File {
+	for _, b := range s.branches[len(s.names):] {
+		s.names = append(s.names, b.Name)
+	}
+	h.Branches = s.names
+	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
 }
 
 // Unsaved returns the files that are due. If the process is stopping, so is whatever has
@@ -72,14 +88,7 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		files = append(files, File{Name: key.name()})
 	}
 	s.forgotten = nil
-	var names []string
-	add := func(h header, write func(io.Writer) error) {
-		for _, b := range s.branches[len(names):] {
-			names = append(names, b.Name)
-		}
-		h.Branches = names
-		files = append(files, File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }})
-	}
+	add := func(h header, write func(io.Writer) error) { files = append(files, s.file(h, write)) }
 	views := maps.Values(s.all)
 	// A stop may be cut short, so the views that are worth most go first.
 	if stopping {
@@ -148,6 +157,9 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	for i, name := range h.Branches {
 		numbers[i] = s.branchNamed(name).number
 	}
+	if h.View == nil && h.Roofs {
+		return s.loadBranchRoofs(r, numbers)
+	}
 	if h.View == nil {
 		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
 		if c := &s.counters[h.Counter]; err == nil {
@@ -165,8 +177,15 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	// The view's own file has the guess, and comes first by its name.
+	if v := s.all[*h.View]; h.Roofs && v != nil {
+		v.takeRoofs(reports)
+		v.asked = later(v.asked, h.Asked)
+		v.measure()
+		return nil
+	}
 	v := s.view(*h.View)
-	v.selection, v.slides = h.Selection, h.Slides
+	v.selection, v.slides, v.roofed = h.Selection, h.Slides, v.roofed || h.Roofs
 	for number, r := range reports {
 		v.keep(number, r, 0)
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
 )
 
 // Config sets up a Scheduler.
@@ -115,6 +116,7 @@ type Scheduler struct {
 	queue
 	views
 	upkeep
+	roofs
 
 	lastPin uint64
 	// prices has the usual cost of each kind of question.
@@ -142,6 +144,7 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), salts: rand.NewChaCha8(seed)}
 	s.numbers = map[string]int{}
 	s.all = map[viewKey]*view{}
+	s.served, s.unroofed = map[*view]map[int]*report.Report{}, map[string]bool{}
 	s.askers = map[string]*asker{}
 	s.prices = map[kind]price{}
 	s.counters = make([]counter, config.Counters)

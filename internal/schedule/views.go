@@ -62,6 +62,8 @@ type view struct {
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
 	unsaved, gained bool
 	saved           time.Time
+	// roofed means that its roofs have a file.
+	roofed bool
 	// savedK is that of the guess in its file.
 	savedK int
 	// shared is the view as last told to other coordinators.
@@ -191,6 +193,7 @@ func (s *Scheduler) forget(v *view) {
 // unlist takes a view from under its key, and has its file removed.
 func (s *Scheduler) unlist(v *view) {
 	delete(s.all, v.key)
+	s.dropRoofs(v)
 	if !v.saved.IsZero() {
 		s.forgotten, v.saved = append(s.forgotten, v.key), time.Time{}
 	}
@@ -198,9 +201,14 @@ func (s *Scheduler) unlist(v *view) {
 
 // expire forgets the views that are out of use, and the reports of branches that left the roster as long ago.
 func (s *Scheduler) expire(now time.Time) {
+	away := slices.DeleteFunc(slices.Clone(s.roster), func(b *branch) bool { return b.Absence == nil })
 	for _, v := range s.all {
 		if !v.standing && now.Sub(v.asked) > viewLife && !slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v }) {
-			s.forget(v)
+			// It gets no more upkeep, and is the first to give way.
+			v.asks, v.hinted = 0, false
+			if !s.hasLastWord(v, away) {
+				s.forget(v)
+			}
 		}
 	}
 	for _, b := range s.branches {
@@ -217,6 +225,28 @@ func (s *Scheduler) expire(now time.Time) {
 			}
 		}
 	}
+}
+
+// hasLastWord reports whether without a view its question would go back to an older report of one of some branches.
+func (s *Scheduler) hasLastWord(v *view, branches []*branch) bool {
+	if v.selection.Windowed() || v.selection.Depth != 0 {
+		return false
+	}
+	standing, c := s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}], s.counters[v.selection.Counter].catalogue
+	return slices.ContainsFunc(branches, func(b *branch) bool {
+		r := v.report(b.number)
+		if r == nil || r.Generation < b.Generation {
+			return false
+		}
+		if listed, _, ok := c.Surveyed(b.number); ok && c.Bounds(b.number, b.Generation) && listed.Seq >= r.Snapshot.Seq {
+			return false
+		}
+		if standing == nil || standing == v {
+			return true
+		}
+		other := standing.report(b.number)
+		return other == nil || other.Generation < b.Generation || other.Snapshot.Seq < r.Snapshot.Seq
+	})
 }
 
 // report returns the view's report of a branch, or nil. It may be on an earlier window.
@@ -239,6 +269,9 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
 		b.Other, lacking = newestBound(bounding, j.selection, b.Number, b.Generation), lacking || b.Last == nil
+		if roof := s.branches[b.Number].roofs.Report(j.selection.Counter); roof != nil && roof.Selection.Includes(j.selection) && roof.Supersedes(b.Other) {
+			b.Other = roof
+		}
 	}
 	if lacking || !guide.guess.Covers(j.k) {
 		options.Lender = lenderFor(j, s.covering(j))

@@ -204,6 +204,9 @@ func (w *world) send(c *Call, s *site) {
 			if s.lie != nil {
 				delays[len(delays)-1] = s.lie(read.Ask, tell)
 			}
+			if len(parts) == i && read.Ask.Roofs > 0 {
+				tell.Roofs = slices.Repeat([]byte{byte(report.RoofLevel(reporttest.NewTable(s.counts)))}, int(read.Ask.Roofs))
+			}
 			size := proto.Size(tell)
 			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches}, Asked: w.now, Number: len(parts) - i, Tell: tell}
 			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size

@@ -1,0 +1,133 @@
+package schedule
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// Surveys and saved views come later than answers do. Roofs (see package report) cover the time between:
+//
+//   - A branch that lacks a listing sends its roof in every counter with the first question that counts it.
+//   - Before an answer leaves, the roofs of its reports are saved. A process that is killed then
+//     leaves the next one a loose bound at that snapshot, in place of a tight one that is known to be out of date.
+
+type roofs struct {
+	// served has the views that have served an answer since their roofs were saved, each with the roofs of its stand-ins by the branch's number.
+	served map[*view]map[int]*report.Report
+	// unroofed has the names of the files that are to be removed.
+	unroofed map[string]bool
+	// roofsChanged means that some branch's are not saved.
+	roofsChanged bool
+}
+
+// lacksRoofs reports whether some counter might have nothing to bound the branch with.
+func (s *Scheduler) lacksRoofs(b *branch) bool {
+	if r := b.roofs; r != nil && r.Source.Generation >= b.Generation && len(r.Levels) >= len(s.counters) {
+		return false
+	}
+	for i := range s.counters {
+		if !s.counters[i].catalogue.Bounds(b.number, b.Generation) {
+			return true
+		}
+	}
+	return false
+}
+
+// askForRoofs adds them to a read that has not left yet, if they are needed.
+func (s *Scheduler) askForRoofs(j *job, member int, read *plan.Read) {
+	if !j.isUpkeep() && !j.pinned[member] && read.Ask.Lookup == nil && s.lacksRoofs(j.members[member]) {
+		read.Ask.Roofs = uint32(len(s.counters))
+	}
+}
+
+// noteAnswer has the roofs of a job's view saved. The stand-ins are by member.
+func (s *Scheduler) noteAnswer(j *job, standIns map[int]*report.Report) {
+	if s.served[j.view] == nil {
+		s.served[j.view] = map[int]*report.Report{}
+	}
+	for member, roof := range standIns {
+		s.served[j.view][j.members[member].number] = roof
+	}
+}
+
+// dropRoofs is for a view that is being taken from under its key.
+func (s *Scheduler) dropRoofs(v *view) {
+	delete(s.served, v)
+	if v.roofed {
+		s.unroofed[header{View: &v.key, Roofs: true}.name()], v.roofed = true, false
+	}
+}
+
+// UnsavedRoofs returns the files that are to be written, in this order, before any answer so far is passed on.
+func (s *Scheduler) UnsavedRoofs() (files []File) {
+	for name := range s.unroofed {
+		files = append(files, File{Name: name})
+	}
+	for v, standIns := range s.served {
+		reports := make([]*report.Report, len(s.branches))
+		for number := range reports {
+			reports[number] = v.report(number)
+		}
+		for number, roof := range standIns {
+			if old := reports[number]; roof.Supersedes(old) || !old.Selection.Includes(v.selection) {
+				reports[number] = roof
+			}
+		}
+		v.roofed = true
+		h := header{View: new(v.key), Roofs: true, Selection: v.selection, Slides: v.slides, K: v.k, Asks: v.asks, Asked: v.asked}
+		files = append(files, s.file(h, func(w io.Writer) error { return plan.WriteView(w, nil, roofsOf(reports)) }))
+	}
+	if s.roofsChanged {
+		all := map[int]report.Roofs{}
+		for _, b := range s.roster {
+			if b.roofs != nil {
+				all[b.number] = b.roofs.Archived()
+			}
+		}
+		files = append(files, s.file(header{Roofs: true}, func(w io.Writer) error { return gob.NewEncoder(w).Encode(all) }))
+	}
+	clear(s.unroofed)
+	clear(s.served)
+	s.roofsChanged = false
+	return files
+}
+
+func roofsOf(reports []*report.Report) []*report.Report {
+	roofs := slices.Clone(reports)
+	for i, r := range reports {
+		if r != nil {
+			roofs[i] = r.Roof()
+		}
+	}
+	return roofs
+}
+
+// loadBranchRoofs takes the new number for each of the file's.
+func (s *Scheduler) loadBranchRoofs(r io.Reader, numbers []int) error {
+	var all map[int]report.Roofs
+	if err := gob.NewDecoder(r).Decode(&all); err != nil {
+		return err
+	}
+	for number, roofs := range all {
+		if number >= len(numbers) {
+			return errors.New("it has roofs of a branch that it does not name")
+		}
+		s.branches[numbers[number]].roofs = &roofs
+	}
+	return nil
+}
+
+// takeRoofs adds saved roofs to what the view's own file has given it, where they are newer.
+func (v *view) takeRoofs(roofs map[int]*report.Report) {
+	for number, roof := range roofs {
+		if old := v.report(number); roof.Supersedes(old) || roof.Selection.Since > old.Selection.Since {
+			v.keep(number, roof, 0)
+		}
+	}
+	v.roofed = true
+}
