@@ -72,6 +72,9 @@ type Engine struct {
 
 	observer observer
 	callQueues
+	// roofTurn is full while roofs are being saved. It guards roofsFail, which means that the last attempt has failed.
+	roofTurn  chan struct{}
+	roofsFail bool
 
 	// mu guards the rest. Nothing slow is done under it.
 	mu        sync.Mutex
@@ -97,6 +100,7 @@ func New(config Config) (*Engine, error) {
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
 		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
+	e.roofTurn = make(chan struct{}, 1)
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
 		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress,
@@ -137,8 +141,14 @@ func (e *Engine) Run(ctx context.Context) {
 	workers.Go(func() { every(ctx, observeEvery, e.observeAll) })
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
 	workers.Go(func() {
-		every(ctx, saveEvery, func(time.Time) { e.saveFiles(false) })
+		every(ctx, saveEvery, func(time.Time) {
+			e.saveFiles(false)
+			e.saveRoofs()
+		})
 		e.saveFiles(true)
+		e.saveRoofs()
+		// The turn is kept, since nothing may be written once Run has returned.
+		e.roofTurn <- struct{}{}
 	})
 	for {
 		select {
@@ -224,6 +234,9 @@ func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome
 	})
 	select {
 	case got := <-answered:
+		if q.Key == "" {
+			e.saveRoofs()
+		}
 		return got.Outcome, got.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -23,6 +23,8 @@ import (
 const (
 	savedFormat = "treetop view 5"
 	saveEvery   = 250 * time.Millisecond
+	// roofPatience is the longest that an answer waits for the disk.
+	roofPatience = time.Second
 )
 
 func (e *Engine) viewsDir() string { return filepath.Join(e.config.Dir, "views") }
@@ -36,15 +38,49 @@ func (e *Engine) saveFiles(stopping bool) {
 	var files []schedule.File
 	e.locked(func(now time.Time) { files = e.scheduler.Unsaved(now, stopping) })
 	for _, file := range files {
-		if path := filepath.Join(e.viewsDir(), file.Name); file.Write == nil {
-			_ = os.Remove(path) // one that stays is dropped at the next start
-		} else if err := e.save(path, file.Write); err != nil {
+		if err := e.save(file, true); err != nil {
 			e.config.Logger.Warn("cannot save a view: after a restart, branches that are away may be unbounded", "error", err)
 		}
 	}
 }
 
-func (e *Engine) save(path string, write func(io.Writer) error) error {
+// saveRoofs returns once the roofs of every answer so far would outlive the process. An answer
+// is true without them, so a disk that hangs or fails does not hold it back for good.
+func (e *Engine) saveRoofs() {
+	patience, done := time.After(roofPatience), make(chan struct{})
+	select {
+	case e.roofTurn <- struct{}{}:
+	case <-patience:
+		return
+	case <-e.stopped:
+		return
+	}
+	go func() {
+		defer close(done)
+		defer func() { <-e.roofTurn }()
+		var files []schedule.File
+		e.locked(func(time.Time) { files = e.scheduler.UnsavedRoofs() })
+		for _, file := range files {
+			err := e.save(file, false)
+			if err != nil && !e.roofsFail {
+				e.config.Logger.Warn("cannot save an answer's snapshots: after a crash, branches that are away may count at older ones", "error", err)
+			}
+			e.roofsFail = err != nil
+		}
+	}()
+	select {
+	case <-done:
+	case <-patience:
+	}
+}
+
+// save writes or removes a file. Unless it is synced, a power cut may undo or damage it.
+func (e *Engine) save(f schedule.File, sync bool) error {
+	path := filepath.Join(e.viewsDir(), f.Name)
+	if f.Write == nil {
+		_ = os.Remove(path) // one that stays is dropped at the next start
+		return nil
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(e.viewsDir()), renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
@@ -52,11 +88,14 @@ func (e *Engine) save(path string, write func(io.Writer) error) error {
 	defer file.Cleanup()
 	checksum := e.newChecksum(e.config.Counters)
 	buffered := bufio.NewWriter(file)
-	if err := write(io.MultiWriter(buffered, checksum)); err != nil {
+	if err := f.Write(io.MultiWriter(buffered, checksum)); err != nil {
 		return err
 	}
 	if err := errors.Join(binary.Write(buffered, binary.LittleEndian, checksum.Sum64()), buffered.Flush()); err != nil {
 		return err
+	}
+	if !sync {
+		return os.Rename(file.Name(), path) // Cleanup closes it
 	}
 	return file.CloseAtomicallyReplace()
 }
