@@ -41,10 +41,10 @@ host. Errors (status 400 and above), CONNECT and invalid requests are not counte
 cache status counts as neither a hit nor a miss, and answers say so.
 
 Formats:
-  nginx    the combined format, with $upstream_cache_status as the last field, and for the host
+  nginx    the combined format, with cache=$upstream_cache_status as the last field, and for the host
            "$request_method $scheme://$host$request_uri $server_protocol" in place of "$request".
-           If you put the status in quotes, label it: cache="$upstream_cache_status"
-  varnish  varnishncsa's format, with %{Varnish:handling}x as the last field
+  varnish  varnishncsa's format, ending in host="%{Host}i" vsl_reclen=8192 %{Varnish:handling}x,
+           from a varnishd that has -p vsl_reclen=8192
   squid    Squid's native format, with 'strip_query_terms off'
   json     an object on each line, with url (or request_uri, uri), host (or http_host), status,
            method (or request_method), bytes (or body_bytes_sent, bytes_sent) and cache (or

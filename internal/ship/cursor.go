@@ -43,9 +43,10 @@ type cursor struct {
 
 // A chunk is the bytes of one batch: whole lines, or part of one that is too long.
 type chunk struct {
-	data    []byte
-	midLine bool // it starts within a line that was too long
-	last    bool // the file ended before the chunk was full
+	data     []byte
+	midLine  bool   // it starts within a line that was too long
+	last     bool   // the file ended before the chunk was full
+	statusAt places // as the lines before it have shown
 }
 
 // headOf returns the whole lines that start in the first headBytes of text. It cuts a line that is too long.
@@ -130,7 +131,7 @@ func (c *cursor) next(f *file) (chunk, error) {
 		}
 	}
 	midLine := len(c.Tail) > 0 && c.Tail[len(c.Tail)-1] != '\n' && c.Tail[len(c.Tail)-1] != 0
-	return chunk{data, midLine, last}, nil
+	return chunk{data: data, midLine: midLine, last: last}, nil
 }
 
 // advance moves c past data.

@@ -122,10 +122,17 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 			}
 		}
 		s.outbox.adopt(c)
+		next.statusAt = s.outbox.StatusAt
 		batch, lines := s.parser.batch(next)
+		if f.live || s.outbox.StatusAt == 0 { // a rotated file may be in an earlier format
+			s.outbox.StatusAt = lines.statusAt
+		}
 		e := extent{Rules: s.rules} // a batch that counts nothing can be made again without the log
-		if batch.Len() > 0 {
-			e = extent{c.ID, c.Offset, int64(len(next.data)), xxh3.Hash(next.data), s.rules, next.midLine}
+		if batch.Len() > 0 || lines.cut > 0 {
+			e = extent{
+				Cursor: c.ID, Start: c.Offset, Size: int64(len(next.data)), Sum: xxh3.Hash(next.data),
+				Rules: s.rules, MidLine: next.midLine, StatusAt: next.statusAt,
+			}
 		}
 		c.advance(next.data)
 		s.note(f, lines)

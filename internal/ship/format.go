@@ -15,7 +15,8 @@ import (
 )
 
 // Rules say how lines become increments. The outbox keeps each batch's rules,
-// so that a change of settings does not change what is replayed.
+// so that a change of settings does not change what is replayed. For the same reason, a change
+// to what the parser makes of a line needs a field here that keeps the earlier way.
 type Rules struct {
 	// Format is one of Formats. It is ignored when there is a Pattern.
 	Format string
@@ -30,6 +31,8 @@ type Rules struct {
 	Host string `json:",omitempty"`
 	// Verbatim takes every line, and its URL as it is spelt. Only batches from an outbox of version 1 have it.
 	Verbatim bool `json:",omitempty"`
+	// Lenient takes any cache status that is not a hit for a miss, and any host as it is. Only batches from an outbox of version 3 or less have it.
+	Lenient bool `json:",omitempty"`
 }
 
 // Formats are the log formats known by name.
@@ -42,18 +45,20 @@ const (
 	quoted = `"(?:[^"\\]|\\.)*"`
 	// cacheWords are the cache statuses of nginx, Varnish and Squid.
 	cacheWords = `(?i:HIT|STALE|UPDATING|REVALIDATED|MISS|EXPIRED|BYPASS|PASS|PIPE|SYNTH|HITMISS|HITPASS|TCP_\w+)`
-	// cacheDash is the status of a request that the cache had no part in, such as a redirect. A dash alone in
+	// cacheDash may be the status of a request that the cache had no part in, such as a redirect: see checkDash. A dash alone in
 	// quotes is not one: that is how nginx logs a header that was not sent, as in the last field of its stock format.
 	cacheDash = `(?:(?i:\w*cache\w*|u?cs)="?)?(?P<cache>-)"?`
 	// cacheBeforeDash is a status that bare fields follow, so that their last dash does not pass for it. On a hit, $upstream_response_time is a dash.
 	cacheBeforeDash = `(?:\w+=)?(?P<cache>` + cacheWords + `)(?: [^ "]+)* -`
 	// ncsaStart ends with the time. Before that comes a user name, which is the client's to choose.
 	ncsaStart = `^\S+ \S+ (?:[^"\\]|\\.)*\] `
-	// ncsa is the common or combined format, then any other fields. The last of those may be the cache status.
-	ncsa = ncsaStart + `"(?P<method>\S+) (?P<url>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" (?P<status>\d{3}) (?P<bytes>\d+|-)` +
-		`(?: ` + quoted + ` ` + quoted + `)?(?: (?:` + quoted + `|[^ "]+(?:` + quoted + `)?))*?` +
-		`(?: (?:\w+=)?"?(?P<cache>` + cacheWords + `)"?| ` + cacheBeforeDash + `| ` + cacheDash + `)?$`
-	squid = `^[\d.]+ +\d+ \S+ (?P<cache>\w+)/(?P<status>\d+) (?P<bytes>\d+) (?P<method>\S+) (?P<url>\S+) `
+	// ncsaFields is the common or combined format, then any other fields. The last of those may be the cache status.
+	ncsaFields = ncsaStart + `"(?P<method>\S+) (?P<url>(?:[^"\\]|\\.)+?)(?: HTTP/[\d.]+)?" (?P<status>\d{3}) (?P<bytes>\d+|-)` +
+		`(?: ` + quoted + ` ` + quoted + `)?(?: (?:` + quoted + `|[^ "]+(?:` + quoted + `)?))*?`
+	cacheWord   = `(?:\w+=)?"?(?P<cache>` + cacheWords + `)"?`
+	ncsa        = ncsaFields + `(?: ` + cacheWord + `| ` + cacheBeforeDash + `| ` + cacheDash + `)?$`
+	lenientNCSA = ncsaFields + `(?: ` + cacheWord + `| ` + cacheDash + `)?$`
+	squid       = `^[\d.]+ +\d+ \S+ (?P<cache>\w+)/(?P<status>\d+) (?P<bytes>\d+) (?P<method>\S+) (?P<url>\S+) `
 
 	// maxLineValue refuses a size that only a damaged line could have, before it fills a counter for good.
 	maxLineValue = 1 << 40
@@ -63,6 +68,8 @@ var (
 	patterns = map[string]string{"nginx": ncsa, "varnish": ncsa, "squid": squid}
 	// unserved is a line of ncsa with an error or no status. Its request may be anything, as a port scan's is.
 	unserved = regexp.MustCompile(ncsaStart + quoted + ` (?:[045]\d\d|-) `)
+	// labelledDash ends a line whose format says that the dash is a cache status.
+	labelledDash = regexp.MustCompile(`^ (?i:\w*cache(?:_?status)?|u?cs)="?-"?$`)
 	// jsonAliases are nginx's and other usual names for some fields, in order of preference.
 	jsonAliases = map[string][]string{
 		"url":    {"request_uri", "url", "uri"},
@@ -89,6 +96,9 @@ type parser struct {
 	Rules
 	pattern *regexp.Regexp // nil for JSON
 	names   []string       // of the fields
+	isNCSA  bool
+	// statusAt says where the lines so far have had a cache status.
+	statusAt places
 	// fields, given and values are those of the last line. A field that is given may be empty.
 	fields []string
 	given  []bool
@@ -125,6 +135,10 @@ func (r Rules) compile() (*parser, error) {
 		if pattern == "" {
 			return p, nil
 		}
+		p.isNCSA = pattern == ncsa
+		if p.isNCSA && r.Lenient {
+			pattern = lenientNCSA
+		}
 	}
 	var err error
 	p.pattern, err = regexp.Compile(pattern)
@@ -146,6 +160,9 @@ func (r Rules) compile() (*parser, error) {
 // lineCounts says what became of the lines of one batch.
 type lineCounts struct {
 	counted, ignored, bad int
+	// cut are those of the bad lines that were requests for some object, which the server did not name in full.
+	cut      int
+	statusAt places // after the last line
 	// uncounted are the counters that some counted line says nothing of.
 	uncounted []string
 	firstBad  []byte
@@ -158,6 +175,7 @@ type lineCounts struct {
 func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 	batch, t, skip := client.NewBatch(p.Counters...), lineCounts{}, c.midLine
 	silent := make([]int, len(p.Counters)) // for each counter, the lines that say nothing of it
+	p.statusAt = c.statusAt
 	for line := range bytes.Lines(c.data) {
 		whole := line[len(line)-1] == '\n'
 		// A writer that does not append leaves a run of zeros after a truncation.
@@ -175,6 +193,9 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 			t.ignored++
 		case err != nil:
 			t.bad++
+			if errors.Is(err, errCutURL) {
+				t.cut++
+			}
 			if t.bad == 1 {
 				t.firstBad, t.whyBad = line, err
 			}
@@ -196,7 +217,12 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 			told = append(told, counter)
 		}
 	}
-	batch.MarkPartial(t.uncounted...)
+	t.statusAt = p.statusAt
+	if t.cut > 0 {
+		batch.MarkPartial(p.Counters...)
+	} else {
+		batch.MarkPartial(t.uncounted...)
+	}
 	batch.AllowOverflow() // web clients choose the keys, and must not be able to hold up the log
 	// A batch needs a column, so one that tells nothing keeps its zeros.
 	if 0 < len(told) && len(told) < len(p.Counters) {
@@ -240,7 +266,7 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 	switch status := p.fields[cacheField]; {
 	case hasWord(status, hitWords):
 		hit = 1
-	case p.given[cacheField] && hasWord(status, missWords):
+	case p.given[cacheField] && (p.Lenient || hasWord(status, missWords)):
 		miss = 1
 	default:
 		p.given[cacheField] = false // a status that is not understood says nothing
@@ -261,7 +287,7 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 
 func (p *parser) splitPattern(line []byte) error {
 	at := p.pattern.FindSubmatchIndex(line)
-	if at == nil && p.pattern.String() == ncsa && unserved.Match(line) {
+	if at == nil && p.isNCSA && unserved.Match(line) {
 		return errNoObject
 	} else if at == nil {
 		return errors.New("the line does not fit the format")
@@ -273,7 +299,39 @@ func (p *parser) splitPattern(line []byte) error {
 			p.fields[i], p.given[i] = string(line[at[2*group]:at[2*group+1]]), true
 		}
 	}
-	return nil
+	if !p.isNCSA || p.Lenient {
+		return nil
+	}
+	p.checkDash(line[at[2*p.pattern.SubexpIndex("bytes")+1]:])
+	return p.splitVarnishURL(line)
+}
+
+// places is a set of positions in a line, counted in fields after the size.
+type places uint32
+
+// checkDash decides whether a dash at the end of a line is its cache status. nginx writes a dash for any variable that
+// has no value. So it is a status only if it is labelled as one, or the last line with a value in its place had a status there.
+func (p *parser) checkDash(afterSize []byte) {
+	var fields, last int
+	for i, inQuotes := 0, false; i < len(afterSize); i++ {
+		switch b := afterSize[i]; {
+		case b == '\\':
+			i++
+		case b == '"':
+			inQuotes = !inQuotes
+		case b == ' ' && !inQuotes:
+			fields, last = fields+1, i
+		}
+	}
+	place := places(1) << fields
+	switch {
+	case !p.given[cacheField]:
+		p.statusAt &^= place
+	case p.fields[cacheField] != "-":
+		p.statusAt |= place
+	case p.statusAt&place == 0:
+		p.given[cacheField] = labelledDash.Match(afterSize[last:])
+	}
 }
 
 func (p *parser) splitJSON(line []byte) error {

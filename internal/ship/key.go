@@ -1,8 +1,10 @@
 package ship
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -20,6 +22,9 @@ func (p *parser) key() (string, error) {
 		}
 		if key == "" && url != "" {
 			host := strings.TrimPrefix(p.fields[hostField], "-")
+			if !p.Lenient {
+				host = escapeHost(host)
+			}
 			url = objectKey(url, cmp.Or(host, p.Host))
 			if url == "" {
 				return "", errNoObject
@@ -58,6 +63,54 @@ func objectKey(target, host string) string {
 		host = host[:colon]
 	}
 	return respell(strings.ToLower(strings.TrimSuffix(host, ".")) + target)
+}
+
+// escapeHost keeps a Host header, in which a client may put anything, from passing for another host or for the start of a path.
+func escapeHost(host string) string {
+	if strings.ContainsAny(host, "/?@") {
+		return hostEscaper.Replace(host)
+	}
+	return host
+}
+
+var hostEscaper = strings.NewReplacer("/", "%2F", "?", "%3F", "@", "%40", ":", "%3A")
+
+// stockVarnishURL is the length at which Varnish cuts a URL in its log, unless its vsl_reclen is raised.
+const stockVarnishURL = 254
+
+var (
+	errCutURL = errors.New("its URL has the length at which Varnish cuts them: give Varnish the settings that come with Treetop")
+	// varnishEnding is what deploy/caches adds to varnishncsa's format: the Host header, and the operator's word that URLs are logged whole.
+	varnishEnding = regexp.MustCompile(` host=(` + quoted + `) vsl_reclen=\d+ \w+$`)
+	varnishEscape = regexp.MustCompile(`\\(?:x[[:xdigit:]]{2}|.)`)
+)
+
+// splitVarnishURL parts the Host header from the target. varnishncsa joins the two, whatever they hold.
+func (p *parser) splitVarnishURL(line []byte) error {
+	url := p.fields[urlField]
+	var ending [][]byte
+	if bytes.Contains(line, []byte(`" vsl_reclen=`)) {
+		ending = varnishEnding.FindSubmatch(line)
+	}
+	if ending != nil {
+		host := string(ending[1][1 : len(ending[1])-1])
+		for _, prefix := range []string{"http://" + host, host} {
+			if target, ok := strings.CutPrefix(url, prefix); ok {
+				p.fields[hostField], p.fields[urlField] = host, target
+				break
+			}
+		}
+		return nil
+	}
+	rest := strings.TrimPrefix(url, "http://")
+	target := rest[max(0, strings.IndexByte(rest, '/')):]
+	if p.Format != "varnish" || len(target) < stockVarnishURL || p.DropQuery && strings.Contains(target, "?") {
+		return nil
+	}
+	if _, err := p.key(); err == nil && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
+		return errCutURL
+	}
+	return nil
 }
 
 // respell writes each byte in one way. Of the byte that a client sent as a raw quotation mark,

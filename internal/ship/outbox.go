@@ -22,7 +22,7 @@ import (
 //	extents  batch number  -> an extent, its fields big-endian in order
 const (
 	outboxFile    = "ledger.db"
-	outboxVersion = 3
+	outboxVersion = 4
 )
 
 var headerBucket, cursorBucket, extentBucket = []byte("header"), []byte("cursors"), []byte("extents")
@@ -34,6 +34,8 @@ type header struct {
 	// Last is the number of the newest batch, and Cursors the newest cursor's id.
 	Last, Cursors uint64
 	Rules         []Rules
+	// StatusAt is what the newest lines have shown of the log's format.
+	StatusAt places `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.
@@ -43,6 +45,8 @@ type extent struct {
 	Sum         uint64 // XXH3 of the bytes
 	Rules       uint32 // a position in the header's Rules
 	MidLine     bool
+	// Version 3 ends here, and the rest is then zero.
+	StatusAt places
 }
 
 // An outbox is the shipper's durable state. Its fields run ahead of the disk
@@ -93,7 +97,10 @@ func (l *outbox) load(tx *bolt.Tx) error {
 	if err != nil || l.Version == outboxVersion {
 		return err
 	}
-	// Version 2 cut heads and tails within a line. Those still serve, so only version 1 needs converting.
+	for i := range l.Rules {
+		l.Rules[i].Lenient = true
+	}
+	// Version 2 cut heads and tails within a line. Those still serve.
 	if l.Version == 1 {
 		l.upgrade()
 	}
@@ -188,6 +195,16 @@ func (l *outbox) adopt(c *cursor) {
 	}
 }
 
+// lastLive returns the newest stretch that was seen in the live file, or nil.
+func (l *outbox) lastLive() *cursor {
+	for _, c := range slices.Backward(l.cursors) {
+		if c.Inode != 0 {
+			return c
+		}
+	}
+	return nil
+}
+
 // record gives the next batch number to an extent, and saves the cursor that has moved past it.
 func (l *outbox) record(e extent, moved ...*cursor) error {
 	l.Last++
@@ -204,7 +221,7 @@ func (l *outbox) lookUp(number uint64) (e extent, found bool, err error) {
 	err = l.db.View(func(tx *bolt.Tx) (err error) {
 		if raw := tx.Bucket(extentBucket).Get(numberKey(number)); raw != nil {
 			found = true
-			_, err = binary.Decode(raw, binary.BigEndian, &e)
+			_, err = binary.Decode(slices.Concat(raw, make([]byte, binary.Size(e))), binary.BigEndian, &e)
 		}
 		return err
 	})

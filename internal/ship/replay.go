@@ -50,7 +50,7 @@ func (r *replay) batch(number uint64) (*client.Batch, error) {
 			return nil, err
 		}
 	}
-	batch, _ := p.batch(chunk{data: data, midLine: e.MidLine})
+	batch, _ := p.batch(chunk{data: data, midLine: e.MidLine, statusAt: e.StatusAt})
 	return batch, nil
 }
 

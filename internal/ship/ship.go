@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -148,6 +149,11 @@ func newShipper(config Config) (*shipper, error) {
 		warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{},
 	}
 	s.use(parser)
+	// An outbox of an earlier version has not noted the log's format, but has some of its lines.
+	if c := l.lastLive(); c != nil && l.StatusAt == 0 {
+		_, lines := parser.batch(chunk{data: slices.Concat(c.Head, c.Tail)})
+		l.StatusAt = lines.statusAt
+	}
 	return s, nil
 }
 
