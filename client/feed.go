@@ -23,7 +23,7 @@ const (
 type Feed struct {
 	Name string `json:"name"`
 	// SilentSeconds is the time since it last reported, and BacklogSeconds since it last had
-	// sent all that it had. Neither reaches back before the branch's start.
+	// sent all that it had.
 	SilentSeconds  uint32 `json:"silent_seconds"`
 	BacklogSeconds uint32 `json:"backlog_seconds"`
 	// Problem is what it last said was holding it up.
@@ -52,7 +52,15 @@ func (f Feed) Trouble() string {
 //
 // caughtUp means that at some time since its last report, the branch had acknowledged all that the feed had to send.
 func (c *Client) ReportFeed(ctx context.Context, name string, caughtUp bool, problem string) error {
+	return c.ReportFeedAs(ctx, name, "", caughtUp, problem)
+}
+
+// ReportFeedAs is ReportFeed for a program that may have been given the name of another. The branch expects each sender of a name.
+func (c *Client) ReportFeedAs(ctx context.Context, name, sender string, caughtUp bool, problem string) error {
 	query := url.Values{"caught_up": {strconv.FormatBool(caughtUp)}}
+	if sender != "" {
+		query.Set("sender", sender)
+	}
 	if problem != "" {
 		query.Set("problem", problem[:min(len(problem), MaxFeedText)])
 	}

@@ -96,7 +96,7 @@ func Open(config Config) (_ *Node, err error) {
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
-	n.feeds, err = openFeeds(config.Dir, config.Uptime)
+	n.feeds, err = openFeeds(config.Dir, config.Now, config.Uptime)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +117,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
+	n.feeds.presume(n.store)
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil

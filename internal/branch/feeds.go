@@ -1,6 +1,8 @@
 package branch
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,43 +22,111 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// feedsFile has the name of each feed on a line, so that the branch misses one that does not come back after a reboot.
-const feedsFile = "feeds"
+const (
+	// feedsFile has a line for each feed, so that the branch misses one that does not come back after a reboot.
+	// The line has the feed's name and, if it gave one, a tab and its sender.
+	feedsFile = "feeds"
+	// heardFile says when each was last heard, so that a restart of the branch gives a dead one no more time.
+	// It is not synced: a feed for which it is old or damaged counts as silent until its next report.
+	heardFile = "feeds-heard"
+)
 
 // feeds records when each of the branch's feeds last reported and was last caught up. See client.Feed.
-// Its times are uptimes, so setting the clock raises no warning.
+// Its times are uptimes, so setting the clock raises no warning while the branch runs.
 type feeds struct {
-	path   string
+	dir    string
+	now    func() time.Time
 	uptime func() uptime.Reading
 
 	mu      sync.Mutex
-	byName  map[string]feed
-	unsaved bool // the file does not have the names in byName
+	byID    map[feedID]feed
+	unsaved bool // feedsFile does not have the keys of byID
+	// presumed has the names that presume has dealt with. It is nil if the folder had a feedsFile.
+	presumed map[string]bool
 }
+
+// A feedID tells apart two programs that report under one name, so that neither vouches for the other.
+type feedID struct{ name, sender string }
+
+func (id feedID) String() string { return strings.TrimSuffix(id.name+"\t"+id.sender, "\t") }
 
 type feed struct {
 	heard, caughtUp time.Duration
 	problem         string
 }
 
-func openFeeds(dir string, clock func() uptime.Reading) (*feeds, error) {
+// A savedFeed is a feed in heardFile.
+type savedFeed struct {
+	Heard, CaughtUp time.Time
+	Problem         string
+}
+
+func openFeeds(dir string, now func() time.Time, clock func() uptime.Reading) (*feeds, error) {
 	if clock == nil {
 		clock = uptime.Now
 	}
-	f := &feeds{path: filepath.Join(dir, feedsFile), uptime: clock, byName: map[string]feed{}}
-	text, err := os.ReadFile(f.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	f := &feeds{dir: dir, now: now, uptime: clock, byID: map[feedID]feed{}}
+	text, err := os.ReadFile(filepath.Join(dir, feedsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		f.presumed = map[string]bool{}
+	} else if err != nil {
 		return nil, err
 	}
-	now := clock().Elapsed
+	var saved map[string]savedFeed
+	if raw, err := os.ReadFile(filepath.Join(dir, heardFile)); err != nil || json.Unmarshal(raw, &saved) != nil {
+		saved = nil
+	}
 	for line := range strings.Lines(string(text)) {
 		// A damaged line is no reason to stop counting. Its feed will report again.
-		name := strings.TrimSuffix(line, "\n")
-		if checkFeedName(name) == nil && len(f.byName) < client.MaxFeeds {
-			f.byName[name] = feed{heard: now, caughtUp: now}
+		var id feedID
+		id.name, id.sender, _ = strings.Cut(strings.TrimSuffix(line, "\n"), "\t")
+		if checkFeedName(id.name) == nil && len(f.byID) < client.MaxFeeds {
+			was := saved[id.String()]
+			f.byID[id] = feed{f.uptimeAt(was.Heard), f.uptimeAt(was.CaughtUp), was.Problem}
 		}
 	}
 	return f, nil
+}
+
+// uptimeAt converts a time in the past. Any other, or none, gives one that is just long enough ago for a warning.
+func (f *feeds) uptimeAt(t time.Time) time.Duration {
+	age := f.now().Sub(t)
+	if t.IsZero() || age < 0 {
+		age = client.FeedPatience
+	}
+	return f.uptime().Elapsed - age
+}
+
+// presume expects a feed for each shipper that a restored or emptied folder waits for, since no backup has the feedsFile.
+func (f *feeds) presume(st *store.Store) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.presumed == nil {
+		return
+	}
+	health := st.Health()
+	awaited := slices.AppendSeq(slices.Clone(health.Unheard), maps.Keys(health.Owed))
+	for _, producer := range awaited {
+		name, ok := client.ShipperOf(producer)
+		if !ok || f.presumed[name] || !slices.Contains(awaited, name) || checkFeedName(name) != nil {
+			continue
+		}
+		f.presumed[name] = true
+		if len(f.named(name)) == 0 && len(f.byID) < client.MaxFeeds {
+			now := f.uptime().Elapsed
+			f.byID[feedID{name: name}], f.unsaved = feed{heard: now, caughtUp: now}, true
+			_ = f.save() // the next report tries again
+		}
+	}
+}
+
+// named returns the feeds of a name. The caller holds mu.
+func (f *feeds) named(name string) []feedID {
+	return slices.DeleteFunc(f.ids(), func(id feedID) bool { return id.name != name })
+}
+
+func (f *feeds) ids() []feedID {
+	return slices.SortedFunc(maps.Keys(f.byID), func(a, b feedID) int { return strings.Compare(a.String(), b.String()) })
 }
 
 func checkFeedName(name string) error {
@@ -66,38 +136,58 @@ func checkFeedName(name string) error {
 	return store.CheckProducer(name)
 }
 
-func (f *feeds) report(name string, caughtUp bool, problem string) error {
+func (f *feeds) report(id feedID, caughtUp bool, problem string) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	was, known := f.byName[name]
-	if !known && len(f.byName) == client.MaxFeeds {
+	was, known := f.byID[id]
+	f.unsaved = f.unsaved || !known
+	if unnamed := (feedID{name: id.name}); !known {
+		// The first sender of a name takes the place of a feed that gave none.
+		was, known = f.byID[unnamed]
+		delete(f.byID, unnamed)
+	}
+	if !known && len(f.byID) == client.MaxFeeds {
 		return httpapi.Problemf(http.StatusInsufficientStorage, "the branch has %d feeds, and can take no more: use 'treetop retire-feed' on those that are gone", client.MaxFeeds)
 	}
 	now := f.uptime().Elapsed
 	if caughtUp || !known {
 		was.caughtUp = now
 	}
-	f.byName[name], f.unsaved = feed{now, was.caughtUp, problem}, f.unsaved || !known
+	f.byID[id] = feed{now, was.caughtUp, problem}
 	return f.save()
 }
 
 func (f *feeds) retire(name string) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if _, known := f.byName[name]; !known && !f.unsaved {
-		return httpapi.Problemf(http.StatusNotFound, "the branch has no feed named %q, only %q", name, slices.Sorted(maps.Keys(f.byName)))
+	if len(f.named(name)) == 0 && !f.unsaved {
+		var names []string
+		for _, id := range f.ids() {
+			names = append(names, id.name)
+		}
+		return httpapi.Problemf(http.StatusNotFound, "the branch has no feed named %q, only %q", name, slices.Compact(names))
 	}
-	delete(f.byName, name)
+	maps.DeleteFunc(f.byID, func(id feedID, _ feed) bool { return id.name == name })
 	f.unsaved = true
 	return f.save()
 }
 
-// save writes the names if they have changed. The caller holds mu.
+// save writes the times, and the names if they have changed. The caller holds mu.
 func (f *feeds) save() error {
+	var names strings.Builder
+	saved, boot := map[string]savedFeed{}, f.now().Add(-f.uptime().Elapsed)
+	for _, id := range f.ids() {
+		one := f.byID[id]
+		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem}
+		fmt.Fprintln(&names, id)
+	}
+	if raw, err := json.Marshal(saved); err == nil {
+		_ = os.WriteFile(filepath.Join(f.dir, heardFile), raw, 0o600) // see heardFile
+	}
 	if !f.unsaved {
 		return nil
 	}
-	if err := replaceFile(f.path, strings.Join(slices.Sorted(maps.Keys(f.byName)), "\n")+"\n"); err != nil {
+	if err := replaceFile(filepath.Join(f.dir, feedsFile), names.String()); err != nil {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch cannot save its list of feeds: %v", err)
 	}
 	f.unsaved = false
@@ -110,11 +200,23 @@ func (f *feeds) list() (list []client.Feed) {
 	defer f.mu.Unlock()
 	now := f.uptime().Elapsed
 	seconds := func(since time.Duration) uint32 { return uint32(max(0, now-since) / time.Second) }
-	for _, name := range slices.Sorted(maps.Keys(f.byName)) {
-		one := f.byName[name]
-		list = append(list, client.Feed{Name: name, SilentSeconds: seconds(one.heard), BacklogSeconds: seconds(one.caughtUp), Problem: one.problem})
+	for _, id := range f.ids() {
+		one := f.byID[id]
+		list = append(list, client.Feed{Name: id.name, SilentSeconds: seconds(one.heard), BacklogSeconds: seconds(one.caughtUp), Problem: one.problem})
 	}
 	return list
+}
+
+// senders returns those that keep up under a name.
+func (f *feeds) senders(name string) (senders []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, id := range f.named(name) {
+		if id.sender != "" && f.uptime().Elapsed-f.byID[id].caughtUp < client.FeedPatience {
+			senders = append(senders, id.sender)
+		}
+	}
+	return senders
 }
 
 // tellFeedsEvery keeps the feeds out of most replies. They are sent again because a coordinator
@@ -147,15 +249,15 @@ func (t *feedTeller) tell(f *feeds) *wire.Feeds {
 
 func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
-	caughtUp, problem := query.Bool("caught_up"), query.Text("problem")
-	if err := checkFeedName(name); err != nil {
+	caughtUp, problem, sender := query.Bool("caught_up"), query.Text("problem"), query.Text("sender")
+	if err := cmp.Or(checkFeedName(name), checkFeedName(cmp.Or(sender, name))); err != nil {
 		query.Failf("%v", err)
 	}
 	if err := query.Err(); err != nil {
 		return err
 	}
 	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
-	if err := n.feeds.report(name, caughtUp, problem); err != nil {
+	if err := n.feeds.report(feedID{name, sender}, caughtUp, problem); err != nil {
 		return err
 	}
 	return httpapi.WriteJSON(w, struct{}{})
@@ -171,4 +273,24 @@ func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
 	}
 	n.log.Warn("a feed was retired", "feed", name, "by", n.http.Caller(r))
 	return httpapi.WriteJSON(w, struct{}{})
+}
+
+// serveNamesakes tells a shipper who else has used its name, and so may have counted its lines.
+func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
+	query, name := httpapi.ParseQuery(r), r.PathValue("name")
+	if err := store.CheckProducer(name); err != nil {
+		query.Failf("%v", err)
+	}
+	if err := query.Err(); err != nil {
+		return err
+	}
+	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters}
+	snap := n.store.Pin()
+	defer snap.Close()
+	for _, producer := range slices.Sorted(maps.Keys(snap.Progress(0))) {
+		if shipper, _ := client.ShipperOf(producer); shipper == name && n.store.NextBatch(producer) > 2 {
+			found.Producers = append(found.Producers, producer)
+		}
+	}
+	return httpapi.WriteJSON(w, found)
 }

@@ -447,6 +447,27 @@ paths:
                   expected_batch: {type: integer, format: int64, minimum: 1}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/shippers/{name}:
+    get:
+      tags: [branch]
+      operationId: namesakes
+      summary: Who has used a shipper's name
+      description: Needs `ingest`. A shipper asks this so as not to count lines that another has counted.
+      parameters:
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Producer"}}
+      responses:
+        "200":
+          description: Lists that would be empty are left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  namesakes: {type: array, items: {type: string}, description: "The producers called NAME.RANDOM, as a shipper's are, that have sent more than a first batch."}
+                  senders: {type: array, items: {type: string}, description: "Those that report as the feed NAME, and keep up."}
+                  counters: {type: array, items: {type: string}, description: "The branch's counters."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/feeds/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Producer"}}
@@ -459,6 +480,7 @@ paths:
         While one has been silent or behind for a minute, its branch is `not_fed`. A branch may have 16 feeds.
       parameters:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "At some time since its last report, the branch had acknowledged all that it had to send."}
+        - {name: sender, in: query, schema: {type: string}, description: "Tells apart programs that have been given one name. The branch expects each."}
         - {name: problem, in: query, schema: {type: string}, description: "What is holding it up, for people. The first 200 bytes are kept."}
       responses:
         "200": {description: It is noted., content: {application/json: {schema: {type: object}}}}

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"regexp"
+)
+
+var shipperProducer = regexp.MustCompile(`^(.+)\.[a-z2-7]{8}$`)
+
+// ShipperOf returns NAME, if a producer is called as a shipper's are: NAME.RANDOM.
+func ShipperOf(producer string) (name string, ok bool) {
+	if m := shipperProducer.FindStringSubmatch(producer); m != nil {
+		return m[1], true
+	}
+	return "", false
+}
+
+// Namesakes says who has used a shipper's name at a branch. A branch of an earlier build leaves it all empty.
+type Namesakes struct {
+	// Producers are those called NAME.RANDOM of which the branch has more than a first batch.
+	Producers []string `json:"namesakes,omitempty"`
+	// Senders are those that report as the feed NAME, and keep up.
+	Senders []string `json:"senders,omitempty"`
+	// Counters are the branch's.
+	Counters []string `json:"counters,omitempty"`
+}
+
+// Namesakes asks a branch about a name. It makes one attempt.
+func (c *Client) Namesakes(ctx context.Context, name string) (found Namesakes, _ error) {
+	err := c.callBranch(ctx, http.MethodGet, "/v1/shippers/"+url.PathEscape(name), http.Header{}, nil, &found)
+	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusNotFound {
+		return Namesakes{}, nil
+	}
+	return found, err
+}
