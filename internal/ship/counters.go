@@ -47,9 +47,21 @@ func (s *shipper) parserFor(ctx context.Context, rules Rules) (*parser, error) {
 // It does not ask about those that are known.
 func (s *shipper) parserWithout(ctx context.Context, rules Rules, known []string) (*parser, error) {
 	var kept []string
+	var branch *client.Namesakes
 	for _, counter := range rules.Counters {
-		if !slices.Contains(known, counter) {
-			// The empty batch under the bare name changes nothing, but has its counters checked.
+		if !slices.Contains(known, counter) && branch == nil {
+			found, err := s.Client.Namesakes(ctx, s.Name)
+			if err != nil {
+				return nil, err
+			}
+			branch = &found
+		}
+		switch {
+		case slices.Contains(known, counter), slices.Contains(branch.Counters, counter):
+		case branch.Counters != nil:
+			continue
+		default:
+			// A branch of an earlier build does not list them. The empty batch under the bare name changes nothing, but has its counters checked.
 			_, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewBatch(counter), Retrying: s.failed})
 			if p, ok := errors.AsType[*client.Problem](err); ok && p.Status == http.StatusBadRequest {
 				continue

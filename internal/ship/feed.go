@@ -35,7 +35,7 @@ func (s *shipper) report(ctx context.Context) error {
 	s.feed.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, client.FeedEvery)
 	defer cancel()
-	return s.Client.ReportFeed(ctx, s.Name, caughtUp, problem)
+	return s.Client.ReportFeedAs(ctx, s.Name, s.outbox.Sender, caughtUp, problem)
 }
 
 // keepReporting reports until stop is called. If the shipper is stopping for an error, stop reports that too.

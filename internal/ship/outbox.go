@@ -13,24 +13,33 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/fernway/treetop/client"
 )
 
-// The outbox is one bbolt file with three buckets. Numbers in keys are 8 bytes, big-endian.
+// The outbox is one bbolt file with four buckets. Numbers in keys are 8 bytes, big-endian.
 //
 //	header   "header"      -> a header, as JSON
 //	cursors  cursor's id   -> a cursor, as JSON
 //	extents  batch number  -> an extent, its fields big-endian in order
+//	amendments  batch number  -> what the branch refused of it, as JSON
 const (
 	outboxFile    = "ledger.db"
 	outboxVersion = 4
 )
 
-var headerBucket, cursorBucket, extentBucket = []byte("header"), []byte("cursors"), []byte("extents")
+var headerBucket, cursorBucket, extentBucket, amendmentBucket = []byte("header"), []byte("cursors"), []byte("extents"), []byte("amendments")
 
 type header struct {
 	Version int
 	// Producer is empty until the outbox has been given its name.
 	Producer string
+	// Others are the producers of other outboxes of this log, none of whose lines this one will send.
+	// Unacquainted means that an earlier version did not list them: they are those that the branch has beside this one's.
+	Others       []string `json:",omitempty"`
+	Unacquainted bool     `json:",omitempty"`
+	// Sender tells this log's reports from those of another that is given the same name. It follows from where the log first was.
+	Sender string `json:",omitempty"`
 	// Last is the number of the newest batch, and Cursors the newest cursor's id.
 	Last, Cursors uint64
 	Rules         []Rules
@@ -47,6 +56,23 @@ type extent struct {
 	MidLine     bool
 	// Version 3 ends here, and the rest is then zero.
 	StatusAt places
+}
+
+// An amendment is something that a branch has refused of a batch for good. It is recorded before the rest is sent.
+type amendment struct {
+	// Without is a key to leave out, and Partial the counters that then lack some lines. With no key, the whole batch is given up.
+	Without string
+	Partial []string
+}
+
+// apply returns what is left of a batch, or client.ErrGone.
+func (a amendment) apply(batch *client.Batch) (*client.Batch, error) {
+	if a.Without == "" {
+		return nil, client.ErrGone
+	}
+	batch = batch.Without(a.Without)
+	batch.MarkPartial(a.Partial...)
+	return batch, nil
 }
 
 // An outbox is the shipper's durable state. Its fields run ahead of the disk
@@ -76,7 +102,7 @@ func openOutbox(dir string) (*outbox, error) {
 }
 
 func (l *outbox) load(tx *bolt.Tx) error {
-	for _, name := range [][]byte{headerBucket, cursorBucket, extentBucket} {
+	for _, name := range [][]byte{headerBucket, cursorBucket, extentBucket, amendmentBucket} {
 		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 			return err
 		}
@@ -97,6 +123,7 @@ func (l *outbox) load(tx *bolt.Tx) error {
 	if err != nil || l.Version == outboxVersion {
 		return err
 	}
+	l.Unacquainted = l.Producer != ""
 	for i := range l.Rules {
 		l.Rules[i].Lenient = true
 	}
@@ -205,6 +232,45 @@ func (l *outbox) lastLive() *cursor {
 	return nil
 }
 
+// strangers returns those of some producers that are neither this outbox nor among its Others.
+func (l *outbox) strangers(producers []string) []string {
+	return slices.DeleteFunc(slices.Clone(producers), func(p string) bool { return p == l.Producer || slices.Contains(l.Others, p) })
+}
+
+// beginAgain makes the outbox a new producer that has sent nothing, and saves its cursors.
+func (l *outbox) beginAgain(producer string, others []string) error {
+	if l.Producer != "" {
+		others = append(others, l.Producer)
+	}
+	l.Producer, l.Last, l.Others, l.Unacquainted = producer, 0, append(l.Others, others...), false
+	return l.commit(func(tx *bolt.Tx) (err error) {
+		for _, name := range [][]byte{extentBucket, amendmentBucket} {
+			err = errors.Join(err, tx.DeleteBucket(name))
+			_, again := tx.CreateBucket(name)
+			err = errors.Join(err, again)
+		}
+		return err
+	}, l.cursors...)
+}
+
+func (l *outbox) amendments(number uint64) (all []amendment, err error) {
+	err = l.db.View(func(tx *bolt.Tx) error {
+		if raw := tx.Bucket(amendmentBucket).Get(numberKey(number)); raw != nil {
+			return json.Unmarshal(raw, &all)
+		}
+		return nil
+	})
+	return all, err
+}
+
+func (l *outbox) amend(number uint64, a amendment) error {
+	all, err := l.amendments(number)
+	if err != nil {
+		return err
+	}
+	return l.commit(func(tx *bolt.Tx) error { return putJSON(tx.Bucket(amendmentBucket), numberKey(number), append(all, a)) })
+}
+
 // record gives the next batch number to an extent, and saves the cursor that has moved past it.
 func (l *outbox) record(e extent, moved ...*cursor) error {
 	l.Last++
@@ -249,7 +315,7 @@ func (l *outbox) forget(c *cursor) error {
 			return nil
 		})
 		for _, number := range doomed {
-			err = errors.Join(err, extents.Delete(numberKey(number)))
+			err = errors.Join(err, extents.Delete(numberKey(number)), tx.Bucket(amendmentBucket).Delete(numberKey(number)))
 		}
 		return err
 	}, c)

@@ -24,7 +24,7 @@ type replay struct {
 
 func (r *replay) close() { r.series.close() }
 
-// batch returns a batch just as it was first sent, or client.ErrGone.
+// batch returns a batch just as it was last sent, or client.ErrGone. Only the counters that the branch would refuse are left out.
 func (r *replay) batch(number uint64) (*client.Batch, error) {
 	e, found, err := r.outbox.lookUp(number)
 	if err != nil {
@@ -50,8 +50,18 @@ func (r *replay) batch(number uint64) (*client.Batch, error) {
 			return nil, err
 		}
 	}
+	batch := e.batch(p, data)
+	amendments, err := r.outbox.amendments(number)
+	for i := 0; i < len(amendments) && err == nil; i++ {
+		batch, err = amendments[i].apply(batch)
+	}
+	return batch, err
+}
+
+// batch makes the extent's batch from its bytes.
+func (e extent) batch(p *parser, data []byte) *client.Batch {
 	batch, _ := p.batch(chunk{data: data, midLine: e.MidLine, statusAt: e.StatusAt})
-	return batch, nil
+	return batch
 }
 
 // find returns an extent's bytes. It reports them gone only after two fresh looks that agree and could read every

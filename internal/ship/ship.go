@@ -12,22 +12,23 @@
 // So each outbox sends as a producer of its own, NAME.RANDOM, and leaves one
 // empty batch under the bare NAME. A new outbox that finds that batch at the
 // branch knows that some of the log has been counted, and will not guess how much.
+// Nor will one that later finds the batches of another, as in a backup that is restored.
 package ship
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/client"
 )
@@ -60,8 +61,8 @@ type Config struct {
 	Rules Rules
 	// Optional leaves out those of the Rules' counters that the branch lacks, for as long as it does. Otherwise that is an error.
 	Optional bool
-	// FromEnd skips what the files hold now, if the outbox is new or older than
-	// the branch. Otherwise it does nothing.
+	// FromEnd skips what the files hold now, if the outbox is new or the branch has lines
+	// that it does not know of. Otherwise it does nothing.
 	FromEnd bool
 	// SkipFiles and CountFiles settle doubts, by the ids that the shipper reported. Other ids do nothing.
 	SkipFiles, CountFiles []string
@@ -87,6 +88,7 @@ type shipper struct {
 	idle      bool      // and that batch is empty
 	epoch     string    // of the branch that was last told of Name
 	delivered time.Time // when it was last heard from
+	alone     time.Time // when it last had no batches of an outbox that this one does not know
 	warned    map[string]time.Time
 	doubts    map[doubtKey]datedDoubt
 	total     lineCounts
@@ -149,6 +151,10 @@ func newShipper(config Config) (*shipper, error) {
 		warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{},
 	}
 	s.use(parser)
+	if l.Sender == "" {
+		path, _ := filepath.Abs(s.Log)
+		l.Sender = fmt.Sprintf("%08x", uint32(xxh3.HashString(path)))
+	}
 	// An outbox of an earlier version has not noted the log's format, but has some of its lines.
 	if c := l.lastLive(); c != nil && l.StatusAt == 0 {
 		_, lines := parser.batch(chunk{data: slices.Concat(c.Head, c.Tail)})
@@ -168,6 +174,11 @@ func (r Rules) equal(other Rules) bool { return reflect.DeepEqual(r, other) }
 func (s *shipper) poll(ctx context.Context) error {
 	if !s.started {
 		if err := s.start(ctx); err != nil {
+			return err
+		}
+	}
+	if time.Since(s.alone) >= heartbeatEvery {
+		if err := s.checkAlone(ctx); err != nil {
 			return err
 		}
 	}
@@ -206,188 +217,6 @@ func (s *shipper) poll(ctx context.Context) error {
 		return err
 	}
 	return s.noteWhereabouts(inventory)
-}
-
-// start makes sure that the outbox knows of every batch that the branch has from this log.
-func (s *shipper) start(ctx context.Context) error {
-	l := s.outbox
-	producer, known := l.Producer, l.Last
-	if producer == "" {
-		producer = s.Name
-	} else if name := producer[:strings.LastIndex(producer, ".")]; name != s.Name {
-		return refusal{fmt.Errorf("the outbox in %s is of the log named %q, not %q: give each log a folder of its own", s.Dir, name, s.Name)}
-	}
-	expected, err := s.Client.ExpectedBatch(ctx, producer)
-	if err != nil {
-		return err
-	}
-	outdated := expected-1 > known
-	if outdated && !s.FromEnd {
-		return refusal{fmt.Errorf("the branch has counted lines of %q that the outbox in %s does not know of. "+
-			"If this is another log, give it another --name. If the outbox was lost or rolled back, "+
-			"give --from-end to skip what the files hold now, since some of it would count twice", s.Name, s.Dir)}
-	}
-	if outdated || l.Producer == "" {
-		if err := s.takeUp(); err != nil {
-			return err
-		}
-		if l.Producer == "" {
-			l.Producer = s.Name + "." + strings.ToLower(rand.Text()[:8])
-		} else {
-			l.Last = expected - 1
-		}
-		if err := l.commit(nil, l.cursors...); err != nil {
-			return err
-		}
-	}
-	// This also has the branch check the counters, before any batch is bound to them.
-	if err := s.announce(ctx); err != nil {
-		return err
-	}
-	s.Logger.Info("shipping", "log", s.Log, "producer", l.Producer, "last_batch", l.Last)
-	s.started = true
-	return nil
-}
-
-// takeUp checks that the log exists before the outbox is tied to it, which catches a mistyped path. With FromEnd
-// it moves every cursor to the end of its file, without saving any.
-func (s *shipper) takeUp() error {
-	inventory, err := newInventory(s.source, s.outbox)
-	if err != nil {
-		return err
-	}
-	defer inventory.close()
-	if !s.FromEnd {
-		return nil
-	}
-	for _, f := range inventory.files {
-		if len(f.head) == 0 {
-			continue
-		}
-		c, err := inventory.cursorFor(f)
-		if errors.As(err, new(*doubt)) {
-			c = newCursor(f)
-		} else if err != nil {
-			return err
-		}
-		if err := s.skip(f, c); err != nil {
-			return err
-		}
-	}
-	return cmp.Or(inventory.unreadable, s.source.checkStill(inventory.series))
-}
-
-// announce leaves the empty batch under the bare name. A restored branch waits to hear it again.
-func (s *shipper) announce(ctx context.Context) error {
-	if _, err := s.fitCounters(ctx); err != nil {
-		return err
-	}
-	receipt, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewBatch(s.parser.Counters...), Retrying: s.failed})
-	s.epoch = receipt.Epoch
-	return err
-}
-
-// send records a new batch and delivers it.
-func (s *shipper) send(ctx context.Context, batch *client.Batch, e extent, moved ...*cursor) error {
-	if err := s.outbox.record(e, moved...); err != nil {
-		return err
-	}
-	receipt, err := s.deliver(ctx, batch, true)
-	if err == nil && receipt.Duplicate {
-		s.settled = false
-		return refusal{fmt.Errorf("the branch already had batch %d of %s: another shipper is using a copy of the outbox in %s", s.outbox.Last, s.outbox.Producer, s.Dir)}
-	}
-	return err
-}
-
-// settle makes sure that the branch holds every batch, by delivering the newest again.
-func (s *shipper) settle(ctx context.Context) error {
-	if !s.settled || s.idle {
-		r := s.newReplay(ctx)
-		defer r.close()
-		if batch, err := r.batch(s.outbox.Last); err == nil {
-			_, err = s.deliver(ctx, batch, false)
-			return err
-		}
-	}
-	// A new, empty batch serves as well. It is cheap to repeat, and it needs no
-	// lines, which are a loss only if the branch lacks them too.
-	return s.send(ctx, client.NewBatch(s.parser.Counters...), extent{Rules: s.rules})
-}
-
-func (s *shipper) newReplay(ctx context.Context) *replay {
-	return &replay{
-		source: s.source, outbox: s.outbox, counters: s.parser.Counters, parsers: map[uint32]*parser{s.rules: s.parser},
-		parserFor: func(rules Rules) (*parser, error) { return s.parserFor(ctx, rules) },
-	}
-}
-
-// leaveOut decides what to send in place of a batch that the branch will never take, so that later ones can follow.
-func (s *shipper) leaveOut(ctx context.Context, batch *client.Batch, why *client.Problem) (*client.Batch, error) {
-	// A branch that was set up anew may have fewer counters. The next poll makes the batch again, without the others.
-	if changed, err := s.fitCounters(ctx); changed || err != nil {
-		return nil, cmp.Or(err, fmt.Errorf("%w: %w", errFewerCounters, why))
-	}
-	if batch.Len() == 0 {
-		return nil, why // the fault is in the settings
-	}
-	s.refused.Inc()
-	if why.FullKey != "" {
-		s.warn("a key's counter is full, so its lines are left out", "key", why.FullKey)
-		rest := batch.Without(why.FullKey)
-		rest.MarkPartial(s.parser.Counters...)
-		return rest, nil
-	}
-	s.Logger.Error("the branch refuses a batch, so it is reported as lost; the branch stays behind until you run 'treetop accept-loss'", "error", why)
-	return nil, client.ErrGone
-}
-
-// deliver sends the newest batch, after any others that the branch turns out to lack.
-func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) (client.Receipt, error) {
-	r := s.newReplay(ctx)
-	defer r.close()
-	var replayed, lost int
-	var previous uint64
-	earlier := func(number uint64) (*client.Batch, error) {
-		if previous == 0 {
-			s.Logger.Warn("the branch lacks earlier batches; sending them again from the logs", "from", number, "to", s.outbox.Last-1)
-		}
-		batch, err := r.batch(number)
-		if number != previous && err == nil {
-			replayed++
-			s.replayed.Inc()
-		} else if number != previous && errors.Is(err, client.ErrGone) {
-			lost++
-			s.lost.Inc()
-		}
-		previous = number
-		return batch, err
-	}
-	s.settled = false
-	receipt, err := s.Client.Deliver(ctx, client.Delivery{
-		Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, New: isNew, Earlier: earlier, Retrying: s.failed,
-		Refused: func(batch *client.Batch, why *client.Problem) (*client.Batch, error) {
-			return s.leaveOut(ctx, batch, why)
-		},
-	})
-	if lost > 0 {
-		s.Logger.Error("some batches could not be replayed, because their logs are gone; the branch stays behind until you run 'treetop accept-loss'",
-			"lost", lost, "replayed", replayed)
-	} else if replayed > 0 && err == nil {
-		s.Logger.Info("the branch has caught up", "replayed", replayed)
-	}
-	if receipt.OwedBatch > s.outbox.Last {
-		s.warn("the branch has lost batches that the outbox has lost too; it stays behind until you run 'treetop accept-loss'",
-			"last_batch", s.outbox.Last, "owed_batch", receipt.OwedBatch)
-	}
-	if err == nil && receipt.Epoch != s.epoch {
-		err = s.announce(ctx)
-	}
-	if err == nil {
-		s.settled, s.idle, s.delivered = true, batch.Len() == 0, time.Now()
-		s.acknowledged.SetToCurrentTime()
-	}
-	return receipt, err
 }
 
 // note counts a new batch's lines, and logs what an operator should know of them.

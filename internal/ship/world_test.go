@@ -113,7 +113,13 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	number, _ := strconv.Atoi(r.URL.Query().Get("batch"))
 	switch {
 	case r.Method == http.MethodGet:
-		return reply(200, `{"expected_batch":%d}`, expected)
+		batches, namesakes := map[string]int{}, []string{}
+		for _, a := range w.applied {
+			if batches[a.producer]++; batches[a.producer] == 2 && strings.HasPrefix(a.producer, producer+".") {
+				namesakes = append(namesakes, strconv.Quote(a.producer))
+			}
+		}
+		return reply(200, `{"expected_batch":%d,"namesakes":[%s]}`, expected, strings.Join(namesakes, ","))
 	case w.full.Load():
 		return reply(507, `{"detail":"no room"}`)
 	case number > expected:

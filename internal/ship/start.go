@@ -1,0 +1,141 @@
+package ship
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// start makes sure that the outbox knows of every batch that the branch has from this log.
+func (s *shipper) start(ctx context.Context) error {
+	l := s.outbox
+	producer, known := l.Producer, l.Last
+	if producer == "" {
+		producer = s.Name
+	} else if name := producer[:strings.LastIndex(producer, ".")]; name != s.Name {
+		return refusal{fmt.Errorf("the outbox in %s is of the log named %q, not %q: give each log a folder of its own", s.Dir, name, s.Name)}
+	}
+	expected, err := s.Client.ExpectedBatch(ctx, producer)
+	if err != nil {
+		return err
+	}
+	others, err := s.Client.Namesakes(ctx, s.Name)
+	if err != nil {
+		return err
+	}
+	if l.Unacquainted && expected > 1 {
+		l.Others, l.Unacquainted = others.Producers, false
+		if err := l.commit(nil); err != nil {
+			return err
+		}
+	}
+	strangers := l.strangers(others.Producers)
+	outdated := expected-1 > known || len(strangers) > 0
+	if outdated && slices.ContainsFunc(others.Senders, func(sender string) bool { return sender != l.Sender }) {
+		return refusal{fmt.Errorf("a shipper of another log is running as %q: give this one another --name", s.Name)}
+	} else if outdated && !s.FromEnd {
+		return s.unknownLines()
+	}
+	if outdated || l.Producer == "" {
+		if err := s.takeUp(); err != nil {
+			return err
+		}
+		if l.Producer == "" || len(strangers) > 0 {
+			// Another outbox has counted some of the lines in this one's batches, so none of those may be sent again.
+			err = l.beginAgain(s.Name+"."+strings.ToLower(rand.Text()[:8]), strangers)
+		} else {
+			l.Last = expected - 1
+			err = l.commit(nil, l.cursors...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// This also has the branch check the counters, before any batch is bound to them.
+	if err := s.announce(ctx); err != nil {
+		return err
+	}
+	s.Logger.Info("shipping", "log", s.Log, "producer", l.Producer, "last_batch", l.Last)
+	s.started = true
+	return nil
+}
+
+func (s *shipper) unknownLines() error {
+	return refusal{fmt.Errorf("the branch has counted lines of %q that the outbox in %s does not know of. "+
+		"If this is another log, give it another --name. If the outbox was lost or rolled back, or the branch was restored from a backup older than it, "+
+		"give --from-end to skip what the files hold now, since some of it would count twice", s.Name, s.Dir)}
+}
+
+// checkAlone refuses to go on beside the batches of an outbox that this one does not know, since they may be of the same lines.
+// It must pass before lines go to a branch that may have been restored. The first batch never has any, so that
+// is at each new epoch and before each replay.
+func (s *shipper) checkAlone(ctx context.Context) error {
+	others, err := s.Client.Namesakes(ctx, s.Name)
+	if err != nil {
+		return err
+	} else if len(s.outbox.strangers(others.Producers)) > 0 {
+		return s.unknownLines()
+	}
+	s.alone = time.Now()
+	return nil
+}
+
+// takeUp checks that the log exists before the outbox is tied to it, which catches a mistyped path. With FromEnd
+// it moves every cursor to the end of its file, without saving any.
+func (s *shipper) takeUp() error {
+	inventory, err := newInventory(s.source, s.outbox)
+	if err != nil {
+		return err
+	}
+	defer inventory.close()
+	if !s.FromEnd {
+		return nil
+	}
+	for _, f := range inventory.files {
+		if len(f.head) == 0 {
+			continue
+		}
+		c, err := inventory.cursorFor(f)
+		if errors.As(err, new(*doubt)) {
+			c = newCursor(f)
+		} else if err != nil {
+			return err
+		}
+		if err := s.skip(f, c); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(inventory.unreadable, s.source.checkStill(inventory.series))
+}
+
+// announce leaves the empty batch under the bare name. A restored branch waits to hear it again.
+func (s *shipper) announce(ctx context.Context) error {
+	if _, err := s.fitCounters(ctx); err != nil {
+		return err
+	}
+	branch, err := s.Client.Namesakes(ctx, s.Name)
+	if err != nil {
+		return err
+	}
+	// Every outbox must send the same batch, so it names the counter that a branch never loses. A batch
+	// with one that the branch lacks is refused instead.
+	counters := s.parser.Counters
+	if !slices.ContainsFunc(counters, func(counter string) bool { return !slices.Contains(branch.Counters, counter) }) {
+		counters = branch.Counters[:1]
+	}
+	receipt, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewBatch(counters...), Retrying: s.failed})
+	if err == nil {
+		err = s.checkAlone(ctx)
+	}
+	if err == nil {
+		s.epoch = receipt.Epoch
+	}
+	return err
+}
