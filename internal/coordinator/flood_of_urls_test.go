@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/store"
@@ -22,9 +21,6 @@ import (
 // A client has been served /?1, /?2 and so on, as many as a branch keeps. That takes the branch 1.2 GB.
 // The requests of the shop's real customers, for an object that the branch already has, must still be counted.
 func TestAFloodOfDistinctURLsDoesNotStopAllCounting(t *testing.T) {
-	if knownbug.Open(t, 60) {
-		return
-	}
 	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Coordinators: 1, Links: launch.NoLinks, Env: []string{"GOMAXPROCS=2"}})
 	shop := fleet.Branches[0]
 	post := func(body []byte) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/ship"
 )
@@ -46,9 +45,6 @@ func (n node) isToldAsUnfed(query string) bool {
 
 // A branch is restored while its shipper is dead. Nobody can replay, so the loss is accepted. The shipper is as dead as before.
 func TestARestoredBranchStillMissesItsShipper(t *testing.T) {
-	if knownbug.Open(t, 86) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.setHour(0)
 	c, b := r.coordinator(0), r.branch("b1")
@@ -85,9 +81,6 @@ func TestARestoredBranchStillMissesItsShipper(t *testing.T) {
 
 // A branch that keeps restarting, as one that runs out of memory does, must not give a dead shipper a new minute each time.
 func TestABranchThatKeepsRestartingStillMissesItsShipper(t *testing.T) {
-	if knownbug.Open(t, 86) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.setHour(0)
 	c, b := r.coordinator(0), r.branch("b1")
@@ -110,9 +103,6 @@ func TestABranchThatKeepsRestartingStillMissesItsShipper(t *testing.T) {
 
 // Two logs are both called access.log, which is then each shipper's name. With --from-end the second is let in.
 func TestOneShipperDoesNotVouchForAnotherOfTheSameName(t *testing.T) {
-	if knownbug.Open(t, 86) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.setHour(0)
 	c, b := r.coordinator(0), r.branch("b1")
@@ -148,9 +138,6 @@ func TestOneShipperDoesNotVouchForAnotherOfTheSameName(t *testing.T) {
 
 // An answer that is kept for max_age has the counts of its snapshots. If those were hours old, it must go on saying so.
 func TestAKeptAnswerStillSaysThatABranchWasNotFed(t *testing.T) {
-	if knownbug.Open(t, 86) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.setHour(0)
 	c, b := r.coordinator(0), r.branch("b1")

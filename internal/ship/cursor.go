@@ -31,6 +31,8 @@ type cursor struct {
 	Inode  uint64 // of the live file in which it was written, or 0 if that was never seen
 	// Rotated means that it has been seen in a rotated file while the live file did not hold it.
 	Rotated bool
+	// Copied means that a rotated file was being made of it while it was live. Only then can a copy be short.
+	Copied bool `json:",omitempty"`
 	// Edited means that a file has contradicted it. A shorter file that begins like it is then no longer taken for a copy.
 	Edited bool `json:",omitempty"`
 	// Finished lists compressed files that hold it and have nothing beyond Offset.

@@ -26,9 +26,10 @@ func (s *shipper) send(ctx context.Context, batch *client.Batch, e extent, moved
 	return err
 }
 
-// sendEmpty sends a new batch with no lines.
+// sendEmpty sends a new batch with no lines. If some have been missed, it makes answers say that their counters are partly counted.
 func (s *shipper) sendEmpty(ctx context.Context) error {
-	e := extent{Rules: s.rules}
+	e := extent{Rules: s.rules, Missed: s.outbox.Missed}
+	s.outbox.Missed = false
 	return s.send(ctx, e.batch(s.parser, nil), e)
 }
 
@@ -145,7 +146,8 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	receipt, err := client.Receipt{}, errAmended
 	for ; errors.Is(err, errAmended); isNew = false {
 		receipt, err = s.Client.Deliver(ctx, client.Delivery{
-			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, New: isNew, Earlier: earlier, Refused: refused, Retrying: s.failed,
+			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, New: isNew, Earlier: earlier, Refused: refused,
+			Retrying: func(err error) { s.failed(err); r.letGo() },
 		})
 	}
 	if errors.Is(err, errGivenUp) {

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,7 +24,7 @@ type (
 
 // shipFile ships what f holds that has not been counted.
 func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) error {
-	if len(f.head) == 0 {
+	if len(f.head) == 0 || f.spent {
 		return nil
 	}
 	key := doubtKey{f.id, string(f.head)}
@@ -36,6 +37,10 @@ func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) e
 		if c == nil {
 			s.doubts[key] = datedDoubt{d, time.Now()}
 		}
+		if doubted := c == nil && (f.live || s.outbox.Doubted); doubted != s.outbox.Doubted {
+			s.outbox.Doubted = doubted
+			err = cmp.Or(s.outbox.commit(nil), err)
+		}
 	}
 	if err != nil {
 		return err
@@ -46,15 +51,16 @@ func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) e
 		if err := f.checkHead(); err != nil {
 			return err
 		}
-		changed = c.Inode != f.id.inode || c.Rotated
-		inventory.live, c.Inode, c.Rotated = c, f.id.inode, false
+		copied := c.Copied || len(inventory.rotatedCopies(c)) > 0
+		changed = c.Inode != f.id.inode || c.Rotated || c.Copied != copied
+		inventory.live, c.Inode, c.Rotated, c.Copied, s.outbox.Idle = c, f.id.inode, false, copied, false
 	}
 	if changed && c.ID != 0 {
 		if err := s.outbox.commit(nil, c); err != nil {
 			return err
 		}
 	}
-	if err := s.drain(ctx, f, c); err != nil || !f.compressed() || c.ID == 0 || c.finishedIn(f) {
+	if err := s.drain(ctx, inventory, f, c); err != nil || !f.compressed() || c.ID == 0 || c.finishedIn(f) {
 		return err
 	}
 	// The file will not be read again, so each stretch that it holds must remember it.
@@ -97,7 +103,7 @@ func (s *shipper) skip(f *file, c *cursor) error {
 			return err
 		} else if len(next.data) == 0 {
 			s.Logger.Warn("skipped what a file holds now", "file", f.path, "bytes", c.Offset-from)
-			return nil
+			return f.sync() // as in drain
 		}
 		s.outbox.adopt(c)
 		c.advance(next.data)
@@ -105,7 +111,7 @@ func (s *shipper) skip(f *file, c *cursor) error {
 }
 
 // drain ships what f holds beyond c.
-func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
+func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *cursor) error {
 	for more := true; more; {
 		next, err := c.next(f)
 		if err != nil || len(next.data) == 0 {
@@ -115,6 +121,8 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 		if err := f.sync(); err != nil {
 			return err
 		}
+		// A copy that has been begun since the files were listed may end before these lines.
+		c.Copied = c.Copied || f.live && s.source.checkStill(inventory.series) != nil
 		// The branch may have gained counters since the last batch, and these lines must count in them.
 		if len(s.parser.Counters) < len(s.Rules.Counters) {
 			if _, err := s.fitCounters(ctx); err != nil {
@@ -141,40 +149,6 @@ func (s *shipper) drain(ctx context.Context, f *file, c *cursor) error {
 		}
 		// A busy live file always has a little more. That can wait for the next poll.
 		more = !next.last
-	}
-	return nil
-}
-
-// noteWhereabouts records which stretches have been rotated and which are gone. It forgets those that have been
-// gone for long. The inventory must have read every file.
-func (s *shipper) noteWhereabouts(inventory *inventory) error {
-	hasLive := len(inventory.names) > 0 && inventory.names[0].live
-	for _, c := range slices.Clone(s.outbox.cursors) {
-		before, copies := *c, inventory.rotatedCopies(c)
-		c.Finished = slices.DeleteFunc(c.Finished, func(v version) bool {
-			return !slices.ContainsFunc(copies, func(f *file) bool { return f.version == v })
-		})
-		switch {
-		case c == inventory.live || len(copies) > 0:
-			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != inventory.live
-		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
-			if c.MissedSince.IsZero() && !c.Rotated && c.Inode != 0 {
-				s.vanished.Inc()
-				s.Logger.Warn("a log file vanished before it was seen rotated, so its last lines and any files after it may be uncounted; keep rotated files, and give --rotated if they are not beside the log",
-					"log", s.Log, "read_bytes", c.Offset-c.Begin)
-			}
-			c.MissedSince = time.Now()
-		case time.Since(c.MissedSince) > forgetAfter && !c.Forgotten, c.Forgotten && s.outbox.Cursors-c.ID >= keptCursors:
-			if err := s.outbox.forget(c); err != nil {
-				return err
-			}
-			continue
-		}
-		if c.Rotated != before.Rotated || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
-			if err := s.outbox.commit(nil, c); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
 }

@@ -53,6 +53,8 @@ type file struct {
 	version version
 	// unlisted means that rotation has deleted it or moved it out of sight. borrowed means that disk is the source's to close.
 	unlisted, borrowed bool
+	// spent means that it was deleted with all its lines counted, and has been closed.
+	spent bool
 
 	// head is headOf its text, which starts at offset begin. Before it there are only
 	// zeros: the hole that a truncation leaves if the writer does not append. It is empty until there is a whole line.
@@ -114,6 +116,14 @@ func (f *file) close() {
 	if !f.borrowed {
 		f.disk.Close()
 	}
+}
+
+// deleted describes a file that has no name left. For any other it returns nil.
+func deleted(disk *os.File) fs.FileInfo {
+	if info, err := disk.Stat(); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
+		return info
+	}
+	return nil
 }
 
 // readHead sets head, begin and binary, once.
@@ -186,6 +196,9 @@ func (f *file) sync() error {
 
 // read returns size bytes from offset, or fewer at the end of the file.
 func (f *file) read(offset, size int64) ([]byte, error) {
+	if f.spent {
+		return nil, errRotating
+	}
 	if f.compressed() {
 		data, err := f.inflate(offset, size)
 		if err != nil {

@@ -247,11 +247,7 @@ func (p *parser) tells(counter string) bool {
 }
 
 func (p *parser) add(batch *client.Batch, line []byte) error {
-	split := p.splitPattern
-	if p.pattern == nil {
-		split = p.splitJSON
-	}
-	if err := split(line); err != nil {
+	if err := p.split(line); err != nil {
 		return err
 	}
 	key, err := p.key()
@@ -283,6 +279,23 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 		}
 	}
 	return batch.Add(key, p.values...)
+}
+
+func (p *parser) split(line []byte) error {
+	if p.pattern == nil {
+		return p.splitJSON(line)
+	}
+	return p.splitPattern(line)
+}
+
+// pathOf returns a line's key without its query, or "" if it has none.
+func (p *parser) pathOf(line []byte) string {
+	if p.split(bytes.TrimRight(line, "\r\n")) != nil {
+		return ""
+	}
+	key, _ := p.key()
+	key, _, _ = strings.Cut(key, "?")
+	return key
 }
 
 func (p *parser) splitPattern(line []byte) error {

@@ -19,11 +19,12 @@ import (
 //	stretch's cursor is new. Any other file is a new stretch.
 //
 // A copy, whole, half made or compressed, therefore needs no recognising: it shares the original's
-// cursor, and whichever is read first moves it. The rule has two checks, and a file that fails
-// either is a doubt, which is not read until a person decides:
+// cursor, and whichever is read first moves it. The rule has three checks, and a file that fails
+// any is a doubt, which is not read until a person decides:
 //
 //   - it begins like a stretch, but contradicts it further on;
-//   - what seems new in it contains counted bytes of another stretch.
+//   - what seems new in it contains counted bytes of another stretch;
+//   - it seems new, but starts with the requests that start another stretch, or that end one.
 //
 // Timestamps keep real stretches from beginning alike. Where two do, see hasLeft.
 type inventory struct {
@@ -31,6 +32,9 @@ type inventory struct {
 	outbox *outbox
 	// live is the cursor of the live file, once that has been read.
 	live *cursor
+	// watched means that the last look was a moment ago, so that at most one rotation has come between.
+	watched bool
+	parser  *parser
 }
 
 // A doubt is a file of which the shipper cannot tell what it has counted.
@@ -110,6 +114,11 @@ func (s *inventory) cursorFor(f *file) (*cursor, error) {
 	} else if other != nil {
 		return nil, newDoubt(f, other, "what seems new in it contains lines of a file that has been read")
 	}
+	if other, err := s.madeFrom(f, c); err != nil {
+		return nil, err
+	} else if other != nil {
+		return nil, newDoubt(f, other, "it starts with requests that are in another file")
+	}
 	return c, nil
 }
 
@@ -125,12 +134,24 @@ func (s *inventory) contradicts(f *file, c *cursor, reach reach) bool {
 		return false
 	case reach == shorter:
 		// A copy may be short, but the original has lost bytes.
-		return f.live || c.Edited || c.writtenIn(f)
+		return f.live || c.Edited || c.writtenIn(f) || !s.mayBeCopy(f, c)
 	case reach == whole:
 		// The live file has been replaced by one like it.
 		return f.live && c.Inode != 0 && len(s.rotatedCopies(c)) > 0
 	}
 	return true
+}
+
+// mayBeCopy reports whether rotation explains a file that ends before c. It must have been seen at work while the stretch
+// was live, or the whole stretch must still be there. Otherwise the file may have been cut, and have gained other lines.
+func (s *inventory) mayBeCopy(f *file, c *cursor) bool {
+	return c.Copied || c.Rotated || c.Inode == 0 || c == s.live || f.unlisted || slices.ContainsFunc(s.files, func(other *file) bool {
+		if other == f || !c.finishedIn(other) && !c.beginsLike(other) {
+			return false
+		}
+		reach, _ := c.reachOf(other)
+		return reach == whole
+	}) || s.watched
 }
 
 // hasLeft reports whether rotation has taken c's stretch out of the live file. If the live

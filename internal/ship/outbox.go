@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/client"
 )
@@ -43,6 +45,13 @@ type header struct {
 	// Last is the number of the newest batch, and Cursors the newest cursor's id.
 	Last, Cursors uint64
 	Rules         []Rules
+	// Missed means that some lines may never be counted, and that no batch has said so yet.
+	Missed bool `json:",omitempty"`
+	// Doubted means that the live file has been in doubt, and no person has settled that.
+	Doubted bool `json:",omitempty"`
+	// Idle means that the live file had no line when it was last seen, so no cursor stands for it. IdleInode is the last inode that it had.
+	Idle      bool   `json:",omitempty"`
+	IdleInode uint64 `json:",omitempty"`
 	// StatusAt is what the newest lines have shown of the log's format.
 	StatusAt places `json:",omitempty"`
 }
@@ -56,6 +65,8 @@ type extent struct {
 	MidLine     bool
 	// Version 3 ends here, and the rest is then zero.
 	StatusAt places
+	// Missed makes the batch say that all its counters lack some lines.
+	Missed bool
 }
 
 // An amendment is something that a branch has refused of a batch for good. It is recorded before the rest is sent.
@@ -87,6 +98,9 @@ func openOutbox(dir string) (*outbox, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	if err := makeOutbox(dir); err != nil {
+		return nil, fmt.Errorf("making the outbox in %s: %w", dir, err)
+	}
 	db, err := bolt.Open(filepath.Join(dir, outboxFile), 0o600, &bolt.Options{Timeout: time.Second})
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, fmt.Errorf("%s is in use by another shipper: give each log a folder of its own", dir)
@@ -99,6 +113,35 @@ func openOutbox(dir string) (*outbox, error) {
 		return nil, fmt.Errorf("reading %s: %w", db.Path(), err)
 	}
 	return l, nil
+}
+
+// makeOutbox makes the file under another name, since bbolt cannot open one whose first pages were half written.
+// It replaces a file that is too short to have those pages, and so has nothing.
+func makeOutbox(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	const firstPages = 4 * 4096
+	path := filepath.Join(dir, outboxFile)
+	if info, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() >= firstPages) {
+		return err
+	}
+	if err := os.RemoveAll(path + ".new"); err != nil {
+		return err
+	}
+	db, err := bolt.Open(path+".new", 0o600, nil)
+	if err != nil {
+		return err
+	}
+	if err := db.Close(); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 func (l *outbox) load(tx *bolt.Tx) error {

@@ -24,6 +24,14 @@ type replay struct {
 
 func (r *replay) close() { r.series.close() }
 
+// letGo closes the files if one has been deleted, since the branch may be waiting for its room.
+func (r *replay) letGo() {
+	if r.series != nil && slices.ContainsFunc(r.series.files, func(f *file) bool { return !f.borrowed && deleted(f.disk) != nil }) {
+		r.series.close()
+		r.series = nil
+	}
+}
+
 // batch returns a batch just as it was last sent, or client.ErrGone. Only the counters that the branch would refuse are left out.
 func (r *replay) batch(number uint64) (*client.Batch, error) {
 	e, found, err := r.outbox.lookUp(number)
@@ -61,6 +69,9 @@ func (r *replay) batch(number uint64) (*client.Batch, error) {
 // batch makes the extent's batch from its bytes.
 func (e extent) batch(p *parser, data []byte) *client.Batch {
 	batch, _ := p.batch(chunk{data: data, midLine: e.MidLine, statusAt: e.StatusAt})
+	if e.Missed {
+		batch.MarkPartial(p.Counters...)
+	}
 	return batch
 }
 

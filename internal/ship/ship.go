@@ -83,12 +83,15 @@ type shipper struct {
 	parser *parser
 	rules  uint32 // the position of the parser's rules in the outbox
 
-	started   bool      // the outbox has been checked against the branch
-	settled   bool      // the branch held batch outbox.Last when last heard from
-	idle      bool      // and that batch is empty
-	epoch     string    // of the branch that was last told of Name
-	delivered time.Time // when it was last heard from
-	alone     time.Time // when it last had no batches of an outbox that this one does not know
+	started   bool       // the outbox has been checked against the branch
+	settled   bool       // the branch held batch outbox.Last when last heard from
+	idle      bool       // and that batch is empty
+	epoch     string     // of the branch that was last told of Name
+	delivered time.Time  // when it was last heard from
+	alone     time.Time  // when it last had no batches of an outbox that this one does not know
+	looked    time.Time  // when the last look at the files that got to their end began
+	reading   *inventory // of the poll under way
+	logGone   bool       // there has been a live file, and the last look found none
 	warned    map[string]time.Time
 	doubts    map[doubtKey]datedDoubt
 	total     lineCounts
@@ -123,7 +126,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		case ctx.Err() != nil && !s.Once:
 			return nil
 		case err == nil && !s.Once:
-			s.feed.note(s.formatError())
+			s.feed.note(s.logError())
 		case errors.Is(err, errRotating), errors.Is(err, errFewerCounters):
 		case s.Once, client.Permanent(err), errors.As(err, new(refusal)), errors.As(err, new(outboxError)):
 			return err
@@ -187,12 +190,22 @@ func (s *shipper) poll(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := s.admit(ctx); err != nil {
+		return err
+	}
+	began := time.Now()
 	inventory, err := newInventory(s.source, s.outbox)
 	if err != nil {
 		return err
 	}
 	defer inventory.close()
 	defer s.source.keepOpen(inventory.series)
+	inventory.watched, inventory.parser = began.Sub(s.looked) < keptOpenFor, s.parser
+	s.reading = inventory
+	defer func() { s.reading = nil }()
+	if err := s.noteOutrun(inventory); err != nil {
+		return err
+	}
 	failures := inventory.unreadable
 	maps.DeleteFunc(s.doubts, func(_ doubtKey, d datedDoubt) bool { return time.Since(d.at) >= warnEvery })
 	var doubtful float64
@@ -216,7 +229,19 @@ func (s *shipper) poll(ctx context.Context) error {
 	if err := s.source.checkStill(inventory.series); err != nil {
 		return err
 	}
-	return s.noteWhereabouts(inventory)
+	if err := s.noteWhereabouts(inventory); err != nil {
+		return err
+	}
+	s.looked = began
+	return s.admit(ctx)
+}
+
+// admit tells the branch of lines that were missed, since nobody at a branch reads the shipper's own log.
+func (s *shipper) admit(ctx context.Context) error {
+	if !s.outbox.Missed {
+		return nil
+	}
+	return s.sendEmpty(ctx)
 }
 
 // note counts a new batch's lines, and logs what an operator should know of them.
@@ -241,8 +266,11 @@ func (s *shipper) note(f *file, t lineCounts) {
 	}
 }
 
-// formatError says that the log's lines are all being skipped, as after a change to its format, or returns nil.
-func (s *shipper) formatError() error {
+// logError says why a shipper that has read all its files is still not getting the cache's lines, or returns nil.
+func (s *shipper) logError() error {
+	if s.logGone {
+		return fmt.Errorf("%s is gone: have the cache open its log again, or give the new path", s.Log)
+	}
 	if s.bad.bad < mostBadInARow {
 		return nil
 	}
@@ -252,6 +280,7 @@ func (s *shipper) formatError() error {
 func (s *shipper) failed(err error) {
 	s.failures.Inc()
 	s.feed.note(err)
+	s.letGo()
 	s.warn("cannot ship everything; will keep trying", "error", err)
 }
 

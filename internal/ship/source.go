@@ -191,6 +191,14 @@ func (s *series) add(f *file) (err error) {
 	return nil
 }
 
+// live returns the live file, or nil if there is none or it could not be opened.
+func (s *series) live() *file {
+	if len(s.files) > 0 && s.files[0].live {
+		return s.files[0]
+	}
+	return nil
+}
+
 func (s *series) close() {
 	if s != nil {
 		for _, f := range s.files {
@@ -209,8 +217,7 @@ func (src *source) checkStill(s *series) error {
 
 // keepOpen takes over the live file of a series that has been read, and closes the kept files that have gone quiet.
 func (src *source) keepOpen(s *series) {
-	if len(s.files) > 0 && s.files[0].live {
-		live := s.files[0]
+	if live := s.live(); live != nil && !live.spent {
 		if src.kept[live.id] == nil {
 			src.kept[live.id], live.borrowed = &keptFile{disk: live.disk}, true
 		}

@@ -47,6 +47,8 @@ func (s *shipper) start(ctx context.Context) error {
 		if err := s.takeUp(); err != nil {
 			return err
 		}
+		// The flag may be left over from the first run, so it does not show that a person has given up these lines.
+		l.Missed, l.Doubted = l.Missed || outdated, false
 		if l.Producer == "" || len(strangers) > 0 {
 			// Another outbox has counted some of the lines in this one's batches, so none of those may be sent again.
 			err = l.beginAgain(s.Name+"."+strings.ToLower(rand.Text()[:8]), strangers)
@@ -95,6 +97,7 @@ func (s *shipper) takeUp() error {
 		return err
 	}
 	defer inventory.close()
+	inventory.parser = s.parser
 	if !s.FromEnd {
 		return nil
 	}

@@ -1,0 +1,96 @@
+package ship
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+)
+
+// trimmedBytes is how much of the end of a log is looked for at the start of the next.
+const trimmedBytes = 64 << 20
+
+var (
+	ncsaTime = regexp.MustCompile(`^\S+ \S+ (?:[^"\\]|\\.)*\[([^\]"]*)\] "`)
+	anyTime  = regexp.MustCompile(`(?:\d{4}-\d\d-\d\d.|\d\d/\w{3}/\d{4}:)\d\d:\d\d:\d\d(?:[.,]\d+)?|\b\d{10}\.\d{3}\b`)
+)
+
+// timeOf returns the time that the server wrote in a line, as it is spelt, or "" if it finds none.
+func timeOf(line []byte) string {
+	if m := ncsaTime.FindSubmatch(line); m != nil {
+		return string(m[1])
+	}
+	return string(anyTime.Find(line))
+}
+
+// madeFrom returns a stretch that f, which seems to be a new one, is an edited copy of.
+func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
+	if c.ID != 0 {
+		return nil, nil
+	}
+	for _, other := range slices.Backward(s.outbox.cursors) {
+		if !agree(f.head, other.Head) && s.isRewritten(f, other) {
+			return other, nil
+		}
+	}
+	last := s.outbox.lastLive()
+	if last == nil {
+		return nil, nil
+	}
+	for _, rotated := range s.rotatedCopies(last) {
+		if found, err := startsInside(f, rotated, last.Offset); found || err != nil {
+			return last, err
+		}
+	}
+	return nil, nil
+}
+
+// isRewritten reports whether f starts with the requests that c's stretch does, in other words. Masking the
+// clients' addresses changes every line, but leaves its time.
+func (s *inventory) isRewritten(f *file, c *cursor) bool {
+	ours, theirs := slices.Collect(bytes.Lines(f.head)), slices.Collect(bytes.Lines(c.Head))
+	times, sameKeys := map[string]bool{}, true
+	for i := range min(len(ours), len(theirs)) {
+		at := timeOf(ours[i])
+		if at != timeOf(theirs[i]) {
+			return false
+		} else if at != "" {
+			times[at], sameKeys = true, sameKeys && s.parser.pathOf(ours[i]) == s.parser.pathOf(theirs[i])
+		}
+	}
+	// A log that is rotated twice in a second has two stretches that start at the same time.
+	return len(times) > 1 || len(times) == 1 && sameKeys && c != s.live && len(s.rotatedCopies(c)) == 0
+}
+
+// startsInside reports whether f starts with lines that another file has from some point on, as when a log is trimmed to its last lines.
+// They must be from more than one moment, since within a second a server can write the same lines twice.
+func startsInside(f, other *file, near int64) (bool, error) {
+	if f == other || other.spent {
+		return false, nil
+	}
+	ours, err := f.read(f.begin, chunkBytes)
+	if err != nil {
+		return false, err
+	}
+	head := slices.Concat(newline, f.head)
+	for offset := max(0, near-trimmedBytes); ; offset += chunkBytes {
+		theirs, err := other.read(offset, chunkBytes+int64(len(head)))
+		if at := bytes.Index(theirs, head); err == nil && at >= 0 {
+			theirs, err = other.read(offset+int64(at)+1, int64(len(ours)))
+			return err == nil && bytes.HasPrefix(ours, theirs) && spansMoments(wholeLines(theirs)), err
+		} else if err != nil || len(theirs) <= chunkBytes {
+			return false, err
+		}
+	}
+}
+
+// spansMoments reports whether some lines differ in their times or, if they have none that can be found, in anything.
+func spansMoments(text []byte) bool {
+	first, _, _ := bytes.Cut(text, newline)
+	at := timeOf(first)
+	for line := range bytes.Lines(text) {
+		if timeOf(line) != at || at == "" && !bytes.Equal(bytes.TrimSuffix(line, newline), first) {
+			return true
+		}
+	}
+	return false
+}
