@@ -5,7 +5,7 @@ info:
   description: |
     Updates go to a **branch**, and questions to a **coordinator**. Each operation is tagged with the nodes that serve it.
 
-    A node on a loopback address needs no token. Any other needs TLS and a bearer token with the right that the
+    A node on a loopback address needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
     An unknown parameter is an error. Replies may gain fields, and a long one is in gzip if the caller accepts that and is on another machine.
@@ -381,7 +381,7 @@ paths:
         - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has lost."}
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys under the key `(other)`, instead of refusing it with 507. Answers that hold such a batch have its counters in `partly_counted`."}
-        - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out."}
+        - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
       requestBody:
         required: true
         content:
@@ -647,7 +647,7 @@ components:
         properties:
           branches: {type: integer, description: How many branches have such a batch.}
           never: {type: integer, description: How many of them have no batch in the window that names the counter.}
-          unknown: {type: integer, description: How many of them have not told this coordinator what they counted.}
+          unknown: {type: integer, description: How many of them have a snapshot in the answer of which it is not known what it counted.}
           examples: {type: array, items: {type: string}, description: The first few of them.}
     Duration: {type: string, example: 30s}
     Epoch: {type: string, description: New at every start of a branch.}
@@ -725,7 +725,7 @@ components:
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
-        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches."}
+        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches, even where the items have it, so divide by it only in an exact answer."}
         sources:
           type: object
           description: By label, if the question had `sources`. The values with the most traffic come first.
