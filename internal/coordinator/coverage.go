@@ -53,7 +53,7 @@ func (n *Node) coverage(selection item.Selection, counters item.CounterSet, part
 	coverage := client.Coverage{LateStart: lateStart(selection, parts)}
 	keptSince := n.oldestKept()
 	for _, p := range parts {
-		if n.fleet.NotFed(p.branch) {
+		if n.fleet.NotFed(p.branch) || p.counted != nil && p.counted.NotFed {
 			coverage.NotFed = append(coverage.NotFed, p.branch)
 		}
 		if p.counted != nil && p.sinceSeq > 0 {

@@ -39,5 +39,7 @@ func (f *Fleet) NotFed(name string) bool {
 	if b.up != nil {
 		known = &b.up.facts
 	}
-	return known != nil && slices.ContainsFunc(known.feeds, client.Feed.InTrouble)
+	return known != nil && known.notFed()
 }
+
+func (f *facts) notFed() bool { return slices.ContainsFunc(f.feeds, client.Feed.InTrouble) }

@@ -229,6 +229,9 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	if reply.Snapshot != nil && c.reads.Take {
 		s.branch.mu.Lock()
 		absence := s.observe(reply, c.before)
+		if c.next.Coverage != nil {
+			c.next.Coverage.NotFed = s.notFed()
+		}
 		s.branch.mu.Unlock()
 		if absence != nil {
 			return nil, absence

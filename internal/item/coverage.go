@@ -22,6 +22,8 @@ type Coverage struct {
 	KeptSince int64 `json:"kept_since,omitempty"`
 	// MayHaveOverflowed means that the branch has had a loss, and batches that allow overflow. They may have overflowed before they were replayed.
 	MayHaveOverflowed bool `json:"may_have_overflowed,omitempty"`
+	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
+	NotFed bool `json:"not_fed,omitempty"`
 }
 
 // A Gap describes counters that some of a branch's batches have left out. Those with the same history share one.
