@@ -98,7 +98,7 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	flags.StringSliceVar(&config.Rotated, "rotated", nil, "`GLOBS` that match every rotated file and no other log, relative to LOG's folder (default: the usual names beside it)")
 	flags.StringSliceVar(&config.SkipFiles, "skip-file", nil, "go on from the end of the doubtful files with these `IDS`")
 	flags.StringSliceVar(&config.CountFiles, "count-file", nil, "count the doubtful files with these `IDS` from their start")
-	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new or older than the branch")
+	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new or the branch has lines that it does not know of")
 	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log")
 	flags.StringVar(&listen.Addr, "listen", "", "serve /metrics at this `HOST:PORT`; off loopback it needs the next three")
 	flags.StringVar(&listen.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS")

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"cmp"
 	"regexp"
 	"slices"
 )
@@ -17,7 +18,7 @@ var (
 // timeOf returns the time that the server wrote in a line, as it is spelt, or "" if it finds none.
 func timeOf(line []byte) string {
 	if m := ncsaTime.FindSubmatch(line); m != nil {
-		return string(m[1])
+		return cmp.Or(string(anyTime.Find(m[1])), string(m[1]))
 	}
 	return string(anyTime.Find(line))
 }
@@ -33,12 +34,14 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 		}
 	}
 	last := s.outbox.lastLive()
-	if last == nil {
-		return nil, nil
-	}
-	for _, rotated := range s.rotatedCopies(last) {
-		if found, err := startsInside(f, rotated, last.Offset); found || err != nil {
-			return last, err
+	for _, other := range s.outbox.cursors {
+		if other != last && (other.Inode == 0 || other.Rotated) {
+			continue // only a file that was lately live is trimmed into a new one
+		}
+		for _, rotated := range s.rotatedCopies(other) {
+			if found, err := startsInside(f, rotated, other.Offset); found || err != nil {
+				return other, err
+			}
 		}
 	}
 	return nil, nil
@@ -76,9 +79,9 @@ func startsInside(f, other *file, near int64) (bool, error) {
 		theirs, err := other.read(offset, chunkBytes+int64(len(head)))
 		if at := bytes.Index(theirs, head); err == nil && at >= 0 {
 			theirs, err = other.read(offset+int64(at)+1, int64(len(ours)))
-			return err == nil && bytes.HasPrefix(ours, theirs) && spansMoments(wholeLines(theirs)), err
+			return err == nil && bytes.HasPrefix(ours, theirs) && spansMoments(wholeLines(theirs)), nil
 		} else if err != nil || len(theirs) <= chunkBytes {
-			return false, err
+			return false, nil // a file that cannot be read must not hold up the others
 		}
 	}
 }

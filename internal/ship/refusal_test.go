@@ -16,7 +16,7 @@ import (
 )
 
 // useEmptyBranch points the shipper at a real branch with an empty folder.
-func (w *world) useEmptyBranch(counters ...string) {
+func (w *world) useEmptyBranch(counters ...string) (url string) {
 	dir := w.t.TempDir()
 	authority, err := pki.Init(filepath.Join(dir, "pki"))
 	w.must(err)
@@ -35,6 +35,7 @@ func (w *world) useEmptyBranch(counters ...string) {
 	w.config.Client, err = client.New(client.Config{Servers: []string{node.URL()}})
 	w.must(err)
 	w.t.Cleanup(w.config.Client.Close)
+	return node.URL()
 }
 
 // expectARunToEndWell ships to the end of the log, and demands that no loss is reported.

@@ -31,6 +31,9 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 	if !liveGone && !(someGone && rotated) {
 		return nil
 	}
+	if err := s.source.checkStill(inventory.series); err != nil {
+		return err
+	}
 	s.vanished.Inc()
 	s.Logger.Warn("every file of the log has vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer", "log", s.Log)
 	l.Idle, l.Missed = false, true

@@ -1,0 +1,11 @@
+# Lines that were lost, and nobody at headquarters knew
+
+**How it showed.** A log that was deleted before it was read, or lines that a left-over `--from-end` skipped, were missing from exact answers with no sign. If the live file was empty when the shipper stopped, not even its own log said so.
+
+**The cause.** The shipper only wrote a warning at the branch, where nobody reads it. It noticed a lost file by its cursor, and an empty file has none.
+
+**The fix.** The outbox notes that lines may be missing, in the same write as whatever showed it. The shipper then sends an empty batch that marks every counter as partial, so answers say `partly_counted`. It does so for a file that vanished and was not open to its end, for a skip after a lost outbox, for a doubt whose file went unsettled, and when the live file was empty and no file of the last look is left. A full counter already marked its batch.
+
+**Tests.** `coordinator/lines_lost_unseen_test.go`, `ship/outrun_in_silence_test.go` and `ship/whereabouts_test.go`.
+
+**The cost.** The mark stays, so questions without a window give no hit ratio afterwards. It can be a false alarm, when rotation took just the files that had been read. A file that is made and deleted within a minute, under a running shipper, still goes unnoticed.

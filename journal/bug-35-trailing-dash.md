@@ -1,0 +1,11 @@
+# A dash that was not a cache status
+
+**How it showed.** A log that ended in another empty field gave a hit ratio of 0.10, where every request was a hit.
+
+**The cause.** nginx writes a dash for any empty variable, and the shipper took a last dash for the status of a redirect, which is a miss.
+
+**The fix.** A dash is a status if it is labelled as one, or if the last line with a value in that place had a status there. Otherwise the line says nothing of misses. The outbox keeps those places with each batch, so a replay is the same. The format in `deploy/caches` now has the label.
+
+**Tests.** `coordinator/ratio_of_trailing_dash_test.go` and `TestADashIsAMissOnlyInThePlaceOfAStatus`. Three cases of `TestFormats` asserted the bug.
+
+**The cost.** With an unlabelled status, a redirect that is the very first line leaves the misses partly counted.
