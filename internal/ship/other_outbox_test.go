@@ -87,8 +87,12 @@ func TestAnOutboxOfVersion3GoesOnBesideItsForerunner(t *testing.T) {
 	w.must(l.commit(nil))
 	w.stop()
 	w.config.FromEnd = false
-	w.write(w.line("/a", 1, 0))
-	w.expectAll()
+	// The shipper is upgraded before its branch.
+	for _, w.oldBuild = range []bool{true, false} {
+		w.write(w.line("/a", 1, 0))
+		w.expectAll()
+		w.epoch++
+	}
 }
 
 // A witness stands before a real branch, and loses the first reply that says that it has a batch.

@@ -37,7 +37,7 @@ type header struct {
 	// Producer is empty until the outbox has been given its name.
 	Producer string
 	// Others are the producers of other outboxes of this log, none of whose lines this one will send.
-	// Unacquainted means that an earlier version did not list them: they are those that the branch has beside this one's.
+	// Unacquainted means that an earlier build, of the shipper or the branch, did not list them: they are those that the branch has beside this one's.
 	Others       []string `json:",omitempty"`
 	Unacquainted bool     `json:",omitempty"`
 	// Sender tells this log's reports from those of another that is given the same name. It follows from where the log first was.
@@ -285,7 +285,7 @@ func (l *outbox) beginAgain(producer string, others []string) error {
 	if l.Producer != "" {
 		others = append(others, l.Producer)
 	}
-	l.Producer, l.Last, l.Others, l.Unacquainted = producer, 0, append(l.Others, others...), false
+	l.Producer, l.Last, l.Others = producer, 0, append(l.Others, others...)
 	return l.commit(func(tx *bolt.Tx) (err error) {
 		for _, name := range [][]byte{extentBucket, amendmentBucket} {
 			err = errors.Join(err, tx.DeleteBucket(name))

@@ -26,15 +26,9 @@ func (s *shipper) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	others, err := s.Client.Namesakes(ctx, s.Name)
+	others, err := s.namesakes(ctx)
 	if err != nil {
 		return err
-	}
-	if l.Unacquainted && expected > 1 {
-		l.Others, l.Unacquainted = others.Producers, false
-		if err := l.commit(nil); err != nil {
-			return err
-		}
 	}
 	strangers := l.strangers(others.Producers)
 	outdated := expected-1 > known || len(strangers) > 0
@@ -50,6 +44,7 @@ func (s *shipper) start(ctx context.Context) error {
 		// The flag may be left over from the first run, so it does not show that a person has given up these lines.
 		l.Missed, l.Doubted = l.Missed || outdated, false
 		if l.Producer == "" || len(strangers) > 0 {
+			l.Unacquainted = outdated && len(strangers) == 0 && others.Counters == nil // a branch of an earlier build names none
 			// Another outbox has counted some of the lines in this one's batches, so none of those may be sent again.
 			err = l.beginAgain(s.Name+"."+strings.ToLower(rand.Text()[:8]), strangers)
 		} else {
@@ -69,6 +64,18 @@ func (s *shipper) start(ctx context.Context) error {
 	return nil
 }
 
+// namesakes asks who else has used the name. An outbox that has no list of the others yet takes those that the
+// branch has beside its own batches, or any if it has sent no lines itself.
+func (s *shipper) namesakes(ctx context.Context) (client.Namesakes, error) {
+	l := s.outbox
+	found, err := s.Client.Namesakes(ctx, s.Name)
+	if err == nil && l.Unacquainted && len(found.Producers) > 0 && (l.Last <= 1 || slices.Contains(found.Producers, l.Producer)) {
+		l.Others, l.Unacquainted = found.Producers, false
+		err = l.commit(nil)
+	}
+	return found, err
+}
+
 func (s *shipper) unknownLines() error {
 	return refusal{fmt.Errorf("the branch has counted lines of %q that the outbox in %s does not know of. "+
 		"If this is another log, give it another --name. If the outbox was lost or rolled back, or the branch was restored from a backup older than it, "+
@@ -79,7 +86,7 @@ func (s *shipper) unknownLines() error {
 // It must pass before lines go to a branch that may have been restored. The first batch never has any, so that
 // is at each new epoch and before each replay.
 func (s *shipper) checkAlone(ctx context.Context) error {
-	others, err := s.Client.Namesakes(ctx, s.Name)
+	others, err := s.namesakes(ctx)
 	if err != nil {
 		return err
 	} else if len(s.outbox.strangers(others.Producers)) > 0 {

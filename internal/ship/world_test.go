@@ -41,6 +41,7 @@ type world struct {
 	applied   []applied
 	epoch     int
 	confessed bool
+	oldBuild  bool   // the branch does not tell of namesakes
 	refuse    string // if set, a batch with this text gets 400
 	// during runs before and after the branch applies a request. If it returns
 	// true, the shipper crashes there.
@@ -112,6 +113,8 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	number, _ := strconv.Atoi(r.URL.Query().Get("batch"))
 	switch {
+	case w.oldBuild && strings.HasPrefix(r.URL.Path, "/v1/shippers/"):
+		return reply(404, `{}`)
 	case r.Method == http.MethodGet:
 		batches, namesakes := map[string]int{}, []string{}
 		for _, a := range w.applied {
