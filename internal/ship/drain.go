@@ -144,6 +144,13 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 		}
 		c.advance(next.data)
 		s.note(f, lines)
+		// The warning that the format has changed ends with the first good line, but the others stay uncounted.
+		if l := s.outbox; c.Inode != 0 {
+			l.Unfit += lines.unfit
+			if lines.counted > 0 {
+				l.Missed, l.Unfit = l.Missed || l.Unfit >= mostBadInARow, 0
+			}
+		}
 		if err := s.send(ctx, batch, e, c); err != nil {
 			return err
 		}

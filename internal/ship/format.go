@@ -160,6 +160,8 @@ func (r Rules) compile() (*parser, error) {
 // lineCounts says what became of the lines of one batch.
 type lineCounts struct {
 	counted, ignored, bad int
+	// unfit are those of the bad lines that are not in one of the Formats at all, which no web client can bring about.
+	unfit int
 	// cut are those of the bad lines that were requests for some object, which the server did not name in full.
 	cut      int
 	statusAt places // after the last line
@@ -195,6 +197,8 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 			t.bad++
 			if errors.Is(err, errCutURL) {
 				t.cut++
+			} else if errors.Is(err, errUnfit) && p.Pattern == "" {
+				t.unfit++
 			}
 			if t.bad == 1 {
 				t.firstBad, t.whyBad = line, err
@@ -231,7 +235,7 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 	return batch, t
 }
 
-var errLongLine = errors.New("the line is too long")
+var errLongLine, errUnfit = errors.New("the line is too long"), errors.New("the line does not fit the format")
 
 // tells reports whether the last line has the fields that a counter is worked out from.
 func (p *parser) tells(counter string) bool {
@@ -303,7 +307,7 @@ func (p *parser) splitPattern(line []byte) error {
 	if at == nil && p.isNCSA && unserved.Match(line) {
 		return errNoObject
 	} else if at == nil {
-		return errors.New("the line does not fit the format")
+		return errUnfit
 	}
 	clear(p.fields)
 	clear(p.given)
@@ -350,7 +354,7 @@ func (p *parser) checkDash(afterSize []byte) {
 func (p *parser) splitJSON(line []byte) error {
 	var object map[string]json.RawMessage
 	if err := json.Unmarshal(line, &object); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errUnfit, err)
 	}
 	for i, name := range p.names {
 		raw := object[name]

@@ -47,6 +47,8 @@ type header struct {
 	Rules         []Rules
 	// Missed means that some lines may never be counted, and that no batch has said so yet.
 	Missed bool `json:",omitempty"`
+	// Unfit is how many lines have not fitted the format since the last batch that counted any.
+	Unfit int `json:",omitempty"`
 	// Doubted means that the live file has been in doubt, and no person has settled that.
 	Doubted bool `json:",omitempty"`
 	// Idle means that the live file had no line when it was last seen, so no cursor stands for it. IdleInode is the last inode that it had.

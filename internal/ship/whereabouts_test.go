@@ -136,3 +136,19 @@ func TestTheSameLinesOnBothSidesOfARotationAreNoEdit(t *testing.T) {
 	w.want["/a"] = 400
 	w.expectAll()
 }
+
+func TestASpellInAnotherFormatIsAdmitted(t *testing.T) {
+	tooLong := bytes.Replace(requests(1, 2, 1), []byte("/a"), bytes.Repeat([]byte("/a"), 2000), 1)
+	for line, admitted := range map[string]bool{"another format\n": true, string(tooLong): false} {
+		w := newWorld(t)
+		w.config.Rules = Rules{Format: "nginx", Counters: []string{"requests"}}
+		w.write(string(requests(0, 1, 1)))
+		w.must(w.poll())
+		w.write(string(bytes.Repeat([]byte(line), mostBadInARow)))
+		w.must(w.poll())
+		w.stop()
+		w.write(string(requests(2, 3, 1)))
+		w.must(w.poll())
+		w.expectAdmitted(admitted)
+	}
+}
