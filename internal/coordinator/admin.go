@@ -46,8 +46,10 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "the roster is not valid: %v", err)
 	}
-	change, err := n.setRoster(r.Context(), next, edit, n.http.Caller(r))
+	change, err := n.ledger.SetRoster(r.Context(), next, edit)
 	switch {
+	case errors.Is(err, roster.ErrOutdated):
+		return outdated(cmp.Or(n.ledger.Outdated(), err))
 	case errors.Is(err, roster.ErrStale):
 		return httpapi.Problemf(http.StatusPreconditionFailed, "%v; nothing was stored: take a new copy with 'treetop roster', and make the edit again", err)
 	case errors.Is(err, roster.ErrRemoves):
@@ -60,6 +62,7 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return n.unsaved(err)
 	}
+	n.announceRoster(r.Context(), change, n.http.Caller(r))
 	return httpapi.WriteJSON(w, change)
 }
 
@@ -76,16 +79,11 @@ func parseRosterEdit(r *http.Request) (client.RosterEdit, error) {
 	return edit, query.Err()
 }
 
-func (n *Node) setRoster(ctx context.Context, next *roster.Roster, edit client.RosterEdit, source string) (client.RosterChange, error) {
-	change, err := n.ledger.SetRoster(ctx, next, edit)
-	if err != nil {
-		return change, err
-	}
-	n.fleet.Enforce()
+func (n *Node) announceRoster(ctx context.Context, change client.RosterChange, source string) {
 	n.http.Audit("roster", "who", source, "version", change.Version, "added", change.Added, "changed", change.Changed, "removed", change.Removed)
 	n.log.Info("the roster is set", "by", source, "roster_version", change.Version, "branches", change.Branches,
 		"added", len(change.Added), "changed", len(change.Changed), "removed", change.Removed)
-	return change, nil
+	n.publish(ctx)
 }
 
 // unsaved explains a change that the store did not confirm. A write that timed out may still have happened.
@@ -115,6 +113,11 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Problemf(http.StatusBadGateway, "%v; the branch may have acted all the same: see 'treetop branches'", err)
 	}
 	n.log.Warn("a loss of data is accepted", "branch", name, "by", n.http.Caller(r), "reason", request.Reason, "last_batches_lost", lost)
+	if err := n.saveAccepted(r.Context()); err != nil {
+		n.log.Error("cannot save an accepted loss", "error", err)
+		return httpapi.Problemf(http.StatusInternalServerError,
+			"%s has accepted the loss, but this coordinator cannot save that: mend its disk, and if it restarts first, empty its folder views", name)
+	}
 	after, _ := n.findBranch(func(b client.Branch) bool { return b.Name == name })
 	return httpapi.WriteJSON(w, client.AcceptedLoss{Branch: name, LastBatches: lost, State: cmp.Or(after.State, client.StateDown)})
 }
@@ -155,7 +158,7 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 	if err != nil {
 		return n.unsaved(err)
 	}
-	n.fleet.Enforce()
+	n.publish(r.Context())
 	n.log.Warn("a certificate is revoked", "serial", request.Serial, "branch", holder, "by", n.http.Caller(r), "reason", request.Reason)
 	revocation.Branch = cmp.Or(revocation.Branch, holder)
 	return httpapi.WriteJSON(w, revocation)

@@ -11,7 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +42,7 @@ type Config struct {
 	// StandingFile, if set, names the standing questions. Each is asked every StandingEvery; 0 means DefaultStandingEvery.
 	StandingFile  string
 	StandingEvery time.Duration
-	// Etcd holds the URLs of the store that coordinators share. Without any, the
+	// Etcd holds the URLs of the store that coordinators share. With or without it, the
 	// fleet's state is kept in Dir. EtcdTLS may be nil.
 	Etcd    []string
 	EtcdTLS *tls.Config
@@ -72,7 +72,7 @@ type Node struct {
 	config Config
 	log    *slog.Logger
 	http   *httpapi.Server
-	// local is in Dir. It is also the ledger's store, unless that is etcd.
+	// local is in Dir, and shared is etcd or nil.
 	local, shared roster.Store
 	ledger        *roster.Ledger
 	fleet         *fleet.Fleet
@@ -85,6 +85,11 @@ type Node struct {
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
 	held atomic.Int64
+	// enforcing guards enforced, which is the ledger's channel of news as of the last enforceNews.
+	enforcing sync.Mutex
+	enforced  <-chan struct{}
+	// accepting lets one saveAccepted run at a time.
+	accepting sync.Mutex
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -108,7 +113,7 @@ func Open(config Config) (_ *Node, err error) {
 		}
 	}()
 	if config.RosterFile != "" {
-		if _, err := n.readRosterFile(); err != nil {
+		if _, _, err := n.readRosterFile(); err != nil {
 			return nil, err
 		}
 	}
@@ -182,15 +187,16 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	n.ledger = roster.NewLedger(n.shared, n.log)
+	n.ledger.KeepCopy(n.local)
 	return nil
 }
 
 func (n *Node) registerMetrics() {
 	httpapi.ExportExpiry(n.config.Registry, "link", n.config.Identity.NotAfter)
 	promauto.With(n.config.Registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "treetop_ledger_up", Help: "1 if the last write of the fleet's state, to etcd or the data folder, succeeded.",
+		Name: "treetop_ledger_up", Help: "1 if the last writes of the fleet's state, to etcd and the data folder, succeeded, and that state is not known to be out of date.",
 	}, func() float64 {
-		if n.caughtUp.Load() && n.ledger.Trouble() == nil {
+		if n.caughtUp.Load() && n.ledger.Trouble() == nil && n.ledger.Outdated() == nil {
 			return 1
 		}
 		return 0
@@ -266,28 +272,11 @@ func (n *Node) catchUp(ctx context.Context) error {
 	}
 }
 
-// usedEtcdKey, in the local store, says whether this coordinator last ran with etcd.
-const usedEtcdKey = "used-etcd"
-
 func (n *Node) load(ctx context.Context) error {
-	records, err := n.local.Load(ctx)
-	if err == nil {
-		err = n.ledger.Load(ctx)
-	}
-	if err != nil {
+	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}
-	// A single coordinator that moves to etcd takes all that it knows along, also if another has got there first.
-	empty, wasAlone := n.ledger.Roster().Version == 0, string(records[usedEtcdKey]) == "false"
-	if n.shared != nil && (empty || wasAlone) {
-		if err := n.ledger.Import(ctx, n.local); err != nil {
-			return err
-		}
-	}
-	if err := n.applyRosterFile(ctx, empty && !wasAlone || n.ledger.Roster().Version == 0); err != nil {
-		return err
-	}
-	return n.local.Update(ctx, []string{usedEtcdKey}, func(string, []byte) ([]byte, error) { return strconv.AppendBool(nil, n.shared != nil), nil })
+	return n.applyRosterFile(ctx, false)
 }
 
 func (n *Node) work(ctx context.Context) error {
@@ -304,6 +293,9 @@ func (n *Node) work(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		// The branches connect meanwhile.
+		if err := n.dropVoidViews(); err != nil {
+			return err
+		}
 		if err := n.engine.Load(); err != nil {
 			return fmt.Errorf("read saved views: %w", err)
 		}

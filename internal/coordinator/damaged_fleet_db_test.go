@@ -11,7 +11,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -59,11 +58,11 @@ func startOnDamagedFleetDB(r *rig, damage func(db []byte) []byte) (_ node, start
 	return n, started
 }
 
-// flipFleetDBBit flips one bit of the byte that follows each copy of some text. Only one copy is live: the others are on free pages.
+// flipFleetDBBit flips one bit of the byte that follows each copy of some text.
 func flipFleetDBBit(r *rig, after string, bit byte) func([]byte) []byte {
 	return func(db []byte) []byte {
 		if !bytes.Contains(db, []byte(after)) {
-			r.Skipf("fleet.db no longer has %q in the clear", after)
+			r.Fatalf("fleet.db no longer has %q in the clear", after)
 		}
 		for rest := db; bytes.Contains(rest, []byte(after)); {
 			_, rest, _ = bytes.Cut(rest, []byte(after))
@@ -74,11 +73,8 @@ func flipFleetDBBit(r *rig, after string, bit byte) func([]byte) []byte {
 }
 
 // A coordinator may refuse a damaged fleet.db, or mend it. It must not go on as if a confirmed revocation had never been made.
-// A first start on a full disk leaves a file of two pages too.
+// A file that is shorter than two pages is cut in half.
 func TestARevocationOutlivesDamageToFleetDB(t *testing.T) {
-	if knownbug.Open(t, 6) {
-		return
-	}
 	for _, name := range []string{"one flipped bit", "cut to nothing", "cut to two pages"} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1, "stolen")
@@ -93,7 +89,7 @@ func TestARevocationOutlivesDamageToFleetDB(t *testing.T) {
 			c, started := startOnDamagedFleetDB(r, map[string]func([]byte) []byte{
 				"one flipped bit":  flipFleetDBBit(r, `"revocations":{"`+serial[:8], 1),
 				"cut to nothing":   func([]byte) []byte { return nil },
-				"cut to two pages": func(db []byte) []byte { return db[:2*os.Getpagesize()] },
+				"cut to two pages": func(db []byte) []byte { return db[:min(2*os.Getpagesize(), len(db)/2)] },
 			}[name])
 			if !started {
 				return
@@ -114,9 +110,6 @@ func TestARevocationOutlivesDamageToFleetDB(t *testing.T) {
 
 // Nor may it take a damaged mark for how far a branch had got.
 func TestALossIsNoticedInSpiteOfAFlippedBitInFleetDB(t *testing.T) {
-	if knownbug.Open(t, 6) {
-		return
-	}
 	r := newRig(t, 1, "b")
 	c, b := r.coordinator(0), r.branch("b")
 	b.send("p", 1, "/a", 1)

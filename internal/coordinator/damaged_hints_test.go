@@ -7,15 +7,11 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/roster"
 )
 
 // Hints only say which views to keep warm: "losing it costs rounds, never the answer". In etcd the same record would stop every coordinator.
 func TestACoordinatorStartsAlthoughItsHintsAreDamaged(t *testing.T) {
-	if knownbug.Open(t, 63) {
-		return
-	}
 	r := newRig(t, 1, "a")
 	c := r.coordinator(0)
 	r.branch("a")

@@ -92,7 +92,9 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	answer, err := n.engine.Top(ctx, &q.Question, q.plan)
+	answer, err := vouched(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
+		return n.engine.Top(ctx, sent, q.plan)
+	})
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -141,7 +143,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	answer, err := n.engine.Item(ctx, &q.Question)
+	answer, err := vouched(ctx, n, q.Question, n.engine.Item)
 	if err != nil {
 		return nil, err
 	}

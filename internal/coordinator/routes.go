@@ -32,18 +32,19 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/item", httpapi.Ask, n.serveItem)
 	s.Handle("GET /v1/history", httpapi.Ask, n.serveHistory)
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
-	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.plain(n.serveStandingAnswer))
+	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.current(n.serveStandingAnswer))
 	s.Mount("GET /metrics/standing", httpapi.Ask, n.standingMetrics())
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.serveFleet))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.serveBranches))
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))
-	s.Handle("GET /v1/roster", httpapi.Ask, n.plain(n.serveRoster))
+	s.Handle("GET /v1/roster", httpapi.Ask, n.current(n.serveRoster))
 
 	s.Handle("PUT /v1/roster", httpapi.Admin, n.changeRoster)
+	s.Handle("POST /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/branches/{name}/accept-loss", httpapi.Admin, n.plain(n.acceptLoss))
 	s.Handle("GET /v1/invitations", httpapi.Admin, n.plain(n.serveInvitations))
 	s.Handle("POST /v1/invitations", httpapi.Admin, n.plain(n.invite))
-	s.Handle("GET /v1/revocations", httpapi.Admin, n.plain(n.serveRevocations))
+	s.Handle("GET /v1/revocations", httpapi.Admin, n.current(n.serveRevocations))
 	s.Handle("POST /v1/revocations", httpapi.Admin, n.plain(n.revoke))
 
 	s.Debug("marks", "how far each branch is known to have got", func() any { return n.ledger.Marks() })
@@ -115,6 +116,9 @@ func (n *Node) holdUntilReady(ctx context.Context, q *schedule.Question) error {
 
 func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err := n.awaitReady(r.Context(), probePatience); err != nil {
+		return err
+	}
+	if err := n.awaitCurrent(r.Context(), probePatience); err != nil {
 		return err
 	}
 	return httpapi.WriteJSON(w, map[string]string{"status": "ready"})

@@ -71,6 +71,7 @@ type Fleet struct {
 	arrivals atomic.Int64
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[majority]
+	seals        seals
 
 	// mu is never held together with a branch's.
 	mu sync.Mutex

@@ -152,8 +152,12 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 	if !reads.Take {
 		c.before.seq = 0 // the pinned snapshot may be older than what has been seen since
 	}
+	body := &wire.Request{KnownSeq: c.before.seq, KnownGeneration: c.before.accepted.Generation, Body: &wire.Request_Reads{Reads: reads}}
+	if reads.Take {
+		c.session.tellStamp(body)
+	}
 	var err error
-	request.Body, err = proto.Marshal(b.fleet.tellTime(&wire.Request{KnownSeq: c.before.seq, KnownGeneration: c.before.accepted.Generation, Body: &wire.Request_Reads{Reads: reads}}, c.before.clock))
+	request.Body, err = proto.Marshal(b.fleet.tellTime(body, c.before.clock))
 	if err != nil {
 		c.absence = unreachable(err.Error())
 		deliver(Reply{call: c})

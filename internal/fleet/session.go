@@ -72,6 +72,9 @@ type session struct {
 	stopping bool
 	// rules are those under which its certificate was last admitted.
 	rules roster.Rules
+	// stamp is the one that the branch has last shown, and offered the last that it was polled for.
+	stamp   sealedStamp
+	offered roster.Stamp
 }
 
 // A basis is what was known before a request was sent. The reply is checked against that, and not against what is known when it arrives.
@@ -185,6 +188,9 @@ func (s *session) greet(ctx context.Context) error {
 	s.disagreement = wire.Disagreement(ours, reply.GetHello())
 	b.add(s)
 	s.observe(reply, before)
+	if _, due := s.dueStamp(); due {
+		signal(s.wake)
+	}
 	return nil
 }
 
@@ -226,6 +232,9 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	defer cancel()
 	s.branch.mu.Lock()
 	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
+	if s.tellStamp(request).Stamp != nil {
+		priority = link.Urgent // a confirmation may be waiting for it
+	}
 	s.branch.mu.Unlock()
 	request.KnownSeq, request.KnownGeneration = before.seq, before.accepted.Generation
 	body, err := proto.Marshal(s.branch.fleet.tellTime(request, before.clock))
@@ -264,6 +273,7 @@ func (b basis) complete(standing *wire.Standing) roster.Mark {
 // this very request. It returns why the snapshot may not be counted, or nil. The caller holds the branch's mu.
 func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	b, standing := s.branch, reply.Standing
+	s.hearStamp(standing)
 	seq := reply.Snapshot.Seq
 	got := before.complete(standing)
 	got.Seen = time.Now().Unix()

@@ -1,10 +1,13 @@
 package roster
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -34,6 +37,87 @@ func CutVersion(text []byte) (csv []byte, version int64) {
 		version, _ = strconv.ParseInt(string(match[1]), 10, 64) // 18 digits fit
 	}
 	return versionLine.ReplaceAll(text, nil), version
+}
+
+// SetRoster stores a roster, and returns how it differs from the one that it replaced.
+// The version is new unless nothing changed. The edit's conditions are checked
+// against the store, in the same atomic step as the write, and not against memory,
+// which may lag behind another coordinator.
+func (l *Ledger) SetRoster(ctx context.Context, roster *Roster, edit client.RosterEdit) (change client.RosterChange, err error) {
+	_, err = l.commit(ctx, rosterKey, func(stored *record) (err error) {
+		change, err = l.replace(stored, roster, edit)
+		return err
+	})
+	return change, err
+}
+
+// A File is a coordinator's roster file.
+type File struct {
+	Roster *Roster
+	// From is the version that the file says it was edited from, or 0.
+	From int64
+	// Last is the Digest of the file as this coordinator read it before, or 0 if it never did.
+	Last uint64
+	// Asked means that a person has asked for the file to be applied now.
+	Asked bool
+}
+
+// ErrNotEdited means that a roster file holds nothing that the fleet has not had before.
+var ErrNotEdited = errors.New("the file has not been edited since it was applied or first read")
+
+// ApplyFile makes a file the roster, whatever that was, if there is none, or the file was asked for or is newly edited.
+// The store remembers which files were applied, since a coordinator's own disk may be from before it applied one.
+func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.RosterChange, err error) {
+	id := file.Roster.Digest()
+	_, err = l.commit(ctx, rosterKey, func(stored *record) (err error) {
+		edit := client.RosterEdit{Remove: true, Overwrite: true}
+		if stored.Roster != nil {
+			applied, last := stored.Files[id], stored.Files[file.Last]
+			// It may also have been sent over HTTP.
+			if i := slices.Index(stored.Roster.Earlier, id); i >= 0 {
+				applied = max(applied, stored.Roster.Version-1-int64(i))
+			}
+			// A file that is put back after a later one was applied has been edited too.
+			if edited := file.Last != 0 && file.Last != id && (applied == 0 || applied < last); !edited && !file.Asked {
+				return ErrNotEdited
+			}
+			// The line need not be kept up to date while this file alone changes the roster.
+			if last != stored.Roster.Version {
+				edit.IfVersion = file.From
+			}
+		}
+		change, err = l.replace(stored, file.Roster, edit)
+		stored.merge(record{Files: map[uint64]int64{id: change.Version}})
+		return err
+	})
+	return change, err
+}
+
+func (l *Ledger) replace(stored *record, roster *Roster, edit client.RosterEdit) (change client.RosterChange, err error) {
+	old, earlier := &Roster{}, []uint64(nil)
+	if stored.Roster != nil {
+		old, err = stored.Roster.unpack()
+		if err != nil {
+			return change, fmt.Errorf("the stored roster is damaged: %w", err)
+		}
+		earlier = append([]uint64{old.Digest()}, stored.Roster.Earlier...)
+	}
+	change = old.compare(roster)
+	change.Version = old.Version
+	// An edit that changes nothing needs no permission, so a request whose reply was lost may be sent again.
+	if bytes.Equal(old.CSV(), roster.CSV()) {
+		return change, nil
+	}
+	if l.forks(roster) {
+		return change, ErrOutdated
+	}
+	change.Version++
+	stored.Roster = packRoster(roster, change.Version)
+	stored.Roster.Earlier = earlier[:min(len(earlier), keptRosters)]
+	if n := len(stored.Roster.CSV); n > maxPackedRoster {
+		return change, fmt.Errorf("%w: compressed, it takes %d KiB, and may take %d", ErrTooLarge, n>>10, maxPackedRoster>>10)
+	}
+	return change, permit(edit, old.Version, change)
 }
 
 // compare says what replacing r with next would do.

@@ -22,7 +22,7 @@ var (
 
 // An Invitation is the latest that was made for a branch.
 type Invitation struct {
-	// Version rises with each change.
+	// Version rises with each change. A new invitation starts from the time, so it replaces those that its store has lost.
 	Version int64 `json:"version"`
 	// Hash is the SHA-256 of its secret.
 	Hash    []byte    `json:"hash"`
@@ -35,8 +35,10 @@ type Invitation struct {
 // merge picks the later. Two share a version only if the store once lost one of them.
 func (a Invitation) merge(b Invitation) Invitation {
 	if cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Serial, b.Serial), bytes.Compare(a.Hash, b.Hash)) < 0 {
-		return b
+		a, b = b, a
 	}
+	// An invitation that was made without knowing of an earlier identity must still revoke it.
+	a.Serial = cmp.Or(a.Serial, b.Serial)
 	return a
 }
 
@@ -61,7 +63,7 @@ func (l *Ledger) Invitations() map[string]Invitation {
 // Invite stores a branch's invitation, in place of any earlier one.
 func (l *Ledger) Invite(ctx context.Context, branch string, hash []byte, expires time.Time) error {
 	return l.changeInvitation(ctx, branch, func(old Invitation) (Invitation, error) {
-		return Invitation{Version: old.Version + 1, Hash: hash, Expires: expires, Serial: old.Serial}, nil
+		return Invitation{Version: max(old.Version+1, time.Now().UnixNano()), Hash: hash, Expires: expires, Serial: old.Serial}, nil
 	})
 }
 
@@ -102,9 +104,8 @@ func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial 
 
 // changeInvitation reads and writes the store in one atomic step, since memory may lag behind another coordinator.
 func (l *Ledger) changeInvitation(ctx context.Context, branch string, change func(Invitation) (Invitation, error)) error {
-	known := l.Invitation(branch)
 	_, err := l.commit(ctx, invitationKey(branch), func(stored *record) error {
-		changed, err := change(stored.Invitations[branch].merge(known))
+		changed, err := change(stored.Invitations[branch])
 		stored.merge(record{Invitations: map[string]Invitation{branch: changed}})
 		return err
 	})

@@ -114,7 +114,8 @@ func TestSavingAMarkLosesNothing(t *testing.T) {
 
 	elsewhere := newMemoryStore()
 	l := elsewhere.ledger()
-	check(t, l.Import(t.Context(), store))
+	l.KeepCopy(store)
+	check(t, l.Load(t.Context()))
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	l.Run(stopped)

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 // that its key calls for.
 const (
 	rosterKey      = "roster"
-	revocationsKey = "revocations"
+	revocationsKey = "revocations" // alone, or followed by a slash and a shard's number
 	hintsKey       = "hints"
 	invitationsKey = "invitations/"      // followed by a shard's number
 	marksKey       = "marks/"            // followed by a shard's number
@@ -76,7 +77,9 @@ type hint struct {
 // number of times, so writers need no lock, and a store that comes back old or empty is
 // mended by the next write.
 type record struct {
-	Roster      *storedRoster                `json:"roster,omitempty"`
+	Roster *storedRoster `json:"roster,omitempty"`
+	// Files goes with Roster. It has the version at which each of the last roster files was last applied, by its Digest.
+	Files       map[uint64]int64             `json:"files,omitempty"`
 	Revocations map[string]client.Revocation `json:"revocations,omitempty"`
 	Invitations map[string]Invitation        `json:"invitations,omitempty"`
 	Hints       map[string]hint              `json:"hints,omitempty"`
@@ -86,6 +89,8 @@ type record struct {
 type storedRoster struct {
 	Version int64  `json:"version"`
 	CSV     []byte `json:"csv_gzip"`
+	// Earlier has the Digests of the versions just before this one, newest first.
+	Earlier []uint64 `json:"earlier,omitempty"`
 }
 
 func (r record) encode() ([]byte, error) {
@@ -106,7 +111,9 @@ func decodeRecord(key string, value []byte) (r record, err error) {
 	if err == nil {
 		err = json.Unmarshal(value, &r)
 	}
-	if err != nil {
+	if err != nil && key == hintsKey {
+		return record{}, nil // they are only a cache, and the next write replaces them
+	} else if err != nil {
 		err = fmt.Errorf("the stored record %q is damaged: %w", key, err)
 	}
 	return r, err
@@ -141,6 +148,11 @@ func (r *record) merge(other record) {
 	if o := other.Roster; o != nil && o.after(r.Roster) {
 		r.Roster = o
 	}
+	r.Files = mergeMaps(r.Files, other.Files, func(a, b int64) int64 { return max(a, b) })
+	if len(r.Files) > keptRosters {
+		oldest := slices.Sorted(maps.Values(r.Files))[len(r.Files)-keptRosters]
+		maps.DeleteFunc(r.Files, func(_ uint64, version int64) bool { return version < oldest })
+	}
 	r.Revocations = mergeMaps(r.Revocations, other.Revocations, func(a, b client.Revocation) client.Revocation {
 		if b.At.Before(a.At) {
 			return b
@@ -158,7 +170,7 @@ func (r *record) merge(other record) {
 	pruneHints(r.Hints, time.Now())
 }
 
-func mergeMaps[V any](into, from map[string]V, merge func(a, b V) V) map[string]V {
+func mergeMaps[K comparable, V any](into, from map[K]V, merge func(a, b V) V) map[K]V {
 	if into == nil {
 		return maps.Clone(from)
 	}
@@ -191,7 +203,7 @@ func pruneHints(hints map[string]hint, now time.Time) {
 
 // after orders rosters. Two share a version only if the store once lost one of them.
 func (s *storedRoster) after(other *storedRoster) bool {
-	return other == nil || s.Version > other.Version || s.Version == other.Version && bytes.Compare(s.CSV, other.CSV) > 0
+	return other == nil || cmp.Or(cmp.Compare(s.Version, other.Version), bytes.Compare(s.CSV, other.CSV), slices.Compare(s.Earlier, other.Earlier)) > 0
 }
 
 func packRoster(r *Roster, version int64) *storedRoster {

@@ -1,7 +1,7 @@
 // Package roster holds what coordinators must remember: which branches there
 // are, how far each had got, which certificates are revoked, and hints about the
-// views in use. A Ledger keeps all of it in memory, over a Store: bbolt for one
-// coordinator, etcd for several.
+// views in use. A Ledger keeps all of it in memory, and in a file on the
+// coordinator's disk. Several coordinators also share it through etcd.
 package roster
 
 import (

@@ -159,7 +159,11 @@ type Request struct {
 	SentAtMillis int64 `protobuf:"varint,20,opt,name=sent_at_millis,json=sentAtMillis,proto3" json:"sent_at_millis,omitempty"`
 	// The true time at an uptime that the branch has reported. A coordinator sends
 	// it only if most of the fleet agrees with its clock.
-	Correction    *Clocks `protobuf:"bytes,21,opt,name=correction,proto3" json:"correction,omitempty"`
+	Correction *Clocks `protobuf:"bytes,21,opt,name=correction,proto3" json:"correction,omitempty"`
+	// The StampID of the stamp that the branch has last shown on this connection, or 0.
+	KnownStamp uint32 `protobuf:"fixed32,12,opt,name=known_stamp,json=knownStamp,proto3" json:"known_stamp,omitempty"`
+	// A sealed stamp of the roster and revocations. The branch keeps it only in place of known_stamp.
+	Stamp         []byte `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +265,20 @@ func (x *Request) GetSentAtMillis() int64 {
 func (x *Request) GetCorrection() *Clocks {
 	if x != nil {
 		return x.Correction
+	}
+	return nil
+}
+
+func (x *Request) GetKnownStamp() uint32 {
+	if x != nil {
+		return x.KnownStamp
+	}
+	return 0
+}
+
+func (x *Request) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
 	}
 	return nil
 }
@@ -623,7 +641,9 @@ type Standing struct {
 	Clocks   *Clocks   `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
 	Coverage *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// Sent now and then. Without it, the last that was sent on this connection stands.
-	Feeds         *Feeds `protobuf:"bytes,8,opt,name=feeds,proto3" json:"feeds,omitempty"`
+	Feeds *Feeds `protobuf:"bytes,8,opt,name=feeds,proto3" json:"feeds,omitempty"`
+	// The stamp that the branch keeps, empty if it has none. It comes with the hello, and whenever it is not the request's known_stamp.
+	Stamp         []byte `protobuf:"bytes,15,opt,name=stamp,proto3,oneof" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +730,13 @@ func (x *Standing) GetCoverage() *Coverage {
 func (x *Standing) GetFeeds() *Feeds {
 	if x != nil {
 		return x.Feeds
+	}
+	return nil
+}
+
+func (x *Standing) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
 	}
 	return nil
 }
@@ -1428,7 +1455,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xfa\x02\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xb1\x03\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12+\n" +
@@ -1440,7 +1467,10 @@ const file_session_proto_rawDesc = "" +
 	"\x0esent_at_millis\x18\x14 \x01(\x03R\fsentAtMillis\x124\n" +
 	"\n" +
 	"correction\x18\x15 \x01(\v2\x14.treetop.wire.ClocksR\n" +
-	"correctionB\x06\n" +
+	"correction\x12\x1f\n" +
+	"\vknown_stamp\x18\f \x01(\aR\n" +
+	"knownStamp\x12\x14\n" +
+	"\x05stamp\x18\r \x01(\fR\x05stampB\x06\n" +
 	"\x04bodyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"N\n" +
 	"\x06Clocks\x12#\n" +
 	"\ruptime_millis\x18\x01 \x01(\x03R\fuptimeMillis\x12\x1f\n" +
@@ -1465,7 +1495,7 @@ const file_session_proto_rawDesc = "" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
-	"\aprocess\x18\r \x01(\x06R\aprocessJ\x04\b\f\x10\r\"\xef\x03\n" +
+	"\aprocess\x18\r \x01(\x06R\aprocessJ\x04\b\f\x10\r\"\x94\x04\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1476,13 +1506,15 @@ const file_session_proto_rawDesc = "" +
 	"\btroubles\x18\x05 \x01(\rR\btroubles\x12,\n" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x122\n" +
 	"\bcoverage\x18\x06 \x01(\v2\x16.treetop.wire.CoverageR\bcoverage\x12)\n" +
-	"\x05feeds\x18\b \x01(\v2\x13.treetop.wire.FeedsR\x05feeds\x1a;\n" +
+	"\x05feeds\x18\b \x01(\v2\x13.treetop.wire.FeedsR\x05feeds\x12\x19\n" +
+	"\x05stamp\x18\x0f \x01(\fH\x00R\x05stamp\x88\x01\x01\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
 	"\rForgivenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x02\x10\x03\"1\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\b\n" +
+	"\x06_stampJ\x04\b\x02\x10\x03\"1\n" +
 	"\x05Feeds\x12(\n" +
 	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
 	"\x04Feed\x12\x12\n" +
@@ -1646,6 +1678,7 @@ func file_session_proto_init() {
 		(*Request_Owe)(nil),
 		(*Request_AcceptLoss)(nil),
 	}
+	file_session_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

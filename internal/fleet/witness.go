@@ -1,0 +1,133 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// Branches are the witnesses of the roster and revocations: roster/stamp.go says why. A branch keeps one
+// stamp, which is sealed so that it cannot make one up. Every reply shows it if the coordinator has not seen it.
+
+// publishPatience bounds how long a confirmation waits for branches, so that none can hold it up.
+const publishPatience = 3 * time.Second
+
+// A sealedStamp is a stamp as it travels. The stamp is zero if the seal is not a coordinator's, or there is none.
+type sealedStamp struct {
+	roster.Stamp
+	sealed []byte
+	// id is 0 until the branch has said what it keeps.
+	id uint32
+}
+
+// seals remembers the last stamp that was sealed and the last that was opened, since all branches have the same.
+type seals struct {
+	mu           sync.Mutex
+	made, opened sealedStamp
+	// authority is the one under which both were valid.
+	authority string
+}
+
+// under forgets the stamps after a rotation. The caller holds mu.
+func (s *seals) under(authority string) {
+	if s.authority != authority {
+		s.made, s.opened, s.authority = sealedStamp{}, sealedStamp{}, authority
+	}
+}
+
+func (f *Fleet) seal(stamp roster.Stamp) []byte {
+	f.seals.mu.Lock()
+	defer f.seals.mu.Unlock()
+	f.seals.under(f.config.Identity.Authority())
+	if f.seals.made.Stamp != stamp {
+		message, _ := binary.Append(nil, binary.LittleEndian, stamp) // its size is fixed
+		f.seals.made = sealedStamp{Stamp: stamp, sealed: f.config.Identity.Seal(message)}
+	}
+	return f.seals.made.sealed
+}
+
+func (f *Fleet) unseal(sealed []byte) sealedStamp {
+	got := sealedStamp{id: wire.StampID(sealed)}
+	if len(sealed) == 0 || len(sealed) > wire.MaxStampBytes {
+		return got
+	}
+	f.seals.mu.Lock()
+	defer f.seals.mu.Unlock()
+	f.seals.under(f.config.Identity.Authority())
+	if bytes.Equal(f.seals.opened.sealed, sealed) {
+		return f.seals.opened
+	}
+	if message, ok := f.config.Identity.Unseal(sealed, binary.Size(got.Stamp)); ok {
+		_, _ = binary.Decode(message, binary.LittleEndian, &got.Stamp) // its length is right
+		got.sealed = bytes.Clone(sealed)
+		f.seals.opened = got
+	}
+	return got
+}
+
+// hearStamp holds the stamp in a standing, if there is one, against the ledger. The caller holds the branch's mu.
+func (s *session) hearStamp(standing *wire.Standing) {
+	if standing == nil || standing.Stamp == nil {
+		return
+	}
+	f := s.branch.fleet
+	s.stamp = f.unseal(standing.Stamp)
+	if s.stamp.Version != 0 {
+		f.ledger.Witness(s.stamp.Stamp, "the branch "+s.branch.name)
+	}
+}
+
+// dueStamp returns the ledger's stamp if the branch should get it. An outdated ledger
+// replaces no stamp, so the evidence against it lasts. The caller holds the branch's mu.
+func (s *session) dueStamp() (_ roster.Stamp, due bool) {
+	ours, current := s.branch.fleet.ledger.Stamp()
+	return ours, current && s.stamp.id != 0 && s.stamp.Stamp != ours
+}
+
+// tellStamp adds to a request which stamp the branch is known to keep, and any that should replace it. The caller holds the branch's mu.
+func (s *session) tellStamp(request *wire.Request) *wire.Request {
+	request.KnownStamp = s.stamp.id
+	if ours, due := s.dueStamp(); due {
+		request.Stamp = s.branch.fleet.seal(ours)
+	}
+	return request
+}
+
+// Publish leaves the ledger's stamp with the branches that are connected. Call it before confirming a change:
+// any coordinator that asks one of them afterwards learns of the change, even without etcd.
+func (f *Fleet) Publish(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, publishPatience)
+	defer cancel()
+	f.mu.Lock()
+	waiting := slices.Clone(f.all)
+	f.mu.Unlock()
+	for {
+		waiting = slices.DeleteFunc(waiting, func(b *branch) bool { return !b.offerStamp() })
+		if len(waiting) == 0 || !sleep(ctx, rollEvery) {
+			return
+		}
+	}
+}
+
+// offerStamp has the branch polled if it lacks the ledger's stamp, and reports whether that is worth waiting for.
+func (b *branch) offerStamp() (awaited bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range b.sessions {
+		if ours, due := s.dueStamp(); due {
+			if s.offered != ours {
+				s.offered = ours
+				signal(s.wake)
+			}
+			_, silent := s.conn.Pulse()
+			awaited = awaited || !silent
+		}
+	}
+	return awaited || len(b.greeting) > 0
+}

@@ -1,0 +1,211 @@
+package roster
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// BoltFile is the name of the store in a coordinator's data folder.
+const BoltFile = "fleet.db"
+
+// The file is fileTag, then each key and its value with a 4-byte length before either, then the CRC-32 of
+// all that. It is only ever replaced whole, by renaming. So no crash leaves part of a write, and a file
+// that fails its checksum is damaged: there is no older state in it to fall back on unnoticed.
+const fileTag = "treetop-fleet-v1\n"
+
+const lockPatience = time.Second
+
+var errInUse = errors.New("in use by another coordinator: stop it, or give this one its own --data")
+
+type fileStore struct {
+	path string
+	// folder holds the lock, which the file cannot since it is replaced.
+	folder *os.File
+
+	mu sync.Mutex
+	// records is what the file holds. It is replaced, never changed.
+	records map[string][]byte
+	// doubtful means that the last write failed, so the file may hold either state.
+	doubtful, closed bool
+}
+
+// OpenBolt opens or creates a coordinator's own store, and locks its folder. It converts a file in bbolt's format.
+func OpenBolt(path string) (_ Store, err error) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	s := &fileStore{path: path}
+	s.folder, err = os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	err = s.lock()
+	if err == nil {
+		err = s.read()
+	}
+	if errors.Is(err, errInUse) {
+		err = fmt.Errorf("%s is %w", path, err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.folder.Close())
+	}
+	return s, nil
+}
+
+func (s *fileStore) lock() error {
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		err := syscall.Flock(int(s.folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
+			return os.NewSyscallError("flock", err)
+		} else if time.Since(began) > lockPatience {
+			return errInUse
+		}
+	}
+}
+
+func (s *fileStore) read() error {
+	data, err := os.ReadFile(s.path)
+	var records map[string][]byte
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		syncParents(s.folder.Name())
+		return s.write(map[string][]byte{})
+	case err != nil:
+		return err
+	case len(data) == 0:
+		err = errors.New("it is empty")
+	case bytes.HasPrefix(data, []byte(fileTag)):
+		s.records, err = decodeFile(data)
+	default:
+		records, err = readBolt(s.path)
+		if err == nil {
+			return s.write(records)
+		}
+	}
+	if err != nil && !errors.Is(err, errInUse) {
+		return fmt.Errorf("%s is damaged (%w): put back its backup, or move it away to start without it", s.path, err)
+	}
+	return err
+}
+
+// syncParents makes a new folder outlast a power cut. A parent that cannot be opened was not made for it.
+func syncParents(dir string) {
+	dir, _ = filepath.Abs(dir)
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if parent, err := os.Open(filepath.Dir(dir)); err == nil {
+			_, _ = parent.Sync(), parent.Close()
+		}
+	}
+}
+
+func decodeFile(data []byte) (map[string][]byte, error) {
+	end := len(data) - crc32.Size
+	if end < len(fileTag) || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return nil, errors.New("its checksum is wrong")
+	}
+	records := map[string][]byte{}
+	for rest := data[len(fileTag):end]; len(rest) > 0; {
+		var pair [2][]byte
+		for i := range pair {
+			if len(rest) < 4 || uint64(binary.LittleEndian.Uint32(rest)) > uint64(len(rest)-4) {
+				return nil, errors.New("a record is cut short")
+			}
+			n := 4 + int(binary.LittleEndian.Uint32(rest))
+			pair[i], rest = rest[4:n:n], rest[n:]
+		}
+		records[string(pair[0])] = pair[1]
+	}
+	return records, nil
+}
+
+func (s *fileStore) write(records map[string][]byte) error {
+	data := []byte(fileTag)
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		for _, field := range [][]byte{[]byte(key), records[key]} {
+			data = append(binary.LittleEndian.AppendUint32(data, uint32(len(field))), field...)
+		}
+	}
+	data = binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	s.doubtful = true
+	if err := ReplaceFile(s.path, data); err != nil {
+		return err
+	}
+	s.records, s.doubtful = records, false
+	return nil
+}
+
+// ReplaceFile gives a file new contents, all or nothing, and syncs it and its folder. It is for one writer at a time.
+func ReplaceFile(path string, data []byte) error {
+	temporary := path + ".new"
+	_ = os.Remove(temporary) // if it stays, the next line fails
+	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
+		err = os.Rename(temporary, path)
+	}
+	if err != nil {
+		_ = os.Remove(temporary)
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func (s *fileStore) Load(context.Context) (map[string][]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.records), nil
+}
+
+func (s *fileStore) Update(_ context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return fs.ErrClosed
+	}
+	records, changed := maps.Clone(s.records), s.doubtful
+	for _, key := range keys {
+		value, err := change(key, bytes.Clone(records[key]))
+		if err != nil {
+			return err
+		}
+		changed = changed || !bytes.Equal(value, records[key])
+		records[key] = value
+	}
+	if !changed {
+		return nil
+	}
+	return s.write(records)
+}
+
+// Follow only waits: the folder's lock keeps other writers out.
+func (s *fileStore) Follow(ctx context.Context, _ func(string, []byte)) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (s *fileStore) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	return s.folder.Close()
+}

@@ -1,0 +1,272 @@
+package roster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A sink is a store that the ledger writes to, and what that store has yet to be given.
+type sink struct {
+	store Store
+	// bit stands for the sink in a heldMark.
+	bit uint8
+	// dirty holds the keys of the records that memory may be ahead of, and trouble the error of the last write. The ledger's mu guards both.
+	dirty   map[string]bool
+	trouble error
+
+	// writing lets one write run at a time, and is taken before the ledger's mu. It guards ended.
+	writing sync.Mutex
+	// begun numbers the writes, and ended is the number of the last that has ended.
+	begun atomic.Uint64
+	ended uint64
+}
+
+const (
+	sharedBit uint8 = 1 << iota
+	copyBit
+)
+
+// KeepCopy has the ledger keep all but its hints in a second store, on the coordinator's own disk.
+// The two are merged both ways, so either may come back old or empty. Call it before Load.
+func (l *Ledger) KeepCopy(own Store) {
+	l.own = &sink{store: own, bit: copyBit, dirty: map[string]bool{}}
+	l.sinks = append(l.sinks, l.own)
+}
+
+// Save returns once all that the ledger held at the call is on a disk: the coordinator's own or, if that fails, etcd's.
+func (l *Ledger) Save(ctx context.Context) error {
+	_, err := l.flushTo(context.WithoutCancel(ctx), l.own)
+	if err != nil && l.own != l.shared {
+		_, err = l.flushTo(context.WithoutCancel(ctx), l.shared)
+	}
+	return err
+}
+
+// Trouble returns the errors of the last writes to the stores, if any failed.
+func (l *Ledger) Trouble() (err error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.sinks {
+		err = errors.Join(err, s.trouble)
+	}
+	return err
+}
+
+// mend schedules a write of every record but the hints.
+func (l *Ledger) mend() {
+	marks := l.Marks()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.touch(l.keysOf(l.all)...)
+	for branch, mark := range marks {
+		l.touch(markKey(branch, mark))
+	}
+}
+
+// keysOf returns the keys under which r's roster, revocations and invitations are written, some more than once. The caller holds mu.
+func (l *Ledger) keysOf(r record) (keys []string) {
+	if r.Roster != nil {
+		keys = append(keys, rosterKey)
+	}
+	if len(r.Revocations) > 0 {
+		keyOf := l.revocationKey()
+		for serial := range r.Revocations {
+			keys = append(keys, keyOf(serial))
+		}
+	}
+	for branch := range r.Invitations {
+		keys = append(keys, invitationKey(branch))
+	}
+	return keys
+}
+
+// touch schedules a write of some records to every store. The caller holds mu.
+func (l *Ledger) touch(keys ...string) {
+	for _, s := range l.sinks {
+		l.touchAt(s, keys...)
+	}
+}
+
+func (l *Ledger) touchAt(s *sink, keys ...string) {
+	for _, key := range keys {
+		s.dirty[key] = true
+	}
+	l.nudge()
+}
+
+// nudge has Run write what is unsaved.
+func (l *Ledger) nudge() { signal(l.wake) }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// flush writes to every store, the coordinator's own first, and returns how long to rest before the next write.
+func (l *Ledger) flush(ctx context.Context) (rest time.Duration) {
+	for _, s := range slices.Backward(l.sinks) {
+		earned, _ := l.flushTo(ctx, s)
+		rest = max(rest, earned)
+	}
+	return rest
+}
+
+// flushTo writes a sink's dirty records, which stay dirty if it fails. Callers that wait together share one write.
+func (l *Ledger) flushTo(ctx context.Context, s *sink) (rest time.Duration, err error) {
+	before := s.begun.Load()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.ended > before {
+		return 0, l.troubleAt(s)
+	}
+	s.ended = s.begun.Add(1)
+	records := l.takeDirty(s)
+	if len(records) == 0 {
+		return 0, nil
+	}
+	var marks, size int
+	for _, r := range records {
+		for branch, mark := range r.Marks {
+			marks, size = marks+1, size+len(branch)+len(`"":{"progress":{},"seen":1800000000},`)+mark.Bytes()
+		}
+	}
+	keys := slices.Collect(maps.Keys(records))
+	err = update(ctx, s.store, keys, func(key string, stored *record) error {
+		stored.merge(*records[key])
+		return nil
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case err != nil && s.trouble == nil:
+		l.log.Error("cannot save the fleet's state", "own_disk", s == l.own, "error", err)
+	case err == nil && s.trouble != nil:
+		l.log.Info("the fleet's state is being saved again", "own_disk", s == l.own)
+	}
+	s.trouble = err
+	if err != nil {
+		l.touchAt(s, keys...)
+	}
+	return max(min(time.Duration(marks)*restPerMark, maxRest), time.Duration(size)*restPerByte), err
+}
+
+func (l *Ledger) troubleAt(s *sink) error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return s.trouble
+}
+
+// takeDirty copies a sink's dirty records out of memory.
+func (l *Ledger) takeDirty(s *sink) map[string]*record {
+	l.mu.Lock()
+	records := l.recordsOf(slices.Collect(maps.Keys(s.dirty))...)
+	clear(s.dirty)
+	l.mu.Unlock()
+	marks := map[string]map[string]Mark{}
+	l.eachMark(func(branch string, held *heldMark) {
+		key := markKey(branch, held.mark)
+		if marks[key] == nil {
+			marks[key] = map[string]Mark{}
+		}
+		if held.unsaved&s.bit != 0 && records[key] == nil {
+			records[key] = &record{}
+		}
+		marks[key][branch], held.unsaved = held.mark, held.unsaved&^s.bit
+	})
+	for key, r := range records {
+		r.Marks = marks[key]
+	}
+	return records
+}
+
+// recordsOf copies some records out of memory, without their marks. The caller holds mu.
+func (l *Ledger) recordsOf(keys ...string) map[string]*record {
+	records := make(map[string]*record, len(keys))
+	var revocations, invitations bool
+	for _, key := range keys {
+		r := &record{}
+		records[key] = r
+		switch {
+		case key == rosterKey:
+			r.Roster, r.Files = l.all.Roster, maps.Clone(l.all.Files)
+		case key == hintsKey:
+			r.Hints = maps.Clone(l.all.Hints)
+		case strings.HasPrefix(key, revocationsKey):
+			r.Revocations, revocations = map[string]client.Revocation{}, true
+		case strings.HasPrefix(key, invitationsKey):
+			r.Invitations, invitations = map[string]Invitation{}, true
+		}
+	}
+	if revocations {
+		keyOf := l.revocationKey()
+		for serial, revocation := range l.all.Revocations {
+			if r := records[keyOf(serial)]; r != nil {
+				r.Revocations[serial] = revocation
+			}
+		}
+	}
+	if invitations {
+		for branch, invitation := range l.all.Invitations {
+			if r := records[invitationKey(branch)]; r != nil {
+				r.Invitations[branch] = invitation
+			}
+		}
+	}
+	return records
+}
+
+func update(ctx context.Context, store Store, keys []string, change func(key string, stored *record) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return store.Update(ctx, keys, func(key string, old []byte) ([]byte, error) {
+		stored, err := decodeRecord(key, old)
+		if err == nil {
+			err = change(key, &stored)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return stored.encode()
+	})
+}
+
+// commit changes one record in the shared store, and only then in memory and in the copy.
+// The change is given the record with memory merged in, since the store may have come back old.
+func (l *Ledger) commit(ctx context.Context, key string, change func(stored *record) error) (result record, err error) {
+	l.mu.RLock()
+	known := l.recordsOf(key)[key]
+	l.mu.RUnlock()
+	err = update(ctx, l.shared.store, []string{key}, func(_ string, stored *record) error {
+		stored.merge(*known)
+		err := change(stored)
+		result = *stored
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	value, err := json.Marshal(result)
+	if err == nil {
+		_, err = l.absorb(key, value, false)
+	}
+	l.saveCopy(ctx)
+	return result, err
+}
+
+// saveCopy writes to the copy what the shared store already has, so a failure is only Trouble.
+func (l *Ledger) saveCopy(ctx context.Context) {
+	if l.own != l.shared {
+		_, _ = l.flushTo(context.WithoutCancel(ctx), l.own)
+	}
+}

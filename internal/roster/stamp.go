@@ -1,0 +1,200 @@
+package roster
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A coordinator's disk and etcd can both be old or empty, and a coordinator can be cut off from etcd.
+// Nothing that it holds then shows what it lacks. So it leaves a stamp of its roster and revocations
+// with each branch, and holds the stamps that branches return against its ledger. While it knows of
+// one that the ledger does not cover, the ledger is outdated.
+
+// ErrOutdated means that the fleet has confirmed a roster or a revocation that the ledger lacks.
+var ErrOutdated = errors.New("this coordinator's roster or revocations are out of date")
+
+// keptRosters is how many earlier versions a roster can recognise.
+const keptRosters = 256
+
+// A Stamp names a roster and a set of revocations that were once stored.
+type Stamp struct {
+	Version int64
+	// Roster is the digest of that version's text.
+	Roster uint64
+	// Revocations is their number, and Newest has the digests of the last serial numbers, or zeros.
+	// A disk that goes back in time loses the newest, so later revocations cannot make up for them.
+	Revocations int64
+	Newest      [8]uint64
+}
+
+func digest(text []byte) uint64 {
+	sum := sha256.Sum256(text)
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// Digest identifies what a roster says, whatever its version.
+func (r *Roster) Digest() uint64 { return digest(r.CSV()) }
+
+// restamp brings the stamp and the doubts up to date with l.all. The caller holds mu.
+func (l *Ledger) restamp() {
+	l.stamp.Version = l.roster.Version
+	if int64(len(l.all.Revocations)) != l.stamp.Revocations {
+		newestFirst := slices.SortedFunc(maps.Values(l.all.Revocations), func(a, b client.Revocation) int {
+			return cmp.Or(b.At.Compare(a.At), strings.Compare(a.Serial, b.Serial))
+		})
+		l.stamp.Revocations = int64(len(newestFirst))
+		for i, r := range newestFirst {
+			id := digest([]byte(r.Serial))
+			l.revoked[id] = true
+			if i < len(l.stamp.Newest) {
+				l.stamp.Newest[i] = id
+			}
+		}
+	}
+	for s := range l.doubts {
+		// The same roster under a later version lacks only its number, as after a start on an empty disk with a true file.
+		if s.Version > l.roster.Version && s.Roster == l.stamp.Roster && l.hasRevocations(s) {
+			renumbered := *l.roster
+			renumbered.Version, l.stamp.Version = s.Version, s.Version
+			l.roster, l.all.Roster = &renumbered, &storedRoster{Version: s.Version, CSV: l.all.Roster.CSV}
+			l.touch(rosterKey)
+		}
+	}
+	maps.DeleteFunc(l.doubts, func(s Stamp, _ string) bool { return l.covers(s) })
+}
+
+// covers reports whether the ledger has all that a stamp names, or has written it off. The caller holds mu.
+func (l *Ledger) covers(s Stamp) bool {
+	return l.isWrittenOff(s) || l.hasRoster(s) && l.hasRevocations(s)
+}
+
+// isWrittenOff reports whether a stamp is from before the oldest version that the roster recognises.
+func (l *Ledger) isWrittenOff(s Stamp) bool {
+	r := l.all.Roster
+	return r != nil && s.Version < r.Version-int64(len(r.Earlier))
+}
+
+// hasRoster reports whether the roster has been the stamp's, at that version or since.
+func (l *Ledger) hasRoster(s Stamp) bool {
+	r := l.all.Roster
+	if r == nil || s.Version > r.Version {
+		return false
+	}
+	// Version 1 is only the file of a coordinator that found no roster, and yields to any change.
+	since := r.Earlier[:min(r.Version-s.Version, int64(len(r.Earlier)))]
+	return s.Version == 1 && r.Version > 1 || s.Roster == l.stamp.Roster || slices.Contains(since, s.Roster)
+}
+
+func (l *Ledger) hasRevocations(s Stamp) bool {
+	lacks := func(id uint64) bool { return id != 0 && !l.revoked[id] }
+	return s.Revocations <= l.stamp.Revocations && !slices.ContainsFunc(s.Newest[:], lacks)
+}
+
+// Stamp returns the stamp to leave with branches, and false while the ledger is outdated.
+func (l *Ledger) Stamp() (_ Stamp, current bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.stamp, len(l.doubts) == 0 && l.stamp.Version > 0
+}
+
+// Witness holds a stamp, which the caller knows a coordinator to have made, against the ledger. by says who has it.
+func (l *Ledger) Witness(s Stamp, by string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.witness(s, by)
+}
+
+func (l *Ledger) witness(s Stamp, by string) {
+	// Only the thief of a coordinator's key can be that far ahead, and must not use up the version numbers.
+	if _, known := l.doubts[s]; known || l.covers(s) || s.Version > l.stamp.Version+1<<32 {
+		return
+	}
+	l.doubts[s] = by
+	l.restamp()
+	if len(l.doubts) > 0 {
+		l.log.Warn("the fleet has a roster or revocations that this coordinator lacks; it answers no question until it has them",
+			"witness", by, "roster_version", s.Version, "revocations", s.Revocations)
+		l.announce()
+		signal(l.reread)
+	}
+}
+
+// Outdated returns nil, or ErrOutdated with the evidence.
+func (l *Ledger) Outdated() error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if len(l.doubts) == 0 {
+		return nil
+	}
+	s := l.newestDoubt()
+	return fmt.Errorf("%w: it has roster version %d and %d revocations, and %s knows of a version %d and %d revocations that are not all among them",
+		ErrOutdated, l.stamp.Version, l.stamp.Revocations, l.doubts[s], s.Version, s.Revocations)
+}
+
+// newestDoubt returns the zero value if there is none. The caller holds mu.
+func (l *Ledger) newestDoubt() (newest Stamp) {
+	for s := range l.doubts {
+		if cmp.Or(cmp.Compare(s.Version, newest.Version), cmp.Compare(s.Revocations, newest.Revocations)) > 0 {
+			newest = s
+		}
+	}
+	return newest
+}
+
+// forks reports whether storing next would build on a roster that is known to have been replaced.
+// Storing the very roster that is lacking does not.
+func (l *Ledger) forks(next *Roster) (forks bool) {
+	id := next.Digest()
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for s := range l.doubts {
+		forks = forks || !l.hasRoster(s)
+	}
+	return forks && l.newestDoubt().Roster != id
+}
+
+// News returns a channel that is closed when the ledger next learns that another coordinator has changed the roster or revocations.
+func (l *Ledger) News() <-chan struct{} {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.news
+}
+
+// announce closes the channel of News. The caller holds mu.
+func (l *Ledger) announce() {
+	close(l.news)
+	l.news = make(chan struct{})
+}
+
+// WriteOff declares that what the ledger is known to lack is gone for good, and reports whether there was any such thing.
+// The roster gets a version above every stamp that is known, and recognises no earlier one. So a branch
+// that returns later with another stamp from the lost time does not stop the answers again.
+func (l *Ledger) WriteOff(ctx context.Context) (lost bool, err error) {
+	// What the store still has is not lost.
+	if err := l.load(ctx, l.shared.store); err != nil {
+		return false, err
+	}
+	l.mu.RLock()
+	newest := l.newestDoubt()
+	l.mu.RUnlock()
+	if newest.Version == 0 {
+		return false, nil
+	}
+	_, err = l.commit(ctx, rosterKey, func(stored *record) error {
+		if stored.Roster == nil {
+			return errors.New("no roster is stored")
+		}
+		stored.Roster = &storedRoster{Version: max(stored.Roster.Version, newest.Version) + 1, CSV: stored.Roster.CSV}
+		return nil
+	})
+	return true, err
+}
