@@ -58,6 +58,7 @@ type Node struct {
 	store    *store.Store
 	losses   *losses
 	feeds    *feeds
+	witness  *witness
 	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
@@ -117,6 +118,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
+	n.witness = openWitness(config.Dir, n.log)
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil

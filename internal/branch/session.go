@@ -261,6 +261,7 @@ func (r *replier) describe(snap snapshot) {
 		Progress: snap.Progress(r.request.KnownSeq), Generation: snap.accepted.Generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
 		Coverage: wire.NewCoverage(snap.Coverage()),
 	}
+	r.standing.Stamp = r.node.witness.hear(r.request)
 	if snap.accepted.Generation != r.request.KnownGeneration {
 		r.standing.Forgiven = snap.accepted.Forgiven
 	}

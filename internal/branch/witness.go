@@ -1,0 +1,50 @@
+package branch
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+const stampFile = "stamp"
+
+// A witness keeps the stamp of the roster and revocations that a coordinator last left with the branch, and shows
+// it to every coordinator. The branch cannot read it. A damaged one fails its signature, and is replaced.
+type witness struct {
+	path string
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	stamp []byte
+	id    uint32
+}
+
+func openWitness(dir string, log *slog.Logger) *witness {
+	w := &witness{path: filepath.Join(dir, stampFile), log: log, stamp: []byte{}}
+	if stamp, err := os.ReadFile(w.path); err == nil && len(stamp) <= wire.MaxStampBytes {
+		w.stamp = stamp
+	}
+	w.id = wire.StampID(w.stamp)
+	return w
+}
+
+// hear takes a request's stamp, but only in place of the one that its coordinator has seen: another may be newer.
+// It returns the stamp that the branch now has, or nil if the coordinator knows that one.
+func (w *witness) hear(request *wire.Request) []byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n := len(request.Stamp); n > 0 && n <= wire.MaxStampBytes && request.KnownStamp == w.id {
+		w.stamp, w.id = request.Stamp, wire.StampID(request.Stamp)
+		if err := roster.ReplaceFile(w.path, w.stamp); err != nil {
+			w.log.Warn("cannot save the coordinators' stamp, so it is kept only in memory", "error", err)
+		}
+	}
+	if request.KnownStamp == w.id || request.KnownStamp == 0 && request.GetHello() == nil {
+		return nil
+	}
+	return w.stamp
+}
