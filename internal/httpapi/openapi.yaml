@@ -250,6 +250,31 @@ paths:
         "409": {description: The branch is not behind., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/roster/accept:
+    post:
+      tags: [coordinator]
+      operationId: acceptRoster
+      summary: Accept that a newer roster or revocations are gone for good
+      description: Needs `admin`, and is logged. A coordinator that knows itself to be out of date then answers again, with the roster and revocations that it has.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {reason: {type: string, description: For the log.}}}
+      responses:
+        "200":
+          description: What is now in force.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [roster_version, branches, revocations]
+                properties:
+                  roster_version: {type: integer}
+                  branches: {type: integer}
+                  revocations: {type: integer}
+        "409": {description: The coordinator is not out of date., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/roster:
     get:
       tags: [coordinator]

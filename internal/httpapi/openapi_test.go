@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -270,6 +271,24 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123"}`, 404)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123", "reason": "a test", "force": true}`, 200)
 	a.get("coordinator", "/v1/revocations", 200)
+
+	// A coordinator that has lost those changes hears of them from the branch.
+	a.call("coordinator", "POST", "/v1/roster/accept", "", "", 409)
+	coordinator := fleet.Coordinators[0]
+	coordinator.Kill()
+	if err := errors.Join(coordinator.Wipe(), coordinator.Start()); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if reply, err := http.Get(coordinator.URL + "/v1/roster"); err == nil {
+			text, _ := io.ReadAll(reply.Body)
+			reply.Body.Close()
+			if bytes.Contains(text, []byte("accept-roster")) {
+				break
+			}
+		}
+	}
+	a.call("coordinator", "POST", "/v1/roster/accept", "application/json", `{"reason": "a test"}`, 200)
 
 	for _, operation := range operations(document) {
 		if !slices.Contains(a.succeeded, operation) {
