@@ -476,6 +476,7 @@ func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(u
 func (r *run) administer(ctx context.Context) {
 	rng := r.random("administrator", 0)
 	for c := 0; sleep(ctx, time.Second); c = (c + 1) % len(r.fleet.Coordinators) {
+		r.acceptRoster(ctx, c)
 		asked := now()
 		list, err := r.clients[c].Branches(ctx)
 		if err != nil {

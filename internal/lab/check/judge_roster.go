@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -26,6 +27,14 @@ func (j *judge) rosterUsed(i int) {
 			return
 		}
 	}
+}
+
+// outdated reports whether a question was rightly refused because its coordinator could not learn of an edit:
+// the store has lately lost its disk, or etcd was out of reach.
+func (j *judge) outdated(x *Exchange) bool {
+	const writeBack, reconnect = 70 * time.Second, 10 * time.Second
+	return strings.Contains(x.Failure, outdatedText) && slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Sent.Before(x.Received) }) &&
+		(j.storeLost(x.Sent.Add(-writeBack), x.Received) || j.troubled(node{etcdPart, 0}, x.Sent.Add(-reconnect), x.Received))
 }
 
 // knowsOf reports whether a question's coordinator had to know of an edit. Unlike a mark, it is stored before it is confirmed.

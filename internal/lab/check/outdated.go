@@ -1,0 +1,46 @@
+package check
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+
+	"github.com/fernway/treetop/internal/roster"
+)
+
+// outdatedText is in the refusals of a coordinator that knows its roster to be old.
+var outdatedText = roster.ErrOutdated.Error()
+
+// acceptRoster does what such a coordinator advises once its store is lost, and records the roster that is then in force as an edit.
+func (r *run) acceptRoster(ctx context.Context, c int) {
+	if _, reply := r.call(ctx, http.MethodGet, r.fleet.CoordinatorURLs[c]+"/readyz", "", ""); !bytes.Contains(reply, []byte(outdatedText)) {
+		return
+	}
+	sent := now()
+	accepted, err := r.clients[c].AcceptRoster(ctx, "the store was lost")
+	var text []byte
+	var version int64
+	if err == nil {
+		text, version, err = r.clients[c].Roster(ctx)
+	}
+	for shift := range 2 {
+		edit := &Edit{Coordinator: c, Shift: shift, Sent: sent, Received: now()}
+		if err == nil && version == accepted.Version {
+			edit.Version = version
+			if !r.hasShift(text, shift) {
+				continue
+			}
+		}
+		r.write(func(record *Record) { record.Edits = append(record.Edits, edit) })
+	}
+}
+
+func (r *run) hasShift(text []byte, shift int) bool {
+	parsed, err := roster.Parse(text)
+	for i := 0; err == nil && i < len(r.sites); i++ {
+		if entry, _ := parsed.Find(r.sites[i].Name); entry.Labels["region"] != region(i, len(r.sites), shift) {
+			return false
+		}
+	}
+	return err == nil
+}
