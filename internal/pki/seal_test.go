@@ -1,0 +1,45 @@
+package pki
+
+import (
+	"testing"
+)
+
+func TestOnlyACoordinatorsSealOpens(t *testing.T) {
+	dir, otherDir := t.TempDir(), t.TempDir()
+	load := func(path string, err error) *Identity {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		id, err := Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return id
+	}
+	coordinator := func(a *Authority, err error) *Identity {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return load(a.Path(Coordinator), nil)
+	}
+	const message = "message"
+	want := func(what string, id *Identity, sealed []byte, opens bool) {
+		t.Helper()
+		if got, ok := id.Unseal(sealed, len(message)); ok != opens || ok && string(got) != message {
+			t.Errorf("%s: got %q, %t", what, got, ok)
+		}
+	}
+	authority, err := Init(dir)
+	first := coordinator(authority, err)
+	sealed := first.Seal([]byte(message))
+	want("its own", first, sealed, true)
+	want("changed", first, append([]byte("M"), sealed[1:]...), false)
+	want("cut", first, sealed[:20], false)
+	want("a branch's", first, load(authority.Issue("b1", DefaultLifetime)).Seal([]byte(message)), false)
+	want("another fleet's", first, coordinator(Init(otherDir)).Seal([]byte(message)), false)
+	want("after a renewal", load(authority.IssueCoordinator(DefaultLifetime)), sealed, true)
+	want("after a rotation", coordinator(Rotate(dir, false)), sealed, true)
+	want("after a theft", coordinator(Rotate(dir, true)), sealed, false)
+}
