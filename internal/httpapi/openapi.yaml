@@ -526,7 +526,7 @@ paths:
       security: []
       responses:
         "200":
-          description: It can. A branch that is behind is ready, since only updates can mend that.
+          description: It can. A branch that is behind is ready, since only updates can mend that. A coordinator whose store lacks a newer roster or revocations has the status `outdated`, and takes no questions.
           content:
             application/json:
               schema:
