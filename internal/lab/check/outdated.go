@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"context"
 	"net/http"
-
-	"github.com/fernway/treetop/internal/roster"
+	"strings"
 )
 
 // outdatedText is in the refusals of a coordinator that knows its roster to be old.
-var outdatedText = roster.ErrOutdated.Error()
+const outdatedText = "roster or revocations are out of date"
 
 // acceptRoster does what such a coordinator advises once its store is lost, and records the roster that is then in force as an edit.
 func (r *run) acceptRoster(ctx context.Context, c int) {
-	if _, reply := r.call(ctx, http.MethodGet, r.fleet.CoordinatorURLs[c]+"/readyz", "", ""); !bytes.Contains(reply, []byte(outdatedText)) {
+	if _, reply := r.call(ctx, http.MethodGet, r.fleet.CoordinatorURLs[c]+"/readyz", "", ""); !bytes.Contains(reply, []byte(`"outdated"`)) {
 		return
 	}
 	sent := now()
@@ -36,11 +35,12 @@ func (r *run) acceptRoster(ctx context.Context, c int) {
 }
 
 func (r *run) hasShift(text []byte, shift int) bool {
-	parsed, err := roster.Parse(text)
-	for i := 0; err == nil && i < len(r.sites); i++ {
-		if entry, _ := parsed.Find(r.sites[i].Name); entry.Labels["region"] != region(i, len(r.sites), shift) {
+	for i, s := range r.sites {
+		_, row, _ := strings.Cut(string(text), "\n"+s.Name+",")
+		row, _, _ = strings.Cut(row, "\n")
+		if !strings.HasSuffix(row, ","+region(i, len(r.sites), shift)) {
 			return false
 		}
 	}
-	return err == nil
+	return true
 }
