@@ -26,7 +26,7 @@ needs --overwrite to change any. To leave branches out, either kind needs --remo
 
 A change reaches every coordinator that shares etcd. A branch that it removes is cut off, and no
 longer counts towards "all branches". Questions under way finish on the version that they began
-with. A new kbps is used from the branch's next connection.`,
+with. A new kbps is used within seconds.`,
 		Example: "  treetop roster > roster.csv\n  treetop roster roster.csv",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -118,8 +118,12 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err := n.awaitReady(r.Context(), probePatience); err != nil {
 		return err
 	}
-	if err := n.awaitCurrent(r.Context(), probePatience); err != nil {
-		return err
+	// If the store lacks the newer state too, the cure is to start the coordinator that has it, or to tell this
+	// one that it is gone. A failing probe would hold up the first in a rolling restart, and hide this one from the second.
+	if err := n.ledger.Outdated(); err != nil && n.ledger.CutOff() {
+		return outdated(err)
+	} else if err != nil {
+		return httpapi.WriteJSON(w, map[string]string{"status": "outdated"})
 	}
 	return httpapi.WriteJSON(w, map[string]string{"status": "ready"})
 }

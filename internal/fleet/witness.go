@@ -76,18 +76,28 @@ func (s *session) hearStamp(standing *wire.Standing) {
 	if standing == nil || standing.Stamp == nil {
 		return
 	}
-	f := s.branch.fleet
-	s.stamp = f.unseal(standing.Stamp)
+	s.stamp = s.branch.fleet.unseal(standing.Stamp)
+	s.witness()
+}
+
+func (s *session) witness() {
 	if s.stamp.Version != 0 {
-		f.ledger.Witness(s.stamp.Stamp, "the branch "+s.branch.name)
+		s.branch.fleet.ledger.Witness(s.stamp.Stamp, "the branch "+s.branch.name)
 	}
 }
 
 // dueStamp returns the ledger's stamp if the branch should get it. An outdated ledger
 // replaces no stamp, so the evidence against it lasts. The caller holds the branch's mu.
 func (s *session) dueStamp() (_ roster.Stamp, due bool) {
-	ours, current := s.branch.fleet.ledger.Stamp()
-	return ours, current && s.stamp.id != 0 && s.stamp.Stamp != ours
+	ledger, held := s.branch.fleet.ledger, s.stamp.Stamp
+	ours, current := ledger.Stamp()
+	// Coordinators may order the same revocations differently, and must not take turns at replacing the stamp.
+	if !current || s.stamp.id == 0 || held.Version == ours.Version && held.Roster == ours.Roster && held.Revocations == ours.Revocations {
+		return ours, false
+	}
+	// The ledger has changed since the branch showed its stamp, perhaps to a roster that was made without knowing of that one.
+	s.witness()
+	return ledger.Stamp()
 }
 
 // tellStamp adds to a request which stamp the branch is known to keep, and any that should replace it. The caller holds the branch's mu.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,6 +35,7 @@ type Ledger struct {
 	log         *slog.Logger
 	// wake asks for a write, and reread for all of the shared store to be read again.
 	wake, reread chan struct{}
+	cutOff       atomic.Bool
 
 	// marks has a *heldMark for each branch. Every call reads a mark and every reply raises one, so they share no lock.
 	marks sync.Map
@@ -70,7 +72,8 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 
 // Load catches up with the store. If there is a copy, it gives each of the two what only the other has.
 func (l *Ledger) Load(ctx context.Context) error {
-	for _, s := range l.sinks {
+	// The copy comes first, or a roster from the other store would replace its own unseen.
+	for _, s := range slices.Backward(l.sinks) {
 		if err := l.load(ctx, s.store); err != nil {
 			return err
 		}
@@ -140,10 +143,14 @@ func (l *Ledger) catchUp(ctx context.Context) {
 		case <-l.reread:
 		}
 		for sleep(ctx, minRest); ctx.Err() == nil && l.Outdated() != nil; sleep(ctx, storeTimeout) {
-			_ = l.load(ctx, l.shared.store) // the ledger stays outdated, which is reported
+			l.cutOff.Store(l.load(ctx, l.shared.store) != nil)
 		}
+		l.cutOff.Store(false)
 	}
 }
+
+// CutOff reports whether the ledger is outdated, and has failed to read the shared store.
+func (l *Ledger) CutOff() bool { return l.cutOff.Load() && l.Outdated() != nil }
 
 func (l *Ledger) follow(ctx context.Context) {
 	for ctx.Err() == nil {

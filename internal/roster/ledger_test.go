@@ -30,7 +30,11 @@ func (s *memoryStore) Follow(ctx context.Context, _ func(string, []byte)) error 
 
 func (s *memoryStore) Update(_ context.Context, keys []string, change func(string, []byte) ([]byte, error)) (err error) {
 	for i := 0; i < len(keys) && s.err == nil && err == nil; i++ {
-		s.records[keys[i]], err = change(keys[i], s.records[keys[i]])
+		var value []byte
+		value, err = change(keys[i], s.records[keys[i]])
+		if err == nil {
+			s.records[keys[i]] = value
+		}
 	}
 	return errors.Join(s.err, err)
 }

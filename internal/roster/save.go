@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,6 +36,9 @@ const (
 	copyBit
 )
 
+// savePatience outlasts a write that is under way and the next, if both time out.
+const savePatience = 3 * storeTimeout
+
 // KeepCopy has the ledger keep all but its hints in a second store, on the coordinator's own disk.
 // The two are merged both ways, so either may come back old or empty. Call it before Load.
 func (l *Ledger) KeepCopy(own Store) {
@@ -44,11 +48,26 @@ func (l *Ledger) KeepCopy(own Store) {
 
 // Save returns once all that the ledger held at the call is on a disk: the coordinator's own or, if that fails, etcd's.
 func (l *Ledger) Save(ctx context.Context) error {
-	_, err := l.flushTo(context.WithoutCancel(ctx), l.own)
+	err := l.awaitFlush(ctx, l.own)
 	if err != nil && l.own != l.shared {
-		_, err = l.flushTo(context.WithoutCancel(ctx), l.shared)
+		err = l.awaitFlush(ctx, l.shared)
 	}
 	return err
+}
+
+// awaitFlush gives up on a disk that hangs. The write goes on, since others may be sharing it.
+func (l *Ledger) awaitFlush(ctx context.Context, s *sink) error {
+	done := make(chan error, 1)
+	go func() {
+		_, err := l.flushTo(context.WithoutCancel(ctx), s)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(savePatience):
+		return errors.New("the store has not finished a write in time")
+	}
 }
 
 // Trouble returns the errors of the last writes to the stores, if any failed.
@@ -247,12 +266,21 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 	l.mu.RLock()
 	known := l.recordsOf(key)[key]
 	l.mu.RUnlock()
-	err = update(ctx, l.shared.store, []string{key}, func(_ string, stored *record) error {
+	var found []byte
+	err = update(ctx, l.shared.store, []string{key}, func(_ string, stored *record) (err error) {
+		found, err = json.Marshal(stored)
+		if err != nil {
+			return err
+		}
 		stored.merge(*known)
-		err := change(stored)
+		err = change(stored)
 		result = *stored
 		return err
 	})
+	// What another coordinator has stored holds even if this change is refused.
+	if found != nil {
+		err = cmp.Or(l.learn(ctx, key, found), err)
+	}
 	if err != nil {
 		return result, err
 	}
@@ -267,6 +295,6 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 // saveCopy writes to the copy what the shared store already has, so a failure is only Trouble.
 func (l *Ledger) saveCopy(ctx context.Context) {
 	if l.own != l.shared {
-		_, _ = l.flushTo(context.WithoutCancel(ctx), l.own)
+		_ = l.awaitFlush(ctx, l.own)
 	}
 }

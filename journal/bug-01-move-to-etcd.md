@@ -1,0 +1,11 @@
+# Bug 1: the move to etcd dropped confirmed changes
+
+**How it showed.** After a single coordinator was given `--etcd`, its old roster file was in force again. If a new coordinator had started first, the roster, marks and revocations were all gone.
+
+**Cause.** `fleet.db` was brought along only if etcd was empty, and the roster file was then applied as if the fleet were new.
+
+**Fix.** A ledger now has two stores: etcd, and a copy in `fleet.db` (`roster/save.go`). It merges both into memory at every start, and writes memory back to both. Records merge in any order, so the move is no special case. The file is applied to a new fleet only if neither store has a roster.
+
+**Test.** `coordinator/move_to_etcd_test.go`, `revocation_lasts_test.go`.
+
+**Cost.** Each coordinator with etcd also writes to its own disk. Two rosters that were both edited before the move cannot be merged: the higher version stands, and questions are refused until `treetop accept-roster`.

@@ -1,0 +1,11 @@
+# Bug 42: a saved report outlived an accepted loss
+
+**How it showed.** After a restart, a missing branch was counted at a report from the disk that had died, and its row was `certain`.
+
+**Cause.** Only the mark says which reports are void. It was not saved if etcd was down, and `fleet.db` could be put back from a backup while the saved views stayed.
+
+**Fix.** `accept-loss` saves the marks before it returns, and notes in `accepted.json` which reports they void. A coordinator whose marks are older than that file drops its saved views.
+
+**Test.** `coordinator/accepted_loss_after_restart_test.go`.
+
+**Cost.** After such a restore, missing branches are unbounded until they have answered again.

@@ -1,0 +1,11 @@
+# Bug 57: an aged standing question stopped the next start
+
+**How it showed.** A file of standing questions that had been valid kept the coordinator from starting, once a `since` had left the retention or the five-minute steps.
+
+**Cause.** The file was checked against the time of the start.
+
+**Fix.** `since` and `until` are left out of the check at the start. They are checked at each asking, where they fail only that question.
+
+**Test.** `coordinator/standing_window_aged_test.go`, `standing_question_ages_test.go`.
+
+**Cost.** A mistake in such a time shows in `treetop standing` and the log, and not at the start.

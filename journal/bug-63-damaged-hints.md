@@ -1,0 +1,11 @@
+# Bug 63: damaged hints stopped a coordinator
+
+**How it showed.** A record of hints that did not parse kept every coordinator from starting.
+
+**Cause.** It was read like the roster, although hints only say which views to keep warm.
+
+**Fix.** Such a record counts as empty, and the next write replaces it.
+
+**Test.** `coordinator/damaged_hints_test.go`.
+
+**Cost.** None.

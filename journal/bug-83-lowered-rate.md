@@ -1,0 +1,11 @@
+# Bug 83: a lowered rate in the roster was ignored
+
+**How it showed.** A branch went on sending at its earlier `kbps`.
+
+**Cause.** The rate was taken from the roster only once.
+
+**Fix.** `Fleet.Enforce` gives each connection the roster's rate after every change, and the branch obeys it.
+
+**Test.** `coordinator/roster_rate_test.go`.
+
+**Cost.** None.
