@@ -68,10 +68,10 @@ func (n *Node) enforceNews() <-chan struct{} {
 }
 
 // vouched returns what ask answers under a roster and revocations that are current, once the marks that it raised are saved.
-func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (*A, error)) (*A, error) {
+func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ error) {
 	for ticks := newsWithin / newsTick; ; q.Admitted = true {
 		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
-			return nil, err
+			return none, err
 		}
 		news := n.enforceNews()
 		if n.ledger.Outdated() != nil {
@@ -99,13 +99,13 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 		if <-overtaken && ctx.Err() == nil {
 			continue
 		} else if err != nil {
-			return nil, err
+			return none, err
 		}
 		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
-			return nil, err
+			return none, err
 		}
 		if err := n.ledger.Save(ctx); err != nil {
-			return nil, httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator cannot save how far its branches have got: ask another, and mend this one's disk")
+			return none, httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator cannot save how far its branches have got: ask another, and mend this one's disk")
 		}
 		return answer, nil
 	}
