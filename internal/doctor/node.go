@@ -53,6 +53,8 @@ func checkDates(c check, cert *x509.Certificate, advice string) Finding {
 
 // A state is a node's reply to GET /readyz.
 type state struct {
+	// Status is a word, or in a problem a number.
+	Status any    `json:"status"`
 	Detail string `json:"detail"`
 	Behind bool   `json:"behind"`
 	// A branch gives these only on loopback, or for a token.
@@ -86,6 +88,9 @@ func checkRunning(ctx context.Context, n Node) (_ *state, findings []Finding) {
 	err = json.NewDecoder(reply.Body).Decode(&s)
 	if err != nil || reply.StatusCode != http.StatusOK {
 		return nil, append(findings, c.fail("it is not ready: "+cmp.Or(s.Detail, reply.Status), "See its log. A coordinator takes up to 30 s after a start."))
+	}
+	if s.Status == "outdated" {
+		return nil, append(findings, c.fail("its roster or revocations are out of date, so it answers no question", "See its log, and 'treetop accept-roster --help'."))
 	}
 	return &s, append(findings, c.ok("%s says that it is ready", url))
 }
