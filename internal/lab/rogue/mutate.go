@@ -191,7 +191,12 @@ func (m *Mutator) value(field protoreflect.FieldDescriptor, old protoreflect.Val
 		return protoreflect.ValueOf(m.text(bytes.Clone(v)))
 	case protoreflect.Message:
 		if all := places(v); len(all) > 0 {
-			m.change(oneOf(m.rng, all...))
+			// A field that holds a message is favoured, or the deepest fields would hardly ever be reached.
+			p := oneOf(m.rng, all...)
+			if other := oneOf(m.rng, all...); other.field.Message() != nil && !other.field.IsMap() {
+				p = other
+			}
+			m.change(p)
 		}
 	}
 	return old
