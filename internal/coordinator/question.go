@@ -92,7 +92,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	q.MaxAge = min(q.MaxAge, n.suspensions.awake(n.config.Uptime))
+	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
 	answer, err := vouched(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
 		return n.engine.Top(ctx, sent, q.plan)
 	})
