@@ -185,6 +185,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.call("branch", "POST", "/v1/updates", "text/plain", batch, 415)
 	a.call("branch", "POST", "/v1/updates?producer=p&batch=2", tsv, batch, 200)
 	a.get("branch", "/v1/producers/p", 200)
+	a.get("branch", "/v1/shippers/p", 200)
 	a.call("branch", "PUT", "/v1/feeds/gone", "", "", 200)
 	a.call("branch", "DELETE", "/v1/feeds/gone", "", "", 200)
 	a.call("branch", "PUT", "/v1/feeds/nginx?caught_up=false&problem=none", "", "", 200)
