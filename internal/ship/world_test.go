@@ -118,7 +118,8 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	case r.Method == http.MethodGet:
 		batches, namesakes := map[string]int{}, []string{}
 		for _, a := range w.applied {
-			if batches[a.producer]++; batches[a.producer] == 2 && strings.HasPrefix(a.producer, producer+".") {
+			batches[a.producer]++
+			if batches[a.producer] == 2 && strings.HasPrefix(a.producer, producer+".") {
 				namesakes = append(namesakes, strconv.Quote(a.producer))
 			}
 		}
