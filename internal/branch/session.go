@@ -279,6 +279,7 @@ func (r *replier) describe(snap snapshot) {
 		Progress: snap.Progress(r.request.KnownSeq), Generation: snap.accepted.Generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
 		Coverage: wire.NewCoverage(snap.Coverage()),
 	}
+	r.standing.Stamp = r.node.witness.hear(r.request)
 	if snap.accepted.Generation != r.request.KnownGeneration {
 		r.standing.Forgiven = snap.accepted.Forgiven
 	}
@@ -286,6 +287,7 @@ func (r *replier) describe(snap snapshot) {
 
 func (r *replier) send(reply *wire.Reply) error {
 	if r.standing != nil {
+		r.node.feeds.presume(r.node.store)
 		r.standing.Feeds = r.feeds.tell(r.node.feeds)
 	}
 	reply.Snapshot, reply.Standing, r.snapshot, r.standing = r.snapshot, r.standing, nil, nil

@@ -93,7 +93,9 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		return nil, err
 	}
 	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
-	answer, err := n.engine.Top(ctx, &q.Question, q.plan)
+	answer, err := vouched(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
+		return n.engine.Top(ctx, sent, q.plan)
+	})
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -142,7 +144,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	found, err := n.engine.Item(ctx, &q.Question)
+	found, err := vouched(ctx, n, q.Question, n.engine.Item)
 	if err != nil {
 		return nil, err
 	}

@@ -250,6 +250,31 @@ paths:
         "409": {description: The branch is not behind., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/roster/accept:
+    post:
+      tags: [coordinator]
+      operationId: acceptRoster
+      summary: Accept that a newer roster or revocations are gone for good
+      description: Needs `admin`, and is logged. A coordinator that knows itself to be out of date then answers again, with the roster and revocations that it has.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {reason: {type: string, description: For the log.}}}
+      responses:
+        "200":
+          description: What is now in force.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [roster_version, branches, revocations]
+                properties:
+                  roster_version: {type: integer}
+                  branches: {type: integer}
+                  revocations: {type: integer}
+        "409": {description: The coordinator is not out of date., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/roster:
     get:
       tags: [coordinator]
@@ -447,6 +472,27 @@ paths:
                   expected_batch: {type: integer, format: int64, minimum: 1}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/shippers/{name}:
+    get:
+      tags: [branch]
+      operationId: namesakes
+      summary: Who has used a shipper's name
+      description: Needs `ingest`. A shipper asks this so as not to count lines that another has counted.
+      parameters:
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Producer"}}
+      responses:
+        "200":
+          description: Lists that would be empty are left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  namesakes: {type: array, items: {type: string}, description: "The producers called NAME.RANDOM, as a shipper's are, that have sent more than a first batch."}
+                  senders: {type: array, items: {type: string}, description: "Those that report as the feed NAME, and keep up."}
+                  counters: {type: array, items: {type: string}, description: "The branch's counters."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/feeds/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Producer"}}
@@ -459,6 +505,7 @@ paths:
         While one has been silent or behind for a minute, its branch is `not_fed`. A branch may have 16 feeds.
       parameters:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "At some time since its last report, the branch had acknowledged all that it had to send."}
+        - {name: sender, in: query, schema: {type: string}, description: "Tells apart programs that have been given one name. The branch expects each."}
         - {name: problem, in: query, schema: {type: string}, description: "What is holding it up, for people. The first 200 bytes are kept."}
       responses:
         "200": {description: It is noted., content: {application/json: {schema: {type: object}}}}
@@ -501,7 +548,7 @@ paths:
       security: []
       responses:
         "200":
-          description: It can. A branch that is behind is ready, since only updates can mend that.
+          description: It can. A branch that is behind is ready, since only updates can mend that. A coordinator whose store lacks a newer roster or revocations has the status `outdated`, and takes no questions.
           content:
             application/json:
               schema:

@@ -31,6 +31,8 @@ type cursor struct {
 	Inode  uint64 // of the live file in which it was written, or 0 if that was never seen
 	// Rotated means that it has been seen in a rotated file while the live file did not hold it.
 	Rotated bool
+	// Copied means that a rotated file was being made of it while it was live. Only then can a copy be short.
+	Copied bool `json:",omitempty"`
 	// Edited means that a file has contradicted it. A shorter file that begins like it is then no longer taken for a copy.
 	Edited bool `json:",omitempty"`
 	// Finished lists compressed files that hold it and have nothing beyond Offset.
@@ -43,9 +45,10 @@ type cursor struct {
 
 // A chunk is the bytes of one batch: whole lines, or part of one that is too long.
 type chunk struct {
-	data    []byte
-	midLine bool // it starts within a line that was too long
-	last    bool // the file ended before the chunk was full
+	data     []byte
+	midLine  bool   // it starts within a line that was too long
+	last     bool   // the file ended before the chunk was full
+	statusAt places // as the lines before it have shown
 }
 
 // headOf returns the whole lines that start in the first headBytes of text. It cuts a line that is too long.
@@ -130,7 +133,7 @@ func (c *cursor) next(f *file) (chunk, error) {
 		}
 	}
 	midLine := len(c.Tail) > 0 && c.Tail[len(c.Tail)-1] != '\n' && c.Tail[len(c.Tail)-1] != 0
-	return chunk{data, midLine, last}, nil
+	return chunk{data: data, midLine: midLine, last: last}, nil
 }
 
 // advance moves c past data.
