@@ -1,9 +1,12 @@
-# Bug 135: a branch that goes away before its first survey is bounded only by what was asked
+# Bug 135: a branch that went away before its first survey was bounded only by what had been asked
 
-**How it shows.** A branch joins, is counted by one counter, and goes away at once. By any other counter its upper bounds are null, although `stays-bounded` makes no such exception. The answer is true, and says that it is unbounded.
+**How it showed.** A branch joined, was counted by one counter or under one prefix, and went away at once. For any other question its upper bounds were null, although `stays-bounded` makes no such exception.
 
-**Cause.** A report bounds one counter. The others wait for their surveys, and a survey for a few branches waits up to a minute for others to join it.
+**Cause.** A report bounds one selection. All else waited for the surveys, and a survey for a few branches waits up to a minute for others to join it. With `--plan tput` there are none.
 
-**What was considered.** Surveying at once would shorten that time, and not end it. To end it, every report must carry a bound on every counter, which needs a scan for each at the branch. That is not built, and the bug is open.
+**Fix.** A question asks each branch that lacks a listing for its *roofs*: the level of its largest key in each counter. They come in the reply that counts the branch, and are saved before the answer leaves.
 
-**Test.** `schedule.TestABranchThatGoesBeforeItsFirstSurveyIsBoundedByEveryCounter`, which is marked as expected to fail.
+**Tests.** `schedule.TestABranchThatGoesBeforeItsFirstSurveyIsBoundedByEveryCounter`, `coordinator/roofs_test.go`.
+The transcript `schedule/testdata/stragglers` had three answers that were unbounded for this reason.
+
+**Cost.** Two fields on the wire. For its first question a branch scans its keys by every counter. A roof is loose: it adds the branch's largest value to every upper bound. The lookup of one key fetches none.

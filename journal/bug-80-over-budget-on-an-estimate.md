@@ -11,3 +11,14 @@ The round for one branch's survivors is now tried. If it does make others late, 
 
 **Cost.** A branch that lies about thousands of survivors can keep the others' links busy until a question's deadline of 30 s. Before, it could for the budget of 20 s.
 A round that looks over ten times too long is still not tried.
+
+**Holes in that fix.** No bound was false, but `plan/trial_test.go` shows three wrong lists:
+
+- A branch that died or broke the protocol in such a round passed for one that had answered, and the healthy outlier was listed in its place. The scheduler now says which branches the round was too much for (`Round.Overran`), and only those are spared.
+- A branch whose link was thought fast enough was not spared, so a liar could still get it listed. Now it is.
+- If the round was a list of everything, the answer had no rows. It now has those of the reports.
+
+**Rounds that looked hopeless.** Of 1,000 questions with estimates that were up to ten times off, one (seed 247) gave up after 3 s. A branch without a fresh histogram could send only the ceilings that seemed to fit a quarter of the budget. It raised
+its threshold, which left only a list of everything. It may now send what fits the rest of the budget. So a stale catalogue can make the second round up to four times as long.
+
+Trying every last round, however long it looks, was tested too. It fills the links until the deadline for each question that really is hopeless, and `TestTheWaitThatIsQuotedSuffices` failed with it. So that rule stays.

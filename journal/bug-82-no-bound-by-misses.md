@@ -12,4 +12,4 @@ A branch's listing by such a counter is renewed after its listing by the first.
 **Cost.** In the simulation of [bug 43](bug-43-the-newest-snapshot.md), with four counters, the 128 Kb/s links were 5.1% full on the way up in the first two minutes, against 4.1%, and 7.6% against 6.9% under load.
 The scheduler held at most 131 MB, against 102. Each branch also scans its keys by each counter for its surveys.
 
-**What is left** is [bug 135](bug-135-gone-before-its-survey.md).
+[Bug 135](bug-135-gone-before-its-survey.md) covers the time before the first survey.

@@ -54,16 +54,13 @@ func (r *Report) Supersedes(other *Report) bool {
 	if other == nil {
 		return true
 	}
-	// Seq may have gone back in a loss.
-	if r.Generation != other.Generation {
-		return r.Generation > other.Generation
-	}
-	order := cmp.Compare(r.Snapshot.Seq, other.Snapshot.Seq)
+	order, losses := cmp.Compare(r.Snapshot.Seq, other.Snapshot.Seq), cmp.Compare(r.Generation, other.Generation)
 	taken := cmp.Compare(r.Snapshot.TakenAtMillis, other.Snapshot.TakenAtMillis)
 	if r.Snapshot.Epoch != other.Snapshot.Epoch {
-		// Those from an archive do not say when they were asked for. Seq goes on across restarts, while a clock may be set back.
-		return cmp.Or(r.Asked.Compare(other.Asked), order, taken) > 0
+		// Those from an archive do not say when they were asked for. Seq goes on across restarts unless there was a loss, while a clock may be set back.
+		return cmp.Or(r.Asked.Compare(other.Asked), losses, order, taken) > 0
 	}
+	order = cmp.Or(order, losses)
 	if order == 0 && r.isRoof() != other.isRoof() {
 		return other.isRoof()
 	}
