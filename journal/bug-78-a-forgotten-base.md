@@ -10,4 +10,4 @@
 
 **Cost.** Only a branch that has forgotten its base, or whose total has doubled, sends those leaders.
 
-The test took 243 s under the race detector. Nearly all of that is its 40 questions for 10,000 items, and over 40% of the processor's time is the detector's own. The processor is busy throughout.
+The test took 243 s under the race detector. It does not wait for anything: it counts 300,000 keys three times and asks 40 questions for 10,000 items, and about half of the processor's time is the detector's own.
