@@ -34,6 +34,13 @@ type ApplicationHandler func(ctx context.Context, from string, chain []*x509.Cer
 func offerApplications(identity *pki.Identity) func(*tls.ClientHelloInfo) (*tls.Config, error) {
 	config := identity.ApplicationTLS()
 	config.NextProtos = []string{applicationProtocol}
+	// An applicant's certificates are kept though nobody vouches for them, and a URI of two bytes takes 150 once it is parsed.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if slices.ContainsFunc(state.PeerCertificates, func(cert *x509.Certificate) bool { return len(cert.URIs) > 0 }) {
+			return errors.New("no branch's certificate has a URI")
+		}
+		return nil
+	}
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, applicationProtocol) {
 			return config, nil

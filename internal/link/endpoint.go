@@ -44,7 +44,7 @@ type endpoint struct {
 
 // open takes the keys of a handshake that lasted so long, and returns the protocol's configuration.
 func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (config protocol.Config, err error) {
-	e.route, e.armed = q.RemoteAddr().(route), protocol.Never
+	e.route, e.armed = unmetered(q.RemoteAddr()), protocol.Never
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.keys, err = newKeys(q.ConnectionState().TLS, coordinator)
 	s, header := q.ConnectionStats(), uint64(e.route.headerBytes())

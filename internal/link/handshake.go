@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxHandshakes bounds the connections that have not been admitted yet. Each takes about 55 KB.
+	// maxHandshakes bounds the connections that have not been admitted yet. Each takes about 55 KB, and what its meter allows.
 	maxHandshakes = 4096
 	// maxUnproven of them may come from addresses that could be forged.
 	maxUnproven = 256
@@ -84,6 +84,7 @@ func (h *handshakeLimit) needsProof(net.Addr) bool {
 // A handshakeSlot is kept in a QUIC connection's context.
 type handshakeSlot struct {
 	taken time.Time
+	peer  net.Addr
 	// free is for a connection that has been admitted.
 	free func()
 }
@@ -116,7 +117,7 @@ func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (cont
 		}
 	})
 	spare := context.AfterFunc(ctx, func() { time.AfterFunc(failurePenalty, release) })
-	return context.WithValue(ctx, slotKey{}, handshakeSlot{time.Now(), func() { spare(); release() }}), nil
+	return context.WithValue(ctx, slotKey{}, handshakeSlot{time.Now(), peer.RemoteAddr, func() { spare(); release() }}), nil
 }
 
 // refuses decides on a new handshake. The caller holds mu.

@@ -92,7 +92,9 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	l.registerMetrics()
 	l.handshakes = newHandshakeLimit(config.Registerer)
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
-	l.quic, err = l.transport.Listen(tls, withApplicationStream(quicConfig()))
+	metered := withApplicationStream(quicConfig())
+	metered.Tracer = meterOf
+	l.quic, err = l.transport.Listen(tls, metered)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +114,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 }
 
 func (l *Listener) admit(q *quic.Conn) {
+	guard(q)
 	if q.ConnectionState().TLS.NegotiatedProtocol == applicationProtocol {
 		l.answerApplication(q)
 		return

@@ -121,22 +121,25 @@ func (m *mux) close(reason string) error {
 	return err
 }
 
-// A handshakeSocket is a mux as QUIC sees it. Its addresses are routes.
+// A handshakeSocket is a mux as QUIC sees it. Its addresses are routes, with or without a meter.
 type handshakeSocket struct{ mux *mux }
 
 func (s handshakeSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	select {
 	case p := <-s.mux.handshakes:
-		return copy(b, p.data), p.peer, nil
+		return copy(b, p.data), &meteredRoute{route: p.peer}, nil
 	case <-s.mux.stopped:
 		return 0, nil, s.mux.err
 	}
 }
 
 func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
-	s.mux.socket.write(b, to.(route))
+	if m, ok := to.(*meteredRoute); ok && m.overdrawn() {
+		return 0, errOverdrawn
+	}
+	s.mux.socket.write(b, unmetered(to))
 	if s.mux.dialled != nil {
-		s.mux.dialled(len(b) + to.(route).headerBytes())
+		s.mux.dialled(len(b) + unmetered(to).headerBytes())
 	}
 	return len(b), nil
 }
