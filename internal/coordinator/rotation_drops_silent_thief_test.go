@@ -17,7 +17,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -75,13 +74,10 @@ func (c *beatlessCoordinator) reads(key string) bool {
 // After a rotation a branch "drops every coordinator that is still under" its old authority, says docs/security.md.
 // One of this branch's two addresses has led it to a thief, once.
 func TestARotationDropsAThiefWhoNeverSentABeat(t *testing.T) {
-	if knownbug.Open(t, 47) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.check(os.WriteFile(r.path("stolen.pem"), must(os.ReadFile(r.authority.Path(pki.Coordinator)))(t), 0o600))
 	stolen := must(must(pki.Load(r.path("stolen.pem")))(t).ServerTLS())(t)
-	stolen.NextProtos = []string{"treetop/3"}
+	stolen.NextProtos = []string{"treetop/4"}
 	socket := must(net.ListenPacket("udp", "127.0.0.1:0"))(t)
 	defer socket.Close()
 	transport := &quic.Transport{Conn: socket}

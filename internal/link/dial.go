@@ -290,10 +290,13 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A connection serves calls from the start, since a request may overtake the first beat.
+	go closeOnRotation(s, t.config.Identity)
 	select {
 	case <-s.admitted:
-		go closeOnRotation(s, t.config.Identity)
 		return s, nil
+	case <-time.After(protocol.IdleTimeout):
+		s.close(protocol.CodeClosed, "the coordinator has sent no beat")
 	case <-s.ctx.Done():
 	case <-ctx.Done():
 		s.close(protocol.CodeClosed, "the branch is stopping")
