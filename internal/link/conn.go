@@ -3,7 +3,6 @@ package link
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/x509"
 	"io"
 	"net"
@@ -15,31 +14,21 @@ import (
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
-// challengeEvery limits how often a connection challenges a new address.
-const challengeEvery = 100 * time.Millisecond
-
 // A Conn is a coordinator's connection to one branch. It is safe for concurrent use.
 type Conn struct {
 	endpoint
 	lock   sync.Mutex
 	caller *protocol.Caller
 	cert   *x509.Certificate
-	// move is nil unless the branch may have a new address.
-	move          *move
-	nextChallenge time.Duration
+	// serial counts the listener's connections.
+	serial uint64
+	moves  moves
 	// retired means that the connection ends with its last call.
 	retired bool
 }
 
-// A move is an address that the branch may have moved to. No other is considered until it has had time to answer its challenge.
-type move struct {
-	to        route
-	challenge protocol.Challenge
-	until     time.Duration
-}
-
 func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, kbps int) (*Conn, error) {
-	c := &Conn{cert: cert}
+	c := &Conn{cert: cert, serial: l.serial.Add(1)}
 	c.mux, c.role, c.metrics, c.mu = l.mux, c, l.metrics, &c.lock
 	config, err := c.open(q, time.Since(slotOf(q).taken), true)
 	if err != nil {
@@ -59,6 +48,9 @@ func (c *Conn) Name() string { return c.cert.Subject.CommonName }
 
 // Certificate returns the certificate that the branch connected with.
 func (c *Conn) Certificate() *x509.Certificate { return c.cert }
+
+// Precedes reports whether c was admitted before another connection of the same listener.
+func (c *Conn) Precedes(other *Conn) bool { return c.serial < other.serial }
 
 // RemoteAddr returns where the branch's packets come from.
 func (c *Conn) RemoteAddr() net.Addr {
@@ -118,33 +110,8 @@ func (c *Conn) Measured() (kbps, loss float64) {
 
 func (*Conn) disowned(time.Duration) {}
 
-// arrived follows a branch that a NAT has moved (RFC 9000, section 9.3). Anyone who sees a packet can send a copy
-// from another address, ahead of it, and pass a challenge on. So where packets come from proves little, and a
-// connection moves only while what it sends goes unanswered, to an address that has answered a challenge.
-func (c *Conn) arrived(now time.Duration, from route, fresh bool) {
-	unanswered := c.caller.Unanswered(now)
-	if from == c.route && !unanswered {
-		c.move = nil
-	}
-	// If a stranger has the connection, the branch's own packets may all come second.
-	if from == c.route || !fresh && !unanswered || now < c.nextChallenge || c.caller.Err() != nil {
-		return
-	}
-	if c.move == nil || c.move.to != from && now > c.move.until {
-		c.move = &move{to: from, until: now + 2*c.caller.Stats(now).RTT}
-		rand.Read(c.move.challenge[:])
-	}
-	if c.move.to == from && c.caller.Responded != c.move.challenge {
-		c.nextChallenge = now + challengeEvery
-		c.write(c.caller.Challenge(now, c.move.challenge), from)
-	}
-}
-
 func (c *Conn) settle(now time.Duration) {
-	if m := c.move; m != nil && c.caller.Responded == m.challenge && c.caller.Unanswered(now) {
-		c.route, c.move = m.to, nil
-		c.caller.Moved(now)
-	}
+	c.move(now)
 	if c.retired && c.caller.OpenCalls() == 0 {
 		c.caller.Close(now, protocol.CodeReplaced, reasonReplaced)
 	}

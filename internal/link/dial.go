@@ -21,9 +21,11 @@ import (
 )
 
 const (
-	// A branch waits about a quarter of the outage so far before it dials again,
-	// within these limits.
-	minBackoff, maxBackoff = 200 * time.Millisecond, 10 * time.Second
+	// A branch waits about a quarter of the outage so far before it dials again, within these limits. A dial
+	// that fails has been silent for its last 2 s or so, and a coordinator that starts expects a hello within 10 s.
+	minBackoff, maxBackoff = 200 * time.Millisecond, 8 * time.Second
+	// An address that is kept in reserve is dialled after one to two of these, since it may lead elsewhere by then.
+	reserveLasts = time.Minute
 	// A connection that ends sooner than this does not end an outage.
 	settledAfter = 5 * time.Second
 	// A coordinator probes a connection that has been cut twice within this time, so one that stays quiet for longer is forgotten.
@@ -70,8 +72,8 @@ type dialer struct {
 	mu sync.Mutex
 	// held counts the addresses that have a connection.
 	held int
-	// spares wait for one of those to be lost.
-	spares []chan struct{}
+	// needed, unless nil, is closed when one of those is lost. Addresses in reserve wait for that.
+	needed chan struct{}
 }
 
 func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*dialer, error) {
@@ -177,6 +179,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			log.Warn("another address leads to the same coordinator; keeping this one in reserve")
 			select {
 			case <-needed:
+			case <-time.After(reserveLasts + rand.N(reserveLasts)):
 			case <-ctx.Done():
 			}
 		}
@@ -207,7 +210,7 @@ func backoff(outage time.Duration, err error) time.Duration {
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == connectionRefused {
 		mean = max(mean, 2*refusalStands)
 	}
-	return mean/2 + rand.N(mean)
+	return min(mean/2+rand.N(mean), maxBackoff)
 }
 
 func (d *dialer) gained() {
@@ -218,21 +221,22 @@ func (d *dialer) gained() {
 
 // lost notes why a connection ended. A coordinator keeps one for each process,
 // so two addresses that lead to it would push each other out for ever. The one
-// pushed out gets a channel, and does not dial again until that is closed. A renewal dials again anyway:
-// a coordinator that greets it before the connection that it renews takes it for the older of the two.
+// pushed out gets a channel, and does not dial again until that is closed, or reserveLasts has passed.
+// A renewal dials again at once, since it may have been pushed out by the very connection that it renews.
 func (d *dialer) lost(why error, renewal bool) (needed chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held--
 	if e, ok := errors.AsType[protocol.Closed](why); ok && e.Code == protocol.CodeReplaced && d.held > 0 && !renewal {
-		needed = make(chan struct{})
-		d.spares = append(d.spares, needed)
-		return needed
+		if d.needed == nil {
+			d.needed = make(chan struct{})
+		}
+		return d.needed
 	}
-	for _, spare := range d.spares {
-		close(spare)
+	if d.needed != nil {
+		close(d.needed)
+		d.needed = nil
 	}
-	d.spares = nil
 	return nil
 }
 

@@ -12,6 +12,8 @@ import (
 
 // A role is what a coordinator or a branch adds to an endpoint. Its methods run under the endpoint's lock.
 type role interface {
+	// takes reports whether a genuine packet from some address is to be used.
+	takes(now time.Duration, from route) bool
 	// arrived is told of a genuine packet, and whether it was new.
 	arrived(now time.Duration, from route, fresh bool)
 	// disowned is told of a packet that claims that the other end does not know the connection. Anyone could have sent it.
@@ -127,6 +129,9 @@ func (e *endpoint) take(packet []byte, from route) {
 	defer e.leave(now)
 	if !genuine {
 		e.role.disowned(now)
+		return
+	}
+	if !e.role.takes(now, from) {
 		return
 	}
 	fresh := e.end.Receive(now, p)

@@ -51,6 +51,7 @@ type Listener struct {
 	fleet      *protocol.Fleet
 	// dropped is the socket's count, as last seen.
 	dropped atomic.Int64
+	serial  atomic.Uint64
 
 	admitted chan *Conn
 	ctx      context.Context // ends when the listener closes

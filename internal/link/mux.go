@@ -16,7 +16,8 @@ import (
 const (
 	// handshakeQueue is how many of QUIC's packets may wait for it, while handshakes keep all cores busy.
 	handshakeQueue = 4 * maxHandshakes
-	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more than that.
+	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more
+	// disownings and challenges than that.
 	disownsPerSecond, disownsAtOnce = 10_000, 2_000
 	// A branch's handshake has only a few packets.
 	branchQueue = 64
@@ -28,7 +29,7 @@ type mux struct {
 	socket udpSocket
 	// Its connections count time from origin.
 	origin time.Time
-	// A coordinator limits how often it disowns connections. A branch is told of the wire bytes that its handshakes send.
+	// A coordinator limits how often it disowns connections or challenges addresses. A branch is told of the wire bytes that its handshakes send.
 	disowns *rate.Limiter
 	dialled func(wire int)
 

@@ -22,6 +22,8 @@ type server struct {
 	// admitted is closed by the first beat. doubted is signalled if the coordinator may have forgotten the connection.
 	admitted, doubted chan struct{}
 	wasAdmitted       bool
+	// Until directUntil, packets are taken only from the address that was dialled.
+	directUntil time.Duration
 }
 
 func newServer(d *dialer, m *mux, q *quic.Conn, ours *x509.Certificate, took time.Duration) (*server, error) {
@@ -51,9 +53,6 @@ func (s *server) wait() {
 	s.handlers.Wait()
 	s.handler.Close()
 }
-
-// A branch sends only to the address that it dialled.
-func (*server) arrived(time.Duration, route, bool) {}
 
 func (s *server) settle(time.Duration) {
 	if !s.wasAdmitted && s.protocol.Admitted() {

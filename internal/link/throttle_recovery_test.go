@@ -5,15 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
 // With --link-share 0.1, a link of 128 Kb/s is throttled for 15 s, and is then idle and as good as ever.
 func TestALinkWithASmallShareCarriesRepliesAgainAfterAThrottle(t *testing.T) {
-	if knownbug.Open(t, 59) {
-		return
-	}
 	healthy := shape{kbps: 128, delay: 200 * time.Millisecond}
 	simulate(t, healthy, func(t *testing.T, bed *testbed) {
 		config := ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit, Share: 0.1}

@@ -151,6 +151,9 @@ func (c *Caller) Unanswered(now time.Duration) bool {
 	return c.probes > slowProbes && now-max(c.waitingSince, c.movedAt) > 2*c.path.rtt()+time.Second
 }
 
+// Detoured reports whether the branch has had our packets from an address that it did not dial.
+func (c *Caller) Detoured() bool { return c.reported.detoured }
+
 // Moved tells the caller that packets now go to another address. Those in flight are lost.
 func (c *Caller) Moved(now time.Duration) {
 	c.owesBeat, c.movedAt = true, now

@@ -98,6 +98,8 @@ type report struct {
 	handshakes int
 	// down is the bytes that have come down the link in each second, the present one first.
 	down [slots]int
+	// detoured means that the branch has taken the connection's packets from an address that it did not dial.
+	detoured bool
 }
 
 // A grant says how many pages of a reply its caller has taken.
@@ -193,7 +195,7 @@ func (t beat) appendTo(b []byte) []byte {
 
 func (r report) appendTo(b []byte) []byte {
 	b = appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), thousandths(r.part), thousandths(r.due), r.handshakes)
-	return appendNumbers(b, r.down[:]...)
+	return appendNumbers(appendNumbers(b, r.down[:]...), bit(r.detoured))
 }
 
 func (g grant) appendTo(b []byte) []byte {
@@ -322,5 +324,6 @@ func (r *reader) report() report {
 	for i := range f.down {
 		f.down[i] = r.count()
 	}
+	f.detoured = r.bool()
 	return f
 }

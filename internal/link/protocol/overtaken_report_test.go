@@ -5,16 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // A link fails over to a thin backup line for a few seconds, and comes back. One of the branch's packets stays behind in
 // the backup line's queue, so later ones overtake it. Whichever that is, the link must not count as slowed for good.
 func TestAPacketThatIsOvertakenLeavesNoLinkSlowed(t *testing.T) {
-	if knownbug.Open(t, 75) {
-		return
-	}
 	const lateBy = 5 * time.Second
 	healthy := netmodel.Shape{Kbps: 2000, RTT: 200 * time.Millisecond}
 	for late, sent := 1, 1; late <= sent; late++ {

@@ -57,6 +57,8 @@ type Server struct {
 	// lastShown is when a status last left. lastStatus is of one that listed some call, or Never.
 	lastShown, lastStatus time.Duration
 	challenged            *response
+	// The owner sets Detoured once it has passed on a packet from an address that the branch did not dial.
+	Detoured bool
 }
 
 // A Job is a call as the branch sees it.
@@ -210,7 +212,7 @@ func (s *Server) report() report {
 	const step = 2 << 10
 	return report{
 		rate: up.rate, usual: float64(bit(up.tested)) * up.usual, part: s.part, due: s.due,
-		handshakes: (s.site.handshakes - s.handshakesBefore) / step * step,
+		handshakes: (s.site.handshakes - s.handshakesBefore) / step * step, detoured: s.Detoured,
 	}
 }
 

@@ -5,16 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // A link is throttled for 15 s, and is then as good as ever. Small calls go on all the while, as those of dashboards do.
 // Five minutes later a reply of 2 KB must get through.
 func TestALinkCarriesOrdinaryRepliesAgainAfterAThrottle(t *testing.T) {
-	if knownbug.Open(t, 59) {
-		return
-	}
 	for _, test := range []struct {
 		kbps, throttled, coordinators int
 		every                         time.Duration
