@@ -75,6 +75,8 @@ type End struct {
 	receivedAt        time.Duration
 	untrackedReceived uint32
 	receivedBytes     int64
+	// newestState is the number of the newest packet that had a beat or a report.
+	newestState uint32
 	// acked is the newest packet that this end has acknowledged. The next acknowledgement is due at ackAt.
 	acked uint32
 	ackAt time.Duration

@@ -44,3 +44,32 @@ func TestAPacketThatIsOvertakenLeavesNoLinkSlowed(t *testing.T) {
 		}
 	}
 }
+
+// A report or a beat says how things stand, so one that comes after a later one must change nothing.
+func TestAnOvertakenReportOrBeatIsIgnored(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 2000, RTT: 200 * time.Millisecond}, 2000, 1)
+	r.run(30 * time.Second)
+	c, branch := r.callers[0], r.ends[1]
+	// withheld returns the packet that an end sends next.
+	withheld := func(e *End) (late Packet) {
+		send := e.config.Send
+		e.config.Send = func(p Packet) { late, e.config.Send = Packet{p.Type, p.Number, slices.Clone(p.Body)}, send }
+		r.run(time.Millisecond)
+		return late
+	}
+	r.site.up.rate = minRate
+	late := withheld(branch)
+	r.site.up.rate = r.site.up.usual
+	r.run(2 * time.Second)
+	if !c.Receive(r.now, late) || c.peerRate != r.site.up.rate {
+		t.Errorf("after a late report the way up is taken to have %.0f Kb/s", c.peerRate/BytesPerKbit)
+	}
+
+	c.owesBeat = true
+	late = withheld(&c.End)
+	c.SetRoster(r.now, 500)
+	r.run(2 * time.Second)
+	if !branch.Receive(r.now, late) || r.site.up.roster != c.down.roster {
+		t.Errorf("after a late beat the roster is taken to say %.0f Kb/s", r.site.up.roster/BytesPerKbit)
+	}
+}

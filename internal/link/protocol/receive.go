@@ -40,6 +40,9 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	if err == nil {
 		e.peerSlowed = a.slowed
 		e.acknowledged(now, a, wire)
+		if e.overtaken(p, f) {
+			f = nil
+		}
 		delay, err = e.take(now, f, wire)
 	}
 	switch {
@@ -51,6 +54,18 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 		e.ackAt = min(e.ackAt, now+delay)
 	}
 	return true
+}
+
+// overtaken reports whether a frame says how things stood before one that has already been taken.
+func (e *End) overtaken(p Packet, f frame) bool {
+	switch f.(type) {
+	case beat, report:
+		if p.Type != Untracked {
+			e.newestState = max(e.newestState, p.Number)
+			return p.Number < e.newestState
+		}
+	}
+	return false
 }
 
 // take handles a frame, and returns how long its acknowledgement may wait.
