@@ -7,16 +7,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
 // Short jobs pass long ones, and an asker with many jobs waits mostly for its own. A TPUT question for one item takes 1.3 s alone.
 func TestASmallTPUTQuestionPassesAnotherAskersLargeOnes(t *testing.T) {
-	if knownbug.Open(t, 72) {
-		return
-	}
 	for _, test := range []struct{ large, k, ordinary int }{{1, 10_000, 0}, {12, 1000, 8}} {
 		t.Run(fmt.Sprintf("%d of k=%d, and %d ordinary questions", test.large, test.k, test.ordinary), func(t *testing.T) {
 			w, badTraffic := workload.New(workload.Spec{Shape: "mixed", Seed: 1, Branches: 3, Counters: 10_000, Rate: 1, Interval: time.Second})

@@ -78,6 +78,8 @@ type outgoing struct {
 	// queuedAt is when the message was made, leftAt when new data last left, and arrived whether any piece is known to have arrived.
 	queuedAt, leftAt time.Duration
 	arrived          bool
+	// servedAt is when a packet of an Exempt message's call last left.
+	servedAt time.Duration
 }
 
 func newOutgoing(h header, body []byte, loss float64) *outgoing {
@@ -94,7 +96,7 @@ func (m *outgoing) quota() int {
 	switch priority := m.flags.priority(); {
 	case priority == Background:
 		return backgroundQuota
-	case m.paged:
+	case m.paged, priority == Exempt:
 		return pageQuota
 	case priority != Urgent || m.size > 4*maxShard:
 		return ordinaryQuota

@@ -43,8 +43,14 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 	if at <= now || winner.flags.priority() == Exempt {
 		return winner, now
 	}
-	if i := slices.IndexFunc(e.queue, func(m *outgoing) bool { return m.flags.priority() == Exempt }); i >= 0 {
-		return e.queue[i], now
+	var exempt *outgoing
+	for _, m := range e.queue {
+		if m.flags.priority() == Exempt && (exempt == nil || e.compare(m, exempt) < 0) {
+			exempt = m
+		}
+	}
+	if exempt != nil {
+		return exempt, now
 	}
 	return nil, at
 }
@@ -58,6 +64,8 @@ func (e *End) compare(a, b *outgoing) int {
 // had the share to itself. So a short message passes a long one that came a little earlier, but cannot starve it.
 func (e *End) turn(m *outgoing) time.Duration {
 	switch {
+	case m.flags.priority() == Exempt:
+		return max(m.queuedAt, m.servedAt) // a packet for each call in turn, since nothing limits how much they ask for
 	case m.paged:
 		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
 	case m.dataSent():
@@ -90,6 +98,13 @@ func (e *End) sendPiece(now time.Duration, m *outgoing) {
 	// A call's silence counts from leftAt. Repairs to an end that does not answer must not keep putting that off.
 	if !m.dataSent() && (e.probes == 0 || len(m.repairs) == 0) {
 		m.leftAt = now
+	}
+	if m.flags.priority() == Exempt {
+		for _, other := range e.queue {
+			if other.call == m.call {
+				other.servedAt = now
+			}
+		}
 	}
 	p := m.take()
 	e.lastPiece = now
