@@ -83,6 +83,8 @@ type End struct {
 
 	lastSent      time.Duration // an awaited packet left
 	lastPiece     time.Duration // a piece of a message left
+	lastStarved   time.Duration // a piece of a starved message left
+	lastNotBrief  time.Duration // a piece of a message that is not brief left in its own turn
 	lastHeard     time.Duration // any packet came
 	lastAnswered  time.Duration // a packet of ours was acknowledged
 	lastDelivered time.Duration // a piece of a message, or of a test, was acknowledged
@@ -102,7 +104,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		config: config, role: r, share: share, part: 1, due: 1, paced: 1, way: w, peerRate: w.rate,
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
-		askedAt: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
+		askedAt: longAgo, lastStarved: longAgo, lastNotBrief: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
 }
@@ -171,7 +173,7 @@ func (e *End) idleAt() time.Duration {
 func (e *End) sendOne(now time.Duration) time.Duration {
 	signalAt, probeAt := e.role.tick(now), e.probeAt()
 	e.startTest(now)
-	m, messageAt := e.choose(now)
+	m, messageAt, starved := e.choose(now)
 	wire := maxWire
 	if m != nil {
 		wire = m.wire()
@@ -188,7 +190,7 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 		f, lost := e.role.signal(now)
 		e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f)
 	case now >= messageAt && m != nil:
-		e.sendPiece(now, m)
+		e.sendPiece(now, m, starved)
 	case now >= messageAt:
 		e.transmit(now, sentPacket{}, padding(testPadding))
 	case now >= max(e.ackAt, smallAt):

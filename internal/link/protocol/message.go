@@ -78,7 +78,7 @@ type outgoing struct {
 	// queuedAt is when the message was made, leftAt when new data last left, and arrived whether any piece is known to have arrived.
 	queuedAt, leftAt time.Duration
 	arrived          bool
-	// servedAt is when a packet of an Exempt message's call last left.
+	// servedAt is when any of its packets last left or, if it is Exempt, any of its call's.
 	servedAt time.Duration
 }
 
@@ -103,6 +103,8 @@ func (m *outgoing) quota() int {
 	}
 	return briefQuota
 }
+
+func (m *outgoing) stillSince() time.Duration { return max(m.queuedAt, m.servedAt) }
 
 // wire returns about how long each of its packets is.
 func (m *outgoing) wire() int { return m.shard + usualOverhead }

@@ -8,6 +8,9 @@ import (
 
 // This file decides which of an End's messages sends the next packet.
 
+// A message is starved once it has sent nothing for starvedAfter.
+const starvedAfter = 3 * time.Second
+
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
 	m := newOutgoing(h, body, e.path.loss())
@@ -25,8 +28,8 @@ func (e *End) enqueue(m *outgoing) {
 	}
 }
 
-// choose returns the message whose turn it is and now, or else when the share will allow one.
-func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
+// choose returns the message whose turn it is and now, or else when the share will allow one. It also says whether the turn is one of a starved message.
+func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved bool) {
 	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
 		if m.pending() && m.dataSent() && !e.affordsParity(now, m) {
 			m.next = m.shards() + m.parity
@@ -34,25 +37,52 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 		return !m.pending()
 	})
 	if len(e.queue) == 0 || e.windowIsFull() {
-		return nil, Never
+		return nil, Never, false
 	}
 	// While the first message waits for room in the share, the others wait too. Only an Exempt one needs no room.
-	winner = slices.MinFunc(e.queue, e.compare)
-	_, at = e.account.room(now, quotas[winner.quota()])
-	at = min(at, e.lastPiece+airtime(winner.wire(), leastPart*e.refill()))
-	if at <= now || winner.flags.priority() == Exempt {
-		return winner, now
+	first := slices.MinFunc(e.queue, e.compare)
+	firstAt := e.roomAt(now, first, first.quota())
+	oldest, oldestAt := e.starved(now)
+	switch {
+	case oldestAt <= now && (oldest != first || firstAt > now):
+		return oldest, now, true
+	case firstAt <= now:
+		return first, now, false
 	}
-	var exempt *outgoing
-	for _, m := range e.queue {
-		if m.flags.priority() == Exempt && (exempt == nil || e.compare(m, exempt) < 0) {
-			exempt = m
+	for _, other := range e.queue {
+		if other.flags.priority() == Exempt && (m == nil || e.compare(other, m) < 0) {
+			m = other
 		}
 	}
-	if exempt != nil {
-		return exempt, now
+	if m != nil {
+		return m, now, false
 	}
-	return nil, at
+	return nil, min(firstAt, oldestAt), false
+}
+
+// roomAt returns when a quota has room for a message's next packet.
+func (e *End) roomAt(now time.Duration, m *outgoing, quota int) time.Duration {
+	_, at := e.account.room(now, quotas[quota])
+	return min(at, e.lastPiece+airtime(m.wire(), leastPart*e.refill()))
+}
+
+// starved returns the message that has stood still for longest, and when it may pass all others for one packet.
+// Such packets take at most leastPart of the share, and without them more urgent messages could hold one up for ever.
+// They leave brief messages their reserve, unless those are all that has moved lately.
+func (e *End) starved(now time.Duration) (oldest *outgoing, at time.Duration) {
+	for _, m := range e.queue {
+		if !m.dataSent() && m.flags.priority() != Exempt && (oldest == nil || m.stillSince() < oldest.stillSince()) {
+			oldest = m
+		}
+	}
+	if oldest == nil {
+		return nil, Never
+	}
+	at = max(oldest.stillSince()+starvedAfter, e.lastStarved+airtime(oldest.wire(), leastPart*e.refill()))
+	if at > now {
+		return oldest, at
+	}
+	return oldest, min(e.roomAt(now, oldest, ordinaryQuota), max(e.roomAt(now, oldest, briefQuota), e.lastNotBrief+starvedAfter))
 }
 
 // compare orders messages by quota, and then by turn.
@@ -65,7 +95,7 @@ func (e *End) compare(a, b *outgoing) int {
 func (e *End) turn(m *outgoing) time.Duration {
 	switch {
 	case m.flags.priority() == Exempt:
-		return max(m.queuedAt, m.servedAt) // a packet for each call in turn, since nothing limits how much they ask for
+		return m.stillSince() // a packet for each call in turn, since nothing limits how much they ask for
 	case m.paged:
 		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
 	case m.dataSent():
@@ -89,7 +119,7 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 	return m.flags.priority() == Exempt || e.credit(now, pageQuota) > 0 || m.quota() == briefQuota && e.parityUntil < now+parityBurst
 }
 
-func (e *End) sendPiece(now time.Duration, m *outgoing) {
+func (e *End) sendPiece(now time.Duration, m *outgoing, starved bool) {
 	if m.dataSent() && e.credit(now, pageQuota) == 0 {
 		e.parityUntil = max(e.parityUntil, now) + airtime(m.wire(), parityPart*e.refill())
 	}
@@ -99,6 +129,12 @@ func (e *End) sendPiece(now time.Duration, m *outgoing) {
 	if !m.dataSent() && (e.probes == 0 || len(m.repairs) == 0) {
 		m.leftAt = now
 	}
+	if starved {
+		e.lastStarved = now
+	} else if m.quota() != briefQuota && m.flags.priority() != Exempt {
+		e.lastNotBrief = now
+	}
+	m.servedAt = now
 	if m.flags.priority() == Exempt {
 		for _, other := range e.queue {
 			if other.call == m.call {
