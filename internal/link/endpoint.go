@@ -50,10 +50,11 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.keys, err = newKeys(q.ConnectionState().TLS, coordinator)
 	s, header := q.ConnectionStats(), uint64(e.route.headerBytes())
-	e.metrics.sent.Add(float64(s.BytesSent + header*s.PacketsSent))
-	e.metrics.received.Add(float64(s.BytesReceived + header*s.PacketsReceived))
+	sent, received := int(s.BytesSent+header*s.PacketsSent), int(s.BytesReceived+header*s.PacketsReceived)
+	e.metrics.sent.Add(float64(sent))
+	e.metrics.received.Add(float64(received))
 	send := func(p protocol.Packet) { e.write(p, e.route) }
-	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), Send: send}, err
+	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), HandshakeSent: sent, HandshakeReceived: received, Send: send}, err
 }
 
 // start puts an end to work. The caller has entered.

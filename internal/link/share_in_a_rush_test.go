@@ -8,16 +8,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // Familiar questions take all that they can of a link, while a connection is replaced or a second one comes or goes.
 // All coordinators together must still keep to half of it in every 20 s.
 func TestTheShareHoldsInARushOfFamiliarQuestionsAsConnectionsChange(t *testing.T) {
-	if knownbug.Open(t, 84) {
-		return
-	}
 	const (
 		restarts = "the only coordinator restarts"
 		joins    = "a second coordinator joins"

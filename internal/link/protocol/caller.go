@@ -28,8 +28,8 @@ type Caller struct {
 	// reported is the branch's last report. upAccount follows the branch's own account, from the bytes that arrive.
 	reported  report
 	upAccount account
-	// before is what the link had lately carried for this coordinator when the connection began.
-	before traffic
+	// before is what the link had lately carried for this coordinator when the connection began, or nil if nothing.
+	before *traffic
 	// The way up last fell at upFellAt, and a beat last told the branch of congestion at excusedAt.
 	upFellAt, excusedAt time.Duration
 	troubled            bool
@@ -60,12 +60,17 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
 	c.init(now, config, c, &c.down, fleet.share)
 	c.history = fleet.history(branch)
-	c.before = c.history.lately(now)
-	if c.before.received > largestBucket/2 {
+	before := c.history.lately(now)
+	c.history.add(now, config.HandshakeSent, config.HandshakeReceived)
+	if total(before.received) > 0 {
+		c.before = &before
+	}
+	if total(before.received) > largestBucket/8 {
 		c.testAt = max(c.testAt, now+ShareWindow) // the window may have no room for a test
 	}
 	c.reported, c.upAccount = report{rate: c.down.rate}, c.account
-	c.account.at(now).spent = usualBurst // until the first report says how much
+	// This stands until the first report says how much the link has carried.
+	c.account.at(now).spent = max(usualBurst, float64(total(before.sent))/c.allowance(max(c.down.rate, c.history.usualUnder(c.down.roster))))
 	return c
 }
 
@@ -263,7 +268,7 @@ func (c *Caller) beat(now time.Duration) beat {
 		open[i] = call.id
 	}
 	b := beat{openCalls: openCalls{c.nextCall, open}, roster: c.down.roster, share: c.share, rtt: c.path.rtt(), testAfter: max(c.testAt-now, 0), congested: c.congested}
-	if c.reported.part == 0 && c.before.received > 0 {
+	if c.reported.part == 0 && c.before != nil {
 		b.before, b.usual = c.before, c.history.usualUnder(c.down.roster)
 	}
 	return b

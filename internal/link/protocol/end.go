@@ -18,6 +18,8 @@ type Config struct {
 	RTT time.Duration
 	// HeaderBytes is IPv4Bytes or IPv6Bytes.
 	HeaderBytes int
+	// At a coordinator, the handshake has taken so many wire bytes.
+	HandshakeSent, HandshakeReceived int
 	// Send puts a packet on the link. It must not keep the body.
 	Send func(Packet)
 }
@@ -63,6 +65,8 @@ type End struct {
 	// history is nil at a branch.
 	history *history
 	queue   []*outgoing
+	// briefBytes is how much brief messages have sent since any other had a turn.
+	briefBytes int
 	// trackedUntil is when the link should have finished sending the last tracked packet.
 	trackedUntil time.Duration
 	// parityUntil is when the parity that was sent on a low allowance will have been paid for.
@@ -84,7 +88,6 @@ type End struct {
 	lastSent      time.Duration // an awaited packet left
 	lastPiece     time.Duration // a piece of a message left
 	lastStarved   time.Duration // a piece of a starved message left
-	lastNotBrief  time.Duration // a piece of a message that is not brief left in its own turn
 	lastHeard     time.Duration // any packet came
 	lastAnswered  time.Duration // a packet of ours was acknowledged
 	lastDelivered time.Duration // a piece of a message, or of a test, was acknowledged
@@ -104,7 +107,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		config: config, role: r, share: share, part: 1, due: 1, paced: 1, way: w, peerRate: w.rate,
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
-		askedAt: longAgo, lastStarved: longAgo, lastNotBrief: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
+		askedAt: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
 }

@@ -84,7 +84,7 @@ type beat struct {
 	congested bool
 	// Until the branch has reported, before is what the link had lately carried for this coordinator
 	// when the connection began, and usual is the rate that a test had found by then, or 0.
-	before traffic
+	before *traffic
 	usual  float64
 }
 
@@ -189,8 +189,12 @@ func (s status) appendTo(b []byte) []byte { return appendCalls(append(b, kindSta
 
 func (t beat) appendTo(b []byte) []byte {
 	b = appendCalls(appendNumbers(append(b, kindBeat), t.openCalls.next), t.openCalls.open)
-	return appendNumbers(b, int(t.roster), thousandths(t.share), int(t.rtt.Milliseconds()),
-		int(t.testAfter.Milliseconds()), bit(t.congested), t.before.received, t.before.sent, int(t.usual))
+	b = appendNumbers(b, int(t.roster), thousandths(t.share), int(t.rtt.Milliseconds()),
+		int(t.testAfter.Milliseconds()), bit(t.congested), int(t.usual), bit(t.before != nil))
+	if t.before != nil {
+		b = appendNumbers(appendNumbers(b, t.before.received[:]...), t.before.sent[:]...)
+	}
+	return b
 }
 
 func (r report) appendTo(b []byte) []byte {
@@ -296,7 +300,7 @@ func decode(encoded []byte) (f frame, err error) {
 		f = beat{
 			openCalls: openCalls{r.call(), r.calls()}, roster: r.rate(), share: r.fraction(),
 			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(time.Hour), congested: r.bool(),
-			before: traffic{received: r.count(), sent: r.count()}, usual: float64(r.limited(0, maxRate)),
+			usual: float64(r.limited(0, maxRate)), before: r.traffic(),
 		}
 	case kindReport:
 		f = r.report()
@@ -319,11 +323,23 @@ func thousandths(fraction float64) int { return int(math.Round(fraction * shareP
 
 func (r *reader) fraction() float64 { return float64(r.limited(1, shareParts)) / shareParts }
 
-func (r *reader) report() report {
-	f := report{rate: r.rate(), usual: float64(r.limited(0, maxRate)), part: r.fraction(), due: r.fraction(), handshakes: r.count()}
-	for i := range f.down {
-		f.down[i] = r.count()
+func (r *reader) seconds() (bytes [slots]int) {
+	for i := range bytes {
+		bytes[i] = r.count()
 	}
-	f.detoured = r.bool()
-	return f
+	return bytes
+}
+
+func (r *reader) traffic() *traffic {
+	if !r.bool() {
+		return nil
+	}
+	return &traffic{received: r.seconds(), sent: r.seconds()}
+}
+
+func (r *reader) report() report {
+	return report{
+		rate: r.rate(), usual: float64(r.limited(0, maxRate)), part: r.fraction(), due: r.fraction(),
+		handshakes: r.count(), down: r.seconds(), detoured: r.bool(),
+	}
 }

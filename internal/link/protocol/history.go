@@ -10,16 +10,21 @@ import (
 
 // A history is what a coordinator knows of a link from all its connections, open or ended. It is safe for concurrent use.
 type history struct {
-	mu sync.Mutex
-	// The link's traffic is counted in periods of one ShareWindow. The present one ends at until.
-	present, previous traffic
-	until             time.Duration
+	mu             sync.Mutex
+	sent, received ledger
 	// usual is the last result of the branch's test, which was made under that rate in the roster.
 	usual, roster float64
 }
 
-// Traffic is in wire bytes.
-type traffic struct{ sent, received int }
+// Traffic is the wire bytes of each second, the present one first.
+type traffic struct{ sent, received [slots]int }
+
+func total(seconds [slots]int) (bytes int) {
+	for _, b := range seconds {
+		bytes += b
+	}
+	return bytes
+}
 
 // add counts some traffic.
 func (h *history) add(now time.Duration, sent, received int) {
@@ -28,22 +33,15 @@ func (h *history) add(now time.Duration, sent, received int) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now >= h.until+ShareWindow {
-		h.present = traffic{}
-	}
-	if now >= h.until {
-		h.present, h.previous, h.until = traffic{}, h.present, now+ShareWindow
-	}
-	h.present.sent += sent
-	h.present.received += received
+	h.sent.at(now).spent += float64(sent)
+	h.received.at(now).spent += float64(received)
 }
 
-// lately returns the traffic of the last one or two windows.
+// lately returns the traffic of the last window.
 func (h *history) lately(now time.Duration) traffic {
-	h.add(now, 0, 0)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return traffic{h.present.sent + h.previous.sent, h.present.received + h.previous.received}
+	return traffic{h.sent.spent(now), h.received.spent(now)}
 }
 
 func (h *history) setUsual(usual, roster float64) {
@@ -62,11 +60,11 @@ func (h *history) usualUnder(roster float64) float64 {
 	return h.usual
 }
 
-// inherit enters bytes that a coordinator remembers in a way's ledger, until that holds one burst of an allowance.
-func (l *ledger) inherit(now time.Duration, bytes int, allowance float64) {
-	present, room := l.at(now), usualBurst*allowance
-	for _, second := range l.slots {
-		room -= second.spent
+// inherit enters the bytes that the other end remembers, but for the last few seconds, which the ledger has seen for itself.
+// The other end's seconds do not begin when ours do, so its bytes are entered late rather than early.
+func (l *ledger) inherit(now time.Duration, seconds [slots]int, seen int) {
+	l.at(now)
+	for i := seen; i < slots; i++ {
+		l.slots[max(i-1, 0)].spent += float64(seconds[i])
 	}
-	present.spent += min(float64(bytes), max(room, 0))
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +45,8 @@ func TestTheLongestPacketsFit(t *testing.T) {
 	for i := range open {
 		open[i] = call / MaxCalls * uint64(i)
 	}
-	longest := beat{openCalls{call, open}, maxRate, 1, IdleTimeout, time.Hour, true, traffic{math.MaxInt32, math.MaxInt32}, maxRate}
+	most := [slots]int(slices.Repeat([]int{math.MaxInt32}, slots))
+	longest := beat{openCalls{call, open}, maxRate, 1, IdleTimeout, time.Hour, true, &traffic{most, most}, maxRate}
 	for _, f := range []frame{
 		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard)},
 		status(open), longest, padding(maxShard), Closed{Reason: strings.Repeat("x", 5000)},

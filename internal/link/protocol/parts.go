@@ -70,10 +70,7 @@ func (c *Caller) takePart(now time.Duration, r report) {
 	c.part, c.paced = r.part, r.part
 	c.account.at(now)
 	down := ledger{account{end: c.account.end}}
-	for i, bytes := range r.down {
-		// The branch's seconds do not begin when ours do, so its bytes are entered late rather than early.
-		down.slots[max(i-1, 0)].spent += float64(bytes)
-	}
+	down.inherit(now, r.down, 0)
 	for i, second := range c.partOf(down).slots {
 		c.account.slots[i].spent = second.spent
 	}

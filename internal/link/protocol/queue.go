@@ -9,7 +9,7 @@ import (
 // This file decides which of an End's messages sends the next packet.
 
 // A message is starved once it has sent nothing for starvedAfter.
-const starvedAfter = 3 * time.Second
+const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
@@ -42,7 +42,7 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 	// While the first message waits for room in the share, the others wait too. Only an Exempt one needs no room.
 	first := slices.MinFunc(e.queue, e.compare)
 	firstAt := e.roomAt(now, first, first.quota())
-	oldest, oldestAt := e.starved(now)
+	oldest, oldestAt := e.starved(now, first)
 	switch {
 	case oldestAt <= now && (oldest != first || firstAt > now):
 		return oldest, now, true
@@ -61,28 +61,37 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 }
 
 // roomAt returns when a quota has room for a message's next packet.
-func (e *End) roomAt(now time.Duration, m *outgoing, quota int) time.Duration {
-	_, at := e.account.room(now, quotas[quota])
+func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
+	q := quotas[kind]
+	_, at := e.account.room(now, q)
+	if kind == briefQuota {
+		_, slowly := e.account.room(now, quota{q.limit, quotas[ordinaryQuota].keep})
+		_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
+		at = min(slowly, sparing)
+	}
 	return min(at, e.lastPiece+airtime(m.wire(), leastPart*e.refill()))
 }
 
 // starved returns the message that has stood still for longest, and when it may pass all others for one packet.
 // Such packets take at most leastPart of the share, and without them more urgent messages could hold one up for ever.
-// They leave brief messages their reserve, unless those are all that has moved lately.
-func (e *End) starved(now time.Duration) (oldest *outgoing, at time.Duration) {
+// They pass a brief message, or use its reserve, only after briefRun bytes of nothing else.
+func (e *End) starved(now time.Duration, first *outgoing) (oldest *outgoing, at time.Duration) {
 	for _, m := range e.queue {
 		if !m.dataSent() && m.flags.priority() != Exempt && (oldest == nil || m.stillSince() < oldest.stillSince()) {
 			oldest = m
 		}
 	}
-	if oldest == nil {
+	if oldest == nil || first.quota() == briefQuota && e.briefBytes < briefRun {
 		return nil, Never
 	}
 	at = max(oldest.stillSince()+starvedAfter, e.lastStarved+airtime(oldest.wire(), leastPart*e.refill()))
-	if at > now {
+	switch {
+	case at > now:
 		return oldest, at
+	case e.briefBytes < briefRun:
+		return oldest, e.roomAt(now, oldest, ordinaryQuota)
 	}
-	return oldest, min(e.roomAt(now, oldest, ordinaryQuota), max(e.roomAt(now, oldest, briefQuota), e.lastNotBrief+starvedAfter))
+	return oldest, e.roomAt(now, oldest, briefQuota)
 }
 
 // compare orders messages by quota, and then by turn.
@@ -129,10 +138,13 @@ func (e *End) sendPiece(now time.Duration, m *outgoing, starved bool) {
 	if !m.dataSent() && (e.probes == 0 || len(m.repairs) == 0) {
 		m.leftAt = now
 	}
-	if starved {
-		e.lastStarved = now
-	} else if m.quota() != briefQuota && m.flags.priority() != Exempt {
-		e.lastNotBrief = now
+	switch {
+	case starved:
+		e.lastStarved, e.briefBytes = now, 0
+	case m.quota() == briefQuota:
+		e.briefBytes += m.wire()
+	case m.flags.priority() != Exempt:
+		e.briefBytes = 0
 	}
 	m.servedAt = now
 	if m.flags.priority() == Exempt {

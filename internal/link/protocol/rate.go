@@ -35,6 +35,8 @@ type way struct {
 	// The roster's rate has stood since rosterAt. Only one test runs at a time, for tester.
 	rosterAt, shortTestAt, longTestAt time.Duration
 	tester                            *End
+	// books means that messages leave room for the first test, which does not wait for any. That is for a link that was already in use.
+	books bool
 }
 
 // newWay returns a way that is not due for any test.

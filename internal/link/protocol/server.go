@@ -21,6 +21,8 @@ type Site struct {
 	up way
 	// down is the ledger of the way down.
 	down ledger
+	// began is when the first connection was admitted.
+	began time.Duration
 	// The branch's dials have sent so many bytes that no connection has paid for.
 	dialled int
 	// handshakes counts those that have been paid for.
@@ -158,8 +160,9 @@ func (s *Server) gather(now time.Duration, p piece) error {
 func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
 	if site.up.roster == 0 {
-		site.up = newWay(now, b.roster)
+		site.up, site.began = newWay(now, b.roster), now
 		site.up.planFirstTest(now, now+b.testAfter, b.usual)
+		site.up.books = b.before != nil && !site.up.tested
 	} else if b.roster != s.roster && b.roster != site.up.roster {
 		// Coordinators may disagree for a while, so only one whose figure has changed is obeyed.
 		site.up.changeRoster(now, b.roster, now+b.testAfter)
@@ -167,8 +170,11 @@ func (s *Server) obey(now time.Duration, b beat) {
 	s.share, s.peerRate, s.congested = b.share, site.up.usual, b.congested
 	if !s.Admitted() {
 		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
-		site.up.ledger.inherit(now, b.before.received, s.allowance(site.up.rate))
-		site.down.inherit(now, b.before.sent, s.allowance(site.up.rate))
+		if b.before != nil {
+			seen := int((now - site.began) / time.Second)
+			site.up.ledger.inherit(now, b.before.received, seen)
+			site.down.inherit(now, b.before.sent, seen)
+		}
 		s.handshakesBefore, s.part = site.handshakes, 0
 		s.takePart(now)
 	}
@@ -196,6 +202,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	}
 	site := s.site
 	s.takePart(now)
+	s.account.booked = retestRoom * float64(bit(site.up.isBooked(now)))
 	if site.dialled > 0 {
 		site.up.charge(now, site.dialled)
 		site.handshakes, site.dialled = site.handshakes+site.dialled, 0

@@ -35,6 +35,11 @@ const parityPart, parityBurst = 0.11, 3 * time.Second
 // when tests and signals have taken the room. A link that has proved much slower than was believed may then go a little beyond its share.
 const leastPart = 0.1
 
+// Dials do not wait for room. A handshake may come when a window is nearly over, and needs handshakeReserve beyond what the quotas leave.
+// Dials that keep failing take more than briefQuota releases. So a brief message keeps as much of
+// each window back as an ordinary one does, or else leaves dialReserve unused.
+const handshakeReserve, dialReserve = 4 << 10, 20 << 10
+
 // usualPart is about how much of the share a long Ordinary transfer gets, once it has made its burst.
 const usualPart = 0.75
 
@@ -46,6 +51,8 @@ type account struct {
 	// slots[i] is of the second that ended i seconds before end.
 	slots [slots]usage
 	end   time.Duration
+	// booked is kept free in every window, for a test that is soon to come.
+	booked float64
 }
 
 // A usage is one second's bytes. Spent bytes waited for room. Lost bytes, such as a test's, could not wait, and
@@ -74,7 +81,7 @@ func (a *account) scale(since time.Duration, by float64) {
 // room returns how many allowances a quota may send now, and when that is first above zero.
 func (a *account) room(now time.Duration, t quota) (room float64, at time.Duration) {
 	room, at = t.limit-t.keep, now
-	size, spent, closes := t.limit, 0.0, a.end+ShareWindow
+	size, spent, closes := t.limit-a.booked, 0.0, a.end+ShareWindow
 	for i := 0; i < len(a.slots) && closes > now; i, closes = i+1, closes-time.Second {
 		size, spent = size-a.slots[i].lost, spent+a.slots[i].spent
 		if spent >= size {
@@ -91,10 +98,10 @@ func (a *account) room(now time.Duration, t quota) (room float64, at time.Durati
 func (e *End) refill() float64 { return e.share * e.due * e.way.rate }
 
 // allowance returns the bytes that this connection may take in a window, of a way that has some rate.
-// A packet may go as long as there is any room at all, so two are taken off, or a third of the allowance if that is less.
+// A packet may go as long as there is any room at all, so two are taken off, and handshakeReserve, or a third of the allowance if that is less.
 func (e *End) allowance(rate float64) float64 {
 	all := e.share * e.part * rate * ShareWindow.Seconds()
-	return max(all-2*maxWire, 2*all/3)
+	return max(all-2*maxWire-e.part*handshakeReserve, 2*all/3)
 }
 
 // spend enters a packet in the account.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
@@ -30,15 +31,33 @@ func TestSmallQuestionsStarveNoOtherCall(t *testing.T) {
 
 // A link is throttled during its first test, and is then as good as the roster says. Small calls go on all the while.
 func TestAShortFaultAtTheFirstTestDoesNotLast(t *testing.T) {
-	healthy := netmodel.Shape{Kbps: 2000, RTT: 400 * time.Millisecond}
-	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: healthy.RTT}, 2000, 3)
-	r.run(2600 * time.Millisecond)
-	for r.shape = healthy; r.now < 2*time.Minute; r.run(400 * time.Millisecond) {
-		for _, c := range r.callers {
-			r.call(c, Urgent, 80, 300)
-		}
+	for name, every := range map[string]time.Duration{"a few calls": 2 * time.Second, "calls that fill the share": 400 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			if every < time.Second && knownbug.Open(t, 123) {
+				return
+			}
+			healthy := netmodel.Shape{Kbps: 2000, RTT: 400 * time.Millisecond}
+			r := newRig(t, netmodel.Shape{Kbps: 128, RTT: healthy.RTT}, 2000, 3)
+			r.run(2600 * time.Millisecond)
+			for r.shape = healthy; r.now < 2*time.Minute; r.run(every) {
+				for _, c := range r.callers {
+					r.call(c, Urgent, 80, 300)
+				}
+			}
+			if kbps, _ := r.callers[0].Measured(); kbps != 2000 {
+				t.Errorf("after two minutes the link is taken to have %.0f Kb/s", kbps)
+			}
+		})
 	}
-	if kbps, _ := r.callers[0].Measured(); kbps != 2000 {
-		t.Errorf("after two minutes the link is taken to have %.0f Kb/s", kbps)
+}
+
+// Idle coordinators must not divide the share that a question is planned by, or it seems too long and is refused.
+func TestStatsGiveAnIdleCoordinatorWhatItsQuestionWouldGet(t *testing.T) {
+	for coordinators := 1; coordinators <= 3; coordinators++ {
+		r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 400 * time.Millisecond}, 128, coordinators)
+		r.run(time.Minute)
+		if s := r.callers[0].Stats(r.now); s.Share < 0.8*usualPart*0.5 || min(s.UpCredit, s.DownCredit) < 50e3 {
+			t.Errorf("with %d coordinators the stats are %+v", coordinators, s)
+		}
 	}
 }

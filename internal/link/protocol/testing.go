@@ -22,8 +22,9 @@ const (
 	fewLost = 40
 	// A rate is not worth a long test unless it is leastGain times the usual one.
 	leastGain = 1.25
-	// A link that has less than the roster says has another long test after retestAfter, or after retryAfter if the last showed
-	// nothing, and then ever more rarely. That waits until each connection could send retestRoom of its allowance at once.
+	// A link that has less than the roster says has another long test after retestAfter, and then ever more rarely. It comes after
+	// retryAfter if the last showed nothing, or was the first, which a short fault may have spoilt.
+	// It waits until each connection could send retestRoom of its allowance at once.
 	retestAfter, retryAfter, retestRoom = time.Hour, time.Minute, 0.6
 
 	// A short test is shortTest of the present rate, sent shortGain times as fast.
@@ -117,10 +118,15 @@ func (w *way) planShortTest(now time.Duration) {
 
 // planLongTest has a long test made at some time, if the link may be much faster than its usual rate.
 func (w *way) planLongTest(at time.Duration) {
-	w.longTestAt = Never
+	w.longTestAt, w.books = Never, false
 	if w.ceiling() >= leastGain*w.usual {
 		w.longTestAt = at
 	}
+}
+
+// isBooked reports whether room is being kept for the first test: from a window before it is due, until it has been paid for.
+func (w *way) isBooked(now time.Duration) bool {
+	return w.books && now >= w.longTestAt-ShareWindow
 }
 
 // planFirstTest has a new way tested at some time: with a long test if it may be faster than is assumed, or else a short one.
@@ -176,9 +182,11 @@ func (t *test) passed() bool { return t.timed.bytes > t.size/2 && t.timed.shortf
 
 // endTest takes the rate that a test has shown, and pays for the test.
 func (e *End) endTest(now time.Duration) {
-	w, t, shown := e.way, e.test, e.test.shown()
+	w, t, shown, first := e.way, e.test, e.test.shown(), !e.way.tested
 	switch {
-	case t.long || !w.tested:
+	case t.long && shown == 0 && !first:
+		// A test that a fault has spoilt takes nothing from what an earlier one has shown.
+	case t.long || first:
 		w.measured(now, shown)
 	case t.passed():
 		w.correct(w.usual, w.usual)
@@ -191,7 +199,7 @@ func (e *End) endTest(now time.Duration) {
 	w.tester, e.test, e.lag = nil, test{}, lag{}
 	w.planShortTest(now)
 	switch {
-	case t.long && shown == 0:
+	case t.long && (shown == 0 || first):
 		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))

@@ -1,0 +1,39 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+// restartAgainAndAgain has a branch crash after each life, while questions fill its link. It may take at most some part of the link.
+func restartAgainAndAgain(t *testing.T, life time.Duration, most float64) {
+	eachLink(t, true, func(t *testing.T, shape netmodel.Shape, roster int) {
+		if shape.Kbps > 300 {
+			return // faster links only take longer to simulate
+		}
+		for coordinators := 1; coordinators <= 2; coordinators++ {
+			r := newRig(t, shape, roster, coordinators)
+			for r.saturate(900, life); r.now < 45*time.Second; r.saturate(900, life) {
+				r.restart()
+			}
+			if used := r.busiest(); used > most {
+				t.Errorf("%d coordinators took %.1f%% of the link", coordinators, 100*used)
+			}
+		}
+	})
+}
+
+func TestRestartsEveryEightSecondsKeepToTheShare(t *testing.T) {
+	restartAgainAndAgain(t, 8*time.Second, 0.5)
+}
+
+// No coordinator remembers what was on its way when a branch crashed, or what a new process sends before it is told.
+func TestRestartsEverySecondKeepToTheShare(t *testing.T) {
+	if knownbug.Open(t, 122) {
+		return
+	}
+	restartAgainAndAgain(t, time.Second, 0.5)
+}
