@@ -202,6 +202,12 @@ func push(list []*session, s *session) []*session {
 // add puts a greeted session to use at once, since the usual cause of a second
 // one is a restart. It polls the others, to learn whether they are still alive. The caller holds mu.
 func (b *branch) add(s *session) {
+	// Hellos can finish in any order, and a process keeps the connection that it made last.
+	if slices.ContainsFunc(b.sessions, func(other *session) bool { return other.epoch == s.epoch && s.conn.Precedes(other.conn) }) {
+		s.conn.Retire()
+		b.retired = push(b.retired, s)
+		return
+	}
 	var kept []*session
 	for _, old := range b.sessions {
 		if old.epoch == s.epoch {
