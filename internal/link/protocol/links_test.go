@@ -402,7 +402,7 @@ func (r *rig) saturate(size int, d time.Duration) {
 	}
 }
 
-// One restart keeps to the share. Several in one window may go beyond it, as docs/link.md says.
+// One restart keeps to the share. Very quick ones may go beyond it, as docs/link.md says.
 func TestARestartedBranchGetsNoNewAllowance(t *testing.T) {
 	eachLink(t, true, func(t *testing.T, shape netmodel.Shape, roster int) {
 		if shape.Kbps > 300 {

@@ -1,0 +1,13 @@
+# Bug 120: a stranger who raced a hello could withhold calls (partly open)
+
+**How it showed.** A stranger sent the coordinator a copy of a branch's hello first, and later passed on only short packets. Probes were answered, so the connection stayed with it ([journal 245](245-breaking-the-packed-reports.md)).
+
+**Cause.** The branch took packets from anywhere, and the coordinator ignored the branch's own, which always came second.
+
+**Fix.** A branch reports that it has been reached from an address that it did not dial. The coordinator then challenges the senders of late copies too. That challenge reaches the branch directly, and it ignores all other addresses for 6 s. The stranger's way goes unanswered, and the connection moves back.
+
+**Still open.** A stranger who also forges the coordinator's address looks direct to the branch. A coordinator could move when only long packets are lost, but a stranger with many addresses would win the connection again.
+
+**Test.** `TestAStrangerWhoRacesAHelloCannotWithholdCalls`. Its case that forges is marked.
+
+**Cost.** One more number in a report. If a relay changes the address that it answers from, the branch is deaf for up to 6 s.

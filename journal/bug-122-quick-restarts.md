@@ -1,0 +1,13 @@
+# Bug 122: quick restarts of a branch went beyond the share (partly open)
+
+**How it showed.** On saturated links, a restart every 8 s took up to 82% of a link, and one every 3 s up to 110% ([journal 211](211-the-share-across-restarts.md)).
+
+**Cause.** A new process inherited at most 40% of an allowance, whatever had been carried. A test that was put off after a restart came on top of a full window.
+
+**Fix.** A coordinator remembers each of the last 20 seconds, with handshakes, and the branch inherits all of it. Messages leave room for a test that has been put off. A restart every 8 s now keeps to the share.
+
+**Still open.** A restart every 3 s took up to 52%, and one every second 62%, beside handshakes. No coordinator knows what was on its way at the crash, and a new process must dial before it can be told anything.
+
+**Test.** `TestRestartsEveryEightSecondsKeepToTheShare`, and the marked `TestRestartsEverySecondKeepToTheShare`.
+
+**Cost.** A branch that restarts on a full link gets no fresh burst. If its link must be tested afresh, messages have 40% of the share for 20 s. A first beat has up to 42 more numbers.
