@@ -10,4 +10,4 @@
 
 **Test.** `TestRestartsEveryEightSecondsKeepToTheShare`, and the marked `TestRestartsEverySecondKeepToTheShare`.
 
-**Cost.** A branch that restarts on a full link gets no fresh burst. If its link must be tested afresh, messages have 40% of the share for 20 s. A first beat has up to 42 more numbers.
+**Cost.** A branch that restarts on a full link gets no fresh burst. If its link must be tested afresh, that takes 20 s, in which the link counts as 128 Kb/s and messages have 40% of its share, or a tenth while the inherited bytes fill it. A first beat has up to 42 more numbers.

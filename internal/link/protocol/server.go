@@ -202,7 +202,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	}
 	site := s.site
 	s.takePart(now)
-	s.account.booked = retestRoom * float64(bit(site.up.isBooked(now)))
+	s.account.booked, s.account.bookedAt = retestRoom*float64(bit(site.up.books)), site.up.longTestAt
 	if site.dialled > 0 {
 		site.up.charge(now, site.dialled)
 		site.handshakes, site.dialled = site.handshakes+site.dialled, 0

@@ -51,8 +51,9 @@ type account struct {
 	// slots[i] is of the second that ended i seconds before end.
 	slots [slots]usage
 	end   time.Duration
-	// booked is kept free in every window, for a test that is soon to come.
-	booked float64
+	// booked is kept free for a test, in every window that closes after bookedAt.
+	booked   float64
+	bookedAt time.Duration
 }
 
 // A usage is one second's bytes. Spent bytes waited for room. Lost bytes, such as a test's, could not wait, and
@@ -81,9 +82,10 @@ func (a *account) scale(since time.Duration, by float64) {
 // room returns how many allowances a quota may send now, and when that is first above zero.
 func (a *account) room(now time.Duration, t quota) (room float64, at time.Duration) {
 	room, at = t.limit-t.keep, now
-	size, spent, closes := t.limit-a.booked, 0.0, a.end+ShareWindow
+	lost, spent, closes := 0.0, 0.0, a.end+ShareWindow
 	for i := 0; i < len(a.slots) && closes > now; i, closes = i+1, closes-time.Second {
-		size, spent = size-a.slots[i].lost, spent+a.slots[i].spent
+		lost, spent = lost+a.slots[i].lost, spent+a.slots[i].spent
+		size := t.limit - lost - a.booked*float64(bit(closes > a.bookedAt))
 		if spent >= size {
 			return 0, max(at, closes)
 		}

@@ -124,11 +124,6 @@ func (w *way) planLongTest(at time.Duration) {
 	}
 }
 
-// isBooked reports whether room is being kept for the first test: from a window before it is due, until it has been paid for.
-func (w *way) isBooked(now time.Duration) bool {
-	return w.books && now >= w.longTestAt-ShareWindow
-}
-
 // planFirstTest has a new way tested at some time: with a long test if it may be faster than is assumed, or else a short one.
 // If the coordinator remembers the usual rate from before a restart, that stands for the first test.
 func (w *way) planFirstTest(now, at time.Duration, remembered float64) {
