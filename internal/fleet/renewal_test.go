@@ -15,11 +15,11 @@ func (r *rig) hoard(times int) (conns []*link.Conn) {
 	identity := must(pki.Load(must(r.authority.Issue(first, pki.DefaultLifetime))))
 	var last *session
 	for range times {
-		// Each dial says hello only once, so one that is turned out cannot come back.
+		// Each dial says hello only until it has been greeted, so one that is turned out cannot come back. One that is refused tries again.
 		var greeted atomic.Bool
 		newHandler := func() link.Handler {
 			h := hoarder{hello: r.config.Hello, held: new(atomic.Int32)}
-			if !greeted.Swap(true) {
+			if !greeted.Load() {
 				h.epoch = 1
 			}
 			return h
@@ -30,6 +30,7 @@ func (r *rig) hoard(times int) (conns []*link.Conn) {
 		}()
 		r.t.Cleanup(func() { must(0, <-done) })
 		eventually(r.t, "it has connected again", func() bool { return r.judgement().session != last })
+		greeted.Store(true)
 		last = r.judgement().session
 		r.member().Call(&wire.Reads{}, link.Request{}, func(Reply) {})
 		conns = append(conns, last.conn)
