@@ -18,6 +18,8 @@ type Config struct {
 	RTT time.Duration
 	// HeaderBytes is IPv4Bytes or IPv6Bytes.
 	HeaderBytes int
+	// At a coordinator, the handshake has taken so many wire bytes.
+	HandshakeSent, HandshakeReceived int
 	// Send puts a packet on the link. It must not keep the body.
 	Send func(Packet)
 }
@@ -63,6 +65,8 @@ type End struct {
 	// history is nil at a branch.
 	history *history
 	queue   []*outgoing
+	// briefBytes is how much brief messages have sent since any other had a turn.
+	briefBytes int
 	// trackedUntil is when the link should have finished sending the last tracked packet.
 	trackedUntil time.Duration
 	// parityUntil is when the parity that was sent on a low allowance will have been paid for.
@@ -75,12 +79,15 @@ type End struct {
 	receivedAt        time.Duration
 	untrackedReceived uint32
 	receivedBytes     int64
+	// newestState is the number of the newest packet that had a beat or a report.
+	newestState uint32
 	// acked is the newest packet that this end has acknowledged. The next acknowledgement is due at ackAt.
 	acked uint32
 	ackAt time.Duration
 
 	lastSent      time.Duration // an awaited packet left
 	lastPiece     time.Duration // a piece of a message left
+	lastStarved   time.Duration // a piece of a starved message left
 	lastHeard     time.Duration // any packet came
 	lastAnswered  time.Duration // a packet of ours was acknowledged
 	lastDelivered time.Duration // a piece of a message, or of a test, was acknowledged
@@ -100,7 +107,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		config: config, role: r, share: share, part: 1, due: 1, paced: 1, way: w, peerRate: w.rate,
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
-		askedAt: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
+		askedAt: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
 }
@@ -169,7 +176,7 @@ func (e *End) idleAt() time.Duration {
 func (e *End) sendOne(now time.Duration) time.Duration {
 	signalAt, probeAt := e.role.tick(now), e.probeAt()
 	e.startTest(now)
-	m, messageAt := e.choose(now)
+	m, messageAt, starved := e.choose(now)
 	wire := maxWire
 	if m != nil {
 		wire = m.wire()
@@ -186,7 +193,7 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 		f, lost := e.role.signal(now)
 		e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f)
 	case now >= messageAt && m != nil:
-		e.sendPiece(now, m)
+		e.sendPiece(now, m, starved)
 	case now >= messageAt:
 		e.transmit(now, sentPacket{}, padding(testPadding))
 	case now >= max(e.ackAt, smallAt):
