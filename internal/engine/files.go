@@ -64,6 +64,10 @@ func (e *Engine) save(path string, write func(io.Writer) error) error {
 // Load reads what an earlier engine saved, and removes whatever else is in its folder.
 // It must end before the first question. For 10,000 branches it takes about ten seconds.
 func (e *Engine) Load() error {
+	// The default limit must wait for the roster.
+	if e.config.LimitMemory != nil && e.config.Memory > 0 {
+		e.config.LimitMemory(e.config.Memory)
+	}
 	files, err := os.ReadDir(e.viewsDir())
 	for _, file := range files {
 		path := filepath.Join(e.viewsDir(), file.Name())

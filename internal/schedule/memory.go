@@ -29,8 +29,10 @@ func DefaultMemory(branches int) int { return 5<<29 + branches*(512<<10) }
 
 // memory returns how much of the limit views and jobs may hold.
 func (s *Scheduler) memory() int {
-	limit := cmp.Or(s.config.Memory, DefaultMemory(len(s.roster)))
-	return max(int(liveFraction*float64(limit))-baseBytes-len(s.roster)*branchBytes, limit/8)
+	// While files are loaded there is no roster yet, and they name the branches.
+	branches := cmp.Or(len(s.roster), len(s.branches))
+	limit := cmp.Or(s.config.Memory, DefaultMemory(branches))
+	return max(int(liveFraction*float64(limit))-baseBytes-branches*branchBytes, limit/8)
 }
 
 // jobLimit returns how much all jobs together may hold.
@@ -214,6 +216,7 @@ func (v *view) coarsenLargest() (freed int) {
 const mostHalvings = 4
 
 // halve drops the half of a view's reports that would be sent again soonest. Those of absent branches bound them, and stay to the last.
+// While files are loaded it is not known who is absent, so the oldest reports stay.
 func (s *Scheduler) halve(v *view) {
 	v.halved++
 	if v.halved > mostHalvings {
@@ -225,7 +228,11 @@ func (s *Scheduler) halve(v *view) {
 	var present []int
 	takes := make([]float64, len(v.reports))
 	for number, r := range v.reports {
-		if b := s.branches[number]; r.Report != nil && b.Absence == nil {
+		switch b := s.branches[number]; {
+		case r.Report == nil:
+		case s.Roster == nil:
+			present, takes[number] = append(present, number), -float64(r.Snapshot.TakenAtMillis)
+		case b.Absence == nil:
 			present, takes[number] = append(present, number), b.Link.RTT+linkSeconds(s.usualLink(b), 0, float64(r.Bytes()))
 		}
 	}

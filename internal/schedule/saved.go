@@ -110,7 +110,10 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 }
 
 // Load takes back a file, which the caller has checked for damage. It is called before any other method.
+// The files may hold far more than the memory does, so the views give way after each one.
 func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
+	s.limitViews(now)
+	defer s.makeRoom(now, 0)
 	var h header
 	r := bytes.NewReader(data)
 	if err := gob.NewDecoder(r).Decode(&h); err != nil {
@@ -142,6 +145,8 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	}
 	v := s.view(*h.View)
 	v.selection, v.slides = h.Selection, h.Slides
+	// Until upkeep has chosen its counters, the view of all keys must not give way for any of them.
+	v.standing = !s.config.NoUpkeep && v.key == viewKey{Keys: item.Selection{Counter: v.key.Keys.Counter}}
 	for number, r := range reports {
 		v.keep(number, r, 0)
 	}
