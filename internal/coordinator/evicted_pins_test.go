@@ -12,16 +12,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
 // Many operators wait for one slow branch, and meanwhile some short questions come and go.
 // Nothing is done to the other branch, so no answer may lack it, least of all as "restarted".
 func TestShortQuestionsCostNoWaitingOneItsSnapshot(t *testing.T) {
-	if knownbug.Open(t, 70) {
-		return
-	}
 	const operators, lookups = wire.MaxPins - 24, 30
 	r := newRig(t, 1, "b1", "b2")
 	c, body := r.coordinator(0), "key\tbytes_saved\n"

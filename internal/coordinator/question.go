@@ -94,7 +94,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	}
 	answer, err := n.engine.Top(ctx, &q.Question, q.plan)
 	if err != nil {
-		return nil, explain(err)
+		return nil, explain(q.afterHolding(err))
 	}
 	covered := partsOfTop(answer)
 	if q.fromNow {
@@ -143,7 +143,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	}
 	answer, err := n.engine.Item(ctx, &q.Question)
 	if err != nil {
-		return nil, err
+		return nil, q.afterHolding(err)
 	}
 	covered := partsOfItem(answer)
 	if q.fromNow {
@@ -155,6 +155,14 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	answer.Coverage = n.coverage(q.Selection, everyCounter, covered)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
 	return answer, nil
+}
+
+// afterHolding turns the refusal of a question that has waited for the coordinator to be ready into 503, since a 429 comes at once.
+func (q *question) afterHolding(err error) error {
+	if q.Admitted && errors.Is(err, schedule.ErrBusy) {
+		return httpapi.Laterf(http.StatusServiceUnavailable, "more questions waited for this coordinator to start than it can answer: ask another, or again in a moment")
+	}
+	return err
 }
 
 // explain turns an engine error that the asker can act on into an HTTP problem.

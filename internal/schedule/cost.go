@@ -66,11 +66,13 @@ const (
 	baseRows = 50
 	// Each job on the whole fleet moves the price of its kind by priceGain of the difference.
 	priceGain = 0.125
+	// firstTimeBytes is the first guess for a row of a first-time question.
+	firstTimeBytes = 25
 )
 
 // price returns what has been learned of a kind, or else a first guess.
 func (s *Scheduler) price(k kind) price {
-	first := price{bytes: 25, port: s.Port.seconds(packetBytes, packetBytes)}
+	first := price{bytes: firstTimeBytes, port: s.Port.seconds(packetBytes, packetBytes)}
 	if k.familiar {
 		first = price{bytes: 4, port: s.Port.seconds(0, 0)}
 	}
@@ -82,6 +84,9 @@ func (s *Scheduler) reserve(j *job) {
 	j.slowest = slices.MaxFunc(j.members, func(a, b *branch) int { return cmp.Compare(a.byteSeconds, b.byteSeconds) })
 	j.byteSeconds = min(j.slowest.byteSeconds, s.byteSeconds)
 	p := s.price(kind{j.familiar, tierOf(j.k)})
+	if !j.familiar {
+		p.bytes = max(p.bytes, s.leastBytes(j.questions[0]))
+	}
 	n := float64(len(j.members))
 	// Only its plan can tell whether it is too large for its budget. So it reserves at most half, and can be admitted beside others.
 	links := min(p.bytes*float64(j.k+baseRows)*j.byteSeconds, j.budget.Seconds()/2)
@@ -107,7 +112,38 @@ func (s *Scheduler) learnPrice(j *job) {
 	// There is no first guess at a machine's speed, so the first job sets the price.
 	p.cores = cmp.Or(p.cores, j.spent.cores)
 	p.cores += gain * (j.spent.cores - p.cores)
+	s.setPrice(k, p)
+}
+
+// learnFromWarming notes what upkeep has paid to warm a counter's view of all keys.
+// So prices fit the fleet's traffic before the first question comes, which may be with many others.
+func (s *Scheduler) learnFromWarming(j *job) {
+	if j.view.standing && s.byteSeconds > 0 {
+		s.counters[j.selection.Counter].warmingBytes = j.spent.links / s.byteSeconds / float64(j.k+baseRows)
+	}
+}
+
+// leastBytes returns the least that a row of a first-time question is priced at. Such questions differ widely,
+// so a run of cheap ones must not let in a burst of dear ones. One that may not use the catalogue costs about twice as much.
+func (s *Scheduler) leastBytes(q *Question) float64 {
+	warming := 0.0
+	for _, c := range s.counters {
+		warming = max(warming, c.warmingBytes)
+	}
+	if !q.learns() {
+		warming *= 2
+	}
+	return max(firstTimeBytes, warming)
+}
+
+// setPrice also revises the costs of the jobs that are waiting.
+func (s *Scheduler) setPrice(k kind, p price) {
 	s.prices[k] = p
+	for _, j := range s.jobs {
+		if !j.started && k == (kind{j.familiar, tierOf(j.k)}) {
+			s.reserve(j)
+		}
+	}
 }
 
 // spend charges a job and its asker for work that has been done, and returns that much of what was reserved.

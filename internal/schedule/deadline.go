@@ -19,7 +19,8 @@ import (
 //   - the answer is incomplete anyway, or nobody has asked for it, and this is
 //     one of the last few branches and has had the time that its link should need.
 //
-// Whatever happens, a round ends at its job's deadline, which is set on arrival, or after leastRound if that is later.
+// A round ends at its job's deadline, which is set on arrival, or after leastRound if that is later. It goes
+// on while the delay is no fault of the branches (latestEnd), but never beyond the job's lastMoment.
 const (
 	// The grace is leastGrace, or a quarter of the time that the round had taken by its last reply.
 	leastGrace = 250 * time.Millisecond
@@ -47,8 +48,37 @@ func (j *job) leastRound() time.Duration { return min(j.budget, defaultBudget) }
 // roundDeadline returns when a round that starts now must end. A job that has stood in the queue
 // until its deadline still has only two leastRounds after that, less answerTime, and its rounds divide them.
 func (j *job) roundDeadline(now time.Time) time.Time {
-	left := j.lastTurn().Add(2*j.leastRound()-answerTime).Sub(now) / time.Duration(max(mostRounds-len(j.rounds), 1))
+	left := j.lastMoment().Sub(now) / time.Duration(max(mostRounds-len(j.rounds), 1))
 	return later(j.deadline, now.Add(min(j.leastRound(), left)))
+}
+
+// lastMoment is when the job's last round ends at the latest.
+func (j *job) lastMoment() time.Time { return j.lastTurn().Add(2*j.leastRound() - answerTime) }
+
+// isHeldUp reports whether a call has waited behind others of ours: it has not left, or its branch has since answered one of those.
+func isHeldUp(c *Call) bool { return c == nil || c.branch.replied.After(c.sent) }
+
+// latestEnd returns how long a round may go on past its deadline. If most of its branches are healthy and still at it,
+// then the question is hard, or the job's time went on the queue and on planning. Without them later rounds would be worth little,
+// so it leaves those little. If only some are, and our other calls hold them up, it leaves each later round half of a leastRound,
+// or a sixth of what was left.
+func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
+	j, healthy, heldUp := r.job, 0, false
+	if j.isUpkeep() || j.haste() > 0 {
+		return r.deadline
+	}
+	for member, c := range r.calls {
+		if r.awaited[member] && (c == nil || !c.paused && !s.isSilent(now, c)) {
+			healthy, heldUp = healthy+1, heldUp || isHeldUp(c)
+		}
+	}
+	each := min(j.leastRound()/2, j.lastMoment().Sub(r.start)/6)
+	if healthy > r.asked/2 {
+		each = j.leastRound() / 10
+	} else if !heldUp {
+		return r.deadline
+	}
+	return later(r.deadline, j.lastMoment().Add(-each*time.Duration(max(mostRounds-len(j.rounds), 0))))
 }
 
 // endRounds ends the rounds that have nothing left to wait for.
@@ -59,8 +89,12 @@ func (s *Scheduler) endRounds(now time.Time) {
 			continue
 		}
 		if !now.Before(r.deadline) {
-			s.giveUp(now, r, anyCall)
-			continue
+			latest := s.latestEnd(now, r)
+			if !now.Before(latest) {
+				s.giveUp(now, r, anyCall)
+				continue
+			}
+			r.deadline, j.heldUp = earlier(latest, now.Add(time.Second)), true
 		}
 		grace := leastGrace
 		if !r.paged {
@@ -84,6 +118,11 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	case !worthWaiting && !now.Before(j.waitUntil):
 		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
 	case len(r.paused) > 0 && gone > laggingAfter:
+		// A long list yields to every other message.
+		if latest := s.latestEnd(now, r); latest.After(r.deadline) {
+			r.deadline, j.heldUp = latest, true
+			return
+		}
 		open := r.open
 		s.giveUp(now, r, func(c *Call) bool { return c != nil && !c.paused && c.listed < gone })
 		if r.open < open {

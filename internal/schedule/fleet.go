@@ -86,6 +86,8 @@ type fleet struct {
 	share float64
 	// byteSeconds is the time that one byte takes on the slowest of them, at that share.
 	byteSeconds float64
+	// secondByteSeconds is the same for the second slowest link, and bestShare is the largest share.
+	secondByteSeconds, bestShare float64
 	// burst is how many seconds of such work 98% of them could send now at their full rate.
 	burst float64
 }
@@ -107,6 +109,7 @@ func (s *Scheduler) Observe(f Fleet) {
 	s.Fleet = Fleet{Roster: f.Roster, Port: f.Port}
 	var shares float64
 	var byteSeconds, debts []float64
+	s.doubtSlowest(f.Branches)
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
 		if b.byteSeconds > 0 {
@@ -137,9 +140,38 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	b.place = place
 	b.left = time.Time{}
 	b.byteSeconds = 0
-	if l := b.Link; b.Absence == nil && !b.Slowed {
-		b.byteSeconds = 1 / max(min(l.Up, l.Down)*l.Share, 1)
+	if b.Absence == nil && !b.Slowed {
+		b.byteSeconds = min(seen.claimedByteSeconds(), s.mostByteSeconds(b))
 	}
+}
+
+func (b *Branch) claimedByteSeconds() float64 {
+	return 1 / max(min(b.Link.Up, b.Link.Down)*b.Link.Share, 1)
+}
+
+// doubtSlowest notes what the slowest link is held against. A link's rate and share rest on its
+// branch's word, and in a small fleet one link sets the cost of every question that includes it.
+func (f *fleet) doubtSlowest(branches []Branch) {
+	var first float64
+	f.secondByteSeconds, f.bestShare = 0, 0
+	for i := range branches {
+		if b := &branches[i]; b.Absence == nil && !b.Slowed {
+			claimed := b.claimedByteSeconds()
+			first, f.secondByteSeconds = max(first, claimed), max(f.secondByteSeconds, min(first, claimed))
+			f.bestShare = max(f.bestShare, b.Link.Share)
+		}
+	}
+}
+
+// mostByteSeconds returns how slow costs will believe a link to be: as slow as some other, or half as
+// fast as the roster says. If it really is slower, its jobs take longer than their costs, and the drag shows that.
+func (f *fleet) mostByteSeconds(b *branch) float64 {
+	return max(f.secondByteSeconds, 1/max(b.Nominal/2*f.bestShare, 1))
+}
+
+// linkCost returns the time that an exchange is charged of a branch's link.
+func (f *fleet) linkCost(b *branch, down, up float64) float64 {
+	return min(linkSeconds(f.usualLink(b), down, up), (max(down, up)+headerBytes)*f.mostByteSeconds(b))
 }
 
 func (f *fleet) branchNamed(name string) *branch {

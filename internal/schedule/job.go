@@ -54,6 +54,12 @@ type job struct {
 	turn     time.Time
 	// reserved is its cost as it was admitted, spent what it has used, and cost what it is still expected to.
 	reserved, spent, cost cost
+	// ahead is its backlog as it started.
+	ahead float64
+	// onApproval means that it did not fit its budget, and is in the queue only because it had already waited.
+	onApproval bool
+	// heldUp means that some round has gone on past its deadline.
+	heldUp bool
 	// slowest is the member with the slowest link, of whose share one byte takes byteSeconds.
 	slowest     *branch
 	byteSeconds float64
@@ -175,17 +181,19 @@ func (s *Scheduler) answer(j *job, outcome *answer.Outcome, err error) {
 }
 
 // A pin lingers once lingerAfter later ones have been given out. Calls then name it on its
-// own, since otherwise one long job would keep every later pin from being freed.
+// own, since otherwise one long job would keep every later pin from being freed. When
+// pins are scarce it lingers sooner, since a branch keeps those of the jobs that have ended after it.
 const lingerAfter = 32
 
 // openPins returns a number below which only the lingering pins are still in use.
 // Every call carries them, so branches free their snapshots without a message for that purpose.
 func (s *Scheduler) openPins() *wire.Reads {
 	pins := &wire.Reads{OldestPin: s.lastPin + 1}
+	spare := uint64(min(lingerAfter, max(0, wire.MaxPins-len(s.jobs))))
 	for _, j := range s.jobs {
 		switch {
 		case j.pinned == nil:
-		case j.pin+lingerAfter >= s.lastPin:
+		case j.pin+spare >= s.lastPin:
 			pins.OldestPin = min(pins.OldestPin, j.pin)
 		default:
 			pins.LingeringPins = append(pins.LingeringPins, j.pin)

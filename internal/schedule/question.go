@@ -49,6 +49,10 @@ func (j *job) canServe(other *job) bool {
 	if !first.learns() || !q.learns() || j.selection != other.selection || j.also != other.also || j.where != other.where || first.Wait != q.Wait {
 		return false
 	}
+	// A job waits as long as its last question asks. That must not put off the answer to its first.
+	if q.Wait > 0 && other.arrived.Sub(j.arrived) > answerTime/2 {
+		return false
+	}
 	// A job that follows another cannot start yet, so it serves only questions that wait for the same job.
 	if j.forerunner != other.forerunner && j != other.forerunner {
 		return false

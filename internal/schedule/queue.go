@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/fernway/treetop/internal/wire"
 )
 
 // All jobs stand in one queue, whether they have started or not, and each has a
@@ -16,7 +14,7 @@ import (
 // queue's order decides who goes first at the port, and two rules use it:
 //
 //   - A question is admitted, as it arrives, if its backlog and its own cost fit its
-//     budget. Otherwise it is refused. One that has been admitted is never refused.
+//     budget (admission.go). Otherwise it is refused. One that has been admitted is never refused.
 //   - A job starts when its backlog is under startBacklog.
 //
 // The order is by priority, and then by turn. A job's turn is the time at which it would
@@ -33,10 +31,6 @@ const (
 	// Light jobs start in groups, so that they share calls. A wave is the time that one call to each branch takes the port.
 	// The first job waits gatherFirst waves, in case the rest of a dashboard is coming. The next group starts gatherNext waves after that.
 	gatherFirst, gatherNext = 0.4, 3
-	// mostPins is how many jobs may have started. Each holds a pin at each of its branches.
-	mostPins = wire.MaxPins - mostUpkeepJobs
-	// Jobs with a long wait may hold lastingPins of those.
-	lastingPins = mostPins * 7 / 8
 )
 
 // ErrBusy means that the coordinator cannot answer a question within its budget.
@@ -49,10 +43,14 @@ type queue struct {
 	reordered bool
 	// gathered is when light jobs may next start.
 	gathered time.Time
+	// nextLastStart is the earliest of the jobs that wait, or zero.
+	nextLastStart time.Time
 
 	askers map[string]*asker
 	// upkeeper owns the jobs of upkeep.
 	upkeeper asker
+
+	admission
 }
 
 // An asker is a token or an address.
@@ -61,6 +59,8 @@ type asker struct {
 	load [Ordinary + 1]average
 	// bytes is the memory that its jobs hold, and planning counts those that are on a core.
 	bytes, planning int
+	// claims is at least how many of its questions have one.
+	claims int
 }
 
 // An average is a rate per second, in which the past counts for half after each loadHalfLife.
@@ -94,7 +94,8 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 	j := s.newQuestionJob(now, q, members)
 	if i := slices.IndexFunc(s.jobs, func(other *job) bool { return other.canServe(j) }); i >= 0 {
 		s.merge(s.jobs[i], j)
-	} else if q.Admitted || s.admits(now, j) {
+		delete(s.claims, claimKeyOf(j))
+	} else if s.admit(now, j) {
 		q.job, s.jobs = j, append(s.jobs, j)
 		if j.isLight() && s.gathered.IsZero() {
 			s.gather(now, gatherFirst, len(members))
@@ -104,9 +105,11 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 	}
 }
 
-// merge has j answer the question of a new job too. If j has not started, it takes the earlier place of the two and the later deadline.
+// merge has j answer the question of a new job too. If j has not started, it takes the earlier place of the two and the later wait.
+// Its last moment stays that of its first question.
 func (s *Scheduler) merge(j, new *job) {
 	if !j.started {
+		j.onApproval = j.onApproval && new.questions[0].Admitted
 		if !j.waitUntil.IsZero() {
 			j.waitUntil, j.deadline = new.waitUntil, new.deadline
 		}
@@ -135,7 +138,7 @@ func (s *Scheduler) Withdraw(now time.Time, q *Question) {
 	}
 }
 
-// askerNamed returns the asker with that name. When it adds one, it forgets those that have no job and next to no load.
+// askerNamed returns the asker with that name. When it adds one, it forgets those that have no job, no claim and next to no load.
 func (s *Scheduler) askerNamed(now time.Time, name string) *asker {
 	if s.askers[name] == nil {
 		busy := map[*asker]bool{}
@@ -143,7 +146,7 @@ func (s *Scheduler) askerNamed(now time.Time, name string) *asker {
 			busy[j.asker] = true
 		}
 		maps.DeleteFunc(s.askers, func(_ string, a *asker) bool {
-			return !busy[a] && a.load[Urgent].read(now)+a.load[Ordinary].read(now) < 0.01
+			return !busy[a] && a.claims == 0 && a.load[Urgent].read(now)+a.load[Ordinary].read(now) < 0.01
 		})
 		s.askers[name] = &asker{}
 	}
@@ -167,9 +170,17 @@ func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
 	return a.load[Urgent].read(now) < urgentFraction && queued < startBacklog
 }
 
+// isAnyPassedOver reports whether an ordinary job is past its budget and still has work to do. New light
+// jobs then queue behind it. Otherwise the light jobs of many askers together could keep the links from it for good.
+func (s *Scheduler) isAnyPassedOver(now time.Time) bool {
+	return slices.ContainsFunc(s.jobs, func(j *job) bool {
+		return j.priority == Ordinary && !j.isUpkeep() && j.cost.seconds() > 0 && now.Sub(j.arrived) > max(j.budget, defaultBudget)
+	})
+}
+
 // place gives a new job its priority, its cost and its turn.
 func (s *Scheduler) place(now time.Time, j *job) {
-	if j.isLight() && s.mayBeUrgent(now, j.asker) {
+	if j.isLight() && s.mayBeUrgent(now, j.asker) && !s.isAnyPassedOver(now) {
 		j.priority = Urgent
 	}
 	s.reserve(j)
@@ -223,15 +234,17 @@ type backlog struct {
 }
 
 func (b *backlog) add(j *job) {
-	if j.priority > Ordinary || j.isUpkeep() || j.follows() {
-		return
+	if j.priority <= Ordinary && !j.isUpkeep() && !j.follows() {
+		b.addCost(j.cost, j.slowest)
 	}
+}
+
+func (b *backlog) addCost(c cost, slowest *branch) {
 	if b.byLink == nil {
 		b.byLink = map[*branch]float64{}
 	}
-	common := j.cost.common()
-	b.all += common
-	b.byLink[j.slowest] += j.cost.seconds() - common
+	b.all += c.common()
+	b.byLink[slowest] += c.seconds() - c.common()
 }
 
 func (b *backlog) of(j *job) float64 { return b.all + b.byLink[j.slowest] }
@@ -247,60 +260,11 @@ func (s *Scheduler) backlogOf(j *job) float64 {
 	return ahead.of(j)
 }
 
-// admits reports whether a new job is expected to end within its budget. One that could start now is admitted whatever
-// it seems to cost, since only its plan can tell.
-func (s *Scheduler) admits(now time.Time, j *job) bool {
-	if s.wouldWaitForPin(j) {
-		return false
-	}
-	backlog := s.backlogOf(j)
-	if j.follows() && !j.forerunner.started {
-		backlog = s.backlogOf(j.forerunner)
-	}
-	if backlog < startBacklog && !j.follows() {
-		return true
-	}
-	inItsPlace := max(backlog+j.cost.seconds(), s.fairTime(now, j, j.due()).Seconds())
-	fits := s.duration(j, inItsPlace) <= j.budget
-	if !fits || j.haste() == 0 {
-		return fits
-	}
-	// A short wait passes its asker's other jobs, but only if it would also have been admitted behind them.
-	withoutHaste := s.fairTime(now, j, j.due().Add(j.haste())).Seconds()
-	return s.duration(j, withoutHaste) <= defaultBudget
-}
-
-// duration returns how long some seconds of work like j's will really take. Costs are at
-// the share, but links that have been idle send their first burst at their full rate.
-func (s *Scheduler) duration(j *job, work float64) time.Duration {
-	if j.cost.links > max(j.cost.port, j.cost.cores) {
-		work -= min(work, s.burst*j.cost.breadth) * (1 - s.share)
-	}
-	return seconds(work)
-}
-
-// wouldWaitForPin reports whether j has a long wait, and its asker already has its part of the pins for such jobs.
-func (s *Scheduler) wouldWaitForPin(j *job) bool {
-	free, own := lastingPins, 0
-	for _, other := range s.jobs {
-		if other.isLasting() {
-			free--
-			if other.asker == j.asker {
-				own++
-			}
-		}
-	}
-	return j.isLasting() && !mayTakePin(own, free)
-}
-
-// mayTakePin lets one asker hold three times as many pins of a kind as it leaves free.
-func mayTakePin(held, free int) bool { return held < 3*free }
-
-// isLasting reports whether the job may hold its pins for longer than another can wait for one.
-func (j *job) isLasting() bool { return !j.isUpkeep() && j.budget > defaultBudget }
-
-// lastTurn is when a job starts whatever its backlog, and a round whatever the memory. A short wait does not bring that forward.
+// lastTurn is when a round starts whatever the memory. A short wait does not bring that forward.
 func (j *job) lastTurn() time.Time { return later(j.deadline, j.arrived.Add(defaultBudget)) }
+
+// lastStart is when a job starts whatever its backlog. That slows the jobs that are under way, so it comes as late as it can.
+func (j *job) lastStart() time.Time { return j.lastMoment().Add(-j.leastRound()) }
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
 func (s *Scheduler) startJobs(now time.Time) {
@@ -309,30 +273,25 @@ func (s *Scheduler) startJobs(now time.Time) {
 	} else if !s.gathered.IsZero() {
 		s.gathered, s.reordered = time.Time{}, true
 	}
-	if !s.reordered {
+	if !s.reordered && (s.nextLastStart.IsZero() || now.Before(s.nextLastStart)) {
 		return
 	}
-	s.reordered = false
+	s.reordered, s.nextLastStart = false, time.Time{}
 	slices.SortStableFunc(s.jobs, (*job).compare)
-	freePins, pins := mostPins, map[*asker]int{}
-	pin := func(j *job) {
-		freePins--
-		if !j.isLasting() {
-			pins[j.asker]++
-		}
-	}
-	for _, j := range s.jobs {
-		if j.started && !j.isUpkeep() {
-			pin(j)
-		}
-	}
 	var ahead backlog
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
-		near := ahead.of(j) < startBacklog && !j.follows() || !now.Before(j.lastTurn())
-		if !j.started && near && mayTakePin(pins[j.asker], freePins) && !(gathering && j.isLight()) {
+		near := ahead.of(j) < startBacklog && !j.follows()
+		switch {
+		case j.started || gathering && j.isLight():
+		case !near && now.Before(j.lastStart()):
+			s.nextLastStart = earlier(cmp.Or(s.nextLastStart, j.lastStart()), j.lastStart())
+		case !near && j.onApproval:
+			s.answer(j, nil, ErrBusy)
+			s.drop(now, j)
+		default:
+			j.ahead = ahead.of(j)
 			s.startQuestions(now, j)
-			pin(j)
 			if j.isLight() {
 				called += len(j.members)
 			}

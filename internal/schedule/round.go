@@ -77,7 +77,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		r.awaited[member] = true
 		r.unsent = append(r.unsent, member)
 		takes[member] = l.Seconds(read.Down, read.Up)
-		r.links[member] = linkSeconds(l, read.Down, read.Up)
+		r.links[member] = s.linkCost(b, read.Down, read.Up)
 		expected.port += s.Port.seconds(read.Down, read.Up)
 		if p := (part{r, member, read}); p.mayShare() {
 			b.sharing = append(b.sharing, p)
@@ -142,7 +142,7 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	if got.Absence == nil {
 		// Reads that share a call share its headers.
 		n := float64(len(c.parts))
-		r.links[p.member] = linkSeconds(s.usualLink(c.branch), n*p.read.Down, n*float64(c.paged+got.Bytes)) / n
+		r.links[p.member] = s.linkCost(c.branch, n*p.read.Down, n*float64(c.paged+got.Bytes)) / n
 	}
 	s.settle(now, r, p.member, got.Absence)
 }

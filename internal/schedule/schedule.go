@@ -11,7 +11,7 @@
 // The files follow a question through:
 //
 //   - question.go gives it a job (job.go), or finds one that it can share.
-//   - queue.go admits the job and orders it among the others, by its cost (cost.go).
+//   - admission.go admits the job, and queue.go orders it among the others, by its cost (cost.go).
 //   - task.go has package plan lay out its next round, on a core of the caller's.
 //   - round.go starts that round if there is memory for it (memory.go). A round is one read
 //     for each of some branches. Reads travel in calls (calls.go), which leave as the port allows (port.go).
@@ -75,7 +75,8 @@ type Question struct {
 	Asker string
 	// Tag names the question in Underway.
 	Tag string
-	// Admitted means that it is too late to refuse it. The caller sets it for one that has already waited.
+	// Admitted means that it has already waited, so it is not refused for what it seems to cost. It still
+	// gets ErrBusy if there is no pin for it, or if its turn has not come by the last time at which it could start.
 	Admitted bool
 
 	arrived time.Time
@@ -143,6 +144,7 @@ func New(config Config) *Scheduler {
 	s.numbers = map[string]int{}
 	s.all = map[viewKey]*view{}
 	s.askers = map[string]*asker{}
+	s.claims = map[claimKey]*claim{}
 	s.prices = map[kind]price{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {

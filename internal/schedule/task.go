@@ -102,6 +102,9 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		}
 		if len(j.questions) > 0 {
 			s.learnPrice(j)
+			s.learnDrag(now, j)
+		} else if j.warms {
+			s.learnFromWarming(j)
 		}
 		j.finish(now)
 		s.drop(now, j)

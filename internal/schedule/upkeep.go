@@ -54,6 +54,9 @@ type counter struct {
 	// outlined has when each was last asked for a full outline. Its listing has one if it was surveyed then.
 	outlined []time.Time
 
+	// warmingBytes is what a row of its standing view took of a slow link, when that was last warmed.
+	warmingBytes float64
+
 	tag uint32
 	// watcher belongs to the watch under way, which changes it while the Scheduler runs.
 	watcher      *plan.Watcher
@@ -75,6 +78,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.upkeepSeconds = min(s.upkeepSeconds+upkeepFraction*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
 	s.next = now.Add(upkeepEvery)
 	s.endLingering(now)
+	s.countClaims(now)
 	if s.config.NoUpkeep || len(s.roster) == 0 {
 		return
 	}

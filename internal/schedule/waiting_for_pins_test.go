@@ -4,17 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A script asks for the leaders of each directory at each branch, all at once. No link has much to do, so only the pins are scarce.
 // A question that cannot be answered within its budget is refused at once, and none takes over 70 s.
 func TestQuestionsThatMustWaitForPinsAreRefusedOrAnsweredInTime(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 70) {
-		return
-	}
 	w := newWorld(Config{NoUpkeep: true, Cores: 64})
 	for range 100 {
 		w.add(600*time.Millisecond, 2000, "west", 30)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
@@ -16,9 +15,6 @@ import (
 // Sixty-four operators each ask a first-time question at one moment, and nothing fails. Each question would be exact alone.
 // A question may be refused, or answered late. But only evidence may drop a branch, however long our own traffic holds it up.
 func TestABurstOfQuestionsMakesNoHealthyBranchLate(t *testing.T) {
-	if knownbug.Open(t, 77) {
-		return
-	}
 	for _, test := range []struct {
 		name, shape string
 		held        bool

@@ -1,0 +1,229 @@
+package schedule
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A question can be refused only as it arrives. So it is admitted only if it is sure of a pin, and is expected to end in time.
+//
+// Costs are estimates, and leave out the branches' processors and the jobs that will pass. So
+// admission multiplies them by the drag: how much longer jobs have lately taken than their costs said.
+//
+// A question that is refused and asked again has a claim. Questions that came later leave room for it, so it is admitted in the end.
+const (
+	// mostPins is how many jobs may be in the queue. Each will hold a pin at each of its branches.
+	mostPins = wire.MaxPins - mostUpkeepJobs
+	// Jobs with a long wait may hold lastingPins of those.
+	lastingPins = mostPins * 7 / 8
+
+	// Each job moves the drag by one of these parts of the difference. It is safer to refuse too many than too few.
+	dragRise, dragFall = 0.5, 0.125
+	// tripsTime is what a job's round trips take, in seconds. That is in no cost.
+	tripsTime = mostRounds * longestTrip
+
+	// A claim counts once its question has been refused for claimAfter. It is forgotten after claimLife without asking.
+	claimAfter, claimLife = 5 * time.Second, 150 * time.Second
+	// For claimPause after each asking, not even a job that could start at once may take its room.
+	claimPause = 3 * time.Second
+	// The claims of one asker and of all are bounded.
+	mostOwnClaims, mostClaims = 256, 4096
+)
+
+type admission struct {
+	// dragExcess is the drag less 1.
+	dragExcess float64
+	// dragAt is when that was last measured.
+	dragAt time.Time
+	claims map[claimKey]*claim
+	// lastClaim is when the newest began.
+	lastClaim time.Time
+}
+
+type claimKey struct {
+	asker    *asker
+	question xxh3.Uint128
+}
+
+// A claim is a question that has been refused ever since some time.
+type claim struct {
+	// It was last asked at last, and keeps its room until lapses, by when it should have been asked again.
+	since, last, lapses time.Time
+	// forPin means that it lacked a pin. Otherwise it lacked the time for its cost.
+	forPin  bool
+	cost    cost
+	slowest *branch
+}
+
+// claimKeyOf leaves out the edges of a window, which may move from one asking to the next.
+func claimKeyOf(j *job) claimKey {
+	q, keys := j.questions[0], j.selection
+	keys.Since, keys.Until = 0, 0
+	text := fmt.Sprintf("%#v %d %d %q %d %t %t ", keys, j.k, j.also, q.Key, q.Wait, q.Cold, q.TPUT)
+	return claimKey{j.asker, xxh3.HashString128(text + j.where)}
+}
+
+// A precedence is what the older claims demand of a new job.
+type precedence struct {
+	// time has all their costs, and pressing those of the ones that have just been asked.
+	time, pressing backlog
+	// pins counts those that lack a pin, and ownPins those among them of the job's asker.
+	pins, ownPins int
+}
+
+// precedenceOver adds up the claims that are older than a job's own. Of each other asker only
+// the oldest counts, so that an asker gains nothing over the others by asking many questions.
+func (s *Scheduler) precedenceOver(now time.Time, j *job, since time.Time) (p precedence) {
+	add := func(c *claim) {
+		if c.forPin {
+			p.pins++
+			return
+		}
+		p.time.addCost(c.cost, c.slowest)
+		if now.Sub(c.last) < claimPause {
+			p.pressing.addCost(c.cost, c.slowest)
+		}
+	}
+	oldest := map[*asker]*claim{}
+	for key, c := range s.claims {
+		switch other := oldest[key.asker]; {
+		case !c.since.Before(since) || c.last.Sub(c.since) < claimAfter || now.After(c.lapses):
+		case key.asker == j.asker:
+			add(c)
+		case other == nil || c.since.Before(other.since):
+			oldest[key.asker] = c
+		}
+	}
+	p.ownPins = p.pins
+	for _, c := range oldest {
+		add(c)
+	}
+	return p
+}
+
+// admit reports whether a new job may join the queue. If not, it notes the claim.
+func (s *Scheduler) admit(now time.Time, j *job) bool {
+	key := claimKeyOf(j)
+	c := s.claims[key]
+	if c == nil || now.Sub(c.last) > claimLife {
+		// No two claims have one age, or neither would leave room for the other.
+		s.lastClaim = later(now, s.lastClaim.Add(1))
+		c = &claim{since: s.lastClaim, last: now}
+	}
+	older := s.precedenceOver(now, j, c.since)
+	hasPin := s.hasPinFor(j, older)
+	hasTime := hasPin && s.hasTimeFor(now, j, older, now.Sub(c.since) >= claimAfter)
+	j.onApproval = hasPin && !hasTime && j.questions[0].Admitted
+	if hasTime || j.onApproval {
+		delete(s.claims, key)
+		return true
+	}
+	c.last, c.lapses = now, now.Add(claimPause+2*now.Sub(c.last))
+	c.forPin, c.cost, c.slowest = !hasPin, j.cost, j.slowest
+	if s.claims[key] != nil || j.asker.claims < mostOwnClaims && len(s.claims) < mostClaims {
+		if s.claims[key] == nil {
+			j.asker.claims++
+		}
+		s.claims[key] = c
+	}
+	return false
+}
+
+// countClaims forgets the claims that nobody asks any more, and counts each asker's.
+func (s *Scheduler) countClaims(now time.Time) {
+	for _, a := range s.askers {
+		a.claims = 0
+	}
+	maps.DeleteFunc(s.claims, func(_ claimKey, c *claim) bool { return now.Sub(c.last) > claimLife })
+	for key := range s.claims {
+		key.asker.claims++
+	}
+}
+
+// hasTimeFor reports whether a new job is expected to end within its budget, behind the older claims. One that could
+// start now is admitted whatever it seems to cost, since only its plan can tell.
+func (s *Scheduler) hasTimeFor(now time.Time, j *job, older precedence, hasClaim bool) bool {
+	backlog := s.backlogOf(j)
+	if j.follows() && !j.forerunner.started {
+		backlog = s.backlogOf(j.forerunner)
+	}
+	switch {
+	case hasClaim && older.time.of(j) == 0 && backlog < 2*startBacklog:
+		// The jobs that can start at once take no more than this, so the oldest claim cannot be kept out by them.
+		return true
+	case j.follows():
+	case backlog < startBacklog && (j.priority == Urgent || backlog+older.pressing.of(j) < startBacklog):
+		return true
+	}
+	inItsPlace := backlog + older.time.of(j) + j.cost.seconds()
+	if hasClaim {
+		return s.duration(now, j, inItsPlace) <= j.budget
+	}
+	fits := s.duration(now, j, max(inItsPlace, s.fairTime(now, j, j.due()).Seconds())) <= j.budget
+	if !fits || j.haste() == 0 {
+		return fits
+	}
+	// A short wait passes its asker's other jobs, but only if it would also have been admitted behind them.
+	withoutHaste := s.fairTime(now, j, j.due().Add(j.haste())).Seconds()
+	return s.duration(now, j, withoutHaste) <= defaultBudget
+}
+
+// duration returns how long some seconds of work like j's will really take. Costs are at
+// the share, but links that have been idle send their first burst at their full rate.
+func (s *Scheduler) duration(now time.Time, j *job, work float64) time.Duration {
+	work *= s.drag(now)
+	if j.cost.links > max(j.cost.port, j.cost.cores) {
+		work -= min(work, s.burst*j.cost.breadth) * (1 - s.share)
+	}
+	return seconds(work)
+}
+
+// drag is at least 1, and returns to that while nothing is measured.
+func (s *Scheduler) drag(now time.Time) float64 {
+	return 1 + s.dragExcess*math.Exp2(-now.Sub(s.dragAt).Seconds()/(3*loadHalfLife.Seconds()))
+}
+
+// learnDrag holds the time that a job has taken against its cost, and that of the work which started beside it. A job
+// that has waited for a branch which never answered, or while the coordinator stood still, says nothing of the queue.
+func (s *Scheduler) learnDrag(now time.Time, j *job) {
+	if j.priority > Ordinary || j.missing > 0 && (!j.waitUntil.IsZero() || !j.heldUp) || s.resumed.After(j.start) {
+		return
+	}
+	expected := max(startBacklog, j.ahead) + j.spent.seconds() + tripsTime
+	drag, seen, gain := s.drag(now), max(1, now.Sub(j.start).Seconds()/expected), dragFall
+	if seen > drag {
+		gain = dragRise
+	}
+	s.dragExcess, s.dragAt = drag-1+gain*j.spent.breadth*(seen-drag), now
+}
+
+// hasPinFor reports whether a pin is free for a new job, and its asker may have it. Pins that are held for long are counted apart too.
+func (s *Scheduler) hasPinFor(j *job, older precedence) bool {
+	free, freeLasting, own := mostPins-older.pins, lastingPins-older.pins, older.ownPins
+	for _, other := range s.jobs {
+		if other.isUpkeep() {
+			continue
+		}
+		free--
+		if other.isLasting() {
+			freeLasting--
+		}
+		if other.asker == j.asker && other.isLasting() == j.isLasting() {
+			own++
+		}
+	}
+	if j.isLasting() {
+		free = min(free, freeLasting)
+	}
+	// One asker may hold three times as many as it leaves free.
+	return own < 3*free
+}
+
+// isLasting reports whether the job may hold its pins for longer than most.
+func (j *job) isLasting() bool { return !j.isUpkeep() && j.budget > defaultBudget }
