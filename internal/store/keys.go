@@ -184,7 +184,7 @@ func (all keyReaders) learn(r *rows, home uint8) (err error) {
 }
 
 // readKeysOnce gives the keys that have a prefix to those of some readers that are not done.
-func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders) error {
+func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders, failure func() error) error {
 	s := p.store
 	check := func() { readers = slices.DeleteFunc(readers, func(reader keyReader) bool { return *reader.done() }) }
 	if err := p.read(check); err != nil || len(readers) == 0 {
@@ -192,7 +192,8 @@ func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders) error {
 	}
 	s.keysTurn.Lock()
 	defer s.keysTurn.Unlock()
-	if err := p.read(check); err != nil || len(readers) == 0 {
+	// The table may have been abandoned while it waited for its turn.
+	if err := cmp.Or(failure(), p.read(check)); err != nil || len(readers) == 0 {
 		return err
 	}
 	s.evict()

@@ -91,6 +91,9 @@ func (t *Table) Close() {
 	t.tally = nil
 }
 
+// Abandon makes the table fail, so that it starts no more work. Other methods may be running, and it must still be closed.
+func (t *Table) Abandon() { t.ok(ErrSnapshotLost) }
+
 // release lets go of the table's tally. The caller holds Store.mu.
 func (t *Table) release() {
 	p := t.snapshot
@@ -134,7 +137,7 @@ func (t *Table) ready() bool {
 // load finds the table's slots. If other selections have filled its tree of directories, it moves to a new tree.
 func (t *Table) load() (err error) {
 	for p := t.snapshot; t.tally != nil && err == nil; {
-		err = cmp.Or(t.tally.filter.load(p), t.tally.readKeys(p))
+		err = cmp.Or(t.tally.filter.load(p), t.tally.readKeys(p, t.Err))
 		if !errors.Is(err, errTreeFull) {
 			break
 		}

@@ -86,7 +86,7 @@ func (t *tally) unlock() {
 
 // readKeys reads the keys that the tally's sieve and reach still need. A reach that is not ready always has the
 // tally's own prefix, so one pass serves both.
-func (t *tally) readKeys(p *Snapshot) error {
+func (t *tally) readKeys(p *Snapshot, failure func() error) error {
 	var readers keyReaders
 	if t.sieve != nil {
 		readers = append(readers, &sifting{sieve: t.sieve})
@@ -94,7 +94,7 @@ func (t *tally) readKeys(p *Snapshot) error {
 	if t.tree != nil {
 		readers = append(readers, &deepening{tree: t.tree, reach: t.reach})
 	}
-	return p.readKeysOnce(t.keys.prefix, readers)
+	return p.readKeysOnce(t.keys.prefix, readers, failure)
 }
 
 // isItem reports whether a slot is selected and in no group. The caller holds Store.mu.
