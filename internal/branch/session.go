@@ -60,7 +60,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	r.heard, r.clocks = s.node.hearTime(request)
 	var err error
 	if reads := request.GetReads(); reads != nil {
-		err = s.serveReads(r, reads)
+		err = s.serveReads(ctx, r, reads)
 	} else {
 		err = s.serveFresh(r, request)
 	}
@@ -103,7 +103,7 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 }
 
 // serveReads serves one round of each of some questions, all from one snapshot.
-func (s *session) serveReads(r *replier, reads *wire.Reads) error {
+func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads) error {
 	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && (!reads.Take || slices.ContainsFunc(reads.Reads, isPaged)) {
 		return fmt.Errorf("it cannot serve these %d reads together", n)
 	}
@@ -123,15 +123,15 @@ func (s *session) serveReads(r *replier, reads *wire.Reads) error {
 	reply := &wire.Reply{}
 	for i, read := range reads.Reads {
 		s.node.reads.WithLabelValues(roundLabels[min(int(pins[i].rounds.Add(1)), len(roundLabels))-1]).Inc()
-		err := s.read(pins[i], read, func(part *wire.Part) error {
+		err := s.read(ctx, pins[i], read, func(part *wire.Part) error {
 			if part.Tell.More {
 				return r.send(&wire.Reply{Parts: []*wire.Part{part}})
 			}
 			reply.Parts = append(reply.Parts, part)
 			return nil
 		})
-		if r.broken {
-			return err
+		if r.broken || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
 		} else if err != nil {
 			reply.Parts = append(reply.Parts, &wire.Part{Refusal: s.node.refusal(err)})
 		}
@@ -145,7 +145,7 @@ func (s *session) serveReads(r *replier, reads *wire.Reads) error {
 func isPaged(read *wire.Read) bool { return read.Ask.GetPaged() }
 
 // read calls send with each page of the reply to one read.
-func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) error {
+func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*wire.Part) error) error {
 	selection := read.Selection.Item()
 	table, err := p.Select(selection)
 	if err != nil {
@@ -163,6 +163,12 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		defer t.Close()
 		tables, also = append(tables, t), append(also, t)
 	}
+	// Work for a call that has been cancelled would hold up the calls that are still wanted.
+	defer context.AfterFunc(ctx, func() {
+		for _, t := range tables {
+			t.Abandon()
+		}
+	})()
 	failure := func() (err error) {
 		for _, t := range tables {
 			err = cmp.Or(err, t.Err())
