@@ -37,6 +37,24 @@ type question struct {
 	sources []string
 }
 
+// attended wraps a route whose requests and answers count against the coordinator's memory, until they have been read.
+func (n *Node) attended(handler httpapi.Handler) httpapi.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		hangUp := func() {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now()) // if it fails, the connection has gone already
+			cancel()
+		}
+		ctx, done, err := n.engine.Attend(ctx, n.http.Asker(r), len(r.RequestURI), hangUp)
+		if err != nil {
+			return explain(err)
+		}
+		defer done()
+		return explain(handler(w, r.WithContext(ctx)))
+	}
+}
+
 func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 	q, err := n.readTop(httpapi.ParseQuery(r))
 	if err != nil {
@@ -57,7 +75,8 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (n *Node) readTop(query *httpapi.Query) (*question, error) {
-	counter, k, prefix := n.readCounter(query), query.Uint("k", defaultK, 1, plan.MaxK), query.Text("prefix")
+	// A view keeps the prefix and the filter, which must not keep the whole request alive.
+	counter, k, prefix := n.readCounter(query), query.Uint("k", defaultK, 1, plan.MaxK), strings.Clone(query.Text("prefix"))
 	q := n.readScope(query)
 	q.K, q.Selection.Counter, q.Selection.Prefix = int(k), counter, prefix
 	q.MaxAge, q.Explain, q.Tag = query.Duration("max_age", longestMaxAge), query.Bool("explain"), query.Text("tag")
@@ -83,7 +102,8 @@ func readFilter(query *httpapi.Query) item.Filter {
 	if err != nil {
 		query.Failf("%v", err)
 	}
-	return filter
+	clone := func(t item.Texts) item.Texts { return item.Texts(strings.Clone(string(t))) }
+	return item.Filter{Contains: clone(filter.Contains), Exclude: clone(filter.Exclude), Suffix: clone(filter.Suffix)}
 }
 
 // top has the engine answer a question, and adds what the answer's batches have really counted.
@@ -172,7 +192,7 @@ func explain(err error) error {
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, schedule.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)
-	case errors.Is(err, engine.ErrStopping):
+	case errors.Is(err, engine.ErrStopping), errors.Is(err, engine.ErrUnread):
 		return httpapi.Laterf(http.StatusServiceUnavailable, "%v: ask another, or this one in a moment", err)
 	}
 	return err

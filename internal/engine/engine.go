@@ -1,5 +1,6 @@
 // Package engine carries out over a live fleet what package schedule decides. It
-// has the clock, the goroutines, the calls and the files, and makes no decisions.
+// has the clock, the goroutines, the calls and the files, and decides nothing
+// but when there is room to word an answer (outbox.go).
 package engine
 
 import (
@@ -72,6 +73,7 @@ type Engine struct {
 
 	observer observer
 	callQueues
+	outbox *outbox
 
 	// mu guards the rest. Nothing slow is done under it.
 	mu        sync.Mutex
@@ -95,12 +97,13 @@ func New(config Config) (*Engine, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
-		askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
+		outbox: newOutbox(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
 		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress,
 	})
+	e.outbox.setLimit(e.scheduler.OutboxLimit())
 	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {
 		e.locked(func(time.Time) { usage = e.scheduler.Usage() })
 		return usage
@@ -250,6 +253,9 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 	}
 	terms := q.Terms(arrived)
 	outcome, err := e.ask(ctx, q)
+	if err == nil {
+		err = reserveRanking(ctx, q, outcome)
+	}
 	var a answer.Ranking
 	if err == nil {
 		a, err = outcome.Rank(terms, e.config.Counters)
@@ -270,6 +276,11 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 func (e *Engine) Item(ctx context.Context, q *schedule.Question) (*client.ItemAnswer, error) {
 	terms := q.Terms(time.Now())
 	outcome, err := e.ask(ctx, q)
+	if err == nil {
+		// Each branch has a snapshot, and may be a holder of each counter.
+		bytes := 2 * snapshotBytes * len(outcome.Lookups)
+		err = reserve(ctx, bytes, outcome, bytes)
+	}
 	if err != nil {
 		return nil, err
 	}

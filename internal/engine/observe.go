@@ -88,6 +88,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	e.locked(func(time.Time) {
 		e.members = members.All
 		e.scheduler.Observe(f)
+		e.outbox.setLimit(e.scheduler.OutboxLimit())
 	})
 }
 

@@ -72,7 +72,10 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	if v := j.view; v != nil {
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
 		if v.recent == nil || v.recent.Start.Before(o.Start) {
-			v.recent, v.recentEra = o, j.era
+			v.recent, v.recentEra, v.recentKeyBytes = o, j.era, 0
+			for _, row := range o.Verdict.Rows() {
+				v.recentKeyBytes += len(row.Key)
+			}
 		}
 	}
 	s.answer(j, o, nil)

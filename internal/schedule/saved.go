@@ -173,15 +173,15 @@ type Hint struct {
 	Asked   int64
 }
 
-// mostHints is how many views a coordinator tells the others of.
-const mostHints = 256
+// mostHints is how many views a coordinator tells the others of. Hints are kept for an hour, so one with a long key is not worth its memory.
+const mostHints, mostHintBytes = 256, 4 << 10
 
 // ExchangeHints takes the hints that coordinators have shared, and returns those of this one that are new, by a name for each.
 func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint {
 	for _, h := range theirs {
 		asked := time.Unix(h.Asked, 0)
 		valid := h.View.Keys.Counter >= 0 && h.View.Keys.Counter < len(s.counters) && h.Also.Within(len(s.counters)) && h.K > 0 && h.K <= plan.MaxK && tierOf(h.K) == h.View.Tier
-		if !valid || now.Sub(asked) > viewLife || s.all[h.View] == nil && len(s.all) >= maxViews/2 {
+		if !valid || h.View.bytes() > mostHintBytes || now.Sub(asked) > viewLife || s.all[h.View] == nil && len(s.all) >= maxViews/2 {
 			continue
 		}
 		v := s.view(h.View)
@@ -199,7 +199,7 @@ func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint 
 		h := Hint{View: v.key, Also: v.also, K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix()}
 		// A hint names a window by its age, which for one that stands still is soon another's.
 		lasting := v.slides || v.key.Since.Unit != window.Step(s.hour())
-		if v.asks > 0 && lasting && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
+		if v.asks > 0 && lasting && v.key.bytes() <= mostHintBytes && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
 			ours[v.key.name()], v.shared = h, h
 		}
 	}

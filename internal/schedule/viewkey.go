@@ -22,6 +22,12 @@ type viewKey struct {
 	Tier  int
 }
 
+// bytes is the memory of the key's texts, which the asker chooses. The view's newest outcome may hold a second copy of the selection's.
+func (key viewKey) bytes() int {
+	f := key.Keys.Filter
+	return len(key.Where) + 2*(len(key.Keys.Prefix)+len(f.Contains)+len(f.Exclude)+len(f.Suffix))
+}
+
 // tiers keeps views for very different k apart, so that one question for
 // thousands of items does not lengthen every later question for ten.
 var tiers = []int{150, 1500, plan.MaxK}

@@ -47,6 +47,8 @@ type view struct {
 	// recent is the newest outcome, for max_age.
 	recent    *answer.Outcome
 	recentEra int
+	// recentKeyBytes is the length of its keys, which the guess need not have.
+	recentKeyBytes int
 	// bytes is its memory as of the end of its last job.
 	bytes int
 
@@ -82,7 +84,7 @@ type views struct {
 
 func (s *Scheduler) view(key viewKey) *view {
 	if s.all[key] == nil {
-		s.all[key] = &view{key: key, tag: s.newTag(), selection: key.Keys}
+		s.all[key] = &view{key: key, tag: s.newTag(), selection: key.Keys, bytes: key.bytes()}
 	}
 	return s.all[key]
 }
@@ -316,14 +318,14 @@ func (v *view) learn(j *job, from, guess *plan.Guess) {
 }
 
 func (v *view) measure() {
-	v.bytes = 1<<10 + 24*cap(v.reports)
+	v.bytes = 1<<10 + 24*cap(v.reports) + v.key.bytes()
 	for _, r := range v.reports {
 		if r.Report != nil {
 			v.bytes += r.Bytes()
 		}
 	}
 	if v.recent != nil {
-		v.bytes += v.recent.Bytes()
+		v.bytes += v.recent.Bytes() + v.recentKeyBytes
 	}
 	if v.guess != nil {
 		v.bytes += v.guess.Bytes()

@@ -1,0 +1,204 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// The scheduler counts the memory of a question's job. The outbox counts the rest: the question's text, from its arrival,
+// and its answer, until the asker has read it. An answer is worded only once there is room for it.
+const (
+	// A question's text is held several times over, and some copies are escaped.
+	textCopies = 16
+	// A text or an answer of up to smallBytes is counted, but never waits. A connection takes about as much.
+	smallBytes = 64 << 10
+	// An answer waits roomPatience for room. Meanwhile an asker that holds more, and has been reading for slowReader, is hung up on.
+	roomPatience, slowReader = 5 * time.Second, 2 * time.Second
+	// rowBytes and snapshotBytes are what those take in an answer, as values and then as JSON, without a row's key.
+	rowBytes, snapshotBytes = 400, 400
+)
+
+// ErrUnread means that an answer was dropped for lack of memory.
+var ErrUnread = errors.New("answers that have not been read yet fill the coordinator's memory")
+
+type outbox struct {
+	mu           sync.Mutex
+	limit, bytes int
+	byAsker      map[string]int
+	// large has the visits that hold more than smallBytes of answers, and waiting those that wait for room.
+	large, waiting map[*visit]bool
+	// freed is closed and replaced when a large one ends.
+	freed chan struct{}
+}
+
+func newOutbox() *outbox {
+	return &outbox{byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, freed: make(chan struct{})}
+}
+
+func (o *outbox) setLimit(limit int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.limit = limit
+}
+
+// A visit is one request, which may put several questions. Its outbox's mu guards it.
+type visit struct {
+	outbox *outbox
+	asker  string
+	hangUp func()
+	// It holds bytes, of which answers are for those. It began to wait, or became large, at since.
+	bytes, answers int
+	since          time.Time
+	// While it waits it keeps an outcome alive, which takes keeps bytes.
+	outcome *answer.Outcome
+	keeps   int
+}
+
+type visitKey struct{}
+
+// Attend counts a request of so many bytes against its asker until done is called, and likewise the answers to the questions that are
+// asked under the returned context. hangUp must make the writing of the reply fail. The error is schedule.ErrBusy.
+func (e *Engine) Attend(ctx context.Context, asker string, bytes int, hangUp func()) (_ context.Context, done func(), err error) {
+	o, bytes := e.outbox, textCopies*bytes
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	// An asker may hold as much as it leaves free.
+	if bytes > smallBytes && o.byAsker[asker]+bytes > o.limit-o.bytes {
+		return nil, nil, schedule.ErrBusy
+	}
+	for other := range o.waiting {
+		if other.asker == asker && time.Since(other.since) > slowReader {
+			return nil, nil, schedule.ErrBusy
+		}
+	}
+	v := &visit{outbox: o, asker: asker, hangUp: hangUp}
+	v.add(bytes)
+	return context.WithValue(ctx, visitKey{}, v), v.end, nil
+}
+
+func (v *visit) add(bytes int) {
+	o := v.outbox
+	v.bytes, o.bytes = v.bytes+bytes, o.bytes+bytes
+	o.byAsker[v.asker] += bytes
+	if o.byAsker[v.asker] == 0 {
+		delete(o.byAsker, v.asker)
+	}
+}
+
+func (v *visit) end() {
+	o := v.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	v.add(-v.bytes)
+	if o.large[v] {
+		delete(o.large, v)
+		close(o.freed)
+		o.freed = make(chan struct{})
+	}
+}
+
+// Reserve waits until there is room to write an answer that the coordinator has kept.
+func (a *Answer) Reserve(ctx context.Context) error {
+	bytes := snapshotBytes * a.Branches
+	for _, it := range a.Items {
+		bytes += rowBytes*(1+len(it.Also)) + jsonBytes(it.Key)
+	}
+	return reserve(ctx, bytes, nil, 0)
+}
+
+// reserveRanking waits until there is room for the answer to a question for the top k.
+func reserveRanking(ctx context.Context, q *schedule.Question, outcome *answer.Outcome) error {
+	bytes, keeps := snapshotBytes*len(outcome.Verdict.Parts()), outcome.Bytes()
+	for i, row := range outcome.Verdict.Rows() {
+		keeps += len(row.Key)
+		if i < q.K {
+			bytes += rowBytes*(1+q.Also.Len()) + len(row.Key) + jsonBytes(row.Key)
+		}
+	}
+	return reserve(ctx, bytes, outcome, keeps)
+}
+
+// jsonBytes bounds the length of a key in JSON.
+func jsonBytes(key string) int {
+	bytes := len(key)
+	for _, r := range key {
+		switch r {
+		case '"', '\\', '<', '>', '&', '\u2028', '\u2029':
+			bytes += len(`\u0000`) - 1
+		}
+	}
+	return bytes
+}
+
+// reserve waits until the context's visit, if it has one, can hold so many more bytes of answers.
+func reserve(ctx context.Context, bytes int, outcome *answer.Outcome, keeps int) error {
+	v, _ := ctx.Value(visitKey{}).(*visit)
+	if v == nil {
+		return nil
+	}
+	o, began := v.outbox, time.Now()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	defer delete(o.waiting, v)
+	// One that holds much already must not wait, since others may be waiting for it. One alone may take any amount.
+	for v.answers+bytes > smallBytes && !o.large[v] && len(o.large) > 0 && o.bytes+bytes > o.limit {
+		if !o.waiting[v] {
+			v.since, v.outcome, v.keeps, o.waiting[v] = began, outcome, keeps, true
+			if o.keptByWaiting() > o.limit {
+				return ErrUnread
+			}
+		}
+		if time.Since(began) > roomPatience {
+			return ErrUnread
+		}
+		o.hangUpFor(v)
+		freed := o.freed
+		o.mu.Unlock()
+		select {
+		case <-freed:
+		case <-ctx.Done():
+		case <-time.After(slowReader / 8):
+		}
+		o.mu.Lock()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	v.add(bytes)
+	v.answers += bytes
+	if v.answers > smallBytes && !o.large[v] {
+		v.since, o.large[v] = time.Now(), true
+	}
+	return nil
+}
+
+// keptByWaiting returns the memory of the outcomes that wait for room. Many may wait with the same one.
+func (o *outbox) keptByWaiting() (bytes int) {
+	seen := map[*answer.Outcome]bool{}
+	for v := range o.waiting {
+		if !seen[v.outcome] {
+			seen[v.outcome], bytes = true, bytes+v.keeps
+		}
+	}
+	return bytes
+}
+
+// hangUpFor ends the oldest slow reader of the asker that holds most, if that is more than the waiting visit's asker holds.
+func (o *outbox) hangUpFor(waiting *visit) {
+	var worst *visit
+	most := o.byAsker[waiting.asker]
+	for v := range o.large {
+		held := o.byAsker[v.asker]
+		if time.Since(v.since) > slowReader && (held > most || worst != nil && held == most && v.since.Before(worst.since)) {
+			worst, most = v, held
+		}
+	}
+	if worst != nil {
+		worst.hangUp()
+	}
+}
