@@ -18,7 +18,7 @@ import (
 const (
 	probePatience    = 100 * time.Millisecond
 	questionPatience = 15 * time.Second
-	// mostHeld questions may wait for that. It is too late to refuse them afterwards, so any more are refused at once.
+	// mostHeld questions may wait for that. It is too late for a 429 afterwards, so any more get that at once.
 	mostHeld = 64
 )
 
@@ -28,11 +28,11 @@ func (n *Node) addRoutes() {
 	s.Mount("GET /{$}", httpapi.Public, console.Handler())
 	s.Mount("GET /static/", httpapi.Public, console.Handler())
 
-	s.Handle("GET /v1/top", httpapi.Ask, n.serveTop)
-	s.Handle("GET /v1/item", httpapi.Ask, n.serveItem)
-	s.Handle("GET /v1/history", httpapi.Ask, n.serveHistory)
+	s.Handle("GET /v1/top", httpapi.Ask, n.attended(n.serveTop))
+	s.Handle("GET /v1/item", httpapi.Ask, n.attended(n.serveItem))
+	s.Handle("GET /v1/history", httpapi.Ask, n.attended(n.serveHistory))
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
-	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.plain(n.serveStandingAnswer))
+	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
 	s.Mount("GET /metrics/standing", httpapi.Ask, n.standingMetrics())
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.serveFleet))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.serveBranches))
@@ -97,7 +97,7 @@ func (n *Node) awaited() <-chan struct{} {
 	return nil
 }
 
-// holdUntilReady makes a question wait until the coordinator is ready. A question that has waited skips admission.
+// holdUntilReady makes a question wait until the coordinator is ready. A question that has waited is not refused for its cost.
 func (n *Node) holdUntilReady(ctx context.Context, q *schedule.Question) error {
 	if !n.caughtUp.Load() {
 		return errNotCaughtUp

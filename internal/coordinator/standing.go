@@ -168,6 +168,9 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	case state.answer == nil:
 		return httpapi.Laterf(http.StatusServiceUnavailable, "%s has no answer yet: ask again in a moment", name)
 	}
+	if err := state.answer.Reserve(r.Context()); err != nil {
+		return err
+	}
 	aged := *state.answer
 	aged.Answer = new(*state.answer.Answer)
 	aged.AgeSeconds = time.Since(state.asked).Seconds()
