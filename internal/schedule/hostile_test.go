@@ -261,8 +261,7 @@ func TestOneLinkIsNotBookedBeyondTheBudget(t *testing.T) {
 	for c := range w.open {
 		booked += linkSeconds(w.sites[0].Link, c.parts[0].read.Down, c.parts[0].read.Up)
 	}
-	// The first guess at their cost is a third of the truth.
-	if booked > 3*defaultBudget.Seconds() {
+	if booked > defaultBudget.Seconds() {
 		t.Errorf("%d jobs were admitted, and %d calls that are open take %.0f s of one link's share", len(w.jobs), len(w.open), booked)
 	}
 }

@@ -54,8 +54,8 @@ type job struct {
 	turn     time.Time
 	// reserved is its cost as it was admitted, spent what it has used, and cost what it is still expected to.
 	reserved, spent, cost cost
-	// ahead is its backlog as it started.
-	ahead float64
+	// ahead is its backlog as it started, and plannedLinks what its last planned round will take of the links.
+	ahead, plannedLinks float64
 	// onApproval means that it did not fit its budget, and is in the queue only because it had already waited.
 	onApproval bool
 	// heldUp means that some round has gone on past its deadline.

@@ -106,7 +106,6 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 }
 
 // merge has j answer the question of a new job too. If j has not started, it takes the earlier place of the two and the later wait.
-// Its last moment stays that of its first question.
 func (s *Scheduler) merge(j, new *job) {
 	if !j.started {
 		j.onApproval = j.onApproval && new.questions[0].Admitted

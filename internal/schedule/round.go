@@ -44,13 +44,41 @@ type round struct {
 
 func (r *round) describe() *client.Round { return &r.job.rounds[len(r.job.rounds)-1] }
 
-// startRounds starts each round that has been planned, if there is memory for it.
+// startRounds starts each round that has been planned, if the links and the memory have room for it.
 func (s *Scheduler) startRounds(now time.Time) {
 	for _, j := range s.jobs {
-		if j.planned != nil && s.hasMemory(now, j) {
+		if j.planned != nil && s.hasLinks(now, j) && s.hasMemory(now, j) {
 			s.startRound(now, j)
 		}
 	}
+}
+
+// priceRound raises a job's cost to what its planned round will take of the links.
+func (s *Scheduler) priceRound(j *job) {
+	links := make([]float64, len(j.members))
+	for member, read := range j.planned.Reads {
+		if read != nil {
+			links[member] = s.linkCost(j.members[member], read.Down, read.Up)
+		}
+	}
+	j.plannedLinks = slowest(links)
+	j.cost = j.cost.atLeast(cost{links: j.plannedLinks})
+}
+
+// hasLinks reports whether a planned round may go on the links. A job starts on a guess at its cost. If its first round
+// proves long, it waits rather than book the links beyond a budget, since rounds that share them would all end late.
+func (s *Scheduler) hasLinks(now time.Time, j *job) bool {
+	if len(j.rounds) > 0 || j.plannedLinks < startBacklog || j.priority > Ordinary || j.isUpkeep() || j.haste() > 0 || !now.Before(j.lastStart()) {
+		return true
+	}
+	var underWay backlog
+	for _, other := range s.jobs {
+		if other.round != nil {
+			underWay.add(other)
+		}
+	}
+	s.wakeBy(j.lastStart())
+	return underWay.of(j) < startBacklog || underWay.of(j)+j.plannedLinks <= defaultBudget.Seconds()
 }
 
 func (s *Scheduler) startRound(now time.Time, j *job) {

@@ -98,6 +98,7 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		j.planning, j.planned = false, t.rounds[i]
 		if j.planned != nil {
 			s.measureRound(j)
+			s.priceRound(j)
 			continue
 		}
 		if len(j.questions) > 0 {
