@@ -1,0 +1,21 @@
+# Bug 51: one asker took a coordinator past its memory
+
+## How it showed
+
+Three hundred questions with a very long `where`, or a hundred large answers that nobody read, took more than `--memory`.
+
+## The cause
+
+A view's size left out its key. Nothing counted a request's text, or an answer between its job and its reader.
+
+## The fix
+
+A view is charged for its key and for the keys of its newest answer, and a long key is not hinted to other coordinators. The outbox (`engine/outbox.go`) counts each request and its answer against its asker until the reply has been written. A large answer is worded only once there is room. While one waits, the slow readers of an asker that holds more are hung up on.
+
+## The test
+
+`TestQuestionsWithALongWhereStayWithinTheMemoryLimit`, `TestAnswersThatAreReadSlowlyStayWithinTheMemoryLimit` and `TestUnreadAnswersHoldUpOnlyTheirOwnAsker`.
+
+## The cost
+
+While the outbox is full, a large answer can get 503 after its work has been done, and a slow reader can lose its connection. A view whose key has over 4 KiB is not kept warm at other coordinators.
