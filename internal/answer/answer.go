@@ -62,7 +62,7 @@ type Notes struct {
 
 // Bytes is roughly the memory that the outcome of a ranking holds.
 func (o *Outcome) Bytes() int {
-	return 160*len(o.Verdict.Parts()) + 200*len(o.Reasons) + 48*o.Verdict.K()
+	return 250*len(o.Verdict.Parts()) + 200*len(o.Reasons) + 48*o.Verdict.K()
 }
 
 // ErrDefect is wrapped by the error of an outcome that does not answer its question. That takes a defect in package plan or schedule.
@@ -96,7 +96,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	a := &client.Answer{
 		Status: client.Incomplete, By: counters[q.Selection.Counter], K: q.K, Rounds: len(o.Explanation.Rounds), Items: []client.Item{},
 		Branches: len(names), RosterVersion: o.Roster.Version, Missing: o.missing(names, parts),
-		AgeSeconds: q.Arrived.Sub(oldest(parts, q.Arrived)).Seconds(), WaitNeededSeconds: math.Ceil(o.Needed),
+		AgeSeconds: q.Arrived.Sub(o.asked(q.Arrived)).Seconds(), WaitNeededSeconds: math.Ceil(o.Needed),
 	}
 	if verdict.Exact() {
 		a.Status = client.Exact
@@ -171,7 +171,7 @@ func (o *Outcome) check(q Question) error {
 	if !slices.EqualFunc(places, proven.Branches, func(place int, name string) bool { return o.Roster.Entries[place].Name == name }) {
 		return defect("its verdict is on other branches")
 	}
-	if q.isTooOld(oldest(o.Verdict.Parts(), q.Arrived)) {
+	if q.isTooOld(o.asked(q.Arrived)) {
 		return defect("its verdict is too old")
 	}
 	return nil
@@ -179,9 +179,13 @@ func (o *Outcome) check(q Question) error {
 
 func (q Question) isTooOld(asked time.Time) bool { return asked.Before(q.Arrived.Add(-q.MaxAge)) }
 
-// oldest returns when the first snapshot of a branch that is not missing was asked for, or latest if that is earlier.
-func oldest(parts []proof.Part, latest time.Time) time.Time {
-	for _, p := range parts {
+// asked returns when the branches were first asked, or latest if that is earlier. That a
+// branch is missing grows old as a snapshot does, and only the start of the pass dates it.
+func (o *Outcome) asked(latest time.Time) time.Time {
+	if !o.Start.IsZero() && o.Start.Before(latest) {
+		latest = o.Start
+	}
+	for _, p := range o.Verdict.Parts() {
 		if !p.Missing && p.Source.Asked.Before(latest) {
 			latest = p.Source.Asked
 		}
@@ -206,14 +210,26 @@ func (o *Outcome) missing(names []string, parts []proof.Part) []client.Missing {
 	return all
 }
 
-// Item answers a question with a Key. A branch is missing unless it has looked up that key, in that window, recently enough.
+// A Lookup answers a question with a Key. Named yields its snapshots with all that is known of them.
+type Lookup struct {
+	*client.ItemAnswer
+	Named Snapshots
+}
+
+// Item is Look for a caller that needs only what the asker gets.
 func (o *Outcome) Item(q Question, secret item.Secret, counters []string) (*client.ItemAnswer, error) {
+	found, err := o.Look(q, secret, counters)
+	return found.ItemAnswer, err
+}
+
+// Look answers a question with a Key. A branch is missing unless it has looked up that key, in that window, recently enough.
+func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Lookup, error) {
 	places, err := o.Roster.Select(q.Where)
 	if err != nil {
-		return nil, err
+		return Lookup{}, err
 	}
 	if len(places) != len(o.Lookups) {
-		return nil, defect("it has looked at other branches")
+		return Lookup{}, defect("it has looked at other branches")
 	}
 	a := &client.ItemAnswer{Status: client.Incomplete, Key: q.Key, Lower: map[string]client.Count{}, Holders: []client.Holder{}}
 	for _, counter := range counters {
@@ -240,11 +256,12 @@ func (o *Outcome) Item(q Question, secret item.Secret, counters []string) (*clie
 		}
 		a.Holders = append(a.Holders, holder)
 	}
-	a.Snapshots, a.Missing = o.snapshots(names, parts).byName(), o.missing(names, parts)
+	named := o.snapshots(names, parts)
+	a.Snapshots, a.Missing = named.byName(), o.missing(names, parts)
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
-	return a, nil
+	return Lookup{a, named}, nil
 }
 
 // uncounted guesses what share of all traffic the missing branches have had

@@ -68,7 +68,7 @@ var plantedBugs = []struct {
 	}},
 	{"bounds a branch by its neighbour's report", OneSnapshot, []Kind{kill, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
-		{"schedule/views.go", "bestBound(covering, b.Number,", "bestBound(covering, b.Number^1,"},
+		{"schedule/views.go", "newestBound(bounding, j.selection, b.Number,", "newestBound(bounding, j.selection, b.Number^1,"},
 	}},
 	{"keeps a branch's first report", NewestReport, []Kind{cutBoth}, []edit{
 		{"schedule/views.go", "old.Report == nil || newer", "old.Report == nil || newer && false"},
@@ -159,7 +159,7 @@ var plantedBugs = []struct {
 		{"coordinator/history.go", "answer, err := n.item(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nanswer, err := n.item(ctx, &one)\nif err == nil {\nanswer.Until = windowEnd(until)\n}"},
 	}},
 	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
-		{"coordinator/standing.go", "asked: asked.Add(", "asked: asked.Add(time.Since(asked)).Add("},
+		{"coordinator/standing.go", "asked: asked - age", "asked: n.config.Uptime().Elapsed - age"},
 	}},
 	{"rounds a scraped bound to the nearest float", Scraped, []Kind{kill}, []edit{
 		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},
