@@ -58,6 +58,7 @@ type Node struct {
 	store    *store.Store
 	losses   *losses
 	feeds    *feeds
+	witness  *witness
 	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
@@ -96,7 +97,7 @@ func Open(config Config) (_ *Node, err error) {
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
-	n.feeds, err = openFeeds(config.Dir, config.Uptime)
+	n.feeds, err = openFeeds(config.Dir, config.Now, config.Uptime)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +118,8 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
+	n.feeds.presume(n.store)
+	n.witness = openWitness(config.Dir, n.log)
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil

@@ -32,18 +32,19 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/item", httpapi.Ask, n.attended(n.serveItem))
 	s.Handle("GET /v1/history", httpapi.Ask, n.attended(n.serveHistory))
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
-	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
+	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.current(n.serveStandingAnswer)))
 	s.Mount("GET /metrics/standing", httpapi.Ask, n.standingMetrics())
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.serveFleet))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.serveBranches))
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))
-	s.Handle("GET /v1/roster", httpapi.Ask, n.plain(n.serveRoster))
+	s.Handle("GET /v1/roster", httpapi.Ask, n.current(n.serveRoster))
 
 	s.Handle("PUT /v1/roster", httpapi.Admin, n.changeRoster)
+	s.Handle("POST /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/branches/{name}/accept-loss", httpapi.Admin, n.plain(n.acceptLoss))
 	s.Handle("GET /v1/invitations", httpapi.Admin, n.plain(n.serveInvitations))
 	s.Handle("POST /v1/invitations", httpapi.Admin, n.plain(n.invite))
-	s.Handle("GET /v1/revocations", httpapi.Admin, n.plain(n.serveRevocations))
+	s.Handle("GET /v1/revocations", httpapi.Admin, n.current(n.serveRevocations))
 	s.Handle("POST /v1/revocations", httpapi.Admin, n.plain(n.revoke))
 
 	s.Debug("marks", "how far each branch is known to have got", func() any { return n.ledger.Marks() })
@@ -116,6 +117,13 @@ func (n *Node) holdUntilReady(ctx context.Context, q *schedule.Question) error {
 func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err := n.awaitReady(r.Context(), probePatience); err != nil {
 		return err
+	}
+	// If the store lacks the newer state too, the cure is to start the coordinator that has it, or to tell this
+	// one that it is gone. A failing probe would hold up the first in a rolling restart, and hide this one from the second.
+	if err := n.ledger.Outdated(); err != nil && n.ledger.CutOff() {
+		return outdated(err)
+	} else if err != nil {
+		return httpapi.WriteJSON(w, map[string]string{"status": "outdated"})
 	}
 	return httpapi.WriteJSON(w, map[string]string{"status": "ready"})
 }

@@ -152,8 +152,12 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 	if !reads.Take {
 		c.before.seq = 0 // the pinned snapshot may be older than what has been seen since
 	}
+	body := &wire.Request{KnownSeq: c.before.seq, KnownGeneration: c.before.accepted.Generation, Body: &wire.Request_Reads{Reads: reads}}
+	if reads.Take {
+		c.session.tellStamp(body)
+	}
 	var err error
-	request.Body, err = proto.Marshal(b.fleet.tellTime(&wire.Request{KnownSeq: c.before.seq, KnownGeneration: c.before.accepted.Generation, Body: &wire.Request_Reads{Reads: reads}}, c.before.clock))
+	request.Body, err = proto.Marshal(b.fleet.tellTime(body, c.before.clock))
 	if err != nil {
 		c.absence = unreachable(err.Error())
 		deliver(Reply{call: c})
@@ -229,6 +233,9 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	if reply.Snapshot != nil && c.reads.Take {
 		s.branch.mu.Lock()
 		absence := s.observe(reply, c.before)
+		if c.next.Coverage != nil {
+			c.next.Coverage.NotFed = s.notFed()
+		}
 		s.branch.mu.Unlock()
 		if absence != nil {
 			return nil, absence

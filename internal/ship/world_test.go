@@ -41,6 +41,7 @@ type world struct {
 	applied   []applied
 	epoch     int
 	confessed bool
+	oldBuild  bool   // the branch does not tell of namesakes
 	refuse    string // if set, a batch with this text gets 400
 	// during runs before and after the branch applies a request. If it returns
 	// true, the shipper crashes there.
@@ -112,8 +113,17 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	number, _ := strconv.Atoi(r.URL.Query().Get("batch"))
 	switch {
+	case w.oldBuild && strings.HasPrefix(r.URL.Path, "/v1/shippers/"):
+		return reply(404, `{}`)
 	case r.Method == http.MethodGet:
-		return reply(200, `{"expected_batch":%d}`, expected)
+		batches, namesakes := map[string]int{}, []string{}
+		for _, a := range w.applied {
+			batches[a.producer]++
+			if batches[a.producer] == 2 && strings.HasPrefix(a.producer, producer+".") {
+				namesakes = append(namesakes, strconv.Quote(a.producer))
+			}
+		}
+		return reply(200, `{"expected_batch":%d,"namesakes":[%s]}`, expected, strings.Join(namesakes, ","))
 	case w.full.Load():
 		return reply(507, `{"detail":"no room"}`)
 	case number > expected:
