@@ -12,6 +12,8 @@ import (
 
 // A role is what a coordinator or a branch adds to an endpoint. Its methods run under the endpoint's lock.
 type role interface {
+	// takes reports whether a genuine packet from some address is to be used.
+	takes(now time.Duration, from route) bool
 	// arrived is told of a genuine packet, and whether it was new.
 	arrived(now time.Duration, from route, fresh bool)
 	// disowned is told of a packet that claims that the other end does not know the connection. Anyone could have sent it.
@@ -44,14 +46,15 @@ type endpoint struct {
 
 // open takes the keys of a handshake that lasted so long, and returns the protocol's configuration.
 func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (config protocol.Config, err error) {
-	e.route, e.armed = q.RemoteAddr().(route), protocol.Never
+	e.route, e.armed = unmetered(q.RemoteAddr()), protocol.Never
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.keys, err = newKeys(q.ConnectionState().TLS, coordinator)
 	s, header := q.ConnectionStats(), uint64(e.route.headerBytes())
-	e.metrics.sent.Add(float64(s.BytesSent + header*s.PacketsSent))
-	e.metrics.received.Add(float64(s.BytesReceived + header*s.PacketsReceived))
+	sent, received := int(s.BytesSent+header*s.PacketsSent), int(s.BytesReceived+header*s.PacketsReceived)
+	e.metrics.sent.Add(float64(sent))
+	e.metrics.received.Add(float64(received))
 	send := func(p protocol.Packet) { e.write(p, e.route) }
-	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), Send: send}, err
+	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), HandshakeSent: sent, HandshakeReceived: received, Send: send}, err
 }
 
 // start puts an end to work. The caller has entered.
@@ -127,6 +130,9 @@ func (e *endpoint) take(packet []byte, from route) {
 	defer e.leave(now)
 	if !genuine {
 		e.role.disowned(now)
+		return
+	}
+	if !e.role.takes(now, from) {
 		return
 	}
 	fresh := e.end.Receive(now, p)
