@@ -19,3 +19,6 @@ A coordinator that stops saves all views that have changed, and those reports of
 | after | 87.3 | 86.1 | 65.8 | 81.2 |
 
 **What is left** is [bug 136](bug-136-an-older-report-after-a-kill.md).
+
+The fix also let a later listing on the same batches replace a report that had the question's other counters, so `TestOtherCountersBesideEachRow` failed now and then.
+The one with those counters now wins (`plan.TestAMissingBranchKeepsItsOtherCountersIfItHasCountedNothingSince`).

@@ -9,11 +9,30 @@ import (
 func (q *Query) standIn(b int) (best *report.Report) {
 	m := &q.members[b]
 	for _, r := range []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)} {
-		if q.admits(b, r) && r.Supersedes(best) {
+		if q.admits(b, r) && q.prefers(r, best) {
 			best = r
 		}
 	}
 	return best
+}
+
+// prefers is Supersedes, but of two reports on the same batches it takes the one that has more of the question's other counters.
+func (q *Query) prefers(r, other *report.Report) bool {
+	if other != nil && r.Snapshot.Epoch == other.Snapshot.Epoch && r.Snapshot.Seq == other.Snapshot.Seq {
+		if more := q.othersIn(r) - q.othersIn(other); more != 0 {
+			return more > 0
+		}
+	}
+	return r.Supersedes(other)
+}
+
+func (q *Query) othersIn(r *report.Report) (n int) {
+	for _, counter := range q.also.All() {
+		if counter < len(r.Also) && r.Also[counter].Len() > 0 {
+			n++
+		}
+	}
+	return n
 }
 
 func (q *Query) roofsOfStandIns() map[int]*report.Report {
