@@ -18,8 +18,19 @@ import (
 const updateTimeout = time.Minute
 
 // NewBatchHeader, set to "true", says that no batch of this number has been sent before.
-// A branch that has lost one of that number refuses it with 412.
+// A branch that has lost one of that number, or has one with other contents, refuses it with 412.
 const NewBatchHeader = "Treetop-New-Batch"
+
+// NumberingHeader says how the producer came by the batch's number.
+const NumberingHeader = "Treetop-Numbering"
+
+const (
+	// NumberRemembered means that the branch has acknowledged every earlier number. A gap is then always a loss.
+	NumberRemembered = "remembered"
+	// NumberAsked means that the producer has only the branch's word for it. A branch that is
+	// waiting to hear how far the producer had got then stays behind until the loss is accepted.
+	NumberAsked = "asked"
+)
 
 // PartialHeader lists, with commas between, the counters that a batch has for only part of its traffic.
 const PartialHeader = "Treetop-Partial-Counters"
@@ -35,6 +46,9 @@ type Receipt struct {
 	Seq uint64 `json:"seq"`
 	// Duplicate means that the branch already had a batch of this number, and ignored this one.
 	Duplicate bool `json:"duplicate"`
+	// Differs means that the batch that the branch has under a duplicate's number has other contents.
+	// A branch knows that only of a producer's recent batches, but always of its last.
+	Differs bool `json:"differs,omitempty"`
 	// OwedBatch, if not 0, is a later batch of this producer that the branch once had and has lost.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
 }
@@ -51,6 +65,8 @@ type Delivery struct {
 	Batch    *Batch
 	// New means that the producer has never sent a batch of this number, as far as it knows.
 	New bool
+	// Asked means that Number comes from ExpectedBatch, and not from the producer's own record.
+	Asked bool
 	// Earlier returns a batch that the branch once had and has lost, or ErrGone.
 	// It is called with rising numbers. Nil means that all are gone.
 	Earlier func(number uint64) (*Batch, error)
@@ -66,7 +82,7 @@ type Delivery struct {
 //
 // It bears with a branch that is down, busy or full until ctx ends. After an
 // error the batch may or may not have been applied: deliver it again.
-// The receipt is a Duplicate only if the number was taken before this call.
+// The receipt is a Duplicate only if the number was taken before this call, or by another batch.
 //
 // A batch that is gone is replaced by an empty one, so that later ones can
 // follow. That alone would hide the loss. So the branch is first shown a gap in
@@ -86,7 +102,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		isNew := d.New && number == d.Number && !sent
 		batch, err := d.batch(number)
 		if err == nil {
-			receipt, err = c.offerBatch(ctx, d, number, batch, isNew)
+			receipt, err = c.offerBatch(ctx, &d, number, batch, isNew)
 		} else if !errors.Is(err, ErrGone) {
 			return Receipt{}, fmt.Errorf("making batch %d again: %w", number, err)
 		}
@@ -96,7 +112,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 				err, confessed = c.confess(ctx, d, number), true
 			}
 			if err == nil {
-				receipt, err = c.post(ctx, d.Producer, number, NewBatch(d.Batch.counters...), false)
+				receipt, err = c.post(ctx, d.Producer, number, NewBatch(d.Batch.counters...), false, NumberRemembered)
 			}
 		}
 		if err == nil && receipt.OwedBatch > d.Number {
@@ -105,7 +121,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		p, refused := errors.AsType[*Problem](err)
 		switch {
 		case err == nil && number == d.Number:
-			receipt.Duplicate = receipt.Duplicate && !sent
+			receipt.Duplicate = receipt.Duplicate && (!sent || receipt.Differs)
 			return receipt, nil
 		case err == nil:
 			number, retry.pause = number+1, 0
@@ -131,21 +147,30 @@ func (d Delivery) batch(number uint64) (*Batch, error) {
 }
 
 // offerBatch posts a batch, and gets past the refusals that the same request would meet for ever.
-func (c *Client) offerBatch(ctx context.Context, d Delivery, number uint64, batch *Batch, isNew bool) (Receipt, error) {
+func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, batch *Batch, isNew bool) (Receipt, error) {
+	numbering := NumberRemembered
+	if d.Asked && number == d.Number {
+		numbering = NumberAsked
+	}
 	for {
-		receipt, err := c.post(ctx, d.Producer, number, batch, isNew)
+		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering)
 		p, refused := errors.AsType[*Problem](err)
 		switch {
 		case !refused:
 			return receipt, err
+		case isNew && p.Status == http.StatusPreconditionFailed && p.OwedBatch == 0:
+			err, isNew = nil, false // the receipt will say that another batch has the number
 		case isNew && p.Status == http.StatusPreconditionFailed:
 			// The loss is recorded first, so that no answer sees the new batch in place of the lost one.
-			err, isNew = c.confess(ctx, d, p.OwedBatch), false
+			err, isNew = c.confess(ctx, *d, p.OwedBatch), false
 		case d.Refused != nil && (p.Status == http.StatusBadRequest || p.Status == http.StatusRequestEntityTooLarge):
 			keys := batch.Len()
 			batch, err = d.Refused(batch, p)
 			if err == nil && batch.Len() >= keys {
 				err = p
+			}
+			if err == nil && number == d.Number {
+				d.Batch = batch // if the reply is lost, the next attempt must have the same contents
 			}
 		}
 		if err != nil {
@@ -156,7 +181,7 @@ func (c *Client) offerBatch(ctx context.Context, d Delivery, number uint64, batc
 
 // confess makes the branch owe a batch that will never come.
 func (c *Client) confess(ctx context.Context, d Delivery, lost uint64) error {
-	_, err := c.post(ctx, fmt.Sprintf("%s.lost-%d", d.Producer, lost), 2, NewBatch(d.Batch.counters...), false)
+	_, err := c.post(ctx, fmt.Sprintf("%s.lost-%d", d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered)
 	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
 		return nil
 	}
@@ -176,9 +201,9 @@ func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, er
 	return reply.Expected, err
 }
 
-func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool) (receipt Receipt, err error) {
+func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering string) (receipt Receipt, err error) {
 	query := url.Values{"producer": {producer}, "batch": {strconv.FormatUint(number, 10)}}
-	header := http.Header{"Content-Type": {"text/tab-separated-values"}}
+	header := http.Header{"Content-Type": {"text/tab-separated-values"}, NumberingHeader: {numbering}}
 	if isNew {
 		header.Set(NewBatchHeader, "true")
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -20,14 +21,17 @@ type Producer struct {
 	client *Client
 	name   string
 
-	// Lock order: flushing, then adding.
-	flushing sync.Mutex
-	resumed  bool
-	last     uint64   // the number of the newest batch cut
-	kept     []*Batch // batches last-len(kept)+1 to last
-	keptSize int
-	doubtful bool  // batch last may not have arrived
-	dropped  error // says which increments the branch refused, until a Flush reports it
+	// flushing is a lock that is held while it has an element, so that a wait for it can end. It comes before adding.
+	flushing   chan struct{}
+	resumed    bool
+	asked      bool     // last is only the branch's word
+	last       uint64   // the number of the newest batch cut
+	kept       []*Batch // batches last-len(kept)+1 to last
+	keptSize   int
+	doubtful   bool   // batch last may not have arrived
+	confirmed  uint64 // the newest batch that is known to have arrived
+	unnumbered *Batch // a batch whose number another had taken
+	dropped    error  // says which increments the branch refused, until a Flush reports it
 
 	adding sync.Mutex
 	open   *Batch
@@ -37,10 +41,10 @@ type Producer struct {
 //
 // Numbering resumes after last, or after the branch's newest batch from this
 // name if that is higher. A program that can should save what Flush returns and
-// pass it here: with 0, a branch that lost batches while the program was down
-// may take new batches for them, unless a coordinator tells it of the loss first.
+// pass it here. With 0 it cannot tell a branch what that has lost, so a branch that
+// comes back with an old disk while the program is down waits for 'treetop accept-loss'.
 func (c *Client) NewProducer(name string, last uint64, counters ...string) *Producer {
-	return &Producer{client: c, name: name, last: last, open: NewBatch(counters...)}
+	return &Producer{client: c, name: name, flushing: make(chan struct{}, 1), last: last, open: NewBatch(counters...)}
 }
 
 // Add adds one increment for each counter to key. It is not safe on disk until a later Flush succeeds.
@@ -55,30 +59,32 @@ func (p *Producer) Add(key string, values ...uint64) error {
 // nothing need be added again: the next Flush carries on. If a key's counter at
 // the branch is full, the rest is sent without that key, and the error names it.
 //
-// Call it on a timer, even when idle: a restored branch waits to hear from every producer.
+// Call it on a timer, even when idle: a branch with an old disk waits to hear from every producer.
 func (p *Producer) Flush(ctx context.Context) (last uint64, err error) {
-	p.flushing.Lock()
-	defer p.flushing.Unlock()
+	select {
+	case p.flushing <- struct{}{}:
+		defer func() { <-p.flushing }()
+	case <-ctx.Done():
+		return 0, fmt.Errorf("waiting for another Flush: %w", ctx.Err())
+	}
 	for retry := (backoff{}); !p.resumed; {
 		expected, err := p.client.ExpectedBatch(ctx, p.name)
 		if err == nil {
-			p.last, p.resumed = max(p.last, expected-1), true
+			p.last, p.asked, p.resumed = max(p.last, expected-1), expected-1 > p.last, true
 		} else if err := retry.after(ctx, err); err != nil {
 			return 0, err
 		}
 	}
-	if p.doubtful {
-		if _, err := p.deliver(ctx, false); err != nil {
+	if again := p.unnumbered; again != nil || p.doubtful {
+		if again != nil {
+			p.keep(again)
+		}
+		if err := p.deliver(ctx, again != nil); err != nil {
 			return 0, err
 		}
 	}
-	fresh := p.cut()
-	receipt, err := p.deliver(ctx, fresh)
-	if err != nil {
+	if err := p.deliver(ctx, p.cut()); err != nil {
 		return 0, err
-	}
-	if fresh && receipt.Duplicate {
-		return 0, fmt.Errorf("batch %d was ignored, since another program also sends as producer %q: give each its own name", p.last, p.name)
 	}
 	err, p.dropped = p.dropped, nil
 	return p.last, err
@@ -91,30 +97,41 @@ func (p *Producer) cut() bool {
 	if p.open.Len() == 0 && len(p.kept) > 0 && p.kept[len(p.kept)-1].Len() == 0 {
 		return false
 	}
-	p.last, p.kept, p.keptSize = p.last+1, append(p.kept, p.open), p.keptSize+p.open.size
+	p.keep(p.open)
 	p.open.rows = nil // only Add needs it
 	p.open = NewBatch(p.open.counters...)
+	return true
+}
+
+// keep gives a batch the next number.
+func (p *Producer) keep(batch *Batch) {
+	p.last, p.kept, p.keptSize, p.unnumbered = p.last+1, append(p.kept, batch), p.keptSize+batch.size, nil
 	for p.keptSize > keptBytes && len(p.kept) > 1 {
 		p.keptSize -= p.kept[0].size
 		p.kept[0], p.kept = nil, p.kept[1:]
 	}
-	return true
 }
 
 // deliver sends the newest batch.
-func (p *Producer) deliver(ctx context.Context, fresh bool) (Receipt, error) {
+func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 	oldest := p.last + 1 - uint64(len(p.kept))
-	receipt, err := p.client.Deliver(ctx, Delivery{
+	delivery := Delivery{
 		Producer: p.name,
 		Number:   p.last,
 		Batch:    p.kept[len(p.kept)-1],
 		New:      fresh,
+		Asked:    p.asked,
 		Refused: func(batch *Batch, why *Problem) (*Batch, error) {
 			if why.FullKey == "" {
 				return nil, why
 			}
 			p.dropped = fmt.Errorf("the increments of %q were left out: %w", why.FullKey, why)
-			return batch.Without(why.FullKey), nil
+			rest := batch.Without(why.FullKey)
+			// A number must always mean the same contents.
+			if i := slices.Index(p.kept, batch); i >= 0 {
+				p.kept[i], p.keptSize = rest, p.keptSize-batch.size+rest.size
+			}
+			return rest, nil
 		},
 		Earlier: func(number uint64) (*Batch, error) {
 			if number < oldest {
@@ -122,7 +139,30 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) (Receipt, error) {
 			}
 			return p.kept[number-oldest], nil
 		},
-	})
+	}
+	receipt, err := p.client.Deliver(ctx, delivery)
+	if err == nil && receipt.Differs && p.last == p.confirmed {
+		// The branch has lost this batch, and has come back with a disk that has another under its number.
+		err = p.client.confess(ctx, delivery, p.last)
+	}
 	p.doubtful = err != nil
-	return receipt, err
+	if err != nil {
+		return err
+	}
+	if receipt.Differs || fresh && receipt.Duplicate {
+		return p.giveWay()
+	}
+	p.confirmed, p.asked = p.last, false
+	return nil
+}
+
+// giveWay leaves the newest number to the batch that the branch has under it. The next Flush sends ours under another.
+// The earlier ones are dropped, since they could not be replayed without that batch.
+func (p *Producer) giveWay() error {
+	if p.last != p.confirmed {
+		p.unnumbered = p.kept[len(p.kept)-1]
+	}
+	p.kept, p.keptSize, p.resumed = nil, 0, false
+	return fmt.Errorf("the branch already had a batch %d from producer %q, so the next Flush will use another number. "+
+		"Unless that batch is from an earlier run of this program, another also sends under the name: give each its own name", p.last, p.name)
 }

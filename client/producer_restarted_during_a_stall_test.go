@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
@@ -18,9 +17,6 @@ import (
 //
 // Flush promises that all that was added before it is on the branch's disk, and that nothing need be added again after an error.
 func TestAProducerRestartedDuringAStallLosesNothingThatItConfirms(t *testing.T) {
-	if knownbug.Open(t, 11) {
-		return
-	}
 	for name, flushesInTheStall := range map[string]bool{"a flush times out in the stall": true, "a flush outlasts the stall": false} {
 		t.Run(name, func(t *testing.T) {
 			must := func(err error) {

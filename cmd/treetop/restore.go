@@ -11,32 +11,41 @@ import (
 
 func newRestoreCommand() *cobra.Command {
 	var folder folderFlags
+	var noNewProducers bool
 	cmd := &cobra.Command{
 		Use:   "restore FILE --data DIR",
 		Short: "Make a branch's data folder from a backup",
 		Long: `Make a branch's data folder from a backup, and verify it. "-" is standard input.
 
 DIR must hold no branch's data. Started on it, the branch is behind, and no answer that covers it
-is exact, until each producer in the backup has called and replayed what came after it, and
-it has met a coordinator that knew it before. If the producers cannot replay, or the coordinators
-have lost their marks too, use 'treetop accept-loss'.`,
+is exact, until you run 'treetop accept-loss'. Do that once all its producers have replayed.
+Only you can know that, since one may have begun that neither the backup nor a coordinator knows of.
+
+With --no-new-producers you say now that none has. The branch then counts again by itself, once
+each producer has called and replayed what came after the backup, and it has met a coordinator
+that knew it before.`,
 		Example: `  treetop restore b0417.tar --data /var/lib/treetop
   zstd -d < b0417.tar.zst | treetop restore - --data /var/lib/treetop`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return folder.run(cmd, "is restored", func() (*store.Report, error) {
+				restore := store.RestoreUnconfirmed
+				if noNewProducers {
+					restore = store.Restore
+				}
 				if args[0] == "-" {
-					return store.Restore(vfs.Default, folder.dir, cmd.InOrStdin())
+					return restore(vfs.Default, folder.dir, cmd.InOrStdin())
 				}
 				backup, err := os.Open(args[0])
 				if err != nil {
 					return nil, err
 				}
 				defer backup.Close()
-				return store.Restore(vfs.Default, folder.dir, backup)
+				return restore(vfs.Default, folder.dir, backup)
 			})
 		},
 	}
 	folder.register(cmd)
+	cmd.Flags().BoolVar(&noNewProducers, "no-new-producers", false, "no producer began, and no anonymous batch was sent, after the backup was made")
 	return cmd
 }

@@ -1,58 +1,59 @@
-// Package anonymous names the producers under which batches without one are counted,
-// and says when such a name is forgotten.
+// Package anonymous names the producer under which batches without one are counted.
 //
-// Each run of a branch has a name of its own, so no later batch can stand in for a lost one.
-// A name also has a serial number, which the branch raises at most once for each time that it
-// meets a coordinator. Branches and marks keep only the names of the newest serials, and so do
-// not grow with restarts. That hides no loss: before a disk that lacks some batches can pass the
-// serial of their name by Kept, it must have shown itself to a coordinator about as many times.
-// A branch that is told of lost batches goes on from their serial, so the disk that has them is not far past it either.
+// Nobody can send such a batch again, so a branch that owes one stays behind until the loss is accepted.
+//
+// Folders and marks from before format 5 have a name for each start of the branch instead, with a serial number, and
+// kept only the names of the newest serials. No such name is made any more, but an old mark may still
+// have one that its branch had forgotten by then.
 package anonymous
 
 import (
-	"fmt"
 	"maps"
 	"strconv"
 	"strings"
 )
 
 const (
-	// Prefix starts every anonymous name, and no other.
+	// Prefix starts every name that no client may use.
 	Prefix = "~"
+	// Producer counts the anonymous batches.
+	Producer = Prefix
 	// Kept is how many serials are remembered.
 	Kept = 8
 )
 
-// Name returns the producer for the anonymous batches of one epoch.
-func Name(epoch uint64, serial uint32) string {
-	return fmt.Sprintf("%s%016x.%d", Prefix, epoch, serial)
-}
-
-// Is reports whether a producer's name is an anonymous one.
+// Is reports whether a producer's name is one that no client may use.
 func Is(name string) bool { return strings.HasPrefix(name, Prefix) }
 
-// Serial returns an anonymous name's serial number. Names from earlier releases have none, which counts as 0.
-func Serial(name string) uint32 {
-	_, digits, _ := strings.Cut(name, ".")
-	if n, err := strconv.ParseUint(digits, 10, 32); err == nil && Is(name) {
-		return uint32(n)
+// serial returns the serial of a name from before format 5, which is the prefix, an epoch in hex, and perhaps a dot and the serial.
+func serial(name string) (_ uint32, ok bool) {
+	if !Is(name) {
+		return 0, false
 	}
-	return 0
+	epoch, digits, _ := strings.Cut(name[len(Prefix):], ".")
+	if _, err := strconv.ParseUint(epoch, 16, 64); err != nil {
+		return 0, false
+	}
+	n, _ := strconv.ParseUint(digits, 10, 32) // none counts as 0
+	return uint32(n), true
 }
 
 // Newest returns the highest serial among the producers.
-func Newest[V any](producers map[string]V) (serial uint32) {
+func Newest[V any](producers map[string]V) (newest uint32) {
 	for name := range producers {
-		if Is(name) {
-			serial = max(serial, Serial(name))
-		}
+		n, _ := serial(name)
+		newest = max(newest, n)
 	}
-	return serial
+	return newest
 }
 
 // Expired reports whether a name is forgotten once there is one with the serial newest.
 func Expired(name string, newest uint32) bool {
-	return Is(name) && newest >= Kept && Serial(name) <= newest-Kept
+	if newest < Kept {
+		return false
+	}
+	n, ok := serial(name)
+	return ok && n <= newest-Kept
 }
 
 // DropExpired removes the names that are forgotten.

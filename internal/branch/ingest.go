@@ -13,7 +13,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -31,6 +30,8 @@ const (
 	typeTSV  = "text/tab-separated-values"
 	typeJSON = "application/json"
 )
+
+var numberings = map[string]store.Numbering{"": store.Unstated, client.NumberRemembered: store.Remembered, client.NumberAsked: store.Asked}
 
 func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 	body := &meteredBody{source: r.Body, intake: &n.intake}
@@ -57,19 +58,13 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err := query.Err(); err != nil {
 		return err
 	}
-	if err := n.admitProducer(producer); err != nil {
-		return err
-	}
 	decode, err := chooseDecoder(r.Header)
 	if err != nil {
 		return err
 	}
-	if r.Header.Get(client.NewBatchHeader) == "true" {
-		if owed := n.store.Health().Owed[producer]; owed >= max(number, 1) {
-			problem := httpapi.Problemf(http.StatusPreconditionFailed, "this batch is not new: the branch once had this producer's batches up to %d, and has lost them", owed)
-			problem.OwedBatch = owed
-			return problem
-		}
+	numbering, known := numberings[r.Header.Get(client.NumberingHeader)]
+	if !known {
+		return httpapi.Problemf(http.StatusBadRequest, "%s must be %s or %s", client.NumberingHeader, client.NumberRemembered, client.NumberAsked)
 	}
 	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
@@ -85,6 +80,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	}
+	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
 	batch.Names(named)
 	batch.Partial(partialCounters(r.Header, n.config.Counters))
 	if r.Header.Get(client.OverflowHeader) == "true" {
@@ -95,24 +91,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return explain(err)
 	}
 	return httpapi.WriteJSON(w, client.Receipt{
-		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate,
+		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate, Differs: applied.Differs,
 		OwedBatch: n.store.Health().Owed[producer],
 	})
-}
-
-// admitProducer refuses a new producer well before coordinators would refuse the
-// branch for having too many. The rest of their limit is room for anonymous
-// batches, which count as a new producer after each start until a coordinator is met.
-func (n *Node) admitProducer(producer string) error {
-	if producer == "" || n.store.NextBatch(producer) > 1 || n.store.Health().Owed[producer] > 0 {
-		return nil
-	}
-	snap := n.store.Pin()
-	defer snap.Close()
-	if known := roster.Progress(snap.Progress(0)); known.Bytes() > roster.MaxProgressBytes/2 {
-		return httpapi.Problemf(http.StatusInsufficientStorage, "the branch knows %d producers, and can remember no more: reuse their names", len(known))
-	}
-	return nil
 }
 
 // partialCounters returns the counters that a batch says it has for only part of its traffic.
@@ -147,6 +128,11 @@ func explain(err error) error {
 	if gap, ok := errors.AsType[*store.GapError](err); ok {
 		problem := httpapi.Problemf(http.StatusConflict, "this batch skips a number: send again from batch %d", gap.Expected)
 		problem.ExpectedBatch = gap.Expected
+		return problem
+	}
+	if notNew, ok := errors.AsType[*store.NotNewError](err); ok {
+		problem := httpapi.Problemf(http.StatusPreconditionFailed, "%v", err)
+		problem.OwedBatch = notNew.Owed
 		return problem
 	}
 	if full, ok := errors.AsType[*store.OverflowError](err); ok {

@@ -379,7 +379,8 @@ paths:
       parameters:
         - {name: producer, in: query, schema: {$ref: "#/components/schemas/Producer"}}
         - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
-        - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has lost."}
+        - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has, or has lost."}
+        - {name: Treetop-Numbering, in: header, schema: {type: string, enum: [remembered, asked]}, description: "`remembered`: the branch has acknowledged every earlier number, so a gap is always a loss. `asked`: the producer has the number only from the branch, so it cannot tell a branch with an old disk what that lacks."}
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys under the key `(other)`, instead of refusing it with 507. Answers that hold such a batch have its counters in `partly_counted`."}
         - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out."}
       requestBody:
@@ -415,14 +416,15 @@ paths:
                   epoch: {$ref: "#/components/schemas/Epoch"}
                   seq: {$ref: "#/components/schemas/Seq"}
                   duplicate: {type: boolean, description: The batch had been applied before. `seq` is then the branch's present one.}
+                  differs: {type: boolean, description: "The batch that the branch has under a duplicate's number has other contents, so this one was never applied."}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
         "408": {$ref: "#/components/responses/Problem"}
         "409":
           description: The batch skips a number. Send again from `expected_batch`.
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
         "412":
-          description: The batch was sent as new, but the branch has lost this producer's batches up to `owed_batch`.
-          content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [owed_batch]}]}}}
+          description: The batch was sent as new, but the branch has lost this producer's batches up to `owed_batch`. Without that field, it has another batch under this number.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}

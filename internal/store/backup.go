@@ -195,10 +195,20 @@ func (f folder) verifyBlocks(name string) error {
 	return file.verify()
 }
 
-// Restore unpacks a backup into a folder that holds no store, and verifies it.
-// The store is behind until a mark has vouched for it, and each producer has called
-// again and replayed what came after, or until the loss is accepted.
-func Restore(fs vfs.FS, dir string, backup io.Reader) (_ *Report, err error) {
+// Restore unpacks a backup into a folder that holds no store, and verifies it. It is for a person who knows that no
+// producer has begun since the backup. The store is behind until a mark has vouched for it, and each producer has
+// called again and replayed what came after, or until the loss is accepted.
+func Restore(fs vfs.FS, dir string, backup io.Reader) (*Report, error) {
+	return restore(fs, dir, backup, event{Restored: true})
+}
+
+// RestoreUnconfirmed is Restore without that knowledge. A producer may have begun that neither the backup
+// nor any mark knows of, so the store is behind until the loss is accepted.
+func RestoreUnconfirmed(fs vfs.FS, dir string, backup io.Reader) (*Report, error) {
+	return restore(fs, dir, backup, event{Restored: true, Doubt: []string{anyLater}})
+}
+
+func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report, err error) {
 	f := folder{fs, dir}
 	if err := f.make(); err != nil {
 		return nil, err
@@ -235,7 +245,7 @@ func Restore(fs vfs.FS, dir string, backup io.Reader) (_ *Report, err error) {
 	last.file.Close()
 	log := &logWriter{folder: f, end: logEnd{newest, last.synced}}
 	defer log.close()
-	if _, err := log.append([][]byte{(&event{Restored: true}).encode()}); err != nil {
+	if _, err := log.append([][]byte{restored.encode()}); err != nil {
 		return nil, err
 	}
 	report, err := f.verify(st)

@@ -12,7 +12,7 @@ import (
 // maxProducerBytes bounds a producer's name.
 const maxProducerBytes = 256
 
-// hashedAhead is how many of a batch's keys the caller hashes, which takes that work off the committer. It is
+// hashedAhead is how many of a batch's ids the caller keeps, which takes that work off the committer. It is
 // bounded because, in a batch of millions of tiny updates, the ids would take four times the memory of the batch.
 const hashedAhead = 1 << 16
 
@@ -26,13 +26,16 @@ const pacedUpdates = 512
 // fills it from one goroutine. It takes about as much memory as its text, until
 // it is passed to Apply or discarded.
 type Batch struct {
-	store    *Store
-	counters int
-	producer string
-	number   uint64
+	store     *Store
+	counters  int
+	producer  string
+	number    uint64
+	numbering Numbering
+	isNew     bool
 
 	batchBuffers
-	count int
+	count  int
+	digest uint64
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum     uint64
 	unnamed item.CounterSet
@@ -62,6 +65,8 @@ type update struct {
 type Receipt struct {
 	Epoch, Seq uint64
 	Duplicate  bool
+	// Differs means that the batch that has a duplicate's number is known to have other contents.
+	Differs bool
 }
 
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
@@ -105,8 +110,10 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 	if b.count%pacedUpdates == 0 {
 		b.store.pace.step()
 	}
+	id := b.store.opts.Secret.ID(key)
+	b.digest += digestUpdate(id, values)
 	if b.count <= hashedAhead {
-		b.ids = append(roomFor(b.ids, 1), b.store.opts.Secret.ID(key))
+		b.ids = append(roomFor(b.ids, 1), id)
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/uptime"
 )
@@ -450,27 +449,6 @@ func TestAnAgreementFromBeforeUptimeWentBackDatesNothing(t *testing.T) {
 	c.Store(at(24*19) + 610)
 	mustSend(t, s, "p", 18, one("/b", 1))
 	wantValue(t, s, "/a", at(24*10), at(24*11), 100)
-}
-
-func TestAnonymousNamesAreForgottenOnlyOnceCoordinatorsHaveHadTheirChance(t *testing.T) {
-	m := startMachine(t, 0)
-	starts := func(n int, meets bool) int {
-		for range n {
-			m.reboot(hour)
-			mustSend(t, m.s, "", 0, one("/a", 1))
-			if meets {
-				m.meet(0)
-			}
-		}
-		m.restart()
-		return len(m.s.manifest.Producers)
-	}
-	if names := starts(3*anonymous.Kept, false); names != 3*anonymous.Kept {
-		t.Errorf("unseen, it kept %d names", names)
-	}
-	if names := starts(2*anonymous.Kept, true); names != anonymous.Kept {
-		t.Errorf("it keeps %d names", names)
-	}
 }
 
 func TestAClockThatNobodyConfirmsAgesNothing(t *testing.T) {

@@ -51,10 +51,11 @@ type queue struct {
 // committer is the state that only the committing goroutine touches.
 type committer struct {
 	log *logWriter
-	// heard holds the producers that have made a request in this epoch.
-	heard map[string]bool
-	// anonymous is the producer of this epoch's anonymous batches, once there is one.
-	anonymous string
+	// epochSeq batches came before this epoch, and runs has the ids of its runs. The last is for the next batch.
+	epochSeq uint64
+	runs     []uint64
+	// heard holds the producers that have shown in this epoch how far they had got, or have Asked.
+	heard map[string]Numbering
 	// doubts is evidence of loss that a failed write kept out of the log.
 	doubts map[string]uint64
 	// Since the last checkpoint began: the log's bytes, and the changes that wait
@@ -70,7 +71,7 @@ type committer struct {
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
 // Pin sees it. If ctx ends first the batch may still apply, and whatever happens it
-// cannot be used again. It refuses with *GapError, ErrInvalid, *OverflowError,
+// cannot be used again. It refuses with *GapError, *NotNewError, ErrInvalid, *OverflowError,
 // ErrOverloaded, ErrDisk or ErrFull.
 func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 	if err := b.check(); err != nil {
@@ -78,31 +79,6 @@ func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addBatch(b) }})
-}
-
-// Owe tells the store of progress that it once had. If it has less now, it is
-// behind, also after a restart, until its producers have made that up.
-func (s *Store) Owe(progress map[string]uint64) error {
-	return s.alone(func(g *group) { g.owe(progress) })
-}
-
-// Vouch is Owe for all that the store lacks of a mark from before its restore. It then waits for no other mark.
-func (s *Store) Vouch(progress map[string]uint64) error {
-	return s.alone(func(g *group) {
-		g.owe(progress)
-		if g.manifest.Unheard[anyMark] {
-			g.addEvent(event{Heard: anyMark})
-		}
-	})
-}
-
-// AcceptLoss gives up on all that is owed. Windows that overlap the loss stay lost.
-func (s *Store) AcceptLoss() error {
-	return s.alone(func(g *group) {
-		if g.manifest.behind() {
-			g.addEvent(event{Accept: true})
-		}
-	})
 }
 
 // alone runs plan on the committer as a group of its own, and waits until what
@@ -327,47 +303,15 @@ func (g *group) addEvent(e event) {
 	g.entries = append(g.entries, e.encode())
 }
 
-func (g *group) owe(progress map[string]uint64) {
-	if lacking := g.manifest.lacks(progress); len(lacking) > 0 {
-		for producer, batch := range lacking {
-			g.owed[producer] = batch
-		}
-		g.addEvent(event{Owe: lacking})
-	}
-}
-
 func (g *group) addBatch(b *Batch) (Receipt, error) {
-	producer, number := b.producer, b.number
-	if producer == "" {
-		if name := g.committer.anonymous; name == "" || anonymous.Serial(name) < g.manifest.LeastSerial {
-			g.committer.anonymous = anonymous.Name(g.epoch, g.manifest.nextSerial())
-		}
-		producer = g.committer.anonymous
-		number = g.manifest.Producers[producer].Batch + 1
+	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digest: b.digest, digested: true}
+	if b.producer == "" {
+		h.producer, h.number = anonymous.Producer, g.manifest.Producers[anonymous.Producer].Batch+1
+		// No other batch may pass for this one, even with the same contents.
+		h.digest = mix(h.digest+uint64(g.now), g.epoch)
+	} else if receipt, err := g.checkNumber(b); receipt.Duplicate || err != nil {
+		return receipt, err
 	}
-	last := g.manifest.Producers[producer].Batch
-	if last == 0 && b.producer != "" && len(g.manifest.Producers)+len(g.manifest.Owed) >= maxProducers {
-		return Receipt{}, fmt.Errorf("%w: it knows %d producers; reuse their names", ErrFull, maxProducers)
-	}
-	first, unheard := !g.committer.heard[producer], g.manifest.Unheard[producer]
-	if len(g.committer.heard) < 2*maxProducers {
-		g.committer.heard[producer] = true
-	}
-	if number != last+1 {
-		// A producer that opens with a gap was told of batches that are not here.
-		if number > last && (first || unheard) {
-			g.owe(map[string]uint64{producer: number - 1})
-		}
-		// One that is still resending old batches has not yet shown how far it had got.
-		if number >= last && unheard {
-			g.addEvent(event{Heard: producer})
-		}
-		if number > last {
-			return Receipt{}, &GapError{Expected: last + 1}
-		}
-		return Receipt{g.epoch, g.manifest.Seq, true}, nil
-	}
-
 	if g.refusal != nil {
 		return Receipt{}, g.refusal
 	}
@@ -377,7 +321,8 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	if err := g.checkOverflow(b); err != nil {
 		return Receipt{}, err
 	}
-	h := batchHeader{g.manifest.Seq + 1, g.now, producer, number}
+	g.enterRun()
+	g.noteReplay(b)
 	slots := g.nextSlot
 	entry := g.encode(h, b)
 	g.noteNaming(b)
@@ -386,7 +331,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)
-	return Receipt{g.epoch, h.seq, false}, nil
+	return Receipt{Epoch: g.epoch, Seq: h.seq}, nil
 }
 
 // checkOverflow fails if b would take a counter past the limit. It looks at

@@ -11,8 +11,9 @@ import (
 
 // The first byte of an entry of the log.
 const (
-	batchEntry = 1
-	eventEntry = 2
+	plainBatchEntry = 1 // without a digest, as before format 5
+	eventEntry      = 2
+	batchEntry      = 3
 )
 
 type batchHeader struct {
@@ -20,13 +21,15 @@ type batchHeader struct {
 	at       int64
 	producer string
 	number   uint64
+	digest   uint64
+	digested bool
 }
 
 func (h batchHeader) append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, batchEntry), h.seq)
 	b = binary.AppendUvarint(b, uint64(h.at))
 	b = appendBytes(b, []byte(h.producer))
-	return binary.AppendUvarint(b, h.number)
+	return binary.AppendUvarint(binary.AppendUvarint(b, h.number), h.digest)
 }
 
 func appendBytes(b, text []byte) []byte {
@@ -97,8 +100,11 @@ func (s *Store) apply(entry []byte) error {
 		return errMalformed
 	}
 	switch d := (decoder{rest: entry[1:]}); entry[0] {
-	case batchEntry:
-		h := batchHeader{d.uvarint(), int64(d.uvarint()), string(d.bytes()), d.uvarint()}
+	case batchEntry, plainBatchEntry:
+		h := batchHeader{seq: d.uvarint(), at: int64(d.uvarint()), producer: string(d.bytes()), number: d.uvarint(), digested: entry[0] == batchEntry}
+		if h.digested {
+			h.digest = d.uvarint()
+		}
 		if h.seq != s.manifest.Seq+1 {
 			return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)
 		}

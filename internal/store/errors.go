@@ -33,6 +33,19 @@ func (e *GapError) Error() string {
 	return fmt.Sprintf("earlier batches are missing; send again from batch %d", e.Expected)
 }
 
+// A NotNewError refuses a batch that its producer calls new, although another has had its number.
+type NotNewError struct {
+	// Owed is the producer's last batch if the store has lost the other, and 0 if the store has it.
+	Owed uint64
+}
+
+func (e *NotNewError) Error() string {
+	if e.Owed == 0 {
+		return "this batch is not new: the branch has another one of this producer under its number"
+	}
+	return fmt.Sprintf("this batch is not new: the branch once had this producer's batches up to %d, and has lost them", e.Owed)
+}
+
 // An OverflowError is an ErrOverflow that names the first key at fault.
 type OverflowError struct{ Key string }
 

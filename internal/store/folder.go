@@ -18,7 +18,7 @@ const (
 	oldestFormat  = 1
 	packedFormat  = 3 // the first whose columns are packed
 	basedFormat   = 4 // the first whose files of counters name their base
-	formatVersion = 4
+	formatVersion = 5
 )
 
 // The files of a data folder. All but the first two are numbered.

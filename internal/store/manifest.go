@@ -6,14 +6,12 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 const (
 	maxProducers = 1 << 16
 	maxLosses    = 64
-	// unnoticedSeconds is how long a wiped or rolled-back disk may take batches before it learns
-	// of its loss. A backup from that time lacks batches that are older than its last.
-	unnoticedSeconds = 24 * 60 * 60
 )
 
 // A manifest is all that a store knows besides its rows. A published manifest never
@@ -24,21 +22,17 @@ type manifest struct {
 	LastBatch moment              `json:"clock"`
 	Timeline  timeline            `json:"timeline,omitzero"`
 	Producers map[string]progress `json:"producers"`
-	// AgreedSeq batches had arrived when a coordinator last agreed on the time.
-	AgreedSeq uint64 `json:"agreed_seq,omitempty"`
-	// LeastSerial is the highest serial of an anonymous producer that the store has ever owed.
-	LeastSerial uint32 `json:"least_serial,omitempty"`
 
-	// Owed[p] > Producers[p].Batch: batches once acknowledged, and missing now.
+	// Owed has the last of each producer's batches that were once acknowledged, and are missing now.
 	Owed map[string]uint64 `json:"owed,omitempty"`
-	// Unheard holds the producers of a restored backup that have yet to call, and
-	// anyMark until a coordinator has vouched for it.
+	// Due says what the owed batches held, where that is known, in order of number.
+	Due map[string][]lineage.Claim `json:"due,omitempty"`
+	// WrittenOff has what was owed when a loss was accepted, until the producer is past it.
+	WrittenOff map[string]uint64 `json:"written_off,omitempty"`
+	// Unheard holds the producers that have yet to call since the disk was found to be old, and the other doubts in debts.go.
 	Unheard map[string]bool `json:"unheard,omitempty"`
 	// Losses are in order of their ends. The last is ongoing iff behind().
 	Losses []loss `json:"lost,omitempty"`
-	// RestoredSeq is the last batch that the folder's newest backup can vouch for.
-	// Whatever the folder lacks arrived after that batch.
-	RestoredSeq uint64 `json:"restored_seq,omitempty"`
 
 	// Baselines are in order of Seq.
 	Baselines []baseline `json:"baselines,omitempty"`
@@ -46,6 +40,7 @@ type manifest struct {
 	// that have not changed since then may have been forgotten.
 	Horizon uint64 `json:"horizon,omitempty"`
 
+	descent
 	counting
 	manifest1
 }
@@ -54,6 +49,9 @@ type manifest struct {
 type progress struct {
 	Batch uint64 `json:"batch"`
 	Seq   uint64 `json:"seq"`
+	// Sums has the digest of the batches from After+1 to each of the newest.
+	After uint64 `json:"after,omitempty"`
+	Sums  trail  `json:"sums,omitempty"`
 }
 
 // A loss spans the times at which lost batches may first have arrived, and the
@@ -66,35 +64,33 @@ type loss struct {
 	Ongoing bool   `json:"ongoing,omitempty"`
 }
 
-// An event is any entry of the log but a batch. It has At and at most one other field.
+// An event is any entry of the log but a batch. It has At and at most one other field, besides Doubt and Run.
 type event struct {
-	At       int64             `json:"at"`
-	Owe      map[string]uint64 `json:"owe,omitempty"`
-	Heard    string            `json:"heard,omitempty"`
-	Accept   bool              `json:"accept,omitempty"`
-	Restored bool              `json:"restored,omitempty"`
-	Clock    *clockChange      `json:"clock,omitempty"`
-	Baseline *baseline         `json:"baseline,omitempty"`
-	Retire   *retirement       `json:"retire,omitempty"`
-	Forget   []uint32          `json:"forget,omitempty"`
-	Naming   *naming           `json:"naming,omitempty"`
+	At         int64             `json:"at"`
+	Owe        map[string]uint64 `json:"owe,omitempty"`
+	Adopt      *adoption         `json:"adopt,omitempty"`
+	Replay     bool              `json:"replay,omitempty"`
+	Renumbered string            `json:"renumbered,omitempty"`
+	Doubt      []string          `json:"doubt,omitempty"`
+	Run        uint64            `json:"run,omitempty"`
+	Heard      string            `json:"heard,omitempty"`
+	Accept     bool              `json:"accept,omitempty"`
+	Restored   bool              `json:"restored,omitempty"`
+	Clock      *clockChange      `json:"clock,omitempty"`
+	Baseline   *baseline         `json:"baseline,omitempty"`
+	Retire     *retirement       `json:"retire,omitempty"`
+	Forget     []uint32          `json:"forget,omitempty"`
+	Naming     *naming           `json:"naming,omitempty"`
 
 	// Only format 3 has this one.
 	Unpairing *item.CounterSet `json:"unpairing,omitempty"`
 	event1
 }
 
-// anyProducer stands in Unheard for a backup that names no producer. No
-// producer has this name, so only accepting the loss clears it.
-const anyProducer = anonymous.Prefix + "anonymous"
-
-// anyMark stands in Unheard for the producers that began after a backup was made.
-// Only a mark from before the restore can name those.
-const anyMark = anonymous.Prefix + "coordinator"
-
 func (l *manifest) clone() *manifest {
 	c := *l
 	c.Producers, c.Owed, c.Unheard = cloneMap(l.Producers), cloneMap(l.Owed), cloneMap(l.Unheard)
+	c.Due, c.WrittenOff = cloneMap(l.Due), cloneMap(l.WrittenOff)
 	c.Losses, c.Baselines = slices.Clone(l.Losses), slices.Clone(l.Baselines)
 	return &c
 }
@@ -106,30 +102,6 @@ func cloneMap[V any](m map[string]V) map[string]V {
 	return maps.Clone(m)
 }
 
-func (l *manifest) behind() bool { return len(l.Owed) > 0 || len(l.Unheard) > 0 }
-
-// lacks returns the entries of want that are neither applied nor already owed.
-func (l *manifest) lacks(want map[string]uint64) map[string]uint64 {
-	lacking := maps.Clone(want)
-	maps.DeleteFunc(lacking, func(producer string, batch uint64) bool {
-		return batch <= max(l.Producers[producer].Batch, l.Owed[producer])
-	})
-	return lacking
-}
-
-// nextSerial returns the serial for a new anonymous producer. It is a new one only if a
-// coordinator has been met since the last batch of a producer with the newest. It goes on from
-// those of lost batches, or the disk that has them could come back and pass for having forgotten this one.
-func (l *manifest) nextSerial() uint32 {
-	newest := max(anonymous.Newest(l.Producers), l.LeastSerial)
-	for name, last := range l.Producers {
-		if anonymous.Is(name) && anonymous.Serial(name) == newest && last.Seq <= l.AgreedSeq {
-			return newest + 1
-		}
-	}
-	return newest
-}
-
 func (l *manifest) addBatch(h batchHeader) {
 	// The baseline may be much older than its batch, as when a crash came between them.
 	if n := len(l.Baselines); n > 0 && l.Baselines[n-1].Seq == l.Seq {
@@ -137,26 +109,24 @@ func (l *manifest) addBatch(h batchHeader) {
 	}
 	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
 	l.countLastBatch()
-	l.Producers[h.producer] = progress{h.number, h.seq}
+	l.Producers[h.producer] = l.addDigest(h)
 	if h.number == 1 && anonymous.Is(h.producer) {
 		anonymous.DropExpired(l.Producers)
 	}
-	delete(l.Unheard, h.producer)
-	if h.number >= l.Owed[h.producer] {
-		delete(l.Owed, h.producer)
-	}
+	l.pay(h)
 	l.settle(h.at)
 }
 
 func (l *manifest) addEvent(e *event) {
 	switch {
 	case e.Owe != nil:
-		l.LeastSerial = max(l.LeastSerial, anonymous.Newest(e.Owe))
-		for producer, batch := range l.lacks(e.Owe) {
-			l.Owed[producer] = batch
-			// What is lost came after the producer's last batch that is not.
-			l.lose(max(l.Producers[producer].Seq, l.RestoredSeq))
-		}
+		l.addDebts(e.Owe)
+	case e.Adopt != nil:
+		l.addAdoption(e.Adopt)
+	case e.Replay && len(l.Losses) > 0:
+		l.Losses[len(l.Losses)-1].Ongoing = true // so that it ends now
+	case e.Renumbered != "":
+		delete(l.WrittenOff, e.Renumbered)
 	case e.Heard != "":
 		delete(l.Unheard, e.Heard)
 	case e.Naming != nil:
@@ -164,25 +134,17 @@ func (l *manifest) addEvent(e *event) {
 	case e.Unpairing != nil:
 		l.Unpairing = *e.Unpairing
 	case e.Accept:
-		clear(l.Owed)
-		clear(l.Unheard)
+		l.writeOff()
 	case e.Restored:
-		for producer := range l.Producers {
-			if !anonymous.Is(producer) {
-				l.Unheard[producer] = true
-			}
-		}
-		if len(l.Unheard) == 0 {
-			l.Unheard[anyProducer] = true
-		}
-		l.Unheard[anyMark] = true
-		l.RestoredSeq = l.lastBefore(l.LastBatch.unix-unnoticedSeconds, true)
-		l.lose(l.Seq)
+		l.addRestore()
 	case e.Clock != nil:
 		l.changeClock(e.Clock, e.At)
-		if e.Clock.Agreed != 0 {
-			l.AgreedSeq = l.Seq
-		}
+	}
+	for _, producer := range e.Doubt {
+		l.Unheard[producer] = true
+	}
+	if e.Run != 0 {
+		l.startRun(e.Run)
 	}
 	if e.Baseline != nil {
 		l.Baselines = append(l.Baselines, *e.Baseline)

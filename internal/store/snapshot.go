@@ -119,6 +119,7 @@ func (s *Store) shedHistory() {
 // A Snapshot is the store after some number of batches, all of them synced.
 // It is safe for concurrent use, also with Close.
 type Snapshot struct {
+	epoch      uint64
 	store      *Store
 	manifest   *manifest
 	takenAt    time.Time
@@ -168,7 +169,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.history
 	p := &Snapshot{
-		store: s, manifest: s.manifest, takenAt: now, doubted: s.doubted,
+		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
 	}
 	for counter := range s.changes {
@@ -200,8 +201,8 @@ func (p *Snapshot) closeLocked() {
 	p.held = nil
 }
 
-// Epoch is new each time that the store is opened.
-func (p *Snapshot) Epoch() uint64 { return p.store.epoch }
+// Epoch is new each time that the store is opened, or finds that it was reverted with its memory.
+func (p *Snapshot) Epoch() uint64 { return p.epoch }
 
 // Seq is how many batches the snapshot holds.
 func (p *Snapshot) Seq() uint64 { return p.manifest.Seq }
@@ -213,7 +214,7 @@ func (p *Snapshot) TakenAt() time.Time { return p.takenAt }
 func (p *Snapshot) Behind() bool { return p.doubted || p.manifest.behind() }
 
 // Progress returns the last batch of each producer that has one after afterSeq.
-// Each epoch's anonymous batches count as those of a producer of their own.
+// Anonymous batches count as those of anonymous.Producer.
 func (p *Snapshot) Progress(afterSeq uint64) map[string]uint64 {
 	batches := map[string]uint64{}
 	for producer, last := range p.manifest.Producers {

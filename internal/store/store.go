@@ -21,6 +21,8 @@
 // (filter.go), or from one pass over the keys (sieve.go), as are their groups (tree.go).
 // Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
 //
+// The store knows which history it holds (lineage.go), and what it lacks of others (debts.go).
+//
 // Times come from the machine's uptime, and count only once two clocks have agreed
 // on what it stands for (timeline.go, clock.go).
 //
@@ -30,8 +32,6 @@ package store
 
 import (
 	"cmp"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -147,7 +147,6 @@ type Store struct {
 	folder  folder
 	lock    io.Closer
 	owner   owner
-	epoch   uint64
 	otherID item.ID // of item.OtherKey
 	metrics *metrics
 	// loggedCounters is how many increments an update has in the log. Once Open has returned, that is all.
@@ -182,8 +181,10 @@ type Store struct {
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
 	// every few thousand rows. Only the committer changes the manifest, the rows'
 	// values and logErr, so it reads them without the lock.
-	mu       sync.RWMutex
-	closed   bool
+	mu     sync.RWMutex
+	closed bool
+	// epoch, too, is changed only by the committer.
+	epoch    uint64
 	manifest *manifest
 	logEnd   logEnd // of the entries that have applied
 	rows     *rows
@@ -216,6 +217,7 @@ func Open(opts Options) (*Store, error) {
 			return nil, errors.Join(err, s.release())
 		}
 	}
+	s.beginEpoch(s.manifest.Seq)
 	s.warm()
 	s.workers.Go(s.commitLoop)
 	s.workers.Go(s.upkeepLoop)
@@ -229,12 +231,9 @@ func Exists(dir string) bool {
 }
 
 func newStore(opts Options) *Store {
-	var epoch [8]byte
-	rand.Read(epoch[:])
 	s := &Store{
 		opts:      opts,
 		folder:    folder{opts.FS, opts.Dir},
-		epoch:     binary.BigEndian.Uint64(epoch[:]) | 1, // 0 means "no epoch" to callers
 		otherID:   opts.Secret.ID(otherKey),
 		stop:      make(chan struct{}),
 		unsaved:   map[uint64]*Snapshot{},
@@ -243,7 +242,6 @@ func newStore(opts Options) *Store {
 	}
 	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
 	s.queue.wake = make(chan struct{}, 1)
-	s.committer.heard = map[string]bool{}
 	s.metrics = newMetrics(s)
 	return s
 }
@@ -305,12 +303,15 @@ type Health struct {
 	Behind bool
 	// Owed is the batch that each producer's replay must reach.
 	Owed map[string]uint64
-	// Unheard lists the producers that have not called since a restore.
+	// Unheard lists the producers that have not called since the disk was found to be old. A name that starts with "~" is another doubt.
 	Unheard []string
 }
 
 // Unvouched reports whether the store was restored, and waits for Vouch.
 func (h Health) Unvouched() bool { return slices.Contains(h.Unheard, anyMark) }
+
+// Unconfirmed reports whether the store was restored, and only a person can say that it lacks no producer.
+func (h Health) Unconfirmed() bool { return slices.Contains(h.Unheard, anyLater) }
 
 // NearKeyLimit reports whether it is time to set a retention or raise the limit.
 func (h Health) NearKeyLimit() bool { return h.Used >= h.KeyLimit-h.KeyLimit/4 }

@@ -107,7 +107,7 @@ func TestBatchNumbers(t *testing.T) {
 	mustSend(t, s, "q", 1)
 	wantGap(t, s, "p", 3, 2)
 	wantBehind(t, s, false) // not its first request, so only its mistake
-	for _, name := range []string{anonymous.Name(first.Epoch, 0), "a\n"} {
+	for _, name := range []string{anonymous.Producer, "a\n"} {
 		_, err := send(s, name, 3)
 		wantError(t, err, ErrInvalid)
 	}
@@ -116,13 +116,14 @@ func TestBatchNumbers(t *testing.T) {
 	}
 
 	s = reopen(t, s)
-	if r := mustSend(t, s, "p", 1, one("/a", 100)); !r.Duplicate || r.Seq != 4 || r.Epoch == first.Epoch {
+	if r := mustSend(t, s, "p", 1, one("/a", 100)); !r.Duplicate || !r.Differs || r.Seq != 4 || r.Epoch == first.Epoch {
 		t.Errorf("a duplicate after a restart got %+v", r)
 	}
-	wantGap(t, s, "p", 3, 2)
 	wantBehind(t, s, false)
+	wantGap(t, s, "p", 3, 2)
+	wantBehind(t, s, true) // a duplicate does not show that the disk has all that the producer was told of
 	wantValue(t, s, "/a", 0, 0, 23)
-	if got := s.Pin().Progress(1); !maps.Equal(got, map[string]uint64{anonymous.Name(first.Epoch, 0): 2, "q": 1}) {
+	if got := s.Pin().Progress(1); !maps.Equal(got, map[string]uint64{anonymous.Producer: 2, "q": 1}) {
 		t.Errorf("progress after seq 1 is %v", got)
 	}
 }
@@ -141,7 +142,7 @@ func TestBehind(t *testing.T) {
 
 	wantError(t, s.Owe(map[string]uint64{"p": 3}), nil)
 	wantBehind(t, s, false)
-	wantError(t, s.Owe(map[string]uint64{"p": 4, anonymous.Name(7, 0): 1}), nil)
+	wantError(t, s.Owe(map[string]uint64{"p": 4, anonymous.Producer: 1}), nil)
 	mustSend(t, s, "p", 4)
 	mustSend(t, s, "", 0)
 	s = reopen(t, s)

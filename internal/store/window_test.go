@@ -148,12 +148,14 @@ func TestALossDoesNotReachBackBeforeTheBackup(t *testing.T) {
 	}
 	var backup bytes.Buffer
 	wantError(t, s.Backup(t.Context(), &backup), nil)
+	mustSend(t, s, "newer", 1, one("/b", 1))
+	seen := s.Pin().Tip(0)
 	opts.FS = vfs.NewMem()
 	must(Restore(opts.FS, opts.Dir, &backup))
 	s = mustOpen(t, opts)
 	c.Add(hour)
-	mustSend(t, s, "p", 10)
-	wantError(t, s.Vouch(map[string]uint64{"newer": 1}), nil)
+	mustSend(t, s, "p", 10, one("/a", 1))
+	wantError(t, s.Vouch(map[string]uint64{"newer": 1}, seen), nil)
 	mustSend(t, s, "newer", 1, one("/b", 1))
 	wantBehind(t, s, false)
 	wantValue(t, s, "/a", at(24), at(48), 1)

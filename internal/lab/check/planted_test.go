@@ -28,7 +28,7 @@ var plantedBugs = []struct {
 		{"store/recover.go", "current.replay(current.synced, current.size,", "current.replay(current.synced, current.synced,"},
 	}},
 	{"applies a resent batch again", Once, []Kind{kill}, []edit{
-		{"store/commit.go", "	if number != last+1 {", "	if number != last+1 && number != last {"},
+		{"store/debts.go", "case b.number <= last.Batch:", "case b.number < last.Batch:"},
 	}},
 	{"names an old epoch after a restart", OneSnapshot, []Kind{kill}, []edit{
 		{"fleet/member.go", "\tparts := make([]Part, len(reply.Parts))\n", "\tparts := make([]Part, len(reply.Parts))\ns.branch.mu.Lock()\nif len(s.branch.sessions) > 0 {\ns = s.branch.sessions[0]\n}\ns.branch.mu.Unlock()\n"},
@@ -113,8 +113,8 @@ var plantedBugs = []struct {
 		{"roster/mark.go", "m.Coverage.Seq > 0 && ", "false && "},
 	}},
 	{"forgets that a gap shows a loss", Behind, []Kind{rollBack, wipe, restore}, []edit{
-		{"store/manifest.go", "return len(l.Owed) > 0 || len(l.Unheard) > 0", "return len(l.Owed) > 0"},
-		{"store/commit.go", "if number > last && (first || unheard) {", "if number > last && first && unheard {"},
+		{"store/debts.go", "return len(l.Owed) > 0 || len(l.Unheard) > 0", "return len(l.Owed) > 0"},
+		{"store/debts.go", "if last.Seq > g.committer.epochSeq {", "if !l.Unheard[b.producer] {"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
 		{"store/window.go", "			return 0, 0, ErrWindowLost\n", ""},
@@ -187,7 +187,7 @@ var plantedBugs = []struct {
 		{"store/full.go", "g.full() && g.hasNewKey(b)", "g.full()"},
 	}},
 	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
-		{"store/manifest.go", "		delete(l.Owed, h.producer)\n", ""},
+		{"store/debts.go", "		delete(l.Owed, h.producer)\n", ""},
 	}},
 }
 

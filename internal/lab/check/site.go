@@ -175,7 +175,7 @@ func (s *site) takeBackup(ctx context.Context) {
 
 func (s *site) restoreBackup(ctx context.Context) {
 	s.must(s.Wipe())
-	out, err := exec.CommandContext(ctx, s.fleet.Binary, "restore", "--data", s.Dir, s.saved("backup")).CombinedOutput()
+	out, err := exec.CommandContext(ctx, s.fleet.Binary, "restore", "--no-new-producers", "--data", s.Dir, s.saved("backup")).CombinedOutput()
 	if err != nil {
 		s.stuck(ctx, fmt.Errorf("restoring %s: %w: %s", s.Name, err, out))
 	}

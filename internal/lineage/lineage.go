@@ -1,0 +1,43 @@
+// Package lineage names the history that a branch's disk holds.
+//
+// Batch numbers and seqs cannot do that. Two copies of a disk both go on from the same numbers, with different batches.
+// So a history is divided into runs. Each process of a branch starts a run with a random id before its first batch, and
+// no copy of the disk can repeat that id. A Point is a place in a run, and so stands for one whole history.
+//
+// A disk whose runs do not lead through a point may still have all of that point's batches, because their
+// producers have replayed them. The point's claims decide that: each is a digest of all of one producer's batches.
+package lineage
+
+// Root is the run that every history starts with. It has the batches from releases that recorded no runs.
+const Root = 1
+
+// A Point is the history up to batch Seq, which ends in the run Run.
+type Point struct {
+	Run uint64 `json:"run"`
+	Seq uint64 `json:"seq"`
+}
+
+// Reaches reports whether other is p, or an earlier point of the same run.
+func (p Point) Reaches(other Point) bool { return p.Run == other.Run && p.Seq >= other.Seq }
+
+// A Claim says what one producer's batches held. Sum is a digest of those from After+1 to Batch.
+// After is 0 unless the first ones came from a release that made no digests.
+type Claim struct {
+	Batch uint64 `json:"batch"`
+	After uint64 `json:"after,omitempty"`
+	Sum   uint64 `json:"sum"`
+}
+
+// A Tip is the end of a history, as a snapshot had it. Its maps and slices are replaced and never changed.
+type Tip struct {
+	Point
+	// Digest covers every batch and its time of arrival, or is 0 if it is not known. It tells two
+	// histories of one run apart, which arise when a machine is reverted together with its memory.
+	Digest uint64 `json:"digest,omitempty"`
+	// Past has the ends of some earlier runs, newest first. They show where another history parted from this one.
+	Past []Point `json:"past,omitempty"`
+	// Held has other points that the branch has confirmed that this history includes.
+	Held []Point `json:"held,omitempty"`
+	// Claims is by producer.
+	Claims map[string]Claim `json:"claims,omitempty"`
+}

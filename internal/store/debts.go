@@ -1,0 +1,364 @@
+package store
+
+// Losses: how the store learns that it lacks acknowledged batches, and what it then waits for.
+//
+// The evidence is a producer's gap, a restore, or a coordinator's mark. Any of them shows that the
+// disk is old, so every other producer may have lost batches too. The store waits for each to call.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
+)
+
+// No producer has these names, so in Unheard or Owed only accepting the loss clears them, unless it says otherwise.
+const (
+	// anyProducer stands for producers whose names the store does not have.
+	anyProducer = anonymous.Prefix + "anonymous"
+	// anyMark stands for the producers that began after a backup was made, and that a coordinator has seen. Vouch clears it.
+	anyMark = anonymous.Prefix + "coordinator"
+	// anyLater stands for those that no coordinator has seen.
+	anyLater = anonymous.Prefix + "administrator"
+	// anyReused stands for lost batches whose numbers other batches have taken.
+	anyReused = anonymous.Prefix + "reused"
+	// anyForgetful stands for a producer that was waited for, and did not know how far it had got.
+	anyForgetful = anonymous.Prefix + "forgetful"
+)
+
+// lostSuffix is in the name under which a producer reports batches that it cannot replay. See client.Deliver.
+const lostSuffix = ".lost-"
+
+// Coordinators remember item.MaxProducersBytes of a branch's producers. New ones may take half of that. Most
+// of the rest is for those that a coordinator says the store once had.
+const (
+	newProducersBytes  = item.MaxProducersBytes / 2
+	owedProducersBytes = item.MaxProducersBytes - item.MaxProducersBytes/16
+)
+
+// A Numbering says how a producer came by the number of a batch.
+type Numbering int
+
+const (
+	// Unstated is taken to be the producer's own count, but one that may be mistaken.
+	Unstated Numbering = iota
+	// Remembered means that every earlier number has been acknowledged, so a gap is always a loss.
+	Remembered
+	// Asked means that the producer has it from the branch, so it says nothing of what the branch may have lost.
+	Asked
+)
+
+// Numbered says how the producer came by the batch's number, and whether it has never sent a batch of that number before.
+func (b *Batch) Numbered(how Numbering, isNew bool) { b.numbering, b.isNew = how, isNew }
+
+// An adoption is what the store lacks of another history.
+type adoption struct {
+	lineage.Point
+	// Shared is how many of the store's first batches that history has too, at the least.
+	Shared uint64 `json:"shared"`
+	// Due has the claims that the producers have yet to reach.
+	Due map[string]lineage.Claim `json:"due,omitempty"`
+}
+
+// Owe tells the store of progress that it once had, and of the tips of the histories in which it had it.
+// If it has less now, it is behind, also after a restart, until its producers have made that up.
+func (s *Store) Owe(progress map[string]uint64, tips ...lineage.Tip) error {
+	return s.alone(func(g *group) { g.oweMark(progress, tips) })
+}
+
+// Vouch is Owe for all that the store lacks of a mark from before its restore. It then waits for no other mark.
+func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
+	return s.alone(func(g *group) {
+		g.oweMark(progress, tips)
+		if g.manifest.Unheard[anyMark] {
+			g.addEvent(event{Heard: anyMark})
+		}
+	})
+}
+
+// AcceptLoss gives up on all that is owed. Windows that overlap the loss stay lost.
+func (s *Store) AcceptLoss() error {
+	return s.alone(func(g *group) {
+		if g.manifest.behind() {
+			// With a run of its own, no copy of the disk that knows nothing of the loss can pass for this one.
+			g.addEvent(event{Accept: true, Run: g.newRun()})
+		}
+	})
+}
+
+// beginEpoch starts an epoch and a run, and forgets which producers have called. Open calls it, and so does the
+// committer if it finds that the process was reverted with its memory, since seqs are then given out again.
+func (s *Store) beginEpoch(seq uint64) {
+	c := &s.committer
+	c.epochSeq, c.heard, c.runs = seq, map[string]Numbering{}, []uint64{randomID()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.epoch != 0 {
+		s.opts.Logger.Warn("this process has lost batches that it acknowledged itself, as when a machine is reverted with its memory")
+	}
+	s.epoch = randomID()
+}
+
+func (g *group) newRun() uint64 {
+	g.committer.runs = append(g.committer.runs, randomID())
+	return g.committer.runs[len(g.committer.runs)-1]
+}
+
+// enterRun logs the process's run, unless the history ends in it already.
+func (g *group) enterRun() {
+	if run := g.committer.runs[len(g.committer.runs)-1]; g.manifest.Runs.last() != run {
+		g.addEvent(event{Run: run})
+	}
+}
+
+func (g *group) oweMark(progress map[string]uint64, tips []lineage.Tip) {
+	for _, t := range tips {
+		if !g.manifest.leadsThrough(t) && !g.manifest.hasAdopted(t.Point) {
+			g.adopt(t)
+		}
+	}
+	g.owe(progress)
+}
+
+// owe records the entries of progress that are neither applied nor owed already.
+func (g *group) owe(progress map[string]uint64) {
+	if lacking := g.manifest.lacks(progress); len(lacking) > 0 {
+		maps.Copy(g.owed, lacking)
+		g.addEvent(event{Owe: lacking, Doubt: g.doubtProducers(g.manifest.Seq)})
+	}
+}
+
+// adopt records what the store lacks of another history. Even if it lacks nothing, the batches that it
+// does not share with that history may have arrived there first, so their windows are lost.
+func (g *group) adopt(t lineage.Tip) {
+	l := g.manifest
+	shared, reverted := g.partedFrom(t)
+	if reverted {
+		g.beginEpoch(l.Seq)
+	}
+	a := &adoption{Point: t.Point, Shared: shared, Due: map[string]lineage.Claim{}}
+	e := event{Adopt: a, Doubt: g.doubtProducers(shared)}
+	for producer, claim := range t.Claims {
+		if has := l.Producers[producer]; has.Batch < claim.Batch {
+			a.Due[producer], g.owed[producer] = claim, max(g.owed[producer], claim.Batch)
+		} else if !has.bearsOut(claim) && !slices.Contains(e.Doubt, anyReused) {
+			e.Doubt = append(e.Doubt, anyReused)
+		}
+	}
+	// Coordinators will drop the tip for this store's, so no copy of the disk from before now may hold that. A store
+	// that only lacks batches gets a new tip with the first of them, and until then is no evidence against a better disk.
+	if shared < l.Seq || len(a.Due) == 0 {
+		e.Run = g.newRun()
+	}
+	g.addEvent(e)
+}
+
+// partedFrom returns how many batches the store surely shares with another history, and whether this very process made that one.
+func (g *group) partedFrom(t lineage.Tip) (shared uint64, reverted bool) {
+	for _, p := range slices.Concat([]lineage.Point{t.Point}, t.Past) {
+		start, end, found := g.manifest.findRun(p.Run)
+		if !found {
+			continue
+		}
+		reverted = slices.Contains(g.committer.runs, p.Run) && (p == t.Point || p.Seq > end)
+		if reverted || p == t.Point && g.manifest.contradicts(t) {
+			return start, reverted
+		}
+		return min(p.Seq, end), false
+	}
+	return 0, false
+}
+
+// doubtProducers returns what to wait for when the disk turns out to be old: each producer that has
+// not shown how far it had got, either in this epoch or by a batch after the seq shared.
+func (g *group) doubtProducers(shared uint64) (doubted []string) {
+	if g.manifest.behind() {
+		return nil // they were doubted when this loss began
+	}
+	for producer, last := range g.manifest.Producers {
+		switch how, heard := g.committer.heard[producer]; {
+		case how == Asked:
+			doubted = append(doubted, anyForgetful)
+		case !heard && last.Seq <= shared && !anonymous.Is(producer):
+			doubted = append(doubted, producer)
+		}
+	}
+	slices.Sort(doubted)
+	return slices.Compact(doubted)
+}
+
+// hear notes that a producer has shown how far it had got, or that it cannot.
+func (g *group) hear(b *Batch) {
+	if heard := g.committer.heard; heard[b.producer] != Asked && len(heard) < 2*maxProducers {
+		heard[b.producer] = b.numbering
+	}
+	switch {
+	case !g.manifest.Unheard[b.producer]:
+	case b.numbering == Asked:
+		g.addEvent(event{Heard: b.producer, Doubt: []string{anyForgetful}})
+	default:
+		g.addEvent(event{Heard: b.producer})
+	}
+}
+
+// checkNumber decides a batch that has a producer. If it returns neither a duplicate nor an error, the batch is the next.
+func (g *group) checkNumber(b *Batch) (Receipt, error) {
+	l := g.manifest
+	last := l.Producers[b.producer]
+	differs := b.number <= last.Batch && last.differs(b.number, b.digest)
+	switch owed := l.Owed[b.producer]; {
+	case b.isNew && differs:
+		return Receipt{}, &NotNewError{}
+	case b.number <= last.Batch:
+		// One that is still resending old batches has not yet shown how far it had got.
+		if b.number == last.Batch && !differs {
+			g.hear(b)
+		}
+		return Receipt{Epoch: g.epoch, Seq: l.Seq, Duplicate: true, Differs: differs}, nil
+	case b.isNew && b.number <= owed:
+		return Receipt{}, &NotNewError{Owed: owed}
+	case b.number > last.Batch+1:
+		g.noteGap(b)
+		return Receipt{}, &GapError{Expected: last.Batch + 1}
+	case last.Batch == 0 && !l.hasRoomFor(b.producer):
+		return Receipt{}, fmt.Errorf("%w: it knows %d producers, and can remember no more: reuse their names", ErrFull, len(l.Producers))
+	}
+	g.hear(b)
+	return Receipt{}, nil
+}
+
+// noteGap owes the batches that a producer has skipped, unless the gap is only its mistake.
+func (g *group) noteGap(b *Batch) {
+	l, lost := g.manifest, b.number-1
+	last := l.Producers[b.producer]
+	if lost <= max(l.Owed[b.producer], l.WrittenOff[b.producer]) {
+		g.hear(b)
+		return
+	}
+	// A process loses no batch that it has applied itself, unless it is reverted with its memory.
+	if last.Seq > g.committer.epochSeq {
+		if b.numbering != Remembered {
+			return
+		}
+		g.beginEpoch(l.Seq)
+	}
+	if last.Batch == 0 && !l.hasRoomFor(b.producer) {
+		g.owe(map[string]uint64{anyProducer: 1})
+		return
+	}
+	// The debt comes first, or a crash between the two events could end the wait for this producer.
+	g.owe(map[string]uint64{b.producer: lost})
+	g.hear(b)
+}
+
+// noteReplay spoils the window of a batch that may be the replay of one whose loss was accepted.
+func (g *group) noteReplay(b *Batch) {
+	switch {
+	case b.number > g.manifest.WrittenOff[b.producer] || b.producer == "":
+	case b.isNew:
+		g.addEvent(event{Renumbered: b.producer})
+	case b.Len() > 0:
+		g.addEvent(event{Replay: true})
+	}
+}
+
+// hasRoomFor reports whether the store may take a producer that it has no batch of.
+func (l *manifest) hasRoomFor(producer string) bool {
+	applied := item.ProducersBytes(l.Producers)
+	if l.Owed[producer] > 0 {
+		return applied <= owedProducersBytes
+	}
+	onlyOwed := maps.Clone(l.Owed)
+	maps.DeleteFunc(onlyOwed, func(name string, _ uint64) bool { return l.Producers[name].Batch > 0 })
+	return applied+item.ProducersBytes(onlyOwed) <= newProducersBytes
+}
+
+func (l *manifest) behind() bool { return len(l.Owed) > 0 || len(l.Unheard) > 0 }
+
+// lacks returns the entries of want that are neither applied nor already owed.
+func (l *manifest) lacks(want map[string]uint64) map[string]uint64 {
+	lacking := maps.Clone(want)
+	maps.DeleteFunc(lacking, func(producer string, batch uint64) bool {
+		return batch <= max(l.Producers[producer].Batch, l.Owed[producer])
+	})
+	return lacking
+}
+
+// pay sets a batch that has just been applied against what its producer owes.
+func (l *manifest) pay(h batchHeader) {
+	delete(l.Unheard, h.producer)
+	if anonymous.Is(h.producer) {
+		return // it is no replay
+	}
+	if h.number >= l.Owed[h.producer] {
+		delete(l.Owed, h.producer)
+	}
+	if h.number >= l.WrittenOff[h.producer] {
+		delete(l.WrittenOff, h.producer)
+	}
+	due := l.Due[h.producer]
+	for ; len(due) > 0 && due[0].Batch <= h.number; due = due[1:] {
+		if !l.Producers[h.producer].bearsOut(due[0]) {
+			l.Unheard[anyReused] = true
+		}
+	}
+	if len(due) == 0 {
+		delete(l.Due, h.producer)
+	} else {
+		l.Due[h.producer] = due
+	}
+}
+
+func (l *manifest) addDebts(progress map[string]uint64) {
+	for producer, batch := range l.lacks(progress) {
+		l.Owed[producer] = batch
+		// What is lost came after the producer's last batch that is not.
+		name := producer
+		if i := strings.LastIndex(name, lostSuffix); i > 0 && l.Owed[name[:i]] > 0 {
+			name = name[:i]
+		}
+		l.lose(l.Producers[name].Seq)
+	}
+}
+
+func (l *manifest) addAdoption(a *adoption) {
+	l.Adopted = append(slices.Clip(l.Adopted[max(len(l.Adopted)+1-maxAdopted, 0):]), a.Point)
+	for producer, claim := range a.Due {
+		l.Owed[producer] = max(l.Owed[producer], claim.Batch)
+		due := l.Due[producer]
+		i := 0
+		for i < len(due) && due[i].Batch < claim.Batch {
+			i++
+		}
+		l.Due[producer] = slices.Insert(slices.Clip(due), i, claim)
+	}
+	l.lose(a.Shared)
+}
+
+func (l *manifest) writeOff() {
+	for producer, batch := range l.Owed {
+		if !anonymous.Is(producer) && !strings.Contains(producer, lostSuffix) {
+			l.WrittenOff[producer] = max(l.WrittenOff[producer], batch)
+		}
+	}
+	clear(l.Owed)
+	clear(l.Due)
+	clear(l.Unheard)
+}
+
+func (l *manifest) addRestore() {
+	for producer := range l.Producers {
+		if !anonymous.Is(producer) {
+			l.Unheard[producer] = true
+		}
+	}
+	if len(l.Unheard) == 0 {
+		l.Unheard[anyProducer] = true
+	}
+	l.Unheard[anyMark] = true
+	l.lose(l.Seq)
+}

@@ -1,0 +1,235 @@
+package store
+
+// Which history the store holds. See package lineage.
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
+)
+
+const (
+	// longestTrail is how many runs are remembered, and how many digests of the history and of each producer.
+	longestTrail = 1 << 14
+	// trailsShared is divided among the producers' trails if there are many.
+	trailsShared = 4 * longestTrail
+	// maxAdopted is how many points of other histories are remembered. One that is forgotten is told again.
+	maxAdopted = 64
+)
+
+// A trail is the newest values of a series. Clones of a manifest share its array. That is safe because only
+// the committer adds to it, always from the newest manifest, and so beyond the end of any that is published.
+type trail []uint64
+
+func (t trail) add(value uint64, most int) trail {
+	t = append(t, value)
+	return t[max(len(t)-most, 0):]
+}
+
+// back returns the value that came n before the last.
+func (t trail) back(n uint64) (_ uint64, kept bool) {
+	if n >= uint64(len(t)) {
+		return 0, false
+	}
+	return t[uint64(len(t))-1-n], true
+}
+
+// last returns the last value, or 0.
+func (t trail) last() uint64 {
+	value, _ := t.back(0)
+	return value
+}
+
+// MarshalText writes eight bytes for each value, in base64.
+func (t trail) MarshalText() ([]byte, error) {
+	raw := make([]byte, 0, 8*len(t))
+	for _, value := range t {
+		raw = binary.LittleEndian.AppendUint64(raw, value)
+	}
+	return base64.StdEncoding.AppendEncode(nil, raw), nil
+}
+
+// UnmarshalText reads what MarshalText writes.
+func (t *trail) UnmarshalText(text []byte) error {
+	raw, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil || len(raw)%8 != 0 {
+		return errMalformed
+	}
+	*t = make(trail, len(raw)/8)
+	for i := range *t {
+		(*t)[i] = binary.LittleEndian.Uint64(raw[8*i:])
+	}
+	return nil
+}
+
+// descent is the part of the manifest that names its history.
+type descent struct {
+	// Runs has the ids of the newest runs, and RunStarts how many batches came before each. RunCount counts all but the root.
+	Runs      trail  `json:"runs,omitempty"`
+	RunStarts trail  `json:"run_starts,omitempty"`
+	RunCount  uint64 `json:"run_count,omitempty"`
+	// RootEnd is how many batches came before the first run.
+	RootEnd uint64 `json:"root_end,omitempty"`
+	// Digests has the history's digest after each of the newest batches.
+	Digests trail `json:"digests,omitempty"`
+	// Adopted has points of other histories. The store has their batches, or owes them, or has had their loss accepted.
+	Adopted []lineage.Point `json:"adopted,omitempty"`
+}
+
+func randomID() uint64 {
+	var id [8]byte
+	rand.Read(id[:])
+	return binary.BigEndian.Uint64(id[:]) | 3 // 0 means "none" to callers, and 1 is the root
+}
+
+// mix scrambles two numbers into one. It is the last step of SplitMix64, applied twice.
+func mix(a, b uint64) uint64 {
+	scramble := func(x uint64) uint64 {
+		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+		x = (x ^ x>>27) * 0x94d049bb133111eb
+		return x ^ x>>31
+	}
+	return scramble(scramble(a+0x9e3779b97f4a7c15) ^ b)
+}
+
+// digestUpdate returns what an update adds to its batch's digest. That depends only on what the batch adds to
+// each counter of each key, so a replay may have another order or encoding, and the branch may have gained counters.
+func digestUpdate(id item.ID, values []uint64) (digest uint64) {
+	for counter, value := range values {
+		digest += value * (mix(id.Lo, uint64(counter)) | 1)
+	}
+	return digest
+}
+
+// sumAt returns the digest of the producer's batches from After+1 to a number, unless that is no longer kept.
+func (p progress) sumAt(number uint64) (_ uint64, kept bool) {
+	if number == p.after() {
+		return 0, true
+	}
+	return p.Sums.back(p.Batch - number)
+}
+
+// after returns how many of the producer's first batches have no digest.
+func (p progress) after() uint64 {
+	if len(p.Sums) == 0 {
+		return p.Batch
+	}
+	return p.After
+}
+
+// differs reports whether the producer's batch of this number is known to have had another digest.
+func (p progress) differs(number, digest uint64) bool {
+	sum, kept := p.sumAt(number)
+	before, keptBefore := p.sumAt(number - 1)
+	return kept && keptBefore && sum-before != mix(number, digest)
+}
+
+// bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
+func (p progress) bearsOut(c lineage.Claim) bool {
+	before, comparable := p.sumAt(c.After)
+	if !comparable || c.Batch <= p.after() {
+		return true // digests began at different upgrades, so only the numbers can be compared
+	}
+	sum, kept := p.sumAt(c.Batch)
+	return kept && sum-before == c.Sum
+}
+
+// addDigest records the digest of a batch that is being applied, and returns its producer's new progress.
+func (l *manifest) addDigest(h batchHeader) progress {
+	next := progress{Batch: h.number, Seq: h.seq}
+	if !h.digested {
+		return next
+	}
+	last := l.Producers[h.producer]
+	next.After = last.after()
+	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digest), min(longestTrail, 2+trailsShared/(1+len(l.Producers))))
+	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at), next.Sums.last()), longestTrail)
+	return next
+}
+
+func (l *manifest) startRun(id uint64) {
+	if l.RunCount == 0 {
+		l.RootEnd = l.Seq
+	}
+	l.Runs, l.RunStarts, l.RunCount = l.Runs.add(id, longestTrail), l.RunStarts.add(l.Seq, longestTrail), l.RunCount+1
+}
+
+// runEnd returns the last point of the run at an index of Runs.
+func (l *manifest) runEnd(i int) lineage.Point {
+	if i+1 == len(l.Runs) {
+		return lineage.Point{Run: l.Runs[i], Seq: l.Seq}
+	}
+	return lineage.Point{Run: l.Runs[i], Seq: l.RunStarts[i+1]}
+}
+
+// findRun returns how many batches came before a run, and how many by its end.
+func (l *manifest) findRun(id uint64) (start, end uint64, found bool) {
+	switch i := slices.Index(l.Runs, id); {
+	case i >= 0:
+		return l.RunStarts[i], l.runEnd(i).Seq, true
+	case l.RunCount == 0:
+		return 0, l.Seq, id == lineage.Root
+	}
+	return 0, l.RootEnd, id == lineage.Root
+}
+
+// contradicts reports whether the history is known to have had another digest at the tip's seq.
+func (l *manifest) contradicts(t lineage.Tip) bool {
+	digest, kept := l.Digests.back(l.Seq - t.Seq)
+	return kept && t.Digest != 0 && digest != t.Digest
+}
+
+// leadsThrough reports whether the tip is a point of the store's own history.
+func (l *manifest) leadsThrough(t lineage.Tip) bool {
+	_, end, found := l.findRun(t.Run)
+	return found && t.Seq <= end && !l.contradicts(t)
+}
+
+func (l *manifest) hasAdopted(p lineage.Point) bool {
+	return slices.ContainsFunc(l.Adopted, func(adopted lineage.Point) bool { return adopted.Reaches(p) })
+}
+
+// Holds reports whether the snapshot has all the batches of a tip that were not written off, and knows which windows they are in.
+// It needs only the tip's point and digest. If it does not hold a tip, tell that to Owe.
+func (p *Snapshot) Holds(t lineage.Tip) bool {
+	return p.manifest.leadsThrough(t) || p.manifest.hasAdopted(t.Point) && !p.Behind()
+}
+
+// Tip returns the end of the snapshot's history, without what was the same at afterSeq: it has the claims of
+// the producers that have moved since, and its run and past only if those may have changed.
+func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
+	l := p.manifest
+	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
+	for producer, last := range l.Producers {
+		if last.Seq > afterSeq && len(last.Sums) > 0 {
+			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last()}
+		}
+	}
+	if l.RunCount > 0 && l.RunStarts.last() >= afterSeq {
+		t.Run, t.Past = l.Runs.last(), l.past()
+	}
+	return t
+}
+
+// past returns the ends of the last two runs before the present one, and of ever fewer before those.
+func (l *manifest) past() (points []lineage.Point) {
+	dropped := l.RunCount - uint64(len(l.Runs))
+	for count, stride := l.RunCount-1, uint64(1); count > dropped; count = (count - 1) / stride * stride {
+		points = append(points, l.runEnd(int(count-dropped-1)))
+		if len(points) > 1 {
+			stride *= 4
+		}
+	}
+	// The first run tells an old copy of this folder from another folder.
+	if first := l.runEnd(0); len(l.Runs) > 1 && !slices.Contains(points, first) {
+		points = append(points, first)
+	}
+	if l.RootEnd > 0 {
+		points = append(points, lineage.Point{Run: lineage.Root, Seq: l.RootEnd})
+	}
+	return points
+}
