@@ -34,7 +34,8 @@ var layers = [][]string{
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
-	{"internal/anonymous", "internal/item", "internal/knownbug", "internal/lineage", "internal/mutation", "internal/peeraddr", "internal/uptime", "internal/window"},
+	{"internal/lineage"},
+	{"internal/anonymous", "internal/item", "internal/knownbug", "internal/mutation", "internal/peeraddr", "internal/uptime", "internal/window"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.
