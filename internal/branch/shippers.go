@@ -1,0 +1,58 @@
+package branch
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// shipperPatience is how long after a start questions wait for a shipper. One that runs calls well within that.
+const shipperPatience = 15 * time.Second
+
+// shippers holds questions back after a start, until the shipper of each feed has sent a batch. The disk may have
+// come back old, and if no coordinator saw what it lacks, only a producer's gap can show that.
+// Other producers have not promised to call, and are not waited for.
+type shippers struct {
+	deadline time.Time
+	// called is closed once awaited is empty.
+	called chan struct{}
+
+	mu      sync.Mutex
+	awaited map[string]bool
+}
+
+func awaitShippers(feeds []client.Feed) *shippers {
+	s := &shippers{deadline: time.Now().Add(shipperPatience), called: make(chan struct{}), awaited: map[string]bool{}}
+	for _, feed := range feeds {
+		s.awaited[feed.Name] = true
+	}
+	if len(feeds) == 0 {
+		close(s.called)
+	}
+	return s
+}
+
+// hear notes that the store has taken a producer's batch, or its gap. A shipper sends as its feed's name, a dot and a suffix.
+func (s *shippers) hear(producer string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if name := producer[:max(strings.LastIndex(producer, "."), 0)]; s.awaited[name] {
+		delete(s.awaited, name)
+		if len(s.awaited) == 0 {
+			close(s.called)
+		}
+	}
+}
+
+func (s *shippers) wait(ctx context.Context) error {
+	select {
+	case <-s.called:
+	case <-time.After(time.Until(s.deadline)):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
+}

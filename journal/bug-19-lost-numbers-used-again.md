@@ -1,0 +1,21 @@
+# Bug 19: new batches under lost numbers hid a loss
+
+**How it showed.** A machine went back to a snapshot, producer and all, and sent new batches under the numbers of the lost ones before its link was up. The coordinator counted it as whole.
+So it did for a disk from before an accepted loss, which also answered 200 to new batches and dropped them.
+
+**Cause.** A mark held the last batch number of each producer, and two copies of a disk go on from the same numbers.
+
+**Fix.** Marks now compare [histories](../docs/fleet-state.md#histories). Each process starts a run with a random id, and a mark keeps the run and `seq` that it saw until a branch says that its own runs lead through them.
+A branch that cannot say so is told a digest of each producer's batches, and only a replay with the same digest pays that debt. Bugs 22 and 25 to 28 are mended by the same means.
+
+| Other options | Why not |
+| --- | --- |
+| Digests alone | A branch would need the digest at every number that any old mark may hold, and so for every batch. Nor do they show that a faithful replay has moved batches to other windows. |
+| Runs alone | No replay could ever pay a debt. |
+| An id for each folder | A copy of the folder has the same one. |
+
+**Test.** `coordinator/reused_batch_numbers_test.go`, `ship/machine_rolled_back_test.go`, `store.TestOnlyTheSameBatchesPayForLostOnes`, `lineage/tips_test.go`.
+
+**Cost.** Format 5: up to 10 bytes more for each batch in the log, and in `state` up to 175 KB for the history and as much for each busy producer. Each reply has a digest, and a claim for each producer that has moved. Each mark has a tip.
+A replay that adds other values than the lost batches did, as after a counter was added, now needs `accept-loss`. So does one that gets over 16,384 batches past the mark before the branch meets a coordinator.
+Batches from before the upgrade are still compared by number.

@@ -1,0 +1,17 @@
+# Bug 20: a disk that was known to be old counted too soon
+
+**How it showed.** A branch lost batches that no coordinator had seen. One producer's gap showed that, and after its replay the branch counted, although another producer had not called yet.
+A gap that came after a duplicate showed nothing at all. And `max_age` served an answer from a snapshot of a branch that had since been found behind.
+
+**Cause.** Only a restore waited for every producer. Only a producer's very first request could show a gap. Kept answers were dropped only when a loss was accepted.
+
+**Fix.** Any evidence of an old disk now makes the branch wait for each producer that has not called since it started. A gap is a loss until this process has applied a batch of that producer.
+When a branch is found behind, no earlier answer is served again. After any start, a branch also holds questions back until its shippers have called, for 15 s at most.
+
+**Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
+Waiting for every producer after every start would keep a branch out for one that has finished. A folder's inode would show a copy that was made with `cp`, but not a snapshot of the disk, and would also hold back a folder that was only moved.
+
+**Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` is the open part; `branch.TestQuestionsWaitForTheShippersAfterAStart`.
+
+**Cost.** After a loss, a branch with a producer that has finished for good needs `accept-loss`. A producer that opens with a wrong number has that effect too.
+After a start a branch is late for questions until its shipper calls, which it does every 5 s, or for 15 s if the shipper has stopped.
