@@ -11,7 +11,7 @@ When a branch is found behind, no earlier answer is served again. After any star
 **Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
 Waiting for every producer after every start would keep a branch out for one that has finished. A folder's inode would show a copy that was made with `cp`, but not a snapshot of the disk, and would also hold back a folder that was only moved.
 
-**Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` is the open part; `branch.TestQuestionsWaitForTheShippersAfterAStart`.
+**Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` is the open part; `coordinator.TestQuestionsWaitForTheShippersAfterAStart`.
 
 **Cost.** After a loss, a branch with a producer that has finished for good needs `accept-loss`. A producer that opens with a wrong number has that effect too.
 After a start a branch is late for questions until its shipper calls, which it does every 5 s, or for 15 s if the shipper has stopped.

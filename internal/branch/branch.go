@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +59,8 @@ type Node struct {
 	store    *store.Store
 	losses   *losses
 	feeds    *feeds
+	shippers *shippers
+	witness  *witness
 	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
@@ -117,9 +120,25 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
+	n.witness = openWitness(config.Dir, n.log)
+	n.hello.Place = placeOf(config.Dir, secret)
+	n.shippers = awaitShippers(n.feeds.list())
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil
+}
+
+// placeOf returns a number that two running branches cannot share, since each holds the lock on its folder, or else 0.
+func placeOf(dir string, secret item.Secret) uint64 {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return 0
+	}
+	file, ok := info.Sys().(*syscall.Stat_t)
+	if !ok {
+		return 0
+	}
+	return secret.ID(fmt.Appendf(nil, "\x00place %s %d %d %s", uptime.Now().Boot, file.Dev, file.Ino, dir)).Hi
 }
 
 func (n *Node) registerMetrics() {

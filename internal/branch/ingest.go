@@ -66,12 +66,16 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if !known {
 		return httpapi.Problemf(http.StatusBadRequest, "%s must be %s or %s", client.NumberingHeader, client.NumberRemembered, client.NumberAsked)
 	}
+	partial, err := partialCounters(r.Header, n.config.Counters)
+	if err != nil {
+		return err
+	}
 	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err
 	}
 	batch := n.store.NewBatch(producer, number)
-	named, err := decode(body, n.config.Counters, batch.Add)
+	told, err := decode(body, n.config.Counters, batch.Add)
 	if body.err != nil || err != nil {
 		batch.Discard()
 	}
@@ -81,12 +85,15 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	}
 	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
-	batch.Names(named)
-	batch.Partial(partialCounters(r.Header, n.config.Counters))
+	batch.Names(told.named)
+	batch.Partial(partial | told.named&told.omitted)
 	if r.Header.Get(client.OverflowHeader) == "true" {
 		batch.AllowOverflow()
 	}
 	applied, err := n.store.Apply(r.Context(), batch)
+	if err == nil || errors.As(err, new(*store.GapError)) {
+		n.shippers.hear(producer)
+	}
 	if err != nil {
 		return explain(err)
 	}
@@ -97,13 +104,17 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 }
 
 // partialCounters returns the counters that a batch says it has for only part of its traffic.
-func partialCounters(header http.Header, counters []string) (partial item.CounterSet) {
-	for name := range strings.SplitSeq(header.Get(client.PartialHeader), ",") {
-		if i := slices.Index(counters, strings.TrimSpace(name)); i >= 0 {
+// A name that means nothing here may be a misspelling of one that does, so it is refused.
+func partialCounters(header http.Header, counters []string) (partial item.CounterSet, _ error) {
+	for name := range strings.SplitSeq(strings.Join(header.Values(client.PartialHeader), ","), ",") {
+		name = strings.TrimSpace(name)
+		if i := slices.Index(counters, name); i >= 0 {
 			partial = partial.With(i)
+		} else if name != "" && !slices.Contains(item.DefaultCounters(), name) { // a shipper lists those at any branch
+			return 0, httpapi.Problemf(http.StatusBadRequest, "%s names %.40q, but the counters are %s; nothing was applied", client.PartialHeader, name, strings.Join(counters, ", "))
 		}
 	}
-	return partial
+	return partial, nil
 }
 
 func chooseDecoder(header http.Header) (decoder, error) {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
@@ -104,11 +105,15 @@ func (l *losses) oweLocked(debt *wire.Debt) error {
 	if len(progress) > 0 {
 		l.log.Warn("a coordinator knows of batches that this branch has lost; it is behind until their producers replay them", "last_batches", progress)
 	}
+	var tips []lineage.Tip
+	for _, t := range debt.GetTips() {
+		tips = append(tips, t.Lineage())
+	}
 	var err error
 	if debt.GetVouches() {
-		err = l.store.Vouch(progress)
-	} else if len(progress) > 0 {
-		err = l.store.Owe(progress)
+		err = l.store.Vouch(progress, tips...)
+	} else if len(progress) > 0 || len(tips) > 0 {
+		err = l.store.Owe(progress, tips...)
 	}
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/store"
 )
 
@@ -139,4 +140,27 @@ func TestOneCoordinatorsMarkVouchesAtAll(t *testing.T) {
 	c.want("", "incomplete b1:behind")
 	b.send("q", 1, "/a", 10)
 	c.awaitSummary("", "exact /a=11 /b=1")
+}
+
+// The coordinator's mark vouches, but q began while the link was down.
+func TestARestoreWaitsForAPersonUnlessTheyHaveRuledOutNewProducers(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	b.send("p", 1, "/a", 1)
+	c.awaitSummary("", "exact /a=1")
+	_, backup := b.do("GET", "/v1/backup", "")
+	b.stop()
+	b = r.branch("b1", func(config *branch.Config) { config.Coordinators = nil })
+	b.send("q", 1, "/b", 1000)
+	b.stop()
+
+	r.wipe("b1")
+	must(store.RestoreUnconfirmed(vfs.Default, r.path("b1"), strings.NewReader(backup)))(t)
+	b = r.branch("b1")
+	b.send("p", 2, "/a", 1)
+	c.await("b1", client.StateBehind, "behind", "unvouched")
+	c.want("", "incomplete b1:behind")
+	b.send("q", 1, "/b", 1000)
+	must(c.api.AcceptLoss(t.Context(), "b1", "every producer has replayed"))(t)
+	c.want("", "exact /b=1000 /a=2")
 }

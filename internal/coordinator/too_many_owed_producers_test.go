@@ -7,15 +7,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // Each producer opens with a gap, as after a lost disk, and then replays. The branch may refuse
 // any of them. But what it acknowledges must not put it out of every answer for good.
 func TestProducersThatOpenWithAGapCannotMakeABranchTooLargeToCount(t *testing.T) {
-	if knownbug.Open(t, 65) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
 	acknowledged := 0

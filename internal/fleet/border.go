@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -57,6 +58,10 @@ func (s *session) decode(body []byte, before *basis) (*wire.Reply, *Absence) {
 	if bad != nil {
 		return nil, s.branch.blame(bad)
 	}
+	if epoch := reply.Snapshot.GetEpoch(); epoch != 0 && before.epoch != 0 && epoch != before.epoch {
+		s.end(detailNewEpoch)
+		return nil, &Absence{Reason: client.Restarted, Detail: detailNewEpoch}
+	}
 	return reply, nil
 }
 
@@ -74,7 +79,7 @@ func check(reply *wire.Reply, before basis) *Absence {
 	if bad := checkCoverage(reply.Standing.GetCoverage(), reply.Snapshot.Seq); bad != nil {
 		return bad
 	}
-	return checkStanding(reply.Standing, before)
+	return cmp.Or(checkStanding(reply.Standing, before), checkTip(reply.Standing))
 }
 
 func checkCoverage(c *wire.Coverage, seq uint64) *Absence {

@@ -46,7 +46,7 @@ func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]ui
 		return nil, fmt.Errorf("%w: %s is %s", ErrNotBehind, name, client.StateUp)
 	}
 	mark := before.mark
-	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.EpochIDs(), Progress: before.progress.Lacks(mark.Progress)}
+	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.EpochIDs(), Progress: before.progress.Lacks(mark.Progress), Tips: wireTips(mark.Tips)}
 	reply, before, err := s.exchange(ctx, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debt}}, link.Urgent)
 	if err == nil && reply.Refusal != nil {
 		err = errors.New(printable(reply.Refusal.Detail))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -38,12 +39,16 @@ type facts struct {
 	certificate *x509.Certificate
 	build       string
 	epoch       uint64
+	place       uint64
 	// disagreement, if set, bars the connection from everything but polls.
 	disagreement error
 	// progress is the branch's whole progress at seq, and coverage what it had counted by then.
 	seq      uint64
 	progress roster.Progress
 	coverage *item.Coverage
+	// tip is the end of its history at seq. whole means that its newest snapshot held every tip of the mark.
+	tip   lineage.Tip
+	whole bool
 	// accepted has the newest generation that the branch has reported, with its forgiven epochs.
 	accepted roster.Mark
 	behind   bool
@@ -69,9 +74,13 @@ type session struct {
 	// debt is what the branch is yet to be told, or nil; told is what it has confirmed.
 	debt     *wire.Debt
 	told     roster.Mark
+	toldTips []*wire.Tip
 	stopping bool
 	// rules are those under which its certificate was last admitted.
 	rules roster.Rules
+	// stamp is the one that the branch has last shown, and offered the last that it was polled for.
+	stamp   sealedStamp
+	offered roster.Stamp
 }
 
 // A basis is what was known before a request was sent. The reply is checked against that, and not against what is known when it arrives.
@@ -84,6 +93,9 @@ type basis struct {
 	seq      uint64
 	progress roster.Progress
 	accepted roster.Mark
+	epoch    uint64
+	tip      lineage.Tip
+	whole    bool
 }
 
 func newSession(b *branch, conn *link.Conn) *session {
@@ -182,9 +194,12 @@ func (s *session) greet(ctx context.Context) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
-	s.disagreement = wire.Disagreement(ours, reply.GetHello())
+	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
 	b.add(s)
 	s.observe(reply, before)
+	if _, due := s.dueStamp(); due {
+		signal(s.wake)
+	}
 	return nil
 }
 
@@ -210,6 +225,7 @@ func (s *session) poll(ctx context.Context, priority link.Priority) (moved bool,
 	defer s.branch.mu.Unlock()
 	if debt != nil && reply.Refusal == nil {
 		s.told = s.told.Merge(roster.Mark{Generation: debt.Generation, Progress: debt.Progress})
+		s.toldTips = debt.Tips
 		// Any debt that arose meanwhile is found again by the next poll.
 		s.debt = nil
 	}
@@ -226,8 +242,12 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	defer cancel()
 	s.branch.mu.Lock()
 	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
+	if s.tellStamp(request).Stamp != nil {
+		priority = link.Urgent // a confirmation may be waiting for it
+	}
 	s.branch.mu.Unlock()
 	request.KnownSeq, request.KnownGeneration = before.seq, before.accepted.Generation
+	request.Tips = before.tipsToAsk()
 	body, err := proto.Marshal(s.branch.fleet.tellTime(request, before.clock))
 	if err != nil {
 		return nil, before, err
@@ -248,7 +268,10 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 }
 
 func (s *session) basis(now time.Time, mark roster.Mark) basis {
-	return basis{at: now, wall: s.branch.fleet.config.Now().Round(0), clock: s.clock, mark: mark, seq: s.seq, progress: s.progress, accepted: s.accepted}
+	return basis{
+		at: now, wall: s.branch.fleet.config.Now().Round(0), clock: s.clock, mark: mark, seq: s.seq, progress: s.progress, accepted: s.accepted,
+		epoch: s.epoch, tip: s.tip, whole: s.whole,
+	}
 }
 
 // complete returns what a standing says, with what it leaves out because the request knew it.
@@ -264,11 +287,15 @@ func (b basis) complete(standing *wire.Standing) roster.Mark {
 // this very request. It returns why the snapshot may not be counted, or nil. The caller holds the branch's mu.
 func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	b, standing := s.branch, reply.Standing
+	s.hearStamp(standing)
 	seq := reply.Snapshot.Seq
 	got := before.complete(standing)
 	got.Seen = time.Now().Unix()
 	lacking := got.Lacks(before.mark)
-	behind := len(lacking) > 0 || standing.GetBehind()
+	tip := before.completeTip(reply)
+	var unheld []lineage.Tip
+	unheld, got.Tips = before.holdTips(got.TipsToHold(before.mark), tip, standing.GetHeld())
+	behind := len(unheld) > 0 || len(lacking) > 0 || standing.GetBehind()
 	// Replies overtake one another, and only the newest says how things stand.
 	newest := !before.at.Before(s.answered)
 	coverage := standing.GetCoverage().Item(s.epoch, seq)
@@ -276,7 +303,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 		got.Coverage = coverage
 	}
 	if seq > s.seq || seq == s.seq && newest {
-		s.coverage = coverage
+		s.coverage, s.tip = coverage, tip
 	}
 	if seq > s.seq {
 		s.seq, s.progress = seq, got.Progress
@@ -291,26 +318,35 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 		s.answered, s.troubles = before.at, standing.GetTroubles()
 		if behind && !s.behind {
 			signal(s.wake)
+			b.setbacks++
+			b.change(b.absence, b.epoch)
 		}
-		s.behind = behind
+		s.behind, s.whole = behind, len(unheld) == 0
 		s.measureClock(reply, instant{before.at, before.wall})
 	}
 	v := b.judge()
-	if v.duplicate {
-		// Neither process may raise the mark, or put the other in debt.
-		return unreachable(detailDuplicate)
-	}
 	if s.disagreement != nil {
 		return unreachable(s.disagreement.Error())
 	}
+	// What a twin has acknowledged must not be missed either, whichever of the two is stopped.
 	mark := before.mark.Observe(s.epoch, got)
 	b.fleet.ledger.Raise(b.name, mark)
+	if v.duplicate {
+		// Each would be told of the other's batches for as long as both run.
+		return unreachable(detailDuplicate)
+	}
 	vouches := isUnvouched(standing.GetTroubles()) && before.mark.VouchesFor(got)
-	if got.Generation < mark.Generation || len(lacking) > 0 || vouches {
-		s.owe(roster.Mark{Generation: mark.Generation, Forgiven: mark.Forgiven, Progress: lacking}, vouches)
+	if !standing.GetBehind() {
+		s.toldTips = nil // it holds any that it still remembers
+	}
+	if got.Generation < mark.Generation || len(lacking) > 0 || len(unheld) > 0 || vouches {
+		s.owe(roster.Mark{Generation: mark.Generation, Forgiven: mark.Forgiven, Progress: lacking, Tips: unheld}, vouches)
 	}
 	if behind {
 		return &Absence{Reason: client.Behind, Detail: detailBehind}
+	}
+	if v.detail == detailSuccessor {
+		return unreachable(detailSuccessor)
 	}
 	return nil
 }
@@ -318,8 +354,8 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 // owe has the next poll tell the branch of a debt, or just of a newer generation, unless the branch has already confirmed it.
 // A debt that vouches is told for as long as the branch waits for one.
 func (s *session) owe(debt roster.Mark, vouches bool) {
-	if vouches || s.told.Generation < debt.Generation || !s.told.Covers(debt) {
-		s.debt = &wire.Debt{Generation: debt.Generation, Forgiven: debt.Forgiven, Progress: debt.Progress, Vouches: vouches}
+	if vouches || !s.hasTold(debt.Tips) || s.told.Generation < debt.Generation || !s.told.Covers(debt) {
+		s.debt = &wire.Debt{Generation: debt.Generation, Forgiven: debt.Forgiven, Progress: debt.Progress, Tips: wireTips(debt.Tips), Vouches: vouches}
 		signal(s.wake)
 	}
 }

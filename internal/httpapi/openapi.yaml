@@ -5,7 +5,7 @@ info:
   description: |
     Updates go to a **branch**, and questions to a **coordinator**. Each operation is tagged with the nodes that serve it.
 
-    A node on a loopback address needs no token. Any other needs TLS and a bearer token with the right that the
+    A node on a loopback address needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
     An unknown parameter is an error. Replies may gain fields, and a long one is in gzip if the caller accepts that and is on another machine.
@@ -250,6 +250,31 @@ paths:
         "409": {description: The branch is not behind., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/roster/accept:
+    post:
+      tags: [coordinator]
+      operationId: acceptRoster
+      summary: Accept that a newer roster or revocations are gone for good
+      description: Needs `admin`, and is logged. A coordinator that knows itself to be out of date then answers again, with the roster and revocations that it has.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {reason: {type: string, description: For the log.}}}
+      responses:
+        "200":
+          description: What is now in force.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [roster_version, branches, revocations]
+                properties:
+                  roster_version: {type: integer}
+                  branches: {type: integer}
+                  revocations: {type: integer}
+        "409": {description: The coordinator is not out of date., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/roster:
     get:
       tags: [coordinator]
@@ -382,7 +407,7 @@ paths:
         - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has, or has lost."}
         - {name: Treetop-Numbering, in: header, schema: {type: string, enum: [remembered, asked]}, description: "`remembered`: the branch has acknowledged every earlier number, so a gap is always a loss. `asked`: the producer has the number only from the branch, so it cannot tell a branch with an old disk what that lacks."}
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys under the key `(other)`, instead of refusing it with 507. Answers that hold such a batch have its counters in `partly_counted`."}
-        - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out."}
+        - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
       requestBody:
         required: true
         content:
@@ -503,7 +528,7 @@ paths:
       security: []
       responses:
         "200":
-          description: It can. A branch that is behind is ready, since only updates can mend that.
+          description: It can. A branch that is behind is ready, since only updates can mend that. A coordinator whose store lacks a newer roster or revocations has the status `outdated`, and takes no questions.
           content:
             application/json:
               schema:
@@ -627,7 +652,7 @@ components:
         properties:
           branches: {type: integer, description: How many branches have such a batch.}
           never: {type: integer, description: How many of them have no batch in the window that names the counter.}
-          unknown: {type: integer, description: How many of them have not told this coordinator what they counted.}
+          unknown: {type: integer, description: How many of them have a snapshot in the answer of which it is not known what it counted.}
           examples: {type: array, items: {type: string}, description: The first few of them.}
     Duration: {type: string, example: 30s}
     Epoch: {type: string, description: New at every start of a branch.}
@@ -705,7 +730,7 @@ components:
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
-        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches."}
+        all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches, even where the items have it, so divide by it only in an exact answer."}
         sources:
           type: object
           description: By label, if the question had `sources`. The values with the most traffic come first.

@@ -28,7 +28,9 @@ type Branch struct {
 	LastContact time.Time
 	// Generation is how many of its losses have been accepted.
 	Generation uint64
-	Link       plan.Link
+	// Setbacks rises when it is found to be behind.
+	Setbacks uint64
+	Link     plan.Link
 	// Nominal is the link's rate by the roster, in bytes a second.
 	Nominal float64
 	// Slowed means that the link has been seen to deliver far less than it used to.
@@ -80,7 +82,7 @@ type fleet struct {
 	// branches is by number, and roster by place.
 	branches, roster []*branch
 	numbers          map[string]int
-	// era rises when the roster changes or a loss is accepted. No question is served by a job of an earlier one.
+	// era rises when the roster changes or a loss is found or accepted. No question is served by a job of an earlier one.
 	era int
 	// The rest describes the links that are up and have not slowed. share is their mean share.
 	share float64
@@ -130,7 +132,7 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	if seen.Epoch != 0 && seen.Epoch != b.Epoch && b.lingering != nil {
 		s.cancel(b.lingering)
 	}
-	if seen.Generation != b.Generation {
+	if seen.Generation != b.Generation || seen.Setbacks != b.Setbacks {
 		s.era++
 	}
 	b.Branch = *seen

@@ -38,6 +38,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/uptime"
 )
@@ -312,6 +314,18 @@ func (h Health) Unvouched() bool { return slices.Contains(h.Unheard, anyMark) }
 
 // Unconfirmed reports whether the store was restored, and only a person can say that it lacks no producer.
 func (h Health) Unconfirmed() bool { return slices.Contains(h.Unheard, anyLater) }
+
+// AwaitsProducers reports whether some producer has yet to call.
+func (h Health) AwaitsProducers() bool {
+	return slices.ContainsFunc(h.Unheard, func(name string) bool { return !anonymous.Is(name) })
+}
+
+// BeyondReplay reports whether the store lacks batches that no replay can give it.
+func (h Health) BeyondReplay() bool {
+	return slices.ContainsFunc(slices.AppendSeq(slices.Clip(h.Unheard), maps.Keys(h.Owed)), func(name string) bool {
+		return anonymous.Is(name) && name != anyMark && name != anyLater || h.Owed[name] > 0 && strings.Contains(name, lostSuffix)
+	})
+}
 
 // NearKeyLimit reports whether it is time to set a retention or raise the limit.
 func (h Health) NearKeyLimit() bool { return h.Used >= h.KeyLimit-h.KeyLimit/4 }

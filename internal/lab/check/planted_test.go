@@ -89,7 +89,7 @@ var plantedBugs = []struct {
 		{"engine/answer.go", "time.UnixMilli(s.TakenAtMillis)", "time.Now()"},
 	}},
 	{"applies its roster file at every start", Rosters, []Kind{kill, relabel}, []edit{
-		{"coordinator/rosterfile.go", "always || last != nil && !bytes.Equal(last, hash[:])", "always || last != nil"},
+		{"coordinator/rosterfile.go", "roster.File{Asked: asked}", "roster.File{Asked: true}"},
 	}},
 	{"leaves a question in its queue for 71 s", Deadline, []Kind{cutBoth}, []edit{
 		{"engine/engine.go", "\te.observeChanges()\n\tanswered :=", "if q.K == 5 && time.Now().UnixMicro()%20 == 0 {\ntime.Sleep(71 * time.Second)\n}\ne.observeChanges()\nanswered :="},
@@ -159,7 +159,7 @@ var plantedBugs = []struct {
 		{"coordinator/history.go", "answer, err := n.item(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nanswer, err := n.item(ctx, &one)\nif err == nil {\nanswer.Until = windowEnd(until)\n}"},
 	}},
 	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
-		{"coordinator/standing.go", "asked: asked.Add(", "asked: asked.Add(time.Since(asked)).Add("},
+		{"coordinator/standing.go", "asked: asked - age", "asked: n.config.Uptime().Elapsed - age"},
 	}},
 	{"rounds a scraped bound to the nearest float", Scraped, []Kind{kill}, []edit{
 		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},
