@@ -6,7 +6,7 @@ A gap that came after a duplicate showed nothing at all. And `max_age` served an
 **Cause.** Only a restore waited for every producer. Only a producer's very first request could show a gap. Kept answers were dropped only when a loss was accepted.
 
 **Fix.** Any evidence of an old disk now makes the branch wait for each producer that has not called since it started. A gap is a loss until this process has applied a batch of that producer.
-When a branch is found behind, no earlier answer is served again. After any start, a branch also holds questions back until its shippers have called, for 15 s at most.
+When a disk that has been counted is found behind, no earlier answer is served again. After any start, a branch also holds questions back until its shippers have called, for 15 s at most.
 
 **Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
 Waiting for every producer after every start would keep a branch out for one that has finished. A folder's inode would show a copy that was made with `cp`, but not a snapshot of the disk, and would also hold back a folder that was only moved.

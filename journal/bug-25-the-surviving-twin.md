@@ -10,4 +10,4 @@ It need not wait if its hello names the same folder and the same boot, since it 
 **Test.** `coordinator/surviving_twin_test.go`, `coordinator.TestTwoProcessesWithOneIdentityAreNotCounted`.
 
 **Cost.** If a stray twin acknowledges batches, the real branch is behind until they are replayed or their loss is accepted.
-A branch that comes back on another folder, or after a very quick reboot, is missing until its old connection is silent.
+A branch that comes back on another folder, or after a very quick reboot, is missing until its old connection is silent. That takes up to 20 s if the link was very slow or not yet tested.

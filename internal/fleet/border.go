@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -79,7 +79,7 @@ func check(reply *wire.Reply, before basis) *Absence {
 	if bad := checkCoverage(reply.Standing.GetCoverage(), reply.Snapshot.Seq); bad != nil {
 		return bad
 	}
-	return cmp.Or(checkStanding(reply.Standing, before), checkTip(reply.Standing))
+	return checkStanding(reply.Standing, before)
 }
 
 func checkCoverage(c *wire.Coverage, seq uint64) *Absence {
@@ -122,6 +122,9 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 		if generation > s.GetGeneration() {
 			return violation(client.ViolationStanding, "it claims a forgiveness from generation %d, which is after its own", generation)
 		}
+	}
+	if n := len(s.GetTip().GetPast()); n > lineage.MaxPast {
+		return violation(client.ViolationStanding, "its history names %d earlier runs", n)
 	}
 	for producer, batch := range s.GetProgress() {
 		if len(producer) > roster.MaxProducerBytes || item.CheckKey([]byte(producer)) != nil || batch == 0 || batch > math.MaxInt64 {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
 )
 
@@ -66,7 +67,8 @@ type branch struct {
 	// absence and epoch are those of the last judgement, as in a Status.
 	absence *Absence
 	epoch   uint64
-	// setbacks counts the times that a connection has been found behind.
+	// counted is the point of the last snapshot that was not behind. setbacks counts the times that its disk has then been found behind.
+	counted  lineage.Point
 	setbacks uint64
 	// up is the session of the last judgement if that was up, or else nil.
 	up *session
@@ -119,7 +121,7 @@ func (b *branch) judge() judgement {
 		v.session, v.detail = b.sessions[len(b.sessions)-1], detailSilent
 	case v.duplicate:
 		v.detail = detailDuplicate
-	case awaited:
+	case awaited && !live.behind:
 		v.detail = detailSuccessor
 	case live.disagreement != nil:
 		v.detail = live.disagreement.Error()

@@ -45,7 +45,7 @@ func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]ui
 	if !behind {
 		return nil, fmt.Errorf("%w: %s is %s", ErrNotBehind, name, client.StateUp)
 	}
-	mark := before.mark
+	mark, lost := before.mark, before.lostBatches()
 	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.EpochIDs(), Progress: before.progress.Lacks(mark.Progress), Tips: wireTips(mark.Tips)}
 	reply, before, err := s.exchange(ctx, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debt}}, link.Urgent)
 	if err == nil && reply.Refusal != nil {
@@ -59,5 +59,5 @@ func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]ui
 	s.observe(reply, before)
 	// The generation has risen, so no later question may use the branch's earlier reports.
 	b.change(b.absence, b.epoch)
-	return debt.Progress, nil
+	return lost, nil
 }

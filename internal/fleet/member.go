@@ -40,7 +40,7 @@ type Status struct {
 	Epoch   uint64
 	// Generation is the first whose reports still hold. It rises when a loss is accepted.
 	Generation uint64
-	// Setbacks rises when the branch is found to be behind. Its snapshots from before that may have lacked batches too.
+	// Setbacks rises when a disk whose snapshots have been counted is found to be behind. Those may have lacked batches too.
 	Setbacks uint64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time

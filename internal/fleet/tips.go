@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -30,6 +30,10 @@ func (b basis) tipsToAsk() (tips []*wire.Tip) {
 func (b basis) completeTip(reply *wire.Reply) lineage.Tip {
 	t := reply.Standing.GetTip().Lineage()
 	t.Seq = reply.Snapshot.Seq
+	// The border has bounded the progress, and so the claims that go with it.
+	maps.DeleteFunc(t.Claims, func(producer string, c lineage.Claim) bool {
+		return c.Batch == 0 || c.Batch != reply.Standing.Progress[producer]
+	})
 	if t.Run == 0 {
 		t.Run, t.Past = b.tip.Run, b.tip.Past
 	}
@@ -75,15 +79,14 @@ func (s *session) hasTold(tips []lineage.Tip) bool {
 	})
 }
 
-// checkTip keeps a tip's size within that of the progress beside it.
-func checkTip(s *wire.Standing) *Absence {
-	if n := len(s.GetTip().GetPast()); n > lineage.MaxPast {
-		return violation(client.ViolationStanding, "its history names %d earlier runs", n)
-	}
-	for producer, claim := range s.GetTip().GetClaims() {
-		if claim.GetBatch() != s.Progress[producer] || claim.GetAfter() >= claim.GetBatch() {
-			return violation(client.ViolationStanding, "its digest of the producer %.40q is of other batches than it has", producer)
+// lostBatches returns the last batch of each producer that the mark has and the connection lacks.
+func (b basis) lostBatches() map[string]uint64 {
+	lost := b.progress.Lacks(b.mark.Progress)
+	for _, t := range b.mark.Tips {
+		// Later anonymous batches have the same numbers, and make up for nothing.
+		if claim, ok := t.Claims[anonymous.Producer]; ok && claim != b.tip.Claims[anonymous.Producer] && !b.tip.LeadsThrough(t.Point) {
+			lost[anonymous.Producer] = max(lost[anonymous.Producer], claim.Batch)
 		}
 	}
-	return nil
+	return lost
 }

@@ -80,7 +80,8 @@ func Join(a, b []Tip) (joined []Tip, whole bool) {
 	drop(func(t, other Tip) bool { return reach(t.Held, other.Point) })
 	bytes := 0
 	for i, t := range all {
-		if bytes += t.Bytes(); i == MaxTips || i > 0 && bytes > maxBytes {
+		bytes += t.Bytes()
+		if i == MaxTips || i > 0 && bytes > maxBytes {
 			return all[:i], false
 		}
 	}

@@ -117,7 +117,8 @@ func (m Mark) Merge(other Mark) Mark {
 	case !m.forgives(other):
 		m.Progress = m.Progress.Join(other.Progress)
 		tips, whole := lineage.Join(m.Tips, other.Tips)
-		if m.Tips = tips; !whole {
+		m.Tips = tips
+		if !whole {
 			m.Progress = m.Progress.Join(Progress{untraced: 1})
 		}
 		if other.Coverage.Compare(m.Coverage) > 0 {

@@ -28,7 +28,7 @@ type Branch struct {
 	LastContact time.Time
 	// Generation is how many of its losses have been accepted.
 	Generation uint64
-	// Setbacks rises when it is found to be behind.
+	// Setbacks rises when its earlier snapshots turn out to have lacked batches.
 	Setbacks uint64
 	Link     plan.Link
 	// Nominal is the link's rate by the roster, in bytes a second.

@@ -34,8 +34,8 @@ type Batch struct {
 	isNew     bool
 
 	batchBuffers
-	count  int
-	digest uint64
+	count   int
+	digests digests
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum     uint64
 	unnamed item.CounterSet
@@ -111,7 +111,7 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 		b.store.pace.step()
 	}
 	id := b.store.opts.Secret.ID(key)
-	b.digest += digestUpdate(id, values)
+	b.digests.add(id, values)
 	if b.count <= hashedAhead {
 		b.ids = append(roomFor(b.ids, 1), id)
 	}

@@ -304,11 +304,11 @@ func (g *group) addEvent(e event) {
 }
 
 func (g *group) addBatch(b *Batch) (Receipt, error) {
-	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digest: b.digest, digested: true}
+	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digests: b.digests, digested: true}
 	if b.producer == "" {
 		h.producer, h.number = anonymous.Producer, g.manifest.Producers[anonymous.Producer].Batch+1
 		// No other batch may pass for this one, even with the same contents.
-		h.digest = mix(h.digest+uint64(g.now), g.epoch)
+		h.digests = digests{leading: mix(b.digests.leading+b.digests.rest+uint64(g.now), g.epoch)}
 	} else if receipt, err := g.checkNumber(b); receipt.Duplicate || err != nil {
 		return receipt, err
 	}

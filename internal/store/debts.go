@@ -209,7 +209,7 @@ func (g *group) hear(b *Batch) {
 func (g *group) checkNumber(b *Batch) (Receipt, error) {
 	l := g.manifest
 	last := l.Producers[b.producer]
-	differs := b.number <= last.Batch && last.differs(b.number, b.digest)
+	differs := b.number <= last.Batch && last.differs(b.number, b.digests)
 	switch owed := l.Owed[b.producer]; {
 	case b.isNew && differs:
 		return Receipt{}, &NotNewError{}

@@ -21,7 +21,7 @@ type batchHeader struct {
 	at       int64
 	producer string
 	number   uint64
-	digest   uint64
+	digests  digests
 	digested bool
 }
 
@@ -29,7 +29,8 @@ func (h batchHeader) append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, batchEntry), h.seq)
 	b = binary.AppendUvarint(b, uint64(h.at))
 	b = appendBytes(b, []byte(h.producer))
-	return binary.AppendUvarint(binary.AppendUvarint(b, h.number), h.digest)
+	b = binary.AppendUvarint(b, h.number)
+	return binary.AppendUvarint(binary.AppendUvarint(b, h.digests.leading), h.digests.rest)
 }
 
 func appendBytes(b, text []byte) []byte {
@@ -103,7 +104,7 @@ func (s *Store) apply(entry []byte) error {
 	case batchEntry, plainBatchEntry:
 		h := batchHeader{seq: d.uvarint(), at: int64(d.uvarint()), producer: string(d.bytes()), number: d.uvarint(), digested: entry[0] == batchEntry}
 		if h.digested {
-			h.digest = d.uvarint()
+			h.digests = digests{d.uvarint(), d.uvarint()}
 		}
 		if h.seq != s.manifest.Seq+1 {
 			return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)

@@ -3,6 +3,7 @@ package store
 // Which history the store holds. See package lineage.
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
@@ -96,14 +97,25 @@ func mix(a, b uint64) uint64 {
 	return scramble(scramble(a+0x9e3779b97f4a7c15) ^ b)
 }
 
-// digestUpdate returns what an update adds to its batch's digest. That depends only on what the batch adds to
-// each counter of each key, so a replay may have another order or encoding, and the branch may have gained counters.
-func digestUpdate(id item.ID, values []uint64) (digest uint64) {
+// A batch's digests depend only on what it adds to each counter of each key, so a replay may have another order or encoding.
+// A shipper replays with the counters that the branch has by then, and counters are added at the end. So
+// histories are compared by the first leadingCounters, unless a batch adds nothing to those.
+const leadingCounters = 2
+
+type digests struct{ leading, rest uint64 }
+
+func (d *digests) add(id item.ID, values []uint64) {
 	for counter, value := range values {
-		digest += value * (mix(id.Lo, uint64(counter)) | 1)
+		part := &d.rest
+		if counter < leadingCounters {
+			part = &d.leading
+		}
+		*part += value * (mix(id.Lo, uint64(counter)) | 1)
 	}
-	return digest
 }
+
+// lasting returns the digest that a replay must have.
+func (d digests) lasting() uint64 { return cmp.Or(d.leading, d.rest) }
 
 // sumAt returns the digest of the producer's batches from After+1 to a number, unless that is no longer kept.
 func (p progress) sumAt(number uint64) (_ uint64, kept bool) {
@@ -121,11 +133,11 @@ func (p progress) after() uint64 {
 	return p.After
 }
 
-// differs reports whether the producer's batch of this number is known to have had another digest.
-func (p progress) differs(number, digest uint64) bool {
+// differs reports whether the producer's batch of this number is known to have had other digests.
+func (p progress) differs(number uint64, d digests) bool {
 	sum, kept := p.sumAt(number)
 	before, keptBefore := p.sumAt(number - 1)
-	return kept && keptBefore && sum-before != mix(number, digest)
+	return kept && keptBefore && (sum-before != mix(number, d.lasting()) || number == p.Batch && d.rest != p.Rest)
 }
 
 // bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
@@ -145,8 +157,8 @@ func (l *manifest) addDigest(h batchHeader) progress {
 		return next
 	}
 	last := l.Producers[h.producer]
-	next.After = last.after()
-	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digest), min(longestTrail, 2+trailsShared/(1+len(l.Producers))))
+	next.After, next.Rest = last.after(), h.digests.rest
+	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), min(longestTrail, 2+trailsShared/(1+len(l.Producers))))
 	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at), next.Sums.last()), longestTrail)
 	return next
 }

@@ -52,6 +52,8 @@ type progress struct {
 	// Sums has the digest of the batches from After+1 to each of the newest.
 	After uint64 `json:"after,omitempty"`
 	Sums  trail  `json:"sums,omitempty"`
+	// Rest is the last batch's digest of the counters that Sums may leave out.
+	Rest uint64 `json:"rest,omitempty"`
 }
 
 // A loss spans the times at which lost batches may first have arrived, and the
