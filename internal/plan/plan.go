@@ -46,6 +46,8 @@ type Round struct {
 	Reads []*Read
 	// Paged says that a reply may have several pages.
 	Paged bool
+	// Trial means that one branch has made the round look too long for the others. To be late in it shows nothing about them.
+	Trial bool
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
 }
@@ -88,7 +90,7 @@ type Branch struct {
 	// Generation is how many of its losses have been accepted.
 	Generation uint64
 	// Last is the view's newest report of the branch, and the base of its next. It may be on an earlier window.
-	// Other is its best in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
+	// Other is its newest in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
 	Last, Other *report.Report
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -149,7 +148,7 @@ type Reply struct {
 	// ListedAlso has their other counters.
 	ListedAlso proof.Columns
 	Keys       map[item.ID]string
-	// Values are those of the ask's ValuesOf or Lookup.
+	// Values are those of the ask's ValuesOf and ValuesOfIds, or of its Lookup.
 	Values []uint64
 	// Rising has the level by which the item under each fingerprint has risen. It is a hint, and bounds nothing.
 	Rising []proof.Ceiling
@@ -172,10 +171,21 @@ func (reply *Reply) LeadersPage() proof.Page {
 	return proof.Page{Source: reply.Source, Opening: proof.Everything, Bits: reply.bits, Floor: reply.Leaders.Rest, Entries: reply.Leaders.Entries}
 }
 
-// Given returns the items of the ask's ValuesOf, with their values.
+// valuedBy returns the items whose values an ask is for, in the order of the reply.
+func valuedBy(ask *wire.Ask, secret item.Secret) (ids []item.ID) {
+	for _, key := range ask.GetValuesOf() {
+		ids = append(ids, secret.ID(key))
+	}
+	for id := range slices.Chunk(ask.GetValuesOfIds(), item.IDBytes) {
+		ids = append(ids, item.ReadID(id))
+	}
+	return ids
+}
+
+// Given returns the items of the ask's ValuesOf and ValuesOfIds, with their values.
 func (reply *Reply) Given(secret item.Secret) (entries []proof.Entry) {
-	for i, key := range reply.ask.GetValuesOf() {
-		entries = append(entries, proof.Entry{ID: secret.ID(key), Value: reply.Values[i]})
+	for i, id := range valuedBy(reply.ask, secret) {
+		entries = append(entries, proof.Entry{ID: id, Value: reply.Values[i]})
 	}
 	return entries
 }
@@ -210,7 +220,7 @@ var (
 	errContradiction = errors.New("it contradicted what it said in an earlier round")
 	errWithheld      = errors.New("it withheld a key")
 	errEmptyPage     = errors.New("it sent an empty page")
-	errOutside       = errors.New("it sent a key that does not have the question's prefix")
+	errOutside       = errors.New("it sent a key that the question's prefix or filter rules out")
 )
 
 // Read checks one page of the reply. Whatever a branch sends, the result is
@@ -218,7 +228,7 @@ var (
 func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	ask, tell, bits := r.Ask, page.Tell, item.FingerprintBits-int(r.Ask.SpareBits)
 	// A branch that looks up a key does nothing else, so its silence would pass for an empty list.
-	if page.Read.GetAsk() != ask || ask.Lookup != nil && (ask.List != nil || ask.ValuesOf != nil) {
+	if page.Read.GetAsk() != ask || ask.Lookup != nil && (ask.List != nil || ask.ValuesOf != nil || ask.ValuesOfIds != nil) {
 		return nil, errUnasked
 	}
 	if tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) || tell.More && !ask.Paged ||
@@ -277,7 +287,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	if err := r.readListed(reply, tell, secret, bits); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkPrefix()); err != nil {
+	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkSelected()); err != nil {
 		return nil, err
 	}
 	if reply.More && len(reply.Listed)+len(reply.Keys) == 0 {
@@ -381,15 +391,15 @@ func (r *Request) describePage(reply *Reply, number int) error {
 	return nil
 }
 
-// checkPrefix returns an error if some key in the reply does not have the prefix that was asked for.
-func (reply *Reply) checkPrefix() error {
-	prefix := reply.Selection.Prefix
-	outside := func(e proof.Entry) bool { return e.Key != "" && !strings.HasPrefix(e.Key, prefix) }
+// checkSelected returns an error if some key in the reply cannot be in the selection that was asked for.
+func (reply *Reply) checkSelected() error {
+	mayHave := reply.Selection.Sieve()
+	outside := func(e proof.Entry) bool { return e.Key != "" && !mayHave(e.Key) }
 	if slices.ContainsFunc(reply.Listed, outside) || reply.Leaders != nil && slices.ContainsFunc(reply.Leaders.Entries, outside) {
 		return errOutside
 	}
 	for _, key := range reply.Keys {
-		if !strings.HasPrefix(key, prefix) {
+		if !mayHave(key) {
 			return errOutside
 		}
 	}
