@@ -273,7 +273,7 @@ func (r *replier) describe(snap snapshot) {
 	if r.epoch != 0 && snap.Epoch() != r.epoch {
 		r.snapshot.Epoch = snap.Epoch()
 	}
-	r.standing.Tip = wire.NewTip(snap.Tip(r.request.KnownSeq))
+	r.standing.Tip, r.standing.Losses = wire.NewTip(snap.Tip(r.request.KnownSeq)), snap.Losses()
 	r.standing.Tip.Seq = 0 // the snapshot has it
 	for i, t := range r.request.Tips[:min(len(r.request.Tips), lineage.MaxTips)] {
 		if snap.Holds(t.Lineage()) {

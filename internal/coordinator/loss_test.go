@@ -154,7 +154,7 @@ func TestAMarkDoesNotGrowWithRestarts(t *testing.T) {
 	for range 24 {
 		day(true)
 	}
-	if _, marks := c.do("GET", "/debug/marks", ""); strings.Count(marks, "~") > 2*anonymous.Kept {
+	if _, marks := c.do("GET", "/debug/marks", ""); strings.Count(marks, "~") > 2 || strings.Count(marks, `"run"`) > 7 {
 		t.Errorf("the mark is %s", marks)
 	}
 

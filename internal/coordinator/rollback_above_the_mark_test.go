@@ -73,3 +73,15 @@ func TestADiskThatLostOnlyUnseenBatchesIsNotCounted(t *testing.T) {
 		t.Errorf("/b=1001 was acknowledged, but the answer is %q", summary(answer))
 	}
 }
+
+// The coordinator never sees the branch behind.
+func TestMaxAgeDoesNotServeASnapshotWhoseLossWasReplayedBetweenTwoPolls(t *testing.T) {
+	c, b := lostAboveTheMark(newRig(t, 1, "b1"))
+	c.top("max_age=1h&k=7&prefix=/")
+	b.wantReply("POST", "/v1/updates?producer=p&batch=4", emptyBatchAboveTheMark, 409, `"expected_batch":2`)
+	b.send("p", 2, "/a", 10)
+	b.send("p", 3, "/a", 10)
+	b.send("q", 2, "/b", 1000)
+	c.want("by=requests", "exact /a=3 /b=2")
+	c.want("max_age=1h&k=7&prefix=/", "exact /b=1001 /a=21")
+}

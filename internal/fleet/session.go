@@ -318,14 +318,8 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 		s.answered, s.troubles = before.at, standing.GetTroubles()
 		if behind && !s.behind {
 			signal(s.wake)
-			// If the disk has only lost what was counted, those snapshots still hold.
-			if len(unheld) == 0 || tip.LeadsThrough(b.counted) {
-				b.setbacks++
-				b.change(b.absence, b.epoch)
-			}
-		} else if !behind {
-			b.counted = tip.Point
 		}
+		b.noteSetback(tip, standing.GetLosses(), behind, behind && !s.behind && len(unheld) == 0)
 		s.behind, s.whole = behind, len(unheld) == 0
 		s.measureClock(reply, instant{before.at, before.wall})
 	}

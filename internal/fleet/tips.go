@@ -65,6 +65,20 @@ func (b basis) holdTips(tips []lineage.Tip, got lineage.Tip, heldBits uint32) (u
 	return unheld, []lineage.Tip{got}
 }
 
+// noteSetback finds out whether the snapshots that have been counted may have lacked batches: the disk that they
+// came from has learned of a loss. If another disk has, they still hold. The caller holds mu.
+func (b *branch) noteSetback(tip lineage.Tip, losses uint64, behind, fellBehindByItself bool) {
+	sameDisk := b.counted.Run == 0 || tip.LeadsThrough(b.counted)
+	if fellBehindByItself || sameDisk && losses != b.losses {
+		b.setbacks++
+		b.change(b.absence, b.epoch)
+	}
+	b.losses = losses
+	if !behind {
+		b.counted = tip.Point
+	}
+}
+
 func wireTips(tips []lineage.Tip) (messages []*wire.Tip) {
 	for _, t := range tips {
 		messages = append(messages, wire.NewTip(t))

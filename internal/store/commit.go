@@ -51,7 +51,7 @@ type queue struct {
 // committer is the state that only the committing goroutine touches.
 type committer struct {
 	log *logWriter
-	// epochSeq batches came before this epoch, and runs has the ids of its runs. The last is for the next batch.
+	// epochSeq batches came before this epoch, and runs has the ids of the process's runs. The last is for the next batch.
 	epochSeq uint64
 	runs     []uint64
 	// heard holds the producers that have shown in this epoch how far they had got, or have Asked.

@@ -94,7 +94,7 @@ func (s *Store) AcceptLoss() error {
 // committer if it finds that the process was reverted with its memory, since seqs are then given out again.
 func (s *Store) beginEpoch(seq uint64) {
 	c := &s.committer
-	c.epochSeq, c.heard, c.runs = seq, map[string]Numbering{}, []uint64{randomID()}
+	c.epochSeq, c.heard, c.runs = seq, map[string]Numbering{}, append(c.runs, randomID())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.epoch != 0 {
@@ -118,7 +118,7 @@ func (g *group) enterRun() {
 func (g *group) oweMark(progress map[string]uint64, tips []lineage.Tip) {
 	for _, t := range tips {
 		if !g.manifest.leadsThrough(t) && !g.manifest.hasAdopted(t.Point) {
-			g.adopt(t)
+			g.adopt(t, len(g.manifest.lacks(progress)) > 0)
 		}
 	}
 	g.owe(progress)
@@ -134,7 +134,7 @@ func (g *group) owe(progress map[string]uint64) {
 
 // adopt records what the store lacks of another history. Even if it lacks nothing, the batches that it
 // does not share with that history may have arrived there first, so their windows are lost.
-func (g *group) adopt(t lineage.Tip) {
+func (g *group) adopt(t lineage.Tip, lacksBatches bool) {
 	l := g.manifest
 	shared, reverted := g.partedFrom(t)
 	if reverted {
@@ -151,7 +151,7 @@ func (g *group) adopt(t lineage.Tip) {
 	}
 	// Coordinators will drop the tip for this store's, so no copy of the disk from before now may hold that. A store
 	// that only lacks batches gets a new tip with the first of them, and until then is no evidence against a better disk.
-	if shared < l.Seq || len(a.Due) == 0 {
+	if shared < l.Seq || len(a.Due) == 0 && !lacksBatches {
 		e.Run = g.newRun()
 	}
 	g.addEvent(e)

@@ -211,6 +211,9 @@ func (p *Snapshot) Holds(t lineage.Tip) bool {
 	return p.manifest.leadsThrough(t) || p.manifest.hasAdopted(t.Point) && !p.Behind()
 }
 
+// Losses counts the losses that the snapshot's disk has learned of.
+func (p *Snapshot) Losses() uint64 { return p.manifest.LossCount }
+
 // Tip returns the end of the snapshot's history, without what was the same at afterSeq: it has the claims of
 // the producers that have moved since, and its run and past only if those may have changed.
 func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
@@ -221,8 +224,12 @@ func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
 			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last()}
 		}
 	}
-	if l.RunCount > 0 && l.RunStarts.last() >= afterSeq {
+	switch {
+	case l.RunStarts.last() < afterSeq:
+	case l.RunCount > 0:
 		t.Run, t.Past = l.Runs.last(), l.past()
+	case l.Seq > 0:
+		t.Run = lineage.Root
 	}
 	return t
 }

@@ -32,7 +32,8 @@ type manifest struct {
 	// Unheard holds the producers that have yet to call since the disk was found to be old, and the other doubts in debts.go.
 	Unheard map[string]bool `json:"unheard,omitempty"`
 	// Losses are in order of their ends. The last is ongoing iff behind().
-	Losses []loss `json:"lost,omitempty"`
+	Losses    []loss `json:"lost,omitempty"`
+	LossCount uint64 `json:"loss_count,omitempty"`
 
 	// Baselines are in order of Seq.
 	Baselines []baseline `json:"baselines,omitempty"`
@@ -165,6 +166,7 @@ func (l *manifest) lose(fromSeq uint64) {
 		l.Losses[n-1].FromSeq = min(l.Losses[n-1].FromSeq, fromSeq)
 		return
 	}
+	l.LossCount++
 	if len(l.Losses) >= maxLosses {
 		l.Losses[1].FromSeq = min(l.Losses[0].FromSeq, l.Losses[1].FromSeq)
 		l.Losses = l.Losses[1:]

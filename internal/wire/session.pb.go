@@ -675,6 +675,8 @@ type Standing struct {
 	Tip *Tip `protobuf:"bytes,10,opt,name=tip,proto3" json:"tip,omitempty"`
 	// Bit i is set if the snapshot holds tip i of the request.
 	Held uint32 `protobuf:"varint,11,opt,name=held,proto3" json:"held,omitempty"`
+	// How many losses its disk has learned of. One may begin and end between two polls.
+	Losses uint64 `protobuf:"varint,12,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Sent now and then. Without it, the last that was sent on this connection stands.
 	Feeds *Feeds `protobuf:"bytes,8,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// The stamp that the branch keeps, empty if it has none. It comes with the hello, and whenever it is not the request's known_stamp.
@@ -772,6 +774,13 @@ func (x *Standing) GetTip() *Tip {
 func (x *Standing) GetHeld() uint32 {
 	if x != nil {
 		return x.Held
+	}
+	return 0
+}
+
+func (x *Standing) GetLosses() uint64 {
+	if x != nil {
+		return x.Losses
 	}
 	return 0
 }
@@ -1746,7 +1755,7 @@ const file_session_proto_rawDesc = "" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\f\x10\r\"\xcd\x04\n" +
+	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\f\x10\r\"\xe5\x04\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1759,7 +1768,8 @@ const file_session_proto_rawDesc = "" +
 	"\bcoverage\x18\x06 \x01(\v2\x16.treetop.wire.CoverageR\bcoverage\x12#\n" +
 	"\x03tip\x18\n" +
 	" \x01(\v2\x11.treetop.wire.TipR\x03tip\x12\x12\n" +
-	"\x04held\x18\v \x01(\rR\x04held\x12)\n" +
+	"\x04held\x18\v \x01(\rR\x04held\x12\x16\n" +
+	"\x06losses\x18\f \x01(\x04R\x06losses\x12)\n" +
 	"\x05feeds\x18\b \x01(\v2\x13.treetop.wire.FeedsR\x05feeds\x12\x19\n" +
 	"\x05stamp\x18\x0f \x01(\fH\x00R\x05stamp\x88\x01\x01\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
