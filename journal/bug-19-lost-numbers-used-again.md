@@ -16,6 +16,7 @@ A branch that cannot say so is told a digest of each producer's batches, and onl
 
 **Test.** `coordinator/reused_batch_numbers_test.go`, `ship/machine_rolled_back_test.go`, `store.TestOnlyTheSameBatchesPayForLostOnes`, `lineage/tips_test.go`.
 
-**Cost.** Format 5: up to 20 bytes more for each batch in the log, and in `state` up to 175 KB for the history and as much for each busy producer. A poll and its reply, with one busy producer, take 67 bytes where they took 32. Each mark has a tip.
+**Cost.** Format 5: up to 20 bytes more for each batch in the log, and in `state` up to 175 KB for the history and as much for each busy producer. A poll and its reply, with one busy producer, take 67 bytes where they took 32.
+Each mark has a tip. With 16,384 busy branches, one of two coordinators wrote 43 MB to etcd in a minute (`-run LargestFleetsMarks -soak 62s`), where journal 205 had 19 MB. The figures for an hour in the docs are scaled from that.
 A replay that adds other values to the first two counters than the lost batches did now needs `accept-loss`. So does one that gets over 16,384 batches past the mark before the branch meets a coordinator.
 Batches from before the upgrade are still compared by number.

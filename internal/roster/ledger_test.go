@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // A memoryStore lets a test say when writes fail, and see what is stored. It is for one goroutine.
@@ -135,8 +137,12 @@ func TestSavingAMarkLosesNothing(t *testing.T) {
 func TestTheLargestFleetsMarksAreSavedInTime(t *testing.T) {
 	store := newMemoryStore()
 	l := store.ledger()
+	tips := []lineage.Tip{{
+		Point: lineage.Point{Run: 9, Seq: 1e8}, Past: slices.Repeat([]lineage.Point{{Run: 8, Seq: 1e7}}, 5),
+		Claims: map[string]lineage.Claim{"nginx": {Batch: 1, Sum: 7}, "nginx.k3v9x2ab": {Batch: 1e8, Sum: 7}},
+	}}
 	for i := range 16384 {
-		l.Raise(fmt.Sprintf("b%05d", i), Mark{Progress: Progress{"nginx": 1, "nginx.k3v9x2ab": 1e8}, Seen: 1.8e9})
+		l.Raise(fmt.Sprintf("b%05d", i), Mark{Progress: Progress{"nginx": 1, "nginx.k3v9x2ab": 1e8}, Tips: tips, Seen: 1.8e9})
 	}
 	if rest := l.flush(t.Context()); rest > 4*time.Second {
 		t.Errorf("the ledger rests for %v", rest)

@@ -157,6 +157,10 @@ func (l *Ledger) flushTo(ctx context.Context, s *sink) (rest time.Duration, err 
 	var marks, size int
 	for _, r := range records {
 		for branch, mark := range r.Marks {
+			// Every ordinary mark has a tip. A rest for those would have the largest fleet's marks saved too late.
+			if mark.Bytes() <= largeMarkBytes {
+				mark.Tips = nil
+			}
 			marks, size = marks+1, size+len(branch)+len(`"":{"progress":{},"seen":1800000000},`)+mark.Bytes()
 		}
 	}

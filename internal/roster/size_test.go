@@ -19,6 +19,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster/etcdtest"
 )
 
@@ -126,10 +127,11 @@ func soakStores(t *testing.T, describe func() string, stores ...Store) {
 	}
 	branches, began := largestRoster(t, 128).Entries, time.Now()
 	// Every branch has been restarted a few times.
-	epochs := make([][]Epoch, len(branches))
+	epochs, runs := make([][]Epoch, len(branches)), make([][]lineage.Point, len(branches))
 	for i := range epochs {
 		for range 1 + keptEndedEpochs {
 			epochs[i] = succeed(epochs[i], rand.Uint64())
+			runs[i] = append(runs[i], lineage.Point{Run: rand.Uint64(), Seq: rand.Uint64N(1e7)})
 		}
 	}
 	for step := 0; time.Since(began) < *soak; step++ {
@@ -138,7 +140,12 @@ func soakStores(t *testing.T, describe func() string, stores ...Store) {
 		for n, l := range ledgers {
 			for i := (step + n*stepsInATurn/2) % stepsInATurn; i < len(branches); i += stepsInATurn {
 				producer := fmt.Sprintf("nginx.%08x", uint32(i)*0x9e3779b1)
-				l.Raise(branches[i].Name, Mark{Progress: Progress{producer: uint64(i*7919%1e7 + step/10 + 1)}, Epochs: epochs[i], Seen: time.Now().Unix()})
+				batch := uint64(i*7919%1e7 + step/10 + 1)
+				tip := lineage.Tip{
+					Point: lineage.Point{Run: runs[i][0].Run, Seq: batch}, Digest: rand.Uint64(), Past: runs[i][1:],
+					Claims: map[string]lineage.Claim{producer: {Batch: batch, Sum: rand.Uint64()}},
+				}
+				l.Raise(branches[i].Name, Mark{Progress: Progress{producer: batch}, Tips: []lineage.Tip{tip}, Epochs: epochs[i], Seen: time.Now().Unix()})
 			}
 		}
 		if step%600 == 599 {
