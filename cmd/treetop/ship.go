@@ -41,10 +41,10 @@ host. Errors (status 400 and above), CONNECT and invalid requests are not counte
 cache status counts as neither a hit nor a miss, and answers say so.
 
 Formats:
-  nginx    the combined format, with $upstream_cache_status as the last field, and for the host
+  nginx    the combined format, with cache=$upstream_cache_status as the last field, and for the host
            "$request_method $scheme://$host$request_uri $server_protocol" in place of "$request".
-           If you put the status in quotes, label it: cache="$upstream_cache_status"
-  varnish  varnishncsa's format, with %{Varnish:handling}x as the last field
+  varnish  varnishncsa's format, ending in host="%{Host}i" vsl_reclen=8192 %{Varnish:handling}x,
+           from a varnishd that has -p vsl_reclen=8192
   squid    Squid's native format, with 'strip_query_terms off'
   json     an object on each line, with url (or request_uri, uri), host (or http_host), status,
            method (or request_method), bytes (or body_bytes_sent, bytes_sent) and cache (or
@@ -98,7 +98,7 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	flags.StringSliceVar(&config.Rotated, "rotated", nil, "`GLOBS` that match every rotated file and no other log, relative to LOG's folder (default: the usual names beside it)")
 	flags.StringSliceVar(&config.SkipFiles, "skip-file", nil, "go on from the end of the doubtful files with these `IDS`")
 	flags.StringSliceVar(&config.CountFiles, "count-file", nil, "count the doubtful files with these `IDS` from their start")
-	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new or older than the branch")
+	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new or the branch has lines that it does not know of")
 	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log")
 	flags.StringVar(&listen.Addr, "listen", "", "serve /metrics at this `HOST:PORT`; off loopback it needs the next three")
 	flags.StringVar(&listen.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS")

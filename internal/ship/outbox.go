@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,27 +14,48 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/client"
 )
 
-// The outbox is one bbolt file with three buckets. Numbers in keys are 8 bytes, big-endian.
+// The outbox is one bbolt file with four buckets. Numbers in keys are 8 bytes, big-endian.
 //
 //	header   "header"      -> a header, as JSON
 //	cursors  cursor's id   -> a cursor, as JSON
 //	extents  batch number  -> an extent, its fields big-endian in order
+//	amendments  batch number  -> what the branch refused of it, as JSON
 const (
 	outboxFile    = "ledger.db"
-	outboxVersion = 3
+	outboxVersion = 4
 )
 
-var headerBucket, cursorBucket, extentBucket = []byte("header"), []byte("cursors"), []byte("extents")
+var headerBucket, cursorBucket, extentBucket, amendmentBucket = []byte("header"), []byte("cursors"), []byte("extents"), []byte("amendments")
 
 type header struct {
 	Version int
 	// Producer is empty until the outbox has been given its name.
 	Producer string
+	// Others are the producers of other outboxes of this log, none of whose lines this one will send.
+	// Unacquainted means that an earlier build, of the shipper or the branch, did not list them: they are those that the branch has beside this one's.
+	Others       []string `json:",omitempty"`
+	Unacquainted bool     `json:",omitempty"`
+	// Sender tells this log's reports from those of another that is given the same name. It follows from where the log first was.
+	Sender string `json:",omitempty"`
 	// Last is the number of the newest batch, and Cursors the newest cursor's id.
 	Last, Cursors uint64
 	Rules         []Rules
+	// Missed means that some lines may never be counted, and that no batch has said so yet.
+	Missed bool `json:",omitempty"`
+	// Unfit is how many lines have not fitted the format since the last batch that counted any.
+	Unfit int `json:",omitempty"`
+	// Doubted means that the live file has been in doubt, and no person has settled that.
+	Doubted bool `json:",omitempty"`
+	// Idle means that the live file had no line when it was last seen, so no cursor stands for it. IdleInode is the last inode that it had.
+	Idle      bool   `json:",omitempty"`
+	IdleInode uint64 `json:",omitempty"`
+	// StatusAt is what the newest lines have shown of the log's format.
+	StatusAt places `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.
@@ -43,6 +65,27 @@ type extent struct {
 	Sum         uint64 // XXH3 of the bytes
 	Rules       uint32 // a position in the header's Rules
 	MidLine     bool
+	// Version 3 ends here, and the rest is then zero.
+	StatusAt places
+	// Missed makes the batch say that all its counters lack some lines.
+	Missed bool
+}
+
+// An amendment is something that a branch has refused of a batch for good. It is recorded before the rest is sent.
+type amendment struct {
+	// Without is a key to leave out, and Partial the counters that then lack some lines. With no key, the whole batch is given up.
+	Without string
+	Partial []string
+}
+
+// apply returns what is left of a batch, or client.ErrGone.
+func (a amendment) apply(batch *client.Batch) (*client.Batch, error) {
+	if a.Without == "" {
+		return nil, client.ErrGone
+	}
+	batch = batch.Without(a.Without)
+	batch.MarkPartial(a.Partial...)
+	return batch, nil
 }
 
 // An outbox is the shipper's durable state. Its fields run ahead of the disk
@@ -56,6 +99,9 @@ type outbox struct {
 func openOutbox(dir string) (*outbox, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
+	}
+	if err := makeOutbox(dir); err != nil {
+		return nil, fmt.Errorf("making the outbox in %s: %w", dir, err)
 	}
 	db, err := bolt.Open(filepath.Join(dir, outboxFile), 0o600, &bolt.Options{Timeout: time.Second})
 	if errors.Is(err, bolterrors.ErrTimeout) {
@@ -71,8 +117,37 @@ func openOutbox(dir string) (*outbox, error) {
 	return l, nil
 }
 
+// makeOutbox makes the file under another name, since bbolt cannot open one whose first pages were half written.
+// It replaces a file that is too short to have those pages, and so has nothing.
+func makeOutbox(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	const firstPages = 4 * 4096
+	path := filepath.Join(dir, outboxFile)
+	if info, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() >= firstPages) {
+		return err
+	}
+	if err := os.RemoveAll(path + ".new"); err != nil {
+		return err
+	}
+	db, err := bolt.Open(path+".new", 0o600, nil)
+	if err != nil {
+		return err
+	}
+	if err := db.Close(); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
 func (l *outbox) load(tx *bolt.Tx) error {
-	for _, name := range [][]byte{headerBucket, cursorBucket, extentBucket} {
+	for _, name := range [][]byte{headerBucket, cursorBucket, extentBucket, amendmentBucket} {
 		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 			return err
 		}
@@ -93,7 +168,11 @@ func (l *outbox) load(tx *bolt.Tx) error {
 	if err != nil || l.Version == outboxVersion {
 		return err
 	}
-	// Version 2 cut heads and tails within a line. Those still serve, so only version 1 needs converting.
+	l.Unacquainted = l.Producer != ""
+	for i := range l.Rules {
+		l.Rules[i].Lenient = true
+	}
+	// Version 2 cut heads and tails within a line. Those still serve.
 	if l.Version == 1 {
 		l.upgrade()
 	}
@@ -188,6 +267,55 @@ func (l *outbox) adopt(c *cursor) {
 	}
 }
 
+// lastLive returns the newest stretch that was seen in the live file, or nil.
+func (l *outbox) lastLive() *cursor {
+	for _, c := range slices.Backward(l.cursors) {
+		if c.Inode != 0 {
+			return c
+		}
+	}
+	return nil
+}
+
+// strangers returns those of some producers that are neither this outbox nor among its Others.
+func (l *outbox) strangers(producers []string) []string {
+	return slices.DeleteFunc(slices.Clone(producers), func(p string) bool { return p == l.Producer || slices.Contains(l.Others, p) })
+}
+
+// beginAgain makes the outbox a new producer that has sent nothing, and saves its cursors.
+func (l *outbox) beginAgain(producer string, others []string) error {
+	if l.Producer != "" {
+		others = append(others, l.Producer)
+	}
+	l.Producer, l.Last, l.Others = producer, 0, append(l.Others, others...)
+	return l.commit(func(tx *bolt.Tx) (err error) {
+		for _, name := range [][]byte{extentBucket, amendmentBucket} {
+			err = errors.Join(err, tx.DeleteBucket(name))
+			_, again := tx.CreateBucket(name)
+			err = errors.Join(err, again)
+		}
+		return err
+	}, l.cursors...)
+}
+
+func (l *outbox) amendments(number uint64) (all []amendment, err error) {
+	err = l.db.View(func(tx *bolt.Tx) error {
+		if raw := tx.Bucket(amendmentBucket).Get(numberKey(number)); raw != nil {
+			return json.Unmarshal(raw, &all)
+		}
+		return nil
+	})
+	return all, err
+}
+
+func (l *outbox) amend(number uint64, a amendment) error {
+	all, err := l.amendments(number)
+	if err != nil {
+		return err
+	}
+	return l.commit(func(tx *bolt.Tx) error { return putJSON(tx.Bucket(amendmentBucket), numberKey(number), append(all, a)) })
+}
+
 // record gives the next batch number to an extent, and saves the cursor that has moved past it.
 func (l *outbox) record(e extent, moved ...*cursor) error {
 	l.Last++
@@ -204,7 +332,7 @@ func (l *outbox) lookUp(number uint64) (e extent, found bool, err error) {
 	err = l.db.View(func(tx *bolt.Tx) (err error) {
 		if raw := tx.Bucket(extentBucket).Get(numberKey(number)); raw != nil {
 			found = true
-			_, err = binary.Decode(raw, binary.BigEndian, &e)
+			_, err = binary.Decode(slices.Concat(raw, make([]byte, binary.Size(e))), binary.BigEndian, &e)
 		}
 		return err
 	})
@@ -232,7 +360,7 @@ func (l *outbox) forget(c *cursor) error {
 			return nil
 		})
 		for _, number := range doomed {
-			err = errors.Join(err, extents.Delete(numberKey(number)))
+			err = errors.Join(err, extents.Delete(numberKey(number)), tx.Bucket(amendmentBucket).Delete(numberKey(number)))
 		}
 		return err
 	}, c)
