@@ -67,6 +67,8 @@ type Delivery struct {
 	New bool
 	// Asked means that Number comes from ExpectedBatch, and not from the producer's own record.
 	Asked bool
+	// Final means that the batch can have no other number. If the branch has another under this one, it is reported as lost.
+	Final bool
 	// Earlier returns a batch that the branch once had and has lost, or ErrGone.
 	// It is called with rising numbers. Nil means that all are gone.
 	Earlier func(number uint64) (*Batch, error)
@@ -117,6 +119,9 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		}
 		if err == nil && receipt.OwedBatch > d.Number {
 			err = c.confess(ctx, d, receipt.OwedBatch)
+		}
+		if err == nil && receipt.Differs && d.Final && number == d.Number {
+			err = c.confess(ctx, d, number)
 		}
 		p, refused := errors.AsType[*Problem](err)
 		switch {

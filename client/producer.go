@@ -115,12 +115,13 @@ func (p *Producer) keep(batch *Batch) {
 // deliver sends the newest batch.
 func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 	oldest := p.last + 1 - uint64(len(p.kept))
-	delivery := Delivery{
+	receipt, err := p.client.Deliver(ctx, Delivery{
 		Producer: p.name,
 		Number:   p.last,
 		Batch:    p.kept[len(p.kept)-1],
 		New:      fresh,
 		Asked:    p.asked,
+		Final:    p.last == p.confirmed,
 		Refused: func(batch *Batch, why *Problem) (*Batch, error) {
 			if why.FullKey == "" {
 				return nil, why
@@ -139,12 +140,7 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 			}
 			return p.kept[number-oldest], nil
 		},
-	}
-	receipt, err := p.client.Deliver(ctx, delivery)
-	if err == nil && receipt.Differs && p.last == p.confirmed {
-		// The branch has lost this batch, and has come back with a disk that has another under its number.
-		err = p.client.confess(ctx, delivery, p.last)
-	}
+	})
 	p.doubtful = err != nil
 	if err != nil {
 		return err

@@ -28,6 +28,8 @@ var scriptReplies = map[string]struct {
 }{
 	"ok":        {200, `{"epoch":"e","seq":1}`},
 	"duplicate": {200, `{"epoch":"e","seq":1,"duplicate":true}`},
+	"another":   {200, `{"epoch":"e","seq":1,"duplicate":true,"differs":true}`},
+	"taken":     {412, `{}`},
 	"owed 9":    {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
 	"not new":   {412, `{"owed_batch":4}`},
 	"a is full": {400, `{"full_key":"a"}`},
@@ -149,6 +151,28 @@ func TestALossIsConfessedBeforeANewBatchTakesItsNumber(t *testing.T) {
 	scripted(t, 0, func(t *testing.T, p *Producer) {
 		flush(t, p, 4, "a")
 	}, "p? => 4", "p 4 [a 1] => not new", "p.lost-4 2 [] => 1", "p 4 [a 1] => ok")
+}
+
+func TestABatchWhoseNumberIsTakenGetsAnother(t *testing.T) {
+	for _, first := range []string{"lost", "taken"} {
+		scripted(t, 0, func(t *testing.T, p *Producer) {
+			_ = p.Add("a", 1)
+			if _, err := p.Flush(t.Context()); err == nil {
+				t.Error("Flush succeeded for a batch that was dropped")
+			}
+			flush(t, p, 4, "b")
+		}, "p? => 1", "p 1 [a 1] => "+first, "p 1 [a 1] => another", "p? => 3", "p 3 [a 1] => ok", "p 4 [b 1] => ok")
+	}
+}
+
+func TestAConfirmedBatchWhoseNumberIsTakenIsALoss(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1)
+		if _, err := p.Flush(t.Context()); err == nil {
+			t.Error("Flush succeeded, though the branch has another history")
+		}
+		flush(t, p, 2, "a")
+	}, "p? => 1", "p 1 [] => ok", "p 1 [] => another", "p.lost-1 2 [] => 1", "p? => 2", "p 2 [a 1] => ok")
 }
 
 func TestAFullCounterDoesNotStopAProducer(t *testing.T) {

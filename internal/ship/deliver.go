@@ -146,7 +146,7 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	receipt, err := client.Receipt{}, errAmended
 	for ; errors.Is(err, errAmended); isNew = false {
 		receipt, err = s.Client.Deliver(ctx, client.Delivery{
-			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, New: isNew, Earlier: earlier, Refused: refused,
+			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, New: isNew, Final: !isNew, Earlier: earlier, Refused: refused,
 			Retrying: func(err error) { s.failed(err); r.letGo() },
 		})
 	}
@@ -159,6 +159,9 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	} else if replayed > 0 && err == nil {
 		s.Logger.Info("the branch has caught up", "replayed", replayed)
 	}
+	if receipt.Differs {
+		s.warn("the branch has other lines under the number of the newest batch", "batch", s.outbox.Last)
+	}
 	if receipt.OwedBatch > s.outbox.Last {
 		s.warn("the branch has lost batches that the outbox has lost too; it stays behind until you run 'treetop accept-loss'",
 			"last_batch", s.outbox.Last, "owed_batch", receipt.OwedBatch)
@@ -167,7 +170,7 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 		err = s.announce(ctx)
 	}
 	if err == nil {
-		s.settled, s.idle, s.delivered = true, batch.Len() == 0, time.Now()
+		s.settled, s.idle, s.delivered = true, batch.Len() == 0 && !receipt.Differs, time.Now()
 		s.acknowledged.SetToCurrentTime()
 	}
 	return receipt, err
