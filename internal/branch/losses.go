@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
@@ -107,6 +108,9 @@ func (l *losses) oweLocked(debt *wire.Debt) error {
 	}
 	var tips []lineage.Tip
 	for _, t := range debt.GetTips() {
+		if len(tips) == lineage.MaxTips || item.ProducersBytes(t.GetClaims()) > item.MaxProducersBytes {
+			return errors.New("the debt has more tips or claims than any mark")
+		}
 		tips = append(tips, t.Lineage())
 	}
 	var err error
