@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lineage"
 )
 
@@ -210,4 +212,23 @@ func TestAnUpgradedFoldersBatchesCanBeReplayed(t *testing.T) {
 		wantError(t, empty.Owe(nil, tipOf(s)), nil)
 		wantBehind(t, empty, value != 1 || next == 1)
 	}
+}
+
+// Every key and both leading counters are the same, so only the misses tell the new batch from the lost one.
+func TestABatchThatDiffersOnlyInALaterCounterDoesNotPayForALostOne(t *testing.T) {
+	if knownbug.Open(t, 106) {
+		return
+	}
+	withMisses := func(misses uint64) *Store {
+		opts := testOptions(vfs.NewMem(), newClock())
+		opts.Counters = item.DefaultCounters()
+		s := mustOpen(t, opts)
+		b := s.NewBatch("p", 1)
+		wantError(t, b.Add([]byte("/a"), []uint64{2, 10, misses, 0}), nil)
+		must(s.Apply(t.Context(), b))
+		return s
+	}
+	s := withMisses(0)
+	wantError(t, s.Owe(nil, tipOf(withMisses(1))), nil)
+	wantBehind(t, s, true)
 }
