@@ -5,16 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // A link fails over to a thin backup line for a few seconds, and comes back. One of the branch's packets stays behind in
 // the backup line's queue, so later ones overtake it. Whichever that is, the link must not count as slowed for good.
 func TestAPacketThatIsOvertakenLeavesNoLinkSlowed(t *testing.T) {
-	if knownbug.Open(t, 75) {
-		return
-	}
 	const lateBy = 5 * time.Second
 	healthy := netmodel.Shape{Kbps: 2000, RTT: 200 * time.Millisecond}
 	for late, sent := 1, 1; late <= sent; late++ {
@@ -46,5 +42,34 @@ func TestAPacketThatIsOvertakenLeavesNoLinkSlowed(t *testing.T) {
 			t.Fatalf("packet %d came %v late. The link has now been healthy for 19 minutes and brings 100 KB in %v, but is slowed, to %.0f Kb/s",
 				late, lateBy, r.fetch(Ordinary, 80, 100_000), stats.Up/BytesPerKbit)
 		}
+	}
+}
+
+// A report or a beat says how things stand, so one that comes after a later one must change nothing.
+func TestAnOvertakenReportOrBeatIsIgnored(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 2000, RTT: 200 * time.Millisecond}, 2000, 1)
+	r.run(30 * time.Second)
+	c, branch := r.callers[0], r.ends[1]
+	// withheld returns the packet that an end sends next.
+	withheld := func(e *End) (late Packet) {
+		send := e.config.Send
+		e.config.Send = func(p Packet) { late, e.config.Send = Packet{p.Type, p.Number, slices.Clone(p.Body)}, send }
+		r.run(time.Millisecond)
+		return late
+	}
+	r.site.up.rate = minRate
+	late := withheld(branch)
+	r.site.up.rate = r.site.up.usual
+	r.run(2 * time.Second)
+	if !c.Receive(r.now, late) || c.peerRate != r.site.up.rate {
+		t.Errorf("after a late report the way up is taken to have %.0f Kb/s", c.peerRate/BytesPerKbit)
+	}
+
+	c.owesBeat = true
+	late = withheld(&c.End)
+	c.SetRoster(r.now, 500)
+	r.run(2 * time.Second)
+	if !branch.Receive(r.now, late) || r.site.up.roster != c.down.roster {
+		t.Errorf("after a late beat the roster is taken to say %.0f Kb/s", r.site.up.roster/BytesPerKbit)
 	}
 }
