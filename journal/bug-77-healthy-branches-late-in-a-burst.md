@@ -15,11 +15,11 @@ Each cost up to six times its estimate, so too many were admitted. At 30 s all t
 - A round that our own calls hold up goes on, within the bound of 70 s.
 - A question that waited for readiness, and whose turn has not come by 49 s, gets 503.
 
-No estimate can be sure, and a question may be refused only in its first second. So a burst that is dear enough still ends in `late`: see [bug 130](bug-130-bursts-at-all-coordinators.md).
+No estimate can be sure, and a question may be refused only in its first second. So a burst that is dear enough still ends in `late`: see [bug 130](bug-130-a-first-burst-that-is-far-dearer.md).
 
 ## The test
 
-`TestABurstOfQuestionsMakesNoHealthyBranchLate`, `TestCheapQuestionsLetInNoBurstOfDearOnes`, and `TestOneLinkIsNotBookedBeyondTheBudget`, whose limit is one budget again instead of three.
+`TestABurstOfQuestionsMakesNoHealthyBranchLate`, `TestCheapQuestionsLetInNoBurstOfDearOnes`, `TestBurstsAtAllCoordinatorsAtOnceMakeNoHealthyBranchLate`, and `TestOneLinkIsNotBookedBeyondTheBudget`, whose limit is one budget again instead of three.
 
 ## The cost
 

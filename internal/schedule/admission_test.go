@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // Planning uses up most of the wait, as on busy cores. The only branch then lists its items without a pause, for longer than is left.
@@ -50,9 +51,8 @@ func TestARogueThatClaimsASlowLinkGetsNoQuestionRefusedInASmallFleet(t *testing.
 	}
 }
 
-// The links are fast, but each branch takes a while over each call, one after another. That is in no job's cost.
-func TestAnOverloadOfTheBranchesProcessorsMakesNoneLate(t *testing.T) {
-	t.Parallel()
+// slowProcessors has fast links, but each branch takes a while over each read, one after another. That is in no job's cost.
+func slowProcessors() *world {
 	w := newWorld(Config{NoUpkeep: true})
 	for range 3 {
 		w.add(200*time.Millisecond, 512, "west", 50)
@@ -64,6 +64,12 @@ func TestAnOverloadOfTheBranchesProcessorsMakesNoneLate(t *testing.T) {
 			w.sites[c.Place].working, w.sites[c.Place].delay = true, busyUntil[c.Place].Sub(w.now)
 		}
 	}
+	return w
+}
+
+func TestAnOverloadOfTheBranchesProcessorsMakesNoneLate(t *testing.T) {
+	t.Parallel()
+	w := slowProcessors()
 	all := w.record()
 	for i := range 600 {
 		w.put(Question{K: 100, Cold: true, Asker: fmt.Sprint(i % 5)})
@@ -80,6 +86,25 @@ func TestAnOverloadOfTheBranchesProcessorsMakesNoneLate(t *testing.T) {
 	}
 	if incomplete > 0 || exact < 100 {
 		t.Errorf("%d answers were exact, and %d were not", exact, incomplete)
+	}
+}
+
+// The same, but the questions come all at once, before any has shown how slow the branches are.
+func TestAFirstBurstOnSlowProcessorsMakesNoBranchLate(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 130) {
+		return
+	}
+	w := slowProcessors()
+	all := w.record()
+	for i := range 200 {
+		w.put(Question{K: 100, Cold: true, Asker: fmt.Sprint(i % 5)})
+	}
+	w.run(2 * time.Minute)
+	for _, g := range all {
+		if g.err == nil && !g.exact() {
+			t.Fatal(g)
+		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/schedule"
@@ -48,8 +47,5 @@ func TestCheapQuestionsLetInNoBurstOfDearOnes(t *testing.T) { burst(t, 1, 40) }
 
 // Each coordinator prices the links by the share that it has while the others are idle.
 func TestBurstsAtAllCoordinatorsAtOnceMakeNoHealthyBranchLate(t *testing.T) {
-	if knownbug.Open(t, 130) {
-		return
-	}
 	burst(t, 3, 0)
 }

@@ -1,0 +1,19 @@
+# Bug 130 (open): a first burst that is far dearer than it seems makes healthy branches late
+
+## How it showed
+
+Two hundred first-time questions came at once to an idle coordinator, whose branches took 0.4 s over each read. Some of those that were admitted listed healthy branches as `late`.
+
+## The cause
+
+A branch's processor is in no cost, and [the drag](bug-129-costs-that-are-too-low.md) is known only once some jobs have ended.
+
+## What was tried
+
+The changes for [bug 77](bug-77-healthy-branches-late-in-a-burst.md) are enough where the links are what is scarce. For work that nothing has measured yet, three promises cannot all be kept:
+a refusal comes within a second, an answer within 70 s, and a healthy branch is never `late`. Only admitting about three questions at a time would be sure, and that refuses every dashboard.
+The third promise gives way. The answer is then marked incomplete, and its bounds hold.
+
+## The test
+
+`TestAFirstBurstOnSlowProcessorsMakesNoBranchLate`, marked as expected to fail.
