@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
@@ -34,6 +35,8 @@ type session struct {
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
 	feeds    feedTeller
+	// epoch is the one that the hello's reply named.
+	epoch atomic.Uint64
 }
 
 func (n *Node) newSession() link.Handler {
@@ -56,10 +59,13 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
-	r := &replier{node: s.node, feeds: &s.feeds, request: request, transmit: send}
+	r := &replier{node: s.node, feeds: &s.feeds, request: request, transmit: send, epoch: s.epoch.Load()}
 	r.heard, r.clocks = s.node.hearTime(request)
 	var err error
 	if reads := request.GetReads(); reads != nil {
+		if err := s.node.shippers.wait(ctx); err != nil {
+			return err
+		}
 		err = s.serveReads(ctx, r, reads)
 	} else {
 		err = s.serveFresh(r, request)
@@ -237,6 +243,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
 			s.pins = shared
 		}
+		s.epoch.Store(snap.Epoch())
 		r.snapshot.Epoch, reply.Hello = snap.Epoch(), n.hello
 	}
 	if err != nil {
@@ -270,6 +277,7 @@ type replier struct {
 	node     *Node
 	feeds    *feedTeller
 	request  *wire.Request
+	epoch    uint64
 	heard    store.Heard
 	clocks   *wire.Clocks
 	transmit func([]byte) error
@@ -286,6 +294,16 @@ func (r *replier) describe(snap snapshot) {
 		Coverage: wire.NewCoverage(snap.Coverage()),
 	}
 	r.standing.Stamp = r.node.witness.hear(r.request)
+	if r.epoch != 0 && snap.Epoch() != r.epoch {
+		r.snapshot.Epoch = snap.Epoch()
+	}
+	r.standing.Tip, r.standing.Losses = wire.NewTip(snap.Tip(r.request.KnownSeq)), snap.Losses()
+	r.standing.Tip.Seq = 0 // the snapshot has it
+	for i, t := range r.request.Tips[:min(len(r.request.Tips), lineage.MaxTips)] {
+		if snap.Holds(t.Lineage()) {
+			r.standing.Held |= 1 << i
+		}
+	}
 	if snap.accepted.Generation != r.request.KnownGeneration {
 		r.standing.Forgiven = snap.accepted.Forgiven
 	}
@@ -317,6 +335,15 @@ func (n *Node) troubles() uint32 {
 	}
 	if health.Unvouched() {
 		sum |= wire.Trouble_TROUBLE_UNVOUCHED
+	}
+	if health.Unconfirmed() {
+		sum |= wire.Trouble_TROUBLE_UNCONFIRMED
+	}
+	if health.AwaitsProducers() {
+		sum |= wire.Trouble_TROUBLE_UNHEARD
+	}
+	if health.BeyondReplay() {
+		sum |= wire.Trouble_TROUBLE_BEYOND_REPLAY
 	}
 	if n.certificateInDoubt() {
 		sum |= wire.Trouble_TROUBLE_CERTIFICATE

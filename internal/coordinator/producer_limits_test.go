@@ -10,16 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/store"
 )
 
 // A branch that has too many producers refuses new ones. It must still serve the old ones, also when one of them
 // has a loss to report, which the Go client and the shipper do under a new name. Long names only make the test short.
 func TestAKnownProducerGetsPastALossAtABranchThatIsFullOfProducers(t *testing.T) {
-	if knownbug.Open(t, 65) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
 	b.send("p", 1, "/a", 1)
@@ -53,9 +49,6 @@ func TestAKnownProducerGetsPastALossAtABranchThatIsFullOfProducers(t *testing.T)
 
 // A branch that is fed with curl restarts again and again while its link is down. It loses nothing, and must count once the link is back.
 func TestABranchThatStartedManyTimesWhileCutOffIsCounted(t *testing.T) {
-	if knownbug.Open(t, 65) {
-		return
-	}
 	const starts = 3200
 	r := newRig(t, 1, "b1")
 	config, memory := r.branchConfig("b1"), vfs.NewMem()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -56,6 +57,10 @@ func (s *session) decode(body []byte, before *basis) (*wire.Reply, *Absence) {
 	}
 	if bad != nil {
 		return nil, s.branch.blame(bad)
+	}
+	if epoch := reply.Snapshot.GetEpoch(); epoch != 0 && before.epoch != 0 && epoch != before.epoch {
+		s.end(detailNewEpoch)
+		return nil, &Absence{Reason: client.Restarted, Detail: detailNewEpoch}
 	}
 	return reply, nil
 }
@@ -117,6 +122,9 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 		if generation > s.GetGeneration() {
 			return violation(client.ViolationStanding, "it claims a forgiveness from generation %d, which is after its own", generation)
 		}
+	}
+	if n := len(s.GetTip().GetPast()); n > lineage.MaxPast {
+		return violation(client.ViolationStanding, "its history names %d earlier runs", n)
 	}
 	for producer, batch := range s.GetProgress() {
 		if len(producer) > roster.MaxProducerBytes || item.CheckKey([]byte(producer)) != nil || batch == 0 || batch > math.MaxInt64 {

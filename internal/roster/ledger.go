@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 const (
@@ -300,7 +302,8 @@ func (l *Ledger) Raise(branch string, mark Mark) {
 		}
 		held.mark = mark
 		// A change of Seen alone is not worth a write. It is saved by the next mend.
-		if !old.Covers(mark) || old.Generation != mark.Generation || !slices.Equal(old.Epochs, mark.Epochs) || old.Coverage != mark.Coverage || old.Seen == 0 {
+		if !old.Covers(mark) || old.Generation != mark.Generation || !slices.Equal(old.Epochs, mark.Epochs) || old.Coverage != mark.Coverage || old.Seen == 0 ||
+			!slices.EqualFunc(old.Tips, mark.Tips, lineage.Tip.Same) {
 			held.unsaved = sharedBit | copyBit
 			l.nudge()
 		}

@@ -2,37 +2,28 @@ package roster
 
 import (
 	"maps"
-	"strings"
 
 	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/item"
 )
 
 // Progress maps each producer to the number of its last batch. Values of this
 // type are shared between goroutines, so they are replaced and never changed.
 //
 // A branch's seq would not do: new updates can carry a rolled-back branch past
-// its old seq while the lost batches are still lost.
+// its old seq while the lost batches are still lost. They can do that to a producer's
+// number too, so a mark also has tips.
 type Progress map[string]uint64
 
 const (
 	// MaxProducerBytes bounds a producer's name.
 	MaxProducerBytes = 256
 	// MaxProgressBytes bounds what is remembered of one branch: about 3,000 producers.
-	MaxProgressBytes = 128 << 10
+	MaxProgressBytes = item.MaxProducersBytes
 )
 
 // Bytes returns the most that p can take in JSON, however far its batches rise.
-func (p Progress) Bytes() (n int) {
-	for producer := range p {
-		n += len(`"":9223372036854775807,`) + len(producer)
-		for _, r := range producer {
-			if r < ' ' || r > '~' || strings.ContainsRune(`"\<>&`, r) {
-				n += len(`\u0000`) - 1
-			}
-		}
-	}
-	return n
-}
+func (p Progress) Bytes() int { return item.ProducersBytes(p) }
 
 // Covers reports whether p holds every batch that other does, but for anonymous ones that it has forgotten.
 func (p Progress) Covers(other Progress) bool {

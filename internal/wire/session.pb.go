@@ -33,23 +33,35 @@ const (
 	Trouble_TROUBLE_CERTIFICATE Trouble = 4
 	// It was restored from a backup, and is behind until a Debt vouches for it.
 	Trouble_TROUBLE_UNVOUCHED Trouble = 8
+	// It was restored from a backup, and is behind until the loss is accepted.
+	Trouble_TROUBLE_UNCONFIRMED Trouble = 64
+	// It waits for producers to call, since its disk has turned out to be old.
+	Trouble_TROUBLE_UNHEARD Trouble = 128
+	// No replay can end its loss.
+	Trouble_TROUBLE_BEYOND_REPLAY Trouble = 256
 )
 
 // Enum value maps for Trouble.
 var (
 	Trouble_name = map[int32]string{
-		0: "TROUBLE_NONE",
-		1: "TROUBLE_DISK",
-		2: "TROUBLE_NEARLY_FULL",
-		4: "TROUBLE_CERTIFICATE",
-		8: "TROUBLE_UNVOUCHED",
+		0:   "TROUBLE_NONE",
+		1:   "TROUBLE_DISK",
+		2:   "TROUBLE_NEARLY_FULL",
+		4:   "TROUBLE_CERTIFICATE",
+		8:   "TROUBLE_UNVOUCHED",
+		64:  "TROUBLE_UNCONFIRMED",
+		128: "TROUBLE_UNHEARD",
+		256: "TROUBLE_BEYOND_REPLAY",
 	}
 	Trouble_value = map[string]int32{
-		"TROUBLE_NONE":        0,
-		"TROUBLE_DISK":        1,
-		"TROUBLE_NEARLY_FULL": 2,
-		"TROUBLE_CERTIFICATE": 4,
-		"TROUBLE_UNVOUCHED":   8,
+		"TROUBLE_NONE":          0,
+		"TROUBLE_DISK":          1,
+		"TROUBLE_NEARLY_FULL":   2,
+		"TROUBLE_CERTIFICATE":   4,
+		"TROUBLE_UNVOUCHED":     8,
+		"TROUBLE_UNCONFIRMED":   64,
+		"TROUBLE_UNHEARD":       128,
+		"TROUBLE_BEYOND_REPLAY": 256,
 	}
 )
 
@@ -138,7 +150,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{15, 0}
+	return file_session_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
@@ -148,6 +160,8 @@ type Request struct {
 	KnownSeq uint64 `protobuf:"varint,1,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
 	// The newest generation that the branch has reported on this connection.
 	KnownGeneration uint64 `protobuf:"varint,8,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
+	// Tips of the mark, each with only its point and digest. The standing says which of them the snapshot holds.
+	Tips []*Tip `protobuf:"bytes,9,rep,name=tips,proto3" json:"tips,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Reads
@@ -210,6 +224,13 @@ func (x *Request) GetKnownGeneration() uint64 {
 		return x.KnownGeneration
 	}
 	return 0
+}
+
+func (x *Request) GetTips() []*Tip {
+	if x != nil {
+		return x.Tips
+	}
+	return nil
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -532,7 +553,9 @@ type Hello struct {
 	// Half of the id of a string that is no key: equal if the secrets are.
 	SecretCheck uint64 `protobuf:"fixed64,7,opt,name=secret_check,json=secretCheck,proto3" json:"secret_check,omitempty"`
 	// A random number that stands for the sender's process. A branch gives the connections of one coordinator's process the same pins.
-	Process       uint64 `protobuf:"fixed64,13,opt,name=process,proto3" json:"process,omitempty"`
+	Process uint64 `protobuf:"fixed64,13,opt,name=process,proto3" json:"process,omitempty"`
+	// From a branch: stands for its data folder and its machine's boot, or is 0. The folder is locked, so an earlier process with the same place has ended.
+	Place         uint64 `protobuf:"fixed64,14,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +646,13 @@ func (x *Hello) GetProcess() uint64 {
 	return 0
 }
 
+func (x *Hello) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
 // Standing says how far the branch had got when it took the reply's snapshot.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -640,6 +670,13 @@ type Standing struct {
 	// with what the branch knows. Otherwise taken_at_millis stands for its wall clock.
 	Clocks   *Clocks   `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
 	Coverage *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// The end of the snapshot's history. It has no seq, only the claims of the producers in progress,
+	// and its run and past only if the run began at or after known_seq.
+	Tip *Tip `protobuf:"bytes,10,opt,name=tip,proto3" json:"tip,omitempty"`
+	// Bit i is set if the snapshot holds tip i of the request.
+	Held uint32 `protobuf:"varint,11,opt,name=held,proto3" json:"held,omitempty"`
+	// How many losses its disk has learned of. One may begin and end between two polls.
+	Losses uint64 `protobuf:"varint,12,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Sent now and then. Without it, the last that was sent on this connection stands.
 	Feeds *Feeds `protobuf:"bytes,8,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// The stamp that the branch keeps, empty if it has none. It comes with the hello, and whenever it is not the request's known_stamp.
@@ -727,6 +764,27 @@ func (x *Standing) GetCoverage() *Coverage {
 	return nil
 }
 
+func (x *Standing) GetTip() *Tip {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *Standing) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Standing) GetLosses() uint64 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
 func (x *Standing) GetFeeds() *Feeds {
 	if x != nil {
 		return x.Feeds
@@ -741,6 +799,197 @@ func (x *Standing) GetStamp() []byte {
 	return nil
 }
 
+// Tip is lineage.Tip.
+type Tip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Past          []*Point               `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
+	Claims        map[string]*Claim      `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tip) Reset() {
+	*x = Tip{}
+	mi := &file_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tip) ProtoMessage() {}
+
+func (x *Tip) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tip.ProtoReflect.Descriptor instead.
+func (*Tip) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Tip) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Tip) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Tip) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Tip) GetPast() []*Point {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+func (x *Tip) GetClaims() map[string]*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// Point is lineage.Point.
+type Point struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Point) Reset() {
+	*x = Point{}
+	mi := &file_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Point) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Point) ProtoMessage() {}
+
+func (x *Point) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Point.ProtoReflect.Descriptor instead.
+func (*Point) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Point) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Point) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+// Claim is lineage.Claim.
+type Claim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_session_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Claim) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Claim) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Claim) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // Feeds are all the producers that have promised to stay in touch with the branch.
 type Feeds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -751,7 +1000,7 @@ type Feeds struct {
 
 func (x *Feeds) Reset() {
 	*x = Feeds{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1012,7 @@ func (x *Feeds) String() string {
 func (*Feeds) ProtoMessage() {}
 
 func (x *Feeds) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1025,7 @@ func (x *Feeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeds.ProtoReflect.Descriptor instead.
 func (*Feeds) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Feeds) GetFeeds() []*Feed {
@@ -799,7 +1048,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +1060,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +1073,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Feed) GetName() string {
@@ -868,7 +1117,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1129,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1142,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Coverage) GetCounters() uint32 {
@@ -941,7 +1190,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1202,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1215,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gap) GetCounters() uint32 {
@@ -1022,14 +1271,16 @@ type Debt struct {
 	// In accept_loss only: the epochs to forgive.
 	Epochs []uint64 `protobuf:"fixed64,4,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// In owe only: the mark is from before the branch's restore, and progress is all that the branch lacks of it.
-	Vouches       bool `protobuf:"varint,5,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	Vouches bool `protobuf:"varint,5,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	// The tips of the mark that the branch has not been found to hold.
+	Tips          []*Tip `protobuf:"bytes,6,rep,name=tips,proto3" json:"tips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1292,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1305,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -1092,6 +1343,13 @@ func (x *Debt) GetVouches() bool {
 	return false
 }
 
+func (x *Debt) GetTips() []*Tip {
+	if x != nil {
+		return x.Tips
+	}
+	return nil
+}
+
 // Reads carries a round of each of some questions.
 type Reads struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1108,7 +1366,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1378,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1391,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11}
+	return file_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reads) GetReads() []*Read {
@@ -1179,7 +1437,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1449,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1462,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{12}
+	return file_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -1253,7 +1511,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1523,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1536,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{13}
+	return file_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -1340,7 +1598,7 @@ func (x *Selection) GetDepth() uint32 {
 // Snapshot names the state that a reply speaks of: batches 1 to seq.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sent with the hello only, since a connection never outlives an epoch.
+	// Sent with the hello. A connection never outlives an epoch, so if a later reply has another, the coordinator hangs up.
 	Epoch         uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq           uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	TakenAtMillis int64  `protobuf:"varint,4,opt,name=taken_at_millis,json=takenAtMillis,proto3" json:"taken_at_millis,omitempty"`
@@ -1350,7 +1608,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[14]
+	mi := &file_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1620,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[14]
+	mi := &file_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1633,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{14}
+	return file_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -1409,7 +1667,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1679,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1692,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{15}
+	return file_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1455,10 +1713,11 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xb1\x03\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xd8\x03\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
-	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12+\n" +
+	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
+	"\x04tips\x18\t \x03(\v2\x11.treetop.wire.TipR\x04tips\x12+\n" +
 	"\x05reads\x18\a \x01(\v2\x13.treetop.wire.ReadsH\x00R\x05reads\x12+\n" +
 	"\x05hello\x18\x04 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x12&\n" +
 	"\x03owe\x18\x05 \x01(\v2\x12.treetop.wire.DebtH\x00R\x03owe\x125\n" +
@@ -1486,7 +1745,7 @@ const file_session_proto_rawDesc = "" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\x9e\x02\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xb4\x02\n" +
 	"\x05Hello\x12'\n" +
 	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
 	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
@@ -1495,7 +1754,8 @@ const file_session_proto_rawDesc = "" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
-	"\aprocess\x18\r \x01(\x06R\aprocessJ\x04\b\f\x10\r\"\x94\x04\n" +
+	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
+	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\f\x10\r\"\xe5\x04\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1505,7 +1765,11 @@ const file_session_proto_rawDesc = "" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x1a\n" +
 	"\btroubles\x18\x05 \x01(\rR\btroubles\x12,\n" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x122\n" +
-	"\bcoverage\x18\x06 \x01(\v2\x16.treetop.wire.CoverageR\bcoverage\x12)\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x16.treetop.wire.CoverageR\bcoverage\x12#\n" +
+	"\x03tip\x18\n" +
+	" \x01(\v2\x11.treetop.wire.TipR\x03tip\x12\x12\n" +
+	"\x04held\x18\v \x01(\rR\x04held\x12\x16\n" +
+	"\x06losses\x18\f \x01(\x04R\x06losses\x12)\n" +
 	"\x05feeds\x18\b \x01(\v2\x13.treetop.wire.FeedsR\x05feeds\x12\x19\n" +
 	"\x05stamp\x18\x0f \x01(\fH\x00R\x05stamp\x88\x01\x01\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
@@ -1514,7 +1778,23 @@ const file_session_proto_rawDesc = "" +
 	"\rForgivenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\b\n" +
-	"\x06_stampJ\x04\b\x02\x10\x03\"1\n" +
+	"\x06_stampJ\x04\b\x02\x10\x03\"\xf1\x01\n" +
+	"\x03Tip\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12'\n" +
+	"\x04past\x18\x04 \x03(\v2\x13.treetop.wire.PointR\x04past\x125\n" +
+	"\x06claims\x18\x05 \x03(\v2\x1d.treetop.wire.Tip.ClaimsEntryR\x06claims\x1aN\n" +
+	"\vClaimsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.treetop.wire.ClaimR\x05value:\x028\x01\"+\n" +
+	"\x05Point\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"E\n" +
+	"\x05Claim\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"1\n" +
 	"\x05Feeds\x12(\n" +
 	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
 	"\x04Feed\x12\x12\n" +
@@ -1536,7 +1816,7 @@ const file_session_proto_rawDesc = "" +
 	"firstNamed\x12\x1d\n" +
 	"\n" +
 	"last_named\x18\x05 \x01(\x04R\tlastNamed\x12\x14\n" +
-	"\x05since\x18\x06 \x01(\x03R\x05since\"\xce\x02\n" +
+	"\x05since\x18\x06 \x01(\x03R\x05since\"\xf5\x02\n" +
 	"\x04Debt\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1544,7 +1824,8 @@ const file_session_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x03(\v2 .treetop.wire.Debt.ProgressEntryR\bprogress\x12<\n" +
 	"\bforgiven\x18\x03 \x03(\v2 .treetop.wire.Debt.ForgivenEntryR\bforgiven\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x06R\x06epochs\x12\x18\n" +
-	"\avouches\x18\x05 \x01(\bR\avouches\x1a;\n" +
+	"\avouches\x18\x05 \x01(\bR\avouches\x12%\n" +
+	"\x04tips\x18\x06 \x03(\v2\x11.treetop.wire.TipR\x04tips\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
@@ -1585,13 +1866,16 @@ const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x13\n" +
 	"\x0fWINDOW_NOT_KEPT\x10\x03\x12\r\n" +
-	"\tTOO_LARGE\x10\x04*v\n" +
+	"\tTOO_LARGE\x10\x04*\xc1\x01\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_DISK\x10\x01\x12\x17\n" +
 	"\x13TROUBLE_NEARLY_FULL\x10\x02\x12\x17\n" +
 	"\x13TROUBLE_CERTIFICATE\x10\x04\x12\x15\n" +
-	"\x11TROUBLE_UNVOUCHED\x10\bB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	"\x11TROUBLE_UNVOUCHED\x10\b\x12\x17\n" +
+	"\x13TROUBLE_UNCONFIRMED\x10@\x12\x14\n" +
+	"\x0fTROUBLE_UNHEARD\x10\x80\x01\x12\x1a\n" +
+	"\x15TROUBLE_BEYOND_REPLAY\x10\x80\x02B*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once
@@ -1606,7 +1890,7 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
@@ -1616,54 +1900,64 @@ var file_session_proto_goTypes = []any{
 	(*Part)(nil),      // 5: treetop.wire.Part
 	(*Hello)(nil),     // 6: treetop.wire.Hello
 	(*Standing)(nil),  // 7: treetop.wire.Standing
-	(*Feeds)(nil),     // 8: treetop.wire.Feeds
-	(*Feed)(nil),      // 9: treetop.wire.Feed
-	(*Coverage)(nil),  // 10: treetop.wire.Coverage
-	(*Gap)(nil),       // 11: treetop.wire.Gap
-	(*Debt)(nil),      // 12: treetop.wire.Debt
-	(*Reads)(nil),     // 13: treetop.wire.Reads
-	(*Read)(nil),      // 14: treetop.wire.Read
-	(*Selection)(nil), // 15: treetop.wire.Selection
-	(*Snapshot)(nil),  // 16: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 17: treetop.wire.Refusal
-	nil,               // 18: treetop.wire.Standing.ProgressEntry
-	nil,               // 19: treetop.wire.Standing.ForgivenEntry
-	nil,               // 20: treetop.wire.Debt.ProgressEntry
-	nil,               // 21: treetop.wire.Debt.ForgivenEntry
-	(*Tell)(nil),      // 22: treetop.wire.Tell
-	(*Ask)(nil),       // 23: treetop.wire.Ask
+	(*Tip)(nil),       // 8: treetop.wire.Tip
+	(*Point)(nil),     // 9: treetop.wire.Point
+	(*Claim)(nil),     // 10: treetop.wire.Claim
+	(*Feeds)(nil),     // 11: treetop.wire.Feeds
+	(*Feed)(nil),      // 12: treetop.wire.Feed
+	(*Coverage)(nil),  // 13: treetop.wire.Coverage
+	(*Gap)(nil),       // 14: treetop.wire.Gap
+	(*Debt)(nil),      // 15: treetop.wire.Debt
+	(*Reads)(nil),     // 16: treetop.wire.Reads
+	(*Read)(nil),      // 17: treetop.wire.Read
+	(*Selection)(nil), // 18: treetop.wire.Selection
+	(*Snapshot)(nil),  // 19: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 20: treetop.wire.Refusal
+	nil,               // 21: treetop.wire.Standing.ProgressEntry
+	nil,               // 22: treetop.wire.Standing.ForgivenEntry
+	nil,               // 23: treetop.wire.Tip.ClaimsEntry
+	nil,               // 24: treetop.wire.Debt.ProgressEntry
+	nil,               // 25: treetop.wire.Debt.ForgivenEntry
+	(*Tell)(nil),      // 26: treetop.wire.Tell
+	(*Ask)(nil),       // 27: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
-	13, // 0: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
-	6,  // 1: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	12, // 2: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	12, // 3: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
-	3,  // 4: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
-	16, // 5: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	17, // 6: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
-	6,  // 7: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
-	7,  // 8: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
-	5,  // 9: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
-	17, // 10: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
-	22, // 11: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
-	18, // 12: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
-	19, // 13: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
-	3,  // 14: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	10, // 15: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
-	8,  // 16: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
-	9,  // 17: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
-	11, // 18: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
-	20, // 19: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	21, // 20: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
-	14, // 21: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	15, // 22: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	23, // 23: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 24: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 0: treetop.wire.Request.tips:type_name -> treetop.wire.Tip
+	16, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
+	6,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
+	15, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	15, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	3,  // 5: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
+	19, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	20, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	6,  // 8: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
+	7,  // 9: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
+	5,  // 10: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
+	20, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
+	26, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
+	21, // 13: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	22, // 14: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
+	3,  // 15: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
+	13, // 16: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	8,  // 17: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
+	11, // 18: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
+	9,  // 19: treetop.wire.Tip.past:type_name -> treetop.wire.Point
+	23, // 20: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
+	12, // 21: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
+	14, // 22: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
+	24, // 23: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	25, // 24: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
+	8,  // 25: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
+	17, // 26: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	18, // 27: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	27, // 28: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 29: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	10, // 30: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1685,7 +1979,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

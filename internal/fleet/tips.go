@@ -1,0 +1,106 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A snapshot counts only if it holds each tip of the mark, and so has the very batches that were seen. Only the
+// branch can say that, so a request names the tips. It leaves out one of the run that the connection
+// is in: once the branch has held the mark on this connection, a higher seq of that run holds a lower one.
+
+// asks reports whether the request names a tip of its mark.
+func (b basis) asks(t lineage.Tip) bool { return !b.whole || t.Run != b.tip.Run }
+
+// tipsToAsk returns the tips for the request.
+func (b basis) tipsToAsk() (tips []*wire.Tip) {
+	for _, t := range b.mark.Tips {
+		if b.asks(t) {
+			tips = append(tips, &wire.Tip{Run: t.Run, Seq: t.Seq, Digest: t.Digest})
+		}
+	}
+	return tips
+}
+
+// completeTip returns a reply's tip, with what it leaves out because the request knew it.
+func (b basis) completeTip(reply *wire.Reply) lineage.Tip {
+	t := reply.Standing.GetTip().Lineage()
+	t.Seq = reply.Snapshot.Seq
+	// The border has bounded the progress, and so the claims that go with it.
+	maps.DeleteFunc(t.Claims, func(producer string, c lineage.Claim) bool {
+		return c.Batch == 0 || c.Batch != reply.Standing.Progress[producer]
+	})
+	if t.Run == 0 {
+		t.Run, t.Past = b.tip.Run, b.tip.Past
+	}
+	if moved := t.Claims; len(b.tip.Claims) > 0 {
+		t.Claims = maps.Clone(b.tip.Claims)
+		maps.Copy(t.Claims, moved)
+	}
+	return t
+}
+
+// holdTips returns those of the mark's tips that a snapshot does not hold, and what the snapshot adds to the mark's.
+// The tips must be all of the mark's, or none.
+func (b basis) holdTips(tips []lineage.Tip, got lineage.Tip, heldBits uint32) (unheld, adds []lineage.Tip) {
+	for _, t := range tips {
+		held := got.LeadsThrough(t.Point)
+		if b.asks(t) {
+			held, heldBits = heldBits&1 == 1, heldBits>>1
+		}
+		if held {
+			got = got.Holding(t.Point)
+		} else {
+			unheld = append(unheld, t)
+		}
+	}
+	// A process that was reverted with its memory has another history in the same run. Its tip would push out the evidence of that.
+	if got.Run == 0 || slices.ContainsFunc(unheld, func(t lineage.Tip) bool { return got.LeadsThrough(t.Point) }) {
+		return unheld, nil
+	}
+	return unheld, []lineage.Tip{got}
+}
+
+// noteSetback finds out whether the snapshots that have been counted may have lacked batches: the disk that they
+// came from has learned of a loss. If another disk has, they still hold. The caller holds mu.
+func (b *branch) noteSetback(tip lineage.Tip, losses uint64, behind, fellBehindByItself bool) {
+	sameDisk := b.counted.Run == 0 || tip.LeadsThrough(b.counted)
+	if fellBehindByItself || sameDisk && losses != b.losses {
+		b.setbacks++
+		b.change(b.absence, b.epoch)
+	}
+	b.losses = losses
+	if !behind {
+		b.counted = tip.Point
+	}
+}
+
+func wireTips(tips []lineage.Tip) (messages []*wire.Tip) {
+	for _, t := range tips {
+		messages = append(messages, wire.NewTip(t))
+	}
+	return messages
+}
+
+// hasTold reports whether the last debt that the branch confirmed had each of these tips.
+func (s *session) hasTold(tips []lineage.Tip) bool {
+	return !slices.ContainsFunc(tips, func(t lineage.Tip) bool {
+		return !slices.ContainsFunc(s.toldTips, func(told *wire.Tip) bool { return told.Run == t.Run && told.Seq == t.Seq })
+	})
+}
+
+// lostBatches returns the last batch of each producer that the mark has and the connection lacks.
+func (b basis) lostBatches() map[string]uint64 {
+	lost := b.progress.Lacks(b.mark.Progress)
+	for _, t := range b.mark.Tips {
+		// Later anonymous batches have the same numbers, and make up for nothing.
+		if claim, ok := t.Claims[anonymous.Producer]; ok && claim != b.tip.Claims[anonymous.Producer] && !b.tip.LeadsThrough(t.Point) {
+			lost[anonymous.Producer] = max(lost[anonymous.Producer], claim.Batch)
+		}
+	}
+	return lost
+}
