@@ -49,6 +49,8 @@ type Receipt struct {
 	// Differs means that the batch that the branch has under a duplicate's number has other contents.
 	// A branch knows that only of a producer's recent batches, but always of its last.
 	Differs bool `json:"differs,omitempty"`
+	// LastBatch, if not 0, is a later batch of this producer that the branch has. Only a duplicate gets it.
+	LastBatch uint64 `json:"last_batch,omitempty"`
 	// OwedBatch, if not 0, is a later batch of this producer that the branch once had and has lost.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
 }

@@ -145,10 +145,16 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 	if err != nil {
 		return err
 	}
-	if receipt.Differs || fresh && receipt.Duplicate {
+	// A batch that has later ones after it is not ours, even if it is too old for the branch to compare.
+	if receipt.Differs || receipt.LastBatch > p.last && p.last != p.confirmed {
 		return p.giveWay()
 	}
 	p.confirmed, p.asked = p.last, false
+	if fresh && receipt.Duplicate {
+		// It may be this very request, repeated on its way, so it must not be sent under another number.
+		return fmt.Errorf("the branch already had batch %d from producer %q, with the same increments, and has counted them once. "+
+			"If another program also sends under the name, give each its own name", p.last, p.name)
+	}
 	return nil
 }
 

@@ -99,10 +99,16 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err != nil {
 		return explain(err)
 	}
-	return httpapi.WriteJSON(w, client.Receipt{
+	receipt := client.Receipt{
 		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate, Differs: applied.Differs,
 		OwedBatch: n.store.Health().Owed[producer],
-	})
+	}
+	if applied.Duplicate {
+		if last := n.store.NextBatch(producer) - 1; last > number {
+			receipt.LastBatch = last
+		}
+	}
+	return httpapi.WriteJSON(w, receipt)
 }
 
 // partialCounters returns the counters that a batch says it has for only part of its traffic.
