@@ -442,6 +442,7 @@ paths:
                   seq: {$ref: "#/components/schemas/Seq"}
                   duplicate: {type: boolean, description: The batch had been applied before. `seq` is then the branch's present one.}
                   differs: {type: boolean, description: "The batch that the branch has under a duplicate's number has other contents, so this one was never applied."}
+                  last_batch: {type: integer, format: int64, description: "With a duplicate, the producer's last batch, if that is a later one. Old batches are not compared, so a producer that has sent no later one must take this for `differs`."}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
         "408": {$ref: "#/components/responses/Problem"}
         "409":
