@@ -28,6 +28,13 @@ type Claim struct {
 	Sum   uint64 `json:"sum"`
 }
 
+// A Loss is one that a history found late: after batch Found it learned that it had lacked batches since batch From.
+// A copy from between the two lacks them too, and does not know.
+type Loss struct {
+	From  uint64 `json:"from"`
+	Found uint64 `json:"found"`
+}
+
 // A Tip is the end of a history, as a snapshot had it. Its maps and slices are replaced and never changed.
 type Tip struct {
 	Point
@@ -36,6 +43,8 @@ type Tip struct {
 	Digest uint64 `json:"digest,omitempty"`
 	// Past has the ends of some earlier runs, newest first. They show where another history parted from this one.
 	Past []Point `json:"past,omitempty"`
+	// Losses are the oldest first.
+	Losses []Loss `json:"losses,omitempty"`
 	// Held has other points that the branch has confirmed that this history includes.
 	Held []Point `json:"held,omitempty"`
 	// Claims is by producer.

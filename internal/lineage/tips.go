@@ -12,6 +12,8 @@ const (
 	MaxTips = 8
 	// MaxPast is more points than a branch gives in a tip's Past.
 	MaxPast = 16
+	// MaxLosses bounds a tip's Losses. A branch that has more merges the oldest.
+	MaxLosses = 4
 	// maxHeld bounds a tip's Held. A point that is dropped from it is confirmed again.
 	maxHeld = 2 * MaxTips
 	// maxBytes bounds the tips of a mark, unless it has only one.
@@ -33,7 +35,7 @@ func (t Tip) Same(other Tip) bool {
 // Bytes returns about the most that t takes in JSON.
 func (t Tip) Bytes() int {
 	const point, claim = len(`{"run":18446744073709551615,"seq":1234567890},`), len(`{"batch":,"sum":18446744073709551615}`)
-	return item.ProducersBytes(t.Claims) + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Held))
+	return item.ProducersBytes(t.Claims) + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held))
 }
 
 // Holding returns t with more points in Held.

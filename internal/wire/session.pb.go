@@ -150,7 +150,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{18, 0}
+	return file_session_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
@@ -807,6 +807,7 @@ type Tip struct {
 	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Past          []*Point               `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
 	Claims        map[string]*Claim      `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Losses        []*Loss                `protobuf:"bytes,6,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +877,66 @@ func (x *Tip) GetClaims() map[string]*Claim {
 	return nil
 }
 
+func (x *Tip) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Loss is lineage.Loss.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Found         uint64                 `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Loss) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Loss) GetFound() uint64 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
 // Point is lineage.Point.
 type Point struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -887,7 +948,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +960,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +973,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Point) GetRun() uint64 {
@@ -941,7 +1002,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1014,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1027,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Claim) GetBatch() uint64 {
@@ -1000,7 +1061,7 @@ type Feeds struct {
 
 func (x *Feeds) Reset() {
 	*x = Feeds{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1073,7 @@ func (x *Feeds) String() string {
 func (*Feeds) ProtoMessage() {}
 
 func (x *Feeds) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1086,7 @@ func (x *Feeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeds.ProtoReflect.Descriptor instead.
 func (*Feeds) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Feeds) GetFeeds() []*Feed {
@@ -1048,7 +1109,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1121,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1134,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Feed) GetName() string {
@@ -1117,7 +1178,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1190,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1203,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Coverage) GetCounters() uint32 {
@@ -1190,7 +1251,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1263,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1276,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{12}
+	return file_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Gap) GetCounters() uint32 {
@@ -1280,7 +1341,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1353,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1366,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{13}
+	return file_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -1366,7 +1427,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_session_proto_msgTypes[14]
+	mi := &file_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1439,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[14]
+	mi := &file_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1452,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{14}
+	return file_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reads) GetReads() []*Read {
@@ -1437,7 +1498,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1510,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1523,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{15}
+	return file_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -1511,7 +1572,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[16]
+	mi := &file_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1584,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[16]
+	mi := &file_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1597,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{16}
+	return file_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -1608,7 +1669,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[17]
+	mi := &file_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1681,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[17]
+	mi := &file_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1694,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{17}
+	return file_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -1667,7 +1728,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[18]
+	mi := &file_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1740,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[18]
+	mi := &file_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1753,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{18}
+	return file_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1778,16 +1839,20 @@ const file_session_proto_rawDesc = "" +
 	"\rForgivenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\b\n" +
-	"\x06_stampJ\x04\b\x02\x10\x03\"\xf1\x01\n" +
+	"\x06_stampJ\x04\b\x02\x10\x03\"\x9d\x02\n" +
 	"\x03Tip\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12'\n" +
 	"\x04past\x18\x04 \x03(\v2\x13.treetop.wire.PointR\x04past\x125\n" +
-	"\x06claims\x18\x05 \x03(\v2\x1d.treetop.wire.Tip.ClaimsEntryR\x06claims\x1aN\n" +
+	"\x06claims\x18\x05 \x03(\v2\x1d.treetop.wire.Tip.ClaimsEntryR\x06claims\x12*\n" +
+	"\x06losses\x18\x06 \x03(\v2\x12.treetop.wire.LossR\x06losses\x1aN\n" +
 	"\vClaimsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.treetop.wire.ClaimR\x05value:\x028\x01\"+\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.treetop.wire.ClaimR\x05value:\x028\x01\"0\n" +
+	"\x04Loss\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\x04R\x05found\"+\n" +
 	"\x05Point\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"E\n" +
@@ -1890,7 +1955,7 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
@@ -1901,63 +1966,65 @@ var file_session_proto_goTypes = []any{
 	(*Hello)(nil),     // 6: treetop.wire.Hello
 	(*Standing)(nil),  // 7: treetop.wire.Standing
 	(*Tip)(nil),       // 8: treetop.wire.Tip
-	(*Point)(nil),     // 9: treetop.wire.Point
-	(*Claim)(nil),     // 10: treetop.wire.Claim
-	(*Feeds)(nil),     // 11: treetop.wire.Feeds
-	(*Feed)(nil),      // 12: treetop.wire.Feed
-	(*Coverage)(nil),  // 13: treetop.wire.Coverage
-	(*Gap)(nil),       // 14: treetop.wire.Gap
-	(*Debt)(nil),      // 15: treetop.wire.Debt
-	(*Reads)(nil),     // 16: treetop.wire.Reads
-	(*Read)(nil),      // 17: treetop.wire.Read
-	(*Selection)(nil), // 18: treetop.wire.Selection
-	(*Snapshot)(nil),  // 19: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 20: treetop.wire.Refusal
-	nil,               // 21: treetop.wire.Standing.ProgressEntry
-	nil,               // 22: treetop.wire.Standing.ForgivenEntry
-	nil,               // 23: treetop.wire.Tip.ClaimsEntry
-	nil,               // 24: treetop.wire.Debt.ProgressEntry
-	nil,               // 25: treetop.wire.Debt.ForgivenEntry
-	(*Tell)(nil),      // 26: treetop.wire.Tell
-	(*Ask)(nil),       // 27: treetop.wire.Ask
+	(*Loss)(nil),      // 9: treetop.wire.Loss
+	(*Point)(nil),     // 10: treetop.wire.Point
+	(*Claim)(nil),     // 11: treetop.wire.Claim
+	(*Feeds)(nil),     // 12: treetop.wire.Feeds
+	(*Feed)(nil),      // 13: treetop.wire.Feed
+	(*Coverage)(nil),  // 14: treetop.wire.Coverage
+	(*Gap)(nil),       // 15: treetop.wire.Gap
+	(*Debt)(nil),      // 16: treetop.wire.Debt
+	(*Reads)(nil),     // 17: treetop.wire.Reads
+	(*Read)(nil),      // 18: treetop.wire.Read
+	(*Selection)(nil), // 19: treetop.wire.Selection
+	(*Snapshot)(nil),  // 20: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 21: treetop.wire.Refusal
+	nil,               // 22: treetop.wire.Standing.ProgressEntry
+	nil,               // 23: treetop.wire.Standing.ForgivenEntry
+	nil,               // 24: treetop.wire.Tip.ClaimsEntry
+	nil,               // 25: treetop.wire.Debt.ProgressEntry
+	nil,               // 26: treetop.wire.Debt.ForgivenEntry
+	(*Tell)(nil),      // 27: treetop.wire.Tell
+	(*Ask)(nil),       // 28: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
 	8,  // 0: treetop.wire.Request.tips:type_name -> treetop.wire.Tip
-	16, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
+	17, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
 	6,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	15, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	15, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	16, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	16, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
 	3,  // 5: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
-	19, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	20, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	20, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	21, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
 	6,  // 8: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
 	7,  // 9: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
 	5,  // 10: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
-	20, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
-	26, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
-	21, // 13: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
-	22, // 14: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
+	21, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
+	27, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
+	22, // 13: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	23, // 14: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
 	3,  // 15: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	13, // 16: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	14, // 16: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
 	8,  // 17: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
-	11, // 18: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
-	9,  // 19: treetop.wire.Tip.past:type_name -> treetop.wire.Point
-	23, // 20: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
-	12, // 21: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
-	14, // 22: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
-	24, // 23: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	25, // 24: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
-	8,  // 25: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
-	17, // 26: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	18, // 27: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	27, // 28: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 29: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	10, // 30: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	12, // 18: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
+	10, // 19: treetop.wire.Tip.past:type_name -> treetop.wire.Point
+	24, // 20: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
+	9,  // 21: treetop.wire.Tip.losses:type_name -> treetop.wire.Loss
+	13, // 22: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
+	15, // 23: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
+	25, // 24: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	26, // 25: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
+	8,  // 26: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
+	18, // 27: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	19, // 28: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	28, // 29: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 30: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	11, // 31: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1979,7 +2046,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

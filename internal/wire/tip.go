@@ -8,6 +8,9 @@ func NewTip(t lineage.Tip) *Tip {
 	for _, p := range t.Past {
 		m.Past = append(m.Past, &Point{Run: p.Run, Seq: p.Seq})
 	}
+	for _, l := range t.Losses {
+		m.Losses = append(m.Losses, &Loss{From: l.From, Found: l.Found})
+	}
 	for producer, c := range t.Claims {
 		m.Claims[producer] = &Claim{Batch: c.Batch, After: c.After, Sum: c.Sum}
 	}
@@ -19,6 +22,9 @@ func (m *Tip) Lineage() lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Run: m.GetRun(), Seq: m.GetSeq()}, Digest: m.GetDigest()}
 	for _, p := range m.GetPast() {
 		t.Past = append(t.Past, lineage.Point{Run: p.GetRun(), Seq: p.GetSeq()})
+	}
+	for _, l := range m.GetLosses() {
+		t.Losses = append(t.Losses, lineage.Loss{From: l.GetFrom(), Found: l.GetFound()})
 	}
 	if len(m.GetClaims()) > 0 {
 		t.Claims = make(map[string]lineage.Claim, len(m.Claims))
