@@ -58,7 +58,7 @@ func (b *Batch) Numbered(how Numbering, isNew bool) { b.numbering, b.isNew = how
 // An adoption is what the store lacks of another history.
 type adoption struct {
 	lineage.Point
-	// Shared is how many of the store's first batches that history has too, at the least.
+	// Shared is how many of the store's first batches that history has too, at the least, and has found no loss among.
 	Shared uint64 `json:"shared"`
 	// Due has the claims that the producers have yet to reach.
 	Due map[string]lineage.Claim `json:"due,omitempty"`
@@ -94,7 +94,10 @@ func (s *Store) AcceptLoss() error {
 // committer if it finds that the process was reverted with its memory, since seqs are then given out again.
 func (s *Store) beginEpoch(seq uint64) {
 	c := &s.committer
-	c.epochSeq, c.heard, c.runs = seq, map[string]Numbering{}, append(c.runs, randomID())
+	// One that has asked may have done so since the revert.
+	asked := cloneMap(c.heard)
+	maps.DeleteFunc(asked, func(_ string, how Numbering) bool { return how != Asked })
+	c.epochSeq, c.heard, c.runs = seq, asked, append(c.runs, randomID())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.epoch != 0 {
@@ -118,7 +121,7 @@ func (g *group) enterRun() {
 func (g *group) oweMark(progress map[string]uint64, tips []lineage.Tip) {
 	for _, t := range tips {
 		if !g.manifest.leadsThrough(t) && !g.manifest.hasAdopted(t.Point) {
-			g.adopt(t, len(g.manifest.lacks(progress)) > 0)
+			g.adopt(t, g.manifest.lacks(progress))
 		}
 	}
 	g.owe(progress)
@@ -128,20 +131,29 @@ func (g *group) oweMark(progress map[string]uint64, tips []lineage.Tip) {
 func (g *group) owe(progress map[string]uint64) {
 	if lacking := g.manifest.lacks(progress); len(lacking) > 0 {
 		maps.Copy(g.owed, lacking)
-		g.addEvent(event{Owe: lacking, Doubt: g.doubtProducers(g.manifest.Seq)})
+		g.addEvent(event{Owe: lacking, Doubt: g.doubtProducers(g.manifest.Seq, lacking)})
 	}
 }
 
 // adopt records what the store lacks of another history. Even if it lacks nothing, the batches that it
 // does not share with that history may have arrived there first, so their windows are lost.
-func (g *group) adopt(t lineage.Tip, lacksBatches bool) {
+func (g *group) adopt(t lineage.Tip, lacking map[string]uint64) {
 	l := g.manifest
 	shared, reverted := g.partedFrom(t)
 	if reverted {
 		g.beginEpoch(l.Seq)
 	}
 	a := &adoption{Point: t.Point, Shared: shared, Due: map[string]lineage.Claim{}}
-	e := event{Adopt: a, Doubt: g.doubtProducers(shared)}
+	for _, lost := range t.Losses {
+		if lost.Found >= shared {
+			a.Shared = min(a.Shared, lost.From)
+		}
+	}
+	claimed := map[string]uint64{}
+	for producer, claim := range t.Claims {
+		claimed[producer] = claim.Batch
+	}
+	e := event{Adopt: a, Doubt: g.doubtProducers(shared, l.lacks(claimed))}
 	for producer, claim := range t.Claims {
 		if has := l.Producers[producer]; has.Batch < claim.Batch {
 			a.Due[producer], g.owed[producer] = claim, max(g.owed[producer], claim.Batch)
@@ -151,7 +163,7 @@ func (g *group) adopt(t lineage.Tip, lacksBatches bool) {
 	}
 	// Coordinators will drop the tip for this store's, so no copy of the disk from before now may hold that. A store
 	// that only lacks batches gets a new tip with the first of them, and until then is no evidence against a better disk.
-	if shared < l.Seq || len(a.Due) == 0 && !lacksBatches {
+	if shared < l.Seq || len(a.Due) == 0 && len(lacking) == 0 {
 		e.Run = g.newRun()
 	}
 	g.addEvent(e)
@@ -165,18 +177,20 @@ func (g *group) partedFrom(t lineage.Tip) (shared uint64, reverted bool) {
 			continue
 		}
 		reverted = slices.Contains(g.committer.runs, p.Run) && (p == t.Point || p.Seq > end)
-		if reverted || p == t.Point && g.manifest.contradicts(t) {
+		shared = min(p.Seq, end)
+		// A run that was reverted and has ended since shows only by batches that the other history cannot have.
+		if reverted || p == t.Point && g.manifest.contradicts(t) || g.manifest.ownBatches(t) > g.manifest.Seq-shared {
 			return start, reverted
 		}
-		return min(p.Seq, end), false
+		return shared, false
 	}
 	return 0, false
 }
 
 // doubtProducers returns what to wait for when the disk turns out to be old: each producer that has
 // not shown how far it had got, either in this epoch or by a batch after the seq shared.
-func (g *group) doubtProducers(shared uint64) (doubted []string) {
-	if g.manifest.behind() {
+func (g *group) doubtProducers(shared uint64, lacking map[string]uint64) (doubted []string) {
+	if g.manifest.explains(lacking) {
 		return nil // they were doubted when this loss began
 	}
 	for producer, last := range g.manifest.Producers {
@@ -189,6 +203,17 @@ func (g *group) doubtProducers(shared uint64) (doubted []string) {
 	}
 	slices.Sort(doubted)
 	return slices.Compact(doubted)
+}
+
+// explains reports whether these batches may be part of a loss that is known. They are not if their
+// producer has called since it was found: then this disk is a copy, from the time of that loss.
+func (l *manifest) explains(lacking map[string]uint64) bool {
+	for producer := range lacking {
+		if l.Producers[producer].Batch > 0 && !l.Unheard[producer] && !anonymous.Is(producer) {
+			return false
+		}
+	}
+	return l.behind()
 }
 
 // hear notes that a producer has shown how far it had got, or that it cannot.
@@ -235,7 +260,9 @@ func (g *group) checkNumber(b *Batch) (Receipt, error) {
 func (g *group) noteGap(b *Batch) {
 	l, lost := g.manifest, b.number-1
 	last := l.Producers[b.producer]
-	if lost <= max(l.Owed[b.producer], l.WrittenOff[b.producer]) {
+	// A gap that ends among the written-off numbers may be of batches that have taken them since.
+	_, heard := g.committer.heard[b.producer]
+	if writtenOff := l.WrittenOff[b.producer]; lost <= l.Owed[b.producer] || lost == writtenOff || lost < writtenOff && heard {
 		g.hear(b)
 		return
 	}
@@ -321,7 +348,7 @@ func (l *manifest) addDebts(progress map[string]uint64) {
 		if i := strings.LastIndex(name, lostSuffix); i > 0 && l.Owed[name[:i]] > 0 {
 			name = name[:i]
 		}
-		l.lose(l.Producers[name].Seq)
+		l.findLoss(l.Producers[name].Seq)
 	}
 }
 
@@ -336,7 +363,7 @@ func (l *manifest) addAdoption(a *adoption) {
 		}
 		l.Due[producer] = slices.Insert(slices.Clip(due), i, claim)
 	}
-	l.lose(a.Shared)
+	l.findLoss(a.Shared)
 }
 
 func (l *manifest) writeOff() {

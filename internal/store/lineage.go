@@ -79,6 +79,29 @@ type descent struct {
 	Digests trail `json:"digests,omitempty"`
 	// Adopted has points of other histories. The store has their batches, or owes them, or has had their loss accepted.
 	Adopted []lineage.Point `json:"adopted,omitempty"`
+	// FoundLate is for the tip. It is replaced and never changed.
+	FoundLate []lineage.Loss `json:"found_late,omitempty"`
+}
+
+// findLoss records that the batches after fromSeq may be lost, also for the copies of the disk that were made since.
+func (l *manifest) findLoss(fromSeq uint64) {
+	l.lose(fromSeq)
+	if fromSeq >= l.Seq {
+		return
+	}
+	found := slices.DeleteFunc(slices.Clone(l.FoundLate), func(earlier lineage.Loss) bool { return earlier.From >= fromSeq })
+	if len(found) == lineage.MaxLosses {
+		found[1].From, found = found[0].From, found[1:]
+	}
+	l.FoundLate = append(found, lineage.Loss{From: fromSeq, Found: l.Seq})
+}
+
+// ownBatches returns how many of the store's batches a tip's history surely lacks.
+func (l *manifest) ownBatches(t lineage.Tip) (n uint64) {
+	for producer, has := range l.Producers {
+		n += has.Batch - min(has.Batch, max(has.after(), t.Claims[producer].Batch))
+	}
+	return n
 }
 
 func randomID() uint64 {
@@ -215,7 +238,7 @@ func (p *Snapshot) Holds(t lineage.Tip) bool {
 func (p *Snapshot) Losses() uint64 { return p.manifest.LossCount }
 
 // Tip returns the end of the snapshot's history, without what was the same at afterSeq: it has the claims of
-// the producers that have moved since, and its run and past only if those may have changed.
+// the producers that have moved since, and its run, past and losses only if those may have changed.
 func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
 	l := p.manifest
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
@@ -223,6 +246,9 @@ func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
 			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last()}
 		}
+	}
+	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {
+		t.Losses = l.FoundLate
 	}
 	switch {
 	case l.RunStarts.last() < afterSeq:

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// A copy is made of a disk that has lost a batch and does not know it yet. The original finds out, and is repaired.
+func TestACopyLearnsOfTheLossesThatItsOriginalFoundLater(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	for h := range int64(2) {
+		c.Store(at(h) + 10)
+		mustSend(t, s, "weekly", uint64(h+1), one("/a", 1))
+	}
+	s = reopen(t, s) // without weekly's batch 3, of hour 2
+	for h := range int64(3) {
+		c.Store(at(3+h) + 10)
+		mustSend(t, s, "busy", uint64(h+1), one("/q", 1))
+	}
+	old := copyOf(t, s)
+	wantGap(t, s, "weekly", 4, 3)
+	mustSend(t, s, "weekly", 3, one("/b", 1000))
+	// Each copy in turn is told only of the tip of the one before.
+	for _, next := range []*Store{copyOf(t, old), old} {
+		wantError(t, next.Owe(nil, tipOf(s)), nil)
+		mustSend(t, next, "weekly", 3, one("/b", 1000))
+		mustSend(t, next, "busy", 4)
+		s = reopen(t, next)
+		wantBehind(t, s, false)
+		wantRefusal(t, s, at(2), at(3), ErrWindowLost)
+		wantValue(t, s, "/a", at(0), at(1), 1)
+	}
+}
+
+func TestACopyThatWasBehindAlreadyWaitsForItsProducersAgain(t *testing.T) {
+	for _, evidence := range []string{"a mark", "a gap"} {
+		t.Run(evidence, func(t *testing.T) {
+			s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+			for _, producer := range []string{"p", "q", "r"} {
+				mustSend(t, s, producer, 1)
+			}
+			wantError(t, s.Owe(map[string]uint64{"p": 2}), nil)
+			old := copyOf(t, s)
+			mustSend(t, s, "r", 2)
+			seen := tipOf(s)
+			mustSend(t, s, "q", 2, one("/unseen", 1))
+
+			if evidence == "a mark" {
+				wantError(t, old.Owe(nil, seen), nil)
+			} else {
+				wantGap(t, old, "r", 3, 2)
+			}
+			mustSend(t, old, "p", 2)
+			mustSend(t, old, "r", 2)
+			wantBehind(t, old, true)
+			mustSend(t, old, "q", 2, one("/unseen", 1))
+			wantBehind(t, old, false)
+		})
+	}
+}
+
+// One loss is often found several times, and a producer that has called about it need not call after each restart.
+func TestAnotherGapOfTheSameLossDoubtsNobodyAgain(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	mustSend(t, s, "p", 1)
+	mustSend(t, s, "q", 1)
+	s = reopen(t, s)
+	wantGap(t, s, "p", 3, 2)
+	mustSend(t, s, "p", 2)
+	s = reopen(t, s)
+	wantGap(t, s, "q", 3, 2)
+	mustSend(t, s, "q", 2)
+	wantBehind(t, s, false)
+}
+
+func TestAnAcceptedLossExcusesNoLaterGapUnderItsNumbers(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	wantGap(t, s, "p", 1000, 1)
+	wantError(t, s.AcceptLoss(), nil)
+	wantGap(t, s, "p", 900, 1)
+	s = reopen(t, s)
+	wantGap(t, s, "p", 1000, 1)
+	wantBehind(t, s, false)
+	mustSend(t, s, "p", 1, one("/a", 1))
+	old := copyOf(t, s)
+	mustSend(t, s, "p", 2, one("/a", 1))
+	wantGap(t, old, "p", 3, 2)
+	wantBehind(t, old, true)
+}
+
+// The process is reverted with its memory to hour 1, takes q's batches, and restarts before it meets a coordinator.
+func TestARestartDoesNotHideWhereARevertedProcessWentBackTo(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	mustSend(t, s, "p", 1, one("/a", 1))
+	lost := copyOf(t, s)
+	c.Store(at(1) + 10)
+	for n := uint64(2); n <= 9; n++ {
+		mustSend(t, lost, "p", n, one("/a", 1))
+	}
+	seen := tipOf(lost)
+	seen.Run, seen.Past = tipOf(s).Run, nil
+	for h := range int64(3) {
+		c.Store(at(2+h) + 10)
+		mustSend(t, s, "q", uint64(h+1))
+	}
+	s = reopen(t, s)
+	mustSend(t, s, "q", 4)
+	wantError(t, s.Owe(nil, seen), nil)
+	for n := uint64(2); n <= 9; n++ {
+		mustSend(t, s, "p", n, one("/a", 1))
+	}
+	wantBehind(t, s, false)
+	wantRefusal(t, s, at(1), at(2), ErrWindowLost)
+}
+
+// p has only the branch's word for its number, so what it had sent before is unknown when q shows that the disk is old.
+func TestAProducerThatAskedAnOldDiskNeverVouchesForIt(t *testing.T) {
+	for _, between := range []string{"a revert with memory", "a restart"} {
+		t.Run(between, func(t *testing.T) {
+			if between == "a restart" && knownbug.Open(t, 24) {
+				return
+			}
+			s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+			mustSend(t, s, "p", 1)
+			mustSend(t, s, "q", 1)
+			must(sendNumbered(t, s, Asked, true, "p", 2, 1))
+			if between == "a restart" {
+				s = reopen(t, s)
+			}
+			if _, err := sendNumbered(t, s, Remembered, true, "q", 3, 1); err == nil {
+				t.Fatal("a gap was taken")
+			}
+			mustSend(t, s, "q", 2)
+			must(sendNumbered(t, s, Remembered, true, "p", 3, 1))
+			wantBehind(t, s, true)
+		})
+	}
+}
